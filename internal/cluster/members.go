@@ -1,0 +1,93 @@
+package cluster
+
+import (
+	"iter"
+	"slices"
+)
+
+// A Member is one replica of a group.
+type Member struct {
+	Replica ReplicaID `json:"replica"`
+	Node    NodeID    `json:"node"`
+	Learner bool      `json:"learner,omitempty"`
+}
+
+// Members is a group's membership at one point of its log. It is a value:
+// List is never modified in place.
+//
+// Invariants:
+//  1. List is in order of replica ID, and holds each node at most once.
+//  2. No replica ID exceeds Epoch.
+type Members struct {
+	// Epoch is the log index at which this membership took effect. Of two
+	// accounts of a group, the one with the higher epoch is the newer.
+	Epoch uint64   `json:"epoch"`
+	List  []Member `json:"list"`
+}
+
+// Founders returns the membership of a new group on nodes. Its epoch is also
+// the index at which the group's log starts.
+func Founders(nodes []NodeID) Members {
+	m := Members{Epoch: MaxReplicas}
+	for i, node := range nodes {
+		m.List = append(m.List, Member{Replica: ReplicaID(i + 1), Node: node})
+	}
+	return m
+}
+
+// On returns the member that lives on node.
+func (m Members) On(node NodeID) (Member, bool) {
+	return m.find(func(x Member) bool { return x.Node == node })
+}
+
+// ByID returns the member with the given replica ID.
+func (m Members) ByID(id ReplicaID) (Member, bool) {
+	return m.find(func(x Member) bool { return x.Replica == id })
+}
+
+func (m Members) find(match func(Member) bool) (Member, bool) {
+	if i := slices.IndexFunc(m.List, match); i >= 0 {
+		return m.List[i], true
+	}
+	return Member{}, false
+}
+
+// IsVoter reports whether id is a member that votes.
+func (m Members) IsVoter(id ReplicaID) bool {
+	x, ok := m.ByID(id)
+	return ok && !x.Learner
+}
+
+// Dropped reports whether m proves that id has been removed, as opposed to
+// not yet added.
+func (m Members) Dropped(id ReplicaID) bool {
+	_, ok := m.ByID(id)
+	return !ok && uint64(id) <= m.Epoch
+}
+
+// Voters yields the members that vote.
+func (m Members) Voters() iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		for _, x := range m.List {
+			if !x.Learner && !yield(x) {
+				return
+			}
+		}
+	}
+}
+
+// Count returns the number of voters that satisfy match.
+func (m Members) Count(match func(Member) bool) (n int) {
+	for x := range m.Voters() {
+		if match(x) {
+			n++
+		}
+	}
+	return n
+}
+
+// Size returns the number of voters.
+func (m Members) Size() int { return m.Count(func(Member) bool { return true }) }
+
+// Majority returns the least number of voters that is more than half of them.
+func (m Members) Majority() int { return m.Size()/2 + 1 }

@@ -1,0 +1,120 @@
+package command
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// A Query is an encoded read, which sees its group at one instant:
+//
+//	Values, Facts  kind | (len key)…
+//	Scan           kind | uint64 cursor | uint32 count
+//	Size           kind
+//
+// The accessors assume a Query that is [Query.Valid].
+type Query []byte
+
+// QueryKind is the kind of a Query, and decides what its [Items] mean.
+type QueryKind uint8
+
+// The kinds of Query.
+const (
+	Values QueryKind = iota + 1 // an item for each key, with its value
+	Facts                       // an item for each key, without its value
+	Scan                        // an item for each key found, its Value the key; then one whose Size is the next cursor, or 0
+	Size                        // one item, whose Size is the number of keys
+)
+
+// NewQuery starts a Query in buf's memory. Add any keys with [Query.With].
+func NewQuery(buf []byte, kind QueryKind) Query { return append(buf[:0], byte(kind)) }
+
+// With appends a key to a Values or Facts query.
+func (q Query) With(key []byte) Query { return appendBytes(q, key) }
+
+// NewScan returns the Query for about count keys from cursor on. A cursor is
+// below 1<<48, and is good on every replica of the group.
+func NewScan(buf []byte, cursor uint64, count uint32) Query {
+	q := binary.LittleEndian.AppendUint64(NewQuery(buf, Scan), cursor)
+	return binary.LittleEndian.AppendUint32(q, count)
+}
+
+// Kind returns q's kind.
+func (q Query) Kind() QueryKind { return QueryKind(q[0]) }
+
+// Scan returns a Scan's arguments.
+func (q Query) Scan() (cursor uint64, count uint32) {
+	return binary.LittleEndian.Uint64(q[1:]), binary.LittleEndian.Uint32(q[9:])
+}
+
+// Keys yields the keys of a Values or Facts query.
+func (q Query) Keys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := []byte(q[1:]); len(rest) > 0; {
+			var key []byte
+			if key, rest, _ = cutBytes(rest); !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// Valid reports whether q is well formed.
+func (q Query) Valid() bool {
+	if len(q) == 0 {
+		return false
+	}
+	switch q.Kind() {
+	case Values, Facts:
+		ok := true
+		for rest := []byte(q[1:]); ok && len(rest) > 0; {
+			_, rest, ok = cutBytes(rest)
+		}
+		return ok
+	case Scan:
+		return len(q) == 13
+	}
+	return q.Kind() == Size && len(q) == 1
+}
+
+// MaxReply bounds the answer to one Query. One that would be larger is
+// answered with no items at all.
+const MaxReply = 64 << 20
+
+// Items is the encoded answer to a Query.
+type Items []byte
+
+// An Item describes one key.
+type Item struct {
+	Version uint64 // 0 if the key is absent
+	TTL     int64  // milliseconds left, at least 1; 0 if the key does not expire
+	Size    uint64 // of the value
+	Value   []byte
+}
+
+// With appends an item.
+func (s Items) With(it Item) Items {
+	s = binary.AppendUvarint(s, it.Version)
+	s = binary.AppendUvarint(s, uint64(it.TTL))
+	s = binary.AppendUvarint(s, it.Size)
+	return appendBytes(s, it.Value)
+}
+
+// All yields the items. Their values point into s.
+func (s Items) All() iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		for rest := []byte(s); len(rest) > 0; {
+			var fields [3]uint64
+			for i := range fields {
+				v, n := binary.Uvarint(rest)
+				if n <= 0 {
+					return
+				}
+				fields[i], rest = v, rest[n:]
+			}
+			it := Item{Version: fields[0], TTL: int64(fields[1]), Size: fields[2]}
+			if it.Value, rest, _ = cutBytes(rest); !yield(it) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package outcome
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+// An ID names a request. It is a UUIDv7, whose first 48 bits date it.
+type ID [16]byte
+
+// MaxLead is how far ahead of group time an ID may be dated.
+const MaxLead = time.Minute
+
+// ErrBadID is returned for text that is not a UUIDv7.
+var ErrBadID = errors.New("a request ID must be a UUIDv7, such as 01940f6c-5a3b-7c21-9d4e-6f0a1b2c3d4e")
+
+// NewID returns the ID dated at Unix millisecond ms, with 74 bits taken from
+// two random numbers.
+func NewID(ms int64, r1, r2 uint64) (id ID) {
+	binary.BigEndian.PutUint64(id[:8], uint64(ms)<<16|0x7000|r1&0x0fff)
+	binary.BigEndian.PutUint64(id[8:], 1<<63|r2>>2)
+	return id
+}
+
+// ParseID reads a UUIDv7 in any of the usual text forms.
+func ParseID(text []byte) (ID, error) {
+	u, err := uuid.ParseBytes(text)
+	if err != nil || u.Version() != 7 || u.Variant() != uuid.RFC4122 {
+		return ID{}, ErrBadID
+	}
+	return ID(u), nil
+}
+
+// Time returns the ID's date in Unix milliseconds.
+func (id ID) Time() int64 { return int64(binary.BigEndian.Uint64(id[:8]) >> 16) }
+
+// IsZero reports whether id is unset.
+func (id ID) IsZero() bool { return id == ID{} }
+
+func (id ID) String() string { return uuid.UUID(id).String() }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (id ID) MarshalText() ([]byte, error) { return uuid.UUID(id).MarshalText() }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (id *ID) UnmarshalText(text []byte) error { return (*uuid.UUID)(id).UnmarshalText(text) }

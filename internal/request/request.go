@@ -1,0 +1,51 @@
+// Package request defines the unit of work that a connection hands to a node.
+package request
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// A Request is one write, read or question for one group. From when it is
+// submitted until its Owner is told, it belongs to the node; afterwards the
+// node keeps nothing of it, so it and its buffers may be used again.
+//
+// Of the requests that one goroutine submits for one group, the writes take
+// effect in order, and so do the reads. Reads and writes are not ordered
+// against each other: for that, wait for the earlier to finish.
+type Request struct {
+	Kind  Kind
+	Group cluster.GroupID
+	Owner Owner
+
+	ID       outcome.ID    // Write, Fate; a Write that has none is given one
+	Write    command.Write // Write
+	FailFast bool          // Write: make one attempt only
+	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
+	Query    command.Query // Read
+
+	Outcome    outcome.Outcome // Write, Fate
+	RetryAfter time.Duration   // a hint that goes with NotApplied
+	Items      command.Items   // Read; the memory that it already has is used again
+	Refused    bool            // Read: no replica could confirm that it is current
+}
+
+// Kind is the kind of a Request.
+type Kind uint8
+
+// The kinds of Request. CANCEL and membership changes are writes.
+const (
+	Write Kind = iota + 1
+	Read
+	Fate
+)
+
+// An Owner waits for requests.
+type Owner interface {
+	// Finished is called exactly once for each request, on a goroutine that
+	// serves many groups. It must not block.
+	Finished(*Request)
+}
