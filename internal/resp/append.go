@@ -1,0 +1,80 @@
+package resp
+
+import "strconv"
+
+// AppendSimple appends a simple string, which must not hold CR or LF.
+func AppendSimple(dst []byte, s string) []byte {
+	return append(append(append(dst, '+'), s...), '\r', '\n')
+}
+
+// AppendError appends an error, whose first word is its code. The text may
+// quote a client, so line breaks in it become spaces.
+func AppendError(dst []byte, text string) []byte {
+	dst = append(dst, '-')
+	for _, b := range []byte(text) {
+		if b == '\r' || b == '\n' {
+			b = ' '
+		}
+		dst = append(dst, b)
+	}
+	return append(dst, '\r', '\n')
+}
+
+// AppendInt appends an integer.
+func AppendInt(dst []byte, n int64) []byte { return appendLine(dst, ':', n) }
+
+// AppendBulk appends a bulk string.
+func AppendBulk[T string | []byte](dst []byte, s T) []byte {
+	return append(append(appendLine(dst, '$', int64(len(s))), s...), '\r', '\n')
+}
+
+// AppendArray starts an array of n elements, which the caller appends. A
+// command is an array of bulk strings.
+func AppendArray(dst []byte, n int) []byte { return appendLine(dst, '*', int64(n)) }
+
+// AppendPush starts a message of n elements that answers no command. It exists
+// in RESP3 only.
+func AppendPush(dst []byte, n int) []byte { return appendLine(dst, '>', int64(n)) }
+
+// A Version is a version of the protocol. Its methods append the types that
+// the versions write differently.
+type Version uint8
+
+// A connection speaks V2 until it asks for V3 with HELLO.
+const (
+	V2 Version = 2
+	V3 Version = 3
+)
+
+// AppendNull appends the absence of a value.
+func (v Version) AppendNull(dst []byte) []byte {
+	if v == V3 {
+		return append(dst, "_\r\n"...)
+	}
+	return append(dst, "$-1\r\n"...)
+}
+
+// AppendMap starts a map of n keys, each followed by its value.
+func (v Version) AppendMap(dst []byte, n int) []byte {
+	if v == V3 {
+		return appendLine(dst, '%', int64(n))
+	}
+	return AppendArray(dst, 2*n)
+}
+
+// AppendText appends plain text that is meant to be shown as it is.
+func (v Version) AppendText(dst []byte, text string) []byte {
+	if v == V3 {
+		const format = "txt:"
+		dst = append(appendLine(dst, '=', int64(len(format)+len(text))), format...)
+		return append(append(dst, text...), '\r', '\n')
+	}
+	return AppendBulk(dst, text)
+}
+
+func appendLine(dst []byte, kind byte, n int64) []byte {
+	if 0 <= n && n <= 9 {
+		return append(dst, kind, '0'+byte(n), '\r', '\n')
+	}
+	return append(strconv.AppendInt(append(dst, kind), n, 10), '\r', '\n')
+}
