@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+func init() {
+	var cfg local.Config
+	cmd := &cobra.Command{
+		Use:   "local --dir D [-- flags for every node's serve]",
+		Short: "Run a cluster on this machine, one process a node",
+		Long: `Run a cluster on this machine, one process a node, until interrupted.
+
+A folder that already holds a cluster is resumed, with the nodes, groups and
+ports that it has. Once every group serves, D/cluster.json lists each node's
+process ID and addresses, and the command that restarts it. A node that someone
+kills stays down.`,
+		Example: `  verdict local --dir verdict-data
+  verdict local --dir fleet --nodes 320 --groups 64`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
+				return fmt.Errorf("unexpected argument %q; flags for serve go after --", args[0])
+			}
+			if cfg.Nodes < 1 || cfg.Groups < 1 || cfg.Replicas < 1 {
+				return errors.New("--nodes, --groups and --replicas must each be at least 1")
+			}
+			if !cmd.Flags().Changed("replicas") {
+				cfg.Replicas = min(cfg.Replicas, cfg.Nodes)
+			}
+			cfg.ServeFlags = args
+			return runLocal(cmd.Context(), cmd.OutOrStdout(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&cfg.Dir, "dir", "", "folder for the nodes' data and logs (required)")
+	f.IntVar(&cfg.Nodes, "nodes", 5, "nodes")
+	f.IntVar(&cfg.Groups, "groups", 64, "consensus groups")
+	f.IntVar(&cfg.Replicas, "replicas", 5, "replicas of each group; the default shrinks to fit --nodes")
+	f.IntVar(&cfg.BasePort, "base-port", 7400, "first of the ports used, three a node; 0 picks free ones")
+	f.DurationVar(&cfg.ElectionTimeout, "election-timeout", local.DefaultElectionTimeout, "silence after which a leader is replaced")
+	f.DurationVar(&cfg.Grace, "grace", 0, "how long a cold start waits for all of a group's replicas (default: as for serve)")
+	f.DurationVar(&cfg.Retention, "retention", 0, "how long outcomes are remembered (default: as for serve)")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	root.AddCommand(cmd)
+}
+
+func runLocal(ctx context.Context, out io.Writer, cfg local.Config) error {
+	began := time.Now()
+	c, err := local.Start(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+
+	cfg = c.Config()
+	addr := c.Addrs()[0]
+	fmt.Fprintf(out, "Ready after %.1f s: %d nodes, %d groups of %d replicas. See %s.\n\n",
+		time.Since(began).Seconds(), cfg.Nodes, cfg.Groups, cfg.Replicas, filepath.Join(cfg.Dir, "cluster.json"))
+	fmt.Fprintf(out, "  verdict status --addr %s\n  verdict bench --addr %s\n  http://%s/\n\nCtrl-C stops the cluster.\n", addr, addr, c.Nodes()[0].Admin)
+
+	for _, n := range c.Nodes() {
+		go func() {
+			if <-n.Exited(); ctx.Err() == nil {
+				fmt.Fprintf(out, "%s has ended, and stays down until someone runs its argv. Its log is %s.\n", n.Name, n.Log)
+			}
+		}()
+	}
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,274 @@
+// Package local runs a cluster on this machine, one process a node, and does to
+// those processes what operators and accidents do.
+//
+// A cluster keeps everything in one folder:
+//
+//	layout.json    the nodes and their ports, from which the cluster resumes
+//	cluster.json   the running processes, for other programs; see [Manifest]
+//	n1/ n1.log     each node's data and output
+package local
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Config describes a cluster. Only Dir is required.
+type Config struct {
+	Dir    string
+	Binary string // the verdict command; by default, this process's own
+
+	// The shape. A Dir that already holds a cluster keeps the shape that it has.
+	Nodes    int // 5
+	Groups   int // 64
+	Replicas int // 5, or Nodes if that is fewer
+	BasePort int // the first of 3×Nodes ports; by default, any that are free
+
+	ElectionTimeout time.Duration // 200 ms
+	Grace           time.Duration // serve's default
+	Retention       time.Duration // serve's default
+	ServeFlags      []string      // further arguments for every node
+	Env             []string      // further environment for every node, as KEY=value
+
+	// Advertise, if set, is called once for each node before it starts. It
+	// returns the addresses at which clients and other nodes are told to find
+	// it, such as those of proxies in front of n.Addr and n.Peer.
+	Advertise func(n *Node) (addr, peer string, err error)
+}
+
+// DefaultElectionTimeout is the election timeout of a Config that gives none.
+const DefaultElectionTimeout = 200 * time.Millisecond
+
+// A Cluster is a set of node processes, none of which outlives this process.
+// Its methods and those of its nodes are safe for concurrent use.
+type Cluster struct {
+	cfg    Config
+	reaper *reaper
+
+	mu     sync.Mutex
+	nodes  []*Node
+	claims []io.Closer // on the nodes' ports
+}
+
+// Start founds a cluster in cfg.Dir, or resumes the one that is there, and
+// returns once every group serves. ctx bounds only the start.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	r, err := newReaper()
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg, reaper: r}
+	if err := c.start(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (cfg *Config) complete() (err error) {
+	cfg.Nodes = cmp.Or(cfg.Nodes, 5)
+	cfg.Groups = cmp.Or(cfg.Groups, 64)
+	cfg.Replicas = cmp.Or(cfg.Replicas, min(5, cfg.Nodes))
+	cfg.ElectionTimeout = cmp.Or(cfg.ElectionTimeout, DefaultElectionTimeout)
+	switch {
+	case cfg.Dir == "":
+		return errors.New("a local cluster needs a folder for its data")
+	case cfg.Nodes < 0 || cfg.Groups < 0 || cfg.Replicas < 0:
+		return errors.New("nodes, groups and replicas must each be at least 1")
+	case cfg.Replicas > cfg.Nodes:
+		return fmt.Errorf("%d replicas a group need as many nodes, not %d", cfg.Replicas, cfg.Nodes)
+	case cfg.BasePort < 0 || cfg.BasePort+portsPerNode*cfg.Nodes > 1<<16:
+		return fmt.Errorf("%d nodes need %d ports, which do not fit between %d and 65535", cfg.Nodes, portsPerNode*cfg.Nodes, cfg.BasePort)
+	}
+	if cfg.Binary == "" {
+		if cfg.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return err
+	}
+	return os.MkdirAll(cfg.Dir, 0o755)
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	plan, resumed, err := c.plan()
+	if err != nil {
+		return err
+	}
+	for _, site := range plan {
+		if _, err := c.enlist(site); err != nil {
+			return err
+		}
+	}
+	if err := os.RemoveAll(c.path(manifestFile)); err != nil {
+		return err
+	}
+	for _, n := range c.Nodes() {
+		// A founder is told of no peers, or it might join them before init reaches it.
+		argv := n.serveArgv()
+		if resumed {
+			argv = n.Argv()
+		}
+		if err := n.launch(argv); err != nil {
+			return err
+		}
+	}
+	if !resumed {
+		if err := c.found(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.await(ctx, c.Nodes(), "/readyz"); err != nil {
+		return err
+	}
+	return c.writeManifest()
+}
+
+func (c *Cluster) found(ctx context.Context) error {
+	if err := c.await(ctx, c.Nodes(), "/healthz"); err != nil {
+		return err
+	}
+	var peers []string
+	for _, n := range c.Nodes() {
+		peers = append(peers, n.AdvertisedPeer)
+	}
+	_, err := c.Run(ctx, "init", "--nodes", strings.Join(peers, ","),
+		"--groups", strconv.Itoa(c.cfg.Groups), "--replicas", strconv.Itoa(c.cfg.Replicas))
+	if err != nil {
+		return err
+	}
+	return c.writeLayout()
+}
+
+// enlist makes the Node for a site, without starting it.
+func (c *Cluster) enlist(s site) (n *Node, err error) {
+	if err := checkFree(s.Addr, s.Peer, s.Admin); err != nil {
+		return nil, fmt.Errorf("%s cannot start: %w; stop what is using the port, or found a cluster on other ports", s.Name, err)
+	}
+	n = &Node{
+		Name: s.Name, Addr: s.Addr, Peer: s.Peer, Admin: s.Admin,
+		AdvertisedAddr: s.Addr, AdvertisedPeer: s.Peer,
+		Data: c.path(s.Name), Log: c.path(s.Name + ".log"),
+		cluster: c,
+	}
+	if c.cfg.Advertise != nil {
+		if n.AdvertisedAddr, n.AdvertisedPeer, err = c.cfg.Advertise(n); err != nil {
+			return nil, err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes = append(c.nodes, n)
+	return n, nil
+}
+
+// Add starts a new node, and waits until it has joined. Calls must not overlap.
+func (c *Cluster) Add(ctx context.Context) (*Node, error) {
+	s, err := c.freeSite(len(c.Nodes()))
+	if err != nil {
+		return nil, err
+	}
+	n, err := c.enlist(s)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.Start(); err != nil {
+		return nil, err
+	}
+	if err := n.WaitReady(ctx); err != nil {
+		return nil, err
+	}
+	return n, errors.Join(c.writeLayout(), c.writeManifest())
+}
+
+// Config returns the cluster's configuration, with the defaults filled in.
+func (c *Cluster) Config() Config { return c.cfg }
+
+// Nodes returns all nodes, running or not, in the order of their names: n1, n2…
+func (c *Cluster) Nodes() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Running returns the nodes that are neither down nor paused.
+func (c *Cluster) Running() []*Node {
+	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.State() != Running })
+}
+
+// Node returns the node with the given name, or nil.
+func (c *Cluster) Node(name string) *Node {
+	for _, n := range c.Nodes() {
+		if n.Name == name {
+			return n
+		}
+	}
+	return nil
+}
+
+// Addrs returns the addresses at which clients find the nodes.
+func (c *Cluster) Addrs() (addrs []string) {
+	for _, n := range c.Nodes() {
+		addrs = append(addrs, n.AdvertisedAddr)
+	}
+	return addrs
+}
+
+// Run runs a verdict subcommand against the first running node, and returns its
+// standard output. If it exits with a failure, the error wraps an [exec.ExitError].
+func (c *Cluster) Run(ctx context.Context, subcommand string, args ...string) ([]byte, error) {
+	running := c.Running()
+	if len(running) == 0 {
+		return nil, fmt.Errorf("verdict %s: no node is running", subcommand)
+	}
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, c.cfg.Binary, append([]string{subcommand, "--addr", running[0].Addr}, args...)...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), c.cfg.Env...), &stderr
+	c.reaper.adopt(cmd)
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("verdict %s: %w: %s", subcommand, err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return out, err
+}
+
+// Close kills every node, which loses no acknowledged write, and leaves the
+// folder from which [Start] can resume.
+func (c *Cluster) Close() {
+	Kill(c.Nodes()...)
+	c.reaper.close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, claim := range c.claims {
+		claim.Close()
+	}
+	c.claims = nil
+}
+
+func (c *Cluster) path(name string) string { return filepath.Join(c.cfg.Dir, name) }
+
+// nodeEnv gives each node twice its share of the cores. Left alone, hundreds of
+// processes would each start threads and garbage collectors for the whole
+// machine. Of two settings of one variable the later wins, so the caller's do.
+func (c *Cluster) nodeEnv() []string {
+	cores := runtime.GOMAXPROCS(0)
+	share := max(2, min(cores, 2*cores/c.cfg.Nodes))
+	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, os.Environ(), c.cfg.Env)
+}

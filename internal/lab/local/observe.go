@@ -1,0 +1,171 @@
+package local
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	askTimeout   = 5 * time.Second
+)
+
+// WaitReady waits until every running node is ready: all of its replicas are
+// trusted and have a leader.
+func (c *Cluster) WaitReady(ctx context.Context) error { return c.await(ctx, c.Running(), "/readyz") }
+
+// WaitReady waits until the node is ready. It fails at once if the node is down.
+func (n *Node) WaitReady(ctx context.Context) error {
+	return n.cluster.await(ctx, []*Node{n}, "/readyz")
+}
+
+// await waits until each of nodes has answered 200 at an HTTP path.
+func (c *Cluster) await(ctx context.Context, nodes []*Node, path string) error {
+	for _, n := range nodes {
+		for {
+			err := n.probe(ctx, path)
+			if err == nil {
+				break
+			}
+			for _, n := range nodes {
+				if n.State() == Down {
+					return fmt.Errorf("%s is down (%v); %s ends:\n%s", n.Name, n.ExitError(), n.Log, n.Tail(10))
+				}
+			}
+			if !nap(ctx) {
+				return fmt.Errorf("waiting for %s, whose log is %s: %w; %s said: %v", n.Name, n.Log, ctx.Err(), path, err)
+			}
+		}
+	}
+	return nil
+}
+
+var prober = http.Client{Timeout: askTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func (n *Node) probe(ctx context.Context, path string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Admin+path, nil)
+	if err != nil {
+		return err
+	}
+	res, err := prober.Do(req)
+	if err != nil {
+		return err
+	}
+	defer res.Body.Close()
+	if res.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(res.Body)
+		return fmt.Errorf("%s: %s", res.Status, bytes.TrimSpace(why))
+	}
+	return nil
+}
+
+// nap reports whether ctx outlasted one poll interval.
+func nap(ctx context.Context) bool {
+	select {
+	case <-time.After(pollInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Map returns what this node believes about the cluster.
+func (n *Node) Map(ctx context.Context) (*cluster.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if _, err := io.WriteString(conn, "*1\r\n$8\r\nTOPOLOGY\r\n"); err != nil {
+		return nil, err
+	}
+	in := bufio.NewReader(conn)
+	if header, err := in.ReadString('\n'); err != nil {
+		return nil, fmt.Errorf("asking %s for its map: %w", n.Name, err)
+	} else if header[0] != '$' {
+		return nil, fmt.Errorf("%s has no map: %s", n.Name, strings.TrimSpace(header[1:]))
+	}
+	m := new(cluster.Map)
+	return m, json.NewDecoder(in).Decode(m)
+}
+
+// Status returns the newest that any running node knows of the cluster and of
+// each group. A leader that it names may since have died.
+func (c *Cluster) Status(ctx context.Context) (*cluster.Map, error) {
+	var (
+		wg     sync.WaitGroup
+		mu     sync.Mutex
+		newest *cluster.Map
+		failed = errors.New("no node is running")
+	)
+	for _, n := range c.Running() {
+		wg.Go(func() {
+			m, err := n.Map(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failed = err
+			} else {
+				newest = merge(m, newest)
+			}
+		})
+	}
+	if wg.Wait(); newest == nil {
+		return nil, failed
+	}
+	return newest, nil
+}
+
+// merge returns one of two maps, amended with what the other knows better. b may be nil.
+func merge(a, b *cluster.Map) *cluster.Map {
+	if b == nil {
+		return a
+	}
+	if b.Version > a.Version {
+		a, b = b, a
+	}
+	for _, id := range a.GroupIDs() {
+		mine, theirs := a.Group(id), b.Group(id)
+		if theirs.Term > mine.Term || theirs.Term == mine.Term && mine.Leader == 0 {
+			mine.Term, mine.Leader = theirs.Term, theirs.Leader
+		}
+		if theirs.Members.Epoch > mine.Members.Epoch {
+			mine.Members = theirs.Members
+		}
+	}
+	return a
+}
+
+// GroupOf returns the group that owns key.
+func (c *Cluster) GroupOf(key string) cluster.GroupID {
+	return cluster.GroupOf(cluster.Slot([]byte(key)), c.cfg.Groups)
+}
+
+// Leader waits until a running node leads g, and returns it and its term.
+func (c *Cluster) Leader(ctx context.Context, g cluster.GroupID) (*Node, uint64, error) {
+	for {
+		if m, err := c.Status(ctx); err == nil {
+			leader, _ := m.Node(m.Group(g).Leader)
+			if n := c.Node(leader.Name); n != nil && n.State() == Running {
+				return n, m.Group(g).Term, nil
+			}
+		}
+		if !nap(ctx) {
+			return nil, 0, fmt.Errorf("no running node leads group %d: %w", g, ctx.Err())
+		}
+	}
+}

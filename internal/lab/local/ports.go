@@ -1,0 +1,56 @@
+package local
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// A node's ports must stay its own while it is down, so asking the kernel for
+// port 0 will not do: any outgoing connection may take an ephemeral port. Ports
+// come instead from below that range, in aligned blocks. Whoever listens on a
+// block's first port owns the rest, which holds across processes and lapses with
+// its owner.
+const (
+	portsPerNode = 3
+	blockSize    = 1 + portsPerNode
+	lowestPort   = 10240
+	highestPort  = 32767
+)
+
+// ClaimPorts returns three loopback addresses that no other caller on this
+// machine will get until claim is closed.
+func ClaimPorts() (addrs [portsPerNode]string, claim io.Closer, err error) {
+	const blocks = (highestPort + 1 - lowestPort) / blockSize
+	for _, block := range rand.Perm(blocks) {
+		first := lowestPort + block*blockSize
+		if claim, err = net.Listen("tcp", loopback(first)); err != nil {
+			continue
+		}
+		for i := range addrs {
+			addrs[i] = loopback(first + 1 + i)
+		}
+		if err = checkFree(addrs[:]...); err == nil {
+			return addrs, claim, nil
+		}
+		claim.Close()
+	}
+	return addrs, nil, errors.Join(errors.New("found no free ports"), err)
+}
+
+// checkFree returns an error if something listens at one of addrs. It dials
+// rather than binds: a child forked at that moment would keep a copy of the
+// listener until it had finished starting.
+func checkFree(addrs ...string) error {
+	for _, addr := range addrs {
+		if conn, err := net.Dial("tcp", addr); err == nil {
+			conn.Close()
+			return errors.New(addr + " is in use")
+		}
+	}
+	return nil
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
