@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// maxRequest bounds a call's body, which may come from a stranger.
+const maxRequest = 2 << 20
+
+// Call asks the Serve function of the node at addr, over a connection of its
+// own. An error of Serve comes back with its text unchanged.
+func (t *Transport) Call(ctx context.Context, addr, verb string, body []byte) ([]byte, error) {
+	c, err := t.dial(ctx, addr, 0, Calls)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+
+	failure, reply, err := c.exchange(verb, body)
+	if err != nil {
+		if ctx.Err() != nil {
+			err = ctx.Err()
+		}
+		return nil, fmt.Errorf("no answer from %s: %w", addr, err)
+	}
+	if len(failure) > 0 {
+		return nil, errors.New(string(failure))
+	}
+	return reply, nil
+}
+
+func (c *conn) exchange(verb string, body []byte) (failure, reply []byte, err error) {
+	if err := c.confirm(); err != nil {
+		return nil, nil, err
+	}
+	if err := writeFrames(c, []byte(verb), body); err != nil {
+		return nil, nil, err
+	}
+	return c.readPair(MaxFrame)
+}
+
+// readPair reads a short text and then a body of at most limit bytes.
+func (c *conn) readPair(limit int) (text, body []byte, err error) {
+	if text, err = readFrame(c, maxText); err == nil {
+		body, err = readFrame(c, limit)
+	}
+	return text, body, err
+}
+
+// answer serves one call.
+func (t *Transport) answer(c *conn) error {
+	verb, body, err := c.readPair(maxRequest)
+	if err != nil {
+		return err
+	}
+	c.SetDeadline(time.Time{})
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	t.wg.Go(func() {
+		c.Read(make([]byte, 1)) // returns when either side hangs up
+		cancel()
+	})
+
+	var failure []byte
+	reply, err := t.cfg.Serve(ctx, string(verb), body)
+	if err != nil {
+		failure, reply = []byte(err.Error()), nil
+	}
+	c.SetWriteDeadline(time.Now().Add(greetTimeout))
+	return writeFrames(c, failure[:min(len(failure), maxText)], reply)
+}

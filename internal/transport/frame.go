@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+)
+
+// MaxFrame is the most that one frame can carry.
+const MaxFrame = 72 << 20
+
+const headerSize = 8
+
+// trustedSize is the most memory that is set aside on the word of a header alone.
+const trustedSize = 4 << 20
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged = errors.New("damaged frame")
+)
+
+// The length seeds the checksum, and is inverted so that zeroes are no frame.
+func checksum(payload []byte) uint32 {
+	return crc32.Update(^uint32(len(payload)), castagnoli, payload)
+}
+
+func header(payload []byte) (h [headerSize]byte) {
+	binary.LittleEndian.PutUint32(h[:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(h[4:], checksum(payload))
+	return h
+}
+
+func writeFrames(w io.Writer, payloads ...[]byte) error {
+	var buf []byte
+	for _, p := range payloads {
+		h := header(p)
+		buf = append(append(buf, h[:]...), p...)
+	}
+	_, err := w.Write(buf)
+	return err
+}
+
+// readFrame returns the next payload, of at most limit bytes, in new memory.
+func readFrame(r io.Reader, limit int) ([]byte, error) {
+	var h [headerSize]byte
+	if _, err := io.ReadFull(r, h[:]); err != nil {
+		return nil, err
+	}
+	size := binary.LittleEndian.Uint32(h[:])
+	if size > uint32(limit) {
+		return nil, fmt.Errorf("%w: %d bytes long, where the limit is %d", errDamaged, size, limit)
+	}
+	payload := make([]byte, min(size, trustedSize))
+	if _, err := io.ReadFull(r, payload); err != nil {
+		return nil, err
+	}
+	if rest := int(size) - len(payload); rest > 0 {
+		whole := bytes.NewBuffer(payload)
+		whole.Grow(rest + bytes.MinRead)
+		if _, err := io.CopyN(whole, r, int64(rest)); err != nil {
+			return nil, err
+		}
+		payload = whole.Bytes()
+	}
+	if checksum(payload) != binary.LittleEndian.Uint32(h[4:]) {
+		return nil, fmt.Errorf("%w: wrong checksum", errDamaged)
+	}
+	return payload, nil
+}

@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// After a partition heals, TCP may wait as long again before it tries anything.
+// So a link that hears no beats dials afresh, again and again, and moves to the
+// first connection that works. It keeps the old one meanwhile: closing it would
+// tell a peer that is merely slow that this node has died.
+const (
+	silenceLimit = 4                      // ticks
+	dialInterval = 200 * time.Millisecond // between overlapping dials that get no answer
+	dialTimeout  = 2 * time.Second
+	retryDelay   = 20 * time.Millisecond // after a dial has failed
+	linger       = 5 * time.Second       // for the peer to close a replaced connection first
+)
+
+func (l *link) checkPulse() {
+	if ticks := l.silence.Load(); ticks > 0 && ticks < silenceLimit {
+		l.silence.CompareAndSwap(ticks, ticks+1)
+	} else if ticks > 0 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.needsConn() {
+			l.startDialling()
+		}
+	}
+}
+
+func (l *link) needsConn() bool {
+	if l.out == nil {
+		return !l.closed && len(l.queue) > 0
+	}
+	return l.silence.Load() >= silenceLimit
+}
+
+func (l *link) startDialling() {
+	if l.stopDialling == nil {
+		var ctx context.Context
+		ctx, l.stopDialling = context.WithCancel(l.t.ctx)
+		l.t.wg.Go(func() { l.redial(ctx) })
+	}
+}
+
+// redial dials for as long as the link needs a connection.
+func (l *link) redial(ctx context.Context) {
+	for l.keepDialling() {
+		failed := make(chan bool, 1)
+		l.t.wg.Go(func() { failed <- !l.dialOnce(ctx) })
+		select {
+		case <-time.After(dialInterval):
+		case failed := <-failed:
+			if failed {
+				time.Sleep(retryDelay)
+			}
+		}
+	}
+}
+
+func (l *link) keepDialling() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.needsConn() {
+		return true
+	}
+	l.stopDialling()
+	l.stopDialling = nil
+	return false
+}
+
+func (l *link) dialOnce(ctx context.Context) (ok bool) {
+	attempt, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	c, err := l.t.dial(attempt, l.addr, l.to, l.lane)
+	if errors.Is(err, errRefused) {
+		l.t.warn("cannot connect to a peer", "node", l.to, "err", err)
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case err != nil:
+		if l.out == nil && ctx.Err() == nil {
+			l.queue = nil
+		}
+		return false
+	case !l.needsConn() || c.confirm() != nil: // an empty socket takes so little at once
+		c.Close()
+		return false
+	}
+	l.adopt(c)
+	return true
+}
+
+func (l *link) adopt(c *conn) {
+	if old := l.out; old != nil {
+		l.queue = nil
+		time.AfterFunc(linger, func() { old.Close() })
+	}
+	out := &outbound{conn: c}
+	if !c.preamble.TLS {
+		out.raw, _ = c.tcp.SyscallConn()
+	}
+	l.out = out
+	l.silence.Store(min(1, int32(len(l.queue))))
+	l.t.wg.Go(func() { l.listen(out) })
+	l.startFlushing()
+}
