@@ -12,6 +12,9 @@ type Map struct {
 	Version  uint64 `json:"version"`
 	Replicas int    `json:"replicas"` // voters that each group should have
 
+	LastNode NodeID `json:"last_node"`        // the highest ever given out; none is given twice
+	Paused   bool   `json:"paused,omitempty"` // no replica or leader is moved
+
 	Nodes     []Node  `json:"nodes"`  // in order of ID
 	Groups    []Group `json:"groups"` // data groups, indexed by ID
 	Placement Group   `json:"placement"`
@@ -25,6 +28,8 @@ type Node struct {
 	Addr  string `json:"addr"`  // RESP
 	Peer  string `json:"peer"`  // other nodes
 	Admin string `json:"admin"` // HTTP
+
+	Draining bool `json:"draining,omitempty"` // is to hold no replica
 }
 
 // A Group is a Map's record of one group, as last observed.
@@ -32,6 +37,9 @@ type Group struct {
 	Members Members `json:"members"`
 	Term    uint64  `json:"term"`
 	Leader  NodeID  `json:"leader"`
+
+	// Intended lists the nodes that its voters are to be on, in order of ID.
+	Intended []NodeID `json:"intended,omitempty"`
 }
 
 // Node returns the node with the given ID.
@@ -42,6 +50,25 @@ func (m *Map) Node(id NodeID) (Node, bool) {
 	}
 	return m.Nodes[i], true
 }
+
+// Named returns the node with the given name.
+func (m *Map) Named(name string) (Node, bool) {
+	if i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return m.Nodes[i], true
+	}
+	return Node{}, false
+}
+
+// Clone returns a copy whose nodes and groups may be changed. The lists inside
+// a group are shared: replace them rather than modify them.
+func (m *Map) Clone() *Map {
+	c := *m
+	c.Nodes, c.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)
+	return &c
+}
+
+// Has reports whether g is one of the cluster's groups.
+func (m *Map) Has(g GroupID) bool { return g == PlacementGroup || int(g) < len(m.Groups) }
 
 // Group returns the record of g, which may be the placement group.
 func (m *Map) Group(g GroupID) *Group {
