@@ -1,0 +1,165 @@
+package settle
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// Answer reports what a node said to an attempt or a question.
+func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time.Duration) {
+	if o.Status == outcome.Unknown {
+		g.Failed(now, t)
+		return
+	}
+	g.route.hear(now, t.Node, o.Status == outcome.Committed)
+	r := g.pending.find(t)
+	switch {
+	case r == nil:
+	case o.Status == outcome.Committed:
+		g.progress = now
+		g.budget.earn()
+		g.finish(now, r, o)
+		if o.Position.Term > g.route.term {
+			g.catchUp(now, t.Node)
+		}
+	case r.Kind == Fate:
+		if r.Term == 0 && o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled {
+			o = outcome.Outcome{Status: outcome.Open} // a later term may yet take it
+		}
+		g.finish(now, r, o)
+	case o.Status == outcome.Open:
+		// The attempt may be lost or only late, so it can be neither awaited nor
+		// called dead. Under one ID, a second attempt is safe beside it.
+		if r.state == fenced && t.serial == r.latest {
+			r.state = loose
+			g.dispatch(now, r)
+		}
+	case o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled:
+		g.notApplied(now, t, r, o.Reason, retryAfter)
+	default: // the ID is void, expired, reused or ahead, and no other attempt can do better
+		g.finish(now, r, o)
+	}
+	g.ask()
+}
+
+// notApplied handles the news that one attempt is dead.
+func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Reason, retryAfter time.Duration) {
+	if r.state != fenced || t.serial < r.attempt {
+		// It says nothing of the attempts that are open now.
+		if t.serial == r.latest && r.at != 0 {
+			g.park(now, r, retryAfter)
+		}
+		return
+	}
+	r.state, r.refusal = unopened, why
+	r.noteVerdict(now)
+
+	newTerm := g.route.term > r.fence
+	if !newTerm && why != outcome.Overloaded {
+		g.catchUp(now, t.Node)
+	}
+	switch {
+	case r.Once || why == outcome.Overloaded && !g.budget.spend():
+		g.finish(now, r, outcome.Refusal(why))
+	case newTerm && why != outcome.Overloaded:
+		g.dispatch(now, r)
+	default:
+		g.park(now, r, retryAfter)
+	}
+}
+
+// catchUp asks a node that seems to know more than we do. Thousands of answers
+// may say so at once, and one question serves them all.
+func (g *Group[T]) catchUp(now Time, node cluster.NodeID) {
+	if now-g.located >= resolution {
+		g.locate(now, node)
+	}
+}
+
+// Served reports that a node answered a read. If the read is still pending, it
+// finishes during this call.
+func (g *Group[T]) Served(now Time, t Ticket) {
+	g.route.hear(now, t.Node, true)
+	if r := g.pending.find(t); r != nil {
+		g.progress = now
+		g.finish(now, r, outcome.Outcome{Status: outcome.Committed})
+	}
+}
+
+// Failed reports that a node will not answer: it refused a read, said unknown,
+// or its connection broke.
+func (g *Group[T]) Failed(now Time, t Ticket) {
+	if r := g.pending.find(t); r != nil && t.serial == r.latest && r.at != 0 {
+		g.leave(now, t.Node)
+		g.ask()
+	}
+}
+
+// Unsent reports that something never left this machine, as when there is no
+// connection to be had.
+func (g *Group[T]) Unsent(now Time, t Ticket) {
+	r := g.pending.find(t)
+	if r == nil || r.state != fenced || t.serial != r.attempt {
+		g.Failed(now, t)
+		return
+	}
+	r.state, r.refusal, r.at = unopened, outcome.NoLeader, 0
+	if t.serial == r.latest {
+		g.leave(now, t.Node)
+	}
+	g.divert(now, r)
+	g.ask()
+}
+
+// Rejected reports an error that any node would repeat, such as bad syntax or a
+// lack of permission. The request finishes during this call, if it is pending.
+func (g *Group[T]) Rejected(now Time, t Ticket) {
+	r := g.pending.find(t)
+	if r == nil {
+		return
+	}
+	if r.state == fenced && t.serial == r.attempt {
+		r.state = unopened
+	}
+	g.giveUp(now, r)
+}
+
+// Leader reports that node from says who leads the group; zero for nobody.
+func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader cluster.NodeID) {
+	current := leader != 0 && term >= g.route.term
+	g.route.hear(now, from, current)
+	if !current || term == g.route.term && g.route.leader != 0 {
+		return
+	}
+	g.route.term, g.route.leader = term, leader
+	g.route.include(leader)
+	g.route.hear(now, leader, true)
+
+	// Whoever holds our requests may be paused, or cut off with the old leader.
+	// The new one can answer for all of them.
+	for r := range g.pending.all() {
+		if r.at != leader {
+			g.dispatch(now, r)
+		}
+	}
+	g.ask()
+}
+
+// Replicas reports which nodes have the group's replicas.
+func (g *Group[T]) Replicas(now Time, nodes []cluster.NodeID) {
+	if len(nodes) == 0 {
+		return
+	}
+	g.route.setReplicas(nodes)
+	for r := range g.pending.all() {
+		if r.at != 0 && g.route.peer(r.at) == nil {
+			g.divert(now, r)
+		}
+	}
+	g.ask()
+}
+
+// Route returns the latest term in which a leader is known, and that leader.
+func (g *Group[T]) Route() (term uint64, leader cluster.NodeID) { return g.route.term, g.route.leader }

@@ -1,0 +1,152 @@
+// Package settle is the client's logic: where each request goes, what each
+// answer proves, and when to try again. It has no goroutines, clocks or
+// sockets. Events go in through the methods of a [Group], and actions come out
+// through its [Driver], so the Go client and the simulator run the same code.
+//
+// A write moves between three states:
+//
+//	           send, FAILFAST TERM t
+//	unopened ─────────────────────────▶ fenced ──── committed ────▶ finished
+//	    ▲                               │ │ ▲                          ▲
+//	    └───────── not-applied ─────────┘ │ └ silence, or a new        │ committed,
+//	                                 open │   leader: ask FATE         │ or cancelled
+//	                                      ▼                            │
+//	an ID that is not fresh ──────────▶ loose ─────────────────────────┘
+//	                                    sent without FAILFAST, as often as it takes
+//
+// Only an unopened write is ever called not applied on the client's own word.
+package settle
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// Time is a reading of a monotonic clock with any origin in the past.
+type Time = time.Duration
+
+// A Driver carries out a Group's actions. It connects to a node when it first
+// has something for it, and from then on passes that node's pushes to
+// [Group.Leader]. Its methods must not call the Group, and must not keep
+// pointers or slices that they are given.
+type Driver[T any] interface {
+	// Send sends r to t.Node. A write is sent with FAILFAST TERM fence, or
+	// without FAILFAST if fence is zero. What becomes of it, if anything, is
+	// reported with t.
+	Send(t Ticket, r *Request[T], fence uint64)
+	// Ask sends one FATE question. Each ID's answer is reported with its ticket.
+	Ask(node cluster.NodeID, term uint64, ids []outcome.ID, tickets []Ticket)
+	// Locate asks node who leads the group. The answer goes to [Group.Leader].
+	Locate(node cluster.NodeID)
+	// Finish is called exactly once for each request.
+	Finish(r *Request[T])
+}
+
+// Config is a Group's settings.
+type Config struct {
+	ElectionTimeout time.Duration // the cluster's; all patience is measured in it
+	MaxPending      int           // a request beyond so many finishes at once, as overloaded
+	Seed            uint64        // for jitter, and the choice among replicas
+}
+
+// A Group holds one client's requests to one consensus group. T is whatever the
+// driver keeps with a request. A Group is not safe for concurrent use.
+//
+// Invariants:
+//  1. Between events, each pending request is either out at one node, under its
+//     latest ticket, or parked until a time.
+//  2. Serials rise, so a ticket tells which request, and which of its attempts,
+//     an answer is about, however late it comes.
+//  3. While any request is pending, due is set.
+type Group[T any] struct {
+	cfg    Config
+	driver Driver[T]
+	rand   *rand.Rand
+
+	pending   table[T]
+	serial    uint64
+	route     route
+	questions []question
+	budget    budget
+
+	due      Time // of the next Tick
+	progress Time // when the group last committed a write or served a read
+	located  Time // when a node was last asked for the leader
+}
+
+// New returns a Group whose replicas are on the given nodes, at least one.
+func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
+	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), budget: fullBudget}
+	g.route = route{term: 1, turn: g.rand.IntN(len(replicas))}
+	g.route.setReplicas(replicas)
+	return g
+}
+
+// NewRequest returns a request for the caller to fill in and submit. Its Data is
+// left over from an earlier request, so that buffers can be used again.
+func (g *Group[T]) NewRequest() *Request[T] { return g.pending.get() }
+
+// Submit starts r, which must come from NewRequest. The ticket is for Abandon.
+func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
+	t := g.admit(now, r)
+	if g.pending.len > g.cfg.MaxPending {
+		r.refusal = outcome.Overloaded
+		g.giveUp(now, r)
+		return t
+	}
+	g.wakeBy(now + g.tickEvery())
+	g.dispatch(now, r)
+	g.ask()
+	return t
+}
+
+// Decline finishes r, which must come from NewRequest, without sending it.
+func (g *Group[T]) Decline(now Time, r *Request[T]) {
+	g.admit(now, r)
+	g.giveUp(now, r)
+}
+
+func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
+	g.serial++
+	r.born, r.Started = g.serial, now
+	if r.Kind == Cancel || r.Kind == Write && !r.Fresh {
+		r.state = loose
+	}
+	g.pending.add(r)
+	return Ticket{slot: r.slot, serial: r.born}
+}
+
+// Abandon finishes a request now, if it is still pending, with what is known.
+func (g *Group[T]) Abandon(now Time, t Ticket) {
+	if r := g.pending.find(t); r != nil {
+		g.giveUp(now, r)
+	}
+}
+
+// AbandonAll abandons every pending request.
+func (g *Group[T]) AbandonAll(now Time) {
+	for r := range g.pending.all() {
+		g.giveUp(now, r)
+	}
+}
+
+// giveUp finishes r without an answer from the cluster.
+func (g *Group[T]) giveUp(now Time, r *Request[T]) {
+	if r.Kind == Write && r.state == unopened {
+		g.finish(now, r, outcome.Refusal(r.refusal))
+	} else {
+		g.finish(now, r, outcome.Outcome{Status: outcome.Unknown, Reason: r.refusal})
+	}
+}
+
+func (g *Group[T]) finish(now Time, r *Request[T], o outcome.Outcome) {
+	r.Outcome = o
+	if o.Status == outcome.Committed || o.Status == outcome.NotApplied {
+		r.noteVerdict(now)
+	}
+	g.driver.Finish(r)
+	g.pending.remove(r)
+}

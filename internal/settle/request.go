@@ -1,0 +1,86 @@
+package settle
+
+import (
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// Kind is the kind of a Request.
+type Kind uint8
+
+// The kinds of Request.
+const (
+	Write  Kind = iota + 1
+	Cancel      // void ID
+	Fate        // ask about ID's attempts in Term and before
+	Read
+)
+
+// A Request is one thing that the client's caller wants.
+type Request[T any] struct {
+	Kind     Kind
+	ID       outcome.ID // Write, Cancel, Fate
+	Fresh    bool       // Write: no attempt under ID is open or committed
+	Once     bool       // Write: finish at the first verdict, even not-applied
+	Term     uint64     // Fate: zero if no term bounds the attempts
+	Spread   bool       // Read: at any replica, not only the leader
+	Deadline Time       // when to abandon it; zero for never
+	Data     T
+
+	// The rest is for [Driver.Finish]. A read that was served is Committed, and
+	// one that was not is Unknown.
+	Outcome      outcome.Outcome
+	Attempts     int  // times it was sent, not counting questions about it
+	Started      Time // when it was submitted
+	FirstVerdict Time // when it was first committed or not applied; zero if never
+
+	state   state
+	fence   uint64         // the term of the latest fenced attempt
+	refusal outcome.Reason // why the latest attempt came to nothing
+
+	// Serials of the submission, the latest attempt, and the latest attempt or question.
+	born, attempt, latest uint64
+
+	at     cluster.NodeID // where it is out; zero if it is parked
+	since  Time           // when it went out
+	until  Time           // when its parking ends
+	parked uint8          // how often it has been parked
+
+	slot       uint32
+	prev, next *Request[T]
+}
+
+// A state says which of a write's attempts may yet take effect.
+type state uint8
+
+const (
+	unopened state = iota // none
+	fenced                // one, and only in the term of its fence
+	loose                 // any number, at any time
+)
+
+// OpenTerm returns the term to ask FATE about, if a write finishes as Unknown.
+// It is zero if no term bounds the write's attempts.
+func (r *Request[T]) OpenTerm() uint64 {
+	if r.state == fenced {
+		return r.fence
+	}
+	return 0
+}
+
+func (r *Request[T]) noteVerdict(now Time) {
+	if r.FirstVerdict == 0 {
+		r.FirstVerdict = now
+	}
+}
+
+// A Ticket names one attempt or question. It stays safe to use for ever: an
+// event with a ticket that no longer matters is ignored.
+type Ticket struct {
+	Node   cluster.NodeID
+	slot   uint32
+	serial uint64
+}
+
+// Serial tells t from every other ticket of its Group.
+func (t Ticket) Serial() uint64 { return t.serial }

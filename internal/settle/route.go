@@ -1,0 +1,115 @@
+package settle
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// A route is what a client believes about a group. Beliefs decide only where a
+// request goes and which term fences it; no outcome rests on them.
+//
+// Invariants:
+//  1. peers is not empty, and holds the leader if one is known.
+//  2. term never falls. Word of a term without a leader is ignored: it may come
+//     from a node that is cut off, and there is nothing to do about it anyway.
+type route struct {
+	term   uint64
+	leader cluster.NodeID
+	peers  []peer
+	turn   int // where the search for a way round the leader starts
+	spread int // the peer that took the latest spread read
+	scout  int // the peer that was last asked whether there is a new leader
+}
+
+// A peer is a node with a replica of the group.
+type peer struct {
+	node    cluster.NodeID
+	suspect bool // it failed us, and has not shown since that it can serve
+	overdue bool // the latest Tick found a request that it has been sitting on
+	probing bool // it has been silent since a probe
+	probed  Time
+	heard   Time
+}
+
+// peer returns node's record, or nil.
+func (r *route) peer(node cluster.NodeID) *peer {
+	for i := range r.peers {
+		if r.peers[i].node == node {
+			return &r.peers[i]
+		}
+	}
+	return nil
+}
+
+func (r *route) setReplicas(nodes []cluster.NodeID) {
+	r.peers = slices.DeleteFunc(r.peers, func(p peer) bool {
+		return p.node != r.leader && !slices.Contains(nodes, p.node)
+	})
+	for _, node := range nodes {
+		r.include(node)
+	}
+}
+
+func (r *route) include(node cluster.NodeID) {
+	if r.peer(node) == nil {
+		r.peers = append(r.peers, peer{node: node})
+	}
+}
+
+// direct reports whether there is a leader that we expect to reach.
+func (r *route) direct() bool { return r.leader != 0 && !r.peer(r.leader).suspect }
+
+// best returns the leader, or else a replica that can forward to it. If all are
+// suspect, it returns the one whose turn it is.
+func (r *route) best() *peer {
+	if r.direct() {
+		return r.peer(r.leader)
+	}
+	return r.search(&r.turn)
+}
+
+// reader returns each replica in turn.
+func (r *route) reader() *peer {
+	r.spread++
+	return r.search(&r.spread)
+}
+
+// search moves a cursor on to a peer that is not suspect, or right round.
+func (r *route) search(cursor *int) *peer {
+	*cursor %= len(r.peers)
+	for range r.peers {
+		if !r.peers[*cursor].suspect {
+			break
+		}
+		*cursor = (*cursor + 1) % len(r.peers)
+	}
+	return &r.peers[*cursor]
+}
+
+// nextScout returns each replica but the leader in turn, if there are any.
+func (r *route) nextScout() cluster.NodeID {
+	r.scout = (r.scout + 1) % len(r.peers)
+	if r.peers[r.scout].node == r.leader {
+		r.scout = (r.scout + 1) % len(r.peers)
+	}
+	return r.peers[r.scout].node
+}
+
+// suspect steers requests away from node.
+func (r *route) suspect(node cluster.NodeID) {
+	if p := r.peer(node); p != nil {
+		p.suspect, p.probing = true, false
+	}
+	if r.peers[r.turn%len(r.peers)].node == node {
+		r.turn++
+	}
+}
+
+// hear notes a sign of life from node, and whether it shows that node can serve.
+func (r *route) hear(now Time, node cluster.NodeID, serving bool) {
+	if p := r.peer(node); p != nil {
+		p.heard, p.probing = now, false
+		p.suspect = p.suspect && !serving
+	}
+}

@@ -1,0 +1,103 @@
+package settle
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// A question is a FATE command being put together.
+type question struct {
+	node    cluster.NodeID
+	term    uint64
+	ids     []outcome.ID
+	tickets []Ticket
+}
+
+// maxQuestion is the most IDs in one FATE command.
+const maxQuestion = 1000
+
+// dispatch takes r's next step, at the best node for it. Any event that
+// dispatches must end with ask.
+func (g *Group[T]) dispatch(now Time, r *Request[T]) {
+	if r.Spread {
+		r.at = g.route.reader().node
+	} else {
+		r.at = g.route.best().node
+	}
+	g.serial++
+	r.latest, r.since = g.serial, now
+	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}
+
+	switch {
+	case r.Kind == Fate:
+		g.enquire(t, r.ID, cmp.Or(r.Term, g.route.term))
+	case r.state == fenced:
+		g.enquire(t, r.ID, r.fence)
+	case r.Kind == Write && r.state == unopened:
+		r.state, r.fence = fenced, g.route.term
+		g.attempt(t, r, r.fence)
+	default:
+		g.attempt(t, r, 0)
+	}
+}
+
+func (g *Group[T]) attempt(t Ticket, r *Request[T], fence uint64) {
+	r.attempt, r.refusal = t.serial, 0
+	r.Attempts++
+	g.driver.Send(t, r, fence)
+}
+
+// enquire adds id to a question.
+func (g *Group[T]) enquire(t Ticket, id outcome.ID, term uint64) {
+	i := slices.IndexFunc(g.questions, func(q question) bool {
+		return q.node == t.Node && q.term == term && len(q.ids) < maxQuestion
+	})
+	if i < 0 {
+		i = len(g.questions)
+		g.questions = append(g.questions, question{node: t.Node, term: term})
+	}
+	q := &g.questions[i]
+	q.ids, q.tickets = append(q.ids, id), append(q.tickets, t)
+}
+
+// ask sends the questions that this event has raised.
+func (g *Group[T]) ask() {
+	for _, q := range g.questions {
+		g.driver.Ask(q.node, q.term, q.ids, q.tickets)
+	}
+	g.questions = nil
+}
+
+// divert dispatches r at once if some node is worth trying, or else after a while.
+func (g *Group[T]) divert(now Time, r *Request[T]) {
+	if g.route.best().suspect {
+		g.park(now, r, 0)
+	} else {
+		g.dispatch(now, r)
+	}
+}
+
+// leave stops waiting for node, and takes everything that it holds elsewhere.
+// Its answers still count if they come.
+func (g *Group[T]) leave(now Time, node cluster.NodeID) {
+	wasDirect := g.route.direct()
+	g.route.suspect(node)
+	if wasDirect && !g.route.direct() {
+		// Its successor may be known already, or the fault may be only a connection's.
+		g.locate(now, g.route.best().node)
+		g.wakeBy(now + resolution)
+	}
+	for r := range g.pending.all() {
+		if r.at == node {
+			g.divert(now, r)
+		}
+	}
+}
+
+func (g *Group[T]) locate(now Time, node cluster.NodeID) {
+	g.located = now
+	g.driver.Locate(node)
+}

@@ -1,0 +1,92 @@
+package settle
+
+import "time"
+
+// resolution is the least time between ticks, each of which visits every
+// pending request.
+const resolution = 2 * time.Millisecond
+
+// Silence is met in two steps, both well within an election timeout. After
+// patience, we ask the node whether it is there, and the others whether it has
+// been replaced: that connects us to them, so the new leader is pushed to us the
+// moment there is one. If the node ignores the probe as well, we go round it.
+// A node that is only slow answers something, and is left in peace.
+func (g *Group[T]) tickEvery() time.Duration    { return g.cfg.ElectionTimeout / 8 }
+func (g *Group[T]) patience() time.Duration     { return g.cfg.ElectionTimeout / 4 }
+func (g *Group[T]) probeTimeout() time.Duration { return g.cfg.ElectionTimeout / 2 }
+
+// pardonEvery is how often a suspect follower is offered the chance to clear itself.
+func (g *Group[T]) pardonEvery() time.Duration { return 4 * g.cfg.ElectionTimeout }
+
+// Due returns when Tick should next be called, or zero if it need not be. Any
+// event may bring it forward.
+func (g *Group[T]) Due() Time { return g.due }
+
+func (g *Group[T]) wakeBy(t Time) {
+	if g.due == 0 || t < g.due {
+		g.due = t
+	}
+}
+
+// Tick reports that time has passed.
+func (g *Group[T]) Tick(now Time) {
+	g.due = 0
+	waiting := g.review(now)
+	for i := range g.route.peers {
+		g.probe(now, &g.route.peers[i])
+	}
+	if waiting && now-g.progress >= g.patience() && now-g.located >= g.tickEvery() {
+		g.locate(now, g.route.nextScout())
+	}
+	g.ask()
+
+	if g.pending.len == 0 {
+		g.due = 0
+		g.pending.shrink()
+		return
+	}
+	g.wakeBy(now + g.tickEvery())
+	g.due = max(g.due, now+resolution)
+}
+
+// review acts on each request whose time has come, marks the peers that are
+// overdue, and reports whether any request has waited long.
+func (g *Group[T]) review(now Time) (waiting bool) {
+	for i := range g.route.peers {
+		g.route.peers[i].overdue = false
+	}
+	for r := range g.pending.all() {
+		if r.Deadline != 0 && now >= r.Deadline {
+			g.giveUp(now, r)
+			continue
+		}
+		waiting = waiting || now-r.Started >= g.patience()
+		switch {
+		case r.at == 0 && now >= r.until:
+			g.dispatch(now, r)
+		case r.at == 0:
+			g.wakeBy(r.until)
+		case now-r.since >= g.patience():
+			g.route.peer(r.at).overdue = true
+		}
+	}
+	return waiting
+}
+
+// probe finds out whether a silent peer is gone, or a suspect one is back.
+func (g *Group[T]) probe(now Time, p *peer) {
+	silent := p.overdue && now-p.heard >= g.patience()
+	pardonEvery := g.pardonEvery()
+	if p.node == g.route.leader {
+		pardonEvery = g.patience()
+	}
+	switch {
+	case silent && p.probing:
+		if now-p.probed >= g.probeTimeout() {
+			g.leave(now, p.node)
+		}
+	case silent || p.suspect && now-p.probed >= pardonEvery:
+		p.probing, p.probed = silent, now
+		g.driver.Locate(p.node)
+	}
+}
