@@ -1,0 +1,139 @@
+// Package client is the Go client of Verdict, a replicated key-value store that
+// tells every write its fate.
+//
+// A write returns an [Outcome], never a bare error, because "it failed" is not
+// something a caller can act on:
+//
+//	Committed   it is durable, and Outcome.Won says whether it got its way
+//	NotApplied  it has not taken effect and never will; safe to send again
+//	Unknown     time ran out first; keep Outcome.ID and ask with Client.Cancel
+//
+// By default a write is settled: the client follows changes of leader, finds out
+// what became of attempts whose answers were lost, and tries again under the same
+// request ID until the write commits. With [Once] it stops at the first verdict.
+//
+// Methods that take a context block. Those named Start… return at once and call
+// back; they allocate nothing, and are for callers with very many requests.
+// Either way, requests that overlap in time are not ordered against each other.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// Options configures a Client. The zero value is good for most uses.
+type Options struct {
+	// Timeout bounds every request, retries included. The default is 10 s.
+	Timeout time.Duration
+
+	// MaxPending bounds the unfinished requests to each group. Any more finish
+	// at once, as [Overloaded]. The default is 65,536.
+	MaxPending int
+
+	// Connections is how many connections share the traffic to each node. The
+	// default is one. Each is opened when first needed, or by [Client.Connect].
+	Connections int
+
+	// SpreadReads shares reads among all of a group's replicas instead of sending
+	// them to its leader. They stay linearizable. It helps when one group is hot.
+	SpreadReads bool
+
+	TLS                *tls.Config // nil for plain TCP
+	Username, Password string      // used if Password is set
+
+	// Dial opens the connection to a node's address, below any TLS. The default is TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+
+	// Observe is told of every attempt, question and answer that concerns a request
+	// ID. It is called from many goroutines, and must neither block nor use the Client.
+	Observe func(Event)
+}
+
+// A Client talks to one cluster. It is safe for concurrent use, and one is enough
+// for a process. Each consensus group and each connection has a lock of its own;
+// nothing else is shared between requests.
+type Client struct {
+	opts            Options
+	seeds           []string
+	electionTimeout time.Duration
+	epoch           time.Time
+	groups          []*group
+	directory       atomic.Pointer[directory]
+	stale           chan struct{} // holds a token when the directory needs refreshing
+
+	ctx   context.Context // ends at Close
+	close context.CancelFunc
+}
+
+// Dial learns the cluster's layout from the first of addrs to answer.
+// The context bounds only this call.
+func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("no address to dial: give the RESP address of at least one node")
+	}
+	if o.Timeout < 0 || o.MaxPending < 0 || o.Connections < 0 {
+		return nil, errors.New("the options Timeout, MaxPending and Connections must not be negative")
+	}
+	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
+	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
+	o.Connections = cmp.Or(o.Connections, 1)
+
+	t, err := fetchTopology(ctx, addrs, &o)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		opts:            o,
+		seeds:           append([]string(nil), addrs...),
+		electionTimeout: time.Duration(t.ElectionTimeoutMS) * time.Millisecond,
+		epoch:           time.Now().Add(-time.Hour), // so that the zero Time is long ago
+		groups:          make([]*group, len(t.Groups)),
+		stale:           make(chan struct{}, 1),
+	}
+	c.ctx, c.close = context.WithCancel(context.Background())
+	for id, g := range t.Groups {
+		c.groups[id] = newGroup(c, cluster.GroupID(id), g.Members)
+	}
+	c.adopt(t)
+	go c.keepFresh()
+	return c, nil
+}
+
+// Connect opens every connection to every node that leads a group, so that the
+// first requests need not wait for them. Calling it is optional.
+func (c *Client) Connect(ctx context.Context) error {
+	var errs []error
+	seen := map[*node]bool{nil: true}
+	for _, g := range c.groups {
+		if n := c.directory.Load().byID[g.leader()]; !seen[n] {
+			seen[n] = true
+			errs = append(errs, n.connect(ctx))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Close finishes every pending request with what is known of it, and closes the
+// connections. Later requests finish at once with [ErrClosed].
+func (c *Client) Close() {
+	for _, g := range c.groups {
+		g.close()
+	}
+	c.close()
+}
+
+// Group returns the number of the consensus group that holds key.
+func (c *Client) Group(key []byte) int { return int(c.groupOf(cluster.Slot(key)).id) }
+
+func (c *Client) groupOf(slot int) *group { return c.groups[cluster.GroupOf(slot, len(c.groups))] }
+
+func (c *Client) now() settle.Time { return time.Since(c.epoch) }

@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// A node is a server that the client may connect to.
+type node struct {
+	client     *Client
+	id         cluster.NodeID
+	name, addr string
+	conns      []atomic.Pointer[conn]
+}
+
+// conn returns the node's i-th connection, and starts one if there is none.
+func (n *node) conn(i int) *conn {
+	for {
+		if c := n.conns[i].Load(); c != nil {
+			return c
+		}
+		c := &conn{node: n, place: &n.conns[i], opened: make(chan struct{}), flushing: true}
+		if c.place.CompareAndSwap(nil, c) {
+			go c.run()
+			return c
+		}
+	}
+}
+
+// send queues a command, and reports whether there was room for it.
+func (n *node) send(x exchange, encode func([]byte) []byte) bool {
+	if len(n.conns) == 1 || x.kind == locate {
+		return n.conn(0).send(x, encode)
+	}
+	return n.conn(rand.IntN(len(n.conns))).send(x, encode)
+}
+
+// connect opens all of n's connections, a few at a time to spare its listen queue.
+func (n *node) connect(ctx context.Context) error {
+	const window = 32
+	var opening []*conn
+	for i := 0; i < len(n.conns) || len(opening) > 0; opening = opening[1:] {
+		for ; i < len(n.conns) && len(opening) < window; i++ {
+			opening = append(opening, n.conn(i))
+		}
+		select {
+		case <-opening[0].opened:
+			if err := opening[0].openErr; err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// A conn is one tagged connection. Senders append to a buffer, which a goroutine
+// writes out for as long as there is anything in it; so the busier the
+// connection, the more commands share a system call.
+//
+// Invariants:
+//  1. Exchanges enter queued in the order of their commands in out, which is the
+//     order of their tags.
+//  2. Nothing is written before the handshake is over, so if that fails, every
+//     command is known to be unsent.
+//  3. Each exchange is answered or lost exactly once, by run's goroutine.
+type conn struct {
+	node    *node
+	place   *atomic.Pointer[conn]
+	opened  chan struct{} // closed once socket or openErr is set
+	socket  *socket
+	openErr error
+
+	mu       sync.Mutex
+	out      []byte
+	spare    []byte
+	queued   []exchange
+	flushing bool
+	dead     bool
+
+	awaited tagTable // run's own
+}
+
+const (
+	maxQueued  = 64 << 20  // bytes not yet written; beyond it, commands are unsent
+	keptBuffer = 512 << 10 // the largest buffer that is kept between uses
+)
+
+func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
+	c.mu.Lock()
+	if c.dead || len(c.out) > maxQueued {
+		c.mu.Unlock()
+		return false
+	}
+	c.out = encode(c.out)
+	c.queued = append(c.queued, x)
+	idle := !c.flushing
+	c.flushing = true
+	c.mu.Unlock()
+	if idle {
+		go c.flush()
+	}
+	return true
+}
+
+func (c *conn) flush() {
+	for {
+		c.mu.Lock()
+		batch := c.out
+		if c.flushing = len(batch) > 0; !c.flushing {
+			c.mu.Unlock()
+			return
+		}
+		c.out, c.spare = c.spare[:0], nil
+		if cap(batch) <= keptBuffer {
+			c.spare = batch
+		}
+		c.mu.Unlock()
+
+		if _, err := c.socket.Write(batch); err != nil {
+			return // the reader meets the same end, after any replies that did arrive
+		}
+	}
+}
+
+// run is the life of a connection.
+func (c *conn) run() {
+	client := c.node.client
+	rc := receiver{client: client, from: c.node.id}
+	ctx, cancel := context.WithTimeout(client.ctx, client.giveUpAfter())
+	c.socket, c.openErr = open(ctx, c.node.addr, &client.opts, true)
+	cancel()
+	close(c.opened)
+
+	cause := errUnsent
+	if c.openErr == nil {
+		stop := context.AfterFunc(client.ctx, func() { c.socket.Close() })
+		go c.flush()
+		cause = c.receive(&rc)
+		stop()
+		defer c.socket.Close() // last, because closing TLS can block
+	} else {
+		client.refreshSoon() // the node may have moved
+	}
+
+	c.place.Store(nil)
+	c.mu.Lock()
+	c.dead = true
+	c.mu.Unlock()
+	c.collect()
+	rc.now = client.now()
+	for x := range c.awaited.all() {
+		rc.lose(x, cause)
+	}
+}
+
+// collect takes over the exchanges that senders have queued.
+func (c *conn) collect() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.awaited.add(c.queued)
+	c.queued = c.queued[:0]
+}
+
+var errSilent = errors.New("the node has stopped answering on this connection")
+
+// receive handles replies until the connection is of no more use. The requests on
+// a silent one have long gone elsewhere; closing it frees their memory, and gets a
+// healed network a new connection sooner than TCP would revive the old.
+func (c *conn) receive(rc *receiver) error {
+	for owed := false; ; owed = c.awaited.len() > 0 {
+		c.socket.SetReadDeadline(time.Now().Add(rc.client.giveUpAfter()))
+		before := c.socket.received
+		if err := c.receiveUntilDeadline(rc); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if c.collect(); owed && c.socket.received == before || c.awaited.len() > maxAwaited {
+			return errSilent
+		}
+	}
+}
+
+func (c *conn) receiveUntilDeadline(rc *receiver) error {
+	for clocked := int64(-1); ; {
+		r, err := c.socket.next()
+		if err != nil {
+			return err
+		}
+		if clocked != c.socket.received {
+			clocked, rc.now = c.socket.received, rc.client.now()
+		}
+		if r.Next().Kind == '>' {
+			rc.push(r)
+			continue
+		}
+		tag := r.Next().N
+		if c.awaited.beyond(tag) {
+			c.collect()
+		}
+		x := c.awaited.find(tag)
+		if x == nil {
+			return errMalformed
+		}
+		if err := rc.reply(x, r); err != nil {
+			return err
+		}
+		c.awaited.remove(x)
+	}
+}
+
+// giveUpAfter is how long a connection may take to open, or to say anything that it owes.
+func (c *Client) giveUpAfter() time.Duration { return max(10*c.electionTimeout, 2*time.Second) }

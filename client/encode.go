@@ -1,0 +1,60 @@
+package client
+
+import (
+	"encoding/hex"
+	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+func appendCommand(dst []byte, words ...string) []byte {
+	dst = resp.AppendArray(dst, len(words))
+	for _, w := range words {
+		dst = resp.AppendBulk(dst, w)
+	}
+	return dst
+}
+
+func appendRequest(dst []byte, r *request, fence uint64) []byte {
+	switch {
+	case r.Kind != settle.Write:
+		dst = resp.AppendArray(dst, r.Data.words)
+	case fence == 0:
+		dst = resp.AppendArray(dst, 2+r.Data.words)
+		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
+	default:
+		dst = resp.AppendArray(dst, 5+r.Data.words)
+		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
+		dst = appendTerm(resp.AppendBulk(dst, "FAILFAST"), fence)
+	}
+	return append(dst, r.Data.body...)
+}
+
+// appendFate asks about IDs of any of a group's slots under one key: outcomes are
+// kept by group, and the key serves only to name it.
+func appendFate(dst []byte, key string, term uint64, ids []ID) []byte {
+	dst = resp.AppendArray(dst, 4+len(ids))
+	dst = resp.AppendBulk(resp.AppendBulk(dst, "FATE"), key)
+	dst = appendTerm(dst, term)
+	for _, id := range ids {
+		dst = appendID(dst, id)
+	}
+	return dst
+}
+
+func appendTerm(dst []byte, term uint64) []byte {
+	var digits [20]byte
+	return resp.AppendBulk(resp.AppendBulk(dst, "TERM"), strconv.AppendUint(digits[:0], term, 10))
+}
+
+// appendID is ID.String without the allocation.
+func appendID(dst []byte, id ID) []byte {
+	text := [36]byte{8: '-', 13: '-', 18: '-', 23: '-'}
+	hex.Encode(text[:], id[:4])
+	hex.Encode(text[9:], id[4:6])
+	hex.Encode(text[14:], id[6:8])
+	hex.Encode(text[19:], id[8:10])
+	hex.Encode(text[24:], id[10:])
+	return resp.AppendBulk(dst, text[:])
+}

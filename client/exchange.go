@@ -1,0 +1,171 @@
+package client
+
+import (
+	"iter"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// An exchange is a command that awaits its reply on a connection.
+type exchange struct {
+	group     *group
+	kind      settle.Kind
+	versioned bool  // Read
+	items     int32 // Read: how many to expect
+	ticket    settle.Ticket
+	id        ID
+	question  *question // Fate, instead of ticket and id
+}
+
+// locate is the kind of an exchange that serves no request.
+const locate settle.Kind = 0
+
+type question struct {
+	ids     []ID
+	tickets []settle.Ticket
+}
+
+// tickets yields whatever waits for x.
+func (x *exchange) tickets() iter.Seq2[settle.Ticket, ID] {
+	return func(yield func(settle.Ticket, ID) bool) {
+		if x.question != nil {
+			for i, t := range x.question.tickets {
+				if !yield(t, x.question.ids[i]) {
+					return
+				}
+			}
+		} else if x.kind != locate {
+			yield(x.ticket, x.id)
+		}
+	}
+}
+
+// A receiver turns one connection's replies into events.
+type receiver struct {
+	client *Client
+	from   cluster.NodeID
+	now    settle.Time
+	items  []Item
+}
+
+func (rc *receiver) reply(x *exchange, r resp.Reply) error {
+	switch x.kind {
+	case settle.Read:
+		return rc.read(x, r)
+	case settle.Fate:
+		return rc.fates(x, r)
+	case locate:
+		rc.location(x.group, r)
+		return nil
+	}
+	a, err := decodeAnswer(&r)
+	if err == nil {
+		rc.answer(x, x.ticket, x.id, a)
+	}
+	return err
+}
+
+func (rc *receiver) answer(x *exchange, t settle.Ticket, id ID, a answer) {
+	g := x.group
+	if x.kind != settle.Read && rc.client.opts.Observe != nil {
+		g.observe(Answered, t, id, 0, publish(id, a.Outcome, a.err))
+	}
+	g.lock(rc.now, a.err)
+	switch {
+	case a.Status == 0:
+		g.logic.Rejected(g.now, t)
+	case a.err == errUnsent:
+		g.logic.Unsent(g.now, t)
+	default:
+		g.logic.Answer(g.now, t, a.Outcome, a.retryAfter)
+	}
+	g.unlock(nil)
+}
+
+// answerAll gives one answer to everything that waits for x.
+func (rc *receiver) answerAll(x *exchange, a answer) {
+	for t, id := range x.tickets() {
+		rc.answer(x, t, id, a)
+	}
+}
+
+// lose reports that x will get no reply.
+func (rc *receiver) lose(x *exchange, cause error) {
+	a := answer{err: cause}
+	a.Status = Unknown
+	rc.answerAll(x, a)
+}
+
+func (rc *receiver) fates(x *exchange, r resp.Reply) error {
+	if head := r.Next(); head.IsError() {
+		rc.answerAll(x, errorAnswer(ServerError(head.Text)))
+		return nil
+	} else if int(head.N) != len(x.question.ids) {
+		return errMalformed
+	}
+	for t, id := range x.tickets() {
+		a, err := decodeAnswer(&r)
+		if err != nil {
+			return err
+		}
+		rc.answer(x, t, id, a)
+	}
+	return nil
+}
+
+func (rc *receiver) read(x *exchange, r resp.Reply) error {
+	head := r.Next()
+	if head.IsError() {
+		rc.answerAll(x, errorAnswer(ServerError(head.Text)))
+		return nil
+	}
+	if rc.items = decodeItems(rc.items[:0], head, &r, x.versioned); len(rc.items) != int(x.items) {
+		return errMalformed
+	}
+	g := x.group
+	g.lock(rc.now, nil)
+	g.logic.Served(g.now, x.ticket)
+	g.unlock(rc.items)
+	return nil
+}
+
+// location takes a reply to LOCATE. An error reply reads as "no leader".
+func (rc *receiver) location(g *group, r resp.Reply) {
+	r.Next()
+	r.Next() // the group
+	term := uint64(r.Next().N)
+	leader := rc.client.nodeAt(r.Next().Text)
+	var replicas []cluster.NodeID
+	for range r.Next().N {
+		if id := rc.client.nodeAt(r.Next().Text); id != 0 {
+			replicas = append(replicas, id)
+		}
+	}
+
+	g.lock(rc.now, nil)
+	g.logic.Leader(g.now, rc.from, term, leader)
+	if known, _ := g.logic.Route(); leader != 0 && term == known {
+		g.logic.Replicas(g.now, replicas)
+	}
+	g.unlock(nil)
+}
+
+// push takes a message that answers no command, without its head.
+func (rc *receiver) push(r resp.Reply) {
+	switch c := rc.client; string(r.Next().Text) {
+	case "leader":
+		id, term, leader := uint64(r.Next().N), uint64(r.Next().N), cluster.NodeID(r.Next().N)
+		if id < uint64(len(c.groups)) {
+			g := c.groups[id]
+			g.lock(rc.now, nil)
+			g.logic.Leader(g.now, rc.from, term, leader)
+			g.unlock(nil)
+		}
+	case "map":
+		if uint64(r.Next().N) > c.directory.Load().version {
+			c.refreshSoon()
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// An Outcome is what became of a write. It is not an error, and has no "success"
+// that could be tested for with != nil: switch on its Status.
+type Outcome struct {
+	Status   Status
+	ID       ID
+	Position Position // if Committed
+	Result   Result   // if Committed: the command's own reply
+	Reason   Reason   // if NotApplied, unless Err says why
+
+	// Term goes with Unknown. If it is not zero, [Client.Fate] can tell the rest
+	// without writing anything. [Client.Cancel] always can.
+	Term uint64
+
+	// Err is detail for a log, or nil: what cut the request short, or the error
+	// that a committed command returned instead of changing anything. It never
+	// alters what Status promises.
+	Err error
+
+	Attempts     int           // how often the write was sent
+	FirstVerdict time.Duration // from the start until an attempt was first committed or not applied
+}
+
+// Won reports whether the write is committed and its conditions held: the seat
+// was held, confirmed or released. A hold on a taken seat is Committed, but lost.
+func (o Outcome) Won() bool {
+	return o.Status == Committed && (o.Result.Kind == outcome.OK || o.Result.Kind == outcome.Integer && o.Result.N != 0)
+}
+
+func (o Outcome) String() string {
+	s := o.Status.String()
+	if o.Status == Committed {
+		s += " at " + o.Position.String()
+	} else if o.Reason != 0 {
+		s += fmt.Sprintf(" (%v)", o.Reason)
+	}
+	if o.Err != nil {
+		s += ": " + o.Err.Error()
+	}
+	return s
+}
+
+// Status is the kind of an Outcome.
+type Status = outcome.Status
+
+// The three outcomes of a write, and a fourth that only [Client.Fate] gives.
+const (
+	Committed  = outcome.Committed  // in the log, and durable on a majority
+	NotApplied = outcome.NotApplied // no attempt so far has taken effect or ever will
+	Unknown    = outcome.Unknown    // it may have taken effect, or may yet
+	Open       = outcome.Open       // the term is not over, and the ID is not in the log
+)
+
+// A Reason says why a write was not applied.
+type Reason = outcome.Reason
+
+// After any reason but Cancelled, the same ID may be sent again.
+const (
+	TermClosed = outcome.TermClosed // the leader was replaced before the write committed
+	NoLeader   = outcome.NoLeader   // no leader was known, or no node could be reached
+	Overloaded = outcome.Overloaded // a queue was full, in the cluster or in this client
+	Cancelled  = outcome.Cancelled  // the ID is void for good
+)
+
+// A Position is a write's place in the log: its Group, Term, Index and Offset.
+type Position = outcome.Position
+
+// A Result is a committed write's reply. For Incr and Del, the number is in N.
+type Result = outcome.Result
+
+// An ID names a request, which takes effect at most once however often it is
+// sent. It is a UUIDv7. The cluster remembers its outcome for the retention
+// period, counted from the ID's date, so make an ID shortly before using it.
+type ID = outcome.ID
+
+// NewID returns an ID that has never been used.
+func NewID() ID { return newID(time.Now()) }
+
+func newID(now time.Time) ID { return outcome.NewID(now.UnixMilli(), rand.Uint64(), rand.Uint64()) }
+
+// ParseID reads the text form of an ID.
+func ParseID(text string) (ID, error) { return outcome.ParseID([]byte(text)) }
+
+// Errors that a read may return, or that Outcome.Err may hold, besides a
+// context's error and a [ServerError].
+var (
+	ErrTimeout    = errors.New("no answer within the client's timeout; a majority of the key's group may be out of reach")
+	ErrClosed     = errors.New("the client is closed")
+	ErrOverloaded = errors.New("too many requests are pending for the key's group; slow down, or raise MaxPending")
+	ErrCrossSlot  = errors.New("the keys of one command must share a slot; give them a common {tag}")
+	ErrLimit      = errors.New("a command takes 1 to 1,024 keys of up to 1 KiB, values of up to 1 MiB, and 4 MiB in all")
+	ErrExpired    = errors.New("the request ID is older than the cluster remembers; read the key to learn where things stand")
+	ErrIDReused   = errors.New("the request ID belongs to a different command; give each request an ID of its own")
+	ErrIDAhead    = errors.New("the request ID is dated in the future; check the clock of the machine that made it")
+
+	errUnsent = errors.New("not sent: there is no usable connection to the node")
+)
+
+// A ServerError is an error reply, as the node worded it.
+type ServerError string
+
+func (e ServerError) Error() string { return string(e) }
+
+// Code returns the error's first word, such as ERR or NOPERM.
+func (e ServerError) Code() string {
+	code, _, _ := strings.Cut(string(e), " ")
+	return code
+}
+
+// publish puts a node's answer in the caller's terms. An ID that the cluster
+// would not judge leaves the write unknown.
+func publish(id ID, o outcome.Outcome, err error) Outcome {
+	switch o.Status {
+	case outcome.Expired:
+		o.Status, err = Unknown, ErrExpired
+	case outcome.Reused:
+		o.Status, err = Unknown, ErrIDReused
+	case outcome.Ahead:
+		o.Status, err = Unknown, ErrIDAhead
+	}
+	return Outcome{Status: o.Status, ID: id, Position: o.Position, Result: o.Result, Reason: o.Reason, Err: err}
+}
+
+// An Event is one step in the life of a request ID, for [Options.Observe].
+type Event struct {
+	Kind     EventKind
+	ID       ID
+	Group    int
+	Exchange uint64  // with Group, pairs an answer with what it answers
+	Node     string  // the node's name
+	Term     uint64  // Attempted: the fence, or zero without FAILFAST. Asked: the term in question
+	Answer   Outcome // Answered: what that node said. Unknown if the connection was lost
+}
+
+// EventKind is the kind of an Event.
+type EventKind uint8
+
+// The kinds of Event. A silent node never causes an Answered.
+const (
+	Attempted EventKind = iota + 1 // REQ or CANCEL
+	Asked                          // FATE
+	Answered
+)

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"github.com/tallyhoe/verdict/internal/resp"
+)
+
+// A socket is a connection to a node, read a reply at a time.
+type socket struct {
+	net.Conn
+	buf      []byte
+	unread   []byte // the end of what buf holds
+	received int64  // bytes, in all
+	filled   bool   // the latest read had no room to spare
+}
+
+// The read buffer starts small, for a process with thousands of quiet
+// connections, and grows while reads fill it.
+const (
+	leastReadBuffer = 2 << 10
+	ampleReadBuffer = 256 << 10
+)
+
+// next returns the next reply or push, which is valid until the next call.
+func (s *socket) next() (resp.Reply, error) {
+	for {
+		n, err := resp.ReplySize(s.unread)
+		if n > 0 {
+			reply := s.unread[:n]
+			s.unread = s.unread[n:]
+			return reply, nil
+		}
+		if err == nil {
+			err = s.fill()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *socket) fill() error {
+	held := len(s.unread)
+	switch {
+	case held == len(s.buf) || s.filled && len(s.buf) < ampleReadBuffer:
+		s.buf = make([]byte, max(2*len(s.buf), leastReadBuffer))
+	case held == 0 && len(s.buf) > ampleReadBuffer:
+		s.buf = make([]byte, ampleReadBuffer)
+	}
+	copy(s.buf, s.unread)
+	n, err := s.Read(s.buf[held:])
+	s.unread, s.filled = s.buf[:held+n], held+n == len(s.buf)
+	s.received += int64(n)
+	if n > 0 {
+		return nil
+	}
+	return err
+}
+
+// open connects to a node and introduces the client.
+func open(ctx context.Context, addr string, o *Options, tagged bool) (*socket, error) {
+	nc, err := dial(ctx, addr, o)
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach a node at %s: %w", addr, err)
+	}
+	greeting := [][]string{{"HELLO", "3"}}
+	if o.Password != "" {
+		greeting[0] = append(greeting[0], "AUTH", cmp.Or(o.Username, "default"), o.Password)
+	}
+	if tagged {
+		greeting = append(greeting, []string{"CLIENT", "TAGGED"})
+	}
+	s := &socket{Conn: nc}
+	if _, err := s.converse(ctx, greeting...); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("greeting the node at %s: %w", addr, err)
+	}
+	return s, nil
+}
+
+func dial(ctx context.Context, addr string, o *Options) (nc net.Conn, err error) {
+	if o.Dial != nil {
+		nc, err = o.Dial(ctx, addr)
+	} else {
+		nc, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	if err != nil || o.TLS == nil {
+		return nc, err
+	}
+	config := o.TLS
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return tls.Client(nc, config), nil
+}
+
+// converse sends commands together, and returns the first token of the last reply.
+// If ctx ends, it closes the socket.
+func (s *socket) converse(ctx context.Context, commands ...[]string) (last resp.Token, err error) {
+	stop := context.AfterFunc(ctx, func() { s.Close() })
+	defer func() {
+		if !stop() {
+			err = ctx.Err()
+		}
+	}()
+	var out []byte
+	for _, words := range commands {
+		out = appendCommand(out, words...)
+	}
+	if _, err := s.Write(out); err != nil {
+		return last, err
+	}
+	for range commands {
+		reply, err := s.next()
+		if err != nil {
+			return last, err
+		}
+		if last = reply.Next(); last.IsError() {
+			return last, ServerError(last.Text)
+		}
+	}
+	return last, nil
+}
+
+// call sends one command on a connection of its own, and returns its string reply.
+func call(ctx context.Context, addr string, o *Options, words ...string) ([]byte, error) {
+	s, err := open(ctx, addr, o, false)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	reply, err := s.converse(ctx, words)
+	if _, said := err.(ServerError); err != nil && !said {
+		return nil, fmt.Errorf("waiting for the node at %s: %w", addr, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(reply.Text), nil
+}
+
+// Admin sends an administrative verb, with a JSON argument or nil, to the one node
+// at addr, and returns its JSON reply. The node need not belong to a cluster yet.
+// Of the options, only Dial, TLS and the credentials apply. A refusal is a [ServerError].
+func Admin(ctx context.Context, addr string, o Options, verb string, arg []byte) ([]byte, error) {
+	if arg == nil {
+		return call(ctx, addr, &o, "VERDICT", verb)
+	}
+	return call(ctx, addr, &o, "VERDICT", verb, string(arg))
+}

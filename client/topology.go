@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// A topology is the reply to TOPOLOGY.
+type topology struct {
+	cluster.Map
+	ElectionTimeoutMS int64 `json:"election_timeout_ms"`
+}
+
+// A directory lists the cluster's nodes. It is immutable.
+type directory struct {
+	cluster string
+	version uint64
+	byID    map[cluster.NodeID]*node
+	byAddr  map[string]*node
+}
+
+// fetchTopology asks addrs in order until one answers. It does not wait long
+// for one before it also tries the next, since a paused node never says no.
+func fetchTopology(ctx context.Context, addrs []string, o *Options) (*topology, error) {
+	const headStart = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+
+	type result struct {
+		*topology
+		err error
+	}
+	results := make(chan result, len(addrs))
+	var errs []error
+	for asked := 0; len(errs) < len(addrs); {
+		var impatient <-chan time.Time
+		if asked < len(addrs) && ctx.Err() == nil {
+			go func(addr string) {
+				t, err := askTopology(ctx, addr, o)
+				results <- result{t, err}
+			}(addrs[asked])
+			asked++
+			impatient = time.After(headStart)
+		} else if len(errs) == asked {
+			break
+		}
+		select {
+		case <-impatient:
+		case r := <-results:
+			if r.err == nil {
+				return r.topology, nil
+			}
+			errs = append(errs, r.err)
+		}
+	}
+	if len(errs) == 0 {
+		return nil, ctx.Err()
+	}
+	return nil, errors.Join(errs...)
+}
+
+func askTopology(ctx context.Context, addr string, o *Options) (*topology, error) {
+	text, err := call(ctx, addr, o, "TOPOLOGY")
+	if err != nil {
+		return nil, err
+	}
+	t := new(topology)
+	empty := func(g cluster.Group) bool { return g.Members.Size() == 0 }
+	if json.Unmarshal(text, t) != nil || t.ElectionTimeoutMS <= 0 ||
+		len(t.Groups) == 0 || len(t.Groups) > cluster.Slots || slices.ContainsFunc(t.Groups, empty) {
+		return nil, fmt.Errorf("the topology from %s: %w", addr, errMalformed)
+	}
+	return t, nil
+}
+
+// adopt takes whatever is news in t. Calls do not overlap.
+func (c *Client) adopt(t *topology) {
+	old := c.directory.Load()
+	if old != nil && (t.Cluster != old.cluster || len(t.Groups) != len(c.groups)) {
+		return
+	}
+	if old == nil || t.Version >= old.version {
+		c.directory.Store(c.newDirectory(t, old))
+	}
+	for id, record := range t.Groups {
+		g := c.groups[id]
+		g.lock(c.now(), nil)
+		g.logic.Leader(g.now, 0, record.Term, record.Leader)
+		if record.Members.Epoch > g.epoch {
+			g.epoch = record.Members.Epoch
+			g.logic.Replicas(g.now, voters(record.Members))
+		}
+		g.unlock(nil)
+	}
+}
+
+// newDirectory lists t's nodes, keeping the connections to those that have not moved.
+func (c *Client) newDirectory(t *topology, old *directory) *directory {
+	d := &directory{t.Cluster, t.Version, map[cluster.NodeID]*node{}, map[string]*node{}}
+	for _, record := range t.Nodes {
+		var n *node
+		if old != nil {
+			n = old.byID[record.ID]
+		}
+		if n == nil || n.addr != record.Addr {
+			n = &node{c, record.ID, record.Name, record.Addr, make([]atomic.Pointer[conn], c.opts.Connections)}
+		}
+		d.byID[n.id], d.byAddr[n.addr] = n, n
+	}
+	return d
+}
+
+func voters(members cluster.Members) (nodes []cluster.NodeID) {
+	for m := range members.Voters() {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
+
+// nodeAt returns the node with an address, or zero.
+func (c *Client) nodeAt(addr []byte) cluster.NodeID {
+	if n := c.directory.Load().byAddr[string(addr)]; n != nil {
+		return n.id
+	}
+	if len(addr) > 0 {
+		c.refreshSoon()
+	}
+	return 0
+}
+
+func (c *Client) refreshSoon() {
+	select {
+	case c.stale <- struct{}{}:
+	default:
+	}
+}
+
+// keepFresh fetches the topology when it seems out of date. A large cluster's is
+// large, and no failover waits for it, so it rests between fetches.
+func (c *Client) keepFresh() {
+	for {
+		select {
+		case <-c.stale:
+		case <-c.ctx.Done():
+			return
+		}
+		if t, err := fetchTopology(c.ctx, c.informants(), &c.opts); err == nil {
+			c.adopt(t)
+		}
+		select {
+		case <-time.After(5 * c.electionTimeout):
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// informants picks a few nodes to ask for the topology, and then the seeds.
+func (c *Client) informants() []string {
+	const few = 5
+	var addrs []string
+	for addr := range c.directory.Load().byAddr {
+		addrs = append(addrs, addr)
+	}
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return append(addrs[:min(few, len(addrs))], c.seeds...)
+}

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// A WriteOption changes how one write is made.
+type WriteOption struct {
+	once, fresh bool
+	id          ID
+}
+
+// Once finishes the write at its first verdict, so that the caller decides whether
+// to try again after NotApplied. If the answer is lost, the client still finds it.
+func Once() WriteOption { return WriteOption{once: true} }
+
+// WithID makes the write under an ID that may have been sent before, by anyone:
+// the way to resume after Unknown, or after a crash. Since an earlier attempt may
+// be open, the write is NotApplied only if the ID has been cancelled.
+func WithID(id ID) WriteOption { return WriteOption{id: id} }
+
+// WithFreshID makes the write under the caller's ID. The caller vouches that the
+// ID is new, or that its last outcome was NotApplied, and that nobody else is
+// sending it. If that is untrue, a NotApplied may be untrue too.
+func WithFreshID(id ID) WriteOption { return WriteOption{id: id, fresh: true} }
+
+// Hold takes seat for token, if it is free, until ttl has passed.
+func (c *Client) Hold(ctx context.Context, seat, token string, ttl time.Duration, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).Hold([]byte(seat), []byte(token), ttl), opts...)
+}
+
+// HoldAll takes all of seats, or none if any is taken. They must share a {tag}.
+func (c *Client) HoldAll(ctx context.Context, seats []string, token string, ttl time.Duration, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).HoldAll(asBytes(seats), []byte(token), ttl), opts...)
+}
+
+// Confirm replaces token's hold on seat with sold, which does not expire.
+func (c *Client) Confirm(ctx context.Context, seat, token, sold string, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).Confirm([]byte(seat), []byte(token), []byte(sold)), opts...)
+}
+
+// Release frees seat, if token holds it.
+func (c *Client) Release(ctx context.Context, seat, token string, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).Release([]byte(seat), []byte(token)), opts...)
+}
+
+// Set stores value under key, for ttl if that is not zero.
+func (c *Client) Set(ctx context.Context, key, value string, ttl time.Duration, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).Set([]byte(key), []byte(value), ttl), opts...)
+}
+
+// Del removes key. Result.N is the number of keys removed.
+func (c *Client) Del(ctx context.Context, key string, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).Del([]byte(key)), opts...)
+}
+
+// Incr adds to the integer under key. Result.N is the sum.
+func (c *Client) Incr(ctx context.Context, key string, by int64, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).Incr([]byte(key), by), opts...)
+}
+
+// Txn applies all of the effects if all of the conditions hold, or else none.
+func (c *Client) Txn(ctx context.Context, conditions []Condition, effects []Effect, opts ...WriteOption) Outcome {
+	return c.Do(ctx, new(Command).Txn(conditions, effects), opts...)
+}
+
+// Do makes a write and waits for its outcome. If ctx ends first, the outcome is
+// Unknown, or NotApplied if no attempt is open at that moment.
+func (c *Client) Do(ctx context.Context, cmd *Command, opts ...WriteOption) Outcome {
+	return await(ctx, func(refuse error, done func(Outcome)) handle {
+		return c.startWrite(cmd, refuse, done, opts)
+	})
+}
+
+// Start makes a write, and calls done exactly once with its outcome, perhaps before
+// Start returns. done runs on a goroutine that serves other requests: it may start
+// more of them, but must not block.
+func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
+	c.startWrite(cmd, nil, done, opts)
+}
+
+// startWrite submits cmd, unless refuse is a reason not to.
+func (c *Client) startWrite(cmd *Command, refuse error, done func(Outcome), opts []WriteOption) handle {
+	var o WriteOption
+	for _, opt := range opts {
+		if o.once = o.once || opt.once; !opt.id.IsZero() {
+			o.id, o.fresh = opt.id, opt.fresh
+		}
+	}
+	now := time.Now()
+	if o.id.IsZero() {
+		o.id, o.fresh = newID(now), true
+	}
+	if refuse == nil {
+		refuse = cmd.check()
+	}
+	return c.groupOf(cmd.slot).submit(now.Sub(c.epoch), refuse, func(r *request) {
+		r.Kind, r.ID, r.Fresh, r.Once = settle.Write, o.id, o.fresh, o.once
+		r.Data = job{body: append(r.Data.body[:0], cmd.body...), words: cmd.n, wrote: done}
+	})
+}
+
+// Cancel decides a write for good: Committed if it had taken effect, and otherwise
+// NotApplied, after which the ID is void. It needs only the ID and one of the
+// write's keys, so it serves a gateway that has restarted.
+func (c *Client) Cancel(ctx context.Context, key string, id ID) Outcome {
+	return c.about(ctx, settle.Cancel, key, id, 0)
+}
+
+// Fate tells what became of the attempts under id that were fenced to term or an
+// earlier one, without writing anything. It gives Open if that term is not over
+// and the write has not arrived; then resend it [WithID], or [Client.Cancel] it.
+// A term of zero means that none bounds the attempts, so a write that is neither
+// committed nor cancelled is Open.
+func (c *Client) Fate(ctx context.Context, key string, id ID, term uint64) Outcome {
+	return c.about(ctx, settle.Fate, key, id, term)
+}
+
+func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID, term uint64) Outcome {
+	return await(ctx, func(refuse error, done func(Outcome)) handle {
+		cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())
+		return c.groupOf(cluster.Slot([]byte(key))).submit(c.now(), refuse, func(r *request) {
+			r.Kind, r.ID, r.Term = kind, id, term
+			r.Data = job{body: cmd.body, words: cmd.n, wrote: done}
+		})
+	})
+}
+
+// await starts a request and waits for it, abandoning it if ctx ends first.
+func await[T any](ctx context.Context, start func(refuse error, done func(T)) handle) T {
+	result := make(chan T, 1)
+	h := start(ctx.Err(), func(v T) { result <- v })
+	select {
+	case v := <-result:
+		return v
+	case <-ctx.Done():
+		h.abandon(ctx.Err())
+		return <-result
+	}
+}
+
+func asBytes(keys []string) [][]byte {
+	b := make([][]byte, len(keys))
+	for i, key := range keys {
+		b[i] = []byte(key)
+	}
+	return b
+}
