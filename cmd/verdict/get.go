@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "get KEY",
+		Short: "Read a key",
+		Long:  "Read a key, linearizably. An absent key prints (nil).",
+		Args:  cobra.ExactArgs(1),
+	}
+	r := newRemote(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := r.dial(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		item, err := c.GetV(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		value := string(item.Value)
+		if r.json {
+			report := struct {
+				Key     string  `json:"key"`
+				Value   *string `json:"value"`
+				Version uint64  `json:"version,omitempty"`
+				TTL     int64   `json:"ttl_ms,omitempty"`
+			}{Key: args[0], Version: item.Version, TTL: item.TTL.Milliseconds()}
+			if item.Found {
+				report.Value = &value
+			}
+			return printJSON(cmd.OutOrStdout(), report)
+		}
+		if !item.Found {
+			value = "(nil)"
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), value)
+		return err
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+const (
+	exitNotApplied exitCode = 3
+	exitUnknown    exitCode = 4
+
+	exitHelp = "The exit status is 0 for committed (even if a condition failed), 3 for not-applied\nand 4 for unknown."
+)
+
+// A writer holds the flags of the commands that write a key.
+type writer struct {
+	*remote
+	id   string
+	once bool
+}
+
+func newWriter(cmd *cobra.Command) *writer {
+	w := &writer{remote: newRemote(cmd)}
+	cmd.Flags().StringVar(&w.id, "id", "", "request `ID` of an earlier try; the write takes effect at most once")
+	cmd.Flags().BoolVar(&w.once, "once", false, "stop at the first verdict instead of retrying after not-applied")
+	return w
+}
+
+func (w *writer) run(cmd *cobra.Command, key string, write *client.Command) error {
+	var opts []client.WriteOption
+	if w.once {
+		opts = append(opts, client.Once())
+	}
+	if cmd.Flags().Changed("id") {
+		id, err := client.ParseID(w.id)
+		if err != nil {
+			return fmt.Errorf("--id: %w", err)
+		}
+		opts = append(opts, client.WithID(id))
+	}
+	return w.decide(cmd, key, func(c *client.Client) client.Outcome { return c.Do(cmd.Context(), write, opts...) })
+}
+
+// decide prints the outcome that ask obtains, and turns it into an exit status.
+func (r *remote) decide(cmd *cobra.Command, key string, ask func(*client.Client) client.Outcome) error {
+	c, err := r.dial(cmd.Context())
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+
+	o := ask(c)
+	if r.json {
+		err = printJSON(cmd.OutOrStdout(), reportOutcome(o))
+	} else {
+		printOutcome(cmd.OutOrStdout(), key, o)
+	}
+	switch o.Status {
+	case client.Committed:
+		return err
+	case client.NotApplied:
+		return exitNotApplied
+	}
+	return exitUnknown
+}
+
+func printOutcome(w io.Writer, key string, o client.Outcome) {
+	fmt.Fprintln(w, o)
+	if o.Status == client.Committed && o.Err == nil {
+		if result := resultOf(o); result != nil {
+			fmt.Fprintln(w, "result:", result)
+		} else {
+			fmt.Fprintln(w, "result: (nil), the condition did not hold")
+		}
+	}
+	fmt.Fprintln(w, "id:", o.ID)
+	if o.Status == client.Open || o.Status == client.Unknown && o.Err != client.ErrExpired && o.Err != client.ErrIDReused {
+		fmt.Fprintf(w, "to decide it: verdict cancel %q %v\n", key, o.ID)
+	}
+}
+
+type outcomeReport struct {
+	Outcome  string           `json:"outcome"`
+	ID       client.ID        `json:"id"`
+	Position *client.Position `json:"position,omitempty"`
+	Result   *any             `json:"result,omitempty"` // "OK", a number, or null if a condition failed
+	Reason   string           `json:"reason,omitempty"`
+	Term     uint64           `json:"term,omitempty"`
+	Error    string           `json:"error,omitempty"`
+}
+
+func reportOutcome(o client.Outcome) outcomeReport {
+	report := outcomeReport{Outcome: o.Status.String(), ID: o.ID, Reason: o.Reason.String(), Term: o.Term}
+	if o.Status == client.Committed {
+		report.Position, report.Result = &o.Position, new(resultOf(o))
+	}
+	if o.Err != nil {
+		report.Error = o.Err.Error()
+	}
+	return report
+}
+
+func resultOf(o client.Outcome) any {
+	switch o.Result.Kind {
+	case outcome.OK:
+		return "OK"
+	case outcome.Integer:
+		return o.Result.N
+	}
+	return nil
+}
