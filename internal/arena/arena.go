@@ -1,14 +1,116 @@
-// Package arena supplies memory for state machines.
+// Package arena supplies state machines with memory from outside the Go heap.
+//
+// There the collector neither scans it nor doubles it, and it can lie in huge
+// pages. Those matter to failover: Linux frees a killed process's memory before
+// it closes its sockets, so the time that takes is time in which no peer knows.
 package arena
 
-// Memory is a kv.Memory that is safe for concurrent use. The zero value is ready to use.
-type Memory struct{}
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"unsafe"
+)
+
+const (
+	regionSize = 32 << 20
+	hugePage   = 2 << 20
+	cacheLine  = 64
+
+	// Smaller blocks come from the Go heap. Only nearly empty structures ask
+	// for them, and they would splinter the regions.
+	minBlock = 2 << 10
+)
+
+// Memory is a kv.Memory that is safe for concurrent use. A process needs one.
+// The zero value is ready, and maps nothing until it is needed.
+//
+// A block takes the first gap that fits in the oldest region that has one. That
+// packs blocks together, and lets the newest regions drain when use falls.
+//
+//  1. At most one region is empty.
+//  2. Regions ask for huge pages, except the first: a process that holds little
+//     pays only for the small pages that it touches.
+type Memory struct {
+	mu        sync.Mutex
+	byAge     []*region
+	byAddress []*region
+}
 
 // New returns an empty Memory.
 func New() *Memory { return new(Memory) }
 
-// Alloc returns n zero bytes.
-func (m *Memory) Alloc(n int) []byte { return make([]byte, n) }
+// Alloc returns n zero bytes. Like make, it panics if the system has none.
+func (m *Memory) Alloc(n int) []byte {
+	if n < minBlock {
+		return make([]byte, n)
+	}
+	block, dirty := m.take(roundUp(n, cacheLine))
+	clear(block[:dirty])
+	return block[:n:n]
+}
 
-// Free takes back a block.
-func (m *Memory) Free(block []byte) {}
+func (m *Memory) take(size int) (block []byte, dirty int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.byAge {
+		if block, dirty = r.take(size); block != nil {
+			return block, dirty
+		}
+	}
+	r := newRegion(max(regionSize, roundUp(size, hugePage)), len(m.byAge) > 0)
+	i, _ := m.search(address(r.data))
+	m.byAge, m.byAddress = append(m.byAge, r), slices.Insert(m.byAddress, i, r)
+	return r.take(size)
+}
+
+// Free takes back a block, exactly as Alloc returned it.
+func (m *Memory) Free(block []byte) {
+	if len(block) < minBlock {
+		return
+	}
+	if surplus := m.give(address(block), roundUp(len(block), cacheLine)); surplus != nil {
+		surplus.unmap()
+	}
+}
+
+// give returns a region that is no longer wanted, or nil.
+func (m *Memory) give(at uintptr, size int) (surplus *region) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	i, exact := m.search(at)
+	if !exact {
+		i--
+	}
+	r := m.byAddress[i]
+	if r.give(int(at-address(r.data)), size); !r.empty() {
+		return nil
+	}
+	for _, surplus := range m.byAge[slices.IndexFunc(m.byAge, (*region).empty)+1:] {
+		if surplus.empty() {
+			is := func(r *region) bool { return r == surplus }
+			m.byAge, m.byAddress = slices.DeleteFunc(m.byAge, is), slices.DeleteFunc(m.byAddress, is)
+			return surplus
+		}
+	}
+	return nil
+}
+
+func (m *Memory) search(at uintptr) (int, bool) {
+	return slices.BinarySearchFunc(m.byAddress, at, func(r *region, at uintptr) int { return cmp.Compare(address(r.data), at) })
+}
+
+// Footprint returns how many bytes of its regions m has ever handed out, and
+// so about how many are resident.
+func (m *Memory) Footprint() (bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.byAge {
+		bytes += int64(r.touched)
+	}
+	return bytes
+}
+
+func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
+
+func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }

@@ -16,3 +16,19 @@ type heap struct{}
 
 func (heap) Alloc(n int) []byte { return make([]byte, n) }
 func (heap) Free([]byte)        {}
+
+// A meter is a Memory that counts the bytes on loan.
+type meter struct {
+	from     Memory
+	reserved int64
+}
+
+func (m *meter) Alloc(n int) []byte {
+	m.reserved += int64(n)
+	return m.from.Alloc(n)
+}
+
+func (m *meter) Free(block []byte) {
+	m.reserved -= int64(len(block))
+	m.from.Free(block)
+}

@@ -1,286 +1,189 @@
-// Package kv is a group's state machine.
 package kv
 
 import (
-	"bytes"
-	"encoding/gob"
-	"errors"
-	"maps"
-	"math"
-	"slices"
-	"strconv"
+	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/outcome"
 )
 
-// A Stamp is what the leader adds to an entry.
+// A State is one replica's copy of a group's data. It and its snapshots belong
+// to one goroutine at a time.
+//
+//  1. Time, floor and fence never fall.
+//  2. Every ID from the floor up that has an outcome is in the table, unless
+//     Reopen has admitted its loss by putting the fence above it.
+//  3. A key is gone once time reaches its deadline, reclaimed or not.
+type State struct {
+	mem      meter
+	keys     keyspace
+	outcomes outcomes
+
+	time, floor, fence int64
+
+	entry outcome.Position // being applied
+	full  bool             // as that entry's Stamp says
+}
+
+// A Stamp is what the leader adds to an entry, so that no replica consults a
+// clock or a limit of its own.
 type Stamp struct {
 	Time, Floor int64 // Unix milliseconds
 	Full        bool  // the group is at its memory limit
 }
 
-// Stats describes a State's size.
-type Stats struct{ Keys, Outcomes, Bytes, Reserved int64 }
-
-type item struct {
-	Value    string
-	Version  uint64
-	Deadline int64
+// Stats describes what a State holds, including what awaits [State.Tidy]. It
+// differs between replicas.
+type Stats struct {
+	Keys, Outcomes int64
+	Bytes          int64 // that those occupy, with their headers and index entries
+	Reserved       int64 // bytes taken from the Memory
 }
 
-type memo struct {
-	Hash    command.Hash
-	Outcome outcome.Outcome
-}
+const (
+	maxLead = int64(outcome.MaxLead / 1e6) // in milliseconds
 
-type image struct {
-	Keys               map[string]item
-	Outcomes           map[outcome.ID]memo
-	Time, Floor, Fence int64
-	Version            uint64
-}
+	// fenceMargin allows for the lost leader's time having been ahead of the
+	// clock that Reopen is given.
+	fenceMargin = 1000
 
-// A State is one replica's copy of a group's data.
-type State struct {
-	image
-	at   outcome.Position
-	full bool
-}
+	tidySteps = 128 // each under a microsecond
+)
 
-// New returns an empty State.
+// New returns an empty State. The seed keeps clients from choosing IDs that
+// collide, and has no effect on any answer.
 func New(g cluster.GroupID, mem Memory, seed uint64) *State {
-	return &State{image: image{Keys: map[string]item{}, Outcomes: map[outcome.ID]memo{}}, at: outcome.Position{Group: g}}
+	s := &State{mem: meter{from: mem}, entry: outcome.Position{Group: g}}
+	s.keys.init(&s.mem)
+	s.outcomes = outcomes{mem: &s.mem, seed: seed}
+	return s
 }
 
-// Begin starts an entry.
+// Begin starts an entry. A Time or Floor below the current one has no effect.
 func (s *State) Begin(term, index uint64, at Stamp) {
-	s.at.Term, s.at.Index, s.full = term, index, at.Full
-	s.image.Time, s.image.Floor = max(s.image.Time, at.Time), max(s.image.Floor, at.Floor)
+	s.entry.Term, s.entry.Index, s.full = term, index, at.Full
+	s.time, s.floor = max(s.time, at.Time), max(s.floor, at.Floor)
+	s.outcomes.forget(s.floor)
 }
 
-// Apply executes w unless id already has an answer.
+// Apply carries out the valid write w, at offset in the current entry, and
+// records its outcome. If [State.Lookup] already has an answer, Apply returns
+// that instead, does nothing, and reports that the outcome is not fresh.
 func (s *State) Apply(id outcome.ID, w command.Write, offset uint16) (o outcome.Outcome, fresh bool) {
-	if o, ok := s.Lookup(id, w.Hash()); ok {
+	h := w.Hash()
+	if o, ok := s.Lookup(id, h); ok {
 		return o, false
 	}
-	o = outcome.Outcome{Status: outcome.Committed, Position: s.at, Result: outcome.Result{Kind: outcome.OK}}
+	if s.keys.salt == 0 {
+		s.keys.salt = xxh3.Hash(id[:]) | 1
+	}
+	o = outcome.Outcome{Status: outcome.Committed, Position: s.entry}
 	o.Position.Offset = offset
 	switch w.Kind() {
 	case command.Txn:
 		o.Result = s.execute(w)
+	case command.Change:
+		o.Result.Kind = outcome.OK
 	case command.Void:
 		o = outcome.Refusal(w.Reason())
 	}
-	s.Outcomes[id] = memo{w.Hash(), o}
+	s.record(id, h, o)
 	return o, true
 }
 
-// Reject voids id unless it already has an answer.
+// Reject voids id for the given reason, unless [State.Lookup] has an answer.
 func (s *State) Reject(id outcome.ID, w command.Write, why outcome.Reason) outcome.Outcome {
-	if o, ok := s.Lookup(id, w.Hash()); ok {
-		return o
+	h := w.Hash()
+	o, ok := s.Lookup(id, h)
+	if !ok {
+		o = outcome.Refusal(why)
+		s.record(id, h, o)
 	}
-	s.Outcomes[id] = memo{w.Hash(), outcome.Refusal(why)}
-	return outcome.Refusal(why)
+	return o
 }
 
-// Lookup returns what is known of id.
+// record frees before it allocates, so that the table does not outgrow its
+// retention even if the owner is too busy to call Tidy.
+func (s *State) record(id outcome.ID, h command.Hash, o outcome.Outcome) {
+	s.outcomes.reclaim()
+	s.outcomes.add(id, h, o)
+}
+
+// Lookup returns the answer for a command with hash h under id, or false if the
+// ID is unused and could be applied now. The answer may be Expired, Reused or Ahead.
 func (s *State) Lookup(id outcome.ID, h command.Hash) (outcome.Outcome, bool) {
-	m, ok := s.Outcomes[id]
-	switch {
-	case id.Time() < s.image.Floor, !ok && id.Time() < s.Fence:
+	if id.Time() < s.floor {
 		return outcome.Outcome{Status: outcome.Expired}, true
-	case ok && h != 0 && m.Hash != 0 && h != m.Hash:
+	}
+	o, recorded, ok := s.outcomes.find(id)
+	switch {
+	case ok && h != 0 && recorded != 0 && h != recorded:
 		return outcome.Outcome{Status: outcome.Reused}, true
-	case !ok && id.Time() > s.Time()+outcome.MaxLead.Milliseconds():
+	case ok && o.Status == outcome.Committed:
+		o.Position.Group = s.entry.Group
+	case !ok && id.Time() < s.fence:
+		return outcome.Outcome{Status: outcome.Expired}, true
+	case !ok && id.Time()-maxLead > s.time:
 		return outcome.Outcome{Status: outcome.Ahead}, true
 	}
-	return m.Outcome, ok
+	return o, ok
 }
 
-func (s *State) get(key []byte) (item, bool) {
-	it, ok := s.Keys[string(key)]
-	if !ok || it.Deadline != 0 && it.Deadline <= s.Time() {
-		return item{}, false
-	}
-	return it, true
-}
+// Time returns group time, in Unix milliseconds.
+func (s *State) Time() int64 { return s.time }
 
-func (s *State) execute(w command.Write) outcome.Result {
-	for st := range w.Steps() {
-		if (st.Op == command.Set || st.Op == command.Expire) && st.N > math.MaxInt64-s.Time() {
-			return outcome.Result{Kind: outcome.Overflow}
-		}
-	}
-	var sum int64
-	for st := range w.Steps() {
-		it, ok := s.get(st.Key)
-		if st.Op == command.IfAbsent && ok || st.Op == command.IfPresent && !ok ||
-			st.Op == command.IfEqual && (!ok || it.Value != string(st.Value)) || st.Op == command.IfVersion && it.Version != uint64(st.N) {
-			if w.Reply() == command.ReplyOK {
-				return outcome.Result{Kind: outcome.Nil}
-			}
-			return outcome.Result{Kind: outcome.Integer}
-		}
-		switch {
-		case st.Op == command.Set:
-			if it.Value = string(st.Value); st.N == command.Forever {
-				it.Deadline = 0
-			} else if st.N != command.KeepTTL {
-				it.Deadline = s.Time() + st.N
-			}
-			sum++
-		case st.Op == command.Add:
-			n, _ := strconv.ParseInt(it.Value, 10, 64)
-			if ok && strconv.FormatInt(n, 10) != it.Value {
-				return outcome.Result{Kind: outcome.NotInteger}
-			}
-			if sum = n + st.N; (sum > n) != (st.N > 0) {
-				return outcome.Result{Kind: outcome.Overflow}
-			}
-			it.Value = strconv.FormatInt(sum, 10)
-		case st.Op == command.Append:
-			if it.Value += string(st.Value); len(it.Value) > command.MaxValue {
-				return outcome.Result{Kind: outcome.TooLarge}
-			}
-			sum = int64(len(it.Value))
-		case ok && (st.Op == command.Delete || st.Op == command.Expire && st.N <= 0):
-			delete(s.Keys, string(st.Key))
-			sum++
-			continue
-		case ok && st.Op == command.Expire:
-			it.Deadline = s.Time() + st.N
-			sum++
-		case it.Deadline != 0 && st.Op == command.Persist:
-			it.Deadline = 0
-			sum++
-		default:
-			continue
-		}
-		s.Version++
-		it.Version = s.Version
-		s.Keys[string(st.Key)] = it
-	}
-	switch w.Reply() {
-	case command.ReplyOK:
-		return outcome.Result{Kind: outcome.OK}
-	case command.ReplyFlag:
-		sum = 1
-	}
-	return outcome.Result{Kind: outcome.Integer, N: sum}
-}
+// Floor returns the time below which an ID's absence proves nothing.
+func (s *State) Floor() int64 { return max(s.floor, s.fence) }
 
-// Read appends q's answer to dst.
-func (s *State) Read(dst command.Items, q command.Query, asOf int64) command.Items {
-	if q.Kind() == command.Size || q.Kind() == command.Scan {
-		var n uint64
-		for _, key := range slices.Sorted(maps.Keys(s.Keys)) {
-			if it, ok := s.get([]byte(key)); ok && q.Kind() == command.Scan {
-				dst = dst.With(command.Item{Version: it.Version, Value: []byte(key)})
-			} else if ok {
-				n++
-			}
-		}
-		return dst.With(command.Item{Size: n})
-	}
-	for key := range q.Keys() {
-		it, _ := s.get(key)
-		out := command.Item{Version: it.Version, Size: uint64(len(it.Value))}
-		if it.Deadline != 0 {
-			out.TTL = max(1, it.Deadline-max(asOf, s.Time()))
-		}
-		if q.Kind() == command.Values {
-			out.Value = []byte(it.Value)
-		}
-		dst = dst.With(out)
-	}
-	return dst
-}
-
-// Time returns group time.
-func (s *State) Time() int64 { return s.image.Time }
-
-// Floor returns the date below which an ID's absence proves nothing.
-func (s *State) Floor() int64 { return max(s.image.Floor, s.Fence) }
-
-// NextExpiry returns the earliest deadline after Time, or 0.
-func (s *State) NextExpiry() (next int64) {
-	for _, it := range s.Keys {
-		if it.Deadline > s.Time() && (next == 0 || it.Deadline < next) {
-			next = it.Deadline
-		}
+// NextExpiry returns the earliest deadline after Time, or 0 if there is none.
+// While a wave of expired keys awaits Tidy, it says Time+1 rather than search.
+func (s *State) NextExpiry() int64 {
+	const limit = 256
+	due, next := s.keys.timers.survey(s.time, limit)
+	if due >= limit {
+		return s.time + 1
 	}
 	return next
 }
 
-// Stats describes s.
+// Stats takes constant time.
 func (s *State) Stats() Stats {
-	return Stats{Keys: int64(len(s.Keys)), Outcomes: int64(len(s.Outcomes))}
+	keys := s.keys.bytes + s.keys.count*slotSize + int64(s.keys.timers.heap.len)*timerSize
+	return Stats{
+		Keys:     s.keys.count,
+		Outcomes: s.outcomes.count,
+		Bytes:    keys + s.outcomes.count*(rowSize+slotSize),
+		Reserved: s.mem.reserved,
+	}
 }
 
-// Tidy reclaims a little memory, and reports whether there is more to do.
-func (s *State) Tidy() (more bool) { return false }
+// Tidy spends about 100 µs at most on reclaiming the memory of expired keys and
+// outcomes, and reports whether there may be more. It changes no answer.
+func (s *State) Tidy() (more bool) {
+	for range tidySteps {
+		if !s.outcomes.reclaim() && !s.keys.reclaim(s.time) {
+			return false
+		}
+	}
+	return true
+}
 
-// Reopen prepares a State that may have lost writes.
+// Reopen prepares a State that may have lost writes, made up to the Unix
+// millisecond now, for further use. IDs that those writes could have had are
+// fenced off, and versions resume above theirs, taking it that a group makes
+// fewer than a million a second.
 func (s *State) Reopen(now int64) {
-	s.image.Time = max(s.image.Time, now)
-	s.Fence = s.Time() + outcome.MaxLead.Milliseconds() + 1000
-	s.Version = max(s.Version, uint64(now)*1000)
+	s.time = max(s.time, now)
+	s.fence = max(s.fence, s.time+maxLead+fenceMargin)
+	s.keys.version = max(s.keys.version, uint64(s.time+fenceMargin)*1000)
 }
 
-// Close frees s.
-func (s *State) Close() {}
-
-// A Snapshot is a State at one instant.
-type Snapshot struct{ buf bytes.Buffer }
-
-// Snapshot opens a Snapshot.
-func (s *State) Snapshot() *Snapshot {
-	p := new(Snapshot)
-	if err := gob.NewEncoder(&p.buf).Encode(s.image); err != nil {
-		panic(err)
+// Close closes any open snapshots and frees the State's memory.
+func (s *State) Close() {
+	for len(s.keys.snapshots) > 0 {
+		s.keys.snapshots[0].Close()
 	}
-	return p
+	s.keys.free()
+	s.outcomes.free()
 }
-
-// Next returns the next chunk in buf's memory: about cap(buf) bytes, or 256 KiB if buf is nil.
-func (p *Snapshot) Next(buf []byte) (chunk []byte, last bool) {
-	n := cap(buf)
-	if n == 0 {
-		n = 256 << 10
-	}
-	return append(buf[:0], p.buf.Next(n)...), p.buf.Len() == 0
-}
-
-// Close ends the Snapshot.
-func (p *Snapshot) Close() {}
-
-// A Loader builds a State from a Snapshot's chunks.
-type Loader struct {
-	s   *State
-	buf bytes.Buffer
-}
-
-// NewLoader returns an empty Loader.
-func NewLoader(g cluster.GroupID, mem Memory, seed uint64) *Loader {
-	return &Loader{s: New(g, mem, seed)}
-}
-
-// Load takes the next chunk.
-func (l *Loader) Load(chunk []byte) error {
-	l.buf.Write(chunk)
-	return nil
-}
-
-// Finish returns the State.
-func (l *Loader) Finish() (*State, error) {
-	if gob.NewDecoder(&l.buf).Decode(&l.s.image) != nil {
-		return nil, errors.New("kv: malformed snapshot")
-	}
-	return l.s, nil
-}
-
-// Close discards an unfinished State.
-func (l *Loader) Close() {}

@@ -1,0 +1,30 @@
+// Package kv is a group's state machine: its keys, and the outcomes of its
+// recent requests. Every answer is a function of the applied log alone, however
+// the replica came by its state and however much of it has been tidied.
+//
+// Nothing is kept as a Go object for each key or outcome. The data lies in
+// blocks from a [Memory], and every structure grows a piece at a time:
+//
+//	keyspace ─ index     hash of key → record
+//	         ├ slabs     the records: a dense array for each size
+//	         └ timers    a heap of deadlines
+//	outcomes ─ bucket…   one for each second of request IDs, dropped whole
+//	            ├ index  hash of ID → row
+//	            └ rows   32 bytes an outcome
+//
+// # Snapshot format
+//
+// A snapshot is a sequence of chunks, which must reach the [Loader] whole and
+// in order; checksums are left to whoever carries them. Numbers are
+// little-endian, and take 8 bytes unless a size is given.
+//
+//	chunk    = number:4 | item…
+//	item     = 'H' | format | time | floor | fence | version | salt     the first
+//	         | 'K' | sizes:4 | version | deadline | key | value         see record
+//	         | 'O' | date | term | index | count | row:32…              see bucket
+//	         | 'E'                                                      the last
+package kv
+
+import "encoding/binary"
+
+var le = binary.LittleEndian

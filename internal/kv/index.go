@@ -1,0 +1,141 @@
+package kv
+
+import (
+	"iter"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A hash is hashBits wide, and a ref, which is never zero, takes up the rest of
+// a slot. An empty slot is zero.
+type (
+	hash uint32
+	ref  uint64
+	slot uint64
+)
+
+const (
+	hashBits = 28
+	refBits  = 64 - hashBits
+	slotSize = 8
+
+	splitAt  = 1600 // refs in a segment; bounds the work of growing
+	maxDepth = 16   // beyond which segments just grow, so colliding keys cannot blow up the directory
+)
+
+func hashOf(b []byte, seed uint64) hash { return hash(xxh3.HashSeed(b, seed) >> refBits) }
+
+func makeSlot(h hash, r ref) slot { return slot(h)<<refBits | slot(r) }
+func (s slot) hash() hash         { return hash(s >> refBits) }
+func (s slot) ref() ref           { return ref(s & (1<<refBits - 1)) }
+
+// An index maps hashes to refs, by extendible hashing: the top bits of a hash
+// pick a segment from the directory, and segments grow and split one by one.
+// Slots hold their hashes, so this never touches what the refs point to.
+//
+//  1. The directory has 1<<depth entries, or none if nothing was ever inserted.
+//  2. A segment of depth d fills 1<<(depth-d) consecutive entries.
+type index struct {
+	mem   Memory
+	dir   []*segment
+	depth uint8
+}
+
+func (x *index) segment(h hash) *segment { return x.dir[h>>(hashBits-x.depth)] }
+
+// find yields the refs that were inserted with hash h.
+func (x *index) find(h hash) iter.Seq[ref] {
+	return func(yield func(ref) bool) {
+		if len(x.dir) == 0 {
+			return
+		}
+		g := x.segment(h)
+		for i := g.home(h); g.get(i) != 0; i = g.next(i) {
+			if s := g.get(i); s.hash() == h && !yield(s.ref()) {
+				return
+			}
+		}
+	}
+}
+
+func (x *index) insert(h hash, r ref) {
+	if len(x.dir) == 0 {
+		x.dir = []*segment{newSegment(x.mem, 0, 0)}
+	}
+	if g := x.segment(h); g.count >= splitAt && g.depth < maxDepth {
+		x.split(g, h)
+	}
+	g := x.segment(h)
+	if g.crowded() {
+		g.resize(x.mem)
+	}
+	g.insert(makeSlot(h, r))
+}
+
+func (x *index) replace(h hash, from, to ref) {
+	g := x.segment(h)
+	g.set(g.locate(makeSlot(h, from)), makeSlot(h, to))
+}
+
+func (x *index) remove(h hash, r ref) {
+	g := x.segment(h)
+	g.remove(g.locate(makeSlot(h, r)))
+	if g.sparse() {
+		g.resize(x.mem)
+	}
+}
+
+// split replaces g, the segment of h, by one for each half of its hashes.
+func (x *index) split(g *segment, h hash) {
+	if g.depth == x.depth {
+		dir := make([]*segment, 2*len(x.dir))
+		for i := range dir {
+			dir[i] = x.dir[i/2]
+		}
+		x.dir, x.depth = dir, x.depth+1
+	}
+	bit := hashBits - 1 - g.depth
+	var counts [2]int
+	for s := range g.all() {
+		counts[s.hash()>>bit&1]++
+	}
+	halves := [2]*segment{newSegment(x.mem, g.depth+1, counts[0]), newSegment(x.mem, g.depth+1, counts[1])}
+	for s := range g.all() {
+		halves[s.hash()>>bit&1].insert(s)
+	}
+	x.mem.Free(g.slots)
+
+	span := 1 << (x.depth - g.depth)
+	first := int(h>>(hashBits-x.depth)) &^ (span - 1)
+	for i := range span {
+		x.dir[first+i] = halves[2*i/span]
+	}
+}
+
+// from appends to dst, in no order, every slot whose hash is in [h, end), for
+// some end above h that keeps them few.
+func (x *index) from(dst []slot, h hash) (slots []slot, end hash) {
+	if len(x.dir) == 0 {
+		return dst, 1 << hashBits
+	}
+	g := x.segment(h)
+	for s := range g.all() {
+		if s.hash() >= h {
+			dst = append(dst, s)
+		}
+	}
+	return dst, (h | (1<<(hashBits-g.depth) - 1)) + 1
+}
+
+// freeSegment drops the last segment. The index is then good only for freeing.
+func (x *index) freeSegment() {
+	g := x.dir[len(x.dir)-1]
+	x.mem.Free(g.slots)
+	x.dir = x.dir[:len(x.dir)-1<<(x.depth-g.depth)]
+}
+
+func (x *index) free() {
+	for len(x.dir) > 0 {
+		x.freeSegment()
+	}
+}

@@ -1,0 +1,163 @@
+package kv
+
+import "bytes"
+
+// A keyspace holds the keys, expired ones too until they are reclaimed.
+//
+//  1. Every record is in the index once, and has a timer if it has a deadline.
+//  2. Every write gives its record a version above all before it.
+//  3. Open snapshots hear of a record before it changes, moves or goes.
+type keyspace struct {
+	// salt seeds the hash of keys. It decides the order of a Scan, so it is
+	// replicated; and it comes from the first request, so it is not public.
+	salt    uint64
+	version uint64 // the latest given out
+
+	index     index
+	records   slabs
+	timers    timers
+	snapshots []*Snapshot
+
+	count int64
+	bytes int64 // of records, without their unused ends
+}
+
+func (k *keyspace) init(mem Memory) {
+	k.index.mem, k.records.mem = mem, mem
+	k.timers = timers{heap: newArray(mem, timerSize, timerPage), records: &k.records}
+}
+
+// A place is where a key is stored, or would be. It is good until the next change.
+type place struct {
+	hash hash
+	ref  ref    // 0 if the key has no record
+	live record // nil if it has none, or has expired
+}
+
+func (p place) version() uint64 {
+	if p.live == nil {
+		return 0
+	}
+	return p.live.version()
+}
+
+func (p place) deadline() int64 {
+	if p.live == nil {
+		return 0
+	}
+	return p.live.deadline()
+}
+
+func (p place) value() []byte {
+	if p.live == nil {
+		return nil
+	}
+	return p.live.value()
+}
+
+func (k *keyspace) find(key []byte, now int64) place {
+	p := place{hash: hashOf(key, k.salt)}
+	for r := range k.index.find(p.hash) {
+		if rec := k.records.at(r); bytes.Equal(rec.key(), key) {
+			if p.ref = r; rec.liveAt(now) {
+				p.live = rec
+			}
+			break
+		}
+	}
+	return p
+}
+
+// An edit is the new state of a key. Its value is the first keep bytes of the
+// old value, and then tail.
+type edit struct {
+	keep     int
+	tail     []byte
+	deadline int64
+}
+
+// write applies e to key, which is at p, under a new version.
+func (k *keyspace) write(p place, key []byte, e edit) {
+	k.version++
+	k.store(p, key, e, k.version)
+}
+
+func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
+	size := recordHeader + len(key) + e.keep + len(e.tail)
+	if p.ref != 0 {
+		k.retire(p.ref)
+	}
+	r := p.ref
+	if class := classOf(size); class != r.class() {
+		r = k.records.add(class)
+		body := k.records.at(r)[recordHeader:]
+		copy(body, key)
+		copy(body[len(key):], p.value()[:e.keep])
+	}
+	rec := k.records.at(r)
+	rec.setHeader(len(key), e.keep+len(e.tail), version, e.deadline)
+	copy(rec[size-len(e.tail):], e.tail)
+	if e.deadline != 0 {
+		k.timers.add(timer{e.deadline, r})
+	}
+	k.count++
+	k.bytes += int64(size)
+
+	if p.ref == 0 {
+		k.index.insert(p.hash, r)
+	} else if p.ref != r {
+		k.index.replace(p.hash, p.ref, r)
+		k.vacate(p.ref)
+	}
+}
+
+func (k *keyspace) remove(p place) {
+	k.retire(p.ref)
+	k.index.remove(p.hash, p.ref)
+	k.vacate(p.ref)
+}
+
+// reclaim removes one expired key, if there is any.
+func (k *keyspace) reclaim(now int64) bool {
+	r := k.timers.due(now)
+	if r != 0 {
+		k.remove(place{hash: hashOf(k.records.at(r).key(), k.salt), ref: r})
+	}
+	return r != 0
+}
+
+// retire takes r's content off the books, ready for r to be overwritten.
+func (k *keyspace) retire(r ref) {
+	rec := k.records.at(r)
+	for _, snap := range k.snapshots {
+		snap.leaving(rec, r, 0)
+	}
+	if rec.deadline() != 0 {
+		k.timers.remove(rec.timer())
+	}
+	k.count--
+	k.bytes -= int64(len(rec.used()))
+}
+
+// vacate gives up the retired r, and redirects whatever names the record that
+// moves into its place.
+func (k *keyspace) vacate(r ref) {
+	last := k.records.last(r)
+	if last != r {
+		rec := k.records.at(last)
+		for _, snap := range k.snapshots {
+			snap.leaving(rec, last, r)
+		}
+		k.index.replace(hashOf(rec.key(), k.salt), last, r)
+		if rec.deadline() != 0 {
+			k.timers.set(rec.timer(), timer{rec.deadline(), r})
+		}
+	}
+	k.records.remove(r)
+}
+
+func (k *keyspace) free() {
+	k.index.free()
+	k.records.free()
+	k.timers.heap.free()
+}

@@ -1,0 +1,199 @@
+package kv
+
+import "slices"
+
+// The parts of the format that the package comment draws.
+const (
+	format = 1
+
+	headerTag   = 'H'
+	keyTag      = 'K'
+	outcomesTag = 'O'
+	endTag      = 'E'
+
+	numberSize   = 4
+	headerSize   = 6 * 8
+	outcomesSize = 4 * 8 // before the rows
+)
+
+// ChunkSize is the most that [Snapshot.Next] puts in a chunk, except that a
+// larger key and value make a chunk by themselves.
+const ChunkSize = 256 << 10
+
+// A Snapshot copies out a State as it was at one instant, while writes go on. A
+// cursor walks the records in the order of their refs. A record belongs to the
+// snapshot if its version is old enough, and is set aside if it is about to
+// escape the cursor.
+//
+//  1. Every record that belongs is in exactly one place: a chunk already made,
+//     the saved records, or the State at or above the cursor.
+//  2. None lies at or above the length that its class had at the start.
+//
+// So a Snapshot left open comes to hold at most one more copy of the State.
+type Snapshot struct {
+	state   *State // nil once closed
+	header  header
+	chunks  uint32 // made so far
+	cursor  ref
+	lengths []uint32
+	saved   slabs
+	shares  []share // yet to be copied
+}
+
+type header struct {
+	time, floor, fence int64
+	version, salt      uint64
+}
+
+// A share is the rows of a bucket that a Snapshot has yet to copy.
+type share struct {
+	*bucket
+	next, end uint32
+}
+
+// Snapshot opens a Snapshot of s. Several may be open at once.
+func (s *State) Snapshot() *Snapshot {
+	p := &Snapshot{
+		state:  s,
+		header: header{s.time, s.floor, s.fence, s.keys.version, s.keys.salt},
+		saved:  slabs{mem: &s.mem},
+	}
+	for _, class := range s.keys.records.classes {
+		p.lengths = append(p.lengths, class.len)
+	}
+	for _, b := range s.outcomes.buckets {
+		b.readers++
+		p.shares = append(p.shares, share{bucket: b, end: b.rows.len})
+	}
+	s.keys.snapshots = append(s.keys.snapshots, p)
+	return p
+}
+
+func (p *Snapshot) includes(rec record) bool {
+	return rec.version() <= p.header.version && rec.liveAt(p.header.time)
+}
+
+// leaving is told that rec is about to move, or to be lost if to is 0.
+func (p *Snapshot) leaving(rec record, from, to ref) {
+	if from >= p.cursor && (to < p.cursor || to == 0) && p.includes(rec) {
+		copy(p.saved.at(p.saved.add(from.class())), rec.used())
+	}
+}
+
+// Next makes the next chunk, which is never empty, in buf's memory. It keeps
+// within cap(buf), if that is not zero, and within ChunkSize, except that a
+// chunk has room for at least one item. It must not be called after the last.
+func (p *Snapshot) Next(buf []byte) (chunk []byte, last bool) {
+	if cap(buf) == 0 {
+		buf = make([]byte, 0, min(ChunkSize, 256+p.state.mem.reserved))
+	}
+	c := chunker{buf: le.AppendUint32(buf[:0], p.chunks), limit: min(cap(buf), ChunkSize)}
+	if p.chunks++; p.chunks == 1 {
+		h := p.header
+		c.item(headerTag, format, uint64(h.time), uint64(h.floor), uint64(h.fence), h.version, h.salt)
+	}
+	if last = p.copySaved(&c) && p.copyRecords(&c) && p.copyOutcomes(&c) && c.fits(0); last {
+		c.item(endTag)
+		p.Close()
+	}
+	return c.buf, last
+}
+
+// copySaved, like the two after it, reports whether it got to the end.
+func (p *Snapshot) copySaved(c *chunker) bool {
+	for i := range p.saved.classes {
+		for class := &p.saved.classes[i]; class.len > 0; class.remove(class.len - 1) {
+			if !c.record(class.at(class.len - 1)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (p *Snapshot) copyRecords(c *chunker) bool {
+	records := &p.state.keys.records
+	skips := c.limit / 64 // or a call could pass over every record
+	for class := p.cursor.class(); class < len(p.lengths); class++ {
+		for ; p.cursor.number() < min(p.lengths[class], records.classes[class].len); p.cursor++ {
+			if rec := records.at(p.cursor); p.includes(rec) {
+				if !c.record(rec) {
+					return false
+				}
+			} else if skips--; skips < -1 {
+				return false
+			}
+		}
+		p.cursor = makeRef(class+1, 0)
+	}
+	return true
+}
+
+func (p *Snapshot) copyOutcomes(c *chunker) bool {
+	for ; len(p.shares) > 0; p.shares = p.shares[1:] {
+		sh := &p.shares[0]
+		for sh.next < sh.end {
+			if !c.fits(outcomesSize + rowSize) {
+				return false
+			}
+			sh.copyRun(c)
+		}
+		sh.readers--
+	}
+	return true
+}
+
+// copyRun copies at least one row, and as much more of its run as fits.
+func (sh *share) copyRun(c *chunker) {
+	i := sh.runOf(sh.next)
+	end := min(sh.end, sh.next+uint32(max((c.room()-outcomesSize)/rowSize, 1)))
+	if i+1 < len(sh.runs) {
+		end = min(end, sh.runs[i+1].first)
+	}
+	c.item(outcomesTag, uint64(sh.date), sh.runs[i].term, sh.runs[i].index, uint64(end-sh.next))
+	for ; sh.next < end; sh.next++ {
+		c.buf = append(c.buf, sh.rows.at(sh.next)...)
+	}
+}
+
+// Close abandons the Snapshot, if it has not ended already.
+func (p *Snapshot) Close() {
+	if p.state == nil {
+		return
+	}
+	keys := &p.state.keys
+	keys.snapshots = slices.DeleteFunc(keys.snapshots, func(q *Snapshot) bool { return q == p })
+	for _, sh := range p.shares {
+		sh.readers--
+	}
+	p.saved.free()
+	*p = Snapshot{}
+}
+
+// A chunker fills one chunk.
+type chunker struct {
+	buf   []byte
+	limit int
+}
+
+// room returns the bytes left for an item after its tag.
+func (c *chunker) room() int { return c.limit - len(c.buf) - 1 }
+
+func (c *chunker) fits(size int) bool { return size <= c.room() || len(c.buf) == numberSize }
+
+func (c *chunker) item(tag byte, fields ...uint64) {
+	c.buf = append(c.buf, tag)
+	for _, f := range fields {
+		c.buf = le.AppendUint64(c.buf, f)
+	}
+}
+
+// record adds rec if it fits.
+func (c *chunker) record(rec record) bool {
+	body := rec.used()[sizesField:]
+	if !c.fits(len(body)) {
+		return false
+	}
+	c.buf = append(append(c.buf, keyTag), body...)
+	return true
+}
