@@ -7,7 +7,7 @@ import (
 
 // A Query is an encoded read, which sees its group at one instant:
 //
-//	Values, Facts  kind | (len key)…
+//	Values, Facts  kind | uint32 limit | (len key)…
 //	Scan           kind | uint64 cursor | uint32 count
 //	Size           kind
 //
@@ -26,7 +26,31 @@ const (
 )
 
 // NewQuery starts a Query in buf's memory. Add any keys with [Query.With].
-func NewQuery(buf []byte, kind QueryKind) Query { return append(buf[:0], byte(kind)) }
+func NewQuery(buf []byte, kind QueryKind) Query {
+	q := append(buf[:0], byte(kind))
+	if Query(q).hasKeys() {
+		q = binary.LittleEndian.AppendUint32(q, MaxReply)
+	}
+	return q
+}
+
+// keysAt is where a Query's keys start.
+const keysAt = 5
+
+func (q Query) hasKeys() bool { return q.Kind() == Values || q.Kind() == Facts }
+
+// Limit returns how large the answer to q may be. One that would be larger is
+// answered with no items at all.
+func (q Query) Limit() int {
+	if !q.hasKeys() {
+		return MaxReply
+	}
+	return int(min(binary.LittleEndian.Uint32(q[1:]), MaxReply))
+}
+
+// SetLimit sets the limit of a Values or Facts query. With it, an asker can
+// have many queries open and still bound the memory that their answers take.
+func (q Query) SetLimit(n int) { binary.LittleEndian.PutUint32(q[1:], uint32(n)) }
 
 // With appends a key to a Values or Facts query.
 func (q Query) With(key []byte) Query { return appendBytes(q, key) }
@@ -49,7 +73,7 @@ func (q Query) Scan() (cursor uint64, count uint32) {
 // Keys yields the keys of a Values or Facts query.
 func (q Query) Keys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest := []byte(q[1:]); len(rest) > 0; {
+		for rest := []byte(q[keysAt:]); len(rest) > 0; {
 			var key []byte
 			if key, rest, _ = cutBytes(rest); !yield(key) {
 				return
@@ -65,8 +89,11 @@ func (q Query) Valid() bool {
 	}
 	switch q.Kind() {
 	case Values, Facts:
+		if len(q) < keysAt {
+			return false
+		}
 		ok := true
-		for rest := []byte(q[1:]); ok && len(rest) > 0; {
+		for rest := []byte(q[keysAt:]); ok && len(rest) > 0; {
 			_, rest, ok = cutBytes(rest)
 		}
 		return ok
@@ -76,8 +103,7 @@ func (q Query) Valid() bool {
 	return q.Kind() == Size && len(q) == 1
 }
 
-// MaxReply bounds the answer to one Query. One that would be larger is
-// answered with no items at all.
+// MaxReply is the highest [Query.Limit], and the one that a new Query has.
 const MaxReply = 64 << 20
 
 // Items is the encoded answer to a Query.

@@ -24,7 +24,7 @@ func (s *State) Read(dst command.Items, q command.Query, asOf int64) command.Ite
 		cursor, count := q.Scan()
 		return s.scan(dst, hash(min(cursor, 1<<hashBits)), int(min(max(count, 1), maxScan)))
 	}
-	start := len(dst)
+	start, end := len(dst), len(dst)+q.Limit()
 	for key := range q.Keys() {
 		p := s.keys.find(key, s.time)
 		item := command.Item{Version: p.version(), Size: uint64(len(p.value()))}
@@ -34,7 +34,10 @@ func (s *State) Read(dst command.Items, q command.Query, asOf int64) command.Ite
 		if q.Kind() == command.Values {
 			item.Value = p.value()
 		}
-		if dst = dst.With(item); len(dst)-start > command.MaxReply {
+		if len(dst)+len(item.Value) > end { // before the copy, which the limit is there to prevent
+			return dst[:start]
+		}
+		if dst = dst.With(item); len(dst) > end {
 			return dst[:start]
 		}
 	}

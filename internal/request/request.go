@@ -13,9 +13,9 @@ import (
 // submitted until its Owner is told, it belongs to the node; afterwards the
 // node keeps nothing of it, so it and its buffers may be used again.
 //
-// Of the requests that one goroutine submits for one group, the writes take
-// effect in order, and so do the reads. Reads and writes are not ordered
-// against each other: for that, wait for the earlier to finish.
+// Of the requests that are submitted for one group, one call after another, the
+// writes take effect in order, and so do the reads. Reads and writes are not
+// ordered against each other: for that, wait for the earlier to finish.
 type Request struct {
 	Kind  Kind
 	Group cluster.GroupID
