@@ -1,0 +1,41 @@
+package api
+
+import "fmt"
+
+// A failure is an error reply: a code, then words for a person. Where Redis
+// has the same error the words are its own, since clients match on them.
+//
+// No code is TRYAGAIN, CLUSTERDOWN, LOADING, READONLY, MOVED or ASK, each of
+// which makes stock clients send writes again.
+type failure string
+
+func (f failure) Error() string { return string(f) }
+
+const (
+	errSyntax     failure = "ERR syntax error"
+	errNotInteger failure = "ERR value is not an integer or out of range"
+	errOverflow   failure = "ERR increment or decrement would overflow"
+	errCrossSlot  failure = "CROSSSLOT Keys in request don't hash to the same slot"
+
+	errTooLarge      failure = "ERR command too large: the limits are 4 MiB and 1024 keys"
+	errKeyTooLarge   failure = "ERR key too large: the limit is 1 KiB"
+	errValueTooLarge failure = "ERR value too large: the limit is 1 MiB"
+	errReplyTooLarge failure = "ERR reply too large: the limit is 64 MiB; ask for fewer keys"
+	errOutOfMemory   failure = "OOM the group is at its memory limit and nothing was changed; delete keys or raise the limit"
+
+	errNotReady failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
+	errRefused  failure = "REFUSED this node cannot confirm that it is current; try another node"
+	errUnknown  failure = "UNKNOWN this node is cut off from the group, and the write may or may not take effect; with REQ you could ask another node"
+	errExpired  failure = "EXPIRED this request ID is older than the group remembers, so its outcome cannot be told; read the keys to see"
+	errReused   failure = "IDREUSED this request ID belongs to a different command; make a new ID for each request"
+	errAhead    failure = "IDAHEAD this request ID is dated more than a minute ahead of the group's time; check the client's clock"
+)
+
+func failf(format string, args ...any) error { return failure(fmt.Sprintf(format, args...)) }
+
+func errArity(name string) error {
+	return failf("ERR wrong number of arguments for '%s' command", name)
+}
+
+// quote shows a client's word in an error.
+func quote(word []byte) string { return fmt.Sprintf("'%.64s'", word) }

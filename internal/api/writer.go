@@ -1,0 +1,104 @@
+package api
+
+import (
+	"io"
+	"sync"
+	"time"
+)
+
+// linger is how long a client has to take its last replies and hang up.
+const linger = 500 * time.Millisecond
+
+func (c *conn) writeLoop() {
+	for done := false; !done; {
+		<-c.wakeWriter
+		done = c.writeAll()
+	}
+	c.hangUp()
+}
+
+// writeAll sends replies until there are none for now, and reports whether
+// there will never be more. Those that gather during one write make the next.
+func (c *conn) writeAll() (done bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for {
+		if c.hasNews.Swap(false) {
+			c.clusterMap()
+		}
+		c.advance()
+		c.wakeReader.raise()
+		if !c.out.waiting() {
+			return c.readDone && c.calls == 0
+		}
+		c.write()
+	}
+}
+
+// write sends the output, with the mutex released. If the client is gone, the
+// calls still run to their end, for the Backend holds their memory.
+func (c *conn) write() {
+	buf := c.out.take()
+	c.mu.Unlock()
+	_, err := c.sock.Write(*buf)
+	c.mu.Lock()
+	c.account.add(-len(*buf))
+	c.out.release(buf)
+	if err != nil && !c.broken {
+		c.broken, c.quit = true, true
+		c.sock.Close()
+	}
+}
+
+// hangUp closes the connection. Closing a socket that has unread input resets
+// it, which can destroy replies on their way, so the client closes first.
+func (c *conn) hangUp() {
+	defer c.sock.Close()
+	if half, ok := c.sock.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		c.sock.SetReadDeadline(time.Now().Add(linger))
+		io.Copy(io.Discard, c.sock)
+	}
+}
+
+// An output holds the replies that wait for the writer. It has a buffer only
+// while there are any.
+type output struct {
+	buf            *[]byte
+	appended, sent int64 // bytes, since the connection began
+}
+
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
+const maxPooledOutput = 4 << 20
+
+func (o *output) waiting() bool { return o.buf != nil && len(*o.buf) > 0 }
+
+// buffer returns the replies so far, to append to and pass to extend.
+func (o *output) buffer() []byte {
+	if o.buf == nil {
+		o.buf = outputPool.Get().(*[]byte)
+	}
+	return *o.buf
+}
+
+// extend returns the number of bytes added.
+func (o *output) extend(longer []byte) int {
+	n := len(longer) - len(*o.buf)
+	*o.buf = longer
+	o.appended += int64(n)
+	return n
+}
+
+func (o *output) take() (buf *[]byte) {
+	buf, o.buf = o.buf, nil
+	return buf
+}
+
+// release notes that a buffer from take has been sent.
+func (o *output) release(buf *[]byte) {
+	o.sent += int64(len(*buf))
+	if cap(*buf) <= maxPooledOutput {
+		*buf = (*buf)[:0]
+		outputPool.Put(buf)
+	}
+}
