@@ -217,7 +217,7 @@ const keptBody = 16 << 10
 
 func (d *driver) Finish(r *request) {
 	o := publish(r.ID, r.Outcome, d.cause)
-	o.Attempts = r.Attempts
+	o.Attempts, o.Refusals = r.Attempts, r.Refusals
 	if r.FirstVerdict != 0 {
 		o.FirstVerdict = r.FirstVerdict - r.Started
 	}

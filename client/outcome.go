@@ -29,6 +29,7 @@ type Outcome struct {
 	Err error
 
 	Attempts     int           // how often the write was sent
+	Refusals     int           // how often it was not applied on the way
 	FirstVerdict time.Duration // from the start until an attempt was first committed or not applied
 }
 

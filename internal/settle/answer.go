@@ -54,6 +54,7 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 		return
 	}
 	r.state, r.refusal = unopened, why
+	r.Refusals++
 	r.noteVerdict(now)
 
 	newTerm := g.route.term > r.fence

@@ -31,6 +31,7 @@ type Request[T any] struct {
 	// one that was not is Unknown.
 	Outcome      outcome.Outcome
 	Attempts     int  // times it was sent, not counting questions about it
+	Refusals     int  // times it was not applied
 	Started      Time // when it was submitted
 	FirstVerdict Time // when it was first committed or not applied; zero if never
 
