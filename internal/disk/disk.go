@@ -23,8 +23,8 @@ type Disk interface {
 	// one. A group has at most one under way.
 	BeginSnapshot(SnapshotMeta) SnapshotWriter
 
-	// WantsSnapshot reports whether the log has outgrown its budget, and a
-	// snapshot of g is what it takes to drop the oldest part.
+	// WantsSnapshot reports whether it is g's turn to take a snapshot, so that
+	// the log can drop its oldest part and stay within its budget.
 	WantsSnapshot(g cluster.GroupID) bool
 }
 

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// The kinds of [Store.Trouble].
+var (
+	ErrFailed  = errors.New("disk has failed")
+	ErrFull    = errors.New("disk is nearly full")
+	ErrStalled = errors.New("disk has stalled")
+)
+
+// minFree is the space below which a disk is nearly full: a few seconds of a
+// busy log, which is time enough to hand over.
+const minFree = 512 << 20
+
+// Trouble returns nil, or why the disk cannot be relied on: it has failed, which
+// is for good; a sync has been running for longer than stall; or it is nearly
+// full. Trouble reads only memory.
+func (s *Store) Trouble(stall time.Duration) error {
+	if err := s.log.Err(); err != nil {
+		return fmt.Errorf("%w: %w; mend it and restart the node", ErrFailed, err)
+	}
+	if busy := s.log.Busy(); busy > stall {
+		return fmt.Errorf("%w: a sync in %s has been running for %v", ErrStalled, s.dir, busy.Round(time.Millisecond))
+	}
+	if free := s.free.Load(); free < minFree {
+		return fmt.Errorf("%w: %s has %d MiB left; make room for at least %d", ErrFull, s.dir, free>>20, minFree>>20)
+	}
+	return nil
+}
+
+// Stats describes a Store. Counts are since it was opened.
+type Stats struct {
+	Syncs           uint64        // batches written to the log
+	SyncTime        time.Duration // spent writing and syncing them
+	LogWritten      int64         // bytes
+	Snapshots       uint64        // snapshots saved
+	SnapshotWritten int64         // bytes
+
+	LogSize      int64 // bytes of the log that are needed now
+	LogBudget    int64
+	SnapshotSize int64 // bytes in the current snapshots
+	Free         int64 // bytes left on the disk
+}
+
+type meters struct {
+	syncs, snapshots                            atomic.Uint64
+	syncTime, logWritten, snapshotWritten, free atomic.Int64
+}
+
+// Stats reads only memory.
+func (s *Store) Stats() Stats {
+	return Stats{
+		Syncs:           s.syncs.Load(),
+		SyncTime:        time.Duration(s.syncTime.Load()),
+		LogWritten:      s.logWritten.Load(),
+		Snapshots:       s.snapshots.Load(),
+		SnapshotWritten: s.snapshotWritten.Load(),
+		LogSize:         s.log.Size(),
+		LogBudget:       s.budget(),
+		SnapshotSize:    s.shelf.bytes.Load(),
+		Free:            s.free.Load(),
+	}
+}
+
+func (s *Store) synced(bytes int, took time.Duration) {
+	s.notify()
+	s.syncs.Add(1)
+	s.syncTime.Add(int64(took))
+	s.logWritten.Add(int64(bytes))
+	if s.opts.ObserveSync != nil {
+		s.opts.ObserveSync(took)
+	}
+}
+
+func (s *Store) failed(err error) {
+	s.opts.Logger.Error("the disk has failed, and this node will store nothing more; mend it and restart the node", "err", err)
+	s.notify()
+}
+
+func (s *Store) watchFree() {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			s.measureFree()
+		case <-s.closed:
+			return
+		}
+	}
+}
+
+// measureFree takes a file system that will not tell to have just enough room.
+func (s *Store) measureFree() {
+	free, err := s.opts.FS.Free(s.dir)
+	if err != nil {
+		free = minFree
+	}
+	s.free.Store(free)
+}

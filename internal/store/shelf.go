@@ -1,0 +1,150 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/disk"
+	"github.com/tallyhoe/verdict/internal/vfs"
+	"github.com/tallyhoe/verdict/internal/wal"
+)
+
+// errSuperseded ends a snapshot that something newer has overtaken.
+var errSuperseded = errors.New("snapshot is out of date: its replica is gone, or has a later one")
+
+// A shelf is the folder of snapshots.
+//
+// Invariants:
+//  1. A replica's file is only ever replaced by one with no lower index.
+//  2. It is removed only when the log durably says that the replica is gone.
+type shelf struct {
+	fs     vfs.FS
+	dir    string
+	bytes  atomic.Int64 // the sum of the files' sizes
+	drafts atomic.Uint64
+	heads  atomic.Pointer[map[cluster.GroupID]wal.Head] // durable
+
+	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
+	files map[owner]shelved
+}
+
+// An owner is the replica that a snapshot belongs to.
+type owner struct {
+	group   cluster.GroupID
+	replica cluster.ReplicaID
+}
+
+type shelved struct {
+	index uint64
+	size  int64
+}
+
+const draftSuffix = ".tmp"
+
+func newShelf(fs vfs.FS, dir string) *shelf {
+	return &shelf{fs: fs, dir: dir, files: map[owner]shelved{}}
+}
+
+func (s *shelf) path(o owner) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%d-%d.snap", o.group, o.replica))
+}
+
+func (s *shelf) newDraft() string {
+	return filepath.Join(s.dir, fmt.Sprint(s.drafts.Add(1), draftSuffix))
+}
+
+// list removes the drafts of an earlier run, and returns the owners of the
+// snapshots. Their names are then durable, whatever that run left undone.
+func (s *shelf) list() (owners []owner, err error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var o owner
+		if _, err := fmt.Sscanf(name, "%d-%d", &o.group, &o.replica); err == nil && filepath.Base(s.path(o)) == name {
+			owners = append(owners, o)
+		} else if strings.HasSuffix(name, draftSuffix) {
+			if err := s.fs.Remove(filepath.Join(s.dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return owners, s.fs.SyncDir(s.dir)
+}
+
+func (s *shelf) superseded(o owner) bool { return (*s.heads.Load())[o.group].Supersedes(o.replica) }
+
+// put makes a synced draft its replica's snapshot, and calls then before any
+// other can take its place.
+func (s *shelf) put(draft string, meta disk.SnapshotMeta, size int64, then func()) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := owner{meta.Group, meta.Replica}
+	if s.superseded(o) || s.files[o].index > meta.Index {
+		return errSuperseded
+	}
+	if err := s.fs.Rename(draft, s.path(o)); err != nil {
+		return err
+	}
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return err
+	}
+	s.note(o, shelved{meta.Index, size})
+	then()
+	return nil
+}
+
+func (s *shelf) note(o owner, f shelved) {
+	s.bytes.Add(f.size - s.files[o].size)
+	s.files[o] = f
+}
+
+// sweep removes the snapshots of replicas that are gone.
+func (s *shelf) sweep() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for o, f := range s.files {
+		if s.superseded(o) {
+			if err := s.fs.Remove(s.path(o)); err != nil {
+				return err
+			}
+			s.bytes.Add(-f.size)
+			delete(s.files, o)
+		}
+	}
+	return nil
+}
+
+// logChanged runs on the log's writer.
+func (s *Store) logChanged(v wal.View) {
+	s.shelf.heads.Store(&v.Heads)
+	s.planner.see(v)
+	signal(s.sweep)
+}
+
+func (s *Store) sweepSnapshots() {
+	for {
+		select {
+		case <-s.sweep:
+			if err := s.shelf.sweep(); err != nil {
+				s.log.Fail(err)
+			}
+		case <-s.closed:
+			return
+		}
+	}
+}
+
+// signal leaves a token in c, unless one is there.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,34 @@
+package vfs
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// bypassCache turns on direct I/O. A file system that refuses it works as well,
+// at a higher cost in CPU.
+func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+
+func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
+
+func (f osFile) Allocate(size int64) error {
+	return f.call("fallocate", func(fd int) error {
+		if err := unix.Fallocate(fd, 0, 0, size); err != unix.EOPNOTSUPP {
+			return err
+		}
+		return unix.Ftruncate(fd, size)
+	})
+}
+
+func (f osFile) call(op string, do func(fd int) error) error {
+	for {
+		switch err := do(int(f.Fd())); err {
+		case nil:
+			return nil
+		case unix.EINTR:
+		default:
+			return &os.PathError{Op: op, Path: f.Name(), Err: err}
+		}
+	}
+}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package vfs
+
+import "os"
+
+// bypassCache does nothing: only Linux has the direct I/O that we rely on.
+func bypassCache(*os.File) {}
+
+func (f osFile) Allocate(size int64) error { return f.Truncate(size) }

@@ -1,0 +1,102 @@
+// Package vfs is the one way to a node's files. [OS] is the real thing; package
+// crashfs has a file system that can lose power, fail and stall.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"unsafe"
+)
+
+// An FS is a file system. A change to a directory survives a power loss only
+// after SyncDir, and a change to a file only after Sync.
+type FS interface {
+	// MkdirAll durably makes dir and any parents that are missing.
+	MkdirAll(dir string) error
+
+	// Lock takes the named lock, or fails at once with ErrLocked.
+	Lock(name string) (io.Closer, error)
+
+	// Create makes an empty file, in place of any that has the name.
+	Create(name string) (File, error)
+
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+
+	Rename(from, to string) error
+	Remove(name string) error
+
+	// List returns the names in dir, sorted.
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+
+	// Free returns the number of bytes left on the disk that holds dir.
+	Free(dir string) (int64, error)
+}
+
+// A File bypasses the page cache where it can. So reads and writes must be of
+// whole blocks, at whole blocks' offsets, and in memory that came from [Buffer].
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+
+	Size() (int64, error)
+	Truncate(size int64) error
+
+	// Allocate extends the file to size, without writing it.
+	Allocate(size int64) error
+
+	// Sync makes the file's contents and size durable.
+	Sync() error
+}
+
+// ErrLocked means that another process holds a lock.
+var ErrLocked = errors.New("locked by another process")
+
+// Unreadable reports whether err says that the medium has lost the data, as
+// opposed to something that an operator can put right, such as a permission.
+func Unreadable(err error) bool { return errors.Is(err, syscall.EIO) }
+
+// Block is the unit of reading and writing.
+const Block = 4096
+
+// RoundUp returns the size of the whole blocks that n bytes take.
+func RoundUp[T int | int64](n T) T { return (n + Block - 1) &^ (Block - 1) }
+
+// Buffer returns zeroed whole blocks, enough for n bytes, aligned for direct I/O.
+func Buffer(n int) []byte {
+	n = RoundUp(n)
+	b := make([]byte, n+Block)
+	skip := int(-uintptr(unsafe.Pointer(&b[0])) % Block)
+	return b[skip : skip+n : skip+n]
+}
+
+// Pad extends b, the start of a [Buffer], with zeros to the end of its block.
+func Pad(b []byte) []byte {
+	padded := b[:RoundUp(len(b))]
+	clear(padded[len(b):])
+	return padded
+}
+
+// ReadFile returns the contents of a file, in buf if that [Buffer] has room.
+func ReadFile(fs FS, name string, buf []byte) ([]byte, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	if int64(cap(buf)) < size {
+		buf = Buffer(int(size))
+	}
+	n, err := f.ReadAt(buf[:RoundUp(size)], 0)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	return buf[:n], nil
+}

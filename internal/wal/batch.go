@@ -1,0 +1,109 @@
+// Package wal is a node's write-ahead log, shared by its groups.
+//
+// The log is a run of numbered segment files. A segment is a run of batches,
+// each written and synced before the next is begun. A batch starts on a block
+// of its own, so a torn write cannot harm the one before.
+//
+//	batch  = header  record...  padding
+//	header = "VWAL"  version:4  salt:8  segment:8  offset:8  oldest:8
+//	         capacity:8  length:4  last:4  sum(records):8  sum(header):8
+//	record = group  flags  replica  term  vote  commit  snapshot
+//	         first  prevTerm  count  entry...
+//	entry  = term  type  length  data
+//
+// Header fields are little-endian and sums are XXH3; all else is uvarints. The
+// magic, the version and the header's sum keep their places in every version.
+//
+// Segment files are reused without being cleared. A batch counts only in the
+// segment and at the offset that its header names, and only with the log's
+// random salt, which keeps a client's value from passing for a header.
+//
+// A segment's first batch repeats the [Head] of every group, so the segments
+// before it matter only for their entries.
+//
+// The headers also let a reader tell a torn tail from damage. A bad batch is
+// torn only if no good one follows it. Oldest names the first segment that must
+// exist; last marks a segment's final batch, and says that the next segment
+// exists; capacity is the least size of this one.
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	magic      = "VWAL"
+	version    = 1
+	headerSize = 72
+)
+
+// ErrTooNew means that the log is intact, but in a later format.
+var ErrTooNew = errors.New("log was written by a newer release of Verdict: upgrade to read it")
+
+var le = binary.LittleEndian
+
+type header struct {
+	salt     uint64
+	segment  uint64
+	offset   int64
+	oldest   uint64
+	capacity int64
+	length   int // of the records
+	last     bool
+	sum      uint64 // of the records
+}
+
+// seal writes h at the start of batch, ahead of the records that fill the rest.
+func (h header) seal(batch []byte) {
+	var last uint32
+	if h.last {
+		last = 1
+	}
+	records := batch[headerSize:]
+	b := append(batch[:0], magic...)
+	b = le.AppendUint32(b, version)
+	b = le.AppendUint64(b, h.salt)
+	b = le.AppendUint64(b, h.segment)
+	b = le.AppendUint64(b, uint64(h.offset))
+	b = le.AppendUint64(b, h.oldest)
+	b = le.AppendUint64(b, uint64(h.capacity))
+	b = le.AppendUint32(b, uint32(len(records)))
+	b = le.AppendUint32(b, last)
+	b = le.AppendUint64(b, xxh3.Hash(records))
+	le.PutUint64(batch[len(b):], xxh3.Hash(b))
+}
+
+var errNoHeader = errors.New("no header")
+
+// parseHeader reads the header at the start of b. It fails with errNoHeader or ErrTooNew.
+func parseHeader(b []byte) (header, error) {
+	if len(b) < headerSize || string(b[:4]) != magic || xxh3.Hash(b[:headerSize-8]) != le.Uint64(b[headerSize-8:]) {
+		return header{}, errNoHeader
+	}
+	if v := le.Uint32(b[4:]); v > version {
+		return header{}, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, v, version)
+	}
+	return header{
+		salt:     le.Uint64(b[8:]),
+		segment:  le.Uint64(b[16:]),
+		offset:   int64(le.Uint64(b[24:])),
+		oldest:   le.Uint64(b[32:]),
+		capacity: int64(le.Uint64(b[40:])),
+		length:   int(le.Uint32(b[48:])),
+		last:     le.Uint32(b[52:]) != 0,
+		sum:      le.Uint64(b[56:]),
+	}, nil
+}
+
+// records returns the records of the batch at the start of b, if they are intact.
+func (h header) records(b []byte) ([]byte, bool) {
+	if h.length > len(b)-headerSize {
+		return nil, false
+	}
+	b = b[headerSize:][:h.length]
+	return b, xxh3.Hash(b) == h.sum
+}
