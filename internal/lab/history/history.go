@@ -38,7 +38,9 @@ type Facts struct {
 	// recorders' common time: zero if there is only one recorder.
 	ClockError time.Duration `json:"clock_error,omitempty"`
 
+	// The cluster's settings. Without one, what depends on it is not judged.
 	ElectionTimeout time.Duration `json:"election_timeout,omitempty"`
+	Retention       time.Duration `json:"retention,omitempty"`
 
 	// Nodes names every node. A group with no Members recorded is taken to
 	// have all of them as voters.

@@ -55,6 +55,7 @@ func Load(paths ...string) (*History, error) {
 func (f *Facts) merge(g Facts) {
 	f.ClockError = max(f.ClockError, g.ClockError)
 	f.ElectionTimeout = max(f.ElectionTimeout, g.ElectionTimeout)
+	f.Retention = max(f.Retention, g.Retention)
 	if len(g.Nodes) > len(f.Nodes) {
 		f.Nodes = g.Nodes
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// A digest stands for a value that is long, or that looks like a digest:
+// A digest stands for a value that is long, or that begins as a digest does:
 //
 //	mark:u8 length:u32 crc32c:u32 crc32:u32
 //
@@ -25,7 +25,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Value is how a history holds a value: itself if short, else a digest. Apply
 // it exactly once to every value, except the argument of APPEND.
 func Value(v []byte) string {
-	if len(v) <= longest && (len(v) != digestSize || v[0] != digestMark) {
+	if len(v) <= longest && (len(v) == 0 || v[0] != digestMark) {
 		return string(v)
 	}
 	return extend(0, 0, 0, v)

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/internal/lab/check"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+)
+
+func init() {
+	var (
+		options      check.Options
+		expect, skip []string
+		asJSON, dump bool
+		match        string
+	)
+	cmd := &cobra.Command{
+		Use:   "check HISTORY...",
+		Short: "Judge a recorded history against Verdict's promises",
+		Long: fmt.Sprintf(`Check judges what clients sent and got back, as recorded by chaos or bench.
+Give it the files of all the recorders of one run. It exits with 1 if a promise
+was broken, a search was undecided, or an expected check saw no relevant case.
+
+The checks are %v.`, check.All()),
+		Example: `  verdict check run/history --expect not-applied,expiry
+  verdict check run/history --dump --match '{show7}' | sort`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) (err error) {
+			if dump {
+				return history.Dump(cmd.OutOrStdout(), paths, match)
+			}
+			if options.Expect, err = namedChecks(expect); err != nil {
+				return err
+			}
+			if options.Skip, err = namedChecks(skip); err != nil {
+				return err
+			}
+			report, err := check.Files(paths, options)
+			if err != nil {
+				return err
+			}
+			if !asJSON {
+				fmt.Fprint(cmd.OutOrStdout(), report)
+			} else if err := json.NewEncoder(cmd.OutOrStdout()).Encode(report); err != nil {
+				return err
+			}
+			return report.Err()
+		},
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&expect, "expect", nil, "checks that must see a relevant case, or all")
+	f.StringSliceVar(&skip, "skip", nil, "checks to leave out")
+	f.Float64Var(&options.Share, "share", 0.1, "share of keys for Porcupine's second opinion, besides the hottest")
+	f.IntVar(&options.Budget, "budget", check.DefaultBudget, "steps that one Porcupine search may take")
+	f.DurationVar(&options.Early, "early", check.DefaultEarly, "how early a key may expire")
+	f.DurationVar(&options.Late, "late", check.DefaultLate, "how late a key may expire")
+	f.BoolVar(&asJSON, "json", false, "print the report as JSON")
+	f.BoolVar(&dump, "dump", false, "print the history instead of judging it")
+	f.StringVar(&match, "match", "", "with --dump, only lines that contain this")
+	root.AddCommand(cmd)
+}
+
+func namedChecks(names []string) ([]check.Check, error) {
+	if slices.Contains(names, "all") {
+		return check.All(), nil
+	}
+	checks := make([]check.Check, len(names))
+	for i, name := range names {
+		if err := checks[i].UnmarshalText([]byte(name)); err != nil {
+			return nil, err
+		}
+	}
+	return checks, nil
+}

@@ -1,0 +1,84 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// What the witness cannot explain is a violation of Linearizable. To say which
+// more particular promise is broken, it lifts one rule at a time and tries again.
+
+// timeless is a span at which any key with a deadline may have expired or not.
+var timeless = span{math.MinInt64 / 2, never - 1 - ttlSlack}
+
+func (w *witness) blameWrite(e *event, before []cell) {
+	blamed := []Check{Linearizable}
+	blame := func(c Check, when bool) {
+		if when && !slices.Contains(blamed, c) {
+			blamed = append(blamed, c)
+		}
+	}
+	blame(Expiry, w.step(slices.Clone(before), &e.action, timeless))
+	blame(Versions, e.has(isVersion))
+	text := fmt.Sprintf("a write's result does not follow from the writes before it:\n%v", e)
+	for i, key := range e.keys {
+		tl := w.timelines[key]
+		text += tl.describe(w.keys[key], e.cut, e.cut)
+		blame(OneOwner, e.isHold() && before[i].present)
+		if n := len(tl); n > 1 {
+			writer, earlier := tl[n-1].writer, tl[n-2].cell
+			missed := w.possibleWith(e, before, i, earlier)
+			blame(Expiry, missed && len(writer.updates) == 0)
+			blame(Durable, missed && len(writer.updates) > 0)
+			blame(AllOrNone, missed && len(writer.updates) > 1)
+			blame(AtMostOnce, w.possibleWith(e, before, i, w.twice(tl[n-1])))
+		}
+	}
+	w.breakKeys(e)
+	for _, c := range blamed {
+		w.fail(c, "%s", text)
+	}
+}
+
+// twice returns what a state would be had its resent write been applied again.
+func (w *witness) twice(s state) cell {
+	if s.writer == nil || !s.writer.resent || len(s.writer.updates) != 1 {
+		return s.cell
+	}
+	c, _ := w.update(s.cell, s.writer.updates[0], &action{}, s.writer.span)
+	return c
+}
+
+func (w *witness) blameRead(e *event, in window) {
+	if w.firstCut(e, e.span, in) >= 0 {
+		w.fail(ConnectionOrder, "a read took effect out of its turn:\nbefore it %v\n%v\nafter it %v", e.follows, e, e.precedes)
+		return
+	}
+	text := fmt.Sprintf("no cut from %d to %d explains a read:\n%v", in.lo, in.hi, e)
+	blamed := map[Check]bool{Linearizable: true, Expiry: w.firstCut(e, timeless, in) >= 0}
+	alone := 0 // tests that some cut explains
+	for _, t := range e.tests {
+		key := e.keys[t.key]
+		tl := w.timelines[key]
+		if cut, _, _ := tl.match(t, e.span, in.lo, in.hi); cut >= 0 {
+			alone++
+			continue
+		}
+		text += tl.describe(w.keys[key], in.lo, in.hi)
+		w.broken[key] = true
+		s := tl[tl.at(in.lo)]
+		older, _, _ := tl.match(t, e.span, 0, in.lo)
+		blamed[Durable] = blamed[Durable] || older >= 0 && !blamed[Expiry]
+		blamed[AllOrNone] = blamed[AllOrNone] || s.writer != nil && len(s.writer.updates) > 1
+		blamed[AtMostOnce] = blamed[AtMostOnce] || w.twice(s) != s.cell && t.mayHold(w.twice(s), e.span)
+		blamed[Versions] = blamed[Versions] || t.kind == isVersion
+		blamed[Expiry] = blamed[Expiry] || s.present && s.soonest != never && t.kind == isAbsent
+	}
+	blamed[AllOrNone] = len(e.keys) > 1 && (alone == len(e.tests) || alone > 0 && blamed[AllOrNone])
+	for c := range numChecks {
+		if blamed[c] {
+			w.fail(c, "%s", text)
+		}
+	}
+}

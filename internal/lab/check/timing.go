@@ -1,0 +1,121 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+)
+
+// A noted op is one that is judged against the faults, once all slots are done.
+// It holds on to none of its part's memory.
+type noted struct {
+	span
+	node      string
+	conn, seq uint32
+	group     int64
+	proposal  bool
+	text      string
+}
+
+func (s *slot) note(ops []*history.Op) {
+	for _, op := range ops {
+		unknown := op.Answer == history.Unknown
+		slow := op.Node != "" && op.Return-op.Call > 2*int64(s.facts.ElectionTimeout)
+		if s.facts.ElectionTimeout == 0 || !unknown && !slow {
+			continue
+		}
+		n := noted{s.span(op), strings.Clone(op.Node), op.Conn, op.Seq, s.group,
+			isAttempt(op) && !isRead(op) && op.Form != history.Library, op.String()}
+		if unknown && op.Node != "" {
+			s.unknowns = append(s.unknowns, n)
+		}
+		if slow {
+			s.slow = append(s.slow, n)
+		}
+	}
+}
+
+// cutOffOnly checks who said unknown. The promise has a node wait two election
+// timeouts; it counts from when it last heard, so one since the fault will do.
+func (j *judge) cutOffOnly(r *reach) {
+	j.saw(CutOffOnly, len(j.unknowns))
+	for _, n := range j.unknowns {
+		if d := r.cutOff(n.node, n.group, n.span); d < j.facts.ElectionTimeout {
+			j.fail(CutOffOnly, "unknown from a node that had been cut off from group %d for %v at most:\n%s%s",
+				n.group, d, n.text, j.faultsDuring(n.span))
+		}
+	}
+}
+
+// prompt checks that a write held by a node in the majority was answered within
+// two election timeouts of a new leader. From outside, the leader's first
+// acknowledged write stands for its election, which makes the check lenient.
+func (j *judge) prompt(r *reach) {
+	leaders := map[int64][]int64{}
+	for _, g := range slices.Sorted(maps.Keys(j.marks)) {
+		leaders[int64(g)] = j.newLeaders(j.marks[g])
+	}
+	slices.SortStableFunc(j.slow, func(a, b noted) int { return cmp.Or(cmp.Compare(a.call, b.call), cmp.Compare(a.seq, b.seq)) })
+	timeout, clockError := int64(j.facts.ElectionTimeout), 2*int64(j.facts.ClockError)
+	blockedUntil := map[uint32]int64{}
+	for _, n := range j.slow {
+		blocked := blockedUntil[n.conn] // replies come in order, so an earlier one may be to blame
+		if n.conn != 0 {
+			blockedUntil[n.conn] = n.ret
+		}
+		times := leaders[n.group]
+		i, _ := slices.BinarySearch(times, n.call+clockError)
+		for ; n.proposal && i < len(times); i++ {
+			elected, due := times[i], times[i]+2*timeout+clockError
+			if n.ret <= due || blocked > due || i+1 < len(times) && times[i+1] < due+timeout || j.excused(r, n, span{elected, due}) {
+				continue
+			}
+			j.fail(Prompt, "group %d had a new leader by %s, but this was still unanswered %v later:\n%s%s", n.group,
+				history.Clock(elected), time.Duration(n.ret-elected), n.text, j.faultsDuring(n.span))
+			break
+		}
+	}
+}
+
+// newLeaders returns when each term but the first acknowledged its first write.
+func (j *judge) newLeaders(marks []mark) (times []int64) {
+	for i, m := range marks {
+		if i > 0 && m.Term != marks[i-1].Term {
+			times = append(times, m.ret)
+		} else if n := len(times); n > 0 {
+			times[n-1] = min(times[n-1], m.ret)
+		}
+	}
+	slices.Sort(times)
+	for _, m := range marks {
+		if i, _ := slices.BinarySearch(times, m.call); i < len(times) && times[i] <= m.ret {
+			j.saw(Prompt, 1)
+		}
+	}
+	return times
+}
+
+// excused reports whether n's node was out of the majority or out of its
+// client's reach, or whether a further fault struck while the answer was due.
+func (j *judge) excused(r *reach, n noted, due span) bool {
+	return r.cutOff(n.node, n.group, due) > 0 || slices.ContainsFunc(j.facts.Faults, func(f history.Fault) bool {
+		if f.Start > due.ret {
+			return false
+		}
+		away := f.Node == n.node && f.Kind != history.Cut && f.Kind != history.Delayed && (f.End == 0 || f.End > n.call)
+		return away || f.Start > due.call-int64(j.facts.ElectionTimeout)/4
+	})
+}
+
+func (j *judge) faultsDuring(at span) (text string) {
+	for _, f := range j.facts.Faults {
+		if felt(f).call <= at.ret && at.call <= felt(f).ret {
+			text += "\n" + f.String()
+		}
+	}
+	return text
+}
