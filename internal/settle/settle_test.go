@@ -1,0 +1,271 @@
+package settle
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+func TestKilledLeader(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.submit('b', settled)
+	s.submit('c', once)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n1 REQ b FAILFAST TERM 3", "n1 REQ c FAILFAST TERM 3")
+
+	s.Failed(s.now, s.ticket("n1 REQ a"))
+	s.Failed(s.now, s.ticket("n1 REQ b"))
+	s.expectLocate("n2")
+	s.expect("n2 FATE TERM 3 a b c")
+
+	s.Leader(s.now, 2, 4, 3)
+	s.expect("n3 FATE TERM 3 a b c")
+
+	// Whichever node answers first is believed, and the other changes nothing.
+	s.answer("n2 FATE a", committed)
+	s.answer("n2 FATE b", termClosed)
+	s.answer("n2 FATE c", termClosed)
+	s.expect("a is committed", "n3 REQ b FAILFAST TERM 4", "c is not-applied term-closed")
+	s.answer("n3 FATE a", committed)
+	s.answer("n3 FATE b", termClosed)
+	s.expect()
+
+	s.answer("n3 REQ b", committed)
+	s.expect("b is committed")
+}
+
+func TestPausedLeader(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', once)
+	s.submit('r', read)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n1 GET r")
+
+	s.wait(electionTimeout / 2)
+	s.expectLocate("n1")
+	s.expectLocate("n2")
+	s.expect()
+
+	s.wait(electionTimeout / 2)
+	s.expect("n2 GET r", "n2 FATE TERM 3 a")
+
+	// A higher term proves nothing by itself: the write may have reached its leader.
+	s.Leader(s.now, 2, 4, 2)
+	s.expect()
+	s.answer("n2 FATE a", committed)
+	s.expect("a is committed")
+}
+
+func TestSlowLeaderIsLeftInPeace(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.expect("n1 REQ a FAILFAST TERM 3")
+	for range 20 {
+		s.wait(electionTimeout / 2)
+		s.Leader(s.now, 1, 3, 1)
+	}
+	s.expect()
+}
+
+func TestOnlyWeAreCutOffFromTheLeader(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', once)
+	s.wait(electionTimeout)
+	s.submit('b', once)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", "n2 REQ b FAILFAST TERM 3")
+
+	s.answer("n2 FATE a", open)
+	s.expect("n2 REQ a")
+
+	// The first attempt turns up dead, but the second is open.
+	s.answer("n1 REQ a", overloaded)
+	s.expect()
+	s.answer("n2 REQ a", committed)
+	s.expect("a is committed")
+
+	s.wait(electionTimeout / 2)
+	s.expectLocate("n1")
+	s.Leader(s.now, 1, 3, 1)
+	s.submit('c', once)
+	s.expect("n1 REQ c FAILFAST TERM 3")
+}
+
+func TestTermClosedBeforeTheNewLeaderIsKnown(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.answer("n1 REQ a", termClosed)
+	s.expectLocate("n1")
+	s.expect("n1 REQ a FAILFAST TERM 3")
+
+	s.Leader(s.now, 1, 5, 0)
+	s.expect()
+	s.Leader(s.now, 1, 1<<40, 2)
+	s.expect("n2 REQ a FAILFAST TERM 1099511627776")
+}
+
+func TestUnknownMeansAskAnother(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', once)
+	s.answer("n1 REQ a", unknown)
+	s.answer("n2 FATE a", unknown)
+	s.answer("n3 FATE a", unknown)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", "n3 FATE TERM 3 a")
+
+	s.wait(10 * time.Millisecond)
+	s.answer("n1 FATE a", termClosed)
+	s.expect("n1 FATE TERM 3 a", "a is not-applied term-closed")
+}
+
+func TestCallersIDIsNeverFailFast(t *testing.T) {
+	s := newStory(t)
+	h := s.submit('a', resumed)
+	s.Unsent(s.now, s.ticket("n1 REQ a"))
+	s.answer("n2 REQ a", noLeader)
+	s.Abandon(s.now, h)
+	s.expect("n1 REQ a", "n2 REQ a", "a is unknown")
+
+	s.submit('b', resumed)
+	s.answer("n2 REQ b", outcome.Refusal(outcome.Cancelled))
+	s.expect("n2 REQ b", "b is not-applied cancelled")
+}
+
+func TestUnsentAttemptNeedsNoQuestion(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', once)
+	s.Unsent(s.now, s.ticket("n1 REQ a"))
+	s.expect("n1 REQ a FAILFAST TERM 3", "n2 REQ a FAILFAST TERM 3")
+}
+
+func TestGivingUpIsHonest(t *testing.T) {
+	s := newStory(t)
+	timed := settled
+	timed.Deadline = s.now + time.Millisecond
+	s.submit('a', timed)
+	s.submit('b', timed)
+	s.answer("n1 REQ b", overloaded)
+	s.wait(electionTimeout / 8)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n1 REQ b FAILFAST TERM 3", "a is unknown", "b is not-applied overloaded")
+	if s.Due() != 0 {
+		t.Error("an idle group asks for ticks")
+	}
+
+	// A late answer does not fall to the request that took over the memory.
+	s.submit('c', settled)
+	s.answer("n1 REQ a", committed)
+	s.answer("n1 REQ b", committed)
+	s.expect("n1 REQ c FAILFAST TERM 3")
+}
+
+func TestErrorsAboutAnIDAreNotRefusals(t *testing.T) {
+	for _, status := range []outcome.Status{outcome.Expired, outcome.Reused, outcome.Ahead} {
+		s := newStory(t)
+		s.submit('a', settled)
+		s.answer("n1 REQ a", outcome.Outcome{Status: status})
+		s.expect("n1 REQ a FAILFAST TERM 3", "a is "+status.String())
+	}
+}
+
+func TestRejection(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.submit('b', settled)
+	s.Rejected(s.now, s.ticket("n1 REQ a"))
+	s.Failed(s.now, s.ticket("n1 REQ b"))
+	s.Rejected(s.now, s.ticket("n2 FATE b"))
+	s.expect("n1 REQ a FAILFAST TERM 3", "n1 REQ b FAILFAST TERM 3", "a is not-applied", "n2 FATE TERM 3 b", "b is unknown")
+}
+
+func TestFateWithoutATermIsNeverNotApplied(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', Request[byte]{Kind: Fate})
+	s.submit('b', Request[byte]{Kind: Fate, Term: 2})
+	s.answer("n1 FATE a", termClosed)
+	s.answer("n1 FATE b", termClosed)
+	s.expect("n1 FATE TERM 3 a", "n1 FATE TERM 2 b", "a is open", "b is not-applied term-closed")
+}
+
+func TestRetryAfterIsHonoured(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.Answer(s.now, s.ticket("n1 REQ a"), overloaded, 50*time.Millisecond)
+	s.wait(49 * time.Millisecond)
+	s.expect("n1 REQ a FAILFAST TERM 3")
+	s.wait(55 * time.Millisecond)
+	s.expect("n1 REQ a FAILFAST TERM 3")
+}
+
+func TestRetryBudget(t *testing.T) {
+	s := newStory(t)
+	refused := func() bool {
+		s.submit('a', settled)
+		s.answer("n1 REQ a", overloaded)
+		defer func() { s.lines = nil }()
+		return slices.Contains(s.lines, "a is not-applied overloaded")
+	}
+	for i := range 1000 {
+		if refused() {
+			t.Fatalf("gave up on write %d of a burst", i)
+		}
+	}
+	if !refused() {
+		t.Fatal("still retrying with the budget spent")
+	}
+	for range 10 {
+		s.submit('b', settled)
+		s.answer("n1 REQ b", committed)
+	}
+	if refused() || !refused() {
+		t.Fatal("ten commits did not earn exactly one retry")
+	}
+
+	s.submit('c', settled)
+	s.Leader(s.now, 2, 4, 2)
+	s.lines = nil
+	s.answer("n1 REQ c", termClosed)
+	s.expect("n2 REQ c FAILFAST TERM 4")
+}
+
+func TestFullQueue(t *testing.T) {
+	s := newStory(t)
+	s.cfg.MaxPending = 1
+	s.submit('a', settled)
+	s.submit('b', settled)
+	s.submit('c', resumed)
+	s.expect("n1 REQ a FAILFAST TERM 3", "b is not-applied overloaded", "c is unknown overloaded")
+}
+
+func TestSpreadReadsAvoidARefuser(t *testing.T) {
+	s := newStory(t)
+	for _, name := range []byte("abc") {
+		s.submit(name, anywhere)
+	}
+	s.expect("n2 GET a", "n3 GET b", "n1 GET c")
+	s.Failed(s.now, s.ticket("n2 GET a"))
+	s.submit('d', anywhere)
+	s.submit('e', anywhere)
+	s.expect("n3 GET a", "n1 GET d", "n3 GET e")
+}
+
+func TestGroupMovesAway(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', anywhere)
+	s.Replicas(s.now, []cluster.NodeID{1, 4})
+	s.expect("n2 GET a", "n1 GET a")
+	s.Served(s.now, s.ticket("n2 GET a"))
+	s.Leader(s.now, 1, 4, 5)
+	s.submit('b', read)
+	s.expect("a is committed", "n5 GET b")
+}
+
+func TestQuestionsAreBatched(t *testing.T) {
+	s := newStory(t)
+	for range 2*maxQuestion + 1 {
+		s.submit('a', settled)
+	}
+	s.lines = nil
+	if s.Leader(s.now, 2, 4, 2); len(s.lines) != 3 {
+		t.Fatalf("%d commands ask about %d writes, want 3", len(s.lines), 2*maxQuestion+1)
+	}
+}

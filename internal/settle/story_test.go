@@ -1,0 +1,122 @@
+package settle
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+const electionTimeout = 200 * time.Millisecond
+
+// A story is a Group whose actions are written down as lines. Its requests are
+// named by a letter. It starts with n1 leading n2 and n3 in term 3, and takes its
+// detours in the order n2, n3.
+type story struct {
+	*Group[byte]
+	t       *testing.T
+	now     Time
+	lines   []string
+	tickets map[string]Ticket // the latest for each of "n1 REQ a", "n2 FATE a"…
+}
+
+func newStory(t *testing.T) *story {
+	s := &story{t: t, now: time.Hour, tickets: map[string]Ticket{}}
+	s.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 5000}, []cluster.NodeID{1, 2, 3}, s)
+	s.route.turn = 0
+	s.Leader(s.now, 1, 3, 1)
+	return s
+}
+
+func (s *story) say(format string, args ...any) {
+	s.lines = append(s.lines, fmt.Sprintf(format, args...))
+}
+
+func (s *story) Send(t Ticket, r *Request[byte], fence uint64) {
+	line := fmt.Sprintf("n%d %s %c", t.Node, map[Kind]string{Write: "REQ", Cancel: "CANCEL", Read: "GET"}[r.Kind], r.Data)
+	if s.tickets[line] = t; fence != 0 {
+		line += fmt.Sprintf(" FAILFAST TERM %d", fence)
+	}
+	s.say("%s", line)
+}
+
+func (s *story) Ask(node cluster.NodeID, term uint64, ids []outcome.ID, tickets []Ticket) {
+	line := fmt.Sprintf("n%d FATE TERM %d", node, term)
+	for i, id := range ids {
+		s.tickets[fmt.Sprintf("n%d FATE %c", node, id[0])] = tickets[i]
+		line += fmt.Sprintf(" %c", id[0])
+	}
+	s.say("%s", line)
+}
+
+func (s *story) Locate(node cluster.NodeID) { s.say("n%d LOCATE", node) }
+
+func (s *story) Finish(r *Request[byte]) {
+	s.say("%s", strings.TrimSpace(fmt.Sprintf("%c is %v %v", r.Data, r.Outcome.Status, r.Outcome.Reason)))
+}
+
+var (
+	settled  = Request[byte]{Kind: Write, Fresh: true}
+	once     = Request[byte]{Kind: Write, Fresh: true, Once: true}
+	resumed  = Request[byte]{Kind: Write}
+	read     = Request[byte]{Kind: Read}
+	anywhere = Request[byte]{Kind: Read, Spread: true}
+
+	committed  = outcome.Outcome{Status: outcome.Committed}
+	open       = outcome.Outcome{Status: outcome.Open}
+	unknown    = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
+	termClosed = outcome.Refusal(outcome.TermClosed)
+	noLeader   = outcome.Refusal(outcome.NoLeader)
+	overloaded = outcome.Refusal(outcome.Overloaded)
+)
+
+func (s *story) submit(name byte, like Request[byte]) Ticket {
+	r := s.NewRequest()
+	like.slot, like.ID[0], like.Data = r.slot, name, name
+	*r = like
+	return s.Submit(s.now, r)
+}
+
+func (s *story) ticket(of string) Ticket {
+	s.t.Helper()
+	t, ok := s.tickets[of]
+	if !ok {
+		s.t.Fatalf("%q was never sent", of)
+	}
+	return t
+}
+
+func (s *story) answer(to string, o outcome.Outcome) {
+	s.t.Helper()
+	s.Answer(s.now, s.ticket(to), o, 0)
+}
+
+func (s *story) wait(d time.Duration) {
+	end := s.now + d
+	for s.Due() != 0 && s.Due() <= end {
+		s.now = s.Due()
+		s.Tick(s.now)
+	}
+	s.now = end
+}
+
+// expect checks all that has happened since the last check, but for LOCATEs.
+func (s *story) expect(want ...string) {
+	s.t.Helper()
+	got := slices.DeleteFunc(s.lines, func(l string) bool { return strings.HasSuffix(l, "LOCATE") })
+	if s.lines = nil; !slices.Equal(got, want) {
+		s.t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+// expectLocate checks that a node has been asked for the leader since the last expect.
+func (s *story) expectLocate(node string) {
+	s.t.Helper()
+	if !slices.Contains(s.lines, node+" LOCATE") {
+		s.t.Fatalf("got %q, want a LOCATE to %s", s.lines, node)
+	}
+}
