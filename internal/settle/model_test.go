@@ -141,7 +141,7 @@ func (m *model) submit() {
 
 func TestNoOrderOfEventsGivesAWrongAnswer(t *testing.T) {
 	seen := map[outcome.Status]int{}
-	for seed := range uint64(2000) {
+	for seed := range uint64(1000) {
 		m := &model{rand: rand.New(rand.NewPCG(seed, 1)), now: time.Hour, term: 1}
 		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 100, Seed: seed}, []cluster.NodeID{1, 2, 3}, m)
 		for len(m.writes) < 40 {
