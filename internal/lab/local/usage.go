@@ -43,3 +43,11 @@ func (c *Cluster) Usage() (u Usage) {
 	}
 	return u
 }
+
+// Usage returns the sum over those of the manifest's processes that are alive.
+func (m Manifest) Usage() (u Usage) {
+	for _, n := range m.Nodes {
+		u = u.Plus(ProcessUsage(n.PID))
+	}
+	return u
+}

@@ -1,0 +1,241 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+// bench holds the flags of the bench command.
+type bench struct {
+	*remote
+	load.Config
+	part, startAt, record, localDir string
+	clockError                      time.Duration
+	connections, resends            int
+	plain, spreadReads, stocked     bool
+}
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Put a cluster under the load of a ticket sale, and check every answer",
+		Long: `Put a cluster under the load of a ticket sale, and check every answer.
+
+Buyers hold seats, confirm or release them or let them expire, and read seats and
+seat maps. Operations fall due at a fixed rate whatever the cluster does, latency
+counts from then, and one that gets no answer counts as infinite. A command on
+several seats is one operation. Keys named seat:{s…}:… are overwritten first, and
+read back at the end. One wrong answer makes the exit status 1.`,
+		Example: `  verdict bench --rate 300000 --keys 5000000 --duration 90s --local verdict-data
+  verdict bench --workload hot-group --reads-per-write 50 --spread-reads
+  verdict bench --plain --connections 10000 --rate 0
+  verdict bench --surge 3 --surge-at 5s --surge-for 10s --duration 20s --timeout 250ms --resends 20
+
+  # Two processes, each with half of the load:
+  verdict bench --part 1/2 --start-at 2030-01-01T12:00:00Z --json >1.json &
+  verdict bench --part 2/2 --start-at 2030-01-01T12:00:00Z --json >2.json
+  verdict bench merge 1.json 2.json`,
+		Args: cobra.NoArgs,
+	}
+	b := &bench{remote: newRemote(cmd), Config: load.Defaults()}
+	b.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := b.configure(cmd); err != nil {
+			return err
+		}
+		return b.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
+	}
+	cmd.AddCommand(newBenchMerge())
+	root.AddCommand(cmd)
+}
+
+func (b *bench) addFlags(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&b.localDir, "local", "", "`folder` of a running 'verdict local': take its addresses, and measure its CPU and memory")
+
+	f.StringVar(&b.Name, "workload", b.Name, "flash-sale, even (the same load on every group) or hot-group (all on one)")
+	f.IntVar(&b.Keys, "keys", b.Keys, "keys in the store, which are the sold seats")
+	f.IntVar(&b.Sections, "sections", b.Sections, "sections, each a hash tag; fewer if keys are few")
+	f.Float64Var(&b.Skew, "skew", b.Skew, "Zipf exponent of the sections' popularity; for even, the default is 0")
+	f.IntVar(&b.ValueSize, "value-size", b.ValueSize, "bytes in a value; a key has about 16")
+	f.Float64Var(&b.ReadsPerWrite, "reads-per-write", b.ReadsPerWrite, "the mix; 0 for writes only")
+	f.Float64Var(&b.MapShare, "map-share", b.MapShare, "share of reads that are maps of eight seats")
+	f.Float64Var(&b.PartyShare, "party-share", b.PartyShare, "share of holds that are of two to four seats")
+	f.DurationVar(&b.HoldTime, "hold-time", b.HoldTime, "how long a hold lasts")
+
+	f.Float64Var(&b.Rate, "rate", b.Rate, "operations a second, from this process; 0 for a closed loop that keeps --in-flight open")
+	f.IntVar(&b.InFlight, "in-flight", b.InFlight, "most operations unanswered; any more are dropped (closed loop: 1,000, or one a --plain connection)")
+	f.DurationVar(&b.Duration, "duration", b.Duration, "measured time; 0 only stocks the keys")
+	f.DurationVar(&b.Warmup, "warmup", b.Warmup, "unmeasured time before that")
+	f.DurationVar(&b.Drain, "drain", b.Drain, "how long to wait for the last answers")
+	f.Float64Var(&b.Surge.Factor, "surge", 0, "multiply the rate by this `factor` for a while")
+	f.DurationVar(&b.Surge.At, "surge-at", 2*time.Second, "when the surge begins, after the warm-up")
+	f.DurationVar(&b.Surge.For, "surge-for", 5*time.Second, "how long the surge lasts")
+
+	f.IntVar(&b.connections, "connections", 0, "connections in all (default: to suit the rate, or 1,000 if --plain)")
+	f.BoolVar(&b.plain, "plain", false, "use ordinary connections to any node, with one request in flight on each, not the Go client")
+	f.IntVar(&b.resends, "resends", 0, "how often to send a request again after --timeout; a short one makes impatient clients (default 100 if --plain)")
+	f.BoolVar(&b.spreadReads, "spread-reads", false, "read from followers too")
+	f.IntVar(&b.Workers, "workers", 0, "goroutines that generate load (default: to suit the rate)")
+
+	f.StringVar(&b.part, "part", "1/1", "this process's part in a sale by several, as `I/N`")
+	f.StringVar(&b.startAt, "start-at", "", "when the warm-up begins, in RFC 3339 `time`; all parts must have stocked their keys by then")
+	f.BoolVar(&b.stocked, "stocked", false, "the keys are just as a run with --duration 0 left them")
+
+	f.DurationVar(&b.Interval, "interval", b.Interval, "resolution of the timeline in the JSON result")
+	f.BoolVar(&b.ByGroup, "by-group", false, "put each group's settle times in the timeline")
+	f.StringVar(&b.record, "record", "", "write a history to this `file`, for 'verdict check'")
+	f.IntVar(&b.Sample, "sample", b.Sample, "record every write, but the reads of only one in `N` keys, among them the hottest")
+	f.DurationVar(&b.clockError, "clock-error", 0, "how far this machine's clock may be from those of the other parts, for the history")
+}
+
+// configure fills in what follows from other flags.
+func (b *bench) configure(cmd *cobra.Command) (err error) {
+	given := cmd.Flags().Changed
+	if _, err := fmt.Sscanf(b.part, "%d/%d", &b.Part, &b.Parts); err != nil {
+		return fmt.Errorf("--part is %q; give it as in 2/8", b.part)
+	}
+	if b.startAt != "" {
+		if b.StartAt, err = time.Parse(time.RFC3339, b.startAt); err != nil {
+			return fmt.Errorf("--start-at is %q; give it as in %s", b.startAt, time.Now().UTC().Format(time.RFC3339))
+		}
+	}
+	if b.connections < 0 || b.resends < 0 {
+		return errors.New("--connections and --resends must not be negative")
+	}
+	if b.Name == load.Even && !given("skew") {
+		b.Skew = 0
+	}
+	closedLoop := 1000
+	if b.plain {
+		b.connections = cmp.Or(b.connections, 1000)
+		if closedLoop = b.connections; !given("resends") {
+			b.resends = 100
+		}
+	}
+	if b.Rate == 0 && !given("in-flight") {
+		b.InFlight = closedLoop
+	}
+	if b.localDir != "" {
+		if err := b.watchLocal(given("addr")); err != nil {
+			return err
+		}
+	}
+	return b.Check()
+}
+
+func (b *bench) watchLocal(keepAddrs bool) error {
+	m, err := local.ReadManifest(b.localDir)
+	if err != nil {
+		return fmt.Errorf("--local needs a folder in which 'verdict local' is ready: %w", err)
+	}
+	if !keepAddrs {
+		b.addrs = nil
+		for _, n := range m.Nodes {
+			b.addrs = append(b.addrs, n.Addr)
+		}
+	}
+	b.ServerUsage = func() (float64, int64) {
+		u := m.Usage()
+		return u.CPUSeconds, u.RSS
+	}
+	return nil
+}
+
+func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
+	target, closeTarget, err := b.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer closeTarget()
+	if b.record != "" {
+		if b.History, err = history.Create(b.record, history.Facts{ClockError: b.clockError}); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, b.History.Close()) }()
+	}
+	b.Progress = func(p load.Progress) { fmt.Fprintln(progress, p) }
+	sale, err := load.New(target, b.Config)
+	if err != nil {
+		return err
+	}
+	if !b.stocked {
+		began := time.Now()
+		fmt.Fprintf(progress, "stocking %s keys\n", load.Commas(b.Keys/b.Parts))
+		if err := sale.Stock(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintf(progress, "stocked in %.1f s\n", time.Since(began).Seconds())
+	}
+	if b.Duration == 0 {
+		return nil
+	}
+	if err := sale.Run(ctx); err != nil {
+		return err
+	}
+	unaudited := sale.Audit(context.WithoutCancel(ctx))
+	fmt.Fprintln(progress)
+	return errors.Join(unaudited, reportSale(out, sale.Finish(), b.json))
+}
+
+func (b *bench) connect(ctx context.Context) (_ load.Target, closeTarget func(), err error) {
+	o, err := b.options()
+	if err != nil {
+		return nil, nil, err
+	}
+	scout, err := b.dial(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	addrs, groups := scout.Addrs(), scout.Groups()
+	scout.Close()
+
+	if b.plain {
+		crowd, err := load.NewCrowd(ctx, load.CrowdConfig{
+			Addrs: addrs, Groups: groups, Connections: b.connections, InFlight: b.InFlight, Resends: b.resends, Options: o,
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		return crowd, crowd.Close, nil
+	}
+
+	const ratePerConnection = 150_000 // one goroutine reads each
+	leaders := min(len(addrs), groups)
+	if b.Name == load.HotGroup {
+		leaders = 1
+	}
+	o.Connections = (cmp.Or(b.connections, 1+int(b.Rate/ratePerConnection)) + leaders - 1) / leaders
+	o.MaxPending, o.SpreadReads = max(b.InFlight, 1<<16), b.spreadReads
+	c, err := client.Dial(ctx, b.addrs, o)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := c.Connect(ctx); err != nil {
+		c.Close()
+		return nil, nil, err
+	}
+	return &load.Gateway{Client: c, Resends: b.resends}, c.Close, nil
+}
+
+// reportSale prints a result, and returns why it cannot be relied on.
+func reportSale(out io.Writer, r *load.Result, asJSON bool) (err error) {
+	if asJSON {
+		err = printJSON(out, r)
+	} else {
+		_, err = fmt.Fprint(out, r)
+	}
+	return errors.Join(err, r.Err())
+}

@@ -1,0 +1,128 @@
+package load
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// An order is a Command in brief.
+type order struct {
+	kind     Kind
+	seats    seats
+	token    token // what it stores
+	expected token
+}
+
+// buyers are the crowd behind one worker. They choose seats blindly, and decide
+// about a hold as soon as they hear that it won. A real venue would sell out in
+// seconds, so each seat sold is matched by a refund in the same section: every
+// section stays equally full, however hot it is and however long the sale runs.
+type buyers struct {
+	sale   *Sale
+	worker int
+	rand   *rand.Rand
+	latest moment // of the last token
+
+	// followUps go before any new hold, so there are at most a few for each call
+	// that can be in flight. One that expects no token is a refund in its section.
+	followUps []order
+}
+
+// What becomes of a hold that won. The rest are left to expire.
+const (
+	confirmShare = 0.40
+	releaseShare = 0.55
+)
+
+const (
+	mapSeats = 8
+	maxParty = 4
+)
+
+// reads draws whether the next operation is a read.
+func (b *buyers) reads() bool { return b.rand.Float64()*(b.sale.cfg.ReadsPerWrite+1) >= 1 }
+
+func (b *buyers) nextRead() order {
+	n := 1
+	if b.rand.Float64() < b.sale.cfg.MapShare {
+		n = mapSeats
+	}
+	return order{kind: Read, seats: adjacent(b.rand, b.sale.venue.pick(b.rand), n)}
+}
+
+func (b *buyers) nextWrite(now moment) order {
+	for len(b.followUps) > 0 {
+		o := b.followUps[0]
+		b.followUps = b.followUps[1:]
+		if o.kind == Confirm {
+			o.token = b.newToken(now, true)
+		}
+		if o.expected != absent || b.findRefund(&o) {
+			return o
+		}
+	}
+	n := 1
+	if b.rand.Float64() < b.sale.cfg.PartyShare {
+		n = 2 + b.rand.IntN(maxParty-1)
+	}
+	return order{kind: Hold, seats: adjacent(b.rand, b.sale.venue.pick(b.rand), n), token: b.newToken(now, false)}
+}
+
+// newToken dates tokens a microsecond apart at least, to keep them distinct.
+func (b *buyers) newToken(now moment, sale bool) token {
+	b.latest = max(b.latest+time.Microsecond, now)
+	return newToken(b.latest, b.sale.cfg.Part, b.worker, sale)
+}
+
+// findRefund aims o at any seat of its section that this process has sold.
+func (b *buyers) findRefund(o *order) bool {
+	first, count := b.sale.venue.seatsAround(o.seats.block)
+	start := b.rand.IntN(count)
+	for i := range count {
+		seat := first + (start+i)%count
+		if o.expected = b.sale.ledger.takeSale(seat); o.expected != absent {
+			o.seats = oneSeat(seat)
+			return true
+		}
+	}
+	return false
+}
+
+// won tells the buyers of a write that won.
+func (b *buyers) won(o order) {
+	switch o.kind {
+	case Hold:
+		switch decision := b.rand.Float64(); {
+		case decision < confirmShare:
+			b.followUps = append(b.followUps, order{kind: Confirm, seats: o.seats, expected: o.token})
+		case decision < confirmShare+releaseShare:
+			b.followUps = append(b.followUps, order{kind: Release, seats: o.seats, expected: o.token})
+		default:
+			b.enter(o.seats, fact(o.token))
+		}
+	case Confirm:
+		for _, seat := range o.seats.all() {
+			if other := b.sale.ledger.enter(seat, fact(o.token)); other != absent {
+				b.sale.wrong(seat, "sold twice, in %v and in %v", other, o.token)
+			}
+			b.followUps = append(b.followUps, order{kind: Release, seats: o.seats})
+		}
+	case Release:
+		b.enter(o.seats, gone|fact(o.expected))
+	}
+}
+
+// refused tells the buyers of a write that was not applied. They give up, except
+// on a refund, without which the section would fill.
+func (b *buyers) refused(o order) {
+	if o.kind == Release && o.expected.isSale() {
+		b.enter(o.seats, fact(o.expected))
+		b.followUps = append(b.followUps, order{kind: Release, seats: o.seats})
+	}
+}
+
+func (b *buyers) enter(s seats, f fact) {
+	for _, seat := range s.all() {
+		b.sale.ledger.enter(seat, f)
+	}
+}

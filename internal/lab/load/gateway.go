@@ -1,0 +1,136 @@
+package load
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+)
+
+// A Gateway is the Target that reaches Verdict through the Go client.
+type Gateway struct {
+	Client *client.Client
+
+	// Resends is how often a command is sent again when the client's timeout
+	// ends it. With a short timeout, that makes an impatient gateway: the same
+	// request piles up at a store that is already slow.
+	Resends int
+}
+
+// Groups implements [Target].
+func (g *Gateway) Groups() int { return g.Client.Groups() }
+
+// An errand is a Gateway's side of a Call. It is kept with the Call, so that
+// sending allocates nothing.
+type errand struct {
+	gateway *Gateway
+	call    *Call
+	resends int
+
+	write client.Command
+	keys  [][]byte // of a read that may be sent again
+
+	wrote func(client.Outcome)
+	read  client.ReadFunc
+}
+
+// Send implements [Target].
+func (g *Gateway) Send(cmd *Command, call *Call) {
+	e, _ := call.Scratch.(*errand)
+	if e == nil {
+		e = &errand{gateway: g, call: call}
+		e.wrote, e.read, call.Scratch = e.onWrite, e.onRead, e
+	}
+	e.resends = 0
+	if cmd.Kind != Read {
+		id := client.NewID()
+		call.ID = history.ID(id)
+		g.Client.Start(e.translate(cmd), e.wrote, client.WithFreshID(id))
+		return
+	}
+	if g.Resends > 0 {
+		e.keys = e.keys[:0]
+		for _, key := range cmd.Keys {
+			e.keys = append(e.keys, slices.Clone(key))
+		}
+	}
+	e.startRead(cmd.Keys)
+}
+
+func (e *errand) startRead(keys [][]byte) {
+	if len(keys) == 1 {
+		e.gateway.Client.StartGet(keys[0], e.read)
+	} else {
+		e.gateway.Client.StartMGet(keys, e.read)
+	}
+}
+
+func (e *errand) translate(cmd *Command) *client.Command {
+	switch single := len(cmd.Keys) == 1; {
+	case single && cmd.Kind == Hold:
+		return e.write.Hold(cmd.Keys[0], cmd.Values[0], cmd.TTL)
+	case single && cmd.Kind == Confirm:
+		return e.write.Confirm(cmd.Keys[0], cmd.Expected[0], cmd.Values[0])
+	case single && cmd.Kind == Release:
+		return e.write.Release(cmd.Keys[0], cmd.Expected[0])
+	}
+	var conditions []client.Condition
+	var effects []client.Effect
+	for i, k := range cmd.Keys {
+		key := string(k)
+		if cmd.Kind == Hold {
+			conditions = append(conditions, client.Absent(key))
+		} else if cmd.Kind != Stock {
+			conditions = append(conditions, client.Equal(key, string(cmd.Expected[i])))
+		}
+		if cmd.Deletes(i) {
+			effects = append(effects, client.Delete(key))
+		} else {
+			effects = append(effects, client.Put(key, string(cmd.Values[i]), cmd.TTL))
+		}
+	}
+	return e.write.Txn(conditions, effects)
+}
+
+func (e *errand) resend(err error) bool {
+	if err == nil || e.resends == e.gateway.Resends || !errors.Is(err, client.ErrTimeout) {
+		return false
+	}
+	e.resends++
+	return true
+}
+
+func (e *errand) onRead(items []client.Item, err error) {
+	switch {
+	case e.resend(err):
+		e.startRead(e.keys)
+	case err != nil:
+		e.call.Finish(Answer{Kind: history.Failed, Reason: err.Error()})
+	default:
+		for i := range items {
+			e.call.Saw(items[i].Value)
+		}
+		e.call.Finish(Answer{Kind: history.Served})
+	}
+}
+
+func (e *errand) onWrite(o client.Outcome) {
+	if o.Refusals > 0 && e.resends == 0 {
+		e.call.NotApplied(o.FirstVerdict)
+	}
+	switch {
+	case o.Status == client.Committed:
+		p := o.Position
+		e.call.Finish(Answer{Kind: history.Committed, Won: o.Won(),
+			Position: history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}})
+	case e.resend(o.Err):
+		e.gateway.Client.Start(&e.write, e.wrote, client.WithID(o.ID))
+	case o.Status == client.NotApplied:
+		e.call.Finish(Answer{Kind: history.NotApplied, Reason: o.Reason.String()})
+	case o.Err != nil: // the client gave up, which is not a node saying unknown
+		e.call.Finish(Answer{Kind: history.NoAnswer, Reason: o.Err.Error()})
+	default:
+		e.call.Finish(Answer{Kind: history.Unknown})
+	}
+}

@@ -1,0 +1,78 @@
+package load
+
+import (
+	"fmt"
+	"sync"
+)
+
+// judge checks the answer to a call that succeeded against the ledger.
+//
+// A seat sold twice is caught even when another process made the other sale:
+// only one value can be in the seat, so the loser's confirm, refund or audit fails.
+func (s *Sale) judge(c *Call) {
+	switch c.kind {
+	case Read:
+		s.judgeRead(c)
+	case Hold:
+		for i, seat := range c.seats.all() {
+			if owner := s.ledger.owner(seat, c.known[i], c.finished); c.answer.Won && owner != absent {
+				s.wrong(seat, "%v won it, though %v had it", c.token, owner)
+			}
+		}
+	case Confirm, Release:
+		if !c.answer.Won && s.ledger.lasts(c.expected, c.finished) {
+			s.wrong(c.seats.nth(0), "%v had it, yet could not confirm or release it", c.expected)
+		}
+	case Stock:
+		if !c.answer.Won {
+			s.wrong(c.seats.nth(0), "a write with no condition lost")
+		}
+	}
+}
+
+func (s *Sale) judgeRead(c *Call) {
+	if len(c.seen) != c.seats.len() {
+		s.wrong(c.seats.nth(0), "a read of %d seats gave %d values", c.seats.len(), len(c.seen))
+		return
+	}
+	// A lone process with no write in doubt knows of every sale.
+	knowsAll := c.phase == auditing && s.cfg.Parts == 1 && s.doubts.Load() == 0
+	for i, seat := range c.seats.all() {
+		seen, known := c.seen[i], c.known[i]
+		switch owner := s.ledger.owner(seat, known, c.finished); {
+		case owner != absent && seen != owner:
+			s.wrong(seat, "a read saw %v, though %v had it", seen, owner)
+		case seen == garbled:
+			s.wrong(seat, "a read saw %v", seen)
+		case known == gone|fact(seen):
+			s.wrong(seat, "a read saw %v, after it had been released", seen)
+		case knowsAll && seen.isSale() && seen != owner:
+			s.wrong(seat, "the audit found %v, which no buyer has been told of", seen)
+		}
+	}
+}
+
+// Violations are the wrong answers of a run. One voids it.
+type Violations struct {
+	Count    int64    `json:"count"`
+	Examples []string `json:"examples,omitempty"` // the first few
+}
+
+const maxExamples = 10
+
+func (v *Violations) add(other Violations) {
+	v.Count += other.Count
+	v.Examples = append(v.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(v.Examples))]...)
+}
+
+type violationLog struct {
+	sync.Mutex
+	Violations
+}
+
+func (s *Sale) wrong(seat int, format string, args ...any) {
+	text := fmt.Sprintf("%s: %s", s.venue.appendKey(nil, seat), fmt.Sprintf(format, args...))
+	s.violations.Lock()
+	defer s.violations.Unlock()
+	s.violations.add(Violations{1, []string{text}})
+}

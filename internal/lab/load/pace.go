@@ -1,0 +1,97 @@
+package load
+
+import (
+	"context"
+	"time"
+)
+
+// The three ways in which a worker paces its commands.
+
+const (
+	// tick is the least that a worker sleeps, so that commands travel in batches.
+	// The delay counts against the target.
+	tick = 200 * time.Microsecond
+
+	// burst is how many commands a worker sends before it looks at answers and
+	// the clock again.
+	burst = 256
+)
+
+// sellOpen sends what falls due before closes, whether or not answers come.
+func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, closes moment) {
+	s := w.sale
+	for turns.due() < closes && ctx.Err() == nil {
+		w.collect()
+		now := s.clock.now()
+		for n := 0; n < burst && turns.due() <= now && turns.due() < closes; n++ {
+			if w.open < window && now < closes+s.cfg.Drain {
+				w.sellOne(turns.due(), now)
+			} else {
+				w.drop(turns.due())
+			}
+			turns.advance()
+		}
+		if turns.due() > now {
+			time.Sleep(min(max(tick, turns.due()-now), 50*tick) - (s.clock.now() - now))
+		}
+	}
+}
+
+// sellClosed keeps window calls open until closes.
+func (w *worker) sellClosed(ctx context.Context, window int, closes moment) {
+	for now := w.sale.clock.now(); now < closes && ctx.Err() == nil; now = w.sale.clock.now() {
+		for w.open < window {
+			w.sellOne(now, now)
+		}
+		w.await(ctx, closes)
+	}
+}
+
+func (w *worker) sellOne(due, now moment) {
+	if w.buyers.reads() {
+		w.send(w.buyers.nextRead(), selling, due, now)
+	} else {
+		w.send(w.buyers.nextWrite(now), selling, due, now)
+	}
+}
+
+// drop counts an operation that found no room, without starting it.
+func (w *worker) drop(due moment) {
+	o := order{kind: Hold, seats: wholeBlock(w.sale.venue.pick(w.buyers.rand))}
+	if w.buyers.reads() {
+		o.kind = Read
+	}
+	w.sale.meter.unanswered(o, due, true)
+}
+
+// drain waits for the open calls until the deadline, and gives up on the rest.
+func (w *worker) drain(ctx context.Context, deadline moment) {
+	for w.open > 0 && w.await(ctx, deadline) {
+	}
+	w.giveUp()
+}
+
+const (
+	sweepWindow   = 512 // blocks in flight, over all workers
+	sweepPatience = 30 * time.Second
+)
+
+// sweep sends an order for each of the worker's share of the blocks, except
+// those of no seats. It stops at the first failure, or if the target falls silent.
+func (w *worker) sweep(ctx context.Context, p phase, orderFor func(block int) order) {
+	s, workers := w.sale, len(w.sale.workers)
+	for i := w.index; i < s.venue.blocks() && w.failed == 0; i += workers {
+		// Going across the sections, not along them, keeps all groups busy.
+		sections := len(s.venue.sections)
+		if o := orderFor(i%sections*s.venue.perSection + i/sections); o.seats.mask != 0 {
+			w.send(o, p, 0, s.clock.now())
+		}
+		for w.open > sweepWindow/workers {
+			if !w.await(ctx, s.clock.now()+sweepPatience) {
+				w.giveUp()
+				return
+			}
+		}
+	}
+	w.drain(ctx, s.clock.now()+sweepPatience)
+}

@@ -1,0 +1,190 @@
+// Package load puts a store under the load of a ticket sale, checks every
+// answer, and measures what buyers would have felt.
+//
+// The loop is open: operations fall due on a schedule, latency counts from then,
+// and one that is never answered counts as infinite. A command is one operation,
+// however many seats it names.
+//
+// A sale goes through [Sale.Stock], [Sale.Run], [Sale.Audit] and [Sale.Finish].
+// Several processes can each run a part of one, and [Merge] their results.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Sale is this process's part in one run. Its methods are called in turn.
+type Sale struct {
+	cfg     Config
+	target  Target
+	clock   clock
+	venue   *venue
+	ledger  ledger
+	workers []*worker
+	meter   meter
+
+	doubts     atomic.Int64 // writes whose outcome is not known
+	violations violationLog
+	result     Result
+}
+
+// workerRate is what one worker is given, well below what it can do.
+const workerRate = 300_000
+
+// New sets up a sale.
+func New(target Target, cfg Config) (*Sale, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	s := &Sale{cfg: cfg, target: target, clock: clock{time.Now()}, venue: newVenue(cfg.Workload, target.Groups())}
+	s.meter.sale = s
+	s.ledger = ledger{make([]atomic.Uint64, s.venue.blocks()*blockSeats), cfg.HoldTime}
+	for block := cfg.Part - 1; block < s.venue.blocks(); block += cfg.Parts {
+		for _, seat := range s.venue.presold(block).all() {
+			s.ledger.enter(seat, fact(presale))
+		}
+	}
+	for i := range cfg.workers() {
+		s.workers = append(s.workers, &worker{
+			sale: s, index: i,
+			buyers:  buyers{sale: s, worker: i, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
+			speller: speller{venue: s.venue, workload: &s.cfg.Workload},
+			inbox:   inbox{bell: make(chan struct{}, 1)},
+		})
+	}
+	return s, nil
+}
+
+func (c *Config) workers() int {
+	n := c.Workers
+	if n == 0 && c.Rate == 0 {
+		n = min(1+c.InFlight/1000, max(1, runtime.GOMAXPROCS(0)/4))
+	} else if n == 0 {
+		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), runtime.GOMAXPROCS(0))
+	}
+	return min(n, c.InFlight, maxWorkers)
+}
+
+// Stock writes this part's share of the venue as a sale opens, over whatever an
+// earlier sale has left. Run needs all parts to have done so, though it may have
+// been in earlier processes.
+func (s *Sale) Stock(ctx context.Context) error {
+	return s.sweep(ctx, stocking, "stocking the seats", func(block int) order {
+		if !s.stocks(block) {
+			return order{}
+		}
+		return order{kind: Stock, seats: wholeBlock(block), token: presale}
+	})
+}
+
+func (s *Sale) stocks(block int) bool { return block%s.cfg.Parts == s.cfg.Part-1 }
+
+// Run sells seats for the configured time, and then waits for the last answers.
+// If ctx ends first, the result covers the time until then.
+func (s *Sale) Run(ctx context.Context) error {
+	cfg, opens := &s.cfg, s.clock.now()
+	if !cfg.StartAt.IsZero() {
+		if opens = s.clock.moment(cfg.StartAt); opens < s.clock.now() {
+			return fmt.Errorf("the sale was ready %v after its start time; give a later one", (s.clock.now() - opens).Round(time.Millisecond))
+		}
+		sleep(ctx, opens-s.clock.now())
+	}
+	begins := opens + cfg.Warmup
+	closes := begins + cfg.Duration
+	s.meter.open(opens, begins)
+
+	var watcher sync.WaitGroup
+	watcher.Go(func() { s.watch(ctx, opens, begins, closes) })
+	s.each(func(w *worker) {
+		window := (cfg.InFlight + w.index) / len(s.workers)
+		if cfg.Rate == 0 {
+			w.sellClosed(ctx, window, closes)
+		} else {
+			w.sellOpen(ctx, newSchedule(cfg, opens, w.index, len(s.workers)), window, closes)
+		}
+		w.drain(context.WithoutCancel(ctx), min(closes, s.clock.now())+cfg.Drain)
+	})
+	watcher.Wait()
+	if cfg.Parts > 1 { // an audit comes after the writes of all parts
+		sleep(ctx, closes+cfg.Drain-s.clock.now())
+	}
+	return nil
+}
+
+// Audit reads back this part's share of the venue and every seat that it has
+// sold. An error says that it could not; what it finds wrong is in the result.
+func (s *Sale) Audit(ctx context.Context) error {
+	err := s.sweep(ctx, auditing, "auditing the seats", func(block int) order {
+		o := order{kind: Read, seats: seats{block: block}}
+		for _, seat := range wholeBlock(block).all() {
+			if s.stocks(block) || s.ledger.get(seat).isSale() {
+				o.seats.mask |= oneSeat(seat).mask
+			}
+		}
+		return o
+	})
+	s.result.Audit.Complete = err == nil
+	return err
+}
+
+// Finish completes the history, and returns the result.
+func (s *Sale) Finish() *Result {
+	s.each((*worker).recordOpen)
+	r := &s.result
+	r.Workload, r.Parts, r.Of, r.Rate, r.Interval = s.cfg.Workload, []int{s.cfg.Part}, s.cfg.Parts, s.cfg.Rate, s.cfg.Interval
+	r.Workload.Sections = len(s.venue.sections)
+	r.Timeline, r.Violations = s.meter.timeline(r.Duration), s.violations.Violations
+	if s.cfg.History != nil {
+		r.Sample = s.cfg.Sample
+	}
+	for _, w := range s.workers {
+		r.Audit.Seats += w.audit.Seats
+		r.Audit.Sold += w.audit.Sold
+		if w.failure != "" {
+			r.Failure = w.failure
+		}
+	}
+	r.summarize()
+	return r
+}
+
+// HottestKey returns a key of the section that gets the most traffic.
+func (s *Sale) HottestKey() string { return string(s.venue.appendKey(nil, 0)) }
+
+func (s *Sale) sweep(ctx context.Context, p phase, doing string, orderFor func(block int) order) error {
+	s.each(func(w *worker) {
+		w.failed = 0
+		w.sweep(ctx, p, orderFor)
+	})
+	for _, w := range s.workers {
+		if w.failed > 0 {
+			return errors.Join(fmt.Errorf("%s failed (%s); see whether every group has a leader", doing, w.failure), ctx.Err())
+		}
+	}
+	return nil
+}
+
+func (s *Sale) each(do func(*worker)) {
+	var wg sync.WaitGroup
+	for _, w := range s.workers {
+		wg.Go(func() { do(w) })
+	}
+	wg.Wait()
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

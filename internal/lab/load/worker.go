@@ -1,0 +1,190 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+)
+
+// A worker is one goroutine's share of a sale: it sends commands, and deals
+// with their answers in batches.
+type worker struct {
+	sale    *Sale
+	index   int
+	buyers  buyers
+	speller speller
+	inbox   inbox
+
+	calls, spare []*Call // all that it ever made; those not in use
+	open         int     // calls that it is waiting for
+	batch        []*Call
+
+	failure string // the latest reason why a call did not succeed
+	failed  int    // calls, while stocking or auditing
+	audit   Audit
+}
+
+// A phase is the part of a sale that a call belongs to.
+type phase uint8
+
+const (
+	stocking phase = iota + 1
+	selling
+	auditing
+	overdue // no longer waited for, and already counted as unanswered
+)
+
+// An inbox holds finished calls, at most as many as are in flight.
+type inbox struct {
+	mu    sync.Mutex
+	calls []*Call
+	bell  chan struct{} // rings when calls ceases to be empty
+}
+
+func (in *inbox) put(c *Call) {
+	in.mu.Lock()
+	in.calls = append(in.calls, c)
+	first := len(in.calls) == 1
+	in.mu.Unlock()
+	if first {
+		select {
+		case in.bell <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// swap returns the finished calls, and takes the memory of an earlier batch.
+func (in *inbox) swap(used []*Call) []*Call {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	calls := in.calls
+	in.calls = used[:0]
+	return calls
+}
+
+func (w *worker) send(o order, p phase, due, now moment) {
+	if len(w.spare) == 0 {
+		w.calls = append(w.calls, &Call{worker: w})
+		w.spare = append(w.spare, w.calls[len(w.calls)-1])
+	}
+	s, c := w.sale, w.spare[len(w.spare)-1]
+	w.spare = w.spare[:len(w.spare)-1]
+	*c = Call{
+		worker: w, order: o, phase: p, due: due, sent: now,
+		Scratch: c.Scratch, known: c.known[:0], seen: c.seen[:0], items: c.items[:0],
+	}
+	c.recorded = s.cfg.History != nil && (o.kind != Read || p == auditing || s.venue.sampled(o.seats.block, s.cfg.Sample))
+	if o.kind == Read || o.kind == Hold {
+		for _, seat := range o.seats.all() {
+			c.known = append(c.known, s.ledger.get(seat))
+		}
+	}
+	w.open++
+	s.target.Send(w.speller.command(o), c)
+}
+
+// collect deals with the answers that have come.
+func (w *worker) collect() {
+	if w.batch = w.inbox.swap(w.batch); len(w.batch) == 0 {
+		return
+	}
+	w.sale.meter.finished(w.batch)
+	for _, c := range w.batch {
+		w.review(c)
+		if c.recorded {
+			w.record(c, c.answer, c.finished)
+		}
+		if c.phase != overdue {
+			w.open--
+		}
+		c.phase = 0
+	}
+	w.spare = append(w.spare, w.batch...)
+}
+
+func (w *worker) review(c *Call) {
+	if !c.succeeded() {
+		w.failure = c.answer.Kind.String() + ": " + c.answer.Reason
+		switch {
+		case c.phase == stocking || c.phase == auditing:
+			w.failed++
+		case c.answer.Kind == history.NotApplied:
+			w.buyers.refused(c.order)
+		case c.kind != Read:
+			w.sale.doubts.Add(1)
+		}
+		return
+	}
+	w.sale.judge(c)
+	if c.phase == auditing {
+		w.audit.count(c.seen)
+	} else if c.phase == selling && c.answer.Won {
+		w.buyers.won(c.order)
+	}
+}
+
+// record puts a call in the history. It reads only what the target cannot be
+// writing, unless the answer is that the call was served.
+func (w *worker) record(c *Call, a Answer, end moment) {
+	op := history.Op{
+		Args: w.speller.historyArgs(c.order), Final: c.phase == auditing,
+		Call: history.At(w.sale.clock.time(c.sent)), Return: history.At(w.sale.clock.time(end)),
+		Answer: a.Kind, Reason: a.Reason, Position: a.Position,
+	}
+	if c.ID != (history.ID{}) {
+		op.Form, op.ID = history.Library, c.ID
+	}
+	if a.Kind == history.Served {
+		op.Result = c.items
+	} else if a.Kind == history.Committed {
+		op.Result = []history.Item{history.Won(a.Won)}
+	}
+	w.sale.cfg.History.Record(&op)
+}
+
+// await waits for answers and collects them. It reports false if none came
+// before the deadline or the end of ctx.
+func (w *worker) await(ctx context.Context, deadline moment) bool {
+	select {
+	case <-w.inbox.bell:
+		w.collect()
+		return true
+	case <-time.After(deadline - w.sale.clock.now()):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// giveUp stops waiting for the calls that are open.
+func (w *worker) giveUp() {
+	w.collect()
+	for _, c := range w.calls {
+		switch c.phase {
+		case 0, overdue:
+			continue
+		case selling:
+			w.sale.meter.unanswered(c.order, c.due, false)
+			if c.kind != Read {
+				w.sale.doubts.Add(1)
+			}
+		default:
+			w.failed++
+		}
+		c.phase, w.failure = overdue, "no answer"
+	}
+	w.open = 0
+}
+
+// recordOpen records the writes that were never answered.
+func (w *worker) recordOpen() {
+	w.collect()
+	for _, c := range w.calls {
+		if c.phase == overdue && c.recorded && c.kind != Read {
+			w.record(c, Answer{Kind: history.NoAnswer}, w.sale.clock.now())
+			c.recorded = false
+		}
+	}
+}
