@@ -3,64 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/tallyhoe/verdict/internal/cluster"
 )
-
-// A node is a server that the client may connect to.
-type node struct {
-	client     *Client
-	id         cluster.NodeID
-	name, addr string
-	conns      []atomic.Pointer[conn]
-}
-
-// conn returns the node's i-th connection, and starts one if there is none.
-func (n *node) conn(i int) *conn {
-	for {
-		if c := n.conns[i].Load(); c != nil {
-			return c
-		}
-		c := &conn{node: n, place: &n.conns[i], opened: make(chan struct{}), flushing: true}
-		if c.place.CompareAndSwap(nil, c) {
-			go c.run()
-			return c
-		}
-	}
-}
-
-// send queues a command, and reports whether there was room for it.
-func (n *node) send(x exchange, encode func([]byte) []byte) bool {
-	if len(n.conns) == 1 || x.kind == locate {
-		return n.conn(0).send(x, encode)
-	}
-	return n.conn(rand.IntN(len(n.conns))).send(x, encode)
-}
-
-// connect opens all of n's connections, a few at a time to spare its listen queue.
-func (n *node) connect(ctx context.Context) error {
-	const window = 32
-	var opening []*conn
-	for i := 0; i < len(n.conns) || len(opening) > 0; opening = opening[1:] {
-		for ; i < len(n.conns) && len(opening) < window; i++ {
-			opening = append(opening, n.conn(i))
-		}
-		select {
-		case <-opening[0].opened:
-			if err := opening[0].openErr; err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
 
 // A conn is one tagged connection. Senders append to a buffer, which a goroutine
 // writes out for as long as there is anything in it; so the busier the
@@ -81,6 +28,7 @@ type conn struct {
 
 	mu       sync.Mutex
 	out      []byte
+	commands int // in out
 	spare    []byte
 	queued   []exchange
 	flushing bool
@@ -92,6 +40,11 @@ type conn struct {
 const (
 	maxQueued  = 64 << 20  // bytes not yet written; beyond it, commands are unsent
 	keptBuffer = 512 << 10 // the largest buffer that is kept between uses
+
+	// After writing a batch of busyBatch commands, the writer lingers so that the
+	// next is large too. A caller that sends one request at a time never waits.
+	busyBatch = 8
+	linger    = 250 * time.Microsecond
 )
 
 func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
@@ -101,6 +54,7 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 		return false
 	}
 	c.out = encode(c.out)
+	c.commands++
 	c.queued = append(c.queued, x)
 	idle := !c.flushing
 	c.flushing = true
@@ -114,12 +68,12 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 func (c *conn) flush() {
 	for {
 		c.mu.Lock()
-		batch := c.out
+		batch, commands := c.out, c.commands
 		if c.flushing = len(batch) > 0; !c.flushing {
 			c.mu.Unlock()
 			return
 		}
-		c.out, c.spare = c.spare[:0], nil
+		c.out, c.spare, c.commands = c.spare[:0], nil, 0
 		if cap(batch) <= keptBuffer {
 			c.spare = batch
 		}
@@ -127,6 +81,9 @@ func (c *conn) flush() {
 
 		if _, err := c.socket.Write(batch); err != nil {
 			return // the reader meets the same end, after any replies that did arrive
+		}
+		if commands >= busyBatch && len(batch) < keptBuffer/2 {
+			time.Sleep(linger)
 		}
 	}
 }

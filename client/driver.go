@@ -1,0 +1,82 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// A driver is a group as its logic sees it. The group's lock is held.
+type driver group
+
+func (d *driver) Send(t settle.Ticket, r *request, fence uint64) {
+	x := exchange{group: (*group)(d), kind: r.Kind, ticket: t, id: r.ID}
+	if r.Kind == settle.Read {
+		x.items = int32(r.Data.words - 1)
+		x.versioned = r.Data.versioned
+	} else {
+		x.group.observe(Attempted, t, r.ID, fence, Outcome{})
+	}
+	d.send(t.Node, x, func(dst []byte) []byte { return appendRequest(dst, r, fence) })
+}
+
+func (d *driver) Ask(node cluster.NodeID, term uint64, ids []ID, tickets []settle.Ticket) {
+	q := &question{slices.Clone(ids), slices.Clone(tickets)}
+	x := exchange{group: (*group)(d), kind: settle.Fate, question: q}
+	for t, id := range x.tickets() {
+		x.group.observe(Asked, t, id, term, Outcome{})
+	}
+	d.send(node, x, func(dst []byte) []byte { return appendFate(dst, d.key, term, ids) })
+}
+
+func (d *driver) Locate(node cluster.NodeID) {
+	d.send(node, exchange{group: (*group)(d), kind: locate}, func(dst []byte) []byte {
+		return appendCommand(dst, "LOCATE", d.key)
+	})
+}
+
+func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte) {
+	n := d.client.directory.Load().byID[to]
+	if n == nil {
+		d.client.refreshSoon()
+	} else if n.send(x, encode) {
+		return
+	}
+	for t, id := range x.tickets() {
+		if x.kind != settle.Read {
+			x.group.observe(Answered, t, id, 0, Outcome{Status: Unknown, ID: id, Err: errUnsent})
+		}
+		d.unsent = append(d.unsent, t)
+	}
+}
+
+// keptBody is the largest command buffer that is worth keeping for reuse.
+const keptBody = 16 << 10
+
+func (d *driver) Finish(r *request) {
+	o := publish(r.ID, r.Outcome, d.cause)
+	o.Attempts, o.Refusals = r.Attempts, r.Refusals
+	if r.FirstVerdict != 0 {
+		o.FirstVerdict = r.FirstVerdict - r.Started
+	}
+	if r.Outcome.Status == outcome.Unknown {
+		o.Term = r.OpenTerm()
+	}
+	d.finished = append(d.finished, finished{o, r.Data.wrote, r.Data.read})
+	if r.Data = (job{body: r.Data.body}); cap(r.Data.body) > keptBody {
+		r.Data.body = nil
+	}
+}
+
+func (g *group) observe(kind EventKind, t settle.Ticket, id ID, term uint64, answer Outcome) {
+	if g.client.opts.Observe == nil {
+		return
+	}
+	e := Event{Kind: kind, ID: id, Group: int(g.id), Exchange: t.Serial(), Term: term, Answer: answer}
+	if n := g.client.directory.Load().byID[t.Node]; n != nil {
+		e.Node = n.name
+	}
+	g.client.opts.Observe(e)
+}
