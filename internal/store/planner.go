@@ -101,10 +101,12 @@ func (p *planner) choose() map[cluster.GroupID]uint64 {
 // one that queues behind it, would otherwise not get its turn in time.
 func due(holds []wal.Hold, budget int64) int {
 	n := int64(len(holds))
-	late := int64(0) // the most by which any hold would miss its turn
 	turn := max(budget*3/4/max(n, 1), 1)
+	var count int64
 	for rank, h := range holds {
-		late = max(late, h.Age+int64(rank+1)*turn-budget)
+		if late := h.Age + int64(rank)*turn - budget; late >= 0 {
+			count = max(count, late/turn+1)
+		}
 	}
-	return int(min((late+turn-1)/turn, n))
+	return int(min(count, n))
 }

@@ -166,5 +166,5 @@ func (r *recovery) removeUnused() error {
 			}
 		}
 	}
-	return nil
+	return r.opts.FS.SyncDir(r.shelf.dir)
 }
