@@ -1,0 +1,122 @@
+package rejoin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+// A Gate is where one leader, in one term, admits replicas in doubt. The leader
+// may be one of them.
+type Gate struct {
+	w       *world.World
+	seekers []*Seeker
+}
+
+// A Seeker is one start of one replica.
+type Seeker struct {
+	Replica  cluster.ReplicaID
+	Doubt    message.Doubt
+	Barrier  uint64 // an index that the leader's log had not reached when it heard of this start
+	Held     uint64 // the highest index that this start has acknowledged
+	Admitted bool
+
+	ripe time.Duration // since when only the grace period has stood in the way, or Never
+}
+
+// NewGate returns a gate with nobody at it.
+func NewGate(w *world.World) *Gate { return &Gate{w: w} }
+
+// Knock returns the seeker that sent a message marked with doubt, given the
+// index of the leader's next entry. It returns nil for a trusted sender.
+func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Seeker {
+	if s := g.find(id); s != nil && s.Doubt.Nonce == doubt.Nonce {
+		return s
+	}
+	if g.Forget(id); doubt.Trusted() {
+		return nil
+	}
+	s := &Seeker{Replica: id, Doubt: doubt, Barrier: next, ripe: world.Never}
+	g.seekers = append(g.seekers, s)
+	return s
+}
+
+// Forget drops id's seeker, if it has one.
+func (g *Gate) Forget(id cluster.ReplicaID) {
+	g.seekers = slices.DeleteFunc(g.seekers, func(s *Seeker) bool { return s.Replica == id })
+}
+
+func (g *Gate) find(id cluster.ReplicaID) *Seeker {
+	for _, s := range g.seekers {
+		if s.Replica == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// Doubt returns what doubt there is about id.
+func (g *Gate) Doubt(id cluster.ReplicaID) message.Doubt {
+	if s := g.find(id); s != nil && !s.Admitted {
+		return s.Doubt
+	}
+	return message.Doubt{}
+}
+
+// Barrier returns the index that the leader's log must reach for every seeker's sake.
+func (g *Gate) Barrier() (index uint64) {
+	for _, s := range g.seekers {
+		index = max(index, s.Barrier)
+	}
+	return index
+}
+
+// Progress is what a leader knows of its group's logs.
+type Progress struct {
+	Members cluster.Members
+	Commit  uint64
+	Match   func(cluster.ReplicaID) uint64 // as far as Raft has been told
+	Waited  bool                           // the election that began the term already sat out the grace period
+}
+
+// Admit admits the seekers whose barriers have become safe, and returns them.
+func (g *Gate) Admit(p Progress) (admitted []*Seeker) {
+	for _, s := range g.seekers {
+		if !s.Admitted && s.Held >= s.Barrier && g.safe(s, p) {
+			admitted = append(admitted, s)
+		}
+	}
+	for _, s := range admitted {
+		s.Admitted = true
+	}
+	return admitted
+}
+
+func (g *Gate) safe(s *Seeker, p Progress) bool {
+	if p.Commit >= s.Barrier {
+		g.w.Mark("rejoin.warm")
+		return true
+	}
+	holders := Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		if p.Match(id) >= s.Barrier {
+			return message.Doubt{}, true
+		}
+		other := g.find(id)
+		return g.Doubt(id), other != nil && other.Held >= s.Barrier
+	})
+	if !holders.Enough(true) {
+		s.ripe = world.Never
+		return false
+	}
+	if s.ripe == world.Never {
+		s.ripe = g.w.Now.Running
+	}
+	if !holders.Enough(p.Waited || g.w.Since(s.ripe) >= g.w.Grace) {
+		return false
+	}
+	g.w.Mark("rejoin.cold")
+	return true
+}
