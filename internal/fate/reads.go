@@ -1,0 +1,133 @@
+package fate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+const maxReadBatch = 256 << 10 // bytes of queries
+
+// reads holds an origin's reads. They go to a replica one batch at a time, so
+// they take effect in order wherever each batch is answered, and the wait for
+// one batch gathers the next.
+type reads struct {
+	w      *world.World
+	view   *view
+	stream uint64
+
+	queue    []read
+	answered time.Duration
+
+	batch message.Read
+	size  int // the batch is queue[:size]; 0 if there is none
+	sends int
+	sent  time.Duration
+	route message.Route // the batch's latest
+	term  uint64
+
+	shunned time.Duration // when this node's own replica last failed to answer
+}
+
+type read struct {
+	req     *request.Request
+	arrived time.Duration
+}
+
+func (rs *reads) idle() bool { return len(rs.queue) == 0 }
+
+func (rs *reads) ready() bool { return !rs.idle() && rs.size == 0 }
+
+// waited returns how long the oldest read has gone without any progress.
+func (rs *reads) waited() time.Duration {
+	if rs.idle() {
+		return 0
+	}
+	return rs.w.Since(max(rs.queue[0].arrived, rs.answered))
+}
+
+func (rs *reads) add(req *request.Request) {
+	rs.queue = append(rs.queue, read{req, rs.w.Now.Running})
+}
+
+// flush sends a batch, to this node's replica if that is fit to answer and
+// otherwise to the leader.
+func (rs *reads) flush(locally bool) {
+	if rs.idle() || rs.view.Leader == 0 {
+		return
+	}
+	overdue := rs.size > 0 && rs.w.Since(rs.sent) >= rs.w.ElectionTimeout/4*time.Duration(min(rs.sends, 2))
+	if overdue && rs.route.To == rs.w.Self && rs.view.Leader != rs.w.Self && rs.term == rs.view.Term {
+		rs.w.Mark("read.local-replica-shunned")
+		rs.shunned = rs.w.Now.Running
+	}
+	route := rs.view.route()
+	if locally && rs.w.Since(rs.shunned) >= 5*rs.w.ElectionTimeout {
+		route = message.Direct(rs.w.Self)
+	}
+
+	if rs.size == 0 {
+		rs.pack()
+	} else if !overdue && route == rs.route && rs.term == rs.view.Term {
+		return
+	}
+	rs.route, rs.term, rs.sent = route, rs.view.Term, rs.w.Now.Running
+	rs.sends++
+	rs.w.Send(rs.view.group, route, &rs.batch)
+}
+
+func (rs *reads) pack() {
+	queries := rs.batch.Queries[:0]
+	if rs.sends > 0 {
+		queries = nil // a replica on this node may still hold the last batch
+	}
+	for ; rs.size < len(rs.queue) && len(queries) < maxReadBatch; rs.size++ {
+		queries = queries.With(func(b []byte) []byte { return append(b, rs.queue[rs.size].req.Query...) })
+	}
+	rs.batch, rs.sends = message.Read{Stream: rs.stream, Serial: rs.batch.Serial + 1, Queries: queries}, 0
+}
+
+func (rs *reads) reply(r *message.ReadReply) {
+	if r.Stream != rs.stream || r.Serial != rs.batch.Serial || rs.size == 0 {
+		return
+	}
+	n := 0
+	for items := range r.Items.All() {
+		if n == rs.size {
+			break
+		}
+		req := rs.queue[n].req
+		req.Items, req.Refused = append(req.Items[:0], items...), false
+		finish(req)
+		n++
+	}
+	rs.sends--
+	rs.answered = rs.w.Now.Running
+	rs.drop(n)
+}
+
+func (rs *reads) tick() {
+	// Refuse a little before two election timeouts, to be sure of meeting them.
+	if limit := 7 * rs.w.ElectionTimeout / 4; rs.waited() >= limit {
+		rs.refuse(rs.w.Now.Running - limit)
+	}
+}
+
+// refuse gives up on the reads that had arrived by t.
+func (rs *reads) refuse(t time.Duration) {
+	n := 0
+	for ; n < len(rs.queue) && rs.queue[n].arrived <= t; n++ {
+		rs.w.Mark("read.refused")
+		rs.queue[n].req.Refused = true
+		finish(rs.queue[n].req)
+	}
+	rs.drop(n)
+}
+
+// drop removes the first n reads, and with them the batch.
+func (rs *reads) drop(n int) {
+	rs.queue, rs.size = slices.Delete(rs.queue, 0, n), 0
+}

@@ -1,0 +1,124 @@
+package fate
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/grouptime"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+// A view is what an origin has heard of a group: who leads it, how to get there,
+// and whether it is alive at all. It is hearsay. A wrong view costs time only.
+type view struct {
+	w     *world.World
+	group cluster.GroupID
+
+	// Term is the latest that is known to have had a leader; a candidate's does
+	// not count. Leader is 0 once that leader seems gone.
+	cluster.Group
+	via cluster.NodeID // the replica that relays for us, if we cannot reach the leader
+
+	time  grouptime.Estimate
+	floor int64
+
+	alive                 time.Duration // when we last had a way to a working quorum
+	probed, probingSince  time.Duration
+	leaderHeard, viaHeard time.Duration // their last replies
+}
+
+func (v *view) route() message.Route { return message.Route{To: v.Leader, Via: v.via} }
+
+// learn takes in an account of the group from the map.
+func (v *view) learn(g cluster.Group) {
+	if g.Members.Epoch > v.Members.Epoch {
+		v.Members = g.Members
+	}
+	if g.Term > v.Term && g.Leader != 0 {
+		v.Term, v.Leader, v.via = g.Term, g.Leader, 0
+	}
+}
+
+// hear takes in a node's status, which may be this node's own.
+func (v *view) hear(from cluster.NodeID, s *message.Status) {
+	own := from == v.w.Self
+	v.learn(cluster.Group{Members: s.Members, Term: s.Term, Leader: s.Leader})
+	switch {
+	case s.Leader != 0 && s.Term == v.Term:
+		v.Leader = s.Leader
+	case s.Leader == 0 && from == v.Leader:
+		v.Leader = 0
+	}
+
+	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
+	v.floor = max(v.floor, s.Floor)
+	if s.Live && (s.Reply || own) {
+		v.alive = v.w.Now.Running
+	}
+	if s.Reply && v.Leader != 0 && s.Leader == v.Leader && s.Term == v.Term {
+		v.chooseRoute(from, s)
+	}
+}
+
+// chooseRoute goes through a follower if that has heard from the leader while
+// we have been asking the leader in vain. If the leader is dead, none has.
+func (v *view) chooseRoute(from cluster.NodeID, s *message.Status) {
+	now, patience := v.w.Now.Running, v.w.ElectionTimeout/4
+	ignored := now - max(v.leaderHeard, v.probingSince)
+	switch {
+	case from == v.Leader:
+		v.leaderHeard, v.via = now, 0
+	case !s.Live || v.Leader == v.w.Self:
+	case from == v.via:
+		v.viaHeard = now
+	case ignored >= patience && s.Silence < ignored && (v.via == 0 || now-max(v.viaHeard, v.probingSince) >= patience):
+		v.w.Mark("route.relayed")
+		v.via, v.viaHeard = from, now
+	}
+}
+
+// suspect stops counting on node, which has evidently gone.
+func (v *view) suspect(node cluster.NodeID) {
+	if node == v.via {
+		v.via = 0
+	}
+	if node == v.Leader && v.via == 0 {
+		v.Leader = 0
+	}
+}
+
+// probe asks the other replicas for their status, at most once a tick.
+func (v *view) probe() {
+	since := v.w.Since(v.probed)
+	if since < v.w.Tick()/2 {
+		return
+	}
+	if since > v.w.ElectionTimeout {
+		v.probingSince = v.w.Now.Running
+	}
+	v.probed = v.w.Now.Running
+	for _, m := range v.Members.List {
+		if m.Node != v.w.Self {
+			v.w.Send(v.group, message.Direct(m.Node), new(message.Probe))
+		}
+	}
+}
+
+// mint returns a new request ID dated by group time, if that is known.
+func (v *view) mint() (outcome.ID, bool) {
+	now := v.time.At(v.w.Now)
+	date := max(now, v.floor+1) // after a recovery the floor is in the future
+	if now == 0 || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
+		return outcome.ID{}, false
+	}
+	return outcome.NewID(date, v.w.Rand.Uint64(), v.w.Rand.Uint64()), true
+}
+
+// aboveFloor reports whether id is clearly young enough to be told not-applied.
+func (v *view) aboveFloor(id outcome.ID) bool {
+	now := v.time.At(v.w.Now)
+	floor := now - (v.w.Retention - v.w.ElectionTimeout/2).Milliseconds()
+	return now != 0 && id.Time() > max(v.floor, floor)
+}
