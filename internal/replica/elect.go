@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/election"
+	"github.com/tallyhoe/verdict/internal/message"
+)
+
+// This file takes a replica from the loss of one leader to the next.
+
+// changeRole follows Raft's change of leader, which may be to none or to this replica.
+func (r *Replica) changeRole(leader cluster.ReplicaID) {
+	old := r.leader.id
+	if leader == old {
+		return
+	}
+	r.stopLeading()
+	r.leader.id, r.leader.heard, r.leader.hearsUs = leader, r.w.Now.Running, true
+	r.reads.queue.Retry()
+
+	field := r.field
+	switch r.field = nil; leader {
+	case 0:
+		r.field = election.Open(r.w, r.group, old)
+		r.announce()
+	case r.id:
+		r.startLeading(field != nil && field.Waited())
+	}
+}
+
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader()
+	r.drain()
+}
+
+func (r *Replica) standing() *message.Standing {
+	s := &message.Standing{
+		From: r.id, Term: r.state.Term, Doubt: r.doubt,
+		Last: r.log.last(), Commit: r.log.id(r.state.Commit),
+	}
+	s.Aside = r.w.Unfit || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.members)
+	return s
+}
+
+// announce tells the members, and anyone else in the field, that this replica
+// has no leader. Those that have one reply with it.
+func (r *Replica) announce() {
+	if r.stalled() {
+		return // it could not vote anyway
+	}
+	s := r.standing()
+	for _, rival := range r.field.Rivals() {
+		if _, member := r.members.ByID(rival.From); !member {
+			r.sendStanding(rival.Node, rival.From, s)
+		}
+	}
+	for _, m := range r.members.List {
+		if m.Replica != r.id {
+			r.sendStanding(m.Node, m.Replica, s)
+		}
+	}
+}
+
+func (r *Replica) sendStanding(node cluster.NodeID, to cluster.ReplicaID, s *message.Standing) {
+	s.To, s.Hears = to, r.field.Has(to)
+	r.send(node, s)
+}
+
+func (r *Replica) receiveStanding(node cluster.NodeID, s *message.Standing) {
+	if r.drain(); s.From == r.leader.id && (s.Term >= r.state.Term || !s.Doubt.Trusted()) {
+		r.w.Mark("leader.resigned")
+		r.forgetLeader()
+	}
+	if r.field == nil {
+		return
+	}
+	// A voter that does not know of the last change of members waits for the wrong quorum.
+	if s.Commit.Index > r.leader.commit.Index && r.log.id(s.Commit.Index) == s.Commit && s.Commit.Term <= r.state.Term {
+		r.leader.commit = s.Commit
+	}
+	if r.field.Hear(node, s) && !r.stalled() {
+		r.sendStanding(node, s.From, r.standing())
+	}
+}
+
+// campaign runs for leader if it is this replica's turn.
+func (r *Replica) campaign() {
+	if _, writing := r.writes.oldest(); writing && r.state.Vote != 0 || r.stalled() {
+		return // give a vote that is on its way to the disk its chance
+	}
+	term, due := r.field.Due(r.standing(), r.members)
+	if !due {
+		return
+	}
+	if term > r.state.Term {
+		r.enterTerm(term)
+	}
+	r.w.Mark("election.campaign")
+	_ = r.raft.Campaign()
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/fate"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/rejoin"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+const heartbeatTicks = 2
+
+// A leadership is what a replica keeps for one term as leader.
+type leadership struct {
+	first  uint64 // the index of the term's first entry
+	began  time.Duration
+	waited bool // its election sat out the grace period
+
+	ledger    *fate.Ledger
+	gate      *rejoin.Gate
+	peers     []*peer // this replica too
+	transfers []*transfer
+
+	stamped  time.Duration // when the last entry was proposed
+	expiry   uint64        // the last entry that was proposed only to expire keys
+	settled  uint64
+	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
+	handover time.Duration // when the last transfer of leadership began
+}
+
+// A peer is a member, as its leader sees it.
+type peer struct {
+	id    cluster.ReplicaID
+	heard time.Duration
+	unfit bool
+	match uint64 // as Raft has it
+
+	sent  uint64 // the last index in the last append
+	probe bool   // an append may go out even if it says nothing new
+}
+
+func (l *leadership) peer(id cluster.ReplicaID) *peer {
+	for _, p := range l.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	p := &peer{id: id, heard: world.Never}
+	l.peers = append(l.peers, p)
+	return p
+}
+
+// needs reports whether an append is worth sending. Raft sends an empty one
+// after every commit and most heartbeats, which would double the messages of a
+// busy group. One for each heartbeat period is enough to notice a loss, and
+// followers learn of commits from heartbeats and read indexes.
+func (p *peer) needs(m *raftpb.Message) bool {
+	if len(m.Entries) == 0 && m.GetIndex() == p.sent && !p.probe {
+		return false
+	}
+	p.sent, p.probe = m.GetIndex()+uint64(len(m.Entries)), false
+	return true
+}
+
+func (r *Replica) startLeading(waited bool) {
+	r.w.Mark("election.won")
+	r.w.Log.Debug("leading", "group", r.group, "term", r.state.Term)
+	r.lead = &leadership{
+		first: r.log.last().Index, began: r.w.Now.Running, waited: waited,
+		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w),
+		stamped: world.Never, handover: world.Never, keptUp: [2]uint64{r.state.Commit, r.state.Commit},
+	}
+	r.lead.gate.Knock(r.id, r.doubt, r.lead.first+1)
+}
+
+func (r *Replica) stopLeading() {
+	if r.lead != nil {
+		for _, t := range r.lead.transfers {
+			t.source.Close()
+		}
+		r.lead = nil
+	}
+}
+
+// established reports whether this replica leads and has applied an entry of its
+// own term, and with it all that earlier leaders committed.
+func (r *Replica) established() bool {
+	return r.lead != nil && r.applied.Index >= r.lead.first && r.doubt.Trusted()
+}
+
+func (r *Replica) active(id cluster.ReplicaID) bool {
+	return id == r.id || r.w.Since(r.lead.peer(id).heard) < r.w.ElectionTimeout
+}
+
+// healthy reports whether the leader can count on member id.
+func (r *Replica) healthy(id cluster.ReplicaID) bool {
+	return r.active(id) && r.lead.gate.Doubt(id).Trusted()
+}
+
+// quorate reports whether the leader hears enough voters to commit, now or once they have rejoined.
+func (r *Replica) quorate() bool {
+	return r.w.Since(r.lead.began) < r.w.ElectionTimeout || rejoin.Tally(r.members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		return r.lead.gate.Doubt(id), r.active(id)
+	}).Enough(true)
+}
+
+func (r *Replica) tickLeader() {
+	l := r.lead
+	if !r.quorate() {
+		r.abdicate("too few voters answer")
+		return
+	}
+	l.settled = r.applied.Index
+	for _, m := range r.members.List {
+		p := l.peer(m.Replica)
+		l.settled, p.probe = min(l.settled, p.match), p.probe || r.ticks%heartbeatTicks == 0
+	}
+	if r.ticks%10 == 0 {
+		l.keptUp = [2]uint64{l.keptUp[1], r.state.Commit}
+	}
+	if r.unfit() {
+		r.handOver()
+	}
+	r.tickTransfers()
+	r.raft.Tick()
+	r.drain()
+}
+
+func (r *Replica) abdicate(why string) {
+	r.w.Mark("leader.abdicated")
+	r.w.Log.Info("no longer leading", "group", r.group, "term", r.state.Term, "why", why)
+	r.enterTerm(r.state.Term + 1)
+}
+
+// handOver passes leadership to the fit voter with the longest log. When the
+// trouble is a stalled disk, that voter must have shown that its own is faster.
+func (r *Replica) handOver() {
+	if r.w.Since(r.lead.handover) < r.w.ElectionTimeout {
+		return
+	}
+	var best *peer
+	for i := range r.members.List {
+		m := r.members.List[(i+int(r.group))%len(r.members.List)] // spread the groups among equals
+		if p := r.lead.peer(m.Replica); r.canSucceed(m) && (best == nil || min(p.match, r.state.Commit) > best.match) {
+			best = p
+		}
+	}
+	if best != nil && (r.w.Unfit || best.match > r.lead.peer(r.id).match) {
+		r.w.Mark("leader.unfit")
+		r.Transfer(r.nodeOf(best.id))
+	}
+}
+
+func (r *Replica) canSucceed(m cluster.Member) bool {
+	p := r.lead.peer(m.Replica)
+	return m.Replica != r.id && !m.Learner && !p.unfit && r.healthy(m.Replica) && p.match >= r.lead.keptUp[0]
+}
+
+// Transfer hands leadership to node, if this replica leads and node's is fit to.
+func (r *Replica) Transfer(node cluster.NodeID) {
+	r.drain()
+	if m, ok := r.members.On(node); ok && r.lead != nil && r.canSucceed(m) {
+		r.w.Mark("leader.transfer")
+		r.lead.handover = r.w.Now.Running
+		r.raft.TransferLeader(uint64(m.Replica))
+	}
+}
+
+// admit trusts the replicas whose barriers have become safe.
+func (r *Replica) admit() {
+	l := r.lead
+	admitted := l.gate.Admit(rejoin.Progress{
+		Members: r.members, Commit: r.state.Commit, Waited: l.waited && r.state.Commit < l.first,
+		Match: func(id cluster.ReplicaID) uint64 { return l.peer(id).match },
+	})
+	for _, s := range admitted {
+		r.welcome(s)
+		p := l.peer(s.Replica)
+		p.match = max(p.match, s.Held)
+		r.stepAs(s.Replica, r.state.Term, raftpb.MsgAppResp, &raftpb.Message{Index: new(s.Held)})
+	}
+}
+
+func (r *Replica) welcome(s *rejoin.Seeker) {
+	if s.Replica == r.id {
+		r.trust(s.Doubt.Nonce)
+	} else {
+		r.send(r.nodeOf(s.Replica), &message.Admit{Nonce: s.Doubt.Nonce})
+	}
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tallyhoe/verdict/internal/fate"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/readindex"
+)
+
+// maxReadReply is the size after which a batch's remaining queries wait for the next batch.
+const maxReadReply = 2 << 20
+
+// reads holds everything that is answered from the state without an entry.
+type reads struct {
+	queue   readindex.Queue[reader]
+	closing []question // about terms that are over, but not yet closed here
+	reply   message.ReadReply
+}
+
+// A reader waits for a round. It has one of the three kinds of message.
+type reader struct {
+	back     message.Route
+	read     message.Read
+	question *message.Question
+	follower *message.IndexRequest
+}
+
+type question struct {
+	*message.Question
+	back    message.Route
+	arrived time.Duration
+}
+
+func (r *Replica) receiveRead(back message.Route, read *message.Read) {
+	r.reads.queue.Add(reader{back: back, read: *read}, 0, r.w.Now.Running)
+}
+
+func (r *Replica) receiveQuestion(back message.Route, q *message.Question) {
+	switch {
+	case q.Term < r.state.Term:
+		r.reads.closing = append(r.reads.closing, question{q, back, r.w.Now.Running})
+	case r.lead != nil:
+		// Wait for the whole log, so that "open" is not said of a write that is in it.
+		r.reads.queue.Add(reader{back: back, question: q}, r.log.last().Index, r.w.Now.Running)
+	}
+}
+
+func (r *Replica) receiveIndexRequest(back message.Route, req *message.IndexRequest) {
+	if r.lead != nil {
+		r.reads.queue.Add(reader{back: back, follower: req}, 0, r.w.Now.Running)
+	}
+}
+
+func (r *Replica) receiveIndexReply(reply *message.IndexReply) {
+	if reply.Nonce != r.nonce {
+		return
+	}
+	r.reads.queue.Confirm(reply.Round, reply.Index)
+	if reply.Commit.Index > r.leader.commit.Index {
+		r.leader.commit = reply.Commit
+	}
+}
+
+// beginRound starts one round of confirmation for all the reads that need one.
+func (r *Replica) beginRound() {
+	// Raft takes a lone voter's word for its commit index, which a restart can leave stale.
+	if r.leader.id == 0 || r.lead != nil && !r.established() {
+		return
+	}
+	round, ok := r.reads.queue.Begin()
+	switch {
+	case !ok:
+	case r.lead != nil:
+		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, round))
+	default:
+		r.send(r.nodeOf(r.leader.id), &message.IndexRequest{Nonce: r.nonce, Round: round})
+	}
+}
+
+func (r *Replica) confirmRound(rs raft.ReadState) {
+	index := rs.Index
+	if r.lead != nil {
+		index = max(index, r.lead.expiry) // do not show a key whose time is known to be up
+	}
+	r.reads.queue.Confirm(binary.LittleEndian.Uint64(rs.RequestCtx), index)
+}
+
+func (r *Replica) serveReads() {
+	r.reads.closing = slices.DeleteFunc(r.reads.closing, func(q question) bool {
+		closed := fate.Closed(q.Term, r.applied.Term)
+		if closed {
+			r.w.Send(r.group, q.back, fate.Judge(q.Question, r.kv, r.applied.Term))
+		}
+		return closed
+	})
+	r.reads.queue.Release(r.serve)
+}
+
+func (r *Replica) serve(rd reader, index uint64) (served bool) {
+	switch {
+	case rd.follower != nil:
+		if index > r.state.Commit {
+			return false
+		}
+		r.w.Send(r.group, rd.back, &message.IndexReply{IndexRequest: *rd.follower, Index: index, Commit: r.log.id(index)})
+	case index > r.applied.Index:
+		return false
+	case rd.question != nil:
+		r.w.Send(r.group, rd.back, fate.Judge(rd.question, r.kv, r.applied.Term))
+	default:
+		r.answer(rd.back, &rd.read)
+	}
+	return true
+}
+
+func (r *Replica) answer(back message.Route, read *message.Read) {
+	reply, now := &r.reads.reply, r.clock.Estimate()
+	reply.Stream, reply.Serial, reply.Items = read.Stream, read.Serial, reply.Items[:0]
+	for query := range read.Queries.All() {
+		reply.Items = reply.Items.With(func(b []byte) []byte { return r.kv.Read(b, query, now) })
+		if r.traffic.Reads++; len(reply.Items) >= maxReadReply {
+			break
+		}
+	}
+	r.w.Send(r.group, back, reply)
+	if cap(reply.Items) > 2*maxReadReply {
+		reply.Items = nil
+	}
+}
+
+func (r *Replica) tickReads() {
+	stale := r.w.Now.Running - 4*r.w.ElectionTimeout
+	r.reads.queue.Expire(stale)
+	r.reads.closing = slices.DeleteFunc(r.reads.closing, func(q question) bool { return q.arrived < stale })
+	if r.lead == nil {
+		r.reads.queue.Retry()
+	}
+}

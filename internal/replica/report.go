@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/message"
+)
+
+// Leader returns the replica's term, and that term's leader if it has one.
+func (r *Replica) Leader() (term uint64, leader cluster.NodeID) {
+	if r.leader.id == 0 {
+		return r.state.Term, 0
+	}
+	return r.state.Term, r.nodeOf(r.leader.id)
+}
+
+// Trusted reports whether the replica has rejoined since it started.
+func (r *Replica) Trusted() bool { return r.doubt.Trusted() }
+
+// Memory returns the bytes of keys, values and outcomes that the replica holds.
+func (r *Replica) Memory() int64 { return int64(r.kv.Stats().Bytes) }
+
+// Status returns what an origin needs to know.
+func (r *Replica) Status() message.Status {
+	s := message.Status{Members: r.members, Time: r.clock.Estimate(), Floor: r.kv.Floor()}
+	switch s.Term, s.Leader = r.Leader(); {
+	case r.lead != nil:
+		s.Live = r.quorate()
+	case r.field != nil:
+		s.Live = r.field.Live(r.standing(), r.members)
+	default:
+		s.Live, s.Silence = r.leader.hearsUs, r.w.Since(r.leader.heard)
+	}
+	return s
+}
+
+// A Report describes a replica to operators and to placement.
+type Report struct {
+	Group   cluster.GroupID   `json:"group"`
+	Replica cluster.ReplicaID `json:"replica"`
+	Members cluster.Members   `json:"members"`
+	Trusted bool              `json:"trusted"`
+
+	Term    uint64         `json:"term"`
+	Leader  cluster.NodeID `json:"leader"`
+	Leading bool           `json:"leading"`
+
+	LastTerm uint64 `json:"last_term"`
+	Last     uint64 `json:"last"`
+	Commit   uint64 `json:"commit"`
+	Applied  uint64 `json:"applied"`
+
+	Traffic
+	KV    kv.Stats     `json:"kv"`
+	Peers []PeerReport `json:"peers,omitempty"` // of a leader, itself included
+}
+
+// Traffic counts what a replica has done since it started.
+type Traffic struct {
+	Writes uint64 `json:"writes"` // applied
+	Reads  uint64 `json:"reads"`  // answered
+}
+
+// A PeerReport describes a member as its leader sees it.
+type PeerReport struct {
+	cluster.Member
+	Match   uint64 `json:"match"`
+	Active  bool   `json:"active"`
+	Trusted bool   `json:"trusted"`
+}
+
+// Report describes the replica.
+func (r *Replica) Report() Report {
+	last := r.log.last()
+	rep := Report{
+		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
+		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
+		Traffic: r.traffic, KV: r.kv.Stats(),
+	}
+	if rep.Term, rep.Leader = r.Leader(); r.lead != nil {
+		for _, m := range r.members.List {
+			rep.Peers = append(rep.Peers, PeerReport{m, r.lead.peer(m.Replica).match, r.active(m.Replica), r.healthy(m.Replica)})
+		}
+	}
+	return rep
+}

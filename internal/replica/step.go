@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/message"
+)
+
+// This file stands between the network and Raft, and keeps from it whatever
+// rests on the word of a replica in doubt.
+
+// A grant is the request for a vote that this replica last considered.
+type grant struct {
+	term      uint64
+	candidate cluster.ReplicaID
+	run       uint64
+}
+
+func (r *Replica) receiveRaft(node cluster.NodeID, in *message.Raft) {
+	from := cluster.ReplicaID(in.Msg.GetFrom())
+	if _, known := r.members.ByID(from); !known {
+		r.nodes[from] = node
+	}
+	r.clock.Observe(from, in.Wall)
+	r.stepFiltered(in)
+}
+
+// stepFiltered takes a message from a peer, or one that this replica sent to itself.
+func (r *Replica) stepFiltered(in *message.Raft) {
+	switch m := in.Msg; m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.follow(in)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.lead != nil && m.GetTerm() == r.state.Term {
+			r.acknowledge(in)
+		} else if m.GetTerm() > r.state.Term {
+			r.step(m)
+		}
+	case raftpb.MsgVote:
+		r.vote(in)
+	case raftpb.MsgVoteResp:
+		r.countVote(in)
+	case raftpb.MsgTimeoutNow:
+		if r.doubt.Trusted() && !r.unfit() {
+			r.step(m)
+		}
+	default:
+		r.step(m)
+	}
+}
+
+func (r *Replica) follow(in *message.Raft) {
+	m := in.Msg
+	if m.GetTerm() >= r.state.Term {
+		r.leader.heard = r.w.Now.Running
+		if m.GetType() == raftpb.MsgHeartbeat {
+			r.leader.hearsUs, r.leader.settled = in.Hears, in.Settled
+			r.clock.Follow(in.Time)
+		}
+	}
+	// A heartbeat's commit index relies on what the leader remembers of our log,
+	// and we may no longer be the replica that it remembers.
+	if m.GetType() == raftpb.MsgHeartbeat && (!r.doubt.Trusted() || m.GetCommit() > r.log.last().Index) {
+		m.Commit = nil
+	}
+	r.step(m)
+}
+
+func (r *Replica) vote(in *message.Raft) {
+	r.drain()
+	m := in.Msg
+	if m.GetTerm() == r.state.Term && r.state.Vote != 0 && uint64(r.state.Vote) == m.GetFrom() {
+		// Raft would repeat its vote. But the candidate may be on an old disk, and
+		// have forgotten that it has already led this term.
+		r.w.Mark("vote.not-repeated")
+		return
+	}
+	r.step(m)
+	if r.drain(); r.state.Term == m.GetTerm() && uint64(r.state.Vote) == m.GetFrom() {
+		r.grant = grant{m.GetTerm(), r.state.Vote, in.Run}
+	}
+}
+
+func (r *Replica) countVote(in *message.Raft) {
+	r.drain()
+	m := in.Msg
+	voter := cluster.ReplicaID(m.GetFrom())
+	if m.GetTerm() == r.state.Term && r.state.Vote == r.id && (m.GetReject() || in.Run == r.nonce || voter == r.id) {
+		r.ballot.Cast(m.GetTerm(), voter, in.Doubt, !m.GetReject())
+	}
+	if m.GetReject() {
+		r.step(m)
+	}
+	if r.field != nil && m.GetTerm() == r.state.Term {
+		for _, id := range r.ballot.Won(r.state.Term, r.members, r.field.Waited()) {
+			r.stepAs(id, r.state.Term, raftpb.MsgVoteResp, new(raftpb.Message))
+		}
+	}
+	r.drain()
+}
+
+// acknowledge takes a follower's reply, or the leader's own disk's.
+func (r *Replica) acknowledge(in *message.Raft) {
+	m, l := in.Msg, r.lead
+	from := cluster.ReplicaID(m.GetFrom())
+	if _, member := r.members.ByID(from); !member {
+		return
+	}
+	p := l.peer(from)
+	p.heard, p.unfit = r.w.Now.Running, in.Unfit
+	seeker := l.gate.Knock(from, in.Doubt, r.log.last().Index+1)
+
+	switch {
+	case seeker == nil:
+	case seeker.Admitted:
+		r.welcome(seeker)
+	case m.GetType() == raftpb.MsgHeartbeatResp:
+		m.Context = nil // it confirms no read
+	case m.GetReject() && m.GetIndex() <= p.match:
+		r.mend(from)
+		return
+	case !m.GetReject():
+		// Up to here an acknowledgement can commit nothing, and still lets the replica catch up.
+		harmless := max(r.state.Commit, l.first-1, p.match)
+		seeker.Held = max(seeker.Held, m.GetIndex())
+		m.Index = new(min(m.GetIndex(), harmless))
+	}
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		p.match = max(p.match, m.GetIndex())
+	}
+	r.step(m)
+}
+
+// mend deals with a follower that has lost entries which it once acknowledged.
+// Within a term Raft will not go back before them, but a snapshot can go past them.
+func (r *Replica) mend(id cluster.ReplicaID) {
+	switch match := r.lead.peer(id).match; {
+	case match <= r.applied.Index:
+		r.w.Mark("rejoin.lost-entries")
+		r.startTransfer(id)
+	case match > r.state.Commit:
+		r.abdicate("a follower has lost entries that are not committed")
+	}
+}
+
+// hearsay marks a heartbeat of our own making, and so Raft's reply to it.
+var hearsay = []byte{0}
+
+// learnCommit tells Raft of a commit that was heard of outside it, once the log holds the entry.
+func (r *Replica) learnCommit() {
+	commit := r.leader.commit
+	if commit.Index <= r.state.Commit {
+		return
+	}
+	if r.drain(); r.lead != nil || r.log.id(commit.Index) != commit {
+		return
+	}
+	leader := r.leader.id
+	if leader == 0 {
+		leader = ^cluster.ReplicaID(0)
+	}
+	r.stepAs(leader, r.state.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: &commit.Index, Context: hearsay})
+	if r.leader.id == 0 {
+		_ = r.raft.ForgetLeader()
+	}
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/message"
+)
+
+// transferWindow is how many chunks may be on their way to one replica.
+const transferWindow = 8
+
+// A transfer streams a snapshot from a leader's memory to a replica.
+type transfer struct {
+	source  *kv.Snapshot
+	next    message.Chunk   // all but the data of the chunk to send next
+	unacked []message.Chunk // kept to be sent again
+	heard   time.Duration
+	resent  time.Duration
+	over    bool
+}
+
+func (r *Replica) startTransfer(to cluster.ReplicaID) {
+	l := r.lead
+	if l == nil || slices.ContainsFunc(l.transfers, func(t *transfer) bool { return t.next.Meta.Replica == to }) {
+		return
+	}
+	r.w.Mark("snapshot.sent")
+	l.transfers = append(l.transfers, &transfer{
+		source: r.kv.Snapshot(), heard: r.w.Now.Running, resent: r.w.Now.Running,
+		next: message.Chunk{Transfer: r.w.Nonce(), From: r.id, Term: r.state.Term, Meta: r.snapshotMeta(to)},
+	})
+}
+
+// sendSnapshots sends each transfer's next chunk, if its window and the node's allowance permit.
+func (r *Replica) sendSnapshots() (more bool) {
+	for _, t := range r.lead.transfers {
+		if t.next.Last || len(t.unacked) >= transferWindow || r.w.Allowance <= 0 {
+			continue
+		}
+		chunk := t.next
+		chunk.Data, chunk.Last = t.source.Next(make([]byte, 0, r.w.ChunkSize))
+		if len(t.unacked) == 0 {
+			t.heard, t.resent = r.w.Now.Running, r.w.Now.Running
+		}
+		t.next.Seq, t.next.Last, t.unacked = chunk.Seq+1, chunk.Last, append(t.unacked, chunk)
+		r.sendChunk(&chunk)
+		more = true
+	}
+	return more
+}
+
+func (r *Replica) sendChunk(chunk *message.Chunk) {
+	r.w.Allowance -= len(chunk.Data)
+	r.send(r.nodeOf(chunk.Meta.Replica), chunk)
+}
+
+func (r *Replica) receiveChunkAck(ack *message.ChunkAck) {
+	if r.lead == nil {
+		return
+	}
+	for _, t := range r.lead.transfers {
+		if t.next.Transfer != ack.Transfer {
+			continue
+		}
+		for t.heard = r.w.Now.Running; len(t.unacked) > 0 && t.unacked[0].Seq < ack.Next; {
+			t.unacked, t.resent = slices.Delete(t.unacked, 0, 1), r.w.Now.Running
+		}
+		if ack.Done {
+			r.endTransfer(t, raft.SnapshotFinish)
+		}
+	}
+	r.sweepTransfers()
+}
+
+func (r *Replica) tickTransfers() {
+	for _, t := range r.lead.transfers {
+		_, member := r.members.ByID(t.next.Meta.Replica)
+		waiting := len(t.unacked) > 0 || t.next.Last
+		switch {
+		case !member || waiting && r.w.Since(t.heard) >= 5*r.w.ElectionTimeout:
+			r.w.Mark("snapshot.abandoned")
+			r.endTransfer(t, raft.SnapshotFailure)
+		case r.w.Since(t.resent) >= 2*r.w.ElectionTimeout:
+			t.resent = r.w.Now.Running
+			for i := range t.unacked {
+				r.sendChunk(&t.unacked[i])
+			}
+		}
+	}
+	r.sweepTransfers()
+}
+
+func (r *Replica) endTransfer(t *transfer, status raft.SnapshotStatus) {
+	t.source.Close()
+	t.over = true
+	r.raft.ReportSnapshot(uint64(t.next.Meta.Replica), status)
+}
+
+func (r *Replica) sweepTransfers() {
+	r.lead.transfers = slices.DeleteFunc(r.lead.transfers, func(t *transfer) bool { return t.over })
+}
