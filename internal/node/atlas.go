@@ -1,0 +1,94 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// An atlas is the cluster map with what the loops have since learned laid over it.
+type atlas struct {
+	current atomic.Pointer[edition] // nil when out of date
+
+	mu    sync.Mutex
+	base  *cluster.Map
+	views map[cluster.GroupID]cluster.Group
+}
+
+type edition struct {
+	m        *cluster.Map
+	replaced chan struct{}
+}
+
+func (a *atlas) set(m *cluster.Map) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.base = m; a.views == nil {
+		a.views = map[cluster.GroupID]cluster.Group{}
+	}
+	a.invalidate()
+}
+
+func (a *atlas) update(g cluster.GroupID, view cluster.Group) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.views[g] = view
+	a.invalidate()
+}
+
+func (a *atlas) invalidate() {
+	if old := a.current.Swap(nil); old != nil {
+		close(old.replaced)
+	}
+}
+
+func (a *atlas) get() *edition {
+	if e := a.current.Load(); e != nil {
+		return e
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if e := a.current.Load(); e != nil {
+		return e
+	}
+	m := *a.base
+	m.Groups = slices.Clone(m.Groups)
+	for id, view := range a.views {
+		g := m.Group(id)
+		if view.Members.Epoch > g.Members.Epoch {
+			g.Members = view.Members
+		}
+		if view.Term >= g.Term {
+			g.Term, g.Leader = view.Term, view.Leader
+		}
+	}
+	e := &edition{&m, make(chan struct{})}
+	a.current.Store(e)
+	return e
+}
+
+// Map returns the cluster map with this node's freshest knowledge of members and
+// leaders, and a channel that is closed when that changes.
+func (n *Node) Map() (m *cluster.Map, changed <-chan struct{}) {
+	e := n.atlas.get()
+	return e.m, e.replaced
+}
+
+// SetMap takes a newer map.
+func (n *Node) SetMap(m *cluster.Map) {
+	n.atlas.set(m)
+	n.peers.SetPeers(peerAddrs(m))
+	for _, l := range n.loops {
+		l.inbox.post(func() { l.host.SetMap(m) })
+	}
+}
+
+func peerAddrs(m *cluster.Map) map[cluster.NodeID]string {
+	addrs := make(map[cluster.NodeID]string, len(m.Nodes))
+	for _, node := range m.Nodes {
+		addrs[node.ID] = node.Peer
+	}
+	return addrs
+}

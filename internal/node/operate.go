@@ -1,0 +1,88 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/fate"
+	"github.com/tallyhoe/verdict/internal/replica"
+)
+
+// each runs f on every loop in turn, unless the node has been closed.
+func (n *Node) each(f func(*loop)) {
+	for _, l := range n.loops {
+		done := make(chan struct{})
+		if l.inbox.post(func() { f(l); close(done) }) {
+			<-done
+		}
+	}
+}
+
+// Replicas describes the node's replicas, in order of group.
+func (n *Node) Replicas() (reports []replica.Report) {
+	n.each(func(l *loop) { reports = l.host.Replicas(reports) })
+	slices.SortFunc(reports, func(a, b replica.Report) int { return cmp.Compare(a.Group, b.Group) })
+	return reports
+}
+
+// Pending lists the proposals that this node holds without an outcome.
+func (n *Node) Pending() (pending []fate.Pending) {
+	n.each(func(l *loop) { pending = l.host.Pending(pending) })
+	return pending
+}
+
+// Marks counts the rare events that the node has seen, by name.
+func (n *Node) Marks() map[string]uint64 {
+	marks := map[string]uint64{}
+	n.each(func(l *loop) {
+		for name, count := range l.world.Marks {
+			marks[name] += count
+		}
+	})
+	return marks
+}
+
+// Transfer tries to hand g's leadership to another node, if this one leads it.
+func (n *Node) Transfer(g cluster.GroupID, to cluster.NodeID) {
+	l := n.loopOf(g)
+	l.inbox.post(func() { l.host.Transfer(g, to) })
+}
+
+// Recover makes this node's replica the only member of g. Writes that it does
+// not know to be committed are lost.
+func (n *Node) Recover(g cluster.GroupID) error {
+	l, done := n.loopOf(g), make(chan error, 1)
+	if !l.inbox.post(func() { l.host.Recover(g, func(err error) { done <- err }) }) {
+		return errors.New("the node is stopping")
+	}
+	return <-done
+}
+
+// Retire hands over every leadership, and takes none from now on. It gives up
+// after a few election timeouts, since every other voter may be stopping too.
+func (n *Node) Retire(ctx context.Context) error {
+	n.retiring.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, 5*n.cfg.ElectionTimeout)
+	defer cancel()
+	poll := time.NewTicker(n.cfg.ElectionTimeout / 20)
+	defer poll.Stop()
+	for slices.ContainsFunc(n.Replicas(), hasSuccessor) {
+		select {
+		case <-poll.C:
+		case <-ctx.Done():
+			return errors.New("no other voter was fit to take over some groups")
+		}
+	}
+	return nil
+}
+
+// hasSuccessor reports whether r leads a group that could go on without it.
+func hasSuccessor(r replica.Report) bool {
+	return r.Leading && slices.ContainsFunc(r.Peers, func(p replica.PeerReport) bool {
+		return p.Replica != r.Replica && p.Trusted && !p.Learner
+	})
+}
