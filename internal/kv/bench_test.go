@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/arena"
 	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/outcome"
 )
 
 var seatValue = make([]byte, 384)
@@ -29,62 +30,70 @@ func binarySeat(buf []byte, i int) []byte {
 	return le.AppendUint64(append(buf[:0], "seat:map"...), uint64(i))
 }
 
-// bySize runs a benchmark on state that fits in the cache, and on a node's share
-// of five million keys.
-func bySize(b *testing.B, run func(b *testing.B, groups []*driver, keys int)) {
+// inBatches runs a benchmark on state that fits in the cache, and on half a
+// million and five million keys in 64 groups; with and without announcing each
+// batch. Its unit is a batch.
+func inBatches(b *testing.B, run func(d *driver, keys int, announce bool)) {
 	for _, c := range []struct{ groups, keys int }{{1, 1000}, {64, 8000}, {64, 80_000}} {
-		b.Run(fmt.Sprintf("%dx%d", c.groups, c.keys), func(b *testing.B) {
-			mem, groups := arena.New(), make([]*driver, c.groups)
-			for i := range groups {
-				groups[i] = filled(b, mem, c.keys)
-			}
-			b.ReportAllocs()
-			run(b, groups, c.keys)
-		})
+		for _, announce := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%dx%d/announced=%t", c.groups, c.keys, announce), func(b *testing.B) {
+				mem, groups := arena.New(), make([]*driver, c.groups)
+				for i := range groups {
+					groups[i] = filled(b, mem, c.keys)
+				}
+				b.ReportAllocs()
+				for i := 0; b.Loop(); i++ {
+					run(groups[i%len(groups)], c.keys, announce)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*batch), "ns/request")
+			})
+		}
 	}
 }
 
-const batch = 16 // operations on one group in a row
+const batch = 16 // requests
 
-// BenchmarkApply holds, confirms and releases random seats, as if at 400,000
-// writes a second, with outcomes kept for 5 s.
+// BenchmarkApply holds, confirms and releases random seats, as if at 8,000
+// writes a second to each group, with outcomes kept for 5 s.
 func BenchmarkApply(b *testing.B) {
-	bySize(b, func(b *testing.B, groups []*driver, keys int) {
-		var key []byte
-		for i := 0; b.Loop(); i++ {
-			d := groups[i/batch%len(groups)]
-			if i%batch == 0 {
-				now := int64(epoch + 2000 + i/400)
-				d.begin(Stamp{Time: now, Floor: now - 5000})
-			}
+	var key []byte
+	var writes [batch]command.Write
+	inBatches(b, func(d *driver, keys int, announce bool) {
+		d.begin(Stamp{Time: d.Time() + 2, Floor: d.Time() - 5000})
+		for i := range writes {
+			w := command.NewTxn(writes[i], command.ReplyOK)
 			switch key = binarySeat(key, rand.IntN(keys)); i % 4 {
 			case 0, 1:
-				d.do(command.Step{Op: command.IfAbsent, Key: key}, set(key, seatValue, 600_000))
+				w = w.With(command.Step{Op: command.IfAbsent, Key: key}).With(set(key, seatValue, 600_000))
 			case 2:
-				d.do(command.Step{Op: command.IfPresent, Key: key}, set(key, seatValue[:300], command.Forever))
+				w = w.With(command.Step{Op: command.IfPresent, Key: key}).With(set(key, seatValue[:300], command.Forever))
 			case 3:
-				d.do(del(key))
+				w = w.With(del(key))
 			}
+			if writes[i] = w; announce {
+				d.ExpectWrite(w)
+			}
+		}
+		for i, w := range writes {
+			d.Apply(outcome.NewID(d.Time(), 0, rand.Uint64()), w, uint16(i))
 		}
 	})
 }
 
 func BenchmarkRead(b *testing.B) {
-	for _, seats := range []int{1, 16} {
-		b.Run(fmt.Sprint(seats), func(b *testing.B) {
-			bySize(b, func(b *testing.B, groups []*driver, keys int) {
-				var key, q, items []byte
-				for i := 0; b.Loop(); i++ {
-					q = command.NewQuery(q, command.Values)
-					for range seats {
-						key = binarySeat(key, rand.IntN(keys))
-						q = command.Query(q).With(key)
-					}
-					items = groups[i/batch%len(groups)].Read(items[:0], q, 0)
-				}
-			})
-		})
-	}
+	var key, items []byte
+	var queries [batch]command.Query
+	inBatches(b, func(d *driver, keys int, announce bool) {
+		for i := range queries {
+			key = binarySeat(key, rand.IntN(keys))
+			if queries[i] = command.NewQuery(queries[i], command.Values).With(key); announce {
+				d.ExpectRead(queries[i])
+			}
+		}
+		for _, q := range queries {
+			items = d.Read(items[:0], q, 0)
+		}
+	})
 }
 
 const groupKeys = 1_000_000

@@ -58,6 +58,13 @@ func (x *index) find(h hash) iter.Seq[ref] {
 	}
 }
 
+// near returns the memory that find will most likely read. The index must not be empty.
+func (x *index) near(h hash) []byte {
+	g := x.segment(h)
+	rest := g.slots[g.home(h)*slotSize:]
+	return rest[:min(len(rest), cacheLine)]
+}
+
 func (x *index) insert(h hash, r ref) {
 	if len(x.dir) == 0 {
 		x.dir = []*segment{newSegment(x.mem, 0, 0)}

@@ -24,6 +24,7 @@ func (s *State) Read(dst command.Items, q command.Query, asOf int64) command.Ite
 		cursor, count := q.Scan()
 		return s.scan(dst, hash(min(cursor, 1<<hashBits)), int(min(max(count, 1), maxScan)))
 	}
+	s.prefetcher.fetch(&s.keys)
 	start, end := len(dst), len(dst)+q.Limit()
 	for key := range q.Keys() {
 		p := s.keys.find(key, s.time)

@@ -16,9 +16,10 @@ import (
 //     Reopen has admitted its loss by putting the fence above it.
 //  3. A key is gone once time reaches its deadline, reclaimed or not.
 type State struct {
-	mem      meter
-	keys     keyspace
-	outcomes outcomes
+	mem        meter
+	keys       keyspace
+	outcomes   outcomes
+	prefetcher prefetcher
 
 	time, floor, fence int64
 
@@ -48,7 +49,7 @@ const (
 	// clock that Reopen is given.
 	fenceMargin = 1000
 
-	tidySteps = 128 // each under a microsecond
+	tidySteps = 80 // of about a microsecond each
 )
 
 // New returns an empty State. The seed keeps clients from choosing IDs that
@@ -71,6 +72,7 @@ func (s *State) Begin(term, index uint64, at Stamp) {
 // records its outcome. If [State.Lookup] already has an answer, Apply returns
 // that instead, does nothing, and reports that the outcome is not fresh.
 func (s *State) Apply(id outcome.ID, w command.Write, offset uint16) (o outcome.Outcome, fresh bool) {
+	s.prefetcher.fetch(&s.keys)
 	h := w.Hash()
 	if o, ok := s.Lookup(id, h); ok {
 		return o, false

@@ -128,6 +128,7 @@ func (w *world) submit(t *rapid.T, id outcome.ID, write command.Write, why outco
 			equal(t, "Reject", s.Reject(id, write, why), want)
 			return
 		}
+		s.ExpectWrite(write)
 		got, fresh := s.Apply(id, write, at.Offset)
 		equal(t, "Apply", got, want)
 		equal(t, "fresh", fresh, wantFresh)
@@ -246,6 +247,8 @@ func (w *world) Check(t *rapid.T) {
 	asOf := w.model.time + pick[int64](t, "as of", 0, -9, 5)
 	want := w.model.read(q, asOf)
 	scan := command.NewScan(nil, rapid.Uint64Range(0, 1<<hashBits).Draw(t, "cursor"), 3)
+	w.replicas[1].ExpectRead(q)
+	w.replicas[1].ExpectRead(scan)
 	for _, s := range w.replicas {
 		equal(t, "Read agrees", bytes.Equal(s.Read(nil, q, asOf), want), true)
 		equal(t, "Scan", string(s.Read(nil, scan, 0)), string(w.replicas[0].Read(nil, scan, 0)))
