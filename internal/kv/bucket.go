@@ -72,6 +72,10 @@ func (r row) outcome(in run) outcome.Outcome {
 	}
 }
 
+func newBucket(mem Memory, date int64) *bucket {
+	return &bucket{date: date, rows: newArray(mem, rowSize, rowPage), index: index{mem: mem}}
+}
+
 func (b *bucket) find(id outcome.ID, seed uint64) (o outcome.Outcome, h command.Hash, ok bool) {
 	for r := range b.index.find(hashOf(id[:], seed)) {
 		i := uint32(r - 1)

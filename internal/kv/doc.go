@@ -21,7 +21,8 @@
 //	chunk    = number:4 | item…
 //	item     = 'H' | format | time | floor | fence | version | salt     the first
 //	         | 'K' | sizes:4 | version | deadline | key | value         see record
-//	         | 'O' | date | term | index | count | row:32…              see bucket
+//	         | 'B' | date | count                                       a bucket, whose rows follow
+//	         | 'R' | term | index | count | row:32…                     see row
 //	         | 'E'                                                      the last
 package kv
 

@@ -65,9 +65,20 @@ func (x *index) near(h hash) []byte {
 	return rest[:min(len(rest), cacheLine)]
 }
 
+// reserve shapes an empty index to take about count refs without growing.
+func (x *index) reserve(count int) {
+	for count > splitAt*7/8 {
+		x.depth, count = x.depth+1, count/2
+	}
+	x.dir = make([]*segment, 1<<x.depth)
+	for i := range x.dir {
+		x.dir[i] = newSegment(x.mem, x.depth, count*7/8)
+	}
+}
+
 func (x *index) insert(h hash, r ref) {
 	if len(x.dir) == 0 {
-		x.dir = []*segment{newSegment(x.mem, 0, 0)}
+		x.reserve(0)
 	}
 	if g := x.segment(h); g.count >= splitAt && g.depth < maxDepth {
 		x.split(g, h)

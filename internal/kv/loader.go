@@ -13,13 +13,17 @@ import (
 // them, and after one error returns no other result.
 type Loader struct {
 	state          *State
-	chunks         uint32 // loaded so far
+	chunks         uint32  // loaded so far
+	bucket         *bucket // the latest
+	missing        uint64  // of its rows
 	started, ended bool
 	err            error
 }
 
-// idTimeBits is the width of the time in a request ID.
-const idTimeBits = 48
+const (
+	idTimeBits = 48      // in a request ID
+	maxReserve = 1 << 18 // rows, on the word of a bucket's item alone
+)
 
 var (
 	errShort  = errors.New("it ends in the middle of an item")
@@ -71,14 +75,16 @@ func (l *Loader) load(b []byte) (err error) {
 	}
 	for b = b[numberSize:]; len(b) > 0 && err == nil; {
 		switch tag := b[0]; {
-		case l.ended, l.started == (tag == headerTag):
+		case l.ended, l.started == (tag == headerTag), (l.missing > 0) != (tag == runTag):
 			err = fmt.Errorf("item %q is out of place", tag)
 		case tag == headerTag:
 			b, err = l.header(b[1:])
 		case tag == keyTag:
 			b, err = l.key(b[1:])
-		case tag == outcomesTag:
-			b, err = l.outcomes(b[1:])
+		case tag == bucketTag:
+			b, err = l.startBucket(b[1:])
+		case tag == runTag:
+			b, err = l.run(b[1:])
 		case tag == endTag:
 			b, l.ended = b[1:], true
 		default:
@@ -130,27 +136,37 @@ func (l *Loader) key(b []byte) (rest []byte, err error) {
 	return b[keySize+valueSize:], nil
 }
 
-func (l *Loader) outcomes(b []byte) (rest []byte, err error) {
-	if len(b) < outcomesSize {
+func (l *Loader) startBucket(b []byte) (rest []byte, err error) {
+	if len(b) < bucketSize {
 		return nil, errShort
 	}
-	date, in, count := le.Uint64(b), run{term: le.Uint64(b[8:]), index: le.Uint64(b[16:])}, le.Uint64(b[24:])
-	if b = b[outcomesSize:]; count > uint64(len(b)/rowSize) {
+	date, count := le.Uint64(b), le.Uint64(b[8:])
+	if count == 0 || date >= 1<<(idTimeBits-dateShift) || l.bucket != nil && int64(date) <= l.bucket.date {
+		return nil, errors.New("a bucket of outcomes is empty or wrongly dated")
+	}
+	t := &l.state.outcomes
+	l.bucket, l.missing = newBucket(t.mem, int64(date)), count
+	l.bucket.index.reserve(int(min(count, maxReserve)))
+	t.buckets = append(t.buckets, l.bucket)
+	return b[bucketSize:], nil
+}
+
+func (l *Loader) run(b []byte) (rest []byte, err error) {
+	if len(b) < runSize {
 		return nil, errShort
 	}
-	if date >= 1<<(idTimeBits-dateShift) {
-		return nil, errors.New("a request ID's date is out of range")
+	in, count := run{term: le.Uint64(b), index: le.Uint64(b[8:])}, le.Uint64(b[16:])
+	if b = b[runSize:]; count > min(uint64(len(b)/rowSize), l.missing) {
+		return nil, errors.New("a run has more rows than its chunk or its bucket")
 	}
-	for ; count > 0; count, b = count-1, b[rowSize:] {
+	t := &l.state.outcomes
+	for l.missing -= count; count > 0; count, b = count-1, b[rowSize:] {
 		r := row(b[:rowSize])
-		id, o := r.id(int64(date)), r.outcome(in)
-		if !recordable(o) {
-			return nil, fmt.Errorf("request %s has an impossible outcome", id)
+		id, o := r.id(l.bucket.date), r.outcome(in)
+		if _, _, twice := l.bucket.find(id, t.seed); twice || !recordable(o) {
+			return nil, fmt.Errorf("request %s has a second or an impossible outcome", id)
 		}
-		if _, _, ok := l.state.outcomes.find(id); ok {
-			return nil, fmt.Errorf("request %s appears twice", id)
-		}
-		l.state.outcomes.add(id, r.hash(), o)
+		t.add(id, r.hash(), o)
 	}
 	return b, nil
 }

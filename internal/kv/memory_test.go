@@ -66,8 +66,11 @@ func TestOutcomesFitIn48Bytes(t *testing.T) {
 				d.Apply(id(i), w, 0)
 			}
 			withinBudget(t, d.State, 0, outcomes)
+			s, err := load(Heap, chunksOf(d.State, ChunkSize))
+			must(t, err)
+			withinBudget(t, s, 0, outcomes)
 			for i := range outcomes {
-				o, _ := d.Lookup(id(i), w.Hash())
+				o, _ := s.Lookup(id(i), w.Hash())
 				equal(t, "position", o.Position, outcome.Position{Group: group, Term: 1 << 45, Index: 1<<47 + uint64(i)})
 			}
 		})

@@ -43,8 +43,7 @@ func (t *outcomes) add(id outcome.ID, h command.Hash, o outcome.Outcome) {
 	date := dateOf(id.Time())
 	i, ok := t.search(date)
 	if !ok {
-		b := &bucket{date: date, rows: newArray(t.mem, rowSize, rowPage), index: index{mem: t.mem}}
-		t.buckets = slices.Insert(t.buckets, i, b)
+		t.buckets = slices.Insert(t.buckets, i, newBucket(t.mem, date))
 	}
 	t.buckets[i].add(id, h, o, t.seed)
 	t.count++

@@ -28,7 +28,7 @@ func TestScanFindsLastingKeysOnceAcrossReplicasAndChurn(t *testing.T) {
 			d.do(set(seat(made), nil, 3))
 			made++
 		}
-		s, err := load(Heap, chunksOf(d.State, ChunkSize))
+		s, err := load(Heap, chunksOf(d.State, 0))
 		must(t, err)
 		d.State = s
 		d.begin(Stamp{Time: d.Time() + 1, Floor: d.Time() + 1})

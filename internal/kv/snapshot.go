@@ -6,14 +6,16 @@ import "slices"
 const (
 	format = 1
 
-	headerTag   = 'H'
-	keyTag      = 'K'
-	outcomesTag = 'O'
-	endTag      = 'E'
+	headerTag = 'H'
+	keyTag    = 'K'
+	bucketTag = 'B'
+	runTag    = 'R'
+	endTag    = 'E'
 
-	numberSize   = 4
-	headerSize   = 6 * 8
-	outcomesSize = 4 * 8 // before the rows
+	numberSize = 4
+	headerSize = 6 * 8
+	bucketSize = 2 * 8
+	runSize    = 3 * 8 // before the rows
 )
 
 // ChunkSize is the most that [Snapshot.Next] puts in a chunk, except that a
@@ -85,7 +87,7 @@ func (p *Snapshot) leaving(rec record, from, to ref) {
 // chunk has room for at least one item. It must not be called after the last.
 func (p *Snapshot) Next(buf []byte) (chunk []byte, last bool) {
 	if cap(buf) == 0 {
-		buf = make([]byte, 0, min(ChunkSize, 256+p.state.mem.reserved))
+		buf = make([]byte, 0, min(ChunkSize, 256+p.state.mem.reserved)) // no more than a small State needs
 	}
 	c := chunker{buf: le.AppendUint32(buf[:0], p.chunks), limit: min(cap(buf), ChunkSize)}
 	if p.chunks++; p.chunks == 1 {
@@ -133,8 +135,11 @@ func (p *Snapshot) copyOutcomes(c *chunker) bool {
 	for ; len(p.shares) > 0; p.shares = p.shares[1:] {
 		sh := &p.shares[0]
 		for sh.next < sh.end {
-			if !c.fits(outcomesSize + rowSize) {
+			if !c.fits(bucketSize + 1 + runSize + rowSize) {
 				return false
+			}
+			if sh.next == 0 {
+				c.item(bucketTag, uint64(sh.date), uint64(sh.end))
 			}
 			sh.copyRun(c)
 		}
@@ -146,11 +151,11 @@ func (p *Snapshot) copyOutcomes(c *chunker) bool {
 // copyRun copies at least one row, and as much more of its run as fits.
 func (sh *share) copyRun(c *chunker) {
 	i := sh.runOf(sh.next)
-	end := min(sh.end, sh.next+uint32(max((c.room()-outcomesSize)/rowSize, 1)))
+	end := min(sh.end, sh.next+uint32(max((c.room()-runSize)/rowSize, 1)))
 	if i+1 < len(sh.runs) {
 		end = min(end, sh.runs[i+1].first)
 	}
-	c.item(outcomesTag, uint64(sh.date), sh.runs[i].term, sh.runs[i].index, uint64(end-sh.next))
+	c.item(runTag, sh.runs[i].term, sh.runs[i].index, uint64(end-sh.next))
 	for ; sh.next < end; sh.next++ {
 		c.buf = append(c.buf, sh.rows.at(sh.next)...)
 	}
