@@ -3,3 +3,4 @@
 package arena
 
 func adviseHuge([]byte) {}
+func populate([]byte)   {}

@@ -19,6 +19,7 @@ type region struct {
 	gaps    []gap
 	widest  int
 	touched int
+	huge    bool
 }
 
 type gap struct{ start, end int }
@@ -32,7 +33,7 @@ func newRegion(size int, huge bool) *region {
 	if huge {
 		adviseHuge(data)
 	}
-	return &region{mapping: mapping, data: data, gaps: []gap{{0, size}}, widest: size}
+	return &region{mapping: mapping, data: data, gaps: []gap{{0, size}}, widest: size, huge: huge}
 }
 
 func (r *region) unmap() {
@@ -59,11 +60,21 @@ func (r *region) take(size int) (block []byte, dirty int) {
 			r.gaps = slices.Delete(r.gaps, i, i+1)
 		}
 		dirty = min(r.touched-g.start, size)
-		r.touched = max(r.touched, g.start+size)
+		r.touch(g.start + size)
 		return r.data[g.start:][:size], dirty
 	}
 	r.widest = widest
 	return nil, 0
+}
+
+// touch notes that the region is in use up to end. The first write to a huge
+// page can take milliseconds, so it has the next one faulted in meanwhile.
+func (r *region) touch(end int) {
+	next := roundUp(end, hugePage)
+	if r.huge && next > roundUp(r.touched, hugePage) && next < len(r.data) {
+		go populate(r.data[next:][:hugePage])
+	}
+	r.touched = max(r.touched, end)
 }
 
 // give turns a block back into a gap, joined with those beside it.
