@@ -15,6 +15,9 @@ import (
 // maxText bounds a refusal, a verb, or a call's error.
 const maxText = 16 << 10
 
+// ErrOtherCluster is the refusal by a node that belongs to another cluster.
+var ErrOtherCluster = errors.New("the two nodes belong to different clusters; check the peer addresses and the data folders")
+
 var (
 	errRefused   = errors.New("refused")
 	errNotJoined = errors.New("this node has not joined a cluster yet")
@@ -60,6 +63,8 @@ func (c *conn) introduce(addr string, cfg *tls.Config) error {
 		return fmt.Errorf("%s is not the peer port of a Verdict node", addr)
 	case err != nil:
 		return fmt.Errorf("no answer from %s: %w", addr, err)
+	case string(why) == ErrOtherCluster.Error():
+		return fmt.Errorf("%w by %s: %w", errRefused, addr, ErrOtherCluster)
 	case len(why) > 0:
 		return fmt.Errorf("%w by %s: %s", errRefused, addr, why)
 	case cfg == nil:
@@ -121,7 +126,7 @@ func (t *Transport) vet(p Preamble) error {
 	case self.cluster == "":
 		return errNotJoined
 	case p.Cluster != self.cluster:
-		return fmt.Errorf("the caller belongs to cluster %q and this node to another; check the peer addresses", p.Cluster)
+		return ErrOtherCluster
 	case p.Lane != Calls && p.To != self.node:
 		return fmt.Errorf("the caller wants node %d and this is node %d; check the peer addresses", p.To, self.node)
 	case p.From == 0:

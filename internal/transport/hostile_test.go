@@ -65,8 +65,8 @@ func TestRefusals(t *testing.T) {
 		for want, input := range map[string][]byte{
 			"clients connect to its --addr": []byte("PING\r\n"),
 			"upgrade the older":             tooNew,
-			`belongs to cluster "d"`:        Preamble{From: 1, To: 2, Cluster: "d"}.Bytes(),
-			`belongs to cluster "e"`:        Preamble{Lane: Calls, From: 1, Cluster: "e"}.Bytes(),
+			"different clusters":            Preamble{From: 1, To: 2, Cluster: "d"}.Bytes(),
+			"and the data folders":          Preamble{Lane: Calls, From: 1, Cluster: "e"}.Bytes(),
 			"wants node 3":                  Preamble{From: 1, To: 3, Cluster: "c"}.Bytes(),
 			"uses TLS":                      Preamble{TLS: true, From: 1, To: 2, Cluster: "c"}.Bytes(),
 		} {
