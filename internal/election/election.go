@@ -162,6 +162,12 @@ func (f *Field) compare(a, b *message.Standing) int {
 	)
 }
 
+// Favourite returns which of a new group's founders wins its first election, if all are up.
+func Favourite(g cluster.GroupID, founders cluster.Members) cluster.ReplicaID {
+	f := Field{seed: uint64(g)}
+	return slices.MinFunc(founders.List, func(a, b cluster.Member) int { return cmp.Compare(f.rank(a.Replica), f.rank(b.Replica)) }).Replica
+}
+
 // rank differs from group to group, so that a dead node's groups go to many successors.
 func (f *Field) rank(id cluster.ReplicaID) uint64 {
 	x := (uint64(id) + f.seed<<48) * 0x9e3779b97f4a7c15
