@@ -50,6 +50,9 @@ type Report struct {
 	Commit   uint64 `json:"commit"`
 	Applied  uint64 `json:"applied"`
 
+	Time  int64 `json:"time"`  // group time, in Unix milliseconds
+	Floor int64 `json:"floor"` // of request IDs
+
 	Traffic
 	KV    kv.Stats     `json:"kv"`
 	Peers []PeerReport `json:"peers,omitempty"` // of a leader, itself included
@@ -75,7 +78,7 @@ func (r *Replica) Report() Report {
 	rep := Report{
 		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
-		Traffic: r.traffic, KV: r.kv.Stats(),
+		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}
 	if rep.Term, rep.Leader = r.Leader(); r.lead != nil {
 		for _, m := range r.members.List {

@@ -1,0 +1,19 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move every replica off a node",
+		Long:  "Move every replica off a node, living or dead, and keep new ones off it.\nIt can then be removed with 'verdict remove'.",
+		Args:  cobra.ExactArgs(1),
+	}
+	o := newOrderer(cmd)
+	cmd.Flags().BoolVar(&o.Undo, "undo", false, "let the node be given replicas again, as by 'verdict rebalance'")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		o.Node = args[0]
+		return o.run(cmd)
+	}
+	root.AddCommand(cmd)
+}

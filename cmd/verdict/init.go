@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found a cluster on running, empty nodes",
+		Long: `Found a cluster, once. Every listed node must be running and empty.
+If init fails part-way, run it again with the same nodes.`,
+		Example: "  verdict init --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500",
+		Args:    cobra.NoArgs,
+	}
+	r := newSlowRemote(cmd)
+	var req server.InitRequest
+	f := cmd.Flags()
+	f.StringSliceVar(&req.Nodes, "nodes", nil, "peer `addresses` of the nodes (default: the node at --addr, alone)")
+	f.IntVar(&req.Groups, "groups", 64, "consensus groups; this cannot be changed later")
+	f.IntVar(&req.Replicas, "replicas", 0, "replicas of each group (default 5, or as many as there are nodes)")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var m cluster.Map
+		if err := r.admin(cmd.Context(), "init", req, &m); err != nil {
+			return err
+		}
+		if r.json {
+			return printJSON(cmd.OutOrStdout(), m)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
+		return nil
+	}
+	root.AddCommand(cmd)
+}

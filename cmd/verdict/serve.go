@@ -1,0 +1,53 @@
+package main
+
+import (
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+func init() {
+	var cfg server.Config
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Run one node, until interrupted. It then hands over what it leads and answers what it holds.
+
+A node with an empty data folder waits for 'verdict init', or joins the cluster
+of the nodes in --join. If that cluster lists a node of the same name, it takes
+that node's place and gets its data back from the others.`,
+		Example: `  verdict serve &    # a single node, for development
+  verdict init
+
+  verdict serve --name n6 --data d6 --addr 127.0.0.1:7406 --peer 127.0.0.1:7506 \
+      --admin 127.0.0.1:7606 --join 127.0.0.1:7500`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			if info, ok := debug.ReadBuildInfo(); ok {
+				cfg.Version = info.Main.Version
+			}
+			return server.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Name, "name", "n1", "the node's `name`, unique in its cluster")
+	f.StringVar(&cfg.Data, "data", "verdict-data", "the node's data `folder`")
+	f.StringVar(&cfg.Addr, "addr", "127.0.0.1:7400", "`address` to listen on for clients (RESP)")
+	f.StringVar(&cfg.Peer, "peer", "127.0.0.1:7500", "`address` to listen on for other nodes")
+	f.StringVar(&cfg.Admin, "admin", "127.0.0.1:7600", "`address` to listen on for HTTP")
+	f.StringVar(&cfg.AdvertiseAddr, "advertise-addr", "", "`address` at which clients reach this node, if not --addr")
+	f.StringVar(&cfg.AdvertisePeer, "advertise-peer", "", "`address` at which other nodes reach this one, if not --peer")
+	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some nodes of the cluster")
+	f.StringVar(&cfg.Zone, "zone", "", "the node's rack or zone; a group's replicas are spread over these")
+	f.DurationVar(&cfg.ElectionTimeout, "election-timeout", 200*time.Millisecond, "how long a leader may be silent before it is replaced")
+	f.DurationVar(&cfg.Grace, "grace", 5*time.Second, "how long a group whose majority has restarted waits for its other replicas")
+	f.DurationVar(&cfg.Retention, "retention", 5*time.Minute, "how long the outcome of a request ID is remembered")
+	f.DurationVar(&cfg.ReplaceAfter, "replace-after", 10*time.Minute, "how long a node may be dead before its replicas go to spares; 0 for never")
+	root.AddCommand(cmd)
+}

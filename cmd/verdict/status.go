@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes and the groups",
+		Long:  "Show the nodes and the groups, as the nodes describe them now. This needs no majority.",
+		Args:  cobra.NoArgs,
+	}
+	r := newRemote(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var status server.Status
+		if err := r.admin(cmd.Context(), "status", nil, &status); err != nil {
+			return err
+		}
+		if r.json {
+			return printJSON(cmd.OutOrStdout(), status)
+		}
+		printStatus(cmd.OutOrStdout(), status)
+		return nil
+	}
+	root.AddCommand(cmd)
+}
+
+func printStatus(w io.Writer, s server.Status) {
+	var led, up int
+	groups := newTable(w, "GROUP\tTERM\tLEADER\tKEYS\tVOTERS\t")
+	for _, g := range append(s.Groups, s.Placement) {
+		fmt.Fprintf(groups, "%s\t%d\t%s\t%d\t%s\t%s\n", groupLabel(g.ID), g.Term, cmp.Or(g.Leader, "NONE"), g.Keys, strings.Join(g.Voters, " "), remarks(g))
+		if g.Leader != "" && g.ID != s.Placement.ID {
+			led++
+		}
+	}
+	groups.Flush()
+
+	fmt.Fprintln(w)
+	nodes := newTable(w, "NODE\tSTATE\tZONE\tREPLICAS\tLEADERS\tADDR\tPEER\tADMIN")
+	for _, n := range s.Nodes {
+		state := "DOWN"
+		if n.Up {
+			state = "up"
+			up++
+		}
+		if n.Draining {
+			state += ", draining"
+		}
+		fmt.Fprintf(nodes, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", n.Name, state, cmp.Or(n.Zone, "-"), n.Replicas, n.Leaders, n.Addr, n.Peer, n.Admin)
+	}
+	nodes.Flush()
+
+	fmt.Fprintf(w, "\ncluster %s: %d of %d nodes up, %d of %d groups led\n", s.Cluster, up, len(s.Nodes), led, len(s.Groups))
+	if s.Placement.Leader == "" {
+		fmt.Fprintln(w, "The placement group has no leader. Reads and writes do not need it; joins and moves do.")
+	} else if s.Paused {
+		fmt.Fprintln(w, "Placement is paused. 'verdict pause --undo' resumes it.")
+	}
+}
+
+func remarks(g server.GroupStatus) string {
+	var list []string
+	if !slices.Equal(g.Intended, g.Voters) {
+		list = append(list, "moving to "+strings.Join(g.Intended, " "))
+	}
+	if len(g.Learners) > 0 {
+		list = append(list, "learning: "+strings.Join(g.Learners, " "))
+	}
+	if len(g.Lagging) > 0 {
+		list = append(list, "lagging: "+strings.Join(g.Lagging, " "))
+	}
+	return strings.Join(list, "; ")
+}

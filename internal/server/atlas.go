@@ -1,0 +1,138 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/request"
+)
+
+// The placement group is an ordinary group that clients cannot reach. Its keys
+// are these, and one for each recent change; see [ledger].
+var (
+	mapKey    = []byte("map")
+	ledgerKey = []byte("ledger")
+)
+
+var (
+	errConflict      = errors.New("another node wrote to the placement group first")
+	errPlacementDown = errors.New("the placement group has no leader that this node can reach; reads and writes do not need it, but changes of placement do. See 'verdict status'")
+)
+
+// An atlas is the content of the placement group at one instant.
+//
+// A map's version is one more than that of the key that holds it, so the
+// founding map, which is never stored, has version 1. Versions of keys keep
+// rising through a recovery, and so then do those of maps.
+type atlas struct {
+	m      *cluster.Map
+	ledger ledger
+
+	mapVersion, ledgerVersion uint64 // of the keys
+}
+
+// lost reports whether m is a cached map that the group has forgotten, in a recovery.
+func (a *atlas) lost() bool { return a.m.Version > a.mapVersion+1 }
+
+func (s *server) load(ctx context.Context) (*atlas, error) {
+	cached := s.cached()
+	items, err := s.read(ctx, mapKey, ledgerKey)
+	if err != nil {
+		return nil, err
+	}
+	a := &atlas{m: cached, mapVersion: items[0].Version, ledgerVersion: items[1].Version}
+	if version := a.mapVersion + 1; version > cached.Version {
+		a.m = new(cluster.Map)
+		if err := json.Unmarshal(items[0].Value, a.m); err != nil {
+			return nil, err
+		}
+		a.m.Version = version
+		s.adopt(a.m)
+	}
+	if a.ledgerVersion != 0 {
+		err = json.Unmarshal(items[1].Value, &a.ledger)
+	}
+	return a, err
+}
+
+func (s *server) read(ctx context.Context, keys ...[]byte) ([]command.Item, error) {
+	r := &request.Request{Kind: request.Read, Group: cluster.PlacementGroup, Query: command.NewQuery(nil, command.Values)}
+	for _, key := range keys {
+		r.Query = r.Query.With(key)
+	}
+	if err := s.node.Do(ctx, r); err != nil {
+		return nil, err
+	} else if r.Refused {
+		return nil, errPlacementDown
+	}
+	return slices.Collect(r.Items.All()), nil
+}
+
+// swap sets key to value if it still has the given version, and does more with it.
+func (s *server) swap(ctx context.Context, key []byte, version uint64, value any, more ...command.Step) error {
+	w := command.NewTxn(nil, command.ReplyOK).
+		With(command.Step{Op: command.IfVersion, Key: key, N: int64(version)}).
+		With(setJSON(key, value, command.Forever))
+	for _, step := range more {
+		w = w.With(step)
+	}
+	if !w.Valid() {
+		return fmt.Errorf("the %s would outgrow the size of a value", key)
+	}
+	r := &request.Request{Kind: request.Write, Group: cluster.PlacementGroup, Write: w}
+	if err := s.node.Do(ctx, r); err != nil || r.Outcome.Status != outcome.Committed {
+		return fmt.Errorf("this may or may not have taken effect: %w", errPlacementDown)
+	} else if r.Outcome.Result.Kind != outcome.OK {
+		return errConflict
+	}
+	return nil
+}
+
+func setJSON(key []byte, value any, ttl time.Duration) command.Step {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // only our own plain types come here
+	}
+	return command.Step{Op: command.Set, Key: key, Value: text, N: ttl.Milliseconds()}
+}
+
+// edit replaces the map by what change makes of it, and returns the atlas that
+// the change was made to. change may be called several times.
+func (s *server) edit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*atlas, error) {
+	ctx, cancel := context.WithTimeout(ctx, workTimeout)
+	defer cancel()
+	for {
+		a, err := s.load(ctx)
+		if err != nil {
+			return nil, err
+		}
+		m, err := change(a.m)
+		if err != nil || reflect.DeepEqual(m, a.m) {
+			return a, err
+		}
+		if err := s.swap(ctx, mapKey, a.mapVersion, m); err == nil {
+			s.announce(ctx)
+			return a, nil
+		} else if !errors.Is(err, errConflict) {
+			return nil, err
+		}
+	}
+}
+
+// announce tells the controller of a new map, to save it a wait.
+func (s *server) announce(ctx context.Context) {
+	if a, err := s.load(ctx); err == nil {
+		known, _ := s.node.Map()
+		if controller, ok := a.m.Node(known.Placement.Leader); ok {
+			call[none](ctx, s, askTimeout, s.addrOf(controller), "adopt", a.m)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/request"
+)
+
+// A Change is one membership change and, once it has one, its outcome.
+type Change struct {
+	Group  cluster.GroupID `json:"group"`
+	Op     string          `json:"op"` // add-learner, promote or remove
+	Node   string          `json:"node"`
+	NodeID cluster.NodeID  `json:"node_id"`
+	ID     outcome.ID      `json:"id"`
+
+	Outcome  string            `json:"outcome,omitempty"`
+	Position *outcome.Position `json:"position,omitempty"`
+	Reason   string            `json:"reason,omitempty"`
+}
+
+var opNames = []string{command.AddLearner: "add-learner", command.Promote: "promote", command.Remove: "remove"}
+
+func (c Change) op() command.ChangeOp { return command.ChangeOp(max(0, slices.Index(opNames, c.Op))) }
+
+// A ChangeRequest is the argument of the verb change, which submits one change
+// through the node asked and waits for its outcome, as REQ does for a write.
+// Unless placement is paused, the controller undoes what the map does not intend.
+type ChangeRequest struct {
+	Group    cluster.GroupID `json:"group"`
+	Op       string          `json:"op"`
+	Node     string          `json:"node"`
+	ID       outcome.ID      `json:"id"`
+	FailFast bool            `json:"failfast"`
+	Term     uint64          `json:"term"` // with FailFast
+}
+
+func (s *server) change(ctx context.Context, req ChangeRequest) (Change, error) {
+	m := s.cached()
+	n, err := placement.Find(m, req.Node)
+	if err != nil {
+		return Change{}, err
+	}
+	c := Change{Group: req.Group, Op: req.Op, Node: n.Name, NodeID: n.ID, ID: req.ID}
+	if err := placement.CheckGroup(m, req.Group); err != nil {
+		return c, err
+	} else if _, err := outcome.ParseID([]byte(req.ID.String())); err != nil {
+		return c, err
+	} else if c.op() == 0 {
+		return c, fmt.Errorf("op must be add-learner, promote or remove, not %q", req.Op)
+	} else if req.Term != 0 && !req.FailFast {
+		return c, errors.New("a term can be given only with failfast")
+	}
+	return s.submit(ctx, c, req.FailFast, req.Term)
+}
+
+// submit returns c with its outcome.
+func (s *server) submit(ctx context.Context, c Change, failFast bool, term uint64) (Change, error) {
+	r := &request.Request{Kind: request.Write, Group: c.Group, ID: c.ID, Write: command.NewChange(c.op(), c.NodeID), FailFast: failFast, Term: term}
+	if err := s.node.Do(ctx, r); err != nil {
+		return c, err
+	}
+	c.Outcome, c.Reason = r.Outcome.Status.String(), r.Outcome.Reason.String()
+	if r.Outcome.Status == outcome.Committed {
+		c.Position = &r.Outcome.Position
+	}
+	return c, nil
+}
+
+// nameOf names a node that the map may no longer list. Zero has the empty name.
+func nameOf(m *cluster.Map, id cluster.NodeID) string {
+	if n, ok := m.Node(id); ok || id == 0 {
+		return n.Name
+	}
+	return "#" + strconv.Itoa(int(id))
+}
+
+func namesOf(m *cluster.Map, ids []cluster.NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = nameOf(m, id)
+	}
+	return names
+}

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"regexp"
+	"time"
+)
+
+// Config holds the settings of `verdict serve`, whose help describes them.
+type Config struct {
+	Name, Zone string
+	Data       string
+
+	Addr, Peer, Admin            string
+	AdvertiseAddr, AdvertisePeer string
+	Join                         []string
+
+	ElectionTimeout time.Duration
+	Grace           time.Duration
+	Retention       time.Duration
+	ReplaceAfter    time.Duration
+
+	Version string
+	Logger  *slog.Logger
+}
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func (c Config) check() error {
+	const nameRule = "use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit"
+	switch {
+	case !validName.MatchString(c.Name):
+		return fmt.Errorf("--name %q: %s", c.Name, nameRule)
+	case c.Zone != "" && !validName.MatchString(c.Zone):
+		return fmt.Errorf("--zone %q: %s", c.Zone, nameRule)
+	case c.Data == "":
+		return errors.New("--data must name a folder")
+	case c.ElectionTimeout < 20*time.Millisecond || c.ElectionTimeout > time.Minute:
+		return fmt.Errorf("--election-timeout must be between 20ms and 1m, not %v", c.ElectionTimeout)
+	case c.Grace <= 0:
+		return fmt.Errorf("--grace must be positive, not %v", c.Grace)
+	case c.Retention < time.Second:
+		return fmt.Errorf("--retention must be at least 1s, not %v", c.Retention)
+	case c.ReplaceAfter < 0:
+		return fmt.Errorf("--replace-after must be positive, or 0 for never, not %v", c.ReplaceAfter)
+	}
+	err := cmp.Or(
+		checkAddr("--addr", c.Addr), checkAddr("--peer", c.Peer), checkAddr("--admin", c.Admin),
+		checkDialable("--advertise-addr", cmp.Or(c.AdvertiseAddr, c.Addr)),
+		checkDialable("--advertise-peer", cmp.Or(c.AdvertisePeer, c.Peer)),
+	)
+	for _, addr := range c.Join {
+		err = cmp.Or(err, checkDialable("--join", addr))
+	}
+	return err
+}
+
+func checkAddr(flag, addr string) error {
+	_, port, err := net.SplitHostPort(addr)
+	if n, _ := net.LookupPort("tcp", port); err != nil || n == 0 {
+		return fmt.Errorf("%s %q: give HOST:PORT, such as 127.0.0.1:7400", flag, addr)
+	}
+	return nil
+}
+
+func checkDialable(flag, addr string) error {
+	if err := checkAddr(flag, addr); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(addr); host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("others cannot connect to %s; give %s a host's name or address", addr, flag)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/placement"
+)
+
+// Each new map goes to every node's disk and is announced to every client, so
+// what is only a hint waits for company.
+const (
+	membersDelay = time.Second
+	leadersDelay = 10 * time.Second
+)
+
+// afterglow is how long after its last step a controller keeps up the quick pace.
+const afterglow = 5 * time.Second
+
+// A round costs a call to each node, so large clusters have fewer rounds.
+func busyInterval(m *cluster.Map) time.Duration {
+	return time.Duration(50+len(m.Nodes)) * time.Millisecond
+}
+
+func idleInterval(m *cluster.Map) time.Duration {
+	return time.Duration(1000+4*len(m.Nodes)) * time.Millisecond
+}
+
+// A controller brings the groups to where the map intends them, in rounds: ask
+// every node, read the atlas, take the next step in each group. What it
+// remembers only paces it, so it may end at any moment; and two at once do no
+// harm, because only one can enter a change in the ledger.
+type controller struct {
+	*server
+	watch    watch
+	mover    mover
+	balancer placement.Balancer
+
+	began, wroteMap, stepped time.Time
+}
+
+// control runs a controller whenever this node leads the placement group.
+func (s *server) control(ctx context.Context) {
+	for s.awaitLead(ctx, true) {
+		reign, cancel := context.WithCancel(ctx)
+		go func() {
+			s.awaitLead(reign, false)
+			cancel()
+		}()
+		c := &controller{server: s, mover: newMover(s), began: time.Now()}
+		c.watch = watch{server: s, request: reportRequest{Controller: true}, nodes: map[cluster.NodeID]*sighting{}}
+		c.run(reign)
+	}
+}
+
+// awaitLead waits until this node leads the placement group, or does not. It
+// returns false if ctx ends first.
+func (s *server) awaitLead(ctx context.Context, want bool) bool {
+	for ctx.Err() == nil {
+		m, changed := s.node.Map()
+		if (m.Placement.Leader == s.self) == want {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (c *controller) run(ctx context.Context) {
+	for {
+		if err := c.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errConflict) {
+			c.log.Warn("placement is held up", "err", err)
+		}
+		if !sleep(ctx, busyInterval(c.cached())) {
+			return
+		}
+		if time.Since(c.stepped) > afterglow {
+			select {
+			case <-time.After(idleInterval(c.cached())):
+			case <-c.news:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (c *controller) round(ctx context.Context) error {
+	c.mover.collect() // first, so that the reports are later than these outcomes
+	reports := c.watch.poll(ctx)
+	a, err := c.load(ctx)
+	if err != nil {
+		return err
+	}
+	v := placement.See(a.m, reports)
+	m := placement.Observe(a.m, v)
+	var steps []placement.Step
+	if !m.Paused {
+		m = placement.Replace(m, v, c.isDead)
+		steps = c.nextSteps(a.m, v)
+	}
+	if len(steps) > 0 {
+		c.stepped = time.Now()
+	}
+	for _, step := range steps {
+		if leader, ok := m.Node(v.Group(step.Group).Leader); ok && step.Op == 0 {
+			go call[none](ctx, c.server, askTimeout, c.addrOf(leader), "transfer", step) // the next round will tell
+		}
+	}
+	if err := c.mover.advance(ctx, a, v, steps); err != nil {
+		return err
+	}
+	return c.publish(ctx, a, m)
+}
+
+func (c *controller) isDead(node cluster.NodeID) bool {
+	return c.cfg.ReplaceAfter > 0 && c.watch.silence(node) > c.cfg.ReplaceAfter
+}
+
+// nextSteps balances leaders only while no replica is moving.
+func (c *controller) nextSteps(m *cluster.Map, v placement.View) (steps []placement.Step) {
+	for _, g := range m.GroupIDs() {
+		if step, ok := placement.NextStep(m, v, g); ok {
+			steps = append(steps, step)
+		}
+	}
+	if len(steps) == 0 {
+		if steps = c.balancer.Transfers(m, v, time.Since(c.began)); len(steps) > 0 {
+			c.log.Info("balancing leaders", "transfers", len(steps))
+		}
+	}
+	return steps
+}
+
+func (s *server) transfer(_ context.Context, step placement.Step) (none, error) {
+	if err := placement.CheckGroup(s.cached(), step.Group); err != nil {
+		return none{}, err
+	}
+	s.node.Transfer(step.Group, step.Node)
+	return none{}, nil
+}
+
+// publish stores m in place of a's map, if the difference is worth it.
+func (c *controller) publish(ctx context.Context, a *atlas, m *cluster.Map) error {
+	var intent, members, leaders bool
+	for _, g := range m.GroupIDs() {
+		was, is := a.m.Group(g), m.Group(g)
+		intent = intent || !slices.Equal(was.Intended, is.Intended)
+		members = members || was.Members.Epoch != is.Members.Epoch
+		leaders = leaders || was.Leader != is.Leader && len(m.Nodes) > m.Replicas // else all nodes see for themselves
+	}
+	age := time.Since(c.wroteMap)
+	if !a.lost() && !intent && !(members && age > membersDelay) && !(leaders && age > leadersDelay) {
+		return nil
+	}
+	if err := c.swap(ctx, mapKey, a.mapVersion, m); err != nil {
+		return err
+	}
+	if intent {
+		c.log.Warn("replacing nodes that have been dead for too long", "after", c.cfg.ReplaceAfter)
+	}
+	c.wroteMap = time.Now()
+	_, err := c.load(ctx)
+	return err
+}

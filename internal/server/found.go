@@ -1,0 +1,146 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/placement"
+)
+
+// An InitRequest is the argument of the verb init.
+type InitRequest struct {
+	Nodes    []string `json:"nodes"` // peer addresses; by default, the node asked
+	Groups   int      `json:"groups"`
+	Replicas int      `json:"replicas"` // by default 5, or as many as there are nodes
+}
+
+// A charter founds a cluster. It can be handed out any number of times, because
+// it is good only for the very folders that were empty when it was drawn up. A
+// replica founded a second time would have forgotten its votes and its entries,
+// and not know it.
+type charter struct {
+	Map     *cluster.Map      `json:"map"`
+	Folders map[string]string `json:"folders"` // by the node's name
+}
+
+type description struct {
+	Node    cluster.Node `json:"node"`
+	Folder  string       `json:"folder"`
+	Cluster string       `json:"cluster"`
+}
+
+func (s *server) describe(context.Context, none) (description, error) {
+	r := s.record.Load()
+	d := description{Node: s.listing(), Folder: r.Folder}
+	if r.Map != nil {
+		d.Cluster = r.Map.Cluster
+	}
+	return d, nil
+}
+
+func (s *server) found(_ context.Context, c charter) (none, error) {
+	if c.Map == nil {
+		return none{}, errors.New("the charter has no map")
+	}
+	return none{}, s.admit(c.Map, &c)
+}
+
+// initCluster founds a cluster, or finishes a founding that failed part-way.
+func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map, error) {
+	if len(req.Nodes) == 0 {
+		req.Nodes = []string{s.listing().Peer}
+	}
+	nodes, err := s.meet(ctx, req.Nodes)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was founded: %w", err)
+	}
+	c, err := s.charterFor(ctx, nodes, req)
+	if err != nil {
+		return nil, err
+	}
+	found := func(d description) (none, error) { return call[none](ctx, s, workTimeout, d.Node.Peer, "found", c) }
+
+	// Of two inits at once, only one gets past the first node.
+	if _, err = found(slices.MinFunc(nodes, func(a, b description) int { return strings.Compare(a.Folder, b.Folder) })); err == nil {
+		_, errs := each(nodes, found)
+		err = cmp.Or(errs...)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the founding is not finished, so run the same init again: %w", err)
+	}
+	return c.Map, nil
+}
+
+// meet asks every listed node who it is.
+func (s *server) meet(ctx context.Context, addrs []string) ([]description, error) {
+	if len(addrs) > placement.MaxNodes {
+		return nil, fmt.Errorf("a cluster has at most %d nodes", placement.MaxNodes)
+	}
+	nodes, errs := each(addrs, func(addr string) (description, error) {
+		if err := checkDialable("--nodes", addr); err != nil {
+			return description{}, err
+		}
+		d, err := call[description](ctx, s, 5*askTimeout, addr, "describe", nil)
+		if err != nil {
+			err = fmt.Errorf("--nodes must list the --peer addresses of running nodes: %w", err)
+		}
+		return d, err
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	seen := map[string]string{}
+	for i, d := range nodes {
+		if other, ok := seen[d.Folder]; ok {
+			return nil, fmt.Errorf("%s and %s are the same node, or copies of one data folder", other, addrs[i])
+		}
+		seen[d.Folder] = addrs[i]
+	}
+	return nodes, nil
+}
+
+// charterFor draws up a charter if all nodes are empty, and else finds the one
+// under which some of them were founded.
+func (s *server) charterFor(ctx context.Context, nodes []description, req InitRequest) (*charter, error) {
+	members := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return d.Cluster == "" })
+	if len(members) == 0 {
+		return drawUp(nodes, req)
+	}
+	first := members[0]
+	errTaken := fmt.Errorf("%s already belongs to cluster %s, and a cluster is founded only once; to add or bring back a node, start it with --join", first.Node.Name, first.Cluster)
+	if len(members) == len(nodes) {
+		return nil, errTaken
+	}
+	c, err := call[*charter](ctx, s, 5*askTimeout, first.Node.Peer, "charter", nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range nodes {
+		if c == nil || c.Folders[d.Node.Name] == "" || d.Cluster != "" && d.Cluster != first.Cluster {
+			return nil, errTaken
+		}
+	}
+	return c, nil
+}
+
+func (s *server) giveCharter(context.Context, none) (*charter, error) {
+	return s.record.Load().Charter, nil
+}
+
+func drawUp(nodes []description, req InitRequest) (c *charter, err error) {
+	c = &charter{Folders: map[string]string{}}
+	var listings []cluster.Node
+	for _, d := range nodes {
+		listings = append(listings, d.Node)
+		c.Folders[d.Node.Name] = d.Folder
+	}
+	name := strings.ToLower(rand.Text()[:12])
+	c.Map, err = placement.Found(name, listings, req.Groups, cmp.Or(req.Replicas, min(5, len(nodes))))
+	return c, err
+}

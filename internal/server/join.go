@@ -1,0 +1,173 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/transport"
+)
+
+const (
+	joinInterval = 200 * time.Millisecond
+	joinTimeout  = 5 * time.Second
+)
+
+// An application asks a member for the map, and to be listed in it.
+type application struct {
+	Node    cluster.Node `json:"node"` // its ID is zero if it has no map
+	Folder  string       `json:"folder"`
+	Version uint64       `json:"version"` // of the map that it has
+}
+
+type admission struct {
+	Map     *cluster.Map `json:"map,omitempty"`     // if newer
+	Charter *charter     `json:"charter,omitempty"` // for a founder that init has not reached
+	Refusal string       `json:"refusal,omitempty"` // asking again will not help
+}
+
+// enter returns once the node runs as a member.
+func (s *server) enter(ctx context.Context) error {
+	s.mu.Lock()
+	if s.cached() != nil && !s.isMember() {
+		defer s.mu.Unlock()
+		return s.resume()
+	}
+	s.mu.Unlock()
+
+	s.log.Info("waiting for 'verdict init', or for one of --join to admit this node", "join", s.cfg.Join)
+	for _, addr := range s.cfg.Join {
+		go s.apply(ctx, addr)
+	}
+	select {
+	case <-s.admitted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// apply asks the node at addr for admission, until it comes from anywhere.
+func (s *server) apply(ctx context.Context, addr string) {
+	complaints := rate.Sometimes{Interval: 30 * time.Second}
+	for !s.isMember() {
+		a, err := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder})
+		if a.Refusal != "" {
+			s.fail(fmt.Errorf("cannot join through %s: %s", addr, a.Refusal))
+			return
+		} else if a.Map != nil {
+			err = s.admit(a.Map, a.Charter)
+		}
+		if err != nil && !s.isMember() {
+			complaints.Do(func() { s.log.Info("not admitted yet", "by", addr, "err", err) })
+		}
+		if !sleep(ctx, joinInterval) {
+			return
+		}
+	}
+}
+
+// join answers an application. A node that is listed already gets its place
+// back from the cached map alone, since the placement group may be waiting for it.
+func (s *server) join(ctx context.Context, app application) (a admission, err error) {
+	r := s.record.Load()
+	old, listed := r.Map.Named(app.Node.Name)
+	if !validName.MatchString(app.Node.Name) {
+		return admission{Refusal: "that is not a valid name"}, nil
+	} else if listed && s.hasTwin(ctx, old, app.Node) {
+		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; choose another --name", old.Name, old.Peer)}, nil
+	}
+	newcomer := app.Node.ID == 0 && !listed
+	relocated := listed && app.Node.ID == old.ID && !sameListing(old, app.Node) && app.Version >= r.Map.Version
+	if newcomer || relocated {
+		if _, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return enrol(m, app.Node) }); err != nil {
+			return a, err
+		}
+	}
+	if m := s.cached(); m.Version > app.Version {
+		a.Map = m
+	}
+	if app.Node.ID == 0 && r.Charter != nil && r.Charter.Folders[app.Node.Name] == app.Folder {
+		a.Charter = r.Charter
+	}
+	return a, nil
+}
+
+// enrol leaves alone a name that the newest map gives to another node than the
+// cached one did. The applicant then asks again.
+func enrol(m *cluster.Map, n cluster.Node) (*cluster.Map, error) {
+	if old, _ := m.Named(n.Name); old.ID != n.ID {
+		if sameListing(old, n) {
+			return m, nil
+		}
+		return nil, errors.New("the map has changed")
+	}
+	return placement.Enrol(m, n)
+}
+
+func sameListing(a, b cluster.Node) bool {
+	a.ID, a.Draining = b.ID, b.Draining
+	return a == b
+}
+
+// hasTwin reports whether another process than the applicant answers to its name.
+func (s *server) hasTwin(ctx context.Context, listed, applicant cluster.Node) bool {
+	if listed.Peer == applicant.Peer {
+		return false
+	}
+	d, err := call[description](ctx, s, askTimeout, listed.Peer, "describe", nil)
+	return err == nil && d.Cluster != "" && d.Node.Name == applicant.Name && d.Node.Peer != applicant.Peer
+}
+
+// checkHints stops a node that was told to join one cluster with the data of another.
+func (s *server) checkHints(ctx context.Context) {
+	hints := slices.DeleteFunc(slices.Clone(s.cfg.Join), func(addr string) bool { return addr == s.listing().Peer })
+	_, errs := each(hints, func(addr string) (description, error) {
+		return call[description](ctx, s, joinTimeout, addr, "describe", nil)
+	})
+	if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, transport.ErrOtherCluster) }); i >= 0 && !slices.Contains(errs, nil) {
+		s.fail(fmt.Errorf("%s belongs to cluster %s, and %s to another; correct --join or --data", s.cfg.Data, s.cached().Cluster, hints[i]))
+	}
+}
+
+// stayCurrent asks some peer for news whenever no controller is in touch: when
+// the placement group is down, or this node has moved, or has been removed.
+func (s *server) stayCurrent(ctx context.Context) {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for {
+		m, self := s.cached(), s.listing()
+		listed, _ := m.Node(s.self)
+		self.ID = s.self
+		if !s.polled.Swap(false) || !sameListing(listed, self) {
+			a, _ := call[admission](ctx, s, joinTimeout, s.anyPeer(m), "join", application{Node: self, Version: m.Version})
+			if a.Map != nil {
+				s.adopt(a.Map)
+			} else if a.Refusal != "" {
+				complaints.Do(func() { s.log.Error("the cluster will not list this node's addresses", "why", a.Refusal) })
+			}
+		}
+		if !sleep(ctx, idleInterval(m)*3/2) {
+			return
+		}
+	}
+}
+
+func (s *server) anyPeer(m *cluster.Map) string {
+	addrs := slices.Clone(s.cfg.Join)
+	for _, n := range m.Nodes {
+		if n.ID != s.self {
+			addrs = append(addrs, n.Peer)
+		}
+	}
+	if len(addrs) == 0 {
+		return s.listing().Peer
+	}
+	return addrs[rand.N(len(addrs))]
+}

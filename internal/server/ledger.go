@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/placement"
+)
+
+const (
+	maxOpen     = 256 // further groups wait their turn
+	maxProgress = 512 // changes in one reply
+	ledgerTTL   = time.Hour
+)
+
+// A ledger is the placement group's account of the controller's changes. A
+// change is entered before it is submitted, so if the controller dies, the next
+// asks again under the same request ID and gets the same outcome. None goes
+// unreported, whoever dies.
+//
+// Invariants:
+//  1. Open holds at most one change for each group.
+//  2. Change n, for n below Closed, is under changeKey(n) with its outcome,
+//     until ledgerTTL has passed.
+type ledger struct {
+	Open   []Change `json:"open"`
+	Closed uint64   `json:"closed"`
+}
+
+func changeKey(n uint64) []byte { return strconv.AppendUint([]byte("change/"), n, 10) }
+
+func (l *ledger) busy(g cluster.GroupID) bool {
+	return slices.ContainsFunc(l.Open, func(c Change) bool { return c.Group == g })
+}
+
+// close takes a change out of Open, and returns the step that files it.
+func (l *ledger) close(c Change) command.Step {
+	l.Open = slices.DeleteFunc(l.Open, func(open Change) bool { return open.ID == c.ID })
+	l.Closed++
+	return setJSON(changeKey(l.Closed-1), c, ledgerTTL)
+}
+
+// A ProgressRequest is the argument of the verb progress.
+type ProgressRequest struct {
+	Cursor uint64 `json:"cursor"` // the first change wanted
+}
+
+// Progress says how the controller's work is going.
+type Progress struct {
+	Changes []Change `json:"changes"` // that have an outcome, in the order that they got it
+	Cursor  uint64   `json:"cursor"`  // for the next request
+	More    bool     `json:"more"`    // there are further changes already
+	Moves   []Move   `json:"moves"`   // not yet finished
+	Paused  bool     `json:"paused"`
+}
+
+func (s *server) progress(ctx context.Context, req ProgressRequest) (Progress, error) {
+	a, err := s.load(ctx)
+	if err != nil {
+		return Progress{}, err
+	}
+	first := min(req.Cursor, a.ledger.Closed) // a recovery can set the ledger back
+	p := Progress{Cursor: min(a.ledger.Closed, first+maxProgress), Paused: a.m.Paused}
+	p.More = p.Cursor < a.ledger.Closed
+	p.Moves = moves(a.m, func(g cluster.GroupID) bool { return a.ledger.busy(g) || !placement.Settled(a.m.Group(g)) })
+	p.Changes, err = s.readChanges(ctx, first, p.Cursor)
+	return p, err
+}
+
+func (s *server) readChanges(ctx context.Context, from, to uint64) (changes []Change, err error) {
+	var keys [][]byte
+	for n := from; n < to; n++ {
+		keys = append(keys, changeKey(n))
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	items, err := s.read(ctx, keys...)
+	for _, item := range items {
+		var c Change
+		if json.Unmarshal(item.Value, &c) == nil { // else it has expired
+			changes = append(changes, c)
+		}
+	}
+	return changes, err
+}

@@ -1,0 +1,179 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/node"
+)
+
+// Both files hold a whole record, so either can stand in for the other. Only
+// mapFile is rewritten for each new map.
+const (
+	identityFile = "identity"
+	mapFile      = "map"
+)
+
+// A record is what a data folder says about its node. It is immutable once shared.
+type record struct {
+	// Folder is random, and made when the folder is first used. A charter names
+	// its founders by it, so a node that was wiped is a founder no longer.
+	Folder string `json:"folder"`
+
+	// The rest is zero until the node is admitted to a cluster.
+	Name     string         `json:"name,omitempty"`
+	Self     cluster.NodeID `json:"self,omitempty"`
+	Map      *cluster.Map   `json:"map,omitempty"`      // the newest seen
+	Charter  *charter       `json:"charter,omitempty"`  // if it is a founder
+	Planting bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
+}
+
+// cached returns the newest map that a member has seen.
+func (s *server) cached() *cluster.Map { return s.record.Load().Map }
+
+func (s *server) loadRecord() error {
+	r, err := s.readRecord(mapFile)
+	spare, spareErr := s.readRecord(identityFile)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && errors.Is(spareErr, fs.ErrNotExist):
+		r = record{Folder: rand.Text()}
+	case err != nil && spareErr != nil:
+		return fmt.Errorf("%s does not say whose it is (%w); move it aside, and start the node with --join", s.cfg.Data, err)
+	case err != nil:
+		s.log.Warn("starting from an older map", "err", err)
+		r = spare
+	}
+	switch {
+	case r.Map == nil && len(s.saved) > 0:
+		return fmt.Errorf("%s holds replicas but does not say whose; move it aside, and start the node with --join", s.cfg.Data)
+	case r.Map != nil && r.Name != s.cfg.Name:
+		return fmt.Errorf("%s belongs to node %s of cluster %s, not to %s; correct --name or --data", s.cfg.Data, r.Name, r.Map.Cluster, s.cfg.Name)
+	case r.Map != nil && r.removed():
+		return s.errRemoved()
+	case err != nil || spareErr != nil:
+		return s.setRecord(r)
+	}
+	s.record.Store(&r)
+	return nil
+}
+
+func (s *server) readRecord(file string) (r record, err error) {
+	text, err := s.store.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(text, &r)
+	}
+	return r, err
+}
+
+func (s *server) writeRecord(r *record, file string) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return s.store.WriteFile(file, text)
+}
+
+// setRecord makes r the record, once it is durable in both files.
+func (s *server) setRecord(r record) error {
+	for _, file := range []string{identityFile, mapFile} {
+		if err := s.writeRecord(&r, file); err != nil {
+			return err
+		}
+	}
+	s.record.Store(&r)
+	return nil
+}
+
+func (r *record) removed() bool {
+	n, _ := r.Map.Node(r.Self)
+	return n.Name != r.Name
+}
+
+func (s *server) errRemoved() error {
+	return fmt.Errorf("%s has been removed from its cluster; to add it again, empty %s and start it with --join", s.cfg.Name, s.cfg.Data)
+}
+
+// admit makes an empty node the member that m lists under its name. If c names
+// its folder, it founds its replicas; otherwise they start blank, and rejoin.
+func (s *server) admit(m *cluster.Map, c *charter) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := *s.record.Load()
+	self, listed := m.Named(s.cfg.Name)
+	switch {
+	case r.Map != nil && r.Map.Cluster == m.Cluster:
+		return nil
+	case r.Map != nil:
+		return fmt.Errorf("%s already belongs to cluster %s", r.Name, r.Map.Cluster)
+	case !listed:
+		return fmt.Errorf("%s is not a founder of this cluster; start it with --join instead", s.cfg.Name)
+	case s.stopping.Load():
+		return fmt.Errorf("%s is stopping", s.cfg.Name)
+	}
+	r.Name, r.Self, r.Map = self.Name, self.ID, m
+	if c != nil && c.Folders[self.Name] == r.Folder {
+		r.Charter, r.Planting = c, true
+	}
+	err := s.setRecord(r)
+	if err == nil {
+		err = s.resume()
+	}
+	if err != nil {
+		s.fail(err)
+	}
+	return err
+}
+
+// resume starts the node that the record describes. The caller holds mu.
+func (s *server) resume() (err error) {
+	if r := *s.record.Load(); r.Planting {
+		if s.saved, err = node.Found(s.store, r.Charter.Map, r.Self, s.memory); err != nil {
+			return fmt.Errorf("founding replicas: %w", err)
+		}
+		r.Planting = false
+		if err := s.setRecord(r); err != nil {
+			return err
+		}
+	}
+	s.startNode()
+	return nil
+}
+
+// adopt takes m as the node's map, if it is the newest yet.
+func (s *server) adopt(m *cluster.Map) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := *s.record.Load()
+	if m.Version <= r.Map.Version || m.Cluster != r.Map.Cluster || len(m.Groups) != len(r.Map.Groups) {
+		return
+	}
+	r.Map = m
+	s.record.Store(&r)
+	s.node.SetMap(m)
+	offer(s.news, none{})
+	offer(s.unsaved, none{})
+}
+
+// keepMap saves each new map, apart from [server.adopt] so that a stalled disk
+// holds up nobody. An older map on disk is merely out of date.
+func (s *server) keepMap(ctx context.Context) {
+	for {
+		select {
+		case <-s.unsaved:
+		case <-ctx.Done():
+			return
+		}
+		r := s.record.Load()
+		if err := s.writeRecord(r, mapFile); err != nil {
+			s.log.Warn("cannot save the map", "err", err)
+		}
+		if r.removed() {
+			s.fail(s.errRemoved())
+		}
+	}
+}

@@ -1,0 +1,225 @@
+// Package server is one Verdict process. It finds out who it is, from its data
+// folder, from init or from a peer; wires the disk, the peer port, the node and
+// the client ports together; answers operators; and, while it leads the
+// placement group, runs the controller that moves replicas and leaders.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/admin"
+	"github.com/tallyhoe/verdict/internal/api"
+	"github.com/tallyhoe/verdict/internal/arena"
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/node"
+	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/store"
+	"github.com/tallyhoe/verdict/internal/transport"
+)
+
+// stopTimeout bounds each stage of a graceful stop.
+const stopTimeout = 5 * time.Second
+
+var errNoCluster = errors.New("this node belongs to no cluster yet; found one with 'verdict init', or start the node with --join")
+
+type server struct {
+	cfg    Config
+	log    *slog.Logger
+	memory *arena.Memory
+	store  *store.Store
+	peers  *transport.Transport
+	api    *api.Server
+	wired  chan struct{} // closed once the fields above are set
+	fail   func(error)   // stops the process
+
+	mu       sync.Mutex // held while the record changes
+	record   atomic.Pointer[record]
+	saved    []store.Replica // until the node takes them
+	admitted chan struct{}   // closed once self and node are set
+	self     cluster.NodeID
+	node     *node.Node
+
+	stopping atomic.Bool
+	polled   atomic.Bool   // by a controller, since stayCurrent last looked
+	news     chan struct{} // for the controller: a new map, or the outcome of a change
+	unsaved  chan struct{} // for keepMap: a new map
+}
+
+// Run runs a node until ctx ends, and then stops it gracefully.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	failures := make(chan error, 1)
+	s := &server{
+		cfg: cfg, log: cfg.Logger, memory: arena.New(),
+		wired: make(chan struct{}), admitted: make(chan struct{}),
+		news: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
+		fail: func(err error) { offer(failures, err) },
+	}
+	background, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go paceGC(background)
+
+	var err error
+	if s.store, s.saved, err = store.Open(cfg.Data, store.Options{Memory: s.memory, Logger: s.log}); err != nil {
+		return err
+	}
+	defer s.store.Close()
+	closePorts, err := s.open()
+	if err != nil {
+		return err
+	}
+	defer closePorts()
+
+	var wg sync.WaitGroup
+	wg.Go(func() { s.live(background) })
+	select {
+	case <-ctx.Done():
+	case err = <-failures:
+	}
+	s.stopping.Store(true)
+	cancel()
+	wg.Wait()
+	s.stop()
+	return err
+}
+
+// offer sends v unless c is full.
+func offer[T any](c chan<- T, v T) {
+	select {
+	case c <- v:
+	default:
+	}
+}
+
+// open reads the record and opens the three ports.
+func (s *server) open() (closePorts func(), err error) {
+	if err := s.loadRecord(); err != nil {
+		return nil, err
+	}
+	clients, err := net.Listen("tcp", s.cfg.Addr)
+	if err != nil {
+		return nil, fmt.Errorf("--addr: %w", err)
+	}
+	pages, err := net.Listen("tcp", s.cfg.Admin)
+	if err != nil {
+		clients.Close()
+		return nil, fmt.Errorf("--admin: %w", err)
+	}
+	s.peers, err = transport.Listen(transport.Config{Listen: s.cfg.Peer, Logger: s.log, Serve: s.peerVerbs().serve(s.wired)})
+	if err != nil {
+		clients.Close()
+		pages.Close()
+		return nil, fmt.Errorf("--peer: %w", err)
+	}
+	s.api = api.New(api.Config{Logger: s.log, Version: s.cfg.Version, ElectionTimeout: s.cfg.ElectionTimeout, Admin: s.adminVerbs().serve(s.wired)})
+	web := &http.Server{Handler: admin.Handler(s), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	close(s.wired)
+	go func() { s.fail(s.api.Serve(clients)) }()
+	go func() { s.fail(web.Serve(pages)) }()
+	s.log.Info("listening", "addr", s.cfg.Addr, "peer", s.cfg.Peer, "admin", s.cfg.Admin)
+	return func() { web.Close(); s.peers.Close() }, nil
+}
+
+// live gets the node into its cluster, and then does its standing duties.
+func (s *server) live(ctx context.Context) {
+	if err := s.enter(ctx); err != nil {
+		s.fail(err)
+		return
+	}
+	go s.keepMap(ctx) // not waited for: the disk may have stalled
+	var wg sync.WaitGroup
+	wg.Go(func() { s.checkHints(ctx) })
+	wg.Go(func() { s.stayCurrent(ctx) })
+	s.control(ctx)
+	wg.Wait()
+}
+
+// startNode is called once, with mu held and a record that has a map.
+func (s *server) startNode() {
+	r := s.record.Load()
+	s.self = r.Self
+	s.node = node.Start(node.Config{
+		Self:            r.Self,
+		ElectionTimeout: s.cfg.ElectionTimeout,
+		Grace:           s.cfg.Grace,
+		Retention:       s.cfg.Retention,
+		Memory:          s.memory,
+		Logger:          s.log,
+	}, r.Map, s.store, s.saved, s.peers)
+	s.saved = nil
+	s.api.Attach(r.Self, s.node)
+	close(s.admitted)
+	s.log.Info("serving", "cluster", r.Map.Cluster, "id", r.Self, "map", r.Map.Version)
+}
+
+// stop hands over what the node leads, and answers what it holds.
+func (s *server) stop() {
+	s.mu.Lock() // an admission under way ends; none follows
+	member := s.isMember()
+	s.mu.Unlock()
+	s.log.Info("stopping")
+	if member {
+		defer s.node.Close()
+		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+		defer cancel()
+		if err := s.node.Retire(ctx); err != nil {
+			s.log.Warn("stopping without having handed over every leadership", "err", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	s.api.Shutdown(ctx)
+}
+
+func (s *server) isMember() bool {
+	select {
+	case <-s.admitted:
+		return true
+	default:
+		return false
+	}
+}
+
+// listing returns the node as the map should list it, but for its ID.
+func (s *server) listing() cluster.Node {
+	c := s.cfg
+	return cluster.Node{Name: c.Name, Zone: c.Zone, Addr: cmp.Or(c.AdvertiseAddr, c.Addr), Peer: cmp.Or(c.AdvertisePeer, c.Peer), Admin: c.Admin}
+}
+
+// Ready implements [admin.Node].
+func (s *server) Ready() error {
+	if s.stopping.Load() {
+		return errors.New("stopping")
+	} else if !s.isMember() {
+		return errNoCluster
+	}
+	for _, r := range s.node.Replicas() {
+		if r.Leader == 0 {
+			return fmt.Errorf("%s has no leader", placement.GroupName(r.Group))
+		} else if !r.Trusted {
+			return fmt.Errorf("the replica of %s is rejoining", placement.GroupName(r.Group))
+		}
+	}
+	return nil
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,132 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/placement"
+)
+
+// Status is the reply to the verb status: the cluster as its nodes describe it
+// now, whether or not the placement group is up.
+type Status struct {
+	Cluster   string        `json:"cluster"`
+	Version   uint64        `json:"version"`
+	Paused    bool          `json:"paused"`
+	Nodes     []NodeStatus  `json:"nodes"`
+	Groups    []GroupStatus `json:"groups"`
+	Placement GroupStatus   `json:"placement"`
+}
+
+// A NodeStatus describes a node. It counts data groups only.
+type NodeStatus struct {
+	cluster.Node
+	Up       bool `json:"up"`
+	Replicas int  `json:"replicas"`
+	Leaders  int  `json:"leaders"`
+}
+
+// A GroupStatus describes a group, naming nodes by name.
+type GroupStatus struct {
+	ID       cluster.GroupID `json:"id"`
+	Term     uint64          `json:"term"`
+	Leader   string          `json:"leader"` // empty unless it answered and has a healthy majority
+	Voters   []string        `json:"voters"`
+	Learners []string        `json:"learners"`
+	Intended []string        `json:"intended"`
+	Lagging  []string        `json:"lagging"` // members that the leader finds down, rejoining or behind
+	Epoch    uint64          `json:"epoch"`   // the index of the last membership change
+	Keys     int64           `json:"keys"`
+}
+
+func (s *server) status(ctx context.Context, _ none) (Status, error) {
+	reports := s.survey(ctx)
+	m := s.cached()
+	v := placement.See(m, reports)
+	status := Status{Cluster: m.Cluster, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
+	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
+	for g := range cluster.GroupID(len(m.Groups)) {
+		status.Groups = append(status.Groups, groupStatus(m, v, g))
+		leaders[v.Group(g).Leader]++
+		for _, x := range v.Group(g).Members.List {
+			replicas[x.Node]++
+		}
+	}
+	for _, n := range m.Nodes {
+		status.Nodes = append(status.Nodes, NodeStatus{n, v.Up(n.ID), replicas[n.ID], leaders[n.ID]})
+	}
+	return status, nil
+}
+
+func groupStatus(m *cluster.Map, v placement.View, g cluster.GroupID) GroupStatus {
+	seen := v.Group(g)
+	members := func(match func(cluster.Member) bool) []string {
+		var ids []cluster.NodeID
+		for _, x := range seen.Members.List {
+			if match(x) {
+				ids = append(ids, x.Node)
+			}
+		}
+		slices.Sort(ids)
+		return namesOf(m, ids)
+	}
+	return GroupStatus{
+		ID: g, Term: seen.Term, Leader: nameOf(m, seen.Leader), Epoch: seen.Members.Epoch, Keys: seen.Lead.Keys,
+		Voters:   members(func(x cluster.Member) bool { return !x.Learner }),
+		Learners: members(func(x cluster.Member) bool { return x.Learner }),
+		Lagging:  members(func(x cluster.Member) bool { return seen.Leader != 0 && !seen.Healthy(x.Node) }),
+		Intended: namesOf(m, m.Group(g).Intended),
+	}
+}
+
+// maxPending is how many proposals a node lists.
+const maxPending = 50_000
+
+// Pending is the reply to the verb pending.
+type Pending struct {
+	Proposals []Proposal `json:"proposals"`        // oldest first
+	Total     int        `json:"total"`            // more than are listed, if there are very many
+	Silent    []string   `json:"silent,omitempty"` // nodes that did not answer
+}
+
+// A Proposal is a write that has no outcome yet.
+type Proposal struct {
+	Node  string          `json:"node"` // that holds it
+	Group cluster.GroupID `json:"group"`
+	ID    outcome.ID      `json:"id"`
+	Term  uint64          `json:"term"`
+	Index uint64          `json:"index"` // 0 if its position has not been heard
+	AgeMS int64           `json:"age_ms"`
+}
+
+func (s *server) pending(ctx context.Context, _ none) (Pending, error) {
+	nodes := s.cached().Nodes
+	lists, errs := each(nodes, func(n cluster.Node) (Pending, error) {
+		return call[Pending](ctx, s, askTimeout, s.addrOf(n), "pending", nil)
+	})
+	all := Pending{Proposals: []Proposal{}}
+	for i, list := range lists {
+		if errs[i] != nil {
+			all.Silent = append(all.Silent, nodes[i].Name)
+		}
+		all.Proposals, all.Total = append(all.Proposals, list.Proposals...), all.Total+list.Total
+	}
+	all.keepOldest()
+	return all, nil
+}
+
+func (s *server) ownPending(context.Context, none) (own Pending, _ error) {
+	for _, p := range s.node.Pending() {
+		own.Proposals = append(own.Proposals, Proposal{s.cfg.Name, p.Group, p.ID, p.Term, p.Index, p.Age.Milliseconds()})
+	}
+	own.Total = len(own.Proposals)
+	own.keepOldest()
+	return own, nil
+}
+
+func (p *Pending) keepOldest() {
+	slices.SortStableFunc(p.Proposals, func(a, b Proposal) int { return int(b.AgeMS - a.AgeMS) })
+	p.Proposals = p.Proposals[:min(len(p.Proposals), maxPending)]
+}

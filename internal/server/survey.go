@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/replica"
+)
+
+const (
+	writeCost = 4   // in reads, for a leader's load
+	maxLag    = 256 // entries, for a member that counts as keeping up
+)
+
+type report struct {
+	placement.Report
+	Version uint64 `json:"version"` // of its map
+}
+
+type reportRequest struct {
+	Controller bool `json:"controller"`
+}
+
+func (s *server) report(_ context.Context, req reportRequest) (report, error) {
+	if req.Controller {
+		s.polled.Store(true)
+	}
+	r := report{placement.Report{Node: s.self, Stopping: s.stopping.Load()}, s.cached().Version}
+	for _, own := range s.node.Replicas() {
+		r.Replicas = append(r.Replicas, s.summarise(own))
+	}
+	return r, nil
+}
+
+func (s *server) summarise(r replica.Report) placement.Replica {
+	summary := placement.Replica{
+		Group: r.Group, Term: r.Term, Members: r.Members, LastTerm: r.LastTerm, Last: r.Last,
+		Keys: int64(r.KV.Keys), Work: writeCost*r.Writes + r.Reads, Leading: r.Leading,
+	}
+	if r.Leading {
+		summary.Date = max(r.Time, r.Floor+1) // after a recovery, the floor is ahead
+	}
+	for _, p := range r.Peers {
+		if p.Node == s.self || p.Active && p.Trusted && p.Match > 0 && p.Match+maxLag >= r.Commit {
+			summary.Healthy = append(summary.Healthy, p.Node)
+		}
+	}
+	return summary
+}
+
+func (s *server) giveMap(context.Context, none) (*cluster.Map, error) { return s.cached(), nil }
+
+func (s *server) takeMap(_ context.Context, m cluster.Map) (none, error) {
+	s.adopt(&m)
+	return none{}, nil
+}
+
+// ask gets n's report. Whichever of the two has the older map then gets the newer.
+func (s *server) ask(ctx context.Context, n cluster.Node, req reportRequest) (placement.Report, error) {
+	r, err := call[report](ctx, s, askTimeout, s.addrOf(n), "report", req)
+	if err != nil {
+		return r.Report, err
+	} else if r.Node != n.ID {
+		return r.Report, fmt.Errorf("another node than %s is at %s", n.Name, n.Peer)
+	}
+	if m := s.cached(); r.Version < m.Version {
+		call[none](ctx, s, askTimeout, n.Peer, "adopt", m) // the next report will tell
+	} else if r.Version > m.Version {
+		if m, err := call[cluster.Map](ctx, s, askTimeout, n.Peer, "map", nil); err == nil {
+			s.adopt(&m)
+		}
+	}
+	return r.Report, nil
+}
+
+// addrOf allows for this node having moved since the map was made.
+func (s *server) addrOf(n cluster.Node) string {
+	if n.ID == s.self {
+		return s.listing().Peer
+	}
+	return n.Peer
+}
+
+// survey asks every node for its report. It does not need the placement group.
+func (s *server) survey(ctx context.Context) []placement.Report {
+	w := watch{server: s, nodes: map[cluster.NodeID]*sighting{}}
+	known := s.cached().LastNode
+	reports := w.poll(ctx)
+	if s.cached().LastNode != known { // the replies brought a map with new nodes
+		reports = w.poll(ctx)
+	}
+	return reports
+}
+
+// A watch surveys again and again, without waiting for nodes that have stopped answering.
+type watch struct {
+	server  *server
+	request reportRequest
+
+	mu    sync.Mutex
+	nodes map[cluster.NodeID]*sighting
+}
+
+type sighting struct {
+	report placement.Report
+	at     time.Time // of the last answer, or else of the first question
+	asking bool
+	silent bool // the last question got no answer
+}
+
+// poll returns the reports of the nodes that answer.
+func (w *watch) poll(ctx context.Context) (reports []placement.Report) {
+	nodes := w.server.cached().Nodes
+	var wg sync.WaitGroup
+	w.mu.Lock()
+	for _, n := range nodes {
+		if w.nodes[n.ID] == nil {
+			w.nodes[n.ID] = &sighting{at: time.Now()}
+		}
+		if seen := w.nodes[n.ID]; !seen.silent {
+			wg.Go(func() { w.ask(ctx, n, seen) })
+		} else if !seen.asking {
+			seen.asking = true
+			go w.ask(ctx, n, seen)
+		}
+	}
+	w.mu.Unlock()
+	wg.Wait()
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, n := range nodes {
+		if seen := w.nodes[n.ID]; !seen.silent {
+			reports = append(reports, seen.report)
+		}
+	}
+	return reports
+}
+
+func (w *watch) ask(ctx context.Context, n cluster.Node, seen *sighting) {
+	report, err := w.server.ask(ctx, n, w.request)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if seen.asking, seen.silent = false, err != nil; err == nil {
+		seen.report, seen.at = report, time.Now()
+	}
+}
+
+// silence returns for how long node has not answered.
+func (w *watch) silence(node cluster.NodeID) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if seen := w.nodes[node]; seen != nil && seen.silent {
+		return time.Since(seen.at)
+	}
+	return 0
+}

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// adminVerbs are what operators ask with `VERDICT verb [json]`, at any node.
+func (s *server) adminVerbs() verbs {
+	return verbs{
+		"init":      verb(s.initCluster),
+		"status":    memberVerb(s, s.status),
+		"pending":   memberVerb(s, s.pending),
+		"drain":     memberVerb(s, s.drain),
+		"move":      memberVerb(s, s.move),
+		"rebalance": memberVerb(s, s.rebalance),
+		"remove":    memberVerb(s, s.remove),
+		"pause":     memberVerb(s, s.pause),
+		"progress":  memberVerb(s, s.progress),
+		"change":    memberVerb(s, s.change),
+		"recover":   memberVerb(s, s.recoverGroups),
+	}
+}
+
+// peerVerbs are what nodes ask each other.
+func (s *server) peerVerbs() verbs {
+	return verbs{
+		"describe": verb(s.describe),
+		"charter":  verb(s.giveCharter),
+		"found":    verb(s.found),
+		"join":     memberVerb(s, s.join),
+		"report":   memberVerb(s, s.report),
+		"map":      memberVerb(s, s.giveMap),
+		"adopt":    memberVerb(s, s.takeMap),
+		"pending":  memberVerb(s, s.ownPending),
+		"transfer": memberVerb(s, s.transfer),
+		"recover":  memberVerb(s, s.recoverReplica),
+	}
+}
+
+type (
+	handler func(ctx context.Context, arg []byte) ([]byte, error)
+	verbs   map[string]handler
+	none    = struct{}
+)
+
+func (vs verbs) serve(wired <-chan struct{}) func(context.Context, string, []byte) ([]byte, error) {
+	return func(ctx context.Context, name string, arg []byte) ([]byte, error) {
+		<-wired
+		if h := vs[strings.ToLower(name)]; h != nil {
+			return h(ctx, arg)
+		}
+		return nil, fmt.Errorf("unknown verb %.40q; try one of %s", name, strings.Join(slices.Sorted(maps.Keys(vs)), ", "))
+	}
+}
+
+// verb makes a handler that speaks JSON.
+func verb[Arg, Reply any](f func(context.Context, Arg) (Reply, error)) handler {
+	return func(ctx context.Context, text []byte) ([]byte, error) {
+		if len(text) == 0 {
+			text = []byte("{}")
+		}
+		var arg Arg
+		if err := json.Unmarshal(text, &arg); err != nil {
+			return nil, fmt.Errorf("bad argument: %w", err)
+		}
+		reply, err := f(ctx, arg)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	}
+}
+
+// memberVerb is for what needs a running node.
+func memberVerb[Arg, Reply any](s *server, f func(context.Context, Arg) (Reply, error)) handler {
+	h := verb(f)
+	return func(ctx context.Context, text []byte) ([]byte, error) {
+		if !s.isMember() {
+			return nil, errNoCluster
+		}
+		return h(ctx, text)
+	}
+}
+
+// How long a peer gets to answer: from its memory, and with work to do.
+const (
+	askTimeout  = time.Second
+	workTimeout = 30 * time.Second
+)
+
+// call asks the node at addr. This node answers itself directly, even if the
+// address that it advertises leads nowhere.
+func call[Reply any](ctx context.Context, s *server, timeout time.Duration, addr, verb string, arg any) (reply Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	text, err := json.Marshal(arg)
+	if err != nil {
+		return reply, err
+	}
+	if addr == s.listing().Peer {
+		text, err = s.peerVerbs()[verb](ctx, text)
+	} else {
+		text, err = s.peers.Call(ctx, addr, verb, text)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &reply)
+	}
+	return reply, err
+}
+
+// each runs f on all items at once, and returns the results in their order.
+func each[Item, Result any](items []Item, f func(Item) (Result, error)) ([]Result, []error) {
+	results, errs := make([]Result, len(items)), make([]error, len(items))
+	var wg sync.WaitGroup
+	for i, item := range items {
+		wg.Go(func() { results[i], errs[i] = f(item) })
+	}
+	wg.Wait()
+	return results, errs
+}
