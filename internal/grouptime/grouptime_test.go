@@ -1,0 +1,48 @@
+package grouptime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+const (
+	noon = 1_800_000_000_000
+	hour = 3_600_000
+)
+
+var five = cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
+
+// lead lets a second pass, has replica 1 hear clocks that are off by so much
+// (its own first), and returns how far group time is from the true time.
+func lead(c *Clock, offsets ...int64) int64 {
+	now := &c.w.Now
+	now.Running, now.Elapsed = now.Running+time.Second, now.Elapsed+time.Second
+	truth := noon + now.Elapsed.Milliseconds()
+	now.Wall = truth + offsets[0]
+	for i, offset := range offsets[1:] {
+		c.Observe(cluster.ReplicaID(i+2), truth+offset)
+	}
+	return c.Lead(1, five, 0) - truth
+}
+
+func TestAMinorityOfClocksCannotMoveGroupTime(t *testing.T) {
+	c := New(&world.World{Settings: world.Settings{ElectionTimeout: 200 * time.Millisecond}})
+	for _, step := range []struct {
+		story   string
+		offsets []int64
+	}{
+		{"all agree", []int64{0, 0, 0, 0, 0}},
+		{"the leader and another jump ahead", []int64{hour, hour, 0, 0, 0}},
+		{"they jump back, and two others ahead", []int64{0, 0, hour, hour, 0}},
+		{"the leader and another fall behind", []int64{-hour, -hour, 0, 0, 0}},
+		{"two that were right go down", []int64{-hour, -hour, 0}},
+		{"the wrong ones jump ahead", []int64{hour, hour, 0}},
+	} {
+		if off := lead(c, step.offsets...); off != 0 {
+			t.Fatalf("%s: group time is off by %d ms", step.story, off)
+		}
+	}
+}

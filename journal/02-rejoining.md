@@ -1,0 +1,52 @@
+# Every start may be from an old disk
+
+## The problem
+
+Raft is safe only if replicas remember their votes and acknowledgements. A node restored
+from a backup, a reverted virtual machine or a disk that lied about a sync has forgotten
+some, and cannot know it. Early experiments with the library showed the cost: a follower
+with a shorter log than its leader remembers panics the process, and a restart that merely
+polls its peers for the best log loses a write and elects two leaders.
+
+## The options (argued, then checked by the simulator)
+
+1. **Stay silent until a barrier commits.** The restarted replica asks the leader for an
+   entry with a nonce, says nothing until it has committed, and then follows. A separate cold
+   path holds an election with a larger quorum and trusts the voters once they hold the first
+   entry of that term. If entries were lost, the leader forces a new term. This was the plan.
+2. **Speak, marked as in doubt, and let the receiver discount it.** This is what we built.
+
+Working through the first showed a hole in its cold path. Candidate D holds R's vote for term
+T+1 and is paused. R restarts from an old disk at T-1. After the grace period C wins term T
+with four votes, R's among them. R is trusted as soon as it holds C's first entry, and C, R and
+Y commit a write. The fourth voter, X, has seen no entry of T, receives D's delayed request and
+grants it. D leads T+1 without the write. So it is not enough for the larger quorum to *vote*.
+It must *hold the barrier*.
+
+With that, warm and cold became one rule. A replica is trusted when it holds an entry that was
+appended after it started, and that entry is held by a trusted majority or by the larger
+quorum. Until then the leader passes its acknowledgements to Raft capped at the commit index,
+where they can commit nothing. It catches up while it waits, and the barrier needs no nonce in
+the log, because the leader remembers the index.
+
+## Details that matter
+
+- **Lost entries get a snapshot, not a new term.** Raft will not probe below what a follower once
+  acknowledged. A new term resets that, but a wiped node would cause 64 elections. A snapshot goes
+  past the gap instead, and a wiped node needs one anyway.
+- **A vote is never repeated.** Raft grants a second request from the same candidate in the same
+  term. A candidate on an old disk could lead one term twice. Replies also echo the candidate's
+  nonce, so that a late one cannot count for its next start.
+- **Known loss is not doubt.** A replica that starts from an empty or damaged disk is *blank*, durably,
+  until it has rejoined. If the blank ones could have been a majority, the group waits for
+  `verdict recover`. Otherwise five wiped nodes would quietly found an empty group and call
+  committed writes `not-applied`.
+- **The grace period starts when a majority plus one is present**, not when the node starts, and a
+  refused vote cancels it: whoever refused may be the one that remembers.
+- **Recovery keeps only what is known to be committed.** The rest of a survivor's log may hold writes
+  that were told `not-applied`. Losing a write is what `recover` warns of; reviving one is a lie.
+
+## The price
+
+A restarted replica counts as down until it has rejoined. With two of five nodes down, restarting a
+third stops the group until a fourth is back. No protocol has both that and safety from an old disk.

@@ -1,0 +1,31 @@
+# Who campaigns, and when
+
+## The problem
+
+A killed leader's sockets close within milliseconds, so every follower learns of the death at
+the same moment. Raft's defence against split votes is a random wait about as long as the
+election timeout, which would be the whole of our budget.
+
+## The options (argued; the results are in `results/`)
+
+1. **Random waits, but short.** Either they collide or they are not short.
+2. **A fixed order of successors, a few milliseconds apart.** Under load the followers' logs differ,
+   and the first in line often cannot win. Each such turn is lost time, and the spacing has to
+   exceed a round trip and a sync, which we do not know in advance. A follower that has not yet seen
+   the socket close also ignores the request, because it still has a leader.
+3. **Everyone states its standing, and the best runs.** One more one-way message.
+
+We built the third (package `election`). A dead leader's followers have logs that no longer change,
+so all reach the same choice. Having sent a standing means having let go of the leader, so no
+request is ignored. A false alarm reaches no majority and starts nothing. The same messages tell a
+cold start who is present, and tell an origin whether it is cut off, both of which needed a
+mechanism anyway.
+
+Links can be one-way, so the best replica may be unable to win. It steps aside when it sees that;
+failing that, the others run in rank order after half a timeout.
+
+## Timers
+
+Timeouts count *running* time. A loop that finds that it was paused or starved credits itself two
+ticks at most, so a woken node does not start elections, or answer `unknown`, on the strength of a
+silence that was its own.
