@@ -240,6 +240,14 @@ func TestMembership(t *testing.T) {
 	caught(t, move(history.NoAnswer, "n1 n2 n3"), Membership)
 }
 
+func TestErrorsThatCauseResends(t *testing.T) {
+	h := script(t, "0-1 | SET k v | ?")
+	h.Ops[0].Answer, h.Ops[0].Reason = history.Failed, "ERR not yet part of a cluster"
+	passes(t, h)
+	h.Ops[0].Reason = "LOADING the data"
+	caught(t, h, SafeErrors)
+}
+
 func TestClockErrorIsAllowedFor(t *testing.T) {
 	h := script(t, `
 		0-1 req=a | SET k v | @1.1 1

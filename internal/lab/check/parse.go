@@ -26,17 +26,6 @@ var (
 	errResult = errors.New("the command cannot have this result")
 )
 
-func isRead(op *history.Op) bool {
-	if op.Form != history.Plain || len(op.Args) == 0 {
-		return false
-	}
-	switch op.Args[0] {
-	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV":
-		return true
-	}
-	return false
-}
-
 // parse interprets args with its result, which is nil for an open write.
 func parse(args []string, result []history.Item, number func(string) int) (action, error) {
 	p := parser{number: number, args: args, result: result, open: result == nil}

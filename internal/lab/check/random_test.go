@@ -98,7 +98,7 @@ func sound(seed uint64, n, slots, keys int) *history.History {
 		op := history.Op{Call: s.now - s.Int64N(120e6), Return: s.now + s.Int64N(120e6), Answer: history.Served}
 		op.Args, op.Result = s.command(fmt.Sprintf("{%d}%d", slot, k), fmt.Sprintf("{%d}%d", slot, (k+1)%keys))
 		switch {
-		case isRead(&op):
+		case op.IsRead():
 		case slot%2 == 1 && s.IntN(300) == 0:
 			op.Answer, op.Result = history.NoAnswer, nil
 		case slot%2 == 1 && s.IntN(2) == 0:

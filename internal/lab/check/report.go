@@ -29,6 +29,7 @@ const (
 	CutOffOnly
 	Prompt
 	Membership
+	SafeErrors
 	numChecks
 )
 
@@ -51,6 +52,7 @@ var checks = [numChecks]struct{ name, cases string }{
 	CutOffOnly:      {"cut-off-only", "unknown answers"},
 	Prompt:          {"prompt", "writes pending across an election"},
 	Membership:      {"membership", "membership changes"},
+	SafeErrors:      {"safe-errors", "error replies"},
 }
 
 // All returns every check but the given ones.

@@ -81,7 +81,7 @@ func setAnswer(op *history.Op, words []string) {
 	if op.Answer, ok = answers[words[0]]; ok {
 		return
 	}
-	if op.Answer = history.Committed; isRead(op) {
+	if op.Answer = history.Committed; op.IsRead() {
 		op.Answer = history.Served
 	}
 	if _, err := fmt.Sscanf(words[0], "@%d.%d", &op.Position.Term, &op.Position.Index); err == nil {

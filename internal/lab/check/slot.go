@@ -74,6 +74,7 @@ func (s *slot) gather(ops []*history.Op) (ghosts []ghost) {
 	var requests []*request
 	byID := map[history.ID]*request{}
 	for _, op := range ops {
+		s.safeError(op)
 		switch {
 		case len(op.Args) == 0 || op.Return < op.Call || op.Form != history.Plain && op.ID == history.ID{}:
 			s.fail(Record, "no command, no ID, or an answer before the call:\n%v", op)
@@ -85,8 +86,8 @@ func (s *slot) gather(ops []*history.Op) (ghosts []ghost) {
 			}
 			r.ops = append(r.ops, op)
 		case op.Answer == history.Served || op.Answer == history.Committed:
-			s.add(&event{span: s.span(op), op: op, answer: op, read: isRead(op), ordered: op.Conn != 0})
-		case !isRead(op):
+			s.add(&event{span: s.span(op), op: op, answer: op, read: op.IsRead(), ordered: op.Conn != 0})
+		case !op.IsRead():
 			s.add(&event{span: span{s.span(op).call, never}, op: op})
 		}
 	}
@@ -94,6 +95,17 @@ func (s *slot) gather(ops []*history.Op) (ghosts []ghost) {
 		ghosts = append(ghosts, s.settle(r)...)
 	}
 	return ghosts
+}
+
+// safeError looks for the errors on which stock clients send a write again.
+func (s *slot) safeError(op *history.Op) {
+	if op.Answer >= history.Refused {
+		s.saw(SafeErrors, 1)
+	}
+	switch word, _, _ := strings.Cut(op.Reason, " "); word {
+	case "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY":
+		s.fail(SafeErrors, "an error that makes stock clients resend:\n%v", op)
+	}
 }
 
 func (s *slot) add(e *event) {

@@ -29,7 +29,7 @@ func (s *slot) note(ops []*history.Op) {
 			continue
 		}
 		n := noted{s.span(op), strings.Clone(op.Node), op.Conn, op.Seq, s.group,
-			isAttempt(op) && !isRead(op) && op.Form != history.Library, op.String()}
+			isAttempt(op) && !op.IsRead() && op.Form != history.Library, op.String()}
 		if unknown && op.Node != "" {
 			s.unknowns = append(s.unknowns, n)
 		}

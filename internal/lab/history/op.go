@@ -38,6 +38,18 @@ type Op struct {
 	Result []Item
 }
 
+// IsRead tells a read from a write, and from a question about one.
+func (op *Op) IsRead() bool {
+	if op.Form != Plain || len(op.Args) == 0 {
+		return false
+	}
+	switch op.Args[0] {
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV":
+		return true
+	}
+	return false
+}
+
 // A Form is the way in which a command was sent.
 type Form uint8
 

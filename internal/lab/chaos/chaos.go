@@ -1,0 +1,197 @@
+// Package chaos runs a cluster of real processes under load, does to it
+// whatever it promises to survive, and has package check judge what its clients
+// saw. It needs no privileges: partitions are made by proxies.
+//
+// A seed fixes the faults and each client's random choices. It cannot fix how
+// the processes interleave; that is what the simulator is for.
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/check"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+const (
+	// patience is how long the cluster may take to recover once nothing is wrong.
+	patience = time.Minute
+
+	// retention is short, so that outcomes are forgotten during a run.
+	retention = time.Minute
+)
+
+// Config describes a run.
+type Config struct {
+	Cluster  local.Config // its Dir must be new or empty
+	Seed     uint64
+	Duration time.Duration // of the faults; the last ones are let finish
+	Rate     int           // operations a second that the clients offer
+	Faults   []string      // among [Faults]; by default, all
+	MaxDisk  int64         // bytes in Dir beyond which the run stops and fails
+	Check    check.Options
+	Progress io.Writer
+}
+
+// A Result is what a run did and found.
+type Result struct {
+	Seed     uint64         `json:"seed"`
+	Seconds  float64        `json:"seconds"`
+	Answered int64          `json:"answered"` // operations that were served or got a definite outcome
+	Answers  map[string]int `json:"answers"`
+	Faults   map[string]int `json:"faults"`
+	History  string         `json:"history"`
+	Report   *check.Report  `json:"report"`
+}
+
+// Run makes a run. The error says why it did not pass: a node ended by itself,
+// the cluster did not recover, or the history broke a promise. There is a
+// result whenever the cluster could be started.
+func Run(ctx context.Context, cfg Config) (*Result, error) {
+	cfg.Progress = cmp.Or(cfg.Progress, io.Discard)
+	cfg.Cluster.Retention = retention
+	if entries, _ := os.ReadDir(cfg.Cluster.Dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty; a run needs a cluster of its own", cfg.Cluster.Dir)
+	}
+	deck, err := deckOf(cfg.Faults)
+	if err != nil {
+		return nil, err
+	}
+	r, err := start(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Seed: cfg.Seed, History: r.historyPath()}
+	trouble := errors.Join(r.drive(ctx, deck, result), r.crashReports())
+	r.stop()
+	if err := r.history.Close(); err != nil {
+		return result, errors.Join(trouble, err)
+	}
+
+	fmt.Fprintln(cfg.Progress, "checking the history")
+	if result.Report, err = check.Files([]string{result.History}, cfg.Check); err == nil {
+		err = result.Report.Err()
+	}
+	if err = errors.Join(trouble, err); err == nil {
+		err = r.removeData()
+	}
+	return result, err
+}
+
+// A run is a cluster behind its proxies, and the record of what it is put through.
+type run struct {
+	Config
+	cluster *local.Cluster
+	network *network
+	history *history.Writer
+	began   time.Time
+}
+
+func start(ctx context.Context, cfg Config) (_ *run, err error) {
+	r := &run{Config: cfg, network: newNetwork()}
+	cfg.Cluster.Advertise = r.network.front
+	if r.cluster, err = local.Start(ctx, cfg.Cluster); err != nil {
+		r.network.close()
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			r.stop()
+		}
+	}()
+	m, err := r.cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	facts := history.Facts{ElectionTimeout: r.cluster.Config().ElectionTimeout, Retention: retention}
+	for _, n := range m.Nodes {
+		r.network.name(uint32(n.ID), n.Name)
+		facts.Nodes = append(facts.Nodes, n.Name)
+	}
+	if len(facts.Nodes) < 5 || m.Replicas < 5 {
+		return nil, errors.New("the faults are those that five replicas promise to survive; ask for five nodes or more")
+	}
+	r.history, err = history.Create(r.historyPath(), facts)
+	return r, err
+}
+
+func (r *run) historyPath() string { return filepath.Join(r.Cluster.Dir, "history") }
+
+func (r *run) stop() {
+	r.cluster.Close()
+	r.network.close()
+}
+
+// drive runs load and faults, and then heals, settles and reads everything back.
+func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
+	if err := r.noteMembers(ctx); err != nil {
+		return err
+	}
+	l, err := startLoad(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	r.began = time.Now()
+	result.Faults, err = r.torment(ctx, deck, l)
+	result.Seconds, result.Answered = time.Since(r.began).Seconds(), l.answered()
+	if err == nil {
+		r.logf("settling open requests, and reading every key back")
+		err = cmp.Or(l.settle(ctx), l.readBack(ctx), r.noteMembers(ctx), r.allRunning())
+	}
+	result.Answers = l.tally()
+	return err
+}
+
+func (r *run) logf(format string, args ...any) {
+	fmt.Fprintf(r.Progress, "%s %6.1fs  %s\n", history.Clock(history.Now())[:12], time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *run) noteMembers(ctx context.Context) error {
+	m, err := r.cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for g, group := range m.Groups {
+		members := history.Members{Group: uint32(g), At: history.Now()}
+		for _, member := range group.Members.List {
+			if n, _ := m.Node(member.Node); member.Learner {
+				members.Learners = append(members.Learners, n.Name)
+			} else {
+				members.Voters = append(members.Voters, n.Name)
+			}
+		}
+		r.history.Note(func(f *history.Facts) { f.Members = append(f.Members, members) })
+	}
+	return nil
+}
+
+// String renders the result for people.
+func (r *Result) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "seed %d: %d operations answered in %.0f s, %.0f a second\n", r.Seed, r.Answered, r.Seconds, float64(r.Answered)/r.Seconds)
+	fmt.Fprintf(&b, "answers: %s\nfaults: %s\nhistory: %s\n", counts(r.Answers), counts(r.Faults), r.History)
+	if r.Report != nil {
+		fmt.Fprintf(&b, "\n%v", r.Report)
+	}
+	return b.String()
+}
+
+func counts(m map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(m)) {
+		parts = append(parts, fmt.Sprint(m[name], " ", name))
+	}
+	return strings.Join(parts, ", ")
+}

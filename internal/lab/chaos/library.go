@@ -1,0 +1,165 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// A libraryBuyer goes through the Go client, and records what it was told by that.
+type libraryBuyer struct {
+	*buyer
+	client *client.Client
+}
+
+func (b *libraryBuyer) act() {
+	if args, write := b.next(); write {
+		b.write(args)
+	} else {
+		b.read(args)
+	}
+}
+
+// patience is usually long, but now and then ends while the write is on its way.
+func (b *libraryBuyer) patience() (context.Context, context.CancelFunc) {
+	if b.IntN(100) == 0 {
+		return context.WithTimeout(b.ctx, between(b.Rand, 0, 3*time.Millisecond))
+	}
+	return context.WithTimeout(b.ctx, between(b.Rand, 100*time.Millisecond, 3*time.Second))
+}
+
+func (b *libraryBuyer) read(args []string) {
+	ctx, cancel := b.patience()
+	defer cancel()
+	op := &history.Op{Args: args, Call: history.Now()}
+	found, err := make([]client.Item, 1), error(nil)
+	switch args[0] {
+	case "GETV":
+		found[0], err = b.client.GetV(ctx, args[1])
+	case "MGET", "EXISTS":
+		args[0] = "MGET"
+		found, err = b.client.MGet(ctx, args[1:]...)
+	default:
+		args[0] = "GET"
+		found[0], err = b.client.Get(ctx, args[1])
+	}
+	if op.Return = history.Now(); err == nil {
+		op.Answer, op.Result = history.Served, readResult(args[0], found)
+		b.learn(args, op.Result)
+	}
+	b.record(op)
+}
+
+func readResult(verb string, found []client.Item) (result []history.Item) {
+	for _, it := range found {
+		if !it.Found {
+			result = append(result, history.Nil())
+			continue
+		}
+		result = append(result, history.Item{Type: history.BulkType, Text: string(it.Value)})
+		if ttl := it.TTL.Milliseconds(); verb == "GETV" {
+			if it.TTL == 0 {
+				ttl = -1
+			}
+			result = append(result, history.Int(int64(it.Version)), history.Int(ttl))
+		}
+	}
+	return result
+}
+
+func (b *libraryBuyer) write(args []string) {
+	cmd := command(args)
+	do := func(options ...client.WriteOption) client.Outcome {
+		return b.call(&history.Op{Form: history.Library, Args: args}, func(ctx context.Context) client.Outcome {
+			return b.client.Do(ctx, cmd, options...)
+		})
+	}
+	var o client.Outcome
+	if b.IntN(2) == 0 {
+		o = do()
+	} else if o = do(client.Once()); o.Status == client.NotApplied && b.IntN(2) == 0 {
+		o = do(client.WithFreshID(o.ID))
+	}
+
+	key, id := keyOf(args), o.ID
+	for (o.Status == client.Unknown || o.Status == client.Open) && !errors.Is(o.Err, client.ErrExpired) && b.ctx.Err() == nil {
+		switch term := o.Term; {
+		case term != 0 && o.Status == client.Unknown && b.IntN(2) == 0:
+			o = b.call(&history.Op{Form: history.Fate, Term: term, Args: []string{key}}, func(ctx context.Context) client.Outcome {
+				return b.client.Fate(ctx, key, id, term)
+			})
+		case b.IntN(2) == 0:
+			o = b.call(&history.Op{Form: history.Cancel, Args: []string{key}}, func(ctx context.Context) client.Outcome {
+				return b.client.Cancel(ctx, key, id)
+			})
+		default:
+			o = do(client.WithID(id))
+		}
+	}
+}
+
+// call makes one call of the library, and records it as op.
+func (b *libraryBuyer) call(op *history.Op, do func(context.Context) client.Outcome) client.Outcome {
+	ctx, cancel := b.patience()
+	defer cancel()
+	op.Call = history.Now()
+	o := do(ctx)
+	op.Return, op.ID = history.Now(), history.ID(o.ID)
+	switch p := o.Position; {
+	case o.Status == client.Committed:
+		op.Answer, op.Result = history.Committed, []history.Item{writeResult(o)}
+		op.Position = history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}
+	case o.Status == client.NotApplied:
+		op.Answer, op.Reason = history.NotApplied, o.Reason.String()
+	case o.Status == client.Open:
+		op.Answer = history.Open
+	case errors.Is(o.Err, client.ErrExpired):
+		op.Answer = history.Expired
+	}
+	b.record(op)
+	return o
+}
+
+func writeResult(o client.Outcome) history.Item {
+	switch {
+	case o.Err != nil:
+		return history.Error(o.Err.Error())
+	case o.Result.N != 0:
+		return history.Int(o.Result.N)
+	}
+	return history.Won(o.Won() && o.Result.Kind != outcome.Integer)
+}
+
+// command is the library's form of one of a buyer's writes.
+func command(args []string) *client.Command {
+	raw := make([][]byte, len(args))
+	for i, arg := range args {
+		raw[i] = []byte(arg)
+	}
+	last := len(args) - 1
+	switch args[0] {
+	case "MSETEX":
+		ttl, _ := time.ParseDuration(args[last] + "ms")
+		return new(client.Command).HoldAll([][]byte{raw[2], raw[4]}, raw[3], ttl)
+	case "TXN":
+		return new(client.Command).Txn(conditions(args), []client.Effect{client.Put(args[last-3], args[last-2], 0), client.Delete(args[last])})
+	}
+	return new(client.Command).Raw(args[0], raw[1], raw[2:]...)
+}
+
+func conditions(txn []string) []client.Condition {
+	if txn[3] == "VERSION" {
+		version, _ := strconv.ParseUint(txn[4], 10, 64)
+		return []client.Condition{client.Version(txn[2], version)}
+	}
+	second := client.Absent(txn[6])
+	if txn[7] == "PRESENT" {
+		second = client.Present(txn[6])
+	}
+	return []client.Condition{client.Equal(txn[2], txn[4]), second}
+}

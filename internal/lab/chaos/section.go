@@ -1,0 +1,74 @@
+package chaos
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	seats       = 4
+	editionLife = 10 * time.Second
+)
+
+// A section is a few keys in one slot. Now and then it moves on to a new
+// edition with keys of its own. That spreads a long history over many slots,
+// leaves cold keys behind for later faults to lose, and keeps writes that will
+// never be settled from piling up on one key.
+type section struct {
+	number int
+	style
+
+	mu      sync.Mutex
+	edition int
+	opened  time.Time
+}
+
+// A style is the way in which a section's buyers behave.
+type style struct {
+	write func(*buyer) []string
+	plain bool // some writes go without REQ, and so have no position
+}
+
+var styles = []style{
+	{write: (*buyer).sale},
+	{write: (*buyer).lapse},
+	{write: (*buyer).anything},
+	{write: (*buyer).anything, plain: true},
+	{write: (*buyer).sale, plain: true},
+}
+
+func (s *section) tag() tag {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.opened) > editionLife {
+		s.edition, s.opened = s.edition+1, time.Now()
+	}
+	return s.tagOf(s.edition)
+}
+
+// retire ends t's edition, if it has not ended yet.
+func (s *section) retire(t tag) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t == s.tagOf(s.edition) {
+		s.opened = time.Time{}
+	}
+}
+
+func (s *section) tagOf(edition int) tag { return tag(fmt.Sprintf("{s%d.%d}", s.number, edition)) }
+
+// A tag is the hash tag of an edition's keys.
+type tag string
+
+func (t tag) seat(i int) string { return string(t) + string(rune('a'+i%seats)) }
+func (t tag) counter() string   { return string(t) + "n" }
+func (t tag) text() string      { return string(t) + "t" }
+
+func (t tag) readSeats(verb string) []string {
+	args := []string{verb}
+	for i := range seats {
+		args = append(args, t.seat(i))
+	}
+	return args
+}

@@ -1,0 +1,153 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+// A fault is one kind of harm. It is done, held for a while, and undone.
+type fault struct {
+	name    string
+	victims int // nodes whose processes it needs for itself; everyone for all
+	badDisk bool
+	do      func(*strike) error
+}
+
+const everyone = -1
+
+// Faults returns the names of the faults.
+func Faults() (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+func deckOf(names []string) (deck []fault, err error) {
+	if len(names) == 0 {
+		return slices.Clone(faults), nil
+	}
+	for _, name := range names {
+		i := slices.Index(Faults(), name)
+		if i < 0 {
+			return nil, fmt.Errorf("no fault is called %q; there are %v", name, Faults())
+		}
+		deck = append(deck, faults[i])
+	}
+	return deck, nil
+}
+
+// A strike is one occurrence of a fault.
+type strike struct {
+	*run
+	*rand.Rand
+	fault
+	ctx   context.Context
+	nodes []*local.Node // all, shuffled, with its victims first
+}
+
+// torment runs episodes until the time is up, and counts their faults. Faults
+// are dealt from a shuffled deck, so that a short run too sees many kinds.
+func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[string]int, err error) {
+	struck = map[string]int{}
+	rng := rand.New(rand.NewPCG(r.Seed, 0))
+	var hand []fault
+	for time.Since(r.began) < r.Duration && err == nil {
+		if len(hand) == 0 {
+			hand = slices.Clone(deck)
+			rng.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
+		}
+		sleep(ctx, between(rng, 500*time.Millisecond, 1500*time.Millisecond))
+		strikes := r.deal(ctx, rng, hand)
+		hand = hand[len(strikes):]
+		for _, s := range strikes {
+			struck[s.name]++
+		}
+		err = errors.Join(r.episode(ctx, strikes), r.withinDisk(), ctx.Err())
+		r.logf("healed; %.0f operations a second so far", float64(l.answered())/time.Since(r.began).Seconds())
+	}
+	return struck, err
+}
+
+// deal takes up to three faults from the top of hand, as far as they can
+// overlap: no node is a victim twice, and at most one disk is bad.
+func (r *run) deal(ctx context.Context, rng *rand.Rand, hand []fault) (strikes []*strike) {
+	nodes := slices.Clone(r.cluster.Nodes())
+	rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	taken, badDisk := 0, false
+	for _, f := range hand[:min(len(hand), []int{1, 1, 2, 2, 3}[rng.IntN(5)])] {
+		if f.victims == everyone {
+			f.victims = len(nodes)
+		}
+		if taken+f.victims > len(nodes) || badDisk && f.badDisk {
+			break
+		}
+		own := slices.Concat(nodes[taken:], nodes[:taken])
+		strikes = append(strikes, &strike{r, rand.New(rand.NewPCG(rng.Uint64(), 0)), f, ctx, own})
+		taken, badDisk = taken+f.victims, badDisk || f.badDisk
+	}
+	return strikes
+}
+
+// episode lets strikes overlap, and then waits until every node is ready.
+func (r *run) episode(ctx context.Context, strikes []*strike) error {
+	errs := make([]error, len(strikes))
+	var all sync.WaitGroup
+	for i, s := range strikes {
+		all.Go(func() {
+			sleep(ctx, time.Duration(i)*between(s.Rand, 0, 500*time.Millisecond))
+			errs[i] = s.do(s)
+		})
+	}
+	all.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := r.cluster.WaitReady(ctx); err != nil {
+		return errors.Join(fmt.Errorf("the cluster did not recover: %w", err), r.allRunning())
+	}
+	return r.allRunning()
+}
+
+// begin notes the start of a fault, and returns what notes its end.
+func (s *strike) begin(kind history.FaultKind, node, peer string) (end func()) {
+	f := history.Fault{Kind: kind, Node: node, Peer: peer, Start: history.Now(), Note: s.name}
+	var i int
+	s.history.Note(func(facts *history.Facts) { i, facts.Faults = len(facts.Faults), append(facts.Faults, f) })
+	return func() { s.history.Note(func(facts *history.Facts) { facts.Faults[i].End = history.Now() }) }
+}
+
+// hold lets a fault last: for about an election timeout, or for many.
+func (s *strike) hold() {
+	if timeout := s.cluster.Config().ElectionTimeout; s.IntN(4) == 0 {
+		sleep(s.ctx, between(s.Rand, 0, 2*timeout))
+	} else {
+		sleep(s.ctx, between(s.Rand, 3*timeout, 10*timeout))
+	}
+}
+
+func between(rng *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(rng.Int64N(int64(most-least)))
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}
