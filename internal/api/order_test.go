@@ -1,0 +1,162 @@
+package api
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// A pipeline must get the replies that its commands get one at a time. Some
+// values are larger than any guess, so that reads have to run again.
+func TestPipelineTakesEffectInOrder(t *testing.T) {
+	seed := rand.Uint64()
+	t.Logf("the commands' seed is %d", seed)
+	rnd := rand.New(rand.NewPCG(seed, 0))
+	large := strings.Repeat("x", 2*maxGuess)
+	forms := []string{"GET $1", "GET $1", "GET $2", "MGET $1 $2", "STRLEN $1", "APPEND $1 #", "SET $2 #", "SET $1 #", "DEL $2", "ECHO #", "GET"}
+	var commands []string
+	for i := range 3000 {
+		form := forms[rnd.IntN(len(forms))]
+		switch rnd.IntN(60) {
+		case 0:
+			form = "SET $1 #" + large
+		case 1:
+			form = "DBSIZE"
+		}
+		tag := fmt.Sprintf("{%c}", 'a'+rnd.IntN(5))
+		commands = append(commands, strings.NewReplacer("$", tag, "#", fmt.Sprint(i)).Replace(form))
+	}
+
+	patient := start(t)
+	c := patient.dial()
+	var want []string
+	for _, command := range commands {
+		want = append(want, c.do(command))
+	}
+	hasty := start(t)
+	c = hasty.dial()
+	c.flood(commands...)
+	c.want(want...)
+	if hasty.get(&hasty.submitted) <= patient.get(&patient.submitted) {
+		t.Error("no read had to run again")
+	}
+}
+
+// When a read runs again it may see a later state, and then so must those after it.
+func TestRepeatedReadsNeverGoBack(t *testing.T) {
+	r := start(t)
+	writer, reader := r.dial(), r.dial()
+	writer.expect("SET {a}large "+strings.Repeat("x", 2*maxGuess), "OK")
+	writer.expect("SET {a}n 0", "OK")
+	var seen int
+	for range 50 {
+		writer.send(times(100, "INCR {a}n")...)
+		for range 3 {
+			reader.send("GET {a}n", "MGET {a}n {a}large", "MGET {a}n", "MGET {a}n")
+		}
+		for range 12 {
+			var n int
+			fmt.Sscan(strings.NewReplacer("[", "", "]", "").Replace(reader.receive()), &n)
+			if n < seen {
+				t.Fatalf("read %d after %d", n, seen)
+			}
+			seen = n
+		}
+		writer.want(times(100, "…")...)
+	}
+}
+
+func TestOnlyTheOtherKindOnTheSameSlotWaits(t *testing.T) {
+	id := testID(1)
+	for _, c := range []struct {
+		first, second string
+		submitted     int
+	}{
+		{"SET a 1", "SET a 2", 2},
+		{"GET a", "GET a", 2},
+		{"SET a 1", "GET {a}b", 1},
+		{"GET a", "DEL a", 1},
+		{"SET a 1", "FATE a TERM 1 " + id, 1},
+		{"GET a", "FATE a TERM 1 " + id, 2},
+		{"GET a", "CANCEL a " + id, 1},
+		{"SET a 1", "CANCEL a " + id, 2},
+		{"SET a 1", "GET e", 2}, // another slot of the same group
+	} {
+		r := start(t)
+		r.stall("a", true)
+		r.dial().send(c.first, c.second, "SET b 1", "GET b", "SET b 2")
+		eventually(t, "slot b gets past the stalled group", func() bool { return r.get(&r.executed) == 3 })
+		if got := r.get(&r.submitted) - 3; got != c.submitted {
+			t.Errorf("%s, then %s: %d submitted, want %d", c.first, c.second, got, c.submitted)
+		}
+	}
+}
+
+func TestOneReadIsOneBatch(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	c.send(times(50, "GET a")...)
+	c.want(times(50, "nil")...)
+	if n := r.get(&r.submits); n != 1 {
+		t.Errorf("%d calls of Submit", n)
+	}
+}
+
+func TestTaggedRepliesOvertakeAStalledGroup(t *testing.T) {
+	r := start(t)
+	c, large := r.dialTagged(), strings.Repeat("x", 2*maxGuess)
+	r.stall("a", true)
+	c.send("SET a 1")
+	c.expect("SET b "+large, "[2 OK]")
+	c.expect("GET b", "[3 "+large+"]")
+	c.expect("GET", "[4 -ERR …]")
+	c.expect("HELLO 2", "[5 -ERR …]")
+	c.expect("CLIENT TAGGED", "[6 OK]")
+	r.stall("a", false)
+	c.want("[1 OK]")
+}
+
+func TestTaggingWaitsForEarlierReplies(t *testing.T) {
+	r := start(t)
+	r.stall("a", true)
+	c := r.dial()
+	c.send("HELLO 3", "SET a 1", "CLIENT TAGGED", "PING")
+	c.want("%[…]")
+	r.stall("a", false)
+	c.want("OK", "OK", "[1 PONG]")
+}
+
+func TestPushes(t *testing.T) {
+	r := start(t)
+	plain, tagged := r.dial(), r.dialTagged()
+	plain.do("HELLO 3")
+	r.editMap(func(m *cluster.Map) { m.Groups[2].Leader = 0 })
+	tagged.want(">[leader 2 7 0]")
+	r.editMap(func(m *cluster.Map) { m.Version, m.Groups[2].Term, m.Groups[2].Leader = 5, 8, 2 })
+	tagged.want(">[map 5]", ">[leader 2 8 2]")
+	tagged.expect("PING", "[1 PONG]")
+	plain.expect("PING", "PONG")
+}
+
+func TestPushesGatherIntoOneWhileTheClientIsNotReading(t *testing.T) {
+	r := start(t, func(s *Server) { s.budget.perConn = 1 << 20 })
+	c := r.dialTagged()
+	const echoes, changes = 32, 1000
+	c.flood(times(echoes, "ECHO "+strings.Repeat("x", 1<<20))...)
+	r.waitFull(1)
+	for range changes {
+		r.editMap(func(m *cluster.Map) { m.Groups[0].Term++ })
+	}
+	pushes := 0
+	for reply := ""; reply != fmt.Sprintf(">[leader 0 %d 1]", testTerm+changes); {
+		if reply = c.receive(); reply[0] == '>' {
+			pushes++
+		}
+	}
+	if pushes > echoes+1 { // at most one for each write
+		t.Errorf("%d pushes", pushes)
+	}
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+)
+
+// The client goes on sending, so the socket has unread input when it is closed.
+func TestShutdownAnswersAllThatWasExecuted(t *testing.T) {
+	r := start(t, func(s *Server) { s.budget.perConn = 1 << 20 })
+	r.stall("a", true)
+	idle, busy := r.dial(), r.dial()
+	idle.expect("PING", "PONG")
+	busy.flood(times(100_000, "INCR a")...)
+	r.waitFull(1)
+
+	stopped := make(chan error)
+	go func() { stopped <- r.Shutdown(t.Context()) }()
+	idle.want(hungUp)
+	idle.Close()
+	if _, err := net.Dial("tcp", r.addr); err == nil {
+		t.Error("still accepting")
+	}
+
+	r.stall("a", false)
+	answered := 0
+	for reply := busy.receive(); reply != hungUp; reply = busy.receive() {
+		if answered++; reply != fmt.Sprint(answered) {
+			t.Fatalf("reply %d is %s", answered, reply)
+		}
+	}
+	busy.Close()
+	must(t, <-stopped)
+	if executed := r.get(&r.executed); answered != executed || answered == 100_000 {
+		t.Errorf("%d answered, %d executed", answered, executed)
+	}
+}
+
+func TestShutdownGivesUpWithItsContext(t *testing.T) {
+	r := start(t)
+	r.stall("a", true)
+	c := r.dial()
+	c.send("SET a 1")
+	r.waitSubmitted(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := r.Shutdown(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	c.want(hungUp)
+}
+
+func TestAClientThatVanishesLeavesNothingBehind(t *testing.T) {
+	r := start(t)
+	r.stall("a", true)
+	c := r.dial()
+	c.send("SET a 1", "GET a", "SET a 2")
+	r.waitSubmitted(1)
+	c.SetLinger(0)
+	c.Close()
+	r.stall("a", false)
+	eventually(t, "the connection is forgotten", func() bool { return r.budget.conns.Load() == 0 })
+}
+
+func TestASlowVerbDelaysNothingElseOnATaggedConnection(t *testing.T) {
+	release := make(chan struct{})
+	c := start(t, func(s *Server) {
+		s.cfg.Admin = func(context.Context, string, []byte) ([]byte, error) {
+			<-release
+			return []byte("{}"), nil
+		}
+	}).dialTagged()
+	c.send("VERDICT drain")
+	c.expect("GET a", "[2 nil]")
+	close(release)
+	c.want("[1 {}]")
+}
