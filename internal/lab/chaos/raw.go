@@ -162,7 +162,8 @@ func keyOf(args []string) string {
 func (r *rawBuyer) twice() {
 	op := &history.Op{Form: history.Resendable, ID: history.ID(client.NewID()), Args: r.section.write(r.buyer)}
 	rival := r.followUp(op, 0)
-	here, there := r.conns[r.home], r.move()
+	here := r.conns[r.home]
+	there := r.move()
 	var both sync.WaitGroup
 	both.Go(func() { there.exchange(rival) })
 	here.exchange(op)
