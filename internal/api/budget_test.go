@@ -59,8 +59,8 @@ func TestAClientThatDoesNotReadCannotPileUpLargeValues(t *testing.T) {
 		other := r.dial()
 		other.expect("SET a "+value, "OK")
 		c := dial(r)
-		c.send(slices.Concat(times(gets, "GET b"), times(gets, "GET a"))...)
-		eventually(t, "the server has read all that it will", func() bool { return r.get(&r.submitted) > 2*gets || r.full() == 1 })
+		c.send(slices.Concat(times(gets, "GET b"), times(gets, "GET a"), []string{"SET c last"})...)
+		eventually(t, "the server has read all that it will", func() bool { return other.do("GET c") == "last" || r.full() == 1 })
 		for range 100 {
 			other.expect("GET b", "nil")
 		}
