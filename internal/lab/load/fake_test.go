@@ -10,6 +10,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
+func init() { nap = time.Sleep } // the only sleep that a bubble knows
+
 // A fake is a correct store in a map, until a test gives it a flaw. The tests
 // run it in a synctest bubble, where time is exact.
 type fake struct {

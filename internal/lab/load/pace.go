@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The three ways in which a worker paces its commands.
@@ -16,6 +18,14 @@ const (
 	// the clock again.
 	burst = 256
 )
+
+// nap sleeps in the kernel. An idle Go runtime rounds its own timers up to a
+// millisecond, which is as long as a whole write should take.
+var nap = func(d time.Duration) {
+	if d > 0 {
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d)))) // waking early is harmless
+	}
+}
 
 // sellOpen sends what falls due before closes, whether or not answers come.
 func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, closes moment) {
@@ -32,7 +42,7 @@ func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, close
 			turns.advance()
 		}
 		if turns.due() > now {
-			time.Sleep(min(max(tick, turns.due()-now), 50*tick) - (s.clock.now() - now))
+			nap(min(max(tick, turns.due()-now), 50*tick) - (s.clock.now() - now))
 		}
 	}
 }
@@ -61,7 +71,7 @@ func (w *worker) drop(due moment) {
 	if w.buyers.reads() {
 		o.kind = Read
 	}
-	w.sale.meter.unanswered(o, due, true)
+	w.meter.unanswered(o, due, true)
 }
 
 // drain waits for the open calls until the deadline, and gives up on the rest.

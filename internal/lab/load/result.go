@@ -182,9 +182,6 @@ func (r *Result) add(part *Result) {
 		if i == len(r.Timeline) {
 			r.Timeline = append(r.Timeline, new(Tally))
 		}
-		r.Timeline[i].add(t)
-		for g, l := range t.Groups {
-			r.Timeline[i].group(g).Add(l)
-		}
+		r.Timeline[i].addWithGroups(t)
 	}
 }

@@ -22,13 +22,13 @@ import (
 
 // A Sale is this process's part in one run. Its methods are called in turn.
 type Sale struct {
-	cfg     Config
-	target  Target
-	clock   clock
-	venue   *venue
-	ledger  ledger
-	workers []*worker
-	meter   meter
+	cfg      Config
+	target   Target
+	clock    clock
+	venue    *venue
+	ledger   ledger
+	workers  []*worker
+	timeline timeline
 
 	doubts     atomic.Int64 // writes whose outcome is not known
 	violations violationLog
@@ -44,7 +44,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 		return nil, err
 	}
 	s := &Sale{cfg: cfg, target: target, clock: clock{time.Now()}, venue: newVenue(cfg.Workload, target.Groups())}
-	s.meter.sale = s
+	s.timeline.step = cfg.Interval
 	s.ledger = ledger{make([]atomic.Uint64, s.venue.blocks()*blockSeats), cfg.HoldTime}
 	for block := cfg.Part - 1; block < s.venue.blocks(); block += cfg.Parts {
 		for _, seat := range s.venue.presold(block).all() {
@@ -56,6 +56,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 			sale: s, index: i,
 			buyers:  buyers{sale: s, worker: i, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
 			speller: speller{venue: s.venue, workload: &s.cfg.Workload},
+			meter:   meter{sale: s, tallies: map[int]*Tally{}},
 			inbox:   inbox{bell: make(chan struct{}, 1)},
 		})
 	}
@@ -98,7 +99,7 @@ func (s *Sale) Run(ctx context.Context) error {
 	}
 	begins := opens + cfg.Warmup
 	closes := begins + cfg.Duration
-	s.meter.open(opens, begins)
+	s.timeline.open(opens, begins)
 
 	var watcher sync.WaitGroup
 	watcher.Go(func() { s.watch(ctx, opens, begins, closes) })
@@ -110,6 +111,7 @@ func (s *Sale) Run(ctx context.Context) error {
 			w.sellOpen(ctx, newSchedule(cfg, opens, w.index, len(s.workers)), window, closes)
 		}
 		w.drain(context.WithoutCancel(ctx), min(closes, s.clock.now())+cfg.Drain)
+		w.meter.publish(s.clock.now())
 	})
 	watcher.Wait()
 	if cfg.Parts > 1 { // an audit comes after the writes of all parts
@@ -140,7 +142,7 @@ func (s *Sale) Finish() *Result {
 	r := &s.result
 	r.Workload, r.Parts, r.Of, r.Rate, r.Interval = s.cfg.Workload, []int{s.cfg.Part}, s.cfg.Parts, s.cfg.Rate, s.cfg.Interval
 	r.Workload.Sections = len(s.venue.sections)
-	r.Timeline, r.Violations = s.meter.timeline(r.Duration), s.violations.Violations
+	r.Timeline, r.Violations = s.timeline.measured(r.Duration), s.violations.Violations
 	if s.cfg.History != nil {
 		r.Sample = s.cfg.Sample
 	}

@@ -28,9 +28,9 @@ func (s *Sale) watch(ctx context.Context, opens, begins, closes moment) {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() {
-		for at := opens + time.Second; s.cfg.Progress != nil && at <= closes && sleep(ctx, at-s.clock.now()); at += time.Second {
+		for at := opens + time.Second; s.cfg.Progress != nil && at <= closes && sleep(ctx, at+2*publishEvery-s.clock.now()); at += time.Second {
 			p := Progress{Elapsed: at - begins}
-			p.Second, p.Total = s.meter.glance(at-time.Second, at)
+			p.Second, p.Total = s.timeline.glance(at-time.Second, at)
 			s.violations.Lock()
 			p.Violations = s.violations.Count
 			s.violations.Unlock()

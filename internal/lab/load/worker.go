@@ -15,6 +15,7 @@ type worker struct {
 	index   int
 	buyers  buyers
 	speller speller
+	meter   meter
 	inbox   inbox
 
 	calls, spare []*Call // all that it ever made; those not in use
@@ -88,10 +89,11 @@ func (w *worker) send(o order, p phase, due, now moment) {
 
 // collect deals with the answers that have come.
 func (w *worker) collect() {
-	if w.batch = w.inbox.swap(w.batch); len(w.batch) == 0 {
-		return
+	w.batch = w.inbox.swap(w.batch)
+	w.meter.finished(w.batch)
+	if now := w.sale.clock.now(); now >= w.meter.published+publishEvery {
+		w.meter.publish(now)
 	}
-	w.sale.meter.finished(w.batch)
 	for _, c := range w.batch {
 		w.review(c)
 		if c.recorded {
@@ -166,7 +168,7 @@ func (w *worker) giveUp() {
 		case 0, overdue:
 			continue
 		case selling:
-			w.sale.meter.unanswered(c.order, c.due, false)
+			w.meter.unanswered(c.order, c.due, false)
 			if c.kind != Read {
 				w.sale.doubts.Add(1)
 			}
