@@ -113,3 +113,38 @@ func (c *conn) receive() (any, error) {
 
 // newID returns a fresh request ID.
 func newID() outcome.ID { return outcome.NewID(time.Now().UnixMilli(), rand.Uint64(), rand.Uint64()) }
+
+// served repeats a read for as long as it is refused, and returns its reply.
+func (c *conn) served(args ...any) (reply any) {
+	c.t.Helper()
+	eventually(c.t, "a read is served", func() bool {
+		reply = c.do(args...)
+		return !isError(reply, "REFUSED")
+	})
+	return reply
+}
+
+// commit repeats a write under id for as long as it is unknown, and returns the
+// reply, which must be that it committed.
+func (c *conn) commit(id outcome.ID, write ...any) (reply any) {
+	c.t.Helper()
+	eventually(c.t, "a write is decided", func() bool {
+		reply = c.do(append([]any{"REQ", id}, write...)...)
+		return verdictOf(reply) != "unknown"
+	})
+	if verdictOf(reply) != "committed" {
+		c.t.Fatalf("%v: got %v", write[0], reply)
+	}
+	return reply
+}
+
+// verdictOf returns the first word of an answer to REQ, if reply is one.
+func verdictOf(reply any) string {
+	if fields, _ := reply.([]any); len(fields) > 0 {
+		return fmt.Sprint(fields[0])
+	}
+	return ""
+}
+
+// resultOf returns the command's own reply from a verdict of committed.
+func resultOf(reply any) any { return reply.([]any)[5] }

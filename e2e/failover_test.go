@@ -1,0 +1,178 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// Half of the holds reach the leader's log and half never do, so neither verdict
+// would be right for all. The election timeout is long enough for all of them to
+// be seen pending first, and for a busy machine not to decide the test.
+func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
+	heavy(t)
+	const holds = 20_000
+	timeout := 4 * time.Second
+	if raceDetector() {
+		timeout *= 3
+	}
+	for _, fault := range []string{"killed", "paused"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: timeout})
+			leader, followers := roles(t, c, "seat")
+			for _, n := range followers {
+				dial(t, n.Addr).expect("OK", "SET", "warm", "up")
+			}
+			origin, rest := followers[0], followers[1:]
+			flight := &holdFlight{t: t}
+
+			for _, n := range rest {
+				n.Pause()
+			}
+			flight.send(origin, holds/2)
+			eventually(t, "the leader has logged the first half", func() bool {
+				_, placed := pendingAt(t, origin)
+				return placed == holds/2
+			})
+			leader.Pause()
+			for _, n := range rest {
+				n.Resume()
+			}
+			for _, n := range followers {
+				flight.send(n, holds/2/len(followers))
+			}
+			eventually(t, "all are pending", func() bool {
+				pending, _ := pendingAt(t, origin)
+				if answered := flight.answered(); answered > 0 {
+					t.Fatalf("%d holds were answered before the fault, the first with %v", answered, flight.holds[0].reply)
+				}
+				return pending == holds
+			})
+
+			if fault == "killed" {
+				leader.Kill()
+			}
+			roles(t, c, "seat")
+			elected := time.Now()
+			flight.receivers.Wait()
+			flight.judge(elected.Add(2*timeout), holds/2)
+
+			if leader.Resume(); fault == "killed" {
+				must(t, leader.Start())
+			}
+			must(t, c.WaitReady(bounded(t)))
+			dial(t, leader.Addr).expect("OK", "SET", "after", "waking")
+			for _, n := range c.Nodes() {
+				flight.compare(n)
+			}
+		})
+	}
+}
+
+// pendingAt returns how many proposals the cluster's running nodes hold, and of
+// how many they know the position.
+func pendingAt(t *testing.T, n *local.Node) (pending, placed int) {
+	t.Helper()
+	var list struct{ Proposals []struct{ Index uint64 } }
+	must(t, json.Unmarshal(fmt.Append(nil, dial(t, n.Addr).do("VERDICT", "pending")), &list))
+	for _, p := range list.Proposals {
+		if p.Index != 0 {
+			placed++
+		}
+	}
+	return len(list.Proposals), placed
+}
+
+// A holdFlight is FAILFAST holds, each on a seat of its own, and their answers.
+type holdFlight struct {
+	t         *testing.T
+	receivers sync.WaitGroup
+
+	mu    sync.Mutex
+	sent  int
+	holds []answeredHold
+}
+
+type answeredHold struct {
+	seat  string
+	id    outcome.ID // also the token
+	reply any
+	at    time.Time
+}
+
+func (f *holdFlight) send(n *local.Node, count int) {
+	conn, holds := dial(f.t, n.Addr), make([]answeredHold, count)
+	for i := range holds {
+		f.sent++
+		holds[i] = answeredHold{seat: fmt.Sprint("{seat}", f.sent), id: newID()}
+		conn.send("REQ", holds[i].id, "FAILFAST", "SET", holds[i].seat, holds[i].id, "NX", "PX", time.Hour.Milliseconds())
+	}
+	must(f.t, conn.flush())
+	f.receivers.Go(func() {
+		for _, h := range holds {
+			var err error
+			if h.reply, err = conn.receive(); err != nil {
+				f.t.Errorf("no answer from %s: %v", n.Name, err)
+				return
+			}
+			h.at = time.Now()
+			f.mu.Lock()
+			f.holds = append(f.holds, h)
+			f.mu.Unlock()
+		}
+	})
+}
+
+func (f *holdFlight) answered() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.holds)
+}
+
+func (f *holdFlight) judge(deadline time.Time, unlogged int) {
+	counts, latest := map[string]int{}, time.Time{}
+	for _, h := range f.holds {
+		v := verdictOf(h.reply)
+		if counts[v]++; v != "not-applied" && (v != "committed" || resultOf(h.reply) != "OK") {
+			f.t.Fatalf("the hold of %s got %v", h.seat, h.reply)
+		}
+		if h.at.After(latest) {
+			latest = h.at
+		}
+	}
+	f.t.Logf("%v; the last came %v before the deadline", counts, deadline.Sub(latest))
+	if len(f.holds) != f.sent || latest.After(deadline) {
+		f.t.Errorf("%d of %d holds were answered, the last %v after two election timeouts", len(f.holds), f.sent, latest.Sub(deadline))
+	}
+	if counts["committed"] == 0 || counts["not-applied"] < unlogged {
+		f.t.Errorf("got %v; want some committed, and at least %d not applied", counts, unlogged)
+	}
+}
+
+// compare checks that n shows exactly the holds that were called committed.
+func (f *holdFlight) compare(n *local.Node) {
+	conn := dial(f.t, n.Addr)
+	for holds := range slices.Chunk(f.holds, 1000) {
+		args := []any{"MGET"}
+		for _, h := range holds {
+			args = append(args, h.seat)
+		}
+		values, _ := conn.served(args...).([]any)
+		for i, h := range holds {
+			var want any
+			if verdictOf(h.reply) == "committed" {
+				want = h.id.String()
+			}
+			if values[i] != want {
+				f.t.Fatalf("the hold of %s got %v, but %s shows %v", h.seat, h.reply, n.Name, values[i])
+			}
+		}
+	}
+}

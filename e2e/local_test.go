@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"errors"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+// background starts a command that ends with the test at the latest.
+func background(t *testing.T, argv ...string) *exec.Cmd {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+	cmd.Stderr = t.Output()
+	must(t, cmd.Start())
+	t.Cleanup(func() { cmd.Wait() })
+	return cmd
+}
+
+func listening(addr string) bool {
+	conn, err := net.Dial("tcp", addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+func TestLocalCommand(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	t.Cleanup(func() { reviewLogs(t, dir) })
+	var m local.Manifest
+	start := func() *exec.Cmd {
+		old := m
+		cmd := background(t, binary(t), "local", "--dir", dir, "--nodes", "3", "--groups", "2", "--base-port", "0", "--election-timeout", "500ms")
+		eventually(t, "there is a new cluster.json", func() bool {
+			var err error
+			m, err = local.ReadManifest(dir)
+			return err == nil && (old.Nodes == nil || m.Nodes[0].PID != old.Nodes[0].PID)
+		})
+		return cmd
+	}
+	allGone := func() bool {
+		return !slices.ContainsFunc(m.Nodes, func(n local.ManifestNode) bool { return listening(n.Addr) })
+	}
+
+	cmd := start()
+	if m.ElectionTimeoutMS != 500 || len(m.Nodes) != 3 {
+		t.Fatalf("cluster.json says %+v", m)
+	}
+	victim := m.Nodes[1]
+	dial(t, victim.Addr).commit(newID(), "SET", "seat", "sold")
+	must(t, syscall.Kill(victim.PID, syscall.SIGKILL))
+	eventually(t, "the node is gone", func() bool { return errors.Is(syscall.Kill(victim.PID, 0), syscall.ESRCH) })
+	revived := background(t, victim.Argv...)
+	eventually(t, "its argv has restarted it", func() bool { return listening(victim.Addr) })
+	if value := dial(t, victim.Addr).served("GET", "seat"); value != "sold" {
+		t.Errorf("the restarted node shows %v", value)
+	}
+	must(t, revived.Process.Kill())
+	must(t, cmd.Process.Signal(syscall.SIGINT))
+	must(t, cmd.Wait())
+	eventually(t, "an interrupt has ended the nodes", allGone)
+
+	cmd = start()
+	if value := dial(t, m.Nodes[0].Addr).served("GET", "seat"); value != "sold" {
+		t.Errorf("the resumed cluster shows %v", value)
+	}
+	must(t, syscall.Kill(m.Nodes[0].PID, syscall.SIGSTOP))
+	must(t, cmd.Process.Kill())
+	eventually(t, "the nodes have followed their crashed parent", allGone)
+}
+
+func TestLocalNodesStopWipeAndJoin(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{})
+	dial(t, c.Addrs()[0]).commit(newID(), "SET", "seat", "sold")
+	stopped, wiped := c.Nodes()[0], c.Nodes()[1]
+
+	must(t, stopped.Stop(bounded(t)))
+	must(t, stopped.Start())
+	must(t, c.WaitReady(bounded(t)))
+	must(t, wiped.Wipe())
+	must(t, wiped.Start())
+	must(t, c.WaitReady(bounded(t)))
+	_, err := c.Add(bounded(t))
+	must(t, err)
+
+	for _, n := range c.Nodes() {
+		if value := dial(t, n.Addr).served("GET", "seat"); value != "sold" {
+			t.Errorf("%s shows %v", n.Name, value)
+		}
+	}
+}
+
+func TestBenchHistoryPassesCheck(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{})
+	for _, shape := range []string{"--sample=1", "--plain --connections=50"} {
+		record := filepath.Join(t.TempDir(), "history")
+		args := append(strings.Fields(shape), "--keys=2000", "--rate=2000", "--warmup=0s", "--duration=3s", "--hold-time=500ms", "--record", record)
+		out, err := c.Run(bounded(t), "bench", args...)
+		t.Logf("%s", out)
+		must(t, err)
+		out, err = exec.CommandContext(bounded(t), binary(t), "check", record).CombinedOutput()
+		t.Logf("%s", out)
+		must(t, err)
+	}
+}
+
+func TestDemo(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	cmd, temp := exec.CommandContext(bounded(t), binary(t), "demo"), t.TempDir()
+	cmd.Env = append(cmd.Environ(), "TMPDIR="+temp)
+	out, err := cmd.CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "takes over") || !strings.Contains(string(out), "Audit passed") {
+		t.Errorf("%v:\n%s", err, out)
+	}
+	if left, _ := filepath.Glob(filepath.Join(temp, "*")); len(left) > 0 {
+		t.Errorf("the demo left %v behind", left)
+	}
+}

@@ -1,0 +1,147 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+const orderedKey = "the-ordered-key"
+
+func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
+	t.Parallel()
+	thieves := map[*local.Node]*forwardThief{}
+	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: time.Second,
+		Advertise: func(n *local.Node) (addr, peer string, err error) {
+			thieves[n] = newForwardThief(t, n.Peer)
+			return n.Addr, thieves[n].Addr().String(), nil
+		},
+	})
+	for _, fault := range []string{"killed", "paused", "killed"} {
+		leader, followers := roles(t, c, orderedKey)
+		p := startPipeline(t, dial(t, followers[0].Addr))
+		for range 2 {
+			p.progress()
+			thieves[leader].armed.Store(true)
+			eventually(t, "a forward is lost", func() bool { return !thieves[leader].armed.Load() || t.Failed() })
+		}
+		p.progress()
+		if leader.Pause(); fault == "killed" {
+			leader.Kill()
+		}
+		p.progress()
+		if leader.Resume(); fault == "killed" {
+			must(t, leader.Start())
+		}
+		must(t, c.WaitReady(bounded(t)))
+		p.progress()
+		p.stop()
+	}
+}
+
+// A pipeline adds 1, 2, 3… to one key without waiting for replies, and reads it
+// now and then. Any other order, a gap or a repeat would show in the sums.
+type pipeline struct {
+	t       *testing.T
+	replies atomic.Int64
+	stopped atomic.Bool
+	done    sync.WaitGroup
+}
+
+const pipelineDepth = 2000
+
+func startPipeline(t *testing.T, conn *conn) *pipeline {
+	conn.expect("OK", "SET", orderedKey, 0)
+	p, wanted := &pipeline{t: t}, make(chan int, pipelineDepth)
+	t.Cleanup(p.stop)
+	p.done.Go(func() {
+		defer close(wanted)
+		for i, sum := 1, 0; !p.stopped.Load(); i++ {
+			if i%500 == 0 {
+				conn.send("GET", orderedKey)
+			} else {
+				conn.send("INCRBY", orderedKey, i)
+				sum += i
+			}
+			conn.flush() // the receiver reports a failure
+			wanted <- sum
+		}
+	})
+	p.done.Go(func() {
+		for want := range wanted {
+			if p.stopped.Load() && t.Failed() {
+				continue
+			}
+			if got, err := conn.receive(); fmt.Sprint(got) != fmt.Sprint(want) && !isError(got, "REFUSED") {
+				t.Errorf("reply %d is %v (%v), want %d", p.replies.Load()+1, got, err, want)
+				p.stopped.Store(true)
+				conn.Close()
+			}
+			p.replies.Add(1)
+		}
+	})
+	return p
+}
+
+// progress waits for the replies to commands that have not yet been sent.
+func (p *pipeline) progress() {
+	p.t.Helper()
+	goal := p.replies.Load() + 2*pipelineDepth
+	eventually(p.t, "the pipeline moves", func() bool { return p.replies.Load() >= goal || p.t.Failed() })
+	if p.t.Failed() {
+		p.t.FailNow()
+	}
+}
+
+func (p *pipeline) stop() {
+	p.stopped.Store(true)
+	p.done.Wait()
+}
+
+// A forwardThief is a proxy for a node's peer port. Once armed, it drops the next
+// bytes that mention orderedKey, and their connection with them. On the way to a
+// leader, those are a forward.
+type forwardThief struct {
+	net.Listener
+	armed atomic.Bool
+}
+
+func newForwardThief(t *testing.T, target string) *forwardThief {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	f := &forwardThief{Listener: l}
+	go func() {
+		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+			go f.relay(in, target)
+		}
+	}()
+	return f
+}
+
+func (f *forwardThief) relay(in net.Conn, target string) {
+	defer in.Close()
+	out, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	go func() {
+		io.Copy(in, out)
+		in.Close()
+	}()
+	for buf := make([]byte, 64<<10); err == nil; {
+		var n int
+		if n, err = in.Read(buf); bytes.Contains(buf[:n], []byte(orderedKey)) && f.armed.CompareAndSwap(true, false) {
+			return
+		}
+		out.Write(buf[:n]) // a failure ends the copy above, and so this loop
+	}
+}

@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+func TestNodeWithoutReplicaServes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 7, Groups: 1, Replicas: 3, ElectionTimeout: time.Second})
+	m, err := c.Status(bounded(t))
+	must(t, err)
+	spare := m.Nodes[slices.IndexFunc(m.Nodes, func(n cluster.Node) bool {
+		_, data := m.Groups[0].Members.On(n.ID)
+		_, placement := m.Placement.Members.On(n.ID)
+		return !data && !placement
+	})]
+	conn := dial(t, spare.Addr)
+
+	conn.expect("OK", "SET", "seat", "token", "NX")
+	conn.expect("token", "GET", "seat")
+	id, unsent := newID(), newID()
+	sold := conn.commit(id, "SET", "seat", "sold", "IFEQ", "token")
+
+	leader, _ := roles(t, c, "seat")
+	leader.Kill()
+	fates := conn.do("FATE", "seat", "TERM", sold.([]any)[2], id)
+	if !reflect.DeepEqual(fates, []any{sold}) {
+		t.Errorf("the write got %v, and its fate is %v", sold, fates)
+	}
+	if reply := conn.do("CANCEL", "seat", unsent); verdictOf(reply) != "not-applied" {
+		t.Errorf("cancelling a request that was never sent gave %v", reply)
+	}
+	if value := conn.served("GET", "seat"); value != "sold" {
+		t.Errorf("after a leader change, the seat is %v", value)
+	}
+	conn.expect(1, "DEL", "seat")
+}
