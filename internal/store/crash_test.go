@@ -90,14 +90,14 @@ func TestCrashAtEveryPointLosesNothingDurable(t *testing.T) {
 			d.settle()
 			must(t, s.Close())
 
-			before.checkAll(starting)
-			d.checkAll(c.crashes)
+			before.check(starting...)
+			d.check(c.crashes...)
 			before, from = d, c.crashes[rng.IntN(len(c.crashes))]
 		}
 	})
 }
 
-func (d *driver) checkAll(crashes []crash) {
+func (d *driver) check(crashes ...crash) {
 	for _, c := range crashes {
 		replicas := reopen(d.t, c.image)
 		for g := range modelGroups {
@@ -106,4 +106,26 @@ func (d *driver) checkAll(crashes []crash) {
 			}
 		}
 	}
+}
+
+// A killed process leaves unsynced writes that the next one can read. Once Open
+// has returned them they may be acknowledged, so they must have become durable.
+func TestWhatOpenReturnsIsDurable(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
+		mem := crashfs.New()
+		s, _ := open(t, mem)
+		d := newDriver(t, rng, nil, s)
+		c := crashEverywhere(mem, rng.Uint64(), d.promise)
+		d.run(400)
+		d.settle()
+		must(t, s.Close())
+
+		for _, crash := range c.crashes {
+			s, replicas := open(t, crash.image)
+			opened := newDriver(t, rng, replicas, s)
+			crash.promise, crash.image = opened.promise(), crash.image.PowerLoss(rng, 0)
+			must(t, s.Close())
+			opened.check(crash)
+		}
+	})
 }

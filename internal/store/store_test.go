@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/disk"
@@ -130,7 +131,10 @@ func TestSmallFiles(t *testing.T) {
 
 	rng := rand.New(rand.NewPCG(1, 1))
 	var images []*crashfs.FS
-	mem.SetHook(func(crashfs.Op, string) error {
+	mem.SetHook(func(_ crashfs.Op, name string) error {
+		if strings.HasPrefix(name, s.logDir()) {
+			return nil // another goroutine, making the next segment
+		}
 		for range 8 {
 			images = append(images, mem.PowerLoss(rng, 0.5))
 		}

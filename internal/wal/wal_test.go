@@ -117,6 +117,34 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 	}
 }
 
+func TestCrashWhileMendingLosesNoMore(t *testing.T) {
+	const intact = 20
+	mem := crashfs.New()
+	l := start(t, mem)
+	for index := uint64(1); index <= intact; index++ {
+		l.Append(entryAt(index, make([]byte, vfs.Block)))
+	}
+	must(t, l.Sync())
+	fill(t, l, intact+1, intact+1)
+	must(t, l.Close())
+	numbers, err := folder{mem, dir}.list()
+	must(t, err)
+	for _, n := range numbers {
+		mem.Edit(folder{dir: dir}.path(n), func(b []byte) []byte { return bytes.Replace(b, text(intact+1), text(intact+2), 1) })
+	}
+
+	mem.SetHook(func(op crashfs.Op, name string) error {
+		if op != crashfs.Read {
+			r, err := Recover(mem.Kill(), dir, uncovered)
+			if err != nil || len(r.Groups()[0].Run.Entries) != intact {
+				t.Errorf("a crash before %s %s loses entries (%v)", op, name, err)
+			}
+		}
+		return nil
+	})
+	must(t, start(t, mem).Close())
+}
+
 func TestReusedSegmentsShowNothingStale(t *testing.T) {
 	mem := crashfs.New()
 	l := start(t, mem)
