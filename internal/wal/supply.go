@@ -14,9 +14,8 @@ import (
 const maxZeroFill = 4 << 20
 
 // A supply makes the next segment in the background, from a dropped one if it
-// can, so that the writer never waits for a change to the directory. Exactly one
-// segment is on order from the first call of order until close, except between
-// a take and the order that follows it.
+// can, so that the writer never waits for a change to the directory. Calls of
+// order and take alternate.
 type supply struct {
 	folder
 	budget func() int64
@@ -36,7 +35,8 @@ type delivery struct {
 func (s *supply) order(number uint64, logSize int64) {
 	s.busy.Go(func() {
 		budget := s.budget()
-		err := s.shed(budget + budget/4 - logSize)
+		// Segments are dropped in bursts, so keep enough to grow back to the budget.
+		err := s.shed(max(budget+budget/4-logSize, budget/8))
 		var next openSegment
 		if err == nil {
 			next, err = s.prepare(number, capacityFor(logSize, budget))
@@ -75,7 +75,7 @@ func (s *supply) pop(keep int64) (old segment, ok bool) {
 // soon be waiting, and a file system can be slow to delete.
 func (s *supply) shed(keep int64) error {
 	for range 4 {
-		old, ok := s.pop(max(keep, 2*capacityFor(maxCapacity*2, s.budget())))
+		old, ok := s.pop(keep)
 		if !ok {
 			break
 		}
