@@ -30,7 +30,7 @@ Fourteen bugs were planted by hand, one at a time: missing syncs, stale segments
 The other two (no sync of what a killed process left; old segments dropped before the rewrite ends) each got a test, and are now caught.
 
 The tests found one real bug: the removal of a damaged snapshot was not synced, so it could return after a power loss.
-They had mistakes of their own, corrected with the same seeds, steps and crash points:
+They had mistakes of their own, corrected with the same seeds, steps and crash points (the second fix draws one random number fewer in each life, so the sequences differ):
 
 - The model took a leader's snapshot for promised as soon as the record before it was durable, and so demanded the loss of durable entries.
 - An image could be taken after a restart had finished, and be judged by the promises of the life before. All six failures in 25 runs were of this kind.
