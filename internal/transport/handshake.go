@@ -65,6 +65,8 @@ func (c *conn) introduce(addr string, cfg *tls.Config) error {
 		return fmt.Errorf("no answer from %s: %w", addr, err)
 	case string(why) == ErrOtherCluster.Error():
 		return fmt.Errorf("%w by %s: %w", errRefused, addr, ErrOtherCluster)
+	case string(why) == errNotJoined.Error(): // it soon will have
+		return errNotJoined
 	case len(why) > 0:
 		return fmt.Errorf("%w by %s: %s", errRefused, addr, why)
 	case cfg == nil:

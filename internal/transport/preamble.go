@@ -12,10 +12,10 @@ import (
 const (
 	magic   = "VRDT"
 	version = 1
-	maxName = 32
+	maxName = 30
 
 	// PreambleSize is the length of an encoded [Preamble].
-	PreambleSize = 16 + maxName
+	PreambleSize = 16 + maxName + 2
 )
 
 var errStranger = errors.New("this is the peer port of a Verdict node, for other nodes only; clients connect to its --addr")
@@ -26,14 +26,15 @@ type Preamble struct {
 	Lane     Lane
 	TLS      bool
 	From, To cluster.NodeID
-	Cluster  string // at most 32 bytes
+	Cluster  string // at most 30 bytes
 }
 
 // Bytes encodes p.
 func (p Preamble) Bytes() []byte {
 	b := make([]byte, PreambleSize)
 	copy(b, magic)
-	b[4], b[5], b[7] = version, byte(p.Lane), byte(copy(b[16:], p.Cluster))
+	b[4], b[5], b[7] = version, byte(p.Lane), byte(copy(b[16:][:maxName], p.Cluster))
+	copy(b[16+maxName:], "\r\n") // so that a client or HTTP port, dialled by mistake, objects at once
 	if p.TLS {
 		b[6] = 1
 	}

@@ -14,7 +14,7 @@
 //	call:  verb, body frames  ->
 //	                          <-       error, reply frames
 //
-//	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | [32] cluster name
+//	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | [30] cluster name | CR LF
 //	frame      uint32 length | uint32 CRC-32C of payload, seeded with length | payload
 package transport
 
