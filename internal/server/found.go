@@ -88,9 +88,14 @@ func (s *server) meet(ctx context.Context, addrs []string) ([]description, error
 		}
 		d, err := call[description](ctx, s, 5*askTimeout, addr, "describe", nil)
 		if err != nil {
-			err = fmt.Errorf("--nodes must list the --peer addresses of running nodes: %w", err)
+			return d, fmt.Errorf("--nodes must list the --peer addresses of running nodes: %w", err)
+		} else if d.Node.Peer == addr {
+			return d, nil
 		}
-		return d, err
+		if again, _ := call[description](ctx, s, 5*askTimeout, d.Node.Peer, "describe", nil); again.Folder != d.Folder {
+			return d, fmt.Errorf("%s is not at %s, where it tells others to find it; correct its --advertise-peer", d.Node.Name, d.Node.Peer)
+		}
+		return d, nil
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
