@@ -93,16 +93,16 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 type run struct {
 	Config
 	cluster *local.Cluster
-	network *network
+	network *Network
 	history *history.Writer
 	began   time.Time
 }
 
 func start(ctx context.Context, cfg Config) (_ *run, err error) {
-	r := &run{Config: cfg, network: newNetwork()}
+	r := &run{Config: cfg, network: NewNetwork()}
 	cfg.Cluster.Advertise = r.network.front
 	if r.cluster, err = local.Start(ctx, cfg.Cluster); err != nil {
-		r.network.close()
+		r.network.Close()
 		return nil, err
 	}
 	defer func() {
@@ -116,7 +116,7 @@ func start(ctx context.Context, cfg Config) (_ *run, err error) {
 	}
 	facts := history.Facts{ElectionTimeout: r.cluster.Config().ElectionTimeout, Retention: retention}
 	for _, n := range m.Nodes {
-		r.network.name(uint32(n.ID), n.Name)
+		r.network.Name(uint32(n.ID), n.Name)
 		facts.Nodes = append(facts.Nodes, n.Name)
 	}
 	if len(facts.Nodes) < 5 || m.Replicas < 5 {
@@ -130,7 +130,7 @@ func (r *run) historyPath() string { return filepath.Join(r.Cluster.Dir, "histor
 
 func (r *run) stop() {
 	r.cluster.Close()
-	r.network.close()
+	r.network.Close()
 }
 
 // drive runs load and faults, and then heals, settles and reads everything back.

@@ -92,11 +92,11 @@ func (s *strike) pause() error {
 	return nil
 }
 
-func (s *strike) sever(cut []link) error {
+func (s *strike) sever(cut []Link) error {
 	s.logf("%s %v", s.name, cut)
 	for _, l := range cut {
-		defer s.begin(history.Cut, l.from, l.to)()
-		defer s.network.cut(l)()
+		defer s.begin(history.Cut, l.From, l.To)()
+		defer s.network.Cut(l)()
 	}
 	s.hold()
 	return nil
@@ -104,7 +104,7 @@ func (s *strike) sever(cut []link) error {
 
 // scatter cuts a quarter of all links, each way by itself.
 func (s *strike) scatter() error {
-	var cut []link
+	var cut []Link
 	for _, l := range links(s.nodes, s.nodes) {
 		if s.IntN(4) == 0 {
 			cut = append(cut, l)
@@ -118,9 +118,9 @@ func (s *strike) hide() error {
 	name := s.nodes[0].Name
 	s.logf("%s %s", s.name, name)
 	defer s.begin(history.Hidden, name, "")()
-	defer s.network.cut(link{name, clients})()
+	defer s.network.Cut(Link{name, clients})()
 	if s.IntN(2) == 0 {
-		defer s.network.cut(link{clients, name})()
+		defer s.network.Cut(Link{clients, name})()
 	}
 	s.hold()
 	return nil
@@ -130,27 +130,27 @@ func (s *strike) hide() error {
 func (s *strike) delay() error {
 	s.logf("%s %v", s.name, names(s.nodes[:2]))
 	for _, l := range both(s.nodes[:2], s.nodes[2:]) {
-		defer s.begin(history.Delayed, l.from, l.to)()
-		defer s.network.delay(l, between(s.Rand, time.Millisecond, s.cluster.Config().ElectionTimeout/8))()
+		defer s.begin(history.Delayed, l.From, l.To)()
+		defer s.network.Delay(l, between(s.Rand, time.Millisecond, s.cluster.Config().ElectionTimeout/8))()
 	}
 	s.hold()
 	return nil
 }
 
-func links(from, to []*local.Node) (all []link) {
+func links(from, to []*local.Node) (all []Link) {
 	for _, a := range from {
 		for _, b := range to {
 			if a != b {
-				all = append(all, link{a.Name, b.Name})
+				all = append(all, Link{a.Name, b.Name})
 			}
 		}
 	}
 	return all
 }
 
-func both(a, b []*local.Node) []link { return append(links(a, b), links(b, a)...) }
+func both(a, b []*local.Node) []Link { return append(links(a, b), links(b, a)...) }
 
-func (l link) String() string { return l.from + ">" + l.to }
+func (l Link) String() string { return l.From + ">" + l.To }
 
 func names(nodes []*local.Node) (all []string) {
 	for _, n := range nodes {

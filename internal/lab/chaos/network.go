@@ -14,43 +14,47 @@ import (
 // clients is the name, in a link, of everyone who dials a RESP port.
 const clients = "clients"
 
-// A link is one direction between two parties.
-type link struct{ from, to string }
+// A Link is one direction between two parties.
+type Link struct{ From, To string }
 
-// A network is the proxies through which all traffic passes.
+// A Network is the proxies through which all traffic passes.
 //
 // A cut link is silent. It holds back bytes, new connections and the news that
 // a connection has closed, and delivers them late when it heals, as TCP would.
-type network struct {
+type Network struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	proxies sync.WaitGroup
 
 	mu     sync.RWMutex
 	names  map[uint32]string // by node ID
-	cuts   map[link]int      // faults may overlap
-	delays map[link]time.Duration
+	cuts   map[Link]int      // faults may overlap
+	delays map[Link]time.Duration
 	healed chan struct{} // closed, and replaced, whenever a cut ends
 }
 
-func newNetwork() *network {
-	n := &network{names: map[uint32]string{}, cuts: map[link]int{}, delays: map[link]time.Duration{}, healed: make(chan struct{})}
+// NewNetwork returns a network with no proxies yet.
+func NewNetwork() *Network {
+	n := &Network{names: map[uint32]string{}, cuts: map[Link]int{}, delays: map[Link]time.Duration{}, healed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n
 }
 
-func (n *network) close() {
+// Close ends every proxy and connection.
+func (n *Network) Close() {
 	n.cancel()
 	n.proxies.Wait()
 }
 
-func (n *network) name(id uint32, name string) {
+// Name tells the network which node has an ID.
+func (n *Network) Name(id uint32, name string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.names[id] = name
 }
 
-func (n *network) cut(l link) (heal func()) {
+// Cut silences l until heal is called.
+func (n *Network) Cut(l Link) (heal func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cuts[l]++
@@ -63,7 +67,8 @@ func (n *network) cut(l link) (heal func()) {
 	}
 }
 
-func (n *network) delay(l link, d time.Duration) (heal func()) {
+// Delay makes l slower by d until heal is called.
+func (n *Network) Delay(l Link, d time.Duration) (heal func()) {
 	add := func(d time.Duration) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -74,7 +79,7 @@ func (n *network) delay(l link, d time.Duration) (heal func()) {
 }
 
 // open waits until l is not cut. It returns false if the network closes first.
-func (n *network) open(l link) bool {
+func (n *Network) open(l Link) bool {
 	for {
 		n.mu.RLock()
 		cut, healed := n.cuts[l] > 0, n.healed
@@ -91,23 +96,34 @@ func (n *network) open(l link) bool {
 }
 
 // front puts proxies before a node's ports, and returns their addresses.
-func (n *network) front(node *local.Node) (addr, peer string, err error) {
-	addr, err = n.listen(func(c net.Conn) { n.connect(c, link{clients, node.Name}, node.Addr, nil) })
+func (n *Network) front(node *local.Node) (addr, peer string, err error) {
+	addr, err = n.listen(func(c net.Conn) { n.connect(c, Link{clients, node.Name}, node.Addr, nil) })
 	if err != nil {
 		return "", "", err
 	}
-	peer, err = n.listen(func(c net.Conn) {
-		if p, err := transport.ReadPreamble(c); err == nil {
-			n.mu.RLock()
-			from := n.names[uint32(p.From)]
-			n.mu.RUnlock()
-			n.connect(c, link{from, node.Name}, node.Peer, p.Bytes())
-		}
-	})
+	peer, err = n.Relay(node.Name, node.Peer, n.Peer)
 	return addr, peer, err
 }
 
-func (n *network) listen(serve func(net.Conn)) (addr string, err error) {
+// Relay puts a proxy before target, a port of the party called to, and returns
+// its address. identify reads as much of a connection as tells who is calling.
+func (n *Network) Relay(to, target string, identify func(net.Conn) (from string, read []byte, err error)) (addr string, err error) {
+	return n.listen(func(c net.Conn) {
+		if from, read, err := identify(c); err == nil {
+			n.connect(c, Link{from, to}, target, read)
+		}
+	})
+}
+
+// Peer identifies the caller at a node's peer port, for [Network.Relay].
+func (n *Network) Peer(c net.Conn) (from string, read []byte, err error) {
+	p, err := transport.ReadPreamble(c)
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.names[uint32(p.From)], p.Bytes(), err
+}
+
+func (n *Network) listen(serve func(net.Conn)) (addr string, err error) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
@@ -126,8 +142,8 @@ func (n *network) listen(serve func(net.Conn)) (addr string, err error) {
 }
 
 // connect joins a caller to the target, to which it first sends head.
-func (n *network) connect(caller net.Conn, there link, target string, head []byte) {
-	back := link{there.to, there.from}
+func (n *Network) connect(caller net.Conn, there Link, target string, head []byte) {
+	back := Link{there.To, there.From}
 	if !n.open(there) {
 		return
 	}
@@ -146,7 +162,7 @@ func (n *network) connect(caller net.Conn, there link, target string, head []byt
 
 // pipe carries one direction of a connection until it ends, and closes dst.
 // When 256 reads are held back, the sender feels it as a full socket.
-func (n *network) pipe(dst, src net.Conn, l link) {
+func (n *Network) pipe(dst, src net.Conn, l Link) {
 	type chunk struct {
 		data []byte
 		due  time.Time

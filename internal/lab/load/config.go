@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 )
@@ -53,11 +54,21 @@ type Config struct {
 
 	// History, if set, gets every write, and the reads of one in Sample blocks of
 	// seats. Such blocks are in the hottest section too.
-	History *history.Writer
+	History *history.Writer `json:"-"`
 	Sample  int
 
-	Progress    func(Progress)                         // if set, is called every second
-	ServerUsage func() (cpuSeconds float64, rss int64) // if set, tells what the target has cost so far
+	Progress    func(Progress)                         `json:"-"` // if set, is called every second
+	ServerUsage func() (cpuSeconds float64, rss int64) `json:"-"` // if set, tells what the target has cost so far
+	Observe     func(Write)                            `json:"-"` // if set, is told of each write of the run, one at a time; it must be quick
+}
+
+// A Write is how one write ended, for those who need more than the timeline.
+type Write struct {
+	Group     cluster.GroupID
+	Committed bool
+	Term      uint64 // of its position, if the store tells it
+	Due       time.Time
+	Took      time.Duration // until its last answer of any kind, or Never
 }
 
 // A Surge multiplies the rate by Factor for a while. At counts from the end of the warm-up.

@@ -58,6 +58,7 @@ func (m *meter) finished(calls []*Call) {
 		} else {
 			t.countWrite(c, took)
 			m.settled(t, c.order, took)
+			m.observe(c.order, c.due, c.finished-c.due, c.answer)
 		}
 	}
 }
@@ -92,6 +93,12 @@ func (m *meter) settled(t *Tally, o order, took time.Duration) {
 	}
 }
 
+func (m *meter) observe(o order, due moment, took time.Duration, a Answer) {
+	if s := m.sale; s.cfg.Observe != nil {
+		s.cfg.Observe(Write{s.venue.section(o.seats.block).group, a.Kind == history.Committed, a.Position.Term, s.clock.time(due), took})
+	}
+}
+
 func (m *meter) unanswered(o order, due moment, dropped bool) {
 	t := m.at(due)
 	if dropped {
@@ -104,5 +111,6 @@ func (m *meter) unanswered(o order, due moment, dropped bool) {
 	} else {
 		t.Verdict.Record(Never)
 		m.settled(t, o, Never)
+		m.observe(o, due, Never, Answer{})
 	}
 }
