@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -84,7 +83,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.DurationVar(&b.Surge.At, "surge-at", 2*time.Second, "when the surge begins, after the warm-up")
 	f.DurationVar(&b.Surge.For, "surge-for", 5*time.Second, "how long the surge lasts")
 
-	f.IntVar(&b.connections, "connections", 0, "connections in all (default: to suit the rate, or 1,000 if --plain)")
+	f.IntVar(&b.connections, "connections", 0, "connections in all, rounded up to as many for each leader (default: to suit the rate, or 1,000 if --plain)")
 	f.BoolVar(&b.plain, "plain", false, "use ordinary connections to any node, with one request in flight on each, not the Go client")
 	f.IntVar(&b.resends, "resends", 0, "how often to send a request again after --timeout; a short one makes impatient clients (default 100 if --plain)")
 	f.BoolVar(&b.spreadReads, "spread-reads", false, "read from followers too")
@@ -155,11 +154,11 @@ func (b *bench) watchLocal(keepAddrs bool) error {
 }
 
 func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
-	target, closeTarget, err := b.connect(ctx)
+	target, err := b.connect(ctx)
 	if err != nil {
 		return err
 	}
-	defer closeTarget()
+	defer target.Close()
 	if b.record != "" {
 		if b.History, err = history.Create(b.record, history.Facts{ClockError: b.clockError}); err != nil {
 			return err
@@ -188,46 +187,6 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 	unaudited := sale.Audit(context.WithoutCancel(ctx))
 	fmt.Fprintln(progress)
 	return errors.Join(unaudited, reportSale(out, sale.Finish(), b.json))
-}
-
-func (b *bench) connect(ctx context.Context) (_ load.Target, closeTarget func(), err error) {
-	o, err := b.options()
-	if err != nil {
-		return nil, nil, err
-	}
-	scout, err := b.dial(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	addrs, groups := scout.Addrs(), scout.Groups()
-	scout.Close()
-
-	if b.plain {
-		crowd, err := load.NewCrowd(ctx, load.CrowdConfig{
-			Addrs: addrs, Groups: groups, Connections: b.connections, InFlight: b.InFlight, Resends: b.resends, Options: o,
-		})
-		if err != nil {
-			return nil, nil, err
-		}
-		return crowd, crowd.Close, nil
-	}
-
-	const ratePerConnection = 150_000 // one goroutine reads each
-	leaders := min(len(addrs), groups)
-	if b.Name == load.HotGroup {
-		leaders = 1
-	}
-	o.Connections = (cmp.Or(b.connections, 1+int(b.Rate/ratePerConnection)) + leaders - 1) / leaders
-	o.MaxPending, o.SpreadReads = max(b.InFlight, 1<<16), b.spreadReads
-	c, err := client.Dial(ctx, b.addrs, o)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := c.Connect(ctx); err != nil {
-		c.Close()
-		return nil, nil, err
-	}
-	return &load.Gateway{Client: c, Resends: b.resends}, c.Close, nil
 }
 
 // reportSale prints a result, and returns why it cannot be relied on.

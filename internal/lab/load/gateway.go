@@ -21,6 +21,23 @@ type Gateway struct {
 // Groups implements [Target].
 func (g *Gateway) Groups() int { return g.Client.Groups() }
 
+// Gateways is a Target that gives each worker of a sale a Gateway of its own, as
+// far as they go. Then workers do not meet at a client's locks.
+type Gateways []*Gateway
+
+// Groups implements [Target].
+func (gs Gateways) Groups() int { return gs[0].Groups() }
+
+// Send implements [Target].
+func (gs Gateways) Send(cmd *Command, call *Call) { gs[call.worker.index%len(gs)].Send(cmd, call) }
+
+// Close closes the clients.
+func (gs Gateways) Close() {
+	for _, g := range gs {
+		g.Client.Close()
+	}
+}
+
 // An errand is a Gateway's side of a Call. It is kept with the Call, so that
 // sending allocates nothing.
 type errand struct {

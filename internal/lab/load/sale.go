@@ -36,7 +36,7 @@ type Sale struct {
 }
 
 // workerRate is what one worker is given, well below what it can do.
-const workerRate = 300_000
+const workerRate = 150_000
 
 // New sets up a sale.
 func New(target Target, cfg Config) (*Sale, error) {
@@ -51,7 +51,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 			s.ledger.enter(seat, fact(presale))
 		}
 	}
-	for i := range cfg.workers() {
+	for i := range cfg.WorkerCount() {
 		s.workers = append(s.workers, &worker{
 			sale: s, index: i,
 			buyers:  buyers{sale: s, worker: i, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
@@ -63,7 +63,8 @@ func New(target Target, cfg Config) (*Sale, error) {
 	return s, nil
 }
 
-func (c *Config) workers() int {
+// WorkerCount returns the number of workers that a sale will have.
+func (c *Config) WorkerCount() int {
 	n := c.Workers
 	if n == 0 && c.Rate == 0 {
 		n = min(1+c.InFlight/1000, max(1, runtime.GOMAXPROCS(0)/4))

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const tolerableSendDelay = 5 // ms, on average
+
 // String renders the result for people.
 func (r *Result) String() string {
 	var b strings.Builder
@@ -21,8 +23,9 @@ func (r *Result) String() string {
 	line("writes", "%.0f%% won; %.0f bytes of values each; %s were not applied at first, %s unknown",
 		100*r.WonShare, ratio(t.ValuesSent, t.Committed)*float64(w.ValueSize), Commas(t.NotApplied), Commas(t.Unknown))
 	line("reads", "%.1f seats each; %.0f%% of those had a value", ratio(t.SeatsRead, t.Served), 100*r.FoundShare)
+	sendDelay := ratio(t.SendDelaySum, t.Served+t.Committed+t.Unknown+t.Failed) / 1000
 	line("generator", "%.1f cores; sent %.2f ms after the due time on average",
-		ratio(r.Cost.GeneratorCPU, r.Duration.Seconds()), ratio(t.SendDelaySum, t.Served+t.Committed+t.Unknown+t.Failed)/1000)
+		ratio(r.Cost.GeneratorCPU, r.Duration.Seconds()), sendDelay)
 	if r.Cost.ServerCPU > 0 {
 		line("servers", "%.1f cores, %s ops a core-second, %s MB", ratio(r.Cost.ServerCPU, r.Duration.Seconds()), Commas(r.OpsPerCoreSecond), Commas(r.Cost.ServerRSS/1e6))
 	}
@@ -35,14 +38,18 @@ func (r *Result) String() string {
 	}
 
 	b.WriteString("\n")
+	if sendDelay > tolerableSendDelay {
+		line("BEHIND", "the generator itself did not keep up, and its delay is in the latencies; give it more cores or workers")
+	}
 	if t.Dropped > 0 {
-		line("OVERLOADED", "%s operations were never sent, since too many others were unanswered", Commas(t.Dropped))
+		line("OVERLOADED", "%s operations were never sent, since too many others were unanswered or time ran out", Commas(t.Dropped))
 	}
 	if t.Failed+t.Unanswered+t.Unknown > 0 {
 		line("UNSETTLED", "%s unanswered, %s unknown, %s failed (%s)", Commas(t.Unanswered), Commas(t.Unknown), Commas(t.Failed), r.Failure)
 	}
 	if r.Sample > 0 {
-		line("history", "every write, and the reads of one in %d blocks of %d seats, from the hottest on", r.Sample, blockSeats)
+		line("history", "every write, and %s", either(r.Sample == 1, "every read",
+			fmt.Sprintf("the reads of one in %d blocks of %d seats, from the hottest on", r.Sample, blockSeats)))
 	}
 	line("audit", "%s seats read back, %s of them sold%s", Commas(r.Audit.Seats), Commas(r.Audit.Sold), either(r.Audit.Complete, "", "; INCOMPLETE"))
 	line("wrong answers", "%s%s", Commas(r.Violations.Count), either(r.Violations.Count > 0, ", so this run is void", ""))
@@ -55,9 +62,15 @@ func (r *Result) String() string {
 // String renders the progress on one line.
 func (p Progress) String() string {
 	t := p.Second
+	p99 := func(l *Latencies) string {
+		if t.Read.Count()+t.Settle.Count() == 0 {
+			return "> 1 s"
+		}
+		return Millis(l.Quantile(0.99))
+	}
 	return fmt.Sprintf("%7s  %9s ops/s  read p99 %8s  settle p99 %8s  won %2.0f%%  not applied %d  failed %d  dropped %d  wrong %d",
 		either(p.Elapsed > 0, p.Elapsed.Round(time.Second).String(), "warm-up"), Commas(t.ReadsDone+t.WritesDone),
-		Millis(t.Read.Quantile(0.99)), Millis(t.Settle.Quantile(0.99)), 100*ratio(t.Won, t.Committed),
+		p99(&t.Read), p99(&t.Settle), 100*ratio(t.Won, t.Committed),
 		p.Total.NotApplied, p.Total.Unknown+p.Total.Failed, p.Total.Dropped, p.Violations)
 }
 

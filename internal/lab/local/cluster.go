@@ -75,7 +75,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	}
 	c := &Cluster{cfg: cfg, reaper: r}
 	if err := c.start(ctx); err != nil {
-		c.Close()
+		c.release() // any manifest is another process's
 		return nil, err
 	}
 	return c, nil
@@ -252,6 +252,11 @@ func (c *Cluster) Run(ctx context.Context, subcommand string, args ...string) ([
 // Close kills every node, which loses no acknowledged write, and leaves the
 // folder from which [Start] can resume.
 func (c *Cluster) Close() {
+	os.Remove(c.path(manifestFile)) // its process IDs are about to be free for reuse
+	c.release()
+}
+
+func (c *Cluster) release() {
 	Kill(c.Nodes()...)
 	c.reaper.close()
 	c.mu.Lock()

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+)
+
+type benchTarget interface {
+	load.Target
+	Close()
+}
+
+// connect opens all connections before the sale, which would otherwise measure that.
+func (b *bench) connect(ctx context.Context) (benchTarget, error) {
+	o, err := b.options()
+	if err != nil {
+		return nil, err
+	}
+	scout, err := client.Dial(ctx, b.addrs, o)
+	if err != nil {
+		return nil, err
+	}
+	addrs, groups := scout.Addrs(), scout.Groups()
+	scout.Close()
+	if b.plain {
+		return load.NewCrowd(ctx, load.CrowdConfig{
+			Addrs: addrs, Groups: groups, Connections: b.connections, InFlight: b.InFlight, Resends: b.resends, Options: o,
+		})
+	}
+
+	// A client has o.Connections to each node that leads a group.
+	clients, leaders := b.WorkerCount(), min(len(addrs), groups)
+	if b.connections > 0 {
+		clients = min(clients, max(1, b.connections/leaders))
+		o.Connections = 1 + (b.connections-1)/(clients*leaders)
+	}
+	o.MaxPending, o.SpreadReads = max(b.InFlight, 1<<16), b.spreadReads
+	var gateways load.Gateways
+	for range clients {
+		c, err := client.Dial(ctx, b.addrs, o)
+		if err == nil {
+			gateways = append(gateways, &load.Gateway{Client: c, Resends: b.resends})
+			err = c.Connect(ctx)
+		}
+		if err != nil {
+			gateways.Close()
+			return nil, err
+		}
+	}
+	return gateways, nil
+}
