@@ -137,6 +137,7 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 	g.route.term, g.route.leader = term, leader
 	g.route.include(leader)
 	g.route.hear(now, leader, true)
+	g.budget.excuse(g.pending.len)
 
 	// Whoever holds our requests may be paused, or cut off with the old leader.
 	// The new one can answer for all of them.

@@ -24,7 +24,16 @@ const (
 	fullBudget        = 1000 * retryCost
 )
 
-func (b *budget) earn() { *b = min(*b+1, fullBudget) }
+func (b *budget) earn() {
+	if *b < fullBudget {
+		*b++
+	}
+}
+
+// excuse allows a retry for each of n requests that a failover held back. They
+// reach the new leader all at once, and may fill its queue for a moment without
+// the group being overloaded at all.
+func (b *budget) excuse(n int) { *b = max(*b, budget(n)*retryCost) }
 
 func (b *budget) spend() bool {
 	if *b < retryCost {

@@ -227,6 +227,26 @@ func TestRetryBudget(t *testing.T) {
 	s.expect("n2 REQ c FAILFAST TERM 4")
 }
 
+func TestBacklogMayOverflowTheNewLeader(t *testing.T) {
+	s := newStory(t)
+	var backlog []Ticket
+	for range 3000 {
+		s.submit('a', settled)
+		backlog = append(backlog, s.ticket("n1 REQ a"))
+	}
+	s.Leader(s.now, 2, 4, 2)
+	var retries []Ticket
+	for _, t := range backlog {
+		s.Answer(s.now, t, termClosed, 0)
+		retries = append(retries, s.ticket("n2 REQ a"))
+	}
+	s.lines = nil
+	for _, t := range retries {
+		s.Answer(s.now, t, overloaded, 0)
+	}
+	s.expect()
+}
+
 func TestFullQueue(t *testing.T) {
 	s := newStory(t)
 	s.cfg.MaxPending = 1
