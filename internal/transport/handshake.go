@@ -35,11 +35,14 @@ func (c *conn) Close() error { return c.tcp.Close() }
 
 // dial does the dialler's part of the handshake, all but [conn.confirm].
 func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, lane Lane) (*conn, error) {
+	self := t.self.Load()
+	if lane != Calls && self.node == 0 {
+		return nil, errNotJoined
+	}
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	self := t.self.Load()
 	c := &conn{tcp, tcp.(*net.TCPConn), Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster}}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.cfg.TLS)

@@ -123,6 +123,7 @@ func (l *link) listen(out *outbound) {
 
 func (l *link) drop(out *outbound) {
 	out.Close()
+	l.t.outbound.Delete(out)
 	if l.out == out {
 		l.out, l.queue = nil, nil
 	}

@@ -11,7 +11,7 @@ import (
 // first connection that works. It keeps the old one meanwhile: closing it would
 // tell a peer that is merely slow that this node has died.
 const (
-	silenceLimit = 4                      // ticks
+	silenceLimit = 3                      // ticks
 	dialInterval = 200 * time.Millisecond // between overlapping dials that get no answer
 	dialTimeout  = 2 * time.Second
 	retryDelay   = 20 * time.Millisecond // after a dial has failed
@@ -97,6 +97,7 @@ func (l *link) dialOnce(ctx context.Context) (ok bool) {
 
 func (l *link) adopt(c *conn) {
 	if old := l.out; old != nil {
+		l.t.outbound.Delete(old)
 		l.queue = nil
 		time.AfterFunc(linger, func() { old.Close() })
 	}
@@ -105,6 +106,7 @@ func (l *link) adopt(c *conn) {
 		out.raw, _ = c.tcp.SyscallConn()
 	}
 	l.out = out
+	l.t.outbound.Store(out, l)
 	l.silence.Store(min(1, int32(len(l.queue))))
 	l.t.wg.Go(func() { l.listen(out) })
 	l.startFlushing()

@@ -45,7 +45,7 @@ const (
 )
 
 // tick paces beats, and the check for connections that have gone silent.
-const tick = 100 * time.Millisecond
+const tick = 200 * time.Millisecond
 
 // Config configures a Transport.
 type Config struct {
@@ -79,6 +79,7 @@ type Transport struct {
 	self     atomic.Pointer[identity]
 	peers    atomic.Pointer[map[cluster.NodeID]*peer] // replaced under mu, never modified
 	lobby    lobby
+	outbound sync.Map // each link's connection, to the link; most peers have none
 	warnings rate.Sometimes
 
 	mu      sync.Mutex
@@ -200,10 +201,8 @@ func (t *Transport) watch() {
 			in.beat()
 		}
 		t.mu.Unlock()
-		for _, p := range *t.peers.Load() {
-			for lane := range Calls {
-				p.links[lane].checkPulse()
-			}
+		for _, l := range t.outbound.Range {
+			l.(*link).checkPulse()
 		}
 	}
 }
