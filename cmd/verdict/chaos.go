@@ -44,7 +44,9 @@ The faults are %v.`, chaos.Faults()),
 				return err
 			}
 			if expect == nil && cfg.Faults == nil {
-				cfg.Check.Expect = check.All(check.Membership)
+				if cfg.Check.Expect = check.All(); cfg.Cluster.Nodes == 5 {
+					cfg.Check.Expect = check.All(check.Membership)
+				}
 			}
 			if !cmd.Flags().Changed("seed") {
 				cfg.Seed = rand.Uint64N(1e9)
@@ -68,7 +70,7 @@ The faults are %v.`, chaos.Faults()),
 	}
 	f := cmd.Flags()
 	f.StringVar(&cfg.Cluster.Dir, "dir", "", "empty folder for the cluster and the history (default: a temporary one)")
-	f.IntVar(&cfg.Cluster.Nodes, "nodes", 5, "nodes")
+	f.IntVar(&cfg.Cluster.Nodes, "nodes", 6, "nodes; with only five, no replica is moved")
 	f.IntVar(&cfg.Cluster.Groups, "groups", 64, "consensus groups")
 	f.DurationVar(&cfg.Cluster.ElectionTimeout, "election-timeout", local.DefaultElectionTimeout, "silence after which a leader is replaced")
 	f.Uint64Var(&cfg.Seed, "seed", 0, "picks the faults and the commands (default: at random)")

@@ -25,6 +25,8 @@ import (
 )
 
 const (
+	replicas = 5
+
 	// patience is how long the cluster may take to recover once nothing is wrong.
 	patience = time.Minute
 
@@ -38,7 +40,7 @@ type Config struct {
 	Seed     uint64
 	Duration time.Duration // of the faults; the last ones are let finish
 	Rate     int           // operations a second that the clients offer
-	Faults   []string      // among [Faults]; by default, all
+	Faults   []string      // among [Faults]; by default, all that the cluster has nodes for
 	MaxDisk  int64         // bytes in Dir beyond which the run stops and fails
 	Check    check.Options
 	Progress io.Writer
@@ -60,11 +62,14 @@ type Result struct {
 // result whenever the cluster could be started.
 func Run(ctx context.Context, cfg Config) (*Result, error) {
 	cfg.Progress = cmp.Or(cfg.Progress, io.Discard)
-	cfg.Cluster.Retention = retention
+	cfg.Cluster.Replicas, cfg.Cluster.Retention = replicas, retention
+	if cfg.Cluster.Nodes < replicas {
+		return nil, errors.New("the faults are those that five replicas promise to survive; ask for five nodes or more")
+	}
 	if entries, _ := os.ReadDir(cfg.Cluster.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty; a run needs a cluster of its own", cfg.Cluster.Dir)
 	}
-	deck, err := deckOf(cfg.Faults)
+	deck, err := deckOf(cfg.Faults, cfg.Cluster.Nodes > replicas)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +101,7 @@ type run struct {
 	network *Network
 	history *history.Writer
 	began   time.Time
+	members []history.Members // as last recorded
 }
 
 func start(ctx context.Context, cfg Config) (_ *run, err error) {
@@ -119,9 +125,6 @@ func start(ctx context.Context, cfg Config) (_ *run, err error) {
 		r.network.Name(uint32(n.ID), n.Name)
 		facts.Nodes = append(facts.Nodes, n.Name)
 	}
-	if len(facts.Nodes) < 5 || m.Replicas < 5 {
-		return nil, errors.New("the faults are those that five replicas promise to survive; ask for five nodes or more")
-	}
 	r.history, err = history.Create(r.historyPath(), facts)
 	return r, err
 }
@@ -135,7 +138,7 @@ func (r *run) stop() {
 
 // drive runs load and faults, and then heals, settles and reads everything back.
 func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
-	if err := r.noteMembers(ctx); err != nil {
+	if err := r.noteMembers(ctx, nil); err != nil {
 		return err
 	}
 	l, err := startLoad(ctx, r)
@@ -148,7 +151,13 @@ func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
 	result.Seconds, result.Answered = time.Since(r.began).Seconds(), l.answered()
 	if err == nil {
 		r.logf("settling open requests, and reading every key back")
-		err = cmp.Or(l.settle(ctx), l.readBack(ctx), r.noteMembers(ctx), r.allRunning())
+		err = inTurn(
+			func() error { return l.settle(ctx) },
+			func() error { return r.movesDone(ctx) },
+			func() error { return r.noteMembers(ctx, names(r.cluster.Nodes())) },
+			func() error { return l.readBack(ctx) },
+			r.allRunning,
+		)
 	}
 	result.Answers = l.tally()
 	return err
@@ -156,25 +165,6 @@ func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
 
 func (r *run) logf(format string, args ...any) {
 	fmt.Fprintf(r.Progress, "%s %6.1fs  %s\n", history.Clock(history.Now())[:12], time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
-}
-
-func (r *run) noteMembers(ctx context.Context) error {
-	m, err := r.cluster.Status(ctx)
-	if err != nil {
-		return err
-	}
-	for g, group := range m.Groups {
-		members := history.Members{Group: uint32(g), At: history.Now()}
-		for _, member := range group.Members.List {
-			if n, _ := m.Node(member.Node); member.Learner {
-				members.Learners = append(members.Learners, n.Name)
-			} else {
-				members.Voters = append(members.Voters, n.Name)
-			}
-		}
-		r.history.Note(func(f *history.Facts) { f.Members = append(f.Members, members) })
-	}
-	return nil
 }
 
 // String renders the result for people.

@@ -33,6 +33,9 @@ var faults = []fault{
 	{name: "scatter", do: (*strike).scatter},
 	{name: "hide", do: (*strike).hide},
 	{name: "delay", do: (*strike).delay},
+
+	{name: "move", spare: true, do: (*strike).move},
+	{name: "change", spare: true, byHand: true, do: (*strike).change},
 }
 
 func (s *strike) kill() error { return s.killAnd(func() error { return nil }) }

@@ -18,6 +18,8 @@ type fault struct {
 	name    string
 	victims int // nodes whose processes it needs for itself; everyone for all
 	badDisk bool
+	spare   bool // it needs a node beyond a group's replicas
+	byHand  bool // it needs the placement controller to keep still
 	do      func(*strike) error
 }
 
@@ -31,14 +33,17 @@ func Faults() (names []string) {
 	return names
 }
 
-func deckOf(names []string) (deck []fault, err error) {
+func deckOf(names []string, spare bool) (deck []fault, err error) {
 	if len(names) == 0 {
-		return slices.Clone(faults), nil
+		return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.spare && !spare }), nil
 	}
 	for _, name := range names {
 		i := slices.Index(Faults(), name)
 		if i < 0 {
 			return nil, fmt.Errorf("no fault is called %q; there are %v", name, Faults())
+		}
+		if faults[i].spare && !spare {
+			return nil, fmt.Errorf("the fault %q needs more than %d nodes", name, replicas)
 		}
 		deck = append(deck, faults[i])
 	}
@@ -71,7 +76,13 @@ func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[st
 		for _, s := range strikes {
 			struck[s.name]++
 		}
-		err = errors.Join(r.episode(ctx, strikes), r.withinDisk(), ctx.Err())
+		episode := func() error { return r.episode(ctx, strikes) }
+		if slices.ContainsFunc(strikes, func(s *strike) bool { return s.byHand }) {
+			err = r.withoutController(ctx, episode)
+		} else if err = episode(); err == nil {
+			err = r.noteMembers(ctx, names(r.cluster.Nodes()))
+		}
+		err = errors.Join(err, r.withinDisk(), ctx.Err())
 		r.logf("healed; %.0f operations a second so far", float64(l.answered())/time.Since(r.began).Seconds())
 	}
 	return struck, err
@@ -83,7 +94,11 @@ func (r *run) deal(ctx context.Context, rng *rand.Rand, hand []fault) (strikes [
 	nodes := slices.Clone(r.cluster.Nodes())
 	rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	taken, badDisk := 0, false
-	for _, f := range hand[:min(len(hand), []int{1, 1, 2, 2, 3}[rng.IntN(5)])] {
+	n := []int{1, 1, 2, 2, 3}[rng.IntN(5)]
+	if hand[0].spare {
+		n = 3 // a change of members is interesting only in company
+	}
+	for _, f := range hand[:min(len(hand), n)] {
 		if f.victims == everyone {
 			f.victims = len(nodes)
 		}

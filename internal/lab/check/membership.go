@@ -26,12 +26,15 @@ type change struct {
 // membership checks that the committed changes, in the order of their
 // positions, lead from each recorded membership of a group to the next.
 func (j *judge) membership() {
-	changes := j.changes()
+	changes := map[uint32][]change{}
+	for _, c := range j.changes() {
+		changes[c.Group] = append(changes[c.Group], c)
+	}
 	last := map[uint32]history.Members{}
 	for _, now := range sortedMembers(j.facts) {
 		if then, ok := last[now.Group]; ok {
-			j.follow(then, now, slices.DeleteFunc(slices.Clone(changes), func(c change) bool {
-				return c.Group != now.Group || c.Call > now.At || c.Call < then.At && !c.open
+			j.follow(then, now, slices.DeleteFunc(slices.Clone(changes[now.Group]), func(c change) bool {
+				return c.Call > now.At || c.Call < then.At && !c.open
 			}))
 		}
 		last[now.Group] = now
