@@ -18,9 +18,12 @@ import (
 // move asks the placement controller to move every replica off one node. The
 // work goes on through later faults, and must be done by the end of the run.
 func (s *strike) move() error {
-	from := s.nodes[0]
-	err := s.admin(s.ctx, s.nodes[1], "move", map[string]any{"all": true, "from": from.Name}, nil)
-	s.logf("%s every replica off %s (error: %v)", s.name, from.Name, err) // another fault may be in the way
+	voters := s.members[0].Voters
+	from := voters[s.IntN(len(voters))]
+	s.logf("%s every replica off %s", s.name, from)
+	if err := s.admin(s.ctx, s.nodes[0], "move", map[string]any{"all": true, "from": from}, nil); err != nil {
+		s.logf("  not begun: %v", err) // another fault may be in the way
+	}
 	s.hold()
 	return nil
 }

@@ -89,7 +89,8 @@ func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[st
 }
 
 // deal takes up to three faults from the top of hand, as far as they can
-// overlap: no node is a victim twice, and at most one disk is bad.
+// overlap: no node is a victim twice, at most one disk is bad, and replicas
+// start to move before anything else happens, or they would not be allowed to.
 func (r *run) deal(ctx context.Context, rng *rand.Rand, hand []fault) (strikes []*strike) {
 	nodes := slices.Clone(r.cluster.Nodes())
 	rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -102,7 +103,7 @@ func (r *run) deal(ctx context.Context, rng *rand.Rand, hand []fault) (strikes [
 		if f.victims == everyone {
 			f.victims = len(nodes)
 		}
-		if taken+f.victims > len(nodes) || badDisk && f.badDisk {
+		if taken+f.victims > len(nodes) || badDisk && f.badDisk || f.spare && strikes != nil {
 			break
 		}
 		own := slices.Concat(nodes[taken:], nodes[:taken])
@@ -118,7 +119,7 @@ func (r *run) episode(ctx context.Context, strikes []*strike) error {
 	var all sync.WaitGroup
 	for i, s := range strikes {
 		all.Go(func() {
-			sleep(ctx, time.Duration(i)*between(s.Rand, 0, 500*time.Millisecond))
+			sleep(ctx, time.Duration(i)*between(s.Rand, 20*time.Millisecond, 500*time.Millisecond))
 			errs[i] = s.do(s)
 		})
 	}
