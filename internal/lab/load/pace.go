@@ -7,8 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The three ways in which a worker paces its commands.
-
 const (
 	// tick is the least that a worker sleeps, so that commands travel in batches.
 	// The delay counts against the target.
@@ -79,29 +77,4 @@ func (w *worker) drain(ctx context.Context, deadline moment) {
 	for w.open > 0 && w.await(ctx, deadline) {
 	}
 	w.giveUp()
-}
-
-const (
-	sweepWindow   = 512 // blocks in flight, over all workers
-	sweepPatience = 30 * time.Second
-)
-
-// sweep sends an order for each of the worker's share of the blocks, except
-// those of no seats. It stops at the first failure, or if the target falls silent.
-func (w *worker) sweep(ctx context.Context, p phase, orderFor func(block int) order) {
-	s, workers := w.sale, len(w.sale.workers)
-	for i := w.index; i < s.venue.blocks() && w.failed == 0; i += workers {
-		// Going across the sections, not along them, keeps all groups busy.
-		sections := len(s.venue.sections)
-		if o := orderFor(i%sections*s.venue.perSection + i/sections); o.seats.mask != 0 {
-			w.send(o, p, 0, s.clock.now())
-		}
-		for w.open > sweepWindow/workers {
-			if !w.await(ctx, s.clock.now()+sweepPatience) {
-				w.giveUp()
-				return
-			}
-		}
-	}
-	w.drain(ctx, s.clock.now()+sweepPatience)
 }

@@ -11,7 +11,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -160,19 +159,6 @@ func (s *Sale) Finish() *Result {
 
 // HottestKey returns a key of the section that gets the most traffic.
 func (s *Sale) HottestKey() string { return string(s.venue.appendKey(nil, 0)) }
-
-func (s *Sale) sweep(ctx context.Context, p phase, doing string, orderFor func(block int) order) error {
-	s.each(func(w *worker) {
-		w.failed = 0
-		w.sweep(ctx, p, orderFor)
-	})
-	for _, w := range s.workers {
-		if w.failed > 0 {
-			return errors.Join(fmt.Errorf("%s failed (%s); see whether every group has a leader", doing, w.failure), ctx.Err())
-		}
-	}
-	return nil
-}
 
 func (s *Sale) each(do func(*worker)) {
 	var wg sync.WaitGroup

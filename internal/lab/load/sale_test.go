@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -113,6 +114,30 @@ func TestSilenceIsInfiniteAndMemoryBounded(t *testing.T) {
 		if r.Err() == nil || !strings.Contains(r.String(), "OVERLOADED") {
 			t.Errorf("the result does not say what happened: %v\n%v", r.Err(), r)
 		}
+	})
+}
+
+// A grudging store refuses every other command that stocks or audits a block.
+type grudging struct {
+	*fake
+	asked atomic.Int64
+}
+
+func (g *grudging) Send(cmd *Command, call *Call) {
+	if len(cmd.Keys) < blockSeats || g.asked.Add(1)%2 == 0 {
+		g.fake.Send(cmd, call)
+	} else if cmd.Kind == Read {
+		call.Finish(Answer{Kind: history.Refused})
+	} else {
+		call.Finish(Answer{Kind: history.NotApplied})
+	}
+}
+
+func TestStockAndAuditOutlastRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := sell(t, &grudging{fake: newFake()}, small(), nil)
+		must(t, r.Err())
+		within(t, "seats sold", r.Audit.Sold, 2000, 2020)
 	})
 }
 

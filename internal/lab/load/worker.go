@@ -23,7 +23,7 @@ type worker struct {
 	batch        []*Call
 
 	failure string // the latest reason why a call did not succeed
-	failed  int    // calls, while stocking or auditing
+	sweep   sweep
 	audit   Audit
 }
 
@@ -108,22 +108,23 @@ func (w *worker) collect() {
 }
 
 func (w *worker) review(c *Call) {
-	if !c.succeeded() {
+	if c.succeeded() {
+		w.sale.judge(c)
+	} else {
 		w.failure = c.answer.Kind.String() + ": " + c.answer.Reason
-		switch {
-		case c.phase == stocking || c.phase == auditing:
-			w.failed++
-		case c.answer.Kind == history.NotApplied:
-			w.buyers.refused(c.order)
-		case c.kind != Read:
-			w.sale.doubts.Add(1)
-		}
-		return
 	}
-	w.sale.judge(c)
 	if c.phase == auditing {
 		w.audit.count(c.seen)
-	} else if c.phase == selling && c.answer.Won {
+	}
+	switch {
+	case c.phase == stocking || c.phase == auditing:
+		w.sweep.note(c)
+	case c.phase == overdue || c.kind == Read:
+	case c.answer.Kind == history.NotApplied:
+		w.buyers.refused(c.order)
+	case c.answer.Kind != history.Committed:
+		w.sale.doubts.Add(1)
+	case c.answer.Won:
 		w.buyers.won(c.order)
 	}
 }
@@ -172,8 +173,6 @@ func (w *worker) giveUp() {
 			if c.kind != Read {
 				w.sale.doubts.Add(1)
 			}
-		default:
-			w.failed++
 		}
 		c.phase, w.failure = overdue, "no answer"
 	}
