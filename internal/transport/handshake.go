@@ -25,8 +25,8 @@ var (
 
 // A conn is a connection that has been through the handshake.
 type conn struct {
-	net.Conn              // tcp, or TLS over it
-	tcp      *net.TCPConn //
+	net.Conn // tcp, or TLS over it
+	tcp      *socket
 	preamble Preamble
 }
 
@@ -43,7 +43,8 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{tcp, tcp.(*net.TCPConn), Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster}}
+	sock := newSocket(tcp.(*net.TCPConn))
+	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster}}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.cfg.TLS)
 	if !stop() {
@@ -107,9 +108,10 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	if err := writeFrames(tcp, nil); err != nil {
 		return nil, err
 	}
-	c := &conn{tcp, tcp, p}
+	sock := newSocket(tcp)
+	c := &conn{sock, sock, p}
 	if p.TLS {
-		c.Conn = tls.Server(tcp, t.cfg.TLS)
+		c.Conn = tls.Server(sock, t.cfg.TLS)
 	}
 	again, err := ReadPreamble(c)
 	if err == nil && again != p {

@@ -101,9 +101,14 @@ func (in *inbound) Read(b []byte) (int, error) {
 
 // beat tells a sender that its bytes are arriving. An idle lane stays silent.
 func (in *inbound) beat() {
-	if in.heard.Swap(false) || in.busy.Load() {
+	if !in.heard.Swap(false) && !in.busy.Load() {
+		return
+	}
+	if in.preamble.TLS {
 		in.SetWriteDeadline(time.Now().Add(greetTimeout))
 		in.Write([]byte{0}) // the reader learns of a failure by itself
+	} else {
+		in.tcp.offer([]byte{0}, nil)
 	}
 }
 

@@ -4,9 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 )
@@ -43,7 +40,6 @@ type link struct {
 
 type outbound struct {
 	*conn
-	raw      syscall.RawConn // nil under TLS
 	flushing bool
 }
 
@@ -57,8 +53,8 @@ func (l *link) send(frame []byte) {
 	l.silence.CompareAndSwap(0, 1)
 	l.header = h
 	sent := 0
-	if l.out != nil && l.out.raw != nil && !l.out.flushing {
-		if sent = l.out.tryWrite(l.header[:], frame); sent == headerSize+len(frame) {
+	if l.out != nil && !l.out.preamble.TLS && !l.out.flushing {
+		if sent = l.out.tcp.offer(l.header[:], frame); sent == headerSize+len(frame) {
 			return
 		}
 	}
@@ -69,16 +65,6 @@ func (l *link) send(frame []byte) {
 	} else {
 		l.startFlushing()
 	}
-}
-
-// tryWrite writes as much as the socket takes without waiting. Any error is
-// left for flush to meet.
-func (o *outbound) tryWrite(header, frame []byte) (n int) {
-	o.raw.Write(func(fd uintptr) bool {
-		n, _ = unix.Writev(int(fd), [][]byte{header, frame})
-		return true
-	})
-	return max(n, 0)
 }
 
 func (l *link) startFlushing() {

@@ -102,9 +102,6 @@ func (l *link) adopt(c *conn) {
 		time.AfterFunc(linger, func() { old.Close() })
 	}
 	out := &outbound{conn: c}
-	if !c.preamble.TLS {
-		out.raw, _ = c.tcp.SyscallConn()
-	}
 	l.out = out
 	l.t.outbound.Store(out, l)
 	l.silence.Store(min(1, int32(len(l.queue))))

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -238,5 +239,33 @@ func TestCallNeedsTheClustersCertificate(t *testing.T) {
 	}
 	if _, err := start(t, 2, Config{}).Call(t.Context(), server.Addr(), "echo", nil); err == nil || !strings.Contains(err.Error(), "requires TLS") {
 		t.Errorf("without TLS: got %v", err)
+	}
+}
+
+// A mirror sends every frame back, as a follower answers a leader.
+type mirror struct {
+	deaf
+	*Transport
+}
+
+func (m mirror) Deliver(from cluster.NodeID, lane Lane, frame []byte) error {
+	m.Send(from, lane, frame)
+	return nil
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	for _, size := range []int{100, 64 << 10} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			near, far := pair(b, Config{})
+			far.Join("c", 2, mirror{Transport: far.Transport})
+			far.SetPeers(map[cluster.NodeID]string{1: near.Addr()})
+			frame := make([]byte, size)
+			b.SetBytes(2 * int64(size))
+			b.ReportAllocs()
+			for b.Loop() {
+				near.Send(2, Data, frame)
+				<-near.events
+			}
+		})
 	}
 }
