@@ -59,14 +59,15 @@ func TestAClientThatDoesNotReadCannotPileUpLargeValues(t *testing.T) {
 		other := r.dial()
 		other.expect("SET a "+value, "OK")
 		c := dial(r)
-		c.send(slices.Concat(times(gets, "GET b"), times(gets, "GET a"), []string{"SET c last"})...)
-		eventually(t, "the server has read all that it will", func() bool { return other.do("GET c") == "last" || r.full() == 1 })
-		for range 100 {
-			other.expect("GET b", "nil")
+		c.send(slices.Concat(times(gets, "GET b"), times(gets, "GET a"))...)
+		eventually(t, "a large value is read", func() bool { return r.get(&r.itemBytes) > len(value) })
+		for i := range 100 { // each wakes the reader, though the writer is stuck
+			c.send("INCR c")
+			eventually(t, "the server has read all that it will", func() bool { return other.do("GET c") == fmt.Sprint(i+1) || r.full() == 1 })
 		}
 		const inSockets = 32 << 20
 		if n := r.get(&r.itemBytes); n > inSockets {
-			t.Errorf("the backend was made to copy %d MiB", n>>20)
+			t.Fatalf("the backend was made to copy %d MiB", n>>20)
 		}
 		for large := 0; large < 2*inSockets/len(value); {
 			if strings.Contains(c.receive(), value) {
