@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -162,11 +164,9 @@ func TestEarlierCommandsAreAnsweredBeforeTheEnd(t *testing.T) {
 func TestHelloAppliesFromWhereItStands(t *testing.T) {
 	c := start(t).dial()
 	c.send("GET a", "HELLO 3 SETNAME gate", "CLIENT GETNAME", "GET a")
-	c.CloseWrite()
-	var raw strings.Builder
-	c.WriteTo(&raw)
-	if !fits(raw.String(), "$-1\r\n%7\r\n…$4\r\ngate\r\n_\r\n") {
-		t.Errorf("got %q", raw.String())
+	c.Conn.(*net.TCPConn).CloseWrite()
+	if raw, _ := io.ReadAll(c); !fits(string(raw), "$-1\r\n%7\r\n…$4\r\ngate\r\n_\r\n") {
+		t.Errorf("got %q", raw)
 	}
 }
 
@@ -291,11 +291,17 @@ func FuzzCommands(f *testing.F) {
 	f.Add("FATE a TERM 1 " + testID(1))
 	f.Add("SCAN 5 MATCH [^a-\\ COUNT 1")
 	f.Fuzz(func(t *testing.T, line string) {
-		c := start(t).dial()
-		c.send(line)
-		c.CloseWrite()
-		if c.receive() == hungUp || c.receive() != hungUp {
-			t.Errorf("%q did not get exactly one reply", line)
+		s := New(Config{})
+		s.Attach(1, newAdversary(t))
+		defer s.Shutdown(t.Context())
+		near, far := net.Pipe() // sockets would use up the machine's ports
+		defer near.Close()
+		s.open(far)
+
+		go near.Write(encode(line, "ECHO next"))
+		c := client{Conn: near, t: t}
+		if first, second := c.receive(), c.receive(); first == hungUp || second != "next" && second != hungUp {
+			t.Errorf("%q did not get exactly one reply: %q, %q", line, first, second)
 		}
 	})
 }

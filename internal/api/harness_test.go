@@ -55,7 +55,7 @@ func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 
 // A client shows each reply as a line of text: [a b] for an aggregate, nil, -ERR….
 type client struct {
-	*net.TCPConn
+	net.Conn
 	t  testing.TB
 	in []byte
 }
@@ -65,7 +65,7 @@ func (r *rig) dial() *client {
 	must(r.t, err)
 	r.t.Cleanup(func() { sock.Close() })
 	sock.SetDeadline(time.Now().Add(patience))
-	return &client{TCPConn: sock.(*net.TCPConn), t: r.t}
+	return &client{Conn: sock, t: r.t}
 }
 
 func (r *rig) dialTagged() *client {

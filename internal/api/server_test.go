@@ -59,7 +59,7 @@ func TestAClientThatVanishesLeavesNothingBehind(t *testing.T) {
 	c := r.dial()
 	c.send("SET a 1", "GET a", "SET a 2")
 	r.waitSubmitted(1)
-	c.SetLinger(0)
+	c.Conn.(*net.TCPConn).SetLinger(0)
 	c.Close()
 	r.stall("a", false)
 	eventually(t, "the connection is forgotten", func() bool { return r.budget.conns.Load() == 0 })
