@@ -12,8 +12,8 @@ import (
 )
 
 const recoverRisks = `Recovery starts each group again from one replica, and this is what it risks:
-  - Acknowledged writes that this replica lacks are lost for good, so a seat
-    that was held or sold may be free again.
+  - Acknowledged writes that this replica lacks, or does not know to be committed,
+    are lost for good, so a seat that was held or sold may be free again.
   - Request IDs from before, and for about a minute after, get EXPIRED unless
     their outcomes survived: what became of them can no longer be known.
   - If the missing nodes are only cut off and still serving, there will be two
@@ -61,9 +61,9 @@ func printRecoveries(w io.Writer, recoveries []server.Recovery, asJSON bool) {
 		}
 		return
 	}
-	table := newTable(w, "GROUP\tVOTERS UP\tFROM\tTERM\tINDEX\tOUTCOME\t")
+	table := newTable(w, "GROUP\tVOTERS UP\tFROM\tINDEX\tOUTCOME\t")
 	for _, r := range recoveries {
-		fmt.Fprintf(table, "%s\t%d of %d\t%s\t%d\t%d\t%s\t%s\n", groupLabel(r.Group), r.Reachable, r.Voters, r.Node, r.Term, r.Index, r.Outcome, r.Reason)
+		fmt.Fprintf(table, "%s\t%d of %d\t%s\t%d\t%s\t%s\n", groupLabel(r.Group), r.Reachable, r.Voters, r.Node, r.Index, r.Outcome, r.Reason)
 	}
 	table.Flush()
 }

@@ -53,6 +53,9 @@ func printStatus(w io.Writer, s server.Status) {
 			state = "up"
 			up++
 		}
+		if n.Trouble != "" {
+			state += ", " + n.Trouble
+		}
 		if n.Draining {
 			state += ", draining"
 		}

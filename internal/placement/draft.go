@@ -19,10 +19,10 @@ type draft struct {
 	hosts []cluster.NodeID // the nodes that may be given a replica, in order of ID
 }
 
-func newDraft(m *cluster.Map, up func(cluster.NodeID) bool) *draft {
+func newDraft(m *cluster.Map, fit func(cluster.NodeID) bool) *draft {
 	d := &draft{Map: m.Clone(), load: map[cluster.NodeID]int{}}
 	for _, n := range m.Nodes {
-		if up(n.ID) && !n.Draining {
+		if fit(n.ID) && !n.Draining {
 			d.hosts = append(d.hosts, n.ID)
 		}
 	}

@@ -14,7 +14,7 @@ func Drain(m *cluster.Map, v View, name string) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := newDraft(setDraining(m, name, true), v.Up)
+	d := newDraft(setDraining(m, name, true), v.Fit)
 	for _, g := range d.GroupIDs() {
 		if !d.intends(g, n.ID) {
 			continue
@@ -42,9 +42,9 @@ func Move(m *cluster.Map, v View, groups []cluster.GroupID, from, to string) (*c
 		}
 		ends[i] = n.ID
 	}
-	d := newDraft(m, v.Up)
+	d := newDraft(m, v.Fit)
 	if to != "" && !slices.Contains(d.hosts, ends[1]) {
-		return nil, fmt.Errorf("%s is down or draining, and cannot take a replica", to)
+		return nil, fmt.Errorf("%s is down or draining, or has disk trouble, and cannot take a replica", to)
 	}
 	for _, g := range slices.Compact(slices.Sorted(slices.Values(groups))) {
 		if err := CheckGroup(m, g); err != nil {
@@ -99,7 +99,7 @@ func (d *draft) move(g cluster.GroupID, from, to cluster.NodeID) error {
 // Rebalance spreads replicas evenly over the zones, and then over the nodes
 // that are up. Groups without a leader stay where they are.
 func Rebalance(m *cluster.Map, v View) *cluster.Map {
-	d := newDraft(m, v.Up)
+	d := newDraft(m, v.Fit)
 	groups := ledGroups(m, v)
 	d.spreadZones(groups)
 	d.even(groups)
@@ -109,7 +109,7 @@ func Rebalance(m *cluster.Map, v View) *cluster.Map {
 // Replace intends the replicas of dead nodes for spares: nodes that are up,
 // lack the group, and do not crowd it into fewer zones.
 func Replace(m *cluster.Map, v View, dead func(cluster.NodeID) bool) *cluster.Map {
-	d := newDraft(m, v.Up)
+	d := newDraft(m, v.Fit)
 	for _, g := range ledGroups(m, v) {
 		for _, from := range d.Group(g).Intended {
 			if !dead(from) || v.Group(g).Healthy(from) { // it may be hidden from the observer alone

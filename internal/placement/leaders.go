@@ -110,7 +110,7 @@ func (s *scale) bestTransfer() (best Step, gain float64) {
 	for i, weight := range s.weights {
 		g := cluster.GroupID(i)
 		seen := s.v.Group(g)
-		if s.moved[g] || seen.Leader == 0 || !s.v.Up(seen.Leader) {
+		if s.moved[g] || seen.Leader == 0 || !s.v.Fit(seen.Leader) {
 			continue
 		}
 		for _, to := range s.m.Group(g).Intended {

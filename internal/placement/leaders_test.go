@@ -85,3 +85,16 @@ func TestHotGroupsAreParted(t *testing.T) {
 		t.Errorf("%d transfers once they were parted", n)
 	}
 }
+
+func TestNodeWithDiskTroubleGetsNoLeaders(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(3), 12, 3)}
+	b.down[2] = true
+	b.elect()
+	b.down[2], b.sick = false, 2
+	b.run(20, idle)
+	for g, group := range b.m.Groups {
+		if group.Leader == 2 {
+			t.Errorf("it leads group %d", g)
+		}
+	}
+}

@@ -16,6 +16,7 @@ type model struct {
 	m    *cluster.Map // its members and leaders are the truth
 	down map[cluster.NodeID]bool
 	work map[cluster.GroupID]uint64
+	sick cluster.NodeID
 }
 
 // newModel founds a cluster with a node in each of zones, named n1, n2…
@@ -34,7 +35,7 @@ func newModel(t *testing.T, zones []string, groups, replicas int) *model {
 		first, _ := g.Members.ByID(election.Favourite(id, g.Members))
 		g.Leader, g.Term = first.Node, 1
 	}
-	return &model{t, m, map[cluster.NodeID]bool{}, map[cluster.GroupID]uint64{}}
+	return &model{t, m, map[cluster.NodeID]bool{}, map[cluster.GroupID]uint64{}, 0}
 }
 
 func unzoned(nodes int) []string { return make([]string, nodes) }
@@ -77,12 +78,15 @@ func (c *model) reports() (reports []Report) {
 			continue
 		}
 		report := Report{Node: n.ID}
+		if n.ID == c.sick {
+			report.Trouble = "disk is nearly full"
+		}
 		for _, id := range c.m.GroupIDs() {
 			g := c.m.Group(id)
 			if _, ok := g.Members.On(n.ID); !ok {
 				continue
 			}
-			r := Replica{Group: id, Term: g.Term, Members: g.Members, LastTerm: g.Term, Last: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID}
+			r := Replica{Group: id, Term: g.Term, Members: g.Members, Applied: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID}
 			for _, x := range g.Members.List {
 				if r.Leading && !c.down[x.Node] {
 					r.Healthy = append(r.Healthy, x.Node)

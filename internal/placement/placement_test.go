@@ -145,10 +145,9 @@ func TestRescueTakesTheBestLogAndTheGroupGrowsBack(t *testing.T) {
 	c := newModel(t, unzoned(5), 1, 5)
 	c.down = map[cluster.NodeID]bool{1: true, 2: true, 3: true}
 	reports := c.reports()
-	reports[0].Replicas[0].LastTerm, reports[0].Replicas[0].Last = 3, 90
-	reports[1].Replicas[0].LastTerm, reports[1].Replicas[0].Last = 4, 80
+	reports[0].Replicas[0].Applied, reports[1].Replicas[0].Applied = 80, 90
 	rescues, err := Rescues(c.m, See(c.m, reports), nil)
-	if err != nil || len(rescues) != 2 || rescues[0] != (Rescue{0, 5, 4, 80, 2, 5}) || rescues[0].MayHeal() {
+	if err != nil || len(rescues) != 2 || rescues[0] != (Rescue{0, 5, 90, 2, 5}) || rescues[0].MayHeal() {
 		t.Fatalf("got %+v, %v", rescues, err)
 	}
 	for _, r := range rescues {

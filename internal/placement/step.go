@@ -41,7 +41,7 @@ func NextStep(m *cluster.Map, v View, g cluster.GroupID) (Step, bool) {
 		}
 	}
 	for _, n := range intended {
-		if _, ok := seen.Members.On(n); !ok && v.Up(n) {
+		if _, ok := seen.Members.On(n); !ok && v.Fit(n) {
 			return Step{g, command.AddLearner, n}, true
 		}
 	}
@@ -83,5 +83,5 @@ func (g *GroupView) heir(v View, intended []cluster.NodeID) cluster.NodeID {
 
 func (g *GroupView) couldLead(v View, node cluster.NodeID) bool {
 	x, ok := g.Members.On(node)
-	return ok && !x.Learner && g.Healthy(node) && v.Up(node)
+	return ok && !x.Learner && g.Healthy(node) && v.Fit(node)
 }

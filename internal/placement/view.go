@@ -18,18 +18,18 @@ import (
 type Report struct {
 	Node     cluster.NodeID `json:"node"`
 	Stopping bool           `json:"stopping,omitempty"`
+	Trouble  string         `json:"trouble,omitempty"` // with its disk
 	Replicas []Replica      `json:"replicas"`
 }
 
 // A Replica is what a node says of one of its replicas.
 type Replica struct {
-	Group    cluster.GroupID `json:"group"`
-	Term     uint64          `json:"term"`
-	Members  cluster.Members `json:"members"`
-	LastTerm uint64          `json:"last_term"` // of its log
-	Last     uint64          `json:"last"`      // zero if it has lost its state
-	Keys     int64           `json:"keys"`
-	Work     uint64          `json:"work"` // a rising count of what it has done
+	Group   cluster.GroupID `json:"group"`
+	Term    uint64          `json:"term"`
+	Members cluster.Members `json:"members"`
+	Applied uint64          `json:"applied"` // zero if it has lost its state
+	Keys    int64           `json:"keys"`
+	Work    uint64          `json:"work"` // a rising count of what it has done
 
 	Leading bool             `json:"leading,omitempty"`
 	Date    int64            `json:"date,omitempty"`    // if leading: one that it accepts in a new request ID
@@ -38,7 +38,7 @@ type Replica struct {
 
 // A View is the cluster as one round of reports shows it.
 type View struct {
-	up     map[cluster.NodeID]bool
+	nodes  map[cluster.NodeID]Report
 	groups map[cluster.GroupID]*GroupView
 }
 
@@ -52,18 +52,18 @@ type GroupView struct {
 	Leader cluster.NodeID
 	Lead   Replica // the leader's report
 
-	best     Replica // the one with the best log
-	bestNode cluster.NodeID
+	applied  uint64         // the most by any replica
+	furthest cluster.NodeID // where that replica is
 }
 
 // See combines the reports of the nodes that answered.
 func See(m *cluster.Map, reports []Report) View {
-	v := View{map[cluster.NodeID]bool{}, map[cluster.GroupID]*GroupView{}}
+	v := View{map[cluster.NodeID]Report{}, map[cluster.GroupID]*GroupView{}}
 	for _, g := range m.GroupIDs() {
 		v.groups[g] = &GroupView{Members: m.Group(g).Members, Term: m.Group(g).Term}
 	}
 	for _, report := range reports {
-		v.up[report.Node] = !report.Stopping
+		v.nodes[report.Node] = report
 		for _, r := range report.Replicas {
 			if g := v.groups[r.Group]; g != nil {
 				g.add(report.Node, r)
@@ -89,13 +89,22 @@ func (g *GroupView) add(node cluster.NodeID, r Replica) {
 	if r.Leading && r.Term > g.Lead.Term {
 		g.Leader, g.Lead = node, r
 	}
-	if r.Last > 0 && (r.LastTerm > g.best.LastTerm || r.LastTerm == g.best.LastTerm && r.Last > g.best.Last) {
-		g.bestNode, g.best = node, r
+	if r.Applied > g.applied {
+		g.furthest, g.applied = node, r.Applied
 	}
 }
 
-// Up reports whether node answered, and is not about to stop.
-func (v View) Up(node cluster.NodeID) bool { return v.up[node] }
+// Report returns node's report, if it answered.
+func (v View) Report(node cluster.NodeID) (Report, bool) {
+	r, ok := v.nodes[node]
+	return r, ok
+}
+
+// Fit reports whether node can be given replicas and leaderships.
+func (v View) Fit(node cluster.NodeID) bool {
+	r, ok := v.nodes[node]
+	return ok && !r.Stopping && r.Trouble == ""
+}
 
 // Group returns what is known of one of the map's groups.
 func (v View) Group(g cluster.GroupID) *GroupView { return v.groups[g] }

@@ -130,7 +130,7 @@ func TestInitFinishesWhatItBeganButFoundsNothingTwice(t *testing.T) {
 			}
 			r.until(func() bool { // the wiped node has got the state from the others
 				own := ask[report](r, wiped, "report", nil).Replicas
-				return len(own) == 3 && own[0].Last > 0
+				return len(own) == 3 && own[0].Applied > 0
 			})
 		})
 	}

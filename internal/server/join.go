@@ -82,7 +82,7 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 	if !validName.MatchString(app.Node.Name) {
 		return admission{Refusal: "that is not a valid name"}, nil
 	} else if listed && s.hasTwin(ctx, old, app.Node) {
-		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; choose another --name", old.Name, old.Peer)}, nil
+		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, old.Peer)}, nil
 	}
 	newcomer := app.Node.ID == 0 && !listed
 	relocated := listed && app.Node.ID == old.ID && !sameListing(old, app.Node) && app.Version >= r.Map.Version
@@ -123,7 +123,7 @@ func (s *server) hasTwin(ctx context.Context, listed, applicant cluster.Node) bo
 		return false
 	}
 	d, err := call[description](ctx, s, askTimeout, listed.Peer, "describe", nil)
-	return err == nil && d.Cluster != "" && d.Node.Name == applicant.Name && d.Node.Peer != applicant.Peer
+	return err == nil && d.Node.Name == applicant.Name && d.Node.Peer != applicant.Peer
 }
 
 // checkHints stops a node that was told to join one cluster with the data of another.
@@ -140,7 +140,6 @@ func (s *server) checkHints(ctx context.Context) {
 // stayCurrent asks some peer for news whenever no controller is in touch: when
 // the placement group is down, or this node has moved, or has been removed.
 func (s *server) stayCurrent(ctx context.Context) {
-	complaints := rate.Sometimes{Interval: time.Minute}
 	for {
 		m, self := s.cached(), s.listing()
 		listed, _ := m.Node(s.self)
@@ -150,7 +149,7 @@ func (s *server) stayCurrent(ctx context.Context) {
 			if a.Map != nil {
 				s.adopt(a.Map)
 			} else if a.Refusal != "" {
-				complaints.Do(func() { s.log.Error("the cluster will not list this node's addresses", "why", a.Refusal) })
+				s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
 			}
 		}
 		if !sleep(ctx, idleInterval(m)*3/2) {

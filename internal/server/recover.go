@@ -18,8 +18,7 @@ type RecoverRequest struct {
 type Recovery struct {
 	Group     cluster.GroupID `json:"group"`
 	Node      string          `json:"node"`
-	Term      uint64          `json:"term"` // of the last entry that survives
-	Index     uint64          `json:"index"`
+	Index     uint64          `json:"index"` // of the last entry that survives
 	Reachable int             `json:"reachable"`
 	Voters    int             `json:"voters"`
 	Outcome   string          `json:"outcome"`          // planned, recovered or failed
@@ -56,7 +55,7 @@ func (s *server) rescues(ctx context.Context, groups []cluster.GroupID) ([]place
 
 func (s *server) carryOut(ctx context.Context, r placement.Rescue, yes bool) Recovery {
 	n, ok := s.cached().Node(r.Node)
-	done := Recovery{Group: r.Group, Node: n.Name, Term: r.Term, Index: r.Index, Reachable: r.Reachable, Voters: r.Voters, Outcome: "failed"}
+	done := Recovery{Group: r.Group, Node: n.Name, Index: r.Index, Reachable: r.Reachable, Voters: r.Voters, Outcome: "failed"}
 	if !ok {
 		done.Reason = "no node that answered has any of its data; bring one back, or restore a backup"
 	} else if !yes {
@@ -73,6 +72,6 @@ func (s *server) recoverReplica(_ context.Context, r placement.Rescue) (none, er
 	if err := placement.CheckGroup(s.cached(), r.Group); err != nil {
 		return none{}, err
 	}
-	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", r.Group, "term", r.Term, "index", r.Index)
+	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", r.Group, "index", r.Index)
 	return none{}, s.node.Recover(r.Group)
 }

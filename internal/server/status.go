@@ -23,9 +23,10 @@ type Status struct {
 // A NodeStatus describes a node. It counts data groups only.
 type NodeStatus struct {
 	cluster.Node
-	Up       bool `json:"up"`
-	Replicas int  `json:"replicas"`
-	Leaders  int  `json:"leaders"`
+	Up       bool   `json:"up"`
+	Trouble  string `json:"trouble,omitempty"` // with its disk
+	Replicas int    `json:"replicas"`
+	Leaders  int    `json:"leaders"`
 }
 
 // A GroupStatus describes a group, naming nodes by name.
@@ -55,7 +56,8 @@ func (s *server) status(ctx context.Context, _ none) (Status, error) {
 		}
 	}
 	for _, n := range m.Nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{n, v.Up(n.ID), replicas[n.ID], leaders[n.ID]})
+		report, up := v.Report(n.ID)
+		status.Nodes = append(status.Nodes, NodeStatus{n, up, report.Trouble, replicas[n.ID], leaders[n.ID]})
 	}
 	return status, nil
 }

@@ -30,6 +30,9 @@ func (s *server) report(_ context.Context, req reportRequest) (report, error) {
 		s.polled.Store(true)
 	}
 	r := report{placement.Report{Node: s.self, Stopping: s.stopping.Load()}, s.cached().Version}
+	if err := s.node.Trouble(); err != nil {
+		r.Trouble = err.Error()
+	}
 	for _, own := range s.node.Replicas() {
 		r.Replicas = append(r.Replicas, s.summarise(own))
 	}
@@ -38,7 +41,7 @@ func (s *server) report(_ context.Context, req reportRequest) (report, error) {
 
 func (s *server) summarise(r replica.Report) placement.Replica {
 	summary := placement.Replica{
-		Group: r.Group, Term: r.Term, Members: r.Members, LastTerm: r.LastTerm, Last: r.Last,
+		Group: r.Group, Term: r.Term, Members: r.Members, Applied: r.Applied,
 		Keys: int64(r.KV.Keys), Work: writeCost*r.Writes + r.Reads, Leading: r.Leading,
 	}
 	if r.Leading {
