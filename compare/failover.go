@@ -1,0 +1,189 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+)
+
+// impatient is a client that soon gives up on an attempt, and sends it again.
+var impatient = access{Deadline: 250 * time.Millisecond, Resends: 40}
+
+func (f fault) play(r *run, label string, a access) (*outcome, error) {
+	t := r.trial(label)
+	t.Duration, t.access, t.proxied, t.script = 0, a, f.kind == history.Cut, torment(f)
+	return r.play(t)
+}
+
+// verdict measures what a fault does to Verdict's writes.
+func (f fault) verdict(r *run) error {
+	o, err := f.play(r, "faults", access{})
+	if err != nil {
+		return err
+	}
+	worst := o.worst(func(i impact) float64 { return ms(i.Settle.Max()) })
+	slowest, p99Bar, maxBar, timesBar := ms(worst.Settle.Max()), noBar, ms(2*r.Timeout), 10.0
+	if f.kind == history.Down {
+		p99Bar, maxBar, timesBar = 50, 100, 50
+	}
+	r.held(o)
+	r.atLeast("writes hit by a fault", -o.most(func(i impact) float64 { return -float64(i.Settle.Count()) }), noBar)
+	r.atMost("settle p99, ms", o.most(func(i impact) float64 { return p99(&i.Settle) }), p99Bar)
+	r.atMost("settle max, ms", slowest, maxBar)
+	r.atMost("settle max of the median fault, ms", o.median(func(i impact) float64 { return ms(i.Settle.Max()) }), noBar)
+	if r.rival.figure > 0 {
+		r.atLeast("times faster than etcd", r.rival.figure/slowest, timesBar)
+	}
+	r.atMost("other groups' write p99 / usual", o.most(func(i impact) float64 { return p99(&i.Others) / p99(&i.Usual) }), 2)
+	r.trace(o, worst)
+	return nil
+}
+
+// etcd measures the same for etcd, first with no deadline and then with blind retries.
+func (f fault) etcd(r *run) error {
+	o, err := f.play(r, "no deadline", access{})
+	if err != nil {
+		return err
+	}
+	// A member that is paused replies when it wakes. So that a longer pause cannot
+	// flatter Verdict, etcd is charged no more than its own request timeout.
+	worst := o.worst(func(i impact) float64 { return ms(i.Reply.Max()) })
+	r.rival.figure = min(ms(worst.Reply.Max()), ms(etcdPatience(r.Timeout)))
+	r.atLeast("ops/s offered", o.Rate, noBar)
+	r.atMost("reply max, ms", ms(worst.Reply.Max()), noBar)
+	r.atMost("operations that failed", unserved(o), noBar)
+	r.trace(o, worst)
+
+	if o, err = f.play(r, "blind retries", impatient); err != nil {
+		return err
+	}
+	r.atMost("blind retries: settle max, ms", o.most(func(i impact) float64 { return ms(i.Settle.Max()) }), noBar)
+	r.atMost("blind retries: wrong or doubled results", float64(o.misled+o.Violations.Count), noBar)
+	return nil
+}
+
+func (o *outcome) ranked(by func(impact) float64) []impact {
+	return slices.SortedFunc(slices.Values(o.impacts), func(a, b impact) int { return cmp.Compare(by(b), by(a)) })
+}
+
+func (o *outcome) worst(by func(impact) float64) impact   { return o.ranked(by)[0] }
+func (o *outcome) most(of func(impact) float64) float64   { return of(o.worst(of)) }
+func (o *outcome) median(of func(impact) float64) float64 { return of(o.ranked(of)[len(o.impacts)/2]) }
+
+// surge offers half of capacity, then three times capacity, and then half again.
+// The nodes get one core each, or a generator beside them could not outrun them.
+func surge(r *run) error {
+	const before, after = 3 * time.Second, 3 * time.Second
+	t := r.trial("capacity")
+	t.Rate, t.InFlight = 0, 20_000
+	full, err := r.play(t)
+	if err != nil {
+		return err
+	}
+	t = r.trial("surge")
+	t.Rate, t.access = full.OpsPerSecond/2, impatient
+	t.Surge, t.Duration = load.Surge{Factor: 6, At: before, For: r.Duration}, before+r.Duration+after
+	t.Drain += impatient.Deadline * time.Duration(impatient.Resends)
+	t.script = func(s *stage) error {
+		leaders, err := s.leaders(s.ctx)
+		if err != nil {
+			return err
+		}
+		sleep(s.ctx, before+r.Duration/3)
+		return s.strike(kill, s.leader(leaders), leaders, r.Duration*2/3+after)
+	}
+	o, err := r.play(t)
+	if err != nil {
+		return err
+	}
+	from, to := o.Start.Add(before), o.Start.Add(before+r.Duration)
+	usual, during, later := o.Between(o.Start, from), o.Between(from, to), o.Between(to.Add(time.Second), to.Add(2*time.Second))
+	r.atLeast("capacity, ops/s", full.OpsPerSecond, noBar)
+	r.atMost("% of the surge that found 500,000 in flight", 100*float64(during.Dropped)/float64(during.Read.Count()+during.Settle.Count()), noBar)
+	r.atLeast("% of capacity that commits", 100*float64(during.WritesDone)/r.Duration.Seconds()/full.WritesPerSecond, 80)
+	r.atMost("peak memory / that at capacity", o.peakRSS()/full.peakRSS(), 2)
+	r.atMost("write p99 1 s after / before", p99(&later.Settle)/p99(&usual.Settle), 2)
+	return nil
+}
+
+func rolling(r *run) error {
+	t := r.trial("rolling")
+	t.Duration = 0
+	t.script = func(s *stage) error {
+		nodes := s.store.(verdictStore).Nodes()
+		return s.repeat(func(i int, _ node, _ []leadership) error {
+			n := nodes[i%len(nodes)]
+			defer s.note(history.Down, n.Name)()
+			ctx, cancel := context.WithTimeout(s.ctx, patience)
+			defer cancel()
+			return errors.Join(n.Stop(ctx), n.Start(), n.WaitReady(ctx))
+		})
+	}
+	o, err := r.play(t)
+	if err != nil {
+		return err
+	}
+	r.held(o)
+	r.atMost("unknown", float64(o.Total.Unknown), 0)
+	r.atMost("failed operations", unserved(o), 0)
+	r.atMost("slowest operation, ms", ms(o.Latency.Max()), noBar)
+	return nil
+}
+
+// quiet counts every new term, so a transfer by the balancer counts too.
+func quiet(r *run) error {
+	var terms uint64
+	t := r.trial("quiet")
+	t.script = func(s *stage) error {
+		before, err := s.leaders(s.ctx)
+		if err != nil {
+			return err
+		}
+		sleep(s.ctx, r.Duration)
+		return until(s.ctx, func(ctx context.Context) error {
+			after, err := s.leaders(ctx)
+			for g := range after {
+				terms += after[g].term - before[g].term
+			}
+			return err
+		})
+	}
+	o, err := r.play(t)
+	if err != nil {
+		return err
+	}
+	r.held(o)
+	r.atMost("elections", float64(terms), 0)
+	r.atMost("p99, ms", p99(&o.Latency), noBar)
+	r.atMost("slowest operation, ms", ms(o.Latency.Max()), noBar)
+	return nil
+}
+
+// held notes the rate that a trial held, which must be all but what was offered.
+func (r *run) held(o *outcome) { r.atLeast("ops/s", o.OpsPerSecond, 0.99*o.Rate) }
+
+func unserved(o *outcome) float64 {
+	return float64(o.Total.Failed + o.Total.Unanswered + o.Total.Dropped)
+}
+
+func (o *outcome) peakRSS() (peak float64) {
+	for _, u := range o.usage {
+		peak = max(peak, float64(u.RSS))
+	}
+	return peak
+}
+
+func p99(l *load.Latencies) float64 { return ms(l.Quantile(0.99)) }
+
+func ms(d time.Duration) float64 {
+	if d == load.Never {
+		return math.Inf(1)
+	}
+	return float64(d) / float64(time.Millisecond)
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"log"
+	"path/filepath"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/check"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+)
+
+// clockError is how far two processes on one machine may disagree about the time.
+const clockError = 100 * time.Microsecond
+
+func (s *stage) openHistory(generators int) (err error) {
+	facts := history.Facts{ElectionTimeout: s.Timeout, Retention: s.Retention}
+	if generators > 1 {
+		facts.ClockError = clockError
+	}
+	for _, n := range s.nodes() {
+		facts.Nodes = append(facts.Nodes, n.name)
+	}
+	s.history, err = history.Create(filepath.Join(s.dir, "history-0"), facts)
+	return err
+}
+
+// note records the start of a fault, and returns what records its end.
+func (s *stage) note(kind history.FaultKind, node string) (end func()) {
+	f := history.Fault{Kind: kind, Node: node, Start: history.Now()}
+	return func() {
+		f.End = history.Now()
+		s.history.Note(func(facts *history.Facts) { facts.Faults = append(facts.Faults, f) })
+	}
+}
+
+// judge stops the cluster, and checks the histories of the stage and its generators.
+func (s *stage) judge(o *outcome) error {
+	if !s.History {
+		return nil
+	}
+	s.Close()
+	files, err := filepath.Glob(filepath.Join(s.dir, "history-*"))
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	o.report, err = check.Files(files, check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable, check.OneOwner}})
+	if err != nil {
+		return err
+	}
+	log.Printf("checked in %.0f s\n%v", time.Since(began).Seconds(), o.report)
+	return o.report.Err()
+}
