@@ -74,7 +74,7 @@ The faults are %v.`, chaos.Faults()),
 	f.IntVar(&cfg.Cluster.Groups, "groups", 64, "consensus groups")
 	f.DurationVar(&cfg.Cluster.ElectionTimeout, "election-timeout", local.DefaultElectionTimeout, "silence after which a leader is replaced")
 	f.Uint64Var(&cfg.Seed, "seed", 0, "picks the faults and the commands (default: at random)")
-	f.DurationVar(&cfg.Duration, "duration", 2*time.Minute, "how long faults go on")
+	f.DurationVar(&cfg.Duration, "duration", 2*time.Minute, "how long faults go on; 0 for each of them once")
 	f.IntVar(&cfg.Rate, "rate", 60_000, "operations a second to offer")
 	f.StringSliceVar(&cfg.Faults, "faults", nil, "faults to use (default: all)")
 	f.Int64Var(&maxDiskGiB, "max-disk", 10, "GiB that the folder may grow to; checking briefly needs the history's size again")

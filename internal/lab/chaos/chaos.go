@@ -38,7 +38,7 @@ const (
 type Config struct {
 	Cluster  local.Config // its Dir must be new or empty
 	Seed     uint64
-	Duration time.Duration // of the faults; the last ones are let finish
+	Duration time.Duration // of the faults, which are let finish; zero for each of them once
 	Rate     int           // operations a second that the clients offer
 	Faults   []string      // among [Faults]; by default, all that the cluster has nodes for
 	MaxDisk  int64         // bytes in Dir beyond which the run stops and fails

@@ -42,6 +42,9 @@ func deckOf(names []string, spare bool) (deck []fault, err error) {
 		if i < 0 {
 			return nil, fmt.Errorf("no fault is called %q; there are %v", name, Faults())
 		}
+		if slices.Contains(names[:len(deck)], name) {
+			return nil, fmt.Errorf("the fault %q is named twice", name)
+		}
 		if faults[i].spare && !spare {
 			return nil, fmt.Errorf("the fault %q needs more than %d nodes", name, replicas)
 		}
@@ -65,7 +68,7 @@ func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[st
 	struck = map[string]int{}
 	rng := rand.New(rand.NewPCG(r.Seed, 0))
 	var hand []fault
-	for time.Since(r.began) < r.Duration && err == nil {
+	for err == nil && (time.Since(r.began) < r.Duration || r.Duration == 0 && len(struck) < len(deck)) {
 		if len(hand) == 0 {
 			hand = slices.Clone(deck)
 			rng.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
