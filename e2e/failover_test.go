@@ -12,7 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/outcome"
 )
 
-// Half of the holds reach the leader's log and half never do, so neither verdict
+// Half of the holds reach the leader and half never do, so neither verdict
 // would be right for all. The election timeout is long enough for all of them to
 // be seen pending first, and for a busy machine not to decide the test.
 func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
@@ -37,9 +37,11 @@ func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
 				n.Pause()
 			}
 			flight.send(origin, holds/2)
-			eventually(t, "the leader has logged the first half", func() bool {
-				_, placed := pendingAt(t, origin)
-				return placed == holds/2
+			// With nothing committing, the leader logs only as many entries as its window allows.
+			eventually(t, "the first half is pending, and in the leader's log as far as it may be", func() bool {
+				pending, placed := pendingAt(t, origin)
+				t.Logf("%d pending, %d of them logged", pending, placed)
+				return pending == holds/2 && placed > 0
 			})
 			leader.Pause()
 			for _, n := range rest {
@@ -136,7 +138,7 @@ func (f *holdFlight) answered() int {
 	return len(f.holds)
 }
 
-func (f *holdFlight) judge(deadline time.Time, unlogged int) {
+func (f *holdFlight) judge(deadline time.Time, unreceived int) {
 	counts, latest := map[string]int{}, time.Time{}
 	for _, h := range f.holds {
 		v := verdictOf(h.reply)
@@ -151,8 +153,8 @@ func (f *holdFlight) judge(deadline time.Time, unlogged int) {
 	if len(f.holds) != f.sent || latest.After(deadline) {
 		f.t.Errorf("%d of %d holds were answered, the last %v after two election timeouts", len(f.holds), f.sent, latest.Sub(deadline))
 	}
-	if counts["committed"] == 0 || counts["not-applied"] < unlogged {
-		f.t.Errorf("got %v; want some committed, and at least %d not applied", counts, unlogged)
+	if counts["committed"] == 0 || counts["not-applied"] < unreceived {
+		f.t.Errorf("got %v; want some committed, and at least %d not applied", counts, unreceived)
 	}
 }
 
