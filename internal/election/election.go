@@ -105,6 +105,9 @@ func (f *Field) Voted() {
 	f.attempts++
 }
 
+// Deciding reports whether the latest election is still being given time to finish.
+func (f *Field) Deciding() bool { return f.w.Now.Running < f.quiet }
+
 // Due reports whether self should campaign now, and if so above which term.
 func (f *Field) Due(self *message.Standing, members cluster.Members) (term uint64, due bool) {
 	now, term := f.w.Now.Running, self.Term

@@ -33,6 +33,9 @@ func (r *Replica) forgetLeader() {
 	r.drain()
 }
 
+// running reports whether this replica is a candidate whose votes may yet come.
+func (r *Replica) running() bool { return r.field != nil && r.state.Vote == r.id && r.field.Deciding() }
+
 func (r *Replica) standing() *message.Standing {
 	s := &message.Standing{
 		From: r.id, Term: r.state.Term, Doubt: r.doubt,

@@ -136,7 +136,9 @@ func (r *Replica) Receive(m *message.Message) {
 // need not wait for anything.
 func (r *Replica) Flush() (more bool) {
 	r.collectDurable()
-	r.learnCommit()
+	if !r.running() { // Raft takes the news as a heartbeat, which would end the candidacy
+		r.learnCommit()
+	}
 	r.drain()
 	if r.field != nil {
 		r.campaign()
