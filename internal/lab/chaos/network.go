@@ -2,8 +2,10 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
+	"strconv"
 	"sync"
 	"time"
 
@@ -27,7 +29,7 @@ type Network struct {
 	proxies sync.WaitGroup
 
 	mu     sync.RWMutex
-	names  map[uint32]string // by node ID
+	names  map[string]string // by alias
 	cuts   map[Link]int      // faults may overlap
 	delays map[Link]time.Duration
 	healed chan struct{} // closed, and replaced, whenever a cut ends
@@ -35,7 +37,7 @@ type Network struct {
 
 // NewNetwork returns a network with no proxies yet.
 func NewNetwork() *Network {
-	n := &Network{names: map[uint32]string{}, cuts: map[Link]int{}, delays: map[Link]time.Duration{}, healed: make(chan struct{})}
+	n := &Network{names: map[string]string{}, cuts: map[Link]int{}, delays: map[Link]time.Duration{}, healed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n
 }
@@ -50,7 +52,16 @@ func (n *Network) Close() {
 func (n *Network) Name(id uint32, name string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.names[id] = name
+	n.names[alias(id)] = name
+}
+
+// alias stands for a node in the links of its connections. Those are opened
+// while a cluster is founded, before anyone can know which node has which ID.
+func alias(id uint32) string { return "#" + strconv.Itoa(int(id)) }
+
+// named replaces the aliases in l. The caller holds n.mu.
+func (n *Network) named(l Link) Link {
+	return Link{cmp.Or(n.names[l.From], l.From), cmp.Or(n.names[l.To], l.To)}
 }
 
 // Cut silences l until heal is called.
@@ -82,7 +93,7 @@ func (n *Network) Delay(l Link, d time.Duration) (heal func()) {
 func (n *Network) open(l Link) bool {
 	for {
 		n.mu.RLock()
-		cut, healed := n.cuts[l] > 0, n.healed
+		cut, healed := n.cuts[n.named(l)] > 0, n.healed
 		n.mu.RUnlock()
 		if !cut {
 			return true
@@ -118,9 +129,7 @@ func (n *Network) Relay(to, target string, identify func(net.Conn) (from string,
 // Peer identifies the caller at a node's peer port, for [Network.Relay].
 func (n *Network) Peer(c net.Conn) (from string, read []byte, err error) {
 	p, err := transport.ReadPreamble(c)
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	return n.names[uint32(p.From)], p.Bytes(), err
+	return alias(uint32(p.From)), p.Bytes(), err
 }
 
 func (n *Network) listen(serve func(net.Conn)) (addr string, err error) {
@@ -176,7 +185,7 @@ func (n *Network) pipe(dst, src net.Conn, l Link) {
 				return
 			}
 			n.mu.RLock()
-			due := time.Now().Add(n.delays[l])
+			due := time.Now().Add(n.delays[n.named(l)])
 			n.mu.RUnlock()
 			chunks <- chunk{bytes.Clone(buf[:size]), due}
 			if size == len(buf) && size < 256<<10 {

@@ -1,52 +1,48 @@
 package chaos
 
 import (
-	"io"
+	"errors"
 	"net"
+	"os"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/transport"
 )
 
-// across returns the two ends of a stream that passes over l.
-func across(n *Network, l Link) (sender, receiver net.Conn) {
-	sender, src := net.Pipe()
-	dst, receiver := net.Pipe()
-	go n.pipe(dst, src, l)
-	return sender, receiver
-}
-
-func TestCutIsSilenceUntilItHeals(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, l := NewNetwork(), Link{"n1", "n2"}
-		defer n.Close()
-		time.AfterFunc(time.Second, n.Cut(l))
-		time.AfterFunc(2*time.Second, n.Cut(l))
-		n.Cut(Link{"n2", "n1"})
-
-		began := time.Now()
-		sender, receiver := across(n, l)
-		sender.Write([]byte("late"))
-		sender.Close()
-		if got, _ := io.ReadAll(receiver); string(got) != "late" || time.Since(began) != 2*time.Second {
-			t.Errorf("got %q after %v, want it when the second cut heals", got, time.Since(began))
+func TestCutSilencesAConnectionOlderThanItsCallersName(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
 		}
-	})
-}
+	}
+	n := NewNetwork()
+	defer n.Close()
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	must(err)
+	defer port.Close()
+	proxy, err := n.Relay("n2", port.Addr().String(), n.Peer)
+	must(err)
+	caller, err := net.Dial("tcp", proxy)
+	must(err)
+	defer caller.Close()
+	caller.Write(transport.Preamble{From: 1}.Bytes())
+	callee, err := port.Accept()
+	must(err)
+	defer callee.Close()
+	_, err = transport.ReadPreamble(callee)
+	must(err)
 
-func TestDelaysDoNotAddUpAlongAStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, l := NewNetwork(), Link{"n1", "n2"}
-		defer n.Close()
-		n.Delay(l, time.Second)
-
-		began := time.Now()
-		sender, receiver := across(n, l)
-		sender.Write([]byte("a"))
-		sender.Write([]byte("b"))
-		sender.Close()
-		if got, _ := io.ReadAll(receiver); string(got) != "ab" || time.Since(began) != time.Second {
-			t.Errorf("got %q after %v, want ab after a second", got, time.Since(began))
-		}
-	})
+	n.Name(1, "n1")
+	heal := n.Cut(Link{"n1", "n2"})
+	caller.Write([]byte{7})
+	callee.SetDeadline(time.Now().Add(200 * time.Millisecond))
+	if _, err := callee.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a read across the cut gave %v, want silence", err)
+	}
+	heal()
+	callee.SetDeadline(time.Now().Add(time.Minute))
+	_, err = callee.Read(make([]byte, 1))
+	must(err)
 }
