@@ -15,7 +15,7 @@ const (
 	maxEntry = 256 << 10 // an entry this large takes no more writes
 
 	// Beyond either of these, batches wait for the log to move.
-	maxProposedBytes   = 8 << 20
+	maxProposedBytes   = 2 << 20
 	maxProposedEntries = 256
 
 	// With this much unanswered, forwards are ignored, and their origins send them again.

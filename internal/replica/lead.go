@@ -26,6 +26,7 @@ type leadership struct {
 	transfers []*transfer
 
 	stamped  time.Duration // when the last entry was proposed
+	moved    time.Duration // when the log was last seen not to be stuck
 	expiry   uint64        // the last entry that was proposed only to expire keys
 	settled  uint64
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
@@ -39,8 +40,8 @@ type peer struct {
 	unfit bool
 	match uint64 // as Raft has it
 
-	sent  uint64 // the last index in the last append
-	probe bool   // an append may go out even if it says nothing new
+	from, sent uint64 // the last append followed the one, and ended at the other
+	probe      bool   // an append may go out even if it says nothing new
 }
 
 func (l *leadership) peer(id cluster.ReplicaID) *peer {
@@ -55,14 +56,18 @@ func (l *leadership) peer(id cluster.ReplicaID) *peer {
 }
 
 // needs reports whether an append is worth sending. Raft sends an empty one
-// after every commit and most heartbeats, which would double the messages of a
-// busy group. One for each heartbeat period is enough to notice a loss, and
-// followers learn of commits from heartbeats and read indexes.
+// after every commit, which would double the messages of a busy group. And it
+// repeats a probe of up to a megabyte for every reply to a heartbeat, of which a
+// healed partition delivers a flood. One of either for each heartbeat period is
+// enough to make up for a loss, and followers learn of commits from heartbeats
+// and read indexes.
 func (p *peer) needs(m *raftpb.Message) bool {
-	if len(m.Entries) == 0 && m.GetIndex() == p.sent && !p.probe {
+	from, to := m.GetIndex(), m.GetIndex()+uint64(len(m.Entries))
+	empty, repeated := from == to && to == p.sent, from == p.from && from < p.sent
+	if (empty || repeated) && !p.probe {
 		return false
 	}
-	p.sent, p.probe = m.GetIndex()+uint64(len(m.Entries)), false
+	p.from, p.sent, p.probe = from, to, false
 	return true
 }
 
@@ -70,7 +75,7 @@ func (r *Replica) startLeading(waited bool) {
 	r.w.Mark("election.won")
 	r.w.Log.Debug("leading", "group", r.group, "term", r.state.Term)
 	r.lead = &leadership{
-		first: r.log.last().Index, began: r.w.Now.Running, waited: waited,
+		first: r.log.last().Index, began: r.w.Now.Running, moved: r.w.Now.Running, waited: waited,
 		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w),
 		stamped: world.Never, handover: world.Never, keptUp: [2]uint64{r.state.Commit, r.state.Commit},
 	}
@@ -112,6 +117,12 @@ func (r *Replica) tickLeader() {
 	l := r.lead
 	if !r.quorate() {
 		r.abdicate("too few voters answer")
+		return
+	}
+	if r.state.Commit == r.log.last().Index || r.state.Commit > l.keptUp[1] || len(l.transfers) > 0 {
+		l.moved = r.w.Now.Running
+	} else if r.w.Since(l.moved) > 2*r.w.Grace+10*r.w.ElectionTimeout {
+		r.abdicate("nothing commits, though enough voters answer")
 		return
 	}
 	l.settled = r.applied.Index

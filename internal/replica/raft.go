@@ -38,9 +38,10 @@ func newRawNode(r *Replica) *raft.RawNode {
 		MaxCommittedSizePerReady: 1 << 20,
 
 		// These exceed what a ledger lets into the log uncommitted, so that a
-		// barrier can reach a replica whose acknowledgements are held back.
+		// barrier can reach a replica whose acknowledgements are held back. They
+		// are no larger because all of a node's groups catch a peer up at once.
 		MaxInflightMsgs:  512,
-		MaxInflightBytes: 16 << 20,
+		MaxInflightBytes: 3 << 20,
 	})
 	if err != nil {
 		panic(err)
