@@ -1,0 +1,84 @@
+package sim
+
+import "slices"
+
+// This file takes disks away, but no more of them than is promised to be safe.
+
+// copyDisk keeps the disk as it is now, for the node to come back with later.
+func (n *node) copyDisk() { n.copies = append(n.copies, contents{n.image.clone(), n.atlas}) }
+
+// amnesia crashes n. If no other node is making up for a lost disk, n loses its own.
+func (s *sim) amnesia(n *node) func() {
+	others := slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && other.stillForgetful() })
+	if n.crash(s.chance(0.5)); !others && s.replicas > 1 {
+		s.spoilDisk(n)
+	}
+	return n.start
+}
+
+func (s *sim) spoilDisk(n *node) {
+	switch dice := s.rand.IntN(4); {
+	case dice == 0:
+		n.damage()
+	case dice == 1 || len(n.copies) == 0:
+		n.wipe()
+	case dice == 2:
+		n.rollBack(n.copies[len(n.copies)-1])
+	default:
+		n.rollBack(pick(s.rand, n.copies...))
+	}
+}
+
+// wipe empties the disk. The node gets its map from a peer.
+func (n *node) wipe() {
+	n.s.note("disk.empty", n)
+	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyNode().atlas}, true
+}
+
+func (n *node) rollBack(old contents) {
+	n.s.note("disk.old", n)
+	n.contents, n.forgetful = contents{old.image.clone(), old.atlas}, true
+}
+
+// damage loses the end of each log, and perhaps the snapshot, in a way that the store notices.
+func (n *node) damage() {
+	n.s.note("disk.damaged", n)
+	n.forgetful = true
+	for g := range n.image {
+		sh := &n.image[g]
+		if sh.reconcile(); sh.state.Replica == 0 || sh.state.Removed {
+			continue
+		}
+		sh.state.Blank, sh.entries = true, slices.Clip(sh.entries[:n.s.rand.IntN(len(sh.entries)+1)])
+		if n.s.chance(0.3) {
+			sh.snapshot = snapshot{}
+		}
+	}
+}
+
+// stillForgetful reports whether n has yet to rejoin a group, or to give up a replica, since it lost its disk.
+func (n *node) stillForgetful() bool {
+	n.forgetful = n.forgetful && (n.process == nil || slices.ContainsFunc(n.s.groups, func(g *chronicle) bool {
+		member, _ := g.members.On(n.id)
+		r := n.replica(g.id)
+		return r.Replica != member.Replica || r.Replica != 0 && !r.Trusted
+	}))
+	return n.forgetful
+}
+
+// twoLostDisks is a spell in which two of five disks are lost at once. That is
+// safe only because all five nodes answer within the grace period.
+func (s *sim) twoLostDisks() {
+	if s.replicas < 5 {
+		return
+	}
+	s.note("spell.two-lost-disks")
+	victims := shuffled(s.rand, s.nodes)[:2+s.rand.IntN(len(s.nodes)-1)]
+	for i, n := range victims {
+		if n.crash(s.chance(0.5)); i < 2 {
+			s.spoilDisk(n)
+		}
+		s.after(s.between(0, s.settings.Grace/2), n.start)
+	}
+	s.pass(s.settings.Grace / 2)
+}

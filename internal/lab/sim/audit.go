@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/request"
+)
+
+// audit holds an answer against the chronicle, at the moment that it is given.
+func (s *sim) audit(c *call) {
+	if s.absorb(c.Items); s.trace != nil {
+		s.tracef("%v", c)
+	}
+	if c.Kind == request.Read {
+		return
+	}
+	o, truth := c.Outcome, s.groups[c.Group].outcomes[c.ID]
+	s.absorb([]byte{byte(o.Status), byte(o.Reason)})
+	s.mark(answerMarks[c.form][o.Status])
+
+	switch o.Status {
+	case outcome.Committed:
+		if o != truth {
+			s.fail("true-outcome", "%v, but the log says %+v", c, truth)
+		}
+	case outcome.NotApplied:
+		if o.Reason >= outcome.Cancelled && o != truth || c.denies(truth) {
+			s.fail("not-applied", "%v, but the log says %+v", c, truth)
+		}
+	case outcome.Unknown:
+		if c.running < 2*timeout {
+			s.fail("cut-off-only", "%v, after only %v", c, c.running)
+		}
+	}
+}
+
+var answerMarks = func() (names [history.Cancel + 1][outcome.Ahead + 1]string) {
+	for form := range names {
+		for status := range names[form] {
+			names[form][status] = fmt.Sprintf("answer.%v.%v", history.Form(form), outcome.Status(status))
+		}
+	}
+	return names
+}()
+
+// denies reports whether c's not-applied is at odds with truth, whatever other attempts there were.
+func (c *call) denies(truth outcome.Outcome) bool {
+	return truth.Status == outcome.Committed && !c.FailFast && (c.Kind != request.Fate || truth.Position.Term <= c.Term)
+}
+
+// auditLog checks, once all has come to rest, that each committed write has an
+// attempt to account for it: one that fits its term and was not called dead.
+func (s *sim) auditLog() {
+	accounted := map[outcome.ID]bool{}
+	for _, c := range s.calls {
+		truth, refused := s.groups[c.Group].outcomes[c.ID], c.Outcome.Status == outcome.NotApplied
+		if refused && c.denies(truth) {
+			s.fail("not-applied", "%v, but the log says %+v", c, truth)
+		}
+		if c.attempts() && !refused && (c.Term == 0 || c.Term == truth.Position.Term) {
+			accounted[c.ID] = true
+		}
+	}
+	for _, c := range s.calls {
+		if truth := s.groups[c.Group].outcomes[c.ID]; truth.Status == outcome.Committed && !accounted[c.ID] {
+			s.fail("not-applied", "%v, and no other attempt was open, but the log says %+v", c, truth)
+		}
+	}
+}

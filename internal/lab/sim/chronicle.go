@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/disk"
+	"github.com/tallyhoe/verdict/internal/fate"
+	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/replica"
+)
+
+// A chronicle is the truth about one group. It takes each entry from the first
+// replica to commit it, and applies it to a state that never crashes or forgets.
+type chronicle struct {
+	s  *sim
+	id cluster.GroupID
+
+	proposed  map[message.EntryID]proposal // every entry that has been in any log
+	committed map[uint64]chapter           // by index
+	last      uint64
+
+	state    *kv.State
+	members  cluster.Members
+	outcomes map[outcome.ID]outcome.Outcome
+
+	leaders   map[uint64]*process // by term
+	term      uint64              // the latest that has had a leader
+	elections []time.Duration
+
+	removing bool // the operator has asked for a removal, and has no answer yet
+}
+
+type proposal struct {
+	prevTerm uint64
+	data     []byte
+}
+
+// A chapter is a committed entry's term, and the epoch of the members after it.
+type chapter struct{ term, epoch uint64 }
+
+func newChronicle(s *sim, origin snapshot) *chronicle {
+	c := &chronicle{
+		s: s, id: origin.Group, proposed: map[message.EntryID]proposal{}, committed: map[uint64]chapter{},
+		outcomes: map[outcome.ID]outcome.Outcome{}, leaders: map[uint64]*process{},
+	}
+	c.begin(origin)
+	return c
+}
+
+// begin starts the group's history, at its founding or after a recovery.
+func (c *chronicle) begin(origin snapshot) {
+	c.state, c.members, c.last = origin.load(kv.Heap, 0), origin.Members, origin.Index
+	c.committed[c.last] = chapter{origin.Term, c.members.Epoch}
+}
+
+// leader returns the node that leads the latest term, if it still does.
+func (c *chronicle) leader() *node {
+	if p := c.leaders[c.term]; p != nil && p.n.process == p && p.n.replica(c.id).Leading {
+		return p.n
+	}
+	return nil
+}
+
+// leads checks that no other node, and no other start of p's, has led term.
+func (c *chronicle) leads(p *process, term uint64) {
+	switch first := c.leaders[term]; {
+	case first == nil:
+		c.s.tracef("%v leads term %d of group %d", p.n, term, c.id)
+		c.leaders[term], c.term, c.elections = p, max(c.term, term), append(c.elections, c.s.now)
+	case first != p:
+		c.s.fail("one-leader", "%v leads term %d of group %d, which %v has led", p.n, term, c.id, first.n)
+	}
+}
+
+// appended checks that a term and an index name one entry, and one log before it.
+func (c *chronicle) appended(n *node, r disk.Record) {
+	prevTerm := r.PrevTerm
+	for _, e := range r.Entries {
+		id := message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
+		if first, seen := c.proposed[id]; !seen {
+			c.proposed[id] = proposal{prevTerm, bytes.Clone(e.Data)}
+		} else if first.prevTerm != prevTerm || !bytes.Equal(first.data, e.Data) {
+			c.s.fail("log-matching", "%v holds a second entry %+v of group %d", n, id, c.id)
+		}
+		prevTerm = id.Term
+	}
+}
+
+// observe learns from a replica what is newly committed, and checks the rest.
+func (c *chronicle) observe(p *process, r *replica.Report) {
+	if r.Leading {
+		c.leads(p, r.Term)
+	}
+	sh := &p.drive.written[c.id]
+	if snap := sh.snapshot; snap.Index > c.last && uint64(snap.Replica) == snap.Index {
+		c.begin(snap)
+	}
+	for c.last < r.Commit {
+		e := sh.entry(c.last + 1)
+		if e == nil {
+			c.s.fail("one-log", "%v commits index %d of group %d, and has not written index %d", p.n, r.Commit, c.id, c.last+1)
+		}
+		c.apply(e)
+	}
+
+	term := sh.entry(r.Commit).GetTerm()
+	if r.Commit == sh.snapshot.Index {
+		term = sh.snapshot.Term
+	}
+	if truth := c.committed[r.Commit].term; r.Commit >= sh.snapshot.Index && term != truth {
+		c.s.fail("one-log", "%v commits term %d at index %d of group %d, where term %d is committed", p.n, term, r.Commit, c.id, truth)
+	}
+	if truth := c.committed[r.Applied].epoch; r.Members.Epoch != truth {
+		c.s.fail("one-membership", "%v has %+v at index %d of group %d, where the epoch is %d", p.n, r.Members, r.Applied, c.id, truth)
+	}
+}
+
+func (c *chronicle) apply(e *raftpb.Entry) {
+	c.last++
+	entry := fate.Entry(e.Data)
+	if e.GetType() == raftpb.EntryConfChange {
+		var change raftpb.ConfChange
+		if err := proto.Unmarshal(e.Data, &change); err != nil {
+			panic(err)
+		}
+		entry = change.Context
+	}
+	if len(entry) > 0 {
+		c.state.Begin(e.GetTerm(), c.last, entry.Stamp())
+		offset := uint16(0)
+		for id, w := range entry.Writes() {
+			c.write(id, w, offset)
+			offset++
+		}
+	}
+	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch}
+	if ahead := c.state.Time() - c.s.wall().UnixMilli(); ahead > 2*maxSkew.Milliseconds() {
+		c.s.fail("group-time", "the time of group %d is %d ms ahead of every sound clock", c.id, ahead)
+	}
+}
+
+func (c *chronicle) write(id outcome.ID, w command.Write, offset uint16) {
+	next, valid := c.members, true
+	if w.Kind() == command.Change {
+		next, valid = c.changed(w.Change())
+	}
+	if _, known := c.state.Lookup(id, w.Hash()); known {
+		c.s.mark("log.repeated-id")
+		return
+	}
+	if first, again := c.outcomes[id]; again {
+		c.s.fail("at-most-once", "%v is decided a second time, after %+v", id, first)
+	}
+	if !valid {
+		c.outcomes[id] = c.state.Reject(id, w, outcome.ChangeInvalid)
+		return
+	}
+	c.outcomes[id], _ = c.state.Apply(id, w, offset)
+	if next.Epoch != c.members.Epoch {
+		c.s.tracef("group %d is now %+v", c.id, next)
+		c.members = next
+	}
+}
+
+func (c *chronicle) changed(op command.ChangeOp, id cluster.NodeID) (_ cluster.Members, valid bool) {
+	list := slices.Clone(c.members.List)
+	i := slices.IndexFunc(list, func(m cluster.Member) bool { return m.Node == id })
+	switch {
+	case op == command.AddLearner && i < 0:
+		list = append(list, cluster.Member{Replica: cluster.ReplicaID(c.last), Node: id, Learner: true})
+	case op == command.Promote && i >= 0 && list[i].Learner:
+		list[i].Learner = false
+	case op == command.Remove && i >= 0 && (list[i].Learner || c.members.Size() > 1):
+		list = slices.Delete(list, i, i+1)
+	default:
+		return c.members, false
+	}
+	return cluster.Members{Epoch: c.last, List: list}, true
+}

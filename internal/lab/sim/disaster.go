@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/request"
+)
+
+// disaster wipes a majority of a group while one replica lags, and recovers the
+// group from that one. Committed writes are lost, and must not be denied.
+func (s *sim) disaster() {
+	g := s.groups[0]
+	if len(s.groups) > 1 {
+		return // the same disks would take other groups with them
+	}
+	s.note("spell.disaster")
+	voters := shuffled(s.rand, nodesOf(g.members))
+	heir, doomed := s.node(voters[len(voters)-1]), voters[:g.members.Majority()]
+	heir.skew = 0 // a recovery dates the group by this clock
+
+	first := len(s.calls)
+	s.crowd(5)
+	s.pass(s.upTo(timeout))
+	mend := s.part([]*node{heir}, s.nodes)
+	s.crowd(10)
+	s.pass(s.upTo(3 * timeout))
+	for _, id := range doomed {
+		s.node(id).crash(s.chance(0.5))
+		s.node(id).wipe()
+		s.after(s.upTo(timeout), s.node(id).start)
+	}
+	mend()
+	s.standStill(g)
+
+	s.recover(g, heir)
+	for _, c := range s.calls[first:] {
+		if j := *c.job; c.attempts() && !c.ID.IsZero() {
+			j.id = c.ID
+			s.askAgain(&j, g.outcomes[j.id])
+		}
+	}
+	s.await("the recovered group to serve", func() bool { return s.whole() && !s.haunted() })
+	s.pass(6 * timeout) // until nodes can date IDs above the fence
+	s.regrow(g, s.anyNode())
+	s.conclude()
+}
+
+// standStill checks that g serves nothing new, however long it waits for the lost.
+func (s *sim) standStill(g *chronicle) {
+	first := len(s.calls)
+	for end := s.now + s.settings.Grace + 4*timeout; s.now < end; s.pass(timeout / 2) {
+		s.glance(g.id)
+		s.send(s.anyNode(), newCall(s.incr(g.id), history.Resendable, 0), nil)
+	}
+	for _, c := range s.calls[first:] {
+		if c.answered() && !c.inner && (c.Kind == request.Read && !c.Refused || c.Outcome.Position.Index > 0 && c.job.id.Time() > dawn.Add(s.calls[first].sent).UnixMilli()) {
+			s.fail("lost-majority", "group %d has lost a majority of its disks, but %v", g.id, c)
+		}
+	}
+}
+
+func (s *sim) recover(g *chronicle, heir *node) {
+	s.note("operator.recover", heir)
+	done := false
+	heir.do(func(h *host.Host) {
+		h.Recover(g.id, func(err error) {
+			if done = true; err != nil {
+				s.fail("liveness", "%v cannot recover group %d: %v", heir, g.id, err)
+			}
+		})
+	})
+	s.await("the recovery", func() bool { return done })
+}
+
+// askAgain asks about a write from before the disaster, in any form. The audit judges the answer.
+func (s *sim) askAgain(j *job, truth outcome.Outcome) {
+	form, term := pick(s.rand, history.Resendable, history.Cancel, history.Fate), uint64(0)
+	if form == history.Fate {
+		term = max(truth.Position.Term, 1)
+	}
+	s.send(s.anyNode(), newCall(j, form, term), func(c *call) {
+		if truth.Status == outcome.Committed && c.Outcome.Status == outcome.Expired {
+			s.mark("disaster.lost-write-expired")
+		}
+	})
+}
+
+// regrow gives g a second voter on n, by changes that the nodes date themselves.
+func (s *sim) regrow(g *chronicle, n *node) {
+	for _, op := range []command.ChangeOp{command.AddLearner, command.Promote} {
+		j := s.change(g.id, op, n)
+		j.id = outcome.ID{}
+		c := s.send(s.anyNode(), newCall(j, history.Plain, 0), nil)
+		s.await("the recovered group to grow", func() bool { return c.answered() && s.whole() })
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/disk"
+)
+
+// A drive is a node's disk during one start. It implements [disk.Disk].
+//
+// Invariant: written is the node's image, with the pending records on top.
+type drive struct {
+	n       *node
+	written image
+	pending []disk.Record
+	durable disk.Ticket
+	syncing time.Duration // since when, or idle
+	drafts  []*draft      // those that may yet land
+	lost    bool          // to a crash
+}
+
+const idle time.Duration = -1
+
+func (d *drive) Append(r disk.Record) disk.Ticket {
+	d.n.s.groups[r.Group].appended(d.n, r)
+	r.Entries = slices.Clone(r.Entries)
+	d.written[r.Group].record(r)
+	d.pending = append(d.pending, r)
+	return d.durable + disk.Ticket(len(d.pending))
+}
+
+func (d *drive) Durable() disk.Ticket { return d.durable }
+
+// kick starts a sync of all that is pending, unless one is running.
+func (d *drive) kick() {
+	batch := len(d.pending)
+	if batch == 0 || d.syncing != idle {
+		return
+	}
+	d.syncing = d.n.s.now
+	d.work(func() {
+		d.keep(batch)
+		d.syncing = idle
+		d.kick()
+	})
+}
+
+// work calls done when the disk has had time for one write and sync.
+func (d *drive) work(done func()) {
+	n := d.n
+	n.s.after(n.s.between(50*time.Microsecond, time.Millisecond)+n.s.upTo(n.diskDelay), func() {
+		switch {
+		case d.lost:
+		case n.diskStalled:
+			n.s.after(timeout/4, func() { d.work(done) })
+		default:
+			done()
+			n.process.wake()
+		}
+	})
+}
+
+// keep makes the first records durable.
+func (d *drive) keep(records int) {
+	for _, r := range d.pending[:records] {
+		d.n.image[r.Group].record(r)
+	}
+	d.pending, d.durable = d.pending[records:], d.durable+disk.Ticket(records)
+}
+
+// cutPower keeps any part of the work that was under way, and usually none.
+func (d *drive) cutPower() {
+	s := d.n.s
+	if d.lost = true; !d.n.diskStalled && s.chance(0.4) {
+		d.keep(s.rand.IntN(len(d.pending) + 1))
+		for _, dr := range d.drafts {
+			d.n.image[dr.Group].shelve(dr.snapshot)
+		}
+	}
+	if len(d.pending) > 0 {
+		s.mark("disk.unsynced-lost")
+	}
+}
+
+func (d *drive) WantsSnapshot(g cluster.GroupID) bool {
+	sh := &d.written[g]
+	return sh.entry(sh.snapshot.Index+d.n.s.snapshotEvery) != nil
+}
+
+func (d *drive) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
+	return &draft{d: d, snapshot: snapshot{SnapshotMeta: meta}}
+}
+
+// A draft is a snapshot on its way to a drive. It implements [disk.SnapshotWriter].
+type draft struct {
+	snapshot
+	d      *drive
+	queued int // chunks
+	done   bool
+	err    error
+}
+
+func (dr *draft) Ready() bool { return dr.queued < 4 }
+
+func (dr *draft) Write(chunk []byte) {
+	dr.chunks = append(dr.chunks, bytes.Clone(chunk))
+	dr.queued++
+	dr.d.work(func() { dr.queued-- })
+}
+
+func (dr *draft) Commit() {
+	d := dr.d
+	d.drafts = append(d.drafts, dr)
+	d.work(func() {
+		dr.done, d.drafts = true, slices.DeleteFunc(d.drafts, func(other *draft) bool { return other == dr })
+		if d.n.diskDelay > 0 && d.n.s.chance(0.1) || !d.n.image[dr.Group].shelve(dr.snapshot) {
+			dr.err = errors.New("the disk did not take the snapshot")
+			return
+		}
+		d.written[dr.Group].shelve(dr.snapshot)
+	})
+}
+
+func (dr *draft) Done() (bool, error) { return dr.done, dr.err }
+
+// Abort does nothing: a committed draft may land all the same, and another never does.
+func (dr *draft) Abort() {}

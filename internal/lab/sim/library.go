@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// A library is one Go client's part in one group. It implements [settle.Driver].
+type library struct {
+	s         *sim
+	group     cluster.GroupID
+	logic     *settle.Group[*errand]
+	connected [maxNodes + 1]bool
+	alarm     time.Duration
+}
+
+// An errand is one call of the Go client, however many attempts it takes.
+type errand struct {
+	job            *job
+	kind           settle.Kind
+	sent, returned time.Duration
+	outcome        outcome.Outcome
+	items          command.Items
+	then           func(*errand)
+}
+
+func newLibrary(s *sim, g *chronicle) *library {
+	l := &library{s: s, group: g.id}
+	cfg := settle.Config{ElectionTimeout: timeout, MaxPending: 200, Seed: s.rand.Uint64()}
+	l.logic = settle.New(cfg, nodesOf(g.members), l)
+	return l
+}
+
+func nodesOf(members cluster.Members) (nodes []cluster.NodeID) {
+	for m := range members.Voters() {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
+
+// run starts an errand for j. Only the caller's choices in r are used.
+func (l *library) run(j *job, r settle.Request[*errand], then func(*errand)) *errand {
+	e := &errand{job: j, kind: r.Kind, sent: l.s.now, then: then}
+	l.s.errands = append(l.s.errands, e)
+	req := l.logic.NewRequest()
+	req.Kind, req.ID, req.Data = r.Kind, j.id, e
+	req.Fresh, req.Once, req.Spread, req.Deadline = r.Fresh, r.Once, r.Spread, r.Deadline
+	l.logic.Submit(l.s.now, req)
+	l.setAlarm()
+	return e
+}
+
+func (l *library) setAlarm() {
+	due := l.logic.Due()
+	if due == 0 || due == l.alarm {
+		return
+	}
+	l.alarm = due
+	l.s.after(due-l.s.now, func() {
+		if l.alarm == due {
+			l.alarm = 0
+			l.logic.Tick(l.s.now)
+			l.setAlarm()
+		}
+	})
+}
+
+func (l *library) Send(t settle.Ticket, r *settle.Request[*errand], fence uint64) {
+	form := history.Resendable
+	if r.Kind == settle.Cancel {
+		form = history.Cancel
+	} else if fence != 0 {
+		form = history.FailFast
+	}
+	l.send(t, r.Data, newCall(r.Data.job, form, fence))
+}
+
+func (l *library) Ask(_ cluster.NodeID, term uint64, ids []outcome.ID, tickets []settle.Ticket) {
+	l.s.mark("client.asked-fate")
+	for i, id := range ids {
+		l.send(tickets[i], nil, newCall(&job{group: l.group, id: id}, history.Fate, term))
+	}
+}
+
+func (l *library) send(t settle.Ticket, e *errand, c *call) {
+	c.inner, l.connected[t.Node] = true, true
+	l.s.send(l.s.node(t.Node), c, func(c *call) {
+		switch now := l.s.now; {
+		case c.unsent:
+			l.logic.Unsent(now, t)
+		case !c.answered() || c.Refused:
+			l.logic.Failed(now, t)
+		case c.Kind != request.Read:
+			l.logic.Answer(now, t, c.Outcome, c.RetryAfter)
+		case e.returned == 0:
+			e.items = c.Items
+			fallthrough
+		default:
+			l.logic.Served(now, t)
+		}
+		l.setAlarm()
+	})
+}
+
+func (l *library) Locate(id cluster.NodeID) {
+	l.connected[id] = true
+	l.s.after(l.s.clientLatency(), func() {
+		if n := l.s.node(id); n.running() {
+			l.tell(n, n.process.views[l.group])
+		}
+	})
+}
+
+// tell pushes a node's view of the group to the client.
+func (l *library) tell(from *node, view cluster.Group) {
+	l.s.after(l.s.clientLatency(), func() {
+		l.logic.Leader(l.s.now, from.id, view.Term, view.Leader)
+		l.setAlarm()
+	})
+}
+
+func (l *library) Finish(r *settle.Request[*errand]) {
+	e := r.Data
+	if e.returned, e.outcome = l.s.now, r.Outcome; e.then != nil {
+		l.s.after(0, func() { e.then(e) })
+	}
+}

@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/disk"
+	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/replica"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+// A node is a machine: all that outlasts its process.
+type node struct {
+	s       *sim
+	id      cluster.NodeID
+	process *process // nil while it is down
+
+	contents
+	copies    []contents // of the disk, from earlier
+	forgetful bool       // it has lost some of its disk, and has not made up for it yet
+
+	diskDelay   time.Duration // at most
+	diskStalled bool
+	unfit       bool
+	skew        time.Duration // of its wall clock
+
+	silent   bool    // it is down, and nobody has been told
+	stranded []*call // whose clients will find out when it is back
+}
+
+// contents is all that a node keeps on its disk.
+type contents struct {
+	image image
+	atlas *cluster.Map
+}
+
+func (n *node) String() string { return fmt.Sprint("n", n.id) }
+
+func (n *node) running() bool { return n.process != nil && !n.process.paused }
+
+// start starts a process on whatever the disk holds, unless there is one.
+func (n *node) start() {
+	if n.process != nil {
+		return
+	}
+	s := n.s
+	s.tracef("%v starts", n)
+	for g := range n.image {
+		n.image[g].reconcile()
+	}
+	p := newProcess(n)
+	p.world = &world.World{
+		Settings: s.settings, Disk: &p.drive, Memory: &p.memory, Marks: s.marks, Log: n.logger(),
+		Rand: rand.New(rand.NewPCG(s.rand.Uint64(), 0)),
+	}
+	p.world.Self = n.id
+	p.readClocks()
+	ids := n.atlas.GroupIDs()
+	p.host = host.New(p.world, p, ids[:len(s.groups)])
+	n.process, n.silent = p, false
+
+	for g, sh := range n.image {
+		if sh.state.Replica != 0 {
+			saved := disk.Saved{Group: ids[g], State: sh.state, Snapshot: sh.snapshot.SnapshotMeta, Entries: slices.Clone(sh.entries)}
+			p.host.Start(saved, sh.snapshot.load(&p.memory, s.rand.Uint64()))
+		}
+	}
+	p.host.SetMap(n.atlas)
+	p.wake()
+	n.hangUp()
+}
+
+// crash ends the process, and loses what was not synced. Unless it is silent,
+// as a power cut is, the node's connections are closed.
+func (n *node) crash(silent bool) {
+	p, s := n.process, n.s
+	if p == nil {
+		return
+	}
+	s.tracef("%v crashes (silently: %v)", n, silent)
+	p.drive.cutPower()
+	n.process, n.silent = nil, silent
+	n.stranded = append(n.stranded, p.held...)
+	if p.host.Close(); p.memory.bytes != 0 {
+		s.fail("memory", "%v closed its host, and %d bytes were not freed", n, p.memory.bytes)
+	}
+	if silent {
+		return
+	}
+	n.hangUp()
+	for _, peer := range s.nodes {
+		if s.net.open(n, peer) {
+			s.after(s.net.latency(), func() { peer.do(func(h *host.Host) { h.Down(n.id) }) })
+		}
+	}
+}
+
+func (n *node) hangUp() {
+	for _, c := range n.stranded {
+		c.reply()
+	}
+	n.stranded = nil
+}
+
+// pause freezes the process, and returns how to wake it.
+func (n *node) pause() (resume func()) {
+	p := n.process
+	if !n.running() {
+		return func() {}
+	}
+	p.paused = true
+	return func() {
+		p.paused = false
+		p.wake()
+	}
+}
+
+// do calls f in the process's next turn, if it has one.
+func (n *node) do(f func(*host.Host)) {
+	if p := n.process; p != nil {
+		p.chores = append(p.chores, f)
+		p.wake()
+	}
+}
+
+func (n *node) setMap(m *cluster.Map) {
+	n.atlas = m
+	n.do(func(h *host.Host) { h.SetMap(m) })
+}
+
+// replica returns the node's replica of g as of its last turn, or a zero report.
+func (n *node) replica(g cluster.GroupID) *replica.Report {
+	if n.process != nil {
+		for i := range n.process.reports {
+			if r := &n.process.reports[i]; r.Group == g {
+				return r
+			}
+		}
+	}
+	return &noReplica
+}
+
+var noReplica replica.Report
+
+func (n *node) logger() *slog.Logger {
+	if n.s.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))
+}
+
+// Write passes a line of the node's log to the trace, without its real time.
+func (n *node) Write(line []byte) (int, error) {
+	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
+	n.s.tracef("%v logs %s", n, text)
+	return len(line), nil
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+)
+
+// This file stands in for placement, but is far less careful.
+
+// publish gives the true map to a share of the nodes and clients. The rest keep a stale one.
+func (s *sim) publish(share float64) {
+	m := new(cluster.Map)
+	for _, g := range s.groups {
+		record := cluster.Group{Members: g.members}
+		if p := g.leaders[g.term]; p != nil && s.chance(0.5) {
+			record.Term, record.Leader = g.term, p.n.id
+		}
+		m.Groups = append(m.Groups, record)
+	}
+	for _, n := range s.nodes {
+		if s.chance(share) {
+			n.setMap(m)
+		}
+	}
+	for _, l := range s.libraries {
+		if s.chance(share) {
+			l.logic.Replicas(s.now, nodesOf(m.Groups[l.group].Members))
+			l.setAlarm()
+		}
+	}
+}
+
+// move asks for the next steps of moving g's replicas, one when the last is
+// answered. Now and then it asks for a step that makes no sense.
+func (s *sim) move(g *chronicle, steps int) {
+	n := s.anyNode()
+	op := pick(s.rand, command.AddLearner, command.Promote, command.Remove)
+	if s.chance(0.85) {
+		op, n = s.nextStep(g)
+	}
+	if member, ok := g.members.On(n.id); op == command.Remove {
+		if g.removing || ok && !member.Learner && g.members.Size() <= s.replicas {
+			return
+		}
+		g.removing = true
+	}
+	s.moves++
+	s.insist(s.change(g.id, op, n), func() {
+		g.removing = g.removing && op != command.Remove
+		s.later(2*timeout, func() {
+			if s.moves--; steps > 1 {
+				s.move(g, steps-1)
+			}
+		})
+	})
+}
+
+func (s *sim) nextStep(g *chronicle) (command.ChangeOp, *node) {
+	for _, m := range shuffled(s.rand, g.members.List) {
+		if m.Learner {
+			return command.Promote, s.node(m.Node)
+		}
+	}
+	for _, n := range shuffled(s.rand, s.nodes) {
+		if _, member := g.members.On(n.id); !member && (g.members.Size() <= s.replicas || s.chance(0.3)) {
+			return command.AddLearner, n
+		}
+	}
+	return command.Remove, s.node(pick(s.rand, g.members.List...).Node)
+}
+
+// insist sends j until it has a definite answer, at first perhaps to two nodes at once.
+func (s *sim) insist(j *job, done func()) {
+	form := pick(s.rand, history.FailFast, history.Resendable)
+	if form == history.Resendable && s.chance(0.4) {
+		s.send(s.anyNode(), newCall(j, form, 0), nil)
+	}
+	var then func(*call)
+	then = func(c *call) {
+		if c.definite() {
+			done()
+			return
+		}
+		s.later(timeout, func() { s.send(s.anyNode(), newCall(j, history.Resendable, 0), then) })
+	}
+	s.send(s.anyNode(), newCall(j, form, 0), then)
+}
+
+func (s *sim) transfer(g *chronicle, to *node) {
+	if leader := g.leader(); leader != nil {
+		leader.do(func(h *host.Host) { h.Transfer(g.id, to.id) })
+	}
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/replica"
+	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+// A process is one start of a node. It drives a host as a loop of package node does.
+type process struct {
+	n      *node
+	world  *world.World
+	host   *host.Host
+	drive  drive
+	memory loan
+
+	started time.Duration
+	paused  bool
+	woken   bool          // a turn is planned
+	alarm   time.Duration // the running time for which the timer is set
+	spins   int           // turns in a row that asked for another at once
+
+	frames   [][]byte
+	chores   []func(*host.Host)
+	held     []*call // not yet answered; the last `fresh` are not yet submitted
+	fresh    int
+	finished []*call
+	outbox   [maxNodes + 1][message.Lanes]message.Encoder
+
+	reports []replica.Report // after the last turn
+	views   []cluster.Group  // by group
+}
+
+// maxSpins is more turns than any backlog here needs.
+const maxSpins = 5000
+
+func newProcess(n *node) *process {
+	return &process{
+		n: n, started: n.s.now, memory: loan{from: &n.s.memory}, views: make([]cluster.Group, len(n.image)),
+		drive: drive{n: n, written: n.image.clone(), syncing: idle},
+	}
+}
+
+// wake plans a turn, late enough that other events may share it.
+func (p *process) wake() {
+	if !p.woken {
+		p.woken = true
+		p.n.s.after(p.n.s.between(10*time.Microsecond, p.n.s.pace), p.turn)
+	}
+}
+
+func (p *process) turn() {
+	n, s := p.n, p.n.s
+	if p.woken = false; n.process != p || p.paused {
+		return
+	}
+	p.readClocks()
+	p.world.Unfit = n.unfit || p.drive.syncing != idle && s.now-p.drive.syncing > 10*timeout
+	p.takeIn()
+	more := p.host.Flush()
+	p.drive.kick()
+	p.flush()
+	p.observe()
+
+	if p.spins++; !more {
+		p.spins = 0
+	} else if p.wake(); p.spins > maxSpins {
+		s.fail("spin", "%v has asked for %d turns without waiting for anything", n, p.spins)
+	}
+	if next := p.host.NextTick(); next != p.alarm {
+		p.alarm = next
+		s.after(next-p.world.Now.Running, p.wake)
+	}
+}
+
+func (p *process) readClocks() {
+	s, now := p.n.s, &p.world.Now
+	elapsed := s.now - p.started
+	now.Running += min(elapsed-now.Elapsed, 2*p.world.Tick())
+	now.Elapsed, now.Wall = elapsed, s.wall().Add(p.n.skew).UnixMilli()
+}
+
+func (p *process) takeIn() {
+	s := p.n.s
+	for _, frame := range p.frames {
+		messages, err := message.Decode(nil, frame)
+		if err != nil {
+			s.fail("codec", "%v cannot decode a frame: %v", p.n, err)
+		}
+		for i := range messages {
+			if s.trace != nil {
+				s.tracef("%v < n%d %s", p.n, messages[i].From, describe(&messages[i]))
+			}
+			p.host.Receive(&messages[i])
+		}
+	}
+	for _, chore := range p.chores {
+		chore(p.host)
+	}
+	for _, c := range p.held[len(p.held)-p.fresh:] {
+		c.submitted, c.running = s.now, p.world.Now.Running
+		p.host.Submit(&c.Request)
+	}
+	p.frames, p.chores, p.fresh = p.frames[:0], nil, 0
+}
+
+// Transmit implements [host.Outside].
+func (p *process) Transmit(to cluster.NodeID, m message.Message) {
+	s := p.n.s
+	if s.trace != nil {
+		s.tracef("%v > n%d %s", p.n, to, describe(&m))
+	}
+	if raft, ok := m.Body.(*message.Raft); ok {
+		s.watchWire(p, m.Group, raft.Msg)
+	}
+	if s.ambush != nil {
+		s.ambush(p.n, m.Group, m.Body)
+	}
+	if s.net.censor == nil || !s.net.censor(p.n.id, to, &m) {
+		p.outbox[to][m.Lane()].Add(&m)
+	}
+}
+
+func (p *process) flush() {
+	for _, to := range p.n.s.nodes {
+		for lane := range message.Lanes {
+			if e := &p.outbox[to.id][lane]; len(e.Frame()) > 0 {
+				p.n.s.net.send(p.n, to, lane, e.Frame())
+				e.Reset()
+			}
+		}
+	}
+}
+
+// Changed implements [host.Outside].
+func (p *process) Changed(g cluster.GroupID, view cluster.Group) {
+	p.views[g] = view
+	for _, l := range p.n.s.libraries {
+		if l.group == g && l.connected[p.n.id] {
+			l.tell(p.n, view)
+		}
+	}
+}
+
+// observe shows the chronicles what the turn has done, and then sends its answers.
+func (p *process) observe() {
+	s := p.n.s
+	p.reports = p.host.Replicas(p.reports[:0])
+	for i := range p.reports {
+		s.groups[p.reports[i].Group].observe(p, &p.reports[i])
+	}
+	if len(p.finished) == 0 {
+		return
+	}
+	for _, c := range p.finished {
+		s.audit(c)
+		c.reply()
+	}
+	p.held, p.finished = slices.DeleteFunc(p.held, (*call).answered), p.finished[:0]
+}
+
+// Finished implements [request.Owner].
+func (c *call) Finished(*request.Request) {
+	p, s := c.node.process, c.node.s
+	if p == nil {
+		return // the host is being cleared away after a crash
+	}
+	if c.answered() {
+		s.fail("one-answer", "%v was finished twice", c)
+	}
+	c.finished, c.running = s.now, p.world.Now.Running-c.running
+	clear(c.Write) // the node must have kept nothing of it
+	clear(c.Query)
+	p.finished = append(p.finished, c)
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/lab/check"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// searchBudget keeps Porcupine's second opinion cheap. It may stay undecided:
+// every write here has its position, so the replay by position is complete.
+const searchBudget = 2000
+
+// judge hands what the clients saw to package check.
+func (s *sim) judge() {
+	report := check.Run(s.history(), check.Options{Budget: searchBudget})
+	for _, r := range report.Results {
+		if s.marks["checked."+r.Check.String()] += uint64(r.Cases); r.Violations > 0 {
+			s.fail("history: "+r.Check.String(), "%s", r.Evidence[0])
+		}
+	}
+}
+
+func (s *sim) history() *history.History {
+	h := &history.History{Facts: history.Facts{Retention: s.settings.Retention}}
+	h.Ops = make([]history.Op, 0, len(s.calls)+len(s.errands))
+	var writes []job
+	for _, c := range s.calls {
+		// A plain write that was never given an ID never left its node.
+		if c.inner || c.job.key == "" || c.Kind != request.Read && c.ID.IsZero() {
+			continue
+		}
+		if h.Ops = append(h.Ops, c.op()); c.attempts() && !c.definite() || c.Outcome.Status == outcome.Expired {
+			writes = append(writes, job{group: c.Group, id: c.ID, key: c.job.key})
+		}
+	}
+	for _, e := range s.errands {
+		if h.Ops = append(h.Ops, e.op()); e.kind == settle.Write && e.outcome.Status != outcome.Committed {
+			writes = append(writes, *e.job)
+		}
+	}
+
+	// The chronicle has the last word on writes that may be open, as if by a
+	// CANCEL that works below the ID floor too.
+	for _, j := range writes {
+		truth, known := s.groups[j.group].outcomes[j.id]
+		if !known {
+			truth = outcome.Refusal(outcome.Cancelled)
+		}
+		if j.id.Time() > s.wall().Add(-s.settings.Retention-time.Minute).UnixMilli() {
+			h.Ops = append(h.Ops, j.op(history.Cancel, s.now, s.now, truth))
+		}
+	}
+	return h
+}
+
+func (c *call) op() history.Op {
+	form := c.form
+	if form == history.Plain && c.Kind == request.Write {
+		form = history.Resendable // under the ID that the node gave it
+	}
+	op := c.job.op(form, c.sent, c.returned, c.Outcome)
+	op.ID, op.Term, op.Node, op.Seq = history.ID(c.ID), c.Term, c.node.String(), c.seq
+	if c.conn != nil {
+		op.Conn = c.conn.id
+	}
+	switch {
+	case !c.answered():
+		op.Answer = history.NoAnswer
+	case c.Refused:
+		op.Answer = history.Refused
+	case c.Kind == request.Read:
+		op.Answer, op.Result = history.Served, c.job.items(c.Items)
+	}
+	return op
+}
+
+func (e *errand) op() history.Op {
+	form := [...]history.Form{settle.Write: history.Library, settle.Cancel: history.Cancel, settle.Read: history.Plain}[e.kind]
+	op := e.job.op(form, e.sent, e.returned, e.outcome)
+	if e.outcome.Status == outcome.Unknown {
+		op.Answer = history.NoAnswer
+	} else if e.kind == settle.Read {
+		op.Answer, op.Result = history.Served, e.job.items(e.items)
+	}
+	return op
+}
+
+var answers = [...]history.Answer{
+	outcome.Committed: history.Committed, outcome.NotApplied: history.NotApplied, outcome.Unknown: history.Unknown,
+	outcome.Open: history.Open, outcome.Expired: history.Expired, outcome.Reused: history.Reused, outcome.Ahead: history.Failed,
+}
+
+func (j *job) op(form history.Form, sent, returned time.Duration, o outcome.Outcome) history.Op {
+	op := history.Op{
+		Form: form, ID: history.ID(j.id), Args: j.args, Answer: answers[o.Status], Reason: o.Reason.String(),
+		Call: dawn.Add(sent).UnixNano(), Return: dawn.Add(returned).UnixNano(),
+	}
+	if form == history.Fate || form == history.Cancel {
+		op.Args = []string{j.key}
+	}
+	if p := o.Position; o.Status == outcome.Committed {
+		op.Position = history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}
+		op.Result = []history.Item{history.Won(o.Result.Kind == outcome.OK)}
+		if o.Result.Kind == outcome.Integer {
+			op.Result[0] = history.Int(o.Result.N)
+		}
+	}
+	return op
+}
+
+// items spells a read's answer.
+func (j *job) items(items command.Items) (result []history.Item) {
+	for it := range items.All() {
+		switch {
+		case it.Version == 0:
+			result = append(result, history.Nil())
+		case j.args[0] == "MGET":
+			result = append(result, history.Bulk(it.Value))
+		case it.TTL == 0:
+			result = append(result, history.Bulk(it.Value), history.Int(int64(it.Version)), history.Int(-1))
+		default:
+			result = append(result, history.Bulk(it.Value), history.Int(int64(it.Version)), history.Int(it.TTL))
+		}
+	}
+	return result
+}

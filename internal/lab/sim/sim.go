@@ -1,0 +1,154 @@
+// Package sim runs the production core, and the production client's logic, on a
+// network, disks and clocks that are made up. One seed picks the cluster, the
+// workload and the faults, and repeats exactly.
+//
+// A run is a series of spells, and the cluster must become whole after each:
+//
+//	storm     faults of all kinds overlap; only safety is judged
+//	trial     one fault holds still, so that "in the majority" and "cut off"
+//	          are well defined, and the promises about time are judged too
+//	disaster  a majority is wiped, and an operator recovers the group
+//
+// Three witnesses judge it. The wire sees every message beside its sender's
+// disk. A chronicle keeps the one true log of each group, and holds every
+// replica and every answer against it. Package check, which knows nothing of
+// the server, gets what the clients saw.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// timeout is every cluster's election timeout, and the measure of all patience here.
+const timeout = 200 * time.Millisecond
+
+// dawn is the true wall time at which every run starts.
+var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// A sim is one run.
+type sim struct {
+	shape
+	agenda
+	rand *rand.Rand
+
+	nodes  []*node      // by ID, from 1
+	groups []*chronicle // by ID
+	net    network
+	memory memory
+
+	calls     []*call
+	libraries []*library
+	errands   []*errand
+	plans     int // things that buyers have yet to do
+	serial    int // makes values, and numbers connections
+
+	moves  int      // that the operator has not finished
+	faults []func() // each ends one fault, if it is still there
+	ambush func(*node, cluster.GroupID, any)
+
+	marks  map[string]uint64
+	digest uint64
+	trace  io.Writer
+}
+
+// A Result is how a run went.
+type Result struct {
+	Failure *Failure
+	Marks   map[string]uint64 // how often each rare path was reached
+	Digest  uint64            // of all that was sent and answered
+	Calls   int
+	Elapsed time.Duration // simulated
+}
+
+// A Failure is the first broken promise of a run.
+type Failure struct {
+	Check  string
+	At     time.Duration
+	Detail string
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("%s, at %v: %s", f.Check, f.At, f.Detail) }
+
+// Run runs one seed. If trace is not nil, it gets a line for everything that happens.
+func Run(seed uint64, trace io.Writer) Result {
+	dice := rand.New(rand.NewPCG(seed, 0))
+	s := newSim(drawShape(dice), dice, trace)
+	failure := s.attempt(s.play)
+	return Result{failure, s.marks, s.digest, len(s.calls), s.now}
+}
+
+func newSim(sh shape, dice *rand.Rand, trace io.Writer) *sim {
+	s := &sim{shape: sh, rand: dice, marks: map[string]uint64{}, trace: trace}
+	s.net.s = s
+	s.tracef("%+v", sh)
+	s.found()
+	return s
+}
+
+// attempt runs script up to its first failure. A panic in the core is one too.
+func (s *sim) attempt(script func()) (failure *Failure) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+			return
+		case *Failure:
+			failure = r
+		default:
+			failure = &Failure{"panic", s.now, fmt.Sprintf("%v\n%s", r, debug.Stack())}
+		}
+		s.tracef("FAILED %v", failure)
+	}()
+	script()
+	return nil
+}
+
+func (s *sim) fail(check, format string, args ...any) {
+	panic(&Failure{check, s.now, fmt.Sprintf(format, args...)})
+}
+
+func (s *sim) mark(name string) { s.marks[name]++ }
+
+// note marks and traces something that the simulator does.
+func (s *sim) note(name string, subjects ...any) {
+	s.mark(name)
+	s.tracef("== %s %v", name, subjects)
+}
+
+func (s *sim) tracef(format string, args ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%10.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (s *sim) absorb(b []byte) { s.digest = xxh3.HashSeed(b, s.digest+uint64(s.now)) }
+
+func (s *sim) wall() time.Time { return dawn.Add(s.now) }
+
+func (s *sim) node(id cluster.NodeID) *node { return s.nodes[id-1] }
+
+func (s *sim) chance(p float64) bool { return s.rand.Float64() < p }
+
+func (s *sim) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(s.rand.Int64N(int64(hi-lo)+1))
+}
+
+// upTo returns a time that is as likely to be a hundredth of most as near it.
+func (s *sim) upTo(most time.Duration) time.Duration { return s.between(0, most>>s.rand.IntN(7)) }
+
+func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
+
+func shuffled[T any](dice *rand.Rand, list []T) []T {
+	out := make([]T, len(list))
+	for i, j := range dice.Perm(len(list)) {
+		out[i] = list[j]
+	}
+	return out
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 300, "how many seeds to run")
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	traceTo   = flag.String("trace", "", "write all that happens to this file; use with -seeds 1, or with one story")
+	failures  = flag.Int("failures", 5, "stop after so many seeds have failed")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(1000) // runs are short, and leave nothing behind
+	os.Exit(m.Run())
+}
+
+func openTrace(t *testing.T) io.Writer {
+	if *traceTo == "" {
+		return nil
+	}
+	f, err := os.Create(*traceTo)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := bufio.NewWriter(f)
+	t.Cleanup(func() { w.Flush(); f.Close() })
+	return w
+}
+
+func TestSeeds(t *testing.T) {
+	count := *seeds
+	if testing.Short() {
+		count = min(count, 20)
+	}
+	var (
+		next, failed atomic.Int64
+		workers      sync.WaitGroup
+		mu           sync.Mutex
+		total        = Result{Marks: map[string]uint64{}}
+	)
+	trace := openTrace(t)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := uint64(next.Add(1)); i <= count && failed.Load() < int64(*failures); i = uint64(next.Add(1)) {
+				seed := *firstSeed + i - 1
+				r := Run(seed, trace)
+				if r.Failure != nil {
+					failed.Add(1)
+					t.Errorf("seed %d: %v\nfor a trace: go test ./internal/lab/sim -run TestSeeds -seed %[1]d -seeds 1 -trace $PWD/trace.txt", seed, r.Failure)
+				}
+				mu.Lock()
+				total.Calls, total.Elapsed = total.Calls+r.Calls, total.Elapsed+r.Elapsed
+				for name, n := range r.Marks {
+					total.Marks[name] += n
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	if t.Failed() {
+		return
+	}
+	text := fmt.Sprintf("%d seeds, %d calls, %v simulated", count, total.Calls, total.Elapsed.Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(total.Marks)) {
+		text += fmt.Sprintf("\n%12d %s", total.Marks[name], name)
+	}
+	t.Log(text)
+}
+
+func TestASeedRepeatsExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		first, second := Run(seed, nil), Run(seed, io.Discard)
+		if first.Digest != second.Digest || first.Elapsed != second.Elapsed || !maps.Equal(first.Marks, second.Marks) {
+			t.Errorf("seed %d ran in two ways:\n%+v\n%+v", seed, first, second)
+		}
+	}
+}
