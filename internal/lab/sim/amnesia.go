@@ -78,7 +78,7 @@ func (s *sim) twoLostDisks() {
 		if n.crash(s.chance(0.5)); i < 2 {
 			s.spoilDisk(n)
 		}
-		s.after(s.between(0, s.settings.Grace/2), n.start)
+		n.startIn(s.between(0, s.settings.Grace/2))
 	}
 	s.pass(s.settings.Grace / 2)
 }

@@ -29,6 +29,10 @@ func (s *sim) audit(c *call) {
 		if o.Reason >= outcome.Cancelled && o != truth || c.denies(truth) {
 			s.fail("not-applied", "%v, but the log says %+v", c, truth)
 		}
+	case outcome.Ahead:
+		if c.ID.Time() <= dawn.Add(c.submitted+maxSkew).UnixMilli() {
+			s.fail("id-rules", "%v, for an ID that is not ahead at all", c)
+		}
 	case outcome.Unknown:
 		if c.running < 2*timeout {
 			s.fail("cut-off-only", "%v, after only %v", c, c.running)

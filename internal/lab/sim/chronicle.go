@@ -44,8 +44,12 @@ type proposal struct {
 	data     []byte
 }
 
-// A chapter is a committed entry's term, and the epoch of the members after it.
-type chapter struct{ term, epoch uint64 }
+// A chapter is a committed entry.
+type chapter struct {
+	term  uint64
+	epoch uint64 // of the members after it
+	at    time.Duration
+}
 
 func newChronicle(s *sim, origin snapshot) *chronicle {
 	c := &chronicle{
@@ -59,7 +63,7 @@ func newChronicle(s *sim, origin snapshot) *chronicle {
 // begin starts the group's history, at its founding or after a recovery.
 func (c *chronicle) begin(origin snapshot) {
 	c.state, c.members, c.last = origin.load(kv.Heap, 0), origin.Members, origin.Index
-	c.committed[c.last] = chapter{origin.Term, c.members.Epoch}
+	c.committed[c.last] = chapter{origin.Term, c.members.Epoch, c.s.now}
 }
 
 // leader returns the node that leads the latest term, if it still does.
@@ -142,7 +146,7 @@ func (c *chronicle) apply(e *raftpb.Entry) {
 			offset++
 		}
 	}
-	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch}
+	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch, c.s.now}
 	if ahead := c.state.Time() - c.s.wall().UnixMilli(); ahead > 2*maxSkew.Milliseconds() {
 		c.s.fail("group-time", "the time of group %d is %d ms ahead of every sound clock", c.id, ahead)
 	}

@@ -29,7 +29,7 @@ func (s *sim) disaster() {
 	for _, id := range doomed {
 		s.node(id).crash(s.chance(0.5))
 		s.node(id).wipe()
-		s.after(s.upTo(timeout), s.node(id).start)
+		s.node(id).startIn(s.upTo(timeout))
 	}
 	mend()
 	s.standStill(g)

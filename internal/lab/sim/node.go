@@ -20,6 +20,7 @@ type node struct {
 	s       *sim
 	id      cluster.NodeID
 	process *process // nil while it is down
+	starts  int
 
 	contents
 	copies    []contents // of the disk, from earlier
@@ -63,7 +64,7 @@ func (n *node) start() {
 	p.readClocks()
 	ids := n.atlas.GroupIDs()
 	p.host = host.New(p.world, p, ids[:len(s.groups)])
-	n.process, n.silent = p, false
+	n.process, n.starts, n.silent = p, n.starts+1, false
 
 	for g, sh := range n.image {
 		if sh.state.Replica != 0 {
@@ -74,6 +75,16 @@ func (n *node) start() {
 	p.host.SetMap(n.atlas)
 	p.wake()
 	n.hangUp()
+}
+
+// startIn starts the node after a while, unless something else has by then.
+func (n *node) startIn(d time.Duration) {
+	starts := n.starts
+	n.s.after(d, func() {
+		if n.starts == starts {
+			n.start()
+		}
+	})
 }
 
 // crash ends the process, and loses what was not synced. Unless it is silent,

@@ -18,17 +18,28 @@ func (s *sim) play() {
 	for _, n := range s.nodes {
 		s.after(s.upTo(timeout), n.start)
 	}
-	closeSale := s.openSale()
+	s.openSale()
 	s.pass(timeout)
 	for range 4 {
-		pick(s.rand, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.twoLostDisks)()
+		pick(s.rand, s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.twoLostDisks, s.outage)()
 		s.calm()
 	}
-	closeSale()
+	s.closeSale()
 	s.conclude()
 	if s.chance(0.15) {
 		s.disaster()
 	}
+}
+
+// outage is a spell in which every node is off for minutes, so that the time
+// in every log is far behind when the buyers return.
+func (s *sim) outage() {
+	s.closeSale()
+	s.await("every request to be answered", s.quiet)
+	s.note("spell.outage")
+	s.inflict(fault{"blackout", (*sim).blackout}, nil)
+	s.pass(s.between(time.Minute, 10*time.Minute))
+	s.openSale()
 }
 
 // calm ends every fault, and waits for the cluster to become whole.

@@ -28,34 +28,35 @@ func (s *sim) judge() {
 func (s *sim) history() *history.History {
 	h := &history.History{Facts: history.Facts{Retention: s.settings.Retention}}
 	h.Ops = make([]history.Op, 0, len(s.calls)+len(s.errands))
-	var writes []job
 	for _, c := range s.calls {
 		// A plain write that was never given an ID never left its node.
 		if c.inner || c.job.key == "" || c.Kind != request.Read && c.ID.IsZero() {
 			continue
 		}
-		if h.Ops = append(h.Ops, c.op()); c.attempts() && !c.definite() || c.Outcome.Status == outcome.Expired {
-			writes = append(writes, job{group: c.Group, id: c.ID, key: c.job.key})
+		if h.Ops = append(h.Ops, c.op()); c.attempts() && (!c.definite() || c.Outcome.Status == outcome.Expired) {
+			h.Ops = s.lastWord(h.Ops, &job{group: c.Group, id: c.ID, key: c.job.key}, c.sent)
 		}
 	}
 	for _, e := range s.errands {
 		if h.Ops = append(h.Ops, e.op()); e.kind == settle.Write && e.outcome.Status != outcome.Committed {
-			writes = append(writes, *e.job)
-		}
-	}
-
-	// The chronicle has the last word on writes that may be open, as if by a
-	// CANCEL that works below the ID floor too.
-	for _, j := range writes {
-		truth, known := s.groups[j.group].outcomes[j.id]
-		if !known {
-			truth = outcome.Refusal(outcome.Cancelled)
-		}
-		if j.id.Time() > s.wall().Add(-s.settings.Retention-time.Minute).UnixMilli() {
-			h.Ops = append(h.Ops, j.op(history.Cancel, s.now, s.now, truth))
+			h.Ops = s.lastWord(h.Ops, e.job, e.sent)
 		}
 	}
 	return h
+}
+
+// lastWord lets the chronicle say what became of a write that its client may
+// have left open, as if in answer to a timely CANCEL.
+func (s *sim) lastWord(ops []history.Op, j *job, sent time.Duration) []history.Op {
+	g := s.groups[j.group]
+	if truth := g.outcomes[j.id]; truth.Status == outcome.Committed {
+		at := g.committed[truth.Position.Index].at
+		return append(ops, j.op(history.Cancel, at, at, truth))
+	}
+	if j.id.Time() < dawn.Add(sent-s.settings.Retention).UnixMilli() {
+		return ops // nobody may call it not applied
+	}
+	return append(ops, j.op(history.Cancel, sent, sent, outcome.Refusal(outcome.Cancelled)))
 }
 
 func (c *call) op() history.Op {

@@ -47,6 +47,7 @@ type sim struct {
 	calls     []*call
 	libraries []*library
 	errands   []*errand
+	closeSale func()
 	plans     int // things that buyers have yet to do
 	serial    int // makes values, and numbers connections
 

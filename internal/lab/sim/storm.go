@@ -98,7 +98,7 @@ func (s *sim) blackout(*node) func() {
 	}
 	return func() {
 		for _, n := range s.nodes {
-			s.after(s.upTo(2*s.settings.Grace), n.start)
+			n.startIn(s.upTo(2 * s.settings.Grace))
 		}
 	}
 }

@@ -18,8 +18,8 @@ var buyers = []buyer{
 	(*sim).useLibrary, (*sim).useLibrary, (*sim).useLibrary,
 }
 
-// openSale lets buyers arrive, whatever the cluster's state, until it is closed.
-func (s *sim) openSale() (closeSale func()) {
+// openSale lets buyers arrive, whatever the cluster's state, until closeSale.
+func (s *sim) openSale() {
 	open := true
 	var arrive func()
 	arrive = func() {
@@ -29,7 +29,7 @@ func (s *sim) openSale() (closeSale func()) {
 		}
 	}
 	arrive()
-	return func() { open = false }
+	s.closeSale = func() { open = false }
 }
 
 func (s *sim) crowd(size int) {
