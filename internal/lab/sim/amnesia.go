@@ -10,11 +10,15 @@ func (n *node) copyDisk() { n.copies = append(n.copies, contents{n.image.clone()
 // amnesia crashes n. If no other node is making up for a lost disk, n loses its own.
 func (s *sim) amnesia(n *node) func() {
 	others := slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && other.stillForgetful() })
-	if n.crash(s.chance(0.5)); !others && s.replicas > 1 {
+	if n.crash(s.chance(0.5)); !others && s.spare() {
 		s.spoilDisk(n)
 	}
 	return n.start
 }
+
+// spare reports whether the groups can always do without one disk. One that is
+// shrinking to two voters may have its newest entries on one of them only.
+func (s *sim) spare() bool { return s.replicas > 2 || s.replicas == 2 && len(s.nodes) == 2 }
 
 func (s *sim) spoilDisk(n *node) {
 	switch dice := s.rand.IntN(4); {

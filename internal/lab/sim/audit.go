@@ -30,7 +30,7 @@ func (s *sim) audit(c *call) {
 			s.fail("not-applied", "%v, but the log says %+v", c, truth)
 		}
 	case outcome.Ahead:
-		if c.ID.Time() <= dawn.Add(c.submitted+maxSkew).UnixMilli() {
+		if !s.timeLagged && c.ID.Time() <= dawn.Add(c.submitted+maxSkew).UnixMilli() {
 			s.fail("id-rules", "%v, for an ID that is not ahead at all", c)
 		}
 	case outcome.Unknown:

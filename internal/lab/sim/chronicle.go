@@ -92,6 +92,9 @@ func (c *chronicle) appended(n *node, r disk.Record) {
 		id := message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
 		if first, seen := c.proposed[id]; !seen {
 			c.proposed[id] = proposal{prevTerm, bytes.Clone(e.Data)}
+			if entry := entryOf(e); len(entry) > 0 {
+				c.stamped(n.process, entry.Stamp().Time)
+			}
 		} else if first.prevTerm != prevTerm || !bytes.Equal(first.data, e.Data) {
 			c.s.fail("log-matching", "%v holds a second entry %+v of group %d", n, id, c.id)
 		}
@@ -128,17 +131,20 @@ func (c *chronicle) observe(p *process, r *replica.Report) {
 	}
 }
 
+func entryOf(e *raftpb.Entry) fate.Entry {
+	if e.GetType() == raftpb.EntryNormal {
+		return e.Data
+	}
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		panic(err)
+	}
+	return change.Context
+}
+
 func (c *chronicle) apply(e *raftpb.Entry) {
 	c.last++
-	entry := fate.Entry(e.Data)
-	if e.GetType() == raftpb.EntryConfChange {
-		var change raftpb.ConfChange
-		if err := proto.Unmarshal(e.Data, &change); err != nil {
-			panic(err)
-		}
-		entry = change.Context
-	}
-	if len(entry) > 0 {
+	if entry := entryOf(e); len(entry) > 0 {
 		c.state.Begin(e.GetTerm(), c.last, entry.Stamp())
 		offset := uint16(0)
 		for id, w := range entry.Writes() {
@@ -147,9 +153,6 @@ func (c *chronicle) apply(e *raftpb.Entry) {
 		}
 	}
 	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch, c.s.now}
-	if ahead := c.state.Time() - c.s.wall().UnixMilli(); ahead > 2*maxSkew.Milliseconds() {
-		c.s.fail("group-time", "the time of group %d is %d ms ahead of every sound clock", c.id, ahead)
-	}
 }
 
 func (c *chronicle) write(id outcome.ID, w command.Write, offset uint16) {

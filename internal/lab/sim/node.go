@@ -30,6 +30,7 @@ type node struct {
 	diskStalled bool
 	unfit       bool
 	skew        time.Duration // of its wall clock
+	wasSlow     bool          // that clock has been set back
 
 	silent   bool    // it is down, and nobody has been told
 	stranded []*call // whose clients will find out when it is back
@@ -79,9 +80,9 @@ func (n *node) start() {
 
 // startIn starts the node after a while, unless something else has by then.
 func (n *node) startIn(d time.Duration) {
-	starts := n.starts
+	starts, down := n.starts, n.process == nil
 	n.s.after(d, func() {
-		if n.starts == starts {
+		if down && n.starts == starts {
 			n.start()
 		}
 	})

@@ -33,8 +33,9 @@ type process struct {
 	finished []*call
 	outbox   [maxNodes + 1][message.Lanes]message.Encoder
 
-	reports []replica.Report // after the last turn
-	views   []cluster.Group  // by group
+	heard   [maxNodes + 1]time.Duration // when each node's clock was last read
+	reports []replica.Report            // after the last turn
+	views   []cluster.Group             // by group
 }
 
 // maxSpins is more turns than any backlog here needs.
@@ -96,6 +97,9 @@ func (p *process) takeIn() {
 		for i := range messages {
 			if s.trace != nil {
 				s.tracef("%v < n%d %s", p.n, messages[i].From, describe(&messages[i]))
+			}
+			if _, ok := messages[i].Body.(*message.Raft); ok {
+				p.heard[messages[i].From] = s.now
 			}
 			p.host.Receive(&messages[i])
 		}

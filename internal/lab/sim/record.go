@@ -17,7 +17,11 @@ const searchBudget = 2000
 
 // judge hands what the clients saw to package check.
 func (s *sim) judge() {
-	report := check.Run(s.history(), check.Options{Budget: searchBudget})
+	options := check.Options{Budget: searchBudget}
+	if s.timeLagged {
+		options.Early, options.Late = 24*time.Hour, 24*time.Hour
+	}
+	report := check.Run(s.history(), options)
 	for _, r := range report.Results {
 		if s.marks["checked."+r.Check.String()] += uint64(r.Cases); r.Violations > 0 {
 			s.fail("history: "+r.Check.String(), "%s", r.Evidence[0])

@@ -10,9 +10,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/world"
 )
 
-// maxSkew is how far a sound clock may be from the true time.
-const maxSkew = 5 * time.Millisecond
-
 // A shape is what is fixed for a whole run.
 type shape struct {
 	nodeCount, groupCount int

@@ -51,9 +51,10 @@ type sim struct {
 	plans     int // things that buyers have yet to do
 	serial    int // makes values, and numbers connections
 
-	moves  int      // that the operator has not finished
-	faults []func() // each ends one fault, if it is still there
-	ambush func(*node, cluster.GroupID, any)
+	moves      int      // that the operator has not finished
+	faults     []func() // each ends one fault, if it is still there
+	timeLagged bool     // see [chronicle.stamped]
+	ambush     func(*node, cluster.GroupID, any)
 
 	marks  map[string]uint64
 	digest uint64

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"sync"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -175,14 +174,4 @@ func (s *sim) fray(n *node) func() {
 		}
 	}
 	return all(mends...)
-}
-
-// jumpClock sets a bad clock to any time. Nobody sets it right again.
-func (s *sim) jumpClock(*node) func() {
-	if s.badClocks > 0 {
-		n := pick(s.rand, s.nodes[:s.badClocks]...)
-		n.skew = pick(s.rand, -5*time.Hour, -time.Minute, 0, time.Minute, 5*time.Hour)
-		s.note("clock.jumped", n, n.skew)
-	}
-	return nil
 }

@@ -22,7 +22,8 @@ var trialFaults = slices.DeleteFunc(slices.Clone(stormFaults), func(f fault) boo
 // trial strikes a whole cluster with a fault or two at one instant, while
 // requests are in flight, and times the answers.
 func (s *sim) trial() {
-	s.await("the operator to finish", func() bool { return s.moves == 0 && s.whole() })
+	s.pass(max(s.net.still-s.now, 0))
+	s.await("all to be still", func() bool { return s.moves == 0 && s.whole() && !s.haunted() })
 	s.publish(1)
 	s.pass(timeout)
 	s.note("spell.trial")

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// maxSkew is how far a sound clock may be from the true time.
+const maxSkew = 5 * time.Millisecond
+
+// jumpClock sets a bad clock to any time. Nobody sets it right again.
+func (s *sim) jumpClock(*node) func() {
+	if s.badClocks > 0 {
+		n := pick(s.rand, s.nodes[:s.badClocks]...)
+		n.skew = pick(s.rand, -5*time.Hour, -time.Minute, 0, time.Minute, 5*time.Hour)
+		n.wasSlow = n.wasSlow || n.skew < 0
+		s.note("clock.jumped", n, n.skew)
+	}
+	return nil
+}
+
+// stamped checks the time that p, a leader, has put in a new entry.
+//
+// It may never be ahead. It may be behind if clocks that were set back and
+// voters that are silent make a majority between them, as then no majority is
+// known to have reached the true time. From there on, expiry is not judged.
+func (c *chronicle) stamped(p *process, ms int64) {
+	s := c.s
+	lag := s.wall().Sub(time.UnixMilli(ms))
+	if lag < -2*maxSkew {
+		s.fail("group-time", "%v puts the time of group %d %v ahead of every sound clock", p.n, c.id, -lag)
+	}
+	if lag < timeout {
+		return
+	}
+	members := p.n.replica(c.id).Members
+	slow := members.Count(func(m cluster.Member) bool { return s.node(m.Node).wasSlow })
+	sound := members.Count(func(m cluster.Member) bool {
+		return !s.node(m.Node).wasSlow && (m.Node == p.n.id || s.now-p.heard[m.Node] < 2*timeout && p.heard[m.Node] != 0)
+	})
+	if slow > 0 && sound < members.Majority() {
+		s.timeLagged = true
+		s.note("clock.no-sound-majority", p.n, lag)
+	}
+}
