@@ -19,15 +19,24 @@ import (
 // spent any time on the way. The zero value knows nothing.
 type Estimate struct {
 	offset time.Duration // the other clock, less our monotonic one
-	taken  time.Duration // running time
+
+	lower time.Duration // the best of the readings that have all been behind offset, or 0
+	since time.Duration // the running time of the first of them
 }
 
 // Observe takes in a reading. One that is behind the estimate was probably just
-// delayed, so it is believed only if nothing better has come for patience.
+// delayed. Only when all have been behind for patience is the best of them believed.
 func (e *Estimate) Observe(ms int64, now world.Now, patience time.Duration) {
-	offset := time.Duration(ms)*time.Millisecond - now.Elapsed
-	if ms != 0 && (offset >= e.offset || now.Running-e.taken >= patience) {
-		*e = Estimate{offset, now.Running}
+	switch offset := time.Duration(ms)*time.Millisecond - now.Elapsed; {
+	case ms == 0:
+	case offset >= e.offset:
+		*e = Estimate{offset: offset}
+	case e.lower == 0:
+		e.lower, e.since = offset, now.Running
+	case now.Running-e.since < patience:
+		e.lower = max(e.lower, offset)
+	default:
+		*e = Estimate{offset: max(e.lower, offset)}
 	}
 }
 
@@ -43,29 +52,25 @@ func (e *Estimate) At(now world.Now) int64 {
 type Clock struct {
 	w      *world.World
 	group  Estimate
-	voters map[cluster.ReplicaID]*voterClock
+	voters map[cluster.ReplicaID]reading
 	led    int64 // the latest time that Lead has returned
 }
 
-type voterClock struct {
-	Estimate
+// A reading is the latest from a voter's clock. If it was delayed it errs on
+// the early side, which unlike the other can be made good.
+type reading struct {
+	wall  int64
 	heard time.Duration // monotonic time
 }
 
 // New returns a Clock that knows nothing yet.
 func New(w *world.World) *Clock {
-	return &Clock{w: w, voters: map[cluster.ReplicaID]*voterClock{}}
+	return &Clock{w: w, voters: map[cluster.ReplicaID]reading{}}
 }
 
 // Observe records another replica's wall clock.
 func (c *Clock) Observe(id cluster.ReplicaID, wall int64) {
-	v := c.voters[id]
-	if v == nil {
-		v = new(voterClock)
-		c.voters[id] = v
-	}
-	v.Observe(wall, c.w.Now, c.w.ElectionTimeout)
-	v.heard = c.w.Now.Elapsed
+	c.voters[id] = reading{wall, c.w.Now.Elapsed}
 }
 
 // Follow records the group time that the leader reports.
@@ -74,18 +79,29 @@ func (c *Clock) Follow(ms int64) { c.group.Observe(ms, c.w.Now, 5*c.w.ElectionTi
 // Estimate returns group time as well as this replica can tell, or 0.
 func (c *Clock) Estimate() int64 { return c.group.At(c.w.Now) }
 
+// Known reports whether leader self can tell group time at all. After a start it
+// cannot until it hears a majority, and the votes that elected it may be old.
+func (c *Clock) Known(self cluster.ReplicaID, members cluster.Members) bool {
+	return c.Estimate() != 0 || len(c.walls(nil, self, members)) >= members.Majority()
+}
+
+// walls appends the voters' clocks that have lately been read, and sorts them.
+func (c *Clock) walls(dst []int64, self cluster.ReplicaID, members cluster.Members) []int64 {
+	now := c.w.Now
+	dst = append(dst, now.Wall)
+	for m := range members.Voters() {
+		if v, ok := c.voters[m.Replica]; ok && m.Replica != self && now.Elapsed-v.heard < 2*c.w.ElectionTimeout {
+			dst = append(dst, v.wall+(now.Elapsed-v.heard).Milliseconds())
+		}
+	}
+	slices.Sort(dst)
+	return dst
+}
+
 // Lead returns the group time for leader self to stamp on an entry, given the
 // latest that it has applied.
 func (c *Clock) Lead(self cluster.ReplicaID, members cluster.Members, applied int64) int64 {
-	now := c.w.Now
-	walls := append(make([]int64, 0, 2*cluster.MaxReplicas), now.Wall)
-	for m := range members.Voters() {
-		if v := c.voters[m.Replica]; m.Replica != self && v != nil && now.Elapsed-v.heard < 2*c.w.ElectionTimeout {
-			walls = append(walls, v.At(now))
-		}
-	}
-	slices.Sort(walls)
-
+	walls := c.walls(make([]int64, 0, 2*cluster.MaxReplicas), self, members)
 	c.led = max(c.led, applied)
 	if behind := len(walls) - members.Majority(); behind >= 0 {
 		c.led = max(c.led, walls[behind])
@@ -94,9 +110,8 @@ func (c *Clock) Lead(self cluster.ReplicaID, members cluster.Members, applied in
 		// With voters missing, one slow clock could stop time, and the holds
 		// written meanwhile would expire early when it caught up. Coast instead.
 		c.led = max(c.led, c.Estimate())
-		c.Follow(c.led)
-	} else {
-		c.group.Observe(c.led, now, 0)
 	}
+	c.Follow(c.led)
+	c.led = max(c.led, c.Estimate()) // late readings could hold it back too
 	return c.led
 }

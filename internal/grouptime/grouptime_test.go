@@ -46,3 +46,24 @@ func TestAMinorityOfClocksCannotMoveGroupTime(t *testing.T) {
 		}
 	}
 }
+
+// A leader that wakes from a pause reads what its voters said before it.
+func TestLateReadingsDoNotHoldGroupTimeBack(t *testing.T) {
+	c := New(&world.World{Settings: world.Settings{ElectionTimeout: 200 * time.Millisecond}})
+	lead(c, 0, 0, 0, 0, 0)
+	if off := lead(c, 0, -900, -900, -900, -900); off != 0 {
+		t.Fatalf("group time is off by %d ms, so a hold written now would end that much early", off)
+	}
+}
+
+func TestGroupTimeWaitsForAMajorityThatIsSetBack(t *testing.T) {
+	c := New(&world.World{Settings: world.Settings{ElectionTimeout: 200 * time.Millisecond}})
+	lead(c, 0, 0, 0, 0, 0)
+	var off int64
+	for range 20 {
+		off = lead(c, -3000, -3000, -3000, -3000, -3000)
+	}
+	if off != -3000 {
+		t.Fatalf("group time is %d ms from the clocks", off+3000)
+	}
+}

@@ -15,6 +15,9 @@ const idleStamp = time.Second
 // propose appends the ledger's batches, or an empty entry if one is needed.
 func (r *Replica) propose() {
 	l := r.lead
+	if !r.clock.Known(r.id, r.members) {
+		return
+	}
 	for r.drain(); r.lead == l; r.drain() {
 		b := l.ledger.Next()
 		if b == nil || b.Change && !r.established() {
