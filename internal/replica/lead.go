@@ -27,7 +27,7 @@ type leadership struct {
 
 	stamped  time.Duration // when the last entry was proposed
 	moved    time.Duration // when the log was last seen not to be stuck
-	expiry   uint64        // the last entry that was proposed only to expire keys
+	expiry   uint64        // reads wait for this entry, which moves time past keys that are due
 	settled  uint64
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
 	handover time.Duration // when the last transfer of leadership began
@@ -79,6 +79,7 @@ func (r *Replica) startLeading(waited bool) {
 		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w),
 		stamped: world.Never, handover: world.Never, keptUp: [2]uint64{r.state.Commit, r.state.Commit},
 	}
+	r.lead.expiry = r.lead.first + 1 // the term's first stamp: time stood still while there was no leader
 	r.lead.gate.Knock(r.id, r.doubt, r.lead.first+1)
 }
 
@@ -133,7 +134,7 @@ func (r *Replica) tickLeader() {
 	if r.ticks%10 == 0 {
 		l.keptUp = [2]uint64{l.keptUp[1], r.state.Commit}
 	}
-	if r.unfit() {
+	if r.unfit() || r.hobbled() {
 		r.handOver()
 	}
 	r.tickTransfers()
@@ -145,6 +146,15 @@ func (r *Replica) abdicate(why string) {
 	r.w.Mark("leader.abdicated")
 	r.w.Log.Info("no longer leading", "group", r.group, "term", r.state.Term, "why", why)
 	r.enterTerm(r.state.Term + 1)
+}
+
+// hobbled reports whether nothing commits because the voters that the leader
+// reaches cannot write, while a successor might reach others that can.
+func (r *Replica) hobbled() bool {
+	l := r.lead
+	reached := r.members.Count(func(m cluster.Member) bool { return r.active(m.Replica) })
+	fit := r.members.Count(func(m cluster.Member) bool { return r.active(m.Replica) && !l.peer(m.Replica).unfit })
+	return r.w.Since(l.moved) >= 2*r.w.ElectionTimeout && fit < r.members.Majority() && reached < r.members.Size()
 }
 
 // handOver passes leadership to the fit voter with the longest log. When the
@@ -160,7 +170,7 @@ func (r *Replica) handOver() {
 			best = p
 		}
 	}
-	if best != nil && (r.w.Unfit || best.match > r.lead.peer(r.id).match) {
+	if best != nil && (r.w.Unfit || !r.stalled() || best.match > r.lead.peer(r.id).match) {
 		r.w.Mark("leader.unfit")
 		r.Transfer(r.nodeOf(best.id))
 	}
