@@ -27,14 +27,15 @@ func Closed(term, appliedTerm uint64) bool { return appliedTerm > term }
 // Unless the term asked about is closed, the state must be confirmed as current,
 // or Open could be said of a write that has committed.
 func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.Answers {
-	absent := outcome.Outcome{Status: outcome.Open}
-	if Closed(q.Term, appliedTerm) {
+	absent, closed := outcome.Outcome{Status: outcome.Open}, Closed(q.Term, appliedTerm)
+	if closed {
 		absent = outcome.Refusal(outcome.TermClosed)
 	}
 	answers := &message.Answers{Stream: q.Stream, Term: q.Term, List: make([]message.Answer, len(q.Subjects))}
 	for i, s := range q.Subjects {
 		o, known := state.Lookup(s.ID, s.Hash)
-		if !known {
+		// A state that is only known to be past the term may be far behind the time.
+		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
 		}
 		answers.List[i] = message.Answer{Serial: s.Serial, Outcome: o}
