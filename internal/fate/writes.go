@@ -272,7 +272,9 @@ func (ws *writes) answers(as *message.Answers) {
 			}
 		}
 	}
-	ws.view.alive, ws.retries = ws.w.Now.Running, 0
+	if as.Term >= ws.view.Term { // a replica that is cut off can still speak for closed terms
+		ws.view.alive, ws.retries = ws.w.Now.Running, 0
+	}
 	ws.trim()
 }
 

@@ -15,7 +15,7 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 		return
 	}
 	r.stopLeading()
-	r.leader.id, r.leader.heard, r.leader.hearsUs = leader, r.w.Now.Running, true
+	r.leader.id, r.leader.heard, r.leader.hearsUs = leader, r.w.Now.Running, false
 	r.reads.queue.Retry()
 
 	field := r.field
