@@ -95,15 +95,12 @@ func (l *Ledger) Take(from message.Route, f *message.Forward, state *kv.State) {
 
 	repeated := false
 	for _, p := range f.Proposals {
-		if p.Serial <= s.taken {
-			repeated = true
-			continue
-		}
-		s.taken = p.Serial
+		taken := p.Serial <= s.taken
+		repeated, s.taken = repeated || taken, max(s.taken, p.Serial)
 		if o, known := state.Lookup(p.ID, p.Write.Hash()); known && o.Status != outcome.Ahead {
 			l.w.Mark("forward.already-decided")
 			l.owe(claim{s, p.Serial}, o)
-		} else {
+		} else if !taken {
 			l.add(claim{s, p.Serial}, p)
 		}
 	}
