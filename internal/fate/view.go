@@ -21,8 +21,9 @@ type view struct {
 	cluster.Group
 	via cluster.NodeID // the replica that relays for us, if we cannot reach the leader
 
-	time  grouptime.Estimate
-	floor int64
+	time      grouptime.Estimate
+	floor     int64
+	floorTerm uint64 // the latest in which a floor was heard of
 
 	alive                 time.Duration // when we last had a way to a working quorum
 	probed, probingSince  time.Duration
@@ -53,7 +54,9 @@ func (v *view) hear(from cluster.NodeID, s *message.Status) {
 	}
 
 	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
-	v.floor = max(v.floor, s.Floor)
+	if s.Floor != 0 {
+		v.floor, v.floorTerm = max(v.floor, s.Floor), max(v.floorTerm, s.Term)
+	}
 	if s.Live && (s.Reply || own) {
 		v.alive = v.w.Now.Running
 	}
@@ -106,11 +109,12 @@ func (v *view) probe() {
 	}
 }
 
-// mint returns a new request ID dated by group time, if that is known.
+// mint returns a new request ID dated by group time, if that is known, and the
+// floor too: a new term may be a recovery's, which puts the floor in the future.
 func (v *view) mint() (outcome.ID, bool) {
 	now := v.time.At(v.w.Now)
-	date := max(now, v.floor+1) // after a recovery the floor is in the future
-	if now == 0 || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
+	date := max(now, v.floor+1)
+	if now == 0 || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
 		return outcome.ID{}, false
 	}
 	return outcome.NewID(date, v.w.Rand.Uint64(), v.w.Rand.Uint64()), true
