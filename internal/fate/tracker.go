@@ -68,6 +68,9 @@ func (t *Tracker) Local(s message.Status, trusted bool) {
 	t.view.hear(t.w.Self, &s)
 }
 
+// Probe asks the group's members for their status.
+func (t *Tracker) Probe() { t.view.probe() }
+
 // Down says that node has closed its connection.
 func (t *Tracker) Down(node cluster.NodeID) { t.view.suspect(node) }
 

@@ -26,7 +26,8 @@ type group struct {
 
 	replica *replica.Replica // nil if the node holds none
 	latest  cluster.ReplicaID
-	dropped time.Duration // since when the replica is known to have been removed, or Never
+	dropped time.Duration // since when the group is known to have got on without the replica, or Never
+	led     time.Duration // when another node last spoke of a working leader
 
 	recovery  *replica.Recovery
 	recovered func(error)
@@ -51,7 +52,11 @@ type watcher struct {
 
 func (g *group) receive(m *message.Message) {
 	switch body := m.Body.(type) {
-	case *message.Status, *message.Receipt, *message.Answers, *message.ReadReply:
+	case *message.Status:
+		if g.tracker.Receive(m); body.Live && body.Leader != 0 {
+			g.led = g.w.Now.Running
+		}
+	case *message.Receipt, *message.Answers, *message.ReadReply:
 		g.tracker.Receive(m)
 	case *message.Probe:
 		g.watch(m.From)
@@ -158,12 +163,15 @@ func (g *group) greet() {
 	}
 }
 
-// retire destroys a replica that has been removed. It lingers first: members
-// that have not heard of its removal may need its vote, or its word for it.
+// retire destroys a replica that has been removed. It lingers until the group
+// has had a leader for a while: members that have not heard of its removal, or
+// have lost that news to a power cut, need its vote.
 func (g *group) retire() {
-	switch {
-	case !g.tracker.View().Members.Dropped(g.replica.ID()):
-	case g.dropped == world.Never:
+	if !g.tracker.View().Members.Dropped(g.replica.ID()) {
+		return
+	}
+	switch g.tracker.Probe(); {
+	case g.dropped == world.Never || g.w.Since(g.led) >= g.w.ElectionTimeout:
 		g.dropped = g.w.Now.Running
 	case g.w.Since(g.dropped) >= 5*g.w.ElectionTimeout:
 		g.w.Mark("replica.destroyed")
