@@ -114,7 +114,7 @@ func (s *sim) conclude() {
 		}
 	}
 	s.auditLog()
-	if s.marks["spell.disaster"] == 0 { // which may lose writes
+	if s.marks["operator.recover"] == 0 { // which may lose writes
 		s.judge()
 	}
 }

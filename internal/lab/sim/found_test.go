@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// A story for each bug that the seeds have found; see journal/30-bugs-found.md.
+
+func TestANewLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout/2)), outcome.Committed)
+		s.leader.crash(true)
+
+		// The successor's first entry commits, which carries no time; the next is slow to.
+		heir := s.successor()
+		first := heir.replica(0).Commit + 1
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject() {
+				raft.Msg.Index = new(min(raft.Msg.GetIndex(), max(first, heir.replica(0).Last-1)))
+			}
+			return false
+		}
+		s.after(timeout/8, func() { s.net.censor = nil })
+		s.expectValue(heir, 0, "")
+	})
+}
+
+func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.blackout(nil)
+		s.pass(5 * time.Minute)
+
+		// The last vote is late, and by then the others are long past.
+		var candidate *node
+		s.ambush = func(n *node, _ cluster.GroupID, body any) {
+			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
+				candidate = n
+			}
+		}
+		s.start(s.nodes...)
+		s.within(grace, "someone runs", func() bool { return candidate != nil })
+		voters := except(s.nodes, candidate, s.outsider)
+		deliver := intercept[*message.Raft](s, voters[0], candidate)
+		s.moment()
+		resume := all(voters[0].pause(), voters[1].pause(), voters[2].pause(), voters[3].pause())
+		wake := candidate.pause()
+		s.pass(3 * timeout)
+		wake()
+		deliver()
+		s.net.censor = nil
+		s.successor()
+		write := s.req(candidate, s.incr(0))
+		s.moment()
+
+		resume()
+		s.expect(write, outcome.Committed)
+	})
+}
+
+func TestAfterALongOutageAFreshIDIsNotCalledAhead(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.transfer(s.group, s.a)
+		s.successor()
+		s.pass(timeout)
+		s.blackout(nil)
+		s.pass(5 * time.Minute)
+		s.start(s.nodes...)
+		s.expect(s.send(s.a, newCall(s.incr(0), history.Fate, s.group.term-1), nil), outcome.NotApplied, outcome.TermClosed)
+		s.expect(s.send(s.b, newCall(s.incr(0), history.Fate, s.group.term-1), nil), outcome.NotApplied, outcome.TermClosed)
+	})
+}
+
+func TestQuestionsAboutOldTermsDoNotHideThatANodeIsCutOff(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.commit(s.outsider)
+		s.isolate(s.leader, s.outsider)
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { // so that it keeps asking the old leader
+			_, status := m.Body.(*message.Status)
+			return status && to == s.outsider.id
+		}
+		write := s.req(s.outsider, s.incr(0))
+		for range 8 {
+			s.send(s.outsider, newCall(s.incr(0), history.Fate, 1), nil)
+			s.pass(timeout / 2)
+		}
+		s.must(write.Outcome.Status == outcome.Unknown, "the write is unknown")
+	})
+}
+
+func TestAMuteNodeDoesNotTakeANewLeaderForAWayOut(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.lasting(s.sever([]*node{s.a}, s.nodes))
+		write := s.req(s.a, s.incr(0))
+		s.pass(5 * timeout / 2)
+		s.leader.crash(false)
+		s.pass(3 * timeout / 2)
+		s.must(write.Outcome.Status == outcome.Unknown, "the write is unknown")
+	})
+}
+
+func TestALeaderThatReachesOnlyStalledDisksHandsOver(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.unlink(s.leader, s.a)
+		s.unlink(s.leader, s.b)
+		s.c.diskStalled = true
+		write := s.req(s.d, s.incr(0))
+		s.must(s.successor() == s.d, "the one that reaches everyone takes over")
+		s.expect(write, outcome.Committed)
+	})
+}
+
+func TestARemovedReplicaStaysForThoseWhoDoNotKnow(t *testing.T) {
+	tell(t, 4, func(s *stage) {
+		// The removal commits, and the map says so, but no disk does.
+		s.req(s.leader, s.change(0, command.Remove, s.a))
+		s.within(timeout, "the removal commits", func() bool { return s.group.members.Size() == 3 })
+		s.leader.diskStalled = true
+		for _, n := range []*node{s.leader, s.b, s.c} {
+			n.crash(true)
+		}
+		s.publish(1)
+		s.pass(10 * timeout)
+
+		// The three return as three of four, too few for a cold start.
+		s.heal()
+	})
+}
+
+func TestANodeLearnsTheFloorBeforeItDatesAnID(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		rejoin := s.isolate(s.outsider)
+		s.loseDisks(s.leader, s.b)
+		s.recover(s.group, s.a)
+		s.pass(10 * timeout)
+		rejoin()
+
+		s.outsider.setMap(&cluster.Map{Groups: []cluster.Group{{Members: s.group.members, Term: s.group.term, Leader: s.a.id}}})
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
+
+func TestAResentForwardIsAnsweredAtOnce(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.commit(s.outsider)
+		mend := s.lasting(s.net.cut(s.leader, s.outsider, false))
+		write := s.once(s.outsider, s.incr(0))
+		s.moment()
+		mend()
+		s.within(3*timeout/4, "the write is answered", write.answered)
+	})
+}
