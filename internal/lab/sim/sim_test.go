@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,11 +18,30 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 300, "how many seeds to run")
+	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	traceTo   = flag.String("trace", "", "write all that happens to this file; use with -seeds 1, or with one story")
 	failures  = flag.Int("failures", 5, "stop after so many seeds have failed")
 )
+
+const defaultSeeds = 300
+
+// rarePaths are the marks without which passing would prove too little.
+var rarePaths = strings.Fields(`
+	answer.FAILFAST.not-applied answer.FAILFAST.unknown answer.FAILFAST.expired answer.REQ.id-reused answer.REQ.id-ahead
+	answer.FATE.committed answer.FATE.not-applied answer.FATE.open answer.FATE.expired
+	answer.CANCEL.committed answer.CANCEL.not-applied client.asked-fate
+	write.term-closed write.proposed-again write.overdue write.no-leader log.repeated-id
+	forward.fenced-out forward.gap forward.repeated forward.already-decided
+	read.refused read.local-replica-shunned route.relayed trial.pending-across-election
+	leader.hung-up leader.timed-out leader.resigned leader.abdicated leader.unfit leader.transfer vote.not-repeated
+	rejoin.warm rejoin.cold rejoin.lost-entries spell.two-lost-disks spell.outage
+	disk.unsynced-lost disk.old disk.empty disk.damaged clock.jumped
+	snapshot.saved snapshot.installed snapshot.abandoned
+	change.applied change.change-pending change.change-invalid change.change-unsafe
+	replica.created replica.destroyed replica.recovered disaster.lost-write-expired
+	checked.linearizable checked.porcupine checked.at-most-once checked.connection-order checked.expiry checked.versions
+`)
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(1000) // runs are short, and leave nothing behind
@@ -80,6 +100,11 @@ func TestSeeds(t *testing.T) {
 		text += fmt.Sprintf("\n%12d %s", total.Marks[name], name)
 	}
 	t.Log(text)
+	for _, name := range rarePaths {
+		if total.Marks[name] == 0 && count >= defaultSeeds {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
 }
 
 func TestASeedRepeatsExactly(t *testing.T) {

@@ -30,7 +30,17 @@ func (s *sim) trial() {
 	first := len(s.calls)
 	s.crowd(8)
 	s.pass(s.between(0, 4*s.latency+2*s.pace))
-	for range pick(s.rand, 1, 1, 2) {
+	switch s.rand.IntN(6) {
+	case 0:
+		s.inflict(fault{"restart", (*sim).amnesia}, s.victim())()
+	case 1:
+		s.move(pick(s.rand, s.groups...), 1)
+		s.pass(s.between(0, 6*s.latency+3*s.pace))
+		s.inflict(pick(s.rand, trialFaults...), s.victim())
+	case 2, 3:
+		s.inflict(pick(s.rand, trialFaults...), s.victim())
+		fallthrough
+	default:
 		s.inflict(pick(s.rand, trialFaults...), s.victim())
 	}
 	struck := s.now
@@ -46,7 +56,7 @@ func (s *sim) timeAnswers(calls []*call, struck time.Duration) {
 		}
 	}
 	for _, c := range calls {
-		if c.submitted == 0 || !c.node.running() {
+		if broken := c.returned != 0 && !c.answered(); broken || c.submitted == 0 || !c.node.running() {
 			continue
 		}
 		g, end := s.groups[c.Group], s.now
