@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/disk"
+	"github.com/tallyhoe/verdict/internal/message"
 )
 
 // A diskQueue holds the messages that must wait for the disk.
@@ -16,9 +17,10 @@ type diskQueue struct {
 }
 
 type write struct {
-	ticket disk.Ticket
-	begun  time.Duration
-	then   []*raftpb.Message
+	ticket  disk.Ticket
+	begun   time.Duration
+	then    []*raftpb.Message
+	rejoins bool // it ends the doubt about a blank replica
 }
 
 // afterwards holds messages until all that has been written so far is durable.
@@ -59,6 +61,9 @@ func (r *Replica) persist(entries []*raftpb.Entry) {
 func (r *Replica) collectDurable() {
 	for q := &r.writes; q.ready(r.w.Disk); {
 		messages := q.writes[0].then
+		if q.writes[0].rejoins {
+			r.doubt = message.Doubt{}
+		}
 		q.writes = slices.Delete(q.writes, 0, 1)
 		for _, m := range messages {
 			if m.GetType() == raftpb.MsgStorageAppendResp {

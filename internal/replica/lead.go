@@ -28,6 +28,7 @@ type leadership struct {
 	stamped  time.Duration // when the last entry was proposed
 	moved    time.Duration // when the log was last seen not to be stuck
 	expiry   uint64        // reads wait for this entry, which moves time past keys that are due
+	expired  time.Duration // when that was proposed
 	settled  uint64
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
 	handover time.Duration // when the last transfer of leadership began
@@ -35,10 +36,10 @@ type leadership struct {
 
 // A peer is a member, as its leader sees it.
 type peer struct {
-	id    cluster.ReplicaID
-	heard time.Duration
-	unfit bool
-	match uint64 // as Raft has it
+	id             cluster.ReplicaID
+	heard          time.Duration
+	unfit, trusted bool   // by its own latest word
+	match          uint64 // as Raft has it
 
 	from, sent uint64 // the last append followed the one, and ended at the other
 	probe      bool   // an append may go out even if it says nothing new
@@ -104,7 +105,10 @@ func (r *Replica) active(id cluster.ReplicaID) bool {
 
 // healthy reports whether the leader can count on member id.
 func (r *Replica) healthy(id cluster.ReplicaID) bool {
-	return r.active(id) && r.lead.gate.Doubt(id).Trusted()
+	if id == r.id {
+		return r.doubt.Trusted()
+	}
+	return r.active(id) && r.lead.peer(id).trusted
 }
 
 // quorate reports whether the leader hears enough voters to commit, now or once they have rejoined.

@@ -42,13 +42,15 @@ func (r *Replica) propose() {
 func (r *Replica) proposeStamp() {
 	l, last := r.lead, r.log.last().Index
 	idle, since := r.applied.Index == last, r.w.Since(l.stamped)
-	next := r.kv.NextExpiry()
-	expiring := idle && since >= r.w.Tick()/2 && next != 0 && next <= r.clock.Estimate()
+	next, now := r.kv.NextExpiry(), r.clock.Estimate()
+	// Entries that are under way move time too, unless the log is stuck.
+	stuck := now-next > idleStamp.Milliseconds() && r.w.Since(l.expired) >= r.w.ElectionTimeout
+	expiring := next != 0 && next <= now && (idle && since >= r.w.Tick()/2 || stuck)
 	if !expiring && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
 		return
 	}
 	if index, ok := r.proposeEntry(fate.NewEntry(nil, r.state.Term)); ok && expiring {
-		l.expiry = index
+		l.expiry, l.expired = index, r.w.Now.Running
 	}
 }
 

@@ -217,10 +217,14 @@ func (r *Replica) trust(nonce uint64) {
 	if r.doubt.Trusted() || nonce != r.nonce {
 		return
 	}
-	r.doubt = message.Doubt{}
-	if r.state.Blank {
+	switch {
+	case !r.doubt.Blank:
+		r.doubt = message.Doubt{}
+	case r.state.Blank:
+		// The disk must say so first, or a restart would make a blank of a voter that others count on.
 		r.state.Blank = false
 		r.persist(nil)
+		r.writes.writes[len(r.writes.writes)-1].rejoins = true
 		r.w.Log.Info("replica has caught up from nothing", "group", r.group, "replica", r.id)
 	}
 }

@@ -108,7 +108,7 @@ func (r *Replica) acknowledge(in *message.Raft) {
 		return
 	}
 	p := l.peer(from)
-	p.heard, p.unfit = r.w.Now.Running, in.Unfit
+	p.heard, p.unfit, p.trusted = r.w.Now.Running, in.Unfit, in.Doubt.Trusted()
 	seeker := l.gate.Knock(from, in.Doubt, r.log.last().Index+1)
 
 	switch {
