@@ -23,7 +23,8 @@ type view struct {
 
 	time      grouptime.Estimate
 	floor     int64
-	floorTerm uint64 // the latest in which a floor was heard of
+	floorTerm uint64        // the latest in which a floor was heard of
+	dated     time.Duration // when group time was last heard of
 
 	alive                 time.Duration // when we last had a way to a working quorum
 	probed, probingSince  time.Duration
@@ -54,6 +55,9 @@ func (v *view) hear(from cluster.NodeID, s *message.Status) {
 	}
 
 	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
+	if s.Time != 0 {
+		v.dated = v.w.Now.Running
+	}
 	if s.Floor != 0 {
 		v.floor, v.floorTerm = max(v.floor, s.Floor), max(v.floorTerm, s.Term)
 	}
@@ -112,9 +116,12 @@ func (v *view) probe() {
 // mint returns a new request ID dated by group time, if that is known, and the
 // floor too: a new term may be a recovery's, which puts the floor in the future.
 func (v *view) mint() (outcome.ID, bool) {
-	now := v.time.At(v.w.Now)
+	now, age := v.time.At(v.w.Now), v.w.Since(v.dated)
+	if age >= 2*v.w.ElectionTimeout {
+		v.probe() // a node without a replica hears nothing unasked
+	}
 	date := max(now, v.floor+1)
-	if now == 0 || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
+	if now == 0 || age >= 4*v.w.ElectionTimeout || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
 		return outcome.ID{}, false
 	}
 	return outcome.NewID(date, v.w.Rand.Uint64(), v.w.Rand.Uint64()), true
