@@ -159,3 +159,35 @@ func TestAResentForwardIsAnsweredAtOnce(t *testing.T) {
 		s.within(3*timeout/4, "the write is answered", write.answered)
 	})
 }
+
+func TestALearnerIsNotPromotedWhileItsDiskCallsItBlank(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Admit](s, s.leader, s.outsider)
+		s.expect(s.req(s.a, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+		s.pass(timeout)
+		s.outsider.diskStalled = true
+		deliver()
+		s.pass(timeout / 2)
+		s.expect(s.req(s.a, s.change(0, command.Promote, s.outsider)), outcome.NotApplied, outcome.ChangeUnsafe)
+	})
+}
+
+func TestAGroupThatCannotCommitDoesNotShowAHoldForEver(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout)), outcome.Committed)
+		s.a.diskStalled, s.b.diskStalled = true, true
+		s.req(s.leader, s.incr(0))
+		s.pass(2 * time.Second)
+		s.expectRefusal(s.leader)
+	})
+}
+
+func TestANodeWithoutAReplicaKeepsUpWithGroupTime(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.outsider.process.started += time.Minute // its machine sleeps, and its monotonic clock with it
+		s.outsider.process.world.Now.Elapsed -= time.Minute
+		s.pass(5 * timeout)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}

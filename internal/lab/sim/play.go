@@ -98,7 +98,9 @@ func (s *sim) conclude() {
 	s.await("every request to be answered", s.quiet)
 	s.await("removed replicas to go", func() bool { return s.whole() && !s.haunted() })
 	s.publish(1)
-	s.pass(timeout)
+	if s.pass(timeout); s.timeLagged {
+		s.pass(4 * timeout) // group time has leapt, and nodes without a replica hear of it late
+	}
 	first := len(s.calls)
 	for _, g := range s.groups {
 		for _, n := range s.nodes {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/outcome"
 	"github.com/tallyhoe/verdict/internal/request"
 )
@@ -28,8 +27,19 @@ func (s *sim) trial() {
 	s.pass(timeout)
 	s.note("spell.trial")
 	first := len(s.calls)
+	reaches := make([]reach, len(s.groups))
+	for _, g := range s.groups {
+		reaches[g.id] = reach{g, g.members}
+	}
 	s.crowd(8)
 	s.pass(s.between(0, 4*s.latency+2*s.pace))
+	s.strike()
+	struck := s.now
+	s.pass(trialLength)
+	s.timeAnswers(s.calls[first:], reaches, struck)
+}
+
+func (s *sim) strike() {
 	switch s.rand.IntN(6) {
 	case 0:
 		s.inflict(fault{"restart", (*sim).amnesia}, s.victim())()
@@ -43,15 +53,12 @@ func (s *sim) trial() {
 	default:
 		s.inflict(pick(s.rand, trialFaults...), s.victim())
 	}
-	struck := s.now
-	s.pass(trialLength)
-	s.timeAnswers(s.calls[first:], struck)
 }
 
 // timeAnswers judges calls by faults that have held still since struck.
-func (s *sim) timeAnswers(calls []*call, struck time.Duration) {
-	for _, g := range s.groups {
-		if leader := g.leader(); s.electable(g) && (leader == nil || !s.commands(leader, g)) {
+func (s *sim) timeAnswers(calls []*call, reaches []reach, struck time.Duration) {
+	for _, g := range reaches {
+		if g.electable() && (g.leader() == nil || g.before.Epoch == g.members.Epoch && !g.working()) {
 			s.fail("election", "a majority of group %d is in touch, and has had no leader for %v%s", g.id, s.now-struck, s.describe())
 		}
 	}
@@ -59,7 +66,7 @@ func (s *sim) timeAnswers(calls []*call, struck time.Duration) {
 		if broken := c.returned != 0 && !c.answered(); broken || c.submitted == 0 || !c.node.running() {
 			continue
 		}
-		g, end := s.groups[c.Group], s.now
+		g, end := reaches[c.Group], s.now
 		if c.answered() {
 			end = c.finished
 		}
@@ -68,14 +75,14 @@ func (s *sim) timeAnswers(calls []*call, struck time.Duration) {
 			if end > c.submitted+2*timeout {
 				s.fail("prompt-read", "%v, neither served nor refused in %v", c, end-c.submitted)
 			}
-		case !s.inMajority(c.node, g):
-			if s.isolated(c.node, g) && end > max(c.submitted, struck)+4*timeout {
+		case !g.inMajority(c.node):
+			if g.cutOff(c.node) && end > max(c.submitted, struck)+4*timeout {
 				s.fail("prompt-unknown", "%v, from a node that is cut off, took %v", c, end-c.submitted)
 			}
 		case c.Outcome.Status == outcome.Unknown:
 			s.fail("cut-off-only", "%v, from a node in the majority%s", c, s.describe())
 		default:
-			s.timeProposal(c, g, struck, end)
+			s.timeProposal(c, g.chronicle, struck, end)
 		}
 	}
 }
@@ -95,43 +102,4 @@ func (s *sim) timeProposal(c *call, g *chronicle, struck, end time.Duration) {
 	if elected && c.submitted < from && from < end {
 		s.mark("trial.pending-across-election")
 	}
-}
-
-// linked reports whether two running nodes hear each other.
-func (s *sim) linked(a, b *node) bool {
-	return a.running() && b.running() && s.net.open(a, b) && s.net.open(b, a)
-}
-
-// commands reports whether n can write, and is linked to a majority of g that can.
-func (s *sim) commands(n *node, g *chronicle) bool {
-	links := 0
-	for m := range g.members.Voters() {
-		if peer := s.node(m.Node); s.linked(n, peer) && !peer.diskStalled {
-			links++
-		}
-	}
-	return !n.diskStalled && links >= g.members.Majority()
-}
-
-func (s *sim) electable(g *chronicle) bool {
-	return slices.ContainsFunc(nodesOf(g.members), func(id cluster.NodeID) bool { return s.commands(s.node(id), g) })
-}
-
-// inMajority reports whether n has a way to a working leader, directly or through a replica.
-func (s *sim) inMajority(n *node, g *chronicle) bool {
-	leader := g.leader()
-	return leader != nil && s.commands(leader, g) && slices.ContainsFunc(nodesOf(g.members), func(id cluster.NodeID) bool {
-		return s.linked(n, s.node(id)) && s.linked(s.node(id), leader)
-	})
-}
-
-// isolated reports whether n has no way to a majority, even counting nodes that cannot write.
-func (s *sim) isolated(n *node, g *chronicle) bool {
-	return !slices.ContainsFunc(g.members.List, func(m cluster.Member) bool {
-		return s.linked(n, s.node(m.Node)) && (s.linkedVoters(s.node(m.Node), g) >= g.members.Majority() || g.leader() != nil && s.linked(s.node(m.Node), g.leader()))
-	})
-}
-
-func (s *sim) linkedVoters(n *node, g *chronicle) int {
-	return g.members.Count(func(m cluster.Member) bool { return s.linked(n, s.node(m.Node)) })
 }
