@@ -151,20 +151,29 @@ func scriptArgs(t *testing.T, script, addr string, clustered bool) []string {
 
 func nodeScript(client string) stockClient {
 	return func(t *testing.T, addr string, clustered bool) {
-		needProgram(t, "node", "nodejs npm")
-		if _, err := os.Stat("testdata/node/node_modules"); err != nil {
-			missing(t, client, "npm ci --prefix e2e/testdata/node")
-		}
+		needNodeModules(t, "e2e/testdata/node")
 		same(t, output(t, "", "node", scriptArgs(t, "testdata/node/"+client+".mjs", addr, clustered)...), "ok\n")
 	}
 }
 
+func needNodeModules(t *testing.T, dir string) {
+	needProgram(t, "node", "nodejs npm")
+	if _, err := os.Stat("../" + dir + "/node_modules"); err != nil {
+		missing(t, "a Redis client for Node", "npm ci --prefix "+dir)
+	}
+}
+
 func redisPy(t *testing.T, addr string, clustered bool) {
+	same(t, output(t, "", needRedisPy(t), scriptArgs(t, "testdata/redis_py.py", addr, clustered)...), "ok\n")
+}
+
+// needRedisPy returns a Python that has redis-py.
+func needRedisPy(t *testing.T) string {
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
 		if exec.Command(python, "-c", "import redis.cluster").Run() == nil {
-			same(t, output(t, "", python, scriptArgs(t, "testdata/redis_py.py", addr, clustered)...), "ok\n")
-			return
+			return python
 		}
 	}
 	missing(t, "redis-py", "apt-get install python3-redis")
+	return ""
 }

@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+func TestExamples(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{})
+	o.Node("n1").Kill()
+	o.awaitLeaders()
+	// The scripts start at a random node, so make it very likely to be the dead one.
+	addrs := strings.Repeat(o.Node("n1").Addr+",", 8) + o.Node("n2").Addr
+	const story = `ann holds two seats: yes
+bob holds the second: no
+ann buys the first: yes
+ann lets the second go: yes
+seats: sold:ann free
+`
+	t.Run("python", func(t *testing.T) {
+		same(t, output(t, "", needRedisPy(t), "../examples/python/seats.py", addrs), story)
+	})
+	t.Run("node", func(t *testing.T) {
+		needNodeModules(t, "examples/node")
+		same(t, output(t, "", "node", "../examples/node/seats.mjs", addrs), story)
+	})
+	t.Run("gateway", func(t *testing.T) {
+		ask := startGateway(t, addrs)
+		id, held := strings.CutPrefix(ask("POST", "/gig/A1,A2/hold?buyer=ann"), "200 done ")
+		same(t, held, true)
+		same(t, ask("POST", "/gig/A2,A3/hold?buyer=bob")[:3], 409)
+		same(t, ask("POST", "/gig/A1/confirm?buyer=bob")[:3], 409)
+		same(t, ask("POST", "/gig/A1/confirm?buyer=ann")[:3], 200)
+		same(t, ask("POST", "/gig/A2/release?buyer=ann")[:3], 200)
+		same(t, ask("POST", "/gig/A1,A2/hold?buyer=ann&id="+id), "200 done "+id)
+		same(t, ask("POST", "/gig/A3/hold?buyer=ann&id="+id)[:3], 400)
+		same(t, ask("GET", "/gig/A1,A2,A3"), "200 {gig}:A1 sold:ann\n{gig}:A2 free\n{gig}:A3 free")
+	})
+}
+
+// startGateway runs the example, and returns a function that gives its status code and body.
+func startGateway(t *testing.T, addrs string) (ask func(method, path string) string) {
+	program, listen := filepath.Join(t.TempDir(), "gateway"), newLoneNode(t).addr
+	output(t, "", "go", "build", "-o", program, "../examples/gateway")
+	cmd := exec.CommandContext(t.Context(), program, "-verdict", addrs, "-listen", listen)
+	must(t, cmd.Start())
+	t.Cleanup(func() { cmd.Wait() })
+
+	ask = func(method, path string) string {
+		req, _ := http.NewRequestWithContext(bounded(t), method, "http://"+listen+path, nil)
+		reply, err := http.DefaultClient.Do(req)
+		if err != nil {
+			return err.Error()
+		}
+		defer reply.Body.Close()
+		body, _ := io.ReadAll(reply.Body)
+		return fmt.Sprint(reply.StatusCode, " ", strings.TrimSpace(string(body)))
+	}
+	eventually(t, "the gateway serves", func() bool { return ask("GET", "/gig/A1") == "200 {gig}:A1 free" })
+	return ask
+}
