@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"image/color"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 
 	"github.com/tallyhoe/verdict/internal/lab/load"
 )
@@ -87,10 +90,38 @@ func (s *sheet) draw(path string) error {
 			p.Add(dots)
 		}
 	}
-	p.Y.Min, p.Y.Max = math.Pow(10, math.Floor(math.Log10(min(p.Y.Min, 1)))), math.Pow(10, math.Ceil(math.Log10(max(2*p.Y.Max, 10))))
-	p.Y.Scale, p.Y.Tick.Marker, p.X.Tick.Marker = plot.LogScale{}, readable{plot.LogTicks{}}, readable{plot.DefaultTicks{}}
-	p.Legend.Top, p.Title.Padding = true, 8
-	return p.Save(22*vg.Centimeter, 11*vg.Centimeter, path)
+	p.Y.Min, p.Y.Max = math.Pow(10, math.Floor(math.Log10(min(p.Y.Min, 1)))), math.Pow(10, math.Ceil(math.Log10(max(p.Y.Max, 10))))
+	p.X.Min = min(p.X.Min, 0)
+	p.Y.Scale, p.Y.Tick.Marker, p.X.Tick.Marker = plot.LogScale{}, readable{plot.LogTicks{}}, plot.TickerFunc(roundTicks)
+	p.Legend.Top, p.Legend.Padding, p.Title.Padding, p.X.Label.Padding = true, 3, 6, 6
+	return saveSVG(p, path)
+}
+
+// saveSVG adds a white margin, for pages that are dark.
+func saveSVG(p *plot.Plot, path string) error {
+	const margin = 12
+	svg := vgsvg.New(22*vg.Centimeter, 12*vg.Centimeter)
+	page := draw.New(svg)
+	page.SetColor(color.White)
+	page.Fill(page.Rectangle.Path())
+	p.Draw(draw.Crop(page, margin, -margin, margin, -margin))
+	var text bytes.Buffer
+	if _, err := svg.WriteTo(&text); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+// roundTicks marks up to eight multiples of a round number.
+func roundTicks(least, most float64) (ticks []plot.Tick) {
+	step := math.Pow(10, math.Ceil(math.Log10((most-least)/8)))
+	if (most-least)/step < 4 {
+		step /= 2
+	}
+	for at := step * math.Ceil(least/step); at <= most; at += step {
+		ticks = append(ticks, plot.Tick{Value: at, Label: number(at).String()})
+	}
+	return ticks
 }
 
 // readable labels ticks as figures are written.

@@ -25,7 +25,7 @@ func TestKillMeasuresBothStoresAndCleansUp(t *testing.T) {
 	}
 	dir, out := t.TempDir(), t.TempDir()
 	var printed bytes.Buffer
-	args := "kill --runs 1 --faults 1 --outage 500ms --warmup 0 --keys 1000 --rate 2000 --etcd-rate 300 --election-timeout 500ms"
+	args := "kill --runs 1 --faults 1 --outage 1s --warmup 0 --keys 1000 --rate 2000 --etcd-rate 300 --election-timeout 500ms"
 	if err := compare(t.Context(), append(strings.Fields(args), "--dir", dir, "--out", out), &printed); err != nil {
 		t.Fatal(err)
 	}

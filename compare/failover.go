@@ -165,8 +165,12 @@ func quiet(r *run) error {
 	return nil
 }
 
-// held notes the rate that a trial held, which must be all but what was offered.
-func (r *run) held(o *outcome) { r.atLeast("ops/s", o.OpsPerSecond, 0.99*o.Rate) }
+// held notes the rate that a trial held, which must be all but what was offered,
+// and how much of the latency was the generator's own.
+func (r *run) held(o *outcome) {
+	r.atLeast("ops/s", o.OpsPerSecond, 0.99*o.Rate)
+	r.atMost("generator's mean delay, ms", float64(o.Total.SendDelaySum)/1000/float64(o.Latency.Count()), noBar)
+}
 
 func unserved(o *outcome) float64 {
 	return float64(o.Total.Failed + o.Total.Unanswered + o.Total.Dropped)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/chaos"
@@ -101,15 +102,27 @@ func (s *stage) awaitCalm() (leaders []leadership, err error) {
 	return leaders, nil
 }
 
-// strike does f for a while, and undoes it.
+// strike does f for a while, undoes it, and waits for the cluster to heal.
 func (s *stage) strike(f fault, victim node, leaders []leadership, outage time.Duration) error {
-	defer s.note(f.kind, victim.name)()
+	end := sync.OnceFunc(s.note(f.kind, victim.name))
+	defer end()
 	at := time.Now()
 	undo := f.do(s, victim)
 	sleep(s.ctx, outage)
 	s.strikes = append(s.strikes, strike{at, time.Now(), victim.name, ledBy(leaders, victim.name)})
-	if err := undo(); err != nil || f.kind != history.Down {
+	if err := undo(); err != nil || f.kind == history.Delayed {
 		return err
+	} else if f.kind != history.Down {
+		end() // a node that was down stays so until it has rejoined
 	}
-	return until(s.ctx, s.healed) // a node is down until it has rejoined
+	return until(s.ctx, func(ctx context.Context) error {
+		if err := s.healed(ctx); err != nil {
+			return err
+		}
+		now, err := s.leaders(ctx)
+		if err == nil && now[s.hotGroup] == leaders[s.hotGroup] {
+			return fmt.Errorf("%s still leads, so the fault measured nothing; raise --outage", victim.name)
+		}
+		return err
+	})
 }

@@ -74,7 +74,9 @@ func (n number) String() string {
 		return "no data"
 	case math.IsInf(v, 0):
 		return "never"
-	case v >= 100 || v <= -100:
+	case v < 0:
+		return "-" + (-n).String()
+	case v >= 100:
 		return load.Commas(v)
 	default:
 		return strconv.FormatFloat(v, 'g', 3, 64)

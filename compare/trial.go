@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log"
+	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -168,12 +170,16 @@ func (s *stage) sell(t trial) (_ *outcome, err error) {
 	return o, o.collect(crew, s.strikes)
 }
 
+// recordingRate is what one worker is given if it also has to record.
+const recordingRate = 80_000
+
 func (s *stage) assign(t trial, part, parts int) Assignment {
 	a := Assignment{Sale: t.Config, Access: t.access, Etcd: s.isEtcd(), Addrs: s.Addrs(), Keep: t.script != nil}
 	a.Sale.Part, a.Sale.Parts, a.Sale.Duration = part, parts, cmp.Or(t.Duration, 24*time.Hour)
 	a.Sale.Rate, a.Sale.InFlight, a.Access.Plain = t.Rate/float64(parts), t.InFlight/parts, t.Plain/parts
 	if s.History && !s.isEtcd() {
 		a.History = filepath.Join(s.dir, fmt.Sprint("history-", part))
+		a.Sale.Workers = min(int(math.Ceil(a.Sale.Rate*max(1, t.Surge.Factor)/recordingRate)), runtime.NumCPU())
 	}
 	return a
 }
