@@ -102,17 +102,18 @@ func (a Assignment) connect(ctx context.Context) (load.Target, error) {
 			Addrs: a.Addrs, Groups: groups, Connections: a.Access.Plain, InFlight: a.Sale.InFlight, Resends: a.Access.Resends, Options: o,
 		})
 	}
-	const ratePerConnection = 150_000 // one goroutine reads each
-	rate, leaders := a.Sale.Rate*max(1, a.Sale.Surge.Factor), len(a.Addrs)
-	if a.Sale.Name == load.HotGroup && !o.SpreadReads {
-		leaders = 1
+	gateways := make(load.Gateways, a.Sale.WorkerCount())
+	for i := range gateways {
+		c, err := client.Dial(ctx, a.Addrs, o)
+		if err == nil {
+			err = c.Connect(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		gateways[i] = &load.Gateway{Client: c, Resends: a.Access.Resends}
 	}
-	o.Connections = 1 + int(rate/ratePerConnection)/leaders
-	c, err := client.Dial(ctx, a.Addrs, o)
-	if err != nil {
-		return nil, err
-	}
-	return &load.Gateway{Client: c, Resends: a.Access.Resends}, c.Connect(ctx)
+	return gateways, nil
 }
 
 // Sell runs the sale from the given time, until its end or Stop.

@@ -44,10 +44,22 @@ func (s *stage) judge(o *outcome) error {
 		return err
 	}
 	began := time.Now()
-	o.report, err = check.Files(files, check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable, check.OneOwner}})
-	if err != nil {
-		return err
+	var report *check.Report
+	done := make(chan error, 1)
+	go func() { // a check cannot be interrupted, only left behind
+		var err error
+		report, err = check.Files(files, check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable, check.OneOwner}})
+		done <- err
+	}()
+	select {
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	case err := <-done:
+		if err != nil {
+			return err
+		}
 	}
+	o.report = report
 	log.Printf("checked in %.0f s\n%v", time.Since(began).Seconds(), o.report)
 	return o.report.Err()
 }

@@ -120,6 +120,9 @@ func compare(ctx context.Context, args []string, out io.Writer) (err error) {
 	if err := f.Parse(args); err != nil {
 		return err
 	}
+	if s.Runs < 1 || s.Faults < 1 || s.Connections < 1 {
+		return errors.New("--runs, --faults and --connections must each be at least 1")
+	}
 	chosen, err := choose(f.Args())
 	if err != nil {
 		return err
@@ -134,8 +137,10 @@ func compare(ctx context.Context, args []string, out io.Writer) (err error) {
 	}
 	var sheets []*sheet
 	for _, sc := range chosen {
-		sheet, failed := sc.measure(ctx, s, builds)
-		sheets, err = append(sheets, sheet), errors.Join(err, failed, sheet.save(s.out))
+		sheet := sc.measure(ctx, s, builds)
+		if sheets, err = append(sheets, sheet), errors.Join(err, sheet.save(s.out)); sheet.Failures != nil {
+			err = errors.Join(err, fmt.Errorf("%s is void; %s.json says why", sc.name, sc.name))
+		}
 	}
 	fmt.Fprint(out, "\n", summary(sheets))
 	return err

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"time"
@@ -67,19 +66,17 @@ type rival struct {
 	figure, perCore float64
 }
 
-// measure goes on after a run that failed, and says so in the sheet.
-func (sc scenario) measure(ctx context.Context, s settings, builds []system) (_ *sheet, err error) {
+func (sc scenario) measure(ctx context.Context, s settings, builds []system) *sheet {
 	s.Rate, s.Keys, s.Duration = cmp.Or(s.Rate, sc.own.Rate), cmp.Or(s.Keys, sc.own.Keys), cmp.Or(s.Duration, sc.own.Duration)
 	s.Nodes, s.NodeCores = cmp.Or(s.Nodes, sc.own.Nodes, 5), cmp.Or(s.NodeCores, sc.own.NodeCores)
 	sheet := newSheet(sc, s)
-	for round := 1; round <= s.Runs && ctx.Err() == nil; round++ {
+	for round := 1; round <= s.Runs; round++ {
 		var rival rival
 		turn := func(sys system, do func(*run) error) {
 			log.Printf("%s, run %d of %d: %s", sc.name, round, s.Runs, sys.name)
-			if failed := do(&run{s, sys, ctx, sheet, &rival}); failed != nil {
-				failed = fmt.Errorf("%s, run %d of %s: %w", sys.name, round, sc.name, failed)
-				log.Print(failed)
-				sheet.Failures, err = append(sheet.Failures, failed.Error()), errors.Join(err, failed)
+			r := &run{s, sys, ctx, sheet, &rival}
+			if r.void(ctx.Err()); ctx.Err() == nil {
+				r.void(do(r))
 			}
 		}
 		if s.Etcd && sc.etcd != nil {
@@ -89,7 +86,15 @@ func (sc scenario) measure(ctx context.Context, s settings, builds []system) (_ 
 			turn(build, sc.verdict)
 		}
 	}
-	return sheet, err
+	return sheet
+}
+
+// void notes why the sheet cannot be relied on, if why is not nil. Measuring goes on.
+func (r *run) void(why error) {
+	if why != nil {
+		log.Print(why)
+		r.sheet.Failures = append(r.sheet.Failures, fmt.Sprintf("%s: %v", r.name, why))
+	}
 }
 
 // sleep reports whether ctx outlasted d.

@@ -26,7 +26,7 @@ type sheet struct {
 	Settings settings  `json:"settings"`
 
 	Figures  []*figure `json:"figures"`
-	Failures []string  `json:"failures,omitempty"` // of runs, which then lack figures
+	Failures []string  `json:"failures,omitempty"` // any one voids the figures
 	Traces   []series  `json:"traces,omitempty"`   // across each system's worst fault
 	Curves   []series  `json:"curves,omitempty"`   // one for each run
 	Trials   []record  `json:"trials"`
@@ -144,7 +144,7 @@ func (s *sheet) soundness() string {
 		}
 	}
 	if len(s.Failures) > 0 {
-		return fmt.Sprintf("VOID: %d failed, first %.160s", len(s.Failures), strings.Join(strings.Fields(s.Failures[0]), " "))
+		return fmt.Sprintf("VOID (%d): %.160s", len(s.Failures), strings.Join(strings.Fields(s.Failures[0]), " "))
 	}
 	return fmt.Sprintf("histories that passed: %d", passed)
 }

@@ -116,7 +116,7 @@ type outcome struct {
 	report  *check.Report // if there is a history
 }
 
-// play runs t. A wrong answer from Verdict is an error; etcd's are only counted.
+// play runs t. A wrong answer from Verdict voids the sheet; etcd's are only counted.
 func (r *run) play(t trial) (o *outcome, err error) {
 	err = r.onStage(t.proxied, func(s *stage) (err error) {
 		if t.idle != nil {
@@ -132,7 +132,12 @@ func (r *run) play(t trial) (o *outcome, err error) {
 		if r.isEtcd() {
 			return nil
 		}
-		return errors.Join(o.Err(), s.judge(o))
+		unsound := o.Err()
+		if unsound == nil {
+			unsound = s.judge(o)
+		}
+		r.void(unsound)
+		return nil
 	})
 	return o, err
 }
