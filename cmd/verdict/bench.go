@@ -62,7 +62,7 @@ read back at the end. One wrong answer makes the exit status 1.`,
 func (b *bench) addFlags(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&b.localDir, "local", "", "`folder` of a running 'verdict local': take its addresses, and measure its CPU and memory")
+	f.StringVar(&b.localDir, "local", "", "`folder` of a running 'verdict local': take its addresses and keys, and measure its CPU and memory")
 
 	f.StringVar(&b.Name, "workload", b.Name, "flash-sale, even (the same load on every group) or hot-group (all on one)")
 	f.IntVar(&b.Keys, "keys", b.Keys, "keys in the store, which are the sold seats")
@@ -139,6 +139,9 @@ func (b *bench) watchLocal(keepAddrs bool) error {
 	m, err := local.ReadManifest(b.localDir)
 	if err != nil {
 		return fmt.Errorf("--local needs a folder in which 'verdict local' is ready: %w", err)
+	}
+	if m.SecretFile != "" {
+		b.tlsCA, b.user, b.secretFile = m.TLSCA, m.User, m.SecretFile
 	}
 	if !keepAddrs {
 		b.addrs = nil

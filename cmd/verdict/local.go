@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
@@ -46,6 +48,7 @@ kills stays down.`,
 	f.IntVar(&cfg.Groups, "groups", 64, "consensus groups")
 	f.IntVar(&cfg.Replicas, "replicas", 5, "replicas of each group; the default shrinks to fit --nodes")
 	f.IntVar(&cfg.BasePort, "base-port", 7400, "first of the ports used, three a node; 0 picks free ones")
+	f.BoolVar(&cfg.Secure, "secure", false, "TLS on every port, and a user for each role; the files go in D/keys")
 	f.DurationVar(&cfg.ElectionTimeout, "election-timeout", local.DefaultElectionTimeout, "silence after which a leader is replaced")
 	f.DurationVar(&cfg.Grace, "grace", 0, "how long a cold start waits for all of a group's replicas (default: as for serve)")
 	f.DurationVar(&cfg.Retention, "retention", 0, "how long outcomes are remembered (default: as for serve)")
@@ -62,10 +65,10 @@ func runLocal(ctx context.Context, out io.Writer, cfg local.Config) error {
 	defer c.Close()
 
 	cfg = c.Config()
-	addr := c.Addrs()[0]
+	addr := strings.Join(append(c.Addrs()[:1], c.Access(auth.Admin).Flags()...), " ")
 	fmt.Fprintf(out, "Ready after %.1f s: %d nodes, %d groups of %d replicas. See %s.\n\n",
 		time.Since(began).Seconds(), cfg.Nodes, cfg.Groups, cfg.Replicas, filepath.Join(cfg.Dir, "cluster.json"))
-	fmt.Fprintf(out, "  verdict status --addr %s\n  verdict bench --addr %s\n  http://%s/\n\nCtrl-C stops the cluster.\n", addr, addr, c.Nodes()[0].Admin)
+	fmt.Fprintf(out, "  verdict status --addr %s\n  verdict bench --addr %s\n  %s\n\nCtrl-C stops the cluster.\n", addr, addr, c.Nodes()[0].URL("/"))
 
 	for _, n := range c.Nodes() {
 		go func() {

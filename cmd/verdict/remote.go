@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/auth"
+	"github.com/tallyhoe/verdict/internal/certs"
 )
 
 // remote holds the flags of every command that talks to a cluster.
@@ -17,27 +19,44 @@ type remote struct {
 	addrs   []string
 	json    bool
 	timeout time.Duration
+
+	tlsCA, user, secretFile string
 }
 
 // newRemote adds the flags to cmd.
 func newRemote(cmd *cobra.Command) *remote {
 	r := new(remote)
 	f := cmd.Flags()
-	f.StringSliceVar(&r.addrs, "addr", []string{"127.0.0.1:7400"}, "RESP `address` of any node; several may be given, with commas")
+	f.StringSliceVar(&r.addrs, "addr", []string{"127.0.0.1:7400"}, "RESP `address` of any node; several may be given, with commas (or $VERDICT_ADDR)")
 	f.BoolVar(&r.json, "json", false, "print JSON")
 	f.DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
+	f.StringVar(&r.tlsCA, "tls-ca", "", "use TLS, and trust the authority in this `file` (or $VERDICT_TLS_CA)")
+	f.StringVar(&r.user, "user", auth.DefaultUser, "the `name` to authenticate as (or $VERDICT_USER)")
+	f.StringVar(&r.secretFile, "secret-file", "", "`file` with that user's secret (or $VERDICT_SECRET_FILE)")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return fromEnv(f, "addr", "tls-ca", "user", "secret-file") }
 	return r
 }
 
 // options returns the client options that the flags ask for.
-func (r *remote) options() (client.Options, error) {
+func (r *remote) options() (o client.Options, err error) {
 	if len(r.addrs) == 0 {
-		return client.Options{}, fmt.Errorf("--addr is empty; give a node's HOST:PORT")
+		return o, fmt.Errorf("--addr is empty; give a node's HOST:PORT")
 	}
 	if r.timeout <= 0 {
-		return client.Options{}, fmt.Errorf("--timeout is %v; give a positive duration such as 10s", r.timeout)
+		return o, fmt.Errorf("--timeout is %v; give a positive duration such as 10s", r.timeout)
 	}
-	return client.Options{Timeout: r.timeout}, nil
+	o.Timeout, o.Username = r.timeout, r.user
+	if r.tlsCA != "" {
+		if o.TLS, err = certs.Trust(r.tlsCA); err != nil {
+			return o, fmt.Errorf("--tls-ca: %w", err)
+		}
+	}
+	if r.secretFile != "" {
+		if o.Password, err = auth.ReadSecret(r.secretFile); err != nil {
+			return o, fmt.Errorf("--secret-file: %w", err)
+		}
+	}
+	return o, nil
 }
 
 // dial connects to the cluster.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"log/slog"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,23 +18,27 @@ func init() {
 
 A node with an empty data folder waits for 'verdict init', or joins the cluster
 of the nodes in --join. If that cluster lists a node of the same name, it takes
-that node's place and gets its data back from the others.`,
+that node's place and gets its data back from the others.
+
+Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
+--config file (tls-ca = "ca.crt"). A flag beats a variable, which beats the file.
+To listen beyond loopback, a node needs the three --tls flags and --users.`,
 		Example: `  verdict serve &    # a single node, for development
   verdict init
 
   verdict serve --name n6 --data d6 --addr 127.0.0.1:7406 --peer 127.0.0.1:7506 \
       --admin 127.0.0.1:7606 --join 127.0.0.1:7500`,
-		Args: cobra.NoArgs,
+		Args:    cobra.NoArgs,
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return fromEnvAndFile(cmd.Flags()) },
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if info, ok := debug.ReadBuildInfo(); ok {
-				cfg.Version = info.Main.Version
-			}
+			cfg.Version = release()
 			return server.Run(cmd.Context(), cfg)
 		},
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
+	f.String("config", "", "a TOML `file` of settings, named as these flags are")
 	f.StringVar(&cfg.Name, "name", "n1", "the node's `name`, unique in its cluster")
 	f.StringVar(&cfg.Data, "data", "verdict-data", "the node's data `folder`")
 	f.StringVar(&cfg.Addr, "addr", "127.0.0.1:7400", "`address` to listen on for clients (RESP)")
@@ -49,5 +52,10 @@ that node's place and gets its data back from the others.`,
 	f.DurationVar(&cfg.Grace, "grace", 5*time.Second, "how long a group whose majority has restarted waits for its other replicas")
 	f.DurationVar(&cfg.Retention, "retention", 5*time.Minute, "how long the outcome of a request ID is remembered")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", 10*time.Minute, "how long a node may be dead before its replicas go to spares; 0 for never")
+	f.StringVar(&cfg.TLSCA, "tls-ca", "", "`file` with the certificate of the authority that signs every node's")
+	f.StringVar(&cfg.TLSCert, "tls-cert", "", "`file` with this node's certificate; turns on TLS for all three ports")
+	f.StringVar(&cfg.TLSKey, "tls-key", "", "`file` with that certificate's key")
+	f.StringVar(&cfg.Users, "users", "", "`file` of users, from 'verdict user'; clients must then authenticate")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS or without users")
 	root.AddCommand(cmd)
 }

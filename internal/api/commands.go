@@ -4,31 +4,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/resp"
 )
 
 // A spec describes a command. Exactly one of txn, run and subs is set.
 type spec struct {
-	name  string // in lower case; a subcommand's is "parent|child"
-	arity int    // the number of words, or minus the least number
-	class class
+	name  string    // in lower case; a subcommand's is "parent|child"
+	arity int       // the number of words, or minus the least number
+	role  auth.Role // the least that may send it; a guest may send even fewer
 	keys  keyRange
 
 	txn  func(buf []byte, args [][]byte) (command.Write, error)
 	run  func(c *conn, args [][]byte) error // starts exactly one call, or fails
 	subs []*spec
 }
-
-// A class says who may send a command. Each includes those before it.
-type class uint8
-
-const (
-	anyone class = iota
-	readers
-	writers
-	admins
-)
 
 // A keyRange says which arguments are keys, as COMMAND reports it. A negative
 // last counts from the end.
@@ -46,41 +37,42 @@ var (
 
 func commandTable() []*spec {
 	return []*spec{
-		{name: "set", arity: -3, class: writers, keys: oneKey, txn: set},
-		{name: "setnx", arity: 3, class: writers, keys: oneKey, txn: setNX},
-		{name: "setex", arity: 4, class: writers, keys: oneKey, txn: setFor(seconds)},
-		{name: "psetex", arity: 4, class: writers, keys: oneKey, txn: setFor(milliseconds)},
-		{name: "mset", arity: -3, class: writers, keys: pairs, txn: mset},
-		{name: "msetex", arity: -4, class: writers, keys: movable, txn: msetEX},
-		{name: "del", arity: -2, class: writers, keys: allKeys, txn: del},
-		{name: "delifeq", arity: 3, class: writers, keys: oneKey, txn: delIfEq},
-		{name: "incr", arity: 2, class: writers, keys: oneKey, txn: add(+1)},
-		{name: "decr", arity: 2, class: writers, keys: oneKey, txn: add(-1)},
-		{name: "incrby", arity: 3, class: writers, keys: oneKey, txn: add(+1)},
-		{name: "decrby", arity: 3, class: writers, keys: oneKey, txn: add(-1)},
-		{name: "append", arity: 3, class: writers, keys: oneKey, txn: appendTo},
-		{name: "expire", arity: -3, class: writers, keys: oneKey, txn: expire(seconds)},
-		{name: "pexpire", arity: -3, class: writers, keys: oneKey, txn: expire(milliseconds)},
-		{name: "persist", arity: 2, class: writers, keys: oneKey, txn: persist},
-		{name: "txn", arity: -4, class: writers, keys: movable, txn: txn},
+		{name: "set", arity: -3, role: auth.Writer, keys: oneKey, txn: set},
+		{name: "setnx", arity: 3, role: auth.Writer, keys: oneKey, txn: setNX},
+		{name: "setex", arity: 4, role: auth.Writer, keys: oneKey, txn: setFor(seconds)},
+		{name: "psetex", arity: 4, role: auth.Writer, keys: oneKey, txn: setFor(milliseconds)},
+		{name: "mset", arity: -3, role: auth.Writer, keys: pairs, txn: mset},
+		{name: "msetex", arity: -4, role: auth.Writer, keys: movable, txn: msetEX},
+		{name: "del", arity: -2, role: auth.Writer, keys: allKeys, txn: del},
+		{name: "delifeq", arity: 3, role: auth.Writer, keys: oneKey, txn: delIfEq},
+		{name: "incr", arity: 2, role: auth.Writer, keys: oneKey, txn: add(+1)},
+		{name: "decr", arity: 2, role: auth.Writer, keys: oneKey, txn: add(-1)},
+		{name: "incrby", arity: 3, role: auth.Writer, keys: oneKey, txn: add(+1)},
+		{name: "decrby", arity: 3, role: auth.Writer, keys: oneKey, txn: add(-1)},
+		{name: "append", arity: 3, role: auth.Writer, keys: oneKey, txn: appendTo},
+		{name: "expire", arity: -3, role: auth.Writer, keys: oneKey, txn: expire(seconds)},
+		{name: "pexpire", arity: -3, role: auth.Writer, keys: oneKey, txn: expire(milliseconds)},
+		{name: "persist", arity: 2, role: auth.Writer, keys: oneKey, txn: persist},
+		{name: "txn", arity: -4, role: auth.Writer, keys: movable, txn: txn},
 
-		{name: "get", arity: 2, class: readers, keys: oneKey, run: read(command.Values, valueForm)},
-		{name: "getv", arity: 2, class: readers, keys: oneKey, run: read(command.Values, versionedForm)},
-		{name: "mget", arity: -2, class: readers, keys: allKeys, run: read(command.Values, valuesForm)},
-		{name: "exists", arity: -2, class: readers, keys: allKeys, run: read(command.Facts, existsForm)},
-		{name: "strlen", arity: 2, class: readers, keys: oneKey, run: read(command.Facts, lengthForm)},
-		{name: "ttl", arity: 2, class: readers, keys: oneKey, run: read(command.Facts, ttlForm(seconds))},
-		{name: "pttl", arity: 2, class: readers, keys: oneKey, run: read(command.Facts, ttlForm(milliseconds))},
-		{name: "scan", arity: -2, class: readers, run: scan},
-		{name: "dbsize", arity: 1, class: readers, run: dbSize},
+		{name: "get", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Values, valueForm)},
+		{name: "getv", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Values, versionedForm)},
+		{name: "mget", arity: -2, role: auth.Reader, keys: allKeys, run: read(command.Values, valuesForm)},
+		{name: "exists", arity: -2, role: auth.Reader, keys: allKeys, run: read(command.Facts, existsForm)},
+		{name: "strlen", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, lengthForm)},
+		{name: "ttl", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, ttlForm(seconds))},
+		{name: "pttl", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, ttlForm(milliseconds))},
+		{name: "scan", arity: -2, role: auth.Reader, run: scan},
+		{name: "dbsize", arity: 1, role: auth.Reader, run: dbSize},
 
-		{name: "req", arity: -4, class: writers, keys: movable, run: req},
-		{name: "fate", arity: -5, class: readers, keys: oneKey, run: fate},
-		{name: "cancel", arity: 3, class: writers, keys: oneKey, run: cancel},
-		{name: "locate", arity: 2, class: readers, keys: oneKey, run: mapReply(locate)},
-		{name: "topology", arity: 1, class: readers, run: mapReply(topology)},
-		{name: "verdict", arity: -2, class: admins, run: admin},
+		{name: "req", arity: -4, role: auth.Writer, keys: movable, run: req},
+		{name: "fate", arity: -5, role: auth.Reader, keys: oneKey, run: fate},
+		{name: "cancel", arity: 3, role: auth.Writer, keys: oneKey, run: cancel},
+		{name: "locate", arity: 2, role: auth.Reader, keys: oneKey, run: mapReply(locate)},
+		{name: "topology", arity: 1, role: auth.Reader, run: mapReply(topology)},
+		{name: "verdict", arity: -2, role: auth.Admin, run: admin},
 
+		{name: "auth", arity: -2, run: authenticate},
 		{name: "hello", arity: -1, run: hello},
 		{name: "ping", arity: -1, run: ping},
 		{name: "echo", arity: 2, run: ping},
@@ -88,26 +80,26 @@ func commandTable() []*spec {
 		{name: "select", arity: 2, run: selectDB},
 		{name: "readonly", arity: 1, run: clusterMode},
 		{name: "readwrite", arity: 1, run: clusterMode},
-		{name: "info", arity: -1, class: readers, run: info},
+		{name: "info", arity: -1, role: auth.Reader, run: info},
 		{name: "client", arity: -2, subs: []*spec{
 			{name: "client|id", arity: 2, run: clientID},
 			{name: "client|getname", arity: 2, run: clientGetName},
 			{name: "client|setname", arity: 3, run: clientSetName},
 			{name: "client|setinfo", arity: 4, run: clientSetInfo},
 			{name: "client|tracking", arity: -3, run: clientTracking},
-			{name: "client|tagged", arity: 2, class: readers, run: clientTagged},
+			{name: "client|tagged", arity: 2, role: auth.Reader, run: clientTagged},
 		}},
 		{name: "cluster", arity: -2, subs: []*spec{
-			{name: "cluster|slots", arity: 2, class: readers, run: mapReply(clusterSlots)},
-			{name: "cluster|nodes", arity: 2, class: readers, run: mapReply(clusterNodes)},
-			{name: "cluster|info", arity: 2, class: readers, run: mapReply(clusterInfo)},
-			{name: "cluster|keyslot", arity: 3, class: readers, run: clusterKeySlot},
+			{name: "cluster|slots", arity: 2, role: auth.Reader, run: mapReply(clusterSlots)},
+			{name: "cluster|nodes", arity: 2, role: auth.Reader, run: mapReply(clusterNodes)},
+			{name: "cluster|info", arity: 2, role: auth.Reader, run: mapReply(clusterInfo)},
+			{name: "cluster|keyslot", arity: 3, role: auth.Reader, run: clusterKeySlot},
 		}},
 		{name: "command", arity: -1, subs: []*spec{
-			{name: "command|", arity: 1, class: readers, run: commandInfo},
-			{name: "command|info", arity: -2, class: readers, run: commandInfo},
-			{name: "command|count", arity: 2, class: readers, run: commandCount},
-			{name: "command|getkeys", arity: -3, class: readers, run: commandGetKeys},
+			{name: "command|", arity: 1, role: auth.Reader, run: commandInfo},
+			{name: "command|info", arity: -2, role: auth.Reader, run: commandInfo},
+			{name: "command|count", arity: 2, role: auth.Reader, run: commandCount},
+			{name: "command|getkeys", arity: -3, role: auth.Reader, run: commandGetKeys},
 		}},
 	}
 }
@@ -166,14 +158,15 @@ func (s *spec) sub(args [][]byte) *spec {
 	return nil
 }
 
-// execute starts the one call that answers a command. Every command passes
-// here, so this is where to hold its class against the connection's role.
+// execute starts the one call that answers a command.
 func (c *conn) execute(args [][]byte) {
 	s, err := lookup(args)
 	switch {
 	case err != nil:
 		// A web page can make a browser post commands to a port on loopback.
 		c.quit = c.quit || is(args[0], "post") || is(args[0], "host:")
+	case c.role != auth.Admin && !c.permits(s, args):
+		err = c.errForbidden(s)
 	case s.txn != nil:
 		err = c.startTxn(s, args, attempt{}, plainForm)
 	default:
@@ -194,6 +187,10 @@ func (c *conn) reply(encode func(dst []byte) []byte) {
 func bufferForm(dst []byte, k *call) []byte { return append(dst, k.buf...) }
 
 func (c *conn) fail(err error) {
+	if c.role == auth.Guest {
+		c.guestErrors++
+		c.quit = c.quit || c.guestErrors == maxGuestErrors
+	}
 	c.reply(func(dst []byte) []byte { return resp.AppendError(dst, err.Error()) })
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/request"
@@ -33,6 +34,11 @@ type conn struct {
 	hasNews    atomic.Bool
 
 	mu sync.Mutex
+
+	// Who the client is. Only the reader changes these.
+	role        auth.Role
+	guestErrors uint8
+	leaveLobby  func()
 
 	// What the client has asked for.
 	version  resp.Version

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/resp"
 )
 
@@ -75,12 +76,12 @@ func appendSpecs(dst []byte, v resp.Version, specs []*spec) []byte {
 
 // flags matter to clients, which send a command again only if it is "readonly".
 func (s *spec) flags() (flags []string) {
-	switch s.class {
-	case readers:
+	switch s.role {
+	case auth.Reader:
 		flags = append(flags, "readonly")
-	case writers:
+	case auth.Writer:
 		flags = append(flags, "write")
-	case admins:
+	case auth.Admin:
 		flags = append(flags, "admin")
 	}
 	if s.keys.movable {

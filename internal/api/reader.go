@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/resp"
 )
@@ -39,7 +40,9 @@ func (c *conn) readLoop() {
 		parser: resp.Parser{MaxArgs: maxArgs, MaxBytes: command.MaxBytes},
 		input:  make([]byte, 0, idleInput),
 	}
-	for !c.server.stopping.Load() && r.read() {
+	if c.handshake() {
+		for !c.server.stopping.Load() && r.read() {
+		}
 	}
 	c.mu.Lock()
 	c.readDone = true
@@ -65,6 +68,9 @@ func (r *reader) read() bool {
 		filled := len(r.input) == cap(r.input)
 		if !r.executeAll() {
 			return false
+		}
+		if r.role == auth.Guest {
+			return len(r.input) < cap(r.input)
 		}
 		if filled && (cap(r.input) < busyInput || len(r.input) == cap(r.input)) {
 			r.resize(2 * cap(r.input))

@@ -14,6 +14,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -21,7 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/lobby"
 	"github.com/tallyhoe/verdict/internal/request"
 )
 
@@ -40,6 +43,9 @@ type Config struct {
 	Version         string        // Verdict's own, for INFO
 	ElectionTimeout time.Duration // for TOPOLOGY; clients time their suspicions by it
 
+	TLS   *tls.Config // nil for plain TCP
+	Users auth.Users  // nil makes every client an admin
+
 	// Admin answers the command VERDICT, with JSON.
 	Admin func(ctx context.Context, verb string, arg []byte) ([]byte, error)
 }
@@ -49,6 +55,7 @@ type Server struct {
 	cfg     Config
 	started time.Time
 	budget  budget
+	lobby   lobby.Lobby
 	lastID  atomic.Int64 // of a connection
 
 	attached chan struct{} // closed once the next three are set
@@ -73,6 +80,7 @@ func New(cfg Config) *Server {
 	}
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.budget.perConn, s.budget.total = connBudget, serverBudget
+	s.lobby.Size, s.lobby.Patience = maxGuests, auth.Patience
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -108,12 +116,14 @@ func (s *Server) Serve(l net.Listener) error {
 
 func (s *Server) open(sock net.Conn) {
 	c := newConn(s, sock)
+	c.guard()
 	admitted := s.unlessStopping(func() {
 		s.conns[c] = struct{}{}
 		s.budget.conns.Add(1)
 		s.running.Add(1)
 	})
 	if !admitted {
+		c.leaveLobby()
 		sock.Close()
 		return
 	}
@@ -125,6 +135,7 @@ func (s *Server) open(sock net.Conn) {
 }
 
 func (s *Server) forget(c *conn) {
+	c.leaveLobby()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)

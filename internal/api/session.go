@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/resp"
 )
 
@@ -13,7 +14,7 @@ func (c *conn) replyInt(n int64) {
 	c.reply(func(dst []byte) []byte { return resp.AppendInt(dst, n) })
 }
 
-// HELLO [2|3 [SETNAME name]]
+// HELLO [2|3 [AUTH name secret] [SETNAME name]]
 func hello(c *conn, args [][]byte) error {
 	version := c.version
 	if len(args) > 1 {
@@ -25,17 +26,29 @@ func hello(c *conn, args [][]byte) error {
 	if c.tagged && version != resp.V3 {
 		return failure("ERR a tagged connection stays with RESP3")
 	}
-	switch options := args[min(2, len(args)):]; {
-	case len(options) == 2 && is(options[0], "setname"):
-		if err := c.setName(options[1]); err != nil {
-			return err
-		}
-	case len(options) > 0:
-		return errUnsupported(options[0])
+	if err := c.helloOptions(args[min(2, len(args)):]); err != nil {
+		return err
+	}
+	if c.role == auth.Guest {
+		return errNoAuth
 	}
 	c.version = version
 	c.reply(c.appendHello)
 	return nil
+}
+
+func (c *conn) helloOptions(options [][]byte) (err error) {
+	for len(options) > 0 && err == nil {
+		switch {
+		case len(options) >= 3 && is(options[0], "auth"):
+			err, options = c.logIn(options[1], options[2]), options[3:]
+		case len(options) >= 2 && is(options[0], "setname"):
+			err, options = c.setName(options[1]), options[2:]
+		default:
+			err = errUnsupported(options[0])
+		}
+	}
+	return err
 }
 
 func (c *conn) appendHello(dst []byte) []byte {

@@ -24,6 +24,9 @@ type Config struct {
 	Retention       time.Duration
 	ReplaceAfter    time.Duration
 
+	TLSCA, TLSCert, TLSKey, Users string // files
+	Insecure                      bool
+
 	Version string
 	Logger  *slog.Logger
 }

@@ -59,6 +59,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
+	doors, err := cfg.doors()
+	if err != nil {
+		return err
+	}
 	failures := make(chan error, 1)
 	s := &server{
 		cfg: cfg, log: cfg.Logger, memory: arena.New(),
@@ -70,12 +74,11 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	go paceGC(background)
 
-	var err error
 	if s.store, s.saved, err = store.Open(cfg.Data, store.Options{Memory: s.memory, Logger: s.log}); err != nil {
 		return err
 	}
 	defer s.store.Close()
-	closePorts, err := s.open()
+	closePorts, err := s.open(doors)
 	if err != nil {
 		return err
 	}
@@ -103,7 +106,7 @@ func offer[T any](c chan<- T, v T) {
 }
 
 // open reads the record and opens the three ports.
-func (s *server) open() (closePorts func(), err error) {
+func (s *server) open(d doors) (closePorts func(), err error) {
 	if err := s.loadRecord(); err != nil {
 		return nil, err
 	}
@@ -116,14 +119,18 @@ func (s *server) open() (closePorts func(), err error) {
 		clients.Close()
 		return nil, fmt.Errorf("--admin: %w", err)
 	}
-	s.peers, err = transport.Listen(transport.Config{Listen: s.cfg.Peer, Logger: s.log, Serve: s.peerVerbs().serve(s.wired)})
+	s.peers, err = transport.Listen(transport.Config{Listen: s.cfg.Peer, TLS: d.peers, Logger: s.log, Serve: s.peerVerbs().serve(s.wired)})
 	if err != nil {
 		clients.Close()
 		pages.Close()
 		return nil, fmt.Errorf("--peer: %w", err)
 	}
-	s.api = api.New(api.Config{Logger: s.log, Version: s.cfg.Version, ElectionTimeout: s.cfg.ElectionTimeout, Admin: s.adminVerbs().serve(s.wired)})
-	web := &http.Server{Handler: admin.Handler(s), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	s.api = api.New(api.Config{
+		Logger: s.log, Version: s.cfg.Version, ElectionTimeout: s.cfg.ElectionTimeout,
+		TLS: d.clients, Users: d.users, Admin: s.adminVerbs().serve(s.wired),
+	})
+	web := &http.Server{Handler: admin.Handler(s), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug)}
+	pages = d.guardWeb(web, pages)
 	close(s.wired)
 	go func() { s.fail(s.api.Serve(clients)) }()
 	go func() { s.fail(web.Serve(pages)) }()

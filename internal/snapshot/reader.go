@@ -32,8 +32,8 @@ func NewReader(r io.Reader) (*Reader, error) {
 	if string(b[:4]) != magic {
 		return nil, fmt.Errorf("%w: it does not begin like a snapshot", ErrDamaged)
 	}
-	if v := le.Uint32(b[4:]); v > version {
-		return nil, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, v, version)
+	if v := le.Uint32(b[4:]); v > Version {
+		return nil, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, v, Version)
 	}
 	if b, err = s.frame(); err != nil {
 		return nil, err

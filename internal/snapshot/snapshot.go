@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	magic   = "VSNP"
-	version = 1
+	magic = "VSNP"
+
+	// Version is the format that is written, and the newest that can be read.
+	Version = 1
 
 	metaSize   = 34
 	memberSize = 13

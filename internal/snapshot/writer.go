@@ -20,7 +20,7 @@ type Writer struct {
 // NewWriter starts a snapshot on w.
 func NewWriter(w io.Writer, meta disk.SnapshotMeta) *Writer {
 	s := &Writer{w: w}
-	s.summed(le.AppendUint32([]byte(magic), version))
+	s.summed(le.AppendUint32([]byte(magic), Version))
 	s.frame(appendMeta(nil, meta))
 	return s
 }

@@ -87,9 +87,7 @@ func TestIdlersCannotKeepAPeerOut(t *testing.T) {
 		connect(t, b.Addr(), nil)
 	}
 	sendUntilHeard(t, a, b, "excuse me")
-	b.lobby.mu.Lock()
-	defer b.lobby.mu.Unlock()
-	if n := b.lobby.conns.Len(); n > lobbySize {
+	if n := b.lobby.Len(); n > lobbySize {
 		t.Errorf("%d connections are held", n)
 	}
 }

@@ -2,12 +2,10 @@ package transport
 
 import (
 	"bufio"
-	"container/list"
 	"context"
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,7 +34,7 @@ func (t *Transport) accept() {
 func (t *Transport) serve(tcp *net.TCPConn) {
 	defer tcp.Close()
 	defer context.AfterFunc(t.ctx, func() { tcp.Close() })()
-	leave := t.lobby.enter(tcp)
+	leave := t.lobby.Enter(tcp)
 	defer leave()
 
 	tcp.SetDeadline(time.Now().Add(greetTimeout))
@@ -56,27 +54,6 @@ func (t *Transport) serve(tcp *net.TCPConn) {
 
 func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-}
-
-// A lobby holds the connections that are not lanes: handshakes and calls. When
-// it is full the oldest is closed, so idlers cannot keep a peer out.
-type lobby struct {
-	mu    sync.Mutex
-	conns list.List
-}
-
-func (l *lobby) enter(c io.Closer) (leave func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.conns.Len() == lobbySize {
-		l.conns.Remove(l.conns.Front()).(io.Closer).Close()
-	}
-	seat := l.conns.PushBack(c)
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.conns.Remove(seat)
-	}
 }
 
 type source struct {

@@ -11,8 +11,10 @@ import (
 
 const (
 	magic   = "VRDT"
-	version = 1
 	maxName = 30
+
+	// Version is that of the peer protocol, which both ends must share.
+	Version = 1
 
 	// PreambleSize is the length of an encoded [Preamble].
 	PreambleSize = 16 + maxName + 2
@@ -33,7 +35,7 @@ type Preamble struct {
 func (p Preamble) Bytes() []byte {
 	b := make([]byte, PreambleSize)
 	copy(b, magic)
-	b[4], b[5], b[7] = version, byte(p.Lane), byte(copy(b[16:][:maxName], p.Cluster))
+	b[4], b[5], b[7] = Version, byte(p.Lane), byte(copy(b[16:][:maxName], p.Cluster))
 	copy(b[16+maxName:], "\r\n") // so that a client or HTTP port, dialled by mistake, objects at once
 	if p.TLS {
 		b[6] = 1
@@ -53,8 +55,8 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 	if string(b[:4]) != magic {
 		return Preamble{}, errStranger
 	}
-	if b[4] != version {
-		return Preamble{}, fmt.Errorf("the caller speaks version %d of the peer protocol and this node version %d; upgrade the older", b[4], version)
+	if b[4] != Version {
+		return Preamble{}, fmt.Errorf("the caller speaks version %d of the peer protocol and this node version %d; upgrade the older", b[4], Version)
 	}
 	if _, err := io.ReadFull(r, b[5:]); err != nil {
 		return Preamble{}, err

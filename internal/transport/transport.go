@@ -31,6 +31,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/lobby"
 )
 
 // A Lane is a class of traffic that no other class can delay.
@@ -78,8 +79,8 @@ type Transport struct {
 
 	self     atomic.Pointer[identity]
 	peers    atomic.Pointer[map[cluster.NodeID]*peer] // replaced under mu, never modified
-	lobby    lobby
-	outbound sync.Map // each link's connection, to the link; most peers have none
+	lobby    lobby.Lobby                              // handshakes and calls
+	outbound sync.Map                                 // each link's connection, to the link; most peers have none
 	warnings rate.Sometimes
 
 	mu      sync.Mutex
@@ -110,6 +111,7 @@ func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg:      cfg,
 		listener: listener,
+		lobby:    lobby.Lobby{Size: lobbySize},
 		inbound:  map[source]*inbound{},
 		warnings: rate.Sometimes{First: 5, Interval: 5 * time.Second},
 	}

@@ -37,9 +37,11 @@ import (
 
 const (
 	magic      = "VWAL"
-	version    = 1
 	headerSize = 72
 )
+
+// Version is the format that is written, and the newest that can be read.
+const Version = 1
 
 // ErrTooNew means that the log is intact, but in a later format.
 var ErrTooNew = errors.New("log was written by a newer release of Verdict: upgrade to read it")
@@ -65,7 +67,7 @@ func (h header) seal(batch []byte) {
 	}
 	records := batch[headerSize:]
 	b := append(batch[:0], magic...)
-	b = le.AppendUint32(b, version)
+	b = le.AppendUint32(b, Version)
 	b = le.AppendUint64(b, h.salt)
 	b = le.AppendUint64(b, h.segment)
 	b = le.AppendUint64(b, uint64(h.offset))
@@ -84,8 +86,8 @@ func parseHeader(b []byte) (header, error) {
 	if len(b) < headerSize || string(b[:4]) != magic || xxh3.Hash(b[:headerSize-8]) != le.Uint64(b[headerSize-8:]) {
 		return header{}, errNoHeader
 	}
-	if v := le.Uint32(b[4:]); v > version {
-		return header{}, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, v, version)
+	if v := le.Uint32(b[4:]); v > Version {
+		return header{}, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, v, Version)
 	}
 	return header{
 		salt:     le.Uint64(b[8:]),

@@ -5,6 +5,7 @@
 //
 //	layout.json    the nodes and their ports, from which the cluster resumes
 //	cluster.json   the running processes, for other programs; see [Manifest]
+//	keys/          a secure cluster's certificates, users and secrets
 //	n1/ n1.log     each node's data and output
 package local
 
@@ -24,6 +25,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/auth"
 )
 
 // Config describes a cluster. Only Dir is required.
@@ -32,10 +35,11 @@ type Config struct {
 	Binary string // the verdict command; by default, this process's own
 
 	// The shape. A Dir that already holds a cluster keeps the shape that it has.
-	Nodes    int // 5
-	Groups   int // 64
-	Replicas int // 5, or Nodes if that is fewer
-	BasePort int // the first of 3×Nodes ports; by default, any that are free
+	Nodes    int  // 5
+	Groups   int  // 64
+	Replicas int  // 5, or Nodes if that is fewer
+	BasePort int  // the first of 3×Nodes ports; by default, any that are free
+	Secure   bool // TLS on every port, and users; see [Cluster.Access]
 
 	ElectionTimeout time.Duration // 200 ms
 	Grace           time.Duration // serve's default
@@ -57,6 +61,7 @@ const DefaultElectionTimeout = 200 * time.Millisecond
 type Cluster struct {
 	cfg    Config
 	reaper *reaper
+	keys   keys
 
 	mu     sync.Mutex
 	nodes  []*Node
@@ -111,6 +116,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	plan, resumed, err := c.plan()
 	if err != nil {
 		return err
+	}
+	if c.cfg.Secure {
+		if c.keys, err = makeKeys(c.path("keys")); err != nil {
+			return err
+		}
 	}
 	for _, site := range plan {
 		if _, err := c.enlist(site); err != nil {
@@ -239,8 +249,8 @@ func (c *Cluster) Run(ctx context.Context, subcommand string, args ...string) ([
 		return nil, fmt.Errorf("verdict %s: no node is running", subcommand)
 	}
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, c.cfg.Binary, append([]string{subcommand, "--addr", running[0].Addr}, args...)...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), c.cfg.Env...), &stderr
+	cmd := exec.CommandContext(ctx, c.cfg.Binary, slices.Concat([]string{subcommand, "--addr", running[0].Addr}, c.Access(auth.Admin).Flags(), args)...)
+	cmd.Env, cmd.Stderr = c.env(), &stderr
 	c.reaper.adopt(cmd)
 	out, err := cmd.Output()
 	if err != nil {
@@ -278,5 +288,11 @@ func (c *Cluster) nodeEnv() []string {
 	if c.cfg.Nodes > 4*cores {
 		share = 1 // a second thread would only be woken to find nothing to do
 	}
-	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, os.Environ(), c.cfg.Env)
+	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, c.env())
+}
+
+// env leaves out this process's Verdict settings, which are for some other cluster.
+func (c *Cluster) env() []string {
+	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "VERDICT_") })
+	return append(inherited, c.cfg.Env...)
 }

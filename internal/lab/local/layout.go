@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/auth"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 type layout struct {
 	Groups   int    `json:"groups"`
 	Replicas int    `json:"replicas"`
+	Secure   bool   `json:"secure,omitempty"`
 	Sites    []site `json:"nodes"`
 }
 
@@ -34,7 +37,10 @@ type site struct {
 func (c *Cluster) plan() (sites []site, resumed bool, err error) {
 	var saved layout
 	switch err := readJSON(c.path(layoutFile), &saved); {
+	case err == nil && c.cfg.Secure && !saved.Secure:
+		return nil, false, fmt.Errorf("%s holds a cluster that is not secure; use another folder", c.cfg.Dir)
 	case err == nil:
+		c.cfg.Secure = saved.Secure
 		c.cfg.Nodes, c.cfg.Groups, c.cfg.Replicas = len(saved.Sites), saved.Groups, saved.Replicas
 		return saved.Sites, true, nil
 	case !errors.Is(err, fs.ErrNotExist):
@@ -65,7 +71,7 @@ func (c *Cluster) freeSite(i int) (site, error) {
 func nodeName(i int) string { return "n" + strconv.Itoa(i+1) }
 
 func (c *Cluster) writeLayout() error {
-	l := layout{Groups: c.cfg.Groups, Replicas: c.cfg.Replicas}
+	l := layout{Groups: c.cfg.Groups, Replicas: c.cfg.Replicas, Secure: c.cfg.Secure}
 	for _, n := range c.Nodes() {
 		l.Sites = append(l.Sites, site{n.Name, n.Addr, n.Peer, n.Admin})
 	}
@@ -76,6 +82,7 @@ func (c *Cluster) writeLayout() error {
 type Manifest struct {
 	ElectionTimeoutMS int64          `json:"election_timeout_ms"`
 	Nodes             []ManifestNode `json:"nodes"`
+	Access                           // the admin's
 }
 
 // A ManifestNode describes one node's process. Running Argv restarts it.
@@ -95,7 +102,7 @@ func ReadManifest(dir string) (m Manifest, err error) {
 }
 
 func (c *Cluster) writeManifest() error {
-	m := Manifest{ElectionTimeoutMS: c.cfg.ElectionTimeout.Milliseconds()}
+	m := Manifest{ElectionTimeoutMS: c.cfg.ElectionTimeout.Milliseconds(), Access: c.Access(auth.Admin)}
 	for _, n := range c.Nodes() {
 		m.Nodes = append(m.Nodes, ManifestNode{n.Name, n.PID(), n.Addr, n.Admin, n.Data, n.Argv()})
 	}

@@ -108,7 +108,7 @@ func (n *Node) serveArgv() []string {
 	if cfg.Retention != 0 {
 		argv = append(argv, "--retention", cfg.Retention.String())
 	}
-	return slices.Concat(argv, cfg.ServeFlags)
+	return slices.Concat(argv, n.cluster.keys.serveFlags, cfg.ServeFlags)
 }
 
 // Start starts a node that is down. It does not wait; see [Node.WaitReady].

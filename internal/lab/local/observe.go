@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/cluster"
 )
 
@@ -52,13 +54,12 @@ func (c *Cluster) await(ctx context.Context, nodes []*Node, path string) error {
 	return nil
 }
 
-var prober = http.Client{Timeout: askTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-
 func (n *Node) probe(ctx context.Context, path string) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Admin+path, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL(path), nil)
 	if err != nil {
 		return err
 	}
+	prober := http.Client{Timeout: askTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.cluster.keys.tls}}
 	res, err := prober.Do(req)
 	if err != nil {
 		return err
@@ -85,16 +86,24 @@ func nap(ctx context.Context) bool {
 func (n *Node) Map(ctx context.Context) (*cluster.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
+	dial, ask := new(net.Dialer).DialContext, "TOPOLOGY\r\n"
+	if k := n.cluster.keys; k.tls != nil {
+		dial, ask = (&tls.Dialer{Config: k.tls}).DialContext, fmt.Sprintf("AUTH %s %s\r\n%s", auth.Reader, k.secret, ask)
+	}
+	conn, err := dial(ctx, "tcp", n.Addr)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if _, err := io.WriteString(conn, "*1\r\n$8\r\nTOPOLOGY\r\n"); err != nil {
+	if _, err := io.WriteString(conn, ask); err != nil {
 		return nil, err
 	}
 	in := bufio.NewReader(conn)
-	if header, err := in.ReadString('\n'); err != nil {
+	header, err := in.ReadString('\n')
+	if header == "+OK\r\n" {
+		header, err = in.ReadString('\n')
+	}
+	if err != nil {
 		return nil, fmt.Errorf("asking %s for its map: %w", n.Name, err)
 	} else if header[0] != '$' {
 		return nil, fmt.Errorf("%s has no map: %s", n.Name, strings.TrimSpace(header[1:]))

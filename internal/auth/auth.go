@@ -1,0 +1,137 @@
+// Package auth says who a client is, and which role it has.
+//
+// A users file has a line for each secret, and may have comments:
+//
+//	# name   role    digest of the secret
+//	gateway  writer  sha256:9f86d081…
+//
+// Secrets are drawn by [AddUser], never chosen by people. Nobody can search 130
+// random bits, so one fast hash protects them as well as a slow one would, and
+// checking them cannot be used to exhaust a node.
+package auth
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A Role says what a client may do. Each includes those before it.
+type Role uint8
+
+// The roles. A Guest has not authenticated.
+const (
+	Guest Role = iota
+	Reader
+	Writer
+	Admin
+)
+
+var roleNames = []string{"guest", "reader", "writer", "admin"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole reads a role that a user can have.
+func ParseRole(word string) (Role, error) {
+	if i := slices.Index(roleNames, word); i > 0 {
+		return Role(i), nil
+	}
+	return Guest, errors.New("the role must be reader, writer or admin")
+}
+
+// DefaultUser is the name of a client that gives only a secret.
+const DefaultUser = "default"
+
+// Users is the content of a users file. A name may have several secrets, so
+// that one can be replaced without a gap.
+type Users map[credential]Role
+
+type credential struct {
+	name   string
+	digest [sha256.Size]byte
+}
+
+// Role returns Guest unless secret is one of name's. The time that it takes
+// can tell only of digests, from which no secret follows.
+func (u Users) Role(name, secret []byte) Role {
+	return u[credential{string(name), sha256.Sum256(secret)}]
+}
+
+var (
+	validName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	validDigest = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
+)
+
+// LoadUsers reads a users file. Its errors quote nothing, in case someone has
+// put a secret there.
+func LoadUsers(path string) (Users, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	users := Users{}
+	for i, line := range strings.Split(string(text), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if err := users.add(strings.Fields(line)); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
+		}
+	}
+	if len(users) == 0 {
+		return nil, fmt.Errorf("%s lists nobody; add someone with 'verdict user'", path)
+	}
+	return users, nil
+}
+
+func (u Users) add(words []string) (err error) {
+	if len(words) == 0 {
+		return nil
+	}
+	if len(words) != 3 || !validName.MatchString(words[0]) || !validDigest.MatchString(words[2]) {
+		return errors.New("want NAME ROLE sha256:DIGEST, as 'verdict user' writes it")
+	}
+	who := credential{name: words[0]}
+	hex.Decode(who.digest[:], []byte(strings.TrimPrefix(words[2], "sha256:")))
+	u[who], err = ParseRole(words[1])
+	return err
+}
+
+// AddUser draws a secret, writes it to a new file at secretPath, and adds its
+// digest to the users file at path.
+func AddUser(path, name string, role Role, secretPath string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("user %q: use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit", name)
+	}
+	list, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	file, err := os.OpenFile(secretPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	secret := rand.Text()
+	_, err = fmt.Fprintln(file, secret)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if len(list) > 0 && !bytes.HasSuffix(list, []byte("\n")) {
+		list = append(list, '\n')
+	}
+	return os.WriteFile(path, fmt.Appendf(list, "%s %s sha256:%x\n", name, role, sha256.Sum256([]byte(secret))), 0o600)
+}
+
+// ReadSecret reads a file that [AddUser] wrote.
+func ReadSecret(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if text = bytes.TrimSpace(text); err == nil && len(text) == 0 {
+		err = fmt.Errorf("%s is empty; 'verdict user' makes a secret", path)
+	}
+	return string(text), err
+}

@@ -1,0 +1,119 @@
+// Package certs makes a cluster's certificates, and the TLS settings that use them.
+//
+// One authority signs a certificate for each node, which the node shows on all
+// three ports. Clients need only the authority's certificate.
+//
+//	ca.crt    ca.key      the authority; its key belongs on no node
+//	NAME.crt  NAME.key    a node
+package certs
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	// Authority is the name of the authority's files.
+	Authority = "ca"
+
+	// nodeUnit is the organizational unit that marks a node's certificate. An
+	// authority may sign others too, and they must not open the peer port.
+	nodeUnit = "verdict-node"
+
+	// Year is the unit in which certificates last.
+	Year = 365 * 24 * time.Hour
+
+	backdate = 24 * time.Hour // for clocks that are behind
+)
+
+// Paths returns the two files of a node or of the [Authority].
+func Paths(dir, name string) (cert, key string) {
+	return filepath.Join(dir, name+".crt"), filepath.Join(dir, name+".key")
+}
+
+// Issue makes a node's certificate, good for hosts and for loopback. It first
+// makes the authority if dir has none. It overwrites nothing.
+func Issue(dir, name string, hosts []string, life time.Duration) error {
+	ca, err := authority(dir)
+	if err != nil {
+		return err
+	}
+	node := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{nodeUnit}},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			node.IPAddresses = append(node.IPAddresses, ip)
+		} else {
+			node.DNSNames = append(node.DNSNames, host)
+		}
+	}
+	return sign(dir, name, node, life, &ca)
+}
+
+func authority(dir string) (tls.Certificate, error) {
+	cert, key := Paths(dir, Authority)
+	if _, err := os.Stat(cert); errors.Is(err, fs.ErrNotExist) {
+		err = sign(dir, Authority, &x509.Certificate{
+			Subject:  pkix.Name{CommonName: "Verdict authority " + rand.Text()[:8]},
+			KeyUsage: x509.KeyUsageCertSign,
+			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		}, 10*Year, nil)
+		if err != nil {
+			return tls.Certificate{}, err
+		}
+	}
+	return tls.LoadX509KeyPair(cert, key)
+}
+
+// sign makes a key and its certificate, which signs itself if ca is nil.
+func sign(dir, name string, c *x509.Certificate, life time.Duration, ca *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if ca == nil {
+		ca = &tls.Certificate{Leaf: c, PrivateKey: key}
+	}
+	c.NotBefore, c.NotAfter = time.Now().Add(-backdate), time.Now().Add(life)
+	certDER, err := x509.CreateCertificate(rand.Reader, c, ca.Leaf, key.Public(), ca.PrivateKey)
+	if err != nil {
+		return err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	certPath, keyPath := Paths(dir, name)
+	if err := create(keyPath, 0o600, "PRIVATE KEY", keyDER); err != nil {
+		return err
+	}
+	return create(certPath, 0o644, "CERTIFICATE", certDER)
+}
+
+func create(path string, mode fs.FileMode, kind string, der []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists; to replace a certificate, first remove it and its key", path)
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(pem.Encode(file, &pem.Block{Type: kind, Bytes: der}), file.Close())
+}

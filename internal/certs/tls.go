@@ -1,0 +1,116 @@
+package certs
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Trust returns the settings of a client that believes the authorities in a file.
+func Trust(caPath string) (*tls.Config, error) {
+	text, err := os.ReadFile(caPath)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate; give the ca.crt that 'verdict certs' made", caPath)
+	}
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true}, nil
+}
+
+// A Node is a node's certificate, with the authorities that it believes.
+type Node struct{ base *tls.Config }
+
+// Load reads a node's files, and checks that others will accept it at each of hosts.
+func Load(caPath, certPath, keyPath string, hosts ...string) (*Node, error) {
+	base, err := Trust(caPath)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.LoadX509KeyPair(certPath, keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
+	}
+	if err := vet(pair, base.RootCAs, hosts); err != nil {
+		return nil, fmt.Errorf("%s would be refused: %w; make another with 'verdict certs'", certPath, err)
+	}
+	base.Certificates = []tls.Certificate{pair}
+	return &Node{base}, nil
+}
+
+func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) error {
+	o := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+	for _, der := range pair.Certificate[1:] {
+		c, err := x509.ParseCertificate(der)
+		if err != nil {
+			return err
+		}
+		o.Intermediates.AddCert(c)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		o.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := pair.Leaf.Verify(o); err != nil {
+			return err
+		}
+	}
+	for _, host := range hosts {
+		if err := pair.Leaf.VerifyHostname(host); err != nil {
+			return err
+		}
+	}
+	return requireNode(pair.Leaf)
+}
+
+func requireNode(c *x509.Certificate) error {
+	if !slices.Contains(c.Subject.OrganizationalUnit, nodeUnit) {
+		return errors.New("the certificate is not a node's: it lacks OU=" + nodeUnit)
+	}
+	return nil
+}
+
+// Expires returns when n's certificate does.
+func (n *Node) Expires() time.Time { return n.base.Certificates[0].Leaf.NotAfter }
+
+// Peer returns the settings for both ends of a connection between nodes.
+func (n *Node) Peer() *tls.Config {
+	c := n.base.Clone()
+	c.ClientCAs, c.ClientAuth, c.SessionTicketsDisabled = c.RootCAs, tls.RequireAndVerifyClientCert, true
+	c.VerifyConnection = func(s tls.ConnectionState) error { return requireNode(s.PeerCertificates[0]) }
+	return c
+}
+
+// Thousands of handshakes at once would keep heartbeats from their cores, so a
+// port begins only so many a second. One that would wait longer than an impatient
+// client does is refused at once; otherwise the port would work for those that have left.
+const (
+	handshakesPerCore = 1000
+	handshakeCores    = 4
+	handshakeBurst    = 16
+	handshakeWait     = 1500 * time.Millisecond
+)
+
+// Server returns the settings for one port that clients use.
+func (n *Node) Server() *tls.Config { return n.paced(newPace()) }
+
+func newPace() *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(handshakesPerCore*min(runtime.GOMAXPROCS(0), handshakeCores)), handshakeBurst)
+}
+
+func (n *Node) paced(pace *rate.Limiter) *tls.Config {
+	c := n.base.Clone()
+	c.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		ctx, cancel := context.WithTimeout(hello.Context(), handshakeWait)
+		defer cancel()
+		return nil, pace.Wait(ctx)
+	}
+	return c
+}

@@ -1,0 +1,47 @@
+// Package lobby bounds the connections that have yet to show who they are.
+package lobby
+
+import (
+	"container/list"
+	"io"
+	"sync"
+	"time"
+)
+
+// A Lobby holds at most Size connections. When it is full the oldest is closed,
+// so idlers cannot keep a newcomer out.
+type Lobby struct {
+	Size     int
+	Patience time.Duration // after which a connection is closed; 0 for never
+
+	mu    sync.Mutex
+	conns list.List
+}
+
+// Enter seats c, whose Close must not block. leave may be called more than once.
+func (l *Lobby) Enter(c io.Closer) (leave func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conns.Len() == l.Size {
+		l.conns.Remove(l.conns.Front()).(io.Closer).Close()
+	}
+	seat := l.conns.PushBack(c)
+	var timer *time.Timer
+	if l.Patience > 0 {
+		timer = time.AfterFunc(l.Patience, func() { c.Close() })
+	}
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.conns.Remove(seat); timer != nil {
+			timer.Stop()
+		}
+	}
+}
+
+// Len returns the number of connections held.
+func (l *Lobby) Len() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conns.Len()
+}

@@ -1,0 +1,38 @@
+package lobby
+
+import (
+	"testing"
+	"time"
+)
+
+type door chan struct{}
+
+func (d door) Close() error { close(d); return nil }
+
+func (d door) closed() bool {
+	select {
+	case <-d:
+		return true
+	default:
+		return false
+	}
+}
+
+func TestTheOldestMakesRoom(t *testing.T) {
+	l := Lobby{Size: 2}
+	admitted, oldest, older := make(door), make(door), make(door)
+	l.Enter(admitted)()
+	leave := l.Enter(oldest)
+	l.Enter(older)
+	l.Enter(make(door))
+	leave()
+	if admitted.closed() || !oldest.closed() || older.closed() || l.Len() != 2 {
+		t.Errorf("closed: %v, %v, %v; %d are held", admitted.closed(), oldest.closed(), older.closed(), l.Len())
+	}
+}
+
+func TestPatienceEnds(t *testing.T) {
+	l, idler := Lobby{Size: 1, Patience: time.Millisecond}, make(door)
+	l.Enter(idler)
+	<-idler
+}
