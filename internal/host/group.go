@@ -32,6 +32,7 @@ type group struct {
 	recovery  *replica.Recovery
 	recovered func(error)
 
+	touched   bool // something has happened that flush has not dealt with
 	told      told // what the tracker knows of the replica
 	published cluster.Group
 	watchers  []watcher
@@ -51,6 +52,7 @@ type watcher struct {
 }
 
 func (g *group) receive(m *message.Message) {
+	g.touched = true
 	switch body := m.Body.(type) {
 	case *message.Status:
 		if g.tracker.Receive(m); body.Live && body.Leader != 0 {
@@ -66,6 +68,8 @@ func (g *group) receive(m *message.Message) {
 			g.create(body.Receiver())
 		}
 		g.deliver(m, body.Receiver())
+	case *message.Poll:
+		g.deliver(m, body.To)
 	case *message.Chunk:
 		g.deliver(m, body.Meta.Replica)
 	case *message.Standing:
@@ -179,6 +183,11 @@ func (g *group) retire() {
 		g.closeReplica()
 		g.w.Disk.Append(disk.Record{Group: g.id, State: disk.State{Replica: g.latest, Removed: true}})
 	}
+}
+
+// due reports whether flush has anything to do.
+func (g *group) due() bool {
+	return g.touched || g.recovery != nil || g.replica != nil && g.replica.DiskMoved()
 }
 
 func (g *group) flush() (more bool) {

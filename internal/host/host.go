@@ -62,6 +62,7 @@ func (h *Host) Start(saved disk.Saved, state *kv.State) {
 // knows nothing of, the disk has been lost, and the replica starts blank.
 func (h *Host) SetMap(m *cluster.Map) {
 	for _, g := range h.groups {
+		g.touched = true
 		g.tracker.Learn(*m.Group(g.id))
 		if member, ok := m.Group(g.id).Members.On(h.w.Self); ok {
 			g.create(member.Replica)
@@ -70,7 +71,13 @@ func (h *Host) SetMap(m *cluster.Map) {
 }
 
 // Submit takes a request for one of the host's groups.
-func (h *Host) Submit(req *request.Request) { h.byID[req.Group].tracker.Submit(req) }
+func (h *Host) Submit(req *request.Request) { h.touch(req.Group).tracker.Submit(req) }
+
+func (h *Host) touch(id cluster.GroupID) *group {
+	g := h.byID[id]
+	g.touched = true
+	return g
+}
 
 // Receive takes a message from a neighbouring node, and may keep it.
 func (h *Host) Receive(m *message.Message) {
@@ -85,6 +92,7 @@ func (h *Host) Receive(m *message.Message) {
 // Down says that node has closed a connection to this one.
 func (h *Host) Down(node cluster.NodeID) {
 	for _, g := range h.groups {
+		g.touched = true
 		if g.tracker.Down(node); g.replica != nil {
 			g.replica.Down(node)
 		}
@@ -107,8 +115,11 @@ func (h *Host) Flush() (more bool) {
 	for _, g := range h.groups {
 		if tick {
 			g.tick()
+		} else if !g.due() {
+			continue
 		}
-		more = g.flush() || more
+		g.touched = g.flush()
+		more = more || g.touched
 		if view := g.tracker.View(); !same(view, g.published) {
 			g.published = view
 			h.outside.Changed(g.id, view)
@@ -123,7 +134,7 @@ func same(a, b cluster.Group) bool {
 
 // Transfer hands g's leadership to another node, if this one leads it.
 func (h *Host) Transfer(g cluster.GroupID, to cluster.NodeID) {
-	if r := h.byID[g].replica; r != nil {
+	if r := h.touch(g).replica; r != nil {
 		r.Transfer(to)
 	}
 }

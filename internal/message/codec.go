@@ -1,6 +1,7 @@
 package message
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -29,7 +30,7 @@ func (e *Encoder) Reset() {
 	}
 }
 
-// Decode appends frame's messages to dst. They may point into frame.
+// Decode appends frame's messages to dst. They keep nothing of frame.
 func Decode(dst []Message, frame []byte) ([]Message, error) {
 	c := &codec{buf: frame, decoding: true}
 	for len(c.buf) > 0 {
@@ -74,6 +75,10 @@ func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int32 | ~int64](c *codec, 
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		return
 	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
+		return
+	}
 	x, n := binary.Uvarint(c.buf)
 	if *v = T(x); n <= 0 || uint64(*v) != x {
 		c.require(false)
@@ -107,7 +112,7 @@ func blob[T ~[]byte](c *codec, v *T) {
 	if !c.decoding {
 		c.buf = append(c.buf, *v...)
 	} else if n > 0 {
-		*v, c.buf = c.buf[:n:n], c.buf[n:]
+		*v, c.buf = bytes.Clone(c.buf[:n]), c.buf[n:]
 	}
 }
 

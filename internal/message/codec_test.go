@@ -29,6 +29,8 @@ func samples() (messages []Message) {
 		}},
 		&Standing{1, 2, 3, EntryID{4, 5}, EntryID{6, 7}, Doubt{8, true}, true, true},
 		&Admit{1},
+		&Poll{1, 2, 3},
+		&Vouch{Poll{1, 2, 3}},
 		&IndexRequest{1, 2},
 		&IndexReply{IndexRequest{1, 2}, 3, EntryID{4, 5}},
 		&Chunk{1, 2, 3, disk.SnapshotMeta{Group: 4, Replica: 5, Term: 6, Index: 7, Members: members}, 8, true, []byte("d")},

@@ -50,6 +50,8 @@ const (
 	kindRaft kind = iota
 	kindStanding
 	kindAdmit
+	kindPoll
+	kindVouch
 	kindIndexRequest
 	kindIndexReply
 	kindChunk
@@ -84,6 +86,8 @@ var table = [kinds]struct {
 	kindRaft:         {Control, func() Body { return new(Raft) }},
 	kindStanding:     {Control, func() Body { return new(Standing) }},
 	kindAdmit:        {Control, func() Body { return new(Admit) }},
+	kindPoll:         {Data, func() Body { return new(Poll) }}, // to share a frame with the entries of its turn
+	kindVouch:        {Control, func() Body { return new(Vouch) }},
 	kindIndexRequest: {Control, func() Body { return new(IndexRequest) }},
 	kindIndexReply:   {Control, func() Body { return new(IndexReply) }},
 	kindChunk:        {Bulk, func() Body { return new(Chunk) }},

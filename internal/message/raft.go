@@ -1,8 +1,6 @@
 package message
 
 import (
-	"bytes"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
@@ -104,7 +102,7 @@ func decodeRaft(c *codec) *raftpb.Message {
 	m.Index, m.Commit, m.RejectHint, m.Reject = &h.index, &h.commit, &h.rejectHint, &h.reject
 	blob(c, &m.Context)
 	c.require(travels(h.typ) && h.to != 0 && h.from != 0 && h.from != h.to && h.term != 0)
-	c.require(h.typ != raftpb.MsgHeartbeat && h.typ != raftpb.MsgHeartbeatResp || len(m.Context)%8 == 0)
+	c.require(h.typ != raftpb.MsgHeartbeat && h.typ != raftpb.MsgHeartbeatResp || len(m.Context) == 0)
 
 	if n := length(c, 0, 3); n > 0 {
 		m.Entries = make([]*raftpb.Entry, n)
@@ -115,8 +113,6 @@ func decodeRaft(c *codec) *raftpb.Message {
 	return m
 }
 
-// decodeEntry copies the entry's data: an entry can outlive its frame by far,
-// and must not keep other groups' messages in memory with it.
 func decodeEntry(c *codec, index uint64) *raftpb.Entry {
 	whole := &struct {
 		typ         raftpb.EntryType
@@ -128,7 +124,6 @@ func decodeEntry(c *codec, index uint64) *raftpb.Entry {
 	number(c, e.Type)
 	number(c, e.Term)
 	blob(c, &e.Data)
-	e.Data = bytes.Clone(e.Data)
 	return e
 }
 

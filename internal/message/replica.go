@@ -50,6 +50,26 @@ type Admit struct{ Nonce uint64 }
 func (*Admit) kind() kind        { return kindAdmit }
 func (a *Admit) fields(c *codec) { number(c, &a.Nonce) }
 
+// A Poll is a leader's round of confirmation for reads. It asks replica To
+// whether it is still in Term.
+type Poll struct {
+	To          cluster.ReplicaID
+	Term, Round uint64
+}
+
+func (*Poll) kind() kind { return kindPoll }
+
+func (p *Poll) fields(c *codec) {
+	number(c, &p.To)
+	number(c, &p.Term)
+	number(c, &p.Round)
+}
+
+// A Vouch says yes to a Poll.
+type Vouch struct{ Poll }
+
+func (*Vouch) kind() kind { return kindVouch }
+
 // An IndexRequest asks the leader for a read index.
 type IndexRequest struct{ Nonce, Round uint64 }
 

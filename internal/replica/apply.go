@@ -25,6 +25,9 @@ func (r *Replica) apply(e *raftpb.Entry) {
 	}
 
 	r.kv.Begin(r.applied.Term, r.applied.Index, entry.Stamp())
+	for _, write := range entry.Writes() {
+		r.kv.ExpectWrite(write)
+	}
 	r.outcomes = r.outcomes[:0]
 	for id, write := range entry.Writes() {
 		var o outcome.Outcome

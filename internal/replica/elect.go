@@ -29,7 +29,7 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 }
 
 func (r *Replica) forgetLeader() {
-	_ = r.raft.ForgetLeader()
+	_ = r.raft().ForgetLeader()
 	r.drain()
 }
 
@@ -100,5 +100,5 @@ func (r *Replica) campaign() {
 		r.enterTerm(term)
 	}
 	r.w.Mark("election.campaign")
-	_ = r.raft.Campaign()
+	_ = r.raft().Campaign()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/fate"
 	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/readindex"
 	"github.com/tallyhoe/verdict/internal/rejoin"
 	"github.com/tallyhoe/verdict/internal/world"
 )
@@ -22,6 +23,7 @@ type leadership struct {
 
 	ledger    *fate.Ledger
 	gate      *rejoin.Gate
+	poll      readindex.Poll
 	peers     []*peer // this replica too
 	transfers []*transfer
 
@@ -142,7 +144,7 @@ func (r *Replica) tickLeader() {
 		r.handOver()
 	}
 	r.tickTransfers()
-	r.raft.Tick()
+	r.raft().Tick()
 	r.drain()
 }
 
@@ -191,7 +193,7 @@ func (r *Replica) Transfer(node cluster.NodeID) {
 	if m, ok := r.members.On(node); ok && r.lead != nil && r.canSucceed(m) {
 		r.w.Mark("leader.transfer")
 		r.lead.handover = r.w.Now.Running
-		r.raft.TransferLeader(uint64(m.Replica))
+		r.raft().TransferLeader(uint64(m.Replica))
 	}
 }
 

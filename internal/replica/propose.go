@@ -57,7 +57,7 @@ func (r *Replica) proposeStamp() {
 // proposeEntry stamps e and returns its index. It fails while leadership is being handed over.
 func (r *Replica) proposeEntry(e fate.Entry) (index uint64, ok bool) {
 	r.stamp(e)
-	return r.log.last().Index + 1, r.raft.Propose(e) == nil
+	return r.log.last().Index + 1, r.raft().Propose(e) == nil
 }
 
 func (r *Replica) stamp(e fate.Entry) {
@@ -70,6 +70,6 @@ func (r *Replica) stamp(e fate.Entry) {
 // an empty entry in its place, as it silently does with a second membership change.
 func (r *Replica) proposeRaw(e *raftpb.Entry) (blanked bool, err error) {
 	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: []*raftpb.Entry{e}}
-	err = r.raft.Step(m)
+	err = r.raft().Step(m)
 	return m.Entries[0] != e, err
 }

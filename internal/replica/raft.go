@@ -69,8 +69,15 @@ func describeSnapshot(at message.EntryID, members cluster.Members) *raftpb.Snaps
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: confState(members)}}
 }
 
+// raft returns the library's node, and notes that it may have something to say
+// afterwards. Asking it costs too much to do for every group on every turn.
+func (r *Replica) raft() *raft.RawNode {
+	r.stirred = true
+	return r.node
+}
+
 // step hands m to Raft. Its errors only say that m was of no use.
-func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
+func (r *Replica) step(m *raftpb.Message) { _ = r.raft().Step(m) }
 
 // stepAs hands Raft a message of our own making, as if from a peer.
 func (r *Replica) stepAs(from cluster.ReplicaID, term uint64, typ raftpb.MessageType, m *raftpb.Message) {
@@ -87,8 +94,11 @@ func (r *Replica) enterTerm(term uint64) {
 // drain acts on all that Raft has decided. Afterwards r.state, r.log and the
 // replica's role are exact.
 func (r *Replica) drain() {
-	for i := 0; i < maxReadies && r.raft.HasReady(); i++ {
-		rd := r.raft.Ready()
+	for range maxReadies {
+		if r.stirred = r.stirred && r.node.HasReady(); !r.stirred {
+			return
+		}
+		rd := r.node.Ready()
 		was := r.state
 		if hs := rd.HardState; hs != nil {
 			r.state.Term, r.state.Vote, r.state.Commit = hs.GetTerm(), cluster.ReplicaID(hs.GetVote()), hs.GetCommit()
@@ -110,9 +120,6 @@ func (r *Replica) drain() {
 		}
 		for _, m := range rd.Messages {
 			r.dispatch(m)
-		}
-		for _, rs := range rd.ReadStates {
-			r.confirmRound(rs)
 		}
 	}
 }

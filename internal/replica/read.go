@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
+	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/fate"
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/readindex"
@@ -68,7 +66,7 @@ func (r *Replica) receiveIndexReply(reply *message.IndexReply) {
 
 // beginRound starts one round of confirmation for all the reads that need one.
 func (r *Replica) beginRound() {
-	// Raft takes a lone voter's word for its commit index, which a restart can leave stale.
+	// Until it is established, a leader's commit index may lag behind its predecessor's.
 	if r.leader.id == 0 || r.lead != nil && !r.established() {
 		return
 	}
@@ -76,18 +74,45 @@ func (r *Replica) beginRound() {
 	switch {
 	case !ok:
 	case r.lead != nil:
-		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, round))
+		r.poll(round)
 	default:
 		r.send(r.nodeOf(r.leader.id), &message.IndexRequest{Nonce: r.nonce, Round: round})
 	}
 }
 
-func (r *Replica) confirmRound(rs raft.ReadState) {
-	index := rs.Index
-	if r.lead != nil {
-		index = max(index, r.lead.expiry) // do not show a key whose time is known to be up
+// poll does the work of Raft's ReadIndex, which costs a heartbeat to every follower.
+func (r *Replica) poll(round uint64) {
+	// Do not show a key whose time is known to be up.
+	r.lead.poll.Open(readindex.Round{Number: round, Index: max(r.state.Commit, r.lead.expiry)})
+	poll := message.Poll{Term: r.state.Term, Round: round}
+	for m := range r.members.Voters() {
+		if poll.To = m.Replica; m.Replica == r.id {
+			r.receiveVouch(&message.Vouch{Poll: poll})
+		} else {
+			r.send(m.Node, &poll)
+		}
 	}
-	r.reads.queue.Confirm(binary.LittleEndian.Uint64(rs.RequestCtx), index)
+}
+
+func (r *Replica) receivePoll(from cluster.NodeID, poll *message.Poll) {
+	// Raft may have reached a later term since r.state, but then nothing of that term has left yet.
+	if r.doubt.Trusted() && poll.Term == r.state.Term {
+		r.send(from, &message.Vouch{Poll: *poll})
+	}
+}
+
+func (r *Replica) receiveVouch(v *message.Vouch) {
+	if r.lead == nil || v.Term != r.state.Term {
+		return
+	}
+	r.lead.poll.Vouch(v.To, v.Round)
+	for {
+		round, ok := r.lead.poll.Confirmed(r.members)
+		if !ok {
+			return
+		}
+		r.reads.queue.Confirm(round.Number, round.Index)
+	}
 }
 
 func (r *Replica) serveReads() {
@@ -122,6 +147,9 @@ func (r *Replica) answer(back message.Route, read *message.Read) {
 	reply, now := &r.reads.reply, r.clock.Estimate()
 	reply.Stream, reply.Serial, reply.Items = read.Stream, read.Serial, reply.Items[:0]
 	for query := range read.Queries.All() {
+		r.kv.ExpectRead(query)
+	}
+	for query := range read.Queries.All() {
 		reply.Items = reply.Items.With(func(b []byte) []byte { return r.kv.Read(b, query, now) })
 		if r.traffic.Reads++; len(reply.Items) >= maxReadReply {
 			break
@@ -137,7 +165,5 @@ func (r *Replica) tickReads() {
 	stale := r.w.Now.Running - 4*r.w.ElectionTimeout
 	r.reads.queue.Expire(stale)
 	r.reads.closing = slices.DeleteFunc(r.reads.closing, func(q question) bool { return q.arrived < stale })
-	if r.lead == nil {
-		r.reads.queue.Retry()
-	}
+	r.reads.queue.Retry()
 }

@@ -30,7 +30,7 @@ type Recovery struct {
 // Recover ends r and starts its successor. The successor keeps only what r knows
 // to be committed: the rest of the log may hold writes that were told not-applied.
 func (r *Replica) Recover() *Recovery {
-	for r.drain(); r.raft.HasReady(); {
+	for r.stirred {
 		r.drain()
 	}
 	r.stop()

@@ -35,12 +35,13 @@ type Replica struct {
 	group cluster.GroupID
 	id    cluster.ReplicaID
 
-	raft  *raft.RawNode
-	log   log
-	state disk.State // as of the last Ready
-	doubt message.Doubt
-	nonce uint64 // names this start
-	clock *grouptime.Clock
+	node    *raft.RawNode // use it through raft()
+	stirred bool          // node may have output
+	log     log
+	state   disk.State // as of the last Ready
+	doubt   message.Doubt
+	nonce   uint64 // names this start
+	clock   *grouptime.Clock
 
 	kv       *kv.State
 	members  cluster.Members
@@ -96,7 +97,7 @@ func New(w *world.World, saved disk.Saved, state *kv.State) *Replica {
 	}
 	r.state.Commit = min(max(r.state.Commit, meta.Index), r.log.last().Index)
 	r.writes.commit = r.state.Commit
-	r.raft = newRawNode(r)
+	r.node, r.stirred = newRawNode(r), true
 	return r
 }
 
@@ -121,6 +122,10 @@ func (r *Replica) Receive(m *message.Message) {
 		r.receiveQuestion(m.Back(), body)
 	case *message.Read:
 		r.receiveRead(m.Back(), body)
+	case *message.Poll:
+		r.receivePoll(m.From, body)
+	case *message.Vouch:
+		r.receiveVouch(body)
 	case *message.IndexRequest:
 		r.receiveIndexRequest(m.Back(), body)
 	case *message.IndexReply:
@@ -147,8 +152,8 @@ func (r *Replica) Flush() (more bool) {
 		r.admit()
 		r.propose()
 	}
-	r.beginRound()
 	r.drain()
+	r.beginRound()
 
 	r.serveReads()
 	if r.lead != nil {
@@ -158,7 +163,12 @@ func (r *Replica) Flush() (more bool) {
 	more = r.save() || more
 	more = r.receiveSnapshot() || more
 	more = r.kv.Tidy() || more
-	return more || r.raft.HasReady() || r.writes.ready(r.w.Disk)
+	return more || r.stirred || r.writes.ready(r.w.Disk)
+}
+
+// DiskMoved reports whether the disk may have given Flush something to do.
+func (r *Replica) DiskMoved() bool {
+	return r.writes.ready(r.w.Disk) || r.saving != nil || r.arrival != nil
 }
 
 // Tick runs the timers. Call it every [world.Settings.Tick], and Flush afterwards.

@@ -112,11 +112,9 @@ func (r *Replica) acknowledge(in *message.Raft) {
 	seeker := l.gate.Knock(from, in.Doubt, r.log.last().Index+1)
 
 	switch {
-	case seeker == nil:
-	case seeker.Admitted:
+	case seeker != nil && seeker.Admitted:
 		r.welcome(seeker)
-	case m.GetType() == raftpb.MsgHeartbeatResp:
-		m.Context = nil // it confirms no read
+	case seeker == nil || m.GetType() == raftpb.MsgHeartbeatResp:
 	case m.GetReject() && m.GetIndex() <= p.match:
 		r.mend(from)
 		return
@@ -149,19 +147,17 @@ var hearsay = []byte{0}
 
 // learnCommit tells Raft of a commit that was heard of outside it, once the log holds the entry.
 func (r *Replica) learnCommit() {
+	r.drain()
 	commit := r.leader.commit
-	if commit.Index <= r.state.Commit {
-		return
-	}
-	if r.drain(); r.lead != nil || r.log.id(commit.Index) != commit {
+	if commit.Index <= r.state.Commit || r.lead != nil || r.log.id(commit.Index) != commit {
 		return
 	}
 	leader := r.leader.id
 	if leader == 0 {
 		leader = ^cluster.ReplicaID(0)
 	}
-	r.stepAs(leader, r.state.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: &commit.Index, Context: hearsay})
+	r.stepAs(leader, r.state.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: new(commit.Index), Context: hearsay})
 	if r.leader.id == 0 {
-		_ = r.raft.ForgetLeader()
+		_ = r.raft().ForgetLeader()
 	}
 }

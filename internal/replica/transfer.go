@@ -98,7 +98,7 @@ func (r *Replica) tickTransfers() {
 func (r *Replica) endTransfer(t *transfer, status raft.SnapshotStatus) {
 	t.source.Close()
 	t.over = true
-	r.raft.ReportSnapshot(uint64(t.next.Meta.Replica), status)
+	r.raft().ReportSnapshot(uint64(t.next.Meta.Replica), status)
 }
 
 func (r *Replica) sweepTransfers() {
