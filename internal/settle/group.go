@@ -73,6 +73,7 @@ type Group[T any] struct {
 	budget    budget
 
 	due      Time // of the next Tick
+	alarm    Time // no request's deadline or parking ends before this
 	progress Time // when the group last committed a write or served a read
 	located  Time // when a node was last asked for the leader
 }
@@ -114,6 +115,9 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	r.born, r.Started = g.serial, now
 	if r.Kind == Cancel || r.Kind == Write && !r.Fresh {
 		r.state = loose
+	}
+	if r.Deadline != 0 {
+		g.alarm = min(g.alarm, r.Deadline)
 	}
 	g.pending.add(r)
 	return Ticket{slot: r.slot, serial: r.born}

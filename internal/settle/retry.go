@@ -11,6 +11,7 @@ func (g *Group[T]) park(now Time, r *Request[T], atLeast time.Duration) {
 	r.parked = min(r.parked+1, maxDoublings)
 	r.at, r.until = 0, now+wait+time.Duration(g.rand.Int64N(int64(wait)))
 	g.wakeBy(r.until)
+	g.alarm = min(g.alarm, r.until)
 }
 
 // A budget limits retries after "overloaded" to a tenth of the writes that

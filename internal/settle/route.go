@@ -26,6 +26,7 @@ type route struct {
 type peer struct {
 	node    cluster.NodeID
 	suspect bool // it failed us, and has not shown since that it can serve
+	used    bool // it may hold requests
 	overdue bool // the latest Tick found a request that it has been sitting on
 	probing bool // it has been silent since a probe
 	probed  Time

@@ -22,11 +22,13 @@ const maxQuestion = 1000
 // dispatch takes r's next step, at the best node for it. Any event that
 // dispatches must end with ask.
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
+	var p *peer
 	if r.Spread {
-		r.at = g.route.reader().node
+		p = g.route.reader()
 	} else {
-		r.at = g.route.best().node
+		p = g.route.best()
 	}
+	r.at, p.used = p.node, true
 	g.serial++
 	r.latest, r.since = g.serial, now
 	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}

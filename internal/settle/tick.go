@@ -1,8 +1,11 @@
 package settle
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// resolution is the least time between ticks, each of which visits every
+// resolution is the least time between ticks, each of which may visit every
 // pending request.
 const resolution = 2 * time.Millisecond
 
@@ -31,7 +34,10 @@ func (g *Group[T]) wakeBy(t Time) {
 // Tick reports that time has passed.
 func (g *Group[T]) Tick(now Time) {
 	g.due = 0
-	waiting := g.review(now)
+	waiting := g.pending.len > 0 && now-g.pending.first.Started >= g.patience()
+	if g.troubled(now) {
+		g.review(now)
+	}
 	for i := range g.route.peers {
 		g.probe(now, &g.route.peers[i])
 	}
@@ -45,32 +51,45 @@ func (g *Group[T]) Tick(now Time) {
 		g.pending.shrink()
 		return
 	}
-	g.wakeBy(now + g.tickEvery())
+	g.wakeBy(min(g.alarm, now+g.tickEvery()))
 	g.due = max(g.due, now+resolution)
 }
 
-// review acts on each request whose time has come, marks the peers that are
-// overdue, and reports whether any request has waited long.
-func (g *Group[T]) review(now Time) (waiting bool) {
+// troubled reports whether a review could find anything. Under a backlog,
+// visiting every request on every tick would take the time needed to clear it.
+func (g *Group[T]) troubled(now Time) bool {
+	troubled := now >= g.alarm
 	for i := range g.route.peers {
-		g.route.peers[i].overdue = false
+		p := &g.route.peers[i]
+		p.overdue = false
+		troubled = troubled || p.used && now-p.heard >= g.patience()
+	}
+	return troubled
+}
+
+// review acts on each request whose time has come, and marks the peers that are overdue.
+func (g *Group[T]) review(now Time) {
+	g.alarm = math.MaxInt64
+	for i := range g.route.peers {
+		g.route.peers[i].used = false
 	}
 	for r := range g.pending.all() {
 		if r.Deadline != 0 && now >= r.Deadline {
 			g.giveUp(now, r)
 			continue
+		} else if r.Deadline != 0 {
+			g.alarm = min(g.alarm, r.Deadline)
 		}
-		waiting = waiting || now-r.Started >= g.patience()
 		switch {
 		case r.at == 0 && now >= r.until:
 			g.dispatch(now, r)
 		case r.at == 0:
-			g.wakeBy(r.until)
-		case now-r.since >= g.patience():
-			g.route.peer(r.at).overdue = true
+			g.alarm = min(g.alarm, r.until)
+		default:
+			p := g.route.peer(r.at)
+			p.used, p.overdue = true, p.overdue || now-r.since >= g.patience()
 		}
 	}
-	return waiting
 }
 
 // probe finds out whether a silent peer is gone, or a suspect one is back.
