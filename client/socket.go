@@ -9,6 +9,7 @@ import (
 	"net"
 
 	"github.com/tallyhoe/verdict/internal/resp"
+	rawsocket "github.com/tallyhoe/verdict/internal/socket"
 )
 
 // A socket is a connection to a node, read a reply at a time.
@@ -76,7 +77,7 @@ func open(ctx context.Context, addr string, o *Options, tagged bool) (*socket, e
 	if tagged {
 		greeting = append(greeting, []string{"CLIENT", "TAGGED"})
 	}
-	s := &socket{Conn: nc}
+	s := &socket{Conn: rawsocket.Wrap(nc)}
 	if _, err := s.converse(ctx, greeting...); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("greeting the node at %s: %w", addr, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/request"
 	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/socket"
 )
 
 // A conn is one client's connection. Its reader starts calls and its writer
@@ -67,7 +68,7 @@ type conn struct {
 
 func newConn(s *Server, sock net.Conn) *conn {
 	return &conn{
-		server: s, sock: sock, id: s.lastID.Add(1),
+		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1),
 		wakeReader: make(signal, 1), wakeWriter: make(signal, 1),
 		version: resp.V2, slots: slotOrder{}, account: account{budget: &s.budget}, guess: minGuess,
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/cluster"
 )
 
-// An atlas is the cluster map with what the loops have since learned laid over it.
+// An atlas is the cluster map with what the shards have since learned laid over it.
 type atlas struct {
 	current atomic.Pointer[edition] // nil when out of date
 
@@ -80,9 +80,11 @@ func (n *Node) Map() (m *cluster.Map, changed <-chan struct{}) {
 func (n *Node) SetMap(m *cluster.Map) {
 	n.atlas.set(m)
 	n.peers.SetPeers(peerAddrs(m))
-	for _, l := range n.loops {
-		l.inbox.post(func() { l.host.SetMap(m) })
-	}
+	n.loop.inbox.post(func() {
+		for _, s := range n.loop.shards {
+			s.host.SetMap(m)
+		}
+	})
 }
 
 func peerAddrs(m *cluster.Map) map[cluster.NodeID]string {

@@ -1,5 +1,7 @@
 package node
 
+import "time"
+
 // stallTimeouts is how many election timeouts a sync may take before the whole
 // node is unfit to lead. A leader whose followers' disks are faster hands over sooner.
 const stallTimeouts = 10
@@ -7,30 +9,33 @@ const stallTimeouts = 10
 // Trouble returns why the node's disk cannot be relied on, if it cannot.
 func (n *Node) Trouble() error { return n.store.Trouble(stallTimeouts * n.cfg.ElectionTimeout) }
 
-// checkHealth tells the core, once a tick, how the node as a whole is doing.
-func (l *loop) checkHealth() {
-	n, w := l.node, l.world
-	if w.Since(l.checked) < w.Tick() {
+// health tells the core, once a tick, how the node as a whole is doing.
+type health struct {
+	due     time.Duration
+	trouble error
+}
+
+func (h *health) check(l *loop) {
+	n := l.node
+	if l.now.Running < h.due {
 		return
 	}
-	l.checked = w.Now.Running
+	h.due = l.now.Running + n.settings.Tick()
 
 	trouble := n.Trouble()
-	if l == n.loops[0] && (trouble == nil) != (l.trouble == nil) {
-		if trouble != nil {
-			w.Log.Error("handing over all leaderships", "why", trouble)
-		} else {
-			w.Log.Info("the disk has recovered")
-		}
+	if trouble != nil && h.trouble == nil {
+		n.cfg.Logger.Error("handing over all leaderships", "why", trouble)
+	} else if trouble == nil && h.trouble != nil {
+		n.cfg.Logger.Info("the disk has recovered")
 	}
-	l.trouble, w.Unfit = trouble, trouble != nil || n.retiring.Load()
+	h.trouble = trouble
 
-	if limit := n.cfg.MemoryLimit; limit > 0 {
-		l.memory.Store(l.host.Memory())
-		var total int64
-		for _, other := range n.loops {
-			total += other.memory.Load()
-		}
-		w.Full = total >= limit
+	var memory int64
+	for _, s := range l.shards {
+		memory += s.host.Memory()
+	}
+	for _, s := range l.shards {
+		s.world.Unfit = trouble != nil || n.retiring.Load()
+		s.world.Full = n.cfg.MemoryLimit > 0 && memory >= n.cfg.MemoryLimit
 	}
 }

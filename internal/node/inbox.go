@@ -3,35 +3,38 @@ package node
 import (
 	"sync"
 
+	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/outcome"
 	"github.com/tallyhoe/verdict/internal/request"
 )
 
-// maxInboxBytes is how much of one lane may wait for a loop before the
-// connections that deliver it must wait too.
+// maxInboxBytes is how much of one lane may wait for the loop before the
+// connections that deliver it must wait too. It also bounds a turn.
 const maxInboxBytes = 16 << 20
 
-// An inbox is where other goroutines leave work for a loop.
+// An inbox is where other goroutines leave work for the loop.
 type inbox struct {
 	wake chan struct{} // holds one token
 
-	mu       sync.Mutex
-	room     sync.Cond
-	mail     mail
-	bytes    [message.Lanes]int
-	requests []*request.Request
-	closed   bool
+	mu    sync.Mutex
+	room  sync.Cond
+	mail  []mail // by shard
+	bytes [message.Lanes]int
+	delivery
 }
 
-// mail is all the work that is not paced.
-type mail struct {
-	messages [message.Lanes][]message.Message
-	calls    []func() // run after the messages
+// A delivery is what the loop gets from its inbox besides the shards' mail.
+type delivery struct {
+	messages, requests int
+	heldBack           bool // there are requests, and they were left
+	downs              []cluster.NodeID
+	calls              []func()
+	closed             bool
 }
 
-func newInbox() *inbox {
-	in := &inbox{wake: make(chan struct{}, 1)}
+func newInbox(shards int) *inbox {
+	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards)}
 	in.room.L = &in.mu
 	return in
 }
@@ -43,81 +46,83 @@ func (in *inbox) signal() {
 	}
 }
 
-// submit takes the requests that are this loop's.
-func (in *inbox) submit(reqs []*request.Request, mine func(i int) bool) {
+// put runs add under the lock, unless the inbox is closed, and reports whether it did.
+func (in *inbox) put(add func()) bool {
 	in.mu.Lock()
-	had := len(in.requests)
-	for i, r := range reqs {
-		if mine(i) {
-			in.requests = append(in.requests, r)
-		}
+	defer in.mu.Unlock()
+	if !in.closed {
+		add()
 	}
-	first := had == 0 && len(in.requests) > 0 // the loop already knows of any others
-	var late []*request.Request
-	if in.closed {
-		late, in.requests = in.requests[had:], in.requests[:had:had]
-	}
-	in.mu.Unlock()
-
-	if turnAway(late); first {
-		in.signal()
-	}
+	return !in.closed
 }
 
-func turnAway(reqs []*request.Request) {
-	for _, r := range reqs {
+func (in *inbox) submit(reqs []*request.Request) {
+	open := in.put(func() {
+		if in.requests == 0 { // otherwise the loop knows to come back
+			in.signal()
+		}
+		for _, r := range reqs {
+			m := &in.mail[shardOf(r.Group, len(in.mail))]
+			m.requests = append(m.requests, r)
+		}
+		in.requests += len(reqs)
+	})
+	for i := 0; !open && i < len(reqs); i++ {
+		r := reqs[i]
 		r.Outcome, r.Refused = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, true
 		r.Owner.Finished(r)
 	}
 }
 
-// deliver takes messages that stand for about so many bytes, waiting for room if need be.
+// deliver takes the messages of a frame, waiting for room if need be.
 func (in *inbox) deliver(lane message.Lane, messages []message.Message, bytes int) {
-	in.mu.Lock()
-	for in.bytes[lane] > maxInboxBytes && !in.closed {
-		in.room.Wait()
-	}
-	if !in.closed {
-		in.mail.messages[lane] = append(in.mail.messages[lane], messages...)
+	in.put(func() {
+		for in.bytes[lane] > maxInboxBytes && !in.closed {
+			in.room.Wait()
+		}
+		for _, m := range messages {
+			list := &in.mail[shardOf(m.Group, len(in.mail))].messages[lane]
+			*list = append(*list, m)
+		}
 		in.bytes[lane] += bytes
-	}
-	in.mu.Unlock()
-	in.signal()
+		in.messages += len(messages)
+		in.signal()
+	})
 }
 
-// post has the loop run f, and reports whether it will.
+func (in *inbox) down(node cluster.NodeID) {
+	in.put(func() { in.downs = append(in.downs, node); in.signal() })
+}
+
+// post has the loop run f while no shard is at work, and reports whether it will.
 func (in *inbox) post(f func()) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if !in.closed {
-		in.mail.calls = append(in.mail.calls, f)
-		in.signal()
-	}
-	return !in.closed
+	return in.put(func() { in.calls = append(in.calls, f); in.signal() })
 }
 
 func (in *inbox) close() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.closed = true
-	in.room.Broadcast()
-	in.signal()
+	in.put(func() { in.closed = true; in.room.Broadcast(); in.signal() })
 }
 
-// take exchanges the inbox's mail for an empty one, and says what else it holds.
-func (in *inbox) take(m *mail) (requests, closed bool) {
+// take exchanges the inbox's mail for the shards', which is empty.
+func (in *inbox) take(shards []*shard, requestsToo bool) delivery {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	*m, in.mail, in.bytes = in.mail, *m, [message.Lanes]int{}
-	in.room.Broadcast()
-	return len(in.requests) > 0, in.closed
-}
+	select {
+	case <-in.wake: // for something that this turn deals with
+	default:
+	}
 
-// takeRequests exchanges the inbox's requests for an empty list.
-func (in *inbox) takeRequests(empty []*request.Request) []*request.Request {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	reqs := in.requests
-	in.requests = empty
-	return reqs
+	got, requestsToo := in.delivery, requestsToo || in.closed
+	in.delivery, in.bytes = delivery{closed: in.closed}, [message.Lanes]int{}
+	if !requestsToo {
+		in.requests, got.requests, got.heldBack = got.requests, 0, got.requests > 0
+	}
+	for i, s := range shards {
+		m := &in.mail[i]
+		if m.messages, s.mail.messages = s.mail.messages, m.messages; requestsToo {
+			m.requests, s.mail.requests = s.mail.requests, m.requests
+		}
+	}
+	in.room.Broadcast()
+	return got
 }

@@ -1,84 +1,67 @@
 package node
 
 import (
-	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/host"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/request"
 	"github.com/tallyhoe/verdict/internal/world"
 )
 
-// pace is the least time between two intakes of requests. Without it a loop
-// would start a round for every few requests, and use its whole core at any load.
-const pace = time.Millisecond
+// Waking a thread costs as much as dozens of operations, and starting a round of
+// Raft as much again. A loop that reacted to every frame and request at once would
+// use as many cores at a tenth of its peak as at the peak. So when it is busy it
+// lets work gather. Both waits grow with the last batch, so a lone client has none.
+var (
+	// The least time from one turn to the next.
+	beat = pacing{perItem: 5 * time.Microsecond, most: time.Millisecond}
 
-const (
-	logTail      = 4 << 20
-	chunkSize    = 256 << 10
-	snapshotRate = 400 << 20 // for the whole node
+	// The least time from one intake of requests to the next.
+	intake = pacing{perItem: 12 * time.Microsecond, most: 3 * time.Millisecond}
 )
 
-// A loop is the goroutine that runs one host.
+type pacing struct{ perItem, most time.Duration }
+
+// after returns the wait that follows a batch of n items. An idle Go runtime
+// stretches a timer to a millisecond, so a wait far below that is not made.
+func (p pacing) after(n int) time.Duration {
+	if wait := min(p.most, time.Duration(n)*p.perItem); wait >= time.Millisecond/3 {
+		return wait
+	}
+	return 0
+}
+
+// A loop is the goroutine that drives a node, in turns. In each, every shard
+// deals with what has come for it; then all their records go to the disk in one
+// batch, and all their messages to each peer in one frame.
 type loop struct {
 	node   *Node
-	world  *world.World
-	host   *host.Host
+	shards []*shard
+	crew   *crew
 	inbox  *inbox
 	outbox outbox
+	health health
 
-	started  time.Time
-	intake   time.Duration // when requests were last taken in
-	mail     mail
-	requests []*request.Request
-
-	checked time.Duration // when the node's health was last looked at
-	trouble error
-	memory  atomic.Int64 // bytes that this loop's replicas use
+	started    time.Time
+	now        world.Now
+	nextIntake time.Duration
 }
-
-func randomSeed() uint64 { return rand.Uint64() }
-
-func newLoop(n *Node, groups []cluster.GroupID) *loop {
-	cfg := n.cfg
-	l := &loop{node: n, inbox: newInbox(), started: time.Now(), intake: world.Never, checked: world.Never}
-	l.outbox = outbox{peers: n.peers, frames: map[destination]*frame{}}
-	l.world = &world.World{
-		Settings: world.Settings{
-			Self: cfg.Self, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-			LogTail: logTail, ChunkSize: chunkSize, SnapshotRate: snapshotRate / cfg.Loops,
-		},
-		Disk: n.store, Memory: cfg.Memory, Log: cfg.Logger,
-		Rand: rand.New(rand.NewPCG(randomSeed(), randomSeed())),
-	}
-	l.readClocks()
-	l.host = host.New(l.world, l, groups)
-	return l
-}
-
-// Transmit implements [host.Outside].
-func (l *loop) Transmit(to cluster.NodeID, m message.Message) { l.outbox.add(to, &m) }
-
-// Changed implements [host.Outside].
-func (l *loop) Changed(g cluster.GroupID, view cluster.Group) { l.node.atlas.update(g, view) }
-
-func (l *loop) diskMoved() { l.inbox.signal() }
 
 func (l *loop) run() {
+	defer l.crew.dismiss()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		sleep, closed := l.turn()
+		rest, due, closed := l.turn()
 		if closed {
-			turnAway(l.inbox.takeRequests(nil))
-			l.host.Close()
+			for _, s := range l.shards {
+				s.host.Close()
+			}
 			return
 		}
-		if sleep > 0 {
-			timer.Reset(sleep)
+		l.readClocks()
+		if rest > l.now.Running {
+			time.Sleep(rest - l.now.Running)
+		} else if due > l.now.Running {
+			timer.Reset(due - l.now.Running)
 			select {
 			case <-l.inbox.wake:
 			case <-timer.C:
@@ -87,58 +70,44 @@ func (l *loop) run() {
 	}
 }
 
-// turn does all that is due, and returns how long it is until more will be.
-func (l *loop) turn() (sleep time.Duration, closed bool) {
-	waiting, closed := l.inbox.take(&l.mail)
+// turn does all that is due. It returns the running time before which there
+// should be no other turn, and that by which there must be.
+func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	l.readClocks()
-	l.checkHealth()
-	l.readMail()
-	if waiting && l.world.Since(l.intake) >= pace {
-		l.takeRequests()
-		waiting = false
+	now := l.now.Running
+	got := l.inbox.take(l.shards, now >= l.nextIntake)
+	if got.requests > 0 {
+		l.nextIntake = now + intake.after(got.requests)
 	}
+	l.health.check(l)
 
-	more := l.host.Flush()
-	l.node.store.Kick()
-	l.outbox.flush()
-
-	next := l.host.NextTick()
-	if more {
-		return 0, closed
-	} else if waiting {
-		next = min(next, l.intake+pace)
+	for _, s := range l.shards {
+		s.world.Now, s.downs = l.now, got.downs
 	}
-	l.readClocks()
-	return next - l.world.Now.Running, closed
-}
-
-// readClocks sets the world's time. A loop reads them at least once a tick, so a
-// much longer gap is time in which it was not running.
-func (l *loop) readClocks() {
-	t, now := time.Now(), &l.world.Now
-	elapsed := t.Sub(l.started)
-	now.Running += min(elapsed-now.Elapsed, 2*l.world.Tick())
-	now.Elapsed, now.Wall = elapsed, t.UnixMilli()
-}
-
-func (l *loop) readMail() {
-	for lane, messages := range l.mail.messages {
-		for i := range messages {
-			l.host.Receive(&messages[i])
-		}
-		clear(messages)
-		l.mail.messages[lane] = messages[:0]
-	}
-	for _, call := range l.mail.calls {
+	l.crew.work()
+	for _, call := range got.calls {
 		call()
 	}
-	l.mail.calls = nil
+	l.node.store.Kick()
+	l.outbox.flush(l.shards)
+
+	due = l.shards[0].host.NextTick()
+	for _, s := range l.shards {
+		if s.more || len(got.calls) > 0 {
+			due = now
+		}
+	}
+	if got.heldBack {
+		due = min(due, l.nextIntake)
+	}
+	return now + beat.after(got.requests+got.messages), due, got.closed
 }
 
-func (l *loop) takeRequests() {
-	l.intake, l.requests = l.world.Now.Running, l.inbox.takeRequests(l.requests[:0])
-	for _, req := range l.requests {
-		l.host.Submit(req)
-	}
-	clear(l.requests)
+// readClocks sets the loop's time. It does so at least once a tick, so a much
+// longer gap is time in which the node was not running.
+func (l *loop) readClocks() {
+	t := time.Now()
+	elapsed := t.Sub(l.started)
+	l.now.Running += min(elapsed-l.now.Elapsed, 2*l.node.settings.Tick())
+	l.now.Elapsed, l.now.Wall = elapsed, t.UnixMilli()
 }

@@ -1,14 +1,15 @@
 // Package node runs the core on real clocks, disks and sockets.
 //
-// A node divides the groups among a few loops. Each loop is one goroutine with
-// a [host.Host] of its own, so the core needs no locks. All loops share the
-// node's log and its connections.
+// A node divides the groups among shards, each a [host.Host] that one goroutine
+// works on at a time, so the core needs no locks. One loop takes all the shards
+// through their turns together, and calls in more threads as the load rises.
 package node
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -16,10 +17,12 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/disk"
+	"github.com/tallyhoe/verdict/internal/host"
 	"github.com/tallyhoe/verdict/internal/kv"
 	"github.com/tallyhoe/verdict/internal/request"
 	"github.com/tallyhoe/verdict/internal/store"
 	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/world"
 )
 
 // Defaults for the Config fields of the same names.
@@ -27,6 +30,14 @@ const (
 	DefaultElectionTimeout = 200 * time.Millisecond
 	DefaultGrace           = 5 * time.Second
 	DefaultRetention       = 5 * time.Minute
+)
+
+const (
+	maxHands      = 4 // threads at work on the shards
+	shardsPerHand = 4 // so that uneven shards still divide evenly
+
+	logTail      = 4 << 20
+	snapshotRate = 400 << 20 // bytes a second, for a node that is sending a few
 )
 
 // Config configures a Node. All but Self have defaults.
@@ -37,17 +48,17 @@ type Config struct {
 	Retention       time.Duration // how long outcomes are remembered
 	MemoryLimit     int64         // bytes of keys, values and outcomes; 0 for no limit
 	Memory          kv.Memory
-	Loops           int // at most 64
 	Logger          *slog.Logger
 }
 
 // A Node is safe for use by several goroutines.
 type Node struct {
-	cfg   Config
-	store *store.Store
-	peers *transport.Transport
-	loops []*loop
-	atlas atlas
+	cfg      Config
+	store    *store.Store
+	peers    *transport.Transport
+	loop     loop
+	settings world.Settings
+	atlas    atlas
 
 	retiring atomic.Bool
 	running  sync.WaitGroup
@@ -63,7 +74,7 @@ func Found(st *store.Store, m *cluster.Map, self cluster.NodeID, mem kv.Memory) 
 			continue
 		}
 		meta := disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: 1, Index: members.Epoch, Members: members}
-		r, err := st.Plant(meta, kv.New(g, mem, randomSeed()))
+		r, err := st.Plant(meta, kv.New(g, mem, rand.Uint64()))
 		if err != nil {
 			return nil, err
 		}
@@ -79,54 +90,49 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
 	cfg.Memory = cmp.Or(cfg.Memory, kv.Heap)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	cfg.Loops = cmp.Or(cfg.Loops, min(max(runtime.GOMAXPROCS(0)/2, 1), 4, len(m.Groups)))
 
-	n := &Node{cfg: cfg, store: st, peers: tr, loops: make([]*loop, cfg.Loops)}
+	n := &Node{cfg: cfg, store: st, peers: tr}
 	n.atlas.set(m)
-	groups := make([][]cluster.GroupID, cfg.Loops)
+	hands := min(runtime.GOMAXPROCS(0), maxHands, len(m.Groups))
+	groups := make([][]cluster.GroupID, min(shardsPerHand*(hands-1)+1, len(m.Groups)))
 	for _, g := range m.GroupIDs() {
-		groups[n.shard(g)] = append(groups[n.shard(g)], g)
+		i := shardOf(g, len(groups))
+		groups[i] = append(groups[i], g)
 	}
-	for i := range n.loops {
-		n.loops[i] = newLoop(n, groups[i])
+	n.settings = world.Settings{
+		Self: cfg.Self, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
+		LogTail: logTail, ChunkSize: kv.ChunkSize, SnapshotRate: snapshotRate / min(len(groups), maxHands),
+	}
+
+	l := &n.loop
+	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{tr, map[destination][][]byte{}}, started: time.Now()}
+	l.readClocks()
+	for _, ids := range groups {
+		l.shards = append(l.shards, newShard(n, l.now, ids))
 	}
 	for _, r := range saved {
-		n.loopOf(r.Group).host.Start(r.Saved, r.KV)
+		n.hostOf(r.Group).Start(r.Saved, r.KV)
 	}
+	for _, s := range l.shards {
+		s.host.SetMap(m)
+	}
+	l.crew = newCrew(l.shards, hands)
 
 	tr.SetPeers(peerAddrs(m))
-	st.Notify(n.diskMoved)
-	for _, l := range n.loops {
-		l.host.SetMap(m)
-		n.running.Go(l.run)
-	}
-	tr.Join(m.Cluster, cfg.Self, receiver{n})
+	st.Notify(l.inbox.signal)
+	n.running.Go(l.run)
+	tr.Join(m.Cluster, cfg.Self, receiver{l.inbox})
 	return n
 }
 
-func (n *Node) shard(g cluster.GroupID) int    { return int(g) % len(n.loops) }
-func (n *Node) loopOf(g cluster.GroupID) *loop { return n.loops[n.shard(g)] }
+func shardOf(g cluster.GroupID, shards int) int { return int(g) % shards }
 
-func (n *Node) diskMoved() {
-	for _, l := range n.loops {
-		l.diskMoved()
-	}
+func (n *Node) hostOf(g cluster.GroupID) *host.Host {
+	return n.loop.shards[shardOf(g, len(n.loop.shards))].host
 }
 
 // Submit hands over requests. Its callers must bound how many they have outstanding.
-func (n *Node) Submit(reqs []*request.Request) {
-	// Once a loop has a request it may finish it, so look at them all first.
-	shards, used := make([]uint8, 0, 256), uint64(0)
-	for _, r := range reqs {
-		shard := n.shard(r.Group)
-		shards, used = append(shards, uint8(shard)), used|1<<shard
-	}
-	for shard, l := range n.loops {
-		if used&(1<<shard) != 0 {
-			l.inbox.submit(reqs, func(i int) bool { return int(shards[i]) == shard })
-		}
-	}
-}
+func (n *Node) Submit(reqs []*request.Request) { n.loop.inbox.submit(reqs) }
 
 // Do submits one request and waits for its answer. If ctx ends first, the
 // request may still take effect.
@@ -151,8 +157,6 @@ func (w waiter) Finished(*request.Request) { close(w) }
 // Close stops the node. Requests that it still holds are answered unknown, so a
 // graceful stop lets them finish first.
 func (n *Node) Close() {
-	for _, l := range n.loops {
-		l.inbox.close()
-	}
+	n.loop.inbox.close()
 	n.running.Wait()
 }

@@ -12,34 +12,38 @@ import (
 	"github.com/tallyhoe/verdict/internal/replica"
 )
 
-// each runs f on every loop in turn, unless the node has been closed.
-func (n *Node) each(f func(*loop)) {
-	for _, l := range n.loops {
-		done := make(chan struct{})
-		if l.inbox.post(func() { f(l); close(done) }) {
-			<-done
+// each runs f on every shard between two turns, unless the node has been closed.
+func (n *Node) each(f func(*shard)) {
+	done := make(chan struct{})
+	posted := n.loop.inbox.post(func() {
+		for _, s := range n.loop.shards {
+			f(s)
 		}
+		close(done)
+	})
+	if posted {
+		<-done
 	}
 }
 
 // Replicas describes the node's replicas, in order of group.
 func (n *Node) Replicas() (reports []replica.Report) {
-	n.each(func(l *loop) { reports = l.host.Replicas(reports) })
+	n.each(func(s *shard) { reports = s.host.Replicas(reports) })
 	slices.SortFunc(reports, func(a, b replica.Report) int { return cmp.Compare(a.Group, b.Group) })
 	return reports
 }
 
 // Pending lists the proposals that this node holds without an outcome.
 func (n *Node) Pending() (pending []fate.Pending) {
-	n.each(func(l *loop) { pending = l.host.Pending(pending) })
+	n.each(func(s *shard) { pending = s.host.Pending(pending) })
 	return pending
 }
 
 // Marks counts the rare events that the node has seen, by name.
 func (n *Node) Marks() map[string]uint64 {
 	marks := map[string]uint64{}
-	n.each(func(l *loop) {
-		for name, count := range l.world.Marks {
+	n.each(func(s *shard) {
+		for name, count := range s.world.Marks {
 			marks[name] += count
 		}
 	})
@@ -48,15 +52,14 @@ func (n *Node) Marks() map[string]uint64 {
 
 // Transfer tries to hand g's leadership to another node, if this one leads it.
 func (n *Node) Transfer(g cluster.GroupID, to cluster.NodeID) {
-	l := n.loopOf(g)
-	l.inbox.post(func() { l.host.Transfer(g, to) })
+	n.loop.inbox.post(func() { n.hostOf(g).Transfer(g, to) })
 }
 
 // Recover makes this node's replica the only member of g. Writes that it does
 // not know to be committed are lost.
 func (n *Node) Recover(g cluster.GroupID) error {
-	l, done := n.loopOf(g), make(chan error, 1)
-	if !l.inbox.post(func() { l.host.Recover(g, func(err error) { done <- err }) }) {
+	done := make(chan error, 1)
+	if !n.loop.inbox.post(func() { n.hostOf(g).Recover(g, func(err error) { done <- err }) }) {
 		return errors.New("the node is stopping")
 	}
 	return <-done

@@ -6,25 +6,19 @@ import (
 	"github.com/tallyhoe/verdict/internal/transport"
 )
 
-// maxFrame is the size at which a frame is sent without waiting for the end of the turn.
+// maxFrame is the size beyond which a turn's messages go in several frames.
 const maxFrame = 1 << 20
-
-var lanes = [message.Lanes]transport.Lane{
-	message.Control: transport.Control,
-	message.Data:    transport.Data,
-	message.Bulk:    transport.Bulk,
-}
-
-// An outbox gathers the messages of one turn of a loop into a frame for each peer and lane.
-type outbox struct {
-	peers  *transport.Transport
-	frames map[destination]*frame
-	filled [message.Lanes][]*frame
-}
 
 type destination struct {
 	node cluster.NodeID
 	lane message.Lane
+}
+
+// frames holds the messages that a shard has sent in one turn, encoded.
+type frames struct {
+	filled []*frame
+	open   map[destination]*frame
+	spare  []*frame
 }
 
 type frame struct {
@@ -32,59 +26,78 @@ type frame struct {
 	message.Encoder
 }
 
-func (o *outbox) add(to cluster.NodeID, m *message.Message) {
-	dest := destination{to, m.Lane()}
-	f := o.frames[dest]
-	if f == nil {
-		f = &frame{destination: dest}
-		o.frames[dest] = f
+// to returns the frame for the next message to dest.
+func (fs *frames) to(dest destination) *frame {
+	f := fs.open[dest]
+	if f != nil && len(f.Frame()) < maxFrame {
+		return f
 	}
-	if len(f.Frame()) == 0 {
-		o.filled[dest.lane] = append(o.filled[dest.lane], f)
+	if n := len(fs.spare); n > 0 {
+		f, fs.spare = fs.spare[n-1], fs.spare[:n-1]
+	} else {
+		f = new(frame)
 	}
-	if f.Add(m); len(f.Frame()) >= maxFrame {
-		o.send(f)
+	if fs.open == nil {
+		fs.open = map[destination]*frame{}
 	}
+	f.destination, fs.open[dest], fs.filled = dest, f, append(fs.filled, f)
+	return f
 }
 
-func (o *outbox) send(f *frame) {
-	if len(f.Frame()) > 0 {
-		o.peers.Send(f.node, lanes[f.lane], f.Frame())
-		f.Reset()
-	}
-}
-
-func (o *outbox) flush() {
-	for lane, frames := range o.filled {
-		for _, f := range frames {
-			o.send(f)
+func (fs *frames) reset() {
+	for _, f := range fs.filled {
+		if f.Reset(); len(fs.spare) < 16 {
+			fs.spare = append(fs.spare, f)
 		}
-		o.filled[lane] = frames[:0]
 	}
+	fs.filled = emptied(fs.filled)
+	clear(fs.open)
 }
 
-// A receiver sorts incoming messages to the loops.
-type receiver struct{ *Node }
+// An outbox joins the shards' frames for each peer and lane, and sends them.
+type outbox struct {
+	peers *transport.Transport
+	parts map[destination][][]byte
+}
 
-func (r receiver) Deliver(_ cluster.NodeID, _ transport.Lane, frame []byte) error {
-	messages, err := message.Decode(make([]message.Message, 0, 16), frame)
-	if err != nil {
-		return err
-	}
-	// A frame comes from one loop of the sender's, so it is usually all for one of ours.
-	for total := len(messages); len(messages) > 0; {
-		l, n := r.loopOf(messages[0].Group), 1
-		for n < len(messages) && r.loopOf(messages[n].Group) == l {
-			n++
+func (o *outbox) flush(shards []*shard) {
+	for _, s := range shards {
+		for _, f := range s.frames.filled {
+			o.parts[f.destination] = append(o.parts[f.destination], f.Frame())
 		}
-		l.inbox.deliver(messages[0].Lane(), messages[:n], len(frame)*n/total)
-		messages = messages[n:]
 	}
-	return nil
+	for lane := range message.Lanes {
+		for dest, parts := range o.parts {
+			if dest.lane == lane && len(parts) > 0 {
+				o.send(dest, parts)
+				o.parts[dest] = emptied(parts)
+			}
+		}
+	}
+	for _, s := range shards {
+		s.frames.reset()
+	}
 }
 
-func (r receiver) Down(from cluster.NodeID) {
-	for _, l := range r.loops {
-		l.inbox.post(func() { l.host.Down(from) })
+func (o *outbox) send(dest destination, parts [][]byte) {
+	first, size := 0, 0
+	for i, part := range parts {
+		if size += len(part); size >= maxFrame || i == len(parts)-1 {
+			o.peers.Send(dest.node, transport.Lane(dest.lane), parts[first:i+1]...)
+			first, size = i+1, 0
+		}
 	}
 }
+
+// A receiver is the node as its transport sees it.
+type receiver struct{ inbox *inbox }
+
+func (r receiver) Deliver(_ cluster.NodeID, lane transport.Lane, frame []byte) error {
+	messages, err := message.Decode(make([]message.Message, 0, 64), frame)
+	if err == nil {
+		r.inbox.deliver(message.Lane(lane), messages, len(frame))
+	}
+	return err
+}
+
+func (r receiver) Down(from cluster.NodeID) { r.inbox.down(from) }

@@ -45,8 +45,8 @@ func (c *conn) exchange(verb string, body []byte) (failure, reply []byte, err er
 
 // readPair reads a short text and then a body of at most limit bytes.
 func (c *conn) readPair(limit int) (text, body []byte, err error) {
-	if text, err = readFrame(c, maxText); err == nil {
-		body, err = readFrame(c, limit)
+	if text, err = readFrame(c, nil, maxText); err == nil {
+		body, err = readFrame(c, nil, limit)
 	}
 	return text, body, err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // MaxFrame is the most that one frame can carry.
@@ -23,13 +24,24 @@ var (
 )
 
 // The length seeds the checksum, and is inverted so that zeroes are no frame.
-func checksum(payload []byte) uint32 {
-	return crc32.Update(^uint32(len(payload)), castagnoli, payload)
+func checksum(parts ...[]byte) uint32 {
+	sum := ^uint32(sizeOf(parts))
+	for _, part := range parts {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	return sum
 }
 
-func header(payload []byte) (h [headerSize]byte) {
-	binary.LittleEndian.PutUint32(h[:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(h[4:], checksum(payload))
+func sizeOf(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
+}
+
+func header(parts ...[]byte) (h [headerSize]byte) {
+	binary.LittleEndian.PutUint32(h[:], uint32(sizeOf(parts)))
+	binary.LittleEndian.PutUint32(h[4:], checksum(parts...))
 	return h
 }
 
@@ -43,8 +55,8 @@ func writeFrames(w io.Writer, payloads ...[]byte) error {
 	return err
 }
 
-// readFrame returns the next payload, of at most limit bytes, in new memory.
-func readFrame(r io.Reader, limit int) ([]byte, error) {
+// readFrame returns the next payload, of at most limit bytes, in buf's memory if it fits.
+func readFrame(r io.Reader, buf []byte, limit int) ([]byte, error) {
 	var h [headerSize]byte
 	if _, err := io.ReadFull(r, h[:]); err != nil {
 		return nil, err
@@ -53,7 +65,8 @@ func readFrame(r io.Reader, limit int) ([]byte, error) {
 	if size > uint32(limit) {
 		return nil, fmt.Errorf("%w: %d bytes long, where the limit is %d", errDamaged, size, limit)
 	}
-	payload := make([]byte, min(size, trustedSize))
+	trusted := int(min(size, trustedSize))
+	payload := slices.Grow(buf[:0], trusted)[:trusted]
 	if _, err := io.ReadFull(r, payload); err != nil {
 		return nil, err
 	}

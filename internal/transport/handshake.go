@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/socket"
 )
 
 // maxText bounds a refusal, a verb, or a call's error.
@@ -26,7 +27,7 @@ var (
 // A conn is a connection that has been through the handshake.
 type conn struct {
 	net.Conn // tcp, or TLS over it
-	tcp      *socket
+	tcp      *socket.Conn
 	preamble Preamble
 }
 
@@ -43,7 +44,7 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 	if err != nil {
 		return nil, err
 	}
-	sock := newSocket(tcp.(*net.TCPConn))
+	sock := socket.New(tcp.(*net.TCPConn))
 	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster}}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.cfg.TLS)
@@ -61,7 +62,7 @@ func (c *conn) introduce(addr string, cfg *tls.Config) error {
 	if _, err := c.Write(c.preamble.Bytes()); err != nil {
 		return err
 	}
-	why, err := readFrame(c, maxText)
+	why, err := readFrame(c, nil, maxText)
 	switch {
 	case errors.Is(err, errDamaged):
 		return fmt.Errorf("%s is not the peer port of a Verdict node", addr)
@@ -108,7 +109,7 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	if err := writeFrames(tcp, nil); err != nil {
 		return nil, err
 	}
-	sock := newSocket(tcp)
+	sock := socket.New(tcp)
 	c := &conn{sock, sock, p}
 	if p.TLS {
 		c.Conn = tls.Server(sock, t.cfg.TLS)

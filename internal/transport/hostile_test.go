@@ -98,11 +98,11 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 	for bit := range b.Len() * 8 {
 		damaged := append(bytes.Clone(b.Bytes()), make([]byte, 1024)...)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		if _, err := readFrame(bytes.NewReader(damaged), MaxFrame); err == nil {
+		if _, err := readFrame(bytes.NewReader(damaged), nil, MaxFrame); err == nil {
 			t.Errorf("bit %d went unnoticed", bit)
 		}
 	}
-	if _, err := readFrame(bytes.NewReader(make([]byte, 64)), MaxFrame); err == nil {
+	if _, err := readFrame(bytes.NewReader(make([]byte, 64)), nil, MaxFrame); err == nil {
 		t.Error("zeroes passed for a frame")
 	}
 }

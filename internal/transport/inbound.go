@@ -85,7 +85,7 @@ func (in *inbound) beat() {
 		in.SetWriteDeadline(time.Now().Add(greetTimeout))
 		in.Write([]byte{0}) // the reader learns of a failure by itself
 	} else {
-		in.tcp.offer([]byte{0}, nil)
+		in.tcp.Offer([]byte{0})
 	}
 }
 
@@ -98,8 +98,9 @@ func (t *Transport) receive(c *conn) error {
 
 	handler := t.self.Load().handler
 	r := bufio.NewReaderSize(in, readBuffer)
+	var buf []byte
 	for {
-		frame, err := readFrame(r, MaxFrame)
+		frame, err := readFrame(r, buf, MaxFrame)
 		if errors.Is(err, errDamaged) {
 			return err
 		} else if err != nil {
@@ -107,6 +108,9 @@ func (t *Transport) receive(c *conn) error {
 				handler.Down(from.node)
 			}
 			return nil
+		}
+		if cap(frame) <= keptBuffer {
+			buf = frame
 		}
 		in.busy.Store(true)
 		err = handler.Deliver(from.node, from.lane, frame)

@@ -43,8 +43,8 @@ type outbound struct {
 	flushing bool
 }
 
-func (l *link) send(frame []byte) {
-	h := header(frame)
+func (l *link) send(parts [][]byte) {
+	h := header(parts...)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed || len(l.queue) >= queueLimit[l.lane] {
@@ -52,14 +52,17 @@ func (l *link) send(frame []byte) {
 	}
 	l.silence.CompareAndSwap(0, 1)
 	l.header = h
+	pieces := append(append(make([][]byte, 0, 16), l.header[:]), parts...)
 	sent := 0
 	if l.out != nil && !l.out.preamble.TLS && !l.out.flushing {
-		if sent = l.out.tcp.offer(l.header[:], frame); sent == headerSize+len(frame) {
+		if sent = l.out.tcp.Offer(pieces...); sent == sizeOf(pieces) {
 			return
 		}
 	}
-	l.queue = append(l.queue, h[min(sent, headerSize):]...)
-	l.queue = append(l.queue, frame[max(sent-headerSize, 0):]...)
+	for _, piece := range pieces {
+		skip := min(sent, len(piece))
+		l.queue, sent = append(l.queue, piece[skip:]...), sent-skip
+	}
 	if l.out == nil {
 		l.startDialling()
 	} else {

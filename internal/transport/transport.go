@@ -60,7 +60,7 @@ type Config struct {
 
 // A Handler receives frames. For one sender and lane, calls never overlap.
 type Handler interface {
-	// Deliver takes a frame to keep. It may block, which slows the sender. An
+	// Deliver takes a frame, and must not keep it. It may block, which slows the sender. An
 	// error closes the connection.
 	Deliver(from cluster.NodeID, lane Lane, frame []byte) error
 
@@ -165,14 +165,14 @@ func (p *peer) close() {
 	}
 }
 
-// Send sends a frame of at most [MaxFrame] bytes. It never blocks, and does not
-// keep frame. The frame is dropped if the lane's queue is full, or the node is
+// Send sends parts as one frame of at most [MaxFrame] bytes. It never blocks, and
+// keeps none of them. The frame is dropped if the lane's queue is full, or the node is
 // unknown or cannot be reached.
-func (t *Transport) Send(to cluster.NodeID, lane Lane, frame []byte) {
-	if len(frame) > MaxFrame {
-		t.warn("dropped a frame that is too large", "node", to, "bytes", len(frame))
+func (t *Transport) Send(to cluster.NodeID, lane Lane, parts ...[]byte) {
+	if size := sizeOf(parts); size > MaxFrame {
+		t.warn("dropped a frame that is too large", "node", to, "bytes", size)
 	} else if p := (*t.peers.Load())[to]; p != nil {
-		p.links[lane].send(frame)
+		p.links[lane].send(parts)
 	}
 }
 

@@ -32,7 +32,7 @@ func (n *testNode) Deliver(from cluster.NodeID, lane Lane, frame []byte) error {
 	if string(frame) == "poison" {
 		return errors.New("poisoned")
 	}
-	n.emit(event{from, lane, frame})
+	n.emit(event{from, lane, bytes.Clone(frame)})
 	return nil
 }
 

@@ -86,6 +86,14 @@ func (l *Log) enqueue(s step) disk.Ticket {
 
 // Kick has the queue written and synced.
 func (l *Log) Kick() {
+	l.mu.Lock()
+	idle := len(l.queue) == 0
+	if l.mu.Unlock(); !idle {
+		l.wake()
+	}
+}
+
+func (l *Log) wake() {
 	select {
 	case l.kick <- struct{}{}:
 	default:
@@ -99,7 +107,7 @@ func (l *Log) Durable() disk.Ticket { return disk.Ticket(l.durable.Load()) }
 func (l *Log) Sync() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.Kick()
+	l.wake()
 	for want := l.issued; l.Durable() < want && l.Err() == nil; {
 		l.progress.Wait()
 	}
@@ -116,7 +124,7 @@ func (l *Log) Fail(err error) {
 	if first && err != ErrClosed {
 		l.opts.Failed(err)
 	}
-	l.Kick()
+	l.wake()
 }
 
 // Err returns why the log has stopped, or nil.
@@ -143,7 +151,7 @@ func (l *Log) Close() error {
 	l.mu.Lock()
 	l.closing = true
 	l.mu.Unlock()
-	l.Kick()
+	l.wake()
 	<-l.done
 	if err := l.Err(); err != ErrClosed {
 		return err

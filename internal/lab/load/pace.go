@@ -12,6 +12,10 @@ const (
 	// The delay counts against the target.
 	tick = 200 * time.Microsecond
 
+	// From busyRate on, waking that often would take cores from the target.
+	busyTick = time.Millisecond
+	busyRate = 100_000
+
 	// burst is how many commands a worker sends before it looks at answers and
 	// the clock again.
 	burst = 256
@@ -27,7 +31,10 @@ var nap = func(d time.Duration) {
 
 // sellOpen sends what falls due before closes, whether or not answers come.
 func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, closes moment) {
-	s := w.sale
+	s, least := w.sale, tick
+	if s.cfg.Rate >= busyRate {
+		least = busyTick
+	}
 	for turns.due() < closes && ctx.Err() == nil {
 		w.collect()
 		now := s.clock.now()
@@ -40,7 +47,7 @@ func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, close
 			turns.advance()
 		}
 		if turns.due() > now {
-			nap(min(max(tick, turns.due()-now), 50*tick) - (s.clock.now() - now))
+			nap(min(max(least, turns.due()-now), 50*tick) - (s.clock.now() - now))
 		}
 	}
 }

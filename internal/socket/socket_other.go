@@ -1,9 +1,9 @@
 //go:build !linux
 
-package transport
+package socket
 
 import "golang.org/x/sys/unix"
 
-func writePair(fd uintptr, a, b []byte) (int, error) { return unix.Writev(int(fd), [][]byte{a, b}) }
+func writev(fd uintptr, pieces [][]byte) (int, error) { return unix.Writev(int(fd), pieces) }
 
 func read(fd uintptr, b []byte) (int, error) { return unix.Read(int(fd), b) }

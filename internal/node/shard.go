@@ -1,0 +1,83 @@
+package node
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+// slice is how long a shard goes on with work that can wait, such as a
+// snapshot, before it lets the turn end.
+const slice = 200 * time.Microsecond
+
+// A shard is a host and its mail. Only one goroutine at a time works on it.
+type shard struct {
+	world *world.World
+	host  *host.Host
+	atlas *atlas
+
+	mail   mail
+	downs  []cluster.NodeID
+	frames frames
+	more   bool // it has work left
+}
+
+// mail is what has come for a shard.
+type mail struct {
+	messages [message.Lanes][]message.Message
+	requests []*request.Request
+}
+
+func newShard(n *Node, now world.Now, groups []cluster.GroupID) *shard {
+	s := &shard{atlas: &n.atlas}
+	s.world = &world.World{
+		Settings: n.settings, Now: now,
+		Disk: n.store, Memory: n.cfg.Memory, Log: n.cfg.Logger,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+	s.host = host.New(s.world, s, groups)
+	return s
+}
+
+// Transmit implements [host.Outside].
+func (s *shard) Transmit(to cluster.NodeID, m message.Message) {
+	s.frames.to(destination{to, m.Lane()}).Add(&m)
+}
+
+// Changed implements [host.Outside].
+func (s *shard) Changed(g cluster.GroupID, view cluster.Group) { s.atlas.update(g, view) }
+
+// turn hands the host its mail, and returns how long all that took.
+func (s *shard) turn() time.Duration {
+	start := time.Now()
+	for lane, messages := range s.mail.messages {
+		for i := range messages {
+			s.host.Receive(&messages[i])
+		}
+		s.mail.messages[lane] = emptied(messages)
+	}
+	for _, node := range s.downs {
+		s.host.Down(node)
+	}
+	for _, req := range s.mail.requests {
+		s.host.Submit(req)
+	}
+	s.mail.requests = emptied(s.mail.requests)
+
+	for {
+		s.more = s.host.Flush()
+		if took := time.Since(start); !s.more || took >= slice {
+			return took
+		}
+	}
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}

@@ -1,0 +1,84 @@
+// Package socket reads and writes TCP connections without waking the Go
+// runtime's monitor thread.
+//
+// An ordinary system call wakes it, in case the call blocks, and a slow one has
+// its processor handed to another thread. Both cost more than the call itself.
+// Go's sockets never block, so short transfers can go behind the runtime's back.
+package socket
+
+import (
+	"io"
+	"net"
+	"syscall"
+)
+
+// A Conn takes one reader and one writer at a time. Their arguments and results
+// pass through fields so that no call allocates a closure.
+type Conn struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	tryRead func(fd uintptr) bool
+	buf     []byte
+	got     int
+	readErr error
+
+	tryWrite func(fd uintptr) bool
+	pieces   [][]byte
+	put      int
+}
+
+// New wraps tcp.
+func New(tcp *net.TCPConn) *Conn {
+	c := &Conn{TCPConn: tcp}
+	c.raw, _ = tcp.SyscallConn() // fails only for the zero TCPConn
+	c.tryRead = func(fd uintptr) bool {
+		c.got, c.readErr = read(fd, c.buf)
+		return c.readErr != syscall.EAGAIN
+	}
+	c.tryWrite = func(fd uintptr) bool {
+		c.put, _ = writev(fd, c.pieces)
+		return true
+	}
+	return c
+}
+
+// Wrap returns c as a [Conn] if it is plain TCP, and otherwise unchanged.
+func Wrap(c net.Conn) net.Conn {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		return New(tcp)
+	}
+	return c
+}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	c.buf = b
+	err := c.raw.Read(c.tryRead)
+	switch c.buf = nil; {
+	case err != nil:
+		return 0, err
+	case c.readErr != nil:
+		return 0, c.readErr
+	case c.got == 0 && len(b) > 0:
+		return 0, io.EOF
+	}
+	return c.got, nil
+}
+
+func (c *Conn) Write(b []byte) (int, error) {
+	n := c.Offer(b)
+	if n == len(b) {
+		return n, nil
+	}
+	rest, err := c.TCPConn.Write(b[n:])
+	return n + rest, err
+}
+
+// Offer writes as much of pieces as the socket takes at once. Any error is left
+// for the next Read or Write to meet.
+func (c *Conn) Offer(pieces ...[]byte) int {
+	c.pieces, c.put = append(c.pieces[:0], pieces...), 0
+	c.raw.Write(c.tryWrite)
+	clear(c.pieces)
+	return max(c.put, 0)
+}

@@ -1,0 +1,35 @@
+package socket
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A longer transfer would keep the garbage collector waiting.
+const shortTransfer = 512 << 10
+
+func writev(fd uintptr, pieces [][]byte) (int, error) {
+	var iov [16]unix.Iovec
+	size := 0
+	for i, piece := range pieces {
+		if size += len(piece); i == len(iov) || size > shortTransfer {
+			return unix.Writev(int(fd), pieces)
+		}
+		iov[i].Base = unsafe.SliceData(piece)
+		iov[i].SetLen(len(piece))
+	}
+	return result(unix.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&iov)), uintptr(len(pieces))))
+}
+
+func read(fd uintptr, b []byte) (int, error) {
+	b = b[:min(len(b), shortTransfer)]
+	return result(unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))))
+}
+
+func result(n, _ uintptr, errno unix.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
