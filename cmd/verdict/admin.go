@@ -19,9 +19,9 @@ import (
 )
 
 // newSlowRemote is [newRemote] for a command whose one answer may take long.
-func newSlowRemote(cmd *cobra.Command) *remote {
+func newSlowRemote(cmd *cobra.Command, timeout time.Duration) *remote {
 	r := newRemote(cmd)
-	r.timeout = 2 * time.Minute
+	r.timeout = timeout
 	cmd.Flag("timeout").DefValue = r.timeout.String()
 	return r
 }
@@ -50,6 +50,14 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 		}
 	}
 	return fmt.Errorf("%w; is a node running there? --addr is its client port", err)
+}
+
+// adminAt is admin for the one node at addr, unless that is empty.
+func (r remote) adminAt(ctx context.Context, addr, verb string, arg, reply any) error {
+	if addr != "" {
+		r.addrs = []string{addr}
+	}
+	return r.admin(ctx, verb, arg, reply)
 }
 
 // parseGroups reads the values of --group.

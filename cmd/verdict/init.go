@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,12 +20,10 @@ If init fails part-way, run it again with the same nodes.`,
 		Example: "  verdict init --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500",
 		Args:    cobra.NoArgs,
 	}
-	r := newSlowRemote(cmd)
+	r := newSlowRemote(cmd, 2*time.Minute)
 	var req server.InitRequest
-	f := cmd.Flags()
-	f.StringSliceVar(&req.Nodes, "nodes", nil, "peer `addresses` of the nodes (default: the node at --addr, alone)")
-	f.IntVar(&req.Groups, "groups", 64, "consensus groups; this cannot be changed later")
-	f.IntVar(&req.Replicas, "replicas", 0, "replicas of each group (default 5, or as many as there are nodes)")
+	addFoundingFlags(cmd, &req)
+	cmd.Flags().IntVar(&req.Groups, "groups", 64, "consensus groups; this cannot be changed later")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var m cluster.Map
@@ -33,8 +33,18 @@ If init fails part-way, run it again with the same nodes.`,
 		if r.json {
 			return printJSON(cmd.OutOrStdout(), m)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
+		printFounded(cmd.OutOrStdout(), &m)
 		return nil
 	}
 	root.AddCommand(cmd)
+}
+
+func addFoundingFlags(cmd *cobra.Command, req *server.InitRequest) {
+	f := cmd.Flags()
+	f.StringSliceVar(&req.Nodes, "nodes", nil, "peer `addresses` of the nodes (default: the node at --addr, alone)")
+	f.IntVar(&req.Replicas, "replicas", 0, "replicas of each group (default 5, or as many as there are nodes)")
+}
+
+func printFounded(w io.Writer, m *cluster.Map) {
+	fmt.Fprintf(w, "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +30,7 @@ func init() {
 			"gone, or start empty ones under their names.\n\n" + recoverRisks,
 		Args: cobra.NoArgs,
 	}
-	r := newSlowRemote(cmd)
+	r := newSlowRemote(cmd, 2*time.Minute)
 	var req server.RecoverRequest
 	groups := cmd.Flags().StringSlice("group", nil, "only these `groups`: numbers, or 'placement'")
 	cmd.Flags().BoolVar(&req.Yes, "yes", false, "accept the risks; without this, only show what would be done")

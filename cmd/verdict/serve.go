@@ -52,6 +52,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 	f.DurationVar(&cfg.Grace, "grace", 5*time.Second, "how long a group whose majority has restarted waits for its other replicas")
 	f.DurationVar(&cfg.Retention, "retention", 5*time.Minute, "how long the outcome of a request ID is remembered")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", 10*time.Minute, "how long a node may be dead before its replicas go to spares; 0 for never")
+	f.Var((*byteSize)(&cfg.MemoryLimit), "memory-limit", "keys, values and outcomes, such as 8GiB, at which the groups that this node leads stop growing (default: none)")
 	f.StringVar(&cfg.TLSCA, "tls-ca", "", "`file` with the certificate of the authority that signs every node's")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "`file` with this node's certificate; turns on TLS for all three ports")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "`file` with that certificate's key")

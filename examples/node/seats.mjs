@@ -1,6 +1,6 @@
 // Holds, confirms and releases seats with ioredis.
 //
-//     npm ci && node seats.mjs 127.0.0.1:7400,127.0.0.1:7403,127.0.0.1:7406
+//     npm ci && node seats.mjs 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";

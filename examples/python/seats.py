@@ -1,6 +1,6 @@
 """Holds, confirms and releases seats with redis-py.
 
-    python3 seats.py 127.0.0.1:7400,127.0.0.1:7403,127.0.0.1:7406
+    python3 seats.py 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402
 """
 
 import os

@@ -149,6 +149,14 @@ func (h *Host) Recover(id cluster.GroupID, done func(error)) {
 	g.replica, g.recovery, g.recovered = nil, g.replica.Recover(), done
 }
 
+// Snapshot is [replica.Replica.Snapshot] for this node's replica of g, if it has one.
+func (h *Host) Snapshot(g cluster.GroupID, index uint64) (p *kv.Snapshot, at message.EntryID) {
+	if r := h.byID[g].replica; r != nil {
+		p, at = r.Snapshot(index)
+	}
+	return p, at
+}
+
 // Replicas appends a report on each replica to dst.
 func (h *Host) Replicas(dst []replica.Report) []replica.Report {
 	for _, g := range h.groups {

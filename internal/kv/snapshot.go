@@ -161,9 +161,12 @@ func (sh *share) copyRun(c *chunker) {
 	}
 }
 
+// Closed reports whether the Snapshot has ended, as it does with its State.
+func (p *Snapshot) Closed() bool { return p.state == nil }
+
 // Close abandons the Snapshot, if it has not ended already.
 func (p *Snapshot) Close() {
-	if p.state == nil {
+	if p.Closed() {
 		return
 	}
 	keys := &p.state.keys

@@ -177,9 +177,12 @@ func (s *State) Tidy() (more bool) {
 // fewer than a million a second.
 func (s *State) Reopen(now int64) {
 	s.time = max(s.time, now)
-	s.fence = max(s.fence, s.time+maxLead+fenceMargin)
+	s.fence = max(s.fence, Fence(s.time))
 	s.keys.version = max(s.keys.version, uint64(s.time+fenceMargin)*1000)
 }
+
+// Fence returns the date from which a State that was reopened at now takes new IDs.
+func Fence(now int64) int64 { return now + maxLead + fenceMargin }
 
 // Close closes any open snapshots and frees the State's memory.
 func (s *State) Close() {

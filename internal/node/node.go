@@ -64,10 +64,10 @@ type Node struct {
 	running  sync.WaitGroup
 }
 
-// Found plants self's replicas of a new cluster. Only a founding may: a node
+// Found plants self's replicas of new, empty groups. Only a founding may: a node
 // that finds its disk empty later must not take that for a group's beginning.
-func Found(st *store.Store, m *cluster.Map, self cluster.NodeID, mem kv.Memory) (replicas []store.Replica, err error) {
-	for _, g := range m.GroupIDs() {
+func Found(st *store.Store, m *cluster.Map, groups []cluster.GroupID, self cluster.NodeID, mem kv.Memory) (replicas []store.Replica, err error) {
+	for _, g := range groups {
 		members := m.Group(g).Members
 		member, ok := members.On(self)
 		if !ok {

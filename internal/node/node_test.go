@@ -37,7 +37,7 @@ func startNodes(t *testing.T, count, replicas int) (nodes []*Node, stop []func()
 		if err != nil {
 			t.Fatal(err)
 		}
-		saved, err := Found(st, m, ids[i], kv.Heap)
+		saved, err := Found(st, m, m.GroupIDs(), ids[i], kv.Heap)
 		if err != nil {
 			t.Fatal(err)
 		}

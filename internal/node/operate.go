@@ -12,18 +12,21 @@ import (
 	"github.com/tallyhoe/verdict/internal/replica"
 )
 
-// each runs f on every shard between two turns, unless the node has been closed.
-func (n *Node) each(f func(*shard)) {
+// between runs f between two turns and waits for it, unless the node has been closed.
+func (n *Node) between(f func()) {
 	done := make(chan struct{})
-	posted := n.loop.inbox.post(func() {
+	if n.loop.inbox.post(func() { f(); close(done) }) {
+		<-done
+	}
+}
+
+// each runs f on every shard, between two turns.
+func (n *Node) each(f func(*shard)) {
+	n.between(func() {
 		for _, s := range n.loop.shards {
 			f(s)
 		}
-		close(done)
 	})
-	if posted {
-		<-done
-	}
 }
 
 // Replicas describes the node's replicas, in order of group.

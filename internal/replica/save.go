@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/disk"
 	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/world"
 )
 
@@ -41,6 +42,15 @@ func (s *saving) closeSource() {
 
 func (r *Replica) snapshotMeta(owner cluster.ReplicaID) disk.SnapshotMeta {
 	return disk.SnapshotMeta{Group: r.group, Replica: owner, Term: r.applied.Term, Index: r.applied.Index, Members: r.members}
+}
+
+// Snapshot opens a snapshot of the state and says of what entry, or returns nil
+// if the replica has yet to apply index.
+func (r *Replica) Snapshot(index uint64) (*kv.Snapshot, message.EntryID) {
+	if r.applied.Index < index {
+		return nil, r.applied
+	}
+	return r.kv.Snapshot(), r.applied
 }
 
 // save moves the replica's own snapshot along, if one is under way.

@@ -23,6 +23,7 @@ type Config struct {
 	Grace           time.Duration
 	Retention       time.Duration
 	ReplaceAfter    time.Duration
+	MemoryLimit     int64
 
 	TLSCA, TLSCert, TLSKey, Users string // files
 	Insecure                      bool

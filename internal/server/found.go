@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/placement"
@@ -20,31 +21,36 @@ type InitRequest struct {
 	Replicas int      `json:"replicas"` // by default 5, or as many as there are nodes
 }
 
-// A charter founds a cluster. It can be handed out any number of times, because
+// A Charter founds a cluster. It can be handed out any number of times, because
 // it is good only for the very folders that were empty when it was drawn up. A
 // replica founded a second time would have forgotten its votes and its entries,
 // and not know it.
-type charter struct {
+type Charter struct {
 	Map     *cluster.Map      `json:"map"`
 	Folders map[string]string `json:"folders"` // by the node's name
+
+	// Restored is zero if the groups start empty. If they come from a backup, it
+	// is a time in Unix milliseconds by which the old cluster had stopped.
+	Restored int64 `json:"restored,omitempty"`
 }
 
 type description struct {
 	Node    cluster.Node `json:"node"`
 	Folder  string       `json:"folder"`
 	Cluster string       `json:"cluster"`
+	Clock   int64        `json:"clock"` // Unix milliseconds
 }
 
 func (s *server) describe(context.Context, none) (description, error) {
 	r := s.record.Load()
-	d := description{Node: s.listing(), Folder: r.Folder}
+	d := description{Node: s.listing(), Folder: r.Folder, Clock: time.Now().UnixMilli()}
 	if r.Map != nil {
 		d.Cluster = r.Map.Cluster
 	}
 	return d, nil
 }
 
-func (s *server) found(_ context.Context, c charter) (none, error) {
+func (s *server) found(_ context.Context, c Charter) (none, error) {
 	if c.Map == nil {
 		return none{}, errors.New("the charter has no map")
 	}
@@ -53,9 +59,6 @@ func (s *server) found(_ context.Context, c charter) (none, error) {
 
 // initCluster founds a cluster, or finishes a founding that failed part-way.
 func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map, error) {
-	if len(req.Nodes) == 0 {
-		req.Nodes = []string{s.listing().Peer}
-	}
 	nodes, err := s.meet(ctx, req.Nodes)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was founded: %w", err)
@@ -64,7 +67,15 @@ func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map
 	if err != nil {
 		return nil, err
 	}
-	found := func(d description) (none, error) { return call[none](ctx, s, workTimeout, d.Node.Peer, "found", c) }
+	return s.handOut(ctx, c, nodes)
+}
+
+func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (_ *cluster.Map, err error) {
+	timeout := workTimeout
+	if c.Restored != 0 {
+		timeout = restoreTimeout
+	}
+	found := func(d description) (none, error) { return call[none](ctx, s, timeout, d.Node.Peer, "found", c) }
 
 	// Of two inits at once, only one gets past the first node.
 	if _, err = found(slices.MinFunc(nodes, func(a, b description) int { return strings.Compare(a.Folder, b.Folder) })); err == nil {
@@ -72,14 +83,16 @@ func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map
 		err = cmp.Or(errs...)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the founding is not finished, so run the same init again: %w", err)
+		return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes: %w", err)
 	}
 	return c.Map, nil
 }
 
 // meet asks every listed node who it is.
 func (s *server) meet(ctx context.Context, addrs []string) ([]description, error) {
-	if len(addrs) > placement.MaxNodes {
+	if len(addrs) == 0 {
+		addrs = []string{s.listing().Peer}
+	} else if len(addrs) > placement.MaxNodes {
 		return nil, fmt.Errorf("a cluster has at most %d nodes", placement.MaxNodes)
 	}
 	nodes, errs := each(addrs, func(addr string) (description, error) {
@@ -112,7 +125,7 @@ func (s *server) meet(ctx context.Context, addrs []string) ([]description, error
 
 // charterFor draws up a charter if all nodes are empty, and else finds the one
 // under which some of them were founded.
-func (s *server) charterFor(ctx context.Context, nodes []description, req InitRequest) (*charter, error) {
+func (s *server) charterFor(ctx context.Context, nodes []description, req InitRequest) (*Charter, error) {
 	members := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return d.Cluster == "" })
 	if len(members) == 0 {
 		return drawUp(nodes, req)
@@ -122,7 +135,7 @@ func (s *server) charterFor(ctx context.Context, nodes []description, req InitRe
 	if len(members) == len(nodes) {
 		return nil, errTaken
 	}
-	c, err := call[*charter](ctx, s, 5*askTimeout, first.Node.Peer, "charter", nil)
+	c, err := call[*Charter](ctx, s, 5*askTimeout, first.Node.Peer, "charter", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -134,12 +147,12 @@ func (s *server) charterFor(ctx context.Context, nodes []description, req InitRe
 	return c, nil
 }
 
-func (s *server) giveCharter(context.Context, none) (*charter, error) {
+func (s *server) giveCharter(context.Context, none) (*Charter, error) {
 	return s.record.Load().Charter, nil
 }
 
-func drawUp(nodes []description, req InitRequest) (c *charter, err error) {
-	c = &charter{Folders: map[string]string{}}
+func drawUp(nodes []description, req InitRequest) (c *Charter, err error) {
+	c = &Charter{Folders: map[string]string{}}
 	var listings []cluster.Node
 	for _, d := range nodes {
 		listings = append(listings, d.Node)

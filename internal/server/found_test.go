@@ -90,7 +90,7 @@ func (r *rig) init(via int) error {
 }
 
 // foundOnly does what an init does that dies after reaching some nodes.
-func (r *rig) foundOnly(reached ...int) *charter {
+func (r *rig) foundOnly(reached ...int) *Charter {
 	var nodes []description
 	for i := range r.cfgs {
 		nodes = append(nodes, ask[description](r, i, "describe", nil))
@@ -124,7 +124,7 @@ func TestInitFinishesWhatItBeganButFoundsNothingTwice(t *testing.T) {
 
 			for i := range r.cfgs {
 				r.until(func() bool { return ask[description](r, i, "describe", nil).Cluster == c.Map.Cluster })
-				if founder := ask[*charter](r, i, "charter", nil) != nil; founder != (i != wiped) {
+				if founder := ask[*Charter](r, i, "charter", nil) != nil; founder != (i != wiped) {
 					t.Errorf("node %d: founder is %v", i, founder)
 				}
 			}

@@ -29,7 +29,7 @@ type application struct {
 
 type admission struct {
 	Map     *cluster.Map `json:"map,omitempty"`     // if newer
-	Charter *charter     `json:"charter,omitempty"` // for a founder that init has not reached
+	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
 	Refusal string       `json:"refusal,omitempty"` // asking again will not help
 }
 

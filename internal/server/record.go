@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
+	"github.com/tallyhoe/verdict/internal/store"
 )
 
 // Both files hold a whole record, so either can stand in for the other. Only
@@ -29,7 +31,7 @@ type record struct {
 	Name     string         `json:"name,omitempty"`
 	Self     cluster.NodeID `json:"self,omitempty"`
 	Map      *cluster.Map   `json:"map,omitempty"`      // the newest seen
-	Charter  *charter       `json:"charter,omitempty"`  // if it is a founder
+	Charter  *Charter       `json:"charter,omitempty"`  // if it is a founder
 	Planting bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
 }
 
@@ -100,7 +102,7 @@ func (s *server) errRemoved() error {
 
 // admit makes an empty node the member that m lists under its name. If c names
 // its folder, it founds its replicas; otherwise they start blank, and rejoin.
-func (s *server) admit(m *cluster.Map, c *charter) error {
+func (s *server) admit(m *cluster.Map, c *Charter) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := *s.record.Load()
@@ -130,9 +132,9 @@ func (s *server) admit(m *cluster.Map, c *charter) error {
 }
 
 // resume starts the node that the record describes. The caller holds mu.
-func (s *server) resume() (err error) {
+func (s *server) resume() error {
 	if r := *s.record.Load(); r.Planting {
-		if s.saved, err = node.Found(s.store, r.Charter.Map, r.Self, s.memory); err != nil {
+		if err := s.plant(r.Charter, r.Self); err != nil {
 			return fmt.Errorf("founding replicas: %w", err)
 		}
 		r.Planting = false
@@ -140,8 +142,24 @@ func (s *server) resume() (err error) {
 			return err
 		}
 	}
+	s.intake.discard()
 	s.startNode()
 	return nil
+}
+
+// plant makes the node's founding replicas, over any that an earlier try made.
+func (s *server) plant(c *Charter, self cluster.NodeID) error {
+	empty := c.Map.GroupIDs()
+	if c.Restored != 0 {
+		empty = []cluster.GroupID{cluster.PlacementGroup}
+		if err := s.plantRestored(c, self); err != nil {
+			return err
+		}
+	}
+	replicas, err := node.Found(s.store, c.Map, empty, self, s.memory)
+	s.saved = slices.DeleteFunc(s.saved, func(r store.Replica) bool { return slices.Contains(empty, r.Group) })
+	s.saved = append(s.saved, replicas...)
+	return err
 }
 
 // adopt takes m as the node's map, if it is the newest yet.

@@ -44,10 +44,12 @@ type server struct {
 	mu       sync.Mutex // held while the record changes
 	record   atomic.Pointer[record]
 	saved    []store.Replica // until the node takes them
-	admitted chan struct{}   // closed once self and node are set
+	intake   intake
+	admitted chan struct{} // closed once self and node are set
 	self     cluster.NodeID
 	node     *node.Node
 
+	exporter exporter
 	stopping atomic.Bool
 	polled   atomic.Bool   // by a controller, since stayCurrent last looked
 	news     chan struct{} // for the controller: a new map, or the outcome of a change
@@ -161,6 +163,7 @@ func (s *server) startNode() {
 		ElectionTimeout: s.cfg.ElectionTimeout,
 		Grace:           s.cfg.Grace,
 		Retention:       s.cfg.Retention,
+		MemoryLimit:     s.cfg.MemoryLimit,
 		Memory:          s.memory,
 		Logger:          s.log,
 	}, r.Map, s.store, s.saved, s.peers)

@@ -25,6 +25,11 @@ func (s *server) adminVerbs() verbs {
 		"progress":  memberVerb(s, s.progress),
 		"change":    memberVerb(s, s.change),
 		"recover":   memberVerb(s, s.recoverGroups),
+		"backup":    memberVerb(s, s.backup),
+
+		"restore-plan":  verb(s.planRestore),
+		"restore-load":  verb(s.loadPiece),
+		"restore-found": verb(s.finishRestore),
 	}
 }
 
@@ -34,6 +39,7 @@ func (s *server) peerVerbs() verbs {
 		"describe": verb(s.describe),
 		"charter":  verb(s.giveCharter),
 		"found":    verb(s.found),
+		"loaded":   verb(s.checkLoaded),
 		"join":     memberVerb(s, s.join),
 		"report":   memberVerb(s, s.report),
 		"map":      memberVerb(s, s.giveMap),

@@ -41,6 +41,8 @@ type Config struct {
 	BasePort int  // the first of 3×Nodes ports; by default, any that are free
 	Secure   bool // TLS on every port, and users; see [Cluster.Access]
 
+	Backup string // a file to found the cluster from, which must have as many Groups
+
 	ElectionTimeout time.Duration // 200 ms
 	Grace           time.Duration // serve's default
 	Retention       time.Duration // serve's default
@@ -159,9 +161,11 @@ func (c *Cluster) found(ctx context.Context) error {
 	for _, n := range c.Nodes() {
 		peers = append(peers, n.AdvertisedPeer)
 	}
-	_, err := c.Run(ctx, "init", "--nodes", strings.Join(peers, ","),
-		"--groups", strconv.Itoa(c.cfg.Groups), "--replicas", strconv.Itoa(c.cfg.Replicas))
-	if err != nil {
+	subcommand, source := "init", "--groups="+strconv.Itoa(c.cfg.Groups)
+	if c.cfg.Backup != "" {
+		subcommand, source = "restore", c.cfg.Backup
+	}
+	if _, err := c.Run(ctx, subcommand, source, "--nodes", strings.Join(peers, ","), "--replicas", strconv.Itoa(c.cfg.Replicas)); err != nil {
 		return err
 	}
 	return c.writeLayout()

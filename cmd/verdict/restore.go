@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/internal/backup"
+	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Found a new cluster from a backup",
+		Long: `Found a new cluster from a backup, on any number of running, empty nodes, in place of
+'verdict init'. It has as many groups as the old one. A damaged backup is refused
+before anything is sent.
+
+Stop the old cluster first. Writes made after the backup are lost, and their request
+IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.`,
+		Example: "  verdict restore sale.backup --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500",
+		Args:    cobra.ExactArgs(1),
+	}
+	r := newSlowRemote(cmd, time.Hour)
+	var req server.InitRequest
+	addFoundingFlags(cmd, &req)
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		f, err := backup.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		c, err := f.Restore(cmd.Context(), r.adminAt, req)
+		if err != nil {
+			return err
+		}
+		fence := time.UnixMilli(kv.Fence(c.Restored)).UTC().Add(time.Second).Truncate(time.Second)
+		if r.json {
+			return printJSON(cmd.OutOrStdout(), map[string]any{"backup": f, "map": c.Map, "ids_expired_until": fence})
+		}
+		printFounded(cmd.OutOrStdout(), c.Map)
+		fmt.Fprintf(cmd.OutOrStdout(), "It has every write acknowledged before %s.\nWrites with request IDs get EXPIRED until %s; start the gateways then.\n",
+			f.Began.Format(time.RFC3339), fence.Format(time.RFC3339))
+		return nil
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/node"
+)
+
+// exportIdle is how long an export waits to be asked for more. While it is open,
+// its group keeps the old values of the keys that change.
+const exportIdle = 30 * time.Second
+
+// A BackupRequest is the argument of the verb backup.
+type BackupRequest struct {
+	Cluster string          `json:"cluster"`
+	Group   cluster.GroupID `json:"group"`
+	Copy    string          `json:"copy"`  // any name that is new when Piece is 0
+	Piece   int             `json:"piece"` // 0, 1, 2...
+}
+
+// A Piece is the next chunks of a group's state at one position.
+type Piece struct {
+	Cluster string          `json:"cluster"`
+	Group   cluster.GroupID `json:"group"`
+	Term    uint64          `json:"term"`
+	Index   uint64          `json:"index"`
+	Chunks  [][]byte        `json:"chunks"`
+	Last    bool            `json:"last"`
+}
+
+// Full reports whether p should take no more chunks. Until then the largest
+// still fits, in base64, within the 4 MiB of a command.
+func (p *Piece) Full() bool {
+	size := 0
+	for _, chunk := range p.Chunks {
+		size += len(chunk)
+	}
+	return size >= 1536<<10
+}
+
+// An exporter holds the one export that a node has open. A new one ends the
+// last, so backups cost a node one more copy of one group at most.
+type exporter struct {
+	mu     sync.Mutex
+	export *node.Export // nil if none is open
+	next   BackupRequest
+	idle   *time.Timer
+}
+
+func (s *server) backup(ctx context.Context, req BackupRequest) (p Piece, err error) {
+	x := &s.exporter
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if m := s.cached(); req.Cluster != m.Cluster || int(req.Group) >= len(m.Groups) {
+		return p, fmt.Errorf("this node knows of no group %d in cluster %q", req.Group, req.Cluster)
+	} else if req.Piece == 0 {
+		if err := x.open(ctx, s.node, req); err != nil {
+			return p, err
+		}
+	} else if x.export == nil || req != x.next {
+		return p, errors.New("this copy was left waiting for too long, or another backup has begun; run one at a time")
+	}
+
+	x.idle.Reset(exportIdle)
+	x.next.Piece++
+	p = Piece{Cluster: req.Cluster, Group: req.Group, Term: x.export.At.Term, Index: x.export.At.Index}
+	for err == nil && !p.Last && !p.Full() {
+		var chunk []byte
+		chunk, p.Last, err = x.export.Next()
+		p.Chunks = append(p.Chunks, chunk)
+	}
+	if err != nil || p.Last {
+		x.close()
+	}
+	return p, err
+}
+
+func (x *exporter) open(ctx context.Context, n *node.Node, req BackupRequest) error {
+	x.close()
+	ctx, cancel := context.WithTimeout(ctx, 5*askTimeout)
+	defer cancel()
+	export, err := n.Export(ctx, req.Group)
+	if err != nil {
+		return err
+	}
+	x.export, x.next = export, req
+	x.idle = time.AfterFunc(exportIdle, func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		if x.export == export {
+			x.close()
+		}
+	})
+	return nil
+}
+
+func (x *exporter) close() {
+	if x.export != nil {
+		x.idle.Stop()
+		x.export.Close()
+		x.export = nil
+	}
+}

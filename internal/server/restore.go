@@ -1,0 +1,141 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/disk"
+	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/replica"
+)
+
+// restoreTimeout is how long a node gets to write out all of its groups.
+const restoreTimeout = 30 * time.Minute
+
+// planRestore draws up a charter, and changes nothing.
+func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, error) {
+	nodes, err := s.meet(ctx, req.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	var clocks []int64
+	for _, d := range nodes {
+		if d.Cluster != "" {
+			return nil, fmt.Errorf("%s already belongs to cluster %s; a backup is restored only onto empty nodes", d.Node.Name, d.Cluster)
+		}
+		clocks = append(clocks, d.Clock)
+	}
+	// Like group time, this must not follow a minority of wrong clocks.
+	slices.Sort(clocks)
+	c, err := drawUp(nodes, req)
+	c.Restored = clocks[(len(clocks)-1)/2]
+	return c, err
+}
+
+// finishRestore founds the cluster, if every node still has what it was sent.
+func (s *server) finishRestore(ctx context.Context, c Charter) (*cluster.Map, error) {
+	if c.Map == nil || len(c.Map.Nodes) == 0 || c.Restored == 0 {
+		return nil, errors.New("that is not a charter from restore-plan")
+	}
+	nodes, errs := each(c.Map.Nodes, func(n cluster.Node) (description, error) {
+		_, err := call[none](ctx, s, workTimeout, n.Peer, "loaded", c.Map)
+		return description{Node: n, Folder: c.Folders[n.Name]}, err
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, fmt.Errorf("nothing was restored: %w", err)
+	}
+	return s.handOut(ctx, &c, nodes)
+}
+
+// An intake is the groups that an empty node has been sent for one restore. It
+// is only in memory, so a restore that is abandoned leaves the node empty.
+type intake struct {
+	cluster string
+	groups  map[cluster.GroupID]*arrival
+}
+
+type arrival struct {
+	last   message.EntryID
+	loader *kv.Loader
+	state  *kv.State // once it is whole
+}
+
+// whole returns g, if all of it has arrived for m's cluster.
+func (in *intake) whole(m *cluster.Map, g cluster.GroupID) *arrival {
+	if a := in.groups[g]; in.cluster == m.Cluster && a != nil && a.state != nil {
+		return a
+	}
+	return nil
+}
+
+func (in *intake) discard() {
+	for _, a := range in.groups {
+		if a.loader.Close(); a.state != nil {
+			a.state.Close()
+		}
+	}
+	*in = intake{}
+}
+
+func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m := s.cached(); m != nil {
+		return none{}, fmt.Errorf("%s already belongs to cluster %s", s.cfg.Name, m.Cluster)
+	}
+	if s.intake.groups == nil || s.intake.cluster != p.Cluster {
+		s.intake.discard()
+		s.intake = intake{p.Cluster, map[cluster.GroupID]*arrival{}}
+	}
+	a := s.intake.groups[p.Group]
+	if a == nil {
+		a = &arrival{last: message.EntryID{Term: p.Term, Index: p.Index}, loader: kv.NewLoader(p.Group, s.memory, rand.Uint64())}
+		s.intake.groups[p.Group] = a
+	}
+	for i := 0; i < len(p.Chunks) && err == nil; i++ {
+		err = a.loader.Load(p.Chunks[i])
+	}
+	if err == nil && p.Last && a.state == nil {
+		a.state, err = a.loader.Finish()
+	}
+	return none{}, err
+}
+
+func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	self, _ := m.Named(s.cfg.Name)
+	for g, group := range m.Groups {
+		if _, member := group.Members.On(self.ID); member && s.intake.whole(&m, cluster.GroupID(g)) == nil {
+			return none{}, fmt.Errorf("%s lacks group %d: it has restarted, or another restore has begun", s.cfg.Name, g)
+		}
+	}
+	return none{}, nil
+}
+
+// plantRestored plants the data groups that the node was sent. Every replica of a
+// group gets the same state, since it depends on the backup and the charter alone.
+// One that a restart has cost the node starts blank, and rejoins through the others.
+func (s *server) plantRestored(c *Charter, self cluster.NodeID) error {
+	for g := range cluster.GroupID(len(c.Map.Groups)) {
+		members, a := c.Map.Group(g).Members, s.intake.whole(c.Map, g)
+		member, ok := members.On(self)
+		if !ok || a == nil {
+			continue
+		}
+		at := replica.Reopen(a.state, a.last, c.Restored)
+		r, err := s.store.Plant(disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, a.state)
+		if err != nil {
+			return err
+		}
+		s.saved, a.state = append(s.saved, r), nil
+	}
+	return nil
+}
