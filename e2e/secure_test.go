@@ -82,7 +82,7 @@ func TestEachDoorIsShut(t *testing.T) {
 	v := startVault(t)
 	for name, test := range map[string]func(*testing.T){
 		"to guests": v.testGuests, "by role": v.testRoles, "on HTTP": v.testHTTP, "to false peers": v.testPeers,
-		"to idlers": v.testIdlers, "but opens for clients": v.testClients,
+		"to idlers": v.testIdlers, "without a false verdict": v.testRefusalIsNoVerdict, "but opens for clients": v.testClients,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -159,6 +159,18 @@ func (v vault) testRoles(t *testing.T) {
 	eager.receive()
 	if reply, err := eager.receive(); reply != "OK" {
 		t.Errorf("got %v, %v", reply, err)
+	}
+}
+
+func (v vault) testRefusalIsNoVerdict(t *testing.T) {
+	id := client.NewID().String()
+	_, err := v.Run(bounded(t), "set", "done", "ann", "--id", id)
+	must(t, err)
+	for _, args := range [][]string{{"cancel", "done", id}, {"set", "done", "ann", "--id", id}, {"set", "done", "ann", "--id", id, "--once"}} {
+		out, _ := v.Run(bounded(t), args[0], append(args[1:], v.Access(auth.Reader).Flags()...)...)
+		if len(out) == 0 || bytes.Contains(out, []byte("not-applied")) {
+			t.Errorf("%v, by a reader, said of a committed write: %q", args, out)
+		}
 	}
 }
 
