@@ -30,7 +30,7 @@ type leadership struct {
 	stamped  time.Duration // when the last entry was proposed
 	moved    time.Duration // when the log was last seen not to be stuck
 	expiry   uint64        // reads wait for this entry, which moves time past keys that are due
-	expired  time.Duration // when that was proposed
+	expired  int64         // the group time at which that was proposed
 	settled  uint64
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
 	handover time.Duration // when the last transfer of leadership began

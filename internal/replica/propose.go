@@ -44,13 +44,13 @@ func (r *Replica) proposeStamp() {
 	idle, since := r.applied.Index == last, r.w.Since(l.stamped)
 	next, now := r.kv.NextExpiry(), r.clock.Estimate()
 	// Entries that are under way move time too, unless the log is stuck.
-	stuck := now-next > idleStamp.Milliseconds() && r.w.Since(l.expired) >= r.w.ElectionTimeout
+	stuck := now-next > idleStamp.Milliseconds() && now-l.expired >= r.w.ElectionTimeout.Milliseconds()
 	expiring := next != 0 && next <= now && (idle && since >= r.w.Tick()/2 || stuck)
 	if !expiring && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
 		return
 	}
 	if index, ok := r.proposeEntry(fate.NewEntry(nil, r.state.Term)); ok && expiring {
-		l.expiry, l.expired = index, r.w.Now.Running
+		l.expiry, l.expired = index, now
 	}
 }
 
