@@ -8,6 +8,7 @@ type agenda struct {
 	now     time.Duration
 	events  []event // a heap; container/heap would allocate for each
 	planned uint64
+	still   time.Duration // when all that is under way will be over
 }
 
 type event struct {
@@ -27,6 +28,12 @@ func (a *agenda) after(d time.Duration, do func()) {
 		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
 	}
 	a.events = h
+}
+
+// underway is after, for the end of something that has begun: a frame's journey, or a sync.
+func (a *agenda) underway(d time.Duration, do func()) {
+	a.still = max(a.still, a.now+d)
+	a.after(d, do)
 }
 
 func (a *agenda) pop() event {

@@ -86,3 +86,52 @@ func (s *sim) twoLostDisks() {
 	}
 	s.pass(s.settings.Grace / 2)
 }
+
+// betrayal is a spell that aims one lost disk where it would hurt. A bare
+// majority carries on without the rest. Then one of them forgets all that, and
+// changes sides.
+func (s *sim) betrayal() {
+	if !s.spare() {
+		return
+	}
+	s.note("spell.betrayal")
+	g := pick(s.rand, s.groups...)
+	var voters []*node
+	for _, id := range shuffled(s.rand, nodesOf(g.members)) {
+		voters = append(voters, s.node(id))
+	}
+	traitor, knowing, ignorant := voters[0], voters[1:g.members.Majority()], voters[g.members.Majority():]
+
+	traitor.copyDisk()
+	var absences []func()
+	for _, n := range ignorant {
+		absences = append(absences, s.keepAway(n, voters[:len(knowing)+1]))
+	}
+	s.crowd(5)
+	s.pass(s.between(timeout/10, 3*timeout))
+
+	for _, n := range knowing {
+		s.keepAway(n, append([]*node{traitor}, ignorant...))
+	}
+	s.inflict(fault{"amnesia", (*sim).amnesia}, traitor)()
+	all(absences...)()
+	for range 4 {
+		s.crowd(3)
+		s.pass(s.settings.Grace / 2)
+	}
+}
+
+// keepAway stops n from talking to others, in any way.
+func (s *sim) keepAway(n *node, others []*node) (mend func()) {
+	return s.inflict(fault{"away", func(*sim, *node) func() {
+		mend := s.part([]*node{n}, others)
+		switch s.rand.IntN(3) {
+		case 0:
+			n.crash(true)
+			return all(mend, n.start)
+		case 1:
+			return all(mend, n.pause())
+		}
+		return mend
+	}}, n)
+}

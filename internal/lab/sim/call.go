@@ -88,6 +88,10 @@ func (s *sim) clientLatency() time.Duration {
 
 func (c *call) arrive() {
 	n := c.node
+	if n.hidden {
+		n.backlog = append(n.backlog, c)
+		return
+	}
 	if n.s.trace != nil {
 		n.s.tracef("%v", c)
 	}

@@ -182,6 +182,23 @@ func TestAGroupThatCannotCommitDoesNotShowAHoldForEver(t *testing.T) {
 	})
 }
 
+func TestALeaderThatWakesShowsNoHoldThatRanOutMeanwhile(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 5*timeout)), outcome.Committed)
+		s.expect(s.req(s.a, s.hold(0, key(0, 1), "brief", timeout/10)), outcome.Committed)
+		s.pass(timeout / 5)
+		resume := all(s.leader.pause(), s.a.pause(), s.b.pause())
+		s.pass(20 * timeout)
+
+		// A write keeps the log from being idle, and is slow to commit.
+		s.a.diskStalled, s.b.diskStalled = true, true
+		s.req(s.leader, s.incr(0))
+		s.moment()
+		resume()
+		s.expectRefusal(s.leader)
+	})
+}
+
 func TestANodeWithoutAReplicaKeepsUpWithGroupTime(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)

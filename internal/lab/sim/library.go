@@ -111,7 +111,7 @@ func (l *library) send(t settle.Ticket, e *errand, c *call) {
 func (l *library) Locate(id cluster.NodeID) {
 	l.connected[id] = true
 	l.s.after(l.s.clientLatency(), func() {
-		if n := l.s.node(id); n.running() {
+		if n := l.s.node(id); n.running() && !n.hidden {
 			l.tell(n, n.process.views[l.group])
 		}
 	})

@@ -17,8 +17,6 @@ type network struct {
 	weather
 	links [maxNodes + 1][maxNodes + 1]link // by sender and receiver
 
-	still time.Duration // when the last frame that is under way will have arrived
-
 	// censor, if set, sees each message first, and returns true to swallow it.
 	censor func(from, to cluster.NodeID, m *message.Message) bool
 }
@@ -82,8 +80,8 @@ func (net *network) latency() time.Duration {
 
 // carry delivers frame to whichever start of the node is running when it arrives.
 func (net *network) carry(to *node, delay time.Duration, frame []byte) {
-	frame, net.still = bytes.Clone(frame), max(net.still, net.s.now+delay)
-	net.s.after(delay, func() {
+	frame = bytes.Clone(frame)
+	net.s.underway(delay, func() {
 		if p := to.process; p != nil {
 			p.frames = append(p.frames, frame)
 			p.wake()

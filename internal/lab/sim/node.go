@@ -32,6 +32,8 @@ type node struct {
 	skew        time.Duration // of its wall clock
 	wasSlow     bool          // that clock has been set back
 
+	hidden   bool    // from clients
+	backlog  []*call // what they have sent meanwhile
 	silent   bool    // it is down, and nobody has been told
 	stranded []*call // whose clients will find out when it is back
 }

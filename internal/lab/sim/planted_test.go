@@ -87,8 +87,8 @@ var bugs = []bug{
 	{"unknown without asking the peers", "fate/view.go", []string{
 		"s.Live && (s.Reply || own)", "s.Live && own",
 	}},
-	{"the client calls an open attempt dead", "settle/answer.go", []string{
-		"r.state = loose", "r.state = unopened",
+	{"the client calls an open attempt dead", "settle/group.go", []string{
+		"r.Kind == Write && r.state == unopened", "r.Kind == Write && r.state != loose",
 	}},
 }
 

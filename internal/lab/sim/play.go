@@ -21,7 +21,7 @@ func (s *sim) play() {
 	s.openSale()
 	s.pass(timeout)
 	for range 4 {
-		pick(s.rand, s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.twoLostDisks, s.outage)()
+		pick(s.rand, s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.longWait, s.betrayal, s.twoLostDisks, s.outage)()
 		s.calm()
 	}
 	s.closeSale()

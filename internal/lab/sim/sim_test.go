@@ -35,7 +35,7 @@ var rarePaths = strings.Fields(`
 	forward.fenced-out forward.gap forward.repeated forward.already-decided
 	read.refused read.local-replica-shunned route.relayed trial.pending-across-election
 	leader.hung-up leader.timed-out leader.resigned leader.abdicated leader.unfit leader.transfer vote.not-repeated
-	rejoin.warm rejoin.cold rejoin.lost-entries spell.two-lost-disks spell.outage
+	rejoin.warm rejoin.cold rejoin.lost-entries spell.long-wait spell.betrayal spell.two-lost-disks spell.outage
 	disk.unsynced-lost disk.old disk.empty disk.damaged clock.jumped
 	snapshot.saved snapshot.installed snapshot.abandoned
 	change.applied change.change-pending change.change-invalid change.change-unsafe

@@ -18,7 +18,7 @@ type fault struct {
 
 var stormFaults = []fault{
 	{"kill", func(_ *sim, n *node) func() { n.crash(false); return n.start }},
-	{"power-cut", func(_ *sim, n *node) func() { n.crash(true); return n.start }},
+	{"power-cut", (*sim).powerCut},
 	{"blackout", (*sim).blackout},
 	{"ambush", (*sim).layAmbush},
 	{"pause", func(_ *sim, n *node) func() { return n.pause() }},
@@ -26,6 +26,7 @@ var stormFaults = []fault{
 	{"split", (*sim).split},
 	{"deaf", func(s *sim, n *node) func() { return s.sever(s.nodes, []*node{n}) }},
 	{"mute", func(s *sim, n *node) func() { return s.sever([]*node{n}, s.nodes) }},
+	{"hidden", (*sim).hide},
 	{"frayed", (*sim).fray},
 	{"false-alarm", func(s *sim, n *node) func() { s.anyNode().do(func(h *host.Host) { h.Down(n.id) }); return nil }},
 	{"amnesia", (*sim).amnesia},
@@ -86,6 +87,23 @@ func all(ends ...func()) func() {
 	return func() {
 		for _, end := range ends {
 			end()
+		}
+	}
+}
+
+func (s *sim) powerCut(n *node) func() {
+	n.crash(true)
+	return n.start
+}
+
+// hide keeps what clients send from n, until it all arrives at once.
+func (s *sim) hide(n *node) func() {
+	n.hidden = true
+	return func() {
+		backlog := n.backlog
+		n.hidden, n.backlog = false, nil
+		for _, c := range backlog {
+			c.arrive()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/outcome"
 	"github.com/tallyhoe/verdict/internal/request"
 )
@@ -21,10 +22,7 @@ var trialFaults = slices.DeleteFunc(slices.Clone(stormFaults), func(f fault) boo
 // trial strikes a whole cluster with a fault or two at one instant, while
 // requests are in flight, and times the answers.
 func (s *sim) trial() {
-	s.pass(max(s.net.still-s.now, 0))
-	s.await("all to be still", func() bool { return s.moves == 0 && s.whole() && !s.haunted() })
-	s.publish(1)
-	s.pass(timeout)
+	s.stillness()
 	s.note("spell.trial")
 	first := len(s.calls)
 	reaches := make([]reach, len(s.groups))
@@ -35,8 +33,19 @@ func (s *sim) trial() {
 	s.pass(s.between(0, 4*s.latency+2*s.pace))
 	s.strike()
 	struck := s.now
+	for _, g := range s.groups {
+		s.send(g.leaders[g.term].n, newCall(s.incr(g.id), history.Resendable, 0), nil) // only a write shows a stalled disk
+	}
 	s.pass(trialLength)
 	s.timeAnswers(s.calls[first:], reaches, struck)
+}
+
+// stillness waits until nothing is left of earlier spells.
+func (s *sim) stillness() {
+	s.pass(max(s.still-s.now, 0))
+	s.await("all to be still", func() bool { return s.moves == 0 && s.whole() && !s.haunted() })
+	s.publish(1)
+	s.pass(timeout)
 }
 
 func (s *sim) strike() {
@@ -101,5 +110,27 @@ func (s *sim) timeProposal(c *call, g *chronicle, struck, end time.Duration) {
 	}
 	if elected && c.submitted < from && from < end {
 		s.mark("trial.pending-across-election")
+	}
+}
+
+// longWait is a spell in which answers are slow to come, though nobody is cut
+// off: all disks are slow, or a cold start waits for a voter that stays down.
+func (s *sim) longWait() {
+	s.stillness()
+	s.note("spell.long-wait")
+	first, absent := len(s.calls), s.victim()
+	for _, n := range s.nodes {
+		if s.replicas < 5 {
+			s.inflict(fault{"slow-disk", func(*sim, *node) func() { return setFor(&n.diskDelay, 2*timeout) }}, n)
+		} else if restart := s.inflict(fault{"power-cut", (*sim).powerCut}, n); n != absent {
+			restart()
+		}
+	}
+	s.crowd(8)
+	s.pass(s.settings.Grace + 2*timeout)
+	for _, c := range s.calls[first:] {
+		if c.answered() && c.Outcome.Status == outcome.Unknown {
+			s.fail("cut-off-only", "%v, from a node that only had to wait%s", c, s.describe())
+		}
 	}
 }
