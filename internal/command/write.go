@@ -5,6 +5,7 @@ package command
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -109,6 +110,13 @@ const (
 	Promote
 	Remove
 )
+
+var changeNames = []string{AddLearner: "add-learner", Promote: "promote", Remove: "remove"}
+
+func (op ChangeOp) String() string { return changeNames[op] }
+
+// ChangeNamed returns the ChangeOp of that name, or 0.
+func ChangeNamed(name string) ChangeOp { return ChangeOp(max(0, slices.Index(changeNames, name))) }
 
 // NewChange returns the Write that applies op to the group's replica on node.
 func NewChange(op ChangeOp, node cluster.NodeID) Write {

@@ -94,16 +94,18 @@ func (rs *reads) reply(r *message.ReadReply) {
 	if r.Stream != rs.stream || r.Serial != rs.batch.Serial || rs.size == 0 {
 		return
 	}
-	n := 0
+	n, counts := 0, &rs.w.Tally
 	for items := range r.Items.All() {
 		if n == rs.size {
 			break
 		}
 		req := rs.queue[n].req
 		req.Items, req.Refused = append(req.Items[:0], items...), false
+		counts.ReadLatency.Observe(rs.w.Since(rs.queue[n].arrived))
 		finish(req)
 		n++
 	}
+	counts.Reads += uint64(n)
 	rs.sends--
 	rs.answered = rs.w.Now.Running
 	rs.drop(n)
@@ -124,6 +126,7 @@ func (rs *reads) refuse(t time.Duration) {
 		rs.queue[n].req.Refused = true
 		finish(rs.queue[n].req)
 	}
+	rs.w.Tally.Refused += uint64(n)
 	rs.drop(n)
 }
 

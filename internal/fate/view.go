@@ -26,6 +26,7 @@ type view struct {
 	floorTerm uint64        // the latest in which a floor was heard of
 	dated     time.Duration // when group time was last heard of
 
+	elected               time.Duration // when we heard of Term
 	alive                 time.Duration // when we last had a way to a working quorum
 	probed, probingSince  time.Duration
 	leaderHeard, viaHeard time.Duration // their last replies
@@ -40,6 +41,7 @@ func (v *view) learn(g cluster.Group) {
 	}
 	if g.Term > v.Term && g.Leader != 0 {
 		v.Term, v.Leader, v.via = g.Term, g.Leader, 0
+		v.elected = v.w.Now.Running
 	}
 }
 

@@ -100,6 +100,7 @@ func (ws *writes) add(req *request.Request) {
 		if why == outcome.NoLeader {
 			ws.view.probe()
 		}
+		ws.w.Tally.Writes.Count(req.Outcome)
 		finish(req)
 		return
 	}
@@ -296,6 +297,7 @@ func (ws *writes) conclude(p *proposal, term uint64, o outcome.Outcome) (_ outco
 }
 
 func (ws *writes) decide(p *proposal, o outcome.Outcome) {
+	ws.count(p, o)
 	req := p.req
 	if ws.undecided -= p.size(); p.sent {
 		ws.inFlight -= p.size()

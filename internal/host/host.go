@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/replica"
 	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/tally"
 	"github.com/tallyhoe/verdict/internal/world"
 )
 
@@ -183,6 +184,15 @@ func (h *Host) Pending(dst []fate.Pending) []fate.Pending {
 		dst = g.tracker.Pending(dst)
 	}
 	return dst
+}
+
+// Measure adds the host's tally, and what it holds now, to sum.
+func (h *Host) Measure(sum *tally.Sum) {
+	sum.Add(&h.w.Tally)
+	sum.Paused = max(sum.Paused, h.w.Now.Elapsed-h.w.Now.Running)
+	for _, g := range h.groups {
+		g.tracker.Measure(sum)
+	}
 }
 
 // Close answers what is still pending as best it can, and releases all memory.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/fate"
 	"github.com/tallyhoe/verdict/internal/replica"
+	"github.com/tallyhoe/verdict/internal/tally"
 )
 
 // between runs f between two turns and waits for it, unless the node has been closed.
@@ -40,6 +41,12 @@ func (n *Node) Replicas() (reports []replica.Report) {
 func (n *Node) Pending() (pending []fate.Pending) {
 	n.each(func(s *shard) { pending = s.host.Pending(pending) })
 	return pending
+}
+
+// Measure adds up what the core has counted.
+func (n *Node) Measure() (sum tally.Sum) {
+	n.each(func(s *shard) { s.host.Measure(&sum) })
+	return sum
 }
 
 // Marks counts the rare events that the node has seen, by name.

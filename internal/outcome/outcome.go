@@ -29,6 +29,8 @@ const (
 	Expired                      // the ID is below the ID floor, where absence proves nothing
 	Reused                       // the ID belongs to a different command
 	Ahead                        // the ID is dated more than MaxLead ahead of group time
+
+	Statuses // one more than the last
 )
 
 var statusNames = [...]string{"undecided", "committed", "not-applied", "unknown", "open", "expired", "id-reused", "id-ahead"}
@@ -50,6 +52,8 @@ const (
 	ChangePending // another membership change is still in the log
 	ChangeInvalid // the change does not fit the group's members
 	ChangeUnsafe  // the change would endanger the quorum
+
+	Reasons // one more than the last
 )
 
 var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe"}

@@ -103,8 +103,10 @@ func (r *Replica) applyChange(id outcome.ID, change command.Write) outcome.Outco
 	r.members = next
 	r.raft().ApplyConfChange(&raftpb.ConfChange{Type: &confChangeTypes[op], NodeId: new(uint64(subject.Replica))})
 	r.persist(nil) // with the commit index, so that a restart finds the same members
-	if r.lead != nil && op == command.Remove {
-		r.lead.gate.Forget(subject.Replica)
+	if r.lead != nil {
+		if r.note(op.String(), node); op == command.Remove {
+			r.lead.gate.Forget(subject.Replica)
+		}
 	}
 	return o
 }

@@ -76,7 +76,8 @@ func (p *peer) needs(m *raftpb.Message) bool {
 
 func (r *Replica) startLeading(waited bool) {
 	r.w.Mark("election.won")
-	r.w.Log.Debug("leading", "group", r.group, "term", r.state.Term)
+	r.note("election", r.w.Self)
+	r.w.Log.Info("elected leader", "group", r.group, "term", r.state.Term)
 	r.lead = &leadership{
 		first: r.log.last().Index, began: r.w.Now.Running, moved: r.w.Now.Running, waited: waited,
 		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w),

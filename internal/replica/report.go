@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/kv"
 	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/tally"
 )
 
 // Leader returns the replica's term, and that term's leader if it has one.
@@ -32,6 +33,11 @@ func (r *Replica) Status() message.Status {
 		s.Live, s.Silence = r.leader.hearsUs, r.w.Since(r.leader.heard)
 	}
 	return s
+}
+
+// note keeps an event for operators.
+func (r *Replica) note(kind string, node cluster.NodeID) {
+	r.w.Tally.Note(tally.Event{At: r.w.Now.Wall, Kind: kind, Group: r.group, Term: r.state.Term, Node: node})
 }
 
 // A Report describes a replica to operators and to placement.

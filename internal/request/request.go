@@ -2,6 +2,7 @@
 package request
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
@@ -32,6 +33,10 @@ type Request struct {
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
 }
+
+// EndlessTerm is a term that never closes. Asked about it, a group tells what its
+// log holds, and concludes nothing from an ID's absence.
+const EndlessTerm = math.MaxInt64
 
 // Kind is the kind of a Request.
 type Kind uint8

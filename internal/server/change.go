@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
@@ -27,9 +26,7 @@ type Change struct {
 	Reason   string            `json:"reason,omitempty"`
 }
 
-var opNames = []string{command.AddLearner: "add-learner", command.Promote: "promote", command.Remove: "remove"}
-
-func (c Change) op() command.ChangeOp { return command.ChangeOp(max(0, slices.Index(opNames, c.Op))) }
+func (c Change) op() command.ChangeOp { return command.ChangeNamed(c.Op) }
 
 // A ChangeRequest is the argument of the verb change, which submits one change
 // through the node asked and waits for its outcome, as REQ does for a write.

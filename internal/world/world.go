@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/disk"
 	"github.com/tallyhoe/verdict/internal/kv"
 	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/tally"
 )
 
 // A World is shared by the groups of one host, and belongs to one goroutine.
@@ -33,6 +34,8 @@ type World struct {
 	// Marks counts how often each rare path was taken. Tests use it to prove
 	// that they reached one, and operators to see what a node has been through.
 	Marks map[string]uint64
+
+	Tally tally.Tally
 
 	// Allowance is how many bytes of snapshots may be sent before the next tick.
 	Allowance int
