@@ -1,16 +1,18 @@
 package main
 
 import (
-	"log/slog"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/logging"
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
 func init() {
 	var cfg server.Config
+	var logFormat string
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -31,8 +33,11 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 		Args:    cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return fromEnvAndFile(cmd.Flags()) },
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			cfg.Version = release()
+			var err error
+			if cfg.Logger, err = logging.New(cmd.ErrOrStderr(), logFormat); err != nil {
+				return fmt.Errorf("--log-format: %w", err)
+			}
 			return server.Run(cmd.Context(), cfg)
 		},
 	}
@@ -58,5 +63,6 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "`file` with that certificate's key")
 	f.StringVar(&cfg.Users, "users", "", "`file` of users, from 'verdict user'; clients must then authenticate")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS or without users")
+	f.StringVar(&logFormat, "log-format", "text", "the log's `format`, text or json")
 	root.AddCommand(cmd)
 }
