@@ -49,7 +49,7 @@ var build = sync.OnceValues(func() (string, error) {
 		if err == nil && (d.Name() == ".git" || d.Name() == "node_modules") {
 			return fs.SkipDir
 		}
-		if ext := filepath.Ext(path); ext == ".go" || ext == ".mod" {
+		if ext := filepath.Ext(path); ext == ".go" || ext == ".mod" || filepath.Base(filepath.Dir(path)) == "page" {
 			_, err = os.Stat(path)
 		}
 		return err

@@ -2,9 +2,12 @@
 package admin
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/pprof"
+
+	"github.com/tallyhoe/verdict/internal/outcome"
 )
 
 // A Node is what the pages are about.
@@ -12,6 +15,15 @@ type Node interface {
 	// Ready returns nil if all of the node's replicas are trusted and have a
 	// leader, and otherwise what it is waiting for.
 	Ready() error
+
+	// Measure reads the node's own figures.
+	Measure() Measures
+
+	// Overview describes the whole cluster, in JSON.
+	Overview(ctx context.Context) ([]byte, error)
+
+	// Lookup asks every group about a request ID, and writes nothing.
+	Lookup(ctx context.Context, id outcome.ID) ([]Answer, error)
 }
 
 // Handler returns the pages for n.
@@ -19,6 +31,8 @@ func Handler(n Node) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", probe(func() error { return nil }))
 	mux.Handle("GET /readyz", probe(n.Ready))
+	mux.Handle("GET /metrics", metrics(n))
+	mux.Handle("/", statusPage(n))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

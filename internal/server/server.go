@@ -50,6 +50,10 @@ type server struct {
 	node     *node.Node
 
 	exporter exporter
+	started  time.Time
+	syncs    syncTimes
+	overview overviewCache
+
 	stopping atomic.Bool
 	polled   atomic.Bool   // by a controller, since stayCurrent last looked
 	news     chan struct{} // for the controller: a new map, or the outcome of a change
@@ -67,7 +71,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	failures := make(chan error, 1)
 	s := &server{
-		cfg: cfg, log: cfg.Logger, memory: arena.New(),
+		cfg: cfg, log: cfg.Logger, memory: arena.New(), started: time.Now(),
 		wired: make(chan struct{}), admitted: make(chan struct{}),
 		news: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
 		fail: func(err error) { offer(failures, err) },
@@ -76,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	go paceGC(background)
 
-	if s.store, s.saved, err = store.Open(cfg.Data, store.Options{Memory: s.memory, Logger: s.log}); err != nil {
+	if s.store, s.saved, err = store.Open(cfg.Data, store.Options{Memory: s.memory, Logger: s.log, ObserveSync: s.syncs.observe}); err != nil {
 		return err
 	}
 	defer s.store.Close()

@@ -44,7 +44,10 @@ type GroupStatus struct {
 
 func (s *server) status(ctx context.Context, _ none) (Status, error) {
 	reports := s.survey(ctx)
-	m := s.cached()
+	return statusOf(s.cached(), reports), nil
+}
+
+func statusOf(m *cluster.Map, reports []placement.Report) Status {
 	v := placement.See(m, reports)
 	status := Status{Cluster: m.Cluster, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
@@ -59,7 +62,7 @@ func (s *server) status(ctx context.Context, _ none) (Status, error) {
 		report, up := v.Report(n.ID)
 		status.Nodes = append(status.Nodes, NodeStatus{n, up, report.Trouble, replicas[n.ID], leaders[n.ID]})
 	}
-	return status, nil
+	return status
 }
 
 func groupStatus(m *cluster.Map, v placement.View, g cluster.GroupID) GroupStatus {

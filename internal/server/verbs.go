@@ -42,6 +42,7 @@ func (s *server) peerVerbs() verbs {
 		"loaded":   verb(s.checkLoaded),
 		"join":     memberVerb(s, s.join),
 		"report":   memberVerb(s, s.report),
+		"vitals":   memberVerb(s, s.vitals),
 		"map":      memberVerb(s, s.giveMap),
 		"adopt":    memberVerb(s, s.takeMap),
 		"pending":  memberVerb(s, s.ownPending),

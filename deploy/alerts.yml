@@ -1,0 +1,100 @@
+# Example Prometheus rules, for a job named verdict that scrapes one cluster.
+# docs/monitoring.md explains the metrics.
+groups:
+  - name: verdict
+    rules:
+      - alert: VerdictGroupHasNoLeader
+        expr: max by (group) (verdict_replica_leading) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} has no leader, so its keys cannot be read or written. Bring back a majority of its nodes; see 'verdict status'."
+
+      - alert: VerdictUnknownOutcomes
+        expr: sum by (instance) (increase(verdict_outcomes_total{outcome="unknown"}[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has answered unknown: it was cut off from a majority. Check its network."
+
+      - alert: VerdictProposalStuck
+        expr: verdict_oldest_pending_proposal_seconds > 10 * verdict_election_timeout_seconds
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds a write that has gone {{ $value | humanizeDuration }} without an outcome. See 'verdict pending'."
+
+      - alert: VerdictNoSpareVoter
+        expr: min by (group) (verdict_group_spare_voters) < 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} stops if it loses one more replica."
+
+      - alert: VerdictDiskTrouble
+        expr: verdict_disk_trouble == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is in trouble ({{ $labels.kind }}), and the node has given up leading. Its log says more."
+
+      - alert: VerdictMemoryNearLimit
+        expr: verdict_memory_used_bytes / (verdict_memory_limit_bytes > 0) > 0.9
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of the memory limit, where growing writes are refused. Add nodes or raise the limit."
+
+      - alert: VerdictNodeDown
+        expr: up{job="verdict"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: VerdictReadsRefused
+        expr: increase(verdict_refused_reads_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has refused reads that it could not confirm."
+
+      - alert: VerdictOverloaded
+        expr: sum by (instance) (rate(verdict_outcomes_total{reason="overloaded"}[1m])) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is turning writes away."
+
+      - alert: VerdictSlowOutcomesAfterElection
+        expr: >
+          histogram_quantile(0.99, increase(verdict_outcome_after_election_seconds_bucket[10m]))
+          > 2 * verdict_election_timeout_seconds
+        labels: {severity: ticket}
+        annotations:
+          summary: "After an election, {{ $labels.instance }} took about {{ $value | humanizeDuration }} to settle its writes. The promise is two election timeouts."
+
+      - alert: VerdictFrequentElections
+        expr: max by (group) (changes(verdict_replica_term[10m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Group {{ $labels.group }} keeps changing its leader. Look for packet loss and for starved nodes."
+
+      - alert: VerdictNodeStarved
+        expr: rate(verdict_paused_seconds_total[5m]) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is stalled for {{ $value | humanizePercentage }} of the time. Check its CPU quota and swap."
+
+      - alert: VerdictSlowDisk
+        expr: histogram_quantile(0.99, rate(verdict_fsync_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest hundredth of syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} or more."
+
+      - alert: VerdictReplicaBehind
+        expr: max by (group) (verdict_group_lag_entries) > 10000 or max by (group) (verdict_replica_rejoining) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A replica of group {{ $labels.group }} is not catching up. 'verdict status' names it."

@@ -1,0 +1,60 @@
+import {$, html, count} from './dom.js';
+import {drawEvents} from './events.js';
+import {drawFleet} from './fleet.js';
+import {drawTraffic} from './traffic.js';
+
+async function get(path) {
+  const response = await fetch(path, {signal: AbortSignal.timeout(10e3)});
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+function announce(tone, text) {
+  const summary = $('#summary');
+  if (summary.textContent !== text) Object.assign(summary, {className: tone, textContent: text});
+}
+
+function summarise({nodes, groups, placement, paused}) {
+  const up = nodes.filter(n => n.up).length, led = groups.filter(g => g.leader).length;
+  const troubled = nodes.filter(n => n.trouble).length;
+  const notes = [troubled && `disk trouble on ${count(troubled, 'node')}`, !placement.leader && 'placement is down'].filter(Boolean);
+  announce(led < groups.length ? 'bad' : up < nodes.length || notes.length ? 'warn' : 'good', [
+    `${led} of ${count(groups.length, 'group')} led`, `${up} of ${count(nodes.length, 'node')} up`,
+    ...notes, ...paused ? ['placement is paused'] : [],
+  ].join(' · '));
+}
+
+// refresh asks for nothing while the page is hidden: each overview costs a call to every node.
+async function refresh() {
+  let wait = 500;
+  try {
+    if (document.hidden) return;
+    const overview = await get('overview');
+    $('main').classList.remove('stale');
+    $('#origin').textContent = `cluster ${overview.cluster}, as seen from ${overview.self}`;
+    for (const draw of [summarise, drawFleet, drawTraffic, drawEvents]) draw(overview);
+    wait = overview.refresh_ms;
+  } catch (error) {
+    $('main').classList.add('stale');
+    announce('bad', `No news from this node: ${error.message}`);
+  } finally {
+    setTimeout(refresh, wait);
+  }
+}
+
+const tones = {'committed': 'good', 'not-applied': 'warn', 'unknown': 'bad'};
+
+// lookUp never leaves one ID's answer under another ID.
+async function lookUp(event) {
+  event.preventDefault();
+  const id = $('#id').value.trim();
+  $('#findings').replaceChildren();
+  const findings = await get(`lookup?id=${encodeURIComponent(id)}`).catch(error => [{outcome: 'error', detail: error.message}]);
+  if (id !== $('#id').value.trim()) return;
+  $('#findings').replaceChildren(...findings.map(f =>
+    html('p', {}, html('span', {class: `badge ${tones[f.outcome] ?? ''}`}, f.outcome), ' ', f.detail)));
+}
+
+$('#lookup').addEventListener('submit', lookUp);
+$('#id').addEventListener('input', () => $('#findings').replaceChildren());
+refresh();

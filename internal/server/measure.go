@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/admin"
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/tally"
+)
+
+// syncTimes is written once for each batch of the log, so it can afford a lock.
+type syncTimes struct {
+	mu    sync.Mutex
+	times tally.Histogram
+}
+
+func (t *syncTimes) observe(d time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.times.Observe(d)
+}
+
+func (t *syncTimes) read() tally.Histogram {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.times
+}
+
+// Measure implements [admin.Node].
+func (s *server) Measure() admin.Measures {
+	m := admin.Measures{
+		Ready: s.Ready() == nil, Store: s.store.Stats(), Syncs: s.syncs.read(),
+		ElectionTimeout: s.cfg.ElectionTimeout.Seconds(), MemoryLimit: s.cfg.MemoryLimit,
+	}
+	if s.isMember() {
+		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
+	}
+	return m
+}
+
+// Lookup implements [admin.Node].
+func (s *server) Lookup(ctx context.Context, id outcome.ID) ([]admin.Answer, error) {
+	if !s.isMember() {
+		return nil, errNoCluster
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	answers, _ := each(s.cached().GroupIDs(), func(g cluster.GroupID) (admin.Answer, error) {
+		r := request.Request{Kind: request.Fate, Group: g, ID: id, Term: request.EndlessTerm}
+		if err := s.node.Do(ctx, &r); err != nil {
+			r.Outcome.Status = outcome.Unknown
+		}
+		return admin.Answer{Group: g, Outcome: r.Outcome}, nil
+	})
+	return answers, nil
+}

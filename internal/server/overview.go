@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/tally"
+)
+
+// An overview is what the status page draws.
+type overview struct {
+	Status
+	Self    string            `json:"self"`
+	At      int64             `json:"at"` // Unix milliseconds
+	Refresh int64             `json:"refresh_ms"`
+	Bounds  []float64         `json:"bounds_ms"` // of the latency buckets
+	Vitals  map[string]vitals `json:"vitals"`    // of the nodes that answered, by name
+}
+
+// vitals are one node's totals since it started.
+type vitals struct {
+	Started    int64  `json:"started"` // Unix milliseconds
+	Committed  uint64 `json:"committed"`
+	NotApplied uint64 `json:"not_applied"`
+	Unknown    uint64 `json:"unknown"`
+	Reads      uint64 `json:"reads"`
+	Refused    uint64 `json:"refused"`
+	Pending    int    `json:"pending"`
+	Oldest     int64  `json:"oldest_ms"`
+
+	WriteLatency []uint64      `json:"write_latency"`
+	ReadLatency  []uint64      `json:"read_latency"`
+	Events       []tally.Event `json:"events,omitempty"`
+}
+
+type vitalsReply struct {
+	Report placement.Report `json:"report"`
+	Vitals vitals           `json:"vitals"`
+}
+
+func (s *server) vitals(ctx context.Context, _ none) (vitalsReply, error) {
+	r, err := s.report(ctx, reportRequest{})
+	sum := s.node.Measure()
+	answered := func(status outcome.Status) uint64 { return sum.Writes.Total(status) + sum.Fates.Total(status) }
+	return vitalsReply{r.Report, vitals{
+		Started:   s.started.UnixMilli(),
+		Committed: answered(outcome.Committed), NotApplied: answered(outcome.NotApplied), Unknown: answered(outcome.Unknown),
+		Reads: sum.Reads, Refused: sum.Refused, Pending: sum.Pending, Oldest: sum.Oldest.Milliseconds(),
+		WriteLatency: sum.WriteLatency.Counts[:], ReadLatency: sum.ReadLatency.Counts[:], Events: sum.Events,
+	}}, err
+}
+
+// An overviewCache lets any number of viewers cost the cluster what one does.
+type overviewCache struct {
+	mu    sync.Mutex
+	text  []byte
+	until time.Time
+}
+
+// Overview implements [admin.Node].
+func (s *server) Overview(ctx context.Context) (_ []byte, err error) {
+	if !s.isMember() {
+		return nil, errNoCluster
+	}
+	c := &s.overview
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Now().After(c.until) {
+		m := s.cached()
+		// If this viewer left, the others would be told that every node is down.
+		if c.text, err = json.Marshal(s.lookAround(context.WithoutCancel(ctx), m)); err == nil {
+			c.until = time.Now().Add(idleInterval(m))
+		}
+	}
+	return c.text, err
+}
+
+func (s *server) lookAround(ctx context.Context, m *cluster.Map) overview {
+	o := overview{Self: s.cfg.Name, At: time.Now().UnixMilli(), Refresh: idleInterval(m).Milliseconds(), Vitals: map[string]vitals{}}
+	for i := range tally.Bounds {
+		o.Bounds = append(o.Bounds, tally.Bound(i).Seconds()*1000)
+	}
+	replies, errs := each(m.Nodes, func(n cluster.Node) (vitalsReply, error) {
+		return call[vitalsReply](ctx, s, askTimeout, s.addrOf(n), "vitals", nil)
+	})
+	var reports []placement.Report
+	for i, n := range m.Nodes {
+		if r := replies[i]; errs[i] == nil && r.Report.Node == n.ID {
+			reports, o.Vitals[n.Name] = append(reports, r.Report), r.Vitals
+		}
+	}
+	o.Status = statusOf(m, reports)
+	return o
+}
