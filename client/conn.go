@@ -28,23 +28,23 @@ type conn struct {
 
 	mu       sync.Mutex
 	out      []byte
-	commands int // in out
 	spare    []byte
 	queued   []exchange
 	flushing bool
 	dead     bool
 
-	awaited tagTable // run's own
+	awaited tagTable     // run's own
+	owed    atomic.Int32 // its size, as of the latest read
 }
 
 const (
 	maxQueued  = 64 << 20  // bytes not yet written; beyond it, commands are unsent
 	keptBuffer = 512 << 10 // the largest buffer that is kept between uses
 
-	// After writing a batch of busyBatch commands, the writer lingers so that the
-	// next is large too. A caller that sends one request at a time never waits.
-	busyBatch = 8
-	linger    = 250 * time.Microsecond
+	// With so many commands unanswered, the writer lingers after each batch so that
+	// the next is larger. A caller that sends one request at a time never waits.
+	busyConn = 32
+	linger   = 500 * time.Microsecond
 )
 
 func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
@@ -54,7 +54,6 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 		return false
 	}
 	c.out = encode(c.out)
-	c.commands++
 	c.queued = append(c.queued, x)
 	idle := !c.flushing
 	c.flushing = true
@@ -68,12 +67,12 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 func (c *conn) flush() {
 	for {
 		c.mu.Lock()
-		batch, commands := c.out, c.commands
+		batch := c.out
 		if c.flushing = len(batch) > 0; !c.flushing {
 			c.mu.Unlock()
 			return
 		}
-		c.out, c.spare, c.commands = c.spare[:0], nil, 0
+		c.out, c.spare = c.spare[:0], nil
 		if cap(batch) <= keptBuffer {
 			c.spare = batch
 		}
@@ -82,7 +81,7 @@ func (c *conn) flush() {
 		if _, err := c.socket.Write(batch); err != nil {
 			return // the reader meets the same end, after any replies that did arrive
 		}
-		if commands >= busyBatch && len(batch) < keptBuffer/2 {
+		if c.owed.Load() >= busyConn && len(batch) < keptBuffer/2 {
 			time.Sleep(linger)
 		}
 	}
@@ -153,6 +152,8 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 		}
 		if clocked != c.socket.received {
 			clocked, rc.now = c.socket.received, rc.client.now()
+			c.collect()
+			c.owed.Store(int32(c.awaited.len()))
 		}
 		if r.Next().Kind == '>' {
 			rc.push(r)

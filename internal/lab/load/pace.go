@@ -21,10 +21,12 @@ const (
 	burst = 256
 )
 
-// nap sleeps in the kernel. An idle Go runtime rounds its own timers up to a
+// nap sleeps, in the kernel if it is to be brief. An idle Go runtime rounds its own timers up to a
 // millisecond, which is as long as a whole write should take.
 var nap = func(d time.Duration) {
-	if d > 0 {
+	if d > 2*tick {
+		time.Sleep(d)
+	} else if d > 0 {
 		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d)))) // waking early is harmless
 	}
 }
