@@ -18,9 +18,8 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	switch {
 	case r == nil:
 	case o.Status == outcome.Committed:
-		g.progress = now
 		g.budget.earn()
-		g.finish(now, r, o)
+		g.succeed(now, r, o)
 		if o.Position.Term > g.route.term {
 			g.catchUp(now, t.Node)
 		}
@@ -84,9 +83,15 @@ func (g *Group[T]) catchUp(now Time, node cluster.NodeID) {
 func (g *Group[T]) Served(now Time, t Ticket) {
 	g.route.hear(now, t.Node, true)
 	if r := g.pending.find(t); r != nil {
-		g.progress = now
-		g.finish(now, r, outcome.Outcome{Status: outcome.Committed})
+		g.succeed(now, r, outcome.Outcome{Status: outcome.Committed})
 	}
+}
+
+func (g *Group[T]) succeed(now Time, r *Request[T], o outcome.Outcome) {
+	g.progress = now
+	g.window.note(now, r.Kind, now-r.since, g.patience())
+	g.finish(now, r, o)
+	g.release(now)
 }
 
 // Failed reports that a node will not answer: it refused a read, said unknown,
@@ -142,7 +147,7 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 	// Whoever holds our requests may be paused, or cut off with the old leader.
 	// The new one can answer for all of them.
 	for r := range g.pending.all() {
-		if r.at != leader {
+		if r.at != leader && !r.held {
 			g.dispatch(now, r)
 		}
 	}

@@ -18,6 +18,8 @@
 package settle
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -57,7 +59,7 @@ type Config struct {
 //
 // Invariants:
 //  1. Between events, each pending request is either out at one node, under its
-//     latest ticket, or parked until a time.
+//     latest ticket, or parked until a time, or held back by the window.
 //  2. Serials rise, so a ticket tells which request, and which of its attempts,
 //     an answer is about, however late it comes.
 //  3. While any request is pending, due is set.
@@ -71,9 +73,11 @@ type Group[T any] struct {
 	route     route
 	questions []question
 	budget    budget
+	window    window
 
 	due      Time // of the next Tick
-	alarm    Time // no request's deadline or parking ends before this
+	alarm    Time // no parking, or hasty request's deadline, ends before this
+	horizon  Time // no pending request's deadline is later
 	progress Time // when the group last committed a write or served a read
 	located  Time // when a node was last asked for the leader
 }
@@ -93,14 +97,18 @@ func (g *Group[T]) NewRequest() *Request[T] { return g.pending.get() }
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	t := g.admit(now, r)
-	if g.pending.len > g.cfg.MaxPending {
+	g.wakeBy(now + g.tickEvery())
+	switch full := g.full(1); {
+	case g.pending.len > g.cfg.MaxPending || full && r.Once:
 		r.refusal = outcome.Overloaded
 		g.giveUp(now, r)
-		return t
+	case full:
+		r.refusal = outcome.Overloaded // should it never be sent
+		g.hold(r, t)
+	default:
+		g.dispatch(now, r)
+		g.ask()
 	}
-	g.wakeBy(now + g.tickEvery())
-	g.dispatch(now, r)
-	g.ask()
 	return t
 }
 
@@ -116,9 +124,13 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	if r.Kind == Cancel || r.Kind == Write && !r.Fresh {
 		r.state = loose
 	}
-	if r.Deadline != 0 {
+	if g.pending.len == 0 {
+		g.horizon = 0
+	}
+	if r.hasty = r.Deadline != 0 && r.Deadline < g.horizon; r.hasty {
 		g.alarm = min(g.alarm, r.Deadline)
 	}
+	g.horizon = max(g.horizon, cmp.Or(r.Deadline, math.MaxInt64))
 	g.pending.add(r)
 	return Ticket{slot: r.slot, serial: r.born}
 }
@@ -150,6 +162,9 @@ func (g *Group[T]) finish(now Time, r *Request[T], o outcome.Outcome) {
 	r.Outcome = o
 	if o.Status == outcome.Committed || o.Status == outcome.NotApplied {
 		r.noteVerdict(now)
+	}
+	if r.held {
+		g.window.len--
 	}
 	g.driver.Finish(r)
 	g.pending.remove(r)

@@ -45,6 +45,8 @@ type Request[T any] struct {
 	at     cluster.NodeID // where it is out; zero if it is parked
 	since  Time           // when it went out
 	until  Time           // when its parking ends
+	held   bool           // it waits for room in the window, and is neither out nor parked
+	hasty  bool           // its deadline is sooner than an earlier request's
 	parked uint8          // how often it has been parked
 
 	slot       uint32

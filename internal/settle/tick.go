@@ -34,6 +34,9 @@ func (g *Group[T]) wakeBy(t Time) {
 // Tick reports that time has passed.
 func (g *Group[T]) Tick(now Time) {
 	g.due = 0
+	for r := g.pending.first; r != nil && r.Deadline != 0 && now >= r.Deadline; r = g.pending.first {
+		g.giveUp(now, r)
+	}
 	waiting := g.pending.len > 0 && now-g.pending.first.Started >= g.patience()
 	if g.troubled(now) {
 		g.review(now)
@@ -44,7 +47,7 @@ func (g *Group[T]) Tick(now Time) {
 	if waiting && now-g.progress >= g.patience() && now-g.located >= g.tickEvery() {
 		g.locate(now, g.route.nextScout())
 	}
-	g.ask()
+	g.release(now)
 
 	if g.pending.len == 0 {
 		g.due = 0
@@ -74,13 +77,14 @@ func (g *Group[T]) review(now Time) {
 		g.route.peers[i].used = false
 	}
 	for r := range g.pending.all() {
-		if r.Deadline != 0 && now >= r.Deadline {
+		if r.hasty && now >= r.Deadline {
 			g.giveUp(now, r)
 			continue
-		} else if r.Deadline != 0 {
+		} else if r.hasty {
 			g.alarm = min(g.alarm, r.Deadline)
 		}
 		switch {
+		case r.held:
 		case r.at == 0 && now >= r.until:
 			g.dispatch(now, r)
 		case r.at == 0:

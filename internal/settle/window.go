@@ -1,0 +1,86 @@
+package settle
+
+import "time"
+
+// leastWindow is how many requests may be out however slow the group is.
+const leastWindow = 32
+
+// A window keeps a client from queueing at a group that is overloaded, where its
+// requests would be served only after their callers had given up.
+//
+// It is wide open until answers come, but all come late. Then it admits what the
+// group can answer in the target delay, and the rest wait here, where giving one
+// up costs the cluster nothing. They go out newest first: that way some buyers
+// are served at once, instead of all too late. Silence does not narrow it, since
+// that is a failure rather than a queue.
+type window struct {
+	size int      // 0 if wide open
+	held []Ticket // oldest first; some may have finished since
+	len  int      // of those that have not
+
+	// The quickest that a write and a read have lately been.
+	usual [2]time.Duration
+
+	// The current sample.
+	since          Time
+	answers, prior int // in this sample and the one before
+	timely         bool
+}
+
+// note records an answer that took so long, and adjusts the window after each sample.
+func (w *window) note(now Time, kind Kind, took, target time.Duration) {
+	usual := &w.usual[0]
+	if kind == Read {
+		usual = &w.usual[1]
+	}
+	if *usual == 0 || took < *usual {
+		*usual = took + 1
+	}
+	w.timely = w.timely || took <= target+2**usual
+	w.answers++
+
+	sample := now - w.since
+	if sample < target/2 {
+		return
+	}
+	switch {
+	case sample >= 2*target: // a silence, which says nothing of the rate
+	case !w.timely || w.len > 0:
+		// If the window is what limits the rate, answers beat the target and it grows.
+		rate := float64(max(w.answers, w.prior)) / float64(sample)
+		w.size = max(leastWindow, int(rate*float64(target+*usual)))
+	default:
+		w.size = 0
+	}
+	*usual += sample / 1000 // in case the network or the disks have become slower for good
+	w.since, w.prior, w.answers, w.timely = now, w.answers, 0, false
+}
+
+// full reports whether the pending requests that are not held fill the window.
+func (g *Group[T]) full(besides int) bool {
+	return g.window.size != 0 && g.pending.len-g.window.len-besides >= g.window.size
+}
+
+func (g *Group[T]) hold(r *Request[T], t Ticket) {
+	r.held = true
+	g.window.held = append(g.window.held, t)
+	g.window.len++
+}
+
+// release sends held requests while there is room.
+func (g *Group[T]) release(now Time) {
+	w := &g.window
+	for w.len > 0 && !g.full(0) {
+		last := len(w.held) - 1
+		if r := g.pending.find(w.held[last]); r != nil {
+			r.held = false
+			w.len--
+			g.dispatch(now, r)
+		}
+		w.held = w.held[:last]
+	}
+	for len(w.held) > 0 && g.pending.find(w.held[0]) == nil {
+		w.held = w.held[1:]
+	}
+	g.ask()
+}
