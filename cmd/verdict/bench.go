@@ -91,7 +91,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 
 	f.StringVar(&b.part, "part", "1/1", "this process's part in a sale by several, as `I/N`")
 	f.StringVar(&b.startAt, "start-at", "", "when the warm-up begins, in RFC 3339 `time`; all parts must have stocked their keys by then")
-	f.BoolVar(&b.stocked, "stocked", false, "the keys are just as a run with --duration 0 left them")
+	f.BoolVar(&b.stocked, "stocked", false, "the keys are just as a run with --duration 0 left them; 'verdict check' then needs that run's history too")
 
 	f.DurationVar(&b.Interval, "interval", b.Interval, "resolution of the timeline in the JSON result")
 	f.BoolVar(&b.ByGroup, "by-group", false, "put each group's settle times in the timeline")

@@ -126,7 +126,9 @@ func (ws *writes) obstacle(req *request.Request) outcome.Reason {
 	if !ws.view.aboveFloor(req.ID) {
 		return 0 // it may be owed EXPIRED, which only a replica can tell
 	}
-	ws.w.Mark("write." + why.String())
+	if why == outcome.NoLeader {
+		ws.w.Mark("write.no-leader")
+	}
 	return why
 }
 

@@ -37,7 +37,7 @@ const (
 	shardsPerHand = 4 // so that uneven shards still divide evenly
 
 	logTail      = 4 << 20
-	snapshotRate = 400 << 20 // bytes a second, for a node that is sending a few
+	snapshotRate = 400 << 20 // bytes a second, shared by the shards that are sending
 )
 
 // Config configures a Node. All but Self have defaults.
@@ -101,7 +101,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	n.settings = world.Settings{
 		Self: cfg.Self, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-		LogTail: logTail, ChunkSize: kv.ChunkSize, SnapshotRate: snapshotRate / min(len(groups), maxHands),
+		LogTail: logTail, ChunkSize: kv.ChunkSize, SnapshotRate: snapshotRate,
 	}
 
 	l := &n.loop

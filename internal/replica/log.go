@@ -104,10 +104,13 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	return slices.Clip(entries), nil
 }
 
-// trimLog forgets the entries that every member has, and keeps the rest within
-// a budget: past half the size of the state, a snapshot is nearly as cheap.
+// logBudget bounds the entries kept for a lagging member. Past half the size of
+// the state, a snapshot is nearly as cheap.
+func (r *Replica) logBudget() int { return max(r.w.LogTail, int(r.Memory()/2)) }
+
+// trimLog forgets the entries that every member has, and keeps the rest within the budget.
 func (r *Replica) trimLog() {
-	settled, budget := r.leader.settled, max(r.w.LogTail, int(r.Memory()/2))
+	settled, budget := r.leader.settled, r.logBudget()
 	if r.lead != nil {
 		settled = r.lead.settled
 		if len(r.lead.transfers) > 0 {

@@ -11,8 +11,10 @@ import (
 	"github.com/tallyhoe/verdict/internal/message"
 )
 
-// transferWindow is how many chunks may be on their way to one replica.
-const transferWindow = 8
+const (
+	transferWindow = 8  // chunks on their way to one replica
+	leisure        = 20 // how many times slower a snapshot goes when nothing depends on it
+)
 
 // A transfer streams a snapshot from a leader's memory to a replica.
 type transfer struct {
@@ -39,7 +41,8 @@ func (r *Replica) startTransfer(to cluster.ReplicaID) {
 // sendSnapshots sends each transfer's next chunk, if its window and the node's allowance permit.
 func (r *Replica) sendSnapshots() (more bool) {
 	for _, t := range r.lead.transfers {
-		if t.next.Last || len(t.unacked) >= transferWindow || r.w.Allowance <= 0 {
+		starved := t.next.Seq > 0 && r.w.Since(t.resent) >= 10*r.w.ElectionTimeout // the receiver would soon give up
+		if t.next.Last || len(t.unacked) >= transferWindow || r.w.Allowance <= 0 && !starved {
 			continue
 		}
 		chunk := t.next
@@ -55,7 +58,13 @@ func (r *Replica) sendSnapshots() (more bool) {
 }
 
 func (r *Replica) sendChunk(chunk *message.Chunk) {
-	r.w.Allowance -= len(chunk.Data)
+	cost := len(chunk.Data)
+	// A group that is mending a voter is at risk, and one whose log is piling up
+	// must finish. Any other move can afford to leave the disks to the writes.
+	if !r.members.IsVoter(chunk.Meta.Replica) && r.log.bytes < r.logBudget() {
+		cost *= leisure
+	}
+	r.w.Allowance -= cost
 	r.send(r.nodeOf(chunk.Meta.Replica), chunk)
 }
 
@@ -85,7 +94,7 @@ func (r *Replica) tickTransfers() {
 		case !member || waiting && r.w.Since(t.heard) >= 5*r.w.ElectionTimeout:
 			r.w.Mark("snapshot.abandoned")
 			r.endTransfer(t, raft.SnapshotFailure)
-		case r.w.Since(t.resent) >= 2*r.w.ElectionTimeout:
+		case len(t.unacked) > 0 && r.w.Since(t.resent) >= 2*r.w.ElectionTimeout:
 			t.resent = r.w.Now.Running
 			for i := range t.unacked {
 				r.sendChunk(&t.unacked[i])
