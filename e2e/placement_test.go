@@ -253,3 +253,10 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoverRightAfterTheLossMissesNoGroup(t *testing.T) {
+	o := operate(t, local.Config{})
+	o.awaitSettled()
+	local.Kill(o.Nodes()[1:]...)
+	same(t, len(jsonLines[server.Recovery](t, o.run("recover", "--yes", "--json"))), 5)
+}

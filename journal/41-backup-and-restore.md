@@ -32,3 +32,8 @@ replicas, which rejoin as after the loss of a disk. It never founds an empty gro
 
 The minute of `EXPIRED` afterwards cannot be shortened without lowering how far ahead an ID may be dated. `restore` prints when it ends rather than
 wait, since reads and repairs can start at once.
+
+## Found by rehearsing the operator's guide
+
+Run within an election timeout of the loss, `recover` said that every group was healthy, and a little later it would have
+recovered only some: leaders had yet to notice. It now waits three election timeouts before it looks (`TestRecoverRightAfterTheLossMissesNoGroup`).

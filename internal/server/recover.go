@@ -28,6 +28,10 @@ type Recovery struct {
 // recoverGroups makes the best surviving replica of each lost group its only
 // voter. The controller then grows the group again.
 func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
+	// A leader that has only just lost its majority still claims to have one.
+	if !sleep(ctx, 3*s.cfg.ElectionTimeout) {
+		return nil, ctx.Err()
+	}
 	rescues, err := s.rescues(ctx, req.Groups)
 	if err == nil && slices.ContainsFunc(rescues, placement.Rescue.MayHeal) {
 		// After a restart, a group can wait out the grace period and still elect.
