@@ -117,7 +117,7 @@ func (r *Replica) receiveVouch(v *message.Vouch) {
 
 func (r *Replica) serveReads() {
 	r.reads.closing = slices.DeleteFunc(r.reads.closing, func(q question) bool {
-		closed := fate.Closed(q.Term, r.applied.Term)
+		closed := fate.Closed(q.Term, r.applied.Term) && r.doubt.Trusted() // an old disk has an old floor
 		if closed {
 			r.w.Send(r.group, q.back, fate.Judge(q.Question, r.kv, r.applied.Term))
 		}
