@@ -48,11 +48,12 @@ type Replica struct {
 	applied  message.EntryID
 	outcomes []outcome.Outcome // of the entry being applied
 
-	leader leaderLink
-	lead   *leadership
-	field  *election.Field
-	ballot rejoin.Ballot
-	grant  grant
+	leader    leaderLink
+	lead      *leadership
+	field     *election.Field
+	ballot    rejoin.Ballot
+	grant     grant
+	overheard overheard
 
 	nodes   map[cluster.ReplicaID]cluster.NodeID // where each replica that has written to us lives
 	writes  diskQueue

@@ -7,12 +7,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/tally"
 )
 
-// Leader returns the replica's term, and that term's leader if it has one.
+// Leader returns the leader that the replica hears, and its term; or else the replica's own term.
 func (r *Replica) Leader() (term uint64, leader cluster.NodeID) {
-	if r.leader.id == 0 {
-		return r.state.Term, 0
+	switch o := r.overheard; {
+	case r.leader.id != 0:
+		return r.state.Term, r.nodeOf(r.leader.id)
+	case o.node != 0 && r.w.Since(o.heard) < r.w.ElectionTimeout/2:
+		return o.term, o.node
 	}
-	return r.state.Term, r.nodeOf(r.leader.id)
+	return r.state.Term, 0
 }
 
 // Trusted reports whether the replica has rejoined since it started.
@@ -27,6 +30,8 @@ func (r *Replica) Status() message.Status {
 	switch s.Term, s.Leader = r.Leader(); {
 	case r.lead != nil:
 		s.Live = r.quorate()
+	case r.field != nil && s.Leader != 0:
+		s.Live, s.Silence = true, r.w.Since(r.overheard.heard)
 	case r.field != nil:
 		s.Live = r.field.Live(r.standing(), r.members)
 	default:

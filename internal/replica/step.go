@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
@@ -15,6 +17,15 @@ type grant struct {
 	term      uint64
 	candidate cluster.ReplicaID
 	run       uint64
+}
+
+// An overheard leader is of an earlier term than the replica's, and will stay in
+// office for as long as the replica's disk keeps it from saying so. The replica
+// cannot follow it, but may be another node's only way to it.
+type overheard struct {
+	term  uint64
+	node  cluster.NodeID
+	heard time.Duration
 }
 
 func (r *Replica) receiveRaft(node cluster.NodeID, in *message.Raft) {
@@ -58,6 +69,8 @@ func (r *Replica) follow(in *message.Raft) {
 			r.leader.hearsUs, r.leader.settled = in.Hears, in.Settled
 			r.clock.Follow(in.Time)
 		}
+	} else if begun, writing := r.writes.oldest(); writing && r.w.Since(begun) >= r.w.ElectionTimeout/4 {
+		r.overheard = overheard{m.GetTerm(), r.nodeOf(cluster.ReplicaID(m.GetFrom())), r.w.Now.Running}
 	}
 	// A heartbeat's commit index relies on what the leader remembers of our log,
 	// and we may no longer be the replica that it remembers.
