@@ -57,7 +57,7 @@ func (v *view) hear(from cluster.NodeID, s *message.Status) {
 	}
 
 	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
-	if s.Time != 0 {
+	if s.Time != 0 && (s.Reply || own) {
 		v.dated = v.w.Now.Running
 	}
 	if s.Floor != 0 {
