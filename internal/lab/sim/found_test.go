@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/host"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/outcome"
@@ -22,16 +23,20 @@ func TestANewLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
 
 		// The successor's first entry commits, which carries no time; the next is slow to.
 		heir := s.successor()
-		first := heir.replica(0).Commit + 1
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
-			if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject() {
-				raft.Msg.Index = new(min(raft.Msg.GetIndex(), max(first, heir.replica(0).Last-1)))
-			}
-			return false
-		}
-		s.after(timeout/8, func() { s.net.censor = nil })
+		s.commitNoFurther(heir.replica(0).Last - 1)
 		s.expectValue(heir, 0, "")
 	})
+}
+
+// commitNoFurther holds the commit index back for a while, as slow disks might.
+func (s *stage) commitNoFurther(index uint64) {
+	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject() {
+			raft.Msg.Index = new(min(raft.Msg.GetIndex(), index))
+		}
+		return false
+	}
+	s.after(timeout/8, func() { s.net.censor = nil })
 }
 
 func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
@@ -205,6 +210,51 @@ func TestANodeWithoutAReplicaKeepsUpWithGroupTime(t *testing.T) {
 		s.outsider.process.started += time.Minute // its machine sleeps, and its monotonic clock with it
 		s.outsider.process.world.Now.Elapsed -= time.Minute
 		s.pass(5 * timeout)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
+
+func TestACandidateWithAStalledDiskIsStillAWayToTheLeader(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		for _, n := range except(s.nodes, s.a, s.outsider) {
+			s.unlink(s.outsider, n)
+		}
+		// a is told to take over, enters the next term, and cannot tell anyone.
+		s.a.diskStalled = true
+		s.transfer(s.group, s.a)
+		s.pass(3 * timeout / 2)
+		s.must(s.a.process.drive.written[0].state.Term > s.group.term, "a has left the leader's term")
+
+		s.commit(s.outsider)
+	})
+}
+
+func TestAnOldDiskDoesNotAnswerByItsOldFloor(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		ancient := s.incr(0)
+		s.leader.copyDisk()
+		s.pass(2 * s.settings.Retention)
+		s.commit(s.outsider)
+
+		s.leader.restartFromCopy()
+		s.expect(s.send(s.outsider, newCall(ancient, history.Fate, 1), nil), outcome.Expired)
+	})
+}
+
+func TestAStaleGreetingDatesNoID(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Status](s, s.a, s.outsider)
+		s.a.do(func(*host.Host) {
+			s.a.process.world.Send(0, message.Direct(s.outsider.id), &message.Status{
+				Term: s.group.term, Leader: s.leader.id, Time: s.wall().UnixMilli(), Floor: 1,
+			})
+		})
+		s.pass(2 * s.settings.Retention)
+		s.net.censor = nil
+		s.outsider.crash(false)
+		s.outsider.start()
+		deliver()
+		s.moment()
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
 	})
 }

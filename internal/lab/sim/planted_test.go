@@ -70,7 +70,7 @@ var bugs = []bug{
 		"c.trusted+c.doubted <= c.voters-majority || all == 0", "all == 0",
 	}},
 	{"recovery leaves lost IDs unfenced", "kv/state.go", []string{
-		"s.fence = max(s.fence, s.time+maxLead+fenceMargin)", "",
+		"s.fence = max(s.fence, Fence(s.time))", "",
 	}},
 	{"forwards taken across a gap", "fate/ledger.go", []string{
 		"case f.Prev > s.taken:", "case false:",
