@@ -56,7 +56,11 @@ func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte)
 const keptBody = 16 << 10
 
 func (d *driver) Finish(r *request) {
-	o := publish(r.ID, r.Outcome, d.cause)
+	cause := d.cause
+	if cause == ErrTimeout && r.Attempts == 0 && r.Outcome.Reason == outcome.Overloaded {
+		cause = ErrOverloaded // it spent its time waiting for a turn
+	}
+	o := publish(r.ID, r.Outcome, cause)
 	o.Attempts, o.Refusals = r.Attempts, r.Refusals
 	if r.FirstVerdict != 0 {
 		o.FirstVerdict = r.FirstVerdict - r.Started

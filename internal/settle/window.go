@@ -10,9 +10,10 @@ const leastWindow = 32
 //
 // It is wide open until answers come, but all come late. Then it admits what the
 // group can answer in the target delay, and the rest wait here, where giving one
-// up costs the cluster nothing. They go out newest first: that way some buyers
-// are served at once, instead of all too late. Silence does not narrow it, since
-// that is a failure rather than a queue.
+// up costs the cluster nothing. They go out in turn until the oldest has used up
+// half of its time, and then newest first: that way some buyers are served at
+// once, instead of all too late. Silence does not narrow the window, since that
+// is a failure rather than a queue.
 type window struct {
 	size int      // 0 if wide open
 	held []Ticket // oldest first; some may have finished since
@@ -69,18 +70,22 @@ func (g *Group[T]) hold(r *Request[T], t Ticket) {
 
 // release sends held requests while there is room.
 func (g *Group[T]) release(now Time) {
-	w := &g.window
-	for w.len > 0 && !g.full(0) {
-		last := len(w.held) - 1
-		if r := g.pending.find(w.held[last]); r != nil {
+	for w := &g.window; len(w.held) > 0; {
+		r, last := g.pending.find(w.held[0]), len(w.held)-1
+		switch {
+		case r != nil && g.full(0):
+			g.ask()
+			return
+		case r != nil && r.Deadline != 0 && now-r.Started > r.Deadline-now:
+			r, w.held = g.pending.find(w.held[last]), w.held[:last]
+		default:
+			w.held = w.held[1:]
+		}
+		if r != nil {
 			r.held = false
 			w.len--
 			g.dispatch(now, r)
 		}
-		w.held = w.held[:last]
-	}
-	for len(w.held) > 0 && g.pending.find(w.held[0]) == nil {
-		w.held = w.held[1:]
 	}
 	g.ask()
 }
