@@ -125,7 +125,7 @@ func TestBackupOfAGroupIsCurrentAndOfOneInstant(t *testing.T) {
 		arg, _ := json.Marshal(req)
 		text, err := client.Admin(bounded(t), followers[0].Addr, client.Options{}, "backup", arg)
 		if req.Piece++; err == nil {
-			err = json.Unmarshal(text, &p)
+			err = server.Decode(text, &p)
 		}
 		return p, err
 	}

@@ -1,6 +1,6 @@
 # 41. Backup and restore
 
-All of the options here were argued, and only the chosen ones built.
+The options were argued, and only the chosen ones built.
 
 ## What a backup reads
 
@@ -32,6 +32,18 @@ replicas, which rejoin as after the loss of a disk. It never founds an empty gro
 
 The minute of `EXPIRED` afterwards cannot be shortened without lowering how far ahead an ID may be dated. `restore` prints when it ends rather than
 wait, since reads and repairs can start at once.
+
+## What it costs
+
+Pieces first travelled as JSON, like every other verb, and the command spent 3 s of processor time on 201 MiB. They now travel as gob. With 500,000 keys
+in 64 groups, one run of each on a busy machine (a load average of 35 to 60 for the second row), so only a rough guide:
+
+| | Backup from five nodes | Restore onto two | The command's memory |
+|---|---|---|---|
+| JSON | 6.5 s | 6.0 s | 71 MB to restore |
+| gob | 4.4 s | 3.6 s | 35 MB to back up, 77 MB to restore |
+
+What a backup does to the latency of a sale has not been measured.
 
 ## Found by rehearsing the operator's guide
 

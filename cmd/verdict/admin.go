@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
 )
 
 // newSlowRemote is [newRemote] for a command whose one answer may take long.
@@ -33,7 +33,7 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(arg)
+	text, err := server.Encode(arg)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	for _, addr := range r.addrs {
 		var answer []byte
 		if answer, err = client.Admin(ctx, addr, o, verb, text); err == nil {
-			return json.Unmarshal(answer, reply)
+			return server.Decode(answer, reply)
 		} else if refusal, ok := errors.AsType[client.ServerError](err); ok {
 			return errors.New(strings.TrimPrefix(string(refusal), "ERR "))
 		} else if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {

@@ -26,7 +26,7 @@ const (
 	errNotReady failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
 	errRefused  failure = "REFUSED this node cannot confirm that it is current; try another node"
 	errUnknown  failure = "UNKNOWN the write may or may not take effect, most likely because this node is cut off; with REQ you could ask another"
-	errExpired  failure = "EXPIRED this request ID is older than the group remembers, so its outcome cannot be told; read the keys to see"
+	errExpired  failure = "EXPIRED this request ID is older than the group remembers, or the group has just been restored or recovered, so its outcome cannot be told; read the keys to see"
 	errReused   failure = "IDREUSED this request ID belongs to a different command; make a new ID for each request"
 	errAhead    failure = "IDAHEAD this request ID is dated more than a minute ahead of the group's time; check the client's clock"
 )

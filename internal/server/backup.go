@@ -25,22 +25,22 @@ type BackupRequest struct {
 
 // A Piece is the next chunks of a group's state at one position.
 type Piece struct {
-	Cluster string          `json:"cluster"`
-	Group   cluster.GroupID `json:"group"`
-	Term    uint64          `json:"term"`
-	Index   uint64          `json:"index"`
-	Chunks  [][]byte        `json:"chunks"`
-	Last    bool            `json:"last"`
+	Cluster string
+	Group   cluster.GroupID
+	Term    uint64
+	Index   uint64
+	Chunks  [][]byte
+	Last    bool
 }
 
 // Full reports whether p should take no more chunks. Until then the largest
-// still fits, in base64, within the 4 MiB of a command.
+// still fits within the 4 MiB of a command.
 func (p *Piece) Full() bool {
 	size := 0
 	for _, chunk := range p.Chunks {
 		size += len(chunk)
 	}
-	return size >= 1536<<10
+	return size >= 2<<20
 }
 
 // An exporter holds the one export that a node has open. A new one ends the

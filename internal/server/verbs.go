@@ -1,7 +1,9 @@
 package server
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -67,21 +69,40 @@ func (vs verbs) serve(wired <-chan struct{}) func(context.Context, string, []byt
 	}
 }
 
-// verb makes a handler that speaks JSON.
+// Encode returns a verb's argument or reply as it travels: in JSON, except that
+// a [Piece] is in gob, because JSON is too slow for gigabytes.
+func Encode(v any) ([]byte, error) {
+	if _, bulk := v.(Piece); !bulk {
+		return json.Marshal(v)
+	}
+	var b bytes.Buffer
+	err := gob.NewEncoder(&b).Encode(v)
+	return b.Bytes(), err
+}
+
+// Decode is the inverse of [Encode].
+func Decode(text []byte, v any) error {
+	if _, bulk := v.(*Piece); bulk {
+		return gob.NewDecoder(bytes.NewReader(text)).Decode(v)
+	}
+	return json.Unmarshal(text, v)
+}
+
+// verb makes a handler of a typed function.
 func verb[Arg, Reply any](f func(context.Context, Arg) (Reply, error)) handler {
 	return func(ctx context.Context, text []byte) ([]byte, error) {
 		if len(text) == 0 {
 			text = []byte("{}")
 		}
 		var arg Arg
-		if err := json.Unmarshal(text, &arg); err != nil {
+		if err := Decode(text, &arg); err != nil {
 			return nil, fmt.Errorf("bad argument: %w", err)
 		}
 		reply, err := f(ctx, arg)
 		if err != nil {
 			return nil, err
 		}
-		return json.Marshal(reply)
+		return Encode(reply)
 	}
 }
 
