@@ -16,8 +16,12 @@ Every Raft message carries its sender's wall clock, so this costs no messages.
 
 The third has a gap of its own. With two voters down and one of the other three hours behind, time
 stops; holds written meanwhile get old deadlines, and expire early when it catches up. So while any
-voter is unheard the leader lets time coast on its monotonic clock. Once all are heard it follows the
-majority strictly, which keeps coasting errors from adding up.
+voter is unheard the leader lets time coast on its monotonic clock. Once all are heard, and have been
+behind for five election timeouts, it follows the majority again, which keeps coasting errors from adding up.
+(Following at once let readings that had waited in a socket set time back: see [30](30-bugs-found.md).)
+
+A leader that has just started has nothing to coast from. It stamps nothing until it has read a majority
+of clocks, and if slow clocks and silent voters then make a majority between them, time does lag.
 
 ## Expiry without traffic
 

@@ -123,7 +123,7 @@ func (c *call) definite() bool {
 }
 
 func (c *call) String() string {
-	text := fmt.Sprintf("%v g%d %v %v", c.node, c.Group, c.form, c.job.args)
+	text := fmt.Sprintf("%v g%d %v %q", c.node, c.Group, c.form, c.job.args)
 	if c.Kind != request.Read {
 		text += fmt.Sprintf(" %v term %d", c.ID, c.Term)
 	}

@@ -46,7 +46,7 @@ func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
 
 		// The last vote is late, and by then the others are long past.
 		var candidate *node
-		s.ambush = func(n *node, _ cluster.GroupID, body any) {
+		s.ambush = func(n *node, body message.Body) {
 			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
 				candidate = n
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/outcome"
 )
 
@@ -43,7 +44,7 @@ func step(op command.Op, key, value string, n int64) command.Step {
 }
 
 func (s *sim) set(g cluster.GroupID, key, value string) *job {
-	return s.txn(g, []string{"SET", key, value}, command.ReplyOK, step(command.Set, key, value, command.Forever))
+	return s.txn(g, []string{"SET", key, history.Value([]byte(value))}, command.ReplyOK, step(command.Set, key, value, command.Forever))
 }
 
 func (s *sim) incr(g cluster.GroupID) *job {

@@ -124,7 +124,7 @@ func (p *process) Transmit(to cluster.NodeID, m message.Message) {
 		s.watchWire(p, m.Group, raft.Msg)
 	}
 	if s.ambush != nil {
-		s.ambush(p.n, m.Group, m.Body)
+		s.ambush(p.n, m.Body)
 	}
 	if s.net.censor == nil || !s.net.censor(p.n.id, to, &m) {
 		p.outbox[to][m.Lane()].Add(&m)

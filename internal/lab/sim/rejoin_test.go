@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/outcome"
 )
@@ -49,7 +50,7 @@ func TestAnOldDiskDoesNotHelpAMinorityToForgetAWrite(t *testing.T) {
 func TestAnOldDiskDoesNotHelpADeposedLeaderToCommit(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.a.copyDisk()
-		resume := s.leader.pause()
+		term, resume := s.group.term, s.leader.pause()
 		rejoin := s.isolate(s.leader)
 		s.successor()
 		s.commit(s.a)
@@ -59,8 +60,7 @@ func TestAnOldDiskDoesNotHelpADeposedLeaderToCommit(t *testing.T) {
 		s.a.restartFromCopy()
 		rejoin()
 		resume()
-		write := s.once(s.leader, s.incr(0))
-		write.Term--
+		write := s.send(s.leader, newCall(s.incr(0), history.FailFast, term), nil)
 		s.expectRefusal(s.leader)
 		s.expect(write, outcome.Unknown)
 	})
@@ -192,10 +192,11 @@ func TestAReadIndexFromBeforeARestartIsNotBelieved(t *testing.T) {
 		s.heal()
 		s.pass(timeout)
 
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && m.Lane() == message.Data }
+		// a misses a write, and then gets the old index in answer to a new read.
+		s.net.censor = func(_, to cluster.NodeID, _ *message.Message) bool { return to == s.a.id }
 		s.commit(s.leader)
-		deliver = all(intercept[*message.IndexReply](s, s.leader, s.a), deliver)
 		s.after(timeout/20, deliver)
+		s.after(timeout/10, func() { s.net.censor = nil })
 		s.expectValue(s.a, "count", "1")
 	})
 }

@@ -7,12 +7,19 @@
 //	storm     faults of all kinds overlap; only safety is judged
 //	trial     one fault holds still, so that "in the majority" and "cut off"
 //	          are well defined, and the promises about time are judged too
+//	others    each aims at one hazard: a long wait, an outage, lost disks
 //	disaster  a majority is wiped, and an operator recovers the group
 //
 // Three witnesses judge it. The wire sees every message beside its sender's
 // disk. A chronicle keeps the one true log of each group, and holds every
 // replica and every answer against it. Package check, which knows nothing of
 // the server, gets what the clients saw.
+//
+// The tests are its command line:
+//
+//	go test ./internal/lab/sim                                  300 seeds, and the stories
+//	go test ./internal/lab/sim -v -run TestSeeds -seeds 100000  more, with the count of each rare path
+//	go test ./internal/lab/sim -v -run TestPlantedBugs -plant   which check catches which bug
 package sim
 
 import (
@@ -25,6 +32,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/message"
 )
 
 // timeout is every cluster's election timeout, and the measure of all patience here.
@@ -51,10 +59,10 @@ type sim struct {
 	plans     int // things that buyers have yet to do
 	serial    int // makes values, and numbers connections
 
-	moves      int      // that the operator has not finished
-	faults     []func() // each ends one fault, if it is still there
-	timeLagged bool     // see [chronicle.stamped]
-	ambush     func(*node, cluster.GroupID, any)
+	moves      int                       // that the operator has not finished
+	faults     []func()                  // each ends one fault, if it is still there
+	timeLagged bool                      // see [chronicle.stamped]
+	ambush     func(*node, message.Body) // sees each message as it is sent
 
 	marks  map[string]uint64
 	digest uint64

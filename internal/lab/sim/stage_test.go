@@ -33,9 +33,14 @@ const grace = 5 * timeout
 // tell runs a story on one whole group, under several timings.
 func tell(t *testing.T, replicas int, story func(*stage)) {
 	t.Helper()
+	tellTimes(t, 10, replicas, story)
+}
+
+func tellTimes(t *testing.T, timings uint64, replicas int, story func(*stage)) {
+	t.Helper()
 	t.Parallel()
 	trace := openTrace(t)
-	for seed := range uint64(10) {
+	for seed := range timings {
 		s := &stage{sim: newSim(shape{
 			nodeCount: replicas + 1, groupCount: 1, replicas: replicas,
 			settings: world.Settings{

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/host"
 	"github.com/tallyhoe/verdict/internal/message"
 )
@@ -123,7 +122,7 @@ func (s *sim) blackout(*node) func() {
 // layAmbush strikes the next node to take part in something delicate, just after it has.
 func (s *sim) layAmbush(*node) func() {
 	moment := s.rand.IntN(5)
-	s.ambush = func(n *node, _ cluster.GroupID, body any) {
+	s.ambush = func(n *node, body message.Body) {
 		var hit bool
 		switch body := body.(type) {
 		case *message.Raft:

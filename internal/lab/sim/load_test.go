@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// Stories with more in flight than a seed can afford.
+
+func TestTwentyThousandPendingWritesAreSettledByOneEntry(t *testing.T) {
+	tellTimes(t, 1, 5, func(s *stage) {
+		var writes []*call
+		half := func() {
+			for range 10_000 {
+				writes = append(writes, s.once(pick(s.rand, s.a, s.b, s.outsider), s.hold(0, key(0, seats+len(writes)), "mine", 50*timeout)))
+			}
+			s.moment()
+		}
+		s.loseRaft(raftpb.MsgApp, s.c)
+		half()
+		s.loseRaft(raftpb.MsgApp)
+		half()
+		s.leader.crash(true)
+		s.net.censor = nil
+
+		s.successor()
+		s.pass(timeout / 4)
+		for i, write := range writes {
+			want := [...]outcome.Status{outcome.Committed, outcome.NotApplied}[i/10_000]
+			s.must(write.Outcome.Status == want, "the half that reached a follower is committed, and the other is not applied")
+		}
+	})
+}
+
+func TestAFloodIsRefusedWhileAReplicaRejoinsBehindIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it moves 20 MB through every node")
+	}
+	tellTimes(t, 1, 3, func(s *stage) {
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed) // only a node that knows the time may refuse
+		s.a.diskStalled, s.b.diskStalled = true, true
+		var writes []*call
+		for range 20 {
+			writes = append(writes, s.once(s.outsider, s.set(0, key(0, 0), strings.Repeat("x", command.MaxValue))))
+		}
+		s.moment()
+		s.reached("write.overloaded")
+
+		s.a.crash(false)
+		s.heal()
+		s.within(10*timeout, "every write is definite", func() bool {
+			return !slices.ContainsFunc(writes, func(c *call) bool { return !c.definite() })
+		})
+	})
+}
