@@ -50,7 +50,7 @@ func TestAFloodIsRefusedWhileAReplicaRejoinsBehindIt(t *testing.T) {
 			writes = append(writes, s.once(s.outsider, s.set(0, key(0, 0), strings.Repeat("x", command.MaxValue))))
 		}
 		s.moment()
-		s.reached("write.overloaded")
+		s.must(slices.ContainsFunc(writes, func(c *call) bool { return c.Outcome.Reason == outcome.Overloaded }), "some are refused")
 
 		s.a.crash(false)
 		s.heal()

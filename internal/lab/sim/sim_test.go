@@ -20,7 +20,7 @@ import (
 var (
 	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	traceTo   = flag.String("trace", "", "write all that happens to this file; use with -seeds 1, or with one story")
+	traceTo   = flag.String("trace-to", "", "write all that happens to this file; use with -seeds 1, or with one story")
 	failures  = flag.Int("failures", 5, "stop after so many seeds have failed")
 )
 
@@ -80,7 +80,7 @@ func TestSeeds(t *testing.T) {
 				r := Run(seed, trace)
 				if r.Failure != nil {
 					failed.Add(1)
-					t.Errorf("seed %d: %v\nfor a trace: go test ./internal/lab/sim -run TestSeeds -seed %[1]d -seeds 1 -trace $PWD/trace.txt", seed, r.Failure)
+					t.Errorf("seed %d: %v\nfor a trace: go test ./internal/lab/sim -run TestSeeds -seed %[1]d -seeds 1 -trace-to $PWD/trace.txt", seed, r.Failure)
 				}
 				mu.Lock()
 				total.Calls, total.Elapsed = total.Calls+r.Calls, total.Elapsed+r.Elapsed

@@ -56,7 +56,7 @@ func tellTimes(t *testing.T, timings uint64, replicas int, story func(*stage)) {
 			s.conclude()
 		})
 		if failure != nil {
-			t.Fatalf("timing %d: %v\nfor a trace: go test ./internal/lab/sim -run %s -trace $PWD/trace.txt", seed, failure, t.Name())
+			t.Fatalf("timing %d: %v\nfor a trace: go test ./internal/lab/sim -run %s -trace-to $PWD/trace.txt", seed, failure, t.Name())
 		}
 	}
 }

@@ -1,0 +1,28 @@
+# Bugs found
+
+Each has a test that fails without its fix. Those below are stories in
+`internal/lab/sim/found_test.go`, unless another place is named.
+
+## By the simulator
+
+None of these lost a committed write, applied one twice or wrongly said `not-applied`.
+
+| What went wrong | Why | Test |
+|---|---|---|
+| Holds ended early, one by over a second. | A leader that woke from a pause took the clock readings in its socket for fresh, and stamped a time in the past. Time now coasts until readings have been behind for five election timeouts. | `grouptime`: TestLateReadingsDoNotHoldGroupTimeBack |
+| A fresh ID got `IDAHEAD`, and a hold could have ended early. | A leader elected by old votes had read no majority of clocks, and stamped the last time in its log. It now proposes nothing until it knows the time. | TestALeaderElectedByOldVotesWaitsToLearnTheTime |
+| After an outage of over a minute, `FATE` and pending writes got `IDAHEAD`. | A state that proves a term closed may be far behind the time. For a closed term, absent is now not applied. | TestAfterALongOutageAFreshIDIsNotCalledAhead |
+| A new leader showed holds that had run out seconds before. | Raft's first entry of a term carries no time. Reads now wait for the second. | TestANewLeaderShowsNoHoldThatRanOutBeforeIt |
+| So did a leader whose log was stuck, for as long as that lasted. | Only an idle leader made reads wait for an expiry. Now any does, once a key is a second overdue. | TestAGroupThatCannotCommitDoesNotShowAHoldForEver |
+| So did one that had been paused. | The fix above measured its interval in running time. | TestALeaderThatWakesShowsNoHoldThatRanOutMeanwhile |
+| **A group stopped for good** after shrinking from four voters to three. | A power cut lost the news that the removal had committed. The removed replica had heard it, and destroyed itself; the others still needed its vote. It now stays until the group has had a leader for a while. | TestARemovedReplicaStaysForThoseWhoDoNotKnow |
+| **A group stopped for good** after losing one disk. | A learner was promoted before its disk said that it had caught up. After a restart it was blank again, and two blanks of three are a lost majority. | TestALearnerIsNotPromotedWhileItsDiskCallsItBlank |
+| Nothing committed, though a majority could have. | The leader reached a bare majority, one of them with a stalled disk. It now hands over. | TestALeaderThatReachesOnlyStalledDisksHandsOver |
+| A node with a way to the leader got no answers. | Its only relay had entered a higher term on a stalled disk, and so named no leader. | TestACandidateWithAStalledDiskIsStillAWayToTheLeader |
+| An answer took 2.6 election timeouts with no election. | A resent forward got only a receipt, and the origin waited again before it asked. | TestAResentForwardIsAnsweredAtOnce |
+| A node that was cut off put off saying `unknown`. | Any answer counted as a sign of a majority, also one about a closed term. | TestQuestionsAboutOldTermsDoNotHideThatANodeIsCutOff |
+| So did a node that could hear and not send. | It assumed that each new leader heard it. | TestAMuteNodeDoesNotTakeANewLeaderForAWayOut |
+| `FATE` said `not-applied` (truly) for an ID an hour below the floor. | A replica on an old disk answered before it had rejoined. | TestAnOldDiskDoesNotAnswerByItsOldFloor |
+| After a recovery, plain writes at a node without a replica got `EXPIRED`. | It learned the new leader from the map, and never asked for the new floor. | TestANodeLearnsTheFloorBeforeItDatesAnID |
+| They did so too whenever its estimate of group time was behind. | Nothing refreshed the estimate while answers came quickly. | TestANodeWithoutAReplicaKeepsUpWithGroupTime |
+| And when that estimate came from a message that was long delayed. | Only a reply shows that a reading is recent. | TestAStaleGreetingDatesNoID |
