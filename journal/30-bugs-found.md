@@ -9,7 +9,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 
 | What went wrong | Why | Test |
 |---|---|---|
-| Holds ended early, one by over a second. | A leader that woke from a pause took the clock readings in its socket for fresh, and stamped a time in the past. Time now coasts until readings have been behind for five election timeouts. | `grouptime`: TestLateReadingsDoNotHoldGroupTimeBack |
+| Holds ended early. | A leader that woke from a pause took the clock readings in its socket for fresh, and stamped a time in the past. Time now coasts until readings have been behind for five election timeouts. | `grouptime`: TestLateReadingsDoNotHoldGroupTimeBack |
 | A fresh ID got `IDAHEAD`, and a hold could have ended early. | A leader elected by old votes had read no majority of clocks, and stamped the last time in its log. It now proposes nothing until it knows the time. | TestALeaderElectedByOldVotesWaitsToLearnTheTime |
 | After an outage of over a minute, `FATE` and pending writes got `IDAHEAD`. | A state that proves a term closed may be far behind the time. For a closed term, absent is now not applied. | TestAfterALongOutageAFreshIDIsNotCalledAhead |
 | A new leader showed holds that had run out seconds before. | Raft's first entry of a term carries no time. Reads now wait for the second. | TestANewLeaderShowsNoHoldThatRanOutBeforeIt |

@@ -15,6 +15,9 @@ func (s *sim) watchWire(p *process, g cluster.GroupID, m *raftpb.Message) {
 	if m.GetReject() {
 		return
 	}
+	if snap := durable.snapshot; snap.Replica == state.Replica && snap.Term > state.Term {
+		state.Term, state.Vote = snap.Term, 0 // as a start would have it
+	}
 	// A later term on the disk ends every promise that was made in this one.
 	later := state.Replica > from || state.Replica == from && state.Term > term
 	current := state.Replica == from && state.Term == term
