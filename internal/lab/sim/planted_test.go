@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -117,7 +118,7 @@ func (b bug) overlay(t *testing.T) (path string) {
 	return path
 }
 
-var caught = regexp.MustCompile(`seed (\d+): ([^,]+), at`)
+var caught = regexp.MustCompile(`seed \d+: ([^,]+), at`)
 
 // TestPlantedBugs shows that the seeds alone, with no story, catch each bug.
 // Without -plant it only checks that each can still be planted.
@@ -128,11 +129,15 @@ func TestPlantedBugs(t *testing.T) {
 			continue
 		}
 		out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".",
-			"-seeds", "5000", "-failures", "1").CombinedOutput()
-		if found := caught.FindSubmatch(out); found != nil {
-			t.Logf("%-50s caught by %-26s at seed %s", b.name, found[2], found[1])
-		} else {
+			"-seeds", "2000", "-failures", "10").CombinedOutput()
+		var checks []string
+		for _, found := range caught.FindAllStringSubmatch(string(out), -1) {
+			checks = append(checks, found[1])
+		}
+		if slices.Sort(checks); checks == nil {
 			t.Errorf("%s: the bug survived (%v):\n%.2000s", b.name, err, out)
+		} else {
+			t.Logf("%-50s caught by %s", b.name, strings.Join(slices.Compact(checks), ", "))
 		}
 	}
 }
