@@ -26,3 +26,12 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | After a recovery, plain writes at a node without a replica got `EXPIRED`. | It learned the new leader from the map, and never asked for the new floor. | TestANodeLearnsTheFloorBeforeItDatesAnID |
 | They did so too whenever its estimate of group time was behind. | Nothing refreshed the estimate while answers came quickly. | TestANodeWithoutAReplicaKeepsUpWithGroupTime |
 | And when that estimate came from a message that was long delayed. | Only a reply shows that a reading is recent. | TestAStaleGreetingDatesNoID |
+
+## On real processes
+
+| What went wrong | Why | Test |
+|---|---|---|
+| **Fully connected nodes said `unknown`**, for up to four seconds after a partition healed. Found by `verdict chaos --seed 1`. | Raft repeats a probe of up to a megabyte for each reply to a heartbeat, and the heal delivered all the replies that had been held back. The leader's node did nothing but encode them. A probe now goes once a heartbeat period. | `replica`: TestAFloodOfHeartbeatRepliesSendsOneProbe |
+| Five of 28 transfers of leadership stalled for half a timeout. | News of a commit was given to Raft as a heartbeat, which ended a candidacy. | TestNewsOfACommitDoesNotEndACandidacy |
+| Followers briefly forgot a new leader. | Its standing from before the election arrived after its first append, and looked like a resignation. | TestACandidatesLateStandingIsNoResignation |
+| `recover`, run just after the loss, called groups healthy. | Their leaders had not yet noticed. | `e2e`: TestRecoverRightAfterTheLossMissesNoGroup |

@@ -283,12 +283,12 @@ func (c *Cluster) release() {
 
 func (c *Cluster) path(name string) string { return filepath.Join(c.cfg.Dir, name) }
 
-// nodeEnv gives each node twice its share of the cores. Left alone, hundreds of
+// nodeEnv gives each node its share of the cores. Left alone, hundreds of
 // processes would each start threads and garbage collectors for the whole
 // machine. Of two settings of one variable the later wins, so the caller's do.
 func (c *Cluster) nodeEnv() []string {
 	cores := runtime.GOMAXPROCS(0)
-	share := max(2, min(cores, 2*cores/c.cfg.Nodes))
+	share := max(2, cores/c.cfg.Nodes)
 	if c.cfg.Nodes > 4*cores {
 		share = 1 // a second thread would only be woken to find nothing to do
 	}

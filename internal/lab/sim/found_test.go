@@ -258,3 +258,25 @@ func TestAStaleGreetingDatesNoID(t *testing.T) {
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
 	})
 }
+
+func TestNewsOfACommitDoesNotEndACandidacy(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.commit(s.leader) // no follower has heard of the commit yet, but the leader's standing will tell
+		term := s.group.term
+		s.transfer(s.group, s.a)
+		s.within(timeout/4, "the transfer is over", func() bool { return s.group.term > term })
+	})
+}
+
+func TestACandidatesLateStandingIsNoResignation(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		deliver := intercept[*message.Standing](s, s.a, s.b)
+		s.transfer(s.group, s.a)
+		s.must(s.successor() == s.a, "the transfer succeeds")
+		s.moment()
+		before := s.marks["leader.resigned"]
+		deliver()
+		s.moment()
+		s.must(s.marks["leader.resigned"] == before, "the follower keeps its leader")
+	})
+}
