@@ -1,6 +1,7 @@
 package node
 
 import (
+	"io"
 	"log/slog"
 	"slices"
 	"testing"
@@ -13,15 +14,21 @@ import (
 	"github.com/tallyhoe/verdict/internal/request"
 	"github.com/tallyhoe/verdict/internal/store"
 	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/vfs"
 )
 
 // startNodes runs a cluster in this process. The first `replicas` nodes hold its one data group.
 func startNodes(t *testing.T, count, replicas int) (nodes []*Node, stop []func()) {
-	log := slog.New(slog.NewTextHandler(t.Output(), nil))
+	return startNodesOn(t, slices.Repeat([]vfs.FS{vfs.OS{}}, count), replicas, t.Output())
+}
+
+// startNodesOn is startNodes with a node for each of disks.
+func startNodesOn(t *testing.T, disks []vfs.FS, replicas int, logTo io.Writer) (nodes []*Node, stop []func()) {
+	log := slog.New(slog.NewTextHandler(logTo, nil))
 	m := &cluster.Map{Cluster: "test", Version: 1, Replicas: replicas}
 	var ids []cluster.NodeID
 	var transports []*transport.Transport
-	for id := range cluster.NodeID(count) {
+	for id := range cluster.NodeID(len(disks)) {
 		tr, err := transport.Listen(transport.Config{Listen: "127.0.0.1:0", Logger: log})
 		if err != nil {
 			t.Fatal(err)
@@ -33,7 +40,7 @@ func startNodes(t *testing.T, count, replicas int) (nodes []*Node, stop []func()
 	m.Groups = []cluster.Group{m.Placement}
 
 	for i, tr := range transports {
-		st, _, err := store.Open(t.TempDir(), store.Options{Logger: log})
+		st, _, err := store.Open(t.TempDir(), store.Options{FS: disks[i], Logger: log})
 		if err != nil {
 			t.Fatal(err)
 		}
