@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/disk"
 	"github.com/tallyhoe/verdict/internal/kv"
 	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/placement"
 	"github.com/tallyhoe/verdict/internal/replica"
 )
 
@@ -41,7 +43,7 @@ func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, er
 
 // finishRestore founds the cluster, if every node still has what it was sent.
 func (s *server) finishRestore(ctx context.Context, c Charter) (*cluster.Map, error) {
-	if c.Map == nil || len(c.Map.Nodes) == 0 || c.Restored == 0 {
+	if c.Map == nil || c.Restored == 0 || !isFounding(c.Map) {
 		return nil, errors.New("that is not a charter from restore-plan")
 	}
 	nodes, errs := each(c.Map.Nodes, func(n cluster.Node) (description, error) {
@@ -52,6 +54,12 @@ func (s *server) finishRestore(ctx context.Context, c Charter) (*cluster.Map, er
 		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}
 	return s.handOut(ctx, &c, nodes)
+}
+
+// isFounding reports whether m is just what a founding on its nodes makes.
+func isFounding(m *cluster.Map) bool {
+	want, err := placement.Found(m.Cluster, m.Nodes, len(m.Groups), m.Replicas)
+	return err == nil && reflect.DeepEqual(m, want)
 }
 
 // An intake is the groups that an empty node has been sent for one restore. It

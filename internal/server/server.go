@@ -218,6 +218,10 @@ func (s *server) Ready() error {
 	} else if !s.isMember() {
 		return errNoCluster
 	}
+	// A disk that is only nearly full still counts towards a majority.
+	if err := s.node.Trouble(); err != nil && !errors.Is(err, store.ErrFull) {
+		return err
+	}
 	for _, r := range s.node.Replicas() {
 		if r.Leader == 0 {
 			return fmt.Errorf("%s has no leader", placement.GroupName(r.Group))
