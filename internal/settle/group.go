@@ -126,6 +126,7 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	}
 	if g.pending.len == 0 {
 		g.horizon = 0
+		g.window.rest(now, g.patience())
 	}
 	if r.hasty = r.Deadline != 0 && r.Deadline < g.horizon; r.hasty {
 		g.alarm = min(g.alarm, r.Deadline)

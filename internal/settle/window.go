@@ -57,6 +57,14 @@ func (w *window) note(now Time, kind Kind, took, target time.Duration) {
 	w.since, w.prior, w.answers, w.timely = now, w.answers, 0, false
 }
 
+// rest opens the window of a client that has nothing pending, unless the last
+// sample is recent: no answer will come to show that the overload is over.
+func (w *window) rest(now Time, target time.Duration) {
+	if now-w.since >= 2*target {
+		w.size = 0
+	}
+}
+
 // full reports whether the pending requests that are not held fill the window.
 func (g *Group[T]) full(besides int) bool {
 	return g.window.size != 0 && g.pending.len-g.window.len-besides >= g.window.size

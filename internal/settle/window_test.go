@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,4 +60,22 @@ func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
 	if offer(capacity/2, 1000); c.failed > 0 || g.window.size != 0 || len(g.window.held) > 0 {
 		t.Errorf("after the surge %d failed, and the window is %d with %d held", c.failed, g.window.size, len(g.window.held))
 	}
+}
+
+func TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle(t *testing.T) {
+	s := newStory(t)
+	for _, took := range []time.Duration{time.Millisecond, time.Millisecond, 30 * time.Millisecond, 70 * time.Millisecond} {
+		s.submit('a', settled)
+		s.now += took
+		s.answer("n1 REQ a", committed)
+	}
+	if s.window.size == 0 {
+		t.Fatal("the late answer did not narrow the window")
+	}
+	s.wait(time.Minute)
+	s.lines = nil
+	for range 1000 {
+		s.submit('b', once)
+	}
+	s.expect(slices.Repeat([]string{"n1 REQ b FAILFAST TERM 3"}, 1000)...)
 }
