@@ -38,10 +38,11 @@ func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
 			}
 			flight.send(origin, holds/2)
 			// With nothing committing, the leader logs only as many entries as its window allows.
+			const window = 256
 			eventually(t, "the first half is pending, and in the leader's log as far as it may be", func() bool {
-				pending, placed := pendingAt(t, origin)
-				t.Logf("%d pending, %d of them logged", pending, placed)
-				return pending == holds/2 && placed > 0
+				pending, placed, entries := pendingAt(t, origin)
+				t.Logf("%d pending, %d of them logged in %d entries", pending, placed, entries)
+				return pending == holds/2 && (placed == pending || entries >= window)
 			})
 			leader.Pause()
 			for _, n := range rest {
@@ -51,7 +52,7 @@ func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
 				flight.send(n, holds/2/len(followers))
 			}
 			eventually(t, "all are pending", func() bool {
-				pending, _ := pendingAt(t, origin)
+				pending, _, _ := pendingAt(t, origin)
 				if answered := flight.answered(); answered > 0 {
 					t.Fatalf("%d holds were answered before the fault, the first with %v", answered, flight.holds[0].reply)
 				}
@@ -78,18 +79,20 @@ func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
 	}
 }
 
-// pendingAt returns how many proposals the cluster's running nodes hold, and of
-// how many they know the position.
-func pendingAt(t *testing.T, n *local.Node) (pending, placed int) {
+// pendingAt returns how many proposals the cluster's running nodes hold, of
+// how many they know the position, and in how many entries those are.
+func pendingAt(t *testing.T, n *local.Node) (pending, placed, entries int) {
 	t.Helper()
 	var list struct{ Proposals []struct{ Index uint64 } }
 	must(t, json.Unmarshal(fmt.Append(nil, dial(t, n.Addr).do("VERDICT", "pending")), &list))
+	indexes := map[uint64]bool{}
 	for _, p := range list.Proposals {
 		if p.Index != 0 {
+			indexes[p.Index] = true
 			placed++
 		}
 	}
-	return len(list.Proposals), placed
+	return len(list.Proposals), placed, len(indexes)
 }
 
 // A holdFlight is FAILFAST holds, each on a seat of its own, and their answers.

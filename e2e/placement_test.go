@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/server"
@@ -243,7 +245,20 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 			t.Errorf("an ID from before the recovery got %v", reply)
 		}
 	}
-	// IDs dated now could be from the lost history, so let the nodes make them.
+	// For a minute, an ID dated by a client's clock could be from the lost history.
+	gateway, err := client.Dial(bounded(t), o.Addrs(), client.Options{Timeout: patience})
+	must(t, err)
+	defer gateway.Close()
+	for g := range cluster.GroupID(4) {
+		counter := "{" + keyIn(o.Cluster, g) + "}gateway"
+		write := gateway.Incr(t.Context(), counter, 1)
+		item, err := gateway.Get(t.Context(), counter)
+		committed := write.Status == client.Committed
+		if err != nil || item.Found != committed || !committed && !errors.Is(write.Err, client.ErrExpired) {
+			t.Errorf("the Go client wrote %v, and read %+v, %v", write, item, err)
+		}
+	}
+	// IDs that the nodes make are good at once.
 	for i, n := range o.Running() {
 		c := dial(t, n.Addr)
 		for g := range cluster.GroupID(4) {

@@ -138,10 +138,10 @@ func TestWipedNodesTakeTheirPlacesInTurn(t *testing.T) {
 	for _, n := range o.Nodes() {
 		must(t, n.Wipe())
 		must(t, n.Start())
-		must(t, n.WaitReady(bounded(t)))
-		o.awaitSettled()
+		must(t, n.WaitReady(bounded(t))) // all that an operator is told to wait for
 		writes.advance()
 	}
+	o.awaitSettled()
 	checkChanges(t, before, o.status(), nil)
 }
 

@@ -35,3 +35,11 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | Five of 28 transfers of leadership stalled for half a timeout. | News of a commit was given to Raft as a heartbeat, which ended a candidacy. | TestNewsOfACommitDoesNotEndACandidacy |
 | Followers briefly forgot a new leader. | Its standing from before the election arrived after its first append, and looked like a resignation. | TestACandidatesLateStandingIsNoResignation |
 | `recover`, run just after the loss, called groups healthy. | Their leaders had not yet noticed. | `e2e`: TestRecoverRightAfterTheLossMissesNoGroup |
+
+## By review
+
+| What went wrong | Why | Test |
+|---|---|---|
+| `/readyz` said ok on a node whose disk had failed, so a rolling restart would have counted on it. Found by filling a tmpfs under one node of three. | It asked only whether the replicas were trusted and had a leader. | `server`: TestANodeWhoseDiskHasFailedIsNotReady |
+| A malformed `restore-found` crashed an empty node, after it had recorded the map. | The charter comes back from the client, and was believed. | `server`: TestRestoreTakesOnlyACharterFromItsPlan |
+| A sale that began from idle had its `Once` writes refused as overloaded, beyond the first 32. | One late answer had narrowed the client's window, and only more answers could widen it. | `settle`: TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle |

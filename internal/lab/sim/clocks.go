@@ -39,7 +39,7 @@ func (c *chronicle) stamped(p *process, ms int64) {
 	sound := members.Count(func(m cluster.Member) bool {
 		return !s.node(m.Node).wasSlow && (m.Node == p.n.id || s.now-p.heard[m.Node] < 2*timeout && p.heard[m.Node] != 0)
 	})
-	if slow > 0 && sound < members.Majority() {
+	if slow > 0 && sound < members.Majority() && !s.timeLagged {
 		s.timeLagged = true
 		s.note("clock.no-sound-majority", p.n, lag)
 	}

@@ -100,6 +100,9 @@ func TestSeeds(t *testing.T) {
 		text += fmt.Sprintf("\n%12d %s", total.Marks[name], name)
 	}
 	t.Log(text)
+	if excused := total.Marks["clock.no-sound-majority"]; excused > 1+count/100 {
+		t.Errorf("expiry was not judged in %d seeds of %d", excused, count)
+	}
 	for _, name := range rarePaths {
 		if total.Marks[name] == 0 && count >= defaultSeeds {
 			t.Errorf("no seed reached %s", name)

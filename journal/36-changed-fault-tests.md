@@ -1,0 +1,49 @@
+# 36. Fault tests that were changed after they failed
+
+When a fault test fails, the system is fixed. A test may change only if it was wrong, and then someone who did not write
+the change checks that the replacement is as strict. These are those checks. Where one names a planted bug, that was
+substituted with `-overlay`, and the test failed.
+
+Some tests were corrected before their first commit, so the old text is gone. They are marked *, and were judged by
+their author's account and by what they catch now.
+
+## The store and the API
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| * The store's model no longer takes a leader's snapshot for promised with the record before it. | Yes: a snapshot is promised by `Done`, not by a ticket. | Yes. `promise.saved` holds it to that. Catches a log that is not synced, a snapshot's name that is not, and a snapshot installed ahead of the log. |
+| * A crash image and its promise are taken under one lock. | Yes: it judged one life's image by another's promises. | Yes. Every point is still crashed at. The shift in the random sequence is a side effect. |
+| * Two hand-written cases of damage. | Yes. The commit index must come from before the damage. | Yes. State and log are compared exactly. Catches a replica that is not made blank. |
+| * `TestSmallFiles` takes no image at the log's operations. | Yes: another goroutine raced on its list. | Yes. It keeps all of `WriteFile`'s. Catches the lack of either sync. |
+| `TestAClientThatDoesNotReadCannotPileUpLargeValues` (c6eb970, 5b01950) | Yes: it waited for reads that are rightly held back. | Stricter, with the same limit and sizes. Catches a query without a limit, and a repeat before the last reply is sent. |
+| The transport's test copies a delivered frame (7887624). | The contract changed: a handler must not keep it. | Yes. The one real handler decodes into copies. |
+
+## Real processes
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The set-up of `TestPendingHoldsAtFollowersGetVerdicts` (a6ee557) | Yes: a leader logs at most 256 uncommitted batches. | **No**: one logged hold was enough. Now all must be logged, or the window full. Both ways were run. |
+| * `TestRecoverAfterAMajorityIsLost` stopped using the Go client. | Yes: the contract requires `EXPIRED` for a minute. | **No**: nothing checked what a gateway sees then. Now its write must commit or expire, and its read agree. |
+| * `TestGracefulRestartOfEveryNode` | Cannot be told. | **No**: between nodes it waited for the status to settle, where an operator waits only for `/readyz`. Now it does the same; 33 runs of 33 passed. |
+| A chaos race has a connection for each attempt (4eb4c36). | Yes: two goroutines read one connection. | Stricter. The attempts now reach two nodes. |
+| A chaos move starts first (223fc24). | It had not failed, but every move was refused. | Stricter. Other faults still overlap the move. |
+| Cuts reach connections as old as the founding (79c1bfd). | Yes: partitions missed most connections. | Stricter, but its test **overwrote two others**, of overlapping cuts and of delays. They are back, and pass. |
+
+## The simulator
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| A snapshot's term counts as durable (1b95464). | Yes: `replica.New` raises the term to the snapshot's. | Yes. The vote is cleared too, so it excuses no vote in that term. Still catches messages sent before a sync. |
+| The last word on an open write is dated at its commit or its call (148489a). | Yes: it left old IDs unjudged. | Stricter. |
+| Group time is checked when stamped, not when applied; the history is judged unless `recover` really ran; a flood must be refused to a client. | They had not failed. | Stricter. |
+| A trial waits for earlier frames, syncs and removed replicas (1ebc590, 61df00a). | Yes: its bounds are for faults that hold still. | Yes. Storms still overlap them, for safety. |
+| A trial skips calls whose connection broke, and sends the leader a write (0a7d538, 61df00a). | Yes: a dead process owes no answer, and an idle leader cannot know that its disk has stalled. | Yes. No bound moved. |
+| A trial goes by the members before and after (56b8548). | Yes: Raft may need both majorities. | Yes. It differs only if the members changed. |
+| No disk is lost where a group may shrink to two voters (1ebc590). | Yes: one of two is no minority. | Yes. |
+| The story of a stale read index (dc50c38) | Yes: it could not fail. | Stricter. |
+| The planted bug "the client calls an open attempt dead" was rewritten (61df00a). | | The first form is caught by `settle`'s TestNoOrderOfEventsGivesAWrongAnswer. |
+| Expiry and `IDAHEAD` are not judged, and the end waits longer, once slow clocks and silent voters have made a majority (1ebc590, 56b8548). | **No. The promise was narrowed.** | **No**; see below. |
+
+With one clock set back and one voter down of three, a restarted leader cannot tell which of the two clocks left is
+wrong (argued). Holds may then end early. That is a limit of the product, and the [guarantees](../docs/guarantees.md) state it.
+None of the first 600 seeds is excused in this way, and `TestSeeds` now fails if more than about one in a hundred is.
