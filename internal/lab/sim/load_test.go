@@ -27,13 +27,14 @@ func TestTwentyThousandPendingWritesAreSettledByOneEntry(t *testing.T) {
 		s.loseRaft(raftpb.MsgApp)
 		half()
 		s.leader.crash(true)
+		s.d.crash(true) // or three could elect one of themselves, and rightly drop what only c holds
 		s.net.censor = nil
 
 		s.successor()
 		s.pass(timeout / 4)
 		for i, write := range writes {
 			want := [...]outcome.Status{outcome.Committed, outcome.NotApplied}[i/10_000]
-			s.must(write.Outcome.Status == want, "the half that reached a follower is committed, and the other is not applied")
+			s.must(write.Outcome.Status == want, write.String()+" is "+want.String()+", like the rest of its half")
 		}
 	})
 }
