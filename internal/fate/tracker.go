@@ -23,7 +23,7 @@ type Tracker struct {
 
 // NewTracker returns a tracker for g that knows nothing of it yet.
 func NewTracker(w *world.World, g cluster.GroupID) *Tracker {
-	t := &Tracker{w: w, view: view{w: w, group: g, probed: world.Never, dated: world.Never}}
+	t := &Tracker{w: w, view: view{w: w, group: g, way: way{probed: world.Never}, dated: world.Never}}
 	stream := w.Nonce()
 	t.writes = writes{w: w, view: &t.view, stream: stream, first: 1, next: 1}
 	t.reads = reads{w: w, view: &t.view, stream: stream, shunned: world.Never}
@@ -49,7 +49,7 @@ func (t *Tracker) Submit(req *request.Request) {
 func (t *Tracker) Receive(m *message.Message) {
 	switch body := m.Body.(type) {
 	case *message.Status:
-		t.view.hear(m.From, body)
+		t.view.hear(m.From, m.Via, body)
 	case *message.Receipt:
 		t.writes.receipt(body)
 	case *message.Answers:
@@ -65,7 +65,7 @@ func (t *Tracker) Local(s message.Status, trusted bool) {
 		t.view.suspect(lost)
 	}
 	t.local, t.trusted = s, trusted
-	t.view.hear(t.w.Self, &s)
+	t.view.hear(t.w.Self, 0, &s)
 }
 
 // Probe asks the group's members for their status.

@@ -19,20 +19,14 @@ type view struct {
 	// Term is the latest that is known to have had a leader; a candidate's does
 	// not count. Leader is 0 once that leader seems gone.
 	cluster.Group
-	via cluster.NodeID // the replica that relays for us, if we cannot reach the leader
+	elected time.Duration // when we heard of Term
+	way
 
 	time      grouptime.Estimate
 	floor     int64
 	floorTerm uint64        // the latest in which a floor was heard of
 	dated     time.Duration // when group time was last heard of
-
-	elected               time.Duration // when we heard of Term
-	alive                 time.Duration // when we last had a way to a working quorum
-	probed, probingSince  time.Duration
-	leaderHeard, viaHeard time.Duration // their last replies
 }
-
-func (v *view) route() message.Route { return message.Route{To: v.Leader, Via: v.via} }
 
 // learn takes in an account of the group from the map.
 func (v *view) learn(g cluster.Group) {
@@ -45,8 +39,8 @@ func (v *view) learn(g cluster.Group) {
 	}
 }
 
-// hear takes in a node's status, which may be this node's own.
-func (v *view) hear(from cluster.NodeID, s *message.Status) {
+// hear takes in a node's status, which may be this node's own, or have come through a relay.
+func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 	own := from == v.w.Self
 	v.learn(cluster.Group{Members: s.Members, Term: s.Term, Leader: s.Leader})
 	switch {
@@ -63,55 +57,15 @@ func (v *view) hear(from cluster.NodeID, s *message.Status) {
 	if s.Floor != 0 {
 		v.floor, v.floorTerm = max(v.floor, s.Floor), max(v.floorTerm, s.Term)
 	}
+	if relay != 0 {
+		v.hearRelayed(from, relay, s)
+		return
+	}
 	if s.Live && (s.Reply || own) {
 		v.alive = v.w.Now.Running
 	}
 	if s.Reply && v.Leader != 0 && s.Leader == v.Leader && s.Term == v.Term {
 		v.chooseRoute(from, s)
-	}
-}
-
-// chooseRoute goes through a follower if that has heard from the leader while
-// we have been asking the leader in vain. If the leader is dead, none has.
-func (v *view) chooseRoute(from cluster.NodeID, s *message.Status) {
-	now, patience := v.w.Now.Running, v.w.ElectionTimeout/4
-	ignored := now - max(v.leaderHeard, v.probingSince)
-	switch {
-	case from == v.Leader:
-		v.leaderHeard, v.via = now, 0
-	case !s.Live || v.Leader == v.w.Self:
-	case from == v.via:
-		v.viaHeard = now
-	case ignored >= patience && s.Silence < ignored && (v.via == 0 || now-max(v.viaHeard, v.probingSince) >= patience):
-		v.w.Mark("route.relayed")
-		v.via, v.viaHeard = from, now
-	}
-}
-
-// suspect stops counting on node, which has evidently gone.
-func (v *view) suspect(node cluster.NodeID) {
-	if node == v.via {
-		v.via = 0
-	}
-	if node == v.Leader && v.via == 0 {
-		v.Leader = 0
-	}
-}
-
-// probe asks the other replicas for their status, at most once a tick.
-func (v *view) probe() {
-	since := v.w.Since(v.probed)
-	if since < v.w.Tick()/2 {
-		return
-	}
-	if since > v.w.ElectionTimeout {
-		v.probingSince = v.w.Now.Running
-	}
-	v.probed = v.w.Now.Running
-	for _, m := range v.Members.List {
-		if m.Node != v.w.Self {
-			v.w.Send(v.group, message.Direct(m.Node), new(message.Probe))
-		}
 	}
 }
 

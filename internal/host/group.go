@@ -103,7 +103,7 @@ func (g *group) deliver(m *message.Message, to cluster.ReplicaID) bool {
 func (g *group) redirect(m *message.Message) {
 	if m.From != g.w.Self {
 		s := g.status()
-		s.Reply = m.Via == 0
+		s.Reply = true
 		g.w.Send(g.id, m.Back(), &s)
 	}
 }

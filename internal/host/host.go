@@ -62,6 +62,10 @@ func (h *Host) Start(saved disk.Saved, state *kv.State) {
 // SetMap takes in a map. Where that names a replica on this node which the disk
 // knows nothing of, the disk has been lost, and the replica starts blank.
 func (h *Host) SetMap(m *cluster.Map) {
+	h.w.Nodes = h.w.Nodes[:0]
+	for _, node := range m.Nodes {
+		h.w.Nodes = append(h.w.Nodes, node.ID)
+	}
 	for _, g := range h.groups {
 		g.touched = true
 		g.tracker.Learn(*m.Group(g.id))

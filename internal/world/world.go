@@ -25,6 +25,8 @@ type World struct {
 	Unfit bool // the node is stopping or its disk is in trouble, so it should lead nothing
 	Full  bool // the node is at its memory limit
 
+	Nodes []cluster.NodeID // all in the cluster, as of the latest map
+
 	Network Network
 	Disk    disk.Disk
 	Memory  kv.Memory

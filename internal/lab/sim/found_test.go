@@ -280,3 +280,17 @@ func TestACandidatesLateStandingIsNoResignation(t *testing.T) {
 		s.must(s.marks["leader.resigned"] == before, "the follower keeps its leader")
 	})
 }
+
+func TestANodeWithoutAReplicaIsAWayToTheLeader(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		for _, n := range []*node{s.leader, s.b, s.c, s.d} {
+			s.unlink(s.a, n)
+		}
+		s.commit(s.a)
+		s.pass(5 * timeout)
+		s.expectValue(s.a, "count", "1")
+		s.leader.crash(false)
+		s.successor()
+		s.commit(s.a)
+	})
+}

@@ -12,6 +12,9 @@ import (
 // publish gives the true map to a share of the nodes and clients. The rest keep a stale one.
 func (s *sim) publish(share float64) {
 	m := new(cluster.Map)
+	for _, n := range s.nodes {
+		m.Nodes = append(m.Nodes, cluster.Node{ID: n.id})
+	}
 	for _, g := range s.groups {
 		record := cluster.Group{Members: g.members}
 		if p := g.leaders[g.term]; p != nil && s.chance(0.5) {

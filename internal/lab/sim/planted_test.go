@@ -79,8 +79,8 @@ var bugs = []bug{
 	{"group time from the leader's clock alone", "grouptime/grouptime.go", []string{
 		"max(c.led, walls[behind])", "max(c.led, c.w.Now.Wall)",
 	}},
-	{"no way round a broken link", "fate/view.go", []string{
-		"v.via, v.viaHeard = from, now", "",
+	{"no way round a broken link", "fate/route.go", []string{
+		"v.via, v.viaHeard = node, now", "",
 	}},
 	{"a leader keeps its stalled disk", "replica/durable.go", []string{
 		"return r.w.Unfit || r.stalled()", "return r.w.Unfit",

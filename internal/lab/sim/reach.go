@@ -50,11 +50,13 @@ func (r reach) electable() bool { return slices.ContainsFunc(r.voters(), r.comma
 
 func (r reach) working() bool { return r.leader() != nil && r.commands(r.leader()) }
 
-// inMajority reports whether n has a way to a working leader, directly or through a replica.
+// inMajority reports whether n has a way to a working leader, directly or through another node.
 func (r reach) inMajority(n *node) bool {
-	return r.working() && slices.ContainsFunc(r.voters(), func(via *node) bool {
-		return r.linked(n, via) && r.linked(via, r.leader())
-	})
+	return r.working() && r.near(n, r.leader())
+}
+
+func (r reach) near(a, b *node) bool {
+	return slices.ContainsFunc(r.s.nodes, func(via *node) bool { return r.linked(a, via) && r.linked(via, b) })
 }
 
 // cutOff reports whether n has no way even to a replica that hears a majority
@@ -63,6 +65,6 @@ func (r reach) cutOff(n *node) bool {
 	return !slices.ContainsFunc(slices.Concat(r.before.List, r.members.List), func(m cluster.Member) bool {
 		via := r.s.node(m.Node)
 		led := r.leader() != nil && r.linked(via, r.leader())
-		return r.linked(n, via) && (led || r.majorities(func(peer *node) bool { return r.linked(via, peer) }) > 0)
+		return r.linked(n, via) && led || r.near(n, via) && r.majorities(func(peer *node) bool { return r.linked(via, peer) }) > 0
 	})
 }
