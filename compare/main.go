@@ -71,6 +71,8 @@ type settings struct {
 	Retention   time.Duration `json:"retention_ns"`
 	History     bool          `json:"history"`
 	Etcd        bool          `json:"etcd"`
+	EtcdFaults  int           `json:"etcd_faults"`
+	EtcdOutage  time.Duration `json:"etcd_outage_ns"`
 	EtcdRate    float64       `json:"etcd_rate"`
 	EtcdKeys    int           `json:"etcd_keys"`
 	Runs        int           `json:"runs"`
@@ -90,7 +92,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.DurationVar(&s.Duration, "duration", 0, "measured time of a trial with no set number of faults (default: the scenario's)")
 	f.DurationVar(&s.Warmup, "warmup", 10*time.Second, "unmeasured time before that, in which leaders are balanced")
 	f.IntVar(&s.Faults, "faults", 20, "faults in a trial")
-	f.DurationVar(&s.Outage, "outage", 6*time.Second, "how long a fault lasts; etcd's figures need it to outlast etcd's request timeout")
+	f.DurationVar(&s.Outage, "outage", time.Second, "how long a fault lasts")
 	f.IntVar(&s.Nodes, "nodes", 0, "Verdict nodes (default: the scenario's)")
 	f.IntVar(&s.NodeCores, "node-cores", 0, "GOMAXPROCS of each Verdict node (default: the scenario's)")
 	f.IntVar(&s.Connections, "connections", 30_000, "connections in crowd and fleet")
@@ -98,6 +100,8 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.DurationVar(&s.Retention, "retention", 30*time.Second, "how long Verdict remembers a request ID")
 	f.BoolVar(&s.History, "history", true, "record and check a history of each Verdict trial; the generator checks every answer regardless")
 	f.BoolVar(&s.Etcd, "etcd", true, "measure etcd too")
+	f.IntVar(&s.EtcdFaults, "etcd-faults", 0, "faults in a trial of etcd, each of which takes ten seconds (default: --faults)")
+	f.DurationVar(&s.EtcdOutage, "etcd-outage", 6*time.Second, "how long a fault of etcd lasts, which must outlast its request timeout")
 	f.Float64Var(&s.EtcdRate, "etcd-rate", 20_000, "operations a second offered to etcd while faults strike")
 	f.IntVar(&s.EtcdKeys, "etcd-keys", 500_000, "most keys to put in etcd")
 	f.StringVar(&s.out, "out", "out", "`folder` for JSON, tables and charts")

@@ -75,6 +75,9 @@ func (sc scenario) measure(ctx context.Context, s settings, builds []system) *sh
 		turn := func(sys system, do func(*run) error) {
 			log.Printf("%s, run %d of %d: %s", sc.name, round, s.Runs, sys.name)
 			r := &run{s, sys, ctx, sheet, &rival}
+			if sys.isEtcd() {
+				r.Faults, r.Outage = cmp.Or(s.EtcdFaults, s.Faults), s.EtcdOutage
+			}
 			if r.void(ctx.Err()); ctx.Err() == nil {
 				r.void(do(r))
 			}
