@@ -1,3 +1,5 @@
+//go:build !pebblestate
+
 package kv
 
 // An array is a sequence of equal-sized elements that grows and shrinks at its

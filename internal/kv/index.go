@@ -1,3 +1,5 @@
+//go:build !pebblestate
+
 package kv
 
 import (
