@@ -1,5 +1,3 @@
-//go:build !pebblestate
-
 package kv
 
 // An array is a sequence of equal-sized elements that grows and shrinks at its

@@ -1,5 +1,3 @@
-//go:build !pebblestate
-
 package kv
 
 import "github.com/tallyhoe/verdict/internal/command"

@@ -1,5 +1,3 @@
-//go:build !pebblestate
-
 package kv
 
 import "slices"

@@ -1,5 +1,3 @@
-//go:build !pebblestate
-
 package kv
 
 // timers is a min-heap of the records that have a deadline. Holds mostly last

@@ -17,7 +17,7 @@ type saving struct {
 }
 
 func beginSaving(w *world.World, meta disk.SnapshotMeta, state *kv.State) *saving {
-	return &saving{meta, state.Checkpoint(), w.Disk.BeginSnapshot(meta), make([]byte, 0, w.ChunkSize)}
+	return &saving{meta, state.Snapshot(), w.Disk.BeginSnapshot(meta), make([]byte, 0, w.ChunkSize)}
 }
 
 // step writes a chunk if the disk can take one, and reports whether it did.

@@ -81,16 +81,13 @@ var _ disk.Disk = (*Store)(nil)
 func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.FS = cmp.Or[vfs.FS](o.FS, vfs.OS{})
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.LogBudget = max(cmp.Or(o.LogBudget, DefaultLogBudget), kv.LeastLog)
+	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
 	s := &Store{opts: o, dir: dir, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
 	s.shelf = newShelf(o.FS, filepath.Join(dir, "snapshots"))
 	s.planner.init(s.budget)
 	if err := s.claim(); err != nil {
 		return nil, nil, err
-	}
-	if err := kv.Open(filepath.Join(dir, "state")); err != nil {
-		return nil, nil, errors.Join(err, s.lock.Close())
 	}
 	replicas, err := s.recover()
 	if err != nil {

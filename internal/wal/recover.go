@@ -19,8 +19,6 @@ type Recovery struct {
 	// index may speak of entries that had replaced these.
 	Damage error
 
-	startRival func(map[cluster.GroupID]Found, *Log) error
-
 	folder
 	salt   uint64
 	groups groups
@@ -40,14 +38,8 @@ type Found struct {
 	Run  Run // the entries above Head.Snapshot
 }
 
-// recoverRival is set by the build tag pebblelog.
-var recoverRival func(dir string) (*Recovery, error)
-
 // Recover reads the log in dir. Damage is not an error.
 func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
-	if recoverRival != nil {
-		return recoverRival(dir)
-	}
 	r := &Recovery{folder: folder{fs, dir}, groups: groups{}}
 	numbers, err := r.list()
 	if err != nil {

@@ -12,9 +12,6 @@ import (
 func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, error) {
 	l := &Log{opts: o, kick: make(chan struct{}, 1), done: make(chan struct{})}
 	l.progress.L = &l.mu
-	if r.startRival != nil {
-		return l, r.startRival(groups, l)
-	}
 	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest}
 	w.supply = &supply{folder: r.folder, budget: o.Budget, ready: make(chan delivery, 1)}
 	for w.salt == 0 {

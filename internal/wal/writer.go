@@ -95,17 +95,11 @@ func (w *writer) full() bool { return len(w.batch) >= fullBatch || w.room() <= 0
 func (w *writer) room() int64 { return w.current.capacity - w.current.size - int64(len(w.batch)) }
 
 func (w *writer) addStep(s *step) {
-	if r, ok := w.recordOf(s); ok {
-		w.add(&r)
-	}
-}
-
-func (w *writer) recordOf(s *step) (record, bool) {
 	r := record{group: s.Group, head: w.groups.get(s.Group).head}
 	switch {
 	case r.head.Supersedes(s.State.Replica):
 		w.changed = w.changed || s.snapshot > 0 // its file is litter
-		return r, false
+		return
 	case s.State.Replica > r.head.State.Replica || s.State.Removed:
 		r.head, w.changed = Head{State: s.State}, true
 	}
@@ -117,7 +111,7 @@ func (w *writer) recordOf(s *step) (record, bool) {
 	if len(s.Entries) > 0 && !s.State.Removed {
 		r.run = Run{First: s.Entries[0].GetIndex(), PrevTerm: s.PrevTerm, Entries: s.Entries}
 	}
-	return r, true
+	w.add(&r)
 }
 
 func (w *writer) add(r *record) {
