@@ -92,7 +92,8 @@ func (c *conn) run() {
 	client := c.node.client
 	rc := receiver{client: client, from: c.node.id}
 	ctx, cancel := context.WithTimeout(client.ctx, client.giveUpAfter())
-	c.socket, c.openErr = open(ctx, c.node.addr, &client.opts, true)
+	// Another cluster that has taken over the address would answer, and wrongly.
+	c.socket, c.openErr = open(ctx, c.node.addr, &client.opts, []string{"CLIENT", "TAGGED", client.directory.Load().cluster})
 	cancel()
 	close(c.opened)
 

@@ -175,3 +175,21 @@ func TestTimeoutFullQueueAndClose(t *testing.T) {
 	r.Close()
 	expect(t, <-last, client.Unknown, false, client.ErrClosed)
 }
+
+func TestAnotherClusterAtTheAddressIsNotBelieved(t *testing.T) {
+	f := startFake(3, 1)
+	defer f.stop()
+	c, err := client.Dial(t.Context(), f.addrs, client.Options{Timeout: 300 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+
+	f.mu.Lock()
+	other := *f.layout
+	other.Cluster, f.layout = "other", &other
+	f.mu.Unlock()
+	if item, err := c.Get(t.Context(), "seat"); err == nil {
+		t.Errorf("the other cluster was believed: %+v", item)
+	}
+}

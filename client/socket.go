@@ -64,8 +64,8 @@ func (s *socket) fill() error {
 	return err
 }
 
-// open connects to a node and introduces the client.
-func open(ctx context.Context, addr string, o *Options, tagged bool) (*socket, error) {
+// open connects to a node, introduces the client, and sends any further commands.
+func open(ctx context.Context, addr string, o *Options, further ...[]string) (*socket, error) {
 	nc, err := dial(ctx, addr, o)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach a node at %s: %w", addr, err)
@@ -74,9 +74,7 @@ func open(ctx context.Context, addr string, o *Options, tagged bool) (*socket, e
 	if o.Password != "" {
 		greeting[0] = append(greeting[0], "AUTH", cmp.Or(o.Username, "default"), o.Password)
 	}
-	if tagged {
-		greeting = append(greeting, []string{"CLIENT", "TAGGED"})
-	}
+	greeting = append(greeting, further...)
 	s := &socket{Conn: rawsocket.Wrap(nc)}
 	if _, err := s.converse(ctx, greeting...); err != nil {
 		s.Close()
@@ -132,7 +130,7 @@ func (s *socket) converse(ctx context.Context, commands ...[]string) (last resp.
 
 // call sends one command on a connection of its own, and returns its string reply.
 func call(ctx context.Context, addr string, o *Options, words ...string) ([]byte, error) {
-	s, err := open(ctx, addr, o, false)
+	s, err := open(ctx, addr, o)
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func commandTable() []*spec {
 			{name: "client|setname", arity: 3, run: clientSetName},
 			{name: "client|setinfo", arity: 4, run: clientSetInfo},
 			{name: "client|tracking", arity: -3, run: clientTracking},
-			{name: "client|tagged", arity: 2, role: auth.Reader, run: clientTagged},
+			{name: "client|tagged", arity: -2, role: auth.Reader, run: clientTagged},
 		}},
 		{name: "cluster", arity: -2, subs: []*spec{
 			{name: "cluster|slots", arity: 2, role: auth.Reader, run: mapReply(clusterSlots)},

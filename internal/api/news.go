@@ -55,13 +55,16 @@ func appendPush(dst []byte, kind string, numbers ...int64) []byte {
 	return appendInts(dst, numbers...)
 }
 
-// clientTagged is CLIENT TAGGED. Its own reply is the last in order.
-func clientTagged(c *conn, _ [][]byte) error {
+// clientTagged is CLIENT TAGGED [cluster]. Its own reply is the last in order.
+func clientTagged(c *conn, args [][]byte) error {
 	if c.version != resp.V3 {
 		return failure("ERR CLIENT TAGGED needs RESP3; send HELLO 3 first")
 	}
 	if err := c.needNode(); err != nil {
 		return err
+	}
+	if name := c.clusterMap().Cluster; len(args) > 2 && string(args[2]) != name {
+		return failure("ERR this address now belongs to cluster " + name + "; a client must be dialled anew to use it")
 	}
 	c.reply(appendOK)
 	c.barrier()
