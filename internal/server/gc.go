@@ -38,6 +38,31 @@ func paceGC(ctx context.Context) {
 	}
 }
 
+// largeHeap takes Linux some 30 ms to free.
+const largeHeap = 512 << 20
+
+// shrinkHeap gives a large heap back as soon as it is garbage, until ctx ends.
+// A start leaves gigabytes of replayed log there, and the collector would not look
+// again until they had doubled. Were the node killed meanwhile, its sockets would
+// stay open while all those small pages were freed, and failover would wait.
+func shrinkHeap(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	held := func() uint64 {
+		metrics.Read(samples)
+		return samples[0].Value.Uint64() - samples[1].Value.Uint64()
+	}
+	for wait := time.Second; sleep(ctx, wait); {
+		before := held()
+		if before < largeHeap {
+			wait = time.Second
+			continue
+		}
+		if debug.FreeOSMemory(); held() > before/2 {
+			wait = min(wait*3/2, time.Minute) // it is in use
+		}
+	}
+}
+
 // gcPercent returns the setting that leaves room for churn bytes between collections.
 func gcPercent(churn, live uint64) int {
 	return max(100, int(100*min(churn, maxHeadroom)/max(live, minHeap)))

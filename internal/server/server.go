@@ -79,6 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go paceGC(background)
+	go shrinkHeap(background)
 
 	if s.store, s.saved, err = store.Open(cfg.Data, store.Options{Memory: s.memory, Logger: s.log, ObserveSync: s.syncs.observe}); err != nil {
 		return err
