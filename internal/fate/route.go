@@ -20,6 +20,7 @@ type way struct {
 	turn  int            // among the nodes to try next
 
 	alive                 time.Duration // when we last had a way to a working quorum
+	refreshed             time.Duration
 	probed, probingSince  time.Duration
 	leaderHeard, viaHeard time.Duration // their last replies
 }
@@ -36,20 +37,32 @@ func (v *view) probe() {
 		return
 	}
 	if since > v.w.ElectionTimeout {
-		v.probingSince = v.w.Now.Running
+		v.probingSince, v.turn = v.w.Now.Running, 0
 	}
 	v.probed = v.w.Now.Running
 	v.probeVia(0)
 
-	lost := v.w.Since(max(v.alive, v.probingSince)) >= v.patience()
-	if v.relay != 0 && (lost || v.relay == v.via) {
+	lost := v.w.Since(max(v.alive, v.probingSince))
+	if v.relay != 0 && (lost >= v.patience() || v.relay == v.via) {
 		v.probeVia(v.relay)
 	}
-	for i := 0; lost && i < min(relaysPerProbe, len(v.w.Nodes)); i++ {
+	// A new relay takes new connections, which a cluster that is only slow can least afford.
+	for i := 0; lost >= 3*v.patience() && i < min(relaysPerProbe, len(v.w.Nodes)); i++ {
 		v.turn++
 		if node := v.w.Nodes[(int(v.w.Self)+v.turn)%len(v.w.Nodes)]; node != v.w.Self && node != v.relay {
 			v.probeVia(node)
 		}
+	}
+}
+
+// refresh asks for group time and the floor. The leader's word is enough, and
+// spares a node without a replica its connections to all the others.
+func (v *view) refresh() {
+	if v.Leader == 0 || v.Leader == v.w.Self {
+		v.probe()
+	} else if v.w.Since(v.refreshed) >= v.w.Tick()/2 {
+		v.refreshed = v.w.Now.Running
+		v.w.Send(v.group, v.route(), new(message.Probe))
 	}
 }
 

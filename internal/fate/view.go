@@ -74,7 +74,7 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 func (v *view) mint() (outcome.ID, bool) {
 	now, age := v.time.At(v.w.Now), v.w.Since(v.dated)
 	if age >= 2*v.w.ElectionTimeout {
-		v.probe() // a node without a replica hears nothing unasked
+		v.refresh() // a node without a replica hears nothing unasked
 	}
 	date := max(now, v.floor+1)
 	if now == 0 || age >= 4*v.w.ElectionTimeout || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {

@@ -162,7 +162,7 @@ func (ws *writes) flush() {
 			continue
 		}
 		if ws.undated = !ws.fence(p); ws.undated {
-			ws.view.probe()
+			ws.view.refresh()
 			break
 		}
 		if p.req.Kind == request.Fate || p.withheld || p.term != ws.term || ws.next <= ws.receipted {
