@@ -42,7 +42,9 @@ func moves(r *run) error {
 func fleet(r *run) error {
 	t := r.trial("fleet")
 	t.Duration, t.proxied, t.script = 0, true, torment(delay, pause, cut)
-	t.access = access{Plain: r.Connections, Deadline: 5 * r.Timeout, Resends: 100}
+	// Clients that sent any key to any node would have every node connect to every
+	// leader, which is more connections than one process's proxies can hold.
+	t.access = access{Pooled: r.Connections}
 	t.idle = func(s *stage) error {
 		const watched = 5 * time.Second
 		r.atMost("ready after, s", s.startup.Seconds(), 30)

@@ -18,6 +18,7 @@ import (
 // access is how generators reach a store. By default they use its Go client at its most patient.
 type access struct {
 	Plain       int           // so many connections instead, with one request in flight on each
+	Pooled      int           // so many connections of the Go client, over the leaders
 	Deadline    time.Duration // of an attempt
 	Resends     int           // after the deadline
 	SpreadReads bool
@@ -103,6 +104,9 @@ func (a Assignment) connect(ctx context.Context) (load.Target, error) {
 		})
 	}
 	gateways := make(load.Gateways, a.Sale.WorkerCount())
+	if pooled := a.Access.Pooled; pooled > 0 {
+		o.Connections = 1 + (pooled-1)/(len(gateways)*min(groups, len(a.Addrs)))
+	}
 	for i := range gateways {
 		c, err := client.Dial(ctx, a.Addrs, o)
 		if err == nil {

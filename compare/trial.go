@@ -146,7 +146,7 @@ func (r *run) play(t trial) (o *outcome, err error) {
 const connectionsPerPart = 10_000
 
 func (s *stage) sell(t trial) (_ *outcome, err error) {
-	parts := max(1, (t.Plain+connectionsPerPart-1)/connectionsPerPart)
+	parts := max(1, (t.Plain+t.Pooled+connectionsPerPart-1)/connectionsPerPart)
 	if err := s.openHistory(parts); err != nil {
 		return nil, err
 	}
@@ -181,7 +181,8 @@ const recordingRate = 80_000
 func (s *stage) assign(t trial, part, parts int) Assignment {
 	a := Assignment{Sale: t.Config, Access: t.access, Etcd: s.isEtcd(), Addrs: s.Addrs(), Keep: t.script != nil}
 	a.Sale.Part, a.Sale.Parts, a.Sale.Duration = part, parts, cmp.Or(t.Duration, 24*time.Hour)
-	a.Sale.Rate, a.Sale.InFlight, a.Access.Plain = t.Rate/float64(parts), t.InFlight/parts, t.Plain/parts
+	a.Sale.Rate, a.Sale.InFlight = t.Rate/float64(parts), t.InFlight/parts
+	a.Access.Plain, a.Access.Pooled = t.Plain/parts, t.Pooled/parts
 	if s.History && !s.isEtcd() {
 		a.History = filepath.Join(s.dir, fmt.Sprint("history-", part))
 		a.Sale.Workers = min(int(math.Ceil(a.Sale.Rate*max(1, t.Surge.Factor)/recordingRate)), runtime.NumCPU())
