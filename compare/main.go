@@ -95,7 +95,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.DurationVar(&s.Outage, "outage", time.Second, "how long a fault lasts")
 	f.IntVar(&s.Nodes, "nodes", 0, "Verdict nodes (default: the scenario's)")
 	f.IntVar(&s.NodeCores, "node-cores", 0, "GOMAXPROCS of each Verdict node (default: the scenario's)")
-	f.IntVar(&s.Connections, "connections", 30_000, "connections in crowd and fleet")
+	f.IntVar(&s.Connections, "connections", 30_000, "connections in crowd and local-fleet")
 	f.DurationVar(&s.Timeout, "election-timeout", 200*time.Millisecond, "E, for both stores")
 	f.DurationVar(&s.Retention, "retention", 30*time.Second, "how long Verdict remembers a request ID")
 	f.BoolVar(&s.History, "history", true, "record and check a history of each Verdict trial; the generator checks every answer regardless")
@@ -110,7 +110,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.Usage = func() {
 		fmt.Fprint(os.Stderr, "Usage: compare [flags] SCENARIO...\n\n")
 		for _, sc := range scenarios {
-			fmt.Fprintf(os.Stderr, "  %-8s %s\n", sc.name, sc.title)
+			fmt.Fprintf(os.Stderr, "  %-12s %s\n", sc.name, sc.title)
 		}
 		fmt.Fprint(os.Stderr, "\n", f.FlagUsages())
 	}

@@ -33,7 +33,7 @@ var scenarios = []scenario{
 	{"quiet", "A long run with no fault", settings{Rate: 100_000, Keys: 5_000_000, Duration: 10 * time.Minute}, nil, quiet},
 
 	{"moves", "Every group moves a replica at once", settings{Rate: 100_000, Keys: 5_000_000, Nodes: 10}, nil, moves},
-	{"fleet", "The fleet's shape, through delays, pauses and partitions", settings{Rate: 30_000, Keys: 500_000, Nodes: 320}, nil, fleet},
+	{"local-fleet", "The fleet's shape, through delays, pauses and partitions", settings{Rate: 30_000, Keys: 500_000, Nodes: 320}, nil, fleet},
 
 	{"peak", "The whole sale's peak", peak, etcdBest, peakLoad},
 	{"half", "Half of the peak", peak, nil, halfLoad},

@@ -23,4 +23,4 @@ Held requests go out newest first only once the oldest has used half of its time
 requests of a bulk load, which can well afford to wait. One that never got its turn ends as `not-applied` (`overloaded`),
 not as a timeout, so that its caller knows to back off.
 
-`results/surge.md` has the figures on real processes.
+`results/failover-more.md` has the figures on real processes.
