@@ -41,3 +41,26 @@ func TestNodeWithoutReplicaServes(t *testing.T) {
 	}
 	conn.expect(1, "DEL", "seat")
 }
+
+func TestRemovedNodeAnswersUntilItStops(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Groups: 1, ElectionTimeout: 500 * time.Millisecond})
+	spare := o.add()
+	conn := dial(t, spare.Addr)
+	conn.commit(newID(), "INCR", "sold")
+
+	o.run("remove", spare.Name)
+	for ctx := bounded(t); ; must(t, ctx.Err()) {
+		conn.send("REQ", newID(), "INCR", "sold")
+		if conn.flush() != nil {
+			break
+		}
+		reply, err := conn.receive()
+		if err != nil {
+			break
+		} else if verdictOf(reply) != "committed" {
+			t.Fatalf("a node that is being removed said %v", reply)
+		}
+	}
+	eventually(t, "the removed node stops", func() bool { return spare.State() == local.Down })
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 )
@@ -79,18 +80,10 @@ func (n *Node) Map() (m *cluster.Map, changed <-chan struct{}) {
 // SetMap takes a newer map.
 func (n *Node) SetMap(m *cluster.Map) {
 	n.atlas.set(m)
-	n.peers.SetPeers(peerAddrs(m))
+	n.peers.SetPeers(n.roster.update(m, time.Now()))
 	n.loop.inbox.post(func() {
 		for _, s := range n.loop.shards {
 			s.host.SetMap(m)
 		}
 	})
-}
-
-func peerAddrs(m *cluster.Map) map[cluster.NodeID]string {
-	addrs := make(map[cluster.NodeID]string, len(m.Nodes))
-	for _, node := range m.Nodes {
-		addrs[node.ID] = node.Peer
-	}
-	return addrs
 }

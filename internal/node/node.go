@@ -59,6 +59,7 @@ type Node struct {
 	loop     loop
 	settings world.Settings
 	atlas    atlas
+	roster   roster
 
 	retiring atomic.Bool
 	running  sync.WaitGroup
@@ -118,7 +119,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	l.crew = newCrew(l.shards, hands)
 
-	tr.SetPeers(peerAddrs(m))
+	tr.SetPeers(n.roster.update(m, time.Now()))
 	st.Notify(l.inbox.signal)
 	n.running.Go(l.run)
 	tr.Join(m.Cluster, cfg.Self, receiver{l.inbox})

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// farewell is far longer than a removed node takes to learn of it and stop.
+const farewell = time.Minute
+
+// A roster is the nodes that may be sent to. One that has left the map stays on
+// it for at least farewell: it is the last to know, and until it stops its
+// clients' requests must be answered, or it would take itself for cut off.
+type roster struct {
+	mu    sync.Mutex
+	peers map[cluster.NodeID]listing
+}
+
+type listing struct {
+	addr string
+	left time.Time // zero while it is in the map
+}
+
+// update takes a newer map, and returns the address of each node on the roster.
+func (r *roster) update(m *cluster.Map, now time.Time) map[cluster.NodeID]string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	peers := make(map[cluster.NodeID]listing, len(m.Nodes))
+	for id, l := range r.peers {
+		if l.left.IsZero() {
+			l.left = now
+		}
+		if now.Sub(l.left) < farewell {
+			peers[id] = l
+		}
+	}
+	for _, node := range m.Nodes {
+		peers[node.ID] = listing{addr: node.Peer}
+	}
+	r.peers = peers
+
+	addrs := make(map[cluster.NodeID]string, len(peers))
+	for id, l := range peers {
+		addrs[id] = l.addr
+	}
+	return addrs
+}
