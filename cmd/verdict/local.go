@@ -25,7 +25,8 @@ func init() {
 A folder that already holds a cluster is resumed, with the nodes, groups and
 ports that it has. Once every group serves, D/cluster.json lists each node's
 process ID and addresses, and the command that restarts it. A node that someone
-kills stays down.`,
+kills stays down. To resume after 'verdict remove', first delete that node's
+folder; it comes back as a spare.`,
 		Example: `  verdict local --dir verdict-data
   verdict local --dir fleet --nodes 320 --groups 64`,
 		RunE: func(cmd *cobra.Command, args []string) error {
