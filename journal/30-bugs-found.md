@@ -33,6 +33,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 |---|---|---|
 | **Fully connected nodes said `unknown`**, for up to four seconds after a partition healed. Found by `verdict chaos --seed 1`. | Raft repeats a probe of up to a megabyte for each reply to a heartbeat, and the heal delivered all the replies that had been held back. The leader's node did nothing but encode them. A probe now goes once a heartbeat period. | `replica`: TestAFloodOfHeartbeatRepliesSendsOneProbe |
 | **A node said `unknown` although it had a way to the leader.** Found by 15 minutes of `verdict chaos --nodes 6 --seed 11`. | Only replicas of the group were tried as relays, and the one node that bridged the partition held none. The simulator had read "a peer" just as narrowly. | TestANodeWithoutAReplicaIsAWayToTheLeader |
+| Through such a bridge an answer took up to 2.2 election timeouts. Found by the simulator, in 5 of 30,000 seeds. | The search for a relay waited for the node's own replica to miss its leader, and then longer still, to spare a fleet the connections. Now it starts when probes go unanswered, and only a cluster of over 16 nodes puts it off. | the same |
 | Five of 28 transfers of leadership stalled for half a timeout. | News of a commit was given to Raft as a heartbeat, which ended a candidacy. | TestNewsOfACommitDoesNotEndACandidacy |
 | Followers briefly forgot a new leader. | Its standing from before the election arrived after its first append, and looked like a resignation. | TestACandidatesLateStandingIsNoResignation |
 | `recover`, run just after the loss, called groups healthy. | Their leaders had not yet noticed. | `e2e`: TestRecoverRightAfterTheLossMissesNoGroup |

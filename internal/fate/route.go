@@ -13,6 +13,9 @@ import (
 // cluster is soon covered; of a large one, some thirty before giving up.
 const relaysPerProbe = 2
 
+// meshed is the most nodes that can all be connected to each other at no great cost.
+const meshed = 16
+
 // A way is an origin's search for a route.
 type way struct {
 	via   cluster.NodeID // the node that relays for us, if we cannot reach the leader
@@ -20,6 +23,7 @@ type way struct {
 	turn  int            // among the nodes to try next
 
 	alive                 time.Duration // when we last had a way to a working quorum
+	reached               time.Duration // when a direct reply last said so; our own replica is slow to notice a cut
 	refreshed             time.Duration
 	probed, probingSince  time.Duration
 	leaderHeard, viaHeard time.Duration // their last replies
@@ -42,12 +46,15 @@ func (v *view) probe() {
 	v.probed = v.w.Now.Running
 	v.probeVia(0)
 
-	lost := v.w.Since(max(v.alive, v.probingSince))
+	lost := v.w.Since(max(v.reached, v.viaHeard, v.probingSince))
 	if v.relay != 0 && (lost >= v.patience() || v.relay == v.via) {
 		v.probeVia(v.relay)
 	}
-	// A new relay takes new connections, which a cluster that is only slow can least afford.
-	for i := 0; lost >= 3*v.patience() && i < min(relaysPerProbe, len(v.w.Nodes)); i++ {
+	wait := v.patience()
+	if len(v.w.Nodes) > meshed {
+		wait *= 3 // a new relay takes new connections, which a cluster that is only slow can least afford
+	}
+	for i := 0; lost >= wait && i < min(relaysPerProbe, len(v.w.Nodes)); i++ {
 		v.turn++
 		if node := v.w.Nodes[(int(v.w.Self)+v.turn)%len(v.w.Nodes)]; node != v.w.Self && node != v.relay {
 			v.probeVia(node)

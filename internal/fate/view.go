@@ -64,6 +64,9 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 	if s.Live && (s.Reply || own) {
 		v.alive = v.w.Now.Running
 	}
+	if s.Live && s.Reply || own && s.Leader == from {
+		v.reached = v.w.Now.Running
+	}
 	if s.Reply && v.Leader != 0 && s.Leader == v.Leader && s.Term == v.Term {
 		v.chooseRoute(from, s)
 	}

@@ -286,7 +286,8 @@ func TestANodeWithoutAReplicaIsAWayToTheLeader(t *testing.T) {
 		for _, n := range []*node{s.leader, s.b, s.c, s.d} {
 			s.unlink(s.a, n)
 		}
-		s.commit(s.a)
+		write := s.req(s.a, s.incr(0))
+		s.within(5*timeout/4, "the way is found", func() bool { return write.Outcome.Status == outcome.Committed })
 		s.pass(5 * timeout)
 		s.expectValue(s.a, "count", "1")
 		s.leader.crash(false)
