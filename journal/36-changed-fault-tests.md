@@ -42,6 +42,9 @@ their author's account and by what they catch now.
 | No disk is lost where a group may shrink to two voters (1ebc590). | Yes: one of two is no minority. | Yes. |
 | The story of a stale read index (dc50c38) | Yes: it could not fail. | Stricter. |
 | The planted bug "the client calls an open attempt dead" was rewritten (61df00a). | | The first form is caught by `settle`'s TestNoOrderOfEventsGivesAWrongAnswer. |
+| The story of 20,000 pending writes crashes a follower too (92d8b52). Checked by reading. | Yes: the three followers without the entries were a majority, and could rightly drop them. | Yes. Now the vote of the one that has them is needed. Every write must get the same verdict in the same time, and the crashed follower held no request. |
+| `inMajority` goes through any node (3ae92d1). Checked by reading. | Yes: the contract says "through a peer", not through a replica. | Stricter. It forbids `unknown` to every node that it did before, and to more. |
+| `cutOff` spares a node that reaches, through a peer, a replica that hears a majority (3ae92d1). Checked by reading. | Yes, where that replica leads or could be elected. | **No**, where it follows a working leader that is three links from the node. That node is cut off, and had to answer within four timeouts. Now nothing bounds its writes. |
 | Expiry and `IDAHEAD` are not judged, and the end waits longer, once slow clocks and silent voters have made a majority (1ebc590, 56b8548). | **No. The promise was narrowed.** | **No**; see below. |
 
 With one clock set back and one voter down of three, a restarted leader cannot tell which of the two clocks left is
