@@ -13,6 +13,10 @@ import (
 // connections that deliver it must wait too. It also bounds a turn.
 const maxInboxBytes = 16 << 20
 
+// maxIntake is how many requests a shard takes in one turn. A turn that took a
+// whole backlog would be too long between heartbeats.
+const maxIntake = 8192
+
 // An inbox is where other goroutines leave work for the loop.
 type inbox struct {
 	wake chan struct{} // holds one token
@@ -119,8 +123,13 @@ func (in *inbox) take(shards []*shard, requestsToo bool) delivery {
 	}
 	for i, s := range shards {
 		m := &in.mail[i]
-		if m.messages, s.mail.messages = s.mail.messages, m.messages; requestsToo {
+		switch m.messages, s.mail.messages = s.mail.messages, m.messages; {
+		case !requestsToo:
+		case len(m.requests) <= maxIntake || in.closed:
 			m.requests, s.mail.requests = s.mail.requests, m.requests
+		default:
+			s.mail.requests, m.requests = append(s.mail.requests, m.requests[:maxIntake]...), m.requests[maxIntake:]
+			in.requests, got.heldBack = in.requests+len(m.requests), true
 		}
 	}
 	in.room.Broadcast()

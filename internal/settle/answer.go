@@ -17,6 +17,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	r := g.pending.find(t)
 	switch {
 	case r == nil:
+		g.window.noteAbandoned(now, g.patience())
 	case o.Status == outcome.Committed:
 		g.budget.earn()
 		g.succeed(now, r, o)
@@ -84,6 +85,8 @@ func (g *Group[T]) Served(now Time, t Ticket) {
 	g.route.hear(now, t.Node, true)
 	if r := g.pending.find(t); r != nil {
 		g.succeed(now, r, outcome.Outcome{Status: outcome.Committed})
+	} else {
+		g.window.noteAbandoned(now, g.patience())
 	}
 }
 

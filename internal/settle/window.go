@@ -38,8 +38,15 @@ func (w *window) note(now Time, kind Kind, took, target time.Duration) {
 		*usual = took + 1
 	}
 	w.timely = w.timely || took <= target+2**usual
-	w.answers++
+	w.count(now, usual, target)
+}
 
+// noteAbandoned records an answer that came after its caller had given up. In a
+// bad enough overload there are no others.
+func (w *window) noteAbandoned(now Time, target time.Duration) { w.count(now, &w.usual[0], target) }
+
+func (w *window) count(now Time, usual *time.Duration, target time.Duration) {
+	w.answers++
 	sample := now - w.since
 	if sample < target/2 {
 		return

@@ -60,6 +60,13 @@ func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
 	if offer(capacity/2, 1000); c.failed > 0 || g.window.size != 0 || len(g.window.held) > 0 {
 		t.Errorf("after the surge %d failed, and the window is %d with %d held", c.failed, g.window.size, len(g.window.held))
 	}
+
+	// A stall leaves a queue so long that every answer is for a caller who has left.
+	c.queue = make([]Ticket, 1000*capacity)
+	offer(3*capacity, 3000)
+	if offer(3*capacity, 2000); c.served < 2000*capacity*8/10 {
+		t.Errorf("after a stall %d were served in time, of a possible %d", c.served, 2000*capacity)
+	}
 }
 
 func TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle(t *testing.T) {
