@@ -95,6 +95,8 @@ func (m *meter) settled(t *Tally, o order, took time.Duration) {
 
 func (m *meter) observe(o order, due moment, took time.Duration, a Answer) {
 	if s := m.sale; s.cfg.Observe != nil {
+		s.observing.Lock()
+		defer s.observing.Unlock()
 		s.cfg.Observe(Write{s.venue.section(o.seats.block).group, a.Kind == history.Committed, a.Position.Term, s.clock.time(due), took})
 	}
 }

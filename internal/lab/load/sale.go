@@ -29,6 +29,7 @@ type Sale struct {
 	workers  []*worker
 	timeline timeline
 
+	observing  sync.Mutex   // around Config.Observe
 	doubts     atomic.Int64 // writes whose outcome is not known
 	violations violationLog
 	result     Result
