@@ -65,6 +65,7 @@ func (r reach) cutOff(n *node) bool {
 	return !slices.ContainsFunc(slices.Concat(r.before.List, r.members.List), func(m cluster.Member) bool {
 		via := r.s.node(m.Node)
 		led := r.leader() != nil && r.linked(via, r.leader())
-		return r.linked(n, via) && led || r.near(n, via) && r.majorities(func(peer *node) bool { return r.linked(via, peer) }) > 0
+		quorate := r.majorities(func(peer *node) bool { return r.linked(via, peer) }) > 0
+		return r.linked(n, via) && (led || quorate) || r.near(n, via) && quorate && (!r.working() || via == r.leader())
 	})
 }

@@ -55,7 +55,7 @@ func (s *sim) lastWord(ops []history.Op, j *job, sent time.Duration) []history.O
 	g := s.groups[j.group]
 	if truth := g.outcomes[j.id]; truth.Status == outcome.Committed {
 		at := g.committed[truth.Position.Index].at
-		return append(ops, j.op(history.Cancel, at, at, truth))
+		return append(ops, j.op(history.Cancel, min(sent, at), at, truth))
 	}
 	if j.id.Time() < dawn.Add(sent-s.settings.Retention).UnixMilli() {
 		return ops // nobody may call it not applied
