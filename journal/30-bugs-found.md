@@ -26,6 +26,9 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | After a recovery, plain writes at a node without a replica got `EXPIRED`. | It learned the new leader from the map, and never asked for the new floor. | TestANodeLearnsTheFloorBeforeItDatesAnID |
 | They did so too whenever its estimate of group time was behind. | Nothing refreshed the estimate while answers came quickly. | TestANodeWithoutAReplicaKeepsUpWithGroupTime |
 | And when that estimate came from a message that was long delayed. | Only a reply shows that a reading is recent. | TestAStaleGreetingDatesNoID |
+| Holds ended early, in 2 of 66,000 seeds. | After a cold start the first readings of the voters' clocks had been held up by a partition. A time well behind the leader's own clock now waits an election timeout for fresher ones. | `grouptime`: TestAFirstReadingThatIsBehindIsNotBelievedAtOnce |
+| A blank replica never caught up. | It had started a snapshot over, and its acknowledgements kept the leader waiting for ever. | seed 57752, in TestSeedsThatOnceFailed |
+| A plain write got `EXPIRED` just after a cold start. | Its ID was dated by a replica that had not yet heard its leader. | seed 63355, likewise |
 
 ## On real processes
 

@@ -79,10 +79,17 @@ func (c *Clock) Follow(ms int64) { c.group.Observe(ms, c.w.Now, 5*c.w.ElectionTi
 // Estimate returns group time as well as this replica can tell, or 0.
 func (c *Clock) Estimate() int64 { return c.group.At(c.w.Now) }
 
-// Known reports whether leader self can tell group time at all. After a start it
-// cannot until it hears a majority, and the votes that elected it may be old.
-func (c *Clock) Known(self cluster.ReplicaID, members cluster.Members) bool {
-	return c.Estimate() != 0 || len(c.walls(nil, self, members)) >= members.Majority()
+// Known reports whether self, which has led for so long, can tell group time at
+// all. After a start it cannot until it hears a majority, and what it hears first
+// may have been held up on the way. A time well behind its own clock is therefore
+// believed only once fresher readings have had the chance to come.
+func (c *Clock) Known(self cluster.ReplicaID, members cluster.Members, led time.Duration) bool {
+	if c.Estimate() != 0 {
+		return true
+	}
+	walls, timeout := c.walls(nil, self, members), c.w.ElectionTimeout
+	behind := len(walls) - members.Majority()
+	return behind >= 0 && (led >= timeout || c.w.Now.Wall-walls[behind] <= (timeout/4).Milliseconds())
 }
 
 // walls appends the voters' clocks that have lately been read, and sorts them.

@@ -67,3 +67,17 @@ func TestGroupTimeWaitsForAMajorityThatIsSetBack(t *testing.T) {
 		t.Fatalf("group time is %d ms from the clocks", off+3000)
 	}
 }
+
+func TestAFirstReadingThatIsBehindIsNotBelievedAtOnce(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	c := New(&world.World{Settings: world.Settings{ElectionTimeout: timeout}, Now: world.Now{Wall: noon}})
+	c.Observe(2, noon-700)
+	c.Observe(3, noon-700)
+	if c.Known(1, five, 0) || !c.Known(1, five, timeout) {
+		t.Error("readings that may be stale must be believed after a timeout, and not before")
+	}
+	c.Observe(2, noon-1)
+	if c.Observe(3, noon-1); !c.Known(1, five, 0) {
+		t.Error("readings that agree are not believed")
+	}
+}

@@ -15,7 +15,7 @@ const idleStamp = time.Second
 // propose appends the ledger's batches, or an empty entry if one is needed.
 func (r *Replica) propose() {
 	l := r.lead
-	if !r.clock.Known(r.id, r.members) {
+	if !r.clock.Known(r.id, r.members, r.w.Since(l.began)) {
 		return
 	}
 	for r.drain(); r.lead == l; r.drain() {

@@ -76,6 +76,10 @@ func (r *Replica) receiveChunkAck(ack *message.ChunkAck) {
 		if t.next.Transfer != ack.Transfer {
 			continue
 		}
+		// A receiver that has started over wants chunks that are gone. Let it time out.
+		if !ack.Done && ack.Next < t.next.Seq-uint64(len(t.unacked)) {
+			continue
+		}
 		for t.heard = r.w.Now.Running; len(t.unacked) > 0 && t.unacked[0].Seq < ack.Next; {
 			t.unacked, t.resent = slices.Delete(t.unacked, 0, 1), r.w.Now.Running
 		}
