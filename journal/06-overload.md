@@ -23,4 +23,11 @@ Held requests go out newest first only once the oldest has used half of its time
 requests of a bulk load, which can well afford to wait. One that never got its turn ends as `not-applied` (`overloaded`),
 not as a timeout, so that its caller knows to back off.
 
-`results/failover-more.md` has the figures on real processes.
+## It is not solved
+
+On real processes, one run on an Intel machine committed 110% of capacity through the surge. Every run on an EPYC machine collapsed
+to about a tenth, and did not recover in the time allowed. We found and fixed two causes: the window ignored answers whose callers had left, so in a
+deep queue it saw none; and a node took its whole backlog in one turn, and missed heartbeats. Three more runs then collapsed just the same
+(`results/failover-more.md`). In those the generator used 16 cores, so part of the trouble may be its own resends. No answer was wrong in any.
+
+The next step is the first two options above, which we argued away too soon: a node must bound its queue by delay, whatever its clients do.

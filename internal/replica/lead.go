@@ -31,6 +31,7 @@ type leadership struct {
 	moved    time.Duration // when the log was last seen not to be stuck
 	expiry   uint64        // reads wait for this entry, which moves time past keys that are due
 	expired  int64         // the group time at which that was proposed
+	overdue  bool          // such an entry is needed, and a handover keeps it out of the log
 	settled  uint64
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
 	handover time.Duration // when the last transfer of leadership began

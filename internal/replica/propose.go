@@ -29,7 +29,7 @@ func (r *Replica) propose() {
 		}
 		index, ok := propose(b.Entry)
 		if !ok {
-			return
+			break
 		}
 		l.ledger.Proposed(index)
 	}
@@ -46,11 +46,13 @@ func (r *Replica) proposeStamp() {
 	// Entries that are under way move time too, unless the log is stuck.
 	stuck := now-next > idleStamp.Milliseconds() && now-l.expired >= r.w.ElectionTimeout.Milliseconds()
 	expiring := next != 0 && next <= now && (idle && since >= r.w.Tick()/2 || stuck)
-	if !expiring && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
+	if l.overdue = false; !expiring && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
 		return
 	}
 	if index, ok := r.proposeEntry(fate.NewEntry(nil, r.state.Term)); ok && expiring {
 		l.expiry, l.expired = index, now
+	} else {
+		l.overdue = expiring
 	}
 }
 

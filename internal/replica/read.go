@@ -67,7 +67,7 @@ func (r *Replica) receiveIndexReply(reply *message.IndexReply) {
 // beginRound starts one round of confirmation for all the reads that need one.
 func (r *Replica) beginRound() {
 	// Until it is established, a leader's commit index may lag behind its predecessor's.
-	if r.leader.id == 0 || r.lead != nil && !r.established() {
+	if r.leader.id == 0 || r.lead != nil && (!r.established() || r.lead.overdue) {
 		return
 	}
 	round, ok := r.reads.queue.Begin()

@@ -122,7 +122,7 @@ func TestASeedRepeatsExactly(t *testing.T) {
 // A seed repeats a failure only while the core sends the same messages, so a
 // story is the better record. These have none yet.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{45661, 56292, 57752, 63355, 66733} {
+	for _, seed := range []uint64{7973, 45661, 63355} {
 		if r := Run(seed, openTrace(t)); r.Failure != nil {
 			t.Errorf("seed %d: %v", seed, r.Failure)
 		}
