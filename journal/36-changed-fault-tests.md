@@ -50,3 +50,17 @@ their author's account and by what they catch now.
 With one clock set back and one voter down of three, a restarted leader cannot tell which of the two clocks left is
 wrong (argued). Holds may then end early. That is a limit of the product, and the [guarantees](../docs/guarantees.md) state it.
 None of the first 600 seeds is excused in this way, and `TestSeeds` now fails if more than about one in a hundred is.
+
+## Later changes, checked by reading
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The last word on a committed write is called when the write was, and returns at the commit (e0e684d). | Yes: an entry is judged by the floor in its stamp, and may commit long after. The invented `CANCEL` was dated when a real one might get `EXPIRED`. | Yes. Only the ID's age is read from that call. The write must still take effect by its commit, and an ID that was too old when sent must still not commit. |
+| `cutOff` spares a node two links from a replica that hears a majority only if no leader works (e0e684d). | Yes: it had the gap noted above. | Stricter than what it replaces. With a working leader it bounds every node that it did before 3ae92d1. **Not quite** without one: it also spares the node where that majority cannot elect, as when a disk has stalled. That node is cut off, and had a bound before 3ae92d1. |
+| The [fleet's histories](../results/fleet.md#checking) were checked again with a clock error of 15 and 30 ms, not 5. | Yes, by its author's account: clocks 34 ms apart after 11 minutes were not within 5 ms. Neither the measurements nor the violation were kept here. | **No**; see below. |
+
+The fleet's limit was raised after the failure, to one and a half times an error that was itself interpolated. `check` widens every
+operation by it at both ends, whoever recorded it. So a misorder **or a stale read** of less than 30 ms (60 ms when skewed) passes, even
+within one generator, where 10 ms did before. The median write took 12 ms. Checks that use no clock are as strict as they were.
+Drift explains the violation, but was not shown to be its cause. A check as strict needs each generator's times corrected by its own
+measured drift, or a run with disciplined clocks, and then 5 ms again.
