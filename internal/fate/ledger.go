@@ -49,10 +49,10 @@ type Ledger struct {
 
 // A stream is one start of one origin.
 type stream struct {
-	route   message.Route
-	taken   uint64 // the last serial
-	receipt message.Receipt
-	answers message.Answers
+	route          message.Route
+	taken, applied uint64 // the last serials
+	receipt        message.Receipt
+	answers        message.Answers
 }
 
 // A Batch is the proposals that share an entry.
@@ -97,7 +97,7 @@ func (l *Ledger) Take(from message.Route, f *message.Forward, state *kv.State) {
 	for _, p := range f.Proposals {
 		taken := p.Serial <= s.taken
 		repeated, s.taken = repeated || taken, max(s.taken, p.Serial)
-		if o, known := state.Lookup(p.ID, p.Write.Hash()); known && o.Status != outcome.Ahead {
+		if o, known := state.Lookup(p.ID, p.Write.Hash()); known && (o.Status != outcome.Ahead || p.Serial <= s.applied) {
 			l.w.Mark("forward.already-decided")
 			l.owe(claim{s, p.Serial}, o)
 		} else if !taken {
@@ -192,6 +192,7 @@ func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome) {
 	b := l.batches[0]
 	for offset, c := range b.claims {
 		l.owe(c, outcomes[offset])
+		c.stream.applied = c.serial
 	}
 	l.batches = slices.Delete(l.batches, 0, 1)
 	l.proposed--
