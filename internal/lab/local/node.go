@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // A Node is one member of a Cluster, across all the processes that run it.
@@ -160,8 +161,17 @@ func (n *Node) signal(sig syscall.Signal) {
 	}
 }
 
-// Pause freezes the node. Its connections stay open and fall silent.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+// Pause freezes the node. Its connections stay open and fall silent. It waits
+// for every thread to stop: on a busy machine some run on long after the signal.
+func (n *Node) Pause() {
+	n.signal(syscall.SIGSTOP)
+	n.mu.Lock()
+	process := n.process
+	n.mu.Unlock()
+	for n.State() == Paused && running(process.Pid) {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
 
 // Resume wakes a paused node.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }

@@ -51,3 +51,15 @@ func (m Manifest) Usage() (u Usage) {
 	}
 	return u
 }
+
+// running reports whether a thread of the process is known to be awake or able to wake.
+// One that waits for the disk will stop before it does anything more.
+func running(pid int) bool {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err == nil && (stat.State == "R" || stat.State == "S") {
+			return true
+		}
+	}
+	return false
+}
