@@ -64,3 +64,16 @@ operation by it at both ends, whoever recorded it. So a misorder **or a stale re
 within one generator, where 10 ms did before. The median write took 12 ms. Checks that use no clock are as strict as they were.
 Drift explains the violation, but was not shown to be its cause. A check as strict needs each generator's times corrected by its own
 measured drift, or a run with disciplined clocks, and then 5 ms again.
+
+## A pause that had not yet taken hold, checked by reading
+
+At load 80, the set-up of `TestPendingHoldsAtFollowersGetVerdicts` found 9,927 of 10,000 holds pending, all logged, just after
+it had paused three followers.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| `Pause` waits for the node's threads to stop (3494c8e). | Yes: it took a `SIGSTOP` sent for a node stopped. Threads run on until the one that takes the signal is scheduled. With the leader and the origin, one such follower makes a majority, which may rightly commit. | Yes. No limit, workload or assertion moved, and a hold that is answered early or lost still fails the set-up. Every caller of `Pause` now goes on later, by as long as the node takes to stop. |
+
+That flaw explains the failure, but **was not shown to be its cause**. The set-up reports counts, not replies, so 73 holds that were
+refused, dropped or committed without a majority would have looked the same. The new wait excuses none of those: if the count falls
+short again, suspect the system. The set-up should then show the early replies, as the step after it does.
