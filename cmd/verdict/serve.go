@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/internal/logging"
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/undertaker"
 )
 
 func init() {
@@ -37,6 +39,9 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 			var err error
 			if cfg.Logger, err = logging.New(cmd.ErrOrStderr(), logFormat); err != nil {
 				return fmt.Errorf("--log-format: %w", err)
+			}
+			if _, err := undertaker.Hire(); err != nil && runtime.GOOS == "linux" {
+				cfg.Logger.Info("should this node be killed, its peers will notice only once its memory is freed", "err", err)
 			}
 			return server.Run(cmd.Context(), cfg)
 		},

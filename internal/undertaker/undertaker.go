@@ -1,0 +1,20 @@
+// Package undertaker makes the death of a large process as prompt as that of a small one.
+//
+// Peers and clients learn that a node has died when its sockets close. But Linux
+// closes them only after it has freed the memory, which takes tens of
+// milliseconds a gigabyte, unless another process still uses that memory.
+//
+// The undertaker is that process. It shares this one's address space and holds
+// nothing else, except the reading end of a pipe. When this process ends, for
+// whatever reason, all its files close at once. The pipe is one of them, so the
+// undertaker exits, and the memory is freed while nobody waits for it.
+package undertaker
+
+// Name is what the undertaker is called in a list of processes.
+const Name = "undertaker"
+
+// Hire starts an undertaker for this process, and returns its process ID. Call
+// it once. The error is [errors.ErrUnsupported] except on Linux on amd64.
+//
+// Nothing but speed depends on the undertaker, so it may be killed at any time.
+func Hire() (pid int, err error) { return hire() }
