@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/heap"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 )
@@ -63,6 +64,7 @@ type pipes struct {
 }
 
 func serveGenerator() {
+	go heap.Tend(context.Background())
 	g := new(Generator)
 	g.selling, g.stop = context.WithCancel(context.Background())
 	if err := rpc.Register(g); err != nil {

@@ -17,7 +17,7 @@ last saw it live, and would not run again until the heap had doubled.
 
 ## The options
 
-1. **Collect and release a large heap by ourselves** (`server.shrinkHeap`). Built. The same 20 kills then took 43 to 90 ms,
+1. **Collect and release a large heap by ourselves** (`heap.Tend`). Built. The same 20 kills then took 43 to 90 ms,
    64 for the median.
 2. **Have something else hang up for us**: a child process that watches its parent, or a thread with a file table of its own.
    Either would make the time independent of memory. Argued, not built: the first doubles the processes and must hold the

@@ -52,7 +52,7 @@ write p99 was 25 ms with one and 84 ms with two (one run each).
 ## The garbage collector
 
 The data is outside the Go heap, so the heap is under 20 MB and all churn. A fixed allowance would in time be filled by each
-idle node too, so `server.paceGC` allows a quarter of a second's allocation, up to 256 MB. Five nodes, 300,000 operations a
+idle node too, so `heap.Tend` allows a quarter of a second's allocation, up to 256 MB. Five nodes, 300,000 operations a
 second, about 9 s, two runs each: 185 and 219 collections in a node with `GOGC=100`, and 53 and 55 paced, for 40–55 MB more
 a node. Write p99.9 went from 34 and 45 ms to 21 and 24; the CPU saved was lost in the noise. 320 idle nodes hold 5.7 GiB
 by resident size, which counts the binary 320 times, and 1.8 GiB by proportional size.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/heap"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -162,6 +163,7 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 		return err
 	}
 	defer target.Close()
+	go heap.Tend(ctx)
 	if b.record != "" {
 		if b.History, err = history.Create(b.record, history.Facts{ClockError: b.clockError}); err != nil {
 			return err

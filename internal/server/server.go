@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/api"
 	"github.com/tallyhoe/verdict/internal/arena"
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/heap"
 	"github.com/tallyhoe/verdict/internal/node"
 	"github.com/tallyhoe/verdict/internal/placement"
 	"github.com/tallyhoe/verdict/internal/store"
@@ -78,8 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	background, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	go paceGC(background)
-	go shrinkHeap(background)
+	go heap.Tend(background)
 
 	if s.store, s.saved, err = store.Open(cfg.Data, store.Options{Memory: s.memory, Logger: s.log, ObserveSync: s.syncs.observe}); err != nil {
 		return err

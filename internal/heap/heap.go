@@ -1,0 +1,95 @@
+// Package heap tunes the Go heap of a process that serves, or makes, a heavy load.
+//
+// Verdict's data lives outside the heap, which is therefore small, and under
+// load is all garbage within milliseconds. An idle process keeps Go's defaults,
+// so that hundreds fit on one machine.
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	gcPeriod    = 250 * time.Millisecond // aimed for, under load
+	maxHeadroom = 256 << 20
+	minHeap     = 4 << 20 // the runtime's own, which it scales by the percentage
+
+	// busyHeap is the size from which a heap is worth huge pages.
+	busyHeap = 32 << 20
+
+	// largeHeap takes Linux some 30 ms to free.
+	largeHeap = 512 << 20
+)
+
+// Tend looks after the heap until ctx ends.
+func Tend(ctx context.Context) {
+	t := tender{percent: 100, rest: time.Second}
+	every := time.NewTicker(2 * gcPeriod)
+	defer every.Stop()
+	for {
+		select {
+		case <-every.C:
+			u := measure()
+			t.pace(u)
+			t.pages.adjust(u.held >= busyHeap, u.mapped)
+			t.shrink(u)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+type tender struct {
+	allocated uint64
+	percent   int
+	pages     pages
+	shrunk    time.Time
+	rest      time.Duration // between two shrinkings
+}
+
+// usage is in bytes.
+type usage struct{ allocated, live, mapped, held uint64 }
+
+func measure() usage {
+	s := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(s)
+	mapped := s[2].Value.Uint64()
+	return usage{s[0].Value.Uint64(), s[1].Value.Uint64(), mapped, mapped - s[3].Value.Uint64()}
+}
+
+// pace leaves room for a period's garbage between collections, unless GOGC is
+// set. By default there would be hundreds a second; yet a fixed allowance would
+// be filled, in time, by every idle process too.
+func (t *tender) pace(u usage) {
+	churn := (u.allocated - t.allocated) / 2
+	t.allocated = u.allocated
+	want := max(100, int(100*min(churn, maxHeadroom)/max(u.live, minHeap)))
+
+	// Setting it stops the world, so small differences are let be.
+	if (want > t.percent*3/2 || want < t.percent*2/3) && os.Getenv("GOGC") == "" {
+		t.percent = want
+		debug.SetGCPercent(want)
+	}
+}
+
+// shrink gives a large heap back as soon as it is garbage. A start leaves
+// gigabytes of replayed log there, and the collector would not look again until
+// they had doubled.
+func (t *tender) shrink(u usage) {
+	switch {
+	case u.held < largeHeap:
+		t.rest = time.Second
+	case time.Since(t.shrunk) >= t.rest:
+		if debug.FreeOSMemory(); measure().held > u.held/2 {
+			t.rest = min(t.rest*3/2, time.Minute) // it is in use
+		}
+		t.shrunk = time.Now()
+	}
+}
