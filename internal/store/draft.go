@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,9 +15,10 @@ const (
 	// maxPages is the backlog at which a draft stops being Ready.
 	maxPages = 4
 
-	// syncEvery bounds the bytes of a draft that wait in any cache, where a sync
-	// of the log might have to flush them.
-	syncEvery = 16 << 20
+	// A draft is allocated and synced a stretch at a time. So it lies in few
+	// pieces, which are cheap to free, and little of it waits in any cache where
+	// a sync of the log might have to flush it.
+	stretch = 16 << 20
 )
 
 var errAborted = errors.New("snapshot was given up")
@@ -26,6 +28,7 @@ var errAborted = errors.New("snapshot was given up")
 type draft struct {
 	store   *Store
 	meta    disk.SnapshotMeta
+	paced   bool // it was asked for by the planner, so only the log waits for it
 	encoder *snapshot.Writer
 	pages   pageWriter
 	work    chan struct{} // for the goroutine: queue, committed or err has changed
@@ -43,7 +46,7 @@ func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter { retu
 
 func (s *Store) begin(meta disk.SnapshotMeta) *draft {
 	d := &draft{store: s, meta: meta, work: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
-	d.pages.full = d.push
+	d.pages.full, d.paced = d.push, s.planner.wants(meta.Group)
 	d.encoder = snapshot.NewWriter(&d.pages, meta)
 	s.planner.begin(meta.Group)
 	if !s.spawn(func() { d.end(d.save()) }) {
@@ -171,18 +174,26 @@ func (d *draft) writeFile(name string) (size int64, err error) {
 		} else if p == nil {
 			return size, finish(file, size)
 		}
-		if _, err := file.WriteAt(vfs.Pad(p.data), size); err != nil {
+		if err := d.writePage(file, p.data, size); err != nil {
 			return 0, err
 		}
 		size += int64(len(p.data))
-		d.store.snapshotWritten.Add(int64(len(p.data)))
 		pages.Put(p)
-		if size%syncEvery == 0 {
-			if err := file.Sync(); err != nil {
-				return 0, err
-			}
+	}
+}
+
+func (d *draft) writePage(file vfs.File, data []byte, at int64) error {
+	if d.paced {
+		d.store.pacer.wait(len(data))
+	}
+	if at%stretch == pageSize { // a snapshot of one page needs neither
+		if err := cmp.Or(file.Sync(), file.Allocate(at+stretch)); err != nil {
+			return err
 		}
 	}
+	n, err := file.WriteAt(vfs.Pad(data), at)
+	d.store.snapshotWritten.Add(int64(n))
+	return err
 }
 
 // finish cuts the padding from a file, and syncs it.

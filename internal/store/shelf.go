@@ -25,6 +25,7 @@ var errSuperseded = errors.New("snapshot is out of date: its replica is gone, or
 type shelf struct {
 	fs     vfs.FS
 	dir    string
+	erode  func(vfs.File)
 	bytes  atomic.Int64 // the sum of the files' sizes
 	drafts atomic.Uint64
 	heads  atomic.Pointer[map[cluster.GroupID]wal.Head] // durable
@@ -46,8 +47,8 @@ type shelved struct {
 
 const draftSuffix = ".tmp"
 
-func newShelf(fs vfs.FS, dir string) *shelf {
-	return &shelf{fs: fs, dir: dir, files: map[owner]shelved{}}
+func newShelf(fs vfs.FS, dir string, erode func(vfs.File)) *shelf {
+	return &shelf{fs: fs, dir: dir, erode: erode, files: map[owner]shelved{}}
 }
 
 func (s *shelf) path(o owner) string {
@@ -89,15 +90,28 @@ func (s *shelf) put(draft string, meta disk.SnapshotMeta, size int64, then func(
 	if s.superseded(o) || s.files[o].index > meta.Index {
 		return errSuperseded
 	}
-	if err := s.fs.Rename(draft, s.path(o)); err != nil {
-		return err
-	}
-	if err := s.fs.SyncDir(s.dir); err != nil {
+	if err := s.unlink(s.path(o), func(path string) error { return s.fs.Rename(draft, path) }); err != nil {
 		return err
 	}
 	s.note(o, shelved{meta.Index, size})
 	then()
 	return nil
+}
+
+// unlink durably takes path from the file that has it, if any, by calling change.
+// The file is held open meanwhile, so that it is not freed all at once.
+func (s *shelf) unlink(path string, change func(path string) error) error {
+	old, absent := s.fs.Open(path)
+	err := change(path)
+	if err == nil {
+		err = s.fs.SyncDir(s.dir)
+	}
+	if absent == nil && err == nil {
+		s.erode(old)
+	} else if absent == nil {
+		old.Close()
+	}
+	return err
 }
 
 func (s *shelf) note(o owner, f shelved) {
@@ -111,7 +125,7 @@ func (s *shelf) sweep() error {
 	defer s.mu.Unlock()
 	for o, f := range s.files {
 		if s.superseded(o) {
-			if err := s.fs.Remove(s.path(o)); err != nil {
+			if err := s.unlink(s.path(o), s.fs.Remove); err != nil {
 				return err
 			}
 			s.bytes.Add(-f.size)

@@ -38,8 +38,7 @@ type Options struct {
 	Logger *slog.Logger
 
 	// LogBudget is the size to which the log may grow before snapshots cut it
-	// back. It is raised to twice the size of the snapshots, so that they never
-	// cost more than half as much writing as the log.
+	// back. It is raised as the snapshots grow, to between two and four times their size.
 	LogBudget int64
 
 	// ObserveSync is told how long each batch took to write and sync. It must not block.
@@ -60,6 +59,7 @@ type Store struct {
 	log     *wal.Log
 	shelf   *shelf
 	planner planner
+	pacer   *pacer
 	wake    atomic.Pointer[func()]
 
 	meters
@@ -79,12 +79,13 @@ var _ disk.Disk = (*Store)(nil)
 // Damage is logged, not returned: a replica that may have lost something comes
 // back durably Blank, with only what is certainly intact.
 func Open(dir string, o Options) (*Store, []Replica, error) {
-	o.FS = cmp.Or[vfs.FS](o.FS, vfs.OS{})
+	o.FS = vfs.Gentle(cmp.Or[vfs.FS](o.FS, vfs.OS{}))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
 	s := &Store{opts: o, dir: dir, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
-	s.shelf = newShelf(o.FS, filepath.Join(dir, "snapshots"))
+	s.shelf = newShelf(o.FS, filepath.Join(dir, "snapshots"), s.erode)
+	s.pacer = s.newPacer()
 	s.planner.init(s.budget)
 	if err := s.claim(); err != nil {
 		return nil, nil, err
@@ -114,7 +115,17 @@ func (s *Store) claim() (err error) {
 
 func (s *Store) logDir() string { return filepath.Join(s.dir, "log") }
 
-func (s *Store) budget() int64 { return max(s.opts.LogBudget, 2*s.shelf.bytes.Load()) }
+// quickReplay is a size of log that a start gets through in a few seconds, even
+// if it is all of one group.
+const quickReplay = 1 << 30
+
+// budget weighs the writing of snapshots against the time that a start takes.
+// They cost a quarter as much as the log while that is quick to replay, and never
+// more than half.
+func (s *Store) budget() int64 {
+	snapshots := s.shelf.bytes.Load()
+	return max(s.opts.LogBudget, min(4*snapshots, quickReplay), 2*snapshots)
+}
 
 // Append implements [disk.Disk]. The record may wait for the next [Store.Kick].
 func (s *Store) Append(r disk.Record) disk.Ticket { return s.log.Append(r) }

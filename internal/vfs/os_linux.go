@@ -10,6 +10,14 @@ import (
 // at a higher cost in CPU.
 func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
 
+// backWithHugePages drops the small pages of b, which must be all zeros, so that
+// huge ones take their place. Where the kernel refuses, small pages will do.
+func backWithHugePages(b []byte) {
+	if unix.Madvise(b, unix.MADV_HUGEPAGE) == nil {
+		_ = unix.Madvise(b, unix.MADV_DONTNEED)
+	}
+}
+
 func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 
 func (f osFile) Allocate(size int64) error {

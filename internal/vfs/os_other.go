@@ -7,4 +7,6 @@ import "os"
 // bypassCache does nothing: only Linux has the direct I/O that we rely on.
 func bypassCache(*os.File) {}
 
+func backWithHugePages([]byte) {}
+
 func (f osFile) Allocate(size int64) error { return f.Truncate(size) }

@@ -65,11 +65,23 @@ const Block = 4096
 // RoundUp returns the size of the whole blocks that n bytes take.
 func RoundUp[T int | int64](n T) T { return (n + Block - 1) &^ (Block - 1) }
 
+// HugePage is the size from which a [Buffer] asks for huge pages. The disk takes
+// one of those as a single piece, and small pages one by one.
+const HugePage = 2 << 20
+
 // Buffer returns zeroed whole blocks, enough for n bytes, aligned for direct I/O.
 func Buffer(n int) []byte {
-	n = RoundUp(n)
-	b := make([]byte, n+Block)
-	skip := int(-uintptr(unsafe.Pointer(&b[0])) % Block)
+	if n = RoundUp(n); n < HugePage {
+		return aligned(n, Block)
+	}
+	b := aligned(n, HugePage)
+	backWithHugePages(b)
+	return b
+}
+
+func aligned(n, unit int) []byte {
+	b := make([]byte, n+unit)
+	skip := int(-uintptr(unsafe.Pointer(&b[0])) % uintptr(unit))
 	return b[skip : skip+n : skip+n]
 }
 

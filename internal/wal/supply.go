@@ -35,8 +35,9 @@ type delivery struct {
 func (s *supply) order(number uint64, logSize int64) {
 	s.busy.Go(func() {
 		budget := s.budget()
-		// Segments are dropped in bursts, so keep enough to grow back to the budget.
-		err := s.shed(max(budget+budget/4-logSize, budget/8))
+		// Segments are dropped in bursts, so keep enough to grow back to the
+		// budget, and to go on while the snapshot is written that is then due.
+		err := s.shed(max(budget+budget/2-logSize, budget/8))
 		var next openSegment
 		if err == nil {
 			next, err = s.prepare(number, capacityFor(logSize, budget))

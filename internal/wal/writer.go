@@ -7,8 +7,10 @@ import (
 	"github.com/tallyhoe/verdict/internal/vfs"
 )
 
-// fullBatch is the size at which a batch takes no further record.
-const fullBatch = 4 << 20
+const (
+	busyBatch = 128 << 10 // a log that has had a larger batch is worth a buffer of huge pages
+	fullBatch = 4 << 20   // a batch this large takes no further record
+)
 
 // A writer turns the queue into batches. One goroutine owns it.
 //
@@ -116,7 +118,10 @@ func (w *writer) addStep(s *step) {
 
 func (w *writer) add(r *record) {
 	if need := len(w.batch) + r.maxSize(); need > cap(w.batch) {
-		w.batch = append(vfs.Buffer(need + need/2)[:0], w.batch...)
+		if need > busyBatch {
+			need = max(need, vfs.HugePage)
+		}
+		w.batch = append(vfs.Buffer(2 * need)[:0], w.batch...)
 	}
 	w.batch = r.appendTo(w.batch)
 	g := w.groups.get(r.group)

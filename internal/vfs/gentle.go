@@ -1,0 +1,41 @@
+package vfs
+
+// A disk serves its queue in order, so a sync waits for all the reads ahead of
+// it. These bounds keep that to a millisecond, and the disk busy all the same.
+const (
+	gentleRead  = 512 << 10
+	gentleReads = 3
+)
+
+// Gentle returns fs with a bound on the bytes being read at once, for the sake
+// of others who use the disk.
+func Gentle(fs FS) FS { return gentleFS{fs, make(chan struct{}, gentleReads)} }
+
+type gentleFS struct {
+	FS
+	reading chan struct{}
+}
+
+func (g gentleFS) Open(name string) (File, error) {
+	f, err := g.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return gentleFile{f, g.reading}, nil
+}
+
+type gentleFile struct {
+	File
+	reading chan struct{}
+}
+
+func (f gentleFile) ReadAt(p []byte, off int64) (n int, err error) {
+	for n < len(p) && err == nil {
+		var got int
+		f.reading <- struct{}{}
+		got, err = f.File.ReadAt(p[n:min(n+gentleRead, len(p))], off+int64(n))
+		<-f.reading
+		n += got
+	}
+	return n, err
+}
