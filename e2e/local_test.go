@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
@@ -112,6 +113,18 @@ func TestBenchHistoryPassesCheck(t *testing.T) {
 		t.Logf("%s", out)
 		must(t, err)
 	}
+}
+
+func TestBenchStartsWithoutALeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{ElectionTimeout: 500 * time.Millisecond})
+	leader, others := roles(t, c, "seat")
+	leader.Pause() // its groups still name it for an election timeout
+	out, err := exec.CommandContext(bounded(t), binary(t), "bench", "--addr", others[0].Addr,
+		"--keys=2000", "--rate=1000", "--warmup=0s", "--duration=1s", "--timeout=30s").CombinedOutput()
+	leader.Resume()
+	t.Logf("%s", out)
+	must(t, err)
 }
 
 func TestDemo(t *testing.T) {

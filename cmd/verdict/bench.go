@@ -158,7 +158,7 @@ func (b *bench) watchLocal(keepAddrs bool) error {
 }
 
 func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
-	target, err := b.connect(ctx)
+	target, err := b.connect(ctx, progress)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io"
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/load"
@@ -13,7 +15,8 @@ type benchTarget interface {
 }
 
 // connect opens all connections before the sale, which would otherwise measure that.
-func (b *bench) connect(ctx context.Context) (benchTarget, error) {
+// The Go client can do without some, as it must when a leader dies.
+func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, error) {
 	o, err := b.options()
 	if err != nil {
 		return nil, err
@@ -40,13 +43,13 @@ func (b *bench) connect(ctx context.Context) (benchTarget, error) {
 	var gateways load.Gateways
 	for range clients {
 		c, err := client.Dial(ctx, b.addrs, o)
-		if err == nil {
-			gateways = append(gateways, &load.Gateway{Client: c, Resends: b.resends})
-			err = c.Connect(ctx)
-		}
 		if err != nil {
 			gateways.Close()
 			return nil, err
+		}
+		gateways = append(gateways, &load.Gateway{Client: c, Resends: b.resends})
+		if err := c.Connect(ctx); err != nil {
+			fmt.Fprintln(progress, "going on without some leaders:", err)
 		}
 	}
 	return gateways, nil
