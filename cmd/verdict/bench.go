@@ -20,10 +20,10 @@ import (
 type bench struct {
 	*remote
 	load.Config
-	part, startAt, record, localDir string
-	clockError                      time.Duration
-	connections, resends            int
-	plain, spreadReads, stocked     bool
+	part, startAt, localDir     string
+	record, clock               string
+	connections, resends        int
+	plain, spreadReads, stocked bool
 }
 
 func init() {
@@ -56,7 +56,7 @@ read back at the end. One wrong answer makes the exit status 1.`,
 		}
 		return b.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}
-	cmd.AddCommand(newBenchMerge())
+	cmd.AddCommand(newBenchMerge(), newBenchClock())
 	root.AddCommand(cmd)
 }
 
@@ -98,7 +98,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.BoolVar(&b.ByGroup, "by-group", false, "put each group's settle times in the timeline")
 	f.StringVar(&b.record, "record", "", "write a history to this `file`, for 'verdict check'")
 	f.IntVar(&b.Sample, "sample", b.Sample, "record every write, but the reads of only one in `N` keys, among them the hottest")
-	f.DurationVar(&b.clockError, "clock-error", 0, "how far this machine's clock may be from those of the other parts, for the history")
+	f.StringVar(&b.clock, "clock", "", "`address` of a 'verdict bench clock', by which to correct the history's times")
 }
 
 // configure fills in what follows from other flags.
@@ -114,6 +114,9 @@ func (b *bench) configure(cmd *cobra.Command) (err error) {
 	}
 	if b.connections < 0 || b.resends < 0 {
 		return errors.New("--connections and --resends must not be negative")
+	}
+	if b.clock != "" && b.record == "" {
+		return errors.New("--clock is for a history; give --record too")
 	}
 	if b.Name == load.Even && !given("skew") {
 		b.Skew = 0
@@ -165,10 +168,17 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 	defer target.Close()
 	go heap.Tend(ctx)
 	if b.record != "" {
-		if b.History, err = history.Create(b.record, history.Facts{ClockError: b.clockError}); err != nil {
+		if b.History, err = history.Create(b.record, history.Facts{}); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, b.History.Close()) }()
+	}
+	if b.clock != "" {
+		stop, err := b.History.Follow(ctx, b.clock)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	b.Progress = func(p load.Progress) { fmt.Fprintln(progress, p) }
 	sale, err := load.New(target, b.Config)

@@ -25,9 +25,17 @@ func init() {
 Give it the files of all the recorders of one run. It exits with 1 if a promise
 was broken, a search was undecided, or an expected check saw no relevant case.
 
+Bench does not know what was done to the cluster. For prompt and cut-off-only,
+add a file of JSON that says so. Times are Unix nanoseconds, by the common clock
+if there was one, and prompt_library holds bench's Go client to the promise:
+
+  {"election_timeout": 200000000, "nodes": ["n1", "n2", "n3"], "prompt_library": true,
+   "faults": [{"kind": "down", "node": "n2", "start": 1893499230000000000}]}
+
 The checks are %v.`, check.All()),
 		Example: `  verdict check run/history --expect not-applied,expiry
-  verdict check run/history --dump --match '{show7}' | sort`,
+  verdict check run/history --dump --match '{show7}' | sort
+  verdict check part1 part2 faults.json --expect prompt`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			if dump {

@@ -84,7 +84,7 @@ const partSize = 8 << 20
 // Files judges the history that several recorders wrote. A long one is first
 // sorted by slot into temporary files, as large again as the history and beside
 // it. Memory then holds eight such parts, or the eight busiest slots if those
-// are larger, and 40 bytes for each committed write.
+// are larger, and 48 bytes for each committed write.
 func Files(paths []string, o Options) (*Report, error) {
 	var size int64
 	for _, path := range paths {
@@ -202,6 +202,7 @@ func (j *judge) finish() *Report {
 		j.cutOffOnly(r)
 		j.prompt(r)
 	}
+	j.report.ClockError = j.facts.ClockError
 	j.report.conclude(j.Options)
 	return j.report
 }

@@ -219,6 +219,26 @@ func TestOnlyCutOffNodesSayUnknown(t *testing.T) {
 	}
 }
 
+func TestTheLibraryIsHeldToPromptOnRequest(t *testing.T) {
+	election := func(answered string, held bool, faults ...int) *history.History {
+		h := script(t, `
+			0-1 lib=a node= | SET k 1 | @1.1 1
+			100-101 lib=b node= | SET k 2 | @2.2 1
+			5-`+answered+` lib=c node= | SET k 3 | @2.3 1`)
+		h.PromptLibrary = held
+		for i, at := range faults {
+			h.Faults = append(h.Faults, history.Fault{Kind: history.Down, Node: h.Nodes[i], Start: ms(at)})
+		}
+		return h
+	}
+	passes(t, election("500", true, 90))
+	caught(t, election("502", true, 90), Prompt)
+	passes(t, election("502", true, 90, 200))
+	if r := Run(election("502", false, 90), Options{}); r.Results[Prompt].Status != Idle {
+		t.Errorf("nothing was judged, and yet:\n%v", r)
+	}
+}
+
 func TestMembership(t *testing.T) {
 	move := func(last history.Answer, voters string, unrecorded ...string) *history.History {
 		h := script(t, "0-1 | GET k | nil")

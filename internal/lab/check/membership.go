@@ -64,7 +64,7 @@ func (j *judge) changes() (all []change) {
 	}
 	for _, c := range all {
 		if e := int64(j.facts.ClockError); c.Answer == history.Committed {
-			j.marks[c.Group] = append(j.marks[c.Group], mark{c.Position, span{c.Call - e, c.Return + e}})
+			j.marks[c.Group] = append(j.marks[c.Group], mark{Position: c.Position, span: span{c.Call - e, c.Return + e}})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b change) int { return comparePositions(a.Position, b.Position) })

@@ -11,20 +11,21 @@ import (
 type mark struct {
 	history.Position
 	span
+	timed bool // one of its attempts owed a prompt answer
 }
 
 func (m mark) String() string {
 	return fmt.Sprintf("%v, called at %s and answered at %s", m.Position, history.Clock(m.call), history.Clock(m.ret))
 }
 
-func (s *slot) mark(e *event) {
+func (s *slot) mark(e *event, timed bool) {
 	p := e.position()
 	if s.group < 0 {
 		s.group = int64(p.Group)
 	} else if s.group != int64(p.Group) {
 		s.fail(Positions, "a write is not in group %d, as its slot's others are:\n%v", s.group, e)
 	}
-	s.marks[p.Group] = append(s.marks[p.Group], mark{p, e.span})
+	s.marks[p.Group] = append(s.marks[p.Group], mark{p, e.span, timed})
 }
 
 // positions checks that a group's positions can be those of one log, which

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Check is one promise, as it can be judged from outside.
@@ -116,6 +117,9 @@ type Report struct {
 	Keys     int      `json:"keys"`
 	Searched int      `json:"keys_searched"` // by Porcupine
 	Open     int      `json:"open_writes"`   // whose outcome the history does not tell
+
+	// ClockError was allowed at both ends of every operation.
+	ClockError time.Duration `json:"clock_error_ns,omitempty"`
 }
 
 func newReport() *Report {
@@ -194,6 +198,9 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&b, "Porcupine searched %d of %d keys, the hottest of every slot among them. %d writes were left open.\n",
 		r.Searched, r.Keys, r.Open)
+	if r.ClockError > 0 {
+		fmt.Fprintf(&b, "Clocks were allowed an error of %v.\n", r.ClockError.Round(time.Microsecond))
+	}
 	for _, result := range r.Results {
 		for _, text := range result.Evidence {
 			fmt.Fprintf(&b, "\n%v: %s\n", result.Check, strings.ReplaceAll(text, "\n", "\n    "))

@@ -148,7 +148,7 @@ func (s *slot) committed(r *request, answer *history.Op, live []*history.Op) []*
 		s.saw(AtMostOnce, 1)
 	}
 	s.add(e)
-	s.mark(e)
+	s.mark(e, slices.ContainsFunc(r.ops, s.timed))
 	return live
 }
 

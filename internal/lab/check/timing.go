@@ -21,15 +21,20 @@ type noted struct {
 	text      string
 }
 
+// timed reports whether the promise of a prompt answer can apply to op.
+func (j *judge) timed(op *history.Op) bool {
+	return op.Node != "" || op.Form == history.Library && j.facts.PromptLibrary
+}
+
 func (s *slot) note(ops []*history.Op) {
 	for _, op := range ops {
 		unknown := op.Answer == history.Unknown
-		slow := op.Node != "" && op.Return-op.Call > 2*int64(s.facts.ElectionTimeout)
+		slow := s.timed(op) && op.Return-op.Call > 2*int64(s.facts.ElectionTimeout)
 		if s.facts.ElectionTimeout == 0 || !unknown && !slow {
 			continue
 		}
 		n := noted{s.span(op), strings.Clone(op.Node), op.Conn, op.Seq, s.group,
-			isAttempt(op) && !op.IsRead() && op.Form != history.Library, op.String()}
+			isAttempt(op) && !op.IsRead() && (op.Form != history.Library || s.facts.PromptLibrary), op.String()}
 		if unknown && op.Node != "" {
 			s.unknowns = append(s.unknowns, n)
 		}
@@ -92,7 +97,7 @@ func (j *judge) newLeaders(marks []mark) (times []int64) {
 	}
 	slices.Sort(times)
 	for _, m := range marks {
-		if i, _ := slices.BinarySearch(times, m.call); i < len(times) && times[i] <= m.ret {
+		if i, _ := slices.BinarySearch(times, m.call); m.timed && i < len(times) && times[i] <= m.ret {
 			j.saw(Prompt, 1)
 		}
 	}
@@ -101,13 +106,19 @@ func (j *judge) newLeaders(marks []mark) (times []int64) {
 
 // excused reports whether n's node was out of the majority or out of its
 // client's reach, or whether a further fault struck while the answer was due.
+// For the Go client, that does not include a fault just before the election,
+// which is likely to be its cause.
 func (j *judge) excused(r *reach, n noted, due span) bool {
+	further := due.call
+	if n.node != "" {
+		further -= int64(j.facts.ElectionTimeout) / 4
+	}
 	return r.cutOff(n.node, n.group, due) > 0 || slices.ContainsFunc(j.facts.Faults, func(f history.Fault) bool {
 		if f.Start > due.ret {
 			return false
 		}
 		away := f.Node == n.node && f.Kind != history.Cut && f.Kind != history.Delayed && (f.End == 0 || f.End > n.call)
-		return away || f.Start > due.call-int64(j.facts.ElectionTimeout)/4
+		return away || f.Start > further
 	})
 }
 

@@ -21,7 +21,8 @@
 //	block = 'o' length:u32 zstd(op*)       op: see appendOp
 //	end   = 'f' length:u32 zstd(JSON of Facts)
 //
-// A file without its end lacks writes, so it is refused.
+// A file without its end lacks writes, so it is refused. Whoever records no
+// operations, such as a script that makes faults, may write just the JSON.
 package history
 
 import "time"
@@ -38,6 +39,10 @@ type Facts struct {
 	// recorders' common time: zero if there is only one recorder.
 	ClockError time.Duration `json:"clock_error,omitempty"`
 
+	// Readings of a common clock, in order, are for a recorder that cannot vouch
+	// for its own. [Scan] corrects its ops by them, and works out the ClockError.
+	Readings []Reading `json:"readings,omitempty"`
+
 	// The cluster's settings. Without one, what depends on it is not judged.
 	ElectionTimeout time.Duration `json:"election_timeout,omitempty"`
 	Retention       time.Duration `json:"retention,omitempty"`
@@ -45,6 +50,10 @@ type Facts struct {
 	// Nodes names every node. A group with no Members recorded is taken to
 	// have all of them as voters.
 	Nodes []string `json:"nodes,omitempty"`
+
+	// PromptLibrary holds the Go client to the two election timeouts, as if it
+	// were a node in the majority. It can keep them only while it reaches one.
+	PromptLibrary bool `json:"prompt_library,omitempty"`
 
 	Faults  []Fault   `json:"faults,omitempty"`
 	Changes []Change  `json:"changes,omitempty"`

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -22,7 +23,7 @@ var errUnfinished = errors.New("the file ends early, so writes are missing from 
 // Scan reads the files of one history, passes their ops to visit a block at a
 // time, and returns their facts together. The ops are visit's to keep.
 // Connections are renumbered so that those of different files differ, and
-// ClockError is the largest that any file states.
+// ClockError is the largest that any file states or that its readings leave.
 func Scan(paths []string, visit func([]Op)) (Facts, error) {
 	var all Facts
 	for i, path := range paths {
@@ -56,6 +57,7 @@ func (f *Facts) merge(g Facts) {
 	f.ClockError = max(f.ClockError, g.ClockError)
 	f.ElectionTimeout = max(f.ElectionTimeout, g.ElectionTimeout)
 	f.Retention = max(f.Retention, g.Retention)
+	f.PromptLibrary = f.PromptLibrary || g.PromptLibrary
 	if len(g.Nodes) > len(f.Nodes) {
 		f.Nodes = g.Nodes
 	}
@@ -70,40 +72,75 @@ func scanFile(path string, visit func([]Op)) (facts Facts, err error) {
 		return facts, err
 	}
 	defer file.Close()
-	r := bufio.NewReader(file)
-	if line, _ := r.ReadSlice('\n'); string(line) != magic {
+	start := bufio.NewReader(file)
+	if b, _ := start.Peek(len(magic)); bytes.HasPrefix(b, []byte("{")) {
+		d := json.NewDecoder(start)
+		d.DisallowUnknownFields()
+		err = d.Decode(&facts)
+		return facts, err
+	} else if string(b) != magic {
 		return facts, errors.New("not a history, or one of another version")
 	}
-	for {
-		kind, block, err := readBlock(r)
+	blocks, end, err := index(file)
+	if err != nil {
+		return facts, err
+	}
+	text, err := unpack(end)
+	if err == nil {
+		err = json.Unmarshal(text, &facts)
+	}
+	if err == nil {
+		err = scanOps(blocks, &facts, visit)
+	}
+	return facts, err
+}
+
+// scanOps visits the ops on the common clock, and leaves their error in facts.
+func scanOps(blocks []*io.SectionReader, facts *Facts, visit func([]Op)) error {
+	offsets, err := newOffsets(facts.Readings)
+	if err != nil {
+		return err
+	}
+	for _, packed := range blocks {
+		block, err := unpack(packed)
 		if err != nil {
-			return facts, err
-		}
-		if kind == factsBlock {
-			err = json.Unmarshal(block, &facts)
-			return facts, err
+			return err
 		}
 		ops, err := decodeBlock(block)
 		if err != nil {
-			return facts, err
+			return err
+		}
+		for i := 0; i < len(ops) && len(offsets) > 0; i++ {
+			facts.ClockError = max(facts.ClockError, offsets.correct(&ops[i]))
 		}
 		visit(ops)
 	}
+	return nil
 }
 
-func readBlock(r io.Reader) (kind byte, block []byte, err error) {
-	var head [5]byte
-	if _, err := io.ReadFull(r, head[:]); err != nil {
-		return 0, nil, errUnfinished
+// index finds a file's blocks of ops, and its end, which must be read before them.
+func index(file io.ReaderAt) (blocks []*io.SectionReader, end *io.SectionReader, err error) {
+	for at := int64(len(magic)); ; {
+		var head [5]byte
+		if _, err := file.ReadAt(head[:], at); err != nil {
+			return nil, nil, errUnfinished
+		}
+		kind, size := head[0], int64(binary.LittleEndian.Uint32(head[1:]))
+		if kind != opsBlock && kind != factsBlock || size > largestBlock {
+			return nil, nil, errors.New("damaged block header")
+		}
+		block := io.NewSectionReader(file, at+int64(len(head)), size)
+		if kind == factsBlock {
+			return blocks, block, nil
+		}
+		blocks, at = append(blocks, block), at+int64(len(head))+size
 	}
-	kind, size := head[0], binary.LittleEndian.Uint32(head[1:])
-	if kind != opsBlock && kind != factsBlock || size > largestBlock {
-		return 0, nil, errors.New("damaged block header")
+}
+
+func unpack(block *io.SectionReader) ([]byte, error) {
+	packed := make([]byte, block.Size())
+	if _, err := io.ReadFull(block, packed); err != nil {
+		return nil, errUnfinished
 	}
-	packed := make([]byte, size)
-	if _, err := io.ReadFull(r, packed); err != nil {
-		return 0, nil, errUnfinished
-	}
-	block, err = decompressor.DecodeAll(packed, nil)
-	return kind, block, err
+	return decompressor.DecodeAll(packed, nil)
 }
