@@ -58,36 +58,41 @@ func child(part string, args ...string) *exec.Cmd {
 
 // settings are what the command line decides. Where one is zero, a scenario has its own.
 type settings struct {
-	Rate        float64       `json:"rate"`
-	Keys        int           `json:"keys"`
-	Duration    time.Duration `json:"duration_ns"`
-	Warmup      time.Duration `json:"warmup_ns"`
-	Nodes       int           `json:"nodes"`
-	NodeCores   int           `json:"node_cores,omitempty"`
-	Connections int           `json:"connections"`
-	Faults      int           `json:"faults"`
-	Outage      time.Duration `json:"outage_ns"`
-	Timeout     time.Duration `json:"election_timeout_ns"`
-	Retention   time.Duration `json:"retention_ns"`
-	History     bool          `json:"history"`
-	Etcd        bool          `json:"etcd"`
-	EtcdFaults  int           `json:"etcd_faults"`
-	EtcdOutage  time.Duration `json:"etcd_outage_ns"`
-	EtcdRate    float64       `json:"etcd_rate"`
-	EtcdKeys    int           `json:"etcd_keys"`
-	Runs        int           `json:"runs"`
+	Rate        float64        `json:"rate"`
+	Peaks       map[string]int `json:"peaks,omitempty"`
+	Keys        int            `json:"keys"`
+	Duration    time.Duration  `json:"duration_ns"`
+	Warmup      time.Duration  `json:"warmup_ns"`
+	Nodes       int            `json:"nodes"`
+	NodeCores   int            `json:"node_cores,omitempty"`
+	Connections int            `json:"connections"`
+	Faults      int            `json:"faults"`
+	Outage      time.Duration  `json:"outage_ns"`
+	Timeout     time.Duration  `json:"election_timeout_ns"`
+	Retention   time.Duration  `json:"retention_ns"`
+	History     bool           `json:"history"`
+	Etcd        bool           `json:"etcd"`
+	EtcdFaults  int            `json:"etcd_faults"`
+	EtcdOutage  time.Duration  `json:"etcd_outage_ns"`
+	EtcdRate    float64        `json:"etcd_rate"`
+	EtcdKeys    int            `json:"etcd_keys"`
+	OwnBench    []string       `json:"own_bench,omitempty"`
+	Runs        int            `json:"runs"`
 
-	binaries []string
-	out, dir string
-	maxDisk  int64 // GiB
+	binaries       []string
+	out, dir, from string
+	book           *logbook
+	maxDisk        int64 // GiB
 }
 
 func (s *settings) flags() *pflag.FlagSet {
 	f := pflag.NewFlagSet("compare", pflag.ContinueOnError)
 	f.SortFlags = false
 	f.StringArrayVar(&s.binaries, "verdict", nil, "a binary to measure, as `name=path`; may be repeated (default: this tree's)")
+	f.StringSliceVar(&s.OwnBench, "own-bench", nil, "`names` of binaries too old for this tree's client, such as baseline; the speed scenarios use their bench command")
 	f.IntVar(&s.Runs, "runs", 3, "runs of each scenario, of which the worst is reported")
 	f.Float64Var(&s.Rate, "rate", 0, "operations a second offered to Verdict (default: the scenario's)")
+	f.StringToIntVar(&s.Peaks, "peak", nil, "a Verdict's peak, as `name=rate`, of which peak, half, tenth, curve, memory and growth take shares (default: --rate)")
 	f.IntVar(&s.Keys, "keys", 0, "keys (default: the scenario's)")
 	f.DurationVar(&s.Duration, "duration", 0, "measured time of a trial with no set number of faults (default: the scenario's)")
 	f.DurationVar(&s.Warmup, "warmup", 10*time.Second, "unmeasured time before that, in which leaders are balanced")
@@ -105,6 +110,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.Float64Var(&s.EtcdRate, "etcd-rate", 20_000, "operations a second offered to etcd while faults strike")
 	f.IntVar(&s.EtcdKeys, "etcd-keys", 500_000, "most keys to put in etcd")
 	f.StringVar(&s.out, "out", "out", "`folder` for JSON, tables and charts")
+	f.StringVar(&s.from, "from", "", "measure nothing, and make the speed scenarios' results from this `file` of readouts")
 	f.StringVar(&s.dir, "dir", os.TempDir(), "`folder` on the disk to use; what is put there is removed")
 	f.Int64Var(&s.maxDisk, "max-disk", 40, "`GiB` beyond which a trial is stopped")
 	f.Usage = func() {
@@ -135,7 +141,11 @@ func compare(ctx context.Context, args []string, out io.Writer) (err error) {
 		return err
 	}
 	defer os.RemoveAll(s.dir)
-	builds, err := s.builds(ctx)
+	prepare := s.openBook
+	if s.from != "" {
+		prepare = s.readBook
+	}
+	builds, err := prepare(ctx)
 	if err != nil {
 		return err
 	}

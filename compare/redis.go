@@ -18,22 +18,30 @@ import (
 // redisBenchmark gives both servers the same number of requests: the settings'
 // rate for their duration. The stock tool records no history.
 func redisBenchmark(r *run) error {
-	theirs, err := r.benchRedisServer()
+	m, err := r.read(r.trial("redis").name(), benchBoth)
 	if err != nil {
 		return err
 	}
-	return r.onStage(false, func(s *stage) error {
+	for _, command := range []string{"SET", "GET"} {
+		ours, theirs := m[command], m["redis-"+command]
+		r.atLeast(command+"/s", ours, noBar)
+		r.atMost(command+"/s of redis-server", theirs, noBar)
+		r.atLeast(command+": times redis-server", ours/theirs, 1)
+	}
+	return nil
+}
+
+func benchBoth(r *run) (m readout, err error) {
+	theirs, err := r.benchRedisServer()
+	if err != nil {
+		return nil, err
+	}
+	err = r.onStage(false, func(s *stage) error {
 		ours, err := r.redisBench(s.Addrs()[0], "--cluster")
-		if err != nil {
-			return err
-		}
-		for _, command := range []string{"SET", "GET"} {
-			r.atLeast(command+"/s", ours[command], noBar)
-			r.atMost(command+"/s of redis-server", theirs[command], noBar)
-			r.atLeast(command+": times redis-server", ours[command]/theirs[command], 1)
-		}
-		return nil
+		m = readout{"SET": ours["SET"], "GET": ours["GET"], "redis-SET": theirs["SET"], "redis-GET": theirs["GET"]}
+		return err
 	})
+	return m, err
 }
 
 func (r *run) benchRedisServer() (map[string]float64, error) {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"time"
@@ -19,7 +20,7 @@ type scenario struct {
 
 var (
 	failover = settings{Rate: 100_000, Keys: 500_000}
-	peak     = settings{Rate: 2_400_000, Keys: 5_000_000, Duration: 90 * time.Second}
+	peak     = settings{Rate: fullSale, Keys: 5_000_000, Duration: 90 * time.Second}
 )
 
 var scenarios = []scenario{
@@ -38,19 +39,19 @@ var scenarios = []scenario{
 	{"peak", "The whole sale's peak", peak, etcdBest, peakLoad},
 	{"half", "Half of the peak", peak, nil, halfLoad},
 	{"tenth", "A tenth of the peak", peak, etcdAlone, tenthLoad},
-	{"curve", "Throughput against p99", settings{Rate: peak.Rate, Keys: peak.Keys, Duration: 15 * time.Second}, etcdCurve, verdictCurve},
+	{"curve", "Throughput against p99", peak, etcdCurve, verdictCurve},
 	{"hot", "One hot group", settings{Rate: 200_000, Keys: 500_000, Duration: peak.Duration}, nil, hotGroup},
 	{"crowd", "Many connections, with one request in flight on each", settings{Keys: 500_000, Duration: peak.Duration}, etcdCrowd, verdictCrowd},
 	{"redis", "Stock redis-benchmark, against one redis-server with appendfsync always", settings{Rate: 500_000, Keys: 500_000, Duration: 20 * time.Second}, nil, redisBenchmark},
 	{"memory", "Memory once retention is reached", peak, nil, memory},
-	{"growth", "From a tenth of the keys to all of them", settings{Rate: peak.Rate / 2, Keys: peak.Keys, Duration: peak.Duration}, nil, growth},
+	{"growth", "From a tenth of the keys to all of them", peak, nil, growth},
 	{"restart", "A full node is killed and started again at once", settings{Rate: 100_000, Keys: peak.Keys}, nil, restart},
 }
 
-// A system is something to measure: a Verdict binary or, with none, etcd.
+// A system is something to measure: a Verdict binary, or etcd.
 type system struct{ name, binary string }
 
-func (s system) isEtcd() bool { return s.binary == "" }
+func (s system) isEtcd() bool { return s.name == "etcd" }
 
 // A run is one system's turn in a scenario.
 type run struct {
@@ -59,6 +60,7 @@ type run struct {
 	ctx   context.Context
 	sheet *sheet
 	rival *rival
+	round int // counted from 1
 }
 
 // A rival is what etcd did in a round, for Verdict's ratios; zero if it did not run.
@@ -74,7 +76,7 @@ func (sc scenario) measure(ctx context.Context, s settings, builds []system) *sh
 		var rival rival
 		turn := func(sys system, do func(*run) error) {
 			log.Printf("%s, run %d of %d: %s", sc.name, round, s.Runs, sys.name)
-			r := &run{s, sys, ctx, sheet, &rival}
+			r := &run{s, sys, ctx, sheet, &rival, round}
 			if sys.isEtcd() {
 				r.Faults, r.Outage = cmp.Or(s.EtcdFaults, s.Faults), s.EtcdOutage
 			}
@@ -94,7 +96,9 @@ func (sc scenario) measure(ctx context.Context, s settings, builds []system) *sh
 
 // void notes why the sheet cannot be relied on, if why is not nil. Measuring goes on.
 func (r *run) void(why error) {
-	if why != nil {
+	if errors.Is(why, errNotTaken) {
+		log.Printf("%s is left out: %v", r.name, why)
+	} else if why != nil {
 		log.Print(why)
 		r.sheet.Failures = append(r.sheet.Failures, fmt.Sprintf("%s: %v", r.name, why))
 	}

@@ -29,7 +29,10 @@ type sheet struct {
 	Failures []string  `json:"failures,omitempty"` // any one voids the figures
 	Traces   []series  `json:"traces,omitempty"`   // across each system's worst fault
 	Curves   []series  `json:"curves,omitempty"`   // one for each run
-	Trials   []record  `json:"trials"`
+	Trials   []record  `json:"trials,omitempty"`
+	Readouts []string  `json:"readouts,omitempty"` // the logbook's lines, in place of Trials
+
+	passed int // histories behind the Readouts
 }
 
 func newSheet(sc scenario, s settings) *sheet {
@@ -137,7 +140,7 @@ func (f *figure) bar() string {
 
 // soundness says whether the figures can be relied on.
 func (s *sheet) soundness() string {
-	passed := 0
+	passed := s.passed
 	for _, t := range s.Trials {
 		if t.Check != nil && t.Check.Err() == nil {
 			passed++

@@ -60,6 +60,9 @@ type stage struct {
 
 // onStage starts a cluster, calls act, and removes every trace of both.
 func (r *run) onStage(proxied bool, act func(*stage) error) (err error) {
+	if r.from != "" {
+		return errors.New("only the speed scenarios can be made --from readouts")
+	}
 	s := &stage{run: r}
 	if s.dir, err = os.MkdirTemp(r.dir, ""); err != nil {
 		return err
