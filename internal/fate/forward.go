@@ -94,7 +94,7 @@ func (ws *writes) ask(p *proposal) {
 
 func (ws *writes) sendQuestion() {
 	if ws.question != nil {
-		ws.w.Send(ws.view.group, ws.route, ws.question)
+		ws.w.Send(ws.view.group, ws.judge(ws.question), ws.question)
 		ws.question = nil // a replica on this node keeps it
 	}
 }

@@ -65,6 +65,9 @@ func (t *Tracker) Local(s message.Status, trusted bool) {
 		t.view.suspect(lost)
 	}
 	t.local, t.trusted = s, trusted
+	if t.writes.consult.term = 0; trusted {
+		t.writes.consult.term = s.Term
+	}
 	t.view.hear(t.w.Self, 0, &s)
 }
 

@@ -46,6 +46,7 @@ type writes struct {
 	sent    time.Duration // when the leader was last reminded of queue[0], at the earliest
 	retries int           // since the last answer
 
+	consult  consultation
 	forward  message.Forward
 	question *message.Question
 }
@@ -167,6 +168,7 @@ func (ws *writes) tick() {
 	if cutoff := ws.w.Now.Running - 5*timeout/2; ws.view.alive <= cutoff {
 		ws.abandon(cutoff)
 	}
+	ws.endConsultation()
 	// A forward or its answer can be lost without any change of term.
 	if wait := timeout / 2 << min(ws.retries, 1); min(ws.waited(), ws.w.Since(ws.sent)) >= wait {
 		ws.w.Mark("write.overdue")

@@ -45,6 +45,7 @@ type peer struct {
 	match          uint64 // as Raft has it
 
 	from, sent uint64 // the last append followed the one, and ended at the other
+	commit     uint64 // as that append had it
 	probe      bool   // an append may go out even if it says nothing new
 }
 
@@ -64,14 +65,16 @@ func (l *leadership) peer(id cluster.ReplicaID) *peer {
 // repeats a probe of up to a megabyte for every reply to a heartbeat, of which a
 // healed partition delivers a flood. One of either for each heartbeat period is
 // enough to make up for a loss, and followers learn of commits from heartbeats
-// and read indexes.
-func (p *peer) needs(m *raftpb.Message) bool {
+// and read indexes. But they hear at once that the term's first entry is
+// committed, because they have verdicts waiting for it.
+func (p *peer) needs(m *raftpb.Message, first uint64) bool {
 	from, to := m.GetIndex(), m.GetIndex()+uint64(len(m.Entries))
 	empty, repeated := from == to && to == p.sent, from == p.from && from < p.sent
-	if (empty || repeated) && !p.probe {
+	closes := empty && p.commit < first && m.GetCommit() >= first
+	if (empty || repeated) && !p.probe && !closes {
 		return false
 	}
-	p.from, p.sent, p.probe = from, to, false
+	p.from, p.sent, p.commit, p.probe = from, to, m.GetCommit(), false
 	return true
 }
 

@@ -29,7 +29,7 @@ func TestAFloodOfHeartbeatRepliesSendsOneProbe(t *testing.T) {
 		{"a check for loss, a heartbeat later", true, after(61, 0), true},
 		{"the next entry", false, after(61, 1), true},
 	} {
-		if p.probe = step.heartbeat; p.needs(step.append) != step.sent {
+		if p.probe = step.heartbeat; p.needs(step.append, 0) != step.sent {
 			t.Errorf("%s: sent = %v", step.story, !step.sent)
 		}
 	}

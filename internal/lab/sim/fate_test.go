@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/message"
@@ -274,5 +275,38 @@ func TestTheClientSettlesAWriteWhoseLeaderWentSilent(t *testing.T) {
 		// The first attempt is still in the old leader's socket.
 		s.heal()
 		s.expectValue(s.leader, "count", "2")
+	})
+}
+
+func TestAFollowerJudgesAClosedTermWithoutTheLeader(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.loseRaft(raftpb.MsgApp)
+		writes := []*call{s.once(s.a, s.incr(0)), s.once(s.b, s.incr(0))}
+		s.moment()
+		s.leader.crash(false)
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			_, asks := m.Body.(*message.Question)
+			return asks
+		}
+		s.successor()
+		for _, write := range writes {
+			s.expect(write, outcome.NotApplied, outcome.TermClosed)
+		}
+		s.must(s.marks["write.own-replica-behind"] == 0, "nobody waits for a heartbeat")
+	})
+}
+
+func TestAFollowerThatIsBehindAsksTheLeader(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.loseRaft(raftpb.MsgApp, s.b)
+		write := s.once(s.a, s.incr(0))
+		s.moment()
+		s.leader.crash(false)
+		s.loseRaft(raftpb.MsgApp, s.c, s.d)
+
+		s.successor()
+		s.within(timeout/2, "the write is answered", write.answered)
+		s.expect(write, outcome.Committed)
+		s.reached("write.own-replica-behind")
 	})
 }
