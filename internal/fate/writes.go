@@ -43,7 +43,7 @@ type writes struct {
 	inFlight  int    // bytes
 	undated   bool   // the next write is waiting for group time, to date its ID
 
-	sent    time.Duration // when the leader was last reminded of queue[0], at the earliest
+	sent    time.Duration // when queue[0] came to the front, or the leader was last reminded of it
 	retries int           // since the last answer
 
 	consult  consultation
@@ -153,6 +153,9 @@ func (ws *writes) trim() {
 		ws.queue = ws.queue[:rest]
 	} else {
 		ws.queue = ws.queue[n:]
+	}
+	if n > 0 { // a queue that moves is only long, and sending it again would make it longer
+		ws.sent = ws.w.Now.Running
 	}
 	ws.first += uint64(n)
 	ws.next = max(ws.next, ws.first)

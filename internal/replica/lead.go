@@ -37,47 +37,6 @@ type leadership struct {
 	handover time.Duration // when the last transfer of leadership began
 }
 
-// A peer is a member, as its leader sees it.
-type peer struct {
-	id             cluster.ReplicaID
-	heard          time.Duration
-	unfit, trusted bool   // by its own latest word
-	match          uint64 // as Raft has it
-
-	from, sent uint64 // the last append followed the one, and ended at the other
-	commit     uint64 // as that append had it
-	probe      bool   // an append may go out even if it says nothing new
-}
-
-func (l *leadership) peer(id cluster.ReplicaID) *peer {
-	for _, p := range l.peers {
-		if p.id == id {
-			return p
-		}
-	}
-	p := &peer{id: id, heard: world.Never}
-	l.peers = append(l.peers, p)
-	return p
-}
-
-// needs reports whether an append is worth sending. Raft sends an empty one
-// after every commit, which would double the messages of a busy group. And it
-// repeats a probe of up to a megabyte for every reply to a heartbeat, of which a
-// healed partition delivers a flood. One of either for each heartbeat period is
-// enough to make up for a loss, and followers learn of commits from heartbeats
-// and read indexes. But they hear at once that the term's first entry is
-// committed, because they have verdicts waiting for it.
-func (p *peer) needs(m *raftpb.Message, first uint64) bool {
-	from, to := m.GetIndex(), m.GetIndex()+uint64(len(m.Entries))
-	empty, repeated := from == to && to == p.sent, from == p.from && from < p.sent
-	closes := empty && p.commit < first && m.GetCommit() >= first
-	if (empty || repeated) && !p.probe && !closes {
-		return false
-	}
-	p.from, p.sent, p.commit, p.probe = from, to, m.GetCommit(), false
-	return true
-}
-
 func (r *Replica) startLeading(waited bool) {
 	r.w.Mark("election.won")
 	r.note("election", r.w.Self)

@@ -149,7 +149,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	out := message.Raft{Msg: m, Doubt: r.doubt, Unfit: r.unfit(), Wall: r.w.Now.Wall}
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		if r.lead != nil && !r.lead.peer(to).needs(m, r.lead.first) {
+		if r.lead != nil && !r.lead.peer(to).thin(m, r.lead.first) {
 			return
 		}
 	case raftpb.MsgHeartbeat:

@@ -14,6 +14,7 @@ import (
 const (
 	transferWindow = 8  // chunks on their way to one replica
 	leisure        = 20 // how many times slower a snapshot goes when nothing depends on it
+	maxDoublings   = 5  // of the wait between snapshots that an unfit replica does not take
 )
 
 // A transfer streams a snapshot from a leader's memory to a replica.
@@ -29,6 +30,13 @@ type transfer struct {
 func (r *Replica) startTransfer(to cluster.ReplicaID) {
 	l := r.lead
 	if l == nil || slices.ContainsFunc(l.transfers, func(t *transfer) bool { return t.next.Meta.Replica == to }) {
+		return
+	}
+	// A disk that is in trouble may take a snapshot all the same, but one that has failed never will.
+	if p := l.peer(to); !p.unfit {
+		p.failures = 0
+	} else if r.w.Now.Running < p.spared {
+		r.raft().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
 	r.w.Mark("snapshot.sent")
@@ -98,6 +106,9 @@ func (r *Replica) tickTransfers() {
 		case !member || waiting && r.w.Since(t.heard) >= 5*r.w.ElectionTimeout:
 			r.w.Mark("snapshot.abandoned")
 			r.endTransfer(t, raft.SnapshotFailure)
+			p := r.lead.peer(t.next.Meta.Replica)
+			p.spared = r.w.Now.Running + 10*r.w.ElectionTimeout<<min(p.failures, maxDoublings)
+			p.failures++
 		case len(t.unacked) > 0 && r.w.Since(t.resent) >= 2*r.w.ElectionTimeout:
 			t.resent = r.w.Now.Running
 			for i := range t.unacked {
