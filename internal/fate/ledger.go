@@ -97,7 +97,7 @@ func (l *Ledger) Take(from message.Route, f *message.Forward, state *kv.State) {
 	for _, p := range f.Proposals {
 		taken := p.Serial <= s.taken
 		repeated, s.taken = repeated || taken, max(s.taken, p.Serial)
-		if o, known := state.Lookup(p.ID, p.Write.Hash()); known && (o.Status != outcome.Ahead || p.Serial <= s.applied) {
+		if o, known := recall(state, p); known && (o.Status != outcome.Ahead || p.Serial <= s.applied) {
 			l.w.Mark("forward.already-decided")
 			l.owe(claim{s, p.Serial}, o)
 		} else if !taken {
@@ -108,6 +108,15 @@ func (l *Ledger) Take(from message.Route, f *message.Forward, state *kv.State) {
 		l.w.Mark("forward.repeated")
 		l.repeatReceipt(s)
 	}
+}
+
+// recall is state's answer to p, if it has one. Nearly every ID is new, and
+// then there is no need to hash the write.
+func recall(state *kv.State, p message.Proposal) (o outcome.Outcome, known bool) {
+	if o, known = state.Lookup(p.ID, 0); known {
+		o, known = state.Lookup(p.ID, p.Write.Hash())
+	}
+	return o, known
 }
 
 func (l *Ledger) stream(id uint64) *stream {
