@@ -15,7 +15,7 @@ import (
 // apply executes a committed entry.
 func (r *Replica) apply(e *raftpb.Entry) {
 	r.applied = message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
-	entry := contents(e)
+	entry := Contents(e)
 	if len(entry) == 0 {
 		return // Raft's own: the first of a term, or a blanked change
 	}
@@ -44,7 +44,8 @@ func (r *Replica) apply(e *raftpb.Entry) {
 	}
 }
 
-func contents(e *raftpb.Entry) fate.Entry {
+// Contents returns the writes in e, which a membership change keeps in its context.
+func Contents(e *raftpb.Entry) fate.Entry {
 	if e.GetType() == raftpb.EntryNormal {
 		return e.Data
 	}

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/disk"
-	"github.com/tallyhoe/verdict/internal/fate"
 	"github.com/tallyhoe/verdict/internal/kv"
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/outcome"
@@ -92,7 +90,7 @@ func (c *chronicle) appended(n *node, r disk.Record) {
 		id := message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
 		if first, seen := c.proposed[id]; !seen {
 			c.proposed[id] = proposal{prevTerm, bytes.Clone(e.Data)}
-			if entry := entryOf(e); len(entry) > 0 {
+			if entry := replica.Contents(e); len(entry) > 0 {
 				c.stamped(n.process, entry.Stamp().Time)
 			}
 		} else if first.prevTerm != prevTerm || !bytes.Equal(first.data, e.Data) {
@@ -131,20 +129,9 @@ func (c *chronicle) observe(p *process, r *replica.Report) {
 	}
 }
 
-func entryOf(e *raftpb.Entry) fate.Entry {
-	if e.GetType() == raftpb.EntryNormal {
-		return e.Data
-	}
-	var change raftpb.ConfChange
-	if err := proto.Unmarshal(e.Data, &change); err != nil {
-		panic(err)
-	}
-	return change.Context
-}
-
 func (c *chronicle) apply(e *raftpb.Entry) {
 	c.last++
-	if entry := entryOf(e); len(entry) > 0 {
+	if entry := replica.Contents(e); len(entry) > 0 {
 		c.state.Begin(e.GetTerm(), c.last, entry.Stamp())
 		offset := uint16(0)
 		for id, w := range entry.Writes() {
