@@ -31,6 +31,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | A plain write got `EXPIRED` just after a cold start. | Its ID was dated by a replica that had not yet heard its leader. | seed 63355, in TestSeedsThatOnceFailed |
 | A read showed a hold 2.3 s after it had run out. | A leader that is handing over cannot append the entry that ends it. Reads now wait for that too. | seed 7973, likewise |
 | `IDAHEAD` took just over two election timeouts. | It leaves no outcome in the table, so a resent forward got only a receipt. | seeds 75555 and 88168, likewise |
+| A group of three never committed again after a cold start (seed 1755). | A snapshot reached a replica's disk after its sender's term had ended, so Raft ignored it. The next leader knew of one commit less, so its snapshots were older than that on the disk, and were refused. Such a snapshot is now installed. | TestASnapshotThatOutlivesItsTermIsInstalled |
 
 ## On real processes
 

@@ -105,7 +105,15 @@ func (r *Replica) restore() {
 	r.saved = head.Meta.Index
 	r.drain()
 	at := message.EntryID{Term: head.Meta.Term, Index: head.Meta.Index}
-	r.stepAs(head.From, head.Term, raftpb.MsgSnap, &raftpb.Message{Snapshot: describeSnapshot(at, head.Meta.Members)})
+	offer := &raftpb.Message{Snapshot: describeSnapshot(at, head.Meta.Members)}
+	if head.Term >= r.state.Term {
+		r.stepAs(head.From, head.Term, raftpb.MsgSnap, offer)
+	} else if r.lead == nil {
+		// The sender's term is over, but the disk will take no older snapshot now,
+		// and the next leader may have no newer one.
+		r.w.Mark("snapshot.outlived-term")
+		r.stepAsLeader(raftpb.MsgSnap, offer)
+	}
 	r.drain()
 	r.ackChunks(true)
 	r.dropArrival()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -168,11 +169,13 @@ func (r *Replica) learnCommit() {
 	if commit.Index <= r.state.Commit || r.lead != nil || r.log.id(commit.Index) != commit {
 		return
 	}
-	leader := r.leader.id
-	if leader == 0 {
-		leader = ^cluster.ReplicaID(0)
-	}
-	r.stepAs(leader, r.state.Term, raftpb.MsgHeartbeat, &raftpb.Message{Commit: new(commit.Index), Context: hearsay})
+	r.stepAsLeader(raftpb.MsgHeartbeat, &raftpb.Message{Commit: new(commit.Index), Context: hearsay})
+}
+
+// stepAsLeader tells Raft of something committed, which it takes only from the
+// leader of its own term, although there may be none.
+func (r *Replica) stepAsLeader(typ raftpb.MessageType, m *raftpb.Message) {
+	r.stepAs(cmp.Or(r.leader.id, ^cluster.ReplicaID(0)), r.state.Term, typ, m)
 	if r.leader.id == 0 {
 		_ = r.raft().ForgetLeader()
 	}

@@ -295,3 +295,23 @@ func TestANodeWithoutAReplicaIsAWayToTheLeader(t *testing.T) {
 		s.commit(s.a)
 	})
 }
+
+func TestASnapshotThatOutlivesItsTermIsInstalled(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		rejoin := s.isolate(s.a)
+		for range 30 {
+			s.commit(s.b)
+		}
+		s.pass(timeout)
+		rejoin()
+		s.within(5*timeout, "a has all of a snapshot", func() bool { return len(s.a.process.drive.drafts) > 0 })
+		s.a.diskStalled = true
+		s.transfer(s.group, s.b)
+		s.successor()
+		s.moment()
+
+		intercept[*message.Chunk](s, s.b, s.a)
+		s.a.diskStalled = false
+		s.within(timeout, "it is installed", func() bool { return s.marks["snapshot.installed"] > 0 })
+	})
+}
