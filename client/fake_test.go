@@ -99,12 +99,13 @@ func (f *fakeCluster) Map() (*cluster.Map, <-chan struct{}) {
 	return f.layout, f.changed
 }
 
-func (f *fakeCluster) Submit(reqs []*request.Request) {
+func (f *fakeCluster) Submit(reqs []*request.Request) <-chan struct{} {
 	now := time.Now().UnixMilli()
 	for _, r := range reqs {
 		f.groups[r.Group].execute(r, now)
 		r.Owner.Finished(r)
 	}
+	return nil
 }
 
 func (g *fakeGroup) execute(r *request.Request, now int64) {

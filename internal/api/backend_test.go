@@ -35,6 +35,7 @@ type adversary struct {
 	override func(*request.Request) // answers instead of the state machine
 	m        *cluster.Map
 	changed  chan struct{}
+	room     chan struct{} // what Submit returns
 
 	submits, submitted, executed, itemBytes int
 }
@@ -81,7 +82,7 @@ func (a *adversary) Map() (*cluster.Map, <-chan struct{}) {
 	return a.m, a.changed
 }
 
-func (a *adversary) Submit(reqs []*request.Request) {
+func (a *adversary) Submit(reqs []*request.Request) (room <-chan struct{}) {
 	a.with(func() {
 		a.submits++
 		a.submitted += len(reqs)
@@ -92,7 +93,9 @@ func (a *adversary) Submit(reqs []*request.Request) {
 			}
 			a.lanes[lane] = append(a.lanes[lane], r)
 		}
+		room = a.room
 	})
+	return room
 }
 
 // with runs f under the adversary's lock.

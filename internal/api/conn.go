@@ -53,6 +53,7 @@ type conn struct {
 	queue   callQueue // calls whose replies go in order: all, or if tagged only the cramped
 	slots   slotOrder
 	batch   []*request.Request // run, but not yet submitted
+	room    <-chan struct{}    // if the Backend was busy at the last submission
 	account account
 	guess   guess
 	out     output
@@ -144,7 +145,7 @@ func (c *conn) advance() {
 		c.repeat(k)
 	}
 	if len(c.batch) > 0 {
-		c.server.backend.Submit(c.batch)
+		c.room = c.server.backend.Submit(c.batch)
 		clear(c.batch)
 		c.batch = c.batch[:0]
 	}
@@ -223,6 +224,18 @@ func (c *conn) flush() {
 	c.advance()
 	if c.out.waiting() {
 		c.wakeWriter.raise()
+	}
+}
+
+// submit is the reader's flush between two batches. It waits while the Backend is
+// busy, so that what cannot be served soon is not read either.
+func (c *conn) submit() {
+	c.flush()
+	if room := c.room; room != nil {
+		c.room = nil
+		c.mu.Unlock()
+		<-room
+		c.mu.Lock()
 	}
 }
 

@@ -19,6 +19,9 @@ const (
 	idleInput = 4 << 10
 	busyInput = 256 << 10
 
+	// maxBatch is how many requests a connection submits before others have their turn.
+	maxBatch = 256
+
 	// A connection that stays silent for restAfter gives back what it has grown.
 	restAfter = time.Second
 )
@@ -86,14 +89,17 @@ func (r *reader) read() bool {
 	return err == nil
 }
 
-// executeAll executes the complete commands in the input, as one batch unless
-// the budget runs out among them. It reports whether to read on.
+// executeAll executes the complete commands in the input, in as few batches as
+// it may. It reports whether to read on.
 func (r *reader) executeAll() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.patience = time.Time{}
 	rest := r.input
 	for !r.quit {
+		if len(r.batch) >= maxBatch {
+			r.submit()
+		}
 		if !r.account.hasRoom() {
 			r.await(r.account.hasRoom)
 		}
@@ -114,7 +120,7 @@ func (r *reader) executeAll() bool {
 	if len(rest) < len(r.input) {
 		r.input = r.input[:copy(r.input, rest)]
 	}
-	r.flush()
+	r.submit()
 	return !r.quit
 }
 

@@ -30,8 +30,9 @@ import (
 
 // A Backend is the node behind a [Server].
 type Backend interface {
-	// Submit starts the requests, and does not keep the slice.
-	Submit([]*request.Request)
+	// Submit starts the requests, and does not keep the slice. If it returns a
+	// channel, the node is busy, and wants no new commands until that is closed.
+	Submit([]*request.Request) (room <-chan struct{})
 	// Map returns what the node knows of the cluster, and a channel that is
 	// closed when that changes.
 	Map() (*cluster.Map, <-chan struct{})

@@ -17,7 +17,7 @@ type instant struct{ *adversary }
 
 var seat = []byte(strings.Repeat("x", 380))
 
-func (instant) Submit(reqs []*request.Request) {
+func (instant) Submit(reqs []*request.Request) <-chan struct{} {
 	for _, r := range reqs {
 		r.Outcome = outcome.Outcome{Status: outcome.Committed, Result: outcome.Result{Kind: outcome.OK}}
 		if r.Kind == request.Read {
@@ -25,6 +25,7 @@ func (instant) Submit(reqs []*request.Request) {
 		}
 		r.Owner.Finished(r)
 	}
+	return nil
 }
 
 // saleRound returns a function that sends a hold and five reads so many times

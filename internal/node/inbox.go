@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+	"slices"
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
@@ -13,11 +15,9 @@ import (
 // connections that deliver it must wait too. It also bounds a turn.
 const maxInboxBytes = 16 << 20
 
-// maxIntake is how many requests a shard takes in one turn. A turn that took a
-// whole backlog would be too long between heartbeats.
-const maxIntake = 8192
-
 // An inbox is where other goroutines leave work for the loop.
+//
+// Invariant: there is a backlog only while the mail holds its quota of requests.
 type inbox struct {
 	wake chan struct{} // holds one token
 
@@ -26,6 +26,15 @@ type inbox struct {
 	mail  []mail // by shard
 	bytes [message.Lanes]int
 	delivery
+
+	quota   int
+	backlog []submission // oldest first
+}
+
+// A submission is requests that wait for a place in the mail.
+type submission struct {
+	requests []*request.Request
+	placed   chan struct{}
 }
 
 // A delivery is what the loop gets from its inbox besides the shards' mail.
@@ -38,7 +47,7 @@ type delivery struct {
 }
 
 func newInbox(shards int) *inbox {
-	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards)}
+	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards), quota: mostQuota}
 	in.room.L = &in.mu
 	return in
 }
@@ -60,21 +69,41 @@ func (in *inbox) put(add func()) bool {
 	return !in.closed
 }
 
-func (in *inbox) submit(reqs []*request.Request) {
+// submit is [Node.Submit].
+func (in *inbox) submit(reqs []*request.Request) (placed chan struct{}) {
 	open := in.put(func() {
 		if in.requests == 0 { // otherwise the loop knows to come back
 			in.signal()
 		}
-		for _, r := range reqs {
-			m := &in.mail[shardOf(r.Group, len(in.mail))]
-			m.requests = append(m.requests, r)
+		if in.requests < in.quota {
+			in.place(reqs)
+		} else {
+			placed = make(chan struct{})
+			in.backlog = append(in.backlog, submission{slices.Clone(reqs), placed})
 		}
-		in.requests += len(reqs)
 	})
 	for i := 0; !open && i < len(reqs); i++ {
 		r := reqs[i]
 		r.Outcome, r.Refused = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, true
 		r.Owner.Finished(r)
+	}
+	return placed
+}
+
+func (in *inbox) place(reqs []*request.Request) {
+	for _, r := range reqs {
+		m := &in.mail[shardOf(r.Group, len(in.mail))]
+		m.requests = append(m.requests, r)
+	}
+	in.requests += len(reqs)
+}
+
+// refill moves the backlog into the mail, as far as a new quota allows.
+func (in *inbox) refill(quota int) {
+	for in.quota = quota; len(in.backlog) > 0 && in.requests < quota; in.backlog = in.backlog[1:] {
+		in.place(in.backlog[0].requests)
+		close(in.backlog[0].placed)
+		in.backlog[0] = submission{}
 	}
 }
 
@@ -104,11 +133,12 @@ func (in *inbox) post(f func()) bool {
 }
 
 func (in *inbox) close() {
-	in.put(func() { in.closed = true; in.room.Broadcast(); in.signal() })
+	in.put(func() { in.closed = true; in.refill(math.MaxInt); in.room.Broadcast(); in.signal() })
 }
 
-// take exchanges the inbox's mail for the shards', which is empty.
-func (in *inbox) take(shards []*shard, requestsToo bool) delivery {
+// take exchanges the inbox's mail for the shards', which is empty. If it
+// takes the requests too, the next take's are limited to about quota.
+func (in *inbox) take(shards []*shard, requestsToo bool, quota int) delivery {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	select {
@@ -118,20 +148,18 @@ func (in *inbox) take(shards []*shard, requestsToo bool) delivery {
 
 	got, requestsToo := in.delivery, requestsToo || in.closed
 	in.delivery, in.bytes = delivery{closed: in.closed}, [message.Lanes]int{}
-	if !requestsToo {
-		in.requests, got.requests, got.heldBack = got.requests, 0, got.requests > 0
-	}
 	for i, s := range shards {
 		m := &in.mail[i]
-		switch m.messages, s.mail.messages = s.mail.messages, m.messages; {
-		case !requestsToo:
-		case len(m.requests) <= maxIntake || in.closed:
+		if m.messages, s.mail.messages = s.mail.messages, m.messages; requestsToo {
 			m.requests, s.mail.requests = s.mail.requests, m.requests
-		default:
-			s.mail.requests, m.requests = append(s.mail.requests, m.requests[:maxIntake]...), m.requests[maxIntake:]
-			in.requests, got.heldBack = in.requests+len(m.requests), true
 		}
 	}
+	if requestsToo {
+		in.refill(quota)
+	} else {
+		in.requests, got.requests = got.requests, 0
+	}
+	got.heldBack = in.requests > 0
 	in.room.Broadcast()
 	return got
 }

@@ -39,6 +39,7 @@ type loop struct {
 	inbox  *inbox
 	outbox outbox
 	health health
+	quota  quota
 
 	started    time.Time
 	now        world.Now
@@ -57,7 +58,6 @@ func (l *loop) run() {
 			}
 			return
 		}
-		l.readClocks()
 		if rest > l.now.Running {
 			time.Sleep(rest - l.now.Running)
 		} else if due > l.now.Running {
@@ -75,7 +75,7 @@ func (l *loop) run() {
 func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	l.readClocks()
 	now := l.now.Running
-	got := l.inbox.take(l.shards, now >= l.nextIntake)
+	got := l.inbox.take(l.shards, now >= l.nextIntake, l.quota.requests)
 	if got.requests > 0 {
 		l.nextIntake = now + intake.after(got.requests)
 	}
@@ -90,6 +90,9 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	}
 	l.node.store.Kick()
 	l.outbox.flush(l.shards)
+	if l.readClocks(); got.requests > 0 {
+		l.quota.learn(got.requests, l.now.Running-now)
+	}
 
 	due = l.shards[0].host.NextTick()
 	for _, s := range l.shards {

@@ -107,6 +107,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	l := &n.loop
 	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{tr, map[destination][][]byte{}}, started: time.Now()}
+	l.quota = newQuota(cfg.ElectionTimeout)
 	l.readClocks()
 	for _, ids := range groups {
 		l.shards = append(l.shards, newShard(n, l.now, ids))
@@ -132,8 +133,12 @@ func (n *Node) hostOf(g cluster.GroupID) *host.Host {
 	return n.loop.shards[shardOf(g, len(n.loop.shards))].host
 }
 
-// Submit hands over requests. Its callers must bound how many they have outstanding.
-func (n *Node) Submit(reqs []*request.Request) { n.loop.inbox.submit(reqs) }
+// Submit hands over requests, and never blocks. If the node has all the work that
+// it can do soon, it returns a channel; the caller should then submit nothing new
+// until that is closed. Callers that wait so take turns.
+func (n *Node) Submit(reqs []*request.Request) (room <-chan struct{}) {
+	return n.loop.inbox.submit(reqs)
+}
 
 // Do submits one request and waits for its answer. If ctx ends first, the
 // request may still take effect.
