@@ -33,18 +33,13 @@ type conn struct {
 	flushing bool
 	dead     bool
 
-	awaited tagTable     // run's own
-	owed    atomic.Int32 // its size, as of the latest read
+	awaited tagTable // run's own
+	pace    pace
 }
 
 const (
 	maxQueued  = 64 << 20  // bytes not yet written; beyond it, commands are unsent
 	keptBuffer = 512 << 10 // the largest buffer that is kept between uses
-
-	// With so many commands unanswered, the writer lingers after each batch so that
-	// the next is larger. A caller that sends one request at a time never waits.
-	busyConn = 32
-	linger   = 500 * time.Microsecond
 )
 
 func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
@@ -81,8 +76,8 @@ func (c *conn) flush() {
 		if _, err := c.socket.Write(batch); err != nil {
 			return // the reader meets the same end, after any replies that did arrive
 		}
-		if c.owed.Load() >= busyConn && len(batch) < keptBuffer/2 {
-			time.Sleep(linger)
+		if len(batch) < keptBuffer/2 {
+			time.Sleep(c.pace.linger())
 		}
 	}
 }
@@ -100,6 +95,7 @@ func (c *conn) run() {
 	cause := errUnsent
 	if c.openErr == nil {
 		stop := context.AfterFunc(client.ctx, func() { c.socket.Close() })
+		rc.distance = c.socket.distance
 		go c.flush()
 		cause = c.receive(&rc)
 		stop()
@@ -151,10 +147,11 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 		if err != nil {
 			return err
 		}
-		if clocked != c.socket.received {
+		first := clocked != c.socket.received // of those that one read brought
+		if first {
 			clocked, rc.now = c.socket.received, rc.client.now()
+			c.node.heard.Store(int64(rc.now))
 			c.collect()
-			c.owed.Store(int32(c.awaited.len()))
 		}
 		if r.Next().Kind == '>' {
 			rc.push(r)
@@ -167,6 +164,9 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 		x := c.awaited.find(tag)
 		if x == nil {
 			return errMalformed
+		}
+		if first {
+			c.pace.note(c.awaited.len(), rc.now-x.sent)
 		}
 		if err := rc.reply(x, r); err != nil {
 			return err

@@ -38,6 +38,7 @@ func (d *driver) Locate(node cluster.NodeID) {
 }
 
 func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte) {
+	x.sent = d.now
 	n := d.client.directory.Load().byID[to]
 	if n == nil {
 		d.client.refreshSoon()

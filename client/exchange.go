@@ -2,6 +2,7 @@ package client
 
 import (
 	"iter"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/resp"
@@ -14,6 +15,7 @@ type exchange struct {
 	kind      settle.Kind
 	versioned bool  // Read
 	items     int32 // Read: how many to expect
+	sent      settle.Time
 	ticket    settle.Ticket
 	id        ID
 	question  *question // Fate, instead of ticket and id
@@ -48,6 +50,8 @@ type receiver struct {
 	from   cluster.NodeID
 	now    settle.Time
 	items  []Item
+
+	distance time.Duration // the round trip to the node
 }
 
 func (rc *receiver) reply(x *exchange, r resp.Reply) error {
@@ -57,7 +61,7 @@ func (rc *receiver) reply(x *exchange, r resp.Reply) error {
 	case settle.Fate:
 		return rc.fates(x, r)
 	case locate:
-		rc.location(x.group, r)
+		rc.location(x, r)
 		return nil
 	}
 	a, err := decodeAnswer(&r)
@@ -132,7 +136,7 @@ func (rc *receiver) read(x *exchange, r resp.Reply) error {
 }
 
 // location takes a reply to LOCATE. An error reply reads as "no leader".
-func (rc *receiver) location(g *group, r resp.Reply) {
+func (rc *receiver) location(x *exchange, r resp.Reply) {
 	r.Next()
 	r.Next() // the group
 	term := uint64(r.Next().N)
@@ -144,7 +148,9 @@ func (rc *receiver) location(g *group, r resp.Reply) {
 		}
 	}
 
+	g := x.group
 	g.lock(rc.now, nil)
+	g.logic.Queued(rc.from, max(rc.now-x.sent-rc.distance, 0))
 	g.logic.Leader(g.now, rc.from, term, leader)
 	if known, _ := g.logic.Route(); leader != 0 && term == known {
 		g.logic.Replicas(g.now, replicas)

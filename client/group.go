@@ -114,6 +114,7 @@ func (g *group) arm() {
 func (g *group) tick() {
 	g.lock(g.client.now(), ErrTimeout)
 	g.armed = 0
+	g.logic.Hear(g.client.heard)
 	g.logic.Tick(g.now)
 	g.unlock(nil)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
 )
 
 // A node is a server that the client may connect to.
@@ -14,6 +15,14 @@ type node struct {
 	id         cluster.NodeID
 	name, addr string
 	conns      []atomic.Pointer[conn]
+	heard      atomic.Int64 // when any of them last brought anything
+}
+
+func (c *Client) heard(id cluster.NodeID) settle.Time {
+	if n := c.directory.Load().byID[id]; n != nil {
+		return settle.Time(n.heard.Load())
+	}
+	return 0
 }
 
 // conn returns the node's i-th connection, and starts one if there is none.

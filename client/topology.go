@@ -98,8 +98,22 @@ func (c *Client) adopt(t *topology) {
 			g.epoch = record.Members.Epoch
 			g.logic.Replicas(g.now, voters(record.Members))
 		}
+		if old == nil {
+			g.logic.SetDetours(detours(t, record.Members))
+		}
 		g.unlock(nil)
 	}
+}
+
+// detours picks a few nodes that are not among members.
+func detours(t *topology, members cluster.Members) (nodes []cluster.NodeID) {
+	const few = 3
+	for _, i := range rand.Perm(len(t.Nodes)) {
+		if _, member := members.On(t.Nodes[i].ID); !member && len(nodes) < few {
+			nodes = append(nodes, t.Nodes[i].ID)
+		}
+	}
+	return nodes
 }
 
 // newDirectory lists t's nodes, keeping the connections to those that have not moved.
@@ -111,7 +125,7 @@ func (c *Client) newDirectory(t *topology, old *directory) *directory {
 			n = old.byID[record.ID]
 		}
 		if n == nil || n.addr != record.Addr {
-			n = &node{c, record.ID, record.Name, record.Addr, make([]atomic.Pointer[conn], c.opts.Connections)}
+			n = &node{client: c, id: record.ID, name: record.Name, addr: record.Addr, conns: make([]atomic.Pointer[conn], c.opts.Connections)}
 		}
 		d.byID[n.id], d.byAddr[n.addr] = n, n
 	}

@@ -17,7 +17,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	r := g.pending.find(t)
 	switch {
 	case r == nil:
-		g.window.noteAbandoned(now, g.patience())
+		g.bury(now, t.Node)
 	case o.Status == outcome.Committed:
 		g.budget.earn()
 		g.succeed(now, r, o)
@@ -86,21 +86,24 @@ func (g *Group[T]) Served(now Time, t Ticket) {
 	if r := g.pending.find(t); r != nil {
 		g.succeed(now, r, outcome.Outcome{Status: outcome.Committed})
 	} else {
-		g.window.noteAbandoned(now, g.patience())
+		g.bury(now, t.Node)
 	}
 }
 
 func (g *Group[T]) succeed(now Time, r *Request[T], o outcome.Outcome) {
 	g.progress = now
-	g.window.note(now, r.Kind, now-r.since, g.patience())
+	g.window.answers++
+	g.window.note(now, r.Kind, r.since, r.answers)
 	g.finish(now, r, o)
-	g.release(now)
+	g.makeRoom(now)
 }
 
 // Failed reports that a node will not answer: it refused a read, said unknown,
 // or its connection broke.
 func (g *Group[T]) Failed(now Time, t Ticket) {
-	if r := g.pending.find(t); r != nil && t.serial == r.latest && r.at != 0 {
+	if r := g.pending.find(t); r == nil {
+		g.bury(now, t.Node)
+	} else if t.serial == r.latest && r.at != 0 {
 		g.leave(now, t.Node)
 		g.ask()
 	}
@@ -127,11 +130,13 @@ func (g *Group[T]) Unsent(now Time, t Ticket) {
 func (g *Group[T]) Rejected(now Time, t Ticket) {
 	r := g.pending.find(t)
 	if r == nil {
+		g.bury(now, t.Node)
 		return
 	}
 	if r.state == fenced && t.serial == r.attempt {
 		r.state = unopened
 	}
+	r.at = 0
 	g.giveUp(now, r)
 }
 
@@ -142,8 +147,7 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 	if !current || term == g.route.term && g.route.leader != 0 {
 		return
 	}
-	g.route.term, g.route.leader = term, leader
-	g.route.include(leader)
+	g.route.follow(term, leader)
 	g.route.hear(now, leader, true)
 	g.budget.excuse(g.pending.len)
 

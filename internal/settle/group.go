@@ -74,6 +74,7 @@ type Group[T any] struct {
 	questions []question
 	budget    budget
 	window    window
+	held      held
 
 	due      Time // of the next Tick
 	alarm    Time // no parking, or hasty request's deadline, ends before this
@@ -85,10 +86,15 @@ type Group[T any] struct {
 // New returns a Group whose replicas are on the given nodes, at least one.
 func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
 	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), budget: fullBudget}
+	g.window = newWindow(cfg.ElectionTimeout)
 	g.route = route{term: 1, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
 	return g
 }
+
+// SetDetours names a few nodes that need have no replica. Any node serves any
+// key, so they are a last resort for a client that can reach no replica itself.
+func (g *Group[T]) SetDetours(nodes []cluster.NodeID) { g.route.detours = nodes }
 
 // NewRequest returns a request for the caller to fill in and submit. Its Data is
 // left over from an earlier request, so that buffers can be used again.
@@ -98,15 +104,12 @@ func (g *Group[T]) NewRequest() *Request[T] { return g.pending.get() }
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	t := g.admit(now, r)
 	g.wakeBy(now + g.tickEvery())
-	switch full := g.full(1); {
-	case g.pending.len > g.cfg.MaxPending || full && r.Once:
-		r.refusal = outcome.Overloaded
+	g.resize(now)
+	r.refusal = outcome.Overloaded // should it never be sent
+	if g.pending.len > g.cfg.MaxPending || r.Once && g.full(1) {
 		g.giveUp(now, r)
-	case full:
-		r.refusal = outcome.Overloaded // should it never be sent
-		g.hold(r, t)
-	default:
-		g.dispatch(now, r)
+	} else {
+		g.offer(now, r)
 		g.ask()
 	}
 	return t
@@ -125,8 +128,9 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 		r.state = loose
 	}
 	if g.pending.len == 0 {
-		g.horizon = 0
-		g.window.rest(now, g.patience())
+		if g.horizon = 0; g.route.orphans() == 0 {
+			g.window.rest(now)
+		}
 	}
 	if r.hasty = r.Deadline != 0 && r.Deadline < g.horizon; r.hasty {
 		g.alarm = min(g.alarm, r.Deadline)
@@ -152,6 +156,9 @@ func (g *Group[T]) AbandonAll(now Time) {
 
 // giveUp finishes r without an answer from the cluster.
 func (g *Group[T]) giveUp(now Time, r *Request[T]) {
+	if r.at != 0 {
+		g.orphan(now, r)
+	}
 	if r.Kind == Write && r.state == unopened {
 		g.finish(now, r, outcome.Refusal(r.refusal))
 	} else {
@@ -164,9 +171,7 @@ func (g *Group[T]) finish(now Time, r *Request[T], o outcome.Outcome) {
 	if o.Status == outcome.Committed || o.Status == outcome.NotApplied {
 		r.noteVerdict(now)
 	}
-	if r.held {
-		g.window.len--
-	}
+	g.unhold(r)
 	g.driver.Finish(r)
 	g.pending.remove(r)
 }

@@ -42,12 +42,13 @@ type Request[T any] struct {
 	// Serials of the submission, the latest attempt, and the latest attempt or question.
 	born, attempt, latest uint64
 
-	at     cluster.NodeID // where it is out; zero if it is parked
-	since  Time           // when it went out
-	until  Time           // when its parking ends
-	held   bool           // it waits for room in the window, and is neither out nor parked
-	hasty  bool           // its deadline is sooner than an earlier request's
-	parked uint8          // how often it has been parked
+	at      cluster.NodeID // where it is out; zero if it is parked
+	since   Time           // when it went out
+	answers int            // how many the window had counted by then
+	until   Time           // when its parking ends
+	held    bool           // it waits for room in the window, and is neither out nor parked
+	hasty   bool           // its deadline is sooner than an earlier request's
+	parked  uint8          // how often it has been parked
 
 	slot       uint32
 	prev, next *Request[T]

@@ -20,9 +20,11 @@ type route struct {
 	turn   int // where the search for a way round the leader starts
 	spread int // the peer that took the latest spread read
 	scout  int // the peer that was last asked whether there is a new leader
+
+	detours []cluster.NodeID // the next to try is first
 }
 
-// A peer is a node with a replica of the group.
+// A peer is a node with a replica of the group, or a detour that is in use.
 type peer struct {
 	node    cluster.NodeID
 	suspect bool // it failed us, and has not shown since that it can serve
@@ -31,6 +33,8 @@ type peer struct {
 	probing bool // it has been silent since a probe
 	probed  Time
 	heard   Time
+	orphans int // requests that it holds, though they have finished here
+	detour  bool
 }
 
 // peer returns node's record, or nil.
@@ -45,7 +49,7 @@ func (r *route) peer(node cluster.NodeID) *peer {
 
 func (r *route) setReplicas(nodes []cluster.NodeID) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer) bool {
-		return p.node != r.leader && !slices.Contains(nodes, p.node)
+		return p.node != r.leader && !p.detour && !slices.Contains(nodes, p.node)
 	})
 	for _, node := range nodes {
 		r.include(node)
@@ -53,9 +57,29 @@ func (r *route) setReplicas(nodes []cluster.NodeID) {
 }
 
 func (r *route) include(node cluster.NodeID) {
-	if r.peer(node) == nil {
+	if p := r.peer(node); p != nil {
+		p.detour = false
+	} else {
 		r.peers = append(r.peers, peer{node: node})
 	}
+}
+
+// follow takes a new leader. What was left with others is no burden to it.
+func (r *route) follow(term uint64, leader cluster.NodeID) {
+	r.term, r.leader = term, leader
+	r.include(leader)
+	for i := range r.peers {
+		if p := &r.peers[i]; p.node != leader {
+			p.orphans = 0
+		}
+	}
+}
+
+func (r *route) orphans() (n int) {
+	for i := range r.peers {
+		n += r.peers[i].orphans
+	}
+	return n
 }
 
 // direct reports whether there is a leader that we expect to reach.
@@ -76,11 +100,12 @@ func (r *route) reader() *peer {
 	return r.search(&r.spread)
 }
 
-// search moves a cursor on to a peer that is not suspect, or right round.
+// search moves a cursor on to a replica that is not suspect, or else to such a
+// detour, or else right round.
 func (r *route) search(cursor *int) *peer {
 	*cursor %= len(r.peers)
-	for range r.peers {
-		if !r.peers[*cursor].suspect {
+	for step := range 2 * len(r.peers) {
+		if p := &r.peers[*cursor]; !p.suspect && p.detour == (step >= len(r.peers)) {
 			break
 		}
 		*cursor = (*cursor + 1) % len(r.peers)
@@ -100,10 +125,16 @@ func (r *route) nextScout() cluster.NodeID {
 // suspect steers requests away from node.
 func (r *route) suspect(node cluster.NodeID) {
 	if p := r.peer(node); p != nil {
-		p.suspect, p.probing = true, false
+		p.suspect, p.probing, p.orphans = true, false, 0
 	}
 	if r.peers[r.turn%len(r.peers)].node == node {
 		r.turn++
+	}
+	for len(r.detours) > 0 && r.best().suspect {
+		if r.peer(r.detours[0]) == nil {
+			r.peers = append(r.peers, peer{node: r.detours[0], detour: true})
+		}
+		r.detours = r.detours[1:]
 	}
 }
 

@@ -22,6 +22,7 @@ const maxQuestion = 1000
 // dispatch takes r's next step, at the best node for it. Any event that
 // dispatches must end with ask.
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
+	g.unhold(r)
 	var p *peer
 	if r.Spread {
 		p = g.route.reader()
@@ -30,11 +31,12 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	}
 	r.at, p.used = p.node, true
 	g.serial++
-	r.latest, r.since = g.serial, now
+	r.latest, r.since, r.answers = g.serial, now, g.window.answers
 	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}
 
 	switch {
 	case r.Kind == Fate:
+		r.refusal = 0
 		g.enquire(t, r.ID, cmp.Or(r.Term, g.route.term))
 	case r.state == fenced:
 		g.enquire(t, r.ID, r.fence)
@@ -78,7 +80,7 @@ func (g *Group[T]) divert(now Time, r *Request[T]) {
 	if g.route.best().suspect {
 		g.park(now, r, 0)
 	} else {
-		g.dispatch(now, r)
+		g.offer(now, r)
 	}
 }
 

@@ -279,6 +279,22 @@ func TestGroupMovesAway(t *testing.T) {
 	s.expect("a is committed", "n5 GET b")
 }
 
+func TestAClientThatReachesNoReplicaTakesADetour(t *testing.T) {
+	s := newStory(t)
+	s.SetDetours([]cluster.NodeID{8, 9})
+	s.submit('a', read)
+	for _, node := range []string{"n1", "n2", "n3", "n8"} {
+		s.Failed(s.now, s.ticket(node+" GET a"))
+	}
+	s.Replicas(s.now, []cluster.NodeID{1, 2, 3})
+	s.expect("n1 GET a", "n2 GET a", "n3 GET a", "n8 GET a", "n9 GET a")
+
+	s.Leader(s.now, 2, 3, 1) // n2 is back
+	s.submit('b', anywhere)
+	s.submit('c', anywhere)
+	s.expect("n2 GET b", "n2 GET c")
+}
+
 func TestQuestionsAreBatched(t *testing.T) {
 	s := newStory(t)
 	for range 2*maxQuestion + 1 {

@@ -3,6 +3,8 @@ package settle
 import (
 	"math"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
 )
 
 // resolution is the least time between ticks, each of which may visit every
@@ -31,6 +33,17 @@ func (g *Group[T]) wakeBy(t Time) {
 	}
 }
 
+// Hear reports when each node last said anything to this client, on any subject.
+// A node that is answering other groups' requests is not gone, however long ours
+// wait behind them. It is worth calling before each Tick.
+func (g *Group[T]) Hear(heard func(cluster.NodeID) Time) {
+	for i := range g.route.peers {
+		if p := &g.route.peers[i]; heard(p.node) > p.heard {
+			g.route.hear(heard(p.node), p.node, false)
+		}
+	}
+}
+
 // Tick reports that time has passed.
 func (g *Group[T]) Tick(now Time) {
 	g.due = 0
@@ -47,7 +60,8 @@ func (g *Group[T]) Tick(now Time) {
 	if waiting && now-g.progress >= g.patience() && now-g.located >= g.tickEvery() {
 		g.locate(now, g.route.nextScout())
 	}
-	g.release(now)
+	g.noteStuck(now)
+	g.makeRoom(now)
 
 	if g.pending.len == 0 {
 		g.due = 0
@@ -64,7 +78,7 @@ func (g *Group[T]) troubled(now Time) bool {
 	troubled := now >= g.alarm
 	for i := range g.route.peers {
 		p := &g.route.peers[i]
-		p.overdue = false
+		p.overdue = p.orphans > 0
 		troubled = troubled || p.used && now-p.heard >= g.patience()
 	}
 	return troubled
@@ -86,7 +100,7 @@ func (g *Group[T]) review(now Time) {
 		switch {
 		case r.held:
 		case r.at == 0 && now >= r.until:
-			g.dispatch(now, r)
+			g.offer(now, r)
 		case r.at == 0:
 			g.alarm = min(g.alarm, r.until)
 		default:

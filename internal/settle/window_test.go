@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -12,15 +13,49 @@ import (
 // A counter is a group that serves one queue at a fixed rate, whether or not
 // anyone still waits for the answers.
 type counter struct {
-	queue          []Ticket
-	served, failed int
+	now     Time
+	delay   time.Duration // before a request can be served
+	queue   []visit
+	callers []*caller
 }
 
-func (c *counter) Send(t Ticket, _ *Request[byte], _ uint64)          { c.queue = append(c.queue, t) }
-func (c *counter) Ask(cluster.NodeID, uint64, []outcome.ID, []Ticket) {}
-func (c *counter) Locate(cluster.NodeID)                              {}
+const capacity = 40 // answers a millisecond
 
-func (c *counter) Finish(r *Request[byte]) {
+// An echo is the reply to a LOCATE.
+type echo struct{ due, wait time.Duration }
+
+type visit struct {
+	*caller
+	Ticket
+	sent Time
+}
+
+// A caller is one client at a counter.
+type caller struct {
+	*Group[byte]
+	counter        *counter
+	patience       time.Duration
+	served, failed int
+	located        []echo
+}
+
+func (c *caller) Send(t Ticket, _ *Request[byte], _ uint64) {
+	c.counter.queue = append(c.counter.queue, visit{c, t, c.counter.now})
+}
+func (c *caller) Ask(cluster.NodeID, uint64, []outcome.ID, []Ticket) {}
+
+// Locate waits behind whatever is queued, but not for the counter's delay.
+func (c *caller) Locate(cluster.NodeID) {
+	wait := c.counter.backlog()
+	c.located = append(c.located, echo{c.counter.now + wait, wait})
+}
+
+func (k *counter) backlog() time.Duration {
+	due, _ := slices.BinarySearchFunc(k.queue, k.now-k.delay, func(v visit, t Time) int { return cmp.Compare(v.sent, t) })
+	return time.Duration(due/capacity) * time.Millisecond
+}
+
+func (c *caller) Finish(r *Request[byte]) {
 	if r.Outcome.Status == outcome.Committed {
 		c.served++
 	} else {
@@ -28,50 +63,133 @@ func (c *counter) Finish(r *Request[byte]) {
 	}
 }
 
-func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
-	const capacity, patience = 20, 250 * time.Millisecond // answers a millisecond
-	c, now := new(counter), time.Hour
-	g := New(Config{ElectionTimeout: electionTimeout, MaxPending: 1 << 20}, []cluster.NodeID{1}, c)
-	g.Leader(now, 1, 3, 1)
-	offer := func(rate, milliseconds int) {
-		for c.served, c.failed = 0, 0; milliseconds > 0; milliseconds-- {
+func (k *counter) join(patience time.Duration) *caller {
+	c := &caller{counter: k, patience: patience}
+	c.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 1 << 20}, []cluster.NodeID{1}, c)
+	c.Leader(k.now, 1, 3, 1)
+	k.callers = append(k.callers, c)
+	return c
+}
+
+// offer has each caller make so many requests a millisecond, and returns the longest that the queue was.
+func (k *counter) offer(rate, milliseconds int) (longest int) {
+	for _, c := range k.callers {
+		c.served, c.failed = 0, 0
+	}
+	for range milliseconds {
+		for _, c := range k.callers {
 			for range rate {
-				r := g.NewRequest()
-				r.Kind, r.Deadline = Read, now+patience
-				g.Submit(now, r)
+				r := c.NewRequest()
+				r.Kind, r.Deadline = Read, k.now+c.patience
+				c.Submit(k.now, r)
 			}
-			now += time.Millisecond
-			for i := 0; i < capacity && len(c.queue) > 0; i++ {
-				t := c.queue[0]
-				c.queue = c.queue[1:]
-				g.Served(now, t)
+		}
+		k.now, longest = k.now+time.Millisecond, max(longest, len(k.queue))
+		for i := 0; i < capacity && len(k.queue) > 0 && k.now-k.queue[0].sent >= k.delay; i++ {
+			v := k.queue[0]
+			if k.queue = k.queue[1:]; v.caller != nil {
+				v.Served(k.now, v.Ticket)
 			}
-			if due := g.Due(); due != 0 && now >= due {
-				g.Tick(now)
+		}
+		for _, c := range k.callers {
+			for ; len(c.located) > 0 && k.now >= c.located[0].due; c.located = c.located[1:] {
+				c.Queued(1, c.located[0].wait)
+				c.Leader(k.now, 1, 3, 1)
+			}
+			if due := c.Due(); due != 0 && k.now >= due {
+				c.Tick(k.now)
 			}
 		}
 	}
+	return longest
+}
 
-	offer(capacity/2, 1000)
-	if offer(3*capacity, 5000); c.served < 5000*capacity*9/10 {
+func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
+	k := &counter{now: time.Hour}
+	c := k.join(250 * time.Millisecond)
+	k.offer(capacity/2, 1000)
+	if k.offer(3*capacity, 5000); c.served < 5000*capacity*9/10 {
 		t.Errorf("in the surge %d were served in time, of a possible %d", c.served, 5000*capacity)
 	}
-	offer(capacity/2, 1000)
-	if offer(capacity/2, 1000); c.failed > 0 || g.window.size != 0 || len(g.window.held) > 0 {
-		t.Errorf("after the surge %d failed, and the window is %d with %d held", c.failed, g.window.size, len(g.window.held))
+	k.offer(capacity/2, 1000)
+	if k.offer(capacity/2, 1000); c.failed > 0 || c.window.size != 0 || c.held.len > 0 {
+		t.Errorf("after the surge %d failed, and the window is %d with %d held", c.failed, c.window.size, c.held.len)
 	}
 
 	// A stall leaves a queue so long that every answer is for a caller who has left.
-	c.queue = make([]Ticket, 1000*capacity)
-	offer(3*capacity, 3000)
-	if offer(3*capacity, 2000); c.served < 2000*capacity*8/10 {
+	k.queue = make([]visit, 1000*capacity)
+	if longest := k.offer(3*capacity, 3000); longest > 2200*capacity {
+		t.Errorf("callers who gave up lengthened the queue to %d ms", longest/capacity)
+	}
+	if k.offer(3*capacity, 2000); c.served < 2000*capacity*8/10 {
 		t.Errorf("after a stall %d were served in time, of a possible %d", c.served, 2000*capacity)
 	}
 }
 
+func TestClientsShareAnOverloadedGroup(t *testing.T) {
+	const callers = 10
+	k := &counter{now: time.Hour}
+	expectShares := func(least int) {
+		t.Helper()
+		k.offer(capacity, 3000)
+		if longest := k.offer(capacity, 1000); longest > 300*capacity {
+			t.Errorf("the queue reached %d ms", longest/capacity)
+		}
+		for i, c := range k.callers {
+			if share := 1000 * capacity / len(k.callers); 100*c.served < least*share {
+				t.Errorf("caller %d was served %d times, and an equal share is %d", i, c.served, share)
+			}
+		}
+	}
+	for range callers {
+		k.join(time.Second)
+	}
+	k.offer(1, 100)
+	all := k.callers
+	for i := range callers { // each finds the group fuller than the last did
+		k.callers = all[:i+1]
+		k.offer(capacity, 300)
+	}
+	expectShares(75)
+
+	// These have never seen the group at ease.
+	for range callers {
+		k.join(time.Second)
+		k.offer(capacity, 300)
+	}
+	k.offer(capacity, 3000)
+	expectShares(50)
+}
+
+func TestASlowGroupIsNotTakenForAnOverloadedOne(t *testing.T) {
+	k := &counter{now: time.Hour}
+	c := k.join(10 * time.Second)
+	k.offer(capacity/2, 1000)
+	k.delay = 150 * time.Millisecond
+	k.offer(capacity/2, 2000)
+	if k.offer(capacity/2, 1000); c.window.size != 0 || c.held.len > 0 {
+		t.Errorf("the window is %d, with %d held", c.window.size, c.held.len)
+	}
+}
+
+func TestOrphansAtASilentNodeDoNotBlockTheWindow(t *testing.T) {
+	s := newStory(t)
+	hasty := read
+	hasty.Deadline = s.now + 70*time.Millisecond
+	for range 100 {
+		s.submit('a', hasty)
+	}
+	s.wait(130 * time.Millisecond)
+	s.lines = nil
+	s.submit('b', read)
+	s.expect()
+	s.wait(3 * electionTimeout / 4)
+	s.expect("n2 GET b")
+}
+
 func TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle(t *testing.T) {
 	s := newStory(t)
-	for _, took := range []time.Duration{time.Millisecond, time.Millisecond, 30 * time.Millisecond, 70 * time.Millisecond} {
+	for _, took := range []time.Duration{time.Millisecond, 30 * time.Millisecond, 70 * time.Millisecond, 70 * time.Millisecond} {
 		s.submit('a', settled)
 		s.now += took
 		s.answer("n1 REQ a", committed)

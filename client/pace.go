@@ -1,0 +1,45 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A pace says how long a connection's writer lingers after a batch, so that the
+// next is larger. A packet costs both ends more than dozens of the commands in it.
+//
+// The wait is a small share of what replies take anyway. So it is hardly felt, and
+// the slower a node becomes, the fewer packets it is sent. A caller that sends
+// one request at a time never waits.
+type pace struct {
+	reply time.Duration // the time that one takes; the reader's own
+	wait  atomic.Int64
+}
+
+const (
+	// So many commands unanswered make a connection busy, and very busy.
+	busy, veryBusy = 6, 32
+
+	lingerShare = 6
+	leastLinger = 500 * time.Microsecond // an idle runtime's timers are no finer
+	mostLinger  = 4 * time.Millisecond
+)
+
+// note records a reply that took so long, while so many were owed.
+func (p *pace) note(owed int, took time.Duration) {
+	// Falling faster than it rises, it follows the quicker replies and forgets a failover.
+	if took = min(took, 2*lingerShare*mostLinger); took < p.reply {
+		p.reply += (took - p.reply) / 2
+	} else {
+		p.reply += (took - p.reply) / 8
+	}
+	wait := min(p.reply/lingerShare, mostLinger)
+	if owed >= veryBusy {
+		wait = max(wait, leastLinger)
+	} else if owed < busy || wait < leastLinger {
+		wait = 0
+	}
+	p.wait.Store(int64(wait))
+}
+
+func (p *pace) linger() time.Duration { return time.Duration(p.wait.Load()) }
