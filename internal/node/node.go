@@ -118,6 +118,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	for _, s := range l.shards {
 		s.host.SetMap(m)
 	}
+	replay(l.shards)
 	l.crew = newCrew(l.shards, hands)
 
 	tr.SetPeers(n.roster.update(m, time.Now()))
