@@ -51,6 +51,7 @@ type Stats struct {
 type meters struct {
 	syncs, snapshots                            atomic.Uint64
 	syncTime, logWritten, snapshotWritten, free atomic.Int64
+	logRate                                     atomic.Int64 // bytes a second, of late
 }
 
 // Stats reads only memory.
@@ -83,13 +84,16 @@ func (s *Store) failed(err error) {
 	s.notify()
 }
 
-func (s *Store) watchFree() {
+func (s *Store) watch() {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	for {
+	for written := s.logWritten.Load(); ; {
 		select {
 		case <-tick.C:
 			s.measureFree()
+			before := written
+			written = s.logWritten.Load()
+			s.logRate.Store((7*s.logRate.Load() + written - before) / 8)
 		case <-s.closed:
 			return
 		}

@@ -13,8 +13,8 @@ const idlePace = 32 << 20
 // A pacer spreads out the snapshots that only serve to cut the log. At full speed
 // they would fill the disk's queue, and every sync would wait in it.
 //
-// They earn three bytes for every four that the log writes. They need two at
-// most, so they keep up at any load. What is not spent at once is lost.
+// They earn three bytes for every four that the log writes. With
+// idlePace, that is more than any budget asks for. What is not spent at once is lost.
 type pacer struct {
 	earned func() int64 // never falls
 	closed <-chan struct{}

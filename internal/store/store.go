@@ -38,7 +38,7 @@ type Options struct {
 	Logger *slog.Logger
 
 	// LogBudget is the size to which the log may grow before snapshots cut it
-	// back. It is raised as the snapshots grow, to between two and four times their size.
+	// back. It is raised as the snapshots grow, to between one and four times their size.
 	LogBudget int64
 
 	// ObserveSync is told how long each batch took to write and sync. It must not block.
@@ -96,7 +96,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 		return nil, nil, fmt.Errorf("cannot use data directory %s: %w", dir, err)
 	}
 	s.measureFree()
-	s.spawn(s.watchFree)
+	s.spawn(s.watch)
 	s.spawn(s.sweepSnapshots)
 	return s, replicas, nil
 }
@@ -114,18 +114,6 @@ func (s *Store) claim() (err error) {
 }
 
 func (s *Store) logDir() string { return filepath.Join(s.dir, "log") }
-
-// quickReplay is a size of log that a start gets through in a few seconds, even
-// if it is all of one group.
-const quickReplay = 1 << 30
-
-// budget weighs the writing of snapshots against the time that a start takes.
-// They cost a quarter as much as the log while that is quick to replay, and never
-// more than half.
-func (s *Store) budget() int64 {
-	snapshots := s.shelf.bytes.Load()
-	return max(s.opts.LogBudget, min(4*snapshots, quickReplay), 2*snapshots)
-}
 
 // Append implements [disk.Disk]. The record may wait for the next [Store.Kick].
 func (s *Store) Append(r disk.Record) disk.Ticket { return s.log.Append(r) }
