@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/prefetch"
 )
 
 // A conn is one tagged connection. Senders append to a buffer, which a goroutine
@@ -50,6 +52,10 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 	}
 	c.out = encode(c.out)
 	c.queued = append(c.queued, x)
+	prefetch.Room(c.out[:len(c.out):min(cap(c.out), len(c.out)+192)])
+	if n := len(c.queued) + 1; n < cap(c.queued) {
+		prefetch.Object(&c.queued[:n+1][n])
+	}
 	idle := !c.flushing
 	c.flushing = true
 	c.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/prefetch"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
@@ -130,6 +131,9 @@ type handle struct {
 func (g *group) submit(now settle.Time, refuse error, fill func(*request)) handle {
 	g.lock(now, ErrOverloaded)
 	r := g.logic.NewRequest()
+	if next := g.logic.Upcoming(); next != nil {
+		prefetch.Room(next.body[:0:min(cap(next.body), 64)])
+	}
 	fill(r)
 	r.Deadline = g.now + g.client.opts.Timeout
 	if g.closed {

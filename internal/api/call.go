@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyhoe/verdict/internal/prefetch"
 	"github.com/tallyhoe/verdict/internal/request"
 	"github.com/tallyhoe/verdict/internal/resp"
 )
@@ -30,10 +31,9 @@ type call struct {
 	cost    int // as charged to the connection
 	class   int // of the pool that it came from
 
-	queued       bool
-	nextInQueue  *call
-	nextInSlot   *call
-	nextFinished *call
+	queued      bool
+	nextInQueue *call
+	nextInSlot  *call
 }
 
 const noSlot = -1
@@ -55,10 +55,9 @@ func (k *call) request() *request.Request { return &k.reqs[0] }
 
 func (k *call) writes() bool { return k.request().Kind == request.Write }
 
-// Finished implements [request.Owner]. It takes no lock, and of a burst of
-// calls only the first wakes anybody.
+// Finished implements [request.Owner]. Of a burst of calls only the first wakes anybody.
 func (k *call) Finished(*request.Request) {
-	if k.waiting.Add(-1) > 0 {
+	if len(k.reqs) > 1 && k.waiting.Add(-1) > 0 {
 		return
 	}
 	if c := k.conn; c.finished.push(k) {
@@ -75,12 +74,34 @@ var callPools [8]sync.Pool
 // newCall returns a call whose command and answer should take about size bytes.
 func (c *conn) newCall(size int, f form) *call {
 	class := min(bits.Len(uint(size>>10)), len(callPools)-1)
-	k, _ := callPools[class].Get().(*call)
-	if k == nil {
-		k = new(call)
+	k := pooled(class)
+	if class == 0 {
+		k = c.upcoming.exchange(k)
 	}
 	k.conn, k.class, k.form, k.slot, k.reqs = c, class, f, noSlot, k.one[:]
 	return k
+}
+
+func pooled(class int) *call {
+	if k, ok := callPools[class].Get().(*call); ok {
+		return k
+	}
+	return new(call)
+}
+
+// upcoming is the small calls that a connection will use next. One from the pool
+// has left the cache, so it is taken early and prefetched.
+type upcoming [2]*call
+
+// exchange returns the first of them, and puts k last.
+func (u *upcoming) exchange(k *call) *call {
+	first := u[0]
+	if u[0], u[1] = u[1], k; first == nil {
+		return u.exchange(pooled(0))
+	}
+	prefetch.Object(k)
+	prefetch.Room(u[0].buf[:0:min(cap(u[0].buf), 64)])
+	return first
 }
 
 func (k *call) recycle() {
@@ -114,22 +135,25 @@ func (q *callQueue) pop() *call {
 }
 
 // A finishedList carries calls from the Backend's goroutines to a connection's.
-type finishedList struct{ last atomic.Pointer[call] }
+type finishedList struct {
+	mu    sync.Mutex
+	calls []*call
+}
 
 // push reports whether the list was empty.
 func (l *finishedList) push(k *call) bool {
-	for {
-		last := l.last.Load()
-		if k.nextFinished = last; l.last.CompareAndSwap(last, k) {
-			return last == nil
-		}
-	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls = append(l.calls, k)
+	return len(l.calls) == 1
 }
 
-// take empties the list and returns its oldest call, which leads to the others.
-func (l *finishedList) take() (first *call) {
-	for k := l.last.Swap(nil); k != nil; {
-		k.nextFinished, first, k = first, k, k.nextFinished
-	}
-	return first
+// swap empties the list, which takes over the memory of an earlier result.
+func (l *finishedList) swap(used []*call) []*call {
+	clear(used)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls := l.calls
+	l.calls = used[:0]
+	return calls
 }

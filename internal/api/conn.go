@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/prefetch"
 	"github.com/tallyhoe/verdict/internal/request"
 	"github.com/tallyhoe/verdict/internal/resp"
 	"github.com/tallyhoe/verdict/internal/socket"
@@ -49,14 +50,16 @@ type conn struct {
 	told     *cluster.Map // as of the last push
 	ownShare bool         // SCAN and DBSIZE cover only what this node is master of
 
-	calls   int
-	queue   callQueue // calls whose replies go in order: all, or if tagged only the cramped
-	slots   slotOrder
-	batch   []*request.Request // run, but not yet submitted
-	room    <-chan struct{}    // if the Backend was busy at the last submission
-	account account
-	guess   guess
-	out     output
+	calls     int
+	upcoming  upcoming
+	collected []*call   // the last that were taken from finished
+	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped
+	slots     slotOrder
+	batch     []*request.Request // run, but not yet submitted
+	room      <-chan struct{}    // if the Backend was busy at the last submission
+	account   account
+	guess     guess
+	out       output
 	// The head of the queue may take all the room it likes, but only once
 	// the replies before it are sent: when out.sent has come to this.
 	headAt int64
@@ -115,7 +118,9 @@ func (c *conn) start(k *call) {
 
 func (c *conn) run(k *call) {
 	k.state = running
-	k.waiting.Store(int32(len(k.reqs)))
+	if len(k.reqs) > 1 {
+		k.waiting.Store(int32(len(k.reqs)))
+	}
 	for i := range k.reqs {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused = k, r.Items[:0], false
@@ -132,10 +137,12 @@ func (c *conn) answer(k *call) {
 
 // advance does all that can be done without waiting.
 func (c *conn) advance() {
-	for k := c.finished.take(); k != nil; {
-		next := k.nextFinished
+	c.collected = c.finished.swap(c.collected)
+	for i, k := range c.collected {
+		last := len(c.collected) - 1
+		prefetch.Object(c.collected[min(i+6, last)])
+		prefetch.Bytes(c.collected[min(i+3, last)].request().Items)
 		c.collect(k)
-		k = next
 	}
 	for c.queue.head != nil && c.queue.head.state == ready {
 		c.emit(c.queue.pop())
@@ -200,6 +207,7 @@ func (c *conn) emit(k *call) {
 		dst = resp.AppendInt(resp.AppendArray(dst, 2), k.tag)
 	}
 	c.account.add(c.out.extend(k.form(dst, k)) - k.cost)
+	prefetch.Room(c.out.buffer())
 	c.calls--
 	k.recycle()
 }

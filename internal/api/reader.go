@@ -146,5 +146,7 @@ func (r *reader) tryRest() {
 		r.resize(idleInput)
 	}
 	r.args, r.batch, r.slots, r.timed = nil, nil, slotOrder{}, false
+	r.finished.swap(nil) // which is empty, with no calls
+	r.collected, r.upcoming = nil, upcoming{}
 	r.sock.SetReadDeadline(time.Time{})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/prefetch"
 	"github.com/tallyhoe/verdict/internal/request"
 	"github.com/tallyhoe/verdict/internal/world"
 )
@@ -85,6 +86,8 @@ func (rs *reads) pack() {
 		queries = nil // a replica on this node may still hold the last batch
 	}
 	for ; rs.size < len(rs.queue) && len(queries) < maxReadBatch; rs.size++ {
+		last := len(rs.queue) - 1
+		request.Expect(rs.queue[min(rs.size+4, last)].req, rs.queue[min(rs.size+8, last)].req)
 		queries = queries.With(func(b []byte) []byte { return append(b, rs.queue[rs.size].req.Query...) })
 	}
 	rs.batch, rs.sends = message.Read{Stream: rs.stream, Serial: rs.batch.Serial + 1, Queries: queries}, 0
@@ -100,6 +103,8 @@ func (rs *reads) reply(r *message.ReadReply) {
 			break
 		}
 		req := rs.queue[n].req
+		prefetch.Object(rs.queue[min(n+6, rs.size-1)].req)
+		prefetch.Room(rs.queue[min(n+3, rs.size-1)].req.Items)
 		req.Items, req.Refused = append(req.Items[:0], items...), false
 		counts.ReadLatency.Observe(rs.w.Since(rs.queue[n].arrived))
 		finish(req)

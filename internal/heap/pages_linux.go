@@ -16,27 +16,32 @@ import (
 // The runtime has no such setting, and each time that it grows the heap it maps
 // the new part afresh, without any advice. So the advice is given again.
 type pages struct {
-	huge   bool
-	mapped uint64 // when advice was last given
+	end    uintptr // of what has been advised; zero if the heap is in small pages
+	mapped uint64  // at the last adjustment
 }
 
 func (p *pages) adjust(huge bool, mapped uint64) {
 	switch {
-	case huge && (!p.huge || mapped > p.mapped):
-		advise(unix.MADV_HUGEPAGE)
-		advise(unix.MADV_COLLAPSE)
-	case !huge && p.huge: // or the kernel would fill the holes that the runtime leaves
-		advise(unix.MADV_NOHUGEPAGE)
+	case huge && (p.end == 0 || mapped > p.mapped):
+		p.end = advise(p.end, unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE)
+	case !huge && p.end != 0: // or the kernel would fill the holes that the runtime leaves
+		advise(0, unix.MADV_NOHUGEPAGE)
+		p.end = 0
 	}
-	p.huge, p.mapped = huge, mapped
+	p.mapped = mapped
 }
 
-// advise gives advice on all of the heap. It changes no contents, and a kernel
-// that refuses it leaves small pages, which will do.
-func advise(advice uintptr) {
+// advise gives advice on the heap from an address on, and returns the heap's end.
+// It changes no contents, and a kernel that refuses leaves small pages, which will do.
+func advise(from uintptr, advice ...uintptr) uintptr {
 	for _, m := range heapMappings() {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.start, m.end-m.start, advice)
+		for i := 0; i < len(advice) && m.end > from; i++ {
+			start := max(m.start, from)
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, m.end-start, advice[i])
+		}
+		from = max(from, m.end)
 	}
+	return from
 }
 
 type mapping struct{ start, end uintptr }

@@ -64,7 +64,9 @@ func (s *shard) turn() time.Duration {
 	for _, node := range s.downs {
 		s.host.Down(node)
 	}
-	for _, req := range s.mail.requests {
+	for i, req := range s.mail.requests {
+		last := len(s.mail.requests) - 1
+		request.Expect(s.mail.requests[min(i+4, last)], s.mail.requests[min(i+8, last)])
 		s.host.Submit(req)
 	}
 	s.mail.requests = emptied(s.mail.requests)

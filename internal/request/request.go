@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/prefetch"
 )
 
 // A Request is one write, read or question for one group. From when it is
@@ -32,6 +33,17 @@ type Request struct {
 	RetryAfter time.Duration   // a hint that goes with NotApplied
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
+}
+
+// Expect prefetches what a loop over requests will need, given two of those that
+// it has yet to come to: far itself, and the contents of near, which was far earlier.
+func Expect(near, far *Request) {
+	prefetch.Object(far)
+	if near.Kind == Read {
+		prefetch.Bytes(near.Query)
+	} else {
+		prefetch.Bytes(near.Write)
+	}
 }
 
 // EndlessTerm is a term that never closes. Asked about it, a group tells what its

@@ -100,6 +100,14 @@ func (g *Group[T]) SetDetours(nodes []cluster.NodeID) { g.route.detours = nodes 
 // left over from an earlier request, so that buffers can be used again.
 func (g *Group[T]) NewRequest() *Request[T] { return g.pending.get() }
 
+// Upcoming returns the Data that the next NewRequest is likely to come with, or nil.
+func (g *Group[T]) Upcoming() *T {
+	if free := g.pending.free; len(free) > 0 {
+		return &free[len(free)-1].Data
+	}
+	return nil
+}
+
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	t := g.admit(now, r)

@@ -1,6 +1,10 @@
 package settle
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/tallyhoe/verdict/internal/prefetch"
+)
 
 // A table holds the pending requests, in order of submission, and recycles
 // finished ones so that steady traffic allocates nothing.
@@ -21,7 +25,9 @@ const keptSlots = 1024
 func (t *table[T]) get() *Request[T] {
 	if n := len(t.free) - 1; n >= 0 {
 		r := t.free[n]
-		t.free = t.free[:n]
+		if t.free = t.free[:n]; n > 1 {
+			prefetch.Object(t.free[n-2])
+		}
 		*r = Request[T]{slot: r.slot, Data: r.Data}
 		return r
 	}
@@ -50,6 +56,7 @@ func (t *table[T]) remove(r *Request[T]) {
 		t.last = r.prev
 	} else {
 		r.next.prev = r.prev
+		prefetch.Object(r.next.next) // answers come mostly in order
 	}
 	r.born = 0
 	t.free = append(t.free, r)

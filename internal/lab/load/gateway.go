@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/prefetch"
 )
 
 // A Gateway is the Target that reaches Verdict through the Go client.
@@ -54,10 +55,11 @@ type errand struct {
 
 // Send implements [Target].
 func (g *Gateway) Send(cmd *Command, call *Call) {
-	e, _ := call.Scratch.(*errand)
-	if e == nil {
-		e = &errand{gateway: g, call: call}
-		e.wrote, e.read, call.Scratch = e.onWrite, e.onRead, e
+	e := &call.errand
+	if e.call == nil {
+		e.gateway, e.call = g, call
+		e.wrote = func(o client.Outcome) { prefetch.Object(call); e.onWrite(o) }
+		e.read = func(items []client.Item, err error) { prefetch.Object(call); e.onRead(items, err) }
 	}
 	e.resends = 0
 	if cmd.Kind != Read {

@@ -3,6 +3,8 @@ package load
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/prefetch"
 )
 
 // A ledger is what this process knows for certain about each seat, from the
@@ -31,6 +33,9 @@ func (f fact) token() token { return token(f &^ gone) }
 func (f fact) isSale() bool { return f&gone == 0 && f.token().isSale() }
 
 func (l *ledger) get(seat int) fact { return fact(l.facts[seat].Load()) }
+
+// expect prefetches the fact of the first of s.
+func (l *ledger) expect(s seats) { prefetch.Object(&l.facts[s.nth(0)]) }
 
 // enter notes a fact, unless a sale stands. It returns that sale, or absent.
 func (l *ledger) enter(seat int, f fact) token {

@@ -32,34 +32,32 @@ func (m *meter) publish(now moment) {
 	m.published = now
 }
 
-func (m *meter) finished(calls []*Call) {
-	for _, c := range calls {
-		if c.phase != selling {
-			continue
-		}
-		t, took := m.at(c.due), c.finished-c.due
-		t.SendDelaySum += (c.sent - c.due).Microseconds()
-		switch c.answer.Kind {
-		case history.Served:
-			t.Served++
-			m.at(c.finished).ReadsDone++
-		case history.Committed:
-			t.Committed++
-			m.at(c.finished).WritesDone++
-		case history.Unknown:
-			t.Unknown++
-			took = Never
-		default:
-			t.Failed++
-			took = Never
-		}
-		if c.kind == Read {
-			t.countRead(c, took)
-		} else {
-			t.countWrite(c, took)
-			m.settled(t, c.order, took)
-			m.observe(c.order, c.due, c.finished-c.due, c.answer)
-		}
+func (m *meter) finished(c *Call) {
+	if c.phase != selling {
+		return
+	}
+	t, took := m.at(c.due), c.finished-c.due
+	t.SendDelaySum += (c.sent - c.due).Microseconds()
+	switch c.answer.Kind {
+	case history.Served:
+		t.Served++
+		m.at(c.finished).ReadsDone++
+	case history.Committed:
+		t.Committed++
+		m.at(c.finished).WritesDone++
+	case history.Unknown:
+		t.Unknown++
+		took = Never
+	default:
+		t.Failed++
+		took = Never
+	}
+	if c.kind == Read {
+		t.countRead(c, took)
+	} else {
+		t.countWrite(c, took)
+		m.settled(t, c.order, took)
+		m.observe(c.order, c.due, c.finished-c.due, c.answer)
 	}
 }
 

@@ -73,6 +73,11 @@ type Call struct {
 	finished moment
 	seen     []token
 	items    []history.Item
+
+	// Room for known and seen, and a Gateway's scratch, so that a call is in one piece.
+	knownRoom [mapSeats]fact
+	seenRoom  [mapSeats]token
+	errand    errand
 }
 
 // Saw reports the value of a Read's next key, empty if the key is absent. It

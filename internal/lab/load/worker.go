@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/prefetch"
 )
 
 // A worker is one goroutine's share of a sale: it sends commands, and deals
@@ -67,16 +68,19 @@ func (in *inbox) swap(used []*Call) []*Call {
 }
 
 func (w *worker) send(o order, p phase, due, now moment) {
+	w.sale.ledger.expect(o.seats)
+	cmd := w.speller.command(o)
 	if len(w.spare) == 0 {
 		w.calls = append(w.calls, &Call{worker: w})
 		w.spare = append(w.spare, w.calls[len(w.calls)-1])
 	}
 	s, c := w.sale, w.spare[len(w.spare)-1]
 	w.spare = w.spare[:len(w.spare)-1]
-	*c = Call{
-		worker: w, order: o, phase: p, due: due, sent: now,
-		Scratch: c.Scratch, known: c.known[:0], seen: c.seen[:0], items: c.items[:0],
+	if n := len(w.spare); n > 1 {
+		prefetch.Object(w.spare[n-2])
 	}
+	c.ID, c.order, c.phase, c.due, c.sent, c.refused = history.ID{}, o, p, due, now, 0
+	c.known, c.seen, c.items = c.knownRoom[:0], c.seenRoom[:0], c.items[:0]
 	c.recorded = s.cfg.History != nil && (o.kind != Read || p == auditing || s.venue.sampled(o.seats.block, s.cfg.Sample))
 	if o.kind == Read || o.kind == Hold {
 		for _, seat := range o.seats.all() {
@@ -84,17 +88,20 @@ func (w *worker) send(o order, p phase, due, now moment) {
 		}
 	}
 	w.open++
-	s.target.Send(w.speller.command(o), c)
+	s.target.Send(cmd, c)
 }
 
 // collect deals with the answers that have come.
 func (w *worker) collect() {
 	w.batch = w.inbox.swap(w.batch)
-	w.meter.finished(w.batch)
 	if now := w.sale.clock.now(); now >= w.meter.published+publishEvery {
 		w.meter.publish(now)
 	}
-	for _, c := range w.batch {
+	for i, c := range w.batch {
+		last := len(w.batch) - 1
+		prefetch.Object(w.batch[min(i+6, last)])
+		w.sale.ledger.expect(w.batch[min(i+3, last)].seats)
+		w.meter.finished(c)
 		w.review(c)
 		if c.recorded {
 			w.record(c, c.answer, c.finished)
