@@ -23,12 +23,13 @@ type reads struct {
 	queue    []read
 	answered time.Duration
 
-	batch message.Read
-	size  int // the batch is queue[:size]; 0 if there is none
-	sends int
-	sent  time.Duration
-	route message.Route // the batch's latest
-	term  uint64
+	batch  message.Read
+	size   int // the batch is queue[:size]; 0 if there is none
+	served int // of those, by the replies so far
+	sends  int
+	sent   time.Duration
+	route  message.Route // the batch's latest
+	term   uint64
 
 	shunned time.Duration // when this node's own replica last failed to answer
 }
@@ -97,7 +98,7 @@ func (rs *reads) reply(r *message.ReadReply) {
 	if r.Stream != rs.stream || r.Serial != rs.batch.Serial || rs.size == 0 {
 		return
 	}
-	n, counts := 0, &rs.w.Tally
+	n, counts := rs.served, &rs.w.Tally
 	for items := range r.Items.All() {
 		if n == rs.size {
 			break
@@ -109,6 +110,10 @@ func (rs *reads) reply(r *message.ReadReply) {
 		counts.ReadLatency.Observe(rs.w.Since(rs.queue[n].arrived))
 		finish(req)
 		n++
+	}
+	if r.More {
+		rs.served = n
+		return
 	}
 	counts.Reads += uint64(n)
 	rs.sends--
@@ -137,5 +142,5 @@ func (rs *reads) refuse(t time.Duration) {
 
 // drop removes the first n reads, and with them the batch.
 func (rs *reads) drop(n int) {
-	rs.queue, rs.size = slices.Delete(rs.queue, 0, n), 0
+	rs.queue, rs.size, rs.served = slices.Delete(rs.queue, 0, n), 0, 0
 }

@@ -44,7 +44,7 @@ func samples() (messages []Message) {
 			Status: 1, Reason: 2, Position: outcome.Position{Group: 3, Term: 4, Index: 5, Offset: 6}, Result: outcome.Result{Kind: 3, N: -7},
 		}}}},
 		&Read{1, 2, queries},
-		&ReadReply{1, 2, queries},
+		&ReadReply{Stream: 1, Serial: 2, Items: queries},
 	} {
 		messages = append(messages, Message{Group: cluster.PlacementGroup, From: 1, Route: Route{2, 3}, Body: body})
 	}

@@ -174,6 +174,10 @@ func (r *Read) fields(c *codec) {
 type ReadReply struct {
 	Stream, Serial uint64
 	Items          Pack
+
+	// More says that the items for the next queries follow, before anything else
+	// can happen. Only within a node can that be so.
+	More bool
 }
 
 func (*ReadReply) kind() kind { return kindReadReply }
@@ -193,6 +197,18 @@ func (p Pack) With(fill func([]byte) []byte) Pack {
 	p = fill(append(p, 0, 0, 0, 0))
 	binary.LittleEndian.PutUint32(p[start:], uint32(len(p)-start-4))
 	return p
+}
+
+// Cut splits p after n strings, or at its end.
+func (p Pack) Cut(n int) (first, rest Pack) {
+	end := 0
+	for s := range p.All() {
+		if end += 4 + len(s); n == 1 {
+			return p[:end], p[end:]
+		}
+		n--
+	}
+	return p, nil
 }
 
 // All yields the strings, up to the first that is cut short.

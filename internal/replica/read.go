@@ -10,8 +10,14 @@ import (
 	"github.com/tallyhoe/verdict/internal/readindex"
 )
 
-// maxReadReply is the size after which a batch's remaining queries wait for the next batch.
-const maxReadReply = 2 << 20
+const (
+	// After so many bytes of items, for another node or for this one, a batch's
+	// remaining queries wait for the next batch.
+	maxReadReply  = 2 << 20
+	maxLocalReply = 8 << 20
+
+	readStride = 64 // queries
+)
 
 // reads holds everything that is answered from the state without an entry.
 type reads struct {
@@ -143,21 +149,43 @@ func (r *Replica) serve(rd reader, index uint64) (served bool) {
 	return true
 }
 
+// answer works through a batch a stride at a time, so that what it prefetches is
+// still in the cache when it is read. So are the items when this node's own
+// origin takes them, for it is given each stride at once.
 func (r *Replica) answer(back message.Route, read *message.Read) {
-	reply, now := &r.reads.reply, r.clock.Estimate()
-	reply.Stream, reply.Serial, reply.Items = read.Stream, read.Serial, reply.Items[:0]
-	for query := range read.Queries.All() {
-		r.kv.ExpectRead(query)
+	reply, room := &r.reads.reply, maxReadReply
+	local := back.To == r.w.Self
+	if local {
+		room = maxLocalReply
 	}
-	for query := range read.Queries.All() {
-		reply.Items = reply.Items.With(func(b []byte) []byte { return r.kv.Read(b, query, now) })
-		if r.traffic.Reads++; len(reply.Items) >= maxReadReply {
+	*reply = message.ReadReply{Stream: read.Stream, Serial: read.Serial, Items: reply.Items[:0]}
+	for stride, rest := read.Queries.Cut(readStride); ; stride, rest = rest.Cut(readStride) {
+		r.readInto(reply, stride, room)
+		if reply.More = len(rest) > 0 && len(reply.Items) < room; !reply.More {
 			break
+		}
+		if local {
+			r.w.Send(r.group, back, reply)
+			room, reply.Items = room-len(reply.Items), reply.Items[:0]
 		}
 	}
 	r.w.Send(r.group, back, reply)
 	if cap(reply.Items) > 2*maxReadReply {
 		reply.Items = nil
+	}
+}
+
+// readInto adds the items for queries to reply, until that has filled its room.
+func (r *Replica) readInto(reply *message.ReadReply, queries message.Pack, room int) {
+	now := r.clock.Estimate()
+	for query := range queries.All() {
+		r.kv.ExpectRead(query)
+	}
+	for query := range queries.All() {
+		reply.Items = reply.Items.With(func(b []byte) []byte { return r.kv.Read(b, query, now) })
+		if r.traffic.Reads++; len(reply.Items) >= room {
+			return
+		}
 	}
 }
 
