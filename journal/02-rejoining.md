@@ -46,6 +46,28 @@ the log, because the leader remembers the index.
 - **Recovery keeps only what is known to be committed.** The rest of a survivor's log may hold writes
   that were told `not-applied`. Losing a write is what `recover` warns of; reviving one is a lie.
 
+## When only the map knows of a change
+
+The simulator stopped a group for good. It had removed one of four voters. The other three restarted with
+the removal in their logs, but with a commit index from before it, so they were three of four in doubt:
+too few. A removed replica lingers for just this case, but its node lost its disk, and the map, which did
+know of the removal, gave it no reason to start a blank one. The ways out (argued; only the last was built):
+
+1. **Let a vote request create the blank replica.** That does nothing for a machine that was switched off
+   once it was drained, and it lets the ghosts of an old membership raise one another.
+2. **Count the cold quorum by the map's members.** That needs a new proof for every pair of memberships.
+3. **Take the map as news of a commit.** A membership now carries the term of its entry as well as the index.
+   A replica without a leader that holds an entry with both commits up to it, as it would on a peer's word.
+
+No quorum changes. A term gets into a membership only when its entry is applied, so the pair names a committed
+entry, however old the map or the disk that it comes from. Two logs that share an entry share all before it, so
+the replica commits only what is committed. The index alone would not do: a deposed leader may hold other writes
+there, which were told `not-applied` (TestAnotherEntryAtTheEpochIsNotTakenForTheChange fails without the term).
+The term made version 2 of snapshots and of the peer protocol.
+
+If no running node knows of the removal, the map still names the fourth replica, and the group waits for its node,
+with or without a disk, as after any power cut.
+
 ## The price
 
 A restarted replica counts as down until it has rejoined. With two of five nodes down, restarting a

@@ -21,8 +21,13 @@ type Member struct {
 type Members struct {
 	// Epoch is the log index at which this membership took effect. Of two
 	// accounts of a group, the one with the higher epoch is the newer.
-	Epoch uint64   `json:"epoch"`
-	List  []Member `json:"list"`
+	Epoch uint64 `json:"epoch"`
+
+	// Term is that of the entry at Epoch, or 0 if no entry made this membership.
+	// Only applying an entry sets it, so the two name an entry that is committed.
+	Term uint64 `json:"term,omitempty"`
+
+	List []Member `json:"list"`
 }
 
 // Founders returns the membership of a new group on nodes. Its epoch is also

@@ -11,7 +11,8 @@ import (
 )
 
 // A view is what an origin has heard of a group: who leads it, how to get there,
-// and whether it is alive at all. It is hearsay. A wrong view costs time only.
+// and whether it is alive at all. It is hearsay, and a wrong view costs time only:
+// its members may be out of date, but were once committed.
 type view struct {
 	w     *world.World
 	group cluster.GroupID

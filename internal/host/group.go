@@ -148,6 +148,7 @@ func (g *group) closeReplica() {
 
 func (g *group) tick() {
 	if g.replica != nil {
+		g.replica.HearMembers(g.tracker.View().Members)
 		g.replica.Tick()
 		g.tell()
 		if g.ticks++; g.ticks%greetTicks == 0 {

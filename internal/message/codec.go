@@ -137,6 +137,7 @@ func list[T any](c *codec, v *[]T, each func(*T, *codec)) {
 
 func members(c *codec, m *cluster.Members) {
 	number(c, &m.Epoch)
+	number(c, &m.Term)
 	list(c, &m.List, func(x *cluster.Member, c *codec) {
 		number(c, &x.Replica)
 		number(c, &x.Node)

@@ -100,6 +100,7 @@ func (r *Replica) applyChange(id outcome.ID, change command.Write) outcome.Outco
 		return o
 	}
 	r.w.Mark("change.applied")
+	next.Term = r.applied.Term
 	r.members = next
 	r.raft().ApplyConfChange(&raftpb.ConfChange{Type: &confChangeTypes[op], NodeId: new(uint64(subject.Replica))})
 	r.persist(nil) // with the commit index, so that a restart finds the same members

@@ -78,12 +78,23 @@ func (r *Replica) receiveStanding(node cluster.NodeID, s *message.Standing) {
 	if r.field == nil {
 		return
 	}
-	// A voter that does not know of the last change of members waits for the wrong quorum.
-	if s.Commit.Index > r.leader.commit.Index && r.log.id(s.Commit.Index) == s.Commit && s.Commit.Term <= r.state.Term {
-		r.leader.commit = s.Commit
-	}
+	r.hearCommit(s.Commit)
 	if r.field.Hear(node, s) && !r.stalled() {
 		r.sendStanding(node, s.From, r.standing())
+	}
+}
+
+// HearMembers takes in an account of the group's members, from any source. It may
+// be all that is left of the news that their change committed.
+func (r *Replica) HearMembers(m cluster.Members) {
+	r.hearCommit(message.EntryID{Term: m.Term, Index: m.Epoch})
+}
+
+// hearCommit notes that an entry is committed, if there is no leader to say so. A
+// voter that does not know of the last change of members waits for the wrong quorum.
+func (r *Replica) hearCommit(id message.EntryID) {
+	if r.field != nil && id.Index > r.leader.commit.Index && r.log.id(id.Index) == id && id.Term <= r.state.Term {
+		r.leader.commit = id
 	}
 }
 

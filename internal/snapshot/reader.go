@@ -32,13 +32,14 @@ func NewReader(r io.Reader) (*Reader, error) {
 	if string(b[:4]) != magic {
 		return nil, fmt.Errorf("%w: it does not begin like a snapshot", ErrDamaged)
 	}
-	if v := le.Uint32(b[4:]); v > Version {
-		return nil, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, v, Version)
+	version := le.Uint32(b[4:])
+	if version > Version {
+		return nil, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, version, Version)
 	}
 	if b, err = s.frame(); err != nil {
 		return nil, err
 	}
-	if s.Meta, err = parseMeta(b); err != nil {
+	if s.Meta, err = parseMeta(b, version); err != nil {
 		return nil, err
 	}
 	return s, nil

@@ -5,19 +5,20 @@
 //	snapshot = preamble  frame(meta)  frame(chunk)...  frame()
 //	preamble = "VSNP"  version:4  sum:8
 //	frame    = length:4  bytes  sum:8
-//	meta     = group:2  replica:8  term:8  index:8  epoch:8  member...
+//	meta     = group:2  replica:8  term:8  index:8  epoch:8  epoch-term:8  member...
 //	member   = replica:8  node:4  learner:1
 //
 // Integers are little-endian. A sum is XXH3, seeded with the sum before it, so
 // frames cannot be dropped, reordered or taken from another snapshot. The
 // preamble is the same in every version, and has a sum of its own so that a
-// flipped bit is not taken for a newer format.
+// flipped bit is not taken for a newer format. Version 1 had no epoch-term.
 package snapshot
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/disk"
@@ -27,9 +28,9 @@ const (
 	magic = "VSNP"
 
 	// Version is the format that is written, and the newest that can be read.
-	Version = 1
+	Version = 2
 
-	metaSize   = 34
+	metaSize   = 42
 	memberSize = 13
 
 	// MaxChunk is the size of the largest chunk.
@@ -52,6 +53,7 @@ func appendMeta(b []byte, m disk.SnapshotMeta) []byte {
 	b = le.AppendUint64(b, m.Term)
 	b = le.AppendUint64(b, m.Index)
 	b = le.AppendUint64(b, m.Members.Epoch)
+	b = le.AppendUint64(b, m.Members.Term)
 	for _, x := range m.Members.List {
 		b = le.AppendUint64(b, uint64(x.Replica))
 		b = le.AppendUint32(b, uint32(x.Node))
@@ -64,7 +66,10 @@ func appendMeta(b []byte, m disk.SnapshotMeta) []byte {
 	return b
 }
 
-func parseMeta(b []byte) (disk.SnapshotMeta, error) {
+func parseMeta(b []byte, version uint32) (disk.SnapshotMeta, error) {
+	if version == 1 && len(b) >= metaSize-8 {
+		b = slices.Concat(b[:metaSize-8], make([]byte, 8), b[metaSize-8:])
+	}
 	if len(b) < metaSize || (len(b)-metaSize)%memberSize != 0 {
 		return disk.SnapshotMeta{}, fmt.Errorf("%w: its meta is %d bytes long", ErrDamaged, len(b))
 	}
@@ -73,7 +78,7 @@ func parseMeta(b []byte) (disk.SnapshotMeta, error) {
 		Replica: cluster.ReplicaID(le.Uint64(b[2:])),
 		Term:    le.Uint64(b[10:]),
 		Index:   le.Uint64(b[18:]),
-		Members: cluster.Members{Epoch: le.Uint64(b[26:])},
+		Members: cluster.Members{Epoch: le.Uint64(b[26:]), Term: le.Uint64(b[34:])},
 	}
 	for b = b[metaSize:]; len(b) > 0; b = b[memberSize:] {
 		m.Members.List = append(m.Members.List, cluster.Member{

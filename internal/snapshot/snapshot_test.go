@@ -14,7 +14,7 @@ import (
 
 var (
 	testMeta = disk.SnapshotMeta{Group: cluster.PlacementGroup, Replica: 3, Term: 4, Index: 500, Members: cluster.Members{
-		Epoch: 40, List: []cluster.Member{{Replica: 3, Node: 7}, {Replica: 40, Node: 9, Learner: true}},
+		Epoch: 40, Term: 2, List: []cluster.Member{{Replica: 3, Node: 7}, {Replica: 40, Node: 9, Learner: true}},
 	}}
 	testChunks = []string{"seat 1", "seat 2", "the outcomes"}
 )
@@ -57,6 +57,20 @@ func TestSnapshotsFollowOneAnotherInAStream(t *testing.T) {
 	}
 }
 
+func TestVersion1IsStillRead(t *testing.T) {
+	var buf bytes.Buffer
+	w := &Writer{w: &buf}
+	w.summed(le.AppendUint32([]byte(magic), 1))
+	w.frame(slices.Delete(appendMeta(nil, testMeta), 34, 42))
+	w.Close()
+
+	want := testMeta
+	want.Members.Term = 0
+	if meta, _, err := decode(&buf); err != nil || !reflect.DeepEqual(meta, want) {
+		t.Fatalf("got %+v, %v", meta, err)
+	}
+}
+
 func TestEveryFlipAndCutIsDamage(t *testing.T) {
 	good := encode(t, testMeta, testChunks)
 	check := func(what string, at int, b []byte) {
@@ -89,6 +103,8 @@ func FuzzReader(f *testing.F) {
 		if meta, chunks, err := decode(bytes.NewReader(b)); err == nil && !bytes.HasPrefix(b, encode(t, meta, chunks)) {
 			t.Fatalf("accepted what no writer made: %+v %q", meta, chunks)
 		}
-		parseMeta(b) // which the checksums would otherwise keep from the fuzzer
+		for version := range uint32(Version) {
+			parseMeta(b, version+1) // which the checksums would otherwise keep from the fuzzer
+		}
 	})
 }

@@ -160,6 +160,7 @@ func (c *chronicle) write(id outcome.ID, w command.Write, offset uint16) {
 	}
 	c.outcomes[id], _ = c.state.Apply(id, w, offset)
 	if next.Epoch != c.members.Epoch {
+		next.Term = c.outcomes[id].Position.Term
 		c.s.tracef("group %d is now %+v", c.id, next)
 		c.members = next
 	}

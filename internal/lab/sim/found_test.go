@@ -140,6 +140,45 @@ func TestARemovedReplicaStaysForThoseWhoDoNotKnow(t *testing.T) {
 	})
 }
 
+func TestTheMapTellsOfARemovalThatNoDiskRemembers(t *testing.T) {
+	tell(t, 4, func(s *stage) {
+		s.req(s.leader, s.change(0, command.Remove, s.a))
+		s.within(timeout, "the removal commits", func() bool { return s.group.members.Size() == 3 })
+		s.leader.diskStalled = true
+		for _, n := range []*node{s.leader, s.a, s.b, s.c} {
+			n.crash(true)
+		}
+		s.publish(1)
+
+		// The three return as three of four, and the fourth has nothing left to vote with.
+		s.a.wipe()
+		s.start(s.a)
+		s.publish(1)
+		s.heal()
+	})
+}
+
+func TestAnotherEntryAtTheEpochIsNotTakenForTheChange(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.isolate(s.leader)
+		for range 10 {
+			s.once(s.leader, s.incr(0))
+			s.moment()
+		}
+		heir := s.successor()
+		s.moment()
+		s.expect(s.req(heir, s.change(0, command.AddLearner, s.outsider)), outcome.Committed)
+		s.pass(2 * timeout)
+
+		// The old leader's log reaches the epoch, with writes that never committed.
+		was := *s.leader.replica(0)
+		s.must(was.Leader == 0 && was.Last >= s.group.members.Epoch, "the old leader has a longer log, and no leader")
+		s.publish(1)
+		s.pass(timeout)
+		s.must(s.leader.replica(0).Commit == was.Commit, "it commits nothing")
+	})
+}
+
 func TestANodeLearnsTheFloorBeforeItDatesAnID(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
