@@ -42,6 +42,7 @@ func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
 			eventually(t, "the first half is pending, and in the leader's log as far as it may be", func() bool {
 				pending, placed, entries := pendingAt(t, origin)
 				t.Logf("%d pending, %d of them logged in %d entries", pending, placed, entries)
+				flight.expectNoAnswers()
 				return pending == holds/2 && (placed == pending || entries >= window)
 			})
 			leader.Pause()
@@ -53,9 +54,7 @@ func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
 			}
 			eventually(t, "all are pending", func() bool {
 				pending, _, _ := pendingAt(t, origin)
-				if answered := flight.answered(); answered > 0 {
-					t.Fatalf("%d holds were answered before the fault, the first with %v", answered, flight.holds[0].reply)
-				}
+				flight.expectNoAnswers()
 				return pending == holds
 			})
 
@@ -135,10 +134,13 @@ func (f *holdFlight) send(n *local.Node, count int) {
 	})
 }
 
-func (f *holdFlight) answered() int {
+func (f *holdFlight) expectNoAnswers() {
+	f.t.Helper()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.holds)
+	if len(f.holds) > 0 {
+		f.t.Fatalf("%d holds were answered before the fault, the first with %v", len(f.holds), f.holds[0].reply)
+	}
 }
 
 func (f *holdFlight) judge(deadline time.Time, unreceived int) {
