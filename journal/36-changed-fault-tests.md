@@ -65,6 +65,22 @@ within one generator, where 10 ms did before. The median write took 12 ms. Check
 Drift explains the violation, but was not shown to be its cause. A check as strict needs each generator's times corrected by its own
 measured drift, or a run with disciplined clocks, and then 5 ms again.
 
+## The gap in `cutOff`, by the change's author; not yet checked
+
+Without a working leader, `cutOff` now spares a node two links from a replica only if that is a voter, or the leader.
+That is stricter, by learners. The rest of the gap stays open, because closing it was tried and **failed 3 of 10,000 seeds**.
+That version also asked that the voter's majority could write, and so demanded `unknown` within four timeouts from these:
+
+| Seeds | The node's only way | Its answer |
+|---|---|---|
+| 1516, 8123 | Through a peer to a group's only replica, which stayed in office on a stalled disk. | None while the stall lasted. |
+| 3217 | Through a peer to three of four voters. One had a stalled disk, first written to for the election, after 1.1 timeouts. | `unknown`, after 6.8 timeouts. |
+
+The system was left as it is, and that version judged wrong (argued). For two timeouts from its first write, a stalled disk cannot be
+told from a slow one, which must not cause `unknown`. Being cut off takes two more. So the bound cannot be met in 3217, and the trial has never
+set it for a node one link from the same replicas. In the other two, meeting it means saying `unknown` of a leader that answers,
+whenever a sync is slow enough. The [guarantees](../docs/guarantees.md#disks) now state the limit.
+
 ## A pause that had not yet taken hold, checked by reading
 
 At load 80, the set-up of `TestPendingHoldsAtFollowersGetVerdicts` found 9,927 of 10,000 holds pending, all logged, just after

@@ -59,13 +59,19 @@ func (r reach) near(a, b *node) bool {
 	return slices.ContainsFunc(r.s.nodes, func(via *node) bool { return r.linked(a, via) && r.linked(via, b) })
 }
 
-// cutOff reports whether n has no way even to a replica that hears a majority
-// or a leader, whether or not those can write.
+// cutOff reports whether n has no way to a replica that hears a majority or a
+// leader, nor through a peer to one that hears a majority and may lead. It does
+// not ask whether those can write: a stalled disk looks like a slow one, which cuts nobody off.
 func (r reach) cutOff(n *node) bool {
 	return !slices.ContainsFunc(slices.Concat(r.before.List, r.members.List), func(m cluster.Member) bool {
 		via := r.s.node(m.Node)
 		led := r.leader() != nil && r.linked(via, r.leader())
 		quorate := r.majorities(func(peer *node) bool { return r.linked(via, peer) }) > 0
-		return r.linked(n, via) && (led || quorate) || r.near(n, via) && quorate && (!r.working() || via == r.leader())
+		return r.linked(n, via) && (led || quorate) || r.near(n, via) && quorate && r.mayLead(m)
 	})
+}
+
+// mayLead reports whether m is the leader or, if that does not work, a voter.
+func (r reach) mayLead(m cluster.Member) bool {
+	return r.s.node(m.Node) == r.leader() || !r.working() && !m.Learner
 }
