@@ -49,7 +49,7 @@ type decision func(*cluster.Map, placement.View) (*cluster.Map, error)
 // intend stores what decide makes of the map, and lists the moves that this starts.
 // It also lists those under way already whose group is of concern.
 func (s *server) intend(ctx context.Context, o Order, decide decision, concern func(*cluster.Map, *cluster.Group) bool) (plan Plan, err error) {
-	reports := s.survey(ctx)
+	reports := s.patientSurvey(ctx)
 	a, err := s.edit(ctx, func(was *cluster.Map) (*cluster.Map, error) {
 		v := placement.See(was, reports)
 		m, err := decide(placement.Observe(was, v), v)
@@ -75,6 +75,18 @@ func (s *server) intend(ctx context.Context, o Order, decide decision, concern f
 		}
 	}
 	return plan, err
+}
+
+// patientSurvey looks a second time if a group seems to have no healthy leader.
+// A leader learns that a replica has rejoined up to a heartbeat after /readyz says so.
+func (s *server) patientSurvey(ctx context.Context) []placement.Report {
+	m, reports := s.cached(), s.survey(ctx)
+	v := placement.See(m, reports)
+	unled := func(g cluster.GroupID) bool { return v.Group(g).Leader == 0 }
+	if slices.ContainsFunc(m.GroupIDs(), unled) && sleep(ctx, s.cfg.ElectionTimeout) {
+		return s.survey(ctx)
+	}
+	return reports
 }
 
 func (s *server) drain(ctx context.Context, o Order) (Plan, error) {
