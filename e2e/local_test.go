@@ -78,6 +78,32 @@ func TestLocalCommand(t *testing.T) {
 	eventually(t, "the nodes have followed their crashed parent", allGone)
 }
 
+func TestLocalResumesWithoutARemovedNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 4, Groups: 1, Replicas: 3, ElectionTimeout: 500 * time.Millisecond})
+	stays, gone := c.Nodes()[0], c.Nodes()[1]
+	dial(t, stays.Addr).commit(newID(), "SET", "seat", "sold")
+	for _, order := range []string{"drain", "remove"} {
+		_, err := c.Run(bounded(t), order, gone.Name)
+		must(t, err)
+	}
+	eventually(t, "the removed node stops", func() bool { return gone.State() == local.Down })
+	c.Close()
+
+	c, err := local.Start(bounded(t), c.Config())
+	must(t, err)
+	defer c.Close()
+	if m, err := local.ReadManifest(c.Config().Dir); err != nil || len(m.Nodes) != 3 || m.Nodes[1].Name != "n3" {
+		t.Errorf("cluster.json says %+v, %v", m, err)
+	}
+	if value := dial(t, stays.Addr).served("GET", "seat"); value != "sold" {
+		t.Errorf("the resumed cluster shows %v", value)
+	}
+	if n, err := c.Add(bounded(t)); err != nil || n.Name != "n5" {
+		t.Errorf("the next node is %+v, %v", n, err)
+	}
+}
+
 func TestLocalNodesStopWipeAndJoin(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, local.Config{})

@@ -25,8 +25,8 @@ func init() {
 A folder that already holds a cluster is resumed, with the nodes, groups and
 ports that it has. Once every group serves, D/cluster.json lists each node's
 process ID and addresses, and the command that restarts it. A node that someone
-kills stays down. To resume after 'verdict remove', first delete that node's
-folder; it comes back as a spare.`,
+kills stays down. One that was removed is left out, unless its folder is deleted:
+then it comes back as a spare.`,
 		Example: `  verdict local --dir verdict-data
   verdict local --dir fleet --nodes 320 --groups 64`,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -68,7 +68,7 @@ func runLocal(ctx context.Context, out io.Writer, cfg local.Config) error {
 	cfg = c.Config()
 	addr := strings.Join(append(c.Addrs()[:1], c.Access(auth.Admin).Flags()...), " ")
 	fmt.Fprintf(out, "Ready after %.1f s: %d nodes, %d groups of %d replicas. See %s.\n\n",
-		time.Since(began).Seconds(), cfg.Nodes, cfg.Groups, cfg.Replicas, filepath.Join(cfg.Dir, "cluster.json"))
+		time.Since(began).Seconds(), len(c.Nodes()), cfg.Groups, cfg.Replicas, filepath.Join(cfg.Dir, "cluster.json"))
 	fmt.Fprintf(out, "  verdict status --addr %s\n  verdict bench --addr %s\n  %s\n\nCtrl-C stops the cluster.\n", addr, addr, c.Nodes()[0].URL("/"))
 
 	for _, n := range c.Nodes() {

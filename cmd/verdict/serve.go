@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/logging"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/undertaker"
@@ -22,7 +24,8 @@ func init() {
 
 A node with an empty data folder waits for 'verdict init', or joins the cluster
 of the nodes in --join. If that cluster lists a node of the same name, it takes
-that node's place and gets its data back from the others.
+that node's place and gets its data back from the others. A node that has been
+removed exits with status 5, and need not be started again.
 
 Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
 --config file (tls-ca = "ca.crt"). A flag beats a variable, which beats the file.
@@ -43,7 +46,11 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 			if _, err := undertaker.Hire(); err != nil && runtime.GOOS == "linux" {
 				cfg.Logger.Info("should this node be killed, its peers will notice only once its memory is freed", "err", err)
 			}
-			return server.Run(cmd.Context(), cfg)
+			if err = server.Run(cmd.Context(), cfg); errors.Is(err, server.ErrRemoved) {
+				cmd.PrintErrln("verdict:", err)
+				return exitCode(local.ExitRemoved)
+			}
+			return err
 		},
 	}
 	f := cmd.Flags()

@@ -96,8 +96,11 @@ func (r *record) removed() bool {
 	return n.Name != r.Name
 }
 
+// ErrRemoved is why [Run] ends, and will end every time, on a node that was removed.
+var ErrRemoved = errors.New("has been removed from its cluster")
+
 func (s *server) errRemoved() error {
-	return fmt.Errorf("%s has been removed from its cluster; to add it again, empty %s and start it with --join", s.cfg.Name, s.cfg.Data)
+	return fmt.Errorf("%s %w; to add it again, empty %s and start it with --join", s.cfg.Name, ErrRemoved, s.cfg.Data)
 }
 
 // admit makes an empty node the member that m lists under its name. If c names

@@ -11,7 +11,6 @@ package local
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,39 +23,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/auth"
 )
-
-// Config describes a cluster. Only Dir is required.
-type Config struct {
-	Dir    string
-	Binary string // the verdict command; by default, this process's own
-
-	// The shape. A Dir that already holds a cluster keeps the shape that it has.
-	Nodes    int  // 5
-	Groups   int  // 64
-	Replicas int  // 5, or Nodes if that is fewer
-	BasePort int  // the first of 3×Nodes ports; by default, any that are free
-	Secure   bool // TLS on every port, and users; see [Cluster.Access]
-
-	Backup string // a file to found the cluster from, which must have as many Groups
-
-	ElectionTimeout time.Duration // 200 ms
-	Grace           time.Duration // serve's default
-	Retention       time.Duration // serve's default
-	ServeFlags      []string      // further arguments for every node
-	Env             []string      // further environment for every node, as KEY=value
-
-	// Advertise, if set, is called once for each node before it starts. It
-	// returns the addresses at which clients and other nodes are told to find
-	// it, such as those of proxies in front of n.Addr and n.Peer.
-	Advertise func(n *Node) (addr, peer string, err error)
-}
-
-// DefaultElectionTimeout is the election timeout of a Config that gives none.
-const DefaultElectionTimeout = 200 * time.Millisecond
 
 // A Cluster is a set of node processes, none of which outlives this process.
 // Its methods and those of its nodes are safe for concurrent use.
@@ -64,6 +33,7 @@ type Cluster struct {
 	cfg    Config
 	reaper *reaper
 	keys   keys
+	sites  []site // of all nodes, removed ones too
 
 	mu     sync.Mutex
 	nodes  []*Node
@@ -86,32 +56,6 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 		return nil, err
 	}
 	return c, nil
-}
-
-func (cfg *Config) complete() (err error) {
-	cfg.Nodes = cmp.Or(cfg.Nodes, 5)
-	cfg.Groups = cmp.Or(cfg.Groups, 64)
-	cfg.Replicas = cmp.Or(cfg.Replicas, min(5, cfg.Nodes))
-	cfg.ElectionTimeout = cmp.Or(cfg.ElectionTimeout, DefaultElectionTimeout)
-	switch {
-	case cfg.Dir == "":
-		return errors.New("a local cluster needs a folder for its data")
-	case cfg.Nodes < 0 || cfg.Groups < 0 || cfg.Replicas < 0:
-		return errors.New("nodes, groups and replicas must each be at least 1")
-	case cfg.Replicas > cfg.Nodes:
-		return fmt.Errorf("%d replicas a group need as many nodes, not %d", cfg.Replicas, cfg.Nodes)
-	case cfg.BasePort < 0 || cfg.BasePort+portsPerNode*cfg.Nodes > 1<<16:
-		return fmt.Errorf("%d nodes need %d ports, which do not fit between %d and 65535", cfg.Nodes, portsPerNode*cfg.Nodes, cfg.BasePort)
-	}
-	if cfg.Binary == "" {
-		if cfg.Binary, err = os.Executable(); err != nil {
-			return err
-		}
-	}
-	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
-		return err
-	}
-	return os.MkdirAll(cfg.Dir, 0o755)
 }
 
 func (c *Cluster) start(ctx context.Context) error {
@@ -147,10 +91,26 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.await(ctx, c.Nodes(), "/readyz"); err != nil {
+	if err := c.awaitMembers(ctx); err != nil {
 		return err
 	}
 	return c.writeManifest()
+}
+
+// awaitMembers waits until every node is ready, and leaves out those that end
+// because they have been removed.
+func (c *Cluster) awaitMembers(ctx context.Context) error {
+	for {
+		nodes := c.Nodes()
+		err := c.await(ctx, nodes, "/readyz")
+		members := slices.DeleteFunc(c.Nodes(), (*Node).removed)
+		if len(members) == len(nodes) || len(members) == 0 {
+			return err
+		}
+		c.mu.Lock()
+		c.nodes = members
+		c.mu.Unlock()
+	}
 }
 
 func (c *Cluster) found(ctx context.Context) error {
@@ -189,13 +149,13 @@ func (c *Cluster) enlist(s site) (n *Node, err error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.nodes = append(c.nodes, n)
+	c.sites, c.nodes = append(c.sites, s), append(c.nodes, n)
 	return n, nil
 }
 
 // Add starts a new node, and waits until it has joined. Calls must not overlap.
 func (c *Cluster) Add(ctx context.Context) (*Node, error) {
-	s, err := c.freeSite(len(c.Nodes()))
+	s, err := c.freeSite(len(c.sites))
 	if err != nil {
 		return nil, err
 	}

@@ -71,11 +71,7 @@ func (c *Cluster) freeSite(i int) (site, error) {
 func nodeName(i int) string { return "n" + strconv.Itoa(i+1) }
 
 func (c *Cluster) writeLayout() error {
-	l := layout{Groups: c.cfg.Groups, Replicas: c.cfg.Replicas, Secure: c.cfg.Secure}
-	for _, n := range c.Nodes() {
-		l.Sites = append(l.Sites, site{n.Name, n.Addr, n.Peer, n.Admin})
-	}
-	return writeJSON(c.path(layoutFile), l)
+	return writeJSON(c.path(layoutFile), layout{c.cfg.Groups, c.cfg.Replicas, c.cfg.Secure, c.sites})
 }
 
 // A Manifest is the content of cluster.json, which appears once every group serves.

@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -70,6 +71,14 @@ func (n *Node) ExitError() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.exit
+}
+
+// ExitRemoved is the exit status of a node that has been removed from its cluster.
+const ExitRemoved = 5
+
+func (n *Node) removed() bool {
+	exit, ok := errors.AsType[*exec.ExitError](n.ExitError())
+	return ok && exit.ExitCode() == ExitRemoved
 }
 
 // joinHints is how many peers a node is told of: enough that one is up whenever
