@@ -1,6 +1,10 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tallyhoe/verdict/internal/sleep"
+)
 
 func (r *run) crowd() (readout, error) {
 	t := r.closed(r.Connections)
@@ -46,7 +50,7 @@ func verdictCrowd(r *run) error {
 func (r *run) idleConnections(n int) (readout, error) {
 	return r.read(fmt.Sprint("idle,", n), func(r *run) (m readout, err error) {
 		err = r.onStage(false, func(s *stage) error {
-			sleep(s.ctx, s.Warmup/2)
+			sleep.For(s.ctx, s.Warmup/2)
 			addrs, before := s.Addrs(), s.Usage()
 			for i := range n {
 				w, err := dial(s.ctx, addrs[i%len(addrs)])

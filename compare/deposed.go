@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 const (
@@ -94,9 +95,9 @@ func (w *watch) run(c *client.Client, f fault, leaders []leadership) (all []read
 			return err
 		})
 	}
-	sleep(going, w.Timeout)
+	sleep.For(going, w.Timeout)
 	err = w.strike(f, w.victim, leaders, w.Outage)
-	sleep(going, 2*w.Timeout)
+	sleep.For(going, 2*w.Timeout)
 	stop()
 	err = errors.Join(err, tasks.Wait())
 
@@ -115,7 +116,7 @@ func (w *watch) run(c *client.Client, f fault, leaders []leadership) (all []read
 }
 
 func (w *watch) write(going context.Context, c *client.Client, term uint64) error {
-	for n := int64(1); sleep(going, readGap); n++ {
+	for n := int64(1); sleep.For(going, readGap); n++ {
 		id, text := client.NewID(), strconv.FormatInt(n, 10)
 		op := history.Op{Form: history.Library, ID: history.ID(id), Args: []string{"SET", w.key, text}, Call: history.Now()}
 		o := c.Set(w.ctx, w.key, text, 0, client.WithFreshID(id))
@@ -140,7 +141,7 @@ func (w *watch) read(going context.Context) (all []reading, err error) {
 	sent := make(chan reading, maxReads)
 	go func() {
 		defer close(sent)
-		for ctx.Err() == nil && sleep(going, readGap) {
+		for ctx.Err() == nil && sleep.For(going, readGap) {
 			sent <- reading{atRisk: w.outdated.Load(), least: w.acknowledged.Load(), call: time.Now()}
 			conn.queue("GET", w.key)
 			conn.flush()

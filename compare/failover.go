@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // impatient is a client that soon gives up on an attempt, and sends it again.
@@ -95,7 +96,7 @@ func surge(r *run) error {
 		if err != nil {
 			return err
 		}
-		sleep(s.ctx, before+r.Duration/3)
+		sleep.For(s.ctx, before+r.Duration/3)
 		return s.strike(kill, s.leader(leaders), leaders, r.Duration*2/3+after)
 	}
 	o, err := r.play(t)
@@ -145,7 +146,7 @@ func quiet(r *run) error {
 		if err != nil {
 			return err
 		}
-		sleep(s.ctx, r.Duration)
+		sleep.For(s.ctx, r.Duration)
 		return until(s.ctx, func(ctx context.Context) error {
 			after, err := s.leaders(ctx)
 			for g := range after {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/chaos"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A fault harms a node, and returns what undoes the harm.
@@ -88,7 +89,7 @@ func (s *stage) awaitCalm() (leaders []leadership, err error) {
 			return err
 		}
 		before, err := s.leaders(ctx)
-		if err != nil || !sleep(ctx, calm+calm/2) {
+		if err != nil || !sleep.For(ctx, calm+calm/2) {
 			return errors.Join(err, ctx.Err())
 		}
 		if leaders, err = s.leaders(ctx); err == nil && !slices.Equal(before, leaders) {
@@ -108,7 +109,7 @@ func (s *stage) strike(f fault, victim node, leaders []leadership, outage time.D
 	defer end()
 	at := time.Now()
 	undo := f.do(s, victim)
-	sleep(s.ctx, outage)
+	sleep.For(s.ctx, outage)
 	s.strikes = append(s.strikes, strike{at, time.Now(), victim.name, ledBy(leaders, victim.name)})
 	if err := undo(); err != nil || f.kind == history.Delayed {
 		return err

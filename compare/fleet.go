@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 func moves(r *run) error {
@@ -14,7 +16,7 @@ func moves(r *run) error {
 		if _, err := s.awaitCalm(); err != nil {
 			return err
 		}
-		sleep(s.ctx, r.Warmup)
+		sleep.For(s.ctx, r.Warmup)
 		from = time.Now()
 		changes, err := s.store.(verdictStore).Run(s.ctx, "move", "--all", "--json")
 		to = time.Now()
@@ -23,7 +25,7 @@ func moves(r *run) error {
 				removed++
 			}
 		}
-		sleep(s.ctx, calm)
+		sleep.For(s.ctx, calm)
 		return err
 	}
 	o, err := r.play(t)
@@ -48,9 +50,9 @@ func fleet(r *run) error {
 	t.idle = func(s *stage) error {
 		const watched = 5 * time.Second
 		r.atMost("ready after, s", s.startup.Seconds(), 30)
-		sleep(s.ctx, r.Warmup)
+		sleep.For(s.ctx, r.Warmup)
 		before := s.Usage()
-		sleep(s.ctx, watched)
+		sleep.For(s.ctx, watched)
 		after := s.Usage()
 		r.atMost("idle cores", (after.CPUSeconds-before.CPUSeconds)/watched.Seconds(), 4)
 		r.atMost("idle memory, GB", float64(after.RSS)/1e9, 16)

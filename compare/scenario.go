@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A scenario measures some rows of the bars. In each run, etcd goes first and
@@ -104,16 +106,6 @@ func (r *run) void(why error) {
 	}
 }
 
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // patience is how long a cluster may take to start, or to heal.
 const patience = 3 * time.Minute
 
@@ -122,7 +114,7 @@ func until(ctx context.Context, try func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		if err := try(ctx); err == nil || !sleep(ctx, 100*time.Millisecond) {
+		if err := try(ctx); err == nil || !sleep.For(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A trial is one sale on a cluster of its own.
@@ -93,7 +94,7 @@ func (r *run) onStage(proxied bool, act func(*stage) error) (err error) {
 
 // guardDisk returns when the stage ends, or has outgrown its share of the disk.
 func (s *stage) guardDisk() error {
-	for sleep(s.ctx, 3*time.Second) {
+	for sleep.For(s.ctx, 3*time.Second) {
 		var size int64
 		_ = filepath.WalkDir(s.dir, func(_ string, entry fs.DirEntry, err error) error {
 			if err == nil { // files come and go
@@ -205,11 +206,11 @@ func (s *stage) perform(t trial, crew crew) (usage []local.Usage, err error) {
 		unsold = crew.call("Generator.Sell", opens)
 	})
 	tasks.Go(func() {
-		for at := begins; sleep(selling, time.Until(at)); at = at.Add(time.Second) {
+		for at := begins; sleep.For(selling, time.Until(at)); at = at.Add(time.Second) {
 			usage = append(usage, s.Usage())
 		}
 	})
-	if t.script != nil && sleep(selling, time.Until(begins)) {
+	if t.script != nil && sleep.For(selling, time.Until(begins)) {
 		if err = t.script(s); err != nil || t.Duration == 0 {
 			err = errors.Join(err, crew.call("Generator.Stop", none{}))
 		}

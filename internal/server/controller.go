@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // Each new map goes to every node's disk and is announced to every client, so
@@ -77,7 +78,7 @@ func (c *controller) run(ctx context.Context) {
 		if err := c.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errConflict) {
 			c.log.Warn("placement is held up", "err", err)
 		}
-		if !sleep(ctx, busyInterval(c.cached())) {
+		if !sleep.For(ctx, busyInterval(c.cached())) {
 			return
 		}
 		if time.Since(c.stepped) > afterglow {

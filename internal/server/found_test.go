@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/sleep"
 	"github.com/tallyhoe/verdict/internal/transport"
 )
 
@@ -61,7 +62,7 @@ func (r *rig) start(i int) {
 }
 
 func (r *rig) until(happened func() bool) {
-	for r.t.Helper(); !happened(); sleep(r.ctx, 5*time.Millisecond) {
+	for r.t.Helper(); !happened(); sleep.For(r.ctx, 5*time.Millisecond) {
 		r.must(r.ctx.Err())
 	}
 }

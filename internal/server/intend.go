@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // An Order is the argument of the verbs drain, move, rebalance, remove and pause.
@@ -83,7 +84,7 @@ func (s *server) patientSurvey(ctx context.Context) []placement.Report {
 	m, reports := s.cached(), s.survey(ctx)
 	v := placement.See(m, reports)
 	unled := func(g cluster.GroupID) bool { return v.Group(g).Leader == 0 }
-	if slices.ContainsFunc(m.GroupIDs(), unled) && sleep(ctx, s.cfg.ElectionTimeout) {
+	if slices.ContainsFunc(m.GroupIDs(), unled) && sleep.For(ctx, s.cfg.ElectionTimeout) {
 		return s.survey(ctx)
 	}
 	return reports

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/sleep"
 	"github.com/tallyhoe/verdict/internal/transport"
 )
 
@@ -68,7 +69,7 @@ func (s *server) apply(ctx context.Context, addr string) {
 		if err != nil && !s.isMember() {
 			complaints.Do(func() { s.log.Info("not admitted yet", "by", addr, "err", err) })
 		}
-		if !sleep(ctx, joinInterval) {
+		if !sleep.For(ctx, joinInterval) {
 			return
 		}
 	}
@@ -152,7 +153,7 @@ func (s *server) stayCurrent(ctx context.Context) {
 				s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
 			}
 		}
-		if !sleep(ctx, idleInterval(m)*3/2) {
+		if !sleep.For(ctx, idleInterval(m)*3/2) {
 			return
 		}
 	}

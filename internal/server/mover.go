@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/outcome"
 	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A group whose change was refused rests, for twice as long each time.
@@ -101,7 +102,7 @@ func (mv *mover) settle(ctx context.Context, c Change) {
 			}
 			return
 		}
-		if !sleep(ctx, firstRest) {
+		if !sleep.For(ctx, firstRest) {
 			return
 		}
 	}

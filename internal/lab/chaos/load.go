@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // The load is many small sections, each fought over by a few buyers who act on
@@ -82,7 +83,7 @@ func (b *buyer) work(due time.Time) {
 		if owed := time.Since(due); owed > mostOwed {
 			due = due.Add((owed - mostOwed).Truncate(beat))
 		}
-		sleep(b.ctx, time.Until(due))
+		sleep.For(b.ctx, time.Until(due))
 		b.tag = b.section.tag()
 		act()
 	}

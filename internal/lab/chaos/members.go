@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // move asks the placement controller to move every replica off one node. The
@@ -54,7 +55,7 @@ func (s *strike) change() error {
 // as the removal of a leader does.
 func (r *run) takeSteps(ctx context.Context, rng *rand.Rand, steps []history.Change) error {
 	for refusals := 0; len(steps) > 0 && refusals < 8; {
-		sleep(ctx, between(rng, 0, 300*time.Millisecond))
+		sleep.For(ctx, between(rng, 0, 300*time.Millisecond))
 		c := steps[0]
 		c.ID = history.ID(client.NewID())
 		for failFast := rng.IntN(2) == 0; c.Answer != history.Committed && c.Answer != history.NotApplied; failFast = false {
@@ -84,7 +85,7 @@ func (r *run) submit(ctx context.Context, rng *rand.Rand, c history.Change, fail
 	c.Return, c.Answer, c.Reason, c.Position = history.Now(), verdicts[reply.Outcome], reply.Reason, reply.Position
 	if err != nil {
 		c.Reason = err.Error()
-		sleep(ctx, 2*beat)
+		sleep.For(ctx, 2*beat)
 	}
 	r.history.Note(func(f *history.Facts) { f.Changes = append(f.Changes, c) })
 	return c
@@ -146,7 +147,7 @@ func (r *run) movesDone(ctx context.Context) error {
 
 // insist repeats try until it succeeds, or until patience is at an end.
 func (r *run) insist(ctx context.Context, try func() error) error {
-	for began := time.Now(); ; sleep(ctx, 50*time.Millisecond) {
+	for began := time.Now(); ; sleep.For(ctx, 50*time.Millisecond) {
 		if err := try(); err == nil || ctx.Err() != nil || time.Since(began) > patience {
 			return err
 		}

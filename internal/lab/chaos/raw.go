@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A rawBuyer talks to any node, leader or not, in every form that the contract
@@ -117,7 +118,7 @@ func (r *rawBuyer) settle(first *history.Op) {
 	op := first
 	for fence := first.Term; !decided(op) && r.ctx.Err() == nil; {
 		if op != first {
-			sleep(r.ctx, between(r.Rand, 0, 2*beat))
+			sleep.For(r.ctx, between(r.Rand, 0, 2*beat))
 		}
 		if op = r.followUp(first, fence); op.Form == history.Resendable {
 			fence = 0

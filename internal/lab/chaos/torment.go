@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A fault is one kind of harm. It is done, held for a while, and undone.
@@ -73,7 +74,7 @@ func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[st
 			hand = slices.Clone(deck)
 			rng.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
 		}
-		sleep(ctx, between(rng, 500*time.Millisecond, 1500*time.Millisecond))
+		sleep.For(ctx, between(rng, 500*time.Millisecond, 1500*time.Millisecond))
 		strikes := r.deal(ctx, rng, hand)
 		hand = hand[len(strikes):]
 		for _, s := range strikes {
@@ -122,7 +123,7 @@ func (r *run) episode(ctx context.Context, strikes []*strike) error {
 	var all sync.WaitGroup
 	for i, s := range strikes {
 		all.Go(func() {
-			sleep(ctx, time.Duration(i)*between(s.Rand, 20*time.Millisecond, 500*time.Millisecond))
+			sleep.For(ctx, time.Duration(i)*between(s.Rand, 20*time.Millisecond, 500*time.Millisecond))
 			errs[i] = s.do(s)
 		})
 	}
@@ -149,24 +150,12 @@ func (s *strike) begin(kind history.FaultKind, node, peer string) (end func()) {
 // hold lets a fault last: for about an election timeout, or for many.
 func (s *strike) hold() {
 	if timeout := s.cluster.Config().ElectionTimeout; s.IntN(4) == 0 {
-		sleep(s.ctx, between(s.Rand, 0, 2*timeout))
+		sleep.For(s.ctx, between(s.Rand, 0, 2*timeout))
 	} else {
-		sleep(s.ctx, between(s.Rand, 3*timeout, 10*timeout))
+		sleep.For(s.ctx, between(s.Rand, 3*timeout, 10*timeout))
 	}
 }
 
 func between(rng *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(rng.Int64N(int64(most-least)))
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
 }

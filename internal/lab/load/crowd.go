@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A Crowd is the Target that reaches Verdict as simple gateways would: many
@@ -117,7 +118,7 @@ const redialPause = 10 * time.Millisecond
 func (p *plainConn) serve() {
 	for r := range p.requests {
 		answer := p.attempt(r)
-		for n := 0; n < p.crowd.cfg.Resends && indefinite(answer) && sleep(p.life, redialPause); n++ {
+		for n := 0; n < p.crowd.cfg.Resends && indefinite(answer) && sleep.For(p.life, redialPause); n++ {
 			answer = p.attempt(r)
 		}
 		r.call.Finish(answer)

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // A Sale is this process's part in one run. Its methods are called in turn.
@@ -96,7 +98,7 @@ func (s *Sale) Run(ctx context.Context) error {
 		if opens = s.clock.moment(cfg.StartAt); opens < s.clock.now() {
 			return fmt.Errorf("the sale was ready %v after its start time; give a later one", (s.clock.now() - opens).Round(time.Millisecond))
 		}
-		sleep(ctx, opens-s.clock.now())
+		sleep.For(ctx, opens-s.clock.now())
 	}
 	begins := opens + cfg.Warmup
 	closes := begins + cfg.Duration
@@ -116,7 +118,7 @@ func (s *Sale) Run(ctx context.Context) error {
 	})
 	watcher.Wait()
 	if cfg.Parts > 1 { // an audit comes after the writes of all parts
-		sleep(ctx, closes+cfg.Drain-s.clock.now())
+		sleep.For(ctx, closes+cfg.Drain-s.clock.now())
 	}
 	return nil
 }
@@ -167,14 +169,4 @@ func (s *Sale) each(do func(*worker)) {
 		wg.Go(func() { do(w) })
 	}
 	wg.Wait()
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 // Progress is a glance at a sale that is running.
@@ -28,7 +30,7 @@ func (s *Sale) watch(ctx context.Context, opens, begins, closes moment) {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() {
-		for at := opens + time.Second; s.cfg.Progress != nil && at <= closes && sleep(ctx, at+2*publishEvery-s.clock.now()); at += time.Second {
+		for at := opens + time.Second; s.cfg.Progress != nil && at <= closes && sleep.For(ctx, at+2*publishEvery-s.clock.now()); at += time.Second {
 			p := Progress{Elapsed: at - begins}
 			p.Second, p.Total = s.timeline.glance(at-time.Second, at)
 			s.violations.Lock()
@@ -38,9 +40,9 @@ func (s *Sale) watch(ctx context.Context, opens, begins, closes moment) {
 		}
 	})
 
-	sleep(ctx, begins-s.clock.now())
+	sleep.For(ctx, begins-s.clock.now())
 	before := s.cost()
-	sleep(ctx, closes-s.clock.now())
+	sleep.For(ctx, closes-s.clock.now())
 	after := s.cost()
 	s.result.Start = s.clock.time(begins).Round(time.Microsecond)
 	s.result.Duration = max(0, min(closes, s.clock.now())-begins)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/auth"
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/sleep"
 )
 
 const (
@@ -46,7 +47,7 @@ func (c *Cluster) await(ctx context.Context, nodes []*Node, path string) error {
 					return fmt.Errorf("%s is down (%v); %s ends:\n%s", n.Name, n.ExitError(), n.Log, n.Tail(10))
 				}
 			}
-			if !nap(ctx) {
+			if !sleep.For(ctx, pollInterval) {
 				return fmt.Errorf("waiting for %s, whose log is %s: %w; %s said: %v", n.Name, n.Log, ctx.Err(), path, err)
 			}
 		}
@@ -70,16 +71,6 @@ func (n *Node) probe(ctx context.Context, path string) error {
 		return fmt.Errorf("%s: %s", res.Status, bytes.TrimSpace(why))
 	}
 	return nil
-}
-
-// nap reports whether ctx outlasted one poll interval.
-func nap(ctx context.Context) bool {
-	select {
-	case <-time.After(pollInterval):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // Map returns what this node believes about the cluster.
@@ -173,7 +164,7 @@ func (c *Cluster) Leader(ctx context.Context, g cluster.GroupID) (*Node, uint64,
 				return n, m.Group(g).Term, nil
 			}
 		}
-		if !nap(ctx) {
+		if !sleep.For(ctx, pollInterval) {
 			return nil, 0, fmt.Errorf("no running node leads group %d: %w", g, ctx.Err())
 		}
 	}
