@@ -1,7 +1,7 @@
 # Bugs found
 
 Each has a test that fails without its fix. Those below are stories in
-`internal/lab/sim/found_test.go`, unless another place is named.
+`internal/lab/sim`, unless another place is named.
 
 ## By the simulator
 

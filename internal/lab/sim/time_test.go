@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// A story for each bug that the seeds have found in expiry and the dating of IDs;
+// see journal/30-bugs-found.md.
+
+func TestANewLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout/2)), outcome.Committed)
+		s.leader.crash(true)
+
+		// The successor's first entry commits, which carries no time; the next is slow to.
+		heir := s.successor()
+		s.commitNoFurther(heir.replica(0).Last - 1)
+		s.expectValue(heir, 0, "")
+	})
+}
+
+// commitNoFurther holds the commit index back for a while, as slow disks might.
+func (s *stage) commitNoFurther(index uint64) {
+	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject() {
+			raft.Msg.Index = new(min(raft.Msg.GetIndex(), index))
+		}
+		return false
+	}
+	s.after(timeout/8, func() { s.net.censor = nil })
+}
+
+func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.blackout(nil)
+		s.pass(5 * time.Minute)
+
+		// The last vote is late, and by then the others are long past.
+		var candidate *node
+		s.ambush = func(n *node, body message.Body) {
+			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
+				candidate = n
+			}
+		}
+		s.start(s.nodes...)
+		s.within(grace, "someone runs", func() bool { return candidate != nil })
+		voters := except(s.nodes, candidate, s.outsider)
+		deliver := intercept[*message.Raft](s, voters[0], candidate)
+		s.moment()
+		resume := all(voters[0].pause(), voters[1].pause(), voters[2].pause(), voters[3].pause())
+		wake := candidate.pause()
+		s.pass(3 * timeout)
+		wake()
+		deliver()
+		s.net.censor = nil
+		s.successor()
+		write := s.req(candidate, s.incr(0))
+		s.moment()
+
+		resume()
+		s.expect(write, outcome.Committed)
+	})
+}
+
+func TestAfterALongOutageAFreshIDIsNotCalledAhead(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.transfer(s.group, s.a)
+		s.successor()
+		s.pass(timeout)
+		s.blackout(nil)
+		s.pass(5 * time.Minute)
+		s.start(s.nodes...)
+		s.expect(s.send(s.a, newCall(s.incr(0), history.Fate, s.group.term-1), nil), outcome.NotApplied, outcome.TermClosed)
+		s.expect(s.send(s.b, newCall(s.incr(0), history.Fate, s.group.term-1), nil), outcome.NotApplied, outcome.TermClosed)
+	})
+}
+
+func TestANodeLearnsTheFloorBeforeItDatesAnID(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		rejoin := s.isolate(s.outsider)
+		s.loseDisks(s.leader, s.b)
+		s.recover(s.group, s.a)
+		s.pass(10 * timeout)
+		rejoin()
+
+		s.outsider.setMap(&cluster.Map{Groups: []cluster.Group{{Members: s.group.members, Term: s.group.term, Leader: s.a.id}}})
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
+
+func TestAGroupThatCannotCommitDoesNotShowAHoldForEver(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout)), outcome.Committed)
+		s.a.diskStalled, s.b.diskStalled = true, true
+		s.req(s.leader, s.incr(0))
+		s.pass(2 * time.Second)
+		s.expectRefusal(s.leader)
+	})
+}
+
+func TestALeaderThatWakesShowsNoHoldThatRanOutMeanwhile(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 5*timeout)), outcome.Committed)
+		s.expect(s.req(s.a, s.hold(0, key(0, 1), "brief", timeout/10)), outcome.Committed)
+		s.pass(timeout / 5)
+		resume := all(s.leader.pause(), s.a.pause(), s.b.pause())
+		s.pass(20 * timeout)
+
+		// A write keeps the log from being idle, and is slow to commit.
+		s.a.diskStalled, s.b.diskStalled = true, true
+		s.req(s.leader, s.incr(0))
+		s.moment()
+		resume()
+		s.expectRefusal(s.leader)
+	})
+}
+
+func TestANodeWithoutAReplicaKeepsUpWithGroupTime(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.outsider.process.started += time.Minute // its machine sleeps, and its monotonic clock with it
+		s.outsider.process.world.Now.Elapsed -= time.Minute
+		s.pass(5 * timeout)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
+
+func TestAnOldDiskDoesNotAnswerByItsOldFloor(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		ancient := s.incr(0)
+		s.leader.copyDisk()
+		s.pass(2 * s.settings.Retention)
+		s.commit(s.outsider)
+
+		s.leader.restartFromCopy()
+		s.expect(s.send(s.outsider, newCall(ancient, history.Fate, 1), nil), outcome.Expired)
+	})
+}
+
+func TestAStaleGreetingDatesNoID(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Status](s, s.a, s.outsider)
+		s.a.do(func(*host.Host) {
+			s.a.process.world.Send(0, message.Direct(s.outsider.id), &message.Status{
+				Term: s.group.term, Leader: s.leader.id, Time: s.wall().UnixMilli(), Floor: 1,
+			})
+		})
+		s.pass(2 * s.settings.Retention)
+		s.net.censor = nil
+		s.outsider.crash(false)
+		s.outsider.start()
+		deliver()
+		s.moment()
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
