@@ -10,7 +10,13 @@ import (
 	"github.com/tallyhoe/verdict/internal/world"
 )
 
-const maxReadBatch = 256 << 10 // bytes of queries
+const (
+	maxReadBatch = 256 << 10 // bytes of queries
+
+	// The replies to a crowd of so many reads take long to travel. They share the
+	// leader's link with the entries, and would keep a slow replica from catching up.
+	crowd = 1024
+)
 
 // reads holds an origin's reads. They go to a replica one batch at a time, so
 // they take effect in order wherever each batch is answered, and the wait for
@@ -32,6 +38,8 @@ type reads struct {
 	term   uint64
 
 	shunned time.Duration // when this node's own replica last failed to answer
+	applied uint64        // by that replica
+	moved   time.Duration // when that last changed
 }
 
 type read struct {
@@ -61,13 +69,14 @@ func (rs *reads) flush(locally bool) {
 	if rs.idle() || rs.view.Leader == 0 {
 		return
 	}
-	overdue := rs.size > 0 && rs.w.Since(rs.sent) >= rs.w.ElectionTimeout/4*time.Duration(min(rs.sends, 2))
+	stays := locally && rs.staysHere()
+	overdue := rs.size > 0 && !stays && rs.w.Since(rs.sent) >= rs.patience()
 	if overdue && rs.route.To == rs.w.Self && rs.view.Leader != rs.w.Self && rs.term == rs.view.Term {
 		rs.w.Mark("read.local-replica-shunned")
 		rs.shunned = rs.w.Now.Running
 	}
 	route := rs.view.route()
-	if locally && rs.w.Since(rs.shunned) >= 5*rs.w.ElectionTimeout {
+	if stays || locally && rs.w.Since(rs.shunned) >= 5*rs.w.ElectionTimeout {
 		route = message.Direct(rs.w.Self)
 	}
 
@@ -79,6 +88,21 @@ func (rs *reads) flush(locally bool) {
 	rs.route, rs.term, rs.sent = route, rs.view.Term, rs.w.Now.Running
 	rs.sends++
 	rs.w.Send(rs.view.group, route, &rs.batch)
+}
+
+// staysHere reports whether a crowd is to wait for this node's replica, which
+// may be behind but is not stuck.
+func (rs *reads) staysHere() bool {
+	away := rs.size > 0 && rs.route.To != rs.w.Self
+	return !away && len(rs.queue) >= crowd && rs.w.Since(rs.moved) < rs.w.ElectionTimeout/4
+}
+
+// patience is how long the batch may go unanswered before it is sent again.
+func (rs *reads) patience() time.Duration {
+	if rs.route.To != rs.w.Self && len(rs.queue) >= crowd {
+		return rs.w.ElectionTimeout // every copy would be answered
+	}
+	return rs.w.ElectionTimeout / 4 * time.Duration(min(rs.sends, 2))
 }
 
 func (rs *reads) pack() {

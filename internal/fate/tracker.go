@@ -26,7 +26,7 @@ func NewTracker(w *world.World, g cluster.GroupID) *Tracker {
 	t := &Tracker{w: w, view: view{w: w, group: g, way: way{probed: world.Never, refreshed: world.Never}, dated: world.Never}}
 	stream := w.Nonce()
 	t.writes = writes{w: w, view: &t.view, stream: stream, first: 1, next: 1}
-	t.reads = reads{w: w, view: &t.view, stream: stream, shunned: world.Never}
+	t.reads = reads{w: w, view: &t.view, stream: stream, shunned: world.Never, moved: world.Never}
 	return t
 }
 
@@ -69,6 +69,13 @@ func (t *Tracker) Local(s message.Status, trusted bool) {
 		t.writes.consult.term = s.Term
 	}
 	t.view.hear(t.w.Self, 0, &s)
+}
+
+// Applied says how far this node's own replica has come.
+func (t *Tracker) Applied(index uint64) {
+	if index != t.reads.applied {
+		t.reads.applied, t.reads.moved = index, t.w.Now.Running
+	}
 }
 
 // Probe asks the group's members for their status.

@@ -201,6 +201,7 @@ func (g *group) flush() (more bool) {
 	}
 
 	more = g.replica.Flush() || more
+	g.tracker.Applied(g.replica.Applied())
 	if term, leader := g.replica.Leader(); g.told != (told{term, leader, g.replica.Trusted()}) {
 		g.tell()
 		return true

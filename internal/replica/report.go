@@ -21,6 +21,9 @@ func (r *Replica) Leader() (term uint64, leader cluster.NodeID) {
 // Trusted reports whether the replica has rejoined since it started.
 func (r *Replica) Trusted() bool { return r.doubt.Trusted() }
 
+// Applied returns the index of the last entry applied.
+func (r *Replica) Applied() uint64 { return r.applied.Index }
+
 // Memory returns the bytes of keys, values and outcomes that the replica holds.
 func (r *Replica) Memory() int64 { return int64(r.kv.Stats().Bytes) }
 

@@ -1,0 +1,55 @@
+package fate
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/world"
+)
+
+const leader, follower cluster.NodeID = 1, 2
+
+// batches notes where reads are sent, and answers none.
+type batches []cluster.NodeID
+
+func (b *batches) Send(m message.Message) {
+	if _, is := m.Body.(*message.Read); is {
+		*b = append(*b, m.To)
+	}
+}
+
+func TestWhereAFollowerSendsReadsThatAreLate(t *testing.T) {
+	for _, c := range []struct {
+		story  string
+		reads  int
+		moving bool
+		want   batches
+	}{
+		{"a few go round a replica that is behind", 1, true, batches{follower, leader, leader, leader}},
+		{"a crowd waits for it", crowd, true, batches{follower}},
+		{"a crowd goes round one that is stuck, and is seldom repeated", crowd, false, batches{follower, leader, leader}},
+	} {
+		var sent batches
+		w := &world.World{Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: &sent, Rand: rand.New(rand.NewPCG(1, 1))}
+		tracker := NewTracker(w, 0)
+		tracker.Local(message.Status{Term: 1, Leader: leader, Live: true}, true)
+		for range c.reads {
+			tracker.Submit(&request.Request{Kind: request.Read})
+		}
+		for index := uint64(1); w.Now.Running < 3*w.ElectionTimeout/2; w.Now.Running += w.Tick() {
+			if c.moving {
+				index++
+			}
+			tracker.Applied(index)
+			tracker.Flush()
+		}
+		if !slices.Equal(sent, c.want) {
+			t.Errorf("%s: the batch went to nodes %v, not %v", c.story, sent, c.want)
+		}
+	}
+}
