@@ -43,8 +43,9 @@ type Options struct {
 	// default is one. Each is opened when first needed, or by [Client.Connect].
 	Connections int
 
-	// SpreadReads shares reads among all of a group's replicas instead of sending
+	// SpreadReads shares reads among a group's replicas instead of sending
 	// them to its leader. They stay linearizable. It helps when one group is hot.
+	// The leader takes a share only while it has fewer than three followers.
 	SpreadReads bool
 
 	TLS                *tls.Config // nil for plain TCP

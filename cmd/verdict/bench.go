@@ -87,7 +87,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.IntVar(&b.connections, "connections", 0, "connections in all, rounded up to as many for each leader (default: to suit the rate, or 1,000 if --plain)")
 	f.BoolVar(&b.plain, "plain", false, "use ordinary connections to any node, with one request in flight on each, not the Go client")
 	f.IntVar(&b.resends, "resends", 0, "how often to send a request again after --timeout; a short one makes impatient clients (default 100 if --plain)")
-	f.BoolVar(&b.spreadReads, "spread-reads", false, "read from followers too")
+	f.BoolVar(&b.spreadReads, "spread-reads", false, "read from followers")
 	f.IntVar(&b.Workers, "workers", 0, "goroutines that generate load (default: to suit the rate)")
 
 	f.StringVar(&b.part, "part", "1/1", "this process's part in a sale by several, as `I/N`")

@@ -94,10 +94,24 @@ func (r *route) best() *peer {
 	return r.search(&r.turn)
 }
 
-// reader returns each replica in turn.
+// reader returns each replica in turn. It spares a leader that has three followers
+// or more, since sending each of them every write takes most of its network.
 func (r *route) reader() *peer {
 	r.spread++
+	if r.search(&r.spread).node == r.leader && r.followers() >= 3 {
+		r.spread++
+	}
 	return r.search(&r.spread)
+}
+
+// followers counts those that are not suspect.
+func (r *route) followers() (n int) {
+	for i := range r.peers {
+		if p := &r.peers[i]; p.node != r.leader && !p.suspect && !p.detour {
+			n++
+		}
+	}
+	return n
 }
 
 // search moves a cursor on to a replica that is not suspect, or else to such a

@@ -268,6 +268,18 @@ func TestSpreadReadsAvoidARefuser(t *testing.T) {
 	s.expect("n3 GET a", "n1 GET d", "n3 GET e")
 }
 
+func TestSpreadReadsSpareALeaderThatHasThreeFollowers(t *testing.T) {
+	s := newStory(t)
+	s.Replicas(s.now, []cluster.NodeID{1, 2, 3, 4})
+	for _, name := range []byte("abcd") {
+		s.submit(name, anywhere)
+	}
+	s.expect("n2 GET a", "n3 GET b", "n4 GET c", "n2 GET d")
+	s.Failed(s.now, s.ticket("n3 GET b"))
+	s.submit('e', anywhere)
+	s.expect("n4 GET b", "n1 GET e")
+}
+
 func TestGroupMovesAway(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', anywhere)
