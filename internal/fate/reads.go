@@ -28,6 +28,7 @@ type reads struct {
 
 	queue    []read
 	answered time.Duration
+	portion  portion
 
 	batch  message.Read
 	size   int // the batch is queue[:size]; 0 if there is none
@@ -110,7 +111,7 @@ func (rs *reads) pack() {
 	if rs.sends > 0 {
 		queries = nil // a replica on this node may still hold the last batch
 	}
-	for ; rs.size < len(rs.queue) && len(queries) < maxReadBatch; rs.size++ {
+	for ; rs.size < min(len(rs.queue), rs.portion.most()) && len(queries) < maxReadBatch; rs.size++ {
 		last := len(rs.queue) - 1
 		request.Expect(rs.queue[min(rs.size+4, last)].req, rs.queue[min(rs.size+8, last)].req)
 		queries = queries.With(func(b []byte) []byte { return append(b, rs.queue[rs.size].req.Query...) })
@@ -140,6 +141,7 @@ func (rs *reads) reply(r *message.ReadReply) {
 		return
 	}
 	counts.Reads += uint64(n)
+	rs.portion.served(n, rs.w.Since(rs.sent) >= rs.w.Tick()/2)
 	rs.sends--
 	rs.answered = rs.w.Now.Running
 	rs.drop(n)
