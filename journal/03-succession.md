@@ -2,7 +2,7 @@
 
 ## The problem
 
-A killed leader's sockets close within milliseconds, so every follower learns of the death at
+A killed leader's sockets close [within milliseconds](08-a-killed-process-lingers.md), so every follower learns of the death at
 the same moment. Raft's defence against split votes is a random wait about as long as the
 election timeout, which would be the whole of our budget.
 

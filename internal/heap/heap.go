@@ -21,7 +21,7 @@ const (
 	// busyHeap is the size from which a heap is worth huge pages.
 	busyHeap = 32 << 20
 
-	// largeHeap takes Linux some 30 ms to free.
+	// largeHeap is the size from which a heap is worth giving back.
 	largeHeap = 512 << 20
 )
 
