@@ -93,3 +93,12 @@ it had paused three followers.
 That flaw explains the failure, but **was not shown to be its cause**. The set-up reports counts, not replies, so 73 holds that were
 refused, dropped or committed without a majority would have looked the same. The new wait excuses none of those: if the count falls
 short again, suspect the system. The set-up should then show the early replies, as the step after it does.
+
+## The ID floor while group time lags, by the change's author; not yet checked
+
+One of 12,000 seeds (6179, with a change to the client) failed `not-applied`, although nobody had said `not-applied`. Two of five clocks were
+five hours slow and a third node was down, after an outage of seven minutes. Group time then lags, as the [guarantees](../docs/guarantees.md) say. A node dated
+an ID by group time, and the write committed once. The checker measured that ID's age by the true time, and took it for one that could not commit.
+
+Where the simulator has already found that no majority of clocks was sound, which it allows in 1% of seeds, it now tells the checker
+the largest lag that it saw in an entry. An ID must be that much older before it counts as surely below the floor. Other seeds, and real histories, are judged as before.

@@ -53,6 +53,10 @@ type Options struct {
 	// was called, because group time trails the clocks. It
 	// must be gone Late after that time has passed since the answer.
 	Early, Late time.Duration
+
+	// Behind is how far group time is known to have fallen behind the history's
+	// clock, for want of a majority of sound ones. The ID floor falls behind with it.
+	Behind time.Duration
 }
 
 // The defaults of Options.

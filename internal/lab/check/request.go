@@ -165,7 +165,7 @@ func age(op *history.Op) time.Duration {
 // untimely reports whether op's ID was surely below the floor, or too far ahead.
 func (s *slot) untimely(op *history.Op) bool {
 	retention := s.facts.Retention
-	return retention > 0 && (age(op) > retention+idMargin || age(op)+time.Duration(op.Return-op.Call) < -time.Minute-idMargin)
+	return retention > 0 && (age(op) > retention+idMargin+s.Behind || age(op)+time.Duration(op.Return-op.Call) < -time.Minute-idMargin)
 }
 
 func (s *slot) idRules(r *request, op *history.Op) {

@@ -43,4 +43,7 @@ func (c *chronicle) stamped(p *process, ms int64) {
 		s.timeLagged = true
 		s.note("clock.no-sound-majority", p.n, lag)
 	}
+	if s.timeLagged {
+		s.lag = max(s.lag, lag)
+	}
 }

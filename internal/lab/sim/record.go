@@ -17,7 +17,7 @@ const searchBudget = 2000
 
 // judge hands what the clients saw to package check.
 func (s *sim) judge() {
-	options := check.Options{Budget: searchBudget}
+	options := check.Options{Budget: searchBudget, Behind: s.lag}
 	if s.timeLagged {
 		options.Early, options.Late = 24*time.Hour, 24*time.Hour
 	}

@@ -62,6 +62,7 @@ type sim struct {
 	moves      int                       // that the operator has not finished
 	faults     []func()                  // each ends one fault, if it is still there
 	timeLagged bool                      // see [chronicle.stamped]
+	lag        time.Duration             // the most, since timeLagged
 	ambush     func(*node, message.Body) // sees each message as it is sent
 
 	marks  map[string]uint64
