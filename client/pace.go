@@ -20,6 +20,7 @@ const (
 	// So many commands unanswered make a connection busy, and very busy.
 	busy, veryBusy = 6, 32
 
+	fullBatch   = 16 // commands; more in a packet save little
 	lingerShare = 6
 	leastLinger = 500 * time.Microsecond // an idle runtime's timers are no finer
 	mostLinger  = 4 * time.Millisecond
@@ -33,7 +34,8 @@ func (p *pace) note(owed int, took time.Duration) {
 	} else {
 		p.reply += (took - p.reply) / 8
 	}
-	wait := min(p.reply/lingerShare, mostLinger)
+	// At the rate of owed commands in a reply's time, this gathers a full batch.
+	wait := min(p.reply*fullBatch/time.Duration(max(owed, 1)), p.reply/lingerShare, mostLinger)
 	if owed >= veryBusy {
 		wait = max(wait, leastLinger)
 	} else if owed < busy || wait < leastLinger {
