@@ -140,27 +140,6 @@ func (g *Group[T]) Rejected(now Time, t Ticket) {
 	g.giveUp(now, r)
 }
 
-// Leader reports that node from says who leads the group; zero for nobody.
-func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader cluster.NodeID) {
-	current := leader != 0 && term >= g.route.term
-	g.route.hear(now, from, current)
-	if !current || term == g.route.term && g.route.leader != 0 {
-		return
-	}
-	g.route.follow(term, leader)
-	g.route.hear(now, leader, true)
-	g.budget.excuse(g.pending.len)
-
-	// Whoever holds our requests may be paused, or cut off with the old leader.
-	// The new one can answer for all of them.
-	for r := range g.pending.all() {
-		if r.at != leader && !r.held {
-			g.dispatch(now, r)
-		}
-	}
-	g.ask()
-}
-
 // Replicas reports which nodes have the group's replicas.
 func (g *Group[T]) Replicas(now Time, nodes []cluster.NodeID) {
 	if len(nodes) == 0 {

@@ -33,7 +33,8 @@ type peer struct {
 	probing bool // it has been silent since a probe
 	probed  Time
 	heard   Time
-	orphans int // requests that it holds, though they have finished here
+	term    uint64 // the latest in which it has named a leader
+	orphans int    // requests that it holds, though they have finished here
 	detour  bool
 }
 

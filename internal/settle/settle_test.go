@@ -21,7 +21,9 @@ func TestKilledLeader(t *testing.T) {
 	s.expectLocate("n2")
 	s.expect("n2 FATE TERM 3 a b c")
 
-	s.Leader(s.now, 2, 4, 3)
+	// n2 does not name the new leader, and may be cut off.
+	s.Leader(s.now, 3, 4, 3)
+	s.wait(s.musterTime())
 	s.expect("n3 FATE TERM 3 a b c")
 
 	// Whichever node answers first is believed, and the other changes nothing.
@@ -35,6 +37,30 @@ func TestKilledLeader(t *testing.T) {
 
 	s.answer("n3 REQ b", committed)
 	s.expect("b is committed")
+}
+
+func TestAFollowerThatNamesTheNewLeaderKeepsTheBacklog(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.submit('r', read)
+	s.Failed(s.now, s.ticket("n1 REQ a"))
+	s.expect("n1 REQ a FAILFAST TERM 3", "n1 GET r", "n2 GET r", "n2 FATE TERM 3 a")
+
+	s.Leader(s.now, 3, 4, 3)
+	s.wait(s.musterTime() / 2)
+	s.Leader(s.now, 2, 4, 3)
+	s.wait(s.musterTime())
+	s.expect()
+
+	s.answer("n2 FATE a", termClosed)
+	s.expect("n3 REQ a FAILFAST TERM 4")
+}
+
+func TestWhatTheOldLeaderHoldsGoesToTheNewOneAtOnce(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.Leader(s.now, 2, 4, 3)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n3 FATE TERM 3 a")
 }
 
 func TestPausedLeader(t *testing.T) {

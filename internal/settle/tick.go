@@ -60,6 +60,7 @@ func (g *Group[T]) Tick(now Time) {
 	if waiting && now-g.progress >= g.patience() && now-g.located >= g.tickEvery() {
 		g.locate(now, g.route.nextScout())
 	}
+	g.endMuster(now)
 	g.noteStuck(now)
 	g.makeRoom(now)
 
