@@ -44,7 +44,8 @@ type Options struct {
 	Connections int
 
 	// SpreadReads shares reads among a group's replicas instead of sending
-	// them to its leader. They stay linearizable. It helps when one group is hot.
+	// them to its leader. They stay linearizable. It helps when many clients make
+	// a group hot; one with over a hundred requests out to a group does so unasked.
 	// The leader takes a share only while it has fewer than three followers.
 	SpreadReads bool
 

@@ -117,7 +117,8 @@ func (g *Group[T]) Unsent(now Time, t Ticket) {
 		g.Failed(now, t)
 		return
 	}
-	r.state, r.refusal, r.at = unopened, outcome.NoLeader, 0
+	r.state, r.refusal = unopened, outcome.NoLeader
+	g.recall(r)
 	if t.serial == r.latest {
 		g.leave(now, t.Node)
 	}
@@ -136,7 +137,7 @@ func (g *Group[T]) Rejected(now Time, t Ticket) {
 	if r.state == fenced && t.serial == r.attempt {
 		r.state = unopened
 	}
-	r.at = 0
+	g.recall(r)
 	g.giveUp(now, r)
 }
 

@@ -180,7 +180,7 @@ func (g *Group[T]) finish(now Time, r *Request[T], o outcome.Outcome) {
 	if o.Status == outcome.Committed || o.Status == outcome.NotApplied {
 		r.noteVerdict(now)
 	}
-	g.unhold(r)
+	g.recall(r)
 	g.driver.Finish(r)
 	g.pending.remove(r)
 }

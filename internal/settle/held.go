@@ -21,17 +21,10 @@ func (g *Group[T]) offer(now Time, r *Request[T]) {
 		g.dispatch(now, r)
 		return
 	}
-	r.at, r.held = 0, true
+	g.recall(r)
+	r.held = true
 	g.held.tickets = append(g.held.tickets, Ticket{slot: r.slot, serial: r.born})
 	g.held.len++
-}
-
-// unhold is for a request that moves on, whether or not its turn has come.
-func (g *Group[T]) unhold(r *Request[T]) {
-	if r.held {
-		r.held = false
-		g.held.len--
-	}
 }
 
 // stillHeld returns the request of one of held's tickets, or nil.

@@ -7,10 +7,10 @@ import "time"
 // together. A new leader ends it early.
 func (g *Group[T]) park(now Time, r *Request[T], atLeast time.Duration) {
 	const maxDoublings = 16
-	g.unhold(r)
+	g.recall(r)
 	wait := max(atLeast, min(2*resolution<<r.parked, g.cfg.ElectionTimeout))
 	r.parked = min(r.parked+1, maxDoublings)
-	r.at, r.until = 0, now+wait+time.Duration(g.rand.Int64N(int64(wait)))
+	r.until = now + wait + time.Duration(g.rand.Int64N(int64(wait)))
 	g.wakeBy(r.until)
 	g.alarm = min(g.alarm, r.until)
 }

@@ -34,6 +34,7 @@ type peer struct {
 	probed  Time
 	heard   Time
 	term    uint64 // the latest in which it has named a leader
+	out     int    // pending requests that it holds
 	orphans int    // requests that it holds, though they have finished here
 	detour  bool
 }
@@ -95,9 +96,22 @@ func (r *route) best() *peer {
 	return r.search(&r.turn)
 }
 
-// reader returns each replica in turn. It spares a leader that has three followers
-// or more, since sending each of them every write takes most of its network.
+// reader returns each replica in turn, but passes over one that holds far more
+// than the next. Otherwise one stalled follower would soon fill the window.
 func (r *route) reader() *peer {
+	const slack = 8
+	p := r.nextReader()
+	turn := r.spread
+	if next := r.nextReader(); p.out+p.orphans > 2*(next.out+next.orphans)+slack {
+		return next
+	}
+	r.spread = turn
+	return p
+}
+
+// nextReader spares a leader that has three followers or more, since sending each
+// of them every write takes most of its network.
+func (r *route) nextReader() *peer {
 	r.spread++
 	if r.search(&r.spread).node == r.leader && r.followers() >= 3 {
 		r.spread++

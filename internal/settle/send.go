@@ -26,14 +26,14 @@ const maxQuestion = 1000
 // dispatch takes r's next step, at the best node for it. Any event that
 // dispatches must end with ask.
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
-	g.unhold(r)
+	g.recall(r)
 	var p *peer
 	if r.Spread || r.Kind == Read && g.pending.len-g.held.len > crowded {
 		p = g.route.reader()
 	} else {
 		p = g.route.best()
 	}
-	r.at, p.used = p.node, true
+	r.at, p.used, p.out = p.node, true, p.out+1
 	g.serial++
 	r.latest, r.since, r.answers = g.serial, now, g.window.answers
 	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}
@@ -50,6 +50,16 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	default:
 		g.attempt(t, r, 0)
 	}
+}
+
+// recall takes r from where it waits, at a node or for room in the window.
+func (g *Group[T]) recall(r *Request[T]) {
+	if r.held {
+		g.held.len--
+	} else if p := g.route.peer(r.at); p != nil {
+		p.out--
+	}
+	r.at, r.held = 0, false
 }
 
 func (g *Group[T]) attempt(t Ticket, r *Request[T], fence uint64) {

@@ -306,6 +306,33 @@ func TestSpreadReadsSpareALeaderThatHasThreeFollowers(t *testing.T) {
 	s.expect("n4 GET b", "n1 GET e")
 }
 
+func TestSpreadReadsPassOverAStalledFollower(t *testing.T) {
+	s := newStory(t)
+	stalled := 0
+	for range 100 {
+		s.lines = nil
+		if s.submit('a', anywhere); s.lines[0] == "n2 GET a" {
+			stalled++
+		} else {
+			s.Served(s.now, s.ticket(s.lines[0]))
+		}
+	}
+	if stalled == 0 || stalled > 10 {
+		t.Errorf("it was sent %d reads", stalled)
+	}
+}
+
+func TestAHotGroupsReadsAreSpreadUnasked(t *testing.T) {
+	s := newStory(t)
+	for range crowded {
+		s.submit('a', read)
+	}
+	s.expect(slices.Repeat([]string{"n1 GET a"}, crowded)...)
+	s.submit('b', read)
+	s.submit('c', settled)
+	s.expect("n2 GET b", "n1 REQ c FAILFAST TERM 3")
+}
+
 func TestGroupMovesAway(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', anywhere)
