@@ -8,6 +8,7 @@ import (
 	"net/rpc/jsonrpc"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
@@ -105,6 +106,7 @@ func (a Assignment) connect(ctx context.Context) (load.Target, error) {
 			Addrs: a.Addrs, Groups: groups, Connections: a.Access.Plain, InFlight: a.Sale.InFlight, Resends: a.Access.Resends, Options: o,
 		})
 	}
+	runtime.GOMAXPROCS(a.Sale.Threads())
 	gateways := make(load.Gateways, a.Sale.WorkerCount())
 	if pooled := a.Access.Pooled; pooled > 0 {
 		o.Connections = 1 + (pooled-1)/(len(gateways)*min(groups, len(a.Addrs)))

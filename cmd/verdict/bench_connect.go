@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/load"
@@ -32,6 +33,8 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 			Addrs: addrs, Groups: groups, Connections: b.connections, InFlight: b.InFlight, Resends: b.resends, Options: o,
 		})
 	}
+
+	runtime.GOMAXPROCS(b.Threads())
 
 	// A client has o.Connections to each node that leads a group.
 	clients, leaders := b.WorkerCount(), min(len(addrs), groups)

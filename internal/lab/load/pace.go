@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -50,6 +51,8 @@ func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, close
 		}
 		if turns.due() > now {
 			nap(min(max(least, turns.due()-now), 50*tick) - (s.clock.now() - now))
+		} else {
+			runtime.Gosched() // or what it has sent would wait for the thread
 		}
 	}
 }

@@ -37,8 +37,8 @@ type Sale struct {
 	result     Result
 }
 
-// workerRate is what one worker is given, well below what it can do.
-const workerRate = 150_000
+// workerRate is what one worker is given: with its client, about two thirds of a core.
+const workerRate = 200_000
 
 // New sets up a sale.
 func New(target Target, cfg Config) (*Sale, error) {
@@ -69,12 +69,17 @@ func New(target Target, cfg Config) (*Sale, error) {
 func (c *Config) WorkerCount() int {
 	n := c.Workers
 	if n == 0 && c.Rate == 0 {
-		n = min(1+c.InFlight/1000, max(1, runtime.GOMAXPROCS(0)/4))
+		n = min(1+c.InFlight/1000, max(1, runtime.NumCPU()/3))
 	} else if n == 0 {
-		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), runtime.GOMAXPROCS(0))
+		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), runtime.NumCPU())
 	}
 	return min(n, c.InFlight, maxWorkers)
 }
+
+// Threads returns the GOMAXPROCS that suits a process whose sale goes through
+// [Gateways]. With more, each of its clients' goroutines wakes a thread of its own
+// every millisecond, which takes a third more processor time.
+func (c *Config) Threads() int { return min(max(c.WorkerCount(), 4), runtime.GOMAXPROCS(0)) }
 
 // Stock writes this part's share of the venue as a sale opens, over whatever an
 // earlier sale has left. Run needs all parts to have done so, though it may have
