@@ -45,5 +45,8 @@ Tried and dropped: at least 96 MB of room between collections in a busy process,
 
 ## What is left
 
-The ratio rests on some 30 writes, so one slow sync of the disk can decide it. The second *before* a fault had a p99 of over 20 ms in two faults of some ninety.
+With all three and a history being recorded, the worst of six pauses had a ratio of 1.07, and the worst of six kills with 20,000 pending took 17 ms (local) and 13 (forwarded).
+**The worst of six cuts had 2.79**, which misses the bar. We had no trace of that run. Nine more cuts, traced in order to find the cause, stayed at or below 1.17, so it is not known.
+
+The ratio rests on some 30 writes, so one slow moment of the machine's can decide it. The second *before* a fault had a p99 of over 20 ms in two of the faults that we looked at.
 Such a moment just after a fault would miss the bar, through no doing of the fault's.
