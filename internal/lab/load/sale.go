@@ -37,8 +37,8 @@ type Sale struct {
 	result     Result
 }
 
-// workerRate is what one worker is given: with its client, about two thirds of a core.
-const workerRate = 200_000
+// workerRate is what one worker is given: with its client, half to three quarters of a core.
+const workerRate = 130_000
 
 // New sets up a sale.
 func New(target Target, cfg Config) (*Sale, error) {
@@ -71,7 +71,7 @@ func (c *Config) WorkerCount() int {
 	if n == 0 && c.Rate == 0 {
 		n = min(1+c.InFlight/1000, max(1, runtime.NumCPU()/3))
 	} else if n == 0 {
-		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), runtime.NumCPU())
+		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), max(1, runtime.NumCPU()/2))
 	}
 	return min(n, c.InFlight, maxWorkers)
 }
