@@ -44,7 +44,7 @@ var scenarios = []scenario{
 	{"curve", "Throughput against p99", peak, etcdCurve, verdictCurve},
 	{"hot", "One hot group", settings{Rate: 200_000, Keys: 500_000, Duration: peak.Duration}, nil, hotGroup},
 	{"crowd", "Many connections, with one request in flight on each", settings{Keys: 500_000, Duration: peak.Duration}, etcdCrowd, verdictCrowd},
-	{"redis", "Stock redis-benchmark, against one redis-server with appendfsync always", settings{Rate: 500_000, Keys: 500_000, Duration: 20 * time.Second}, nil, redisBenchmark},
+	{"redis", "Stock redis-benchmark, against one redis-server with appendfsync always", settings{Rate: 500_000, Keys: 500_000, Duration: 10 * time.Second}, nil, redisBenchmark},
 	{"memory", "Memory once retention is reached", peak, nil, memory},
 	{"growth", "From a tenth of the keys to all of them", peak, nil, growth},
 	{"restart", "A full node is killed and started again at once", settings{Rate: 100_000, Keys: peak.Keys}, nil, restart},

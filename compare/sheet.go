@@ -181,6 +181,9 @@ func (s *sheet) markdown() string {
 	if s.Traces != nil || s.Curves != nil {
 		fmt.Fprintf(&b, "\n![%s](%s.svg)\n", s.Title, s.Scenario)
 	}
+	if s.Readouts != nil {
+		fmt.Fprintf(&b, "\nThe trials, each named by its kind, load, keys and duration:\n\n    %s\n", strings.Join(s.Readouts, "\n    "))
+	}
 	return b.String()
 }
 

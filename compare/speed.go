@@ -95,7 +95,7 @@ func (r *run) hold(t trial) (readout, error) {
 // etcdTrials are closed loops, which flatter its latency, from one client to saturation.
 func (r *run) etcdTrials() []trial {
 	r.Warmup /= 2 // it has no leaders to balance
-	return []trial{r.closed(1).brief(), r.closed(128).brief(), r.closed(1024), r.closed(4096).brief()}
+	return []trial{r.closed(1).brief(), r.closed(256).brief(), r.closed(4096), r.closed(16384).brief()}
 }
 
 // etcdBest finds etcd's best throughput and its best cost, whatever its latency.
@@ -171,7 +171,7 @@ func etcdCurve(r *run) error { return r.curve(r.etcdTrials()) }
 // verdictCurve uses the long trials of other scenarios, if they have been run. It ends in a closed loop.
 func verdictCurve(r *run) error {
 	var trials []trial
-	for _, share := range []float64{0.1, 0.5, 0.75, 1} {
+	for _, share := range []float64{0.1, 0.5, 1} {
 		t := r.at(share)
 		if !r.has(t.name()) {
 			t = t.brief()
