@@ -7,7 +7,7 @@ the same moment, so waiting for the budget would write the node's whole state in
 The first lap starts early; after it the groups stay spaced, and each is saved once a lap. A first version made a lone group take its turn at a quarter of the budget,
 which would have cost a single hot group four times the snapshots. That was seen on reading, not in a run.
 
-The budget is at least twice the snapshots' size. `BenchmarkBusy` wrote 1.51 to 1.52 bytes for each byte offered at that ratio, with the log ending at 968 to 1,033 MiB of a budget of 1,024.
+The budget was twice the snapshots' size; [37](37-the-disk-has-one-queue.md) has today's rule, and the pacing. `BenchmarkBusy` wrote 1.51 to 1.52 bytes for each byte offered at that ratio, with the log ending at 968 to 1,033 MiB of a budget of 1,024.
 
 **A group that cannot snapshot.** One that has lost its majority holds uncommitted entries for ever, and would keep the whole node's log from shrinking.
 The writer remembers each group's uncommitted entries, and writes them again when their segment has grown old. A group that ignores its turn for two segments stops delaying the others.
@@ -19,7 +19,7 @@ They kept up, with sync p50 1.0 ms and p99 15 to 18 ms (against 1 to 2 ms for on
 So at the peak, snapshots decide the tail. A `LogBudget` of four times the state brought the bytes written down to 1.3 for each offered.
 
 Spreading turns over 15/16 of the budget, and never deleting old snapshots, were each tried once. Other work took the load average to 45 during those runs, and
-the unchanged code's p99 rose to 20 ms, so they show nothing. Both want repeating on a quiet machine, as does reusing snapshot files: this disk is mounted with `discard`.
+the unchanged code's p99 rose to 20 ms, so they show nothing. Deleting was later measured by itself, and does stop this disk (37).
 
 ## Recovery
 

@@ -14,7 +14,7 @@ on a busy machine; `results/` is for real runs.
 | One lease for all holds of 250 ms | A lease for each hold would double its writes. Holds then last up to a second too long. |
 | A seat map is one read-only transaction | It is linearizable, and stays out of the log. |
 | At most 500,000 keys, and a fifth of Verdict's rate during faults | It should meet a fault unhurried. |
-| Its best throughput at any latency, against Verdict's at a set rate | |
+| Its best throughput at any latency, against Verdict's at a set rate | The best of closed loops with 1 to 16,384 in flight, short ones too. |
 | No history | Its generator does less work than Verdict's. |
 
 ## How long does a paused leader keep etcd's writes waiting?
