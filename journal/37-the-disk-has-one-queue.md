@@ -29,12 +29,12 @@ The disk does one thing at a time, and freeing a file is one thing. So:
 - A busy log's batch is in huge pages.
 - A start has at most three reads of 512 KiB under way. It had eight of 64 MiB, and one for each core.
 
-Together these took the hot group, at 150,000 writes a second, from p99 59 ms and max 76 to 27 and 37. Its median stayed at 13 to 15 ms: the leader's loop was nearly saturated.
+Together with the larger budget below, these took the hot group, at 150,000 writes a second, from p99 59 ms and max 76 to 27 and 37. Its median stayed at 13 to 15 ms: the leader's loop was nearly saturated.
 Reusing snapshot files would avoid the freeing altogether, but needs a hard link or an exchange of names, and room for spares (argued, not measured).
 
 ## The budget, and a start
 
-A start reads the snapshots and the whole log, at about 1.3 GB/s. With 2 GB of keys and a log of twice the snapshots, that alone took 6.3 s, against a bar of 5.
+A start reads the snapshots and the whole log, at about 1.3 GB/s. With 2 GB of keys and a log of twice the snapshots, that alone took 6.3 s beside four overloaded nodes, against a bar of 5.
 So a larger log is no free way to write fewer snapshots. The budget is now four times the snapshots up to 1 GiB; beyond that it is their size, rising to twice as the
 log's rate goes from 32 to 64 MiB/s. Under such a load a 2 GB node still misses the bar.
 
