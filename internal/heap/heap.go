@@ -18,9 +18,6 @@ const (
 	maxHeadroom = 256 << 20
 	minHeap     = 4 << 20 // the runtime's own, which it scales by the percentage
 
-	// busyHeap is the size from which a heap is worth huge pages.
-	busyHeap = 32 << 20
-
 	// largeHeap is the size from which a heap is worth giving back.
 	largeHeap = 512 << 20
 )
@@ -35,7 +32,6 @@ func Tend(ctx context.Context) {
 		case <-every.C:
 			u := measure()
 			t.pace(u)
-			t.pages.adjust(u.held >= busyHeap, u.mapped)
 			t.shrink(u)
 		case <-ctx.Done():
 			return
@@ -46,13 +42,12 @@ func Tend(ctx context.Context) {
 type tender struct {
 	allocated uint64
 	percent   int
-	pages     pages
 	shrunk    time.Time
 	rest      time.Duration // between two shrinkings
 }
 
 // usage is in bytes.
-type usage struct{ allocated, live, mapped, held uint64 }
+type usage struct{ allocated, live, held uint64 }
 
 func measure() usage {
 	s := []metrics.Sample{
@@ -60,8 +55,7 @@ func measure() usage {
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(s)
-	mapped := s[2].Value.Uint64()
-	return usage{s[0].Value.Uint64(), s[1].Value.Uint64(), mapped, mapped - s[3].Value.Uint64()}
+	return usage{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64() - s[3].Value.Uint64()}
 }
 
 // pace leaves room for a period's garbage between collections, unless GOGC is

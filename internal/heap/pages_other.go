@@ -1,7 +1,0 @@
-//go:build !linux
-
-package heap
-
-type pages struct{}
-
-func (*pages) adjust(bool, uint64) {}
