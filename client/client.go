@@ -44,8 +44,7 @@ type Options struct {
 	Connections int
 
 	// SpreadReads shares reads among a group's replicas instead of sending
-	// them to its leader. They stay linearizable. It helps when many clients make
-	// a group hot; one with over a hundred requests out to a group does so unasked.
+	// them to its leader. They stay linearizable. It helps when one group is hot.
 	// The leader takes a share only while it has fewer than three followers.
 	SpreadReads bool
 

@@ -16,10 +16,6 @@ type question struct {
 	tickets []Ticket
 }
 
-// With so many requests out, a group is hot, and its further reads are spread
-// unasked: a leader works on one group with one thread.
-const crowded = 128
-
 // maxQuestion is the most IDs in one FATE command.
 const maxQuestion = 1000
 
@@ -28,7 +24,7 @@ const maxQuestion = 1000
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	g.recall(r)
 	var p *peer
-	if r.Spread || r.Kind == Read && g.pending.len-g.held.len > crowded {
+	if r.Spread {
 		p = g.route.reader()
 	} else {
 		p = g.route.best()

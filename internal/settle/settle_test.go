@@ -322,17 +322,6 @@ func TestSpreadReadsPassOverAStalledFollower(t *testing.T) {
 	}
 }
 
-func TestAHotGroupsReadsAreSpreadUnasked(t *testing.T) {
-	s := newStory(t)
-	for range crowded {
-		s.submit('a', read)
-	}
-	s.expect(slices.Repeat([]string{"n1 GET a"}, crowded)...)
-	s.submit('b', read)
-	s.submit('c', settled)
-	s.expect("n2 GET b", "n1 REQ c FAILFAST TERM 3")
-}
-
 func TestGroupMovesAway(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', anywhere)
