@@ -103,7 +103,7 @@ func (a Assignment) connect(ctx context.Context) (load.Target, error) {
 	o := client.Options{Timeout: a.Access.Deadline, SpreadReads: a.Access.SpreadReads, MaxPending: max(a.Sale.InFlight, 1<<16)}
 	if a.Access.Plain > 0 {
 		return load.NewCrowd(ctx, load.CrowdConfig{
-			Addrs: a.Addrs, Groups: groups, Connections: a.Access.Plain, InFlight: a.Sale.InFlight, Resends: a.Access.Resends, Options: o,
+			Addrs: a.Addrs, Groups: groups, Connections: a.Access.Plain, Resends: a.Access.Resends, Options: o,
 		})
 	}
 	runtime.GOMAXPROCS(a.Sale.Threads())

@@ -30,7 +30,7 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 	scout.Close()
 	if b.plain {
 		return load.NewCrowd(ctx, load.CrowdConfig{
-			Addrs: addrs, Groups: groups, Connections: b.connections, InFlight: b.InFlight, Resends: b.resends, Options: o,
+			Addrs: addrs, Groups: groups, Connections: b.connections, Resends: b.resends, Options: o,
 		})
 	}
 

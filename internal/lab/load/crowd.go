@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/resp"
 	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/socket"
 )
 
 // A Crowd is the Target that reaches Verdict as simple gateways would: many
@@ -25,9 +26,14 @@ import (
 // indefinite, it moves to the next node and sends the same request again.
 type Crowd struct {
 	cfg   CrowdConfig
-	queue chan *plainRequest
 	close context.CancelFunc
 	conns sync.WaitGroup
+
+	// One of these is empty. Thousands of goroutines that selected on one channel
+	// would spend more time on its lock than on their sockets.
+	mu      sync.Mutex
+	idle    []*plainConn
+	waiting []*plainRequest // at most as many as the sale has in flight
 }
 
 // CrowdConfig describes a Crowd.
@@ -35,7 +41,6 @@ type CrowdConfig struct {
 	Addrs       []string // of all nodes
 	Groups      int
 	Connections int
-	InFlight    int            // the sale's; so many requests can wait for a connection
 	Resends     int            // of each request
 	Options     client.Options // of which Timeout, TLS and the credentials apply
 }
@@ -49,12 +54,12 @@ type plainRequest struct {
 // NewCrowd opens all of the connections.
 func NewCrowd(ctx context.Context, cfg CrowdConfig) (*Crowd, error) {
 	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	c := &Crowd{cfg: cfg, queue: make(chan *plainRequest, cfg.InFlight+sweepWindow+maxWorkers), close: cancel}
+	c := &Crowd{cfg: cfg, close: cancel}
 	dialers, ctx := errgroup.WithContext(ctx)
 	dialers.SetLimit(64) // stay within the nodes' listen queues
 	for i := range cfg.Connections {
 		dialers.Go(func() error {
-			conn := &plainConn{crowd: c, node: i, life: life}
+			conn := &plainConn{crowd: c, node: i, life: life, next: make(chan *plainRequest, 1)}
 			if err := conn.dial(ctx); err != nil {
 				return fmt.Errorf("opening connection %d of %d: %w", i+1, cfg.Connections, err)
 			}
@@ -91,22 +96,51 @@ func (c *Crowd) Send(cmd *Command, call *Call) {
 	}
 	cmd.spell(word, bytes, bytes)
 	r.wire = slices.Insert(r.wire, 0, resp.AppendArray(make([]byte, 0, 8), n)...)
-	select {
-	case c.queue <- r:
-	default:
-		call.Finish(Answer{Kind: history.Failed, Reason: "too many requests are waiting for a connection"})
+
+	c.mu.Lock()
+	if len(c.idle) == 0 {
+		c.waiting = append(c.waiting, r)
+		c.mu.Unlock()
+		return
 	}
+	conn := c.idle[0]
+	c.idle = c.idle[1:]
+	c.mu.Unlock()
+	conn.next <- r
+}
+
+// requestFor returns p's next request, or nil once the crowd is closed.
+func (c *Crowd) requestFor(p *plainConn) (r *plainRequest) {
+	c.mu.Lock()
+	switch {
+	case p.life.Err() != nil:
+	case len(c.waiting) > 0:
+		r, c.waiting = c.waiting[0], c.waiting[1:]
+	default:
+		c.idle = append(c.idle, p)
+		c.mu.Unlock()
+		return <-p.next
+	}
+	c.mu.Unlock()
+	return r
 }
 
 // Close closes the connections, and finishes no more calls.
 func (c *Crowd) Close() {
 	c.close()
+	c.mu.Lock()
+	for _, conn := range c.idle {
+		close(conn.next)
+	}
+	c.idle = nil
+	c.mu.Unlock()
 	c.conns.Wait()
 }
 
 type plainConn struct {
 	crowd *Crowd
 	life  context.Context
+	next  chan *plainRequest
 	node  int
 	conn  net.Conn    // nil while there is none
 	keep  func() bool // stops conn from being closed when life ends
@@ -116,25 +150,12 @@ type plainConn struct {
 const redialPause = 10 * time.Millisecond
 
 func (p *plainConn) serve() {
-	for r := range p.requests {
+	for r := p.crowd.requestFor(p); r != nil; r = p.crowd.requestFor(p) {
 		answer := p.attempt(r)
 		for n := 0; n < p.crowd.cfg.Resends && indefinite(answer) && sleep.For(p.life, redialPause); n++ {
 			answer = p.attempt(r)
 		}
 		r.call.Finish(answer)
-	}
-}
-
-func (p *plainConn) requests(yield func(*plainRequest) bool) {
-	for {
-		select {
-		case r := <-p.crowd.queue:
-			if !yield(r) {
-				return
-			}
-		case <-p.life.Done():
-			return
-		}
 	}
 }
 
@@ -174,7 +195,7 @@ func (p *plainConn) dial(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	p.conn, p.keep = conn, context.AfterFunc(p.life, func() { conn.Close() })
+	p.conn, p.keep = socket.Wrap(conn), context.AfterFunc(p.life, func() { conn.Close() })
 	if o.Password == "" {
 		return nil
 	}
