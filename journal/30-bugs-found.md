@@ -55,3 +55,5 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | `/readyz` said ok on a node whose disk had failed, so a rolling restart would have counted on it. Found by filling a tmpfs under one node of three. | It asked only whether the replicas were trusted and had a leader. | `server`: TestANodeWhoseDiskHasFailedIsNotReady |
 | A malformed `restore-found` crashed an empty node, after it had recorded the map. | The charter comes back from the client, and was believed. | `server`: TestRestoreTakesOnlyACharterFromItsPlan |
 | A sale that began from idle had its `Once` writes refused as overloaded, beyond the first 32. | One late answer had narrowed the client's window, and only more answers could widen it. | `settle`: TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle |
+| When a node failed, a narrow window held back the questions about its writes. Newer requests could overtake those until their time ran out, as `Unknown`. | They queued for room as if they were new. A write with an open attempt no longer waits. | `settle`: TestANarrowWindowHoldsBackNoVerdict |
+| On a kernel with pages of 16 or 64 KB, a large log buffer could have zeroed memory beyond its end (argued). | `madvise` rounds a length up to a page. It is now given whole huge pages. | None: our machines' pages are 4 KB. |

@@ -15,9 +15,10 @@ func (g *Group[T]) full(besides int) bool {
 	return g.window.size != 0 && g.pending.len-g.held.len-besides+g.route.orphans() >= g.window.size
 }
 
-// offer dispatches r, or holds it if the window is full.
+// offer dispatches r, or holds it if the window is full. A fenced write is never
+// held: it is only asked about, and giving it up would leave its fate unknown.
 func (g *Group[T]) offer(now Time, r *Request[T]) {
-	if !g.full(1) {
+	if r.state == fenced || !g.full(1) {
 		g.dispatch(now, r)
 		return
 	}

@@ -3,6 +3,7 @@ package settle
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -185,6 +186,16 @@ func TestOrphansAtASilentNodeDoNotBlockTheWindow(t *testing.T) {
 	s.expect()
 	s.wait(3 * electionTimeout / 4)
 	s.expect("n2 GET b")
+}
+
+func TestANarrowWindowHoldsBackNoVerdict(t *testing.T) {
+	s := newStory(t)
+	for range 2 * allowance {
+		s.submit('a', once)
+	}
+	s.window.size, s.lines = allowance, nil
+	s.Failed(s.now, s.ticket("n1 REQ a"))
+	s.expect("n2 FATE TERM 3" + strings.Repeat(" a", 2*allowance))
 }
 
 func TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle(t *testing.T) {
