@@ -13,6 +13,7 @@ func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O
 // backWithHugePages drops the small pages of b, which must be all zeros, so that
 // huge ones take their place. Where the kernel refuses, small pages will do.
 func backWithHugePages(b []byte) {
+	b = b[:len(b)&^(HugePage-1)] // the kernel rounds up to its page, which may be larger than a Block
 	if unix.Madvise(b, unix.MADV_HUGEPAGE) == nil {
 		_ = unix.Madvise(b, unix.MADV_DONTNEED)
 	}
