@@ -219,6 +219,23 @@ func TestOnlyCutOffNodesSayUnknown(t *testing.T) {
 	}
 }
 
+func TestAFaultDoesNotExcuseItsOwnElection(t *testing.T) {
+	lateAfter := func(kills ...int) *history.History {
+		h := script(t, `
+			2000-2001 req=a | SET k 1 | @1.1 1
+			2005-2502 fast=b | SET k 2 | not-applied
+			2100-2101 req=c | SET k 3 | @2.2 1`)
+		for i, at := range kills {
+			h.Faults = append(h.Faults, history.Fault{Kind: history.Down, Node: h.Nodes[1+i], Start: ms(at)})
+		}
+		return h
+	}
+	caught(t, lateAfter(2090), Prompt)
+	caught(t, lateAfter(100, 2090), Prompt)
+	passes(t, lateAfter(2010, 2090))
+	passes(t, lateAfter(2200))
+}
+
 func TestTheLibraryIsHeldToPromptOnRequest(t *testing.T) {
 	election := func(answered string, held bool, faults ...int) *history.History {
 		h := script(t, `

@@ -106,20 +106,21 @@ func (j *judge) newLeaders(marks []mark) (times []int64) {
 
 // excused reports whether n's node was out of the majority or out of its
 // client's reach, or whether a further fault struck while the answer was due.
-// For the Go client, that does not include a fault just before the election,
-// which is likely to be its cause.
+// The election was a little before due begins. For a node, a fault in that moment
+// is a further one too, unless nothing else can have caused the election.
 func (j *judge) excused(r *reach, n noted, due span) bool {
-	further := due.call
-	if n.node != "" {
-		further -= int64(j.facts.ElectionTimeout) / 4
-	}
+	justBefore := due.call - int64(j.facts.ElectionTimeout)/4
 	return r.cutOff(n.node, n.group, due) > 0 || slices.ContainsFunc(j.facts.Faults, func(f history.Fault) bool {
 		if f.Start > due.ret {
 			return false
 		}
 		away := f.Node == n.node && f.Kind != history.Cut && f.Kind != history.Delayed && (f.End == 0 || f.End > n.call)
-		return away || f.Start > further
+		return away || f.Start > due.call || n.node != "" && f.Start > justBefore && j.followsAnother(f)
 	})
+}
+
+func (j *judge) followsAnother(f history.Fault) bool {
+	return slices.ContainsFunc(j.facts.Faults, func(g history.Fault) bool { return f.Start-recovery < g.Start && g.Start < f.Start })
 }
 
 func (j *judge) faultsDuring(at span) (text string) {
