@@ -65,7 +65,7 @@ within one generator, where 10 ms did before. The median write took 12 ms. Check
 Drift explains the violation, but was not shown to be its cause. A check as strict needs each generator's times corrected by its own
 measured drift, or a run with disciplined clocks, and then 5 ms again.
 
-## The gap in `cutOff`, by the change's author; not yet checked
+## The gap in `cutOff`, by the change's author
 
 Without a working leader, `cutOff` now spares a node two links from a replica only if that is a voter, or the leader.
 That is stricter, by learners. The rest of the gap stays open, because closing it was tried and **failed 3 of 10,000 seeds**.
@@ -81,6 +81,11 @@ told from a slow one, which must not cause `unknown`. Being cut off takes two mo
 set it for a node one link from the same replicas. In the other two, meeting it means saying `unknown` of a leader that answers,
 whenever a sync is slow enough. The [guarantees](../docs/guarantees.md#disks) now state the limit.
 
+**Checked by reading (141b8bc).** It is stricter than what it replaces, and **still not as strict** as before 3ae92d1. The version that was dropped asked
+for more than is promised: a node that is cut off *may* say `unknown`, and neither the brief nor the contract says by when. No answer in the three seeds was wrong.
+But its author's argument holds only for 3217. A disk that has stalled for good elects nobody, so by the contract the nodes of 1516 and 8123 are cut off,
+and a timer could tell them so. That they wait instead is a shortcoming of the system, stated and not mended. A caller needs a deadline of its own, as the Go client has.
+
 ## A pause that had not yet taken hold, checked by reading
 
 At load 80, the set-up of `TestPendingHoldsAtFollowersGetVerdicts` found 9,927 of 10,000 holds pending, all logged, just after
@@ -94,7 +99,7 @@ That flaw explains the failure, but **was not shown to be its cause**. The set-u
 refused, dropped or committed without a majority would have looked the same. The new wait excuses none of those: if the count falls
 short again, suspect the system. The set-up should then show the early replies, as the step after it does.
 
-## The ID floor while group time lags, by the change's author; not yet checked
+## The ID floor while group time lags, by the change's author
 
 One of 12,000 seeds (6179, with a change to the client) failed `not-applied`, although nobody had said `not-applied`. Two of five clocks were
 five hours slow and a third node was down, after an outage of seven minutes. Group time then lags, as the [guarantees](../docs/guarantees.md) say. A node dated
@@ -102,3 +107,26 @@ an ID by group time, and the write committed once. The checker measured that ID'
 
 Where the simulator has already found that no majority of clocks was sound, which it allows in 1% of seeds, it now tells the checker
 the largest lag that it saw in an entry. An ID must be that much older before it counts as surely below the floor. Other seeds, and real histories, are judged as before.
+
+**Checked by reading (a4f749d).** The test was wrong: by the contract the floor trails group time, not the true time. It is as strict wherever time did not lag.
+Where it did, it is looser than it need be, since one lag serves for all groups and the whole run. With clocks five hours slow, no ID in such a seed is too old.
+
+## Changes that came with the work on overload and failover
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The set-up of `TestPendingHoldsAtFollowersGetVerdicts` fails at an early reply (0711a75). | It hid its evidence. | Stricter. |
+| `TestKilledLeader` waits for the muster, and hears of the new leader from n3 (b23794f). | No; the design changed. | Yes, in its answers. The question may go a twentieth of a timeout later. Two new stories cover a follower that keeps its backlog, and an old leader that does not. |
+| `TestAFloodOfHeartbeatRepliesSendsOneProbe` (e666e42, 76fc2cc) | No; the design changed. | Stricter. Every old step is there, and entries are counted. |
+| `TestImpatientCallersStillGetMostOfAnOverloadedGroup` has twice the capacity and load (ffb1783). | No. | Yes: the shares demanded are the same, and the queue now has a bound. It was run at the old capacity too, and passes. |
+| `TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle` sets up with two late answers (ffb1783). | Its set-up was: run as it was, it no longer narrows the window, and says so. | Yes. What it asserts is the same. |
+| `prompt` counts only cases that it can judge, and judges the Go client on request (79567ca). | Yes: it said `passed` of histories in which it had judged nothing. | Stricter. |
+| Recorders correct their times by a common clock (79567ca). | Yes; see the fleet's limit above. | Yes. The error is worked out from round trips, and readings that contradict each other fail the check. |
+| A generator has no more threads than workers, and no more workers than half the cores (ff585ce, a9888b9). | No; it was to save processor time. | The surge's rates and bars are the same, and waits count from when a request was due. But a generator that falls behind softens the surge, and **nothing showed that**. The scenario now reports its delay. |
+| The simulator's stories about time moved to a file of their own (5b3d2b0), and its chronicle unwraps entries with the replica's function (ad580dd). | No. | Yes. No line of a story changed. |
+
+This check also made two tests stricter, though neither had failed. Nobody else has checked that.
+
+- `prompt` excused a write if any fault began in the last quarter of a timeout before the new leader's first acknowledgement. After a kill that comes sooner, so **the kill
+  excused every write**, and earlier passes of `prompt` say little about kills. Now such a fault excuses only if another began in the second before it (TestAFaultDoesNotExcuseItsOwnElection).
+- `settle`'s model sends too few writes to fill a window, and has no detours or moves. TestBurstsGetNoWrongAnswer has all three.

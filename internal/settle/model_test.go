@@ -128,7 +128,7 @@ func (m *model) step() {
 	}
 }
 
-func (m *model) submit() {
+func (m *model) draft() *Request[int] {
 	r := m.NewRequest()
 	r.Kind, r.Data, r.ID[0] = Write, len(m.writes), byte(len(m.writes))
 	r.Fresh, r.Once = m.rand.IntN(5) > 0, m.rand.IntN(2) == 0
@@ -136,7 +136,7 @@ func (m *model) submit() {
 		r.Deadline = m.now + time.Duration(m.rand.Int64N(int64(electionTimeout)))
 	}
 	m.writes = append(m.writes, modelWrite{})
-	m.Submit(m.now, r)
+	return r
 }
 
 func TestNoOrderOfEventsGivesAWrongAnswer(t *testing.T) {
@@ -146,7 +146,7 @@ func TestNoOrderOfEventsGivesAWrongAnswer(t *testing.T) {
 		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 100, Seed: seed}, []cluster.NodeID{1, 2, 3}, m)
 		for len(m.writes) < 40 {
 			if m.step(); m.rand.IntN(10) == 0 {
-				m.submit()
+				m.Submit(m.now, m.draft())
 			}
 		}
 		m.calm = true

@@ -1,0 +1,80 @@
+package settle
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+)
+
+// Bursts narrow the window, while the group moves and the client takes detours.
+func TestBurstsGetNoWrongAnswer(t *testing.T) {
+	var held, detoured bool
+	for seed := range uint64(300) {
+		m := &model{rand: rand.New(rand.NewPCG(seed, 2)), now: time.Hour, term: 1}
+		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 256, Seed: seed}, []cluster.NodeID{1, 2, 3}, m)
+		m.SetDetours([]cluster.NodeID{5, 8, 9})
+		for end := m.now + time.Minute; !m.calm || m.pending.len > 0; m.calm = len(m.writes) >= 200 {
+			if m.step(); !m.calm {
+				m.disturb()
+			}
+			if err := errors.Join(m.wrong, m.checkBooks()); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			} else if m.now > end {
+				t.Fatalf("seed %d: a write is still pending after a minute", seed)
+			}
+			held, detoured = held || m.held.len > 0, detoured || m.route.best().detour
+		}
+	}
+	if !held || !detoured {
+		t.Errorf("a request was held: %v; a detour was taken: %v", held, detoured)
+	}
+}
+
+func (m *model) disturb() {
+	switch m.rand.IntN(50) {
+	case 0:
+		for range m.rand.IntN(56) { // an ID is one byte
+			r := m.draft()
+			r.Once = r.Once && r.Fresh // or a full window would rightly make it unknown
+			m.Submit(m.now, r)
+		}
+	case 1:
+		var nodes []cluster.NodeID
+		for _, i := range m.rand.Perm(6)[:1+m.rand.IntN(4)] {
+			nodes = append(nodes, cluster.NodeID(1+i))
+		}
+		m.Replicas(m.now, nodes)
+	}
+}
+
+// checkBooks holds the group's counts against its requests.
+func (m *model) checkBooks() error {
+	held, out := 0, map[cluster.NodeID]int{}
+	for r := range m.pending.all() {
+		switch {
+		case r.held && (r.at != 0 || r.state == fenced):
+			return fmt.Errorf("write %d is held, though it is out or open", r.Data)
+		case r.held:
+			held++
+		case r.at != 0 && m.route.peer(r.at) == nil:
+			return fmt.Errorf("write %d is at n%d, which is no peer", r.Data, r.at)
+		}
+		out[r.at]++
+	}
+	for _, p := range m.route.peers {
+		if p.out != out[p.node] {
+			return fmt.Errorf("n%d holds %d writes, not %d", p.node, out[p.node], p.out)
+		}
+	}
+	switch {
+	case held != m.held.len:
+		return fmt.Errorf("%d writes are held, not %d", held, m.held.len)
+	case m.pending.len > 0 && m.Due() == 0 || len(m.questions) > 0:
+		return errors.New("something waits for a tick or a question that will not come")
+	}
+	return nil
+}
