@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/world"
@@ -76,9 +77,6 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	l.readClocks()
 	now := l.now.Running
 	got := l.inbox.take(l.shards, now >= l.nextIntake, l.quota.requests)
-	if got.requests > 0 {
-		l.nextIntake = now + intake.after(got.requests)
-	}
 	l.health.check(l)
 
 	for _, s := range l.shards {
@@ -90,7 +88,9 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	}
 	l.node.store.Kick()
 	l.outbox.flush(l.shards)
+	weight := l.weigh(got.requests)
 	if l.readClocks(); got.requests > 0 {
+		l.nextIntake = now + intake.after(weight)
 		l.quota.learn(got.requests, l.now.Running-now)
 	}
 
@@ -103,7 +103,19 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	if got.heldBack {
 		due = min(due, l.nextIntake)
 	}
-	return now + beat.after(got.requests+got.messages), due, got.closed
+	return now + beat.after(weight+got.messages), due, got.closed
+}
+
+// weigh returns what the turn's requests count for in pacing. What waiting saves
+// is rounds of Raft, one for each group that is written to. Reads gather well enough
+// behind the rounds that are under way, and one hot group needs only a moment.
+func (l *loop) weigh(requests int) int {
+	const perGroup = 30
+	groups := 0
+	for _, s := range l.shards {
+		groups += bits.OnesCount64(s.wrote)
+	}
+	return min(requests, perGroup*groups)
 }
 
 // readClocks sets the loop's time. It does so at least once a tick, so a much

@@ -24,7 +24,8 @@ type shard struct {
 	mail   mail
 	downs  []cluster.NodeID
 	frames frames
-	more   bool // it has work left
+	more   bool   // it has work left
+	wrote  uint64 // a bit for each group that its last turn took writes for, as far as 64 tell them apart
 }
 
 // mail is what has come for a shard.
@@ -64,9 +65,13 @@ func (s *shard) turn() time.Duration {
 	for _, node := range s.downs {
 		s.host.Down(node)
 	}
+	s.wrote = 0
 	for i, req := range s.mail.requests {
 		last := len(s.mail.requests) - 1
 		request.Expect(s.mail.requests[min(i+4, last)], s.mail.requests[min(i+8, last)])
+		if req.Kind == request.Write {
+			s.wrote |= 1 << (req.Group % 64)
+		}
 		s.host.Submit(req)
 	}
 	s.mail.requests = emptied(s.mail.requests)
