@@ -41,8 +41,7 @@ shared machine). Cores that are idle anyway are worth less than a buyer's millis
 - **That timers are precise.** An idle Go runtime turns a sleep of 300 µs into 1.1 ms, so each paced hop costs a
   full millisecond.
 
-## What is left
+## What came next
 
-At 1.2 million operations a second the profile is flat: the state machine 18%, connections 32%, the scheduler 8%,
-the log 3%. The generator and client cost about 8 µs an operation against 1 µs with no network, mostly in cache misses
-as each request passes between threads. Those two together are what stands between this and the target on 32 cores.
+At 1.2 million operations a second the profile was flat: the state machine 18%, connections 32%, the scheduler 8%,
+the log 3%. [Journal 38](38-cache-misses-and-threads.md) goes on from there, and changes what the waits are in proportion to.

@@ -2,32 +2,65 @@
 
 ## The problem
 
-At three times capacity, with clients that give up after 250 ms and send again, the cluster committed about a sixth of
-what it could, and did not recover. Its queues were bounded, but by memory, which at this rate is seconds. Every
-request was served after its caller had stopped waiting.
+At three times capacity, with clients that give up after 250 ms and send again, the cluster committed a tenth of what it
+could, and did not recover. Its queues were bounded, but by memory, which at this rate is seconds. Every request was served
+after its caller had stopped waiting. Nodes grew from 0.3 to 3 GB, and their turns grew so long that leaders stepped down.
 
-## The options
+## What failed: a window in the client alone
 
-1. **Refuse sooner at the node.** It helps `FAILFAST` writes, but five requests in six are reads, and refusing a read
-   costs nearly as much as serving it. Argued, not built.
-2. **Stop reading sooner.** That moves the same queue into socket buffers. Argued, not built.
-3. **Queue in the client, where a request can be dropped for nothing** (`settle.window`). Chosen. The node's bounds stay,
-   for clients that are not ours.
+We argued that refusing a read costs nearly as much as serving it, and that a node which stops reading only moves its queue
+into socket buffers. So we left the node alone, and queued in the Go client, where a request can be dropped for nothing.
+That passed a model of one client and one queue, and one run on an Intel machine. It collapsed in every run on an EPYC machine,
+before and after two repairs (2e15490), and on separate machines it starved five clients of 24.
 
-The window opens wide until every answer in a sample comes late, and then admits what the group can answer in a quarter
-of an election timeout. In a model of one queue at three times its capacity, growing the window by half after each good
-sample got 87% of capacity served in time: it overshot, because the news of a queue is as late as the queue is long.
-Setting it from the measured rate each time gets over 90% (`window_test.go`).
+Both arguments were true, and beside the point. A queue in a socket costs the node nothing and keeps its turns short. A queue
+inside it costs memory, collections and heartbeats.
 
-Held requests go out newest first only once the oldest has used half of its time. Always doing so would starve the oldest
-requests of a bulk load, which can well afford to wait. One that never got its turn ends as `not-applied` (`overloaded`),
-not as a timeout, so that its caller knows to back off.
+## What works: both ends
 
-## It is not solved
+**The node takes what fits in a short turn** (`node.quota`): a twenty-fifth of an election timeout. Messages from peers are
+always taken, so work that has begun goes first. Connections beyond the quota wait in line, 256 requests at a time, and are not read
+meanwhile. This holds for any client. We did not refuse `FAILFAST` writes there: reads are five requests in six and would
+not be refused, so writes would starve. They are still refused when their own group's queue is full.
 
-On real processes, one run on an Intel machine committed 110% of capacity through the surge. Every run on an EPYC machine collapsed
-to about a tenth, and did not recover in the time allowed. We found and fixed two causes: the window ignored answers whose callers had left, so in a
-deep queue it saw none; and a node took its whole backlog in one turn, and missed heartbeats. Three more runs then collapsed just the same
-(`results/failover-more.md`). In those the generator used 16 cores, so part of the trouble may be its own resends. No answer was wrong in any.
+**The client admits what the group can answer in a third of a timeout** (`settle.window`), once most answers are late. Held
+requests go out newest first when the oldest has used half of its time. One that never got its turn ends as `not-applied`
+(`overloaded`), so that its caller knows to back off.
 
-The next step is the first two options above, which we argued away too soon: a node must bound its queue by delay, whatever its clients do.
+A model with ten and twenty clients on one queue (`window_test.go`) took five designs to pass:
+
+| The window… | Longest queue in the model | What was wrong |
+|---|--:|---|
+| aims at 50 ms above the quickest answer it has seen | 6,142 ms | A latecomer takes the queue for distance, and aims above it. So does the next. |
+| has one target for all, and takes the rate from samples of 25 ms | 4,949 ms | In a long queue a client's answers come in bursts, so each sees all of the capacity as its own. |
+| takes the rate over each request's whole life | 2,506 ms | A newcomer is unbounded until its first answer. Targets that crept upwards halved some shares. |
+| the same, with probes that wait in the queue like everything else | 63,768 ms | The client took the queue for silence, went round the node, and sent everything again. |
+| also holds what it sends again, and measures the queue with a probe | under 300 ms | |
+
+In the last, every client gets at least three quarters of an equal share, and half if it first met the group overloaded. Three more things were needed:
+
+- **A request that timed out keeps its place** until it is answered. The node still has it.
+- **A node that answers anything is not silent.** A cold group's request can wait behind a hot group's on the same connection.
+- **Delay alone cannot tell a queue from a slow disk**, and a narrow window would waste a slow cluster. A `LOCATE` can: it waits in the
+  node's queue, but not for a disk or a peer.
+
+On separate machines, one stalled follower then filled the window with spread reads and held up writes. Reads now pass over a
+follower that holds twice as many as the next. And a review found that the window could hold back the question about an *open*
+write, which then ended `unknown`; those are never held now.
+
+## Measured
+
+Five nodes of one core, which carry 500,000 operations a second; 2.4 million offered for 6 s; no fault; one run each.
+
+| | Done in the surge, a second | A second after it | Servers' memory |
+|---|--:|--:|--:|
+| Before (550ca21) | 118,000 in the first second, then under 1,100 | 0 | 8.1 GB |
+| The quota, and the first of those windows | 152,000, then 459,000 to 646,000 | 392,000 of 400,000 | 3.0 GB |
+
+With the last window, and 1.5 million offered, it was 548,000 to 674,000 from the first second on. That is above "capacity" because batches are larger.
+[The surge's own results](../results/surge.md) have a leader killed as well.
+
+## What is left
+
+A window is wide open until answers are late, so a sudden surge still overshoots by a few hundred milliseconds. Starting narrow would
+instead delay a show that opens from idle, which matters more. Reads and writes share a window, which keeps their mix, but lets slow reads hold up writes.

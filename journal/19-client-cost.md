@@ -17,7 +17,7 @@ reports no allocation for an operation.
 
 We guessed that a writer which sends whatever has gathered during its last write would batch well enough.
 It does not: it is back within microseconds, and sends a few commands at a time. Now, after a batch of
-eight or more, it sleeps a little.
+eight or more, it sleeps a little. (It has since come to [follow the reply time](38-cache-misses-and-threads.md).)
 
 One client process, four goroutines, open loop at 1M operations a second, one write to five reads,
 against five RESP servers in another process with no consensus behind them. One run of 3 s each, with the
