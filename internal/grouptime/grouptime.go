@@ -81,15 +81,19 @@ func (c *Clock) Estimate() int64 { return c.group.At(c.w.Now) }
 
 // Known reports whether self, which has led for so long, can tell group time at
 // all. After a start it cannot until it hears a majority, and what it hears first
-// may have been held up on the way. A time well behind its own clock is therefore
-// believed only once fresher readings have had the chance to come.
+// may have been held up on the way. A time that its own clock does not confirm is
+// therefore believed only once fresher readings have had the chance to come.
 func (c *Clock) Known(self cluster.ReplicaID, members cluster.Members, led time.Duration) bool {
 	if c.Estimate() != 0 {
 		return true
 	}
 	walls, timeout := c.walls(nil, self, members), c.w.ElectionTimeout
 	behind := len(walls) - members.Majority()
-	return behind >= 0 && (led >= timeout || c.w.Now.Wall-walls[behind] <= (timeout/4).Milliseconds())
+	if behind < 0 {
+		return false
+	}
+	gap := time.Duration(c.w.Now.Wall-walls[behind]) * time.Millisecond
+	return led >= timeout || gap.Abs() <= timeout/4
 }
 
 // walls appends the voters' clocks that have lately been read, and sorts them.

@@ -81,3 +81,15 @@ func TestAFirstReadingThatIsBehindIsNotBelievedAtOnce(t *testing.T) {
 		t.Error("readings that agree are not believed")
 	}
 }
+
+func TestALeaderWhoseClockIsSetBackCannotVouchForAFirstReading(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	c := New(&world.World{Settings: world.Settings{ElectionTimeout: timeout}, Now: world.Now{Wall: noon - hour}})
+	c.Observe(2, noon-hour)
+	c.Observe(3, noon-700)
+	c.Observe(4, noon)
+	c.Observe(5, noon)
+	if c.Known(1, five, 0) || !c.Known(1, five, timeout) {
+		t.Error("a reading that may be stale must be believed after a timeout, and not before")
+	}
+}
