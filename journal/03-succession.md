@@ -24,6 +24,12 @@ mechanism anyway.
 Links can be one-way, so the best replica may be unable to win. It steps aside when it sees that;
 failing that, the others run in rank order after half a timeout.
 
+That is not enough if the one replica that reaches a majority needs the vote of the best, which Raft
+denies to a shorter log. So a replica that reaches no majority sends those who mean to run the entries
+that they lack (`replica/tail.go`). It only ever extends a log: replacing entries could undo an
+acknowledgement that a living leader still counts on. If the two logs have diverged, or the missing
+entries have left memory, the group still waits for a link to heal.
+
 ## Timers
 
 Timeouts count *running* time. A loop that finds that it was paused or starved credits itself two

@@ -45,6 +45,11 @@ func samples() (messages []Message) {
 		}}}},
 		&Read{1, 2, queries},
 		&ReadReply{Stream: 1, Serial: 2, Items: queries},
+		&Tail{&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), To: n(1), From: n(2), Term: n(3), LogTerm: n(4), Index: n(5), Commit: n(6),
+			RejectHint: n(7), Reject: new(true), Context: []byte("c"),
+			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
+		}},
 	} {
 		messages = append(messages, Message{Group: cluster.PlacementGroup, From: 1, Route: Route{2, 3}, Body: body})
 	}

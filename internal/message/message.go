@@ -64,6 +64,7 @@ const (
 	kindAnswers
 	kindRead
 	kindReadReply
+	kindTail
 	kinds
 )
 
@@ -100,6 +101,7 @@ var table = [kinds]struct {
 	kindAnswers:      {Data, func() Body { return new(Answers) }},
 	kindRead:         {Data, func() Body { return new(Read) }},
 	kindReadReply:    {Data, func() Body { return new(ReadReply) }},
+	kindTail:         {Data, func() Body { return new(Tail) }},
 }
 
 // Lane returns the lane that m travels in.

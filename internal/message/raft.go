@@ -62,6 +62,20 @@ func (r *Raft) fields(c *codec) {
 	}
 }
 
+// A Tail is the end of one leaderless replica's log, for another that lacks it.
+// Msg is an append, whose term is that of the sender's last entry.
+type Tail struct{ Msg *raftpb.Message }
+
+func (*Tail) kind() kind { return kindTail }
+
+func (t *Tail) fields(c *codec) {
+	if c.decoding {
+		t.Msg = decodeRaft(c)
+	} else {
+		encodeRaft(c, t.Msg)
+	}
+}
+
 // header holds the scalars of a raftpb.Message, each of which the library wants
 // behind a pointer. Pointing into one header saves nine allocations a message.
 type header struct {

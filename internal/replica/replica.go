@@ -105,7 +105,7 @@ func New(w *world.World, saved disk.Saved, state *kv.State) *Replica {
 // ID returns the replica's ID.
 func (r *Replica) ID() cluster.ReplicaID { return r.id }
 
-// Receive takes a message for a replica. It keeps Raft messages, chunks,
+// Receive takes a message for a replica. It keeps Raft messages, tails, chunks,
 // questions and a read's queries.
 func (r *Replica) Receive(m *message.Message) {
 	switch body := m.Body.(type) {
@@ -113,6 +113,8 @@ func (r *Replica) Receive(m *message.Message) {
 		r.receiveRaft(m.From, body)
 	case *message.Standing:
 		r.receiveStanding(m.From, body)
+	case *message.Tail:
+		r.receiveTail(body)
 	case *message.Admit:
 		r.trust(body.Nonce)
 	case *message.Forward:
@@ -181,6 +183,7 @@ func (r *Replica) Tick() {
 		r.tickLeader()
 	case r.field != nil:
 		r.announce()
+		r.offerTail()
 	case r.w.Since(r.leader.heard) >= r.w.ElectionTimeout:
 		r.w.Mark("leader.timed-out")
 		r.forgetLeader()

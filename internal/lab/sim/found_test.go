@@ -202,3 +202,20 @@ func TestASnapshotThatOutlivesItsTermIsInstalled(t *testing.T) {
 		s.within(timeout, "it is installed", func() bool { return s.marks["snapshot.installed"] > 0 })
 	})
 }
+
+func TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		// The leader's last entry gets to a alone. Then a and c reach only b.
+		s.d.crash(false)
+		s.unlink(s.leader, s.b)
+		s.unlink(s.leader, s.c)
+		s.unlink(s.a, s.c)
+		s.once(s.leader, s.incr(0))
+		s.moment()
+		s.leader.crash(false)
+		s.must(s.a.replica(0).Last > s.b.replica(0).Last, "a has the longer log")
+
+		s.must(s.successor() == s.b, "the one in the middle is elected")
+		s.commit(s.c)
+	})
+}
