@@ -28,11 +28,14 @@ type reads struct {
 
 	queue    []read
 	answered time.Duration
+	advanced time.Duration // when a batch that had no room for all of the queue was last answered
 	portion  portion
 
 	batch  message.Read
 	size   int // the batch is queue[:size]; 0 if there is none
 	served int // of those, by the replies so far
+	passed int // reads that the batch begins with, and that have since been refused
+	wanted int // reads in the queue that were there when the batch was packed
 	sends  int
 	sent   time.Duration
 	route  message.Route // the batch's latest
@@ -116,6 +119,7 @@ func (rs *reads) pack() {
 		request.Expect(rs.queue[min(rs.size+4, last)].req, rs.queue[min(rs.size+8, last)].req)
 		queries = queries.With(func(b []byte) []byte { return append(b, rs.queue[rs.size].req.Query...) })
 	}
+	rs.wanted = len(rs.queue)
 	rs.batch, rs.sends = message.Read{Stream: rs.stream, Serial: rs.batch.Serial + 1, Queries: queries}, 0
 }
 
@@ -125,6 +129,10 @@ func (rs *reads) reply(r *message.ReadReply) {
 	}
 	n, counts := rs.served, &rs.w.Tally
 	for items := range r.Items.All() {
+		if rs.passed > 0 {
+			rs.passed--
+			continue
+		}
 		if n == rs.size {
 			break
 		}
@@ -143,13 +151,17 @@ func (rs *reads) reply(r *message.ReadReply) {
 	counts.Reads += uint64(n)
 	rs.portion.served(n, rs.w.Since(rs.sent) >= rs.w.Tick()/2)
 	rs.sends--
-	rs.answered = rs.w.Now.Running
+	if rs.answered = rs.w.Now.Running; n < rs.wanted {
+		rs.advanced = rs.answered
+	}
 	rs.drop(n)
 }
 
+// tick refuses the reads whose time is up. It counts from a read's arrival,
+// except in a backlog that is being worked off.
 func (rs *reads) tick() {
 	// Refuse a little before two election timeouts, to be sure of meeting them.
-	if limit := 7 * rs.w.ElectionTimeout / 4; rs.waited() >= limit {
+	if limit := 7 * rs.w.ElectionTimeout / 4; !rs.idle() && rs.w.Since(max(rs.queue[0].arrived, rs.advanced)) >= limit {
 		rs.refuse(rs.w.Now.Running - limit)
 	}
 }
@@ -163,10 +175,16 @@ func (rs *reads) refuse(t time.Duration) {
 		finish(rs.queue[n].req)
 	}
 	rs.w.Tally.Refused += uint64(n)
-	rs.drop(n)
+	if n >= rs.size || rs.served > 0 {
+		rs.drop(n)
+		return
+	}
+	// Keep the batch for the rest. If each refusal began another, none might live to be answered.
+	rs.queue = slices.Delete(rs.queue, 0, n)
+	rs.size, rs.wanted, rs.passed = rs.size-n, rs.wanted-n, rs.passed+n
 }
 
 // drop removes the first n reads, and with them the batch.
 func (rs *reads) drop(n int) {
-	rs.queue, rs.size, rs.served = slices.Delete(rs.queue, 0, n), 0, 0
+	rs.queue, rs.size, rs.served, rs.passed = slices.Delete(rs.queue, 0, n), 0, 0, 0
 }

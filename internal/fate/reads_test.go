@@ -53,3 +53,30 @@ func TestWhereAFollowerSendsReadsThatAreLate(t *testing.T) {
 		}
 	}
 }
+
+type nobody struct{}
+
+func (nobody) Finished(*request.Request) {}
+
+func TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers(t *testing.T) {
+	w := &world.World{Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: new(batches), Rand: rand.New(rand.NewPCG(1, 1))}
+	tracker := NewTracker(w, 0)
+	tracker.Local(message.Status{Term: 1, Leader: leader, Live: true}, true)
+	early, late := &request.Request{Kind: request.Read, Owner: nobody{}}, &request.Request{Kind: request.Read, Owner: nobody{}}
+	tracker.Submit(early)
+	w.Now.Running += w.ElectionTimeout
+	tracker.Submit(late)
+	tracker.Flush()
+	reply := message.ReadReply{Stream: tracker.reads.stream, Serial: tracker.reads.batch.Serial}
+	for _, items := range []string{"early", "late"} {
+		reply.Items = reply.Items.With(func(b []byte) []byte { return append(b, items...) })
+	}
+
+	w.Now.Running += w.ElectionTimeout
+	tracker.Tick()
+	tracker.Flush()
+	tracker.reads.reply(&reply)
+	if !early.Refused || late.Refused || string(late.Items) != "late" {
+		t.Errorf("the early read is refused: %v; the late one: %v, with %q", early.Refused, late.Refused, late.Items)
+	}
+}

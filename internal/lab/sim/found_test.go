@@ -219,3 +219,21 @@ func TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks(t *testing.T) 
 		s.commit(s.c)
 	})
 }
+
+func TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.commit(s.outsider)
+		var answered uint64 // the last batch whose replies get through
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			reply, is := m.Body.(*message.ReadReply)
+			return is && reply.Serial > answered
+		}
+		first := s.plain(s.outsider, readAll(0))
+		s.moment()
+		second := s.plain(s.outsider, readAll(0))
+		s.pass(timeout / 2)
+		answered = 1
+		s.within(3*timeout/2, "the second read is refused", second.answered)
+		s.must(!first.Refused && second.Refused, "only the first is served")
+	})
+}
