@@ -1,52 +1,75 @@
 # 50. What the fleet showed
 
-The runs are in [`results/fleet.md`](../results/fleet.md). They found no wrong answer, and no bottleneck was removed.
+The runs are in [`results/fleet.md`](../results/fleet.md). They found no wrong answer. Nearly everything else that they found concerns
+the hottest group, which takes 405,000 operations a second. Three limits on it were removed, and one is open.
 
-## Packets, not operations
+## First, packets
 
-On one machine a connection carries hundreds of commands in a system call. With 30,000 connections at the target rate, each has
-about 80 a second, so every command and every reply is a packet of its own. Here each packet also crosses a tunnel, on the same cores.
+On one machine a connection carries hundreds of commands in a system call. With 30,000 connections, most commands and replies are a
+packet each, and here each packet also crosses a tunnel, on the same cores. With 96 connections a replica the hottest group did 289,970 operations
+a second, at 62,000 packets a second into its leader; with 24 it did them all, at 33,000. Half of the cores were idle in both.
 
-A leader of 4 cores with 37,500 operations a second in its group handled some 60,000 packets a second. Verdict took 0.7 cores, the tunnel's
-two processes 1.05, and the kernel most of another 0.6. On 2 cores the same load left 0.3 idle, with as much stolen by the host, and p99 was 69 and 117 ms
-against 56. We had expected the generator to cost 10 µs an operation; unbatched it costs 30, and its tunnels more than that again.
+Filling one connection at a time would have made the benchmark faster, but only by no longer resembling separate gateways. Instead a busy connection's
+writer now lingers for a share of the time that replies take (`client/pace.go`).
 
-The hottest group shows it most clearly. Five machines of 8 cores, 405,000 operations a second offered:
+## Then, bytes
 
-| Connections to a replica | Done | Packets a second into the leader | Verdict on the leader | The tunnel's busier process |
-|---|---|---|---|---|
-| 96 | 289,970 | 62,000 | 1.6 cores | 0.89 |
-| 24 | 407,209 | 33,000 | 1.25 cores | 0.64 |
+That brought the leader down to 22,000 packets, and the group did *less*: 239,432. At only 160,000 a second the leader sent 156 MB/s, where about
+73 were needed, and followers received up to 80 instead of 15.
 
-Half of the cores were idle in both. In a profile of the first, the node's loop was busy 62% of the time. So one group can do
-the work, and it is these tunnels that cannot bring it. That a real network would is argued, not measured.
+We first blamed Raft for repeating entries. It was reads. A follower whose replica was 50 ms late sent its reads to the leader for a second, and sent each
+batch again every 100 ms. Every copy was answered, on the link that the entries needed, so the replica was still late when the second was over.
 
-The client picks a connection at random for each command. Filling one at a time would make the benchmark faster, but only by
-no longer resembling 30,000 separate gateways, so it was not done.
+| Change | Done | Read p99 | The leader sends |
+|---|---|---|---|
+| None | 239,432 | never | 188 MB/s |
+| A crowd of reads waits for a replica that is behind but moving, and is seldom sent again | 405,074 | 684 ms | 189 MB/s |
+| And spread reads spare a leader that has three followers | 405,215 | 32 ms | 153 MB/s |
 
-## Open: overload is shared unfairly
+One run of 10 s each; later runs with both changes had 137 to 840 ms, so the last row was also lucky. The price of the first change is that
+1,024 reads or more, at a follower that is far behind, are refused rather than forwarded. The price of the second is one reader in five.
 
-When the hottest group fell behind, 24 equal generators did not suffer equally. Half got all their 16,900 operations a second, at a median
-read of 80 to 200 ms; five got under 2,000, and timed out. In the skewed run some generators had no failure after 30 s, and one had 9,603.
-That is what makes its p99 infinite, though the group did over nine tenths of its load.
+## Open: a slow gateway starves its hottest groups
 
-We suspect the client's [window](06-overload.md). It narrows when *every* answer is late, but then stays narrow while the *mean* is late; and clients
-that never narrowed keep the mean late. A slow follower would do the same, since spread reads share one window. This is not proved:
+On 320 machines 2.3% of the operations timed out. The servers do not seem to be the limit: 55 generators got all their answers from the same groups,
+and the hottest leader sent 131 MB/s, where it had carried 153 alone. The 41 others were the slower machines. Their hosts stole a median
+of 0.35 cores against 0.21, and they retransmitted three times as often. Their writes to 61 groups all committed, while those to the hottest three
+waited 10 s and were then `not-applied`.
 
-- A model with one slow follower did not reproduce it. The window reopened within about a second.
-- Letting the window grow by a sixteenth after any timely answer got 247,548 done on the machines, against 289,970, one run each. It was not kept.
+That looks like the client's [window](06-overload.md). It narrows when most answers take over 67 ms, to what can be answered in that time and 16 more.
+If the delay is the gateway's own, narrowing does not shorten it, and only a group that needs far more than 16 in flight suffers.
+**This is not proved.** One generator against five idle servers did not reproduce it:
 
-A model with several clients on one queue is the next thing to try.
+| The generator | Write median, p99 | Timed out |
+|---|---|---|
+| 4 cores | 8, 15 ms | none |
+| 2 cores | 22, 52 ms | none |
+| 1 core | 11 s, never | none, but it could send only three quarters, in all groups alike |
+| 4 cores, and about 100 ms added to its link | 108, 116 ms | none |
+
+None of those had a delay that wanders around the target, which is what to try next.
+
+## Clocks
+
+The first time we set the clocks once and declared an error of 5 ms. They drifted apart by 50 parts in a million, and `verdict check` duly reported
+positions out of order. A time daemon would have kept them together, but left the error a claim (argued). So each recorder now reads a common clock, and `check`
+works out the error. A reading bounds the offset on both sides, whatever the two ways took, and the bounds widen by 200 parts in a million from there.
+That left 0.7 to 1.3 ms on 25 machines and 3.8 ms on the busiest of 96 generators. `--clock-error` is gone.
+
+## The two timeouts
+
+The promise is about proposals that a node of the majority holds. The Go client writes to the leader, which is the node that fails, so a history
+of `bench` has almost none. Hence the extra holds through followers, and `prompt_library`, which asks the same of the client. That is more than is
+promised, and it is the only check that any history failed for a reason within Verdict.
 
 ## Open: smaller things
 
-- Under overload, followers received up to 107 MB/s, against 51 to 54 when the same offered load was carried. Something seems to be sent twice.
-- On 4 and 16 groups, single requests took about 520 or 1,020 ms with no fault. No timer of ours was found to explain that; TCP did time out and retransmit.
+- During the moves, some cold groups on 2 cores held several elections within a second or two. Why is not known.
+- Reads of the hottest group stall for about 200 ms every few seconds. That is TCP's least timeout here, but it was not shown to be the cause.
+- On 4 and 16 groups, single requests took about 520 or 1,020 ms with no fault.
 - After all five machines lost power, the last writes settled 3 to 5 s after the processes were started again. The time was not broken down.
-- A client that can reach none of a group's live replicas waits, although any other node would have forwarded for it. That cost two generators 8 s.
-- `verdict bench` refuses to start if it cannot reach one leader, although the client could go round it.
 
 ## What we got wrong
 
-We set the clocks once and declared an error of 5 ms. They drifted apart by 50 parts in a million, and `verdict check` duly reported
-positions out of order. Measure the clocks after a run as well as before, or keep them disciplined throughout.
+We sized the generators by one machine on a quiet host, where 25,000 operations a second took 1.7 of its 3 cores. And we went straight to the full rate,
+without a short ramp on the whole fleet, which would have shown the timeouts while there was still time to choose another.
