@@ -35,6 +35,33 @@ func TestAFullConnectionIsSlowedAndNotClosed(t *testing.T) {
 	}
 }
 
+func TestAConnectionIsNotReadFarAheadOfItsSlotsOrder(t *testing.T) {
+	const pairs = 2000
+	r := start(t)
+	r.stall("a", true)
+	c := r.dial()
+	c.flood(slices.Repeat([]string{"INCR a", "GET a"}, pairs)...)
+	calls := func() (n int) {
+		r.eachConn(func(c *conn) { c.mu.Lock(); n += c.calls; c.mu.Unlock() })
+		return n
+	}
+	eventually(t, "the line is long", func() bool { return calls() > maxTurns })
+	stopped := make(chan error)
+	go func() { stopped <- r.Shutdown(t.Context()) }()
+	eventually(t, "the server is stopping", r.stopping.Load)
+	started := calls()
+	if started > maxTurns+1 {
+		t.Errorf("%d commands were started", started)
+	}
+	r.stall("a", false)
+	for i := range started {
+		c.want([]string{fmt.Sprint(i/2 + 1), "…"}[i%2])
+	}
+	if err := <-stopped; err != nil || r.get(&r.submitted) != started {
+		t.Errorf("%d commands ran and %d were answered; Shutdown said %v", r.get(&r.submitted), started, err)
+	}
+}
+
 func TestABusyNodeIsNotGivenMore(t *testing.T) {
 	const writes = 5000
 	r, room := start(t), make(chan struct{})

@@ -113,6 +113,9 @@ func (c *conn) start(k *call) {
 	c.admit(k)
 	if k.slot == noSlot || c.slots.enter(k) {
 		c.run(k)
+	} else if slot := k.slot; c.slots.long(slot) {
+		c.await(func() bool { return !c.slots.long(slot) })
+		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
 	}
 }
 

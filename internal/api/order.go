@@ -14,14 +14,25 @@ type slotOrder map[int]line
 type line struct {
 	head, tail *call
 	running    int32
+	turns      int32 // how often the kind changes along it
 	open       bool
 }
+
+// maxTurns is how often a line may change between reads and writes. Each change
+// waits for a round of the group, so a connection that was read further ahead
+// would be owed replies for longer than a stopping node can wait.
+const maxTurns = 64
+
+// long reports whether slot's line should take no more calls for now.
+func (o slotOrder) long(slot int) bool { return o[slot].turns >= maxTurns }
 
 // enter puts k at the end of its line, and reports whether it may run now.
 func (o slotOrder) enter(k *call) bool {
 	l, exists := o[k.slot]
 	if exists {
-		l.open = l.open && l.tail.writes() == k.writes()
+		if l.tail.writes() != k.writes() {
+			l.open, l.turns = false, l.turns+1
+		}
 		l.tail.nextInSlot, l.tail = k, k
 	} else {
 		l = line{head: k, tail: k, open: true}
@@ -41,6 +52,9 @@ func (o slotOrder) leave(k *call, run func(*call)) {
 	l.open = l.open && k.state != cramped
 	for l.head != nil && l.head.state == answered {
 		l.head.state = ready
+		if next := l.head.nextInSlot; next != nil && next.writes() != l.head.writes() {
+			l.turns--
+		}
 		l.head = l.head.nextInSlot
 	}
 	if l.head == nil {

@@ -194,7 +194,9 @@ func (s *server) stop() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	s.api.Shutdown(ctx)
+	if err := s.api.Shutdown(ctx); err != nil {
+		s.log.Warn("stopping without having answered every command", "err", err)
+	}
 }
 
 func (s *server) isMember() bool {
