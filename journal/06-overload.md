@@ -48,6 +48,11 @@ On separate machines, one stalled follower then filled the window with spread re
 follower that holds twice as many as the next. And a review found that the window could hold back the question about an *open*
 write, which then ended `unknown`; those are never held now.
 
+**A delay can be the client's own.** On 320 machines, the gateways that were short of processor time [starved](50-what-the-fleet-showed.md) while the
+servers had room. A probe cannot see through that, since it is late too. In the model, a client whose every round trip grew by 90 ms was served 671 times
+in a second instead of 10,000. So the target is now a tenth of the callers' timeout, up to two election timeouts, and falls back to a third of one
+whenever a caller gives up. The model then serves them all. An impatient client with so slow a machine would still starve.
+
 ## Measured
 
 Five nodes of one core, which carry 500,000 operations a second; 2.4 million offered for 6 s; no fault; one run each.

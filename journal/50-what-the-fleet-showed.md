@@ -47,7 +47,8 @@ If the delay is the gateway's own, narrowing does not shorten it, and only a gro
 | 1 core | 11 s, never | none, but it could send only three quarters, in all groups alike |
 | 4 cores, and about 100 ms added to its link | 108, 116 ms | none |
 
-None of those had a delay that wanders around the target, which is what to try next.
+The last had its delay from the start, so the client took it for distance. In a model, a delay that begins *after* the client has connected does
+starve it, and [patient callers now get a longer target](06-overload.md). That change has not been run on the fleet.
 
 ## Clocks
 

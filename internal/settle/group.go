@@ -145,6 +145,7 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 		g.alarm = min(g.alarm, r.Deadline)
 	}
 	g.horizon = max(g.horizon, cmp.Or(r.Deadline, math.MaxInt64))
+	g.window.patience = max(r.Deadline-now, 0)
 	g.pending.add(r)
 	return Ticket{slot: r.slot, serial: r.born}
 }

@@ -60,6 +60,7 @@ func (g *Group[T]) release(now Time) {
 func (g *Group[T]) orphan(now Time, r *Request[T]) {
 	g.route.peer(r.at).orphans++
 	if now-r.since > g.window.of(r.Kind).target { // or it says nothing of the group
+		g.window.jilted = now
 		g.window.note(now, r.Kind, r.since, r.answers)
 	}
 }
@@ -76,7 +77,7 @@ func (g *Group[T]) bury(now Time, node cluster.NodeID) {
 // noteStuck narrows the window if the oldest request has been out for longer than
 // any failover takes.
 func (g *Group[T]) noteStuck(now Time) {
-	if r := g.pending.first; r != nil && r.at != 0 && now-r.since >= 2*g.cfg.ElectionTimeout {
+	if r := g.pending.first; r != nil && r.at != 0 && now-r.since > 2*g.cfg.ElectionTimeout {
 		g.window.note(now, r.Kind, r.since, r.answers)
 	}
 }

@@ -36,6 +36,11 @@ type window struct {
 	since   Time          // when the current sample began; zero if it is empty
 	sampled Time          // when the last one ended
 	sounded Time          // when a LOCATE was last sent to measure the queue
+
+	// Delay may be the client's own, from a busy machine or a worse route, and then
+	// a narrow window only starves it. So callers who can afford to wait get a longer target.
+	patience time.Duration // of the latest caller
+	jilted   Time          // when a caller last left before an answer that was slow
 }
 
 // delays is how long one kind of request takes.
@@ -69,13 +74,21 @@ func (w *window) targetFor(quickest time.Duration) time.Duration {
 	return min(max(quickest+w.timeout/8, w.timeout/3), w.timeout)
 }
 
+// target returns the delay that d's requests should not exceed.
+func (w *window) target(now Time, d *delays) time.Duration {
+	if w.jilted != 0 && now-w.jilted < 25*w.timeout {
+		return d.target
+	}
+	return max(d.target, min(w.patience/10, 2*w.timeout))
+}
+
 // note samples a request that went out at the given time and count of answers.
 func (w *window) note(now Time, kind Kind, sent Time, answers int) {
 	d, took := w.of(kind), max(now-sent, 1)
 	if d.count == 0 || took < d.quickest {
 		d.quickest, d.target = took, min(d.target, w.targetFor(took))
 	}
-	if took > d.target {
+	if took > w.target(now, d) {
 		d.late++
 	}
 	d.count, d.total, d.meanwhile = d.count+1, d.total+took, d.meanwhile+w.answers-answers
@@ -96,7 +109,7 @@ func (w *window) adjust(now Time, needed bool) (late bool) {
 			continue
 		}
 		// If the window is what limits the rate, answers beat the target and it grows.
-		fit = min(fit, float64(d.meanwhile)/float64(d.total)*float64(d.target))
+		fit = min(fit, float64(d.meanwhile)/float64(d.total)*float64(w.target(now, &d)))
 		late, w.kinds[i] = late || 2*d.late > d.count, delays{target: d.target, floor: d.quickest}
 	}
 	if w.size, w.since, w.sampled = 0, 0, now; late || needed {

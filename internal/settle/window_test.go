@@ -16,6 +16,7 @@ import (
 type counter struct {
 	now     Time
 	delay   time.Duration // before a request can be served
+	lag     time.Duration // of every LOCATE
 	queue   []visit
 	callers []*caller
 }
@@ -47,7 +48,7 @@ func (c *caller) Ask(cluster.NodeID, uint64, []outcome.ID, []Ticket) {}
 
 // Locate waits behind whatever is queued, but not for the counter's delay.
 func (c *caller) Locate(cluster.NodeID) {
-	wait := c.counter.backlog()
+	wait := c.counter.backlog() + c.counter.lag
 	c.located = append(c.located, echo{c.counter.now + wait, wait})
 }
 
@@ -170,6 +171,18 @@ func TestASlowGroupIsNotTakenForAnOverloadedOne(t *testing.T) {
 	k.offer(capacity/2, 2000)
 	if k.offer(capacity/2, 1000); c.window.size != 0 || c.held.len > 0 {
 		t.Errorf("the window is %d, with %d held", c.window.size, c.held.len)
+	}
+}
+
+// A gateway that is short of processor time is late whatever it sends, and so are its probes.
+func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
+	k := &counter{now: time.Hour}
+	c := k.join(10 * time.Second)
+	k.offer(capacity/4, 1000)
+	k.delay, k.lag = 90*time.Millisecond, 90*time.Millisecond
+	k.offer(capacity/4, 4000)
+	if k.offer(capacity/4, 1000); c.served < 1000*capacity/4*9/10 {
+		t.Errorf("%d were served, of %d", c.served, 1000*capacity/4)
 	}
 }
 
