@@ -51,7 +51,8 @@ write, which then ended `unknown`; those are never held now.
 **A delay can be the client's own.** On 320 machines, the gateways that were short of processor time [starved](50-what-the-fleet-showed.md) while the
 servers had room. A probe cannot see through that, since it is late too. In the model, a client whose every round trip grew by 90 ms was served 671 times
 in a second instead of 10,000. So the target is now a tenth of the callers' timeout, up to two election timeouts, and falls back to a third of one
-whenever a caller gives up. The model then serves them all. An impatient client with so slow a machine would still starve.
+whenever a caller gives up. The model then serves them all. The longer queue first brought back the storm of copies,
+so a client that finds every replica silent now narrows its window, and one that has narrowed it waits longer for a probe. An impatient client with so slow a machine would still starve.
 
 ## Measured
 

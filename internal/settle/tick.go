@@ -120,8 +120,11 @@ func (g *Group[T]) probe(now Time, p *peer) {
 	}
 	switch {
 	case silent && p.probing:
-		if now-p.probed >= g.probeTimeout() {
-			g.leave(now, p.node)
+		if now-p.probed >= g.probeTimeout()+g.window.queue(now) {
+			if g.leave(now, p.node); g.route.best().suspect {
+				// The silence may be one long queue, which each round of copies would lengthen.
+				g.window.size = allowance
+			}
 		}
 	case silent || p.suspect && now-p.probed >= pardonEvery:
 		p.probing, p.probed = silent, now

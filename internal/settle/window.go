@@ -82,6 +82,20 @@ func (w *window) target(now Time, d *delays) time.Duration {
 	return max(d.target, min(w.patience/10, 2*w.timeout))
 }
 
+// allowance grows with the target, or shares would even out ever more slowly.
+func (w *window) allowance(now Time) int {
+	longer := float64(w.target(now, w.of(Read))) / float64(w.targetFor(0))
+	return int(allowance * min(longer*longer, 4))
+}
+
+// queue returns how long anything sent to the group may have to wait its turn.
+func (w *window) queue(now Time) time.Duration {
+	if w.size == 0 {
+		return 0
+	}
+	return w.target(now, w.of(Read))
+}
+
 // note samples a request that went out at the given time and count of answers.
 func (w *window) note(now Time, kind Kind, sent Time, answers int) {
 	d, took := w.of(kind), max(now-sent, 1)
@@ -113,7 +127,7 @@ func (w *window) adjust(now Time, needed bool) (late bool) {
 		late, w.kinds[i] = late || 2*d.late > d.count, delays{target: d.target, floor: d.quickest}
 	}
 	if w.size, w.since, w.sampled = 0, 0, now; late || needed {
-		w.size = allowance + int(min(fit, math.MaxInt32))
+		w.size = w.allowance(now) + int(min(fit, math.MaxInt32))
 	}
 	return late
 }
