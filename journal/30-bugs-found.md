@@ -50,6 +50,8 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | **A node that was being removed said `unknown`** and `REFUSED`, for up to three seconds. Found by [the audit](../results/audit.md). | The others forgot its address with the new map, and so dropped their replies to it. It is the last to get that map. They now keep the address for a minute. | `e2e`: TestRemovedNodeAnswersUntilItStops |
 | `drain` was refused just after every node had become ready. | A leader learns that a replica has rejoined from its next reply, and so seemed to lack a healthy majority. An order now looks again after an election timeout. | `e2e`: TestLocalResumesWithoutARemovedNode |
 | On separate machines, a hot group that had been overloaded for a moment stayed so, at half its rate. | A follower 50 ms behind sent its reads to the leader, again every 100 ms. The replies filled the link that it needed to catch up. | `fate`: TestWhereAFollowerSendsReadsThatAreLate |
+| A stopping node closed a connection with thousands of executed writes unanswered. Found by [the audit](../results/audit.md). | Reads and writes that alternate on a slot take a round each, yet the node read 64 MiB of them ahead, and a stop waits five seconds. | `api`: TestAConnectionIsNotReadFarAheadOfItsSlotsOrder |
+| On 320 machines, gateways that were short of processor time timed out on the hottest groups. | Probably their own delay narrowed their windows. A model shows that, and the fix; the fleet has not. | `settle`: TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs |
 
 ## By review
 
