@@ -39,6 +39,7 @@ var scenarios = []scenario{
 	{"local-fleet", "The fleet's shape, through delays, pauses and partitions", settings{Rate: 30_000, Keys: 500_000, Nodes: 320}, nil, fleet},
 
 	{"peak", "The whole sale's peak", peak, etcdBest, peakLoad},
+	{"ceiling", "The most that a closed loop gets through", peak, etcdBest, ceiling},
 	{"half", "Half of the peak", peak, nil, halfLoad},
 	{"tenth", "A tenth of the peak", peak, etcdAlone, tenthLoad},
 	{"curve", "Throughput against p99", peak, etcdCurve, verdictCurve},

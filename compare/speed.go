@@ -113,11 +113,27 @@ func etcdBest(r *run) error {
 }
 
 func peakLoad(r *run) error {
-	t := r.at(1)
-	m, err := r.hold(t)
+	m, err := r.hold(r.at(1))
 	if err != nil {
 		return err
 	}
+	r.againstSale(m)
+	return nil
+}
+
+// ceiling finds the most that a Verdict carries, whatever its latency, as etcdBest does for etcd.
+func ceiling(r *run) error {
+	m, err := r.sale(r.closed(saturating))
+	if err != nil {
+		return err
+	}
+	r.atLeast("ops/s", m["ops"], noBar)
+	r.againstSale(m)
+	return nil
+}
+
+// againstSale holds a readout to the bars of the whole sale's peak.
+func (r *run) againstSale(m readout) {
 	r.atLeast("% of the sale's 2,400,000 ops/s", 100*m["ops"]/fullSale, 99)
 	r.atMost("p99, ms", m["p99"], 25)
 	r.atLeast("ops per server core-second", m.perCore(), 100_000)
@@ -126,7 +142,6 @@ func peakLoad(r *run) error {
 		r.atLeast("times etcd's best ops/s", m["ops"]/r.rival.figure, 15)
 		r.atLeast("times etcd's ops per core-second", m.perCore()/r.rival.perCore, 12)
 	}
-	return nil
 }
 
 func halfLoad(r *run) error {
