@@ -128,8 +128,12 @@ func (f *Field) Due(self *message.Standing, members cluster.Members) (term uint6
 	if f.quorate == world.Never {
 		f.quorate = now
 	}
+	if !present.Enough(f.Waited()) {
+		f.quiet = max(f.quiet, now) // the wait is no part of anyone's patience, or all would run when it ends
+		return 0, false
+	}
 	// Without a trusted majority, a newer log may be the last copy of a committed write.
-	if now < f.quiet || !members.IsVoter(self.From) || !present.Enough(f.Waited()) || newer && !present.Warm() {
+	if now < f.quiet || !members.IsVoter(self.From) || newer && !present.Warm() {
 		return 0, false
 	}
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -144,6 +145,21 @@ func TestAfterAPowerCutFourWaitForTheGracePeriodAndThreeForEver(t *testing.T) {
 		s.successor()
 		s.must(s.now-started >= grace, "the fifth is waited for")
 		s.expectValue(s.d, "count", "1")
+	})
+}
+
+func TestWhenTheWaitForTheFifthEndsOnlyOneRuns(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		for _, late := range []time.Duration{grace / 2, 2 * grace} {
+			term := s.group.term
+			s.pass(timeout) // for the logs to be equal
+			s.blackout(nil)
+			s.start(except(s.nodes, s.d)...)
+			s.d.startIn(late)
+			s.successor()
+			s.must(s.group.term == term+1, "the votes do not split")
+			s.pass(2 * grace)
+		}
 	})
 }
 
