@@ -15,6 +15,10 @@ type Raft struct {
 	Wall  int64  // the sender's clock, in Unix milliseconds
 	Run   uint64 // on a vote and its reply: the candidate's nonce
 
+	// From a leader: the latest barrier in its log, if any is awaited. On a reply
+	// to it: the sender will stay in doubt until it holds this index.
+	Barrier uint64
+
 	// On heartbeats only:
 	Time    int64  // group time
 	Settled uint64 // every member's log reaches this index
@@ -51,6 +55,7 @@ func (r *Raft) fields(c *codec) {
 	flag(c, &r.Unfit)
 	number(c, &r.Wall)
 	number(c, &r.Run)
+	number(c, &r.Barrier)
 	number(c, &r.Time)
 	number(c, &r.Settled)
 	flag(c, &r.Hears)

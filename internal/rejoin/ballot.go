@@ -38,5 +38,7 @@ func (b *Ballot) Won(term uint64, members cluster.Members, waited bool) []cluste
 	if term != b.term || !count.Enough(waited && !b.opposed) {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(b.votes))
+	return b.voters()
 }
+
+func (b *Ballot) voters() []cluster.ReplicaID { return slices.Sorted(maps.Keys(b.votes)) }

@@ -18,17 +18,25 @@ type Gate struct {
 
 // A Seeker is one start of one replica.
 type Seeker struct {
-	Replica  cluster.ReplicaID
-	Doubt    message.Doubt
-	Barrier  uint64 // an index that the leader's log had not reached when it heard of this start
-	Held     uint64 // the highest index that this start has acknowledged
-	Admitted bool
+	Replica   cluster.ReplicaID
+	Doubt     message.Doubt
+	Barrier   uint64 // an index that the leader's log had not reached when it heard of this start
+	Held      uint64 // the highest index that this start has acknowledged
+	Witnessed uint64 // it has heard that the log reaches this index, and stays in doubt until it holds that
+	Admitted  bool
 
 	ripe time.Duration // since when only the grace period has stood in the way, or Never
 }
 
-// NewGate returns a gate with nobody at it.
-func NewGate(w *world.World) *Gate { return &Gate{w: w} }
+// NewGate returns the gate of the leader that b has elected. It has heard of the
+// voters' starts, so they share a barrier, ahead of all the writes that have been waiting.
+func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
+	g := &Gate{w: w}
+	for _, id := range b.voters() {
+		g.Knock(id, b.votes[id], barrier)
+	}
+	return g
+}
 
 // Knock returns the seeker that sent a message marked with doubt, given the
 // index of the leader's next entry. It returns nil for a trusted sender.
@@ -100,23 +108,38 @@ func (g *Gate) safe(s *Seeker, p Progress) bool {
 		g.w.Mark("rejoin.warm")
 		return true
 	}
-	holders := Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
-		if p.Match(id) >= s.Barrier {
-			return message.Doubt{}, true
-		}
-		other := g.find(id)
-		return g.Doubt(id), other != nil && other.Held >= s.Barrier
-	})
-	if !holders.Enough(true) {
+	backers, held := g.backers(s.Barrier, p)
+	if !held || !backers.Enough(true) {
 		s.ripe = world.Never
 		return false
 	}
 	if s.ripe == world.Never {
 		s.ripe = g.w.Now.Running
 	}
-	if !holders.Enough(p.Waited || g.w.Since(s.ripe) >= g.w.Grace) {
+	if !backers.Enough(p.Waited || g.w.Since(s.ripe) >= g.w.Grace) {
 		return false
 	}
 	g.w.Mark("rejoin.cold")
 	return true
+}
+
+// backers counts the voters that hold barrier or have witnessed it, and reports
+// whether a majority holds it.
+func (g *Gate) backers(barrier uint64, p Progress) (_ Count, held bool) {
+	holders := 0
+	backers := Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		switch s := g.find(id); {
+		case p.Match(id) >= barrier:
+			holders++
+			return message.Doubt{}, true
+		case s == nil:
+			return message.Doubt{}, false
+		case s.Held >= barrier:
+			holders++
+			return s.Doubt, true
+		default:
+			return s.Doubt, s.Witnessed >= barrier
+		}
+	})
+	return backers, holders >= p.Members.Majority()
 }

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/disk"
-	"github.com/tallyhoe/verdict/internal/message"
 )
 
 // A diskQueue holds the messages that must wait for the disk.
@@ -62,7 +61,8 @@ func (r *Replica) collectDurable() {
 	for q := &r.writes; q.ready(r.w.Disk); {
 		messages := q.writes[0].then
 		if q.writes[0].rejoins {
-			r.doubt = message.Doubt{}
+			r.doubt.Blank = false
+			r.trust(r.nonce)
 		}
 		q.writes = slices.Delete(q.writes, 0, 1)
 		for _, m := range messages {

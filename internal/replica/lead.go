@@ -41,13 +41,13 @@ func (r *Replica) startLeading(waited bool) {
 	r.w.Mark("election.won")
 	r.note("election", r.w.Self)
 	r.w.Log.Info("elected leader", "group", r.group, "term", r.state.Term)
+	first := r.log.last().Index
+	stamp := first + 1 // Raft's own entry carries neither the time nor the floor, which stood still without a leader
 	r.lead = &leadership{
-		first: r.log.last().Index, began: r.w.Now.Running, moved: r.w.Now.Running, waited: waited,
-		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w),
+		first: first, expiry: stamp, began: r.w.Now.Running, moved: r.w.Now.Running, waited: waited,
+		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w, &r.ballot, stamp),
 		stamped: world.Never, handover: world.Never, keptUp: [2]uint64{r.state.Commit, r.state.Commit},
 	}
-	r.lead.expiry = r.lead.first + 1 // the term's first stamp: time stood still while there was no leader
-	r.lead.gate.Knock(r.id, r.doubt, r.lead.first+1)
 }
 
 func (r *Replica) stopLeading() {

@@ -165,8 +165,13 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		out.Run = r.nonce
 	case raftpb.MsgVoteResp:
 		if r.grant.term == m.GetTerm() && r.grant.candidate == to {
-			out.Run = r.grant.run
+			out.Run, out.Doubt = r.grant.run, r.grant.doubt
 		}
+	}
+	if r.lead != nil && out.FromLeader() {
+		out.Barrier = min(r.lead.gate.Barrier(), r.log.last().Index)
+	} else if r.witnessed.Term == m.GetTerm() {
+		out.Barrier = r.witnessed.Index
 	}
 
 	if to == r.id {

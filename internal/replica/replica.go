@@ -30,6 +30,7 @@ import (
 //  2. kv and members are the result of the log up to applied.
 //  3. No vote, request for votes or acknowledgement leaves before the state
 //     that it speaks of is durable.
+//  4. The doubt does not end while the log falls short of witnessed.
 type Replica struct {
 	w     *world.World
 	group cluster.GroupID
@@ -39,9 +40,11 @@ type Replica struct {
 	stirred bool          // node may have output
 	log     log
 	state   disk.State // as of the last Ready
-	doubt   message.Doubt
-	nonce   uint64 // names this start
 	clock   *grouptime.Clock
+
+	nonce     uint64 // names this start
+	doubt     message.Doubt
+	witnessed message.EntryID // the latest barrier heard of while in doubt
 
 	kv       *kv.State
 	members  cluster.Members
@@ -223,23 +226,6 @@ func (r *Replica) nodeOf(id cluster.ReplicaID) cluster.NodeID {
 func (r *Replica) send(to cluster.NodeID, body message.Body) {
 	if to != 0 {
 		r.w.Send(r.group, message.Direct(to), body)
-	}
-}
-
-// trust ends the doubt about this replica, if nonce names its present start.
-func (r *Replica) trust(nonce uint64) {
-	if r.doubt.Trusted() || nonce != r.nonce {
-		return
-	}
-	switch {
-	case !r.doubt.Blank:
-		r.doubt = message.Doubt{}
-	case r.state.Blank:
-		// The disk must say so first, or a restart would make a blank of a voter that others count on.
-		r.state.Blank = false
-		r.persist(nil)
-		r.writes.writes[len(r.writes.writes)-1].rejoins = true
-		r.w.Log.Info("replica has caught up from nothing", "group", r.group, "replica", r.id)
 	}
 }
 

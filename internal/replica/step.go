@@ -18,6 +18,7 @@ type grant struct {
 	term      uint64
 	candidate cluster.ReplicaID
 	run       uint64
+	doubt     message.Doubt // as it was then: the log may grow before the vote is durable
 }
 
 // An overheard leader is of an earlier term than the replica's, and will stay in
@@ -66,6 +67,7 @@ func (r *Replica) follow(in *message.Raft) {
 	m := in.Msg
 	if m.GetTerm() >= r.state.Term {
 		r.leader.heard = r.w.Now.Running
+		r.witness(message.EntryID{Term: m.GetTerm(), Index: in.Barrier})
 		if m.GetType() == raftpb.MsgHeartbeat {
 			r.leader.hearsUs, r.leader.settled = in.Hears, in.Settled
 			r.clock.Follow(in.Time)
@@ -92,7 +94,7 @@ func (r *Replica) vote(in *message.Raft) {
 	}
 	r.step(m)
 	if r.drain(); r.state.Term == m.GetTerm() && uint64(r.state.Vote) == m.GetFrom() {
-		r.grant = grant{m.GetTerm(), r.state.Vote, in.Run}
+		r.grant = grant{m.GetTerm(), r.state.Vote, in.Run, r.doubt}
 	}
 }
 
@@ -127,6 +129,9 @@ func (r *Replica) acknowledge(in *message.Raft) {
 		p.answered = true
 	}
 	seeker := l.gate.Knock(from, in.Doubt, r.log.last().Index+1)
+	if seeker != nil {
+		seeker.Witnessed = max(seeker.Witnessed, in.Barrier)
+	}
 
 	switch {
 	case seeker != nil && seeker.Admitted:

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// Stories in which the larger quorum needs a replica that is slow to catch up.
+
+// starve keeps entries and snapshots from n. It hears all else, but cannot run.
+func (s *stage) starve(n *node) {
+	s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		_, chunk := m.Body.(*message.Chunk)
+		return to == n.id && (chunk || isRaft(m, raftpb.MsgApp)) || from == n.id && isRaft(m, raftpb.MsgPreVote)
+	}
+}
+
+func isRaft(m *message.Message, typ raftpb.MessageType) bool {
+	raft, ok := m.Body.(*message.Raft)
+	return ok && raft.Msg.GetType() == typ
+}
+
+func TestAfterAPowerCutVerdictsDoNotWaitForALostDisk(t *testing.T) {
+	old := func(n *node) { n.rollBack(n.copies[0]) }
+	for name, c := range map[string]struct {
+		replicas, back int
+		spoil          func(*node)
+	}{
+		"old, of five":           {5, 5, old},
+		"old, of four in five":   {5, 4, old},
+		"old, of three":          {3, 3, old},
+		"empty, of five":         {5, 5, (*node).wipe},
+		"empty, of four in five": {5, 4, (*node).wipe},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, c.replicas, func(s *stage) {
+				s.a.copyDisk()
+				before := s.once(s.b, s.incr(0))
+				s.expect(before, outcome.Committed)
+				s.blackout(nil)
+				c.spoil(s.a)
+				s.starve(s.a)
+				s.start([]*node{s.outsider, s.leader, s.a, s.b, s.c, s.d}[:1+c.back]...)
+
+				var held []*call
+				for _, n := range []*node{s.a, s.b, s.outsider} {
+					held = append(held, s.req(n, s.incr(0)), s.fate(n, before))
+				}
+				s.successor()
+				elected := s.group.elections[len(s.group.elections)-1]
+				for _, c := range held {
+					s.expect(c, outcome.Committed)
+				}
+				s.must(s.now <= elected+2*timeout, "all are answered within two timeouts of the election")
+				s.expectValue(s.a, "count", "4")
+				s.must(!s.a.replica(0).Trusted, "the one that is behind is still in doubt")
+			})
+		})
+	}
+}
+
+// forgottenVote leaves d paused as a candidate two terms ahead, with the vote of a,
+// which has since come back from an old disk. The leader has restarted too. It
+// returns how to wake d, in touch with b alone, and to let b have d's request.
+func (s *stage) forgottenVote() (wake func()) {
+	s.a.copyDisk()
+	var request message.Encoder
+	s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		if from == s.d.id && to == s.b.id && isRaft(m, raftpb.MsgVote) {
+			request.Reset()
+			request.Add(m)
+		}
+		_, standing := m.Body.(*message.Standing)
+		if from == s.d.id || from == s.a.id {
+			return to != s.d.id && to != s.a.id && (standing || isRaft(m, raftpb.MsgVote)) || from == s.a.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		return isRaft(m, raftpb.MsgPreVote)
+	}
+	s.leader.crash(false)
+	s.within(20*timeout, "a votes twice", func() bool { return s.a.replica(0).Term >= s.group.term+2 })
+	s.pass(timeout / 4)
+	resume := s.d.pause()
+	for _, n := range except(s.nodes, s.b, s.d) {
+		s.unlink(s.d, n)
+	}
+	s.a.restartFromCopy()
+	s.leader.start()
+
+	return func() {
+		for _, n := range except(s.nodes, s.b, s.d) {
+			s.unlink(s.b, n)
+		}
+		s.pass(2 * timeout) // for b to let go of its leader
+		s.net.carry(s.b, 0, request.Frame())
+		s.pass(timeout / 4)
+		s.must(s.b.replica(0).Term == s.d.replica(0).Term, "b has had the request")
+		resume()
+	}
+}
+
+func TestAWitnessDoesNotHelpAForgottenVoteToWin(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		wake := s.forgottenVote()
+		s.b.crash(false)
+		s.b.start()
+		s.starve(s.b)
+		s.successor()
+		s.commit(s.a)
+
+		wake()
+		s.noSuccessor()
+	})
+}
+
+func TestATrustedVoterIsNoWitness(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		wake := s.forgottenVote()
+		s.starve(s.b)
+		s.successor()
+		write := s.req(s.a, s.incr(0))
+		s.pass(2 * timeout)
+		s.must(!write.answered(), "the write waits, for b could still elect d")
+
+		wake()
+		s.must(s.successor() == s.d, "it does")
+	})
+}
+
+func TestAWitnessIsNotTrustedOnALateAdmission(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		deliver := intercept[*message.Admit](s, s.leader, s.a)
+		s.a.crash(false)
+		s.a.start()
+		s.pass(timeout)
+
+		s.starve(s.a)
+		lose := s.net.censor
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			_, admit := m.Body.(*message.Admit)
+			return admit || lose(from, to, m)
+		}
+		s.b.crash(false)
+		s.b.start()
+		s.pass(timeout)
+		deliver()
+		s.moment()
+		s.must(!s.a.replica(0).Trusted, "a stays in doubt until it holds b's barrier too")
+	})
+}
