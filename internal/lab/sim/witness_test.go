@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -8,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/request"
 )
 
 // Stories in which the larger quorum needs a replica that is slow to catch up.
@@ -151,4 +153,48 @@ func TestAWitnessIsNotTrustedOnALateAdmission(t *testing.T) {
 		s.moment()
 		s.must(!s.a.replica(0).Trusted, "a stays in doubt until it holds b's barrier too")
 	})
+}
+
+// The seeds' trials strike a running cluster. This one times the verdicts of a
+// cold start, in clusters of every shape, with one disk lost and slow snapshots.
+func TestColdStarts(t *testing.T) {
+	t.Parallel()
+	trace := openTrace(t)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		sh := drawShape(dice)
+		sh.settings.ChunkSize, sh.settings.SnapshotRate = 512, 8<<10
+		s := newSim(sh, dice, trace)
+		if failure := s.attempt(s.coldTrial); failure != nil {
+			t.Errorf("seed %d: %v", seed, failure)
+		}
+	}
+}
+
+func (s *sim) coldTrial() {
+	for _, n := range s.nodes {
+		n.start()
+	}
+	victim := s.anyNode()
+	s.openSale()
+	s.stillness()
+	victim.copyDisk()
+	s.pass(s.upTo(20 * timeout))
+
+	s.blackout(nil)
+	if s.replicas > 2 { // of two, every majority has to wait for it
+		s.spoilDisk(victim)
+	}
+	for _, n := range s.nodes {
+		n.startIn(s.upTo(2 * s.settings.Grace))
+	}
+	first, struck := len(s.calls), s.now
+	s.pass(2*s.settings.Grace + 5*timeout)
+	s.closeSale()
+	s.conclude()
+	for _, c := range s.calls[first:] {
+		if c.answered() && c.Kind != request.Read {
+			s.timeProposal(c, s.groups[c.Group], struck, c.finished)
+		}
+	}
 }
