@@ -29,6 +29,48 @@ quorum. Until then the leader passes its acknowledgements to Raft capped at the 
 where they can commit nothing. It catches up while it waits, and the barrier needs no nonce in
 the log, because the leader remembers the index.
 
+## Witnesses
+
+[The audit](../results/audit.md) saw verdicts come up to 962 ms after an election that followed a cold start. We traced the leaders
+in its recorder's runs. The larger quorum includes the replica with the old or empty disk, so nothing committed until that one had taken a
+snapshot, along with those of all its other groups, or until the grace period had run out. With four nodes up there was no such end: the
+group stood still for the whole transfer. A second, smaller cost was that a follower's barrier was placed when it first replied, which was
+behind all the writes that had been waiting for a leader.
+
+The options (argued; only the last was built):
+
+1. **Catch up before the election.** That keeps the promise by choosing the leader later. The outage stays, and snapshots need a second sender.
+2. **Have the laggard refuse candidates that lack the barrier.** If the leader then dies with the only copy, it refuses everyone.
+3. **Let its doubt do the work.** In the hole above, X is harmful only because its vote counts in full.
+
+So a majority must hold the barrier, and the rest of the larger quorum may *witness* it instead. A witness is in doubt, has answered the leader
+after the barrier was appended, and stays in doubt until it holds the barrier itself. The voters of an election share its first stamped entry as their barrier.
+
+Nothing is given up. Take a candidate that lacks the barrier, in a later term. A holder or a witness that voted for it *before* answering has
+forgotten that term. A holder refuses it *afterwards*, and a witness's vote is then doubted.
+
+- To win with a trusted majority, it can thus use no vote of the larger quorum but forgotten ones, exactly as when all held the barrier.
+- To win with a larger quorum of its own it needs two of the holders, so both must have forgotten. One lost disk is still safe.
+- Two are promised only if all five answer. Then the candidate has itself answered in the leader's term since the restart, so it has no older votes.
+
+The witness keeps its word itself, because an admission may be on its way from an earlier barrier or leader. For the same reason a vote carries the
+doubt of the moment at which it was granted. A trusted replica is never a witness. The stories in `internal/lab/sim/witness_test.go` play the hole
+both ways. Naming the barrier made version 3 of the peer protocol.
+
+Six nodes under the audit's load, one run each, on a shared machine. Times are in ms from the election.
+
+| All nodes killed, and then | First commit: median group, slowest | After | Slowest verdict | After |
+|---|--:|--:|--:|--:|
+| all disks as they were | 29, 88 | 40, 61 | 93 | 124 |
+| one old disk (the worst of three) | 97, 170 | 68, 98 | 198 | 164 |
+| one empty disk (the worse of two) | 273, 415 | 73, 153 | **432** | 176 |
+
+We first made Raft's empty entry the barrier, to save a round. The simulator failed at once: that entry carries no floor, so a new group called an ID that
+was an hour old `not-applied`.
+
+Verdicts can still be late if a *majority* needs a snapshot, if the larger quorum needs a trusted replica that is far behind, or if a voter
+dies just after voting, so that the grace period begins again.
+
 ## Details that matter
 
 - **Lost entries get a snapshot, not a new term.** Raft will not probe below what a follower once

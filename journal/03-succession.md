@@ -35,3 +35,10 @@ entries have left memory, the group still waits for a link to heal.
 Timeouts count *running* time. A loop that finds that it was paused or starved credits itself two
 ticks at most, so a woken node does not start elections, or answer `unknown`, on the strength of a
 silence that was its own.
+
+A node says `unknown` after two and a half timeouts of running time without a sign of a majority, for over two of which it has been asking. The last sign
+may precede a cut by as long as a reply takes, and the spare half covers that. Peers that all stay silent for longer look exactly like a cut, and no timer can tell them apart.
+
+[The audit](../results/audit.md) once saw `unknown` 309 ms after a fault began. Its record is gone, but its recorder showed the like again under overload, as early as 6 ms. In those 17 faults,
+by their own traces, the nodes decided none sooner than 464 ms, and no tagged connection got one sooner. The early replies were on ordinary connections, to requests that were 10 to 29 s old. Each
+node had been cut off in an earlier fault, so we take them for answers of that time that had waited behind other replies. We changed nothing.

@@ -36,6 +36,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | **A group stopped for good** after shrinking from four voters to three, again (seed 366, under another client's timing). | The news that the removal had committed was on no survivor's disk, and the removed node lost its own. Only the map knew. Replicas now [take its word](02-rejoining.md#when-only-the-map-knows-of-a-change). | TestTheMapTellsOfARemovalThatNoDiskRemembers |
 | A majority in touch elected nobody while links were frayed (seed 45525). | The only voter that reached a majority needed the vote of one with a longer log, which reached no majority. That one now sends it the missing entries, if they only extend its log; see [03](03-succession.md). | TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks |
 | A read was refused only after 2.4 election timeouts (seed 48643). | Its time began again when the batch before it was answered. Only a backlog too large for one batch now earns that. A refusal also abandoned the batch, so that on a slow link none might be answered (argued); the rest now keep it. | TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore; `fate`: TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers |
+| After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 
 ## On real processes
 
@@ -51,6 +52,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | `drain` was refused just after every node had become ready. | A leader learns that a replica has rejoined from its next reply, and so seemed to lack a healthy majority. An order now looks again after an election timeout. | `e2e`: TestLocalResumesWithoutARemovedNode |
 | On separate machines, a hot group that had been overloaded for a moment stayed so, at half its rate. | A follower 50 ms behind sent its reads to the leader, again every 100 ms. The replies filled the link that it needed to catch up. | `fate`: TestWhereAFollowerSendsReadsThatAreLate |
 | A stopping node closed a connection with thousands of executed writes unanswered. Found by [the audit](../results/audit.md). | Reads and writes that alternate on a slot take a round each, yet the node read 64 MiB of them ahead, and a stop waits five seconds. | `api`: TestAConnectionIsNotReadFarAheadOfItsSlotsOrder |
+| **After a cold start, verdicts came over two timeouts after the election.** Found by [the audit](../results/audit.md). | Nothing committed until a replica on an old or empty disk had caught up. It now need only [witness the barrier](02-rejoining.md#witnesses). | TestAfterAPowerCutVerdictsDoNotWaitForALostDisk, TestColdStarts |
 | On 320 machines, gateways that were short of processor time timed out on the hottest groups. | Probably their own delay narrowed their windows. A model shows that, and the fix; the fleet has not. | `settle`: TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs |
 
 ## By review
