@@ -26,9 +26,10 @@ failing that, the others run in rank order after half a timeout.
 
 That is not enough if the one replica that reaches a majority needs the vote of the best, which Raft
 denies to a shorter log. So a replica that reaches no majority sends those who mean to run the entries
-that they lack (`replica/tail.go`). It only ever extends a log: replacing entries could undo an
-acknowledgement that a living leader still counts on. If the two logs have diverged, or the missing
-entries have left memory, the group still waits for a link to heal.
+that they lack (`replica/tail.go`). At first it only extended a log, because replacing entries could undo an
+acknowledgement that a living leader still counts on. Now a replica whose log has diverged enters a new term
+first, and takes only a tail that makes its log newer. If the missing entries have left memory, or 256 KB from
+its commit index do not get that far, the group still waits for a link to heal.
 
 ## Timers
 

@@ -34,7 +34,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | `IDAHEAD` took just over two election timeouts. | It leaves no outcome in the table, so a resent forward got only a receipt. | seeds 75555 and 88168, likewise |
 | A group of three never committed again after a cold start (seed 1755). | A snapshot reached a replica's disk after its sender's term had ended, so Raft ignored it. The next leader knew of one commit less, so its snapshots were older than that on the disk, and were refused. Such a snapshot is now installed. | TestASnapshotThatOutlivesItsTermIsInstalled |
 | **A group stopped for good** after shrinking from four voters to three, again (seed 366, under another client's timing). | The news that the removal had committed was on no survivor's disk, and the removed node lost its own. Only the map knew. Replicas now [take its word](02-rejoining.md#when-only-the-map-knows-of-a-change). | TestTheMapTellsOfARemovalThatNoDiskRemembers |
-| A majority in touch elected nobody while links were frayed (seed 45525). | The only voter that reached a majority needed the vote of one with a longer log, which reached no majority. That one now sends it the missing entries, if they only extend its log; see [03](03-succession.md). | TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks |
+| A majority in touch elected nobody while links were frayed (seed 45525). | The only voter that reached a majority needed the vote of one with a longer log, which reached no majority. That one now sends it the missing entries; see [03](03-succession.md). | TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks, TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged |
 | A read was refused only after 2.4 election timeouts (seed 48643). | Its time began again when the batch before it was answered. Only a backlog too large for one batch now earns that. A refusal also abandoned the batch, so that on a slow link none might be answered (argued); the rest now keep it. | TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore; `fate`: TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers |
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 

@@ -68,7 +68,7 @@ func (r *Raft) fields(c *codec) {
 }
 
 // A Tail is the end of one leaderless replica's log, for another that lacks it.
-// Msg is an append, whose term is that of the sender's last entry.
+// Msg is an append, whose term is that of its last entry.
 type Tail struct{ Msg *raftpb.Message }
 
 func (*Tail) kind() kind { return kindTail }

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -217,6 +219,34 @@ func TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks(t *testing.T) 
 
 		s.must(s.successor() == s.b, "the one in the middle is elected")
 		s.commit(s.c)
+	})
+}
+
+func TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		// The leader's last entry gets to b alone, and its successor's first to nobody.
+		others := []*node{s.a, s.c, s.d}
+		for _, n := range others {
+			s.unlink(s.leader, n)
+		}
+		dead := s.once(s.leader, s.incr(0))
+		s.moment()
+		s.leader.crash(false)
+		rejoin := s.isolate(s.b)
+		s.loseRaft(raftpb.MsgApp)
+		newest := s.successor()
+
+		// Then that one and another reach only b.
+		others = except(others, newest)
+		others[0].crash(false)
+		s.unlink(newest, others[1])
+		s.pass(2 * timeout)
+		s.net.censor = nil
+		rejoin()
+
+		s.must(s.successor() == s.b, "the one in the middle is elected")
+		s.reached("election.tail-replaces")
+		s.expect(s.fate(newest, dead), outcome.NotApplied)
 	})
 }
 
