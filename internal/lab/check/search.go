@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
 	"strings"
@@ -35,6 +36,19 @@ type world struct {
 	last     *move // how the world came about
 	previous *world
 	depth    int
+}
+
+var seed = maphash.MakeSeed()
+
+// hash keeps a step's cost constant. Without it, Porcupine compares each world
+// with all that other orders of the same moves have led to.
+func (w *world) hash() uint64 {
+	var h maphash.Hash
+	h.SetSeed(seed)
+	for _, c := range w.cells {
+		maphash.WriteComparable(&h, c)
+	}
+	return h.Sum64()
 }
 
 // A checkpoint is where a stretch starts.
@@ -141,6 +155,7 @@ func (sr *searcher) run(from *world, moves []*move, horizon int) {
 		Equal: func(a, b any) bool {
 			return a.(*world).over == b.(*world).over && slices.Equal(a.(*world).cells, b.(*world).cells)
 		},
+		Hash: func(w any) uint64 { return w.(*world).hash() },
 	}, events)
 }
 
