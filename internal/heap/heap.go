@@ -8,6 +8,7 @@ package heap
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -42,20 +43,24 @@ func Tend(ctx context.Context) {
 type tender struct {
 	allocated uint64
 	percent   int
-	shrunk    time.Time
-	rest      time.Duration // between two shrinkings
+	cycles    uint64
+	collected time.Time     // when cycles last rose
+	rest      time.Duration // how long a large heap may go without a collection
 }
 
-// usage is in bytes.
-type usage struct{ allocated, live, held uint64 }
+type usage struct {
+	allocated, live, held uint64 // bytes
+	cycles                uint64 // of the collector
+}
 
 func measure() usage {
 	s := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"},
 	}
 	metrics.Read(s)
-	return usage{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64() - s[3].Value.Uint64()}
+	return usage{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64() - s[3].Value.Uint64(), s[4].Value.Uint64()}
 }
 
 // pace leaves room for a period's garbage between collections, unless GOGC is
@@ -75,15 +80,20 @@ func (t *tender) pace(u usage) {
 
 // shrink gives a large heap back as soon as it is garbage. A start leaves
 // gigabytes of replayed log there, and the collector would not look again until
-// they had doubled.
+// they had doubled. A heap that is in use is left alone: in a surge, pages that
+// were given back would be needed again at once, and each costs a fault.
 func (t *tender) shrink(u usage) {
-	switch {
-	case u.held < largeHeap:
+	if u.held < largeHeap {
 		t.rest = time.Second
-	case time.Since(t.shrunk) >= t.rest:
-		if debug.FreeOSMemory(); measure().held > u.held/2 {
-			t.rest = min(t.rest*3/2, time.Minute) // it is in use
-		}
-		t.shrunk = time.Now()
+		return
+	}
+	if u.cycles != t.cycles {
+		t.cycles, t.collected = u.cycles, time.Now()
+	} else if time.Since(t.collected) >= t.rest {
+		runtime.GC()
+		t.rest, u = min(t.rest*3/2, time.Minute), measure()
+	}
+	if u.held > 4*u.live+largeHeap {
+		debug.FreeOSMemory()
 	}
 }
