@@ -47,7 +47,7 @@ type delivery struct {
 }
 
 func newInbox(shards int) *inbox {
-	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards), quota: mostQuota}
+	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards), quota: firstQuota}
 	in.room.L = &in.mu
 	return in
 }

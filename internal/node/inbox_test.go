@@ -52,3 +52,13 @@ func TestTheQuotaFollowsTheCostOfARequest(t *testing.T) {
 		}
 	}
 }
+
+func TestACalmSpellDoesNotRaiseTheQuota(t *testing.T) {
+	q := newQuota(DefaultElectionTimeout)
+	for range 1000 {
+		q.learn(100, 100*time.Microsecond)
+	}
+	if q.requests != firstQuota {
+		t.Errorf("the quota went from %d to %d without being tried", firstQuota, q.requests)
+	}
+}

@@ -16,20 +16,25 @@ type quota struct {
 
 const (
 	leastQuota = 128
+	firstQuota = 2 << 10
 	mostQuota  = 32 << 10
 )
 
 func newQuota(electionTimeout time.Duration) quota {
-	return quota{requests: mostQuota, longest: electionTimeout / 25}
+	return quota{requests: firstQuota, longest: electionTimeout / 25}
 }
 
 // learn takes note that so many requests kept the loop busy for so long. One long
 // turn may have had another cause, so it can do no more than halve the quota.
+//
+// Only a quota that was used up grows, or a calm spell would prepare the node to
+// swallow a surge whole. And it grows slowly, since most of what a request costs
+// falls in later turns.
 func (q *quota) learn(requests int, busy time.Duration) {
 	fit := int(int64(requests) * int64(q.longest) / int64(max(busy, 1)))
 	if busy > q.longest {
 		q.requests = max(min(q.requests, fit), q.requests/2, leastQuota)
-	} else {
-		q.requests = min(max(q.requests+q.requests/16, min(fit, 2*q.requests)), mostQuota)
+	} else if requests >= q.requests {
+		q.requests = min(max(q.requests+q.requests/16, min(fit, q.requests+q.requests/4)), mostQuota)
 	}
 }
