@@ -45,7 +45,7 @@ func (m *meter) finished(c *Call) {
 	case history.Committed:
 		t.Committed++
 		m.at(c.finished).WritesDone++
-	case history.Unknown:
+	case history.Unknown, history.NoAnswer:
 		t.Unknown++
 		took = Never
 	default:
