@@ -58,7 +58,8 @@ const keptBody = 16 << 10
 
 func (d *driver) Finish(r *request) {
 	cause := d.cause
-	if cause == ErrTimeout && r.Attempts == 0 && r.Outcome.Reason == outcome.Overloaded {
+	inDoubt := r.Kind != settle.Read && r.Outcome.Status == outcome.Unknown
+	if cause == ErrTimeout && r.Outcome.Reason == outcome.Overloaded && !inDoubt {
 		cause = ErrOverloaded // it spent its time waiting for a turn
 	}
 	o := publish(r.ID, r.Outcome, cause)

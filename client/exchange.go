@@ -52,6 +52,15 @@ type receiver struct {
 	items  []Item
 
 	distance time.Duration // the round trip to the node
+	queue    time.Duration // how long a LOCATE may wait there
+	sounded  settle.Time   // when one last came back
+}
+
+// sound takes in a LOCATE's round trip, and returns the node's queue. One LOCATE
+// may be lucky, so a longer wait is forgotten only gradually.
+func (rc *receiver) sound(took time.Duration) time.Duration {
+	rc.queue, rc.sounded = max(took-rc.distance, rc.queue-(rc.now-rc.sounded)/8, 0), rc.now
+	return rc.queue
 }
 
 func (rc *receiver) reply(x *exchange, r resp.Reply) error {
@@ -150,7 +159,7 @@ func (rc *receiver) location(x *exchange, r resp.Reply) {
 
 	g := x.group
 	g.lock(rc.now, nil)
-	g.logic.Queued(rc.from, max(rc.now-x.sent-rc.distance, 0))
+	g.logic.Queued(rc.from, rc.sound(rc.now-x.sent))
 	g.logic.Leader(g.now, rc.from, term, leader)
 	if known, _ := g.logic.Route(); leader != 0 && term == known {
 		g.logic.Replicas(g.now, replicas)

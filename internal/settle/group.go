@@ -87,7 +87,7 @@ type Group[T any] struct {
 // New returns a Group whose replicas are on the given nodes, at least one.
 func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
 	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), budget: fullBudget}
-	g.window = newWindow(cfg.ElectionTimeout)
+	g.window.timeout = cfg.ElectionTimeout
 	g.route = route{term: 1, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
 	return g

@@ -1,14 +1,22 @@
 package settle
 
-import "github.com/tallyhoe/verdict/internal/cluster"
+import (
+	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
 
-// held is the requests that wait for room in the window. They go out in turn
-// until the oldest has used up half of its time, and then newest first: that way
-// some buyers are served at once, instead of all too late.
+// held is the requests that wait for room in the window.
+//
+// They go out in turn until the oldest has used a quarter of its time, and then
+// newest first: that way some buyers are served at once, instead of all too late.
 type held struct {
-	tickets []Ticket // oldest first; some may have moved on since
-	len     int      // of those that have not
+	doubtful line // writes that may have taken effect; they go first
+	others   line // what can truthfully be refused
+	len      int
 }
+
+// A line is tickets, oldest first. Some of their requests may have moved on since.
+type line []Ticket
 
 // full reports whether the window has no room, not counting so many pending requests.
 func (g *Group[T]) full(besides int) bool {
@@ -23,8 +31,12 @@ func (g *Group[T]) offer(now Time, r *Request[T]) {
 		return
 	}
 	g.recall(r)
+	l := &g.held.others
+	if r.state == loose {
+		l = &g.held.doubtful
+	}
+	*l = append(*l, Ticket{slot: r.slot, serial: r.born})
 	r.held = true
-	g.held.tickets = append(g.held.tickets, Ticket{slot: r.slot, serial: r.born})
 	g.held.len++
 }
 
@@ -38,28 +50,48 @@ func (g *Group[T]) stillHeld(t Ticket) *Request[T] {
 
 // release sends held requests while there is room.
 func (g *Group[T]) release(now Time) {
-	for h := &g.held; len(h.tickets) > 0; {
-		r, last := g.stillHeld(h.tickets[0]), len(h.tickets)-1
-		switch {
-		case r != nil && g.full(0):
-			g.ask()
-			return
-		case r != nil && r.Deadline != 0 && now-r.Started > r.Deadline-now:
-			r, h.tickets = g.stillHeld(h.tickets[last]), h.tickets[:last]
-		default:
-			h.tickets = h.tickets[1:]
+	g.serve(now, &g.held.doubtful)
+	g.serve(now, &g.held.others)
+	g.ask()
+}
+
+func (g *Group[T]) serve(now Time, l *line) {
+	for r := g.oldest(l); r != nil && !g.full(0); r = g.oldest(l) {
+		if last := len(*l) - 1; r.used(now) > 1.0/4 {
+			r, *l = g.stillHeld((*l)[last]), (*l)[:last]
 		}
 		if r != nil {
 			g.dispatch(now, r)
 		}
 	}
-	g.ask()
+}
+
+// shed refuses the held requests whose answers might now come too late. A caller
+// then knows that its write was not applied, where a timeout would leave it in doubt.
+func (g *Group[T]) shed(now Time) {
+	for r := g.oldest(&g.held.others); r != nil; r = g.oldest(&g.held.others) {
+		if r.used(now) <= 1.0/2 || r.Deadline-now >= 10*g.cfg.ElectionTimeout {
+			return
+		}
+		r.refusal = outcome.Overloaded
+		g.giveUp(now, r)
+	}
+}
+
+// oldest returns the first request in l, or nil, and drops those that have moved on.
+func (g *Group[T]) oldest(l *line) *Request[T] {
+	for ; len(*l) > 0; *l = (*l)[1:] {
+		if r := g.stillHeld((*l)[0]); r != nil {
+			return r
+		}
+	}
+	return nil
 }
 
 // orphan notes that r is being given up while it is out.
 func (g *Group[T]) orphan(now Time, r *Request[T]) {
 	g.route.peer(r.at).orphans++
-	if now-r.since > g.window.of(r.Kind).target { // or it says nothing of the group
+	if now-r.since > g.window.least()+g.window.slack { // or it says nothing of the group
 		g.window.jilted = now
 		g.window.note(now, r.Kind, r.since, r.answers)
 	}
@@ -90,7 +122,7 @@ func (g *Group[T]) makeRoom(now Time) {
 
 // resize adjusts the window after each sample, and finds out why one was late.
 func (g *Group[T]) resize(now Time) {
-	if w := &g.window; w.ripe(now) && w.adjust(now, g.held.len > 0 || g.route.orphans() > 0) && now-w.sounded >= w.timeout {
+	if w := &g.window; w.ripe(now) && w.adjust(now, g.held.len > 0 || g.route.orphans() > 0) && now-w.sounded >= w.timeout/2 {
 		w.sounded = now
 		g.driver.Locate(g.route.best().node)
 	}

@@ -72,6 +72,14 @@ func (r *Request[T]) OpenTerm() uint64 {
 	return 0
 }
 
+// used returns the share of its time that r has used up.
+func (r *Request[T]) used(now Time) float64 {
+	if r.Deadline == 0 {
+		return 0
+	}
+	return float64(now-r.Started) / float64(max(r.Deadline-r.Started, 1))
+}
+
 func (r *Request[T]) noteVerdict(now Time) {
 	if r.FirstVerdict == 0 {
 		r.FirstVerdict = now

@@ -38,8 +38,9 @@ func (g *Group[T]) wakeBy(t Time) {
 // wait behind them. It is worth calling before each Tick.
 func (g *Group[T]) Hear(heard func(cluster.NodeID) Time) {
 	for i := range g.route.peers {
-		if p := &g.route.peers[i]; heard(p.node) > p.heard {
-			g.route.hear(heard(p.node), p.node, false)
+		p := &g.route.peers[i]
+		if at := heard(p.node); at > p.heard {
+			g.route.hear(at, p.node, false)
 		}
 	}
 }
@@ -62,6 +63,7 @@ func (g *Group[T]) Tick(now Time) {
 	}
 	g.endMuster(now)
 	g.noteStuck(now)
+	g.shed(now)
 	g.makeRoom(now)
 
 	if g.pending.len == 0 {
@@ -120,7 +122,7 @@ func (g *Group[T]) probe(now Time, p *peer) {
 	}
 	switch {
 	case silent && p.probing:
-		if now-p.probed >= g.probeTimeout()+g.window.queue(now) {
+		if now-p.probed >= g.probeTimeout()+g.window.wait(now) {
 			if g.leave(now, p.node); g.route.best().suspect {
 				// The silence may be one long queue, which each round of copies would lengthen.
 				g.window.size = allowance

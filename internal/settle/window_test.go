@@ -228,3 +228,55 @@ func TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle(t *testing.T) {
 	}
 	s.expect(slices.Repeat([]string{"n1 REQ b FAILFAST TERM 3"}, 1000)...)
 }
+
+// narrowed returns a story whose window is full of writes named a.
+func narrowed(t *testing.T) *story {
+	s := newStory(t)
+	for range allowance {
+		s.submit('a', settled)
+	}
+	s.window.size, s.lines = allowance, nil
+	return s
+}
+
+func TestAWriteWithLittleTimeLeftIsRefusedUnsent(t *testing.T) {
+	s := narrowed(t)
+	hasty := settled
+	hasty.Deadline = s.now + 80*time.Millisecond
+	s.submit('b', hasty)
+	s.wait(60 * time.Millisecond)
+	s.expect("b is not-applied overloaded")
+}
+
+func TestAWriteInDoubtGoesBeforeThoseThatCanBeRefused(t *testing.T) {
+	s := narrowed(t)
+	s.submit('b', settled)
+	s.submit('c', resumed)
+	s.submit('d', settled)
+	s.answer("n1 REQ a", committed)
+	s.expect("a is committed", "n1 REQ c")
+}
+
+// After a stall every answer is late, and a LOCATE finds the node drained.
+func TestOneQuickProbeDoesNotPassALongQueueForASlowDisk(t *testing.T) {
+	s := narrowed(t)
+	s.Queued(1, 0)
+	if target := s.window.target(s.now); target > electionTimeout/2 {
+		t.Errorf("the target rose to %v", target)
+	}
+	s.Queued(1, electionTimeout/8)
+	if target := s.window.target(s.now); target != s.window.least() {
+		t.Errorf("with a queue in sight, the target is still %v", target)
+	}
+}
+
+func TestImpatientCallersGetAllOfASlowGroup(t *testing.T) {
+	k := &counter{now: time.Hour}
+	c := k.join(250 * time.Millisecond)
+	k.offer(capacity/2, 1000)
+	k.delay = 150 * time.Millisecond
+	k.offer(capacity/2, 2000)
+	if k.offer(capacity/2, 1000); c.failed > 0 {
+		t.Errorf("%d failed, and %d were served", c.failed, c.served)
+	}
+}
