@@ -33,6 +33,7 @@ type Field struct {
 	quorate  time.Duration // since when enough have been present, given the grace period; or Never
 	quiet    time.Duration // no campaign before this
 	attempts int           // votes that this replica has cast in vain
+	write    time.Duration // how long its latest write took; the others' may be as slow
 }
 
 // A Rival is another replica in the field.
@@ -43,8 +44,9 @@ type Rival struct {
 }
 
 // Open starts a field, after the loss of the given leader of group g, if any.
-func Open(w *world.World, g cluster.GroupID, lost cluster.ReplicaID) *Field {
-	return &Field{w: w, seed: uint64(g), lost: lost, opened: w.Now.Running, quorate: world.Never}
+// The replica's latest write took so long.
+func Open(w *world.World, g cluster.GroupID, lost cluster.ReplicaID, write time.Duration) *Field {
+	return &Field{w: w, seed: uint64(g), lost: lost, opened: w.Now.Running, quorate: world.Never, write: write}
 }
 
 // Hear records a standing from node, and reports whether its sender is new to the field.
@@ -89,8 +91,9 @@ func (f *Field) Live(self *message.Standing, members cluster.Members) bool {
 }
 
 // Stranded reports whether self has had time to find such a quorum, and has not.
+// The last leader has had that time in office.
 func (f *Field) Stranded(self *message.Standing, members cluster.Members) bool {
-	return f.w.Since(f.opened) >= f.w.ElectionTimeout/2 && !f.Live(self, members)
+	return (f.lost == self.From || f.w.Since(f.opened) >= f.w.ElectionTimeout/2) && !f.Live(self, members)
 }
 
 // Waited reports whether the voters that are missing have had their grace period.
@@ -103,6 +106,14 @@ func (f *Field) Waited() bool {
 func (f *Field) Voted() {
 	f.quiet = f.w.Now.Running + f.w.ElectionTimeout/2<<min(f.attempts, 4)
 	f.attempts++
+}
+
+// Wrote notes that a write has become durable, and took so long. If that was a
+// vote, only now is it on its way, and the other voters have theirs to write.
+func (f *Field) Wrote(took time.Duration) {
+	if f.write = took; f.attempts > 0 {
+		f.quiet = max(f.quiet, f.w.Now.Running+2*took)
+	}
 }
 
 // Deciding reports whether the latest election is still being given time to finish.
@@ -154,10 +165,11 @@ func (f *Field) complete(self *message.Standing, members cluster.Members) bool {
 }
 
 // patience is how long self leaves the field to better rivals, who may be unable
-// to win because of links that self cannot see.
+// to win because of links that self cannot see. They ask for no votes until their
+// own is on the disk.
 func (f *Field) patience(self *message.Standing, members cluster.Members) time.Duration {
 	ahead := members.Count(func(m cluster.Member) bool { return f.rank(m.Replica) < f.rank(self.From) })
-	return f.w.ElectionTimeout/2 + time.Duration(2*ahead)*f.w.Tick()
+	return f.w.ElectionTimeout/2 + 2*f.write + time.Duration(2*ahead)*f.w.Tick()
 }
 
 // compare puts the better standing first.

@@ -25,6 +25,7 @@ const (
 // averages one. Every transfer stalls a group for a moment, so a Balancer acts
 // only on a large and lasting imbalance, but then removes all that it can. The
 // distance between those two marks is what keeps a steady load free of elections.
+// It waits while many disks are slow: an election takes four writes in a row.
 type Balancer struct {
 	meters  []meter
 	last    time.Duration // the previous call
@@ -47,12 +48,16 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	}
 	elapsed := now - b.last
 	b.last = now
+	strained := 0
 	for g := range b.meters {
-		b.meters[g].update(v.Group(cluster.GroupID(g)), elapsed)
+		seen := v.Group(cluster.GroupID(g))
+		if b.meters[g].update(seen, elapsed); seen.Lead.Strained {
+			strained++
+		}
 	}
 
 	s := b.weigh(m, v)
-	if _, gain := s.bestTransfer(); gain <= s.slack {
+	if _, gain := s.bestTransfer(); gain <= s.slack || 4*strained > len(b.meters) {
 		b.uneven = 0
 		return nil
 	}

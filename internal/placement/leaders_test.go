@@ -98,3 +98,16 @@ func TestNodeWithDiskTroubleGetsNoLeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestLeadersStayWhileDisksAreSlow(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	b.down[2] = true
+	b.run(1, idle)
+	b.down[2], b.strained = false, true
+	if n := b.run(20, idle); n != 0 {
+		t.Errorf("%d transfers", n)
+	}
+	if b.strained = false; b.run(20, idle) == 0 {
+		t.Error("no transfers afterwards")
+	}
+}

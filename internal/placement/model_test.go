@@ -12,11 +12,12 @@ import (
 
 // A model is a cluster in which steps take effect at once.
 type model struct {
-	t    *testing.T
-	m    *cluster.Map // its members and leaders are the truth
-	down map[cluster.NodeID]bool
-	work map[cluster.GroupID]uint64
-	sick cluster.NodeID
+	t        *testing.T
+	m        *cluster.Map // its members and leaders are the truth
+	down     map[cluster.NodeID]bool
+	strained bool
+	work     map[cluster.GroupID]uint64
+	sick     cluster.NodeID
 }
 
 // newModel founds a cluster with a node in each of zones, named n1, n2…
@@ -35,7 +36,7 @@ func newModel(t *testing.T, zones []string, groups, replicas int) *model {
 		first, _ := g.Members.ByID(election.Favourite(id, g.Members))
 		g.Leader, g.Term = first.Node, 1
 	}
-	return &model{t, m, map[cluster.NodeID]bool{}, map[cluster.GroupID]uint64{}, 0}
+	return &model{t, m, map[cluster.NodeID]bool{}, false, map[cluster.GroupID]uint64{}, 0}
 }
 
 func unzoned(nodes int) []string { return make([]string, nodes) }
@@ -86,7 +87,7 @@ func (c *model) reports() (reports []Report) {
 			if _, ok := g.Members.On(n.ID); !ok {
 				continue
 			}
-			r := Replica{Group: id, Term: g.Term, Members: g.Members, Applied: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID}
+			r := Replica{Group: id, Term: g.Term, Members: g.Members, Applied: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID, Strained: c.strained}
 			for _, x := range g.Members.List {
 				if r.Leading && !c.down[x.Node] {
 					r.Healthy = append(r.Healthy, x.Node)

@@ -31,9 +31,10 @@ type Replica struct {
 	Keys    int64           `json:"keys"`
 	Work    uint64          `json:"work"` // a rising count of what it has done
 
-	Leading bool             `json:"leading,omitempty"`
-	Date    int64            `json:"date,omitempty"`    // if leading: one that it accepts in a new request ID
-	Healthy []cluster.NodeID `json:"healthy,omitempty"` // if leading: members that answer, are trusted and keep up
+	Leading  bool             `json:"leading,omitempty"`
+	Strained bool             `json:"strained,omitempty"` // if leading: its disk has lately been slow
+	Date     int64            `json:"date,omitempty"`     // if leading: one that it accepts in a new request ID
+	Healthy  []cluster.NodeID `json:"healthy,omitempty"`  // if leading: members that answer, are trusted and keep up
 }
 
 // A View is the cluster as one round of reports shows it.

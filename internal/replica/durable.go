@@ -11,8 +11,9 @@ import (
 
 // A diskQueue holds the messages that must wait for the disk.
 type diskQueue struct {
-	writes []write // oldest first
-	commit uint64  // the commit index last written
+	writes []write       // oldest first
+	commit uint64        // the commit index last written
+	took   time.Duration // the latest write that is durable
 }
 
 type write struct {
@@ -64,6 +65,11 @@ func (r *Replica) collectDurable() {
 			r.doubt.Blank = false
 			r.trust(r.nonce)
 		}
+		if q.writes[0].ticket != 0 {
+			if q.took = r.w.Since(q.writes[0].begun); r.field != nil {
+				r.field.Wrote(q.took)
+			}
+		}
 		q.writes = slices.Delete(q.writes, 0, 1)
 		for _, m := range messages {
 			if m.GetType() == raftpb.MsgStorageAppendResp {
@@ -76,9 +82,15 @@ func (r *Replica) collectDurable() {
 }
 
 // stalled reports whether a write has been waiting for longer than any healthy disk takes.
-func (r *Replica) stalled() bool {
+func (r *Replica) stalled() bool { return r.waited(2) }
+
+// mute reports whether it has been so long that the disk may never answer, and
+// so the replica never vote. Short of that it is slow, which cuts nobody off.
+func (r *Replica) mute() bool { return r.waited(20) }
+
+func (r *Replica) waited(timeouts time.Duration) bool {
 	begun, ok := r.writes.oldest()
-	return ok && r.w.Since(begun) >= 2*r.w.ElectionTimeout
+	return ok && r.w.Since(begun) >= timeouts*r.w.ElectionTimeout
 }
 
 func (r *Replica) unfit() bool { return r.w.Unfit || r.stalled() }

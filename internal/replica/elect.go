@@ -21,7 +21,7 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 	field := r.field
 	switch r.field = nil; leader {
 	case 0:
-		r.field = election.Open(r.w, r.group, old)
+		r.field = election.Open(r.w, r.group, old, r.writes.took)
 		r.announce()
 	case r.id:
 		r.startLeading(field != nil && field.Waited())
@@ -48,8 +48,8 @@ func (r *Replica) standing() *message.Standing {
 // announce tells the members, and anyone else in the field, that this replica
 // has no leader. Those that have one reply with it.
 func (r *Replica) announce() {
-	if r.stalled() {
-		return // it could not vote anyway
+	if r.mute() {
+		return
 	}
 	s := r.standing()
 	for _, rival := range r.field.Rivals() {
@@ -79,7 +79,7 @@ func (r *Replica) receiveStanding(node cluster.NodeID, s *message.Standing) {
 		return
 	}
 	r.hearCommit(s.Commit)
-	if r.field.Hear(node, s) && !r.stalled() {
+	if r.field.Hear(node, s) && !r.mute() {
 		r.sendStanding(node, s.From, r.standing())
 	}
 }

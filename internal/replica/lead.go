@@ -34,6 +34,7 @@ type leadership struct {
 	overdue  bool          // such an entry is needed, and a handover keeps it out of the log
 	settled  uint64
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
+	appended uint64        // the last index when laggards were last noted
 	handover time.Duration // when the last transfer of leadership began
 }
 
@@ -104,6 +105,9 @@ func (r *Replica) tickLeader() {
 	if r.ticks%10 == 0 {
 		l.keptUp = [2]uint64{l.keptUp[1], r.state.Commit}
 	}
+	if r.ticks%5 == 0 {
+		l.noteLaggards(r.w.Now.Running, r.log.last().Index)
+	}
 	if r.unfit() || r.hobbled() {
 		r.handOver()
 	}
@@ -127,8 +131,7 @@ func (r *Replica) hobbled() bool {
 	return r.w.Since(l.moved) >= 2*r.w.ElectionTimeout && fit < r.members.Majority() && reached < r.members.Size()
 }
 
-// handOver passes leadership to the fit voter with the longest log. When the
-// trouble is a stalled disk, that voter must have shown that its own is faster.
+// handOver passes leadership to the fit voter with the longest log.
 func (r *Replica) handOver() {
 	if r.w.Since(r.lead.handover) < r.w.ElectionTimeout {
 		return
@@ -136,15 +139,24 @@ func (r *Replica) handOver() {
 	var best *peer
 	for i := range r.members.List {
 		m := r.members.List[(i+int(r.group))%len(r.members.List)] // spread the groups among equals
-		if p := r.lead.peer(m.Replica); r.canSucceed(m) && (best == nil || min(p.match, r.state.Commit) > best.match) {
+		if p := r.lead.peer(m.Replica); r.canSucceed(m) && r.wouldHelp(p) && (best == nil || min(p.match, r.state.Commit) > best.match) {
 			best = p
 		}
 	}
-	if best != nil && (r.w.Unfit || !r.stalled() || best.match > r.lead.peer(r.id).match) {
+	if best != nil {
 		r.w.Mark("leader.unfit")
 		r.Transfer(r.nodeOf(best.id))
 	}
 }
+
+// wouldHelp reports whether p would lead better. When the trouble is a stalled
+// disk, p's must have been quick for some time: among disks that are all
+// overloaded, one or another is always a little ahead.
+func (r *Replica) wouldHelp(p *peer) bool {
+	return r.w.Unfit || !r.stalled() || p.match > r.lead.peer(r.id).match && r.quick(p)
+}
+
+func (r *Replica) quick(p *peer) bool { return r.w.Since(p.lagged) >= 5*r.w.ElectionTimeout }
 
 func (r *Replica) canSucceed(m cluster.Member) bool {
 	p := r.lead.peer(m.Replica)

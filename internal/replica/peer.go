@@ -13,8 +13,9 @@ import (
 type peer struct {
 	id             cluster.ReplicaID
 	heard          time.Duration
-	unfit, trusted bool   // by its own latest word
-	match          uint64 // as Raft has it
+	unfit, trusted bool          // by its own latest word
+	match          uint64        // as Raft has it
+	lagged         time.Duration // when it last lacked an entry that was half a timeout old
 
 	from, sent uint64 // the last append followed the one, and ended at the other
 	commit     uint64 // as that append had it
@@ -31,9 +32,19 @@ func (l *leadership) peer(id cluster.ReplicaID) *peer {
 			return p
 		}
 	}
-	p := &peer{id: id, heard: world.Never}
+	p := &peer{id: id, heard: world.Never, lagged: world.Never}
 	l.peers = append(l.peers, p)
 	return p
+}
+
+// noteLaggards is called every half timeout, with the log's last index.
+func (l *leadership) noteLaggards(now time.Duration, last uint64) {
+	for _, p := range l.peers {
+		if p.match < l.appended {
+			p.lagged = now
+		}
+	}
+	l.appended = last
 }
 
 // thin takes out of an append what is not worth sending, and reports whether

@@ -89,7 +89,7 @@ func New(w *world.World, saved disk.Saved, state *kv.State) *Replica {
 		state: saved.State, nonce: w.Nonce(), clock: grouptime.New(w),
 		kv: state, members: meta.Members, applied: message.EntryID{Term: meta.Term, Index: meta.Index}, saved: meta.Index,
 		nodes: map[cluster.ReplicaID]cluster.NodeID{},
-		field: election.Open(w, saved.Group, 0),
+		field: election.Open(w, saved.Group, 0, 0),
 	}
 	r.doubt = message.Doubt{Nonce: r.nonce, Blank: r.state.Blank}
 	r.log.reset(r.applied)

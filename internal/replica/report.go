@@ -55,9 +55,10 @@ type Report struct {
 	Members cluster.Members   `json:"members"`
 	Trusted bool              `json:"trusted"`
 
-	Term    uint64         `json:"term"`
-	Leader  cluster.NodeID `json:"leader"`
-	Leading bool           `json:"leading"`
+	Term     uint64         `json:"term"`
+	Leader   cluster.NodeID `json:"leader"`
+	Leading  bool           `json:"leading"`
+	Strained bool           `json:"strained,omitempty"` // it leads, and its own disk has lately been slow
 
 	LastTerm uint64 `json:"last_term"`
 	Last     uint64 `json:"last"`
@@ -95,6 +96,7 @@ func (r *Replica) Report() Report {
 		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}
 	if rep.Term, rep.Leader = r.Leader(); r.lead != nil {
+		rep.Strained = !r.quick(r.lead.peer(r.id))
 		for _, m := range r.members.List {
 			rep.Peers = append(rep.Peers, PeerReport{m, r.lead.peer(m.Replica).match, r.active(m.Replica), r.healthy(m.Replica)})
 		}

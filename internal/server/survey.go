@@ -42,7 +42,7 @@ func (s *server) report(_ context.Context, req reportRequest) (report, error) {
 func (s *server) summarise(r replica.Report) placement.Replica {
 	summary := placement.Replica{
 		Group: r.Group, Term: r.Term, Members: r.Members, Applied: r.Applied,
-		Keys: int64(r.KV.Keys), Work: writeCost*r.Writes + r.Reads, Leading: r.Leading,
+		Keys: int64(r.KV.Keys), Work: writeCost*r.Writes + r.Reads, Leading: r.Leading, Strained: r.Strained,
 	}
 	if r.Leading {
 		summary.Date = max(r.Time, r.Floor+1) // after a recovery, the floor is ahead

@@ -52,7 +52,7 @@ func (d *drive) kick() {
 // work calls done when the disk has had time for one write and sync.
 func (d *drive) work(done func()) {
 	n := d.n
-	n.s.underway(n.s.between(50*time.Microsecond, time.Millisecond)+n.s.upTo(n.diskDelay), func() {
+	n.s.underway(n.s.between(50*time.Microsecond, time.Millisecond)+n.diskBacklog+n.s.upTo(n.diskDelay), func() {
 		switch {
 		case d.lost:
 		case n.diskStalled:

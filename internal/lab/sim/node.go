@@ -27,6 +27,7 @@ type node struct {
 	forgetful bool       // it has lost some of its disk, and has not made up for it yet
 
 	diskDelay   time.Duration // at most
+	diskBacklog time.Duration // always
 	diskStalled bool
 	unfit       bool
 	skew        time.Duration // of its wall clock

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/outcome"
+)
+
+// saturate makes every write to some disks take about so long, and keeps the group busy for a while.
+func (s *stage) saturate(write time.Duration, nodes ...*node) {
+	for _, n := range nodes {
+		n.diskBacklog, n.diskDelay = write*3/4, write/4
+	}
+	s.lasting(func() {
+		for _, n := range nodes {
+			n.diskBacklog, n.diskDelay = 0, 0
+		}
+	})
+	for range 40 {
+		s.req(s.a, s.incr(0))
+		s.pass(timeout / 4)
+	}
+}
+
+func TestALeaderStaysIfOtherDisksAreNearlyAsSlow(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		term := s.group.term
+		s.saturate(timeout, s.nodes...)
+		s.saturate(3*timeout/2, s.leader)
+		s.must(s.group.term == term, "nobody is elected")
+	})
+}
+
+func TestALeaderWithTheOnlySlowDiskHandsOver(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		term := s.group.term
+		s.saturate(3*timeout/2, s.leader)
+		s.must(s.group.term > term, "another is elected")
+	})
+}
+
+func TestSlowDisksElectAtTheFirstTryAndCutNobodyOff(t *testing.T) {
+	for _, write := range []time.Duration{timeout, 4 * timeout} {
+		t.Run(fmt.Sprint(write), func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				s.saturate(write, s.nodes...)
+				term := s.group.term
+				s.leader.crash(false)
+				c := s.req(s.b, s.incr(0))
+				s.within(6*write, "the write is answered", func() bool { return c.returned != 0 })
+				s.expect(c, outcome.Committed)
+				s.must(s.group.term == term+1, "one election is enough")
+			})
+		})
+	}
+}
+
+func TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		term := s.group.term
+		s.lasting(s.sever(s.nodes, []*node{s.leader}))
+		s.within(13*timeout/10, "another is elected", func() bool { return s.group.term > term })
+	})
+}
