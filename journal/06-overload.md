@@ -66,6 +66,23 @@ Five nodes of one core, which carry 500,000 operations a second; 2.4 million off
 With the last window, and 1.5 million offered, it was 548,000 to 674,000 from the first second on. That is above "capacity" because batches are larger.
 [The surge's own results](../results/failover.md) have a leader killed as well.
 
+## The second look
+
+One run of the surge then committed 59% of capacity, and `verdict check` did not finish its history. Both came back with the machine busy, and we counted
+what each request had waited for. There were four causes.
+
+- **The target crept from 67 ms to 145.** Much of a node's queue is in its line of connections, where a `LOCATE` does not wait, and a third of them came
+  back within 12 ms. One such probe passed the whole delay for a slow disk, and the allowance grew with the target. Up to half of what was sent then timed out.
+  A connection now remembers its longer probes for a while. The target rises in steps while they are quick, and falls back at once. That also did away with a target for each kind of request.
+- **The quota grew while it was not used.** After a calm second it was at its most, so the surge's first turns took up to 30,000 requests and over 100 ms.
+- **Forced collections.** The generator's heap passed the size at which we give pages back, and it needed them again at once. This one was seen in the collector's trace, not measured alone.
+- **A resent write was shed like a new one.** That left 127,175 writes in doubt in one run, which is just what this store is meant to prevent. `bench` had called
+  them failed, not unknown, and they were what kept the checker searching. Writes that may have taken effect now go first. The others are refused
+  once half of their time is gone, while that is still useful to know. No write was left in doubt afterwards.
+
+We first shed held requests whenever an answer made room. That handed one read's items to another, and `bench` reported wrong answers within
+a second. It was never committed; shedding happens on the timer.
+
 ## What is left
 
 A window is wide open until answers are late, so a sudden surge still overshoots by a few hundred milliseconds. Starting narrow would

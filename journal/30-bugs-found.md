@@ -37,6 +37,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | A majority in touch elected nobody while links were frayed (seed 45525). | The only voter that reached a majority needed the vote of one with a longer log, which reached no majority. That one now sends it the missing entries; see [03](03-succession.md). | TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks, TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged |
 | A read was refused only after 2.4 election timeouts (seed 48643). | Its time began again when the batch before it was answered. Only a backlog too large for one batch now earns that. A refusal also abandoned the batch, so that on a slow link none might be answered (argued); the rest now keep it. | TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore; `fate`: TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers |
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
+| A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
 
 ## On real processes
 
@@ -54,6 +55,8 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | A stopping node closed a connection with thousands of executed writes unanswered. Found by [the audit](../results/audit.md). | Reads and writes that alternate on a slot take a round each, yet the node read 64 MiB of them ahead, and a stop waits five seconds. | `api`: TestAConnectionIsNotReadFarAheadOfItsSlotsOrder |
 | **After a cold start, verdicts came over two timeouts after the election.** Found by [the audit](../results/audit.md). | Nothing committed until a replica on an old or empty disk had caught up. It now need only [witness the barrier](02-rejoining.md#witnesses). | TestAfterAPowerCutVerdictsDoNotWaitForALostDisk, TestColdStarts |
 | On 320 machines, gateways that were short of processor time timed out on the hottest groups. | Probably their own delay narrowed their windows. A model shows that, and the fix; the fleet has not. | `settle`: TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs |
+| **With every disk slow, a leader's death took dozens of terms, and nodes said `unknown`.** Without a death, leaders changed thousands of times. | [Elections and handovers took a slow disk for a lone failure](28-when-every-disk-is-slow.md). | TestSlowDisksElectAtTheFirstTryAndCutNobodyOff, TestALeaderStaysIfOtherDisksAreNearlyAsSlow |
+| A surge left 127,175 writes in doubt, and sometimes committed only 59% of capacity. | [The client's target crept up, and it shed resent writes](06-overload.md#the-second-look). | `settle`: TestAWriteInDoubtGoesBeforeThoseThatCanBeRefused, TestOneQuickProbeDoesNotPassALongQueueForASlowDisk; `node`: TestACalmSpellDoesNotRaiseTheQuota |
 
 ## By review
 
