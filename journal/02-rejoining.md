@@ -46,7 +46,7 @@ The options (argued; only the last was built):
 So a majority must hold the barrier, and the rest of the larger quorum may *witness* it instead. A witness is in doubt, has answered the leader
 after the barrier was appended, and stays in doubt until it holds the barrier itself. The voters of an election share its first stamped entry as their barrier.
 
-Nothing is given up. Take a candidate that lacks the barrier, in a later term. A holder or a witness that voted for it *before* answering has
+We argued that nothing is given up, and [missed a case](#the-recount). Take a candidate that lacks the barrier, in a later term. A holder or a witness that voted for it *before* answering has
 forgotten that term. A holder refuses it *afterwards*, and a witness's vote is then doubted.
 
 - To win with a trusted majority, it can thus use no vote of the larger quorum but forgotten ones, exactly as when all held the barrier.
@@ -70,6 +70,33 @@ was an hour old `not-applied`.
 
 Verdicts can still be late if a *majority* needs a snapshot, if the larger quorum needs a trusted replica that is far behind, or if a voter
 dies just after voting, so that the grace period begins again.
+
+## The recount
+
+The argument above counts disks that are lost at one time. But a paused candidate keeps its votes for any time. In the first hole, let X be a
+witness, so that R rejoins and a write commits on C, R and Y. Now Y loses its disk, which is again the only one. D's delayed requests reach X and Y.
+With R's old vote D has four, and leads without the write. When four had to hold the barrier, X would have refused.
+
+A review found this by reading. A randomized model of the rules, not kept here, then found it too, and the simulator played it on the real code.
+Each row is about 180,000 runs with five voters, from a paused candidate whose voter has forgotten:
+
+| Rule | Disks lost, in turn | Runs that lost a write |
+|---|--:|--:|
+| Only a majority holds the barrier, and nobody witnesses it (the first hole) | 1 | 116 |
+| A trusted replica may witness | 1 | 85 |
+| Four hold it | 1, 2, 5 | 0, 0, 0 |
+| Witnesses | 1, 2, 5 | 0, **7**, **12** |
+| Witnesses and a recount | 2, 5 | 0, 0 |
+
+The options (argued; only the last was built):
+
+1. **Go back to four holders.** Verdicts are late again, and the hole only gets deeper: Y can vote, forget and rejoin, and then X lose its disk.
+2. **Let votes expire.** A paused machine's clock may stand still.
+3. **Ask again.** Short of a trusted majority, a candidate that has enough votes asks each voter whether it still remembers its own. It wins by those that
+   say so. All of them remembered when the last vote came, so only the disks that were lost at that instant matter.
+
+That costs a cold election one round trip and no write, and made version 4 of the peer protocol. A trusted majority needs no recount: a voter that
+forgets cannot rejoin until every such majority has a member that refuses, or is in doubt.
 
 ## Details that matter
 

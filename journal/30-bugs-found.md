@@ -39,6 +39,12 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 | A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
 
+## By review
+
+| What went wrong | Why | Test |
+|---|---|---|
+| **A leader was elected without a committed write**, after two disks were lost one after the other. | A paused candidate added a vote that the first had forgotten to those of the second and of a witness. Votes short of a trusted majority are now [recounted](02-rejoining.md#the-recount). | TestAForgottenVoteDoesNotWaitForTheNextLostDisk |
+
 ## On real processes
 
 | What went wrong | Why | Test |

@@ -70,6 +70,8 @@ func (g *group) receive(m *message.Message) {
 		g.deliver(m, body.Receiver())
 	case *message.Poll:
 		g.deliver(m, body.To)
+	case *message.Recount:
+		g.deliver(m, body.To)
 	case *message.Chunk:
 		g.deliver(m, body.Meta.Replica)
 	case *message.Standing:

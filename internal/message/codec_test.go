@@ -28,6 +28,8 @@ func samples() (messages []Message) {
 			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
 		}},
 		&Standing{1, 2, 3, EntryID{4, 5}, EntryID{6, 7}, Doubt{8, true}, true, true},
+		&Recount{1, 2, 3, 4, 5, Doubt{6, true}},
+		&Reaffirm{Recount{1, 2, 3, 4, 5, Doubt{6, true}}},
 		&Admit{1},
 		&Poll{1, 2, 3},
 		&Vouch{Poll{1, 2, 3}},

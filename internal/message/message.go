@@ -65,6 +65,8 @@ const (
 	kindRead
 	kindReadReply
 	kindTail
+	kindRecount
+	kindReaffirm
 	kinds
 )
 
@@ -102,6 +104,8 @@ var table = [kinds]struct {
 	kindRead:         {Data, func() Body { return new(Read) }},
 	kindReadReply:    {Data, func() Body { return new(ReadReply) }},
 	kindTail:         {Data, func() Body { return new(Tail) }},
+	kindRecount:      {Control, func() Body { return new(Recount) }},
+	kindReaffirm:     {Control, func() Body { return new(Reaffirm) }},
 }
 
 // Lane returns the lane that m travels in.

@@ -44,6 +44,30 @@ func (s *Standing) fields(c *codec) {
 	c.require(s.From != 0 && s.From != s.To)
 }
 
+// A Recount asks replica To whether it still remembers its vote in Term for
+// From, which it gave with Doubt to the start that Run names.
+type Recount struct {
+	From, To         cluster.ReplicaID
+	Term, Run, Round uint64
+	Doubt            Doubt
+}
+
+func (*Recount) kind() kind { return kindRecount }
+
+func (r *Recount) fields(c *codec) {
+	number(c, &r.From)
+	number(c, &r.To)
+	number(c, &r.Term)
+	number(c, &r.Run)
+	number(c, &r.Round)
+	r.Doubt.fields(c)
+}
+
+// Reaffirm says yes to a Recount.
+type Reaffirm struct{ Recount }
+
+func (*Reaffirm) kind() kind { return kindReaffirm }
+
 // Admit tells the replica that started with Nonce that it has rejoined.
 type Admit struct{ Nonce uint64 }
 

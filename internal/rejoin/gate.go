@@ -33,7 +33,7 @@ type Seeker struct {
 func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 	g := &Gate{w: w}
 	for _, id := range b.voters() {
-		g.Knock(id, b.votes[id], barrier)
+		g.Knock(id, b.votes[id].doubt, barrier)
 	}
 	return g
 }

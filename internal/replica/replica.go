@@ -118,6 +118,10 @@ func (r *Replica) Receive(m *message.Message) {
 		r.receiveStanding(m.From, body)
 	case *message.Tail:
 		r.receiveTail(body)
+	case *message.Recount:
+		r.receiveRecount(m.From, body)
+	case *message.Reaffirm:
+		r.receiveReaffirm(body)
 	case *message.Admit:
 		r.trust(body.Nonce)
 	case *message.Forward:

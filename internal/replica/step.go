@@ -13,14 +13,6 @@ import (
 // This file stands between the network and Raft, and keeps from it whatever
 // rests on the word of a replica in doubt.
 
-// A grant is the request for a vote that this replica last considered.
-type grant struct {
-	term      uint64
-	candidate cluster.ReplicaID
-	run       uint64
-	doubt     message.Doubt // as it was then: the log may grow before the vote is durable
-}
-
 // An overheard leader is of an earlier term than the replica's, and will stay in
 // office for as long as the replica's disk keeps it from saying so. The replica
 // cannot follow it, but may be another node's only way to it.
@@ -81,39 +73,6 @@ func (r *Replica) follow(in *message.Raft) {
 		m.Commit = nil
 	}
 	r.step(m)
-}
-
-func (r *Replica) vote(in *message.Raft) {
-	r.drain()
-	m := in.Msg
-	if m.GetTerm() == r.state.Term && r.state.Vote != 0 && uint64(r.state.Vote) == m.GetFrom() {
-		// Raft would repeat its vote. But the candidate may be on an old disk, and
-		// have forgotten that it has already led this term.
-		r.w.Mark("vote.not-repeated")
-		return
-	}
-	r.step(m)
-	if r.drain(); r.state.Term == m.GetTerm() && uint64(r.state.Vote) == m.GetFrom() {
-		r.grant = grant{m.GetTerm(), r.state.Vote, in.Run, r.doubt}
-	}
-}
-
-func (r *Replica) countVote(in *message.Raft) {
-	r.drain()
-	m := in.Msg
-	voter := cluster.ReplicaID(m.GetFrom())
-	if m.GetTerm() == r.state.Term && r.state.Vote == r.id && (m.GetReject() || in.Run == r.nonce || voter == r.id) {
-		r.ballot.Cast(m.GetTerm(), voter, in.Doubt, !m.GetReject())
-	}
-	if m.GetReject() {
-		r.step(m)
-	}
-	if r.field != nil && m.GetTerm() == r.state.Term {
-		for _, id := range r.ballot.Won(r.state.Term, r.members, r.field.Waited()) {
-			r.stepAs(id, r.state.Term, raftpb.MsgVoteResp, new(raftpb.Message))
-		}
-	}
-	r.drain()
 }
 
 // acknowledge takes a follower's reply, or the leader's own disk's.

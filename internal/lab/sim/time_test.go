@@ -44,7 +44,7 @@ func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
 		s.blackout(nil)
 		s.pass(5 * time.Minute)
 
-		// The last vote is late, and by then the others are long past.
+		// The last word of the recount is late, and by then the votes are long past.
 		var candidate *node
 		s.ambush = func(n *node, body message.Body) {
 			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
@@ -54,7 +54,7 @@ func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
 		s.start(s.nodes...)
 		s.within(grace, "someone runs", func() bool { return candidate != nil })
 		voters := except(s.nodes, candidate, s.outsider)
-		deliver := intercept[*message.Raft](s, voters[0], candidate)
+		deliver := intercept[*message.Reaffirm](s, voters[0], candidate)
 		s.moment()
 		resume := all(voters[0].pause(), voters[1].pause(), voters[2].pause(), voters[3].pause())
 		wake := candidate.pause()

@@ -133,6 +133,54 @@ func TestATrustedVoterIsNoWitness(t *testing.T) {
 	})
 }
 
+// The two disks are lost one after the other, and the first is mended before the second goes.
+func TestAForgottenVoteDoesNotWaitForTheNextLostDisk(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.a.copyDisk()
+		s.c.copyDisk()
+		requests := map[cluster.NodeID]*message.Encoder{s.b.id: {}, s.c.id: {}}
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			if request := requests[to]; request != nil && from == s.d.id && isRaft(m, raftpb.MsgVote) {
+				request.Reset()
+				request.Add(m)
+			}
+			_, standing := m.Body.(*message.Standing)
+			muted := (from == s.d.id || from == s.a.id) && requests[to] != nil && (standing || isRaft(m, raftpb.MsgVote))
+			return muted || from != s.d.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		s.leader.crash(false)
+		s.pass(2 * grace) // so that d waits for nobody
+		term := s.a.replica(0).Term
+		s.within(20*timeout, "a votes again", func() bool { return s.a.replica(0).Term > term })
+		s.pass(timeout / 4)
+		resume := s.d.pause()
+		for _, n := range except(s.nodes, s.b, s.c, s.d) {
+			s.unlink(s.d, n)
+		}
+
+		// a forgets its vote, and rejoins with b as a witness.
+		s.a.restartFromCopy()
+		s.leader.start()
+		s.b.crash(false)
+		s.b.start()
+		s.starve(s.b)
+		s.successor()
+		s.commit(s.a)
+		s.must(s.a.replica(0).Trusted, "a has rejoined")
+
+		// c forgets the write. With its vote and b's, d would have four.
+		s.isolate(s.b, s.c, s.d)
+		s.c.restartFromCopy()
+		s.pass(2 * timeout)
+		s.net.carry(s.b, 0, requests[s.b.id].Frame())
+		s.net.carry(s.c, 0, requests[s.c.id].Frame())
+		s.pass(timeout / 4)
+		s.must(s.b.replica(0).Term == s.d.replica(0).Term && s.c.replica(0).Term == s.d.replica(0).Term, "both have had the request")
+		resume()
+		s.noSuccessor()
+	})
+}
+
 func TestAWitnessIsNotTrustedOnALateAdmission(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		deliver := intercept[*message.Admit](s, s.leader, s.a)
