@@ -176,7 +176,7 @@ func (r *run) held(o *outcome) {
 }
 
 func unserved(o *outcome) float64 {
-	return float64(o.Total.Failed + o.Total.Unanswered + o.Total.Dropped)
+	return float64(o.Total.Unknown + o.Total.Failed + o.Total.Unanswered + o.Total.Dropped)
 }
 
 func (o *outcome) peakRSS() (peak float64) {

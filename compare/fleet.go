@@ -65,6 +65,6 @@ func fleet(r *run) error {
 	r.held(o)
 	r.atMost("p99 over the whole run, ms", p99(&o.Latency), noBar)
 	r.atMost("settle max over the writes hit, ms", o.most(func(i impact) float64 { return ms(i.Settle.Max()) }), noBar)
-	r.atMost("unknown or failed operations", float64(o.Total.Unknown)+unserved(o), noBar)
+	r.atMost("unknown or failed operations", unserved(o), noBar)
 	return nil
 }
