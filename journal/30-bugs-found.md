@@ -39,12 +39,6 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 | A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
 
-## By review
-
-| What went wrong | Why | Test |
-|---|---|---|
-| **A leader was elected without a committed write**, after two disks were lost one after the other. | A paused candidate added a vote that the first had forgotten to those of the second and of a witness. Votes short of a trusted majority are now [recounted](02-rejoining.md#the-recount). | TestAForgottenVoteDoesNotWaitForTheNextLostDisk |
-
 ## On real processes
 
 | What went wrong | Why | Test |
@@ -68,6 +62,8 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 
 | What went wrong | Why | Test |
 |---|---|---|
+| **A leader was elected without a committed write**, after two disks were lost one after the other. | A paused candidate added a vote that the first had forgotten to those of the second and of a witness. Votes short of a trusted majority are now [recounted](02-rejoining.md#the-recount). | TestAForgottenVoteDoesNotWaitForTheNextLostDisk |
+| After voters' disks had stalled during an election, the group had no leader for twice as long again. | Each allowed the others twice the time of its own last write, however long. That is now at most eight election timeouts. | TestAStallThatIsOverDoesNotPutOffTheElection |
 | `/readyz` said ok on a node whose disk had failed, so a rolling restart would have counted on it. Found by filling a tmpfs under one node of three. | It asked only whether the replicas were trusted and had a leader. | `server`: TestANodeWhoseDiskHasFailedIsNotReady |
 | A malformed `restore-found` crashed an empty node, after it had recorded the map. | The charter comes back from the client, and was believed. | `server`: TestRestoreTakesOnlyACharterFromItsPlan |
 | A sale that began from idle had its `Once` writes refused as overloaded, beyond the first 32. | One late answer had narrowed the client's window, and only more answers could widen it. | `settle`: TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle |

@@ -66,7 +66,8 @@ func (r *Replica) collectDurable() {
 			r.trust(r.nonce)
 		}
 		if q.writes[0].ticket != 0 {
-			if q.took = r.w.Since(q.writes[0].begun); r.field != nil {
+			// A longer write was a stall, which is over, and says nothing of the next.
+			if q.took = min(r.w.Since(q.writes[0].begun), 4*r.w.ElectionTimeout); r.field != nil {
 				r.field.Wrote(q.took)
 			}
 		}

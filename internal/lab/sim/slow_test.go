@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/outcome"
 )
 
@@ -62,5 +65,30 @@ func TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor(t *testing.T) {
 		term := s.group.term
 		s.lasting(s.sever(s.nodes, []*node{s.leader}))
 		s.within(13*timeout/10, "another is elected", func() bool { return s.group.term > term })
+	})
+}
+
+func TestAStallThatIsOverDoesNotPutOffTheElection(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		// The first candidate's requests reach disks that have stalled, and it dies waiting.
+		var candidate *node
+		s.ambush = func(n *node, body message.Body) {
+			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
+				candidate, s.ambush = n, nil
+				for _, n := range s.nodes {
+					n.diskStalled = true
+				}
+			}
+		}
+		s.leader.crash(false)
+		s.within(2*timeout, "someone runs", func() bool { return candidate != nil })
+		s.moment()
+		candidate.crash(false)
+		s.pass(100 * timeout)
+
+		for _, n := range s.nodes {
+			n.diskStalled = false
+		}
+		s.successor()
 	})
 }
