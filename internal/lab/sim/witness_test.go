@@ -153,10 +153,7 @@ func TestAForgottenVoteDoesNotWaitForTheNextLostDisk(t *testing.T) {
 		term := s.a.replica(0).Term
 		s.within(20*timeout, "a votes again", func() bool { return s.a.replica(0).Term > term })
 		s.pass(timeout / 4)
-		resume := s.d.pause()
-		for _, n := range except(s.nodes, s.b, s.c, s.d) {
-			s.unlink(s.d, n)
-		}
+		resume, reconnect := s.d.pause(), s.isolate(s.d)
 
 		// a forgets its vote, and rejoins with b as a witness.
 		s.a.restartFromCopy()
@@ -168,8 +165,16 @@ func TestAForgottenVoteDoesNotWaitForTheNextLostDisk(t *testing.T) {
 		s.commit(s.a)
 		s.must(s.a.replica(0).Trusted, "a has rejoined")
 
-		// c forgets the write. With its vote and b's, d would have four.
-		s.isolate(s.b, s.c, s.d)
+		// c forgets the write. With its vote and b's, d would have four. Only the recount reaches a.
+		s.isolate(s.leader, s.outsider)
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			switch m.Body.(type) {
+			case *message.Recount, *message.Reaffirm:
+				return false
+			}
+			return from == s.a.id || to == s.a.id
+		}
+		reconnect()
 		s.c.restartFromCopy()
 		s.pass(2 * timeout)
 		s.net.carry(s.b, 0, requests[s.b.id].Frame())
