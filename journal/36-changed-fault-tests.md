@@ -130,3 +130,16 @@ This check also made two tests stricter, though neither had failed. Nobody else 
 - `prompt` excused a write if any fault began in the last quarter of a timeout before the new leader's first acknowledgement. After a kill that comes sooner, so **the kill
   excused every write**, and earlier passes of `prompt` say little about kills. Now such a fault excuses only if another began in the second before it (TestAFaultDoesNotExcuseItsOwnElection).
 - `settle`'s model sends too few writes to fill a window, and has no detours or moves. TestBurstsGetNoWrongAnswer has all three.
+
+## Changes that came with witnesses and slow disks
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| `prompt` lets no fault excuse its own election (4e68927), as above. | Yes. | Stricter: its excuses are a subset of the old. Its test fails if the new condition is always true, or never. An excused write still counts as a case, so a pass with faults less than a second apart says little. |
+| Porcupine's worlds are hashed (d2dc682). | No; it was slow. | Yes. Equal worlds hash alike, and equality still decides. |
+| Bench counts a write that timed out as unknown, not as failed (4ff819b). | No. | **No**: the comparison's sum of unserved operations left out the unknown, so such writes vanished from it. No bar was loosened, since the rolling restart allows neither. They are counted again. |
+| New stories of witnesses, cold starts, diverged logs and slow disks (6a1f486 to fb95b8c). | No old line changed. | They can fail: seven bugs planted in the new rules were caught, one by the gate's own test alone. **An eighth was not**: taking a diverged tail without entering a fresh term. |
+
+By its author: with the [recount](02-rejoining.md#the-recount), a late vote alone elects nobody after a cold start, so the set-up of
+TestALeaderElectedByOldVotesWaitsToLearnTheTime could not be met. It now delays the last reply to the recount. Times and assertions are
+the same, and a leader that does not wait to learn the time fails it in the same way as before.
