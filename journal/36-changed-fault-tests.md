@@ -138,7 +138,7 @@ This check also made two tests stricter, though neither had failed. Nobody else 
 | `prompt` lets no fault excuse its own election (4e68927), as above. | Yes. | Stricter: its excuses are a subset of the old. Its test fails if the new condition is always true, or never. An excused write still counts as a case, so a pass with faults less than a second apart says little. |
 | Porcupine's worlds are hashed (d2dc682). | No; it was slow. | Yes. Equal worlds hash alike, and equality still decides. |
 | Bench counts a write that timed out as unknown, not as failed (4ff819b). | No. | **No**: the comparison's sum of unserved operations left out the unknown, so such writes vanished from it. No bar was loosened, since the rolling restart allows neither. They are counted again. |
-| New stories of witnesses, cold starts, diverged logs and slow disks (6a1f486 to fb95b8c). | No old line changed. | They can fail: seven bugs planted in the new rules were caught, one by the gate's own test alone. **An eighth was not**: taking a diverged tail without entering a fresh term. |
+| New stories of witnesses, cold starts, diverged logs and slow disks (6a1f486 to fb95b8c). | No old line changed. | They can fail: eight bugs planted in the new rules were caught, one by the gate's own test alone. **A ninth was not**: taking a diverged tail without entering a fresh term. |
 
 By its author: with the [recount](02-rejoining.md#the-recount), a late vote alone elects nobody after a cold start, so the set-up of
 TestALeaderElectedByOldVotesWaitsToLearnTheTime could not be met. It now delays the last reply to the recount. Times and assertions are
