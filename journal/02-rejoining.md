@@ -44,7 +44,7 @@ The options (argued; only the last was built):
 3. **Let its doubt do the work.** In the hole above, X is harmful only because its vote counts in full.
 
 So a majority must hold the barrier, and the rest of the larger quorum may *witness* it instead. A witness is in doubt, has answered the leader
-after the barrier was appended, and stays in doubt until it holds the barrier itself. The voters of an election share its first stamped entry as their barrier.
+after the barrier was chosen, and stays in doubt until it holds the barrier itself. The voters of an election share its first stamped entry as their barrier.
 
 We argued that nothing is given up, and [missed a case](#the-recount). Take a candidate that lacks the barrier, in a later term. A holder or a witness that voted for it *before* answering has
 forgotten that term. A holder refuses it *afterwards*, and a witness's vote is then doubted.

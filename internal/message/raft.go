@@ -15,8 +15,8 @@ type Raft struct {
 	Wall  int64  // the sender's clock, in Unix milliseconds
 	Run   uint64 // on a vote and its reply: the candidate's nonce
 
-	// From a leader: the latest barrier in its log, if any is awaited. On a reply
-	// to it: the sender will stay in doubt until it holds this index.
+	// From a leader: its latest barrier. On a reply to it: a sender that is
+	// in doubt will stay so until it holds this index.
 	Barrier uint64
 
 	// On heartbeats only:

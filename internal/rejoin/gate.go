@@ -11,9 +11,13 @@ import (
 
 // A Gate is where one leader, in one term, admits replicas in doubt. The leader
 // may be one of them.
+//
+// Invariant: a new seeker's barrier is above every one that Barrier has returned,
+// so whoever has heard of it has answered since the seeker started.
 type Gate struct {
 	w       *world.World
 	seekers []*Seeker
+	latest  uint64 // of all barriers so far
 }
 
 // A Seeker is one start of one replica.
@@ -22,7 +26,7 @@ type Seeker struct {
 	Doubt     message.Doubt
 	Barrier   uint64 // an index that the leader's log had not reached when it heard of this start
 	Held      uint64 // the highest index that this start has acknowledged
-	Witnessed uint64 // it has heard that the log reaches this index, and stays in doubt until it holds that
+	Witnessed uint64 // it has heard of this barrier, and stays in doubt until it holds it
 	Admitted  bool
 
 	ripe time.Duration // since when only the grace period has stood in the way, or Never
@@ -31,9 +35,11 @@ type Seeker struct {
 // NewGate returns the gate of the leader that b has elected. It has heard of the
 // voters' starts, so they share a barrier, ahead of all the writes that have been waiting.
 func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
-	g := &Gate{w: w}
+	g := &Gate{w: w, latest: barrier}
 	for _, id := range b.voters() {
-		g.Knock(id, b.votes[id].doubt, barrier)
+		if doubt := b.votes[id].doubt; !doubt.Trusted() {
+			g.add(id, doubt)
+		}
 	}
 	return g
 }
@@ -47,7 +53,12 @@ func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Se
 	if g.Forget(id); doubt.Trusted() {
 		return nil
 	}
-	s := &Seeker{Replica: id, Doubt: doubt, Barrier: next, ripe: world.Never}
+	g.latest = max(g.latest+1, next)
+	return g.add(id, doubt)
+}
+
+func (g *Gate) add(id cluster.ReplicaID, doubt message.Doubt) *Seeker {
+	s := &Seeker{Replica: id, Doubt: doubt, Barrier: g.latest, ripe: world.Never}
 	g.seekers = append(g.seekers, s)
 	return s
 }
@@ -75,12 +86,7 @@ func (g *Gate) Doubt(id cluster.ReplicaID) message.Doubt {
 }
 
 // Barrier returns the index that the leader's log must reach for every seeker's sake.
-func (g *Gate) Barrier() (index uint64) {
-	for _, s := range g.seekers {
-		index = max(index, s.Barrier)
-	}
-	return index
-}
+func (g *Gate) Barrier() uint64 { return g.latest }
 
 // Progress is what a leader knows of its group's logs.
 type Progress struct {

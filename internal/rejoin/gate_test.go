@@ -23,16 +23,20 @@ func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
 	}{
 		{"all hold it", [5]Seeker{holder, holder, holder, holder, holder}, true, true},
 		{"a majority holds it, and the rest witness it", [5]Seeker{holder, holder, holder, witness, witness}, true, true},
-		{"one answered before it was appended", [5]Seeker{holder, holder, holder, witness, stale}, false, true},
+		{"one answered before it was chosen", [5]Seeker{holder, holder, holder, witness, stale}, false, true},
 		{"two did", [5]Seeker{holder, holder, holder, stale, stale}, false, false},
 		{"a minority holds it", [5]Seeker{holder, holder, witness, witness, witness}, false, false},
 		{"an admitted witness is no holder", [5]Seeker{holder, holder, invited, invited, invited}, false, false},
 	} {
 		for waited, want := range map[bool]bool{false: c.now, true: c.waited} {
 			members := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
-			gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, new(Ballot), barrier)
-			for i, m := range members.List {
-				s, v := gate.Knock(m.Replica, message.Doubt{Nonce: 1}, barrier), c.voters[i]
+			var ballot Ballot
+			for _, m := range members.List {
+				ballot.Cast(1, m.Replica, message.Doubt{Nonce: 1}, true)
+			}
+			gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &ballot, barrier)
+			for i, s := range gate.seekers {
+				v := c.voters[i]
 				s.Held, s.Witnessed, s.Admitted = v.Held, v.Witnessed, v.Admitted
 			}
 			admitted := gate.Admit(Progress{Members: members, Waited: waited, Match: func(cluster.ReplicaID) uint64 { return 0 }})
@@ -44,6 +48,16 @@ func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
 					t.Errorf("%s: replica %d is admitted without the barrier", c.story, s.Replica)
 				}
 			}
+		}
+	}
+}
+
+func TestANewStartGetsABarrierThatNobodyHasHeardOf(t *testing.T) {
+	gate := NewGate(new(world.World), new(Ballot), 0)
+	for nonce := uint64(1); nonce <= 3; nonce++ {
+		named := gate.Barrier()
+		if s := gate.Knock(1, message.Doubt{Nonce: nonce}, 10); s.Barrier <= named || s.Barrier < 10 {
+			t.Errorf("start %d gets barrier %d, after %d was named", nonce, s.Barrier, named)
 		}
 	}
 }

@@ -12,7 +12,7 @@
 // When too few replicas are trusted, as after a power cut, a larger quorum takes
 // the place of the trusted majority: see [Count.Enough]. Only a majority need hold
 // the barrier. The rest, who may be a snapshot behind, need only witness it: they
-// answer the leader after it was appended, and stay in doubt until they hold it.
+// answer the leader after it was chosen, and stay in doubt until they hold it.
 // A candidate without the barrier can then get their votes only as part of a
 // larger quorum of its own, which shares two voters with the holders.
 package rejoin

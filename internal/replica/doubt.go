@@ -7,7 +7,7 @@ import "github.com/tallyhoe/verdict/internal/message"
 // witness takes note of the barrier that a leader names. The replica's replies
 // say so, and the leader may then go on without waiting for it to catch up.
 func (r *Replica) witness(barrier message.EntryID) {
-	if !r.doubt.Trusted() && barrier.Index != 0 && barrier.After(r.witnessed) {
+	if !r.doubt.Trusted() && barrier.After(r.witnessed) {
 		r.witnessed = barrier
 	}
 }

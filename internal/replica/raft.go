@@ -169,7 +169,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		}
 	}
 	if r.lead != nil && out.FromLeader() {
-		out.Barrier = min(r.lead.gate.Barrier(), r.log.last().Index)
+		out.Barrier = r.lead.gate.Barrier()
 	} else if r.witnessed.Term == m.GetTerm() {
 		out.Barrier = r.witnessed.Index
 	}
