@@ -36,6 +36,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | **A group stopped for good** after shrinking from four voters to three, again (seed 366, under another client's timing). | The news that the removal had committed was on no survivor's disk, and the removed node lost its own. Only the map knew. Replicas now [take its word](02-rejoining.md#when-only-the-map-knows-of-a-change). | TestTheMapTellsOfARemovalThatNoDiskRemembers |
 | A majority in touch elected nobody while links were frayed (seed 45525). | The only voter that reached a majority needed the vote of one with a longer log, which reached no majority. That one now sends it the missing entries; see [03](03-succession.md). | TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks, TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged |
 | A read was refused only after 2.4 election timeouts (seed 48643). | Its time began again when the batch before it was answered. Only a backlog too large for one batch now earns that. A refusal also abandoned the batch, so that on a slow link none might be answered (argued); the rest now keep it. | TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore; `fate`: TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers |
+| A node that was cut off never said `unknown` (seed 32337). | A learner heard a majority, and called the group alive. Those voters did not hear each other. | TestALearnerThatHearsAMajorityDoesNotHideThatNobodyCanBeElected |
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 | A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
 

@@ -250,6 +250,17 @@ func TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged(t *testing.T
 	})
 }
 
+func TestALearnerThatHearsAMajorityDoesNotHideThatNobodyCanBeElected(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.alter(command.AddLearner, s.outsider)
+		s.unlink(s.a, s.b)
+		s.leader.crash(false)
+		write := s.req(s.a, s.incr(0))
+		s.pass(2 * timeout)
+		s.expect(write, outcome.Unknown)
+	})
+}
+
 func TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.commit(s.outsider)
