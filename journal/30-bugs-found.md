@@ -37,6 +37,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | A majority in touch elected nobody while links were frayed (seed 45525). | The only voter that reached a majority needed the vote of one with a longer log, which reached no majority. That one now sends it the missing entries; see [03](03-succession.md). | TestTheOnlyVoterThatReachesAMajorityIsGivenTheEntriesItLacks, TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged |
 | A read was refused only after 2.4 election timeouts (seed 48643). | Its time began again when the batch before it was answered. Only a backlog too large for one batch now earns that. A refusal also abandoned the batch, so that on a slow link none might be answered (argued); the rest now keep it. | TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore; `fate`: TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers |
 | A node that was cut off never said `unknown` (seed 32337). | A learner heard a majority, and called the group alive. Those voters did not hear each other. | TestALearnerThatHearsAMajorityDoesNotHideThatNobodyCanBeElected |
+| Plain writes got `EXPIRED` just after a cold start, again (seeds 6814 and 15860, with IDs kept for two seconds). | One was dated by a late reply from an earlier term. The other by a follower whose time was as stale, while its new leader had none yet. | TestAReplyFromAnEarlierTermDatesNoID, TestAFollowersOldTimeDatesNoIDUnderALeaderThatHasNone |
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 | A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
 

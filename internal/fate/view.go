@@ -52,7 +52,7 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 	}
 
 	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
-	if s.Time != 0 && s.Live && s.Leader != 0 && (s.Reply || own) {
+	if s.Time != 0 && s.Live && s.Leader != 0 && s.Term == v.Term && (s.Reply || own) {
 		v.dated = v.w.Now.Running
 	}
 	if s.Floor != 0 {

@@ -71,11 +71,12 @@ type Replica struct {
 
 // leaderLink is a follower's knowledge of its leader.
 type leaderLink struct {
-	id      cluster.ReplicaID // 0 if there is none
-	heard   time.Duration
-	hearsUs bool
-	settled uint64
-	commit  message.EntryID // known to be committed, perhaps before we hold it
+	id       cluster.ReplicaID // 0 if there is none
+	heard    time.Duration
+	hearsUs  bool
+	timeless bool // it does not know group time yet
+	settled  uint64
+	commit   message.EntryID // known to be committed, perhaps before we hold it
 }
 
 // New starts a replica from what its disk holds. state is nil if that includes no snapshot.

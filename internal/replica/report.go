@@ -39,6 +39,9 @@ func (r *Replica) Status() message.Status {
 		s.Live = r.members.IsVoter(r.id) && r.field.Live(r.standing(), r.members) // voters may hear a learner, and not each other
 	default:
 		s.Live, s.Silence = r.leader.hearsUs, r.w.Since(r.leader.heard)
+		if r.leader.timeless {
+			s.Time = 0 // ours is from an earlier leader, and may have been long on the way
+		}
 	}
 	return s
 }

@@ -61,7 +61,7 @@ func (r *Replica) follow(in *message.Raft) {
 		r.leader.heard = r.w.Now.Running
 		r.witness(message.EntryID{Term: m.GetTerm(), Index: in.Barrier})
 		if m.GetType() == raftpb.MsgHeartbeat {
-			r.leader.hearsUs, r.leader.settled = in.Hears, in.Settled
+			r.leader.hearsUs, r.leader.settled, r.leader.timeless = in.Hears, in.Settled, in.Time == 0
 			r.clock.Follow(in.Time)
 		}
 	} else if begun, writing := r.writes.oldest(); writing && r.w.Since(begun) >= r.w.ElectionTimeout/4 {

@@ -164,3 +164,40 @@ func TestAStaleGreetingDatesNoID(t *testing.T) {
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
 	})
 }
+
+// outlast cuts the power for longer than IDs are kept. The next leader's clock
+// disagrees with the others', so for a timeout it does not know the time.
+func (s *stage) outlast() {
+	s.net.censor = nil
+	s.pass(timeout)
+	s.blackout(nil)
+	s.pass(2 * s.settings.Retention)
+	s.leader.skew = timeout
+}
+
+func TestAFollowersOldTimeDatesNoIDUnderALeaderThatHasNone(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Raft](s, s.leader, s.a)
+		s.pass(timeout / 2)
+		s.outlast()
+		s.a.start()
+		deliver()
+		s.pass(2 * timeout)
+
+		s.start(s.nodes...)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
+
+func TestAReplyFromAnEarlierTermDatesNoID(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Status](s, s.leader, s.outsider)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.outlast()
+
+		s.start(s.nodes...)
+		write := s.plain(s.outsider, s.incr(0))
+		s.after(timeout/2, deliver)
+		s.expect(write, outcome.Committed)
+	})
+}
