@@ -61,12 +61,17 @@ Six nodes under the audit's load, one run each, on a shared machine. Times are i
 
 | All nodes killed, and then | First commit: median group, slowest | After | Slowest verdict | After |
 |---|--:|--:|--:|--:|
-| all disks as they were | 29, 88 | 40, 61 | 93 | 124 |
-| one old disk (the worst of three) | 97, 170 | 68, 98 | 198 | 164 |
-| one empty disk (the worse of two) | 273, 415 | 73, 153 | **432** | 176 |
+| all disks as they were | 29, 88 | 16, 61 | 93 | 75 |
+| one old disk (the worst of three) | 97, 170 | 54, 148 | 198 | 235 |
+| one empty disk (the worse of two) | 273, 415 | 60, 121 | **432** | 172 |
+| either, under overload (the worst of nine, and of six after) | 1,335, 1,514 | 131, 266 | **1,583** | **561** |
+
+The figures after include [the recount](#the-recount). Under overload, with half a core for each node, 142 writes in two runs were still late; before, it was 4,758 in one run. Most were held by
+the node that was being mended, and turns of a node's loop took up to 220 ms. Elections without a cold start took up to 498 ms to their verdicts in the same runs.
 
 We first made Raft's empty entry the barrier, to save a round. The simulator failed at once: that entry carries no floor, so a new group called an ID that
-was an hour old `not-applied`.
+was an hour old `not-applied`. Then we named a barrier only once it was in the log. That took a heartbeat, and by then the laggard was busy
+catching up. Now the first probe names it, and each later start gets a barrier that nobody has heard of.
 
 Verdicts can still be late if a *majority* needs a snapshot, if the larger quorum needs a trusted replica that is far behind, or if a voter
 dies just after voting, so that the grace period begins again.
