@@ -22,6 +22,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | An answer took 2.6 election timeouts with no election. | A resent forward got only a receipt, and the origin waited again before it asked. | TestAResentForwardIsAnsweredAtOnce |
 | A node that was cut off put off saying `unknown`. | Any answer counted as a sign of a majority, also one about a closed term. | TestQuestionsAboutOldTermsDoNotHideThatANodeIsCutOff |
 | So did a node that could hear and not send. | It assumed that each new leader heard it. | TestAMuteNodeDoesNotTakeANewLeaderForAWayOut |
+| So did one whose only way, through a peer, was to one voter that then lost the election (1 of 20,000 seeds). | That voter counted as a majority until the election ended. A way to fewer than a majority now puts off `unknown` by a timeout less. | TestAWayToOneCandidateDoesNotPutOffUnknown |
 | `FATE` said `not-applied` (truly) for an ID an hour below the floor. | A replica on an old disk answered before it had rejoined. | TestAnOldDiskDoesNotAnswerByItsOldFloor |
 | After a recovery, plain writes at a node without a replica got `EXPIRED`. | It learned the new leader from the map, and never asked for the new floor. | TestANodeLearnsTheFloorBeforeItDatesAnID |
 | They did so too whenever its estimate of group time was behind. | Nothing refreshed the estimate while answers came quickly. | TestANodeWithoutAReplicaKeepsUpWithGroupTime |

@@ -27,6 +27,8 @@ type way struct {
 	refreshed             time.Duration
 	probed, probingSince  time.Duration
 	leaderHeard, viaHeard time.Duration // their last replies
+
+	electors map[cluster.NodeID]time.Duration // when each last said, through a relay, that it could elect a leader
 }
 
 func (v *view) route() message.Route { return message.Route{To: v.Leader, Via: v.via} }
@@ -98,12 +100,31 @@ func (v *view) hearRelayed(from, relay cluster.NodeID, s *message.Status) {
 	if !s.Live || !leads && s.Leader != 0 {
 		return
 	}
-	if v.alive = v.w.Now.Running; leads {
+	if leads {
+		v.alive = v.w.Now.Running
 		v.offer(relay, 0)
+	} else {
+		v.hearElector(from)
 	}
 	if v.via == 0 || v.via == relay {
 		v.relay = relay
 	}
+}
+
+// hearElector notes a way to a replica that can help to elect a leader. A way to
+// a majority of them is a sign of life. A way to fewer is only a reason to wait
+// and see who wins, so it puts off unknown by an election timeout less.
+func (v *view) hearElector(node cluster.NodeID) {
+	alive := v.w.Now.Running
+	v.electors[node] = alive
+	reached := v.Members.Count(func(m cluster.Member) bool {
+		heard, ok := v.electors[m.Node]
+		return m.Node == v.w.Self || ok && v.w.Since(heard) < v.w.ElectionTimeout
+	})
+	if reached < v.Members.Majority() {
+		alive -= v.w.ElectionTimeout
+	}
+	v.alive = max(v.alive, alive)
 }
 
 // offer considers going through node, which heard from the leader so long ago.

@@ -24,6 +24,7 @@ type Tracker struct {
 // NewTracker returns a tracker for g that knows nothing of it yet.
 func NewTracker(w *world.World, g cluster.GroupID) *Tracker {
 	t := &Tracker{w: w, view: view{w: w, group: g, way: way{probed: world.Never, refreshed: world.Never}, dated: world.Never}}
+	t.view.electors = map[cluster.NodeID]time.Duration{}
 	stream := w.Nonce()
 	t.writes = writes{w: w, view: &t.view, stream: stream, first: 1, next: 1}
 	t.reads = reads{w: w, view: &t.view, stream: stream, shunned: world.Never, moved: world.Never}

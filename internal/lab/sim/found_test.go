@@ -32,6 +32,25 @@ func TestQuestionsAboutOldTermsDoNotHideThatANodeIsCutOff(t *testing.T) {
 	})
 }
 
+func TestAWayToOneCandidateDoesNotPutOffUnknown(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		// All that is left to the leader is the outsider, and through that one voter, which will not win.
+		for _, n := range []*node{s.a, s.b, s.c} {
+			s.unlink(s.leader, n)
+			s.unlink(s.outsider, n)
+		}
+		s.unlink(s.leader, s.d)
+		opens := s.now + 7*timeout/4
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			raft, ok := m.Body.(*message.Raft)
+			return ok && raft.Msg.GetType() == raftpb.MsgPreVote && (from == s.d.id || s.now < opens)
+		}
+		write := s.req(s.leader, s.incr(0))
+		s.must(s.successor() != s.d, "another wins")
+		s.expect(write, outcome.Unknown)
+	})
+}
+
 func TestAMuteNodeDoesNotTakeANewLeaderForAWayOut(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		s.lasting(s.sever([]*node{s.a}, s.nodes))
