@@ -23,9 +23,10 @@ const (
 
 // A Write is an encoded command that goes through the log:
 //
-//	Txn     kind | reply | step…         step = op | len key | len value | varint n
-//	Void    kind | reason
-//	Change  kind | change op | uint32 node
+//	Txn       kind | reply | step…         step = op | len key | len value | varint n
+//	Void      kind | reason
+//	Change    kind | change op | uint32 node
+//	Sequence  kind | uint16 count | part…  see sequence.go
 //
 // Every data command is a Txn: conditions, then effects that all happen if
 // every condition holds. The accessors assume a Write that is [Write.Valid].
@@ -36,9 +37,10 @@ type Kind uint8
 
 // The kinds of Write.
 const (
-	Txn    Kind = iota + 1
-	Void        // make the request ID unusable, unless it already has an outcome
-	Change      // alter the group's members
+	Txn      Kind = iota + 1
+	Void          // make the request ID unusable, unless it already has an outcome
+	Change        // alter the group's members
+	Sequence      // perform reads and writes in order
 )
 
 // Reply says how a Txn's result is formed.
@@ -173,6 +175,8 @@ func (w Write) Valid() bool {
 		return len(w) == 2 && outcome.Cancelled <= w.Reason() && w.Reason() <= outcome.ChangeUnsafe
 	case Change:
 		return len(w) == 6 && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove
+	case Sequence:
+		return w.validSequence()
 	}
 	return false
 }

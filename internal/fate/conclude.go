@@ -1,6 +1,9 @@
 package fate
 
 import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/message"
 	"github.com/tallyhoe/verdict/internal/outcome"
 	"github.com/tallyhoe/verdict/internal/request"
@@ -27,7 +30,7 @@ func (ws *writes) answers(as *message.Answers) {
 	for _, a := range as.List {
 		if p := ws.at(a.Serial); p != nil {
 			if o, final := ws.conclude(p, as.Term, a.Outcome); final {
-				ws.decide(p, o)
+				ws.decide(p, o, a.Transcript)
 			}
 		}
 	}
@@ -54,12 +57,21 @@ func (ws *writes) conclude(p *proposal, term uint64, o outcome.Outcome) (_ outco
 	return outcome.Outcome{Status: outcome.Ahead}, term == p.term
 }
 
-func (ws *writes) decide(p *proposal, o outcome.Outcome) {
-	ws.count(p, o)
+// decide ends p. It may add to the queue.
+func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
 	req := p.req
 	if ws.undecided -= p.size(); p.sent {
-		ws.inFlight -= p.size()
+		ws.inFlight -= p.load()
 	}
-	p.req, req.Outcome, req.RetryAfter = nil, o, ws.retryAfter(o.Reason)
+	if p.req = nil; req.Parts != nil {
+		ws.disband(req, o, t, p.arrived)
+	} else {
+		ws.answer(req, o, p.arrived)
+	}
+}
+
+func (ws *writes) answer(req *request.Request, o outcome.Outcome, arrived time.Duration) {
+	ws.count(req, o, arrived)
+	req.Outcome, req.RetryAfter = o, ws.retryAfter(o.Reason)
 	finish(req)
 }

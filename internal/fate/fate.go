@@ -38,7 +38,11 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
 		}
-		answers.List[i] = message.Answer{Serial: s.Serial, Outcome: o}
+		answers.List[i] = answer(s.Serial, o, state)
 	}
 	return answers
+}
+
+func answer(serial uint64, o outcome.Outcome, state *kv.State) message.Answer {
+	return message.Answer{Serial: serial, Outcome: o, Transcript: state.Transcript(o)}
 }

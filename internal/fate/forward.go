@@ -39,7 +39,7 @@ func (ws *writes) flush() {
 		}
 		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write})
 		p.sent = true
-		ws.inFlight += p.size()
+		ws.inFlight += p.load()
 		if size += p.size(); size >= maxForward {
 			ws.sendForward()
 			size = 0

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxEntry = 256 << 10 // an entry this large takes no more writes
+	maxEntry = 256 << 10 // an entry this large takes no more writes, so its offsets fit in 16 bits
 
 	// Beyond either of these, batches wait for the log to move.
 	maxProposedBytes   = 2 << 20
@@ -62,7 +62,7 @@ type Batch struct {
 
 	size   int
 	index  uint64
-	claims []claim // by offset
+	claims []claim // in the order of the writes
 }
 
 type claim struct {
@@ -99,7 +99,7 @@ func (l *Ledger) Take(from message.Route, f *message.Forward, state *kv.State) {
 		repeated, s.taken = repeated || taken, max(s.taken, p.Serial)
 		if o, known := recall(state, p); known && (o.Status != outcome.Ahead || p.Serial <= s.applied) {
 			l.w.Mark("forward.already-decided")
-			l.owe(claim{s, p.Serial}, o)
+			l.owe(s, answer(p.Serial, o, state))
 		} else if !taken {
 			l.add(claim{s, p.Serial}, p)
 		}
@@ -193,14 +193,14 @@ func (l *Ledger) Proposed(index uint64) {
 	}
 }
 
-// Applied takes the outcomes of the entry at (term, index), by offset.
-func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome) {
+// Applied takes the outcomes of the entry at (term, index), which state has just applied.
+func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome, state *kv.State) {
 	if l.proposed == 0 || term != l.term || index != l.batches[0].index {
 		return
 	}
 	b := l.batches[0]
-	for offset, c := range b.claims {
-		l.owe(c, outcomes[offset])
+	for i, c := range b.claims {
+		l.owe(c.stream, answer(c.serial, outcomes[i], state))
 		c.stream.applied = c.serial
 	}
 	l.batches = slices.Delete(l.batches, 0, 1)
@@ -212,18 +212,18 @@ func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome) {
 	}
 }
 
-func (l *Ledger) owe(c claim, o outcome.Outcome) {
-	s := c.stream
+func (l *Ledger) owe(s *stream, a message.Answer) {
 	if len(s.answers.List) == 0 {
 		l.owed = append(l.owed, s)
 	}
-	s.answers.List = append(s.answers.List, message.Answer{Serial: c.serial, Outcome: o})
+	s.answers.List = append(s.answers.List, a)
 }
 
 // Flush sends the answers that are owed.
 func (l *Ledger) Flush() {
 	for _, s := range l.owed {
 		l.w.Send(l.group, s.route, &s.answers)
+		clear(s.answers.List)
 		s.answers.List = s.answers.List[:0]
 	}
 	l.owed = l.owed[:0]

@@ -123,8 +123,8 @@ type Pending struct {
 // Pending appends the undecided proposals to dst, oldest first.
 func (t *Tracker) Pending(dst []Pending) []Pending {
 	for _, p := range t.writes.queue {
-		if p.req != nil && p.req.Kind == request.Write {
-			dst = append(dst, Pending{t.view.group, p.req.ID, p.term, p.index, t.w.Since(p.arrived)})
+		for id := range p.writeIDs {
+			dst = append(dst, Pending{t.view.group, id, p.term, p.index, t.w.Since(p.arrived)})
 		}
 	}
 	return dst

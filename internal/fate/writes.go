@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// window bounds the bytes that an origin has at the leader. More wait their turn.
+	// window bounds the bytes that an origin has at the leader, and may get back. More wait their turn.
 	window = 12 << 20
 
 	// With this many bytes undecided, a FAILFAST write is refused as overloaded.
@@ -56,7 +56,8 @@ type proposal struct {
 	arrived time.Duration
 	term    uint64 // the fence, once there is an attempt to ask about
 	index   uint64
-	sent    bool // counted in inFlight
+	room    int32 // for the answers to a sequence's reads
+	sent    bool  // counted in inFlight
 
 	// withheld marks a write that was fenced to a term not yet begun. It is only
 	// ever asked about, so that an answer cannot cross with the write itself.
@@ -72,6 +73,9 @@ func (p *proposal) size() int {
 	}
 	return overhead + len(p.req.Write)
 }
+
+// load is what p takes of the window.
+func (p *proposal) load() int { return p.size() + int(p.room) }
 
 func (ws *writes) idle() bool { return len(ws.queue) == 0 }
 
@@ -104,7 +108,11 @@ func (ws *writes) add(req *request.Request) {
 		finish(req)
 		return
 	}
-	p := proposal{req: req, arrived: ws.w.Now.Running}
+	ws.enqueue(req, ws.w.Now.Running)
+}
+
+func (ws *writes) enqueue(req *request.Request, arrived time.Duration) {
+	p := proposal{req: req, arrived: arrived, room: itemsRoom(req.Parts)}
 	ws.queue = append(ws.queue, p)
 	ws.undecided += p.size()
 }
@@ -185,7 +193,7 @@ func (ws *writes) abandon(t time.Duration) {
 	for i := range ws.queue {
 		if p := &ws.queue[i]; p.req != nil && p.arrived <= t {
 			ws.w.Mark("write.unknown")
-			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff})
+			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil)
 		}
 	}
 	ws.trim()

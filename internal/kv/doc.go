@@ -1,6 +1,7 @@
 // Package kv is a group's state machine: its keys, and the outcomes of its
 // recent requests. Every answer is a function of the applied log alone, however
 // the replica came by its state and however much of it has been tidied.
+// Only whether it still has a [State.Transcript] is not.
 //
 // Nothing is kept as a Go object for each key or outcome. The data lies in
 // blocks from a [Memory], and every structure grows a piece at a time:

@@ -30,9 +30,18 @@ func (s *State) ExpectRead(q command.Query) {
 
 // ExpectWrite is to Apply what [State.ExpectRead] is to Read.
 func (s *State) ExpectWrite(w command.Write) {
-	if w.Kind() == command.Txn {
+	switch w.Kind() {
+	case command.Txn:
 		for step := range w.Steps() {
 			s.expect(step.Key)
+		}
+	case command.Sequence:
+		for _, p := range w.Parts() {
+			if p.Query != nil {
+				s.ExpectRead(p.Query)
+			} else {
+				s.ExpectWrite(p.Write)
+			}
 		}
 	}
 }

@@ -24,8 +24,13 @@ func (s *State) Read(dst command.Items, q command.Query, asOf int64) command.Ite
 		cursor, count := q.Scan()
 		return s.scan(dst, hash(min(cursor, 1<<hashBits)), int(min(max(count, 1), maxScan)))
 	}
+	return s.readKeys(dst, q, asOf, q.Limit())
+}
+
+// readKeys appends an item for each of q's keys, or none if they would exceed limit.
+func (s *State) readKeys(dst command.Items, q command.Query, asOf int64, limit int) command.Items {
 	s.prefetcher.fetch(&s.keys)
-	start, end := len(dst), len(dst)+q.Limit()
+	start, end := len(dst), len(dst)+limit
 	for key := range q.Keys() {
 		p := s.keys.find(key, s.time)
 		item := command.Item{Version: p.version(), Size: uint64(len(p.value()))}

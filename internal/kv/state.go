@@ -16,15 +16,17 @@ import (
 //     Reopen has admitted its loss by putting the fence above it.
 //  3. A key is gone once time reaches its deadline, reclaimed or not.
 type State struct {
-	mem        meter
-	keys       keyspace
-	outcomes   outcomes
-	prefetcher prefetcher
+	mem         meter
+	keys        keyspace
+	outcomes    outcomes
+	transcripts transcripts
+	prefetcher  prefetcher
 
 	time, floor, fence int64
 
 	entry outcome.Position // being applied
 	full  bool             // as that entry's Stamp says
+	room  int              // bytes that its reads may yet yield
 }
 
 // A Stamp is what the leader adds to an entry, so that no replica consults a
@@ -63,9 +65,10 @@ func New(g cluster.GroupID, mem Memory, seed uint64) *State {
 
 // Begin starts an entry. A Time or Floor below the current one has no effect.
 func (s *State) Begin(term, index uint64, at Stamp) {
-	s.entry.Term, s.entry.Index, s.full = term, index, at.Full
+	s.entry.Term, s.entry.Index, s.full, s.room = term, index, at.Full, command.MaxItems
 	s.time, s.floor = max(s.time, at.Time), max(s.floor, at.Floor)
 	s.outcomes.forget(s.floor)
+	s.transcripts.forget(s.time)
 }
 
 // Apply carries out the valid write w, at offset in the current entry, and
@@ -85,6 +88,8 @@ func (s *State) Apply(id outcome.ID, w command.Write, offset uint16) (o outcome.
 	switch w.Kind() {
 	case command.Txn:
 		o.Result = s.execute(w)
+	case command.Sequence:
+		o.Result = outcome.Result{Kind: outcome.Integer, N: s.perform(id, w, o.Position)}
 	case command.Change:
 		o.Result.Kind = outcome.OK
 	case command.Void:

@@ -129,8 +129,9 @@ type Answers struct {
 
 // An Answer is the outcome of one serial.
 type Answer struct {
-	Serial  uint64
-	Outcome outcome.Outcome
+	Serial     uint64
+	Outcome    outcome.Outcome
+	Transcript command.Transcript // of a sequence, if the sender has it
 }
 
 func (*Answers) kind() kind { return kindAnswers }
@@ -149,6 +150,7 @@ func (as *Answers) fields(c *codec) {
 		number(c, &o.Position.Offset)
 		number(c, &o.Result.Kind)
 		number(c, &o.Result.N)
+		blob(c, &a.Transcript)
 	})
 }
 

@@ -82,20 +82,29 @@ func (in *inbox) submit(reqs []*request.Request) (placed chan struct{}) {
 			in.backlog = append(in.backlog, submission{slices.Clone(reqs), placed})
 		}
 	})
-	for i := 0; !open && i < len(reqs); i++ {
-		r := reqs[i]
+	if !open {
+		turnAway(reqs)
+	}
+	return placed
+}
+
+func turnAway(reqs []*request.Request) {
+	for _, r := range reqs {
+		if r.Parts != nil {
+			turnAway(r.Parts)
+			continue
+		}
 		r.Outcome, r.Refused = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, true
 		r.Owner.Finished(r)
 	}
-	return placed
 }
 
 func (in *inbox) place(reqs []*request.Request) {
 	for _, r := range reqs {
 		m := &in.mail[shardOf(r.Group, len(in.mail))]
 		m.requests = append(m.requests, r)
+		in.requests += 1 + len(r.Parts)
 	}
-	in.requests += len(reqs)
 }
 
 // refill moves the backlog into the mail, as far as a new quota allows.

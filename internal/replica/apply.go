@@ -29,18 +29,19 @@ func (r *Replica) apply(e *raftpb.Entry) {
 		r.kv.ExpectWrite(write)
 	}
 	r.outcomes = r.outcomes[:0]
+	var offset uint16
 	for id, write := range entry.Writes() {
 		var o outcome.Outcome
 		if write.Kind() == command.Change {
 			o = r.applyChange(id, write)
 		} else {
-			o, _ = r.kv.Apply(id, write, uint16(len(r.outcomes)))
+			o, _ = r.kv.Apply(id, write, offset)
 		}
-		r.outcomes = append(r.outcomes, o)
+		r.outcomes, offset = append(r.outcomes, o), offset+write.Width()
 	}
-	r.traffic.Writes += uint64(len(r.outcomes))
+	r.traffic.Writes += uint64(offset)
 	if r.lead != nil {
-		r.lead.ledger.Applied(r.applied.Term, r.applied.Index, r.outcomes)
+		r.lead.ledger.Applied(r.applied.Term, r.applied.Index, r.outcomes, r.kv)
 	}
 }
 

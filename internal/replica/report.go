@@ -78,7 +78,7 @@ type Report struct {
 
 // Traffic counts what a replica has done since it started.
 type Traffic struct {
-	Writes uint64 `json:"writes"` // applied
+	Writes uint64 `json:"writes"` // applied; each part of a sequence counts
 	Reads  uint64 `json:"reads"`  // answered
 }
 

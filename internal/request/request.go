@@ -17,7 +17,8 @@ import (
 //
 // Of the requests that are submitted for one group, one call after another, the
 // writes take effect in order, and so do the reads. Reads and writes are not
-// ordered against each other: for that, wait for the earlier to finish.
+// ordered against each other: for that, wait for the earlier to finish, or make
+// them the parts of a [Sequence].
 type Request struct {
 	Kind  Kind
 	Group cluster.GroupID
@@ -28,11 +29,28 @@ type Request struct {
 	FailFast bool          // Write: make one attempt only
 	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
 	Query    command.Query // Read
+	Parts    []*Request    // Write, if it is a sequence
 
 	Outcome    outcome.Outcome // Write, Fate
 	RetryAfter time.Duration   // a hint that goes with NotApplied
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
+	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
+}
+
+// Sequence returns the request that has parts take effect in order, in one round.
+// They are reads of keys and writes without FailFast, for one group. Each is
+// finished as if it had been submitted itself, and the sequence never is.
+func Sequence(parts []*Request) *Request {
+	size := 0
+	for _, p := range parts {
+		size += len(p.Write) + len(p.Query) + len(p.ID)
+	}
+	w := command.NewSequence(make([]byte, 0, size))
+	for _, p := range parts {
+		w = w.WithPart(command.Part{ID: p.ID, Write: p.Write, Query: p.Query})
+	}
+	return &Request{Kind: Write, Group: parts[0].Group, Write: w, Parts: parts}
 }
 
 // Expect prefetches what a loop over requests will need, given two of those that

@@ -41,7 +41,8 @@ const (
 )
 
 // Version is the format that is written, and the newest that can be read.
-const Version = 1
+// Version 2 differs from 1 only in that its entries may hold sequences.
+const Version = 2
 
 // ErrTooNew means that the log is intact, but in a later format.
 var ErrTooNew = errors.New("log was written by a newer release of Verdict: upgrade to read it")

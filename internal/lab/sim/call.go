@@ -20,6 +20,10 @@ type call struct {
 	seq  uint32
 	then func(*call) // runs at the client, also if the connection breaks
 
+	sequence *sequence        // nil if it travels alone
+	whole    *request.Request // that it was last a part of
+	part     int
+
 	inner  bool // it is a library's, and no part of the history
 	unsent bool // there was no connection to be had
 
@@ -68,8 +72,7 @@ func (c *call) on(conn *conn) *call {
 
 // send sends c to n. If then is not nil, it gets the reply.
 func (s *sim) send(n *node, c *call, then func(*call)) *call {
-	c.Owner, c.node, c.sent, c.then = c, n, s.now, then
-	s.calls = append(s.calls, c)
+	s.address(n, c, then)
 	delay := s.clientLatency()
 	if c.conn != nil {
 		c.conn.clear = max(c.conn.clear, s.now+delay)
@@ -77,6 +80,11 @@ func (s *sim) send(n *node, c *call, then func(*call)) *call {
 	}
 	s.after(delay, c.arrive)
 	return c
+}
+
+func (s *sim) address(n *node, c *call, then func(*call)) {
+	c.Owner, c.node, c.sent, c.then = c, n, s.now, then
+	s.calls = append(s.calls, c)
 }
 
 func (s *sim) clientLatency() time.Duration {

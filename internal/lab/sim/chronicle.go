@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -136,7 +137,7 @@ func (c *chronicle) apply(e *raftpb.Entry) {
 		offset := uint16(0)
 		for id, w := range entry.Writes() {
 			c.write(id, w, offset)
-			offset++
+			offset += w.Width()
 		}
 	}
 	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch, c.s.now}
@@ -158,11 +159,28 @@ func (c *chronicle) write(id outcome.ID, w command.Write, offset uint16) {
 		c.outcomes[id] = c.state.Reject(id, w, outcome.ChangeInvalid)
 		return
 	}
-	c.outcomes[id], _ = c.state.Apply(id, w, offset)
+	if c.outcomes[id], _ = c.state.Apply(id, w, offset); w.Kind() == command.Sequence {
+		c.performed(id, w)
+	}
 	if next.Epoch != c.members.Epoch {
 		next.Term = c.outcomes[id].Position.Term
 		c.s.tracef("group %d is now %+v", c.id, next)
 		c.members = next
+	}
+}
+
+// performed notes what a sequence has just done with its writes.
+func (c *chronicle) performed(sequence outcome.ID, w command.Write) {
+	at := c.outcomes[sequence].Position
+	for i, p := range w.Parts() {
+		id := cmp.Or(p.ID, command.PartID(sequence, i))
+		at.Offset++
+		if o, _ := c.state.Lookup(id, 0); o.Position == at {
+			if first, again := c.outcomes[id]; again {
+				c.s.fail("at-most-once", "%v is decided a second time, after %+v", id, first)
+			}
+			c.outcomes[id] = o
+		}
 	}
 }
 

@@ -88,6 +88,18 @@ var bugs = []bug{
 	{"unknown without asking the peers", "fate/view.go", []string{
 		"s.Live && (s.Reply || own)", "s.Live && own",
 	}},
+	{"a sequence's lost read is made again", "fate/sequence.go", []string{
+		"part.Refused = true", "part.Refused, part.Skipped = o.Status == outcome.Unknown, o.Status != outcome.Unknown",
+	}},
+	{"a sequence's reads see the writes after them", "kv/sequence.go", []string{
+		"var items command.Items", `var items command.Items
+		for i, p := range w.Parts() {
+			if p.Query == nil {
+				s.Apply(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
+			}
+		}`,
+		"min(p.Query.Limit(), s.room)", "s.room",
+	}},
 	{"the client calls an open attempt dead", "settle/group.go", []string{
 		"r.Kind == Write && r.state == unopened", "r.Kind == Write && r.state != loose",
 	}},

@@ -115,6 +115,7 @@ func (s *sim) conclude() {
 			s.fail("liveness", "with no fault left, %v", c)
 		}
 	}
+	s.nameParts()
 	s.auditLog()
 	if s.marks["operator.recover"] == 0 { // which may lose writes
 		s.judge()

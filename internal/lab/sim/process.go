@@ -101,6 +101,7 @@ func (p *process) takeIn() {
 			if _, ok := messages[i].Body.(*message.Raft); ok {
 				p.heard[messages[i].From] = s.now
 			}
+			s.loseTranscripts(&messages[i])
 			p.host.Receive(&messages[i])
 		}
 	}
@@ -108,6 +109,10 @@ func (p *process) takeIn() {
 		chore(p.host)
 	}
 	for _, c := range p.held[len(p.held)-p.fresh:] {
+		if c.sequence != nil {
+			c.sequence.submit(p)
+			continue
+		}
 		c.submitted, c.running = s.now, p.world.Now.Running
 		p.host.Submit(&c.Request)
 	}
@@ -177,6 +182,9 @@ func (c *call) Finished(*request.Request) {
 	}
 	if c.answered() {
 		s.fail("one-answer", "%v was finished twice", c)
+	}
+	if c.sequence != nil && !c.sequence.finished(c) {
+		return
 	}
 	c.finished, c.running = s.now, p.world.Now.Running-c.running
 	clear(c.Write) // the node must have kept nothing of it

@@ -20,6 +20,7 @@ type shape struct {
 	snapshotEvery uint64        // entries
 	latency, pace time.Duration // at most: of a sound link, and from an event to a node's turn
 	buyerGap      time.Duration // on average
+	forgetting    float64       // the chance that a replica has no transcript to send
 }
 
 func drawShape(dice *rand.Rand) shape {
@@ -38,6 +39,7 @@ func drawShape(dice *rand.Rand) shape {
 		latency:       pick(dice, 200*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 		pace:          pick(dice, 50*time.Microsecond, time.Millisecond),
 		buyerGap:      pick(dice, timeout/10, timeout/4, timeout),
+		forgetting:    pick(dice, 0, 0, 0.2),
 	}
 	sh.nodeCount = sh.replicas + dice.IntN(4)
 	sh.badClocks = dice.IntN((sh.replicas + 1) / 2)

@@ -80,7 +80,7 @@ func (s *sim) timeAnswers(calls []*call, reaches []reach, struck time.Duration) 
 			end = c.finished
 		}
 		switch {
-		case c.Kind == request.Read:
+		case c.Kind == request.Read && c.sequence == nil: // otherwise it is timed as the writes around it are
 			if end > c.submitted+2*timeout {
 				s.fail("prompt-read", "%v, neither served nor refused in %v", c, end-c.submitted)
 			}

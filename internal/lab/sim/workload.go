@@ -13,7 +13,7 @@ import (
 type buyer func(*sim, cluster.GroupID)
 
 var buyers = []buyer{
-	(*sim).glance, (*sim).glance, (*sim).readBack, (*sim).pipeline,
+	(*sim).glance, (*sim).glance, (*sim).readBack, (*sim).pipeline, (*sim).alternate,
 	(*sim).failFast, (*sim).failFast, (*sim).resend, (*sim).regret, (*sim).misdate,
 	(*sim).useLibrary, (*sim).useLibrary, (*sim).useLibrary,
 }
