@@ -26,7 +26,7 @@ func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
 	})
 	for _, fault := range []string{"killed", "paused", "killed"} {
 		leader, followers := roles(t, c, orderedKey)
-		p := startPipeline(t, dial(t, followers[0].Addr))
+		p := startPipeline(t, dial(t, followers[0].Addr), 500)
 		for range 2 {
 			p.progress()
 			thieves[leader].armed.Store(true)
@@ -46,25 +46,47 @@ func TestPipelineAtFollowerKeepsItsOrder(t *testing.T) {
 	}
 }
 
+func TestAlternatingPipelineOutlivesLeaders(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 4, Replicas: 3, Groups: 1, ElectionTimeout: time.Second})
+	for _, graceful := range []bool{true, false, true, false} {
+		leader, others := roles(t, c, orderedKey)
+		p := startPipeline(t, dial(t, others[len(others)-1].Addr), 2)
+		p.progress()
+		if graceful {
+			must(t, leader.Stop(bounded(t)))
+		} else {
+			leader.Kill()
+		}
+		p.progress()
+		if p.stop(); graceful && p.refused > 0 {
+			t.Errorf("a graceful stop of the leader cost %d reads", p.refused)
+		}
+		must(t, leader.Start())
+		must(t, c.WaitReady(bounded(t)))
+	}
+}
+
 // A pipeline adds 1, 2, 3… to one key without waiting for replies, and reads it
 // now and then. Any other order, a gap or a repeat would show in the sums.
 type pipeline struct {
 	t       *testing.T
 	replies atomic.Int64
+	refused int
 	stopped atomic.Bool
 	done    sync.WaitGroup
 }
 
 const pipelineDepth = 2000
 
-func startPipeline(t *testing.T, conn *conn) *pipeline {
+func startPipeline(t *testing.T, conn *conn, readEvery int) *pipeline {
 	conn.expect("OK", "SET", orderedKey, 0)
 	p, wanted := &pipeline{t: t}, make(chan int, pipelineDepth)
 	t.Cleanup(p.stop)
 	p.done.Go(func() {
 		defer close(wanted)
 		for i, sum := 1, 0; !p.stopped.Load(); i++ {
-			if i%500 == 0 {
+			if i%readEvery == 0 {
 				conn.send("GET", orderedKey)
 			} else {
 				conn.send("INCRBY", orderedKey, i)
@@ -79,7 +101,9 @@ func startPipeline(t *testing.T, conn *conn) *pipeline {
 			if p.stopped.Load() && t.Failed() {
 				continue
 			}
-			if got, err := conn.receive(); fmt.Sprint(got) != fmt.Sprint(want) && !isError(got, "REFUSED") {
+			if got, err := conn.receive(); isError(got, "REFUSED") {
+				p.refused++
+			} else if fmt.Sprint(got) != fmt.Sprint(want) {
 				t.Errorf("reply %d is %v (%v), want %d", p.replies.Load()+1, got, err, want)
 				p.stopped.Store(true)
 				conn.Close()

@@ -37,7 +37,7 @@ type adversary struct {
 	changed  chan struct{}
 	room     chan struct{} // what Submit returns
 
-	submits, submitted, executed, itemBytes int
+	submits, submitted, executed, itemBytes, sequences, skipped int
 }
 
 func newAdversary(t testing.TB) *adversary {
@@ -147,10 +147,39 @@ func (a *adversary) step() bool {
 	}
 	lane := choices[a.rand.IntN(len(choices))]
 	r := a.lanes[lane][0]
+	a.lanes[lane] = a.lanes[lane][1:]
+	if r.Parts != nil {
+		a.perform(r)
+		return true
+	}
 	a.execute(r)
 	a.executed++
-	a.lanes[lane], a.untold = a.lanes[lane][1:], append(a.untold, r)
+	a.untold = append(a.untold, r)
 	return true
+}
+
+// perform executes a sequence, and answers its parts from the transcript.
+func (a *adversary) perform(sequence *request.Request) {
+	a.execute(sequence)
+	a.sequences++
+	performed := int(sequence.Outcome.Result.N)
+	t := a.states[sequence.Group].Transcript(sequence.Outcome)
+	a.itemBytes += len(t)
+	for i, r := range sequence.Parts {
+		switch {
+		case r.Kind == request.Fate || r.FailFast:
+			a.t.Errorf("a sequence holds %+v", r)
+		case i >= performed:
+			r.Skipped = true
+		case r.Kind == request.Write:
+			r.Outcome, t = t.CutOutcome()
+		default:
+			r.Items, t = t.CutItems()
+			r.Items = slices.Clone(r.Items)
+		}
+	}
+	a.executed, a.skipped = a.executed+performed, a.skipped+len(sequence.Parts)-performed
+	a.untold = append(a.untold, sequence.Parts...)
 }
 
 func (a *adversary) execute(r *request.Request) {

@@ -36,29 +36,35 @@ func TestAFullConnectionIsSlowedAndNotClosed(t *testing.T) {
 }
 
 func TestAConnectionIsNotReadFarAheadOfItsSlotsOrder(t *testing.T) {
-	const pairs = 2000
-	r := start(t)
-	r.stall("a", true)
-	c := r.dial()
-	c.flood(slices.Repeat([]string{"INCR a", "GET a"}, pairs)...)
-	calls := func() (n int) {
-		r.eachConn(func(c *conn) { c.mu.Lock(); n += c.calls; c.mu.Unlock() })
-		return n
-	}
-	eventually(t, "the line is long", func() bool { return calls() > maxTurns })
-	stopped := make(chan error)
-	go func() { stopped <- r.Shutdown(t.Context()) }()
-	eventually(t, "the server is stopping", r.stopping.Load)
-	started := calls()
-	if started > maxTurns+1 {
-		t.Errorf("%d commands were started", started)
-	}
-	r.stall("a", false)
-	for i := range started {
-		c.want([]string{fmt.Sprint(i/2 + 1), "…"}[i%2])
-	}
-	if err := <-stopped; err != nil || r.get(&r.submitted) != started {
-		t.Errorf("%d commands ran and %d were answered; Shutdown said %v", r.get(&r.submitted), started, err)
+	for _, test := range []struct {
+		commands []string
+		most     int
+	}{
+		{[]string{"INCR a", "GET a", "INCR e", "GET e"}, maxBacklog/callCost + 2},
+		{[]string{"INCR a", "FATE a TERM 1 " + testID(1), "INCR e", "FATE e TERM 1 " + testID(1)}, 2 * 64},
+	} {
+		r := start(t)
+		r.stall("a", true)
+		c := r.dial()
+		c.flood(slices.Repeat(test.commands, 5000)...)
+		eventually(t, "the backlog is full", func() (full bool) {
+			r.eachConn(func(c *conn) { c.mu.Lock(); full = !c.slots.hasRoom(); c.mu.Unlock() })
+			return full
+		})
+		stopped := make(chan error)
+		go func() { stopped <- r.Shutdown(t.Context()) }()
+		eventually(t, "the server is stopping", r.stopping.Load)
+		started := r.calls()
+		if started > test.most {
+			t.Errorf("%d commands were started", started)
+		}
+		r.stall("a", false)
+		for i := range started {
+			c.want([]string{fmt.Sprint(i/4 + 1), "…"}[i%2])
+		}
+		if err := <-stopped; err != nil || r.get(&r.executed) != started {
+			t.Errorf("%d commands ran and %d were answered; Shutdown said %v", r.get(&r.executed), started, err)
+		}
 	}
 }
 

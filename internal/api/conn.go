@@ -74,7 +74,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 	return &conn{
 		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1),
 		wakeReader: make(signal, 1), wakeWriter: make(signal, 1),
-		version: resp.V2, slots: slotOrder{}, account: account{budget: &s.budget}, guess: minGuess,
+		version: resp.V2, slots: newSlotOrder(), account: account{budget: &s.budget}, guess: minGuess,
 	}
 }
 
@@ -112,22 +112,32 @@ func (c *conn) start(k *call) {
 	}
 	c.admit(k)
 	if k.slot == noSlot || c.slots.enter(k) {
-		c.run(k)
-	} else if slot := k.slot; c.slots.long(slot) {
-		c.await(func() bool { return !c.slots.long(slot) })
+		c.run(leg{head: k, n: 1})
+	} else if !c.slots.hasRoom() {
+		c.await(c.slots.hasRoom)
 		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
 	}
 }
 
-func (c *conn) run(k *call) {
-	k.state = running
-	if len(k.reqs) > 1 {
-		k.waiting.Store(int32(len(k.reqs)))
-	}
-	for i := range k.reqs {
-		r := &k.reqs[i]
-		r.Owner, r.Items, r.Refused = k, r.Items[:0], false
-		c.batch = append(c.batch, r)
+// run adds a leg to the next batch.
+func (c *conn) run(l leg) {
+	switch {
+	case c.server.hurrying.Load():
+		for k := range l.calls {
+			k.dismiss()
+		}
+	case l.sequence:
+		parts := make([]*request.Request, 0, l.n)
+		for k := range l.calls {
+			if parts = k.begin(parts); !k.writes() {
+				k.request().Query.SetLimit(k.reserve)
+			}
+		}
+		c.batch = append(c.batch, request.Sequence(parts))
+	default:
+		for k := range l.calls {
+			c.batch = k.begin(c.batch)
+		}
 	}
 }
 
@@ -165,7 +175,9 @@ func (c *conn) advance() {
 // collect takes k back from the Backend.
 func (c *conn) collect(k *call) {
 	k.state = answered
-	if r := k.request(); k.values > 0 && !r.Refused {
+	if r := k.request(); r.Skipped {
+		k.state = held
+	} else if k.values > 0 && !r.Refused {
 		if len(r.Items) > 0 {
 			c.guess.learn(len(r.Items) / k.values)
 		} else if r.Query.Limit() < command.MaxReply && !c.broken {
@@ -175,11 +187,11 @@ func (c *conn) collect(k *call) {
 	c.settle(k)
 }
 
-// settle sends a call that is answered or cramped on its way.
+// settle sends a call that has stopped running on its way.
 func (c *conn) settle(k *call) {
 	switch {
 	case k.slot != noSlot:
-		c.slots.leave(k, c.run)
+		c.run(c.slots.leave(k))
 	case k.state == cramped:
 		c.queue.push(k)
 	case k.queued:
@@ -197,9 +209,9 @@ func (c *conn) repeat(k *call) {
 		k.request().Query.SetLimit(command.MaxReply)
 	}
 	if k.slot == noSlot {
-		c.run(k)
+		c.run(leg{head: k, n: 1})
 	} else {
-		c.slots.repeat(k, c.run)
+		c.run(c.slots.repeat(k))
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 	errOutOfMemory   failure = "OOM the group is at its memory limit and nothing was changed; delete keys or raise the limit"
 
 	errNotReady failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
+	errStopping failure = "NOTREADY this node is stopping, and did not execute the command; try another node"
 	errRefused  failure = "REFUSED this node cannot confirm that it is current; try another node"
 	errUnknown  failure = "UNKNOWN the write may or may not take effect, most likely because this node is cut off; with REQ you could ask another"
 	errExpired  failure = "EXPIRED this request ID is older than the group remembers, or the group has just been restored or recovered, so its outcome cannot be told; read the keys to see"

@@ -196,6 +196,16 @@ func (r *rig) full() (n int) {
 	return n
 }
 
+// calls counts the commands that have been read and have no reply.
+func (r *rig) calls() (n int) {
+	r.eachConn(func(c *conn) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		n += c.calls
+	})
+	return n
+}
+
 func (r *rig) waitFull(conns int) {
 	r.t.Helper()
 	eventually(r.t, "the server stops reading", func() bool { return r.full() == conns })

@@ -3,10 +3,12 @@ package api
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/command"
 )
 
 // A pipeline must get the replies that its commands get one at a time. Some
@@ -40,8 +42,59 @@ func TestPipelineTakesEffectInOrder(t *testing.T) {
 	c = hasty.dial()
 	c.flood(commands...)
 	c.want(want...)
-	if hasty.get(&hasty.submitted) <= patient.get(&patient.submitted) {
+	if hasty.get(&hasty.executed) <= patient.get(&patient.executed) {
 		t.Error("no read had to run again")
+	}
+	if hasty.get(&hasty.skipped) == 0 {
+		t.Error("no sequence ended early")
+	}
+}
+
+// queueUp sends commands while their group is stalled, and lets it go once they are read.
+func (r *rig) queueUp(c *client, commands ...string) {
+	r.stall("a", true)
+	c.flood(commands...)
+	eventually(r.t, "all are read", func() bool { return r.calls() == len(commands) })
+	r.stall("a", false)
+}
+
+func TestAlternatingCommandsShareARound(t *testing.T) {
+	const pairs = 200
+	r := start(t)
+	c := r.dial()
+	r.queueUp(c, slices.Repeat([]string{"INCR a", "GET a"}, pairs)...)
+	for i := range 2 * pairs {
+		c.want(fmt.Sprint(i/2 + 1))
+	}
+	if n := r.get(&r.submitted); n > 3 {
+		t.Errorf("%d requests", n)
+	}
+}
+
+func TestFailFastAndFateKeepTheirPlacesBetweenSequences(t *testing.T) {
+	r := start(t)
+	c, id := r.dial(), testID(1)
+	four := []string{"INCR a", "GET a", "INCR a", "GET a"}
+	fate := []string{"FATE a TERM 7 " + id}
+	r.queueUp(c, slices.Concat(four, fate, []string{"REQ " + id + " FAILFAST INCR a"}, four, fate)...)
+	c.want("1", "1", "2", "2", "[[open]]", "[committed … 3]", "4", "4", "5", "5", "[[committed … 3]]")
+	if n := r.get(&r.sequences); n != 2 {
+		t.Errorf("%d sequences", n)
+	}
+}
+
+// Each sequence ends at its first read, and the rest of it went through the log in vain.
+func TestSequencesThatEndEarlyGrowShort(t *testing.T) {
+	const pairs = 500
+	r, large := start(t), strings.Repeat("x", 4*minGuess)
+	r.dial().expect("SET {a}large "+large, "OK")
+	c := r.dial()
+	r.queueUp(c, slices.Repeat([]string{"INCR a", "GET {a}large"}, pairs)...)
+	for i := range pairs {
+		c.want(fmt.Sprint(i+1), large)
+	}
+	if n := r.get(&r.skipped); n == 0 || n > 2*command.MaxParts+6*pairs {
+		t.Errorf("%d parts were skipped", n)
 	}
 }
 

@@ -49,6 +49,7 @@ func (c *conn) readLoop() {
 	}
 	c.mu.Lock()
 	c.readDone = true
+	c.dropUpcoming()
 	c.mu.Unlock()
 	c.wakeWriter.raise()
 }
@@ -145,8 +146,9 @@ func (r *reader) tryRest() {
 	if cap(r.input) > idleInput && len(r.input) < idleInput {
 		r.resize(idleInput)
 	}
-	r.args, r.batch, r.slots, r.timed = nil, nil, slotOrder{}, false
+	r.args, r.batch, r.slots, r.timed = nil, nil, newSlotOrder(), false
 	r.finished.swap(nil) // which is empty, with no calls
-	r.collected, r.upcoming = nil, upcoming{}
+	r.collected = nil
+	r.dropUpcoming()
 	r.sock.SetReadDeadline(time.Time{})
 }

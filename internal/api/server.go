@@ -3,6 +3,7 @@
 //
 // Each command becomes a call. One that needs the cluster carries requests for
 // the [Backend]: every write is one [command.Txn], every read one [command.Query].
+// Those that alternate on a slot travel together, as a [request.Sequence].
 //
 //	        reader goroutine                          writer goroutine
 //	socket ─▶ parse ─▶ slotOrder ─▶ Backend ─▶ finished ─▶ queue ─▶ encode ─▶ socket
@@ -65,6 +66,7 @@ type Server struct {
 	groups   int
 
 	stopping atomic.Bool
+	hurrying atomic.Bool     // half the time for stopping is gone
 	ctx      context.Context // ends with Shutdown
 	cancel   context.CancelFunc
 	running  sync.WaitGroup // connections
@@ -165,7 +167,9 @@ func (s *Server) eachConn(visit func(*conn)) {
 
 // Shutdown stops accepting and reading, answers every command that has been
 // read, and closes the connections. The Backend must go on working meanwhile.
-// If ctx ends first, Shutdown closes them unanswered and returns ctx's error.
+// Halfway to ctx's deadline, commands that still wait for their turn are answered
+// with an error, so that they cannot cost those that were executed their replies.
+// If ctx ends first, Shutdown closes the connections and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.cancel()
 	s.unlessStopping(func() {
@@ -175,6 +179,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 	})
 	s.eachConn((*conn).interruptRead)
+	if deadline, ok := ctx.Deadline(); ok {
+		defer time.AfterFunc(time.Until(deadline)/2, func() { s.hurrying.Store(true) }).Stop()
+	}
 	closed := make(chan struct{})
 	go func() {
 		s.running.Wait()

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"testing"
+	"time"
 )
 
 // The client goes on sending, so the socket has unread input when it is closed.
@@ -39,6 +41,28 @@ func TestShutdownAnswersAllThatWasExecuted(t *testing.T) {
 	}
 }
 
+// A deadline that passes halfway at once, and never ends.
+type halfGone struct{ context.Context }
+
+func (halfGone) Deadline() (time.Time, bool) { return time.Now(), true }
+
+func TestASlowShutdownBeginsNothingMore(t *testing.T) {
+	r := start(t)
+	r.stall("a", true)
+	c := r.dial()
+	c.send("INCR a", "GET a", "INCR a", "GET a", "INCR a", "INCR b")
+	eventually(t, "the last is executed", func() bool { return r.get(&r.executed) == 1 })
+	stopped := make(chan error)
+	go func() { stopped <- r.Shutdown(halfGone{t.Context()}) }()
+	eventually(t, "the server is in a hurry", r.hurrying.Load)
+
+	r.stall("a", false)
+	c.want(slices.Concat([]string{"1"}, times(4, "-NOTREADY …"), []string{"1", hungUp})...)
+	if err := <-stopped; err != nil || r.get(&r.executed) != 2 {
+		t.Errorf("%d commands ran; Shutdown said %v", r.get(&r.executed), err)
+	}
+}
+
 func TestShutdownGivesUpWithItsContext(t *testing.T) {
 	r := start(t)
 	r.stall("a", true)
@@ -63,6 +87,9 @@ func TestAClientThatVanishesLeavesNothingBehind(t *testing.T) {
 	c.Close()
 	r.stall("a", false)
 	eventually(t, "the connection is forgotten", func() bool { return r.budget.conns.Load() == 0 })
+	if held := r.budget.held.Load(); held != 0 {
+		t.Errorf("%d bytes are still charged", held)
+	}
 }
 
 func TestASlowVerbDelaysNothingElseOnATaggedConnection(t *testing.T) {
