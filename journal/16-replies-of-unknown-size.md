@@ -31,6 +31,7 @@ breaks the order on its slot, so those run again too (`slotOrder.repeat`). Value
 time on a connection that pipelines them: with `redis-benchmark -c 1 -P 32` on three nodes, 585 `GET`s a second of
 200 kB, against 14,035 of 8 kB. On a tagged connection, such a read in a stalled group delays other such reads
 until it is answered or refused. A connection with one request in flight never reads twice.
+A read between writes has the same limit, and ends its [sequence](27-reads-between-writes.md) if it does not fit.
 
 **What I guessed wrong.** The test first waited until all of its reads were submitted, and sometimes hung.
 I blamed the growing reservations, allowed for those, and it still hung. A dump of the connection showed 930

@@ -36,7 +36,7 @@ cutting them off. Planting bugs showed what the seeds were missing; passing did 
 
     go test ./internal/lab/sim -v -run TestPlantedBugs -plant
 
-substitutes a line or two with the compiler's `-overlay`, and runs seeds until ten fail: 41 s for all 18 on 12 cores.
+substitutes a line or two with the compiler's `-overlay`, and runs seeds until ten fail: 68 s for all 20 on 4 cores.
 The plain tests fail if a substitution no longer fits the source.
 
 | Bug | Caught by |
@@ -50,7 +50,7 @@ The plain tests fail if a substitution no longer fits the source.
 | voting straight after a restart from an old disk | one-leader, one-log, liveness; history: id-rules |
 | votes asked for before the term is durable | durable-vote |
 
-Ten more, in rejoining, recovery, group time, routing and the client, are caught too. Not everything is. Without
+Twelve more, in rejoining, recovery, group time, routing, sequences and the client, are caught too. Not everything is. Without
 any one of these guards 1,500 seeds still passed, before the aimed spells were added: the nonce on votes, the nonce on
 `Admit`, refusing to repeat a vote, the commit index withheld from a doubted replica, and no grace after a refusal.
 Other guards overlap them. They stay on the argument alone.
