@@ -30,6 +30,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | Holds ended early, in 2 of 66,000 seeds. | After a cold start the first readings of the voters' clocks had been held up by a partition. A time well behind the leader's own clock now waits an election timeout for fresher ones. | `grouptime`: TestAFirstReadingThatIsBehindIsNotBelievedAtOnce |
 | A hold ended 0.6 s early, in 1 of 100,000 seeds. | The same, but the leader's own clock had been set back, so the stale time did not look behind. Its clock must now agree in both directions. | `grouptime`: TestALeaderWhoseClockIsSetBackCannotVouchForAFirstReading |
 | A blank replica never caught up. | It had started a snapshot over, and its acknowledgements kept the leader waiting for ever. | `replica`: TestAReceiverThatStartsOverDoesNotKeepATransferAlive |
+| A replica that had installed a snapshot got no entries for five timeouts, and a write that needed it waited (1 of 20,000 seeds). | Its word that it was done had been lost, and the leader never asked again. | TestALeaderAsksAgainWhetherASnapshotHasLanded |
 | A plain write got `EXPIRED` just after a cold start. | Its ID was dated by a replica that had not yet heard its leader. | seed 63355, in TestSeedsThatOnceFailed |
 | A read showed a hold 2.3 s after it had run out. | A leader that is handing over cannot append the entry that ends it. Reads now wait for that too. | seed 7973, likewise |
 | `IDAHEAD` took just over two election timeouts. | It leaves no outcome in the table, so a resent forward got only a receipt. | seeds 75555 and 88168, likewise |

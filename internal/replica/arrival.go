@@ -37,7 +37,7 @@ func (r *Replica) receiveChunk(from cluster.NodeID, chunk *message.Chunk) {
 		}
 	}
 	a := r.arrival
-	if a.heard = r.w.Now.Running; chunk.Seq == a.taken+uint64(len(a.inbox)) && a.state == nil {
+	if a.heard = r.w.Now.Running; chunk.Seq == a.taken+uint64(len(a.inbox)) && a.state == nil && len(chunk.Data) > 0 {
 		a.inbox = append(a.inbox, chunk)
 	}
 }

@@ -114,6 +114,10 @@ func (r *Replica) tickTransfers() {
 			for i := range t.unacked {
 				r.sendChunk(&t.unacked[i])
 			}
+		case t.next.Last && len(t.unacked) == 0 && r.w.Since(t.resent) >= r.w.ElectionTimeout/2:
+			// The word that it is done may have been lost. A chunk without data asks for it again.
+			t.resent = r.w.Now.Running
+			r.sendChunk(new(t.next))
 		}
 	}
 	r.sweepTransfers()

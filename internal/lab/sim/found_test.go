@@ -51,6 +51,27 @@ func TestAWayToOneCandidateDoesNotPutOffUnknown(t *testing.T) {
 	})
 }
 
+func TestALeaderAsksAgainWhetherASnapshotHasLanded(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		rejoin := s.isolate(s.a)
+		for range 30 {
+			s.commit(s.b)
+		}
+		s.pass(timeout)
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			ack, isAck := m.Body.(*message.ChunkAck)
+			raft, isRaft := m.Body.(*message.Raft)
+			return isAck && ack.Done || isRaft && from == s.a.id && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject()
+		}
+		rejoin()
+		s.within(5*timeout, "it installs a snapshot", func() bool { return s.marks["snapshot.installed"] > 0 })
+		s.moment()
+		s.net.censor = nil
+		s.b.crash(false)
+		s.commit(s.leader)
+	})
+}
+
 func TestAMuteNodeDoesNotTakeANewLeaderForAWayOut(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		s.lasting(s.sever([]*node{s.a}, s.nodes))
