@@ -26,9 +26,14 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 	case r.id:
 		r.startLeading(field != nil && field.Waited())
 	}
+	if leader != 0 {
+		r.leader.lost = ""
+	}
 }
 
-func (r *Replica) forgetLeader() {
+func (r *Replica) forgetLeader(how string) {
+	r.w.Mark("leader." + how)
+	r.leader.lost = how
 	_ = r.raft().ForgetLeader()
 	r.drain()
 }
@@ -72,8 +77,7 @@ func (r *Replica) sendStanding(node cluster.NodeID, to cluster.ReplicaID, s *mes
 func (r *Replica) receiveStanding(node cluster.NodeID, s *message.Standing) {
 	// A leader's standing from when it was still a candidate may arrive late.
 	if r.drain(); s.From == r.leader.id && (s.Term > r.state.Term || s.Last.Term == r.state.Term) {
-		r.w.Mark("leader.resigned")
-		r.forgetLeader()
+		r.forgetLeader("resigned")
 	}
 	if r.field == nil {
 		return

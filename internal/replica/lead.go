@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,7 +42,7 @@ type leadership struct {
 func (r *Replica) startLeading(waited bool) {
 	r.w.Mark("election.won")
 	r.note("election", r.w.Self)
-	r.w.Log.Info("elected leader", "group", r.group, "term", r.state.Term)
+	r.w.Log.Info("elected leader", "group", r.group, "term", r.state.Term, "predecessor", cmp.Or(r.leader.lost, "unknown"))
 	first := r.log.last().Index
 	stamp := first + 1 // Raft's own entry carries neither the time nor the floor, which stood still without a leader
 	r.lead = &leadership{

@@ -72,6 +72,7 @@ type Replica struct {
 // leaderLink is a follower's knowledge of its leader.
 type leaderLink struct {
 	id       cluster.ReplicaID // 0 if there is none
+	lost     string            // how the last one went, if there is none and we know
 	heard    time.Duration
 	hearsUs  bool
 	timeless bool // it does not know group time yet
@@ -193,8 +194,7 @@ func (r *Replica) Tick() {
 		r.announce()
 		r.offerTail()
 	case r.w.Since(r.leader.heard) >= r.w.ElectionTimeout:
-		r.w.Mark("leader.timed-out")
-		r.forgetLeader()
+		r.forgetLeader("timed-out")
 	}
 	r.tickReads()
 	r.tickDisk()
@@ -204,8 +204,7 @@ func (r *Replica) Tick() {
 // Down says that node has closed a connection, which a dying process does at once.
 func (r *Replica) Down(node cluster.NodeID) {
 	if r.drain(); r.lead == nil && r.leader.id != 0 && r.nodeOf(r.leader.id) == node {
-		r.w.Mark("leader.hung-up")
-		r.forgetLeader()
+		r.forgetLeader("hung-up")
 	}
 }
 

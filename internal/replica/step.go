@@ -48,6 +48,7 @@ func (r *Replica) stepFiltered(in *message.Raft) {
 		r.countVote(in)
 	case raftpb.MsgTimeoutNow:
 		if r.doubt.Trusted() && !r.unfit() {
+			r.leader.lost = "handed-over"
 			r.step(m)
 		}
 	default:
