@@ -143,3 +143,15 @@ This check also made two tests stricter, though neither had failed. Nobody else 
 By its author: with the [recount](02-rejoining.md#the-recount), a late vote alone elects nobody after a cold start, so the set-up of
 TestALeaderElectedByOldVotesWaitsToLearnTheTime could not be met. It now delays the last reply to the recount. Times and assertions are
 the same, and a leader that does not wait to learn the time fails it in the same way as before.
+
+## Changes that came with sequences
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The simulator times a read in a sequence as a write (2866c5c). | No; the design changed. | Yes for every read that it sent before. Reads between pipelined writes now wait out an election, as the [protocol](../docs/protocol.md#order) says. |
+| Its seeds have a new buyer, and may lose transcripts (2866c5c). | No. | Stricter, and it catches a lost read that is made again. But every seed now plays differently, so TestSeedsThatOnceFailed need no longer reach its bugs. |
+| `TestAConnectionIsNotReadFarAheadOfItsSlotsOrder` (f9df302) | No; the design changed. | **No**, by design: about 8,000 alternating commands may be read ahead, where 65 could. Each must still get its answer at a stop, and those that need a round each keep a small bound. |
+| The gate's test takes its seekers from a ballot (25b1b61). | No; the design changed. | Yes. The cases and verdicts are the same. |
+
+Chaos pipelines at most four commands, so it makes few sequences, and short ones. One run of 90 s with forty found no violation in a million
+pipelined commands. It did not pass: Porcupine ran out of budget on some keys.
