@@ -129,7 +129,7 @@ func (l *line) releaseAlike() leg {
 }
 
 // releaseSequence releases the calls at the head as a sequence, if that saves two
-// rounds or more: every replica must perform its reads. The read at which the
+// rounds or more: every replica must perform its reads. The call at which the
 // last sequence ended would end this one too, so that goes the ordinary way.
 func (l *line) releaseSequence() leg {
 	if l.head.request().Skipped {

@@ -9,8 +9,8 @@ import (
 )
 
 // A Sequence takes reads and writes through the log together, so that they take
-// effect in order at the cost of one round. It is not atomic: it ends early at a
-// read whose answer does not fit, and its result is how many parts it performed.
+// effect in order at the cost of one round. It is not atomic: it may end early, as
+// at a read whose answer does not fit, and its result is how many parts it performed.
 //
 //	kind | uint16 count | part…      part = readPart  | len query
 //	                                      | writePart | len write

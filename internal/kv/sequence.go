@@ -10,13 +10,18 @@ import (
 )
 
 // perform carries out the sequence w, whose outcome will be at the given position,
-// up to the first read that has no room. It returns how many parts it performed.
+// and returns how many parts it performed. It stops at a read that has no room. It
+// also stops at an ID that is too far ahead, since that leaves no outcome: were the
+// transcript lost, the write might be tried again, and take effect after later parts.
 func (s *State) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
 	var items command.Items
 	transcript := make(command.Transcript, 0, len(w))
 	for i, p := range w.Parts() {
 		if p.Query == nil {
 			o, _ := s.Apply(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
+			if o.Status == outcome.Ahead {
+				break
+			}
 			transcript = transcript.WithOutcome(o)
 		} else {
 			// Times to live count from the entry's stamp, so the size is the same on every replica.

@@ -106,3 +106,11 @@ func TestMalformedSequencesAreNotValid(t *testing.T) {
 	}
 	equal(t, "valid when too long", sequenceOf(slices.Repeat([]command.Part{named}, command.MaxParts+1)...).Valid(), false)
 }
+
+func TestASequenceStopsAtAnIDThatIsAhead(t *testing.T) {
+	d := newDriver(Heap)
+	early := writing(set(seat(1), []byte("ann"), 0))
+	early.ID = outcome.NewID(d.Time()+outcome.MaxLead.Milliseconds()+1, 0, 1)
+	o, _ := d.Apply(d.newID(), sequenceOf(reading(seat(1)), early, writing(set(seat(1), []byte("bob"), 0))), 0)
+	equal(t, "parts performed", o.Result.N, 1)
+}
