@@ -66,13 +66,15 @@ func (g *Group[T]) serve(now Time, l *line) {
 	}
 }
 
-// shed refuses the held requests whose answers might now come too late. A caller
-// then knows that its write was not applied, where a timeout would leave it in doubt.
+// hopeless reports whether an overloaded group might answer r too late. Unsent, a
+// write is known not to have been applied, where a timeout would leave it in doubt.
+func (g *Group[T]) hopeless(now Time, r *Request[T]) bool {
+	return r.used(now) > 1.0/2 && r.Deadline-now < 10*g.cfg.ElectionTimeout
+}
+
+// shed refuses the held requests that are hopeless.
 func (g *Group[T]) shed(now Time) {
-	for r := g.oldest(&g.held.others); r != nil; r = g.oldest(&g.held.others) {
-		if r.used(now) <= 1.0/2 || r.Deadline-now >= 10*g.cfg.ElectionTimeout {
-			return
-		}
+	for r := g.oldest(&g.held.others); r != nil && g.hopeless(now, r); r = g.oldest(&g.held.others) {
 		r.refusal = outcome.Overloaded
 		g.giveUp(now, r)
 	}

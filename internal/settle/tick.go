@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/outcome"
 )
 
 // resolution is the least time between ticks, each of which may visit every
@@ -102,6 +103,8 @@ func (g *Group[T]) review(now Time) {
 		}
 		switch {
 		case r.held:
+		case r.at == 0 && r.state == unopened && r.refusal == outcome.Overloaded && g.hopeless(now, r):
+			g.giveUp(now, r)
 		case r.at == 0 && now >= r.until:
 			g.offer(now, r)
 		case r.at == 0:

@@ -280,3 +280,14 @@ func TestImpatientCallersGetAllOfASlowGroup(t *testing.T) {
 		t.Errorf("%d failed, and %d were served", c.failed, c.served)
 	}
 }
+
+func TestARefusedWriteWithLittleTimeLeftIsNotSentAgain(t *testing.T) {
+	s := newStory(t)
+	hasty := settled
+	hasty.Deadline = s.now + 80*time.Millisecond
+	s.submit('a', hasty)
+	s.now += 45 * time.Millisecond
+	s.answer("n1 REQ a", overloaded)
+	s.wait(20 * time.Millisecond)
+	s.expect("n1 REQ a FAILFAST TERM 3", "a is not-applied overloaded")
+}
