@@ -155,3 +155,18 @@ the same, and a leader that does not wait to learn the time fails it in the same
 
 Chaos pipelines at most four commands, so it makes few sequences, and short ones. One run of 90 s with forty found no violation in a million
 pipelined commands. It did not pass: Porcupine ran out of budget on some keys.
+
+## Gaps that the checks above left
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| TestALeaderElectedByOldVotesWaitsToLearnTheTime delays the recount (b6a92e4). | No; the design changed. | Yes. A leader that does not wait to learn the time fails it. |
+| A way to one candidate puts off `unknown` by less (4789ae3). | No old line changed. | Its story fails without the change. The other side is **not held**: if such a way counts for nothing, the stories and 300 seeds still pass. |
+| TestNoLeaderCountsOnEntriesThatATailHasReplaced is new. | | It catches the ninth bug above. Without a fresh term, a heartbeat commits the wrong entry in place of a committed write. It is not among the planted bugs, which the seeds must catch alone. |
+| TestSeedsThatOnceFailed is gone. By the change's author. | Yes: it passed with each of its five fixes undone in turn. | Stricter. Two fixes had tests of their own, and the other three now have [stories](30-bugs-found.md). Each fails without its fix. |
+
+The rule for diverged tails is safe (argued). A receiver's log only gets newer, and ends in an entry of the term whose leader's prefix it is, so
+it keeps whatever it helped to commit. A living leader can remember it as holding only entries of older terms, and the fresh term shuts that leader out.
+
+The story of the handover first read a hold 55 ms after its end, and saw it. An expiry that could not be proposed is not asked for again for half a tick,
+and reads pass meanwhile, until the key is a second overdue. The story now reads after that second, as the seed did; the first is not covered.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -161,6 +162,20 @@ func TestAResentForwardIsAnsweredAtOnce(t *testing.T) {
 	})
 }
 
+func TestAResentForwardWhoseIDIsAheadIsAnsweredAtOnce(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.commit(s.outsider)
+		mend := s.lasting(s.net.cut(s.leader, s.outsider, false))
+		early := s.incr(0)
+		early.id = s.newID(-time.Hour)
+		write := s.once(s.outsider, early)
+		s.moment()
+		mend()
+		s.within(3*timeout/4, "the write is answered", write.answered)
+		s.expect(write, outcome.Ahead)
+	})
+}
+
 func TestALearnerIsNotPromotedWhileItsDiskCallsItBlank(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		deliver := intercept[*message.Admit](s, s.leader, s.outsider)
@@ -287,6 +302,53 @@ func TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged(t *testing.T
 		s.must(s.successor() == s.b, "the one in the middle is elected")
 		s.reached("election.tail-replaces")
 		s.expect(s.fate(newest, dead), outcome.NotApplied)
+	})
+}
+
+// A heartbeat commits as much as the leader remembers a follower to hold, without naming the entry.
+func TestNoLeaderCountsOnEntriesThatATailHasReplaced(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		// A write gets to b alone, and the next leader's first entry to nobody.
+		rejoin := s.isolate(s.leader, s.b)
+		write := s.once(s.leader, s.incr(0))
+		s.moment()
+		index := s.b.replica(0).Last
+		s.loseRaft(raftpb.MsgApp)
+		stranded := s.successor()
+		for _, n := range except(s.nodes, stranded, s.b) {
+			s.unlink(stranded, n)
+		}
+		meet := s.unlink(stranded, s.b)
+
+		// The old leader is elected again, and learns that b holds the write, but nothing more.
+		acknowledged := false
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			raft, _ := m.Body.(*message.Raft)
+			if isRaft(m, raftpb.MsgApp) && to == s.b.id {
+				raft.Msg.Entries = nil
+				return acknowledged
+			}
+			acknowledged = acknowledged || from == s.b.id && isRaft(m, raftpb.MsgAppResp) && !raft.Msg.GetReject() && raft.Msg.GetTerm() > stranded.replica(0).LastTerm
+			return isRaft(m, raftpb.MsgApp) || isRaft(m, raftpb.MsgPreVote) && from != s.leader.id
+		}
+		s.pass(3 * timeout)
+		rejoin()
+		s.must(s.successor() == s.leader, "the old leader is elected")
+		s.within(timeout, "b acknowledges the write", func() bool { return acknowledged })
+		rejoin = s.isolate(s.b, stranded)
+
+		// The write commits without b, which meanwhile gives it up for the stranded log.
+		s.loseRaft(raftpb.MsgApp, except(s.nodes, s.b)...)
+		s.expect(s.fate(s.leader, write), outcome.Committed)
+		meet()
+		s.within(3*timeout, "b takes the tail", func() bool { return s.marks["election.tail-replaces"] > 0 })
+		s.moment()
+		s.must(s.b.replica(0).Commit < index && s.leader.replica(0).Leading, "b has yet to hear of the commit")
+
+		rejoin()
+		s.pass(timeout)
+		s.net.censor = nil
+		s.expectValue(s.b, "count", "1")
 	})
 }
 

@@ -119,13 +119,3 @@ func TestASeedRepeatsExactly(t *testing.T) {
 		}
 	}
 }
-
-// A seed repeats a failure only while the core sends the same messages, so a
-// story is the better record. These have none yet.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{7973, 45661, 63355, 75555, 88168} {
-		if r := Run(seed, openTrace(t)); r.Failure != nil {
-			t.Errorf("seed %d: %v", seed, r.Failure)
-		}
-	}
-}

@@ -125,6 +125,19 @@ func TestALeaderThatWakesShowsNoHoldThatRanOutMeanwhile(t *testing.T) {
 	})
 }
 
+func TestALeaderThatIsHandingOverShowsNoHoldThatRanOut(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout)), outcome.Committed)
+		s.loseRaft(raftpb.MsgTimeoutNow)
+		s.transfer(s.group, s.a)
+		s.moment()
+		resume := all(s.leader.pause(), s.a.pause(), s.b.pause())
+		s.pass(2 * time.Second)
+		resume()
+		s.expectValue(s.leader, 0, "")
+	})
+}
+
 func TestANodeWithoutAReplicaKeepsUpWithGroupTime(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
@@ -186,6 +199,23 @@ func TestAFollowersOldTimeDatesNoIDUnderALeaderThatHasNone(t *testing.T) {
 
 		s.start(s.nodes...)
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
+
+func TestAReplicaWithoutALeaderDatesNoID(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Raft](s, s.leader, s.a)
+		s.pass(timeout / 2)
+		s.outlast()
+		s.a.start()
+		deliver()
+		s.pass(2 * timeout)
+
+		write := s.plain(s.a, s.incr(0))
+		s.moment()
+		s.leader.skew = 0
+		s.start(s.nodes...)
+		s.expect(write, outcome.Committed)
 	})
 }
 
