@@ -103,6 +103,10 @@ The options (argued; only the last was built):
 That costs a cold election one round trip and no write, and made version 4 of the peer protocol. A trusted majority needs no recount: a voter that
 forgets cannot rejoin until every such majority has a member that refuses, or is in doubt.
 
+A second review found that remembering is not enough. A voter may vote *after* losing its disk, be mended by the leader whom it had elected in that
+same term, and still remember. Two did so in turn, and the term had two leaders. So a voter reaffirms only if it has heard no leader of that term, or a later one, since
+it voted: its log is then as it was, and every loss that a vote rests on is still unmended at that one instant. No candidate that should win needs such a vote (argued).
+
 ## Details that matter
 
 - **Lost entries get a snapshot, not a new term.** Raft will not probe below what a follower once

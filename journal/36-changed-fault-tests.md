@@ -170,3 +170,5 @@ it keeps whatever it helped to commit. A living leader can remember it as holdin
 
 The story of the handover first read a hold 55 ms after its end, and saw it. An expiry that could not be proposed is not asked for again for half a tick,
 and reads pass meanwhile, until the key is a second overdue. The story now reads after that second, as the seed did; the first is not covered.
+
+The recount itself was **not safe**: see [02](02-rejoining.md#the-recount). It is live: a lost question or answer is not sent again, and costs one election, as a lost vote does (argued).

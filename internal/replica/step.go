@@ -60,6 +60,7 @@ func (r *Replica) follow(in *message.Raft) {
 	m := in.Msg
 	if m.GetTerm() >= r.state.Term {
 		r.leader.heard = r.w.Now.Running
+		r.grant = grant{} // this leader may mend us, and then the vote no longer speaks for our log
 		r.witness(message.EntryID{Term: m.GetTerm(), Index: in.Barrier})
 		if m.GetType() == raftpb.MsgHeartbeat {
 			r.leader.hearsUs, r.leader.settled, r.leader.timeless = in.Hears, in.Settled, in.Time == 0

@@ -9,7 +9,7 @@ import (
 
 // This file gives votes, and keeps those received from Raft until the ballot is won.
 
-// A grant is the request for a vote that this replica last considered.
+// A grant is the request for a vote that this replica last considered, unless it has heard a leader since.
 type grant struct {
 	term      uint64
 	candidate cluster.ReplicaID

@@ -186,6 +186,54 @@ func TestAForgottenVoteDoesNotWaitForTheNextLostDisk(t *testing.T) {
 	})
 }
 
+// The leader and d run in one term, and the leader wins by a and b. Each of those in turn
+// forgets that and votes for d. The first is mended before the second disk goes.
+func TestAVoterThatHasSinceFollowedALeaderDoesNotReaffirm(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.a.copyDisk()
+		s.b.copyDisk()
+		var runner *node
+		requests := map[cluster.NodeID]*message.Encoder{s.a.id: {}, s.b.id: {}}
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			if request := requests[to]; request != nil && from == s.d.id && isRaft(m, raftpb.MsgVote) {
+				request.Add(m)
+			}
+			apart := runner == s.d && (from == s.c.id || from == s.d.id) && to != s.c.id && to != s.d.id
+			return apart && !isRaft(m, raftpb.MsgPreVote) || isRaft(m, raftpb.MsgPreVote) && s.node(from) != runner ||
+				isRaft(m, raftpb.MsgApp) || isRaft(m, raftpb.MsgHeartbeat)
+		}
+		s.pass(3 * grace) // so that d waits for nobody
+		term := s.c.replica(0).Term + 1
+		runner = s.d
+		s.within(5*timeout, "c votes for d", func() bool { return s.c.replica(0).Term == term })
+		s.moment()
+		resume, rejoin := s.d.pause(), s.isolate(s.c)
+
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			return to == s.d.id && !isRaft(m, raftpb.MsgVoteResp) || isRaft(m, raftpb.MsgPreVote) && from != s.leader.id
+		}
+		s.must(s.successor() == s.leader && s.group.term == term, "the leader wins that very term")
+		rejoin()
+		s.commit(s.leader)
+
+		for _, n := range []*node{s.a, s.b} {
+			relink := s.unlink(s.leader, n)
+			s.moment()
+			n.restartFromCopy()
+			s.net.carry(n, 0, requests[n.id].Frame())
+			s.moment()
+			relink()
+			s.within(5*timeout, "it is mended", func() bool { return n.replica(0).Trusted })
+		}
+		s.leader.crash(true)
+		s.moment()
+		s.net.censor = nil
+		resume()
+		s.pass(timeout / 2)
+		s.expectValue(s.d, "count", "1")
+	})
+}
+
 func TestAWitnessIsNotTrustedOnALateAdmission(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		deliver := intercept[*message.Admit](s, s.leader, s.a)
