@@ -32,7 +32,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | A blank replica never caught up. | It had started a snapshot over, and its acknowledgements kept the leader waiting for ever. | `replica`: TestAReceiverThatStartsOverDoesNotKeepATransferAlive |
 | A replica that had installed a snapshot got no entries for five timeouts, and a write that needed it waited (1 of 20,000 seeds). | Its word that it was done had been lost, and the leader never asked again. | TestALeaderAsksAgainWhetherASnapshotHasLanded |
 | A plain write got `EXPIRED` just after a cold start. | Its ID was dated by a replica that had not yet heard its leader. | TestAReplicaWithoutALeaderDatesNoID |
-| A read showed a hold 2.3 s after it had run out. | A leader that is handing over cannot append the entry that ends it. Reads now wait for that too, at least once a key is a second overdue. | TestALeaderThatIsHandingOverShowsNoHoldThatRanOut |
+| A read showed a hold 2.3 s after it had run out. | A leader that is handing over cannot append the entry that ends it. Reads now wait for that too. At first they did so only once the key was a second overdue, because the attempt that failed counted as an entry. | TestALeaderThatIsHandingOverShowsNoHoldThatRanOut, TestAHoldThatRunsOutDuringAHandoverIsNotShown |
 | `IDAHEAD` took just over two election timeouts. | It leaves no outcome in the table, so a resent forward got only a receipt. | TestAResentForwardWhoseIDIsAheadIsAnsweredAtOnce |
 | A group of three never committed again after a cold start (seed 1755). | A snapshot reached a replica's disk after its sender's term had ended, so Raft ignored it. The next leader knew of one commit less, so its snapshots were older than that on the disk, and were refused. Such a snapshot is now installed. | TestASnapshotThatOutlivesItsTermIsInstalled |
 | **A group stopped for good** after shrinking from four voters to three, again (seed 366, under another client's timing). | The news that the removal had committed was on no survivor's disk, and the removed node lost its own. Only the map knew. Replicas now [take its word](02-rejoining.md#when-only-the-map-knows-of-a-change). | TestTheMapTellsOfARemovalThatNoDiskRemembers |

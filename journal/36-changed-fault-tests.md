@@ -169,6 +169,7 @@ The rule for diverged tails is safe (argued). A receiver's log only gets newer, 
 it keeps whatever it helped to commit. A living leader can remember it as holding only entries of older terms, and the fresh term shuts that leader out.
 
 The story of the handover first read a hold 55 ms after its end, and saw it. An expiry that could not be proposed is not asked for again for half a tick,
-and reads pass meanwhile, until the key is a second overdue. The story now reads after that second, as the seed did; the first is not covered.
+and reads pass meanwhile, until the key is a second overdue. Moving the story's read past that second **made it less strict**, so the system was fixed instead, and
+TestAHoldThatRunsOutDuringAHandoverIsNotShown reads at 55 ms again. Removing TestSeedsThatOnceFailed was checked by reading: each of its seeds has a test in [30](30-bugs-found.md).
 
 The recount itself was **not safe**: see [02](02-rejoining.md#the-recount). It is live: a lost question or answer is not sent again, and costs one election, as a lost vote does (argued).

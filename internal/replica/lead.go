@@ -28,7 +28,7 @@ type leadership struct {
 	peers     []*peer // this replica too
 	transfers []*transfer
 
-	stamped  time.Duration // when the last entry was proposed
+	stamped  time.Duration // when Raft last took an entry, other than a change of members
 	moved    time.Duration // when the log was last seen not to be stuck
 	expiry   uint64        // reads wait for this entry, which moves time past keys that are due
 	expired  int64         // the group time at which that was proposed

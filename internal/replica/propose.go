@@ -59,13 +59,15 @@ func (r *Replica) proposeStamp() {
 // proposeEntry stamps e and returns its index. It fails while leadership is being handed over.
 func (r *Replica) proposeEntry(e fate.Entry) (index uint64, ok bool) {
 	r.stamp(e)
-	return r.log.last().Index + 1, r.raft().Propose(e) == nil
+	if ok = r.raft().Propose(e) == nil; ok {
+		r.lead.stamped = r.w.Now.Running
+	}
+	return r.log.last().Index + 1, ok
 }
 
 func (r *Replica) stamp(e fate.Entry) {
 	now := r.clock.Lead(r.id, r.members, r.kv.Time())
 	e.SetStamp(kv.Stamp{Time: now, Floor: now - r.w.Retention.Milliseconds(), Full: r.w.Full})
-	r.lead.stamped = r.w.Now.Running
 }
 
 // proposeRaw is Propose for an entry of any type. It reports whether Raft put

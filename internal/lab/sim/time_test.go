@@ -138,6 +138,16 @@ func TestALeaderThatIsHandingOverShowsNoHoldThatRanOut(t *testing.T) {
 	})
 }
 
+func TestAHoldThatRunsOutDuringAHandoverIsNotShown(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout/4)), outcome.Committed)
+		s.loseRaft(raftpb.MsgTimeoutNow)
+		s.transfer(s.group, s.a)
+		s.pass(timeout/4 + 55*time.Millisecond)
+		s.expectValue(s.leader, 0, "")
+	})
+}
+
 func TestANodeWithoutAReplicaKeepsUpWithGroupTime(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
