@@ -173,3 +173,7 @@ and reads pass meanwhile, until the key is a second overdue. Moving the story's 
 TestAHoldThatRunsOutDuringAHandoverIsNotShown reads at 55 ms again. Removing TestSeedsThatOnceFailed was checked by reading: each of its seeds has a test in [30](30-bugs-found.md).
 
 The recount itself was **not safe**: see [02](02-rejoining.md#the-recount). It is live: a lost question or answer is not sent again, and costs one election, as a lost vote does (argued).
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| TestAHoldThatRunsOutDuringAHandoverIsNotShown is new (c6aee04). | No; the system was, and was fixed. | Stricter: no old line changed. It fails with the fix undone, which the story that waits a second does not, and fails if reads ignore an expiry that is overdue. It covers an idle log. With entries stuck in the log, a hold can still be shown for a second, as designed (argued). |
