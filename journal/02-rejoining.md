@@ -107,6 +107,24 @@ A second review found that remembering is not enough. A voter may vote *after* l
 same term, and still remember. Two did so in turn, and the term had two leaders. So a voter reaffirms only if it has heard no leader of that term, or a later one, since
 it voted: its log is then as it was, and every loss that a vote rests on is still unmended at that one instant. No candidate that should win needs such a vote (argued).
 
+A third review found the mirror image, in a paused *leader*. L has been deposed by B, C and D, and only A still follows it. B forgets that, and holds a barrier
+with L and A. L is paused, and its successor mends B. Now C forgets too, and witnesses the barrier. L has four backers, admits B, and commits
+over its successor's write. So the larger quorum must back the leader's *latest* barrier. Each start that the leader hears of moves that one, so all its backers
+had started when it was chosen, and answered in the leader's term afterwards. Again only the disks lost at one instant matter. It costs a round
+only if a replica starts late (argued), and does not begin the grace period again.
+
+The model had missed both holes: it delivered nothing from a paused node, and seldom let the same stale candidate or leader meet one lost disk after another. We gave it
+a schedule that does, and snapshots and tails. Five voters lose up to nine disks in turn:
+
+| Rule | Runs | Runs with two leaders or a lost write |
+|---|--:|--:|
+| A voter reaffirms after hearing a leader | 1,132,895 | **19** |
+| Backers of any barrier count | 289,817 | **46** |
+| Neither | 1,117,476 | 0 |
+| Neither, with changes of members | 1,002,083 | 0 |
+
+That is a search, not a proof, and the model has no clocks.
+
 ## Details that matter
 
 - **Lost entries get a snapshot, not a new term.** Raft will not probe below what a follower once

@@ -69,6 +69,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 |---|---|---|
 | **A leader was elected without a committed write**, after two disks were lost one after the other. | A paused candidate added a vote that the first had forgotten to those of the second and of a witness. Votes short of a trusted majority are now [recounted](02-rejoining.md#the-recount). | TestAForgottenVoteDoesNotWaitForTheNextLostDisk |
 | **A term had two leaders, and the second served a read without a committed write**, again after two disks were lost in turn. | Both voted for a paused candidate in a term that they had forgotten, were mended by that term's leader, and still reaffirmed their votes. A voter that hears a leader now withdraws its own from the recount. | TestAVoterThatHasSinceFollowedALeaderDoesNotReaffirm |
+| **A deposed leader committed another entry in place of a committed write**, again after disks were lost in turn. | Each of those who had deposed it forgot that, backed its barrier while it was paused, and was mended by its successor. The larger quorum must now back the [latest barrier](02-rejoining.md#the-recount). | TestADeposedLeaderDoesNotGatherBackersFromOneLostDiskAfterAnother |
 | After voters' disks had stalled during an election, the group had no leader for twice as long again. | Each allowed the others twice the time of its own last write, however long. That is now at most eight election timeouts. | TestAStallThatIsOverDoesNotPutOffTheElection |
 | `/readyz` said ok on a node whose disk had failed, so a rolling restart would have counted on it. Found by filling a tmpfs under one node of three. | It asked only whether the replicas were trusted and had a leader. | `server`: TestANodeWhoseDiskHasFailedIsNotReady |
 | A malformed `restore-found` crashed an empty node, after it had recorded the map. | The charter comes back from the client, and was believed. | `server`: TestRestoreTakesOnlyACharterFromItsPlan |

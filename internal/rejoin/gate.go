@@ -122,7 +122,10 @@ func (g *Gate) safe(s *Seeker, p Progress) bool {
 	if s.ripe == world.Never {
 		s.ripe = g.w.Now.Running
 	}
-	if !backers.Enough(p.Waited || g.w.Since(s.ripe) >= g.w.Grace) {
+	// A paused leader could gather backers from before one lost disk and after the next. Those of
+	// the latest barrier had all started when it was chosen, so they were in this term at one instant.
+	backers, held = g.backers(g.latest, p)
+	if !held || !backers.Enough(p.Waited || g.w.Since(s.ripe) >= g.w.Grace) {
 		return false
 	}
 	g.w.Mark("rejoin.cold")

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -231,6 +232,57 @@ func TestAVoterThatHasSinceFollowedALeaderDoesNotReaffirm(t *testing.T) {
 		resume()
 		s.pass(timeout / 2)
 		s.expectValue(s.d, "count", "1")
+	})
+}
+
+// The leader has been deposed, and is paused. Those who deposed it each in turn forget
+// that, back its barrier, and are mended by its successor before the next disk goes.
+func TestADeposedLeaderDoesNotGatherBackersFromOneLostDiskAfterAnother(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		term, deposers := s.group.term, []*node{s.b, s.c, s.d}
+		heartbeats := map[cluster.NodeID]*message.Encoder{}
+		for _, n := range deposers {
+			n.copyDisk()
+			heartbeats[n.id] = new(message.Encoder)
+		}
+		past := []*node{s.leader, s.a} // they hear only one another, and the leader hears of no later term
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			if kept := heartbeats[to]; kept != nil && from == s.leader.id && isRaft(m, raftpb.MsgHeartbeat) {
+				kept.Reset()
+				kept.Add(m)
+			}
+			raft, ok := m.Body.(*message.Raft)
+			return slices.Contains(past, s.node(from)) != slices.Contains(past, s.node(to)) ||
+				to == s.leader.id && !(ok && raft.Msg.GetTerm() == term)
+		}
+		resume := all(s.leader.pause(), s.a.pause())
+		next := s.successor()
+		s.commit(next)
+		deposers = append(except(deposers, next), next)
+
+		// The first gets a barrier, and holds it with the leader and a. So they do a write.
+		first := deposers[0]
+		past = append(past, first)
+		s.moment()
+		first.restartFromCopy()
+		resume()
+		write := s.req(s.leader, s.incr(0))
+		s.pass(timeout / 2)
+		resume = s.leader.pause()
+
+		// The other two witness it.
+		for i, n := range deposers[1:] {
+			past = past[:1]
+			s.within(10*timeout, "the last one is mended", func() bool { return deposers[i].replica(0).Trusted })
+			past = append(past, n)
+			s.moment()
+			n.restartFromCopy()
+			s.net.carry(n, 0, heartbeats[n.id].Frame())
+			s.moment()
+		}
+		resume()
+		s.pass(timeout / 2)
+		s.must(!write.answered(), "the deposed leader commits nothing")
 	})
 }
 
