@@ -126,6 +126,7 @@ func (r *Replica) install() {
 	r.kv, a.state = a.state, r.kv
 	r.members, r.applied = a.head.Meta.Members, message.EntryID{Term: a.head.Meta.Term, Index: a.head.Meta.Index}
 	r.log.reset(r.applied)
+	r.grant = grant{} // it spoke for another log
 }
 
 func (r *Replica) tickArrival() {
