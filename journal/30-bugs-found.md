@@ -42,6 +42,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | Plain writes got `EXPIRED` just after a cold start, again (seeds 6814 and 15860, with IDs kept for two seconds). | One was dated by a late reply from an earlier term. The other by a follower whose time was as stale, while its new leader had none yet. | TestAReplyFromAnEarlierTermDatesNoID, TestAFollowersOldTimeDatesNoIDUnderALeaderThatHasNone |
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 | A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
+| A group split its vote in every term, and had no leader (seed 52051). | One voter had missed a change of members, so it did not give way to the new one, whose log was newer. Their timers kept them in step. | `election`: TestANewerLogGoesFirstThoughItsOwnerIsNotKnownToVote |
 
 ## On real processes
 

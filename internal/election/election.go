@@ -127,8 +127,9 @@ func (f *Field) Due(self *message.Standing, members cluster.Members) (term uint6
 		if members.IsVoter(r.From) {
 			term = max(term, r.Term)
 			newer = newer || r.Last.After(self.Last)
-			better = better || !r.Aside && f.compare(&r.Standing, self) < 0
 		}
+		// It may be a voter by a change that self has missed.
+		better = better || !r.Aside && f.compare(&r.Standing, self) < 0
 	}
 
 	present := f.count(self, members, false)
