@@ -83,6 +83,16 @@ what each request had waited for. There were four causes.
 We first shed held requests whenever an answer made room. That handed one read's items to another, and `bench` reported wrong answers within
 a second. It was never committed; shedding happens on the timer.
 
+Three runs each, alternately, on a quiet machine. The old shares are worked out from the whole run's count of writes, since their checks had not ended after a minute.
+
+| | cee6205 | 8c10929 |
+|---|---|---|
+| Share of capacity that commits in the surge | about 41, 79 and 82% | 116, 102 and 115% |
+| Closed loop on all cores, million operations a second | 1.66, 1.68, 1.68 | 1.58, 1.68, 1.74 |
+
+**It has a price.** In [the audit's](../results/audit.md) overload, where ordinary connections with no window compete for the same nodes, Go clients now get a fifth to a half less done.
+We take it that a window which no longer creeps up leaves more of the queue to those who have none; that was not shown.
+
 ## What is left
 
 A window is wide open until answers are late, so a sudden surge still overshoots by a few hundred milliseconds. Starting narrow would

@@ -60,7 +60,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | A stopping node closed a connection with thousands of executed writes unanswered. Found by [the audit](../results/audit.md). | Reads and writes that alternate on a slot take a round each, yet the node read 64 MiB of them ahead, and a stop waits five seconds. | `api`: TestAConnectionIsNotReadFarAheadOfItsSlotsOrder |
 | Under overload it still could: one stop left 176 unanswered. | 64 rounds can take five seconds. Such commands now [share a round](27-reads-between-writes.md), and a stop that is short of time begins no more. | `api`: TestAlternatingCommandsShareARound, TestASlowShutdownBeginsNothingMore |
 | **After a cold start, verdicts came over two timeouts after the election.** Found by [the audit](../results/audit.md). | Nothing committed until a replica on an old or empty disk had caught up. It now need only [witness the barrier](02-rejoining.md#witnesses). | TestAfterAPowerCutVerdictsDoNotWaitForALostDisk, TestColdStarts |
-| On 320 machines, gateways that were short of processor time timed out on the hottest groups. | Probably their own delay narrowed their windows. A model shows that, and the fix; the fleet has not. | `settle`: TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs |
+| On 320 machines, gateways that were short of processor time timed out on the hottest groups. | Probably their own delay narrowed their windows. A model shows that, and so does [a smaller fleet](50-what-the-fleet-showed.md). | `settle`: TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs |
 | **With every disk slow, a leader's death took dozens of terms, and nodes said `unknown`.** Without a death, leaders changed thousands of times. | [Elections and handovers took a slow disk for a lone failure](28-when-every-disk-is-slow.md). | TestSlowDisksElectAtTheFirstTryAndCutNobodyOff, TestALeaderStaysIfOtherDisksAreNearlyAsSlow |
 | A surge left 127,175 writes in doubt, and sometimes committed only 59% of capacity. | [The client's target crept up, and it shed resent writes](06-overload.md#the-second-look). | `settle`: TestAWriteInDoubtGoesBeforeThoseThatCanBeRefused, TestOneQuickProbeDoesNotPassALongQueueForASlowDisk; `node`: TestACalmSpellDoesNotRaiseTheQuota |
 

@@ -1,7 +1,7 @@
 # 50. What the fleet showed
 
 The runs are in [`results/fleet.md`](../results/fleet.md). They found no wrong answer. Nearly everything else that they found concerns
-the hottest group, which takes 405,000 operations a second. Three limits on it were removed, and one is open.
+the hottest group, which takes 405,000 operations a second. Four limits on it were found.
 
 ## First, packets
 
@@ -29,7 +29,7 @@ batch again every 100 ms. Every copy was answered, on the link that the entries 
 One run of 10 s each; later runs with both changes had 137 to 840 ms, so the last row was also lucky. The price of the first change is that
 1,024 reads or more, at a follower that is far behind, are refused rather than forwarded. The price of the second is one reader in five.
 
-## Open: a slow gateway starves its hottest groups
+## A slow gateway starves its hottest groups
 
 On 320 machines 2.3% of the operations timed out. The servers do not seem to be the limit: 55 generators got all their answers from the same groups,
 and the hottest leader sent 131 MB/s, where it had carried 153 alone. The 41 others were the slower machines. Their hosts stole a median
@@ -38,7 +38,7 @@ waited 10 s and were then `not-applied`.
 
 That looks like the client's [window](06-overload.md). It narrows when most answers take over 67 ms, to what can be answered in that time and 16 more.
 If the delay is the gateway's own, narrowing does not shorten it, and only a group that needs far more than 16 in flight suffers.
-**This is not proved.** One generator against five idle servers did not reproduce it:
+At first we could not show it. One generator against five idle servers did not reproduce it:
 
 | The generator | Write median, p99 | Timed out |
 |---|---|---|
@@ -48,7 +48,11 @@ If the delay is the gateway's own, narrowing does not shorten it, and only a gro
 | 4 cores, and about 100 ms added to its link | 108, 116 ms | none |
 
 The last had its delay from the start, so the client took it for distance. In a model, a delay that begins *after* the client has connected does
-starve it, and [patient callers now get a longer target](06-overload.md). That change has not been run on the fleet.
+starve it, and [patient callers now get a longer target](06-overload.md).
+
+What reproduced it on real machines was a generator that shared its two cores with five to seven busy loops, beside a group that others kept busy. The old client
+then got as little as 41% of its load through, and the new one 80% at worst ([figures](../results/fleet.md#a-gateway-short-of-processor-time)). That shows the mechanism.
+It does not show that nothing else went wrong on 320 machines, which we could not afford to run again.
 
 ## Clocks
 
@@ -65,7 +69,7 @@ promised, and it is the only check that any history failed for a reason within V
 
 ## Open: smaller things
 
-- During the moves, some cold groups on 2 cores held several elections within a second or two. Why is not known.
+- During the moves, some cold groups on 2 cores held several elections within a second or two. Why is not known; [slow disks](28-when-every-disk-is-slow.md) would have done that.
 - Reads of the hottest group stall for about 200 ms every few seconds. That is TCP's least timeout here, but it was not shown to be the cause.
 - On 4 and 16 groups, single requests took about 520 or 1,020 ms with no fault.
 - After all five machines lost power, the last writes settled 3 to 5 s after the processes were started again. The time was not broken down.
