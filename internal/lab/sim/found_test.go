@@ -54,11 +54,7 @@ func TestAWayToOneCandidateDoesNotPutOffUnknown(t *testing.T) {
 
 func TestALeaderAsksAgainWhetherASnapshotHasLanded(t *testing.T) {
 	tell(t, 3, func(s *stage) {
-		rejoin := s.isolate(s.a)
-		for range 30 {
-			s.commit(s.b)
-		}
-		s.pass(timeout)
+		rejoin := s.leaveBehind()
 		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
 			ack, isAck := m.Body.(*message.ChunkAck)
 			raft, isRaft := m.Body.(*message.Raft)
@@ -242,11 +238,7 @@ func TestANodeWithoutAReplicaIsAWayToTheLeader(t *testing.T) {
 
 func TestASnapshotThatOutlivesItsTermIsInstalled(t *testing.T) {
 	tell(t, 3, func(s *stage) {
-		rejoin := s.isolate(s.a)
-		for range 30 {
-			s.commit(s.b)
-		}
-		s.pass(timeout)
+		rejoin := s.leaveBehind()
 		rejoin()
 		s.within(5*timeout, "a has all of a snapshot", func() bool { return len(s.a.process.drive.drafts) > 0 })
 		s.a.diskStalled = true

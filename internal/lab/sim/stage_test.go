@@ -106,6 +106,16 @@ func (s *stage) isolate(nodes ...*node) (mend func()) {
 	return all(mends...)
 }
 
+// leaveBehind isolates a for so long that it will need a snapshot.
+func (s *stage) leaveBehind() (rejoin func()) {
+	rejoin = s.isolate(s.a)
+	for range 30 {
+		s.commit(s.b)
+	}
+	s.pass(timeout)
+	return rejoin
+}
+
 func (s *stage) unlink(a, b *node) (mend func()) {
 	return s.lasting(all(s.net.cut(a, b, false), s.net.cut(b, a, false)))
 }

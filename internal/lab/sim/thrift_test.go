@@ -15,11 +15,7 @@ import (
 
 func TestAFailedDiskIsOfferedFewSnapshots(t *testing.T) {
 	tell(t, 3, func(s *stage) {
-		rejoin := s.isolate(s.a)
-		for range 30 {
-			s.commit(s.b)
-		}
-		s.pass(timeout)
+		rejoin := s.leaveBehind()
 		mend := s.lasting(setFor(&s.a.unfit, true))
 		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.Chunk)

@@ -198,15 +198,19 @@ func (s *stage) outlast() {
 	s.leader.skew = timeout
 }
 
+// startOnOldTime has a start alone after such an outage, and hear a heartbeat from before it.
+func (s *stage) startOnOldTime() {
+	deliver := intercept[*message.Raft](s, s.leader, s.a)
+	s.pass(timeout / 2)
+	s.outlast()
+	s.a.start()
+	deliver()
+	s.pass(2 * timeout)
+}
+
 func TestAFollowersOldTimeDatesNoIDUnderALeaderThatHasNone(t *testing.T) {
 	tell(t, 3, func(s *stage) {
-		deliver := intercept[*message.Raft](s, s.leader, s.a)
-		s.pass(timeout / 2)
-		s.outlast()
-		s.a.start()
-		deliver()
-		s.pass(2 * timeout)
-
+		s.startOnOldTime()
 		s.start(s.nodes...)
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
 	})
@@ -214,13 +218,7 @@ func TestAFollowersOldTimeDatesNoIDUnderALeaderThatHasNone(t *testing.T) {
 
 func TestAReplicaWithoutALeaderDatesNoID(t *testing.T) {
 	tell(t, 3, func(s *stage) {
-		deliver := intercept[*message.Raft](s, s.leader, s.a)
-		s.pass(timeout / 2)
-		s.outlast()
-		s.a.start()
-		deliver()
-		s.pass(2 * timeout)
-
+		s.startOnOldTime()
 		write := s.plain(s.a, s.incr(0))
 		s.moment()
 		s.leader.skew = 0
