@@ -36,7 +36,7 @@ There were 100 timings of each, and nobody was told `unknown` afterwards. Those 
 
 - **A stalled replica left the field**, as it "could not vote anyway". So the others saw no majority. It now stays for twenty timeouts.
 - **A voter's patience ran from when it decided**, and was over before its vote had reached the disk. It then campaigned against its own
-  candidate. Patience now includes twice what the replica's latest write took, and begins again when the vote is durable. On a good disk that adds about a millisecond.
+  candidate. Patience now includes twice what the replica's latest write took, up to eight timeouts, and begins again when the vote is durable. On a good disk that adds about a millisecond.
 
 We also tried having a stalled replica stand aside. The favourite then changed with every write, and it took up to 15 terms.
 
