@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // BenchmarkStart drives one write to five reads of 400 bytes. The fake servers

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 func setUp(t testing.TB, nodes, groups int, o client.Options) (*fakeCluster, *client.Client) {

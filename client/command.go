@@ -4,9 +4,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
-	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 // A Command is a write, ready for [Client.Do] or [Client.Start]. Each method

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/prefetch"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A conn is one tagged connection. Senders append to a buffer, which a goroutine

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 const errMalformed = resp.ProtocolError("the node's reply does not fit the command; client and server may be of different versions")

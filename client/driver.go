@@ -3,8 +3,8 @@ package client
 import (
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"strconv"
 
-	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 

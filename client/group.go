@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/prefetch"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/settle"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 type request = settle.Request[job]

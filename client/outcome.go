@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // An Outcome is what became of a write. It is not an error, and has no "success"

@@ -9,8 +9,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/resp"
-	rawsocket "github.com/tallyhoe/verdict/internal/socket"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
 )
 
 // A socket is a connection to a node, read a reply at a time.

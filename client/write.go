@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 

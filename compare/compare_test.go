@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func TestMain(m *testing.M) {

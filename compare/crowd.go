@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 func (r *run) crowd() (readout, error) {

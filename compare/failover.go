@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // impatient is a client that soon gives up on an attempt, and sends it again.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/chaos"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A fault harms a node, and returns what undoes the harm.

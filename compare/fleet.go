@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 func moves(r *run) error {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/heap"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/sys/heap"
 )
 
 // access is how generators reach a store. By default they use its Go client at its most patient.

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A strike is one occurrence of a fault.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"log"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A scenario measures some rows of the bars. In each run, etcd goes first and

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/chaos"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A store is a running cluster of either kind.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/resp"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 // A wire is a bare RESP connection, for asking one node rather than the cluster.

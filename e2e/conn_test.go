@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A conn speaks RESP with no help from the code under test, and never resends.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // Half of the holds reach the leader and half never do, so neither verdict

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 func TestRepeatedRequestCountsOnce(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
 

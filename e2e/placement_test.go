@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
 

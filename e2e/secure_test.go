@@ -22,10 +22,10 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/auth"
-	"github.com/tallyhoe/verdict/internal/certs"
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/certs"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // A vault is a secure cluster, and the means to get in.

@@ -14,7 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 func mustRun(t *testing.T, args ...string) string {

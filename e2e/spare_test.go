@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func TestNodeWithoutReplicaServes(t *testing.T) {

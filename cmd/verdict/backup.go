@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/tallyhoe/verdict/internal/backup"
+	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
 func init() {

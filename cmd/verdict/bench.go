@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhoe/verdict/internal/heap"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/sys/heap"
 )
 
 // bench holds the flags of the bench command.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhoe/verdict/internal/certs"
+	"github.com/tallyhoe/verdict/internal/network/certs"
 )
 
 func init() {

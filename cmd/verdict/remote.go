@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/auth"
-	"github.com/tallyhoe/verdict/internal/certs"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/certs"
 )
 
 // remote holds the flags of every command that talks to a cluster.

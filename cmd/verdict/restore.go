@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhoe/verdict/internal/backup"
-	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
 func init() {

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/logging"
 	"github.com/tallyhoe/verdict/internal/server"
-	"github.com/tallyhoe/verdict/internal/undertaker"
+	"github.com/tallyhoe/verdict/internal/sys/logging"
+	"github.com/tallyhoe/verdict/internal/sys/undertaker"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhoe/verdict/internal/auth"
+	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
 func init() {

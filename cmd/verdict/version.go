@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhoe/verdict/internal/snapshot"
-	"github.com/tallyhoe/verdict/internal/transport"
-	"github.com/tallyhoe/verdict/internal/wal"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
 
 func init() {

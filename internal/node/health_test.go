@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/store"
-	"github.com/tallyhoe/verdict/internal/vfs"
-	"github.com/tallyhoe/verdict/internal/vfs/crashfs"
+	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
 
 // A ward is three nodes whose disks can be made ill, and a counter that they share.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // maxInboxBytes is how much of one lane may wait for the loop before the

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 func TestRequestsBeyondTheQuotaWaitTheirTurn(t *testing.T) {

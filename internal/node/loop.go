@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/world"
+	"github.com/tallyhoe/verdict/internal/core/world"
 )
 
 // Waking a thread costs as much as dozens of operations, and starting a round of

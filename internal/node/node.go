@@ -15,14 +15,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/disk"
-	"github.com/tallyhoe/verdict/internal/host"
-	"github.com/tallyhoe/verdict/internal/kv"
-	"github.com/tallyhoe/verdict/internal/request"
-	"github.com/tallyhoe/verdict/internal/store"
-	"github.com/tallyhoe/verdict/internal/transport"
-	"github.com/tallyhoe/verdict/internal/world"
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
 // Defaults for the Config fields of the same names.

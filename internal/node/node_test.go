@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
-	"github.com/tallyhoe/verdict/internal/kv"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
-	"github.com/tallyhoe/verdict/internal/store"
-	"github.com/tallyhoe/verdict/internal/transport"
-	"github.com/tallyhoe/verdict/internal/vfs"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
 // startNodes runs a cluster in this process. The first `replicas` nodes hold its one data group.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/fate"
-	"github.com/tallyhoe/verdict/internal/replica"
-	"github.com/tallyhoe/verdict/internal/tally"
+	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // between runs f between two turns and waits for it, unless the node has been closed.

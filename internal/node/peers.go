@@ -1,9 +1,9 @@
 package node
 
 import (
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // maxFrame is the size beyond which a turn's messages go in several frames.

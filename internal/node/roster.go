@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // farewell is far longer than a removed node takes to learn of it and stop.

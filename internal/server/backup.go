@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
 )
 

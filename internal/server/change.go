@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/placement"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // A Change is one membership change and, once it has one, its outcome.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/placement"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // Each new map goes to every node's disk and is announced to every client, so

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/auth"
-	"github.com/tallyhoe/verdict/internal/certs"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/certs"
 )
 
 // doors is what guards the three ports. Whatever is nil is open.

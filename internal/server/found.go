@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/placement"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // An InitRequest is the argument of the verb init.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/sleep"
-	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A rig runs servers in this process, and speaks to them as a peer would.

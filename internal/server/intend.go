@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/placement"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // An Order is the argument of the verbs drain, move, rebalance, remove and pause.

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/admin"
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
-	"github.com/tallyhoe/verdict/internal/tally"
+	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/server/admin"
 )
 
 // syncTimes is written once for each batch of the log, so it can afford a lock.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/placement"
-	"github.com/tallyhoe/verdict/internal/tally"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // An overview is what the status page draws.

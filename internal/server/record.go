@@ -9,9 +9,9 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
-	"github.com/tallyhoe/verdict/internal/store"
+	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
 // Both files hold a whole record, so either can stand in for the other. Only

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/placement"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A RecoverRequest is the argument of the verb recover.

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/disk"
-	"github.com/tallyhoe/verdict/internal/kv"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/placement"
-	"github.com/tallyhoe/verdict/internal/replica"
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // restoreTimeout is how long a node gets to write out all of its groups.

@@ -16,15 +16,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/admin"
-	"github.com/tallyhoe/verdict/internal/api"
-	"github.com/tallyhoe/verdict/internal/arena"
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/heap"
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/node"
-	"github.com/tallyhoe/verdict/internal/placement"
-	"github.com/tallyhoe/verdict/internal/store"
-	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/server/admin"
+	"github.com/tallyhoe/verdict/internal/server/api"
+	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/sys/arena"
+	"github.com/tallyhoe/verdict/internal/sys/heap"
 )
 
 // stopTimeout bounds each stage of a graceful stop.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func (r *rig) readyz(i int) (code int, why string) {

@@ -1,8 +1,8 @@
 package settle
 
 import (
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // held is the requests that wait for room in the window.

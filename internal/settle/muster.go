@@ -3,7 +3,7 @@ package settle
 import (
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // By the time of an election, the backlog has usually gone round the old leader

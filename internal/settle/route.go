@@ -3,7 +3,7 @@ package settle
 import (
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A route is what a client believes about a group. Beliefs decide only where a

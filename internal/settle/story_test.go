@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 const electionTimeout = 200 * time.Millisecond

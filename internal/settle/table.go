@@ -3,7 +3,7 @@ package settle
 import (
 	"iter"
 
-	"github.com/tallyhoe/verdict/internal/prefetch"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A table holds the pending requests, in order of submission, and recycles

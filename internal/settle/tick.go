@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // resolution is the least time between ticks, each of which may visit every

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // allowance is how many requests a client may have out beyond what the group's

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A counter is a group that serves one queue at a fixed rate, whether or not

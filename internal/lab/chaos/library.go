@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A libraryBuyer goes through the Go client, and records what it was told by that.

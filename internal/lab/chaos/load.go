@@ -16,7 +16,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // The load is many small sections, each fought over by a few buyers who act on

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // move asks the placement controller to move every replica off one node. The

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // clients is the name, in a link, of everyone who dials a RESP port.

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/transport"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // across returns the two ends of a stream that passes over l.

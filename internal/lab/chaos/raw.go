@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A rawBuyer talks to any node, leader or not, in every form that the contract

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A fault is one kind of harm. It is done, held for a while, and undone.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
 // A Workload says what buyers ask for. All parts of a sale must have the same.

@@ -15,9 +15,9 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/resp"
-	"github.com/tallyhoe/verdict/internal/sleep"
-	"github.com/tallyhoe/verdict/internal/socket"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A Crowd is the Target that reaches Verdict as simple gateways would: many

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func init() { nap = time.Sleep } // the only sleep that a bubble knows

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/prefetch"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A Gateway is the Target that reaches Verdict through the Go client.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/prefetch"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A ledger is what this process knows for certain about each seat, from the

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A Result describes the measured time of a sale. Its violations are of all of it.

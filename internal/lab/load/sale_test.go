@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 const ms = time.Millisecond

@@ -1,6 +1,6 @@
 package load
 
-import "github.com/tallyhoe/verdict/internal/cluster"
+import "github.com/tallyhoe/verdict/internal/model/cluster"
 
 // A Tally describes the operations that fell due in some stretch of time.
 // Latencies count from then.

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // Progress is a glance at a sale that is running.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/prefetch"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A worker is one goroutine's share of a sale: it sends commands, and deals

@@ -24,7 +24,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tallyhoe/verdict/internal/auth"
+	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
 // A Cluster is a set of node processes, none of which outlives this process.

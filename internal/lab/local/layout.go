@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/tallyhoe/verdict/internal/auth"
+	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
 const (

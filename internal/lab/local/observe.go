@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/auth"
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/sleep"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 const (

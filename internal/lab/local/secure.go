@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tallyhoe/verdict/internal/auth"
-	"github.com/tallyhoe/verdict/internal/certs"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/certs"
 )
 
 // Access is what a client needs to use a secure cluster. For any other it is zero.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // audit holds an answer against the chronicle, at the moment that it is given.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // A call is one command from a client to a node, and its reply if there is one.

@@ -8,13 +8,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
-	"github.com/tallyhoe/verdict/internal/disk"
-	"github.com/tallyhoe/verdict/internal/kv"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/replica"
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A chronicle is the truth about one group. It takes each entry from the first

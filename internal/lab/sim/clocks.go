@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // maxSkew is how far a sound clock may be from the true time.

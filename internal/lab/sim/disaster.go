@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"github.com/tallyhoe/verdict/internal/command"
-	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // disaster wipes a majority of a group while one replica lags, and recovers the

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/disk"
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A drive is a node's disk during one start. It implements [disk.Disk].

@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/disk"
-	"github.com/tallyhoe/verdict/internal/kv"
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 )
 
 // An image is what a disk holds, by group. It follows the rules of package store.

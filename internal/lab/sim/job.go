@@ -5,10 +5,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A job is a write or a read, both as the core takes it and as the history spells it.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 const maxNodes = 9

@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
-	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
 // This file stands in for placement, but is far less careful.

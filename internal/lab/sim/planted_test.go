@@ -22,17 +22,17 @@ type bug struct {
 }
 
 var bugs = []bug{
-	{"not-applied on seeing a higher term", "replica/read.go", []string{
+	{"not-applied on seeing a higher term", "core/replica/read.go", []string{
 		"fate.Closed(q.Term, r.applied.Term)", "fate.Closed(q.Term, r.state.Term)",
 		"fate.Judge(q.Question, r.kv, r.applied.Term)", "fate.Judge(q.Question, r.kv, r.state.Term)",
 	}},
-	{"forwarding without the term fence", "fate/ledger.go", []string{
+	{"forwarding without the term fence", "core/fate/ledger.go", []string{
 		"if f.Term != l.term {", "if false {",
 	}},
-	{"reading the local copy", "replica/read.go", []string{
+	{"reading the local copy", "core/replica/read.go", []string{
 		"r.reads.queue.Add(reader{back: back, read: *read}, 0, r.w.Now.Running)", "r.answer(back, read)",
 	}},
-	{"a read joins a round already started", "readindex/readindex.go", []string{
+	{"a read joins a round already started", "core/readindex/readindex.go", []string{
 		"round: q.begun + 1", "round: q.anyRound()",
 		"// Len returns", `func (q *Queue[T]) anyRound() uint64 {
 			if n := len(q.reads); n > 0 && !q.reads[n-1].confirmed {
@@ -41,7 +41,7 @@ var bugs = []bug{
 			return q.begun + 1
 		} //`,
 	}},
-	{"acknowledging before fsync", "replica/raft.go", []string{
+	{"acknowledging before fsync", "core/replica/raft.go", []string{
 		"r.writes.afterwards(m.Responses...)", `for _, reply := range m.Responses {
 			if reply.GetType() == raftpb.MsgAppResp {
 				r.sendRaft(reply)
@@ -50,48 +50,48 @@ var bugs = []bug{
 			}
 		}`,
 	}},
-	{"the outcome table left out of snapshots", "kv/snapshot.go", []string{
+	{"the outcome table left out of snapshots", "core/kv/snapshot.go", []string{
 		"range s.outcomes.buckets {", "range s.outcomes.buckets[:0] {",
 	}},
-	{"voting straight after a restart from an old disk", "replica/replica.go", []string{
+	{"voting straight after a restart from an old disk", "core/replica/replica.go", []string{
 		"r.doubt = message.Doubt{Nonce: r.nonce, Blank: r.state.Blank}",
 		"if r.state.Blank { r.doubt = message.Doubt{Nonce: r.nonce, Blank: true} }",
 	}},
-	{"votes asked for before the term is durable", "replica/raft.go", []string{
+	{"votes asked for before the term is durable", "core/replica/raft.go", []string{
 		"r.writes.afterwards(m)", "r.sendRaft(m)",
 	}},
 
-	{"a bare majority after a cold start", "rejoin/quorum.go", []string{
+	{"a bare majority after a cold start", "core/rejoin/quorum.go", []string{
 		"waited && all > majority", "waited && all >= majority",
 	}},
-	{"a doubted acknowledgement commits", "replica/step.go", []string{
+	{"a doubted acknowledgement commits", "core/replica/step.go", []string{
 		"m.Index = new(min(m.GetIndex(), harmless))", "_ = harmless",
 	}},
-	{"a wiped majority carries on", "rejoin/quorum.go", []string{
+	{"a wiped majority carries on", "core/rejoin/quorum.go", []string{
 		"c.trusted+c.doubted <= c.voters-majority || all == 0", "all == 0",
 	}},
-	{"recovery leaves lost IDs unfenced", "kv/state.go", []string{
+	{"recovery leaves lost IDs unfenced", "core/kv/state.go", []string{
 		"s.fence = max(s.fence, Fence(s.time))", "",
 	}},
-	{"forwards taken across a gap", "fate/ledger.go", []string{
+	{"forwards taken across a gap", "core/fate/ledger.go", []string{
 		"case f.Prev > s.taken:", "case false:",
 	}},
-	{"group time from the leader's clock alone", "grouptime/grouptime.go", []string{
+	{"group time from the leader's clock alone", "core/grouptime/grouptime.go", []string{
 		"max(c.led, walls[behind])", "max(c.led, c.w.Now.Wall)",
 	}},
-	{"no way round a broken link", "fate/route.go", []string{
+	{"no way round a broken link", "core/fate/route.go", []string{
 		"v.via, v.viaHeard = node, now", "",
 	}},
-	{"a leader keeps its stalled disk", "replica/durable.go", []string{
+	{"a leader keeps its stalled disk", "core/replica/durable.go", []string{
 		"return r.w.Unfit || r.stalled()", "return r.w.Unfit",
 	}},
-	{"unknown without asking the peers", "fate/view.go", []string{
+	{"unknown without asking the peers", "core/fate/view.go", []string{
 		"s.Live && (s.Reply || own)", "s.Live && own",
 	}},
-	{"a sequence's lost read is made again", "fate/sequence.go", []string{
+	{"a sequence's lost read is made again", "core/fate/sequence.go", []string{
 		"part.Refused = true", "part.Refused, part.Skipped = o.Status == outcome.Unknown, o.Status != outcome.Unknown",
 	}},
-	{"a sequence's reads see the writes after them", "kv/sequence.go", []string{
+	{"a sequence's reads see the writes after them", "core/kv/sequence.go", []string{
 		"var items command.Items", `var items command.Items
 		for i, p := range w.Parts() {
 			if p.Query == nil {

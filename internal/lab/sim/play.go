@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // patience is how long a cluster without faults may take over anything.

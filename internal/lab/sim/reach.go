@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A reach says who can get to a group's majority, while the faults hold still.

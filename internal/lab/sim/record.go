@@ -3,11 +3,11 @@ package sim
 import (
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/command"
 	"github.com/tallyhoe/verdict/internal/lab/check"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 

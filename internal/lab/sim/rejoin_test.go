@@ -6,11 +6,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A story for each way in which a returning node could do harm.

@@ -1,13 +1,13 @@
 package sim
 
 import (
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/command"
-	"github.com/tallyhoe/verdict/internal/host"
+	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // A sequence is calls that arrive together on one connection. It does for them

@@ -31,8 +31,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // timeout is every cluster's election timeout, and the measure of all patience here.

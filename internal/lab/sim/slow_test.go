@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // saturate makes every write to some disks take about so long, and keeps the group busy for a while.

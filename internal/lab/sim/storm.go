@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/host"
-	"github.com/tallyhoe/verdict/internal/message"
+	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/core/message"
 )
 
 // A fault strikes a node, or everyone. It returns how to end it, if it lasts.

@@ -3,7 +3,7 @@ package sim
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // watchWire holds a message against its sender's disk, as it would be after a

@@ -7,10 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
-	"github.com/tallyhoe/verdict/internal/message"
-	"github.com/tallyhoe/verdict/internal/outcome"
-	"github.com/tallyhoe/verdict/internal/request"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // Stories in which the larger quorum needs a replica that is slow to catch up.

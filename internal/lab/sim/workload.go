@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/cluster"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/outcome"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 

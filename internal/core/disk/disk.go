@@ -1,0 +1,104 @@
+// Package disk is the core's view of durable storage: what a replica hands over
+// to be written, and what it gets back after a restart. Package store does the
+// writing; the simulator has a disk of its own.
+package disk
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Disk stores the replicas of one node, at most one for each group. No method
+// blocks: the core starts work and later asks how far it has come.
+type Disk interface {
+	// Append queues r for the node's log. It may keep r.Entries, which never change.
+	Append(r Record) Ticket
+
+	// Durable returns the ticket up to which every record would survive a
+	// power loss. After a failed write or sync it never rises again.
+	Durable() Ticket
+
+	// BeginSnapshot starts a snapshot that is to replace the group's current
+	// one. A group has at most one under way.
+	BeginSnapshot(SnapshotMeta) SnapshotWriter
+
+	// WantsSnapshot reports whether it is g's turn to take a snapshot, so that
+	// the log can drop its oldest part and stay within its budget.
+	WantsSnapshot(g cluster.GroupID) bool
+}
+
+// A Ticket is a record's place in the node's log. Tickets count from one at each start.
+type Ticket uint64
+
+// A Record is one replica's step: its whole State, and any new entries.
+//
+// Entries replace whatever the replica's log held from their first index on. A
+// State with a higher replica ID than the group's last, or a removed one,
+// discards the group's entries, and any snapshot not of the new replica.
+type Record struct {
+	Group    cluster.GroupID
+	State    State
+	PrevTerm uint64 // the term of the entry before Entries[0]
+	Entries  []*raftpb.Entry
+}
+
+// State is what a replica must remember besides its log. The latest State of
+// each group is kept for ever.
+type State struct {
+	Replica cluster.ReplicaID
+	Term    uint64
+	Vote    cluster.ReplicaID
+	Commit  uint64
+
+	// Blank marks a replica that is known to have lost its past, to an empty
+	// or a damaged disk, until it has rejoined.
+	Blank bool
+
+	// Removed is the tombstone: this replica and all with lower IDs are gone.
+	Removed bool
+}
+
+// SnapshotMeta says which state a snapshot holds.
+type SnapshotMeta struct {
+	Group   cluster.GroupID
+	Replica cluster.ReplicaID
+	Term    uint64
+	Index   uint64
+	Members cluster.Members
+}
+
+// A SnapshotWriter takes a snapshot's chunks.
+type SnapshotWriter interface {
+	// Ready reports whether the writer has room for another chunk.
+	Ready() bool
+
+	// Write queues a copy of chunk.
+	Write(chunk []byte)
+
+	// Commit says that the last chunk has been written.
+	Commit()
+
+	// Done reports whether the work is over. If it is, and err is nil, the
+	// snapshot is durable and the disk may drop the entries that it covers.
+	// After an error the previous snapshot stands.
+	Done() (done bool, err error)
+
+	// Abort gives up. If Commit was called, the snapshot may still take effect.
+	Abort()
+}
+
+// Saved is what a disk holds of one replica at a start.
+//
+// Invariants:
+//  1. Snapshot is zero, or of replica State.Replica.
+//  2. Entries are consecutive, start at Snapshot.Index+1, and were written to
+//     follow an entry of term Snapshot.Term. With no snapshot there are none.
+//
+// State may lag behind Snapshot, and State.Commit may exceed the last entry.
+type Saved struct {
+	Group    cluster.GroupID
+	State    State
+	Snapshot SnapshotMeta
+	Entries  []*raftpb.Entry
+}

@@ -1,0 +1,195 @@
+// Package election decides when a replica that has no leader should campaign.
+//
+// Raft's own answer is a random wait, long enough that two replicas rarely pick
+// the same moment. Here the replicas agree instead. Each one that loses its
+// leader tells the others its standing, and the best of them runs as soon as a
+// majority has spoken: the one with the newest log, and among equals the first
+// in an order that all can compute. So votes do not split, nobody waits, and a
+// false alarm at a minority starts nothing.
+//
+// This only chooses the moment. Safety rests on the votes.
+package election
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/rejoin"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Field is the replicas that are without a leader, as one of them sees it.
+// It lasts from the loss of one leader to the finding of the next.
+type Field struct {
+	w      *world.World
+	seed   uint64            // orders the successors
+	lost   cluster.ReplicaID // the last leader, if any
+	opened time.Duration
+
+	rivals   []Rival
+	quorate  time.Duration // since when enough have been present, given the grace period; or Never
+	quiet    time.Duration // no campaign before this
+	attempts int           // votes that this replica has cast in vain
+	write    time.Duration // how long its latest write took; the others' may be as slow
+}
+
+// A Rival is another replica in the field.
+type Rival struct {
+	message.Standing
+	Node  cluster.NodeID
+	heard time.Duration
+}
+
+// Open starts a field, after the loss of the given leader of group g, if any.
+// The replica's latest write took so long.
+func Open(w *world.World, g cluster.GroupID, lost cluster.ReplicaID, write time.Duration) *Field {
+	return &Field{w: w, seed: uint64(g), lost: lost, opened: w.Now.Running, quorate: world.Never, write: write}
+}
+
+// Hear records a standing from node, and reports whether its sender is new to the field.
+func (f *Field) Hear(node cluster.NodeID, s *message.Standing) (newcomer bool) {
+	rival := Rival{*s, node, f.w.Now.Running}
+	if known := f.rival(s.From); known != nil {
+		*known = rival
+		return false
+	}
+	f.rivals = append(f.rivals, rival)
+	return true
+}
+
+// Rivals returns the replicas whose standings are still fresh.
+func (f *Field) Rivals() []Rival {
+	f.rivals = slices.DeleteFunc(f.rivals, func(r Rival) bool { return f.w.Since(r.heard) > f.w.ElectionTimeout })
+	return f.rivals
+}
+
+// Has reports whether id is in the field.
+func (f *Field) Has(id cluster.ReplicaID) bool { return f.rival(id) != nil }
+
+func (f *Field) rival(id cluster.ReplicaID) *Rival {
+	if i := slices.IndexFunc(f.rivals, func(r Rival) bool { return r.From == id }); i >= 0 {
+		return &f.rivals[i]
+	}
+	return nil
+}
+
+func (f *Field) count(self *message.Standing, members cluster.Members, mutual bool) rejoin.Count {
+	return rejoin.Tally(members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		if r := f.rival(id); r != nil {
+			return r.Doubt, r.Hears || !mutual
+		}
+		return self.Doubt, id == self.From
+	})
+}
+
+// Live reports whether self and those that it is in touch with can elect a leader.
+func (f *Field) Live(self *message.Standing, members cluster.Members) bool {
+	return f.count(self, members, true).Enough(true)
+}
+
+// Stranded reports whether self has had time to find such a quorum, and has not.
+// The last leader has had that time in office.
+func (f *Field) Stranded(self *message.Standing, members cluster.Members) bool {
+	return (f.lost == self.From || f.w.Since(f.opened) >= f.w.ElectionTimeout/2) && !f.Live(self, members)
+}
+
+// Waited reports whether the voters that are missing have had their grace period.
+func (f *Field) Waited() bool {
+	return f.quorate != world.Never && f.w.Since(f.quorate) >= f.w.Grace
+}
+
+// Voted gives the election in which this replica has just voted time to finish.
+// Each one that fails doubles the time, in case disks or links are slow.
+func (f *Field) Voted() {
+	f.quiet = f.w.Now.Running + f.w.ElectionTimeout/2<<min(f.attempts, 4)
+	f.attempts++
+}
+
+// Wrote notes that a write has become durable, and took so long. If that was a
+// vote, only now is it on its way, and the other voters have theirs to write.
+func (f *Field) Wrote(took time.Duration) {
+	if f.write = took; f.attempts > 0 {
+		f.quiet = max(f.quiet, f.w.Now.Running+2*took)
+	}
+}
+
+// Deciding reports whether the latest election is still being given time to finish.
+func (f *Field) Deciding() bool { return f.w.Now.Running < f.quiet }
+
+// Due reports whether self should campaign now, and if so above which term.
+func (f *Field) Due(self *message.Standing, members cluster.Members) (term uint64, due bool) {
+	now, term := f.w.Now.Running, self.Term
+	newer, better := false, false
+	for _, r := range f.Rivals() {
+		if members.IsVoter(r.From) {
+			term = max(term, r.Term)
+			newer = newer || r.Last.After(self.Last)
+		}
+		// It may be a voter by a change that self has missed.
+		better = better || !r.Aside && f.compare(&r.Standing, self) < 0
+	}
+
+	present := f.count(self, members, false)
+	if !present.Enough(true) {
+		f.quorate = world.Never
+		return 0, false
+	}
+	if f.quorate == world.Never {
+		f.quorate = now
+	}
+	if !present.Enough(f.Waited()) {
+		f.quiet = max(f.quiet, now) // the wait is no part of anyone's patience, or all would run when it ends
+		return 0, false
+	}
+	// Without a trusted majority, a newer log may be the last copy of a committed write.
+	if now < f.quiet || !members.IsVoter(self.From) || newer && !present.Warm() {
+		return 0, false
+	}
+
+	idle := now - max(f.quorate, f.quiet)
+	first := !better && !self.Aside && (idle >= f.w.Tick() || f.complete(self, members))
+	if !first && idle < f.patience(self, members) {
+		return 0, false
+	}
+	f.quiet = now + f.w.Tick()
+	return term, true
+}
+
+// complete reports whether every voter that can be expected has spoken.
+func (f *Field) complete(self *message.Standing, members cluster.Members) bool {
+	return members.Count(func(m cluster.Member) bool {
+		return m.Replica != self.From && m.Replica != f.lost && !f.Has(m.Replica)
+	}) == 0
+}
+
+// patience is how long self leaves the field to better rivals, who may be unable
+// to win because of links that self cannot see. They ask for no votes until their
+// own is on the disk.
+func (f *Field) patience(self *message.Standing, members cluster.Members) time.Duration {
+	ahead := members.Count(func(m cluster.Member) bool { return f.rank(m.Replica) < f.rank(self.From) })
+	return f.w.ElectionTimeout/2 + 2*f.write + time.Duration(2*ahead)*f.w.Tick()
+}
+
+// compare puts the better standing first.
+func (f *Field) compare(a, b *message.Standing) int {
+	return cmp.Or(
+		cmp.Compare(b.Last.Term, a.Last.Term),
+		cmp.Compare(b.Last.Index, a.Last.Index),
+		cmp.Compare(f.rank(a.From), f.rank(b.From)),
+	)
+}
+
+// Favourite returns which of a new group's founders wins its first election, if all are up.
+func Favourite(g cluster.GroupID, founders cluster.Members) cluster.ReplicaID {
+	f := Field{seed: uint64(g)}
+	return slices.MinFunc(founders.List, func(a, b cluster.Member) int { return cmp.Compare(f.rank(a.Replica), f.rank(b.Replica)) }).Replica
+}
+
+// rank differs from group to group, so that a dead node's groups go to many successors.
+func (f *Field) rank(id cluster.ReplicaID) uint64 {
+	x := (uint64(id) + f.seed<<48) * 0x9e3779b97f4a7c15
+	return (x ^ x>>32) * 0xd6e8feb86659fd93
+}

@@ -1,0 +1,29 @@
+package election
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// Replica 1 has missed the change that made 9 a voter. If both ran at once, they
+// would split the vote, and their timers would then keep them in step for ever.
+func TestANewerLogGoesFirstThoughItsOwnerIsNotKnownToVote(t *testing.T) {
+	w := &world.World{Settings: world.Settings{ElectionTimeout: 200 * time.Millisecond}}
+	members := cluster.Members{List: []cluster.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}}}
+	self := &message.Standing{From: 1, Last: message.EntryID{Term: 5, Index: 46}}
+	f := Open(w, 0, 0, 0)
+	f.Hear(2, &message.Standing{From: 2, Aside: true})
+	f.Hear(9, &message.Standing{From: 9, Last: message.EntryID{Term: 5, Index: 60}})
+
+	if _, due := f.Due(self, members); due {
+		t.Error("it runs at once")
+	}
+	w.Now.Running += w.ElectionTimeout * 3 / 4
+	if _, due := f.Due(self, members); !due {
+		t.Error("it never runs, though the other may be a ghost")
+	}
+}

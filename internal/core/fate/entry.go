@@ -1,0 +1,66 @@
+package fate
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// An Entry is the data of a log entry: the term that its writes are fenced to,
+// the leader's stamp, and any number of writes.
+//
+//	term | time | floor | full | (request ID | len write)…
+//	  8      8      8       1         16        4
+type Entry []byte
+
+const headerSize = 25
+
+// NewEntry starts an entry for term in buf's memory.
+func NewEntry(buf []byte, term uint64) Entry {
+	e := binary.LittleEndian.AppendUint64(buf[:0], term)
+	return append(e, make([]byte, headerSize-len(e))...)
+}
+
+// With appends a write.
+func (e Entry) With(id outcome.ID, w command.Write) Entry {
+	e = append(e, id[:]...)
+	e = binary.LittleEndian.AppendUint32(e, uint32(len(w)))
+	return append(e, w...)
+}
+
+// SetStamp stamps the entry.
+func (e Entry) SetStamp(s kv.Stamp) {
+	binary.LittleEndian.PutUint64(e[8:], uint64(s.Time))
+	binary.LittleEndian.PutUint64(e[16:], uint64(s.Floor))
+	if e[24] = 0; s.Full {
+		e[24] = 1
+	}
+}
+
+// Term returns the only term in which the entry's writes may take effect.
+func (e Entry) Term() uint64 { return binary.LittleEndian.Uint64(e) }
+
+// Stamp returns the entry's stamp.
+func (e Entry) Stamp() kv.Stamp {
+	return kv.Stamp{
+		Time:  int64(binary.LittleEndian.Uint64(e[8:])),
+		Floor: int64(binary.LittleEndian.Uint64(e[16:])),
+		Full:  e[24] != 0,
+	}
+}
+
+// Writes yields the writes in order of offset.
+func (e Entry) Writes() iter.Seq2[outcome.ID, command.Write] {
+	return func(yield func(outcome.ID, command.Write) bool) {
+		for rest := e[headerSize:]; len(rest) > 0; {
+			end := 20 + binary.LittleEndian.Uint32(rest[16:])
+			if !yield(outcome.ID(rest), command.Write(rest[20:end])) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}

@@ -1,0 +1,48 @@
+// Package fate follows each write from the node that received it, its origin,
+// until it is certain whether it took effect.
+//
+// Every attempt is fenced to one term: only that term's leader appends it.
+// Terms never fall along a log. So a replica that has applied an entry of a
+// later term has applied all that the earlier term will ever commit, and each
+// attempt of that term is either in its outcome table or dead. That is [Judge].
+// It needs no position, so it holds for an attempt of which nothing was heard,
+// and a new leader's first entry settles every attempt at once.
+//
+// A [Tracker] is the origin's side and a [Ledger] the leader's. They talk by
+// messages even on one node, so it makes no difference to an origin whether it
+// leads the group, follows it or holds no replica of it.
+package fate
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Closed reports whether a replica whose last applied entry is of appliedTerm
+// knows the fate of every attempt fenced to term.
+func Closed(term, appliedTerm uint64) bool { return appliedTerm > term }
+
+// Judge answers q from a state whose last applied entry is of appliedTerm.
+// Unless the term asked about is closed, the state must be confirmed as current,
+// or Open could be said of a write that has committed.
+func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.Answers {
+	absent, closed := outcome.Outcome{Status: outcome.Open}, Closed(q.Term, appliedTerm)
+	if closed {
+		absent = outcome.Refusal(outcome.TermClosed)
+	}
+	answers := &message.Answers{Stream: q.Stream, Term: q.Term, List: make([]message.Answer, len(q.Subjects))}
+	for i, s := range q.Subjects {
+		o, known := state.Lookup(s.ID, s.Hash)
+		// A state that is only known to be past the term may be far behind the time.
+		if !known || closed && o.Status == outcome.Ahead {
+			o = absent
+		}
+		answers.List[i] = answer(s.Serial, o, state)
+	}
+	return answers
+}
+
+func answer(serial uint64, o outcome.Outcome, state *kv.State) message.Answer {
+	return message.Answer{Serial: serial, Outcome: o, Transcript: state.Transcript(o)}
+}

@@ -1,0 +1,121 @@
+package fate
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// This file takes an origin's proposals, and its questions, to the leader.
+
+// maxForward is the size at which a forward takes no more writes.
+const maxForward = 1 << 20
+
+// flush sends the proposals that the leader has not had yet, in order.
+func (ws *writes) flush() {
+	if ws.view.Leader == 0 {
+		return
+	}
+	if ws.term != ws.view.Term || ws.route != ws.view.route() {
+		if ws.term != ws.view.Term {
+			ws.term, ws.receipted, ws.retries = ws.view.Term, 0, 0
+		}
+		ws.route = ws.view.route()
+		ws.rewind()
+	}
+
+	size := 0
+	for ; ws.next < ws.first+uint64(len(ws.queue)) && ws.inFlight < window; ws.next++ {
+		p := ws.at(ws.next)
+		if p == nil {
+			continue
+		}
+		if ws.undated = !ws.fence(p); ws.undated {
+			ws.view.refresh()
+			break
+		}
+		if p.req.Kind == request.Fate || p.withheld || p.term != ws.term || ws.next <= ws.receipted {
+			ws.ask(p)
+			continue
+		}
+		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write})
+		p.sent = true
+		ws.inFlight += p.load()
+		if size += p.size(); size >= maxForward {
+			ws.sendForward()
+			size = 0
+		}
+	}
+	ws.sendQuestion()
+	ws.sendForward()
+}
+
+// rewind arranges for every undecided proposal to be sent, or asked about, again.
+func (ws *writes) rewind() {
+	for i := range ws.queue {
+		ws.queue[i].sent = false
+	}
+	ws.next, ws.prev, ws.inFlight, ws.sent = ws.first, 0, 0, ws.w.Now.Running
+}
+
+// fence gives p its ID and its term, and reports whether it could.
+func (ws *writes) fence(p *proposal) bool {
+	if p.req.ID.IsZero() {
+		var ok bool
+		if p.req.ID, ok = ws.view.mint(); !ok {
+			return false
+		}
+	}
+	switch {
+	case p.req.Kind == request.Fate || p.req.FailFast && p.req.Term != 0:
+		p.term, p.withheld = p.req.Term, p.withheld || p.req.Term > ws.term
+	case p.term == 0:
+		p.term = ws.term
+	case p.term != ws.term && !p.once():
+		// The old attempt may have committed; if so, the outcome table absorbs this one.
+		ws.w.Mark("write.proposed-again")
+		p.term, p.index = ws.term, 0
+	}
+	return true
+}
+
+func (ws *writes) ask(p *proposal) {
+	if ws.question != nil && ws.question.Term != p.term {
+		ws.sendQuestion()
+	}
+	if ws.question == nil {
+		ws.question = &message.Question{Stream: ws.stream, Term: p.term}
+	}
+	s := message.Subject{Serial: ws.next, ID: p.req.ID}
+	if p.req.Kind == request.Write {
+		s.Hash = p.req.Write.Hash()
+	}
+	ws.question.Subjects = append(ws.question.Subjects, s)
+}
+
+func (ws *writes) sendQuestion() {
+	if ws.question != nil {
+		ws.w.Send(ws.view.group, ws.judge(ws.question), ws.question)
+		ws.question = nil // a replica on this node keeps it
+	}
+}
+
+func (ws *writes) sendForward() {
+	f := &ws.forward
+	if len(f.Proposals) == 0 {
+		return
+	}
+	// Chain to the latest forwarded proposal that is still undecided. The last one
+	// sent may have been abandoned, and then the leader need never see it.
+	for f.Prev = ws.prev; f.Prev >= ws.first; f.Prev-- {
+		if p := ws.at(f.Prev); p != nil && p.sent {
+			break
+		}
+	}
+	if f.Prev < ws.first {
+		f.Prev = 0
+	}
+	f.Stream, f.Term, ws.prev = ws.stream, ws.term, f.Proposals[len(f.Proposals)-1].Serial
+	ws.w.Send(ws.view.group, ws.route, f)
+	clear(f.Proposals)
+	f.Proposals = f.Proposals[:0]
+}

@@ -1,0 +1,230 @@
+package fate
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+const (
+	maxEntry = 256 << 10 // an entry this large takes no more writes, so its offsets fit in 16 bits
+
+	// Beyond either of these, batches wait for the log to move.
+	maxProposedBytes   = 2 << 20
+	maxProposedEntries = 256
+
+	// With this much unanswered, forwards are ignored, and their origins send them again.
+	maxLedgerBytes = 64 << 20
+)
+
+// A Ledger is one leader's record, for one term, of the proposals that it has
+// taken and whom it owes an answer. When the term ends it is simply dropped: the
+// origins ask the next leader.
+//
+// A ledger takes a proposal or ignores it, but never refuses one. A refusal
+// would speak for one copy of a forward only, and another may be on its way.
+//
+// Invariants:
+//  1. A stream's proposals are taken in order of serial, each at most once, and
+//     never while one sent before it is missing.
+//  2. Batches enter the log in order; the first `proposed` of them are in it.
+type Ledger struct {
+	w     *world.World
+	group cluster.GroupID
+	term  uint64
+
+	streams map[uint64]*stream
+	owed    []*stream // those with answers to send
+
+	batches              []*Batch
+	proposed             int
+	bytes, proposedBytes int
+	spare                []*Batch
+}
+
+// A stream is one start of one origin.
+type stream struct {
+	route          message.Route
+	taken, applied uint64 // the last serials
+	receipt        message.Receipt
+	answers        message.Answers
+}
+
+// A Batch is the proposals that share an entry.
+type Batch struct {
+	Entry  Entry
+	Change bool // the entry holds a membership change, and nothing else
+
+	size   int
+	index  uint64
+	claims []claim // in the order of the writes
+}
+
+type claim struct {
+	stream *stream
+	serial uint64
+}
+
+// NewLedger returns an empty ledger for the leader of g in term.
+func NewLedger(w *world.World, g cluster.GroupID, term uint64) *Ledger {
+	return &Ledger{w: w, group: g, term: term, streams: map[uint64]*stream{}}
+}
+
+// Take accepts what it can of f. A proposal whose ID state already knows is
+// answered without an entry.
+func (l *Ledger) Take(from message.Route, f *message.Forward, state *kv.State) {
+	if f.Term != l.term {
+		l.w.Mark("forward.fenced-out")
+		return
+	}
+	s := l.stream(f.Stream)
+	s.route = from
+	switch {
+	case f.Prev > s.taken:
+		l.w.Mark("forward.gap")
+		return
+	case l.bytes > maxLedgerBytes:
+		l.w.Mark("forward.no-room")
+		return
+	}
+
+	repeated := false
+	for _, p := range f.Proposals {
+		taken := p.Serial <= s.taken
+		repeated, s.taken = repeated || taken, max(s.taken, p.Serial)
+		if o, known := recall(state, p); known && (o.Status != outcome.Ahead || p.Serial <= s.applied) {
+			l.w.Mark("forward.already-decided")
+			l.owe(s, answer(p.Serial, o, state))
+		} else if !taken {
+			l.add(claim{s, p.Serial}, p)
+		}
+	}
+	if repeated {
+		l.w.Mark("forward.repeated")
+		l.repeatReceipt(s)
+	}
+}
+
+// recall is state's answer to p, if it has one. Nearly every ID is new, and
+// then there is no need to hash the write.
+func recall(state *kv.State, p message.Proposal) (o outcome.Outcome, known bool) {
+	if o, known = state.Lookup(p.ID, 0); known {
+		o, known = state.Lookup(p.ID, p.Write.Hash())
+	}
+	return o, known
+}
+
+func (l *Ledger) stream(id uint64) *stream {
+	s := l.streams[id]
+	if s == nil {
+		s = &stream{
+			receipt: message.Receipt{Stream: id, Term: l.term},
+			answers: message.Answers{Stream: id, Term: l.term},
+		}
+		l.streams[id] = s
+	}
+	return s
+}
+
+// repeatReceipt tells an origin that has missed something which proposals it
+// can ask about instead of sending them.
+func (l *Ledger) repeatReceipt(s *stream) {
+	queued := slices.ContainsFunc(l.batches[l.proposed:], func(b *Batch) bool {
+		return slices.ContainsFunc(b.claims, func(c claim) bool { return c.stream == s })
+	})
+	if !queued {
+		s.receipt.Serial = s.taken // those answered without an entry count too
+	}
+	l.w.Send(l.group, s.route, &s.receipt)
+}
+
+func (l *Ledger) add(c claim, p message.Proposal) {
+	change := p.Write.Kind() == command.Change
+	var b *Batch
+	if len(l.batches) > l.proposed {
+		b = l.batches[len(l.batches)-1]
+	}
+	if b == nil || b.Change || change || len(b.Entry) >= maxEntry {
+		b = l.newBatch()
+		b.Change = change
+	}
+	b.Entry = b.Entry.With(p.ID, p.Write)
+	b.claims = append(b.claims, c)
+	b.size += len(p.Write)
+	l.bytes += len(p.Write)
+}
+
+func (l *Ledger) newBatch() *Batch {
+	b := new(Batch)
+	if n := len(l.spare); n > 0 {
+		b, l.spare = l.spare[n-1], l.spare[:n-1]
+	}
+	*b = Batch{Entry: NewEntry(b.Entry, l.term), claims: b.claims[:0]}
+	l.batches = append(l.batches, b)
+	return b
+}
+
+// Next returns the batch to propose next, or nil if there is none or the log
+// must catch up first.
+func (l *Ledger) Next() *Batch {
+	if l.proposed == len(l.batches) || l.proposed >= maxProposedEntries || l.proposedBytes >= maxProposedBytes {
+		return nil
+	}
+	return l.batches[l.proposed]
+}
+
+// Proposed records that the batch from Next is in the log at index, and sends
+// its origins their receipts.
+func (l *Ledger) Proposed(index uint64) {
+	b := l.batches[l.proposed]
+	b.index = index
+	l.proposed++
+	l.proposedBytes += b.size
+	for _, c := range slices.Backward(b.claims) {
+		if s := c.stream; s.receipt.Index != index {
+			s.receipt.Serial, s.receipt.Index = c.serial, index
+			l.w.Send(l.group, s.route, &s.receipt)
+		}
+	}
+}
+
+// Applied takes the outcomes of the entry at (term, index), which state has just applied.
+func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome, state *kv.State) {
+	if l.proposed == 0 || term != l.term || index != l.batches[0].index {
+		return
+	}
+	b := l.batches[0]
+	for i, c := range b.claims {
+		l.owe(c.stream, answer(c.serial, outcomes[i], state))
+		c.stream.applied = c.serial
+	}
+	l.batches = slices.Delete(l.batches, 0, 1)
+	l.proposed--
+	l.bytes -= b.size
+	l.proposedBytes -= b.size
+	if len(l.spare) < 8 && cap(b.Entry) <= 2*maxEntry {
+		l.spare = append(l.spare, b)
+	}
+}
+
+func (l *Ledger) owe(s *stream, a message.Answer) {
+	if len(s.answers.List) == 0 {
+		l.owed = append(l.owed, s)
+	}
+	s.answers.List = append(s.answers.List, a)
+}
+
+// Flush sends the answers that are owed.
+func (l *Ledger) Flush() {
+	for _, s := range l.owed {
+		l.w.Send(l.group, s.route, &s.answers)
+		clear(s.answers.List)
+		s.answers.List = s.answers.List[:0]
+	}
+	l.owed = l.owed[:0]
+}

@@ -1,0 +1,152 @@
+package fate
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file finds an origin a way to the leader when the direct one is broken.
+
+// relaysPerProbe is how many further nodes each probe tries as a relay. A small
+// cluster is soon covered; of a large one, some thirty before giving up.
+const relaysPerProbe = 2
+
+// meshed is the most nodes that can all be connected to each other at no great cost.
+const meshed = 16
+
+// A way is an origin's search for a route.
+type way struct {
+	via   cluster.NodeID // the node that relays for us, if we cannot reach the leader
+	relay cluster.NodeID // the last that passed a probe on
+	turn  int            // among the nodes to try next
+
+	alive                 time.Duration // when we last had a way to a working quorum
+	reached               time.Duration // when a direct reply last said so; our own replica is slow to notice a cut
+	refreshed             time.Duration
+	probed, probingSince  time.Duration
+	leaderHeard, viaHeard time.Duration // their last replies
+
+	electors map[cluster.NodeID]time.Duration // when each last said, through a relay, that it could elect a leader
+}
+
+func (v *view) route() message.Route { return message.Route{To: v.Leader, Via: v.via} }
+
+func (v *view) patience() time.Duration { return v.w.ElectionTimeout / 4 }
+
+// probe asks the other replicas for their status, at most once a tick. If none
+// has had good news for a while, it asks through other nodes as well.
+func (v *view) probe() {
+	since := v.w.Since(v.probed)
+	if since < v.w.Tick()/2 {
+		return
+	}
+	if since > v.w.ElectionTimeout {
+		v.probingSince, v.turn = v.w.Now.Running, 0
+	}
+	v.probed = v.w.Now.Running
+	v.probeVia(0)
+
+	lost := v.w.Since(max(v.reached, v.viaHeard, v.probingSince))
+	if v.relay != 0 && (lost >= v.patience() || v.relay == v.via) {
+		v.probeVia(v.relay)
+	}
+	wait := v.patience()
+	if len(v.w.Nodes) > meshed {
+		wait *= 3 // a new relay takes new connections, which a cluster that is only slow can least afford
+	}
+	for i := 0; lost >= wait && i < min(relaysPerProbe, len(v.w.Nodes)); i++ {
+		v.turn++
+		if node := v.w.Nodes[(int(v.w.Self)+v.turn)%len(v.w.Nodes)]; node != v.w.Self && node != v.relay {
+			v.probeVia(node)
+		}
+	}
+}
+
+// refresh asks for group time and the floor. The leader's word is enough, and
+// spares a node without a replica its connections to all the others.
+func (v *view) refresh() {
+	if v.Leader == 0 || v.Leader == v.w.Self {
+		v.probe()
+	} else if v.w.Since(v.refreshed) >= v.w.Tick()/2 {
+		v.refreshed = v.w.Now.Running
+		v.w.Send(v.group, v.route(), new(message.Probe))
+	}
+}
+
+func (v *view) probeVia(relay cluster.NodeID) {
+	for _, m := range v.Members.List {
+		if m.Node != v.w.Self && m.Node != relay {
+			v.w.Send(v.group, message.Route{To: m.Node, Via: relay}, new(message.Probe))
+		}
+	}
+}
+
+// chooseRoute goes through a follower if that has heard from the leader while
+// we have been asking the leader in vain. If the leader is dead, none has.
+func (v *view) chooseRoute(from cluster.NodeID, s *message.Status) {
+	if from == v.Leader {
+		v.leaderHeard, v.via = v.w.Now.Running, 0
+	} else if s.Live {
+		v.offer(from, s.Silence)
+	}
+}
+
+// hearRelayed takes in a status that came back through relay. A follower's is no
+// sign of life, because the relay may not reach that follower's leader.
+func (v *view) hearRelayed(from, relay cluster.NodeID, s *message.Status) {
+	leads := s.Leader == from && from == v.Leader && s.Term == v.Term
+	if !s.Live || !leads && s.Leader != 0 {
+		return
+	}
+	if leads {
+		v.alive = v.w.Now.Running
+		v.offer(relay, 0)
+	} else {
+		v.hearElector(from)
+	}
+	if v.via == 0 || v.via == relay {
+		v.relay = relay
+	}
+}
+
+// hearElector notes a way to a replica that can help to elect a leader. A way to
+// a majority of them is a sign of life. A way to fewer is only a reason to wait
+// and see who wins, so it puts off unknown by an election timeout less.
+func (v *view) hearElector(node cluster.NodeID) {
+	alive := v.w.Now.Running
+	v.electors[node] = alive
+	reached := v.Members.Count(func(m cluster.Member) bool {
+		heard, ok := v.electors[m.Node]
+		return m.Node == v.w.Self || ok && v.w.Since(heard) < v.w.ElectionTimeout
+	})
+	if reached < v.Members.Majority() {
+		alive -= v.w.ElectionTimeout
+	}
+	v.alive = max(v.alive, alive)
+}
+
+// offer considers going through node, which heard from the leader so long ago.
+func (v *view) offer(node cluster.NodeID, silence time.Duration) {
+	now := v.w.Now.Running
+	ignored := now - max(v.leaderHeard, v.probingSince)
+	switch {
+	case v.Leader == v.w.Self:
+	case node == v.via:
+		v.viaHeard = now
+	case ignored >= v.patience() && silence < ignored && (v.via == 0 || now-max(v.viaHeard, v.probingSince) >= v.patience()):
+		v.w.Mark("route.relayed")
+		v.via, v.viaHeard = node, now
+	}
+}
+
+// suspect stops counting on node, which has evidently gone.
+func (v *view) suspect(node cluster.NodeID) {
+	if node == v.via {
+		v.via = 0
+	}
+	if node == v.Leader && v.via == 0 {
+		v.Leader = 0
+	}
+}

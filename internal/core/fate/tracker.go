@@ -1,0 +1,139 @@
+package fate
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// A Tracker holds one node's requests for one group until each has its answer.
+type Tracker struct {
+	w      *world.World
+	view   view
+	writes writes
+	reads  reads
+
+	local   message.Status // of this node's replica, if it has one
+	trusted bool           // that replica has rejoined
+}
+
+// NewTracker returns a tracker for g that knows nothing of it yet.
+func NewTracker(w *world.World, g cluster.GroupID) *Tracker {
+	t := &Tracker{w: w, view: view{w: w, group: g, way: way{probed: world.Never, refreshed: world.Never}, dated: world.Never}}
+	t.view.electors = map[cluster.NodeID]time.Duration{}
+	stream := w.Nonce()
+	t.writes = writes{w: w, view: &t.view, stream: stream, first: 1, next: 1}
+	t.reads = reads{w: w, view: &t.view, stream: stream, shunned: world.Never, moved: world.Never}
+	return t
+}
+
+// View returns the group as this node last heard of it.
+func (t *Tracker) View() cluster.Group { return t.view.Group }
+
+// Learn takes in the map's account of the group.
+func (t *Tracker) Learn(g cluster.Group) { t.view.learn(g) }
+
+// Submit takes a request. Nothing is sent before Flush.
+func (t *Tracker) Submit(req *request.Request) {
+	if req.Kind == request.Read {
+		t.reads.add(req)
+	} else {
+		t.writes.add(req)
+	}
+}
+
+// Receive takes a message for an origin, and keeps nothing of it but members.
+func (t *Tracker) Receive(m *message.Message) {
+	switch body := m.Body.(type) {
+	case *message.Status:
+		t.view.hear(m.From, m.Via, body)
+	case *message.Receipt:
+		t.writes.receipt(body)
+	case *message.Answers:
+		t.writes.answers(body)
+	case *message.ReadReply:
+		t.reads.reply(body)
+	}
+}
+
+// Local takes the status of this node's own replica, or a zero one if it has none.
+func (t *Tracker) Local(s message.Status, trusted bool) {
+	if lost := t.local.Leader; lost != 0 && s.Leader == 0 && t.local.Term == t.view.Term {
+		t.view.suspect(lost)
+	}
+	t.local, t.trusted = s, trusted
+	if t.writes.consult.term = 0; trusted {
+		t.writes.consult.term = s.Term
+	}
+	t.view.hear(t.w.Self, 0, &s)
+}
+
+// Applied says how far this node's own replica has come.
+func (t *Tracker) Applied(index uint64) {
+	if index != t.reads.applied {
+		t.reads.applied, t.reads.moved = index, t.w.Now.Running
+	}
+}
+
+// Probe asks the group's members for their status.
+func (t *Tracker) Probe() { t.view.probe() }
+
+// Down says that node has closed its connection.
+func (t *Tracker) Down(node cluster.NodeID) { t.view.suspect(node) }
+
+// Flush sends what can be sent.
+func (t *Tracker) Flush() {
+	if t.writes.idle() && t.reads.idle() {
+		return
+	}
+	if t.view.Leader == 0 || t.view.via != 0 {
+		t.view.probe()
+	}
+	t.writes.flush()
+	t.reads.flush(t.trusted && t.local.Live && t.local.Leader != 0 && t.local.Term == t.view.Term)
+}
+
+// Ready reports whether answers have made room for Flush to send more.
+func (t *Tracker) Ready() bool {
+	return t.view.Leader != 0 && (t.reads.ready() || t.writes.ready())
+}
+
+// Tick looks after the requests that are overdue.
+func (t *Tracker) Tick() {
+	if max(t.writes.waited(), t.reads.waited()) >= t.w.ElectionTimeout/4 {
+		t.view.probe()
+	}
+	t.writes.tick()
+	t.reads.tick()
+}
+
+// Pending describes a proposal that has no outcome yet.
+type Pending struct {
+	Group cluster.GroupID `json:"group"`
+	ID    outcome.ID      `json:"id"`
+	Term  uint64          `json:"term"`  // 0 if it has not been sent
+	Index uint64          `json:"index"` // 0 if no receipt has come
+	Age   time.Duration   `json:"age_ns"`
+}
+
+// Pending appends the undecided proposals to dst, oldest first.
+func (t *Tracker) Pending(dst []Pending) []Pending {
+	for _, p := range t.writes.queue {
+		for id := range p.writeIDs {
+			dst = append(dst, Pending{t.view.group, id, p.term, p.index, t.w.Since(p.arrived)})
+		}
+	}
+	return dst
+}
+
+// Close answers every request, for a node that can no longer find out.
+func (t *Tracker) Close() {
+	t.writes.abandon(t.w.Now.Running)
+	t.reads.refuse(t.w.Now.Running)
+}
+
+func finish(req *request.Request) { req.Owner.Finished(req) }

@@ -1,0 +1,200 @@
+package fate
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+const (
+	// window bounds the bytes that an origin has at the leader, and may get back. More wait their turn.
+	window = 12 << 20
+
+	// With this many bytes undecided, a FAILFAST write is refused as overloaded.
+	// The rest are bounded by their connections, which stop reading.
+	maxUndecided = 16 << 20
+
+	overhead = 64 // bytes charged for a proposal besides its write
+)
+
+// writes holds an origin's proposals, and its questions about other nodes'.
+//
+// Invariants:
+//  1. queue[i] has serial first+i, and queue[0] is undecided.
+//  2. Every undecided proposal before serial next has been sent, or asked about,
+//     in term and along route.
+//  3. A FAILFAST write is forwarded in one term only.
+type writes struct {
+	w      *world.World
+	view   *view
+	stream uint64
+
+	queue       []proposal
+	first, next uint64
+	undecided   int // bytes
+
+	term      uint64
+	route     message.Route
+	prev      uint64 // the last serial forwarded in term
+	receipted uint64 // the last serial that the leader of term has in its log
+	inFlight  int    // bytes
+	undated   bool   // the next write is waiting for group time, to date its ID
+
+	sent    time.Duration // when queue[0] came to the front, or the leader was last reminded of it
+	retries int           // since the last answer
+
+	consult  consultation
+	forward  message.Forward
+	question *message.Question
+}
+
+type proposal struct {
+	req     *request.Request // nil once decided
+	arrived time.Duration
+	term    uint64 // the fence, once there is an attempt to ask about
+	index   uint64
+	room    int32 // for the answers to a sequence's reads
+	sent    bool  // counted in inFlight
+
+	// withheld marks a write that was fenced to a term not yet begun. It is only
+	// ever asked about, so that an answer cannot cross with the write itself.
+	withheld bool
+}
+
+// once reports whether p may not be tried again in a later term.
+func (p *proposal) once() bool { return p.req.FailFast || p.req.Kind == request.Fate }
+
+func (p *proposal) size() int {
+	if p.req.Kind == request.Fate {
+		return overhead
+	}
+	return overhead + len(p.req.Write)
+}
+
+// load is what p takes of the window.
+func (p *proposal) load() int { return p.size() + int(p.room) }
+
+func (ws *writes) idle() bool { return len(ws.queue) == 0 }
+
+func (ws *writes) ready() bool {
+	return ws.next < ws.first+uint64(len(ws.queue)) && ws.inFlight < window && !ws.undated
+}
+
+func (ws *writes) waited() time.Duration {
+	if ws.idle() {
+		return 0
+	}
+	return ws.w.Since(ws.queue[0].arrived)
+}
+
+// at returns the undecided proposal with the given serial, or nil.
+func (ws *writes) at(serial uint64) *proposal {
+	if i := serial - ws.first; i < uint64(len(ws.queue)) && ws.queue[i].req != nil {
+		return &ws.queue[i]
+	}
+	return nil
+}
+
+func (ws *writes) add(req *request.Request) {
+	if why := ws.obstacle(req); why != 0 {
+		req.Outcome, req.RetryAfter = outcome.Refusal(why), ws.retryAfter(why)
+		if why == outcome.NoLeader {
+			ws.view.probe()
+		}
+		ws.w.Tally.Writes.Count(req.Outcome)
+		finish(req)
+		return
+	}
+	ws.enqueue(req, ws.w.Now.Running)
+}
+
+func (ws *writes) enqueue(req *request.Request, arrived time.Duration) {
+	p := proposal{req: req, arrived: arrived, room: itemsRoom(req.Parts)}
+	ws.queue = append(ws.queue, p)
+	ws.undecided += p.size()
+}
+
+// obstacle returns the reason, if there is one, not to send a FAILFAST write at
+// all. Its caller vouches that no other attempt is open, so then none ever applies.
+func (ws *writes) obstacle(req *request.Request) outcome.Reason {
+	var why outcome.Reason
+	switch {
+	case req.Kind != request.Write || !req.FailFast:
+		return 0
+	case ws.view.Leader == 0 || req.Term > ws.view.Term:
+		why = outcome.NoLeader
+	case ws.undecided > maxUndecided:
+		why = outcome.Overloaded
+	default:
+		return 0
+	}
+	if !ws.view.aboveFloor(req.ID) {
+		return 0 // it may be owed EXPIRED, which only a replica can tell
+	}
+	if why == outcome.NoLeader {
+		ws.w.Mark("write.no-leader")
+	}
+	return why
+}
+
+func (ws *writes) retryAfter(why outcome.Reason) time.Duration {
+	switch why {
+	case outcome.NoLeader:
+		return ws.w.Tick() / 4
+	case outcome.Overloaded:
+		return ws.w.Tick()
+	}
+	return 0
+}
+
+func (ws *writes) trim() {
+	n := 0
+	for n < len(ws.queue) && ws.queue[n].req == nil {
+		n++
+	}
+	if rest := len(ws.queue) - n; rest <= n && cap(ws.queue) <= 4096 {
+		copy(ws.queue, ws.queue[n:]) // keep a small array in use
+		clear(ws.queue[rest:])
+		ws.queue = ws.queue[:rest]
+	} else {
+		ws.queue = ws.queue[n:]
+	}
+	if n > 0 { // a queue that moves is only long, and sending it again would make it longer
+		ws.sent = ws.w.Now.Running
+	}
+	ws.first += uint64(n)
+	ws.next = max(ws.next, ws.first)
+}
+
+func (ws *writes) tick() {
+	if ws.idle() {
+		return
+	}
+	timeout := ws.w.ElectionTimeout
+	// Two election timeouts make a node cut off. The other half covers the time
+	// before probing began, and between one probe and the next.
+	if cutoff := ws.w.Now.Running - 5*timeout/2; ws.view.alive <= cutoff {
+		ws.abandon(cutoff)
+	}
+	ws.endConsultation()
+	// A forward or its answer can be lost without any change of term.
+	if wait := timeout / 2 << min(ws.retries, 1); min(ws.waited(), ws.w.Since(ws.sent)) >= wait {
+		ws.w.Mark("write.overdue")
+		ws.retries++
+		ws.rewind()
+	}
+}
+
+// abandon answers unknown to the requests that had arrived by t.
+func (ws *writes) abandon(t time.Duration) {
+	for i := range ws.queue {
+		if p := &ws.queue[i]; p.req != nil && p.arrived <= t {
+			ws.w.Mark("write.unknown")
+			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil)
+		}
+	}
+	ws.trim()
+}

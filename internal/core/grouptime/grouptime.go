@@ -1,0 +1,128 @@
+// Package grouptime keeps a group's clock, which decides when holds expire and
+// when outcomes are forgotten.
+//
+// Group time is the latest wall time that a majority of the voters has reached,
+// and it never falls. A minority of clocks can therefore neither drive it ahead
+// nor hold it back. The leader works it out and stamps it into entries; everyone
+// else only estimates it, and no answer depends on an estimate.
+package grouptime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// An Estimate follows a clock that is elsewhere, from readings that may have
+// spent any time on the way. The zero value knows nothing.
+type Estimate struct {
+	offset time.Duration // the other clock, less our monotonic one
+
+	lower time.Duration // the best of the readings that have all been behind offset, or 0
+	since time.Duration // the running time of the first of them
+}
+
+// Observe takes in a reading. One that is behind the estimate was probably just
+// delayed. Only when all have been behind for patience is the best of them believed.
+func (e *Estimate) Observe(ms int64, now world.Now, patience time.Duration) {
+	switch offset := time.Duration(ms)*time.Millisecond - now.Elapsed; {
+	case ms == 0:
+	case offset >= e.offset:
+		*e = Estimate{offset: offset}
+	case e.lower == 0:
+		e.lower, e.since = offset, now.Running
+	case now.Running-e.since < patience:
+		e.lower = max(e.lower, offset)
+	default:
+		*e = Estimate{offset: max(e.lower, offset)}
+	}
+}
+
+// At returns the other clock's time in Unix milliseconds, or 0 if it is unknown.
+func (e *Estimate) At(now world.Now) int64 {
+	if e.offset == 0 {
+		return 0
+	}
+	return (e.offset + now.Elapsed).Milliseconds()
+}
+
+// A Clock is one replica's knowledge of group time.
+type Clock struct {
+	w      *world.World
+	group  Estimate
+	voters map[cluster.ReplicaID]reading
+	led    int64 // the latest time that Lead has returned
+}
+
+// A reading is the latest from a voter's clock. If it was delayed it errs on
+// the early side, which unlike the other can be made good.
+type reading struct {
+	wall  int64
+	heard time.Duration // monotonic time
+}
+
+// New returns a Clock that knows nothing yet.
+func New(w *world.World) *Clock {
+	return &Clock{w: w, voters: map[cluster.ReplicaID]reading{}}
+}
+
+// Observe records another replica's wall clock.
+func (c *Clock) Observe(id cluster.ReplicaID, wall int64) {
+	c.voters[id] = reading{wall, c.w.Now.Elapsed}
+}
+
+// Follow records the group time that the leader reports.
+func (c *Clock) Follow(ms int64) { c.group.Observe(ms, c.w.Now, 5*c.w.ElectionTimeout) }
+
+// Estimate returns group time as well as this replica can tell, or 0.
+func (c *Clock) Estimate() int64 { return c.group.At(c.w.Now) }
+
+// Known reports whether self, which has led for so long, can tell group time at
+// all. After a start it cannot until it hears a majority, and what it hears first
+// may have been held up on the way. A time that its own clock does not confirm is
+// therefore believed only once fresher readings have had the chance to come.
+func (c *Clock) Known(self cluster.ReplicaID, members cluster.Members, led time.Duration) bool {
+	if c.Estimate() != 0 {
+		return true
+	}
+	walls, timeout := c.walls(nil, self, members), c.w.ElectionTimeout
+	behind := len(walls) - members.Majority()
+	if behind < 0 {
+		return false
+	}
+	gap := time.Duration(c.w.Now.Wall-walls[behind]) * time.Millisecond
+	return led >= timeout || gap.Abs() <= timeout/4
+}
+
+// walls appends the voters' clocks that have lately been read, and sorts them.
+func (c *Clock) walls(dst []int64, self cluster.ReplicaID, members cluster.Members) []int64 {
+	now := c.w.Now
+	dst = append(dst, now.Wall)
+	for m := range members.Voters() {
+		if v, ok := c.voters[m.Replica]; ok && m.Replica != self && now.Elapsed-v.heard < 2*c.w.ElectionTimeout {
+			dst = append(dst, v.wall+(now.Elapsed-v.heard).Milliseconds())
+		}
+	}
+	slices.Sort(dst)
+	return dst
+}
+
+// Lead returns the group time for leader self to stamp on an entry, given the
+// latest that it has applied.
+func (c *Clock) Lead(self cluster.ReplicaID, members cluster.Members, applied int64) int64 {
+	walls := c.walls(make([]int64, 0, 2*cluster.MaxReplicas), self, members)
+	c.led = max(c.led, applied)
+	if behind := len(walls) - members.Majority(); behind >= 0 {
+		c.led = max(c.led, walls[behind])
+	}
+	if len(walls) < members.Size() {
+		// With voters missing, one slow clock could stop time, and the holds
+		// written meanwhile would expire early when it caught up. Coast instead.
+		c.led = max(c.led, c.Estimate())
+	}
+	c.Follow(c.led)
+	c.led = max(c.led, c.Estimate()) // late readings could hold it back too
+	return c.led
+}

@@ -1,0 +1,240 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// greetTicks is how often replicas exchange their status unasked. It keeps the
+// connections that an election will need open.
+const greetTicks = 100
+
+// A group is one node's part in one group.
+//
+// Invariant: no replica with an ID up to latest is ever created again.
+type group struct {
+	w       *world.World
+	id      cluster.GroupID
+	tracker *fate.Tracker
+
+	replica *replica.Replica // nil if the node holds none
+	latest  cluster.ReplicaID
+	dropped time.Duration // since when the group is known to have got on without the replica, or Never
+	led     time.Duration // when another node last spoke of a working leader
+
+	recovery  *replica.Recovery
+	recovered func(error)
+
+	touched   bool // something has happened that flush has not dealt with
+	told      told // what the tracker knows of the replica
+	published cluster.Group
+	watchers  []watcher
+	ticks     int
+}
+
+type told struct {
+	term    uint64
+	leader  cluster.NodeID
+	trusted bool
+}
+
+// A watcher is a node that has lately asked for the status, and is sent the next leader unasked.
+type watcher struct {
+	node  cluster.NodeID
+	asked time.Duration
+}
+
+func (g *group) receive(m *message.Message) {
+	g.touched = true
+	switch body := m.Body.(type) {
+	case *message.Status:
+		if g.tracker.Receive(m); body.Live && body.Leader != 0 {
+			g.led = g.w.Now.Running
+		}
+	case *message.Receipt, *message.Answers, *message.ReadReply:
+		g.tracker.Receive(m)
+	case *message.Probe:
+		g.watch(m.From)
+		g.redirect(m)
+	case *message.Raft:
+		if body.FromLeader() { // a candidate could be the ghost of a group that has moved
+			g.create(body.Receiver())
+		}
+		g.deliver(m, body.Receiver())
+	case *message.LeaderCheck:
+		g.deliver(m, body.To)
+	case *message.Recount:
+		g.deliver(m, body.To)
+	case *message.Chunk:
+		g.deliver(m, body.Meta.Replica)
+	case *message.Standing:
+		if g.deliver(m, body.To) && (g.told.leader != 0 || g.tracker.View().Members.Dropped(body.From)) {
+			g.redirect(m)
+		}
+	case *message.Forward:
+		if g.deliver(m, g.latest) && (g.told.leader != g.w.Self || g.told.term != body.Term) {
+			g.redirect(m)
+		}
+	case *message.Question:
+		if g.deliver(m, g.latest) && g.told.leader != g.w.Self {
+			g.redirect(m)
+		}
+	default:
+		g.deliver(m, g.latest)
+	}
+}
+
+// deliver hands m to the replica with the given ID, and reports whether that is here.
+func (g *group) deliver(m *message.Message, to cluster.ReplicaID) bool {
+	if g.replica == nil || g.replica.ID() != to {
+		g.redirect(m)
+		return false
+	}
+	g.replica.Receive(m)
+	return true
+}
+
+// redirect answers m with all that this node knows of the group.
+func (g *group) redirect(m *message.Message) {
+	if m.From != g.w.Self {
+		s := g.status()
+		s.Reply = true
+		g.w.Send(g.id, m.Back(), &s)
+	}
+}
+
+func (g *group) status() (s message.Status) {
+	if g.replica != nil {
+		s = g.replica.Status()
+	}
+	if known := g.tracker.View().Members; known.Epoch > s.Members.Epoch {
+		s.Members = known
+	}
+	return s
+}
+
+func (g *group) watch(node cluster.NodeID) {
+	g.watchers = slices.DeleteFunc(g.watchers, func(w watcher) bool {
+		return w.node == node || g.w.Since(w.asked) > g.w.ElectionTimeout
+	})
+	g.watchers = append(g.watchers, watcher{node, g.w.Now.Running})
+}
+
+// create starts a blank replica, unless this node has had that one or a later one.
+// Any earlier one has been removed, or the group would not have added another here.
+func (g *group) create(id cluster.ReplicaID) {
+	if id <= g.latest || g.recovery != nil {
+		return
+	}
+	g.w.Mark("replica.created")
+	g.closeReplica()
+	state := disk.State{Replica: id, Blank: true}
+	g.w.Disk.Append(disk.Record{Group: g.id, State: state})
+	g.replica, g.latest = replica.New(g.w, disk.Saved{Group: g.id, State: state}, nil), id
+}
+
+func (g *group) closeReplica() {
+	if g.replica != nil {
+		g.replica.Close()
+	}
+	g.replica, g.dropped, g.told = nil, world.Never, told{}
+	g.tracker.Local(message.Status{}, false)
+}
+
+func (g *group) tick() {
+	if g.replica != nil {
+		g.replica.HearMembers(g.tracker.View().Members)
+		g.replica.Tick()
+		g.tell()
+		if g.ticks++; g.ticks%greetTicks == 0 {
+			g.greet()
+		}
+		g.retire()
+	}
+	g.tracker.Tick()
+}
+
+func (g *group) greet() {
+	s := g.status()
+	for _, m := range s.Members.List {
+		if m.Node != g.w.Self {
+			g.w.Send(g.id, message.Direct(m.Node), &s)
+		}
+	}
+}
+
+// retire destroys a replica that has been removed. It lingers until the group
+// has had a leader for a while: members that have not heard of its removal, or
+// have lost that news to a power cut, need its vote.
+func (g *group) retire() {
+	if !g.tracker.View().Members.Dropped(g.replica.ID()) {
+		return
+	}
+	switch g.tracker.Probe(); {
+	case g.dropped == world.Never || g.w.Since(g.led) >= g.w.ElectionTimeout:
+		g.dropped = g.w.Now.Running
+	case g.w.Since(g.dropped) >= 5*g.w.ElectionTimeout:
+		g.w.Mark("replica.destroyed")
+		g.w.Log.Info("replica has been removed from its group", "group", g.id, "replica", g.latest)
+		g.closeReplica()
+		g.w.Disk.Append(disk.Record{Group: g.id, State: disk.State{Replica: g.latest, Removed: true}})
+	}
+}
+
+// due reports whether flush has anything to do.
+func (g *group) due() bool {
+	return g.touched || g.recovery != nil || g.replica != nil && g.replica.DiskMoved()
+}
+
+func (g *group) flush() (more bool) {
+	if g.recovery != nil {
+		more = g.recover()
+	}
+	g.tracker.Flush()
+	if g.replica == nil {
+		return more
+	}
+
+	more = g.replica.Flush() || more
+	g.tracker.Applied(g.replica.Applied())
+	if term, leader := g.replica.Leader(); g.told != (told{term, leader, g.replica.Trusted()}) {
+		g.tell()
+		return true
+	}
+	return more || g.tracker.Ready()
+}
+
+// tell passes the replica's status to the tracker, and a new leader to the watchers.
+func (g *group) tell() {
+	s, was := g.replica.Status(), g.told
+	g.told = told{s.Term, s.Leader, g.replica.Trusted()}
+	g.tracker.Local(s, g.told.trusted)
+	if s.Leader == 0 || s.Leader == was.leader && s.Term == was.term {
+		return
+	}
+	for _, w := range g.watchers {
+		g.w.Send(g.id, message.Direct(w.node), &s)
+	}
+	g.watchers = nil
+}
+
+func (g *group) recover() (more bool) {
+	next, more, err := g.recovery.Flush()
+	if next == nil && err == nil {
+		return more
+	}
+	if next != nil {
+		g.w.Mark("replica.recovered")
+		g.replica, g.latest, g.dropped = next, next.ID(), world.Never
+	}
+	g.recovery = nil
+	g.recovered(err)
+	return more
+}

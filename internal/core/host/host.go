@@ -1,0 +1,223 @@
+// Package host is the top of the core: the groups that one goroutine runs.
+//
+// Its caller sets the world's clock, hands over whatever has happened, and calls
+// [Host.Flush]. A node does that with real sockets and disks, and the simulator
+// with imaginary ones.
+package host
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// An Outside is where a host's doings go. Its methods must not call the host.
+type Outside interface {
+	// Transmit sends m to a neighbouring node, and keeps nothing of it.
+	Transmit(to cluster.NodeID, m message.Message)
+
+	// Changed says that this node's knowledge of g's members or leader has changed.
+	Changed(g cluster.GroupID, view cluster.Group)
+}
+
+// A Host runs some of a node's groups. It takes requests for each of them,
+// whether or not the node holds a replica.
+type Host struct {
+	w       *world.World
+	outside Outside
+	groups  []*group
+	byID    map[cluster.GroupID]*group
+	ticked  time.Duration
+}
+
+// New returns a host for the given groups, and makes it w's network. Give it
+// their replicas with Start, and then the map.
+func New(w *world.World, outside Outside, ids []cluster.GroupID) *Host {
+	h := &Host{w: w, outside: outside, byID: map[cluster.GroupID]*group{}, ticked: world.Never}
+	w.Network = network{h}
+	for _, id := range ids {
+		g := &group{w: w, id: id, tracker: fate.NewTracker(w, id), dropped: world.Never}
+		h.groups, h.byID[id] = append(h.groups, g), g
+	}
+	return h
+}
+
+// Start resumes what the disk holds of one group. state is nil if that includes no snapshot.
+func (h *Host) Start(saved disk.Saved, state *kv.State) {
+	g := h.byID[saved.Group]
+	if g.latest = saved.State.Replica; !saved.State.Removed {
+		g.replica = replica.New(h.w, saved, state)
+	}
+}
+
+// SetMap takes in a map. Where that names a replica on this node which the disk
+// knows nothing of, the disk has been lost, and the replica starts blank.
+func (h *Host) SetMap(m *cluster.Map) {
+	h.w.Nodes = h.w.Nodes[:0]
+	for _, node := range m.Nodes {
+		h.w.Nodes = append(h.w.Nodes, node.ID)
+	}
+	for _, g := range h.groups {
+		g.touched = true
+		g.tracker.Learn(*m.Group(g.id))
+		if member, ok := m.Group(g.id).Members.On(h.w.Self); ok {
+			g.create(member.Replica)
+		}
+	}
+}
+
+// Submit takes a request for one of the host's groups.
+func (h *Host) Submit(req *request.Request) { h.touch(req.Group).tracker.Submit(req) }
+
+func (h *Host) touch(id cluster.GroupID) *group {
+	g := h.byID[id]
+	g.touched = true
+	return g
+}
+
+// Receive takes a message from a neighbouring node, and may keep it.
+func (h *Host) Receive(m *message.Message) {
+	switch g := h.byID[m.Group]; {
+	case m.To == h.w.Self && g != nil:
+		g.receive(m)
+	case m.Via == h.w.Self:
+		h.outside.Transmit(m.To, *m)
+	}
+}
+
+// Down says that node has closed a connection to this one.
+func (h *Host) Down(node cluster.NodeID) {
+	for _, g := range h.groups {
+		g.touched = true
+		if g.tracker.Down(node); g.replica != nil {
+			g.replica.Down(node)
+		}
+	}
+}
+
+// NextTick returns the running time by which Flush must be called even if nothing happens.
+func (h *Host) NextTick() time.Duration { return h.ticked + h.w.Tick() }
+
+// Flush runs the timers that are due and does the work that has gathered. It
+// reports whether it should be called again without waiting for anything. It must
+// also be called when the disk has made progress.
+func (h *Host) Flush() (more bool) {
+	tick := h.w.Now.Running >= h.NextTick()
+	if tick {
+		h.ticked = h.w.Now.Running
+		allowance := int(float64(h.w.SnapshotRate) * h.w.Tick().Seconds())
+		h.w.Allowance = min(h.w.Allowance, 0) + allowance
+	}
+	for _, g := range h.groups {
+		if tick {
+			g.tick()
+		} else if !g.due() {
+			continue
+		}
+		g.touched = g.flush()
+		more = more || g.touched
+		if view := g.tracker.View(); !same(view, g.published) {
+			g.published = view
+			h.outside.Changed(g.id, view)
+		}
+	}
+	return more
+}
+
+func same(a, b cluster.Group) bool {
+	return a.Term == b.Term && a.Leader == b.Leader && a.Members.Epoch == b.Members.Epoch
+}
+
+// Transfer hands g's leadership to another node, if this one leads it.
+func (h *Host) Transfer(g cluster.GroupID, to cluster.NodeID) {
+	if r := h.touch(g).replica; r != nil {
+		r.Transfer(to)
+	}
+}
+
+// Recover makes this node's replica the only member of g, and calls done when that is durable.
+func (h *Host) Recover(id cluster.GroupID, done func(error)) {
+	g := h.byID[id]
+	if g.replica == nil {
+		done(errors.New("this node holds no replica of the group"))
+		return
+	}
+	g.replica, g.recovery, g.recovered = nil, g.replica.Recover(), done
+}
+
+// Snapshot is [replica.Replica.Snapshot] for this node's replica of g, if it has one.
+func (h *Host) Snapshot(g cluster.GroupID, index uint64) (p *kv.Snapshot, at message.EntryID) {
+	if r := h.byID[g].replica; r != nil {
+		p, at = r.Snapshot(index)
+	}
+	return p, at
+}
+
+// Replicas appends a report on each replica to dst.
+func (h *Host) Replicas(dst []replica.Report) []replica.Report {
+	for _, g := range h.groups {
+		if g.replica != nil {
+			dst = append(dst, g.replica.Report())
+		}
+	}
+	return dst
+}
+
+// Memory returns the bytes of keys, values and outcomes in the host's replicas.
+func (h *Host) Memory() (bytes int64) {
+	for _, g := range h.groups {
+		if g.replica != nil {
+			bytes += g.replica.Memory()
+		}
+	}
+	return bytes
+}
+
+// Pending appends the proposals that have no outcome yet to dst.
+func (h *Host) Pending(dst []fate.Pending) []fate.Pending {
+	for _, g := range h.groups {
+		dst = g.tracker.Pending(dst)
+	}
+	return dst
+}
+
+// Measure adds the host's tally, and what it holds now, to sum.
+func (h *Host) Measure(sum *tally.Sum) {
+	sum.Add(&h.w.Tally)
+	sum.Paused = max(sum.Paused, h.w.Now.Elapsed-h.w.Now.Running)
+	for _, g := range h.groups {
+		g.tracker.Measure(sum)
+	}
+}
+
+// Close answers what is still pending as best it can, and releases all memory.
+func (h *Host) Close() {
+	for _, g := range h.groups {
+		g.tracker.Close()
+		g.closeReplica()
+		if g.recovery != nil {
+			g.recovery.Close()
+			g.recovered(errors.New("the node is stopping"))
+		}
+	}
+}
+
+// network delivers a message for this node by a plain call.
+type network struct{ h *Host }
+
+func (n network) Send(m message.Message) {
+	if self := n.h.w.Self; m.To == self {
+		n.h.byID[m.Group].receive(&m)
+	} else {
+		n.h.outside.Transmit(m.NextHop(self), m)
+	}
+}

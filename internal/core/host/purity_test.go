@@ -1,0 +1,72 @@
+package host
+
+import (
+	"go/ast"
+	"go/build"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const internal = "github.com/tallyhoe/verdict/internal/"
+
+// pure lists the packages that the core may import from outside itself. Where
+// only part of one is pure, it lists the names that may be used.
+var pure = map[string][]string{
+	"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "errors": nil, "iter": nil,
+	"maps": nil, "math": nil, "math/bits": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unsafe": nil,
+	"go.etcd.io/raft/v3": nil, "go.etcd.io/raft/v3/raftpb": nil, "google.golang.org/protobuf/proto": nil,
+	"github.com/zeebo/xxh3": nil,
+
+	"fmt":                    {"Errorf", "Sprint", "Sprintf"},
+	"log/slog":               {"Logger"},
+	"math/rand/v2":           {"Rand", "New", "NewPCG"},
+	"time":                   {"Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
+	"github.com/google/uuid": {"UUID", "ParseBytes", "RFC4122"},
+}
+
+// The simulator is only as good as the core is deterministic.
+func TestTheCoreHasNoIOClocksOrGoroutines(t *testing.T) {
+	core := []string{"core/host", "settle", "core/placement"}
+	for i := 0; i < len(core); i++ {
+		pkg, err := build.ImportDir(filepath.Join("..", "..", core[i]), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		allowed := map[string][]string{}
+		for _, path := range pkg.Imports {
+			name, ours := strings.CutPrefix(path, internal)
+			if names, ok := pure[path]; ok {
+				allowed[filepath.Base(strings.TrimSuffix(path, "/v2"))] = names
+			} else if !ours {
+				t.Errorf("%s imports %s", core[i], path)
+			} else if !slices.Contains(core, name) {
+				core = append(core, name)
+			}
+		}
+		for _, file := range pkg.GoFiles {
+			checkPurity(t, filepath.Join(pkg.Dir, file), allowed)
+		}
+	}
+}
+
+func checkPurity(t *testing.T, path string, allowed map[string][]string) {
+	files := token.NewFileSet()
+	file, err := parser.ParseFile(files, path, nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for node := range ast.Preorder(file) {
+		switch node := node.(type) {
+		case *ast.GoStmt, *ast.ChanType:
+			t.Errorf("%s: concurrency in the core", files.Position(node.Pos()))
+		case *ast.SelectorExpr:
+			if pkg, ok := node.X.(*ast.Ident); ok && allowed[pkg.Name] != nil && !slices.Contains(allowed[pkg.Name], node.Sel.Name) {
+				t.Errorf("%s: %s.%s in the core", files.Position(node.Pos()), pkg.Name, node.Sel.Name)
+			}
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A Loader builds a State from the chunks of a [Snapshot]. It trusts none of
+// them, and after one error returns no other result.
+type Loader struct {
+	state          *State
+	chunks         uint32  // loaded so far
+	bucket         *bucket // the latest
+	missing        uint64  // of its rows
+	started, ended bool
+	err            error
+}
+
+const (
+	idTimeBits = 48      // in a request ID
+	maxReserve = 1 << 18 // rows, on the word of a bucket's item alone
+)
+
+var (
+	errShort  = errors.New("it ends in the middle of an item")
+	errClosed = errors.New("kv: the loader is closed")
+)
+
+// NewLoader returns a Loader for a State with the arguments of [New].
+func NewLoader(g cluster.GroupID, mem Memory, seed uint64) *Loader {
+	return &Loader{state: New(g, mem, seed)}
+}
+
+// Load takes in the next chunk, and does not keep it.
+func (l *Loader) Load(chunk []byte) error {
+	if l.err != nil {
+		return l.err
+	}
+	if err := l.load(chunk); err != nil {
+		l.err = fmt.Errorf("kv: cannot load chunk %d of the snapshot: %w", l.chunks, err)
+	}
+	l.chunks++
+	return l.err
+}
+
+// Finish closes the Loader, and returns the State if the snapshot was whole.
+func (l *Loader) Finish() (*State, error) {
+	defer l.Close()
+	if l.err != nil {
+		return nil, l.err
+	}
+	if !l.ended {
+		return nil, fmt.Errorf("kv: the snapshot breaks off after %d chunks", l.chunks)
+	}
+	s := l.state
+	l.state = nil
+	return s, nil
+}
+
+// Close frees what has been loaded, unless Finish has returned it.
+func (l *Loader) Close() {
+	if l.state != nil {
+		l.state.Close()
+	}
+	l.state, l.err = nil, errClosed
+}
+
+func (l *Loader) load(b []byte) (err error) {
+	if len(b) < numberSize || le.Uint32(b) != l.chunks || l.ended {
+		return errors.New("it is out of sequence")
+	}
+	for b = b[numberSize:]; len(b) > 0 && err == nil; {
+		switch tag := b[0]; {
+		case l.ended, l.started == (tag == headerTag), (l.missing > 0) != (tag == runTag):
+			err = fmt.Errorf("item %q is out of place", tag)
+		case tag == headerTag:
+			b, err = l.header(b[1:])
+		case tag == keyTag:
+			b, err = l.key(b[1:])
+		case tag == bucketTag:
+			b, err = l.startBucket(b[1:])
+		case tag == runTag:
+			b, err = l.run(b[1:])
+		case tag == endTag:
+			b, l.ended = b[1:], true
+		default:
+			err = fmt.Errorf("item %q is unknown", tag)
+		}
+	}
+	return err
+}
+
+func (l *Loader) header(b []byte) (rest []byte, err error) {
+	if len(b) < headerSize {
+		return nil, errShort
+	}
+	if f := le.Uint64(b); f != format {
+		return nil, fmt.Errorf("it has format %d, and this version reads only %d; upgrade this node", f, format)
+	}
+	s := l.state
+	s.time, s.floor, s.fence = int64(le.Uint64(b[8:])), int64(le.Uint64(b[16:])), int64(le.Uint64(b[24:]))
+	s.keys.version, s.keys.salt = le.Uint64(b[32:]), le.Uint64(b[40:])
+	if min(s.time, s.floor, s.fence, int64(s.keys.version)) < 0 {
+		return nil, errors.New("a time or the version counter is out of range")
+	}
+	l.started = true
+	return b[headerSize:], nil
+}
+
+func (l *Loader) key(b []byte) (rest []byte, err error) {
+	const fixed = recordHeader - sizesField
+	if len(b) < fixed {
+		return nil, errShort
+	}
+	keySize, valueSize := splitSizes(le.Uint32(b))
+	version, deadline := le.Uint64(b[versionField-sizesField:]), int64(le.Uint64(b[deadlineField-sizesField:]))
+	s, b := l.state, b[fixed:]
+	switch {
+	case len(b) < keySize+valueSize:
+		return nil, errShort
+	case keySize > command.MaxKey, valueSize > command.MaxValue:
+		return nil, errors.New("a key or value is too large")
+	case version == 0, version > s.keys.version, deadline != 0 && deadline <= s.time, s.keys.salt == 0:
+		return nil, errors.New("a key contradicts the header")
+	}
+	key, value := b[:keySize], b[keySize:][:valueSize]
+	p := s.keys.find(key, s.time)
+	if p.ref != 0 {
+		return nil, errors.New("a key appears twice")
+	}
+	s.keys.store(p, key, edit{tail: value, deadline: deadline}, version)
+	return b[keySize+valueSize:], nil
+}
+
+func (l *Loader) startBucket(b []byte) (rest []byte, err error) {
+	if len(b) < bucketSize {
+		return nil, errShort
+	}
+	date, count := le.Uint64(b), le.Uint64(b[8:])
+	if count == 0 || date >= 1<<(idTimeBits-dateShift) || l.bucket != nil && int64(date) <= l.bucket.date {
+		return nil, errors.New("a bucket of outcomes is empty or wrongly dated")
+	}
+	t := &l.state.outcomes
+	l.bucket, l.missing = newBucket(t.mem, int64(date)), count
+	l.bucket.index.reserve(int(min(count, maxReserve)))
+	t.buckets = append(t.buckets, l.bucket)
+	return b[bucketSize:], nil
+}
+
+func (l *Loader) run(b []byte) (rest []byte, err error) {
+	if len(b) < runSize {
+		return nil, errShort
+	}
+	in, count := run{term: le.Uint64(b), index: le.Uint64(b[8:])}, le.Uint64(b[16:])
+	if b = b[runSize:]; count > min(uint64(len(b)/rowSize), l.missing) {
+		return nil, errors.New("a run has more rows than its chunk or its bucket")
+	}
+	t := &l.state.outcomes
+	for l.missing -= count; count > 0; count, b = count-1, b[rowSize:] {
+		r := row(b[:rowSize])
+		id, o := r.id(l.bucket.date), r.outcome(in)
+		if _, _, twice := l.bucket.find(id, t.seed); twice || !recordable(o) {
+			return nil, fmt.Errorf("request %s has a second or an impossible outcome", id)
+		}
+		t.add(id, r.hash(), o)
+	}
+	return b, nil
+}
+
+func recordable(o outcome.Outcome) bool {
+	if o.Status == outcome.NotApplied {
+		return outcome.TermClosed <= o.Reason && o.Reason <= outcome.ChangeUnsafe
+	}
+	return outcome.OK <= o.Result.Kind && o.Result.Kind <= outcome.OutOfMemory
+}

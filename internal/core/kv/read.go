@@ -1,0 +1,82 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+)
+
+// maxScan bounds the count of a Scan, and with it the time that one takes.
+const maxScan = 4096
+
+// Read appends the answer to the valid query q to dst. Whether a key is present
+// depends on Time alone, but times to live count from asOf if that is later,
+// since Time stands still in an idle group.
+func (s *State) Read(dst command.Items, q command.Query, asOf int64) command.Items {
+	switch q.Kind() {
+	case command.Size:
+		expired, _ := s.keys.timers.survey(s.time, math.MaxInt)
+		return dst.With(command.Item{Size: uint64(s.keys.count) - uint64(expired)})
+	case command.Scan:
+		cursor, count := q.Scan()
+		return s.scan(dst, hash(min(cursor, 1<<hashBits)), int(min(max(count, 1), maxScan)))
+	}
+	return s.readKeys(dst, q, asOf, q.Limit())
+}
+
+// readKeys appends an item for each of q's keys, or none if they would exceed limit.
+func (s *State) readKeys(dst command.Items, q command.Query, asOf int64, limit int) command.Items {
+	s.prefetcher.fetch(&s.keys)
+	start, end := len(dst), len(dst)+limit
+	for key := range q.Keys() {
+		p := s.keys.find(key, s.time)
+		item := command.Item{Version: p.version(), Size: uint64(len(p.value()))}
+		if p.deadline() != 0 {
+			item.TTL = max(p.deadline()-max(asOf, s.time), 1)
+		}
+		if q.Kind() == command.Values {
+			item.Value = p.value()
+		}
+		if len(dst)+len(item.Value) > end { // before the copy, which the limit is there to prevent
+			return dst[:start]
+		}
+		if dst = dst.With(item); len(dst) > end {
+			return dst[:start]
+		}
+	}
+	return dst
+}
+
+// scan lists keys in the order of their hashes, which is the same on every
+// replica and at every time. A cursor is the hash to go on from, so keys that
+// share one are listed together, even beyond count.
+func (s *State) scan(dst command.Items, cursor hash, count int) command.Items {
+	var slots []slot
+	var previous hash
+	for cursor < 1<<hashBits {
+		slots, cursor = s.keys.index.from(slots[:0], cursor)
+		slices.SortFunc(slots, s.scanOrder)
+		for _, slot := range slots {
+			rec := s.keys.records.at(slot.ref())
+			if !rec.liveAt(s.time) {
+				continue
+			}
+			if count <= 0 && slot.hash() != previous {
+				return dst.With(command.Item{Size: uint64(slot.hash())})
+			}
+			dst = dst.With(command.Item{Version: rec.version(), Value: rec.key()})
+			count, previous = count-1, slot.hash()
+		}
+	}
+	return dst.With(command.Item{})
+}
+
+func (s *State) scanOrder(a, b slot) int {
+	if a.hash() != b.hash() {
+		return cmp.Compare(a, b)
+	}
+	return bytes.Compare(s.keys.records.at(a.ref()).key(), s.keys.records.at(b.ref()).key())
+}

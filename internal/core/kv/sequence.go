@@ -1,0 +1,86 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// perform carries out the sequence w, whose outcome will be at the given position,
+// and returns how many parts it performed. It stops at a read that has no room. It
+// also stops at an ID that is too far ahead, since that leaves no outcome: were the
+// transcript lost, the write might be tried again, and take effect after later parts.
+func (s *State) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
+	var items command.Items
+	transcript := make(command.Transcript, 0, len(w))
+	for i, p := range w.Parts() {
+		if p.Query == nil {
+			o, _ := s.Apply(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
+			if o.Status == outcome.Ahead {
+				break
+			}
+			transcript = transcript.WithOutcome(o)
+		} else {
+			// Times to live count from the entry's stamp, so the size is the same on every replica.
+			if items = s.readKeys(items[:0], p.Query, s.time, min(p.Query.Limit(), s.room)); len(items) == 0 {
+				break
+			}
+			s.room -= len(items)
+			transcript = transcript.WithItems(items)
+		}
+		performed++
+	}
+	s.transcripts.add(transcribed{at, s.time, bytes.Clone(transcript)})
+	return performed
+}
+
+// Transcript returns the answers to the parts of the sequence whose outcome is o.
+// It has them for any sequence of the last entry applied, and most likely for a
+// recent one, unless that was skipped by snapshot. For all else it returns nil.
+// The bytes never change.
+func (s *State) Transcript(o outcome.Outcome) command.Transcript {
+	i, found := slices.BinarySearchFunc(s.transcripts.list, o.Position, func(t transcribed, at outcome.Position) int {
+		return cmp.Or(cmp.Compare(t.at.Term, at.Term), cmp.Compare(t.at.Index, at.Index), cmp.Compare(t.at.Offset, at.Offset))
+	})
+	if !found {
+		return nil
+	}
+	return s.transcripts.list[i].transcript
+}
+
+const (
+	keptTranscripts    = 4 << 20 // bytes, besides those of the last entry
+	transcriptLife     = 10_000  // milliseconds
+	transcriptOverhead = 64      // bytes
+)
+
+// transcripts are those of the latest sequences, oldest first. Once a later write
+// has taken effect a read cannot be made again, so every replica keeps its answer
+// for a while, in case the leader's does not arrive. They are in no snapshot.
+type transcripts struct {
+	list  []transcribed
+	bytes int
+}
+
+type transcribed struct {
+	at         outcome.Position
+	time       int64
+	transcript command.Transcript
+}
+
+func (t transcribed) size() int { return transcriptOverhead + len(t.transcript) }
+
+func (ts *transcripts) add(t transcribed) {
+	ts.list = append(ts.list, t)
+	ts.bytes += t.size()
+}
+
+func (ts *transcripts) forget(now int64) {
+	for len(ts.list) > 0 && (ts.bytes > keptTranscripts || now-ts.list[0].time > transcriptLife) {
+		ts.bytes -= ts.list[0].size()
+		ts.list[0], ts.list = transcribed{}, ts.list[1:]
+	}
+}

@@ -1,0 +1,199 @@
+package kv
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A State is one replica's copy of a group's data. It and its snapshots belong
+// to one goroutine at a time.
+//
+//  1. Time, floor and fence never fall.
+//  2. Every ID from the floor up that has an outcome is in the table, unless
+//     Reopen has admitted its loss by putting the fence above it.
+//  3. A key is gone once time reaches its deadline, reclaimed or not.
+type State struct {
+	mem         meter
+	keys        keyspace
+	outcomes    outcomes
+	transcripts transcripts
+	prefetcher  prefetcher
+
+	time, floor, fence int64
+
+	entry outcome.Position // being applied
+	full  bool             // as that entry's Stamp says
+	room  int              // bytes that its reads may yet yield
+}
+
+// A Stamp is what the leader adds to an entry, so that no replica consults a
+// clock or a limit of its own.
+type Stamp struct {
+	Time, Floor int64 // Unix milliseconds
+	Full        bool  // the group is at its memory limit
+}
+
+// Stats describes what a State holds, including what awaits [State.Tidy]. It
+// differs between replicas.
+type Stats struct {
+	Keys, Outcomes int64
+	Bytes          int64 // that those occupy, with their headers and index entries
+	Reserved       int64 // bytes taken from the Memory
+}
+
+const (
+	maxLead = int64(outcome.MaxLead / 1e6) // in milliseconds
+
+	// fenceMargin allows for the lost leader's time having been ahead of the
+	// clock that Reopen is given.
+	fenceMargin = 1000
+
+	tidySteps = 80 // of about a microsecond each
+)
+
+// New returns an empty State. The seed keeps clients from choosing IDs that
+// collide, and has no effect on any answer.
+func New(g cluster.GroupID, mem Memory, seed uint64) *State {
+	s := &State{mem: meter{from: mem}, entry: outcome.Position{Group: g}}
+	s.keys.init(&s.mem)
+	s.outcomes = outcomes{mem: &s.mem, seed: seed}
+	return s
+}
+
+// Begin starts an entry. A Time or Floor below the current one has no effect.
+func (s *State) Begin(term, index uint64, at Stamp) {
+	s.entry.Term, s.entry.Index, s.full, s.room = term, index, at.Full, command.MaxItems
+	s.time, s.floor = max(s.time, at.Time), max(s.floor, at.Floor)
+	s.outcomes.forget(s.floor)
+	s.transcripts.forget(s.time)
+}
+
+// Apply carries out the valid write w, at offset in the current entry, and
+// records its outcome. If [State.Lookup] already has an answer, Apply returns
+// that instead, does nothing, and reports that the outcome is not fresh.
+func (s *State) Apply(id outcome.ID, w command.Write, offset uint16) (o outcome.Outcome, fresh bool) {
+	s.prefetcher.fetch(&s.keys)
+	h := w.Hash()
+	if o, ok := s.Lookup(id, h); ok {
+		return o, false
+	}
+	if s.keys.salt == 0 {
+		s.keys.salt = xxh3.Hash(id[:]) | 1
+	}
+	o = outcome.Outcome{Status: outcome.Committed, Position: s.entry}
+	o.Position.Offset = offset
+	switch w.Kind() {
+	case command.Txn:
+		o.Result = s.execute(w)
+	case command.Sequence:
+		o.Result = outcome.Result{Kind: outcome.Integer, N: s.perform(id, w, o.Position)}
+	case command.Change:
+		o.Result.Kind = outcome.OK
+	case command.Void:
+		o = outcome.Refusal(w.Reason())
+	}
+	s.record(id, h, o)
+	return o, true
+}
+
+// Reject voids id for the given reason, unless [State.Lookup] has an answer.
+func (s *State) Reject(id outcome.ID, w command.Write, why outcome.Reason) outcome.Outcome {
+	h := w.Hash()
+	o, ok := s.Lookup(id, h)
+	if !ok {
+		o = outcome.Refusal(why)
+		s.record(id, h, o)
+	}
+	return o
+}
+
+// record frees before it allocates, so that the table does not outgrow its
+// retention even if the owner is too busy to call Tidy.
+func (s *State) record(id outcome.ID, h command.Hash, o outcome.Outcome) {
+	s.outcomes.reclaim()
+	s.outcomes.add(id, h, o)
+}
+
+// Lookup returns the answer for a command with hash h under id, or false if the
+// ID is unused and could be applied now. The answer may be Expired, Reused or Ahead.
+func (s *State) Lookup(id outcome.ID, h command.Hash) (outcome.Outcome, bool) {
+	if id.Time() < s.floor {
+		return outcome.Outcome{Status: outcome.Expired}, true
+	}
+	o, recorded, ok := s.outcomes.find(id)
+	switch {
+	case ok && h != 0 && recorded != 0 && h != recorded:
+		return outcome.Outcome{Status: outcome.Reused}, true
+	case ok && o.Status == outcome.Committed:
+		o.Position.Group = s.entry.Group
+	case !ok && id.Time() < s.fence:
+		return outcome.Outcome{Status: outcome.Expired}, true
+	case !ok && id.Time()-maxLead > s.time:
+		return outcome.Outcome{Status: outcome.Ahead}, true
+	}
+	return o, ok
+}
+
+// Time returns group time, in Unix milliseconds.
+func (s *State) Time() int64 { return s.time }
+
+// Floor returns the time below which an ID's absence proves nothing.
+func (s *State) Floor() int64 { return max(s.floor, s.fence) }
+
+// NextExpiry returns the earliest deadline after Time, or 0 if there is none.
+// While a wave of expired keys awaits Tidy, it says Time+1 rather than search.
+func (s *State) NextExpiry() int64 {
+	const limit = 256
+	due, next := s.keys.timers.survey(s.time, limit)
+	if due >= limit {
+		return s.time + 1
+	}
+	return next
+}
+
+// Stats takes constant time.
+func (s *State) Stats() Stats {
+	keys := s.keys.bytes + s.keys.count*slotSize + int64(s.keys.timers.heap.len)*timerSize
+	return Stats{
+		Keys:     s.keys.count,
+		Outcomes: s.outcomes.count,
+		Bytes:    keys + s.outcomes.count*(rowSize+slotSize),
+		Reserved: s.mem.reserved,
+	}
+}
+
+// Tidy spends about 100 µs at most on reclaiming the memory of expired keys and
+// outcomes, and reports whether there may be more. It changes no answer.
+func (s *State) Tidy() (more bool) {
+	for range tidySteps {
+		if !s.outcomes.reclaim() && !s.keys.reclaim(s.time) {
+			return false
+		}
+	}
+	return true
+}
+
+// Reopen prepares a State that may have lost writes, made up to the Unix
+// millisecond now, for further use. IDs that those writes could have had are
+// fenced off, and versions resume above theirs, taking it that a group makes
+// fewer than a million a second.
+func (s *State) Reopen(now int64) {
+	s.time = max(s.time, now)
+	s.fence = max(s.fence, Fence(s.time))
+	s.keys.version = max(s.keys.version, uint64(s.time+fenceMargin)*1000)
+}
+
+// Fence returns the date from which a State that was reopened at now takes new IDs.
+func Fence(now int64) int64 { return now + maxLead + fenceMargin }
+
+// Close closes any open snapshots and frees the State's memory.
+func (s *State) Close() {
+	for len(s.keys.snapshots) > 0 {
+		s.keys.snapshots[0].Close()
+	}
+	s.keys.free()
+	s.outcomes.free()
+}

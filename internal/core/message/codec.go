@@ -1,0 +1,146 @@
+package message
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// ErrMalformed is returned for bytes that are not a message.
+var ErrMalformed = errors.New("malformed peer message")
+
+// An Encoder builds a frame. The zero value is an empty frame.
+type Encoder struct{ c codec }
+
+// Add appends m to the frame, and keeps nothing of it.
+func (e *Encoder) Add(m *Message) {
+	e.c.buf = append(e.c.buf, byte(m.Body.kind()))
+	m.fields(&e.c)
+}
+
+// Frame returns the frame, which is good until the next Reset.
+func (e *Encoder) Frame() []byte { return e.c.buf }
+
+// Reset empties the frame, and lets go of its memory if that has grown large.
+func (e *Encoder) Reset() {
+	if e.c.buf = e.c.buf[:0]; cap(e.c.buf) > 8<<20 {
+		e.c.buf = nil
+	}
+}
+
+// Decode appends frame's messages to dst. They keep nothing of frame.
+func Decode(dst []Message, frame []byte) ([]Message, error) {
+	c := &codec{buf: frame, decoding: true}
+	for len(c.buf) > 0 {
+		k := kind(c.buf[0])
+		if c.buf = c.buf[1:]; k >= kinds {
+			return dst, ErrMalformed
+		}
+		m := Message{Body: table[k].make()}
+		if m.fields(c); c.failed {
+			return dst, ErrMalformed
+		}
+		dst = append(dst, m)
+	}
+	return dst, nil
+}
+
+func (m *Message) fields(c *codec) {
+	number(c, &m.Group)
+	number(c, &m.From)
+	number(c, &m.To)
+	number(c, &m.Via)
+	m.Body.fields(c)
+}
+
+// A codec walks a message's fields to encode or to decode them, so that one
+// list of fields serves both and the two cannot disagree.
+type codec struct {
+	buf      []byte // what is written so far, or what is left to read
+	decoding bool
+	failed   bool
+}
+
+// require fails the decoding unless ok.
+func (c *codec) require(ok bool) {
+	if !ok && c.decoding {
+		c.failed, c.buf = true, nil
+	}
+}
+
+func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int32 | ~int64](c *codec, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if *v = T(x); n <= 0 || uint64(*v) != x {
+		c.require(false)
+		return
+	}
+	c.buf = c.buf[n:]
+}
+
+func flag(c *codec, v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	if number(c, &b); c.decoding {
+		*v = b != 0
+	}
+}
+
+// length handles the count of things that each take at least size bytes.
+func length(c *codec, n, size int) int {
+	count := uint64(n)
+	if number(c, &count); c.decoding && count > uint64(len(c.buf)/size) {
+		c.require(false)
+		return 0
+	}
+	return int(count)
+}
+
+func blob[T ~[]byte](c *codec, v *T) {
+	n := length(c, len(*v), 1)
+	if !c.decoding {
+		c.buf = append(c.buf, *v...)
+	} else if n > 0 {
+		*v, c.buf = bytes.Clone(c.buf[:n]), c.buf[n:]
+	}
+}
+
+func fixed(c *codec, v []byte) {
+	if !c.decoding {
+		c.buf = append(c.buf, v...)
+		return
+	}
+	c.require(len(c.buf) >= len(v))
+	c.buf = c.buf[copy(v, c.buf):]
+}
+
+// list handles a list of things that each take at least three bytes.
+func list[T any](c *codec, v *[]T, each func(*T, *codec)) {
+	if n := length(c, len(*v), 3); c.decoding && n > 0 {
+		*v = make([]T, n)
+	}
+	for i := range *v {
+		each(&(*v)[i], c)
+	}
+}
+
+func members(c *codec, m *cluster.Members) {
+	number(c, &m.Epoch)
+	number(c, &m.Term)
+	list(c, &m.List, func(x *cluster.Member, c *codec) {
+		number(c, &x.Replica)
+		number(c, &x.Node)
+		flag(c, &x.Learner)
+	})
+}

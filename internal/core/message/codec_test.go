@@ -1,0 +1,113 @@
+package message
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// samples has a message of every kind, with no field left zero.
+func samples() (messages []Message) {
+	id := outcome.NewID(1_800_000_000_000, 1, 2)
+	members := cluster.Members{Epoch: 40, Term: 2, List: []cluster.Member{{Replica: 40, Node: 7, Learner: true}}}
+	write := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k"), Value: []byte("v"), N: -1})
+	queries := Pack{}.With(func(b []byte) []byte { return append(b, command.NewQuery(nil, command.Values).With([]byte("k"))...) })
+	n := func(v uint64) *uint64 { return &v }
+	for _, body := range []Body{
+		&Raft{Doubt: Doubt{9, true}, Unfit: true, Wall: -1, Run: 2, Barrier: 5, Time: 3, Settled: 4, Hears: true, Msg: &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), To: n(1), From: n(2), Term: n(3), LogTerm: n(4), Index: n(5), Commit: n(6),
+			RejectHint: n(7), Reject: new(true), Context: []byte("c"),
+			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
+		}},
+		&Standing{1, 2, 3, EntryID{4, 5}, EntryID{6, 7}, Doubt{8, true}, true, true},
+		&Recount{1, 2, 3, 4, 5, Doubt{6, true}},
+		&Reaffirm{Recount{1, 2, 3, 4, 5, Doubt{6, true}}},
+		&Admit{1},
+		&LeaderCheck{1, 2, 3},
+		&LeaderCheckResp{LeaderCheck{1, 2, 3}},
+		&IndexRequest{1, 2},
+		&IndexReply{IndexRequest{1, 2}, 3, EntryID{4, 5}},
+		&Chunk{1, 2, 3, disk.SnapshotMeta{Group: 4, Replica: 5, Term: 6, Index: 7, Members: members}, 8, true, []byte("d")},
+		&ChunkAck{1, 2, true},
+		&Probe{},
+		&Status{members, 1, 2, 3, 4, 5, true, true},
+		&Forward{1, 2, 3, []Proposal{{4, id, write}}},
+		&Receipt{1, 2, 3, 4},
+		&Question{1, 2, []Subject{{3, id, 4}}},
+		&Answers{1, 2, []Answer{{3, outcome.Outcome{
+			Status: 1, Reason: 2, Position: outcome.Position{Group: 3, Term: 4, Index: 5, Offset: 6}, Result: outcome.Result{Kind: 3, N: -7},
+		}, []byte("t")}}},
+		&Read{1, 2, queries},
+		&ReadReply{Stream: 1, Serial: 2, Items: queries},
+		&Tail{&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), To: n(1), From: n(2), Term: n(3), LogTerm: n(4), Index: n(5), Commit: n(6),
+			RejectHint: n(7), Reject: new(true), Context: []byte("c"),
+			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
+		}},
+	} {
+		messages = append(messages, Message{Group: cluster.PlacementGroup, From: 1, Route: Route{2, 3}, Body: body})
+	}
+	return messages
+}
+
+func encode(messages []Message) []byte {
+	var e Encoder
+	for i := range messages {
+		e.Add(&messages[i])
+	}
+	return e.Frame()
+}
+
+func TestEveryKindSurvivesTheWire(t *testing.T) {
+	want := samples()
+	got, err := Decode(nil, encode(want))
+	if err != nil || len(got) != int(kinds) {
+		t.Fatalf("decoded %d of %d kinds: %v", len(got), kinds, err)
+	}
+	g, w := got[0].Body.(*Raft), want[0].Body.(*Raft)
+	if !proto.Equal(g.Msg, w.Msg) {
+		t.Errorf("got %v, want %v", g.Msg, w.Msg)
+	}
+	g.Msg, w.Msg = nil, nil
+	for i := range want {
+		if !reflect.DeepEqual(got[i], want[i]) {
+			t.Errorf("got %+v, want %+v", got[i].Body, want[i].Body)
+		}
+	}
+}
+
+func TestAMessageCutShortIsMalformed(t *testing.T) {
+	for _, m := range samples() {
+		frame := encode([]Message{m})
+		for n := 1; n < len(frame); n++ {
+			if _, err := Decode(nil, frame[:n]); err == nil {
+				t.Errorf("%T: %d of %d bytes were accepted", m.Body, n, len(frame))
+			}
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples() {
+		f.Add(encode([]Message{m}))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		messages, err := Decode(nil, frame)
+		if err != nil {
+			return
+		}
+		canonical := encode(messages)
+		again, err := Decode(nil, canonical)
+		if err != nil || !bytes.Equal(encode(again), canonical) {
+			t.Fatalf("%x does not survive a second trip: %v", canonical, err)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+// Package message defines what nodes say to each other about a group, and how
+// it is encoded. Any message may be lost, delayed, reordered or duplicated.
+//
+// A frame is a run of messages:
+//
+//	kind | group | from | to | via | the body's fields, in order
+//
+// Numbers are varints, and lists and byte strings start with their length.
+package message
+
+import "github.com/tallyhoe/verdict/internal/model/cluster"
+
+// A Message is a Body on its way from one node to another.
+type Message struct {
+	Group cluster.GroupID
+	From  cluster.NodeID
+	Route
+	Body Body
+}
+
+// A Route leads to a node, directly or through one other.
+type Route struct {
+	To  cluster.NodeID
+	Via cluster.NodeID // 0 if direct
+}
+
+// Direct returns the route straight to node.
+func Direct(node cluster.NodeID) Route { return Route{To: node} }
+
+// Back returns the route for a reply to m.
+func (m *Message) Back() Route { return Route{To: m.From, Via: m.Via} }
+
+// NextHop returns the node to which self must hand m.
+func (m *Message) NextHop(self cluster.NodeID) cluster.NodeID {
+	if m.Via != 0 && m.Via != self {
+		return m.Via
+	}
+	return m.To
+}
+
+// A Body is a pointer to one of this package's message types.
+type Body interface {
+	kind() kind
+	fields(*codec)
+}
+
+type kind uint8
+
+const (
+	kindRaft kind = iota
+	kindStanding
+	kindAdmit
+	kindLeaderCheck
+	kindLeaderCheckResp
+	kindIndexRequest
+	kindIndexReply
+	kindChunk
+	kindChunkAck
+	kindProbe
+	kindStatus
+	kindForward
+	kindReceipt
+	kindQuestion
+	kindAnswers
+	kindRead
+	kindReadReply
+	kindTail
+	kindRecount
+	kindReaffirm
+	kinds
+)
+
+// A Lane is a queue between two nodes. Messages never wait behind those of
+// another lane.
+type Lane uint8
+
+// The lanes, from the most urgent.
+const (
+	Control Lane = iota // small messages that keep a group alive
+	Data                // entries, requests and answers
+	Bulk                // snapshots
+	Lanes
+)
+
+var table = [kinds]struct {
+	lane Lane
+	make func() Body
+}{
+	kindRaft:            {Control, func() Body { return new(Raft) }},
+	kindStanding:        {Control, func() Body { return new(Standing) }},
+	kindAdmit:           {Control, func() Body { return new(Admit) }},
+	kindLeaderCheck:     {Data, func() Body { return new(LeaderCheck) }}, // to share a frame with the entries of its turn
+	kindLeaderCheckResp: {Control, func() Body { return new(LeaderCheckResp) }},
+	kindIndexRequest:    {Control, func() Body { return new(IndexRequest) }},
+	kindIndexReply:      {Control, func() Body { return new(IndexReply) }},
+	kindChunk:           {Bulk, func() Body { return new(Chunk) }},
+	kindChunkAck:        {Control, func() Body { return new(ChunkAck) }},
+	kindProbe:           {Control, func() Body { return new(Probe) }},
+	kindStatus:          {Control, func() Body { return new(Status) }},
+	kindForward:         {Data, func() Body { return new(Forward) }},
+	kindReceipt:         {Data, func() Body { return new(Receipt) }},
+	kindQuestion:        {Data, func() Body { return new(Question) }},
+	kindAnswers:         {Data, func() Body { return new(Answers) }},
+	kindRead:            {Data, func() Body { return new(Read) }},
+	kindReadReply:       {Data, func() Body { return new(ReadReply) }},
+	kindTail:            {Data, func() Body { return new(Tail) }},
+	kindRecount:         {Control, func() Body { return new(Recount) }},
+	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},
+}
+
+// Lane returns the lane that m travels in.
+func (m *Message) Lane() Lane {
+	if r, ok := m.Body.(*Raft); ok && r.isAppend() {
+		return Data
+	}
+	return table[m.Body.kind()].lane
+}

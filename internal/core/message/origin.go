@@ -1,0 +1,227 @@
+package message
+
+import (
+	"encoding/binary"
+	"iter"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// This file holds what passes between a request's origin, the node that the
+// client sent it to, and a replica. An origin numbers its requests with serials,
+// and names its own start with a random Stream, so that no reply meant for an
+// earlier start can match.
+
+// A Probe asks for a Status.
+type Probe struct{}
+
+func (*Probe) kind() kind    { return kindProbe }
+func (*Probe) fields(*codec) {}
+
+// A Status is what a node knows of a group.
+type Status struct {
+	Members cluster.Members
+	Term    uint64
+	Leader  cluster.NodeID // of Term; 0 if the sender has none
+	Silence time.Duration  // since the sender last heard from Leader
+
+	Time  int64 // group time; 0 if the sender cannot tell
+	Floor int64 // the ID floor
+
+	Live  bool // the sender is in touch with a leader, or with enough voters to elect one
+	Reply bool // this answers a message, so the way to the sender works too
+}
+
+func (*Status) kind() kind { return kindStatus }
+
+func (s *Status) fields(c *codec) {
+	members(c, &s.Members)
+	number(c, &s.Term)
+	number(c, &s.Leader)
+	number(c, &s.Silence)
+	number(c, &s.Time)
+	number(c, &s.Floor)
+	flag(c, &s.Live)
+	flag(c, &s.Reply)
+}
+
+// A Forward carries proposals to the leader of Term, the only term in which
+// they can take effect.
+type Forward struct {
+	Stream uint64
+	Term   uint64
+
+	// Prev is the serial of the undecided proposal sent before these in Term,
+	// or 0. The leader takes none of these unless it has taken that one.
+	Prev      uint64
+	Proposals []Proposal // in order of serial
+}
+
+// A Proposal is one write in a Forward.
+type Proposal struct {
+	Serial uint64
+	ID     outcome.ID
+	Write  command.Write
+}
+
+func (*Forward) kind() kind { return kindForward }
+
+func (f *Forward) fields(c *codec) {
+	number(c, &f.Stream)
+	number(c, &f.Term)
+	number(c, &f.Prev)
+	list(c, &f.Proposals, func(p *Proposal, c *codec) {
+		number(c, &p.Serial)
+		fixed(c, p.ID[:])
+		blob(c, &p.Write)
+		c.require(!c.decoding || p.Write.Valid())
+	})
+}
+
+// A Receipt says that the stream's proposals up to Serial are in the leader's
+// log, the last of them at Index. It promises nothing about their fate.
+type Receipt struct{ Stream, Term, Serial, Index uint64 }
+
+func (*Receipt) kind() kind { return kindReceipt }
+
+func (r *Receipt) fields(c *codec) {
+	number(c, &r.Stream)
+	number(c, &r.Term)
+	number(c, &r.Serial)
+	number(c, &r.Index)
+}
+
+// A Question asks what became of attempts that were fenced to Term.
+type Question struct {
+	Stream   uint64
+	Term     uint64
+	Subjects []Subject
+}
+
+// A Subject is one attempt in a Question.
+type Subject struct {
+	Serial uint64
+	ID     outcome.ID
+	Hash   command.Hash
+}
+
+func (*Question) kind() kind { return kindQuestion }
+
+func (q *Question) fields(c *codec) {
+	number(c, &q.Stream)
+	number(c, &q.Term)
+	list(c, &q.Subjects, func(s *Subject, c *codec) {
+		number(c, &s.Serial)
+		fixed(c, s.ID[:])
+		number(c, &s.Hash)
+	})
+}
+
+// Answers carries outcomes, for a Forward or a Question of Term.
+type Answers struct {
+	Stream uint64
+	Term   uint64
+	List   []Answer
+}
+
+// An Answer is the outcome of one serial.
+type Answer struct {
+	Serial     uint64
+	Outcome    outcome.Outcome
+	Transcript command.Transcript // of a sequence, if the sender has it
+}
+
+func (*Answers) kind() kind { return kindAnswers }
+
+func (as *Answers) fields(c *codec) {
+	number(c, &as.Stream)
+	number(c, &as.Term)
+	list(c, &as.List, func(a *Answer, c *codec) {
+		o := &a.Outcome
+		number(c, &a.Serial)
+		number(c, &o.Status)
+		number(c, &o.Reason)
+		number(c, &o.Position.Group)
+		number(c, &o.Position.Term)
+		number(c, &o.Position.Index)
+		number(c, &o.Position.Offset)
+		number(c, &o.Result.Kind)
+		number(c, &o.Result.N)
+		blob(c, &a.Transcript)
+	})
+}
+
+// A Read asks a replica to answer queries, in order, once it is sure to be current.
+type Read struct {
+	Stream, Serial uint64
+	Queries        Pack
+}
+
+func (*Read) kind() kind { return kindRead }
+
+func (r *Read) fields(c *codec) {
+	number(c, &r.Stream)
+	number(c, &r.Serial)
+	if blob(c, &r.Queries); c.decoding {
+		for q := range r.Queries.All() {
+			c.require(command.Query(q).Valid())
+		}
+	}
+}
+
+// A ReadReply holds the items for the first few of a Read's queries, usually all.
+type ReadReply struct {
+	Stream, Serial uint64
+	Items          Pack
+
+	// More says that the items for the next queries follow, before anything else
+	// can happen. Only within a node can that be so.
+	More bool
+}
+
+func (*ReadReply) kind() kind { return kindReadReply }
+
+func (r *ReadReply) fields(c *codec) {
+	number(c, &r.Stream)
+	number(c, &r.Serial)
+	blob(c, &r.Items)
+}
+
+// A Pack is a list of byte strings in one buffer, each after its uint32 length.
+type Pack []byte
+
+// With adds the string that fill appends.
+func (p Pack) With(fill func([]byte) []byte) Pack {
+	start := len(p)
+	p = fill(append(p, 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(p[start:], uint32(len(p)-start-4))
+	return p
+}
+
+// Cut splits p after n strings, or at its end.
+func (p Pack) Cut(n int) (first, rest Pack) {
+	end := 0
+	for s := range p.All() {
+		if end += 4 + len(s); n == 1 {
+			return p[:end], p[end:]
+		}
+		n--
+	}
+	return p, nil
+}
+
+// All yields the strings, up to the first that is cut short.
+func (p Pack) All() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := p; len(rest) >= 4; {
+			end := 4 + uint64(binary.LittleEndian.Uint32(rest))
+			if end > uint64(len(rest)) || !yield(rest[4:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}

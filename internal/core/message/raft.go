@@ -1,0 +1,158 @@
+package message
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// Raft wraps one of the library's messages in what the library leaves out.
+type Raft struct {
+	Msg *raftpb.Message
+
+	Doubt Doubt  // about the sender
+	Unfit bool   // the sender should not be asked to lead
+	Wall  int64  // the sender's clock, in Unix milliseconds
+	Run   uint64 // on a vote and its reply: the candidate's nonce
+
+	// From a leader: its latest barrier. On a reply to it: a sender that is
+	// in doubt will stay so until it holds this index.
+	Barrier uint64
+
+	// On heartbeats only:
+	Time    int64  // group time
+	Settled uint64 // every member's log reaches this index
+	Hears   bool   // the leader has lately heard from the receiver
+}
+
+// A Doubt marks a replica that has started and not yet rejoined, whose word
+// does not count as a full vote or acknowledgement. Zero means trusted.
+type Doubt struct {
+	Nonce uint64 // names this start
+	Blank bool   // it is known to have lost its past
+}
+
+// Trusted reports whether there is no doubt.
+func (d Doubt) Trusted() bool { return d.Nonce == 0 }
+
+func (d *Doubt) fields(c *codec) {
+	number(c, &d.Nonce)
+	flag(c, &d.Blank)
+}
+
+// Receiver returns the replica that the message is for.
+func (r *Raft) Receiver() cluster.ReplicaID { return cluster.ReplicaID(r.Msg.GetTo()) }
+
+// FromLeader reports whether only a leader can have sent r.
+func (r *Raft) FromLeader() bool { return r.isAppend() || r.Msg.GetType() == raftpb.MsgHeartbeat }
+
+func (r *Raft) isAppend() bool { return r.Msg.GetType() == raftpb.MsgApp }
+
+func (*Raft) kind() kind { return kindRaft }
+
+func (r *Raft) fields(c *codec) {
+	r.Doubt.fields(c)
+	flag(c, &r.Unfit)
+	number(c, &r.Wall)
+	number(c, &r.Run)
+	number(c, &r.Barrier)
+	number(c, &r.Time)
+	number(c, &r.Settled)
+	flag(c, &r.Hears)
+
+	if c.decoding {
+		r.Msg = decodeRaft(c)
+	} else {
+		encodeRaft(c, r.Msg)
+	}
+}
+
+// A Tail is the end of one leaderless replica's log, for another that lacks it.
+// Msg is an append, whose term is that of its last entry.
+type Tail struct{ Msg *raftpb.Message }
+
+func (*Tail) kind() kind { return kindTail }
+
+func (t *Tail) fields(c *codec) {
+	if c.decoding {
+		t.Msg = decodeRaft(c)
+	} else {
+		encodeRaft(c, t.Msg)
+	}
+}
+
+// header holds the scalars of a raftpb.Message, each of which the library wants
+// behind a pointer. Pointing into one header saves nine allocations a message.
+type header struct {
+	typ                                                raftpb.MessageType
+	to, from, term, logTerm, index, commit, rejectHint uint64
+	reject                                             bool
+}
+
+func (h *header) fields(c *codec) {
+	number(c, &h.typ)
+	for _, v := range [...]*uint64{&h.to, &h.from, &h.term, &h.logTerm, &h.index, &h.commit, &h.rejectHint} {
+		number(c, v)
+	}
+	flag(c, &h.reject)
+}
+
+func encodeRaft(c *codec, m *raftpb.Message) {
+	h := header{m.GetType(), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.GetReject()}
+	h.fields(c)
+	blob(c, &m.Context)
+	length(c, len(m.Entries), 3)
+	for _, e := range m.Entries {
+		typ, term := e.GetType(), e.GetTerm()
+		number(c, &typ)
+		number(c, &term)
+		blob(c, &e.Data)
+	}
+}
+
+func decodeRaft(c *codec) *raftpb.Message {
+	whole := new(struct {
+		header
+		msg raftpb.Message
+	})
+	h, m := &whole.header, &whole.msg
+	h.fields(c)
+	m.Type, m.To, m.From, m.Term, m.LogTerm = &h.typ, &h.to, &h.from, &h.term, &h.logTerm
+	m.Index, m.Commit, m.RejectHint, m.Reject = &h.index, &h.commit, &h.rejectHint, &h.reject
+	blob(c, &m.Context)
+	c.require(travels(h.typ) && h.to != 0 && h.from != 0 && h.from != h.to && h.term != 0)
+	c.require(h.typ != raftpb.MsgHeartbeat && h.typ != raftpb.MsgHeartbeatResp || len(m.Context) == 0)
+
+	if n := length(c, 0, 3); n > 0 {
+		m.Entries = make([]*raftpb.Entry, n)
+		for i := range m.Entries {
+			m.Entries[i] = decodeEntry(c, h.index+1+uint64(i))
+		}
+	}
+	return m
+}
+
+func decodeEntry(c *codec, index uint64) *raftpb.Entry {
+	whole := &struct {
+		typ         raftpb.EntryType
+		term, index uint64
+		entry       raftpb.Entry
+	}{index: index}
+	e := &whole.entry
+	e.Type, e.Term, e.Index = &whole.typ, &whole.term, &whole.index
+	number(c, e.Type)
+	number(c, e.Term)
+	blob(c, &e.Data)
+	return e
+}
+
+// travels reports whether messages of type t cross the network. Proposals, read
+// indexes and snapshots do so as messages of our own.
+func travels(t raftpb.MessageType) bool {
+	switch t {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return true
+	}
+	return false
+}

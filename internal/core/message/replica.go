@@ -1,0 +1,162 @@
+package message
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file holds what replicas say to each other besides Raft.
+
+// An EntryID names a log entry.
+type EntryID struct{ Term, Index uint64 }
+
+// After reports whether a log that ends in e is more up to date than one that ends in other.
+func (e EntryID) After(other EntryID) bool {
+	return e.Term > other.Term || e.Term == other.Term && e.Index > other.Index
+}
+
+func (e *EntryID) fields(c *codec) {
+	number(c, &e.Term)
+	number(c, &e.Index)
+}
+
+// A Standing says that its sender has no leader, and how good a one it would make.
+type Standing struct {
+	From, To     cluster.ReplicaID
+	Term         uint64
+	Last, Commit EntryID
+	Doubt        Doubt
+	Aside        bool // the sender does not mean to run; do not wait for it
+	Hears        bool // the sender has lately heard the receiver's standing
+}
+
+func (*Standing) kind() kind { return kindStanding }
+
+func (s *Standing) fields(c *codec) {
+	number(c, &s.From)
+	number(c, &s.To)
+	number(c, &s.Term)
+	s.Last.fields(c)
+	s.Commit.fields(c)
+	s.Doubt.fields(c)
+	flag(c, &s.Aside)
+	flag(c, &s.Hears)
+	c.require(s.From != 0 && s.From != s.To)
+}
+
+// A Recount asks replica To whether it still remembers its vote in Term for
+// From, which it gave with Doubt to the start that Run names.
+type Recount struct {
+	From, To         cluster.ReplicaID
+	Term, Run, Round uint64
+	Doubt            Doubt
+}
+
+func (*Recount) kind() kind { return kindRecount }
+
+func (r *Recount) fields(c *codec) {
+	number(c, &r.From)
+	number(c, &r.To)
+	number(c, &r.Term)
+	number(c, &r.Run)
+	number(c, &r.Round)
+	r.Doubt.fields(c)
+}
+
+// Reaffirm says yes to a Recount.
+type Reaffirm struct{ Recount }
+
+func (*Reaffirm) kind() kind { return kindReaffirm }
+
+// Admit tells the replica that started with Nonce that it has rejoined.
+type Admit struct{ Nonce uint64 }
+
+func (*Admit) kind() kind        { return kindAdmit }
+func (a *Admit) fields(c *codec) { number(c, &a.Nonce) }
+
+// A LeaderCheck is a leader's round of confirmation for reads. It asks replica To
+// whether it is still in Term.
+type LeaderCheck struct {
+	To          cluster.ReplicaID
+	Term, Round uint64
+}
+
+func (*LeaderCheck) kind() kind { return kindLeaderCheck }
+
+func (p *LeaderCheck) fields(c *codec) {
+	number(c, &p.To)
+	number(c, &p.Term)
+	number(c, &p.Round)
+}
+
+// A LeaderCheckResp says yes to a LeaderCheck.
+type LeaderCheckResp struct{ LeaderCheck }
+
+func (*LeaderCheckResp) kind() kind { return kindLeaderCheckResp }
+
+// An IndexRequest asks the leader for a read index.
+type IndexRequest struct{ Nonce, Round uint64 }
+
+func (*IndexRequest) kind() kind { return kindIndexRequest }
+
+func (r *IndexRequest) fields(c *codec) {
+	number(c, &r.Nonce)
+	number(c, &r.Round)
+}
+
+// An IndexReply carries a read index that was confirmed after its request arrived.
+type IndexReply struct {
+	IndexRequest
+	Index  uint64
+	Commit EntryID // spares the asker a wait for the next heartbeat
+}
+
+func (*IndexReply) kind() kind { return kindIndexReply }
+
+func (r *IndexReply) fields(c *codec) {
+	r.IndexRequest.fields(c)
+	number(c, &r.Index)
+	r.Commit.fields(c)
+}
+
+// A Chunk is one part of a snapshot that a leader streams to a replica.
+type Chunk struct {
+	Transfer uint64 // names the stream
+	From     cluster.ReplicaID
+	Term     uint64            // the leader's
+	Meta     disk.SnapshotMeta // its Replica is the receiver
+	Seq      uint64            // from 0
+	Last     bool
+	Data     []byte
+}
+
+func (*Chunk) kind() kind { return kindChunk }
+
+func (k *Chunk) fields(c *codec) {
+	number(c, &k.Transfer)
+	number(c, &k.From)
+	number(c, &k.Term)
+	number(c, &k.Meta.Group)
+	number(c, &k.Meta.Replica)
+	number(c, &k.Meta.Term)
+	number(c, &k.Meta.Index)
+	members(c, &k.Meta.Members)
+	number(c, &k.Seq)
+	flag(c, &k.Last)
+	blob(c, &k.Data)
+}
+
+// A ChunkAck says how far a transfer has come.
+type ChunkAck struct {
+	Transfer uint64
+	Next     uint64 // the first chunk not yet taken
+	Done     bool   // the receiver needs no more
+}
+
+func (*ChunkAck) kind() kind { return kindChunkAck }
+
+func (a *ChunkAck) fields(c *codec) {
+	number(c, &a.Transfer)
+	number(c, &a.Next)
+	flag(c, &a.Done)
+}

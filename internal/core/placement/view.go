@@ -1,0 +1,141 @@
+// Package placement decides where replicas and leaders belong, and what to do
+// next to get them there. It is pure: its functions take a [cluster.Map] and a
+// [View], and return a new map or a step, or the reason for a refusal.
+//
+// No move is stored anywhere. The map says where each group is intended to be,
+// the view says where it is, and [NextStep] derives the rest. So whoever sees
+// both can carry on with a move that someone else began.
+package placement
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Report is what one node says of itself.
+type Report struct {
+	Node     cluster.NodeID `json:"node"`
+	Stopping bool           `json:"stopping,omitempty"`
+	Trouble  string         `json:"trouble,omitempty"` // with its disk
+	Replicas []Replica      `json:"replicas"`
+}
+
+// A Replica is what a node says of one of its replicas.
+type Replica struct {
+	Group   cluster.GroupID `json:"group"`
+	Term    uint64          `json:"term"`
+	Members cluster.Members `json:"members"`
+	Applied uint64          `json:"applied"` // zero if it has lost its state
+	Keys    int64           `json:"keys"`
+	Work    uint64          `json:"work"` // a rising count of what it has done
+
+	Leading  bool             `json:"leading,omitempty"`
+	Strained bool             `json:"strained,omitempty"` // if leading: its disk has lately been slow
+	Date     int64            `json:"date,omitempty"`     // if leading: one that it accepts in a new request ID
+	Healthy  []cluster.NodeID `json:"healthy,omitempty"`  // if leading: members that answer, are trusted and keep up
+}
+
+// A View is the cluster as one round of reports shows it.
+type View struct {
+	nodes  map[cluster.NodeID]Report
+	groups map[cluster.GroupID]*GroupView
+}
+
+// A GroupView is the newest that is known of one group.
+type GroupView struct {
+	Members cluster.Members
+	Term    uint64
+
+	// Leader is zero unless a replica that knows those members claims to lead,
+	// no other that does claims a later term, and a majority is healthy.
+	Leader cluster.NodeID
+	Lead   Replica // the leader's report
+
+	applied  uint64         // the most by any replica
+	furthest cluster.NodeID // where that replica is
+}
+
+// See combines the reports of the nodes that answered.
+func See(m *cluster.Map, reports []Report) View {
+	v := View{map[cluster.NodeID]Report{}, map[cluster.GroupID]*GroupView{}}
+	for _, g := range m.GroupIDs() {
+		v.groups[g] = &GroupView{Members: m.Group(g).Members, Term: m.Group(g).Term}
+	}
+	for _, report := range reports {
+		v.nodes[report.Node] = report
+		for _, r := range report.Replicas {
+			if g := v.groups[r.Group]; g != nil {
+				g.add(report.Node, r)
+			}
+		}
+	}
+	for _, id := range m.GroupIDs() {
+		g := v.groups[id]
+		if g.Lead.Members.Epoch < g.Members.Epoch || g.healthyVoters() < g.Members.Majority() {
+			g.Leader, g.Lead = 0, Replica{}
+		} else {
+			g.Term = g.Lead.Term
+		}
+	}
+	return v
+}
+
+func (g *GroupView) add(node cluster.NodeID, r Replica) {
+	if r.Members.Epoch > g.Members.Epoch {
+		g.Members = r.Members
+	}
+	g.Term = max(g.Term, r.Term)
+	if r.Leading && r.Term > g.Lead.Term {
+		g.Leader, g.Lead = node, r
+	}
+	if r.Applied > g.applied {
+		g.furthest, g.applied = node, r.Applied
+	}
+}
+
+// Report returns node's report, if it answered.
+func (v View) Report(node cluster.NodeID) (Report, bool) {
+	r, ok := v.nodes[node]
+	return r, ok
+}
+
+// Fit reports whether node can be given replicas and leaderships.
+func (v View) Fit(node cluster.NodeID) bool {
+	r, ok := v.nodes[node]
+	return ok && !r.Stopping && r.Trouble == ""
+}
+
+// Group returns what is known of one of the map's groups.
+func (v View) Group(g cluster.GroupID) *GroupView { return v.groups[g] }
+
+// Healthy reports whether the group's leader vouches for the member on node.
+func (g *GroupView) Healthy(node cluster.NodeID) bool { return slices.Contains(g.Lead.Healthy, node) }
+
+func (g *GroupView) healthyVoters() int {
+	return g.Members.Count(func(x cluster.Member) bool { return g.Healthy(x.Node) })
+}
+
+// Observe returns m with the members, terms and leaders that v shows.
+func Observe(m *cluster.Map, v View) *cluster.Map {
+	m = m.Clone()
+	for _, id := range m.GroupIDs() {
+		record, seen := m.Group(id), v.Group(id)
+		record.Members = seen.Members
+		if seen.Leader != 0 && seen.Term >= record.Term {
+			record.Term, record.Leader = seen.Term, seen.Leader
+		} else if _, ok := seen.Members.On(record.Leader); !ok {
+			record.Leader = 0
+		}
+	}
+	return m
+}
+
+// GroupName names g in a message.
+func GroupName(g cluster.GroupID) string {
+	if g == cluster.PlacementGroup {
+		return "the placement group"
+	}
+	return "group " + strconv.Itoa(int(g))
+}

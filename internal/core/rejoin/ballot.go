@@ -1,0 +1,79 @@
+package rejoin
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Ballot holds back the votes for a candidate, its own included, until they
+// are enough. The zero value is an empty ballot.
+//
+// The larger quorum allows for one lost disk at a time, but a paused candidate
+// could gather votes from before one loss and after the next. So short of a
+// trusted majority there is a recount: after the last vote has come, the voters
+// must say that they still remember theirs. Then all did at one instant.
+type Ballot struct {
+	term    uint64
+	votes   map[cluster.ReplicaID]vote
+	round   uint64 // of the recount; each vote begins another
+	opposed bool
+}
+
+type vote struct {
+	doubt      message.Doubt
+	reaffirmed uint64 // in this round
+}
+
+// Cast records a voter's answer in term, which must be the candidate's.
+func (b *Ballot) Cast(term uint64, voter cluster.ReplicaID, doubt message.Doubt, granted bool) {
+	if term != b.term {
+		*b = Ballot{term: term, votes: map[cluster.ReplicaID]vote{}}
+	}
+	if granted {
+		b.votes[voter] = vote{doubt: doubt}
+		b.round++
+	} else {
+		b.opposed = true
+	}
+}
+
+// Recount returns the question for each voter, if nothing else stands in the way of winning term.
+func (b *Ballot) Recount(term uint64, members cluster.Members, waited bool) (questions []message.Recount) {
+	if cast := b.count(members, 0); term == b.term && !cast.Warm() && b.enough(cast, waited) {
+		for _, id := range b.voters() {
+			questions = append(questions, message.Recount{To: id, Term: term, Round: b.round, Doubt: b.votes[id].doubt})
+		}
+	}
+	return questions
+}
+
+// Reaffirm records that a voter has said yes to q.
+func (b *Ballot) Reaffirm(q message.Recount) {
+	if v, ok := b.votes[q.To]; ok && q.Term == b.term && q.Round == b.round {
+		b.votes[q.To] = vote{v.doubt, q.Round}
+	}
+}
+
+// Won returns the voters whose votes Raft may now count in term, if any.
+func (b *Ballot) Won(term uint64, members cluster.Members, waited bool) []cluster.ReplicaID {
+	if term == b.term && (b.count(members, 0).Warm() || b.enough(b.count(members, b.round), waited)) {
+		return b.voters()
+	}
+	return nil
+}
+
+// count counts the votes that were reaffirmed in round, or all if that is 0.
+func (b *Ballot) count(members cluster.Members, round uint64) Count {
+	return Tally(members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		v, ok := b.votes[id]
+		return v.doubt, ok && v.reaffirmed >= round
+	})
+}
+
+// A voter that refused may be the only one that remembers, so after a refusal no wait excuses it.
+func (b *Ballot) enough(c Count, waited bool) bool { return c.Enough(waited && !b.opposed) }
+
+func (b *Ballot) voters() []cluster.ReplicaID { return slices.Sorted(maps.Keys(b.votes)) }

@@ -1,0 +1,50 @@
+package rejoin
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func fiveVoters() (m cluster.Members) {
+	for id := range cluster.ReplicaID(5) {
+		m.List = append(m.List, cluster.Member{Replica: id + 1})
+	}
+	return m
+}
+
+func TestATrustedMajorityNeedsNoRecount(t *testing.T) {
+	var b Ballot
+	for id := range cluster.ReplicaID(3) {
+		b.Cast(7, id+1, message.Doubt{}, true)
+	}
+	if asked, won := b.Recount(7, fiveVoters(), true), b.Won(7, fiveVoters(), false); asked != nil || len(won) != 3 {
+		t.Errorf("asked %v, won by %v", asked, won)
+	}
+}
+
+func TestOnlyAnswersFromAfterTheLastVoteCount(t *testing.T) {
+	var b Ballot
+	members := fiveVoters()
+	for id := range cluster.ReplicaID(4) {
+		b.Cast(7, id+1, message.Doubt{Nonce: 1}, true)
+	}
+	early := b.Recount(7, members, true)
+	for _, q := range early[:3] {
+		b.Reaffirm(q)
+	}
+
+	b.Cast(7, 5, message.Doubt{Nonce: 1}, true)
+	b.Reaffirm(early[3])
+	late := b.Recount(7, members, true)
+	for _, q := range late[1:] {
+		if b.Won(7, members, true) != nil {
+			t.Fatalf("won before %d was asked again", q.To)
+		}
+		b.Reaffirm(q)
+	}
+	if b.Won(7, members, true) == nil || b.Won(7, members, false) != nil {
+		t.Error("four that reaffirm must be enough after the grace period, and only then")
+	}
+}

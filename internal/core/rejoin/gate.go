@@ -1,0 +1,154 @@
+package rejoin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Gate is where one leader, in one term, admits replicas in doubt. The leader
+// may be one of them.
+//
+// Invariant: a new seeker's barrier is above every one that Barrier has returned,
+// so whoever has heard of it has answered since the seeker started.
+type Gate struct {
+	w       *world.World
+	seekers []*Seeker
+	latest  uint64 // of all barriers so far
+}
+
+// A Seeker is one start of one replica.
+type Seeker struct {
+	Replica   cluster.ReplicaID
+	Doubt     message.Doubt
+	Barrier   uint64 // an index that the leader's log had not reached when it heard of this start
+	Held      uint64 // the highest index that this start has acknowledged
+	Witnessed uint64 // it has heard of this barrier, and stays in doubt until it holds it
+	Admitted  bool
+
+	ripe time.Duration // since when only the grace period has stood in the way, or Never
+}
+
+// NewGate returns the gate of the leader that b has elected. It has heard of the
+// voters' starts, so they share a barrier, ahead of all the writes that have been waiting.
+func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
+	g := &Gate{w: w, latest: barrier}
+	for _, id := range b.voters() {
+		if doubt := b.votes[id].doubt; !doubt.Trusted() {
+			g.add(id, doubt)
+		}
+	}
+	return g
+}
+
+// Knock returns the seeker that sent a message marked with doubt, given the
+// index of the leader's next entry. It returns nil for a trusted sender.
+func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Seeker {
+	if s := g.find(id); s != nil && s.Doubt.Nonce == doubt.Nonce {
+		return s
+	}
+	if g.Forget(id); doubt.Trusted() {
+		return nil
+	}
+	g.latest = max(g.latest+1, next)
+	return g.add(id, doubt)
+}
+
+func (g *Gate) add(id cluster.ReplicaID, doubt message.Doubt) *Seeker {
+	s := &Seeker{Replica: id, Doubt: doubt, Barrier: g.latest, ripe: world.Never}
+	g.seekers = append(g.seekers, s)
+	return s
+}
+
+// Forget drops id's seeker, if it has one.
+func (g *Gate) Forget(id cluster.ReplicaID) {
+	g.seekers = slices.DeleteFunc(g.seekers, func(s *Seeker) bool { return s.Replica == id })
+}
+
+func (g *Gate) find(id cluster.ReplicaID) *Seeker {
+	for _, s := range g.seekers {
+		if s.Replica == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// Doubt returns what doubt there is about id.
+func (g *Gate) Doubt(id cluster.ReplicaID) message.Doubt {
+	if s := g.find(id); s != nil && !s.Admitted {
+		return s.Doubt
+	}
+	return message.Doubt{}
+}
+
+// Barrier returns the index that the leader's log must reach for every seeker's sake.
+func (g *Gate) Barrier() uint64 { return g.latest }
+
+// Progress is what a leader knows of its group's logs.
+type Progress struct {
+	Members cluster.Members
+	Commit  uint64
+	Match   func(cluster.ReplicaID) uint64 // as far as Raft has been told
+	Waited  bool                           // the election that began the term already sat out the grace period
+}
+
+// Admit admits the seekers whose barriers have become safe, and returns them.
+func (g *Gate) Admit(p Progress) (admitted []*Seeker) {
+	for _, s := range g.seekers {
+		if !s.Admitted && s.Held >= s.Barrier && g.safe(s, p) {
+			admitted = append(admitted, s)
+		}
+	}
+	for _, s := range admitted {
+		s.Admitted = true
+	}
+	return admitted
+}
+
+func (g *Gate) safe(s *Seeker, p Progress) bool {
+	if p.Commit >= s.Barrier {
+		g.w.Mark("rejoin.warm")
+		return true
+	}
+	backers, held := g.backers(s.Barrier, p)
+	if !held || !backers.Enough(true) {
+		s.ripe = world.Never
+		return false
+	}
+	if s.ripe == world.Never {
+		s.ripe = g.w.Now.Running
+	}
+	// A paused leader could gather backers from before one lost disk and after the next. Those of
+	// the latest barrier had all started when it was chosen, so they were in this term at one instant.
+	backers, held = g.backers(g.latest, p)
+	if !held || !backers.Enough(p.Waited || g.w.Since(s.ripe) >= g.w.Grace) {
+		return false
+	}
+	g.w.Mark("rejoin.cold")
+	return true
+}
+
+// backers counts the voters that hold barrier or have witnessed it, and reports
+// whether a majority holds it.
+func (g *Gate) backers(barrier uint64, p Progress) (_ Count, held bool) {
+	holders := 0
+	backers := Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		switch s := g.find(id); {
+		case p.Match(id) >= barrier:
+			holders++
+			return message.Doubt{}, true
+		case s == nil:
+			return message.Doubt{}, false
+		case s.Held >= barrier:
+			holders++
+			return s.Doubt, true
+		default:
+			return s.Doubt, s.Witnessed >= barrier
+		}
+	})
+	return backers, holders >= p.Members.Majority()
+}

@@ -1,0 +1,63 @@
+package rejoin
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
+	const barrier = 10
+	var (
+		holder  = Seeker{Held: barrier}
+		witness = Seeker{Witnessed: barrier}
+		stale   = Seeker{Witnessed: barrier - 1}
+		invited = Seeker{Witnessed: barrier, Admitted: true} // for an earlier barrier, and yet to hear of it
+	)
+	for _, c := range []struct {
+		story       string
+		voters      [5]Seeker
+		now, waited bool
+	}{
+		{"all hold it", [5]Seeker{holder, holder, holder, holder, holder}, true, true},
+		{"a majority holds it, and the rest witness it", [5]Seeker{holder, holder, holder, witness, witness}, true, true},
+		{"one answered before it was chosen", [5]Seeker{holder, holder, holder, witness, stale}, false, true},
+		{"two did", [5]Seeker{holder, holder, holder, stale, stale}, false, false},
+		{"a minority holds it", [5]Seeker{holder, holder, witness, witness, witness}, false, false},
+		{"an admitted witness is no holder", [5]Seeker{holder, holder, invited, invited, invited}, false, false},
+	} {
+		for waited, want := range map[bool]bool{false: c.now, true: c.waited} {
+			members := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
+			var ballot Ballot
+			for _, m := range members.List {
+				ballot.Cast(1, m.Replica, message.Doubt{Nonce: 1}, true)
+			}
+			gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &ballot, barrier)
+			for i, s := range gate.seekers {
+				v := c.voters[i]
+				s.Held, s.Witnessed, s.Admitted = v.Held, v.Witnessed, v.Admitted
+			}
+			admitted := gate.Admit(Progress{Members: members, Waited: waited, Match: func(cluster.ReplicaID) uint64 { return 0 }})
+			if got := len(admitted) > 0; got != want {
+				t.Errorf("%s: safe = %v, when waited = %v", c.story, got, waited)
+			}
+			for _, s := range admitted {
+				if s.Held < barrier {
+					t.Errorf("%s: replica %d is admitted without the barrier", c.story, s.Replica)
+				}
+			}
+		}
+	}
+}
+
+func TestANewStartGetsABarrierThatNobodyHasHeardOf(t *testing.T) {
+	gate := NewGate(new(world.World), new(Ballot), 0)
+	for nonce := uint64(1); nonce <= 3; nonce++ {
+		named := gate.Barrier()
+		if s := gate.Knock(1, message.Doubt{Nonce: nonce}, 10); s.Barrier <= named || s.Barrier < 10 {
+			t.Errorf("start %d gets barrier %d, after %d was named", nonce, s.Barrier, named)
+		}
+	}
+}

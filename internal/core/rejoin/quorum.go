@@ -1,0 +1,67 @@
+// Package rejoin keeps a replica that may have forgotten its promises from
+// breaking them.
+//
+// A node cannot tell an old copy of its disk from an honest crash, so a replica
+// starts in doubt, every time. It follows the leader and catches up as usual,
+// but marks all that it sends, and the receiver keeps those votes ([Ballot]) and
+// acknowledgements ([Gate]) from Raft. The doubt ends when the replica holds a
+// barrier, an entry appended after it started, that a quorum holds without
+// relying on it. Whatever it acknowledged before then lies below the barrier,
+// and no candidate that it voted for before can still win, for want of the barrier.
+//
+// When too few replicas are trusted, as after a power cut, a larger quorum takes
+// the place of the trusted majority: see [Count.Enough]. Only a majority need hold
+// the barrier. The rest, who may be a snapshot behind, need only witness it: they
+// answer the leader after it was chosen, and stay in doubt until they hold it.
+// A candidate without the barrier can then get their votes only as part of a
+// larger quorum of its own, which shares two voters with the holders.
+package rejoin
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Count is a set of a group's voters, by how far each can be believed.
+type Count struct {
+	voters                  int // in the whole group
+	trusted, doubted, blank int
+}
+
+// Tally counts the voters for which present returns true.
+func Tally(members cluster.Members, present func(cluster.ReplicaID) (message.Doubt, bool)) (c Count) {
+	for m := range members.Voters() {
+		c.voters++
+		switch doubt, ok := present(m.Replica); {
+		case !ok:
+		case doubt.Trusted():
+			c.trusted++
+		case doubt.Blank:
+			c.blank++
+		default:
+			c.doubted++
+		}
+	}
+	return c
+}
+
+// Warm reports whether the set holds a trusted majority, which is all that Raft asks.
+func (c Count) Warm() bool { return c.trusted > c.voters/2 }
+
+// Enough reports whether the set may act for the group. Short of a trusted
+// majority that takes every voter or, if the rest have been waited for, one more
+// than a majority: such a set shares two voters with any earlier majority, so
+// one of them may have forgotten.
+//
+// If the voters that are known to have forgotten could have been a majority by
+// themselves, nothing is enough. It is for an operator to accept the loss.
+func (c Count) Enough(waited bool) bool {
+	majority, all := c.voters/2+1, c.trusted+c.doubted+c.blank
+	switch {
+	case c.Warm():
+		return true
+	case c.trusted+c.doubted <= c.voters-majority || all == 0:
+		return false
+	}
+	return all == c.voters || waited && all > majority
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// apply executes a committed entry.
+func (r *Replica) apply(e *raftpb.Entry) {
+	r.applied = message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
+	entry := Contents(e)
+	if len(entry) == 0 {
+		return // Raft's own: the first of a term, or a blanked change
+	}
+	if entry.Term() != r.applied.Term {
+		// Someone may have been told not-applied. Better to stop than to make that a lie.
+		panic(fmt.Sprintf("group %d: entry %+v holds writes fenced to term %d", r.group, r.applied, entry.Term()))
+	}
+
+	r.kv.Begin(r.applied.Term, r.applied.Index, entry.Stamp())
+	for _, write := range entry.Writes() {
+		r.kv.ExpectWrite(write)
+	}
+	r.outcomes = r.outcomes[:0]
+	var offset uint16
+	for id, write := range entry.Writes() {
+		var o outcome.Outcome
+		if write.Kind() == command.Change {
+			o = r.applyChange(id, write)
+		} else {
+			o, _ = r.kv.Apply(id, write, offset)
+		}
+		r.outcomes, offset = append(r.outcomes, o), offset+write.Width()
+	}
+	r.traffic.Writes += uint64(offset)
+	if r.lead != nil {
+		r.lead.ledger.Applied(r.applied.Term, r.applied.Index, r.outcomes, r.kv)
+	}
+}
+
+// Contents returns the writes in e, which a membership change keeps in its context.
+func Contents(e *raftpb.Entry) fate.Entry {
+	if e.GetType() == raftpb.EntryNormal {
+		return e.Data
+	}
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		panic(err)
+	}
+	return change.Context
+}

@@ -1,0 +1,31 @@
+package replica
+
+import "github.com/tallyhoe/verdict/internal/core/message"
+
+// This file is a restarted replica's own part in rejoining. The leader's is its gate.
+
+// witness takes note of the barrier that a leader names. The replica's replies
+// say so, and the leader may then go on without waiting for it to catch up.
+func (r *Replica) witness(barrier message.EntryID) {
+	if !r.doubt.Trusted() && barrier.After(r.witnessed) {
+		r.witnessed = barrier
+	}
+}
+
+// trust ends the doubt about this replica, if nonce names its present start. An
+// admission that comes too soon is repeated.
+func (r *Replica) trust(nonce uint64) {
+	if r.doubt.Trusted() || nonce != r.nonce || r.witnessed.After(r.log.last()) {
+		return
+	}
+	switch {
+	case !r.doubt.Blank:
+		r.doubt = message.Doubt{}
+	case r.state.Blank:
+		// The disk must say so first, or a restart would make a blank of a voter that others count on.
+		r.state.Blank = false
+		r.persist(nil)
+		r.writes.writes[len(r.writes.writes)-1].rejoins = true
+		r.w.Log.Info("replica has caught up from nothing", "group", r.group, "replica", r.id)
+	}
+}

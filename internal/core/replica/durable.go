@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+)
+
+// A diskQueue holds the messages that must wait for the disk.
+type diskQueue struct {
+	writes []write       // oldest first
+	commit uint64        // the commit index last written
+	took   time.Duration // the latest write that is durable
+}
+
+type write struct {
+	ticket  disk.Ticket
+	begun   time.Duration
+	then    []*raftpb.Message
+	rejoins bool // it ends the doubt about a blank replica
+}
+
+// afterwards holds messages until all that has been written so far is durable.
+func (q *diskQueue) afterwards(messages ...*raftpb.Message) {
+	if len(messages) == 0 {
+		return
+	}
+	if len(q.writes) == 0 {
+		q.writes = append(q.writes, write{})
+	}
+	last := &q.writes[len(q.writes)-1]
+	last.then = append(last.then, messages...)
+}
+
+func (q *diskQueue) ready(d disk.Disk) bool {
+	return len(q.writes) > 0 && q.writes[0].ticket <= d.Durable()
+}
+
+// oldest returns when the oldest write that is not known to be durable began.
+func (q *diskQueue) oldest() (begun time.Duration, ok bool) {
+	if i := slices.IndexFunc(q.writes, func(w write) bool { return w.ticket != 0 }); i >= 0 {
+		return q.writes[i].begun, true
+	}
+	return 0, false
+}
+
+// persist writes the replica's state, and entries that are already in r.log.
+func (r *Replica) persist(entries []*raftpb.Entry) {
+	record := disk.Record{Group: r.group, State: r.state, Entries: entries}
+	if len(entries) > 0 {
+		record.PrevTerm = r.log.id(entries[0].GetIndex() - 1).Term
+	}
+	r.writes.commit = r.state.Commit
+	r.writes.writes = append(r.writes.writes, write{ticket: r.w.Disk.Append(record), begun: r.w.Now.Running})
+}
+
+// collectDurable lets go of the messages whose writes have become durable.
+func (r *Replica) collectDurable() {
+	for q := &r.writes; q.ready(r.w.Disk); {
+		messages := q.writes[0].then
+		if q.writes[0].rejoins {
+			r.doubt.Blank = false
+			r.trust(r.nonce)
+		}
+		if q.writes[0].ticket != 0 {
+			// A longer write was a stall, which is over, and says nothing of the next.
+			if q.took = min(r.w.Since(q.writes[0].begun), 4*r.w.ElectionTimeout); r.field != nil {
+				r.field.Wrote(q.took)
+			}
+		}
+		q.writes = slices.Delete(q.writes, 0, 1)
+		for _, m := range messages {
+			if m.GetType() == raftpb.MsgStorageAppendResp {
+				r.step(m)
+			} else {
+				r.sendRaft(m)
+			}
+		}
+	}
+}
+
+// stalled reports whether a write has been waiting for longer than any healthy disk takes.
+func (r *Replica) stalled() bool { return r.waited(2) }
+
+// mute reports whether it has been so long that the disk may never answer, and
+// so the replica never vote. Short of that it is slow, which cuts nobody off.
+func (r *Replica) mute() bool { return r.waited(20) }
+
+func (r *Replica) waited(timeouts time.Duration) bool {
+	begun, ok := r.writes.oldest()
+	return ok && r.w.Since(begun) >= timeouts*r.w.ElectionTimeout
+}
+
+func (r *Replica) unfit() bool { return r.w.Unfit || r.stalled() }
+
+func (r *Replica) tickDisk() {
+	// Raft does not need the commit index on disk, but a recovery keeps only what
+	// it knows to be committed. It rides along with entries; write it when they stop.
+	if r.state.Commit > r.writes.commit && len(r.writes.writes) == 0 && r.state.Commit == r.log.last().Index {
+		r.persist(nil)
+	}
+	if r.saving == nil && r.arrival == nil && r.applied.Index > r.saved && r.w.Disk.WantsSnapshot(r.group) {
+		r.saving = beginSaving(r.w, r.snapshotMeta(r.id), r.kv)
+	}
+	r.tickArrival()
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/election"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file takes a replica from the loss of one leader to the next.
+
+// changeRole follows Raft's change of leader, which may be to none or to this replica.
+func (r *Replica) changeRole(leader cluster.ReplicaID) {
+	old := r.leader.id
+	if leader == old {
+		return
+	}
+	r.stopLeading()
+	r.leader.id, r.leader.heard, r.leader.hearsUs = leader, r.w.Now.Running, false
+	r.reads.queue.Retry()
+
+	field := r.field
+	switch r.field = nil; leader {
+	case 0:
+		r.field = election.Open(r.w, r.group, old, r.writes.took)
+		r.announce()
+	case r.id:
+		r.startLeading(field != nil && field.Waited())
+	}
+	if leader != 0 {
+		r.leader.lost = ""
+	}
+}
+
+func (r *Replica) forgetLeader(how string) {
+	r.w.Mark("leader." + how)
+	r.leader.lost = how
+	_ = r.raft().ForgetLeader()
+	r.drain()
+}
+
+// running reports whether this replica is a candidate whose votes may yet come.
+func (r *Replica) running() bool { return r.field != nil && r.state.Vote == r.id && r.field.Deciding() }
+
+func (r *Replica) standing() *message.Standing {
+	s := &message.Standing{
+		From: r.id, Term: r.state.Term, Doubt: r.doubt,
+		Last: r.log.last(), Commit: r.log.id(r.state.Commit),
+	}
+	s.Aside = r.w.Unfit || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.members)
+	return s
+}
+
+// announce tells the members, and anyone else in the field, that this replica
+// has no leader. Those that have one reply with it.
+func (r *Replica) announce() {
+	if r.mute() {
+		return
+	}
+	s := r.standing()
+	for _, rival := range r.field.Rivals() {
+		if _, member := r.members.ByID(rival.From); !member {
+			r.sendStanding(rival.Node, rival.From, s)
+		}
+	}
+	for _, m := range r.members.List {
+		if m.Replica != r.id {
+			r.sendStanding(m.Node, m.Replica, s)
+		}
+	}
+}
+
+func (r *Replica) sendStanding(node cluster.NodeID, to cluster.ReplicaID, s *message.Standing) {
+	s.To, s.Hears = to, r.field.Has(to)
+	r.send(node, s)
+}
+
+func (r *Replica) receiveStanding(node cluster.NodeID, s *message.Standing) {
+	// A leader's standing from when it was still a candidate may arrive late.
+	if r.drain(); s.From == r.leader.id && (s.Term > r.state.Term || s.Last.Term == r.state.Term) {
+		r.forgetLeader("resigned")
+	}
+	if r.field == nil {
+		return
+	}
+	r.hearCommit(s.Commit)
+	if r.field.Hear(node, s) && !r.mute() {
+		r.sendStanding(node, s.From, r.standing())
+	}
+}
+
+// HearMembers takes in an account of the group's members, from any source. It may
+// be all that is left of the news that their change committed.
+func (r *Replica) HearMembers(m cluster.Members) {
+	r.hearCommit(message.EntryID{Term: m.Term, Index: m.Epoch})
+}
+
+// hearCommit notes that an entry is committed, if there is no leader to say so. A
+// voter that does not know of the last change of members waits for the wrong quorum.
+func (r *Replica) hearCommit(id message.EntryID) {
+	if r.field != nil && id.Index > r.leader.commit.Index && r.log.id(id.Index) == id && id.Term <= r.state.Term {
+		r.leader.commit = id
+	}
+}
+
+// campaign runs for leader if it is this replica's turn.
+func (r *Replica) campaign() {
+	if _, writing := r.writes.oldest(); writing && r.state.Vote != 0 || r.stalled() {
+		return // give a vote that is on its way to the disk its chance
+	}
+	term, due := r.field.Due(r.standing(), r.members)
+	if !due {
+		return
+	}
+	if term > r.state.Term {
+		r.enterTerm(term)
+	}
+	r.w.Mark("election.campaign")
+	_ = r.raft().Campaign()
+}

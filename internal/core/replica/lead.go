@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/readindex"
+	"github.com/tallyhoe/verdict/internal/core/rejoin"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+const heartbeatTicks = 2
+
+// A leadership is what a replica keeps for one term as leader.
+type leadership struct {
+	first  uint64 // the index of the term's first entry
+	began  time.Duration
+	waited bool // its election sat out the grace period
+
+	ledger    *fate.Ledger
+	gate      *rejoin.Gate
+	poll      readindex.Poll
+	peers     []*peer // this replica too
+	transfers []*transfer
+
+	stamped  time.Duration // when Raft last took an entry, other than a change of members
+	moved    time.Duration // when the log was last seen not to be stuck
+	expiry   uint64        // reads wait for this entry, which moves time past keys that are due
+	expired  int64         // the group time at which that was proposed
+	overdue  bool          // such an entry is needed, and a handover keeps it out of the log
+	settled  uint64
+	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
+	appended uint64        // the last index when laggards were last noted
+	handover time.Duration // when the last transfer of leadership began
+}
+
+func (r *Replica) startLeading(waited bool) {
+	r.w.Mark("election.won")
+	r.note("election", r.w.Self)
+	r.w.Log.Info("elected leader", "group", r.group, "term", r.state.Term, "predecessor", cmp.Or(r.leader.lost, "unknown"))
+	first := r.log.last().Index
+	stamp := first + 1 // Raft's own entry carries neither the time nor the floor, which stood still without a leader
+	r.lead = &leadership{
+		first: first, expiry: stamp, began: r.w.Now.Running, moved: r.w.Now.Running, waited: waited,
+		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w, &r.ballot, stamp),
+		stamped: world.Never, handover: world.Never, keptUp: [2]uint64{r.state.Commit, r.state.Commit},
+	}
+}
+
+func (r *Replica) stopLeading() {
+	if r.lead != nil {
+		for _, t := range r.lead.transfers {
+			t.source.Close()
+		}
+		r.lead = nil
+	}
+}
+
+// established reports whether this replica leads and has applied an entry of its
+// own term, and with it all that earlier leaders committed.
+func (r *Replica) established() bool {
+	return r.lead != nil && r.applied.Index >= r.lead.first && r.doubt.Trusted()
+}
+
+func (r *Replica) active(id cluster.ReplicaID) bool {
+	return id == r.id || r.w.Since(r.lead.peer(id).heard) < r.w.ElectionTimeout
+}
+
+// healthy reports whether the leader can count on member id.
+func (r *Replica) healthy(id cluster.ReplicaID) bool {
+	if id == r.id {
+		return r.doubt.Trusted()
+	}
+	return r.active(id) && r.lead.peer(id).trusted
+}
+
+// quorate reports whether the leader hears enough voters to commit, now or once they have rejoined.
+func (r *Replica) quorate() bool {
+	return r.w.Since(r.lead.began) < r.w.ElectionTimeout || rejoin.Tally(r.members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		return r.lead.gate.Doubt(id), r.active(id)
+	}).Enough(true)
+}
+
+func (r *Replica) tickLeader() {
+	l := r.lead
+	if !r.quorate() {
+		r.abdicate("too few voters answer")
+		return
+	}
+	if r.state.Commit == r.log.last().Index || r.state.Commit > l.keptUp[1] || len(l.transfers) > 0 {
+		l.moved = r.w.Now.Running
+	} else if r.w.Since(l.moved) > 2*r.w.Grace+10*r.w.ElectionTimeout {
+		r.abdicate("nothing commits, though enough voters answer")
+		return
+	}
+	l.settled = r.applied.Index
+	for _, m := range r.members.List {
+		p := l.peer(m.Replica)
+		l.settled, p.probe = min(l.settled, p.match), p.probe || r.ticks%heartbeatTicks == 0
+	}
+	if r.ticks%10 == 0 {
+		l.keptUp = [2]uint64{l.keptUp[1], r.state.Commit}
+	}
+	if r.ticks%5 == 0 {
+		l.noteLaggards(r.w.Now.Running, r.log.last().Index)
+	}
+	if r.unfit() || r.hobbled() {
+		r.handOver()
+	}
+	r.tickTransfers()
+	r.raft().Tick()
+	r.drain()
+}
+
+func (r *Replica) abdicate(why string) {
+	r.w.Mark("leader.abdicated")
+	r.w.Log.Info("no longer leading", "group", r.group, "term", r.state.Term, "why", why)
+	r.enterTerm(r.state.Term + 1)
+}
+
+// hobbled reports whether nothing commits because the voters that the leader
+// reaches cannot write, while a successor might reach others that can.
+func (r *Replica) hobbled() bool {
+	l := r.lead
+	reached := r.members.Count(func(m cluster.Member) bool { return r.active(m.Replica) })
+	fit := r.members.Count(func(m cluster.Member) bool { return r.active(m.Replica) && !l.peer(m.Replica).unfit })
+	return r.w.Since(l.moved) >= 2*r.w.ElectionTimeout && fit < r.members.Majority() && reached < r.members.Size()
+}
+
+// handOver passes leadership to the fit voter with the longest log.
+func (r *Replica) handOver() {
+	if r.w.Since(r.lead.handover) < r.w.ElectionTimeout {
+		return
+	}
+	var best *peer
+	for i := range r.members.List {
+		m := r.members.List[(i+int(r.group))%len(r.members.List)] // spread the groups among equals
+		if p := r.lead.peer(m.Replica); r.canSucceed(m) && r.wouldHelp(p) && (best == nil || min(p.match, r.state.Commit) > best.match) {
+			best = p
+		}
+	}
+	if best != nil {
+		r.w.Mark("leader.unfit")
+		r.Transfer(r.nodeOf(best.id))
+	}
+}
+
+// wouldHelp reports whether p would lead better. When the trouble is a stalled
+// disk, p's must have been quick for some time: among disks that are all
+// overloaded, one or another is always a little ahead.
+func (r *Replica) wouldHelp(p *peer) bool {
+	return r.w.Unfit || !r.stalled() || p.match > r.lead.peer(r.id).match && r.quick(p)
+}
+
+func (r *Replica) quick(p *peer) bool { return r.w.Since(p.lagged) >= 5*r.w.ElectionTimeout }
+
+func (r *Replica) canSucceed(m cluster.Member) bool {
+	p := r.lead.peer(m.Replica)
+	return m.Replica != r.id && !m.Learner && !p.unfit && r.healthy(m.Replica) && p.match >= r.lead.keptUp[0]
+}
+
+// Transfer hands leadership to node, if this replica leads and node's is fit to.
+func (r *Replica) Transfer(node cluster.NodeID) {
+	r.drain()
+	if m, ok := r.members.On(node); ok && r.lead != nil && r.canSucceed(m) {
+		r.w.Mark("leader.transfer")
+		r.lead.handover = r.w.Now.Running
+		r.raft().TransferLeader(uint64(m.Replica))
+	}
+}
+
+// admit trusts the replicas whose barriers have become safe.
+func (r *Replica) admit() {
+	l := r.lead
+	admitted := l.gate.Admit(rejoin.Progress{
+		Members: r.members, Commit: r.state.Commit, Waited: l.waited && r.state.Commit < l.first,
+		Match: func(id cluster.ReplicaID) uint64 { return l.peer(id).match },
+	})
+	for _, s := range admitted {
+		r.welcome(s)
+		p := l.peer(s.Replica)
+		p.match = max(p.match, s.Held)
+		r.stepAs(s.Replica, r.state.Term, raftpb.MsgAppResp, &raftpb.Message{Index: new(s.Held)})
+	}
+}
+
+func (r *Replica) welcome(s *rejoin.Seeker) {
+	if s.Replica == r.id {
+		r.trust(s.Doubt.Nonce)
+	} else {
+		r.send(r.nodeOf(s.Replica), &message.Admit{Nonce: s.Doubt.Nonce})
+	}
+}

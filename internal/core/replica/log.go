@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+)
+
+// entryOverhead is about what an entry costs in memory besides its data.
+const entryOverhead = 160
+
+// A log is the tail of a group's log that is kept in memory. The disk is read
+// only at a start: a member that needs more than the tail is sent a snapshot.
+//
+// Invariants:
+//  1. entries[i] has index base.Index+1+i.
+//  2. It holds every entry that Raft has handed over, durable yet or not.
+type log struct {
+	base    message.EntryID
+	entries []*raftpb.Entry
+	bytes   int
+}
+
+func (l *log) reset(base message.EntryID) { *l = log{base: base} }
+
+func (l *log) last() message.EntryID {
+	if len(l.entries) == 0 {
+		return l.base
+	}
+	e := l.entries[len(l.entries)-1]
+	return message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
+}
+
+// id returns the name of the entry at index, or zero if the log does not reach it.
+func (l *log) id(index uint64) message.EntryID {
+	term, err := l.Term(index)
+	if err != nil {
+		return message.EntryID{}
+	}
+	return message.EntryID{Term: term, Index: index}
+}
+
+// append replaces the log from the first of entries on.
+func (l *log) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if keep := int(entries[0].GetIndex() - l.base.Index - 1); keep != len(l.entries) {
+		l.bytes -= size(l.entries[keep:])
+		l.entries = slices.Clip(l.entries[:keep]) // Raft may still hold the old ones
+	}
+	l.entries = append(l.entries, entries...)
+	l.bytes += size(entries)
+}
+
+// trim drops entries up to index, for as long as the log is larger than keep bytes.
+func (l *log) trim(index uint64, keep int) {
+	for len(l.entries) > 0 && l.base.Index < index && l.bytes > keep {
+		l.base = l.id(l.base.Index + 1)
+		l.bytes -= size(l.entries[:1])
+		l.entries[0], l.entries = nil, l.entries[1:]
+	}
+}
+
+func size(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += entryOverhead + len(e.Data)
+	}
+	return bytes
+}
+
+// The rest is part of raft.Storage.
+
+func (l *log) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+func (l *log) LastIndex() (uint64, error)  { return l.base.Index + uint64(len(l.entries)), nil }
+
+func (l *log) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index == l.base.Index:
+		return l.base.Term, nil
+	case index > l.base.Index+uint64(len(l.entries)):
+		return 0, raft.ErrUnavailable
+	}
+	return l.entries[index-l.base.Index-1].GetTerm(), nil
+}
+
+func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	entries := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
+	var bytes uint64
+	for i, e := range entries {
+		if bytes += uint64(len(e.Data)); bytes > maxBytes && i > 0 {
+			entries = entries[:i]
+			break
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+// logBudget bounds the entries kept for a lagging member. Past half the size of
+// the state, a snapshot is nearly as cheap.
+func (r *Replica) logBudget() int { return max(r.w.LogTail, int(r.Memory()/2)) }
+
+// trimLog forgets the entries that every member has, and keeps the rest within the budget.
+func (r *Replica) trimLog() {
+	settled, budget := r.leader.settled, r.logBudget()
+	if r.lead != nil {
+		settled = r.lead.settled
+		if len(r.lead.transfers) > 0 {
+			budget *= 4 // the receiver will need all that follows its snapshot
+		}
+	}
+	r.log.trim(min(settled, r.applied.Index), 0)
+	r.log.trim(r.applied.Index, budget)
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A peer is a member, as its leader sees it.
+type peer struct {
+	id             cluster.ReplicaID
+	heard          time.Duration
+	unfit, trusted bool          // by its own latest word
+	match          uint64        // as Raft has it
+	lagged         time.Duration // when it last lacked an entry that was half a timeout old
+
+	from, sent uint64 // the last append followed the one, and ended at the other
+	commit     uint64 // as that append had it
+	answered   bool   // the peer has since acknowledged all up to from
+	probe      bool   // an append may go out even if it says nothing new
+
+	failures int           // snapshots abandoned since one was sent to it fit
+	spared   time.Duration // while unfit, it is sent no snapshot before this
+}
+
+func (l *leadership) peer(id cluster.ReplicaID) *peer {
+	for _, p := range l.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	p := &peer{id: id, heard: world.Never, lagged: world.Never}
+	l.peers = append(l.peers, p)
+	return p
+}
+
+// noteLaggards is called every half timeout, with the log's last index.
+func (l *leadership) noteLaggards(now time.Duration, last uint64) {
+	for _, p := range l.peers {
+		if p.match < l.appended {
+			p.lagged = now
+		}
+	}
+	l.appended = last
+}
+
+// thin takes out of an append what is not worth sending, and reports whether
+// anything is left. first is the index of the term's first entry.
+//
+// Raft sends an empty append after every commit, which would double the messages
+// of a busy group. Followers learn of commits from heartbeats and read indexes,
+// except of the term's first, for which they have verdicts waiting.
+//
+// And Raft repeats a probe of up to a megabyte for every reply to a heartbeat,
+// though the peer's disk may only be slow. Without the entries it gets the same
+// answer, and one for each heartbeat period is enough to make up for a loss.
+func (p *peer) thin(m *raftpb.Message, first uint64) bool {
+	from, to := m.GetIndex(), m.GetIndex()+uint64(len(m.Entries))
+	empty, repeated := from == to && to == p.sent, from == p.from && from < p.sent && !p.answered
+	closes := empty && p.commit < first && m.GetCommit() >= first
+	switch {
+	case (empty || repeated) && !p.probe && !closes:
+		return false
+	case repeated:
+		m.Entries = nil
+	default:
+		p.from, p.sent, p.commit, p.answered = from, to, m.GetCommit(), false
+	}
+	p.probe = false
+	return true
+}

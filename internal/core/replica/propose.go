@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+)
+
+// idleStamp is how often a group with nothing to do moves its time and its ID floor.
+const idleStamp = time.Second
+
+// propose appends the ledger's batches, or an empty entry if one is needed.
+func (r *Replica) propose() {
+	l := r.lead
+	if !r.clock.Known(r.id, r.members, r.w.Since(l.began)) {
+		return
+	}
+	for r.drain(); r.lead == l; r.drain() {
+		b := l.ledger.Next()
+		if b == nil || b.Change && !r.established() {
+			break
+		}
+		propose := r.proposeEntry
+		if b.Change {
+			propose = r.proposeChange
+		}
+		index, ok := propose(b.Entry)
+		if !ok {
+			break
+		}
+		l.ledger.Proposed(index)
+	}
+	if r.lead == l {
+		r.proposeStamp()
+	}
+}
+
+// proposeStamp appends an entry without writes: as a barrier, or to move group time.
+func (r *Replica) proposeStamp() {
+	l, last := r.lead, r.log.last().Index
+	idle, since := r.applied.Index == last, r.w.Since(l.stamped)
+	next, now := r.kv.NextExpiry(), r.clock.Estimate()
+	// Entries that are under way move time too, unless the log is stuck.
+	stuck := now-next > idleStamp.Milliseconds() && now-l.expired >= r.w.ElectionTimeout.Milliseconds()
+	expiring := next != 0 && next <= now && (idle && since >= r.w.Tick()/2 || stuck)
+	if l.overdue = false; !expiring && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
+		return
+	}
+	if index, ok := r.proposeEntry(fate.NewEntry(nil, r.state.Term)); ok && expiring {
+		l.expiry, l.expired = index, now
+	} else {
+		l.overdue = expiring
+	}
+}
+
+// proposeEntry stamps e and returns its index. It fails while leadership is being handed over.
+func (r *Replica) proposeEntry(e fate.Entry) (index uint64, ok bool) {
+	r.stamp(e)
+	if ok = r.raft().Propose(e) == nil; ok {
+		r.lead.stamped = r.w.Now.Running
+	}
+	return r.log.last().Index + 1, ok
+}
+
+func (r *Replica) stamp(e fate.Entry) {
+	now := r.clock.Lead(r.id, r.members, r.kv.Time())
+	e.SetStamp(kv.Stamp{Time: now, Floor: now - r.w.Retention.Milliseconds(), Full: r.w.Full})
+}
+
+// proposeRaw is Propose for an entry of any type. It reports whether Raft put
+// an empty entry in its place, as it silently does with a second membership change.
+func (r *Replica) proposeRaw(e *raftpb.Entry) (blanked bool, err error) {
+	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: []*raftpb.Entry{e}}
+	err = r.raft().Step(m)
+	return m.Entries[0] != e, err
+}

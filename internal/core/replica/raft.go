@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file sets the library up and takes its output.
+
+// maxReadies bounds one drain, so that a replica with much to apply leaves the
+// other groups on its loop their turns.
+const maxReadies = 4
+
+func newRawNode(r *Replica) *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:      uint64(r.id),
+		Storage: storage{&r.log, r},
+		Applied: r.applied.Index,
+		Logger:  raftLogger{r.w.Log, r.group},
+
+		// Only a leader is ticked. When to campaign is for package election to say.
+		ElectionTick:  int(r.w.ElectionTimeout / r.w.Tick()),
+		HeartbeatTick: heartbeatTicks,
+
+		PreVote:                   true,
+		CheckQuorum:               true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+		AsyncStorageWrites:        true,
+
+		MaxSizePerMsg:            1 << 20,
+		MaxCommittedSizePerReady: 1 << 20,
+
+		// These exceed what a ledger lets into the log uncommitted, so that a
+		// barrier can reach a replica whose acknowledgements are held back. They
+		// are no larger because all of a node's groups catch a peer up at once.
+		MaxInflightMsgs:  512,
+		MaxInflightBytes: 3 << 20,
+	})
+	if err != nil {
+		panic(err)
+	}
+	return node
+}
+
+// storage completes a log to a raft.Storage.
+type storage struct {
+	*log
+	r *Replica
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	st := s.r.state
+	return &raftpb.HardState{Term: &st.Term, Vote: new(uint64(st.Vote)), Commit: &st.Commit}, confState(s.r.members), nil
+}
+
+// Snapshot returns only a description. The state itself is streamed from memory.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	return describeSnapshot(s.r.applied, s.r.members), nil
+}
+
+func describeSnapshot(at message.EntryID, members cluster.Members) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: confState(members)}}
+}
+
+// raft returns the library's node, and notes that it may have something to say
+// afterwards. Asking it costs too much to do for every group on every turn.
+func (r *Replica) raft() *raft.RawNode {
+	r.stirred = true
+	return r.node
+}
+
+// step hands m to Raft. Its errors only say that m was of no use.
+func (r *Replica) step(m *raftpb.Message) { _ = r.raft().Step(m) }
+
+// stepAs hands Raft a message of our own making, as if from a peer.
+func (r *Replica) stepAs(from cluster.ReplicaID, term uint64, typ raftpb.MessageType, m *raftpb.Message) {
+	m.Type, m.From, m.To, m.Term = &typ, new(uint64(from)), new(uint64(r.id)), &term
+	r.step(m)
+}
+
+// enterTerm moves to a higher term, as a follower of nobody.
+func (r *Replica) enterTerm(term uint64) {
+	r.stepAs(r.id, term, raftpb.MsgHeartbeatResp, new(raftpb.Message))
+	r.drain()
+}
+
+// drain acts on all that Raft has decided. Afterwards r.state, r.log and the
+// replica's role are exact.
+func (r *Replica) drain() {
+	for range maxReadies {
+		if r.stirred = r.stirred && r.node.HasReady(); !r.stirred {
+			return
+		}
+		rd := r.node.Ready()
+		was := r.state
+		if hs := rd.HardState; hs != nil {
+			r.state.Term, r.state.Vote, r.state.Commit = hs.GetTerm(), cluster.ReplicaID(hs.GetVote()), hs.GetCommit()
+		}
+		voted := r.state.Vote != 0 && (r.state.Vote != was.Vote || r.state.Term != was.Term)
+		if !raft.IsEmptySnap(rd.Snapshot) {
+			r.install()
+		}
+		r.log.append(rd.Entries)
+		if len(rd.Entries) > 0 || voted || r.state.Term != was.Term {
+			r.persist(rd.Entries)
+		}
+
+		if rd.SoftState != nil {
+			r.changeRole(cluster.ReplicaID(rd.SoftState.Lead))
+		}
+		if voted && r.field != nil {
+			r.field.Voted()
+		}
+		for _, m := range rd.Messages {
+			r.dispatch(m)
+		}
+	}
+}
+
+func (r *Replica) dispatch(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgStorageAppend:
+		r.writes.afterwards(m.Responses...)
+	case raftpb.MsgVote:
+		// The library would send this before the term is durable. After a power
+		// loss the candidate could then lead the same term twice.
+		r.writes.afterwards(m)
+	case raftpb.MsgStorageApply:
+		for _, e := range m.Entries {
+			r.apply(e)
+		}
+		r.step(m.Responses[0])
+	case raftpb.MsgSnap:
+		r.startTransfer(cluster.ReplicaID(m.GetTo()))
+	default:
+		r.sendRaft(m)
+	}
+}
+
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	to := cluster.ReplicaID(m.GetTo())
+	out := message.Raft{Msg: m, Doubt: r.doubt, Unfit: r.unfit(), Wall: r.w.Now.Wall}
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		if r.lead != nil && !r.lead.peer(to).thin(m, r.lead.first) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if r.lead != nil {
+			out.Time, out.Settled = r.clock.Estimate(), r.lead.settled
+			out.Hears = r.w.Since(r.lead.peer(to).heard) < r.w.ElectionTimeout
+		}
+	case raftpb.MsgHeartbeatResp:
+		if len(m.Context) == len(hearsay) {
+			return
+		}
+	case raftpb.MsgVote:
+		out.Run = r.nonce
+	case raftpb.MsgVoteResp:
+		if r.grant.term == m.GetTerm() && r.grant.candidate == to {
+			out.Run, out.Doubt = r.grant.run, r.grant.doubt
+		}
+	}
+	if r.lead != nil && out.FromLeader() {
+		out.Barrier = r.lead.gate.Barrier()
+	} else if r.witnessed.Term == m.GetTerm() {
+		out.Barrier = r.witnessed.Index
+	}
+
+	if to == r.id {
+		r.stepFiltered(&out)
+	} else {
+		r.send(r.nodeOf(to), &out)
+	}
+}
+
+// raftLogger keeps the library's alarms and drops its chatter.
+type raftLogger struct {
+	log   *slog.Logger
+	group cluster.GroupID
+}
+
+func (raftLogger) Debug(...any)            {}
+func (raftLogger) Debugf(string, ...any)   {}
+func (raftLogger) Info(...any)             {}
+func (raftLogger) Infof(string, ...any)    {}
+func (raftLogger) Warning(...any)          {}
+func (raftLogger) Warningf(string, ...any) {}
+
+func (l raftLogger) Error(v ...any)            { l.log.Error(fmt.Sprint(v...), "group", l.group) }
+func (l raftLogger) Errorf(f string, v ...any) { l.Error(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Fatal(v ...any)            { l.Panic(v...) }
+func (l raftLogger) Fatalf(f string, v ...any) { l.Panicf(f, v...) }
+func (l raftLogger) Panicf(f string, v ...any) { l.Panic(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Panic(v ...any) {
+	panic(fmt.Sprintf("group %d: %s", l.group, fmt.Sprint(v...)))
+}

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/readindex"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+const (
+	// After so many bytes of items, for another node or for this one, a batch's
+	// remaining queries wait for the next batch.
+	maxReadReply  = 2 << 20
+	maxLocalReply = 8 << 20
+
+	readStride = 64 // queries
+)
+
+// reads holds everything that is answered from the state without an entry.
+type reads struct {
+	queue   readindex.Queue[reader]
+	closing []question // about terms that are over, but not yet closed here
+	reply   message.ReadReply
+}
+
+// A reader waits for a round. It has one of the three kinds of message.
+type reader struct {
+	back     message.Route
+	read     message.Read
+	question *message.Question
+	follower *message.IndexRequest
+}
+
+type question struct {
+	*message.Question
+	back    message.Route
+	arrived time.Duration
+}
+
+func (r *Replica) receiveRead(back message.Route, read *message.Read) {
+	r.reads.queue.Add(reader{back: back, read: *read}, 0, r.w.Now.Running)
+}
+
+func (r *Replica) receiveQuestion(back message.Route, q *message.Question) {
+	switch {
+	case q.Term < r.state.Term:
+		r.reads.closing = append(r.reads.closing, question{q, back, r.w.Now.Running})
+	case r.lead != nil:
+		// Wait for the whole log, so that "open" is not said of a write that is in it.
+		r.reads.queue.Add(reader{back: back, question: q}, r.log.last().Index, r.w.Now.Running)
+	}
+}
+
+func (r *Replica) receiveIndexRequest(back message.Route, req *message.IndexRequest) {
+	if r.lead != nil {
+		r.reads.queue.Add(reader{back: back, follower: req}, 0, r.w.Now.Running)
+	}
+}
+
+func (r *Replica) receiveIndexReply(reply *message.IndexReply) {
+	if reply.Nonce != r.nonce {
+		return
+	}
+	r.reads.queue.Confirm(reply.Round, reply.Index)
+	if reply.Commit.Index > r.leader.commit.Index {
+		r.leader.commit = reply.Commit
+	}
+}
+
+// beginRound starts one round of confirmation for all the reads that need one.
+func (r *Replica) beginRound() {
+	// Until it is established, a leader's commit index may lag behind its predecessor's.
+	if r.leader.id == 0 || r.lead != nil && (!r.established() || r.lead.overdue) {
+		return
+	}
+	round, ok := r.reads.queue.Begin()
+	switch {
+	case !ok:
+	case r.lead != nil:
+		r.poll(round)
+	default:
+		r.send(r.nodeOf(r.leader.id), &message.IndexRequest{Nonce: r.nonce, Round: round})
+	}
+}
+
+// poll does the work of Raft's ReadIndex, which costs a heartbeat to every follower.
+func (r *Replica) poll(round uint64) {
+	// Do not show a key whose time is known to be up.
+	r.lead.poll.Open(readindex.Round{Number: round, Index: max(r.state.Commit, r.lead.expiry)})
+	poll := message.LeaderCheck{Term: r.state.Term, Round: round}
+	for m := range r.members.Voters() {
+		if poll.To = m.Replica; m.Replica == r.id {
+			r.receiveLeaderCheckResp(&message.LeaderCheckResp{LeaderCheck: poll})
+		} else {
+			r.send(m.Node, &poll)
+		}
+	}
+}
+
+func (r *Replica) receiveLeaderCheck(from cluster.NodeID, poll *message.LeaderCheck) {
+	// Raft may have reached a later term since r.state, but then nothing of that term has left yet.
+	if r.doubt.Trusted() && poll.Term == r.state.Term {
+		r.send(from, &message.LeaderCheckResp{LeaderCheck: *poll})
+	}
+}
+
+func (r *Replica) receiveLeaderCheckResp(v *message.LeaderCheckResp) {
+	if r.lead == nil || v.Term != r.state.Term {
+		return
+	}
+	r.lead.poll.Ack(v.To, v.Round)
+	for {
+		round, ok := r.lead.poll.Confirmed(r.members)
+		if !ok {
+			return
+		}
+		r.reads.queue.Confirm(round.Number, round.Index)
+	}
+}
+
+func (r *Replica) serveReads() {
+	r.reads.closing = slices.DeleteFunc(r.reads.closing, func(q question) bool {
+		closed := fate.Closed(q.Term, r.applied.Term) && r.doubt.Trusted() // an old disk has an old floor
+		if closed {
+			r.w.Send(r.group, q.back, fate.Judge(q.Question, r.kv, r.applied.Term))
+		}
+		return closed
+	})
+	r.reads.queue.Release(r.serve)
+}
+
+func (r *Replica) serve(rd reader, index uint64) (served bool) {
+	switch {
+	case rd.follower != nil:
+		if index > r.state.Commit {
+			return false
+		}
+		r.w.Send(r.group, rd.back, &message.IndexReply{IndexRequest: *rd.follower, Index: index, Commit: r.log.id(index)})
+	case index > r.applied.Index:
+		return false
+	case rd.question != nil:
+		r.w.Send(r.group, rd.back, fate.Judge(rd.question, r.kv, r.applied.Term))
+	default:
+		r.answer(rd.back, &rd.read)
+	}
+	return true
+}
+
+// answer works through a batch a stride at a time, so that what it prefetches is
+// still in the cache when it is read. So are the items when this node's own
+// origin takes them, for it is given each stride at once.
+func (r *Replica) answer(back message.Route, read *message.Read) {
+	reply, room := &r.reads.reply, maxReadReply
+	local := back.To == r.w.Self
+	if local {
+		room = maxLocalReply
+	}
+	*reply = message.ReadReply{Stream: read.Stream, Serial: read.Serial, Items: reply.Items[:0]}
+	for stride, rest := read.Queries.Cut(readStride); ; stride, rest = rest.Cut(readStride) {
+		r.readInto(reply, stride, room)
+		if reply.More = len(rest) > 0 && len(reply.Items) < room; !reply.More {
+			break
+		}
+		if local {
+			r.w.Send(r.group, back, reply)
+			room, reply.Items = room-len(reply.Items), reply.Items[:0]
+		}
+	}
+	r.w.Send(r.group, back, reply)
+	if cap(reply.Items) > 2*maxReadReply {
+		reply.Items = nil
+	}
+}
+
+// readInto adds the items for queries to reply, until that has filled its room.
+func (r *Replica) readInto(reply *message.ReadReply, queries message.Pack, room int) {
+	now := r.clock.Estimate()
+	for query := range queries.All() {
+		r.kv.ExpectRead(query)
+	}
+	for query := range queries.All() {
+		reply.Items = reply.Items.With(func(b []byte) []byte { return r.kv.Read(b, query, now) })
+		if r.traffic.Reads++; len(reply.Items) >= room {
+			return
+		}
+	}
+}
+
+func (r *Replica) tickReads() {
+	stale := r.w.Now.Running - 4*r.w.ElectionTimeout
+	r.reads.queue.Expire(stale)
+	r.reads.closing = slices.DeleteFunc(r.reads.closing, func(q question) bool { return q.arrived < stale })
+	r.reads.queue.Retry()
+}

@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// Reopen readies state to carry on a group whose later history may be lost, and
+// returns where the new history starts, given the last entry known of the old.
+//
+// Nothing that the lost history gave out may be given out again. Since nobody
+// can say how far it went, terms, indexes and versions resume from the wall
+// clock, which counts faster than any of them.
+func Reopen(state *kv.State, last message.EntryID, wall int64) message.EntryID {
+	state.Reopen(wall)
+	return message.EntryID{Term: max(last.Term+1<<20, uint64(wall)), Index: max(last.Index+1<<30, uint64(wall)*16)}
+}
+
+// A Recovery turns a replica into the only member of its group, under a new ID
+// that the old members, should they return, cannot talk to.
+type Recovery struct {
+	w      *world.World
+	kv     *kv.State
+	saving *saving
+}
+
+// Recover ends r and starts its successor. The successor keeps only what r knows
+// to be committed: the rest of the log may hold writes that were told not-applied.
+func (r *Replica) Recover() *Recovery {
+	for r.stirred {
+		r.drain()
+	}
+	r.stop()
+	at := Reopen(r.kv, message.EntryID{Term: r.state.Term, Index: r.log.last().Index}, r.w.Now.Wall)
+	self := cluster.Member{Replica: cluster.ReplicaID(at.Index), Node: r.w.Self}
+	meta := disk.SnapshotMeta{
+		Group: r.group, Replica: self.Replica, Term: at.Term, Index: at.Index,
+		Members: cluster.Members{Epoch: at.Index, List: []cluster.Member{self}},
+	}
+	return &Recovery{r.w, r.kv, beginSaving(r.w, meta, r.kv)}
+}
+
+// Flush moves the recovery along. It is over when it returns a replica or an error.
+func (rc *Recovery) Flush() (next *Replica, more bool, err error) {
+	done, err := rc.saving.writer.Done()
+	if !done {
+		return nil, rc.saving.step(), nil
+	}
+	if err != nil {
+		rc.Close()
+		return nil, false, err
+	}
+	meta := rc.saving.meta
+	next = New(rc.w, disk.Saved{Group: meta.Group, State: disk.State{Replica: meta.Replica}, Snapshot: meta}, rc.kv)
+	next.persist(nil)
+	return next, true, nil
+}
+
+// Close abandons the recovery.
+func (rc *Recovery) Close() {
+	rc.saving.closeSource()
+	rc.saving.writer.Abort()
+	rc.kv.Close()
+}

@@ -1,0 +1,246 @@
+// Package replica is one group on one node: etcd's Raft, and everything that it
+// leaves to its user.
+//
+// A Replica's inputs only change its memory. [Replica.Flush] then does the
+// resulting work in one go, which is what makes batches.
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/election"
+	"github.com/tallyhoe/verdict/internal/core/grouptime"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/rejoin"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A Replica is one member of a group.
+//
+// Invariants:
+//  1. Between calls, at most one of lead and field is set: the replica leads,
+//     looks for a leader, or else follows one.
+//  2. kv and members are the result of the log up to applied.
+//  3. No vote, request for votes or acknowledgement leaves before the state
+//     that it speaks of is durable.
+//  4. The doubt does not end while the log falls short of witnessed.
+type Replica struct {
+	w     *world.World
+	group cluster.GroupID
+	id    cluster.ReplicaID
+
+	node    *raft.RawNode // use it through raft()
+	stirred bool          // node may have output
+	log     log
+	state   disk.State // as of the last Ready
+	clock   *grouptime.Clock
+
+	nonce     uint64 // names this start
+	doubt     message.Doubt
+	witnessed message.EntryID // the latest barrier heard of while in doubt
+
+	kv       *kv.State
+	members  cluster.Members
+	applied  message.EntryID
+	outcomes []outcome.Outcome // of the entry being applied
+
+	leader    leaderLink
+	lead      *leadership
+	field     *election.Field
+	ballot    rejoin.Ballot
+	grant     grant
+	overheard overheard
+
+	nodes   map[cluster.ReplicaID]cluster.NodeID // where each replica that has written to us lives
+	writes  diskQueue
+	reads   reads
+	saving  *saving
+	arrival *arrival
+	saved   uint64 // the index of the snapshot on disk
+
+	ticks   int
+	traffic Traffic
+}
+
+// leaderLink is a follower's knowledge of its leader.
+type leaderLink struct {
+	id       cluster.ReplicaID // 0 if there is none
+	lost     string            // how the last one went, if there is none and we know
+	heard    time.Duration
+	hearsUs  bool
+	timeless bool // it does not know group time yet
+	settled  uint64
+	commit   message.EntryID // known to be committed, perhaps before we hold it
+}
+
+// New starts a replica from what its disk holds. state is nil if that includes no snapshot.
+func New(w *world.World, saved disk.Saved, state *kv.State) *Replica {
+	meta := saved.Snapshot
+	if state == nil {
+		state, saved.State.Blank = kv.New(saved.Group, w.Memory, w.Rand.Uint64()), true
+	}
+	r := &Replica{
+		w: w, group: saved.Group, id: saved.State.Replica,
+		state: saved.State, nonce: w.Nonce(), clock: grouptime.New(w),
+		kv: state, members: meta.Members, applied: message.EntryID{Term: meta.Term, Index: meta.Index}, saved: meta.Index,
+		nodes: map[cluster.ReplicaID]cluster.NodeID{},
+		field: election.Open(w, saved.Group, 0, 0),
+	}
+	r.doubt = message.Doubt{Nonce: r.nonce, Blank: r.state.Blank}
+	r.log.reset(r.applied)
+	r.log.append(saved.Entries)
+
+	// The snapshot and the state are written apart, so either may be the newer.
+	if term := r.log.last().Term; term > r.state.Term {
+		r.state.Term, r.state.Vote = term, 0
+	}
+	r.state.Commit = min(max(r.state.Commit, meta.Index), r.log.last().Index)
+	r.writes.commit = r.state.Commit
+	r.node, r.stirred = newRawNode(r), true
+	return r
+}
+
+// ID returns the replica's ID.
+func (r *Replica) ID() cluster.ReplicaID { return r.id }
+
+// Receive takes a message for a replica. It keeps Raft messages, tails, chunks,
+// questions and a read's queries.
+func (r *Replica) Receive(m *message.Message) {
+	switch body := m.Body.(type) {
+	case *message.Raft:
+		r.receiveRaft(m.From, body)
+	case *message.Standing:
+		r.receiveStanding(m.From, body)
+	case *message.Tail:
+		r.receiveTail(body)
+	case *message.Recount:
+		r.receiveRecount(m.From, body)
+	case *message.Reaffirm:
+		r.receiveReaffirm(body)
+	case *message.Admit:
+		r.trust(body.Nonce)
+	case *message.Forward:
+		if r.lead != nil {
+			r.lead.ledger.Take(m.Back(), body, r.kv)
+		}
+	case *message.Question:
+		r.receiveQuestion(m.Back(), body)
+	case *message.Read:
+		r.receiveRead(m.Back(), body)
+	case *message.LeaderCheck:
+		r.receiveLeaderCheck(m.From, body)
+	case *message.LeaderCheckResp:
+		r.receiveLeaderCheckResp(body)
+	case *message.IndexRequest:
+		r.receiveIndexRequest(m.Back(), body)
+	case *message.IndexReply:
+		r.receiveIndexReply(body)
+	case *message.Chunk:
+		r.receiveChunk(m.From, body)
+	case *message.ChunkAck:
+		r.receiveChunkAck(body)
+	}
+}
+
+// Flush does the work that has gathered, and reports whether more is left that
+// need not wait for anything.
+func (r *Replica) Flush() (more bool) {
+	r.collectDurable()
+	if !r.running() { // Raft takes the news as a heartbeat, which would end the candidacy
+		r.learnCommit()
+	}
+	r.drain()
+	if r.field != nil {
+		r.campaign()
+	}
+	if r.lead != nil {
+		r.admit()
+		r.propose()
+	}
+	r.drain()
+	r.beginRound()
+
+	r.serveReads()
+	if r.lead != nil {
+		r.lead.ledger.Flush()
+		more = r.sendSnapshots()
+	}
+	more = r.save() || more
+	more = r.receiveSnapshot() || more
+	more = r.kv.Tidy() || more
+	return more || r.stirred || r.writes.ready(r.w.Disk)
+}
+
+// DiskMoved reports whether the disk may have given Flush something to do.
+func (r *Replica) DiskMoved() bool {
+	return r.writes.ready(r.w.Disk) || r.saving != nil || r.arrival != nil
+}
+
+// Tick runs the timers. Call it every [world.Settings.Tick], and Flush afterwards.
+func (r *Replica) Tick() {
+	r.drain()
+	r.ticks++
+	switch {
+	case r.lead != nil:
+		r.tickLeader()
+	case r.field != nil:
+		r.announce()
+		r.offerTail()
+	case r.w.Since(r.leader.heard) >= r.w.ElectionTimeout:
+		r.forgetLeader("timed-out")
+	}
+	r.tickReads()
+	r.tickDisk()
+	r.trimLog()
+}
+
+// Down says that node has closed a connection, which a dying process does at once.
+func (r *Replica) Down(node cluster.NodeID) {
+	if r.drain(); r.lead == nil && r.leader.id != 0 && r.nodeOf(r.leader.id) == node {
+		r.forgetLeader("hung-up")
+	}
+}
+
+// Close releases the replica's memory. It must not be used again.
+func (r *Replica) Close() {
+	r.stop()
+	r.kv.Close()
+}
+
+func (r *Replica) stop() {
+	r.stopLeading()
+	r.abortSave()
+	r.abortArrival()
+}
+
+func (r *Replica) nodeOf(id cluster.ReplicaID) cluster.NodeID {
+	if m, ok := r.members.ByID(id); ok {
+		return m.Node
+	}
+	return r.nodes[id]
+}
+
+func (r *Replica) send(to cluster.NodeID, body message.Body) {
+	if to != 0 {
+		r.w.Send(r.group, message.Direct(to), body)
+	}
+}
+
+func confState(members cluster.Members) *raftpb.ConfState {
+	cs := new(raftpb.ConfState)
+	for _, m := range members.List {
+		if m.Learner {
+			cs.Learners = append(cs.Learners, uint64(m.Replica))
+		} else {
+			cs.Voters = append(cs.Voters, uint64(m.Replica))
+		}
+	}
+	return cs
+}

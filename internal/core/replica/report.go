@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// Leader returns the leader that the replica hears, and its term; or else the replica's own term.
+func (r *Replica) Leader() (term uint64, leader cluster.NodeID) {
+	switch o := r.overheard; {
+	case r.leader.id != 0:
+		return r.state.Term, r.nodeOf(r.leader.id)
+	case o.node != 0 && r.w.Since(o.heard) < r.w.ElectionTimeout/2:
+		return o.term, o.node
+	}
+	return r.state.Term, 0
+}
+
+// Trusted reports whether the replica has rejoined since it started.
+func (r *Replica) Trusted() bool { return r.doubt.Trusted() }
+
+// Applied returns the index of the last entry applied.
+func (r *Replica) Applied() uint64 { return r.applied.Index }
+
+// Memory returns the bytes of keys, values and outcomes that the replica holds.
+func (r *Replica) Memory() int64 { return int64(r.kv.Stats().Bytes) }
+
+// Status returns what an origin needs to know.
+func (r *Replica) Status() message.Status {
+	s := message.Status{Members: r.members, Time: r.clock.Estimate(), Floor: r.kv.Floor()}
+	switch s.Term, s.Leader = r.Leader(); {
+	case r.lead != nil:
+		s.Live = r.quorate()
+	case r.field != nil && s.Leader != 0:
+		s.Live, s.Silence = true, r.w.Since(r.overheard.heard)
+	case r.field != nil:
+		s.Live = r.members.IsVoter(r.id) && r.field.Live(r.standing(), r.members) // voters may hear a learner, and not each other
+	default:
+		s.Live, s.Silence = r.leader.hearsUs, r.w.Since(r.leader.heard)
+		if r.leader.timeless {
+			s.Time = 0 // ours is from an earlier leader, and may have been long on the way
+		}
+	}
+	return s
+}
+
+// note keeps an event for operators.
+func (r *Replica) note(kind string, node cluster.NodeID) {
+	r.w.Tally.Note(tally.Event{At: r.w.Now.Wall, Kind: kind, Group: r.group, Term: r.state.Term, Node: node})
+}
+
+// A Report describes a replica to operators and to placement.
+type Report struct {
+	Group   cluster.GroupID   `json:"group"`
+	Replica cluster.ReplicaID `json:"replica"`
+	Members cluster.Members   `json:"members"`
+	Trusted bool              `json:"trusted"`
+
+	Term     uint64         `json:"term"`
+	Leader   cluster.NodeID `json:"leader"`
+	Leading  bool           `json:"leading"`
+	Strained bool           `json:"strained,omitempty"` // it leads, and its own disk has lately been slow
+
+	LastTerm uint64 `json:"last_term"`
+	Last     uint64 `json:"last"`
+	Commit   uint64 `json:"commit"`
+	Applied  uint64 `json:"applied"`
+
+	Time  int64 `json:"time"`  // group time, in Unix milliseconds
+	Floor int64 `json:"floor"` // of request IDs
+
+	Traffic
+	KV    kv.Stats     `json:"kv"`
+	Peers []PeerReport `json:"peers,omitempty"` // of a leader, itself included
+}
+
+// Traffic counts what a replica has done since it started.
+type Traffic struct {
+	Writes uint64 `json:"writes"` // applied; each part of a sequence counts
+	Reads  uint64 `json:"reads"`  // answered
+}
+
+// A PeerReport describes a member as its leader sees it.
+type PeerReport struct {
+	cluster.Member
+	Match   uint64 `json:"match"`
+	Active  bool   `json:"active"`
+	Trusted bool   `json:"trusted"`
+}
+
+// Report describes the replica.
+func (r *Replica) Report() Report {
+	last := r.log.last()
+	rep := Report{
+		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
+		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
+		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
+	}
+	if rep.Term, rep.Leader = r.Leader(); r.lead != nil {
+		rep.Strained = !r.quick(r.lead.peer(r.id))
+		for _, m := range r.members.List {
+			rep.Peers = append(rep.Peers, PeerReport{m, r.lead.peer(m.Replica).match, r.active(m.Replica), r.healthy(m.Replica)})
+		}
+	}
+	return rep
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A saving copies a snapshot to disk, a chunk at a time between other work.
+type saving struct {
+	meta   disk.SnapshotMeta
+	source *kv.Snapshot // nil once all of it has been written
+	writer disk.SnapshotWriter
+	buf    []byte
+}
+
+func beginSaving(w *world.World, meta disk.SnapshotMeta, state *kv.State) *saving {
+	return &saving{meta, state.Snapshot(), w.Disk.BeginSnapshot(meta), make([]byte, 0, w.ChunkSize)}
+}
+
+// step writes a chunk if the disk can take one, and reports whether it did.
+func (s *saving) step() bool {
+	if s.source == nil || !s.writer.Ready() {
+		return false
+	}
+	chunk, last := s.source.Next(s.buf)
+	if s.writer.Write(chunk); last {
+		s.writer.Commit()
+		s.closeSource()
+	}
+	return true
+}
+
+func (s *saving) closeSource() {
+	if s.source != nil {
+		s.source.Close()
+		s.source = nil
+	}
+}
+
+func (r *Replica) snapshotMeta(owner cluster.ReplicaID) disk.SnapshotMeta {
+	return disk.SnapshotMeta{Group: r.group, Replica: owner, Term: r.applied.Term, Index: r.applied.Index, Members: r.members}
+}
+
+// Snapshot opens a snapshot of the state and says of what entry, or returns nil
+// if the replica has yet to apply index.
+func (r *Replica) Snapshot(index uint64) (*kv.Snapshot, message.EntryID) {
+	if r.applied.Index < index {
+		return nil, r.applied
+	}
+	return r.kv.Snapshot(), r.applied
+}
+
+// save moves the replica's own snapshot along, if one is under way.
+func (r *Replica) save() (more bool) {
+	s := r.saving
+	if s == nil {
+		return false
+	}
+	done, err := s.writer.Done()
+	if !done {
+		return s.step()
+	}
+	if err != nil {
+		r.w.Log.Warn("cannot save a snapshot; the log grows until it can", "group", r.group, "error", err)
+	} else {
+		r.w.Mark("snapshot.saved")
+		r.saved = s.meta.Index
+	}
+	s.closeSource()
+	r.saving = nil
+	return false
+}
+
+func (r *Replica) abortSave() {
+	if s := r.saving; s != nil {
+		s.closeSource()
+		s.writer.Abort()
+		r.saving = nil
+	}
+}

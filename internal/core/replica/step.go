@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file stands between the network and Raft, and keeps from it whatever
+// rests on the word of a replica in doubt.
+
+// An overheard leader is of an earlier term than the replica's, and will stay in
+// office for as long as the replica's disk keeps it from saying so. The replica
+// cannot follow it, but may be another node's only way to it.
+type overheard struct {
+	term  uint64
+	node  cluster.NodeID
+	heard time.Duration
+}
+
+func (r *Replica) receiveRaft(node cluster.NodeID, in *message.Raft) {
+	from := cluster.ReplicaID(in.Msg.GetFrom())
+	if _, known := r.members.ByID(from); !known {
+		r.nodes[from] = node
+	}
+	r.clock.Observe(from, in.Wall)
+	r.stepFiltered(in)
+}
+
+// stepFiltered takes a message from a peer, or one that this replica sent to itself.
+func (r *Replica) stepFiltered(in *message.Raft) {
+	switch m := in.Msg; m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.follow(in)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.lead != nil && m.GetTerm() == r.state.Term {
+			r.acknowledge(in)
+		} else if m.GetTerm() > r.state.Term {
+			r.step(m)
+		}
+	case raftpb.MsgVote:
+		r.vote(in)
+	case raftpb.MsgVoteResp:
+		r.countVote(in)
+	case raftpb.MsgTimeoutNow:
+		if r.doubt.Trusted() && !r.unfit() {
+			r.leader.lost = "handed-over"
+			r.step(m)
+		}
+	default:
+		r.step(m)
+	}
+}
+
+func (r *Replica) follow(in *message.Raft) {
+	m := in.Msg
+	if m.GetTerm() >= r.state.Term {
+		r.leader.heard = r.w.Now.Running
+		r.grant = grant{} // this leader may mend us, and then the vote no longer speaks for our log
+		r.witness(message.EntryID{Term: m.GetTerm(), Index: in.Barrier})
+		if m.GetType() == raftpb.MsgHeartbeat {
+			r.leader.hearsUs, r.leader.settled, r.leader.timeless = in.Hears, in.Settled, in.Time == 0
+			r.clock.Follow(in.Time)
+		}
+	} else if begun, writing := r.writes.oldest(); writing && r.w.Since(begun) >= r.w.ElectionTimeout/4 {
+		r.overheard = overheard{m.GetTerm(), r.nodeOf(cluster.ReplicaID(m.GetFrom())), r.w.Now.Running}
+	}
+	// A heartbeat's commit index relies on what the leader remembers of our log,
+	// and we may no longer be the replica that it remembers.
+	if m.GetType() == raftpb.MsgHeartbeat && (!r.doubt.Trusted() || m.GetCommit() > r.log.last().Index) {
+		m.Commit = nil
+	}
+	r.step(m)
+}
+
+// acknowledge takes a follower's reply, or the leader's own disk's.
+func (r *Replica) acknowledge(in *message.Raft) {
+	m, l := in.Msg, r.lead
+	from := cluster.ReplicaID(m.GetFrom())
+	if _, member := r.members.ByID(from); !member {
+		return
+	}
+	p := l.peer(from)
+	p.heard, p.unfit, p.trusted = r.w.Now.Running, in.Unfit, in.Doubt.Trusted()
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() >= p.from {
+		p.answered = true
+	}
+	seeker := l.gate.Knock(from, in.Doubt, r.log.last().Index+1)
+	if seeker != nil {
+		seeker.Witnessed = max(seeker.Witnessed, in.Barrier)
+	}
+
+	switch {
+	case seeker != nil && seeker.Admitted:
+		r.welcome(seeker)
+	case seeker == nil || m.GetType() == raftpb.MsgHeartbeatResp:
+	case m.GetReject() && m.GetIndex() <= p.match:
+		r.mend(from)
+		return
+	case !m.GetReject():
+		// Up to here an acknowledgement can commit nothing, and still lets the replica catch up.
+		harmless := max(r.state.Commit, l.first-1, p.match)
+		seeker.Held = max(seeker.Held, m.GetIndex())
+		m.Index = new(min(m.GetIndex(), harmless))
+	}
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		p.match = max(p.match, m.GetIndex())
+	}
+	r.step(m)
+}
+
+// mend deals with a follower that has lost entries which it once acknowledged.
+// Within a term Raft will not go back before them, but a snapshot can go past them.
+func (r *Replica) mend(id cluster.ReplicaID) {
+	switch match := r.lead.peer(id).match; {
+	case match <= r.applied.Index:
+		r.w.Mark("rejoin.lost-entries")
+		r.startTransfer(id)
+	case match > r.state.Commit:
+		r.abdicate("a follower has lost entries that are not committed")
+	}
+}
+
+// hearsay marks a heartbeat of our own making, and so Raft's reply to it.
+var hearsay = []byte{0}
+
+// learnCommit tells Raft of a commit that was heard of outside it, once the log holds the entry.
+func (r *Replica) learnCommit() {
+	r.drain()
+	commit := r.leader.commit
+	if commit.Index <= r.state.Commit || r.lead != nil || r.log.id(commit.Index) != commit {
+		return
+	}
+	r.stepAsLeader(raftpb.MsgHeartbeat, &raftpb.Message{Commit: new(commit.Index), Context: hearsay})
+}
+
+// stepAsLeader tells Raft of something committed, which it takes only from the
+// leader of its own term, although there may be none.
+func (r *Replica) stepAsLeader(typ raftpb.MessageType, m *raftpb.Message) {
+	r.stepAs(cmp.Or(r.leader.id, ^cluster.ReplicaID(0)), r.state.Term, typ, m)
+	if r.leader.id == 0 {
+		_ = r.raft().ForgetLeader()
+	}
+}

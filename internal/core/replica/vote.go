@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file gives votes, and keeps those received from Raft until the ballot is won.
+
+// A grant is the request for a vote that this replica last considered, unless it has heard a leader since.
+type grant struct {
+	term      uint64
+	candidate cluster.ReplicaID
+	run       uint64
+	doubt     message.Doubt // as it was then: the log may grow before the vote is durable
+}
+
+func (r *Replica) vote(in *message.Raft) {
+	r.drain()
+	m := in.Msg
+	if m.GetTerm() == r.state.Term && r.state.Vote != 0 && uint64(r.state.Vote) == m.GetFrom() {
+		// Raft would repeat its vote. But the candidate may be on an old disk, and
+		// have forgotten that it has already led this term.
+		r.w.Mark("vote.not-repeated")
+		return
+	}
+	r.step(m)
+	if r.drain(); r.state.Term == m.GetTerm() && uint64(r.state.Vote) == m.GetFrom() {
+		r.grant = grant{m.GetTerm(), r.state.Vote, in.Run, r.doubt}
+	}
+}
+
+func (r *Replica) countVote(in *message.Raft) {
+	r.drain()
+	m := in.Msg
+	voter := cluster.ReplicaID(m.GetFrom())
+	if m.GetTerm() == r.state.Term && r.state.Vote == r.id && (m.GetReject() || in.Run == r.nonce || voter == r.id) {
+		r.ballot.Cast(m.GetTerm(), voter, in.Doubt, !m.GetReject())
+	}
+	if m.GetReject() {
+		r.step(m)
+	}
+	if r.field != nil && m.GetTerm() == r.state.Term {
+		r.recount()
+		r.closeBallot()
+	}
+	r.drain()
+}
+
+func (r *Replica) recount() {
+	for _, q := range r.ballot.Recount(r.state.Term, r.members, r.field.Waited()) {
+		if q.From, q.Run = r.id, r.nonce; q.To == r.id {
+			r.ballot.Reaffirm(q)
+		} else {
+			r.send(r.nodeOf(q.To), &q)
+		}
+	}
+}
+
+// receiveRecount goes by memory, not by the disk: a later start may have voted alike, having forgotten in between.
+func (r *Replica) receiveRecount(from cluster.NodeID, q *message.Recount) {
+	if r.grant == (grant{q.Term, q.From, q.Run, q.Doubt}) {
+		r.send(from, &message.Reaffirm{Recount: *q})
+	}
+}
+
+func (r *Replica) receiveReaffirm(yes *message.Reaffirm) {
+	if r.drain(); r.field != nil && yes.Run == r.nonce {
+		r.ballot.Reaffirm(yes.Recount)
+		r.closeBallot()
+		r.drain()
+	}
+}
+
+func (r *Replica) closeBallot() {
+	for _, id := range r.ballot.Won(r.state.Term, r.members, r.field.Waited()) {
+		r.stepAs(id, r.state.Term, raftpb.MsgVoteResp, new(raftpb.Message))
+	}
+}

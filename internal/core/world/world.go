@@ -1,0 +1,99 @@
+// Package world is all that the core knows of what lies outside it.
+//
+// The core has no goroutines, clocks, sockets, files or randomness of its own.
+// A node fills in a World with real ones and the simulator with made-up ones,
+// so both run the same code.
+package world
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A World is shared by the groups of one host, and belongs to one goroutine.
+type World struct {
+	Settings
+	Now Now
+
+	Unfit bool // the node is stopping or its disk is in trouble, so it should lead nothing
+	Full  bool // the node is at its memory limit
+
+	Nodes []cluster.NodeID // all in the cluster, as of the latest map
+
+	Network Network
+	Disk    disk.Disk
+	Memory  kv.Memory
+	Rand    *rand.Rand
+	Log     *slog.Logger
+
+	// Marks counts how often each rare path was taken. Tests use it to prove
+	// that they reached one, and operators to see what a node has been through.
+	Marks map[string]uint64
+
+	Tally tally.Tally
+
+	// Allowance is how many bytes of snapshots may be sent before the next tick.
+	Allowance int
+}
+
+// Settings are a node's fixed choices.
+type Settings struct {
+	Self            cluster.NodeID
+	ElectionTimeout time.Duration
+	Grace           time.Duration // how long a cold start waits for every voter
+	Retention       time.Duration // how far the ID floor trails group time
+
+	LogTail      int // bytes of applied entries that a group may keep for a lagging member, at least
+	ChunkSize    int // of snapshots, in bytes
+	SnapshotRate int // bytes a second
+}
+
+// Tick returns the period of the core's timers.
+func (s *Settings) Tick() time.Duration { return s.ElectionTimeout / 10 }
+
+// Now is one reading of a node's three clocks.
+type Now struct {
+	// Running leaves out the time for which the process was paused or starved.
+	// Every timeout uses it: a node that could not listen must not take the
+	// silence for other nodes' fault.
+	Running time.Duration
+
+	Elapsed time.Duration // monotonic, pauses included
+	Wall    int64         // Unix milliseconds; may jump
+}
+
+// Never is a Running time so long ago that every timeout since has passed.
+const Never time.Duration = -1 << 60
+
+// Since returns the running time that has passed since t.
+func (w *World) Since(t time.Duration) time.Duration { return w.Now.Running - t }
+
+// A Network carries messages, to this node as well as to others.
+type Network interface {
+	// Send may drop m, and keeps nothing of it that the message's type does not
+	// say it keeps.
+	Send(m message.Message)
+}
+
+// Send sends body from this node.
+func (w *World) Send(g cluster.GroupID, route message.Route, body message.Body) {
+	w.Network.Send(message.Message{Group: g, From: w.Self, Route: route, Body: body})
+}
+
+// Mark records that the named path was taken.
+func (w *World) Mark(name string) {
+	if w.Marks == nil {
+		w.Marks = map[string]uint64{}
+	}
+	w.Marks[name]++
+}
+
+// Nonce returns a random number that is not zero.
+func (w *World) Nonce() uint64 { return w.Rand.Uint64() | 1 }

@@ -1,0 +1,227 @@
+// Package command defines what a group can be asked to do, in the encoding
+// that travels from a connection through the log to the state machine.
+package command
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Limits on what a client may send.
+const (
+	MaxKey   = 1 << 10
+	MaxValue = 1 << 20
+	MaxBytes = 4 << 20 // a whole command
+	MaxKeys  = 1 << 10
+)
+
+// A Write is an encoded command that goes through the log:
+//
+//	Txn       kind | reply | step…         step = op | len key | len value | varint n
+//	Void      kind | reason
+//	Change    kind | change op | uint32 node
+//	Sequence  kind | uint16 count | part…  see sequence.go
+//
+// Every data command is a Txn: conditions, then effects that all happen if
+// every condition holds. The accessors assume a Write that is [Write.Valid].
+type Write []byte
+
+// Kind is the kind of a Write.
+type Kind uint8
+
+// The kinds of Write.
+const (
+	Txn      Kind = iota + 1
+	Void          // make the request ID unusable, unless it already has an outcome
+	Change        // alter the group's members
+	Sequence      // perform reads and writes in order
+)
+
+// Reply says how a Txn's result is formed.
+type Reply uint8
+
+// The forms of result.
+const (
+	ReplyOK   Reply = iota + 1 // OK, or Nil if a condition failed
+	ReplyFlag                  // 1, or 0 if a condition failed
+	ReplySum                   // the sum of what the effects yield, or 0 if a condition failed
+)
+
+// A Step is one condition or effect of a Txn.
+type Step struct {
+	Op    Op
+	Key   []byte
+	Value []byte
+	N     int64
+}
+
+// Op is the operation of a Step.
+type Op uint8
+
+// Conditions come before effects. Add and Append can fail, so either is the
+// only effect of its Txn.
+const (
+	IfAbsent  Op = iota + 1
+	IfPresent    //
+	IfEqual      // the key holds Value
+	IfVersion    // the key has version N; an absent key has version 0
+
+	Set     // store Value for N milliseconds, Forever or KeepTTL; yields 1
+	Delete  // yields 1 if the key was present
+	Add     // add N to a decimal integer; yields the sum
+	Append  // append Value; yields the new length
+	Expire  // expire in N milliseconds, or now if N <= 0; yields 1 if the key was present
+	Persist // yields 1 if the key had a time to live
+)
+
+// Special times to live for Set.
+const (
+	Forever = 0
+	KeepTTL = -1
+)
+
+// IsCondition reports whether op tests a key rather than changes it.
+func (op Op) IsCondition() bool { return op < Set }
+
+// NewTxn starts a Txn in buf's memory. Add its steps with [Write.With].
+func NewTxn(buf []byte, reply Reply) Write { return append(buf[:0], byte(Txn), byte(reply)) }
+
+// With appends a step to a Txn.
+func (w Write) With(s Step) Write {
+	w = append(w, byte(s.Op))
+	w = appendBytes(w, s.Key)
+	w = appendBytes(w, s.Value)
+	return binary.AppendVarint(w, s.N)
+}
+
+// NewVoid returns the Write that voids its request ID for the given reason.
+func NewVoid(why outcome.Reason) Write { return Write{byte(Void), byte(why)} }
+
+// ChangeOp is a single step of membership change.
+type ChangeOp uint8
+
+// A replica moves by these three, in this order.
+const (
+	AddLearner ChangeOp = iota + 1
+	Promote
+	Remove
+)
+
+var changeNames = []string{AddLearner: "add-learner", Promote: "promote", Remove: "remove"}
+
+func (op ChangeOp) String() string { return changeNames[op] }
+
+// ChangeNamed returns the ChangeOp of that name, or 0.
+func ChangeNamed(name string) ChangeOp { return ChangeOp(max(0, slices.Index(changeNames, name))) }
+
+// NewChange returns the Write that applies op to the group's replica on node.
+func NewChange(op ChangeOp, node cluster.NodeID) Write {
+	return binary.LittleEndian.AppendUint32(Write{byte(Change), byte(op)}, uint32(node))
+}
+
+// Kind returns w's kind.
+func (w Write) Kind() Kind { return Kind(w[0]) }
+
+// Reply returns how a Txn's result is formed.
+func (w Write) Reply() Reply { return Reply(w[1]) }
+
+// Reason returns a Void's reason.
+func (w Write) Reason() outcome.Reason { return outcome.Reason(w[1]) }
+
+// Change returns a Change's operation and subject.
+func (w Write) Change() (ChangeOp, cluster.NodeID) {
+	return ChangeOp(w[1]), cluster.NodeID(binary.LittleEndian.Uint32(w[2:]))
+}
+
+// Steps yields a Txn's steps. Their keys and values point into w.
+func (w Write) Steps() iter.Seq[Step] {
+	return func(yield func(Step) bool) {
+		for rest := []byte(w[2:]); len(rest) > 0; {
+			var s Step
+			if s, rest, _ = cutStep(rest); !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// A Hash tells two commands under one request ID apart. Zero matches any command.
+type Hash uint64
+
+// Hash returns w's hash. A Void is about whatever command has its ID, so its
+// hash is zero; no other is.
+func (w Write) Hash() Hash {
+	if w.Kind() == Void {
+		return 0
+	}
+	return Hash(xxh3.Hash(w) | 1)
+}
+
+// Valid reports whether w is well formed and within the limits.
+func (w Write) Valid() bool {
+	if len(w) < 2 {
+		return false
+	}
+	switch w.Kind() {
+	case Txn:
+		return ReplyOK <= w.Reply() && w.Reply() <= ReplySum && validSteps(w[2:])
+	case Void:
+		return len(w) == 2 && outcome.Cancelled <= w.Reason() && w.Reason() <= outcome.ChangeUnsafe
+	case Change:
+		return len(w) == 6 && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove
+	case Sequence:
+		return w.validSequence()
+	}
+	return false
+}
+
+func validSteps(b []byte) bool {
+	effects, fallible := 0, false
+	for len(b) > 0 {
+		s, rest, ok := cutStep(b)
+		if !ok || s.Op < IfAbsent || s.Op > Persist || len(s.Key) > MaxKey || len(s.Value) > MaxValue {
+			return false
+		}
+		if !s.Op.IsCondition() {
+			effects++
+		} else if effects > 0 {
+			return false
+		}
+		fallible = fallible || s.Op == Add || s.Op == Append
+		b = rest
+	}
+	return !fallible || effects == 1
+}
+
+func cutStep(b []byte) (s Step, rest []byte, ok bool) {
+	s.Op = Op(b[0])
+	if s.Key, rest, ok = cutBytes(b[1:]); !ok {
+		return s, nil, false
+	}
+	if s.Value, rest, ok = cutBytes(rest); !ok {
+		return s, nil, false
+	}
+	var n int
+	if s.N, n = binary.Varint(rest); n <= 0 {
+		return s, nil, false
+	}
+	return s, rest[n:], true
+}
+
+func appendBytes(dst, b []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+func cutBytes(b []byte) (field, rest []byte, ok bool) {
+	size, n := binary.Uvarint(b)
+	if n <= 0 || size > uint64(len(b)-n) {
+		return nil, nil, false
+	}
+	return b[n:][:size:size], b[n+int(size):], true
+}

@@ -1,0 +1,86 @@
+// Package request defines the unit of work that a connection hands to a node.
+package request
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
+)
+
+// A Request is one write, read or question for one group. From when it is
+// submitted until its Owner is told, it belongs to the node; afterwards the
+// node keeps nothing of it, so it and its buffers may be used again.
+//
+// Of the requests that are submitted for one group, one call after another, the
+// writes take effect in order, and so do the reads. Reads and writes are not
+// ordered against each other: for that, wait for the earlier to finish, or make
+// them the parts of a [Sequence].
+type Request struct {
+	Kind  Kind
+	Group cluster.GroupID
+	Owner Owner
+
+	ID       outcome.ID    // Write, Fate; a Write that has none is given one
+	Write    command.Write // Write
+	FailFast bool          // Write: make one attempt only
+	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
+	Query    command.Query // Read
+	Parts    []*Request    // Write, if it is a sequence
+
+	Outcome    outcome.Outcome // Write, Fate
+	RetryAfter time.Duration   // a hint that goes with NotApplied
+	Items      command.Items   // Read; the memory that it already has is used again
+	Refused    bool            // Read: no replica could confirm that it is current
+	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
+}
+
+// Sequence returns the request that has parts take effect in order, in one round.
+// They are reads of keys and writes without FailFast, for one group. Each is
+// finished as if it had been submitted itself, and the sequence never is.
+func Sequence(parts []*Request) *Request {
+	size := 0
+	for _, p := range parts {
+		size += len(p.Write) + len(p.Query) + len(p.ID)
+	}
+	w := command.NewSequence(make([]byte, 0, size))
+	for _, p := range parts {
+		w = w.WithPart(command.Part{ID: p.ID, Write: p.Write, Query: p.Query})
+	}
+	return &Request{Kind: Write, Group: parts[0].Group, Write: w, Parts: parts}
+}
+
+// Expect prefetches what a loop over requests will need, given two of those that
+// it has yet to come to: far itself, and the contents of near, which was far earlier.
+func Expect(near, far *Request) {
+	prefetch.Object(far)
+	if near.Kind == Read {
+		prefetch.Bytes(near.Query)
+	} else {
+		prefetch.Bytes(near.Write)
+	}
+}
+
+// EndlessTerm is a term that never closes. Asked about it, a group tells what its
+// log holds, and concludes nothing from an ID's absence.
+const EndlessTerm = math.MaxInt64
+
+// Kind is the kind of a Request.
+type Kind uint8
+
+// The kinds of Request. CANCEL and membership changes are writes.
+const (
+	Write Kind = iota + 1
+	Read
+	Fate
+)
+
+// An Owner waits for requests.
+type Owner interface {
+	// Finished is called exactly once for each request, on a goroutine that
+	// serves many groups. It must not block.
+	Finished(*Request)
+}

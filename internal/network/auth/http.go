@@ -1,0 +1,61 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/network/lobby"
+)
+
+// Patience is how long a connection may remain a guest.
+const Patience = 10 * time.Second
+
+const httpGuests = 256
+
+// Guard makes web ask for Basic authentication, with the role that need gives
+// for each request.
+func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
+	type leaveKey struct{}
+	var leaves sync.Map // of each open connection
+	guests := &lobby.Lobby{Size: httpGuests, Patience: Patience}
+	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		tcp := c
+		if secure, ok := c.(*tls.Conn); ok {
+			tcp = secure.NetConn() // saying goodbye in TLS could block
+		}
+		leave := guests.Enter(tcp)
+		leaves.Store(c, leave)
+		return context.WithValue(ctx, leaveKey{}, leave)
+	}
+	web.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			leave, _ := leaves.LoadAndDelete(c)
+			leave.(func())()
+		}
+	}
+
+	pages := web.Handler
+	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, secret, _ := r.BasicAuth()
+		role := u.Role([]byte(name), []byte(secret))
+		if role == Guest {
+			w.Header().Set("Connection", "close") // before the lobby does, under a later request
+		} else {
+			r.Context().Value(leaveKey{}).(func())()
+		}
+		switch need := need(r); {
+		case role >= need:
+			pages.ServeHTTP(w, r)
+		case role == Guest:
+			w.Header().Set("WWW-Authenticate", `Basic realm="Verdict"`)
+			http.Error(w, "give a user's name and secret", http.StatusUnauthorized)
+		default:
+			http.Error(w, fmt.Sprintf("this needs the %s role, and %s is a %s", need, name, role), http.StatusForbidden)
+		}
+	})
+}

@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+// maxText bounds a refusal, a verb, or a call's error.
+const maxText = 16 << 10
+
+// ErrOtherCluster is the refusal by a node that belongs to another cluster.
+var ErrOtherCluster = errors.New("the two nodes belong to different clusters; check the peer addresses and the data folders")
+
+var (
+	errRefused   = errors.New("refused")
+	errNotJoined = errors.New("this node has not joined a cluster yet")
+)
+
+// A conn is a connection that has been through the handshake.
+type conn struct {
+	net.Conn // tcp, or TLS over it
+	tcp      *socket.Conn
+	preamble Preamble
+}
+
+// Close does not say goodbye in TLS, which could block.
+func (c *conn) Close() error { return c.tcp.Close() }
+
+// dial does the dialler's part of the handshake, all but [conn.confirm].
+func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, lane Lane) (*conn, error) {
+	self := t.self.Load()
+	if lane != Calls && self.node == 0 {
+		return nil, errNotJoined
+	}
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	sock := socket.New(tcp.(*net.TCPConn))
+	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster}}
+	stop := context.AfterFunc(ctx, func() { c.Close() })
+	err = c.introduce(addr, t.cfg.TLS)
+	if !stop() {
+		err = fmt.Errorf("no answer from %s: %w", addr, ctx.Err())
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *conn) introduce(addr string, cfg *tls.Config) error {
+	if _, err := c.Write(c.preamble.Bytes()); err != nil {
+		return err
+	}
+	why, err := readFrame(c, nil, maxText)
+	switch {
+	case errors.Is(err, errDamaged):
+		return fmt.Errorf("%s is not the peer port of a Verdict node", addr)
+	case err != nil:
+		return fmt.Errorf("no answer from %s: %w", addr, err)
+	case string(why) == ErrOtherCluster.Error():
+		return fmt.Errorf("%w by %s: %w", errRefused, addr, ErrOtherCluster)
+	case string(why) == errNotJoined.Error(): // it soon will have
+		return errNotJoined
+	case len(why) > 0:
+		return fmt.Errorf("%w by %s: %s", errRefused, addr, why)
+	case cfg == nil:
+		return nil
+	}
+	if cfg.ServerName == "" {
+		cfg = cfg.Clone()
+		cfg.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	secure := tls.Client(c.tcp, cfg)
+	c.Conn = secure
+	if err := secure.Handshake(); err != nil {
+		return fmt.Errorf("%w: TLS with %s: %w", errRefused, addr, err)
+	}
+	return nil
+}
+
+// confirm commits to c. Only now does it replace its lane's earlier connection,
+// so the abandoned dials that wait for a paused node disturb nothing when it wakes.
+func (c *conn) confirm() error {
+	_, err := c.Write(c.preamble.Bytes())
+	return err
+}
+
+// greet does the listener's part of the handshake.
+func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
+	p, err := ReadPreamble(tcp)
+	if err == nil {
+		err = t.vet(p)
+	}
+	if err != nil {
+		refuse(tcp, err)
+		return nil, err
+	}
+	if err := writeFrames(tcp, nil); err != nil {
+		return nil, err
+	}
+	sock := socket.New(tcp)
+	c := &conn{sock, sock, p}
+	if p.TLS {
+		c.Conn = tls.Server(sock, t.cfg.TLS)
+	}
+	again, err := ReadPreamble(c)
+	if err == nil && again != p {
+		err = errors.New("the preamble was altered on its way")
+	}
+	return c, err
+}
+
+// vet says why p is not welcome, if it is not.
+func (t *Transport) vet(p Preamble) error {
+	self := t.self.Load()
+	switch {
+	case p.TLS && t.cfg.TLS == nil:
+		return errors.New("the caller uses TLS between nodes and this node does not")
+	case !p.TLS && t.cfg.TLS != nil:
+		return errors.New("this node requires TLS between nodes")
+	case p.Lane == Calls && (p.Cluster == "" || self.cluster == ""):
+		return nil
+	case self.cluster == "":
+		return errNotJoined
+	case p.Cluster != self.cluster:
+		return ErrOtherCluster
+	case p.Lane != Calls && p.To != self.node:
+		return fmt.Errorf("the caller wants node %d and this is node %d; check the peer addresses", p.To, self.node)
+	case p.From == 0:
+		return errStranger
+	}
+	return nil
+}
+
+// refuse says why. It then reads a little, since closing with input unread
+// resets the connection, and the reason might be lost.
+func refuse(tcp *net.TCPConn, why error) {
+	tcp.SetDeadline(time.Now().Add(tick))
+	if writeFrames(tcp, []byte(why.Error())) == nil && tcp.CloseWrite() == nil {
+		io.CopyN(io.Discard, tcp, maxText)
+	}
+}

@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// queueLimit is how many bytes may wait on each lane before frames are dropped.
+var queueLimit = [Calls]int{Control: 4 << 20, Data: 64 << 20, Bulk: 32 << 20}
+
+// keptBuffer is the largest queue whose memory is used again.
+const keptBuffer = 2 << 20
+
+// A link is the sending end of a lane. A frame normally goes to the socket on
+// the sender's own goroutine; a goroutine is started only for what does not fit.
+//
+// Invariants:
+//  1. If out is nil, queue holds whole frames, and is empty unless dialling.
+//  2. Otherwise queue continues out's stream, and is empty unless out.flushing.
+type link struct {
+	t    *Transport
+	to   cluster.NodeID
+	addr string
+	lane Lane
+
+	// silence counts the ticks, from one, since the first frame that no beat
+	// has followed. Ticks, unlike the clock, stand still while this node is paused.
+	silence atomic.Int32
+
+	mu           sync.Mutex
+	out          *outbound
+	queue, spare []byte
+	header       [headerSize]byte   // here so that it is not allocated for each frame
+	stopDialling context.CancelFunc // nil unless dialling
+	closed       bool
+}
+
+type outbound struct {
+	*conn
+	flushing bool
+}
+
+func (l *link) send(parts [][]byte) {
+	h := header(parts...)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed || len(l.queue) >= queueLimit[l.lane] {
+		return
+	}
+	l.silence.CompareAndSwap(0, 1)
+	l.header = h
+	pieces := append(append(make([][]byte, 0, 16), l.header[:]), parts...)
+	sent := 0
+	if l.out != nil && !l.out.preamble.TLS && !l.out.flushing {
+		if sent = l.out.tcp.Offer(pieces...); sent == sizeOf(pieces) {
+			return
+		}
+	}
+	for _, piece := range pieces {
+		skip := min(sent, len(piece))
+		l.queue, sent = append(l.queue, piece[skip:]...), sent-skip
+	}
+	if l.out == nil {
+		l.startDialling()
+	} else {
+		l.startFlushing()
+	}
+}
+
+func (l *link) startFlushing() {
+	if out := l.out; !out.flushing && len(l.queue) > 0 {
+		out.flushing = true
+		l.t.wg.Go(func() { l.flush(out) })
+	}
+}
+
+func (l *link) flush(out *outbound) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.out == out && len(l.queue) > 0 {
+		batch := l.queue
+		l.queue, l.spare = l.spare, nil
+		l.mu.Unlock()
+		_, err := out.Write(batch)
+		l.mu.Lock()
+		if err != nil {
+			l.drop(out)
+		} else if cap(batch) <= keptBuffer {
+			l.spare = batch[:0]
+		}
+	}
+	out.flushing = false
+}
+
+// listen takes out's beats, and notices its end.
+func (l *link) listen(out *outbound) {
+	defer context.AfterFunc(l.t.ctx, func() { out.Close() })()
+	beats := make([]byte, 64)
+	for {
+		if _, err := out.Read(beats); err != nil {
+			break
+		}
+		l.silence.Store(0)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.drop(out)
+}
+
+func (l *link) drop(out *outbound) {
+	out.Close()
+	l.t.outbound.Delete(out)
+	if l.out == out {
+		l.out, l.queue = nil, nil
+	}
+}
+
+func (l *link) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	if l.out != nil {
+		l.drop(l.out)
+	}
+	if l.stopDialling != nil {
+		l.stopDialling()
+	}
+}

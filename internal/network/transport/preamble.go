@@ -1,0 +1,74 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+const (
+	magic   = "VRDT"
+	maxName = 30
+
+	// Version is that of the peer protocol, which both ends must share.
+	Version = 5
+
+	// PreambleSize is the length of an encoded [Preamble].
+	PreambleSize = 16 + maxName + 2
+)
+
+var errStranger = errors.New("this is the peer port of a Verdict node, for other nodes only; clients connect to its --addr")
+
+// A Preamble opens every connection. In a call, To is zero, and so are From and
+// Cluster if the caller has not joined a cluster.
+type Preamble struct {
+	Lane     Lane
+	TLS      bool
+	From, To cluster.NodeID
+	Cluster  string // at most 30 bytes
+}
+
+// Bytes encodes p.
+func (p Preamble) Bytes() []byte {
+	b := make([]byte, PreambleSize)
+	copy(b, magic)
+	b[4], b[5], b[7] = Version, byte(p.Lane), byte(copy(b[16:][:maxName], p.Cluster))
+	copy(b[16+maxName:], "\r\n") // so that a client or HTTP port, dialled by mistake, objects at once
+	if p.TLS {
+		b[6] = 1
+	}
+	binary.LittleEndian.PutUint32(b[8:], uint32(p.From))
+	binary.LittleEndian.PutUint32(b[12:], uint32(p.To))
+	return b
+}
+
+// ReadPreamble reads a Preamble, and nothing beyond it.
+func ReadPreamble(r io.Reader) (Preamble, error) {
+	// A stranger may never send the full length, so judge the start by itself.
+	b := make([]byte, PreambleSize)
+	if _, err := io.ReadFull(r, b[:5]); err != nil {
+		return Preamble{}, err
+	}
+	if string(b[:4]) != magic {
+		return Preamble{}, errStranger
+	}
+	if b[4] != Version {
+		return Preamble{}, fmt.Errorf("the caller speaks version %d of the peer protocol and this node version %d; upgrade the older", b[4], Version)
+	}
+	if _, err := io.ReadFull(r, b[5:]); err != nil {
+		return Preamble{}, err
+	}
+	if Lane(b[5]) > Calls || b[6] > 1 || b[7] > maxName {
+		return Preamble{}, errStranger
+	}
+	return Preamble{
+		Lane:    Lane(b[5]),
+		TLS:     b[6] == 1,
+		From:    cluster.NodeID(binary.LittleEndian.Uint32(b[8:])),
+		To:      cluster.NodeID(binary.LittleEndian.Uint32(b[12:])),
+		Cluster: string(b[16:][:b[7]]),
+	}, nil
+}

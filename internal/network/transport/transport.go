@@ -1,0 +1,215 @@
+// Package transport carries opaque frames, and the occasional call, between nodes.
+//
+// Each lane from one node to another is a TCP connection of its own, so a
+// heartbeat never queues behind a snapshot. Frames on a lane arrive in order
+// and undamaged, or not at all. A connection goes like this:
+//
+//	dialler                            listener
+//	preamble                  ->                    plain, so that a proxy can read it
+//	                          <-       frame        empty, or the reason for a refusal
+//	              TLS handshake, if configured
+//	preamble again            ->                    authenticates it; the dialler is still there
+//	lane:  frame…             ->
+//	                          <-       beat…        one byte a tick, while bytes arrive
+//	call:  verb, body frames  ->
+//	                          <-       error, reply frames
+//
+//	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | [30] cluster name | CR LF
+//	frame      uint32 length | uint32 CRC-32C of payload, seeded with length | payload
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
+)
+
+// A Lane is a class of traffic that no other class can delay.
+type Lane uint8
+
+// The lanes. Calls is what a [Preamble] says for a call; it cannot be sent to.
+const (
+	Control Lane = iota // heartbeats and votes
+	Data                // entries, requests and answers
+	Bulk                // snapshots
+	Calls
+)
+
+// tick paces beats, and the check for connections that have gone silent.
+const tick = 200 * time.Millisecond
+
+// Config configures a Transport.
+type Config struct {
+	Listen string
+	TLS    *tls.Config // for both ends of a connection; nil for none
+	Logger *slog.Logger
+
+	// Serve answers calls. Its context ends when the caller gives up.
+	Serve func(ctx context.Context, verb string, body []byte) ([]byte, error)
+}
+
+// A Handler receives frames. For one sender and lane, calls never overlap.
+type Handler interface {
+	// Deliver takes a frame, and must not keep it. It may block, which slows the sender. An
+	// error closes the connection.
+	Deliver(from cluster.NodeID, lane Lane, frame []byte) error
+
+	// Down says that from has closed or reset a connection, whose frames have
+	// all been delivered. Usually its process has died.
+	Down(from cluster.NodeID)
+}
+
+// A Transport is one node's end of all its peer connections.
+type Transport struct {
+	cfg      Config
+	listener net.Listener
+	ctx      context.Context // ends at Close
+	cancel   context.CancelFunc
+	wg       sync.WaitGroup
+
+	self     atomic.Pointer[identity]
+	peers    atomic.Pointer[map[cluster.NodeID]*peer] // replaced under mu, never modified
+	lobby    lobby.Lobby                              // handshakes and calls
+	outbound sync.Map                                 // each link's connection, to the link; most peers have none
+	warnings rate.Sometimes
+
+	mu      sync.Mutex
+	inbound map[source]*inbound
+}
+
+// identity is zero until Join.
+type identity struct {
+	cluster string
+	node    cluster.NodeID
+	handler Handler
+}
+
+type peer struct {
+	addr  string
+	links [Calls]link
+}
+
+// Listen opens the peer port. Calls are answered at once, frames after [Transport.Join].
+func Listen(cfg Config) (*Transport, error) {
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("opening the peer port: %w", err)
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	t := &Transport{
+		cfg:      cfg,
+		listener: listener,
+		lobby:    lobby.Lobby{Size: lobbySize},
+		inbound:  map[source]*inbound{},
+		warnings: rate.Sometimes{First: 5, Interval: 5 * time.Second},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.self.Store(&identity{})
+	t.peers.Store(&map[cluster.NodeID]*peer{})
+	t.wg.Go(t.accept)
+	t.wg.Go(t.watch)
+	return t, nil
+}
+
+// Addr returns the address of the peer port.
+func (t *Transport) Addr() string { return t.listener.Addr().String() }
+
+// Join says who this node is, and lets frames flow to h.
+func (t *Transport) Join(clusterName string, self cluster.NodeID, h Handler) {
+	t.self.Store(&identity{clusterName, self, h})
+}
+
+// SetPeers gives the address of each node that may be sent to. Frames are
+// accepted from any node of the cluster, listed or not.
+func (t *Transport) SetPeers(addrs map[cluster.NodeID]string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	old := *t.peers.Load()
+	peers := make(map[cluster.NodeID]*peer, len(addrs))
+	for id, addr := range addrs {
+		p := old[id]
+		if p == nil || p.addr != addr {
+			p = &peer{addr: addr}
+			for lane := range Calls {
+				p.links[lane] = link{t: t, to: id, addr: addr, lane: lane}
+			}
+		}
+		peers[id] = p
+	}
+	t.peers.Store(&peers)
+	for id, p := range old {
+		if peers[id] != p {
+			p.close()
+		}
+	}
+}
+
+func (p *peer) close() {
+	for lane := range Calls {
+		p.links[lane].close()
+	}
+}
+
+// Send sends parts as one frame of at most [MaxFrame] bytes. It never blocks, and
+// keeps none of them. The frame is dropped if the lane's queue is full, or the node is
+// unknown or cannot be reached.
+func (t *Transport) Send(to cluster.NodeID, lane Lane, parts ...[]byte) {
+	if size := sizeOf(parts); size > MaxFrame {
+		t.warn("dropped a frame that is too large", "node", to, "bytes", size)
+	} else if p := (*t.peers.Load())[to]; p != nil {
+		p.links[lane].send(parts)
+	}
+}
+
+// Close ends every connection, and waits for calls of the Handler and of Serve to return.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.listener.Close()
+	for _, p := range *t.peers.Load() {
+		p.close()
+	}
+	t.wg.Wait()
+}
+
+// watch sends the beats that are due, and looks for those that are overdue.
+func (t *Transport) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		t.mu.Lock()
+		for _, in := range t.inbound {
+			in.beat()
+		}
+		t.mu.Unlock()
+		for _, l := range t.outbound.Range {
+			l.(*link).checkPulse()
+		}
+	}
+}
+
+// warn logs what others can cause at will, so not too often.
+func (t *Transport) warn(msg string, args ...any) {
+	t.warnings.Do(func() { t.cfg.Logger.Warn(msg, args...) })
+}

@@ -1,0 +1,51 @@
+// Package admin serves a node's HTTP port.
+package admin
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A Node is what the pages are about.
+type Node interface {
+	// Ready returns nil if all of the node's replicas are trusted and have a
+	// leader, and otherwise what it is waiting for.
+	Ready() error
+
+	// Measure reads the node's own figures.
+	Measure() Measures
+
+	// Overview describes the whole cluster, in JSON.
+	Overview(ctx context.Context) ([]byte, error)
+
+	// Lookup asks every group about a request ID, and writes nothing.
+	Lookup(ctx context.Context, id outcome.ID) ([]Answer, error)
+}
+
+// Handler returns the pages for n.
+func Handler(n Node) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", probe(func() error { return nil }))
+	mux.Handle("GET /readyz", probe(n.Ready))
+	mux.Handle("GET /metrics", metrics(n))
+	mux.Handle("/", statusPage(n))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		io.WriteString(w, "ok\n")
+	}
+}

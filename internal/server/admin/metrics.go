@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/core/tally"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/storage/store"
+)
+
+// Measures are a node's own figures at one moment.
+type Measures struct {
+	tally.Sum
+	Ready    bool
+	Marks    map[string]uint64
+	Replicas []replica.Report
+
+	Store   store.Stats
+	Syncs   tally.Histogram
+	Trouble error // with the disk
+
+	ElectionTimeout float64 // seconds
+	MemoryLimit     int64   // 0 if there is none
+}
+
+func metrics(n Node) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+}
+
+// A collector does all of its work when it is scraped.
+type collector struct{ node Node }
+
+// Describe promises nothing, since replicas come and go.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(ch chan<- prometheus.Metric) {
+	m, s := c.node.Measure(), sheet(ch)
+	s.requests(&m)
+	s.node(&m)
+	s.disk(&m)
+	for _, r := range m.Replicas {
+		s.replica(r)
+	}
+}
+
+func (s sheet) requests(m *Measures) {
+	s.outcomes("write", &m.Writes)
+	s.outcomes("fate", &m.Fates)
+	s.gauge("pending_proposals", "Writes that this node has received and not yet answered.", float64(m.Pending))
+	s.gauge("oldest_pending_proposal_seconds", "Age of the oldest pending proposal.", m.Oldest.Seconds())
+	s.counter("reads_total", "Reads answered.", float64(m.Reads))
+	s.counter("refused_reads_total", "Reads refused because no replica could confirm that it is current.", float64(m.Refused))
+
+	const latency = "Time from when the core takes a request until its answer."
+	s.histogram("request_duration_seconds", latency, m.WriteLatency, "request", "write")
+	s.histogram("request_duration_seconds", latency, m.ReadLatency, "request", "read")
+	s.histogram("outcome_after_election_seconds", "Time from hearing of a new leader until the definite outcome of a request that was waiting then.", m.Settling)
+}
+
+// outcomes lists the zeros too: a series that is born above zero shows no increase.
+func (s sheet) outcomes(request string, counts *tally.Outcomes) {
+	for status := outcome.Committed; status < outcome.Statuses; status++ {
+		for reason := range outcome.Reasons {
+			possible := reason == 0
+			switch status {
+			case outcome.NotApplied:
+				possible = reason != 0 && reason != outcome.CutOff
+			case outcome.Unknown:
+				possible = reason == outcome.CutOff
+			}
+			if n := counts[status][reason]; possible || n > 0 {
+				s.counter("outcomes_total", "Answers to writes and to FATE.", float64(n), "request", request, "outcome", status.String(), "reason", reason.String())
+			}
+		}
+	}
+}
+
+func (s sheet) node(m *Measures) {
+	s.gauge("ready", "Whether /readyz says ok.", bit(m.Ready))
+	s.gauge("election_timeout_seconds", "The configured election timeout.", m.ElectionTimeout)
+	s.counter("paused_seconds_total", "Time for which the process was paused or starved. Other durations leave it out.", m.Paused.Seconds())
+	for name, n := range m.Marks {
+		s.counter("marks_total", "Rare paths taken, such as election.won.", float64(n), "mark", name)
+	}
+
+	var used, reserved int64
+	for _, r := range m.Replicas {
+		used, reserved = used+r.KV.Bytes, reserved+r.KV.Reserved
+	}
+	s.gauge("memory_used_bytes", "Keys, values and outcomes in this node's replicas.", float64(used))
+	s.gauge("memory_reserved_bytes", "Memory set aside for them, outside the Go heap.", float64(reserved))
+	s.gauge("memory_limit_bytes", "Memory used at which growing writes are refused; 0 for no limit.", float64(m.MemoryLimit))
+}
+
+func (s sheet) disk(m *Measures) {
+	for kind, err := range map[string]error{"failed": store.ErrFailed, "full": store.ErrFull, "stalled": store.ErrStalled} {
+		s.gauge("disk_trouble", "Whether the disk cannot be relied on. Such a node leads nothing.", bit(errors.Is(m.Trouble, err)), "kind", kind)
+	}
+	s.histogram("fsync_duration_seconds", "Time to write and sync one batch of the log.", m.Syncs)
+	s.gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(m.Store.Free))
+	const size, written = "Data on disk that is still needed.", "Data written to disk."
+	s.gauge("disk_used_bytes", size, float64(m.Store.LogSize), "kind", "log")
+	s.gauge("disk_used_bytes", size, float64(m.Store.SnapshotSize), "kind", "snapshot")
+	s.counter("disk_written_bytes_total", written, float64(m.Store.LogWritten), "kind", "log")
+	s.counter("disk_written_bytes_total", written, float64(m.Store.SnapshotWritten), "kind", "snapshot")
+}
+
+func (s sheet) replica(r replica.Report) {
+	group := []string{"group", strconv.Itoa(int(r.Group))}
+	if r.Group == cluster.PlacementGroup {
+		group[1] = "placement"
+	}
+	s.gauge("replica_leading", "Whether the replica leads its group.", bit(r.Leading), group...)
+	s.gauge("replica_has_leader", "Whether the replica knows of a leader.", bit(r.Leader != 0), group...)
+	s.gauge("replica_rejoining", "Whether the replica has yet to catch up before it may vote or answer.", bit(!r.Trusted), group...)
+	s.gauge("replica_term", "The replica's term.", float64(r.Term), group...)
+	s.gauge("replica_keys", "Keys that the replica holds.", float64(r.KV.Keys), group...)
+	s.gauge("replica_apply_lag_entries", "Entries known to be committed and not yet applied.", behind(r.Applied, r.Commit), group...)
+	if !r.Leading {
+		return
+	}
+	slowest, spare := r.Commit, -r.Members.Majority()
+	for _, p := range r.Peers {
+		if p.Replica == r.Replica {
+			spare++
+		} else if slowest = min(slowest, p.Match); p.Active && p.Trusted && !p.Learner {
+			spare++
+		}
+	}
+	s.gauge("group_lag_entries", "Committed entries that the slowest member lacks. From leaders only.", behind(slowest, r.Commit), group...)
+	s.gauge("group_spare_voters", "Healthy voters beyond a majority. From leaders only.", float64(spare), group...)
+}
+
+func behind(index, goal uint64) float64 { return float64(goal - min(index, goal)) }
+
+func bit(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,211 @@
+package api
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
+)
+
+// A call is one command, from when it is parsed until its reply is encoded.
+// While it is running, its requests belong to the Backend; all else is guarded
+// by its connection's mutex.
+type call struct {
+	conn    *conn
+	state   callState
+	version resp.Version // the connection's, when the command came
+	tag     int64        // its number on a tagged connection, or 0
+	slot    int          // on which it must keep its turn, or noSlot
+	form    form
+
+	reqs []request.Request // mostly one[:]
+	one  [1]request.Request
+	buf  []byte // the Write or Query, or the reply if the cluster has no part in it
+
+	values  int // how many the answer holds; they may not fit in what is reserved
+	reserve int // bytes set aside for the answer
+	cost    int // as charged to the connection
+	weight  int // in its connection's backlog
+	class   int // of the pool that it came from
+
+	queued      bool
+	nextInQueue *call
+	nextInSlot  *call
+}
+
+const noSlot = -1
+
+// A form appends a call's reply.
+type form func(dst []byte, k *call) []byte
+
+type callState uint8
+
+const (
+	held     callState = iota // until the leg before it on its slot is over
+	running                   // with the Backend
+	cramped                   // a read whose answer did not fit; it must run again
+	answered                  // but it runs again if a read before it on its slot is cramped
+	ready                     // its reply is final
+)
+
+func (k *call) request() *request.Request { return &k.reqs[0] }
+
+func (k *call) writes() bool { return k.request().Kind == request.Write }
+
+// Finished implements [request.Owner]. Of a burst of calls only the first wakes anybody.
+func (k *call) Finished(*request.Request) {
+	if c := k.conn; c.finished.push(k) {
+		c.wakeWriter.raise()
+		c.wakeReader.raise()
+	}
+}
+
+// A countdown owns the requests of a call that has several.
+type countdown struct {
+	call *call
+	left atomic.Int32
+}
+
+func (d *countdown) Finished(r *request.Request) {
+	if d.left.Add(-1) == 0 {
+		d.call.Finished(r)
+	}
+}
+
+// begin appends k's requests to batch, ready to be submitted.
+func (k *call) begin(batch []*request.Request) []*request.Request {
+	var owner request.Owner = k
+	if len(k.reqs) > 1 {
+		d := &countdown{call: k}
+		d.left.Store(int32(len(k.reqs)))
+		owner = d
+	}
+	k.state = running
+	for i := range k.reqs {
+		r := &k.reqs[i]
+		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
+		batch = append(batch, r)
+	}
+	return batch
+}
+
+// dismiss finishes k without running it.
+func (k *call) dismiss() {
+	r := k.request()
+	k.state, k.form, r.Refused, r.Skipped = running, dismissedForm, true, false
+	k.Finished(r)
+}
+
+func dismissedForm(dst []byte, _ *call) []byte { return appendFailure(dst, errStopping) }
+
+// callPools keeps calls with their buffers. Class i is for those that need up
+// to 1 KiB << i, so that small commands are not charged for large buffers. The
+// last class is for all larger ones.
+var callPools [8]sync.Pool
+
+// maxPooled bounds the buffers that a call keeps in class 0.
+const maxPooled = 2 << 10
+
+// newCall returns a call whose command and answer should take about size bytes.
+func (c *conn) newCall(size int, f form) *call {
+	class := min(bits.Len(uint(size>>10)), len(callPools)-1)
+	k := pooled(class)
+	if class == 0 {
+		k = c.exchange(k)
+	}
+	k.conn, k.class, k.form, k.slot, k.reqs = c, class, f, noSlot, k.one[:]
+	return k
+}
+
+func pooled(class int) *call {
+	if k, ok := callPools[class].Get().(*call); ok {
+		return k
+	}
+	return new(call)
+}
+
+// upcoming is the small calls that a connection will use next. One from the pool
+// has left the cache, so it is taken early and prefetched.
+type upcoming [2]*call
+
+// upcomingCost is the most that they hold. It is charged to the server's budget,
+// not the connection's account, which must be empty when no reply is owed.
+const upcomingCost = 2 * (callCost + maxPooled)
+
+// exchange returns the first of them, and puts k last.
+func (c *conn) exchange(k *call) *call {
+	u := &c.upcoming
+	if u[0] == nil {
+		*u = upcoming{pooled(0), pooled(0)}
+		c.server.budget.held.Add(upcomingCost)
+	}
+	first := u[0]
+	u[0], u[1] = u[1], k
+	prefetch.Object(k)
+	prefetch.Room(u[0].buf[:0:min(cap(u[0].buf), 64)])
+	return first
+}
+
+func (c *conn) dropUpcoming() {
+	if c.upcoming[0] != nil {
+		c.upcoming = upcoming{}
+		c.server.budget.held.Add(-upcomingCost)
+	}
+}
+
+func (k *call) recycle() {
+	buf, items, class := k.buf[:0], k.one[0].Items[:0], k.class
+	if cap(buf)+cap(items) > maxPooled<<class {
+		buf, items = nil, nil
+	}
+	*k = call{buf: buf}
+	k.one[0].Items = items
+	callPools[class].Put(k)
+}
+
+// A callQueue is a FIFO of calls.
+type callQueue struct{ head, tail *call }
+
+func (q *callQueue) push(k *call) {
+	if k.queued = true; q.head == nil {
+		q.head = k
+	} else {
+		q.tail.nextInQueue = k
+	}
+	q.tail = k
+}
+
+func (q *callQueue) pop() *call {
+	k := q.head
+	if q.head = k.nextInQueue; q.head == nil {
+		q.tail = nil
+	}
+	return k
+}
+
+// A finishedList carries calls from the Backend's goroutines to a connection's.
+type finishedList struct {
+	mu    sync.Mutex
+	calls []*call
+}
+
+// push reports whether the list was empty.
+func (l *finishedList) push(k *call) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls = append(l.calls, k)
+	return len(l.calls) == 1
+}
+
+// swap empties the list, which takes over the memory of an earlier result.
+func (l *finishedList) swap(used []*call) []*call {
+	clear(used)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls := l.calls
+	l.calls = used[:0]
+	return calls
+}

@@ -1,0 +1,219 @@
+package api
+
+import (
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// A spec describes a command. Exactly one of txn, run and subs is set.
+type spec struct {
+	name  string    // in lower case; a subcommand's is "parent|child"
+	arity int       // the number of words, or minus the least number
+	role  auth.Role // the least that may send it; a guest may send even fewer
+	keys  keyRange
+
+	txn  func(buf []byte, args [][]byte) (command.Write, error)
+	run  func(c *conn, args [][]byte) error // starts exactly one call, or fails
+	subs []*spec
+}
+
+// A keyRange says which arguments are keys, as COMMAND reports it. A negative
+// last counts from the end.
+type keyRange struct {
+	first, last, step int
+	movable           bool // it takes parsing to find them
+}
+
+var (
+	oneKey  = keyRange{first: 1, last: 1, step: 1}
+	allKeys = keyRange{first: 1, last: -1, step: 1}
+	pairs   = keyRange{first: 1, last: -1, step: 2}
+	movable = keyRange{movable: true}
+)
+
+func commandTable() []*spec {
+	return []*spec{
+		{name: "set", arity: -3, role: auth.Writer, keys: oneKey, txn: set},
+		{name: "setnx", arity: 3, role: auth.Writer, keys: oneKey, txn: setNX},
+		{name: "setex", arity: 4, role: auth.Writer, keys: oneKey, txn: setFor(seconds)},
+		{name: "psetex", arity: 4, role: auth.Writer, keys: oneKey, txn: setFor(milliseconds)},
+		{name: "mset", arity: -3, role: auth.Writer, keys: pairs, txn: mset},
+		{name: "msetex", arity: -4, role: auth.Writer, keys: movable, txn: msetEX},
+		{name: "del", arity: -2, role: auth.Writer, keys: allKeys, txn: del},
+		{name: "delifeq", arity: 3, role: auth.Writer, keys: oneKey, txn: delIfEq},
+		{name: "incr", arity: 2, role: auth.Writer, keys: oneKey, txn: add(+1)},
+		{name: "decr", arity: 2, role: auth.Writer, keys: oneKey, txn: add(-1)},
+		{name: "incrby", arity: 3, role: auth.Writer, keys: oneKey, txn: add(+1)},
+		{name: "decrby", arity: 3, role: auth.Writer, keys: oneKey, txn: add(-1)},
+		{name: "append", arity: 3, role: auth.Writer, keys: oneKey, txn: appendTo},
+		{name: "expire", arity: -3, role: auth.Writer, keys: oneKey, txn: expire(seconds)},
+		{name: "pexpire", arity: -3, role: auth.Writer, keys: oneKey, txn: expire(milliseconds)},
+		{name: "persist", arity: 2, role: auth.Writer, keys: oneKey, txn: persist},
+		{name: "txn", arity: -4, role: auth.Writer, keys: movable, txn: txn},
+
+		{name: "get", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Values, valueForm)},
+		{name: "getv", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Values, versionedForm)},
+		{name: "mget", arity: -2, role: auth.Reader, keys: allKeys, run: read(command.Values, valuesForm)},
+		{name: "exists", arity: -2, role: auth.Reader, keys: allKeys, run: read(command.Facts, existsForm)},
+		{name: "strlen", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, lengthForm)},
+		{name: "ttl", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, ttlForm(seconds))},
+		{name: "pttl", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, ttlForm(milliseconds))},
+		{name: "scan", arity: -2, role: auth.Reader, run: scan},
+		{name: "dbsize", arity: 1, role: auth.Reader, run: dbSize},
+
+		{name: "req", arity: -4, role: auth.Writer, keys: movable, run: req},
+		{name: "fate", arity: -5, role: auth.Reader, keys: oneKey, run: fate},
+		{name: "cancel", arity: 3, role: auth.Writer, keys: oneKey, run: cancel},
+		{name: "locate", arity: 2, role: auth.Reader, keys: oneKey, run: mapReply(locate)},
+		{name: "topology", arity: 1, role: auth.Reader, run: mapReply(topology)},
+		{name: "verdict", arity: -2, role: auth.Admin, run: admin},
+
+		{name: "auth", arity: -2, run: authenticate},
+		{name: "hello", arity: -1, run: hello},
+		{name: "ping", arity: -1, run: ping},
+		{name: "echo", arity: 2, run: ping},
+		{name: "quit", arity: -1, run: quit},
+		{name: "select", arity: 2, run: selectDB},
+		{name: "readonly", arity: 1, run: clusterMode},
+		{name: "readwrite", arity: 1, run: clusterMode},
+		{name: "info", arity: -1, role: auth.Reader, run: info},
+		{name: "client", arity: -2, subs: []*spec{
+			{name: "client|id", arity: 2, run: clientID},
+			{name: "client|getname", arity: 2, run: clientGetName},
+			{name: "client|setname", arity: 3, run: clientSetName},
+			{name: "client|setinfo", arity: 4, run: clientSetInfo},
+			{name: "client|tracking", arity: -3, run: clientTracking},
+			{name: "client|tagged", arity: -2, role: auth.Reader, run: clientTagged},
+		}},
+		{name: "cluster", arity: -2, subs: []*spec{
+			{name: "cluster|slots", arity: 2, role: auth.Reader, run: mapReply(clusterSlots)},
+			{name: "cluster|nodes", arity: 2, role: auth.Reader, run: mapReply(clusterNodes)},
+			{name: "cluster|info", arity: 2, role: auth.Reader, run: mapReply(clusterInfo)},
+			{name: "cluster|keyslot", arity: 3, role: auth.Reader, run: clusterKeySlot},
+		}},
+		{name: "command", arity: -1, subs: []*spec{
+			{name: "command|", arity: 1, role: auth.Reader, run: commandInfo},
+			{name: "command|info", arity: -2, role: auth.Reader, run: commandInfo},
+			{name: "command|count", arity: 2, role: auth.Reader, run: commandCount},
+			{name: "command|getkeys", arity: -3, role: auth.Reader, run: commandGetKeys},
+		}},
+	}
+}
+
+// These are set in init, because COMMAND and REQ refer back to the table.
+var (
+	commands []*spec
+	byName   = map[string]*spec{}
+)
+
+func init() {
+	commands = commandTable()
+	for _, s := range commands {
+		byName[s.name] = s
+	}
+}
+
+// named returns the command with the given name in any case, or nil.
+func named(name []byte) *spec {
+	var lower [16]byte
+	if len(name) > len(lower) {
+		return nil
+	}
+	for i, b := range name {
+		lower[i] = toLower(b)
+	}
+	return byName[string(lower[:len(name)])]
+}
+
+// lookup returns the command or subcommand that args ask for, if they suit it.
+func lookup(args [][]byte) (*spec, error) {
+	s := named(args[0])
+	if s == nil {
+		return nil, failf("ERR unknown command %s; COMMAND lists those that Verdict has", quote(args[0]))
+	}
+	if s.subs != nil && s.takes(len(args)) {
+		if s = s.sub(args); s == nil {
+			return nil, failf("ERR unknown subcommand %s of %s", quote(args[1]), quote(args[0]))
+		}
+	}
+	if !s.takes(len(args)) {
+		return nil, errArity(s.name)
+	}
+	return s, nil
+}
+
+func (s *spec) takes(words int) bool { return words == s.arity || s.arity < 0 && words >= -s.arity }
+
+func (s *spec) sub(args [][]byte) *spec {
+	for _, sub := range s.subs {
+		_, child, _ := strings.Cut(sub.name, "|")
+		if len(args) == 1 && child == "" || len(args) > 1 && is(args[1], child) {
+			return sub
+		}
+	}
+	return nil
+}
+
+// execute starts the one call that answers a command.
+func (c *conn) execute(args [][]byte) {
+	s, err := lookup(args)
+	switch {
+	case err != nil:
+		// A web page can make a browser post commands to a port on loopback.
+		c.quit = c.quit || is(args[0], "post") || is(args[0], "host:")
+	case c.role != auth.Admin && !c.permits(s, args):
+		err = c.errForbidden(s)
+	case s.txn != nil:
+		err = c.startTxn(s, args, attempt{}, plainForm)
+	default:
+		err = s.run(c, args)
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+// reply answers a command in which the cluster has no part.
+func (c *conn) reply(encode func(dst []byte) []byte) {
+	k := c.newCall(0, bufferForm)
+	k.buf = encode(k.buf)
+	c.answer(k)
+}
+
+func bufferForm(dst []byte, k *call) []byte { return append(dst, k.buf...) }
+
+func (c *conn) fail(err error) {
+	if c.role == auth.Guest {
+		c.guestErrors++
+		c.quit = c.quit || c.guestErrors == maxGuestErrors
+	}
+	c.reply(func(dst []byte) []byte { return resp.AppendError(dst, err.Error()) })
+}
+
+// attachWait is how long commands wait for a node that is starting.
+const attachWait = 2 * time.Second
+
+// needNode fails unless the server has its Backend, or soon gets it.
+func (c *conn) needNode() error {
+	select {
+	case <-c.server.attached:
+		return nil
+	default:
+	}
+	if c.patience.IsZero() {
+		c.patience = time.Now().Add(attachWait)
+	}
+	c.flush()
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	select {
+	case <-c.server.attached:
+		return nil
+	case <-time.After(time.Until(c.patience)):
+		return errNotReady
+	}
+}

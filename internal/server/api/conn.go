@@ -1,0 +1,271 @@
+package api
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
+)
+
+// A conn is one client's connection. Its reader starts calls and its writer
+// sends their replies; whichever of them is awake moves the calls along.
+//
+// Invariants:
+//  1. Every call gets one reply, and the connection ends only when none is left.
+//  2. The account holds the cost of every call and every unsent byte.
+//  3. A read's answer fits what was reserved for it. The exceptions are a read
+//     that found the account empty, and the head of the queue.
+//  4. Requests reach the Backend under the mutex, so in the order they were run.
+type conn struct {
+	server *Server
+	sock   net.Conn
+	id     int64
+
+	finished   finishedList
+	wakeReader signal
+	wakeWriter signal
+	wantsNews  atomic.Bool
+	hasNews    atomic.Bool
+
+	mu sync.Mutex
+
+	// Who the client is. Only the reader changes these.
+	role        auth.Role
+	guestErrors uint8
+	leaveLobby  func()
+
+	// What the client has asked for.
+	version  resp.Version
+	name     string
+	tagged   bool
+	lastTag  int64
+	told     *cluster.Map // as of the last push
+	ownShare bool         // SCAN and DBSIZE cover only what this node is master of
+
+	calls     int
+	upcoming  upcoming
+	collected []*call   // the last that were taken from finished
+	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped
+	slots     slotOrder
+	batch     []*request.Request // run, but not yet submitted
+	room      <-chan struct{}    // if the Backend was busy at the last submission
+	account   account
+	guess     guess
+	out       output
+	// The head of the queue may take all the room it likes, but only once
+	// the replies before it are sent: when out.sent has come to this.
+	headAt int64
+
+	patience time.Time // how long the commands just read may wait for Attach
+	quit     bool      // execute nothing more
+	readDone bool
+	broken   bool // replies can no longer be sent
+}
+
+func newConn(s *Server, sock net.Conn) *conn {
+	return &conn{
+		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1),
+		wakeReader: make(signal, 1), wakeWriter: make(signal, 1),
+		version: resp.V2, slots: newSlotOrder(), account: account{budget: &s.budget}, guess: minGuess,
+	}
+}
+
+// A signal wakes a goroutine, now or when it next waits.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// admit makes k the connection's next call.
+func (c *conn) admit(k *call) {
+	k.version = c.version
+	k.cost = len(k.reqs)*callCost + cap(k.buf) + max(cap(k.request().Items), k.reserve)
+	c.account.add(k.cost)
+	c.calls++
+	if c.tagged {
+		c.lastTag++
+		k.tag = c.lastTag
+	} else {
+		c.queue.push(k)
+	}
+}
+
+// start admits a call that has requests, and runs it when its slot allows.
+func (c *conn) start(k *call) {
+	if c.tagged {
+		k.slot = noSlot
+	}
+	if k.values > 0 && c.account.held > 0 {
+		k.request().Query.SetLimit(k.reserve)
+	}
+	c.admit(k)
+	if k.slot == noSlot || c.slots.enter(k) {
+		c.run(leg{head: k, n: 1})
+	} else if !c.slots.hasRoom() {
+		c.await(c.slots.hasRoom)
+		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
+	}
+}
+
+// run adds a leg to the next batch.
+func (c *conn) run(l leg) {
+	switch {
+	case c.server.hurrying.Load():
+		for k := range l.calls {
+			k.dismiss()
+		}
+	case l.sequence:
+		parts := make([]*request.Request, 0, l.n)
+		for k := range l.calls {
+			if parts = k.begin(parts); !k.writes() {
+				k.request().Query.SetLimit(k.reserve)
+			}
+		}
+		c.batch = append(c.batch, request.Sequence(parts))
+	default:
+		for k := range l.calls {
+			c.batch = k.begin(c.batch)
+		}
+	}
+}
+
+// answer admits a call whose reply is already in its buffer.
+func (c *conn) answer(k *call) {
+	c.admit(k)
+	k.state = answered
+	c.settle(k)
+}
+
+// advance does all that can be done without waiting.
+func (c *conn) advance() {
+	c.collected = c.finished.swap(c.collected)
+	for i, k := range c.collected {
+		last := len(c.collected) - 1
+		prefetch.Object(c.collected[min(i+6, last)])
+		prefetch.Bytes(c.collected[min(i+3, last)].request().Items)
+		c.collect(k)
+	}
+	for c.queue.head != nil && c.queue.head.state == ready {
+		c.emit(c.queue.pop())
+		c.headAt = c.out.appended
+	}
+	if k := c.queue.head; k != nil && k.state == cramped && c.out.sent >= c.headAt {
+		c.repeat(k)
+	}
+	if len(c.batch) > 0 {
+		c.room = c.server.backend.Submit(c.batch)
+		clear(c.batch)
+		c.batch = c.batch[:0]
+	}
+	c.account.post()
+}
+
+// collect takes k back from the Backend.
+func (c *conn) collect(k *call) {
+	k.state = answered
+	if r := k.request(); r.Skipped {
+		k.state = held
+	} else if k.values > 0 && !r.Refused {
+		if len(r.Items) > 0 {
+			c.guess.learn(len(r.Items) / k.values)
+		} else if r.Query.Limit() < command.MaxReply && !c.broken {
+			k.state = cramped
+		}
+	}
+	c.settle(k)
+}
+
+// settle sends a call that has stopped running on its way.
+func (c *conn) settle(k *call) {
+	switch {
+	case k.slot != noSlot:
+		c.run(c.slots.leave(k))
+	case k.state == cramped:
+		c.queue.push(k)
+	case k.queued:
+		k.state = ready
+	default:
+		c.emit(k)
+	}
+}
+
+// repeat runs the cramped head of the queue again, with all the room it needs.
+// That is safe because a read has no effect, and takes place at any instant
+// before its reply.
+func (c *conn) repeat(k *call) {
+	if !c.broken {
+		k.request().Query.SetLimit(command.MaxReply)
+	}
+	if k.slot == noSlot {
+		c.run(leg{head: k, n: 1})
+	} else {
+		c.run(c.slots.repeat(k))
+	}
+}
+
+// emit encodes k's reply, and ends k.
+func (c *conn) emit(k *call) {
+	dst := c.out.buffer()
+	if k.tag != 0 {
+		dst = resp.AppendInt(resp.AppendArray(dst, 2), k.tag)
+	}
+	c.account.add(c.out.extend(k.form(dst, k)) - k.cost)
+	prefetch.Room(c.out.buffer())
+	c.calls--
+	k.recycle()
+}
+
+// await makes the reader wait, with the mutex released, until done holds.
+func (c *conn) await(done func() bool) {
+	// Room that other connections give back raises no signal here.
+	recheck := time.NewTicker(100 * time.Millisecond)
+	defer recheck.Stop()
+	for c.flush(); !done(); c.flush() {
+		c.mu.Unlock()
+		select {
+		case <-c.wakeReader:
+		case <-recheck.C:
+		}
+		c.mu.Lock()
+	}
+}
+
+// flush is the reader's advance, which leaves the sending to the writer.
+func (c *conn) flush() {
+	c.advance()
+	if c.out.waiting() {
+		c.wakeWriter.raise()
+	}
+}
+
+// submit is the reader's flush between two batches. It waits while the Backend is
+// busy, so that what cannot be served soon is not read either.
+func (c *conn) submit() {
+	c.flush()
+	if room := c.room; room != nil {
+		c.room = nil
+		c.mu.Unlock()
+		<-room
+		c.mu.Lock()
+	}
+}
+
+// barrier waits for every call so far. Around a command that has no one slot,
+// it keeps an ordinary connection's order.
+func (c *conn) barrier() {
+	if !c.tagged && c.calls > 0 {
+		c.await(func() bool { return c.calls == 0 })
+	}
+}

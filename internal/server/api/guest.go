@@ -1,0 +1,101 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+
+	"github.com/tallyhoe/verdict/internal/network/auth"
+)
+
+// A guest is a connection that has not authenticated. It waits in the server's
+// lobby, its input buffer never grows, and all that it can be told is an error.
+const (
+	maxGuests      = 8192
+	maxGuestErrors = 16
+)
+
+const (
+	errNoAuth    failure = "NOAUTH Authentication required."
+	errWrongPass failure = "WRONGPASS invalid username-password pair or user is disabled."
+	errNoUsers   failure = "ERR this node was started without --users, so give no password"
+	errNeedsTLS  failure = "ERR this port speaks only TLS; give your client the cluster's ca.crt (--tls-ca)"
+)
+
+// guard puts a new connection behind whichever of TLS and authentication the server has.
+func (c *conn) guard() {
+	c.role, c.leaveLobby = auth.Admin, func() {}
+	if c.server.cfg.Users != nil {
+		c.role, c.leaveLobby = auth.Guest, c.server.lobby.Enter(c.sock)
+	} else if c.server.cfg.TLS != nil {
+		c.leaveLobby = c.server.lobby.Enter(c.sock)
+	}
+	if c.server.cfg.TLS != nil {
+		c.sock = tls.Server(c.sock, c.server.cfg.TLS)
+	}
+}
+
+// handshake reports whether the connection can be read.
+func (c *conn) handshake() bool {
+	secure, ok := c.sock.(*tls.Conn)
+	if !ok {
+		return true
+	}
+	err := secure.HandshakeContext(c.server.ctx)
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		io.WriteString(plain.Conn, "-"+string(errNeedsTLS)+"\r\n")
+	}
+	if c.role != auth.Guest {
+		c.leaveLobby()
+	}
+	return err == nil
+}
+
+// permits reports whether the connection's role allows a command.
+func (c *conn) permits(s *spec, args [][]byte) bool {
+	switch {
+	case c.role == auth.Guest:
+		return s.name == "auth" || s.name == "hello" || s.name == "quit"
+	case c.role >= s.role:
+		return true
+	}
+	return s.name == "verdict" && (is(args[1], "status") || is(args[1], "pending"))
+}
+
+func (c *conn) errForbidden(s *spec) error {
+	if c.role == auth.Guest {
+		return errNoAuth
+	}
+	return failf("NOPERM '%s' needs the %s role, and this user is a %s", s.name, s.role, c.role)
+}
+
+// AUTH [name] secret
+func authenticate(c *conn, args [][]byte) (err error) {
+	switch len(args) {
+	case 2:
+		err = c.logIn([]byte(auth.DefaultUser), args[1])
+	case 3:
+		err = c.logIn(args[1], args[2])
+	default:
+		err = errSyntax
+	}
+	if err == nil {
+		c.reply(appendOK)
+	}
+	return err
+}
+
+// logIn gives the connection a user's role. If it fails, nothing changes.
+func (c *conn) logIn(name, secret []byte) error {
+	users := c.server.cfg.Users
+	if users == nil {
+		return errNoUsers
+	}
+	role := users.Role(name, secret)
+	if role == auth.Guest {
+		return errWrongPass
+	}
+	c.role = role
+	c.leaveLobby()
+	return nil
+}

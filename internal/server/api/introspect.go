@@ -1,0 +1,141 @@
+package api
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// INFO [section]…
+func info(c *conn, args [][]byte) error {
+	s := c.server
+	sections := []struct{ name, text string }{
+		{"Server", fields(
+			"redis_version", redisVersion,
+			"redis_mode", "cluster",
+			"verdict_version", s.cfg.Version,
+			"process_id", os.Getpid(),
+			"uptime_in_seconds", int(time.Since(s.started).Seconds()))},
+		{"Clients", fields("connected_clients", s.budget.conns.Load(), "held_bytes", s.budget.held.Load())},
+		{"Persistence", fields("loading", 0)},
+		{"Replication", fields("role", "master")},
+		{"Cluster", fields("cluster_enabled", 1)},
+	}
+	var parts []string
+	for _, section := range sections {
+		asks := func(word []byte) bool {
+			return is(word, strings.ToLower(section.name)) || is(word, "all") || is(word, "default") || is(word, "everything")
+		}
+		if len(args) == 1 || slices.ContainsFunc(args[1:], asks) {
+			parts = append(parts, "# "+section.name+"\r\n"+section.text)
+		}
+	}
+	c.reply(func(dst []byte) []byte { return c.version.AppendText(dst, strings.Join(parts, "\r\n")) })
+	return nil
+}
+
+// fields writes names and values, given in turn, as INFO does.
+func fields(namesAndValues ...any) string {
+	return fmt.Sprintf(strings.Repeat("%s:%v\r\n", len(namesAndValues)/2), namesAndValues...)
+}
+
+// COMMAND, COMMAND INFO [name]…
+func commandInfo(c *conn, args [][]byte) error {
+	specs := commands
+	if len(args) > 2 {
+		specs = nil
+		for _, name := range args[2:] {
+			specs = append(specs, named(name))
+		}
+	}
+	c.reply(func(dst []byte) []byte { return appendSpecs(dst, c.version, specs) })
+	return nil
+}
+
+func appendSpecs(dst []byte, v resp.Version, specs []*spec) []byte {
+	dst = resp.AppendArray(dst, len(specs))
+	for _, s := range specs {
+		if s == nil {
+			dst = v.AppendNull(dst)
+			continue
+		}
+		dst = resp.AppendInt(resp.AppendBulk(resp.AppendArray(dst, 10), s.name), int64(s.arity))
+		dst = appendInts(appendBulks(dst, s.flags()), int64(s.keys.first), int64(s.keys.last), int64(s.keys.step))
+		for range 3 { // ACL categories, tips, key specifications
+			dst = resp.AppendArray(dst, 0)
+		}
+		dst = appendSpecs(dst, v, s.subs)
+	}
+	return dst
+}
+
+// flags matter to clients, which send a command again only if it is "readonly".
+func (s *spec) flags() (flags []string) {
+	switch s.role {
+	case auth.Reader:
+		flags = append(flags, "readonly")
+	case auth.Writer:
+		flags = append(flags, "write")
+	case auth.Admin:
+		flags = append(flags, "admin")
+	}
+	if s.keys.movable {
+		flags = append(flags, "movablekeys")
+	}
+	return flags
+}
+
+func commandCount(c *conn, _ [][]byte) error {
+	c.replyInt(int64(len(commands)))
+	return nil
+}
+
+// COMMAND GETKEYS command…
+func commandGetKeys(c *conn, args [][]byte) error {
+	keys, err := keysOf(args[2:])
+	if err != nil {
+		return err
+	}
+	if len(keys) == 0 {
+		return failure("ERR The command has no key arguments")
+	}
+	c.reply(func(dst []byte) []byte { return appendBulks(dst, keys) })
+	return nil
+}
+
+func keysOf(args [][]byte) (keys [][]byte, err error) {
+	s, err := lookup(args)
+	if err == nil && s.name == "req" {
+		_, s, args, err = parseReq(args)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case s.keys.movable:
+		return keysOfTxn(s, args)
+	}
+	for i := s.keys.first; i > 0 && i <= (s.keys.last+len(args))%len(args); i += s.keys.step {
+		keys = append(keys, args[i])
+	}
+	return keys, nil
+}
+
+func keysOfTxn(s *spec, args [][]byte) (keys [][]byte, err error) {
+	w, err := s.txn(nil, args)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[string]bool{}
+	for step := range w.Steps() {
+		if !seen[string(step.Key)] {
+			seen[string(step.Key)] = true
+			keys = append(keys, step.Key)
+		}
+	}
+	return keys, nil
+}

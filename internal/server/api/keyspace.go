@@ -1,0 +1,176 @@
+package api
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// SCAN and DBSIZE cover the whole cluster, so that no client misses a key
+// unawares. A cluster client asks every master and would get each key that
+// many times, unless it says what it is: see clusterMode.
+
+// maxScanCount bounds one step of a scan, whatever COUNT asks for.
+const maxScanCount = 1000
+
+// covered lists the groups that the connection's SCAN and DBSIZE cover.
+func (c *conn) covered() (groups []cluster.GroupID) {
+	m := c.clusterMap()
+	for g := range m.Groups {
+		if !c.ownShare || masterOf(m, g, c.server.self).ID == c.server.self {
+			groups = append(groups, cluster.GroupID(g))
+		}
+	}
+	return groups
+}
+
+// startAlone starts a call that concerns many slots, after the calls before it
+// and before those after it.
+func (c *conn) startAlone(k *call) {
+	c.barrier()
+	c.start(k)
+	c.barrier()
+}
+
+func dbSize(c *conn, _ [][]byte) error {
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	var reqs []request.Request
+	for _, g := range c.covered() {
+		reqs = append(reqs, request.Request{Kind: request.Read, Group: g, Query: command.NewQuery(nil, command.Size)})
+	}
+	if len(reqs) == 0 {
+		c.replyInt(0)
+		return nil
+	}
+	k := c.newCall(0, sizeForm)
+	k.reqs = reqs
+	c.startAlone(k)
+	return nil
+}
+
+func sizeForm(dst []byte, k *call) []byte {
+	var keys uint64
+	for _, r := range k.reqs {
+		if r.Refused {
+			return appendFailure(dst, errRefused)
+		}
+		keys += first(r.Items).Size
+	}
+	return resp.AppendInt(dst, int64(keys))
+}
+
+// A scanStep is one SCAN. It reads from one group, and the client's cursor is
+// that group's own, times the number of groups, plus the group's ID.
+type scanStep struct {
+	cursor  uint64
+	count   uint32
+	pattern []byte
+	groups  uint64
+	after   uint64 // the client's cursor once this group is done
+}
+
+// SCAN cursor [MATCH pattern] [COUNT n]
+func scan(c *conn, args [][]byte) error {
+	s, err := parseScan(args)
+	if err == nil {
+		err = c.needNode()
+	}
+	if err != nil {
+		return err
+	}
+	s.groups = uint64(c.server.groups)
+	from, within := cluster.GroupID(s.cursor%s.groups), s.cursor/s.groups
+	if within >= 1<<48 {
+		return errCursor
+	}
+	left := c.covered()
+	for len(left) > 0 && left[0] < from {
+		left = left[1:]
+	}
+	if len(left) == 0 {
+		c.reply(func(dst []byte) []byte { return appendScan(dst, 0, nil) })
+		return nil
+	}
+	if left[0] != from {
+		within = 0
+	}
+	if len(left) > 1 {
+		s.after = uint64(left[1])
+	}
+	k := c.newCall(int(s.count)*command.MaxKey, s.form)
+	k.buf, k.reserve = command.NewScan(k.buf, within, s.count), int(s.count)*command.MaxKey+len(s.pattern)
+	r := k.request()
+	r.Kind, r.Group, r.Query = request.Read, left[0], k.buf
+	c.startAlone(k)
+	return nil
+}
+
+const errCursor failure = "ERR invalid cursor"
+
+func parseScan(args [][]byte) (s scanStep, err error) {
+	if s.cursor, err = strconv.ParseUint(string(args[1]), 10, 64); err != nil {
+		return s, errCursor
+	}
+	s.count, s.pattern = 10, []byte("*")
+	for words := args[2:]; len(words) > 0; words = words[2:] {
+		switch more := len(words) > 1; {
+		case is(words[0], "match") && more:
+			if s.pattern = bytes.Clone(words[1]); len(s.pattern) > command.MaxKey {
+				return s, failure("ERR pattern too large: the limit is 1 KiB")
+			}
+		case is(words[0], "count") && more:
+			n, err := parseInt(words[1])
+			if err != nil {
+				return s, err
+			}
+			if n < 1 {
+				return s, errSyntax
+			}
+			s.count = uint32(min(n, maxScanCount))
+		case is(words[0], "type"):
+			return s, errUnsupported(words[0])
+		default:
+			return s, errSyntax
+		}
+	}
+	return s, nil
+}
+
+func (s scanStep) form(dst []byte, k *call) []byte {
+	r := k.request()
+	if r.Refused {
+		return appendFailure(dst, errRefused)
+	}
+	var keys [][]byte
+	var last command.Item
+	for it := range r.Items.All() {
+		keys, last = append(keys, it.Value), it
+	}
+	if len(keys) == 0 {
+		return appendFailure(dst, errReplyTooLarge)
+	}
+	keys = slices.DeleteFunc(keys[:len(keys)-1], func(key []byte) bool { return !match(s.pattern, key) })
+	if last.Size == 0 {
+		return appendScan(dst, s.after, keys)
+	}
+	return appendScan(dst, last.Size*s.groups+uint64(r.Group), keys)
+}
+
+func appendScan(dst []byte, cursor uint64, keys [][]byte) []byte {
+	return appendBulks(resp.AppendBulk(resp.AppendArray(dst, 2), strconv.FormatUint(cursor, 10)), keys)
+}
+
+func appendBulks[T string | []byte](dst []byte, words []T) []byte {
+	dst = resp.AppendArray(dst, len(words))
+	for _, word := range words {
+		dst = resp.AppendBulk(dst, word)
+	}
+	return dst
+}

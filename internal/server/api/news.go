@@ -1,0 +1,76 @@
+package api
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// watchMap wakes the tagged connections whenever the map changes. Each compares
+// the newest map with the one that it last told of, so changes that pass while
+// its client is not reading take no memory, and become one push.
+func (s *Server) watchMap(changed <-chan struct{}) {
+	for {
+		select {
+		case <-changed:
+		case <-s.ctx.Done():
+			return
+		}
+		_, changed = s.backend.Map()
+		s.eachConn(func(c *conn) {
+			if c.wantsNews.Load() {
+				c.hasNews.Store(true)
+				c.wakeWriter.raise()
+			}
+		})
+	}
+}
+
+// clusterMap returns the newest map. A tagged client is first told how it
+// differs from the last, so pushes and replies tell one story.
+func (c *conn) clusterMap() *cluster.Map {
+	m, _ := c.server.backend.Map()
+	if c.told != nil {
+		if news := appendNews(nil, c.told, m); len(news) > 0 {
+			c.account.add(c.out.extend(append(c.out.buffer(), news...)))
+		}
+		c.told = m
+	}
+	return m
+}
+
+func appendNews(dst []byte, old, m *cluster.Map) []byte {
+	if m.Version != old.Version {
+		dst = appendPush(dst, "map", int64(m.Version))
+	}
+	for g, now := range m.Groups {
+		if was := old.Groups[g]; now.Term != was.Term || now.Leader != was.Leader {
+			dst = appendPush(dst, "leader", int64(g), int64(now.Term), int64(now.Leader))
+		}
+	}
+	return dst
+}
+
+func appendPush(dst []byte, kind string, numbers ...int64) []byte {
+	dst = resp.AppendBulk(resp.AppendPush(dst, 1+len(numbers)), kind)
+	return appendInts(dst, numbers...)
+}
+
+// clientTagged is CLIENT TAGGED [cluster]. Its own reply is the last in order.
+func clientTagged(c *conn, args [][]byte) error {
+	if c.version != resp.V3 {
+		return failure("ERR CLIENT TAGGED needs RESP3; send HELLO 3 first")
+	}
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	if name := c.clusterMap().Cluster; len(args) > 2 && string(args[2]) != name {
+		return failure("ERR this address now belongs to cluster " + name + "; a client must be dialled anew to use it")
+	}
+	c.reply(appendOK)
+	c.barrier()
+	if !c.tagged {
+		c.wantsNews.Store(true)
+		c.tagged, c.told = true, c.clusterMap()
+	}
+	return nil
+}

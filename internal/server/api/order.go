@@ -1,0 +1,157 @@
+package api
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+const (
+	// maxSequence is what the calls of one sequence may cost.
+	maxSequence = command.MaxParts * callCost
+
+	// maxBacklog is what a connection's calls that had to wait may weigh: a few
+	// rounds' worth, so that it is never owed replies for long. Each weighs its
+	// cost, unless no sequence can take it and it may need a round of its own.
+	maxBacklog  = 4 * maxSequence
+	aloneWeight = maxBacklog / 64
+)
+
+// A slotOrder makes an ordinary connection's commands on one slot take effect in
+// the order sent. The Backend keeps writes in order, and reads, and the parts of
+// a sequence. So a slot's calls go in legs of one of those three sorts, and each
+// leg waits for the last.
+type slotOrder struct {
+	lines   map[int]line
+	backlog int // the weight of the calls in them
+}
+
+// A line is the calls on one slot whose replies are not final, oldest first.
+//
+// Invariants:
+//  1. The running calls are of one leg, and no call before them is held.
+//  2. If open, every call has been started, and they are of one kind and not cramped.
+//  3. If nothing is running, the head is cramped.
+type line struct {
+	head, tail *call
+	running    int32
+	open       bool
+
+	// wasted is the cost of the calls that sequences have skipped, less that of
+	// the calls since. The next sequence is shorter by as much.
+	wasted int
+}
+
+// A leg is the first n calls from head on, which may now run.
+type leg struct {
+	head     *call
+	n        int32
+	sequence bool
+}
+
+func (l leg) calls(yield func(*call) bool) {
+	for k := l.head; l.n > 0 && yield(k); l.n-- {
+		k = k.nextInSlot
+	}
+}
+
+func newSlotOrder() slotOrder { return slotOrder{lines: map[int]line{}} }
+
+func (o *slotOrder) hasRoom() bool { return o.backlog < maxBacklog }
+
+// enter puts k at the end of its line, and reports whether it may run now.
+func (o *slotOrder) enter(k *call) bool {
+	l, exists := o.lines[k.slot]
+	if exists {
+		l.open = l.open && l.tail.writes() == k.writes()
+		l.tail.nextInSlot, l.tail = k, k
+	} else {
+		l = line{head: k, tail: k, open: true}
+	}
+	if l.open {
+		l.running++
+	} else {
+		if k.weight = k.cost; !k.fitsSequence() {
+			k.weight += aloneWeight
+		}
+		o.backlog += k.weight
+	}
+	o.lines[k.slot] = l
+	return l.open
+}
+
+// leave notes that k is answered, cramped or held again. It marks the calls that
+// this makes ready, and returns those that it sets free.
+func (o *slotOrder) leave(k *call) (next leg) {
+	l := o.lines[k.slot]
+	l.running--
+	l.open = l.open && k.state != cramped
+	if k.state == held {
+		l.wasted = min(l.wasted+k.cost, maxSequence)
+	} else {
+		l.wasted = max(l.wasted-k.cost, 0)
+	}
+	for ; l.head != nil && l.head.state == answered; l.head = l.head.nextInSlot {
+		l.head.state = ready
+		o.backlog -= l.head.weight
+	}
+	if l.head == nil {
+		delete(o.lines, k.slot)
+		return next
+	}
+	if l.running == 0 && l.head.state != cramped {
+		if next = l.releaseSequence(); next.n == 0 {
+			next = l.releaseAlike()
+		}
+	}
+	o.lines[k.slot] = l
+	return next
+}
+
+// repeat returns the cramped head of a line, once the line is still. The reads
+// behind it run again too, lest they show an older state than it does.
+func (o *slotOrder) repeat(k *call) (next leg) {
+	if l := o.lines[k.slot]; l.running == 0 {
+		k.state = held
+		next = l.releaseAlike()
+		o.lines[k.slot] = l
+	}
+	return next
+}
+
+// releaseAlike releases the calls at the head, as far as they are of one kind.
+func (l *line) releaseAlike() leg {
+	k := l.head
+	for writes := k.writes(); k != nil && k.writes() == writes && k.state != cramped; k = k.nextInSlot {
+		l.running++
+	}
+	l.open = k == nil
+	return leg{head: l.head, n: l.running}
+}
+
+// releaseSequence releases the calls at the head as a sequence, if that saves two
+// rounds or more: every replica must perform its reads. The call at which the
+// last sequence ended would end this one too, so that goes the ordinary way.
+func (l *line) releaseSequence() leg {
+	if l.head.request().Skipped {
+		return leg{}
+	}
+	var n, turns int32
+	room, last := maxSequence-l.wasted, l.head
+	for k := l.head; k != nil && k.fitsSequence() && k.cost <= room; k = k.nextInSlot {
+		if k.writes() != last.writes() {
+			turns++
+		}
+		n, room, last = n+1, room-k.cost, k
+	}
+	if turns < 2 {
+		return leg{}
+	}
+	l.running, l.open = n, false
+	return leg{head: l.head, n: n, sequence: true}
+}
+
+// fitsSequence reports whether k is a read, or a write that may be tried again.
+func (k *call) fitsSequence() bool {
+	r := k.request()
+	return r.Kind != request.Fate && !r.FailFast
+}

@@ -1,0 +1,154 @@
+package api
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+const (
+	// maxArgs leaves room for a TXN that tests and sets the most keys allowed.
+	maxArgs = 10 * command.MaxKeys
+
+	// The input buffer doubles whenever a read fills it: up to busyInput, or
+	// as far as one command needs.
+	idleInput = 4 << 10
+	busyInput = 256 << 10
+
+	// maxBatch is how many requests a connection submits before others have their turn.
+	maxBatch = 256
+
+	// A connection that stays silent for restAfter gives back what it has grown.
+	restAfter = time.Second
+)
+
+// A reader turns a connection's input into calls.
+type reader struct {
+	*conn
+	parser resp.Parser
+	args   [][]byte
+	input  []byte // read and not yet parsed, at the start of its buffer
+
+	timed  bool // a read deadline is set, to look for rest
+	active bool // since it was set
+}
+
+func (c *conn) readLoop() {
+	r := reader{
+		conn:   c,
+		parser: resp.Parser{MaxArgs: maxArgs, MaxBytes: command.MaxBytes},
+		input:  make([]byte, 0, idleInput),
+	}
+	if c.handshake() {
+		for !c.server.stopping.Load() && r.read() {
+		}
+	}
+	c.mu.Lock()
+	c.readDone = true
+	c.dropUpcoming()
+	c.mu.Unlock()
+	c.wakeWriter.raise()
+}
+
+// interruptRead makes the reader notice that the server is stopping. The reader
+// looks for that after each deadline it sets, so it cannot undo this one unawares.
+func (c *conn) interruptRead() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.readDone {
+		c.sock.SetReadDeadline(time.Now())
+	}
+}
+
+// read executes what one read brings, and reports whether to read on.
+func (r *reader) read() bool {
+	n, err := r.sock.Read(r.input[len(r.input):cap(r.input)])
+	if n > 0 {
+		r.input = r.input[:len(r.input)+n]
+		filled := len(r.input) == cap(r.input)
+		if !r.executeAll() {
+			return false
+		}
+		if r.role == auth.Guest {
+			return len(r.input) < cap(r.input)
+		}
+		if filled && (cap(r.input) < busyInput || len(r.input) == cap(r.input)) {
+			r.resize(2 * cap(r.input))
+		}
+		if r.active = true; !r.timed {
+			r.watchForRest()
+		}
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		r.tryRest()
+		return true
+	}
+	return err == nil
+}
+
+// executeAll executes the complete commands in the input, in as few batches as
+// it may. It reports whether to read on.
+func (r *reader) executeAll() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.patience = time.Time{}
+	rest := r.input
+	for !r.quit {
+		if len(r.batch) >= maxBatch {
+			r.submit()
+		}
+		if !r.account.hasRoom() {
+			r.await(r.account.hasRoom)
+		}
+		args, n, err := r.parser.Next(r.args, rest)
+		switch r.args, rest = args, rest[n:]; {
+		case errors.Is(err, resp.ErrTooLarge):
+			r.fail(errTooLarge)
+		case err != nil:
+			r.fail(failure("ERR " + err.Error()))
+			r.quit = true
+		case len(args) > 0:
+			r.execute(args)
+		}
+		if n == 0 {
+			break
+		}
+	}
+	if len(rest) < len(r.input) {
+		r.input = r.input[:copy(r.input, rest)]
+	}
+	r.submit()
+	return !r.quit
+}
+
+func (r *reader) resize(size int) {
+	r.input = append(make([]byte, 0, size), r.input...)
+	r.args = nil // they point into the old buffer
+}
+
+func (r *reader) watchForRest() {
+	r.timed, r.active = true, false
+	r.sock.SetReadDeadline(time.Now().Add(restAfter))
+}
+
+// tryRest shrinks the connection to its idle size, if it has been idle.
+func (r *reader) tryRest() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.active || r.calls > 0 {
+		r.watchForRest()
+		return
+	}
+	if cap(r.input) > idleInput && len(r.input) < idleInput {
+		r.resize(idleInput)
+	}
+	r.args, r.batch, r.slots, r.timed = nil, nil, newSlotOrder(), false
+	r.finished.swap(nil) // which is empty, with no calls
+	r.collected = nil
+	r.dropUpcoming()
+	r.sock.SetReadDeadline(time.Time{})
+}

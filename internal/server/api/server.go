@@ -1,0 +1,197 @@
+// Package api serves Verdict's commands to Redis clients. docs/protocol.md
+// describes them.
+//
+// Each command becomes a call. One that needs the cluster carries requests for
+// the [Backend]: every write is one [command.Txn], every read one [command.Query].
+// Those that alternate on a slot travel together, as a [request.Sequence].
+//
+//	        reader goroutine                          writer goroutine
+//	socket ─▶ parse ─▶ slotOrder ─▶ Backend ─▶ finished ─▶ queue ─▶ encode ─▶ socket
+//	                       ▲                       │
+//	                       └─ what was held back ──┘
+//
+// A tagged connection goes around slotOrder and the queue.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
+)
+
+// A Backend is the node behind a [Server].
+type Backend interface {
+	// Submit starts the requests, and does not keep the slice. If it returns a
+	// channel, the node is busy, and wants no new commands until that is closed.
+	Submit([]*request.Request) (room <-chan struct{})
+	// Map returns what the node knows of the cluster, and a channel that is
+	// closed when that changes.
+	Map() (*cluster.Map, <-chan struct{})
+}
+
+// Config configures a [Server].
+type Config struct {
+	Logger          *slog.Logger
+	Version         string        // Verdict's own, for INFO
+	ElectionTimeout time.Duration // for TOPOLOGY; clients time their suspicions by it
+
+	TLS   *tls.Config // nil for plain TCP
+	Users auth.Users  // nil makes every client an admin
+
+	// Admin answers the command VERDICT, with JSON.
+	Admin func(ctx context.Context, verb string, arg []byte) ([]byte, error)
+}
+
+// A Server serves one node's clients.
+type Server struct {
+	cfg     Config
+	started time.Time
+	budget  budget
+	lobby   lobby.Lobby
+	lastID  atomic.Int64 // of a connection
+
+	attached chan struct{} // closed once the next three are set
+	self     cluster.NodeID
+	backend  Backend
+	groups   int
+
+	stopping atomic.Bool
+	hurrying atomic.Bool     // half the time for stopping is gone
+	ctx      context.Context // ends with Shutdown
+	cancel   context.CancelFunc
+	running  sync.WaitGroup // connections
+
+	mu        sync.Mutex
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+}
+
+// New returns a Server that has no data to serve until [Server.Attach].
+func New(cfg Config) *Server {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
+	s.budget.perConn, s.budget.total = connBudget, serverBudget
+	s.lobby.Size, s.lobby.Patience = maxGuests, auth.Patience
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Attach gives s its node. It is called at most once.
+func (s *Server) Attach(self cluster.NodeID, b Backend) {
+	m, changed := b.Map()
+	s.self, s.backend, s.groups = self, b, len(m.Groups)
+	close(s.attached)
+	go s.watchMap(changed)
+}
+
+// Serve accepts connections until [Server.Shutdown], and then returns nil.
+func (s *Server) Serve(l net.Listener) error {
+	if !s.unlessStopping(func() { s.listeners = append(s.listeners, l) }) {
+		return l.Close()
+	}
+	for {
+		sock, err := l.Accept()
+		switch {
+		case err == nil:
+			s.open(sock)
+		case s.stopping.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.cfg.Logger.Warn("cannot accept a client; if files have run out, raise ulimit -n", "err", err)
+			time.Sleep(250 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) open(sock net.Conn) {
+	c := newConn(s, sock)
+	c.guard()
+	admitted := s.unlessStopping(func() {
+		s.conns[c] = struct{}{}
+		s.budget.conns.Add(1)
+		s.running.Add(1)
+	})
+	if !admitted {
+		c.leaveLobby()
+		sock.Close()
+		return
+	}
+	go c.readLoop()
+	go func() {
+		c.writeLoop()
+		s.forget(c)
+	}()
+}
+
+func (s *Server) forget(c *conn) {
+	c.leaveLobby()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+	s.budget.conns.Add(-1)
+	s.running.Done()
+}
+
+// unlessStopping runs add so that Shutdown sees what it adds, or not at all.
+func (s *Server) unlessStopping(add func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopping.Load() {
+		return false
+	}
+	add()
+	return true
+}
+
+func (s *Server) eachConn(visit func(*conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		visit(c)
+	}
+}
+
+// Shutdown stops accepting and reading, answers every command that has been
+// read, and closes the connections. The Backend must go on working meanwhile.
+// Halfway to ctx's deadline, commands that still wait for their turn are answered
+// with an error, so that they cannot cost those that were executed their replies.
+// If ctx ends first, Shutdown closes the connections and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.cancel()
+	s.unlessStopping(func() {
+		s.stopping.Store(true)
+		for _, l := range s.listeners {
+			l.Close()
+		}
+	})
+	s.eachConn((*conn).interruptRead)
+	if deadline, ok := ctx.Deadline(); ok {
+		defer time.AfterFunc(time.Until(deadline)/2, func() { s.hurrying.Store(true) }).Stop()
+	}
+	closed := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+		return nil
+	case <-ctx.Done():
+		s.eachConn(func(c *conn) { c.sock.Close() })
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"bytes"
+
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// redisVersion is what clients are told, so that they choose commands that Verdict has.
+const redisVersion = "7.2.0"
+
+func (c *conn) replyInt(n int64) {
+	c.reply(func(dst []byte) []byte { return resp.AppendInt(dst, n) })
+}
+
+// HELLO [2|3 [AUTH name secret] [SETNAME name]]
+func hello(c *conn, args [][]byte) error {
+	version := c.version
+	if len(args) > 1 {
+		n, err := parseInt(args[1])
+		if version = resp.Version(n); err != nil || n != 2 && n != 3 {
+			return failure("NOPROTO unsupported protocol version")
+		}
+	}
+	if c.tagged && version != resp.V3 {
+		return failure("ERR a tagged connection stays with RESP3")
+	}
+	if err := c.helloOptions(args[min(2, len(args)):]); err != nil {
+		return err
+	}
+	if c.role == auth.Guest {
+		return errNoAuth
+	}
+	c.version = version
+	c.reply(c.appendHello)
+	return nil
+}
+
+func (c *conn) helloOptions(options [][]byte) (err error) {
+	for len(options) > 0 && err == nil {
+		switch {
+		case len(options) >= 3 && is(options[0], "auth"):
+			err, options = c.logIn(options[1], options[2]), options[3:]
+		case len(options) >= 2 && is(options[0], "setname"):
+			err, options = c.setName(options[1]), options[2:]
+		default:
+			err = errUnsupported(options[0])
+		}
+	}
+	return err
+}
+
+func (c *conn) appendHello(dst []byte) []byte {
+	dst = c.version.AppendMap(dst, 7)
+	for _, word := range []string{"server", "verdict", "version", redisVersion, "mode", "cluster", "role", "master"} {
+		dst = resp.AppendBulk(dst, word)
+	}
+	dst = resp.AppendInt(resp.AppendBulk(dst, "proto"), int64(c.version))
+	dst = resp.AppendInt(resp.AppendBulk(dst, "id"), c.id)
+	return resp.AppendArray(resp.AppendBulk(dst, "modules"), 0)
+}
+
+// PING [message], ECHO message
+func ping(c *conn, args [][]byte) error {
+	switch len(args) {
+	case 1:
+		c.reply(func(dst []byte) []byte { return resp.AppendSimple(dst, "PONG") })
+	case 2:
+		c.reply(func(dst []byte) []byte { return resp.AppendBulk(dst, args[1]) })
+	default:
+		return errArity("ping")
+	}
+	return nil
+}
+
+func quit(c *conn, _ [][]byte) error {
+	c.quit = true
+	c.reply(appendOK)
+	return nil
+}
+
+func selectDB(c *conn, args [][]byte) error {
+	n, err := parseInt(args[1])
+	if err != nil {
+		return err
+	}
+	if n != 0 {
+		return failure("ERR Verdict has only database 0")
+	}
+	c.reply(appendOK)
+	return nil
+}
+
+// clusterMode is READONLY and READWRITE. Any node serves any command, so all
+// that they tell is that the client knows of the cluster, and asks every master.
+func clusterMode(c *conn, _ [][]byte) error {
+	c.ownShare = true
+	c.reply(appendOK)
+	return nil
+}
+
+func clientID(c *conn, _ [][]byte) error {
+	c.replyInt(c.id)
+	return nil
+}
+
+func clientGetName(c *conn, _ [][]byte) error {
+	if c.name == "" {
+		c.reply(c.version.AppendNull)
+	} else {
+		c.reply(func(dst []byte) []byte { return resp.AppendBulk(dst, c.name) })
+	}
+	return nil
+}
+
+func clientSetName(c *conn, args [][]byte) error {
+	if err := c.setName(args[2]); err != nil {
+		return err
+	}
+	c.reply(appendOK)
+	return nil
+}
+
+func (c *conn) setName(name []byte) error {
+	if len(name) > 256 || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
+		return failure("ERR a client's name is at most 256 ASCII characters, without spaces")
+	}
+	c.name = string(name)
+	return nil
+}
+
+// clientSetInfo accepts what a library says about itself; nothing reads it.
+func clientSetInfo(c *conn, _ [][]byte) error {
+	c.reply(appendOK)
+	return nil
+}
+
+func clientTracking(c *conn, args [][]byte) error {
+	if !is(args[2], "off") {
+		return failure("ERR CLIENT TRACKING is refused, because a cached read is not linearizable; turn off the client's cache")
+	}
+	c.reply(appendOK)
+	return nil
+}

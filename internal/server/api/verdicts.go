@@ -1,0 +1,203 @@
+package api
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// An attempt is how a write is to be tried. The zero value is for a write
+// without REQ.
+type attempt struct {
+	id       outcome.ID
+	failFast bool
+	term     uint64
+}
+
+// REQ id [FAILFAST [TERM t]] write
+func req(c *conn, args [][]byte) error {
+	a, s, inner, err := parseReq(args)
+	if err != nil {
+		return err
+	}
+	return c.startTxn(s, inner, a, verdictForm)
+}
+
+func parseReq(args [][]byte) (a attempt, s *spec, inner [][]byte, err error) {
+	if a.id, err = parseID(args[1]); err != nil {
+		return a, nil, nil, err
+	}
+	inner = args[2:]
+	if a.failFast = is(inner[0], "failfast"); a.failFast {
+		inner = inner[1:]
+	}
+	if is(inner[0], "term") {
+		if !a.failFast || len(inner) < 3 {
+			return a, nil, nil, failure("ERR syntax error; the form is REQ id [FAILFAST [TERM t]] write")
+		}
+		if a.term, err = parseTerm(inner[1]); err != nil {
+			return a, nil, nil, err
+		}
+		inner = inner[2:]
+	}
+	if s, err = lookup(inner); err == nil && s.txn == nil {
+		err = failf("ERR REQ takes a write, and %s is not one", quote(inner[0]))
+	}
+	return a, s, inner, err
+}
+
+func (c *conn) startTxn(s *spec, args [][]byte, a attempt, f form) error {
+	k := c.newCall(sizeOf(args), f)
+	w, err := s.txn(k.buf, args)
+	if err == nil {
+		k.buf = w
+		k.slot, err = slotOfTxn(w)
+	}
+	if err == nil {
+		err = c.needNode()
+	}
+	if err != nil {
+		k.recycle()
+		return err
+	}
+	c.startWrite(k, a)
+	return nil
+}
+
+// startWrite starts a call whose buffer holds a Write for its slot.
+func (c *conn) startWrite(k *call, a attempt) {
+	r := k.request()
+	r.Kind, r.Group, r.Write = request.Write, c.groupOf(k.slot), k.buf
+	r.ID, r.FailFast, r.Term = a.id, a.failFast, a.term
+	c.start(k)
+}
+
+func (c *conn) groupOf(slot int) cluster.GroupID { return cluster.GroupOf(slot, c.server.groups) }
+
+// route returns the slot of keys, once there is a node to serve them.
+func (c *conn) route(keys [][]byte) (int, error) {
+	slot, err := slotOf(keys)
+	if err != nil {
+		return 0, err
+	}
+	return slot, c.needNode()
+}
+
+// CANCEL key id
+func cancel(c *conn, args [][]byte) error {
+	id, err := parseID(args[2])
+	if err != nil {
+		return err
+	}
+	slot, err := c.route(args[1:2])
+	if err != nil {
+		return err
+	}
+	k := c.newCall(0, verdictForm)
+	k.slot, k.buf = slot, append(k.buf, command.NewVoid(outcome.Cancelled)...)
+	c.startWrite(k, attempt{id: id})
+	return nil
+}
+
+// FATE key TERM t id…
+func fate(c *conn, args [][]byte) error {
+	if !is(args[2], "term") {
+		return failure("ERR syntax error; the form is FATE key TERM t id...")
+	}
+	term, err := parseTerm(args[3])
+	if err != nil {
+		return err
+	}
+	slot, err := c.route(args[1:2])
+	if err != nil {
+		return err
+	}
+	reqs := make([]request.Request, len(args[4:]))
+	for i, word := range args[4:] {
+		reqs[i] = request.Request{Kind: request.Fate, Group: c.groupOf(slot), Term: term}
+		if reqs[i].ID, err = parseID(word); err != nil {
+			return err
+		}
+	}
+	k := c.newCall(0, fatesForm)
+	k.slot, k.reqs = slot, reqs
+	c.start(k)
+	return nil
+}
+
+func fatesForm(dst []byte, k *call) []byte {
+	dst = resp.AppendArray(dst, len(k.reqs))
+	for i := range k.reqs {
+		dst = appendVerdict(dst, k.version, &k.reqs[i])
+	}
+	return dst
+}
+
+func verdictForm(dst []byte, k *call) []byte { return appendVerdict(dst, k.version, k.request()) }
+
+func appendVerdict(dst []byte, v resp.Version, r *request.Request) []byte {
+	start := func(fields int) []byte {
+		return resp.AppendBulk(resp.AppendArray(dst, 1+fields), r.Outcome.Status.String())
+	}
+	switch o, p := r.Outcome, r.Outcome.Position; o.Status {
+	case outcome.Committed:
+		dst = appendInts(start(5), int64(p.Group), int64(p.Term), int64(p.Index), int64(p.Offset))
+		return appendResult(dst, v, o.Result)
+	case outcome.NotApplied:
+		return resp.AppendInt(resp.AppendBulk(start(2), o.Reason.String()), r.RetryAfter.Milliseconds())
+	case outcome.Unknown:
+		return resp.AppendBulk(start(1), o.Reason.String())
+	case outcome.Open:
+		return start(0)
+	case outcome.Expired:
+		return appendFailure(dst, errExpired)
+	case outcome.Reused:
+		return appendFailure(dst, errReused)
+	case outcome.Ahead:
+		return appendFailure(dst, errAhead)
+	}
+	panic("api: a request finished without an outcome")
+}
+
+// plainForm is the reply to a write without REQ. The client never saw its ID,
+// so of all that can be said, only the result or doubt means anything to it.
+func plainForm(dst []byte, k *call) []byte {
+	o := k.request().Outcome
+	if o.Status == outcome.Committed {
+		return appendResult(dst, k.version, o.Result)
+	}
+	return appendFailure(dst, errUnknown)
+}
+
+func appendResult(dst []byte, v resp.Version, r outcome.Result) []byte {
+	switch r.Kind {
+	case outcome.OK:
+		return appendOK(dst)
+	case outcome.Nil:
+		return v.AppendNull(dst)
+	case outcome.Integer:
+		return resp.AppendInt(dst, r.N)
+	case outcome.NotInteger:
+		return appendFailure(dst, errNotInteger)
+	case outcome.Overflow:
+		return appendFailure(dst, errOverflow)
+	case outcome.TooLarge:
+		return appendFailure(dst, errValueTooLarge)
+	case outcome.OutOfMemory:
+		return appendFailure(dst, errOutOfMemory)
+	}
+	panic("api: a write committed without a result")
+}
+
+func appendOK(dst []byte) []byte { return resp.AppendSimple(dst, "OK") }
+
+func appendFailure(dst []byte, f failure) []byte { return resp.AppendError(dst, string(f)) }
+
+func appendInts(dst []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		dst = resp.AppendInt(dst, n)
+	}
+	return dst
+}

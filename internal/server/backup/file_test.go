@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+)
+
+// twoGroups answers for a cluster whose node "bad" dies after a group's first piece.
+func twoGroups(voters ...string) Ask {
+	return func(_ context.Context, addr, verb string, arg, reply any) error {
+		if s, ok := reply.(*server.Status); ok {
+			s.Groups = []server.GroupStatus{{ID: 0, Voters: voters}, {ID: 1, Voters: voters}}
+			s.Nodes = make([]server.NodeStatus, len(voters))
+			for i, name := range voters {
+				s.Nodes[i].Name, s.Nodes[i].Addr, s.Nodes[i].Up = name, name, true
+			}
+			return nil
+		}
+		piece, size := arg.(server.BackupRequest).Piece, 1
+		if addr == "bad" {
+			if size = 1000; piece > 0 {
+				return errors.New("died")
+			}
+		}
+		*reply.(*server.Piece) = server.Piece{Chunks: [][]byte{bytes.Repeat([]byte(addr), size)}, Last: piece == 1}
+		return nil
+	}
+}
+
+func take(t *testing.T, ask Ask) (path string, err error) {
+	path = filepath.Join(t.TempDir(), "backup")
+	return path, Take(t.Context(), ask, path, func(int, int) {})
+}
+
+func TestGroupStartsOverAtAnotherVoter(t *testing.T) {
+	path, err := take(t, twoGroups("bad", "good"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("badbad")) || bytes.Count(data, []byte("good")) != 4 {
+		t.Errorf("the backup is %q", data)
+	}
+}
+
+func TestFailedBackupLeavesNoFile(t *testing.T) {
+	path, err := take(t, twoGroups("bad"))
+	if left, _ := os.ReadDir(filepath.Dir(path)); err == nil || len(left) > 0 {
+		t.Errorf("got %v, leaving %v", err, left)
+	}
+}
+
+func TestEveryDamageIsRefused(t *testing.T) {
+	path, err := take(t, twoGroups("good"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, _ := os.ReadFile(path)
+	open := func(data []byte) (*File, error) {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return Open(path)
+	}
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1 << (i % 8)
+		for what, data := range map[string][]byte{"flipped": flipped, "cut": whole[:i]} {
+			if _, err := open(data); !errors.Is(err, snapshot.ErrDamaged) {
+				t.Errorf("%s at byte %d: got %v", what, i, err)
+			}
+		}
+	}
+	f, err := open(whole)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Close()
+	header, first, second := whole[:f.starts[0]], whole[f.starts[0]:f.starts[1]], whole[f.starts[1]:]
+	for what, data := range map[string][]byte{
+		"swapped": slices.Concat(header, second, first), "headless": slices.Concat(first, second), "longer": slices.Concat(whole, second),
+	} {
+		if _, err := open(data); err == nil {
+			t.Errorf("a %s backup was accepted", what)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+)
+
+// uploads is how many nodes are sent data at once.
+const uploads = 16
+
+// Restore founds a cluster as req asks, with f's groups. The nodes keep what they
+// are sent in memory, and write nothing until every one of them has it all.
+func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest) (*server.Charter, error) {
+	req.Groups = f.Groups
+	c := new(server.Charter)
+	if err := ask(ctx, "", "restore-plan", req, c); err != nil {
+		return nil, err
+	}
+	work, workCtx := errgroup.WithContext(ctx)
+	work.SetLimit(uploads)
+	for _, n := range c.Map.Nodes {
+		work.Go(func() error {
+			for g, group := range c.Map.Groups {
+				if _, member := group.Members.On(n.ID); !member {
+					continue
+				} else if err := f.upload(workCtx, ask, c, cluster.GroupID(g), n.Addr); err != nil {
+					return fmt.Errorf("nothing was restored: sending group %d to %s: %w", g, n.Name, err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := work.Wait(); err != nil {
+		return nil, err
+	}
+	return c, ask(ctx, "", "restore-found", c, new(cluster.Map))
+}
+
+func (f *File) upload(ctx context.Context, ask Ask, c *server.Charter, g cluster.GroupID, addr string) error {
+	r, err := snapshot.NewReader(f.from(f.starts[g]))
+	if err != nil {
+		return err
+	}
+	for p := (server.Piece{Cluster: c.Map.Cluster, Group: g, Term: r.Meta.Term, Index: r.Meta.Index}); !p.Last; p.Chunks = nil {
+		for !p.Last && !p.Full() {
+			chunk, err := r.Next()
+			if p.Last = err == io.EOF; err == nil {
+				p.Chunks = append(p.Chunks, bytes.Clone(chunk))
+			} else if !p.Last {
+				return err
+			}
+		}
+		if err := ask(ctx, addr, "restore-load", p, new(struct{})); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+)
+
+// An Ask sends an administrative verb to the node at addr or, if that is empty, to the operator's own choice.
+type Ask func(ctx context.Context, addr, verb string, arg, reply any) error
+
+// Take backs a cluster up to a new file, one group after another. The file gets
+// its name only once it is whole and durable.
+func Take(ctx context.Context, ask Ask, path string, progress func(done, groups int)) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s exists; remove it, or choose another name", path))
+	}
+	var status server.Status
+	if err := ask(ctx, "", "status", nil, &status); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+
+	if err := writeHeader(file, Header{status.Cluster, time.Now().UTC().Truncate(time.Second), len(status.Groups)}); err != nil {
+		return err
+	}
+	t := taker{ask, file, status, map[string]int{}}
+	for i, g := range status.Groups {
+		if err := t.group(ctx, g); err != nil {
+			return fmt.Errorf("no backup was made: group %d: %w", g.ID, err)
+		}
+		progress(i+1, len(status.Groups))
+	}
+	return publish(file, path)
+}
+
+type taker struct {
+	ask      Ask
+	file     *os.File
+	status   server.Status
+	failures map[string]int // by the node's name
+}
+
+// group copies g from one of its voters, and starts over at the next if that one fails.
+func (t *taker) group(ctx context.Context, g server.GroupStatus) error {
+	start, err := t.file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	failure := errors.New("it has no voters")
+	for _, n := range t.sources(g) {
+		err := t.copy(ctx, g.ID, n.Addr)
+		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || ctx.Err() != nil {
+			return err
+		}
+		t.failures[n.Name]++
+		failure = fmt.Errorf("none of its voters could give it; the last, %s: %w", n.Name, err)
+		if _, err := t.file.Seek(start, io.SeekStart); err != nil {
+			return err
+		} else if err := t.file.Truncate(start); err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+// sources lists g's voters, best first. A healthy follower has the most time to spare.
+func (t *taker) sources(g server.GroupStatus) []server.NodeStatus {
+	cost := func(n server.NodeStatus) int {
+		if !n.Up || slices.Contains(g.Lagging, n.Name) || t.failures[n.Name] > 0 {
+			return 2 + t.failures[n.Name]
+		} else if n.Name == g.Leader {
+			return 1
+		}
+		return 0
+	}
+	voters := slices.DeleteFunc(slices.Clone(t.status.Nodes), func(n server.NodeStatus) bool { return !slices.Contains(g.Voters, n.Name) })
+	slices.SortStableFunc(voters, func(a, b server.NodeStatus) int { return cost(a) - cost(b) })
+	return voters
+}
+
+func (t *taker) copy(ctx context.Context, g cluster.GroupID, addr string) error {
+	var w *snapshot.Writer
+	for req := (server.BackupRequest{Cluster: t.status.Cluster, Group: g, Copy: rand.Text()}); ; req.Piece++ {
+		var p server.Piece
+		if err := t.ask(ctx, addr, "backup", req, &p); err != nil {
+			return err
+		} else if w == nil {
+			w = snapshot.NewWriter(t.file, disk.SnapshotMeta{Group: g, Term: p.Term, Index: p.Index})
+		}
+		for _, chunk := range p.Chunks {
+			if err := w.Write(chunk); err != nil {
+				return err
+			}
+		}
+		if p.Last {
+			return w.Close()
+		}
+	}
+}
+
+func publish(file *os.File, path string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	} else if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}

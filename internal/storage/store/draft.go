@@ -1,0 +1,219 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+)
+
+const (
+	// maxPages is the backlog at which a draft stops being Ready.
+	maxPages = 4
+
+	// A draft is allocated and synced a stretch at a time. So it lies in few
+	// pieces, which are cheap to free, and little of it waits in any cache where
+	// a sync of the log might have to flush it.
+	stretch = 16 << 20
+)
+
+var errAborted = errors.New("snapshot was given up")
+
+// A draft is a snapshot being written. Its caller encodes chunks straight into
+// pages, and a goroutine takes those to the disk.
+type draft struct {
+	store   *Store
+	meta    disk.SnapshotMeta
+	paced   bool // it was asked for by the planner, so only the log waits for it
+	encoder *snapshot.Writer
+	pages   pageWriter
+	work    chan struct{} // for the goroutine: queue, committed or err has changed
+	moved   chan struct{} // from the goroutine: there is room, or the work is over
+
+	mu        sync.Mutex
+	queue     []*page
+	committed bool
+	done      bool
+	err       error
+}
+
+// BeginSnapshot implements [disk.Disk].
+func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter { return s.begin(meta) }
+
+func (s *Store) begin(meta disk.SnapshotMeta) *draft {
+	d := &draft{store: s, meta: meta, work: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
+	d.pages.full, d.paced = d.push, s.planner.wants(meta.Group)
+	d.encoder = snapshot.NewWriter(&d.pages, meta)
+	s.planner.begin(meta.Group)
+	if !s.spawn(func() { d.end(d.save()) }) {
+		d.end(errAborted)
+	}
+	return d
+}
+
+// Ready is also true after an error, when chunks are thrown away.
+func (d *draft) Ready() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.queue) < maxPages
+}
+
+func (d *draft) Write(chunk []byte) {
+	if err := d.encoder.Write(chunk); err != nil {
+		d.stop(fmt.Errorf("%w: %w", errAborted, err))
+	}
+}
+
+func (d *draft) Commit() {
+	if err := d.encoder.Close(); err != nil {
+		d.stop(fmt.Errorf("%w: %w", errAborted, err))
+	}
+	d.pages.flush()
+	d.change(func() { d.committed = true })
+}
+
+func (d *draft) Abort() { d.stop(errAborted) }
+
+func (d *draft) Done() (bool, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.done {
+		return false, nil
+	}
+	return true, d.err
+}
+
+func (d *draft) push(p *page)   { d.change(func() { d.queue = append(d.queue, p) }) }
+func (d *draft) stop(err error) { d.change(func() { d.err = err }) }
+
+// change does something that the goroutine should hear of, unless it is too late.
+func (d *draft) change(do func()) {
+	d.mu.Lock()
+	if !d.done && d.err == nil {
+		do()
+	}
+	d.mu.Unlock()
+	signal(d.work)
+}
+
+func (d *draft) end(err error) {
+	d.store.planner.end(d.meta.Group)
+	d.mu.Lock()
+	d.done, d.err, d.queue = true, err, nil
+	d.mu.Unlock()
+	d.announce()
+}
+
+func (d *draft) announce() {
+	signal(d.moved)
+	d.store.notify()
+}
+
+// next waits for a page to write. It returns nil after the last.
+func (d *draft) next() (*page, error) {
+	for closed := false; ; {
+		d.mu.Lock()
+		var p *page
+		full, committed, err := len(d.queue) == maxPages, d.committed, d.err
+		if len(d.queue) > 0 {
+			p, d.queue = d.queue[0], d.queue[1:]
+		}
+		d.mu.Unlock()
+		if full {
+			d.announce()
+		}
+		switch {
+		case p != nil || committed || err != nil:
+			return p, err
+		case closed:
+			return nil, errAborted
+		}
+		select {
+		case <-d.work:
+		case <-d.store.closed:
+			closed = true
+		}
+	}
+}
+
+// save writes the draft and puts it on the shelf. A fault of the disk fails the
+// whole store.
+func (d *draft) save() error {
+	s := d.store
+	if err := s.log.Err(); err != nil {
+		return err
+	}
+	name := s.shelf.newDraft()
+	size, err := d.writeFile(name)
+	if err == nil {
+		err = d.install(name, size)
+	}
+	if err != nil {
+		_ = s.opts.FS.Remove(name) // or else the next start does
+		if !errors.Is(err, errAborted) && err != errSuperseded {
+			s.log.Fail(err)
+		}
+	}
+	return err
+}
+
+func (d *draft) writeFile(name string) (size int64, err error) {
+	file, err := d.store.opts.FS.Create(name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	for {
+		p, err := d.next()
+		if err != nil {
+			return 0, err
+		} else if p == nil {
+			return size, finish(file, size)
+		}
+		if err := d.writePage(file, p.data, size); err != nil {
+			return 0, err
+		}
+		size += int64(len(p.data))
+		pages.Put(p)
+	}
+}
+
+func (d *draft) writePage(file vfs.File, data []byte, at int64) error {
+	if d.paced {
+		d.store.pacer.wait(len(data))
+	}
+	if at%stretch == pageSize { // a snapshot of one page needs neither
+		if err := cmp.Or(file.Sync(), file.Allocate(at+stretch)); err != nil {
+			return err
+		}
+	}
+	n, err := file.WriteAt(vfs.Pad(data), at)
+	d.store.snapshotWritten.Add(int64(n))
+	return err
+}
+
+// finish cuts the padding from a file, and syncs it.
+func finish(file vfs.File, size int64) error {
+	if err := file.Truncate(size); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// install takes the three steps of the package comment. Without the first, a
+// crash could keep a replica's snapshot and lose the record that made it Blank.
+func (d *draft) install(name string, size int64) error {
+	s, m := d.store, d.meta
+	if err := s.log.Sync(); err != nil {
+		return err
+	}
+	if err := s.shelf.put(name, m, size, func() { s.log.Release(m.Group, m.Replica, m.Index) }); err != nil {
+		return err
+	}
+	s.snapshots.Add(1)
+	return s.log.Sync()
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+)
+
+// ErrDamaged means that a small file is not as it was written.
+var ErrDamaged = errors.New("file is damaged")
+
+// checksumLine is the first line of a small file. It is text, so that an
+// operator can read the rest.
+func checksumLine(data []byte) []byte { return fmt.Appendf(nil, "xxh3 %016x\n", xxh3.Hash(data)) }
+
+// ReadFile returns what [Store.WriteFile] last wrote under name. Its error may
+// be fs.ErrNotExist or [ErrDamaged].
+func (s *Store) ReadFile(name string) ([]byte, error) {
+	path := filepath.Join(s.dir, name)
+	all, err := vfs.ReadFile(s.opts.FS, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	line, data, _ := bytes.Cut(all, []byte("\n"))
+	if string(line)+"\n" != string(checksumLine(data)) {
+		return nil, fmt.Errorf("%s: %w", path, ErrDamaged)
+	}
+	return data, nil
+}
+
+// WriteFile replaces a small file, atomically and durably. It waits for the disk.
+func (s *Store) WriteFile(name string, data []byte) error {
+	s.filesMu.Lock()
+	defer s.filesMu.Unlock()
+	if err := s.log.Err(); err != nil {
+		return err
+	}
+	err := s.replace(filepath.Join(s.dir, name), append(checksumLine(data), data...))
+	if err != nil {
+		s.log.Fail(err)
+	}
+	return err
+}
+
+func (s *Store) replace(path string, data []byte) error {
+	fs := s.opts.FS
+	file, err := fs.Create(path + draftSuffix)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buf := vfs.Buffer(len(data))
+	copy(buf, data)
+	if _, err := file.WriteAt(buf, 0); err != nil {
+		return err
+	}
+	if err := finish(file, int64(len(data))); err != nil {
+		return err
+	}
+	if err := fs.Rename(path+draftSuffix, path); err != nil {
+		return err
+	}
+	return fs.SyncDir(s.dir)
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+)
+
+// idlePace is the bytes a second that snapshots get beside an idle log.
+const idlePace = 32 << 20
+
+// A pacer spreads out the snapshots that only serve to cut the log. At full speed
+// they would fill the disk's queue, and every sync would wait in it.
+//
+// They earn three bytes for every four that the log writes. With
+// idlePace, that is more than any budget asks for. What is not spent at once is lost.
+type pacer struct {
+	earned func() int64 // never falls
+	closed <-chan struct{}
+
+	mu    sync.Mutex
+	spent int64
+}
+
+func (s *Store) newPacer() *pacer {
+	opened := time.Now()
+	return &pacer{closed: s.closed, earned: func() int64 {
+		return s.logWritten.Load()*3/4 + int64(time.Since(opened).Seconds()*idlePace)
+	}}
+}
+
+// wait returns when it is the turn of n more bytes, or the store is closed.
+func (p *pacer) wait(n int) {
+	p.mu.Lock()
+	turn := max(p.spent, p.earned()-pageSize)
+	p.spent = turn + int64(n)
+	p.mu.Unlock()
+	for p.earned() < turn && pause(p.closed) {
+	}
+}
+
+// pause leaves the disk to the log for a moment. It reports whether the store is still open.
+func pause(closed <-chan struct{}) bool {
+	select {
+	case <-time.After(time.Millisecond):
+		return true
+	case <-closed:
+		return false
+	}
+}
+
+// erodeStep is how much of a file is freed at a time.
+const erodeStep = 1 << 20
+
+// erode frees a file that durably has no name, in the background, and closes it.
+// A file system that discards what is freed can stop the whole disk until that is done.
+func (s *Store) erode(file vfs.File) {
+	if !s.spawn(func() {
+		defer file.Close() // which frees whatever an error has left
+		size, err := file.Size()
+		for ; err == nil && size > erodeStep && pause(s.closed); size -= erodeStep {
+			err = file.Truncate(size - erodeStep)
+		}
+	}) {
+		file.Close()
+	}
+}

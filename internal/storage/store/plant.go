@@ -1,0 +1,50 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+)
+
+// Plant durably makes a replica out of state, which it gives back in the result.
+// It is for founding or restoring a group, before the node runs.
+func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) {
+	saved := disk.Saved{
+		Group:    meta.Group,
+		State:    disk.State{Replica: meta.Replica, Term: meta.Term, Commit: meta.Index},
+		Snapshot: meta,
+	}
+	var err error
+	if old := (*s.shelf.heads.Load())[meta.Group].State; old.Replica == meta.Replica && old.Term > meta.Term {
+		err = fmt.Errorf("its replica here has already reached term %d", old.Term)
+	} else if err = s.saveNow(meta, state); err == nil {
+		s.Append(disk.Record{Group: meta.Group, State: saved.State})
+		err = s.log.Sync()
+	}
+	if err != nil {
+		return Replica{}, fmt.Errorf("cannot plant group %d in %s: %w", meta.Group, s.dir, err)
+	}
+	return Replica{saved, state}, nil
+}
+
+func (s *Store) saveNow(meta disk.SnapshotMeta, state *kv.State) error {
+	source := state.Snapshot()
+	defer source.Close()
+	d := s.begin(meta)
+	var chunk []byte
+	for last := false; !last; {
+		for !d.Ready() {
+			<-d.moved
+		}
+		chunk, last = source.Next(chunk[:0])
+		d.Write(chunk)
+	}
+	d.Commit()
+	for {
+		if done, err := d.Done(); done {
+			return err
+		}
+		<-d.moved
+	}
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/wal"
+)
+
+// A recovery is the work of one Open.
+type recovery struct {
+	*Store
+	owners    []owner                     // of all snapshot files
+	snapshots map[cluster.GroupID]*loaded // of each group's newest replica
+	found     *wal.Recovery
+}
+
+func (s *Store) recover() ([]Replica, error) {
+	start := time.Now()
+	r := &recovery{Store: s, snapshots: map[cluster.GroupID]*loaded{}}
+	replicas, err := r.run()
+	if err != nil {
+		for _, l := range r.snapshots {
+			l.discard()
+		}
+		return nil, err
+	}
+	s.opts.Logger.Info("opened the data directory", "dir", s.dir, "replicas", len(replicas),
+		"log_bytes", s.log.Size(), "snapshot_bytes", s.shelf.bytes.Load(), "took", time.Since(start))
+	return replicas, nil
+}
+
+func (r *recovery) run() (replicas []Replica, err error) {
+	if err := r.readAll(); err != nil {
+		return nil, err
+	}
+	damage := r.found.Damage
+	if r.found.Empty && len(r.owners) > 0 {
+		damage = fmt.Errorf("%s holds no log", r.logDir())
+	}
+	if damage != nil {
+		r.opts.Logger.Error("the log is damaged; every replica here keeps what is intact, and will be mended from its peers", "err", damage)
+	}
+	groups := r.found.Groups()
+	for id := range r.snapshots {
+		if _, ok := groups[id]; !ok {
+			groups[id] = wal.Found{} // a snapshot may be all that is known of a replica
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		f := groups[id]
+		replicas = append(replicas, r.reconcile(id, &f, damage != nil))
+		groups[id] = f
+	}
+	r.log, err = r.found.Start(groups, wal.Options{Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.removeUnused(); err != nil {
+		return nil, errors.Join(err, r.log.Close())
+	}
+	return replicas, nil
+}
+
+// readAll reads the snapshots and the log, side by side.
+func (r *recovery) readAll() (err error) {
+	if r.owners, err = r.shelf.list(); err != nil {
+		return err
+	}
+	for _, o := range r.owners {
+		if l := r.snapshots[o.group]; l == nil || l.replica < o.replica {
+			r.snapshots[o.group] = &loaded{owner: o}
+		}
+	}
+	if err := r.eachSnapshot(r.loadMeta); err != nil {
+		return err
+	}
+	covered := map[owner]uint64{}
+	for _, l := range r.snapshots {
+		covered[l.owner] = l.meta.Index
+	}
+	states := make(chan error, 1)
+	go func() { states <- r.eachSnapshot(r.loadState) }()
+	r.found, err = wal.Recover(r.opts.FS, r.logDir(), func(g cluster.GroupID, id cluster.ReplicaID) uint64 {
+		return covered[owner{g, id}]
+	})
+	return cmp.Or(<-states, err)
+}
+
+// eachSnapshot calls do, in parallel, for the snapshots not known to be damaged.
+func (r *recovery) eachSnapshot(do func(*loaded) error) error {
+	var all errgroup.Group
+	all.SetLimit(max(runtime.GOMAXPROCS(0), 4))
+	for _, l := range r.snapshots {
+		if l.damage == nil {
+			all.Go(func() error { return do(l) })
+		}
+	}
+	return all.Wait()
+}
+
+// reconcile makes one replica of a group's log and snapshot, and changes f to match.
+func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) Replica {
+	l := cmp.Or(r.snapshots[id], &loaded{})
+	if f.Head.Supersedes(l.replica) {
+		l.discard()
+		l = &loaded{}
+	} else if l.replica > f.Head.State.Replica {
+		*f = wal.Found{Head: wal.Head{State: disk.State{Replica: l.replica}}}
+	}
+	replica := Replica{Saved: disk.Saved{Group: id}, KV: l.state}
+	if l.state != nil {
+		replica.Snapshot = l.meta
+		r.shelf.note(l.owner, shelved{l.meta.Index, l.size})
+	}
+	loss := cmp.Or(l.damage, connect(f, replica.Snapshot))
+	if loss != nil && (!logDamaged || l.damage != nil) {
+		r.opts.Logger.Error("a replica has lost data, and will be mended from its peers", "group", id, "replica", f.Head.State.Replica, "err", loss)
+	}
+	if state := &f.Head.State; (loss != nil || logDamaged) && !state.Removed {
+		state.Blank = true
+		state.Commit = min(state.Commit, replica.Snapshot.Index+uint64(len(f.Run.Entries)))
+		if l.meta.Term > state.Term {
+			state.Term, state.Vote = l.meta.Term, 0
+		}
+	}
+	replica.State, replica.Entries = f.Head.State, f.Run.Entries
+	return replica
+}
+
+// connect leaves in f only the entries that follow snap, which may be zero. It
+// returns an error if the log was relying on a later snapshot.
+func connect(f *wal.Found, snap disk.SnapshotMeta) (loss error) {
+	f.Run.Trim(snap.Index)
+	needs := f.Head.Snapshot
+	if len(f.Run.Entries) > 0 {
+		needs = max(needs, f.Run.First-1)
+	}
+	if needs > snap.Index {
+		loss = fmt.Errorf("its snapshot at index %d is missing", needs)
+	}
+	// Entries of another term were on their way out when a leader's snapshot came.
+	if loss != nil || snap.Index == 0 || f.Run.PrevTerm != snap.Term || len(f.Run.Entries) == 0 {
+		f.Run = wal.Run{}
+	}
+	f.Head.Snapshot = snap.Index
+	return loss
+}
+
+// removeUnused removes the snapshots that are damaged or superseded, now that
+// the log says what became of their replicas.
+func (r *recovery) removeUnused() error {
+	for _, o := range r.owners {
+		if _, used := r.shelf.files[o]; !used {
+			if err := r.opts.FS.Remove(r.shelf.path(o)); err != nil {
+				return err
+			}
+		}
+	}
+	return r.opts.FS.SyncDir(r.shelf.dir)
+}

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+	"github.com/tallyhoe/verdict/internal/storage/wal"
+)
+
+// errSuperseded ends a snapshot that something newer has overtaken.
+var errSuperseded = errors.New("snapshot is out of date: its replica is gone, or has a later one")
+
+// A shelf is the folder of snapshots.
+//
+// Invariants:
+//  1. A replica's file is only ever replaced by one with no lower index.
+//  2. It is removed only when the log durably says that the replica is gone.
+type shelf struct {
+	fs     vfs.FS
+	dir    string
+	erode  func(vfs.File)
+	bytes  atomic.Int64 // the sum of the files' sizes
+	drafts atomic.Uint64
+	heads  atomic.Pointer[map[cluster.GroupID]wal.Head] // durable
+
+	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
+	files map[owner]shelved
+}
+
+// An owner is the replica that a snapshot belongs to.
+type owner struct {
+	group   cluster.GroupID
+	replica cluster.ReplicaID
+}
+
+type shelved struct {
+	index uint64
+	size  int64
+}
+
+const draftSuffix = ".tmp"
+
+func newShelf(fs vfs.FS, dir string, erode func(vfs.File)) *shelf {
+	return &shelf{fs: fs, dir: dir, erode: erode, files: map[owner]shelved{}}
+}
+
+func (s *shelf) path(o owner) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%d-%d.snap", o.group, o.replica))
+}
+
+func (s *shelf) newDraft() string {
+	return filepath.Join(s.dir, fmt.Sprint(s.drafts.Add(1), draftSuffix))
+}
+
+// list removes the drafts of an earlier run, and returns the owners of the
+// snapshots. Their names are then durable, whatever that run left undone.
+func (s *shelf) list() (owners []owner, err error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var o owner
+		if _, err := fmt.Sscanf(name, "%d-%d", &o.group, &o.replica); err == nil && filepath.Base(s.path(o)) == name {
+			owners = append(owners, o)
+		} else if strings.HasSuffix(name, draftSuffix) {
+			if err := s.fs.Remove(filepath.Join(s.dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return owners, s.fs.SyncDir(s.dir)
+}
+
+func (s *shelf) superseded(o owner) bool { return (*s.heads.Load())[o.group].Supersedes(o.replica) }
+
+// put makes a synced draft its replica's snapshot, and calls then before any
+// other can take its place.
+func (s *shelf) put(draft string, meta disk.SnapshotMeta, size int64, then func()) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := owner{meta.Group, meta.Replica}
+	if s.superseded(o) || s.files[o].index > meta.Index {
+		return errSuperseded
+	}
+	if err := s.unlink(s.path(o), func(path string) error { return s.fs.Rename(draft, path) }); err != nil {
+		return err
+	}
+	s.note(o, shelved{meta.Index, size})
+	then()
+	return nil
+}
+
+// unlink durably takes path from the file that has it, if any, by calling change.
+// The file is held open meanwhile, so that it is not freed all at once.
+func (s *shelf) unlink(path string, change func(path string) error) error {
+	old, absent := s.fs.Open(path)
+	err := change(path)
+	if err == nil {
+		err = s.fs.SyncDir(s.dir)
+	}
+	if absent == nil && err == nil {
+		s.erode(old)
+	} else if absent == nil {
+		old.Close()
+	}
+	return err
+}
+
+func (s *shelf) note(o owner, f shelved) {
+	s.bytes.Add(f.size - s.files[o].size)
+	s.files[o] = f
+}
+
+// sweep removes the snapshots of replicas that are gone.
+func (s *shelf) sweep() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for o, f := range s.files {
+		if s.superseded(o) {
+			if err := s.unlink(s.path(o), s.fs.Remove); err != nil {
+				return err
+			}
+			s.bytes.Add(-f.size)
+			delete(s.files, o)
+		}
+	}
+	return nil
+}
+
+// logChanged runs on the log's writer.
+func (s *Store) logChanged(v wal.View) {
+	s.shelf.heads.Store(&v.Heads)
+	s.planner.see(v)
+	signal(s.sweep)
+}
+
+func (s *Store) sweepSnapshots() {
+	for {
+		select {
+		case <-s.sweep:
+			if err := s.shelf.sweep(); err != nil {
+				s.log.Fail(err)
+			}
+		case <-s.closed:
+			return
+		}
+	}
+}
+
+// signal leaves a token in c, unless one is there.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,177 @@
+// Package store is a node's data directory, and the [disk.Disk] of a real node.
+//
+//	LOCK                             held by the process that uses the directory
+//	log/<number>.wal                 the log of all groups (package wal)
+//	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
+//	<name>                           small files, such as the node's identity
+//
+// A snapshot takes effect in three durable steps. The records that were queued
+// before it reach the log; its file gets its name; and the log notes its index.
+// Only the last lets the log drop entries, so a start always finds a snapshot
+// at least as new as the log expects, or knows that one has been lost.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+	"github.com/tallyhoe/verdict/internal/storage/wal"
+)
+
+// DefaultLogBudget is the LogBudget of Options that give none.
+const DefaultLogBudget = 64 << 20
+
+// Options configure a Store. Each has a default.
+type Options struct {
+	FS     vfs.FS
+	Memory kv.Memory // for recovered states; used by several goroutines at once
+	Logger *slog.Logger
+
+	// LogBudget is the size to which the log may grow before snapshots cut it
+	// back. It is raised as the snapshots grow, to between one and four times their size.
+	LogBudget int64
+
+	// ObserveSync is told how long each batch took to write and sync. It must not block.
+	ObserveSync func(time.Duration)
+}
+
+// A Replica is what a Store holds of one group at a start.
+type Replica struct {
+	disk.Saved
+	KV *kv.State // nil if there is no snapshot
+}
+
+// A Store is safe for use by several goroutines.
+type Store struct {
+	opts    Options
+	dir     string
+	lock    io.Closer
+	log     *wal.Log
+	shelf   *shelf
+	planner planner
+	pacer   *pacer
+	wake    atomic.Pointer[func()]
+
+	meters
+	filesMu sync.Mutex // one WriteFile at a time
+
+	mu      sync.Mutex // orders the start of workers with Close
+	closed  chan struct{}
+	workers sync.WaitGroup
+	sweep   chan struct{} // some snapshot may have been superseded
+}
+
+var _ disk.Disk = (*Store)(nil)
+
+// Open locks dir, making it if need be, and returns the replicas and tombstones
+// that it holds, in order of group.
+//
+// Damage is logged, not returned: a replica that may have lost something comes
+// back durably Blank, with only what is certainly intact.
+func Open(dir string, o Options) (*Store, []Replica, error) {
+	o.FS = vfs.Gentle(cmp.Or[vfs.FS](o.FS, vfs.OS{}))
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
+	o.Memory = cmp.Or(o.Memory, kv.Heap)
+	s := &Store{opts: o, dir: dir, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
+	s.shelf = newShelf(o.FS, filepath.Join(dir, "snapshots"), s.erode)
+	s.pacer = s.newPacer()
+	s.planner.init(s.budget)
+	if err := s.claim(); err != nil {
+		return nil, nil, err
+	}
+	replicas, err := s.recover()
+	if err != nil {
+		s.lock.Close()
+		return nil, nil, fmt.Errorf("cannot use data directory %s: %w", dir, err)
+	}
+	s.measureFree()
+	s.spawn(s.watch)
+	s.spawn(s.sweepSnapshots)
+	return s, replicas, nil
+}
+
+func (s *Store) claim() (err error) {
+	fs := s.opts.FS
+	if err := cmp.Or(fs.MkdirAll(s.logDir()), fs.MkdirAll(s.shelf.dir)); err != nil {
+		return fmt.Errorf("cannot make data directory: %w", err)
+	}
+	s.lock, err = fs.Lock(filepath.Join(s.dir, "LOCK"))
+	if errors.Is(err, vfs.ErrLocked) {
+		return fmt.Errorf("data directory %s is %w: stop that node, or give this one another directory", s.dir, vfs.ErrLocked)
+	}
+	return err
+}
+
+func (s *Store) logDir() string { return filepath.Join(s.dir, "log") }
+
+// Append implements [disk.Disk]. The record may wait for the next [Store.Kick].
+func (s *Store) Append(r disk.Record) disk.Ticket { return s.log.Append(r) }
+
+// Kick has what was appended written and synced.
+func (s *Store) Kick() { s.log.Kick() }
+
+// Durable implements [disk.Disk].
+func (s *Store) Durable() disk.Ticket { return s.log.Durable() }
+
+// Notify has wake called whenever Durable rises, a snapshot writer gets room or
+// ends, or the disk fails. It replaces any earlier function, and must not block.
+func (s *Store) Notify(wake func()) { s.wake.Store(&wake) }
+
+func (s *Store) notify() {
+	if wake := s.wake.Load(); wake != nil {
+		(*wake)()
+	}
+}
+
+// spawn runs work in a goroutine that Close waits for, unless it is too late.
+func (s *Store) spawn(work func()) (ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	select {
+	case <-s.closed:
+		return false
+	default:
+		s.workers.Go(work)
+		return true
+	}
+}
+
+// closeTimeout is how long Close waits for the disk.
+const closeTimeout = 3 * time.Second
+
+// Close makes what was appended durable, and gives up snapshots that are not
+// committed. If the disk has stalled it returns an error, and the directory stays
+// locked for as long as a write could still land. Later calls do nothing.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	select {
+	case <-s.closed:
+		s.mu.Unlock()
+		return nil
+	default:
+		close(s.closed)
+		s.mu.Unlock()
+	}
+	done := make(chan error, 1)
+	go func() {
+		s.workers.Wait()
+		done <- errors.Join(s.log.Close(), s.lock.Close())
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("%w: gave up closing %s after %v", ErrStalled, s.dir, closeTimeout)
+	}
+}

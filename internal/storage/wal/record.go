@@ -1,0 +1,146 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Head is all that the log knows of a group, apart from its entries.
+type Head struct {
+	State disk.State
+
+	// Snapshot is the index of the replica's durable snapshot, or zero. Entries
+	// up to it are not needed, and a start that finds no such snapshot knows
+	// that one has gone missing.
+	Snapshot uint64
+}
+
+// Supersedes reports whether replica id has been removed or replaced.
+func (h Head) Supersedes(id cluster.ReplicaID) bool {
+	return id < h.State.Replica || id == h.State.Replica && h.State.Removed
+}
+
+// A record sets a group's Head. If it has a first index, it also replaces the
+// group's entries from there on, perhaps with none.
+type record struct {
+	group cluster.GroupID
+	head  Head
+	run   Run
+}
+
+const (
+	flagBlank = 1 << iota
+	flagRemoved
+)
+
+// maxSize returns a size that r's encoding does not exceed.
+func (r *record) maxSize() int {
+	return (10+3*len(r.run.Entries))*binary.MaxVarintLen64 + r.run.dataSize()
+}
+
+func (r *record) appendTo(b []byte) []byte {
+	s := r.head.State
+	var flags uint64
+	if s.Blank {
+		flags |= flagBlank
+	}
+	if s.Removed {
+		flags |= flagRemoved
+	}
+	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
+		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
+	for _, e := range r.run.Entries {
+		b = appendUvarints(b, e.GetTerm(), uint64(e.GetType()), uint64(len(e.Data)))
+		b = append(b, e.Data...)
+	}
+	return b
+}
+
+func appendUvarints(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = binary.AppendUvarint(b, v)
+	}
+	return b
+}
+
+// Covered returns the index up to which a replica's entries are in a snapshot.
+type Covered func(cluster.GroupID, cluster.ReplicaID) uint64
+
+// parseRecords decodes a batch's records, and keeps no reference to b. Entries
+// that are covered come without their data, which is about half of a log.
+func parseRecords(b []byte, covered Covered) (records []record, ok bool) {
+	d := decoder{rest: b}
+	for len(d.rest) > 0 {
+		records = append(records, d.record(covered))
+	}
+	return records, !d.bad
+}
+
+// A decoder yields zeros once its input has proved bad.
+type decoder struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *decoder) record(covered Covered) (r record) {
+	r.group = cluster.GroupID(d.uvarint())
+	flags := d.uvarint()
+	r.head.State = disk.State{
+		Replica: cluster.ReplicaID(d.uvarint()),
+		Term:    d.uvarint(),
+		Vote:    cluster.ReplicaID(d.uvarint()),
+		Commit:  d.uvarint(),
+		Blank:   flags&flagBlank != 0,
+		Removed: flags&flagRemoved != 0,
+	}
+	r.head.Snapshot = d.uvarint()
+	r.run.First, r.run.PrevTerm = d.uvarint(), d.uvarint()
+	r.run.Entries = make([]*raftpb.Entry, d.length())
+	skip := covered(r.group, r.head.State.Replica)
+	for i := range r.run.Entries {
+		index := r.run.First + uint64(i)
+		r.run.Entries[i] = d.entry(index, index > skip)
+	}
+	return r
+}
+
+func (d *decoder) entry(index uint64, withData bool) *raftpb.Entry {
+	// One allocation holds the entry and the fields that it points to.
+	e := &struct {
+		raftpb.Entry
+		term, index uint64
+		kind        raftpb.EntryType
+	}{term: d.uvarint(), index: index, kind: raftpb.EntryType(d.uvarint())}
+	e.Term, e.Index, e.Type = &e.term, &e.index, &e.kind
+	n := d.length()
+	if withData && n > 0 {
+		e.Data = bytes.Clone(d.rest[:n])
+	}
+	d.rest = d.rest[n:]
+	return &e.Entry
+}
+
+// length reads a count of things that each take at least one of the bytes left.
+func (d *decoder) length() int {
+	n := d.uvarint()
+	if n > uint64(len(d.rest)) {
+		*d = decoder{bad: true}
+		return 0
+	}
+	return int(n)
+}
+
+func (d *decoder) uvarint() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		*d = decoder{bad: true}
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}

@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+)
+
+// readers is the number of segments read at once, each into a buffer of its size.
+const readers = 8
+
+// A scan is every intact batch in one segment file, whatever lies between them.
+type scan struct {
+	number   uint64
+	fileSize int64
+	batches  []batch
+}
+
+type batch struct {
+	header
+	records []record
+}
+
+func (b *batch) end() int64 { return b.offset + int64(vfs.RoundUp(headerSize+b.length)) }
+
+// A survey is what the first blocks of the segment files say about the log.
+// A first block never holds a client's bytes, so it needs no salt to be believed.
+type survey struct {
+	salt   uint64 // zero if unknown
+	oldest uint64 // no segment before this is needed
+}
+
+func (f folder) survey(numbers []uint64) (s survey, err error) {
+	block := vfs.Buffer(vfs.Block)
+	var claimed uint64
+	for _, number := range numbers {
+		h, err := f.firstHeader(number, block)
+		if err == errNoHeader || vfs.Unreadable(err) {
+			continue
+		} else if err != nil {
+			return s, fmt.Errorf("%s: %w", f.path(number), err)
+		}
+		s.salt = h.salt
+		// The newest header may be of a torn batch, so take the word of the one before.
+		if h.segment == number {
+			s.oldest, claimed = claimed, h.oldest
+		}
+	}
+	return s, nil
+}
+
+func (f folder) firstHeader(number uint64, block []byte) (header, error) {
+	file, err := f.fs.Open(f.path(number))
+	if err != nil {
+		return header{}, err
+	}
+	defer file.Close()
+	n, err := file.ReadAt(block, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return header{}, err
+	}
+	return parseHeader(block[:n])
+}
+
+// scanAll reads the segments that may be needed. One that cannot be read
+// looks empty.
+func (f folder) scanAll(numbers []uint64, s survey, covered Covered) ([]scan, error) {
+	scans := make([]scan, len(numbers))
+	buffers := make(chan []byte, readers)
+	for range readers {
+		buffers <- nil
+	}
+	var all errgroup.Group
+	for i, number := range numbers {
+		scans[i].number = number
+		if number < s.oldest {
+			continue
+		}
+		buf := <-buffers
+		all.Go(func() error {
+			data, err := vfs.ReadFile(f.fs, f.path(number), buf)
+			defer func() { buffers <- data }()
+			if err != nil && !vfs.Unreadable(err) {
+				return err
+			}
+			scans[i] = scanSegment(data, number, s.salt, covered)
+			return nil
+		})
+	}
+	return scans, all.Wait()
+}
+
+// scanSegment finds the batches in data. A salt of zero matches any.
+func scanSegment(data []byte, number, salt uint64, covered Covered) scan {
+	s := scan{number: number, fileSize: int64(len(data))}
+	for at := int64(0); at < s.fileSize; {
+		h, err := parseHeader(data[at:])
+		if err == nil && h.segment == number && h.offset == at && (h.salt == salt || salt == 0) {
+			if b, ok := parseBatch(h, data[at:], covered); ok {
+				s.batches = append(s.batches, b)
+				at = b.end()
+				continue
+			}
+		}
+		at += vfs.Block
+	}
+	return s
+}
+
+func parseBatch(h header, data []byte, covered Covered) (batch, bool) {
+	body, ok := h.records(data)
+	if !ok {
+		return batch{}, false
+	}
+	records, ok := parseRecords(body, covered)
+	return batch{h, records}, ok
+}

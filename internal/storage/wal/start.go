@@ -1,0 +1,140 @@
+package wal
+
+import (
+	"math/rand/v2"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// Start opens the log for writing, and uses r up. Groups is what the caller made
+// of [Recovery.Groups]: it may change a Head, add a group, trim a Run or empty
+// it. All that is durable when Start returns, and damage is gone from the log.
+func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, error) {
+	l := &Log{opts: o, kick: make(chan struct{}, 1), done: make(chan struct{})}
+	l.progress.L = &l.mu
+	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest}
+	w.supply = &supply{folder: r.folder, budget: o.Budget, ready: make(chan delivery, 1)}
+	for w.salt == 0 {
+		w.salt = rand.Uint64()
+	}
+	open, restate := r.resume, w.amend
+	if r.Empty || r.Damage != nil {
+		open, restate = r.startAfresh, w.rewrite
+	}
+	if err := open(w); err != nil {
+		return nil, err
+	}
+	for _, s := range w.sealed {
+		l.size.Add(s.size)
+	}
+	l.size.Add(w.current.size)
+	w.supply.order(w.current.number+1, l.Size())
+	if err := restate(groups); err != nil {
+		w.current.file.Close()
+		w.supply.close()
+		return nil, err
+	}
+	go w.run()
+	return l, nil
+}
+
+// resume points w at the end of an intact log, over any torn batch.
+func (r *Recovery) resume(w *writer) (err error) {
+	// The last process may have died before its syncs. What was read must be
+	// durable before anything is built on it.
+	if err := r.fs.SyncDir(r.dir); err != nil {
+		return err
+	}
+	for _, s := range r.scans {
+		switch {
+		case s.number < r.oldest:
+			w.supply.giveBack(segment{s.number, s.fileSize})
+		case s.number < r.end.segment:
+			w.sealed = append(w.sealed, segment{s.number, s.batches[len(s.batches)-1].end()})
+		case s.number > r.end.segment:
+			err = r.fs.Remove(r.path(s.number))
+		}
+		if err == nil && s.number >= r.oldest && (s.number == r.end.segment || s.number == r.end.segment-1) {
+			err = r.sync(s.number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	tail := r.scan(r.end.segment)
+	w.current = openSegment{segment: segment{tail.number, r.end.offset}, capacity: tail.fileSize}
+	if len(tail.batches) > 0 {
+		w.current.capacity = tail.batches[0].capacity
+	}
+	w.current.file, err = r.fs.Open(r.path(tail.number))
+	return err
+}
+
+func (f folder) sync(number uint64) error {
+	file, err := f.fs.Open(f.path(number))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
+// amend writes one batch that makes the log say what groups says.
+func (w *writer) amend(groups map[cluster.GroupID]Found) error {
+	for id, f := range groups {
+		g := w.groups.get(id)
+		g.apply(&record{head: f.Head}, w.current.number)
+		if len(f.Run.Entries) == 0 {
+			g.tail = Run{} // lest begin should carry what is void
+		}
+	}
+	w.begin()
+	for id, f := range groups {
+		r := record{group: id, head: f.Head}
+		if len(f.Run.Entries) == 0 {
+			r.run.First = 1
+		}
+		w.add(&r)
+	}
+	w.changed = true
+	return w.commit(0)
+}
+
+// startAfresh points w at a new segment. It skips a number, so that the log goes
+// on looking damaged until it has been rewritten.
+func (r *Recovery) startAfresh(w *writer) (err error) {
+	number := uint64(1)
+	for _, s := range r.scans {
+		w.sealed = append(w.sealed, segment{s.number, s.fileSize})
+		number = s.number + 2
+	}
+	if r.Empty {
+		w.oldest = number
+	}
+	w.current, err = w.supply.prepare(number, capacityFor(0, w.log.opts.Budget()))
+	return err
+}
+
+// rewrite writes all that groups holds, and only then gives up the old segments.
+func (w *writer) rewrite(groups map[cluster.GroupID]Found) error {
+	clear(w.groups)
+	for id, f := range groups {
+		w.groups.get(id).head = f.Head
+	}
+	w.keepAll = true
+	w.begin()
+	for id, f := range groups {
+		for i, prevTerm := 0, f.Run.PrevTerm; i < len(f.Run.Entries); i++ {
+			if w.full() {
+				if err := w.commit(0); err != nil {
+					return err
+				}
+				w.begin()
+			}
+			w.add(&record{id, f.Head, Run{f.Run.First + uint64(i), prevTerm, f.Run.Entries[i : i+1]}})
+			prevTerm = f.Run.Entries[i].GetTerm()
+		}
+	}
+	w.keepAll, w.changed = false, true
+	return w.commit(0)
+}

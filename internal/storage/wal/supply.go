@@ -1,0 +1,139 @@
+package wal
+
+import (
+	"errors"
+	"path/filepath"
+	"sync"
+
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+)
+
+// maxZeroFill is the largest new segment that is written once before use. That
+// spares each small sync an update of the file's extents. Larger segments belong
+// to a busy log, which would rather have the bandwidth.
+const maxZeroFill = 4 << 20
+
+// A supply makes the next segment in the background, from a dropped one if it
+// can, so that the writer never waits for a change to the directory. Calls of
+// order and take alternate.
+type supply struct {
+	folder
+	budget func() int64
+	ready  chan delivery
+	busy   sync.WaitGroup
+
+	mu   sync.Mutex
+	free []segment // no longer part of the log
+}
+
+type delivery struct {
+	segment openSegment
+	err     error
+}
+
+// order starts to make the segment with the given number.
+func (s *supply) order(number uint64, logSize int64) {
+	s.busy.Go(func() {
+		budget := s.budget()
+		// Segments are dropped in bursts, so keep enough to grow back to the
+		// budget, and to go on while the snapshot is written that is then due.
+		err := s.shed(max(budget+budget/2-logSize, budget/8))
+		var next openSegment
+		if err == nil {
+			next, err = s.prepare(number, capacityFor(logSize, budget))
+		}
+		s.ready <- delivery{next, err}
+	})
+}
+
+// take waits for the segment on order.
+func (s *supply) take() (openSegment, error) {
+	d := <-s.ready
+	return d.segment, d.err
+}
+
+func (s *supply) giveBack(old segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free = append(s.free, old)
+}
+
+// pop takes a free segment, if together they hold more than keep bytes.
+func (s *supply) pop(keep int64) (old segment, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.free {
+		keep -= max(f.size, minCapacity)
+	}
+	if keep >= 0 || len(s.free) == 0 {
+		return segment{}, false
+	}
+	old, s.free = s.free[0], s.free[1:]
+	return old, true
+}
+
+// shed removes free segments beyond keep bytes, but only a few: the writer may
+// soon be waiting, and a file system can be slow to delete.
+func (s *supply) shed(keep int64) error {
+	for range 4 {
+		old, ok := s.pop(keep)
+		if !ok {
+			break
+		}
+		if err := s.fs.Remove(s.path(old.number)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepare makes a segment. The file has its full size before it has its name, and
+// the name is durable before the file holds a batch.
+func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
+	name, open := filepath.Join(s.dir, "next.tmp"), s.fs.Create
+	if old, ok := s.pop(0); ok {
+		name, open = s.path(old.number), s.fs.Open
+	}
+	file, err := open(name)
+	if err != nil {
+		return openSegment{}, err
+	}
+	if err = extend(file, capacity); err == nil {
+		if err = s.fs.Rename(name, s.path(number)); err == nil {
+			err = s.fs.SyncDir(s.dir)
+		}
+	}
+	if err != nil {
+		return openSegment{}, errors.Join(err, file.Close())
+	}
+	return openSegment{segment{number: number}, capacity, file}, nil
+}
+
+var zeros = sync.OnceValue(func() []byte { return vfs.Buffer(256 << 10) })
+
+func extend(file vfs.File, capacity int64) error {
+	size, err := file.Size()
+	if err != nil || size >= capacity {
+		return err
+	}
+	if err := file.Allocate(capacity); err != nil {
+		return err
+	}
+	for at := vfs.RoundUp(size); at < capacity && capacity <= maxZeroFill; at += int64(len(zeros())) {
+		if _, err := file.WriteAt(zeros()[:min(capacity-at, int64(len(zeros())))], at); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+func (s *supply) close() {
+	s.busy.Wait()
+	select {
+	case d := <-s.ready:
+		if d.err == nil {
+			d.segment.file.Close()
+		}
+	default:
+	}
+}

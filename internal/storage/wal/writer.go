@@ -1,0 +1,184 @@
+package wal
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+)
+
+const (
+	busyBatch = 128 << 10 // a log that has had a larger batch is worth a buffer of huge pages
+	fullBatch = 4 << 20   // a batch this large takes no further record
+)
+
+// A writer turns the queue into batches. One goroutine owns it.
+//
+// Invariants:
+//  1. groups reflects all that is durable, and the batch being built.
+//  2. A segment is given up only after a durable batch has said so.
+type writer struct {
+	log    *Log
+	supply *supply
+	salt   uint64
+	groups groups
+
+	sealed  []segment // oldest first
+	current openSegment
+	oldest  uint64
+	keepAll bool // the log is being rewritten, and the old one must outlast that
+
+	batch   []byte // the start of a vfs.Buffer
+	changed bool   // the batch is a reason to call Options.Changed
+}
+
+func (w *writer) run() {
+	defer close(w.log.done)
+	err := w.serve()
+	w.log.Fail(err)
+	w.current.file.Close()
+	w.supply.close()
+}
+
+func (w *writer) serve() error {
+	var steps []step
+	for closing := false; !closing; {
+		<-w.log.kick
+		if err := w.log.Err(); err != nil {
+			return err
+		}
+		steps, closing = w.log.take(steps)
+		if err := w.write(steps); err != nil {
+			return err
+		}
+	}
+	// An empty batch proves that the one before it was whole, so that damage
+	// to it will not be taken for a torn tail.
+	w.begin()
+	if err := w.commit(0); err != nil {
+		return err
+	}
+	return ErrClosed
+}
+
+func (w *writer) write(steps []step) error {
+	for len(steps) > 0 {
+		w.begin()
+		n := 0
+		for n < len(steps) && (n == 0 || !w.full()) {
+			w.addStep(&steps[n])
+			n++
+		}
+		if err := w.commit(n); err != nil {
+			return err
+		}
+		steps = steps[n:]
+	}
+	return nil
+}
+
+// begin starts a batch.
+func (w *writer) begin() {
+	if w.batch == nil || cap(w.batch) > 4*fullBatch {
+		w.batch = vfs.Buffer(vfs.Block)
+	}
+	w.batch = w.batch[:headerSize]
+	if w.current.size == 0 {
+		w.changed = true
+		for id, g := range w.groups {
+			w.add(&record{group: id, head: g.head})
+		}
+		w.carryStuck()
+	}
+}
+
+func (w *writer) full() bool { return len(w.batch) >= fullBatch || w.room() <= 0 }
+
+func (w *writer) room() int64 { return w.current.capacity - w.current.size - int64(len(w.batch)) }
+
+func (w *writer) addStep(s *step) {
+	r := record{group: s.Group, head: w.groups.get(s.Group).head}
+	switch {
+	case r.head.Supersedes(s.State.Replica):
+		w.changed = w.changed || s.snapshot > 0 // its file is litter
+		return
+	case s.State.Replica > r.head.State.Replica || s.State.Removed:
+		r.head, w.changed = Head{State: s.State}, true
+	}
+	if s.snapshot > 0 {
+		r.head.Snapshot, w.changed = s.snapshot, true
+	} else {
+		r.head.State = s.State
+	}
+	if len(s.Entries) > 0 && !s.State.Removed {
+		r.run = Run{First: s.Entries[0].GetIndex(), PrevTerm: s.PrevTerm, Entries: s.Entries}
+	}
+	w.add(&r)
+}
+
+func (w *writer) add(r *record) {
+	if need := len(w.batch) + r.maxSize(); need > cap(w.batch) {
+		if need > busyBatch {
+			need = max(need, vfs.HugePage)
+		}
+		w.batch = append(vfs.Buffer(2 * need)[:0], w.batch...)
+	}
+	w.batch = r.appendTo(w.batch)
+	g := w.groups.get(r.group)
+	g.apply(r, w.current.number)
+	g.tail.Trim(g.head.State.Commit)
+}
+
+// commit makes the batch durable, and with it so many more tickets.
+func (w *writer) commit(tickets int) error {
+	start := time.Now()
+	w.log.busySince.Store(&start)
+	defer w.log.busySince.Store(nil)
+
+	var next openSegment
+	last := w.room() < vfs.Block
+	if last {
+		var err error
+		if next, err = w.supply.take(); err != nil {
+			return err
+		}
+	}
+	if w.changed && !w.keepAll {
+		w.oldest = w.oldestNeeded()
+	}
+	size, err := w.flush(last)
+	if last {
+		err = errors.Join(err, w.rotate(next))
+	}
+	if err != nil {
+		return err
+	}
+	w.log.size.Add(int64(size))
+	if w.changed {
+		w.changed = false
+		w.dropUnneeded()
+		w.log.opts.Changed(w.view())
+	}
+	if err := w.log.advance(tickets); err != nil {
+		return err
+	}
+	w.log.opts.Synced(size, time.Since(start))
+	return nil
+}
+
+func (w *writer) flush(last bool) (size int, err error) {
+	c := &w.current
+	header{salt: w.salt, segment: c.number, offset: c.size, oldest: w.oldest, capacity: c.capacity, last: last}.seal(w.batch)
+	if size, err = c.file.WriteAt(vfs.Pad(w.batch), c.size); err != nil {
+		return 0, err
+	}
+	c.size += int64(size)
+	return size, c.file.Sync()
+}
+
+func (w *writer) rotate(next openSegment) error {
+	old := w.current
+	w.sealed, w.current = append(w.sealed, old.segment), next
+	w.supply.order(next.number+1, w.log.Size())
+	return old.file.Close()
+}
