@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/world"
@@ -45,6 +46,7 @@ type loop struct {
 	started    time.Time
 	now        world.Now
 	nextIntake time.Duration
+	replaced   bool
 }
 
 func (l *loop) run() {
@@ -86,6 +88,7 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	for _, call := range got.calls {
 		call()
 	}
+	l.noteReplacement()
 	l.node.store.Kick()
 	l.outbox.flush(l.shards)
 	weight := l.weigh(got.requests)
@@ -104,6 +107,19 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 		due = min(due, l.nextIntake)
 	}
 	return now + beat.after(weight+got.messages), due, got.closed
+}
+
+// noteReplacement tells every shard, and the node's owner, once any shard has
+// heard that the node has been replaced.
+func (l *loop) noteReplacement() {
+	if l.replaced || !slices.ContainsFunc(l.shards, func(s *shard) bool { return s.world.Replaced }) {
+		return
+	}
+	l.replaced = true
+	for _, s := range l.shards {
+		s.world.Replaced = true
+	}
+	close(l.node.replaced)
 }
 
 // weigh returns what the turn's requests count for in pacing. What waiting saves

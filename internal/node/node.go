@@ -43,6 +43,7 @@ const (
 // Config configures a Node. All but Self have defaults.
 type Config struct {
 	Self            cluster.NodeID
+	Incarnation     uint64 // of the data folder
 	ElectionTimeout time.Duration
 	Grace           time.Duration // how long a cold start waits for every voter
 	Retention       time.Duration // how long outcomes are remembered
@@ -61,6 +62,7 @@ type Node struct {
 	atlas    atlas
 	roster   roster
 
+	replaced chan struct{}
 	retiring atomic.Bool
 	running  sync.WaitGroup
 }
@@ -92,7 +94,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	cfg.Memory = cmp.Or(cfg.Memory, kv.Heap)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 
-	n := &Node{cfg: cfg, store: st, peers: tr}
+	n := &Node{cfg: cfg, store: st, peers: tr, replaced: make(chan struct{})}
 	n.atlas.set(m)
 	hands := min(runtime.GOMAXPROCS(0), maxHands, len(m.Groups))
 	groups := make([][]cluster.GroupID, min(shardsPerHand*(hands-1)+1, len(m.Groups)))
@@ -101,7 +103,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 		groups[i] = append(groups[i], g)
 	}
 	n.settings = world.Settings{
-		Self: cfg.Self, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
+		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
 		LogTail: logTail, ChunkSize: kv.ChunkSize, SnapshotRate: snapshotRate,
 	}
 

@@ -65,12 +65,34 @@ func (n *Node) Transfer(g cluster.GroupID, to cluster.NodeID) {
 	n.loop.inbox.post(func() { n.hostOf(g).Transfer(g, to) })
 }
 
+// Rejoining lists the groups that the node has not rejoined since it started.
+// While there are any, no other node's disk may be lost.
+func (n *Node) Rejoining() (groups []cluster.GroupID) {
+	n.each(func(s *shard) { groups = s.host.Rejoining(groups) })
+	slices.Sort(groups)
+	return groups
+}
+
+// Replaced is closed once the node hears that a later incarnation has taken its
+// place. It has then closed its replicas, and should stop.
+func (n *Node) Replaced() <-chan struct{} { return n.replaced }
+
+var errStopping = errors.New("the node is stopping")
+
+// Vouch passes on an operator's word that the disk of g's replica was current
+// when the start that nonce names began.
+func (n *Node) Vouch(g cluster.GroupID, nonce uint64) error {
+	err := errStopping
+	n.between(func() { err = n.hostOf(g).Vouch(g, nonce) })
+	return err
+}
+
 // Recover makes this node's replica the only member of g. Writes that it does
 // not know to be committed are lost.
 func (n *Node) Recover(g cluster.GroupID) error {
 	done := make(chan error, 1)
 	if !n.loop.inbox.post(func() { n.hostOf(g).Recover(g, func(err error) { done <- err }) }) {
-		return errors.New("the node is stopping")
+		return errStopping
 	}
 	return <-done
 }

@@ -57,6 +57,13 @@ type State struct {
 
 	// Removed is the tombstone: this replica and all with lower IDs are gone.
 	Removed bool
+
+	// Incarnations names the data folder that speaks for each member.
+	Incarnations cluster.Incarnations
+
+	// Acked is how far each member is known to have acknowledged the log. Only an
+	// operator's recovery reads it, to find the disks that are out of date.
+	Acked cluster.Acks
 }
 
 // SnapshotMeta says which state a snapshot holds.

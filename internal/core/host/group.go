@@ -29,6 +29,7 @@ type group struct {
 	dropped time.Duration // since when the group is known to have got on without the replica, or Never
 	led     time.Duration // when another node last spoke of a working leader
 
+	rejoining rejoining
 	recovery  *replica.Recovery
 	recovered func(error)
 
@@ -60,6 +61,8 @@ func (g *group) receive(m *message.Message) {
 		}
 	case *message.Receipt, *message.Answers, *message.ReadReply:
 		g.tracker.Receive(m)
+	case *message.MembersReply:
+		g.receiveMembers(body)
 	case *message.Probe:
 		g.watch(m.From)
 		g.redirect(m)
@@ -127,10 +130,10 @@ func (g *group) watch(node cluster.NodeID) {
 	g.watchers = append(g.watchers, watcher{node, g.w.Now.Running})
 }
 
-// create starts a blank replica, unless this node has had that one or a later one.
+// create starts a blank replica, unless it is known to have been removed.
 // Any earlier one has been removed, or the group would not have added another here.
 func (g *group) create(id cluster.ReplicaID) {
-	if id <= g.latest || g.recovery != nil {
+	if id <= g.latest || g.tracker.View().Members.Dropped(id) || g.recovery != nil || g.w.Replaced {
 		return
 	}
 	g.w.Mark("replica.created")
@@ -158,6 +161,7 @@ func (g *group) tick() {
 		}
 		g.retire()
 	}
+	g.askMembers()
 	g.tracker.Tick()
 }
 
@@ -184,7 +188,7 @@ func (g *group) retire() {
 		g.w.Mark("replica.destroyed")
 		g.w.Log.Info("replica has been removed from its group", "group", g.id, "replica", g.latest)
 		g.closeReplica()
-		g.w.Disk.Append(disk.Record{Group: g.id, State: disk.State{Replica: g.latest, Removed: true}})
+		g.writeTombstone(g.latest)
 	}
 }
 
@@ -196,6 +200,9 @@ func (g *group) due() bool {
 func (g *group) flush() (more bool) {
 	if g.recovery != nil {
 		more = g.recover()
+	}
+	if g.w.Replaced && g.replica != nil {
+		g.closeReplica()
 	}
 	g.tracker.Flush()
 	if g.replica == nil {

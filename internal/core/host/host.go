@@ -45,7 +45,7 @@ func New(w *world.World, outside Outside, ids []cluster.GroupID) *Host {
 	h := &Host{w: w, outside: outside, byID: map[cluster.GroupID]*group{}, ticked: world.Never}
 	w.Network = network{h}
 	for _, id := range ids {
-		g := &group{w: w, id: id, tracker: fate.NewTracker(w, id), dropped: world.Never}
+		g := &group{w: w, id: id, tracker: fate.NewTracker(w, id), dropped: world.Never, rejoining: rejoining{nonce: w.Nonce()}}
 		h.groups, h.byID[id] = append(h.groups, g), g
 	}
 	return h
@@ -62,10 +62,14 @@ func (h *Host) Start(saved disk.Saved, state *kv.State) {
 // SetMap takes in a map. Where that names a replica on this node which the disk
 // knows nothing of, the disk has been lost, and the replica starts blank.
 func (h *Host) SetMap(m *cluster.Map) {
-	h.w.Nodes = h.w.Nodes[:0]
+	h.w.Nodes, h.w.Incarnations = h.w.Nodes[:0], map[cluster.NodeID]uint64{}
 	for _, node := range m.Nodes {
 		h.w.Nodes = append(h.w.Nodes, node.ID)
+		if node.Incarnation != 0 {
+			h.w.Incarnations[node.ID] = node.Incarnation
+		}
 	}
+	h.w.Replaced = h.w.Replaced || h.w.Incarnations[h.w.Self] > h.w.Incarnation
 	for _, g := range h.groups {
 		g.touched = true
 		g.tracker.Learn(*m.Group(g.id))
@@ -144,11 +148,33 @@ func (h *Host) Transfer(g cluster.GroupID, to cluster.NodeID) {
 	}
 }
 
+var errNoReplica = errors.New("this node holds no replica of the group")
+
+// Vouch is [replica.Replica.Vouch] for this node's replica of g.
+func (h *Host) Vouch(g cluster.GroupID, nonce uint64) error {
+	r := h.touch(g).replica
+	if r == nil {
+		return errNoReplica
+	}
+	return r.Vouch(nonce)
+}
+
+// Rejoining appends to dst the groups that the node has not rejoined since it
+// started. While there are any, no other node's disk may be lost.
+func (h *Host) Rejoining(dst []cluster.GroupID) []cluster.GroupID {
+	for _, g := range h.groups {
+		if !g.rejoined() {
+			dst = append(dst, g.id)
+		}
+	}
+	return dst
+}
+
 // Recover makes this node's replica the only member of g, and calls done when that is durable.
 func (h *Host) Recover(id cluster.GroupID, done func(error)) {
 	g := h.byID[id]
 	if g.replica == nil {
-		done(errors.New("this node holds no replica of the group"))
+		done(errNoReplica)
 		return
 	}
 	g.replica, g.recovery, g.recovered = nil, g.replica.Recover(), done

@@ -52,6 +52,11 @@ func (m *Message) fields(c *codec) {
 	number(c, &m.From)
 	number(c, &m.To)
 	number(c, &m.Via)
+	list(c, (*[]cluster.Incarnation)(&m.Incarnations), func(x *cluster.Incarnation, c *codec) {
+		number(c, &x.Replica)
+		number(c, &x.Node)
+		number(c, &x.Number)
+	})
 	m.Body.fields(c)
 }
 
@@ -125,9 +130,9 @@ func fixed(c *codec, v []byte) {
 	c.buf = c.buf[copy(v, c.buf):]
 }
 
-// list handles a list of things that each take at least three bytes.
+// list handles a list of things that each take at least two bytes.
 func list[T any](c *codec, v *[]T, each func(*T, *codec)) {
-	if n := length(c, len(*v), 3); c.decoding && n > 0 {
+	if n := length(c, len(*v), 2); c.decoding && n > 0 {
 		*v = make([]T, n)
 	}
 	for i := range *v {

@@ -22,14 +22,14 @@ func samples() (messages []Message) {
 	queries := Pack{}.With(func(b []byte) []byte { return append(b, command.NewQuery(nil, command.Values).With([]byte("k"))...) })
 	n := func(v uint64) *uint64 { return &v }
 	for _, body := range []Body{
-		&Raft{Doubt: Doubt{9, true}, Unfit: true, Wall: -1, Run: 2, Barrier: 5, Time: 3, Settled: 4, Hears: true, Msg: &raftpb.Message{
+		&Raft{Doubt: Doubt{9, true, true}, Unfit: true, Wall: -1, Run: 2, Barrier: 5, Time: 3, Acked: cluster.Acks{{Replica: 4, Index: 5}}, Hears: true, Msg: &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), To: n(1), From: n(2), Term: n(3), LogTerm: n(4), Index: n(5), Commit: n(6),
 			RejectHint: n(7), Reject: new(true), Context: []byte("c"),
 			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
 		}},
-		&Standing{1, 2, 3, EntryID{4, 5}, EntryID{6, 7}, Doubt{8, true}, true, true},
-		&Recount{1, 2, 3, 4, 5, Doubt{6, true}},
-		&Reaffirm{Recount{1, 2, 3, 4, 5, Doubt{6, true}}},
+		&Standing{1, 2, 3, EntryID{4, 5}, EntryID{6, 7}, Doubt{8, true, true}, true, true},
+		&Recount{1, 2, 3, 4, 5, Doubt{6, true, true}},
+		&Reaffirm{Recount{1, 2, 3, 4, 5, Doubt{6, true, true}}},
 		&Admit{1},
 		&LeaderCheck{1, 2, 3},
 		&LeaderCheckResp{LeaderCheck{1, 2, 3}},
@@ -38,6 +38,8 @@ func samples() (messages []Message) {
 		&Chunk{1, 2, 3, disk.SnapshotMeta{Group: 4, Replica: 5, Term: 6, Index: 7, Members: members}, 8, true, []byte("d")},
 		&ChunkAck{1, 2, true},
 		&Probe{},
+		&MembersRequest{1},
+		&MembersReply{MembersRequest{1}, members},
 		&Status{members, 1, 2, 3, 4, 5, true, true},
 		&Forward{1, 2, 3, []Proposal{{4, id, write}}},
 		&Receipt{1, 2, 3, 4},
@@ -53,7 +55,7 @@ func samples() (messages []Message) {
 			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
 		}},
 	} {
-		messages = append(messages, Message{Group: cluster.PlacementGroup, From: 1, Route: Route{2, 3}, Body: body})
+		messages = append(messages, Message{Group: cluster.PlacementGroup, From: 1, Route: Route{2, 3}, Body: body, Incarnations: cluster.Incarnations{{Replica: 4, Node: 5, Number: 6}}})
 	}
 	return messages
 }

@@ -3,7 +3,7 @@
 //
 // A frame is a run of messages:
 //
-//	kind | group | from | to | via | the body's fields, in order
+//	kind | group | from | to | via | incarnations | the body's fields, in order
 //
 // Numbers are varints, and lists and byte strings start with their length.
 package message
@@ -16,6 +16,9 @@ type Message struct {
 	From  cluster.NodeID
 	Route
 	Body Body
+
+	// Incarnations is set between replicas: those that the sender knows, its own included.
+	Incarnations cluster.Incarnations
 }
 
 // A Route leads to a node, directly or through one other.
@@ -67,6 +70,8 @@ const (
 	kindTail
 	kindRecount
 	kindReaffirm
+	kindMembersRequest
+	kindMembersReply
 	kinds
 )
 
@@ -106,6 +111,8 @@ var table = [kinds]struct {
 	kindTail:            {Data, func() Body { return new(Tail) }},
 	kindRecount:         {Control, func() Body { return new(Recount) }},
 	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},
+	kindMembersRequest:  {Control, func() Body { return new(MembersRequest) }},
+	kindMembersReply:    {Control, func() Body { return new(MembersReply) }},
 }
 
 // Lane returns the lane that m travels in.

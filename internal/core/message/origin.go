@@ -48,6 +48,25 @@ func (s *Status) fields(c *codec) {
 	flag(c, &s.Reply)
 }
 
+// A MembersRequest asks a replica for its group's members, as a linearizable read.
+type MembersRequest struct{ Nonce uint64 }
+
+func (*MembersRequest) kind() kind        { return kindMembersRequest }
+func (r *MembersRequest) fields(c *codec) { number(c, &r.Nonce) }
+
+// A MembersReply holds members that were current after its request arrived.
+type MembersReply struct {
+	MembersRequest
+	Members cluster.Members
+}
+
+func (*MembersReply) kind() kind { return kindMembersReply }
+
+func (r *MembersReply) fields(c *codec) {
+	r.MembersRequest.fields(c)
+	members(c, &r.Members)
+}
+
 // A Forward carries proposals to the leader of Term, the only term in which
 // they can take effect.
 type Forward struct {

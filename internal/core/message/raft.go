@@ -20,16 +20,17 @@ type Raft struct {
 	Barrier uint64
 
 	// On heartbeats only:
-	Time    int64  // group time
-	Settled uint64 // every member's log reaches this index
-	Hears   bool   // the leader has lately heard from the receiver
+	Time  int64        // group time
+	Acked cluster.Acks // how far each member holds the committed log
+	Hears bool         // the leader has lately heard from the receiver
 }
 
 // A Doubt marks a replica that has started and not yet rejoined, whose word
 // does not count as a full vote or acknowledgement. Zero means trusted.
 type Doubt struct {
-	Nonce uint64 // names this start
-	Blank bool   // it is known to have lost its past
+	Nonce   uint64 `json:"nonce,omitempty"`   // names this start
+	Blank   bool   `json:"blank,omitempty"`   // it is known to have lost its past
+	Vouched bool   `json:"vouched,omitempty"` // an operator has said that its disk is current
 }
 
 // Trusted reports whether there is no doubt.
@@ -38,6 +39,7 @@ func (d Doubt) Trusted() bool { return d.Nonce == 0 }
 func (d *Doubt) fields(c *codec) {
 	number(c, &d.Nonce)
 	flag(c, &d.Blank)
+	flag(c, &d.Vouched)
 }
 
 // Receiver returns the replica that the message is for.
@@ -57,7 +59,10 @@ func (r *Raft) fields(c *codec) {
 	number(c, &r.Run)
 	number(c, &r.Barrier)
 	number(c, &r.Time)
-	number(c, &r.Settled)
+	list(c, (*[]cluster.Ack)(&r.Acked), func(a *cluster.Ack, c *codec) {
+		number(c, &a.Replica)
+		number(c, &a.Index)
+	})
 	flag(c, &r.Hears)
 
 	if c.decoding {

@@ -14,8 +14,8 @@ const maxOpenRounds = 64
 // of voters has said, after it began, that it is still in that term: then no
 // later leader had committed anything. The zero value has no rounds.
 type Poll struct {
-	open    []Round // oldest first
-	vouched map[cluster.ReplicaID]uint64
+	open  []Round // oldest first
+	acked map[cluster.ReplicaID]uint64
 }
 
 // A Round is a round's number and the leader's commit index when it began.
@@ -31,10 +31,10 @@ func (p *Poll) Open(r Round) {
 
 // Ack records that voter has answered the given round, and with it all earlier ones.
 func (p *Poll) Ack(voter cluster.ReplicaID, round uint64) {
-	if p.vouched == nil {
-		p.vouched = map[cluster.ReplicaID]uint64{}
+	if p.acked == nil {
+		p.acked = map[cluster.ReplicaID]uint64{}
 	}
-	p.vouched[voter] = max(p.vouched[voter], round)
+	p.acked[voter] = max(p.acked[voter], round)
 }
 
 // Confirmed removes and returns the oldest open round, if that is confirmed.
@@ -43,7 +43,7 @@ func (p *Poll) Confirmed(members cluster.Members) (Round, bool) {
 		return Round{}, false
 	}
 	r := p.open[0]
-	if members.Count(func(m cluster.Member) bool { return p.vouched[m.Replica] >= r.Number }) < members.Majority() {
+	if members.Count(func(m cluster.Member) bool { return p.acked[m.Replica] >= r.Number }) < members.Majority() {
 		return Round{}, false
 	}
 	p.open = slices.Delete(p.open, 0, 1)

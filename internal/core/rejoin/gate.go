@@ -48,6 +48,7 @@ func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 // index of the leader's next entry. It returns nil for a trusted sender.
 func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Seeker {
 	if s := g.find(id); s != nil && s.Doubt.Nonce == doubt.Nonce {
+		s.Doubt.Vouched = s.Doubt.Vouched || doubt.Vouched
 		return s
 	}
 	if g.Forget(id); doubt.Trusted() {

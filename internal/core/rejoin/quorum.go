@@ -26,6 +26,7 @@ import (
 type Count struct {
 	voters                  int // in the whole group
 	trusted, doubted, blank int
+	vouched                 int // of the doubted
 }
 
 // Tally counts the voters for which present returns true.
@@ -38,6 +39,9 @@ func Tally(members cluster.Members, present func(cluster.ReplicaID) (message.Dou
 			c.trusted++
 		case doubt.Blank:
 			c.blank++
+		case doubt.Vouched:
+			c.doubted++
+			c.vouched++
 		default:
 			c.doubted++
 		}
@@ -51,14 +55,15 @@ func (c Count) Warm() bool { return c.trusted > c.voters/2 }
 // Enough reports whether the set may act for the group. Short of a trusted
 // majority that takes every voter or, if the rest have been waited for, one more
 // than a majority: such a set shares two voters with any earlier majority, so
-// one of them may have forgotten.
+// one of them may have forgotten. A bare majority is enough if an operator has
+// vouched for each disk in it that is in doubt.
 //
 // If the voters that are known to have forgotten could have been a majority by
 // themselves, nothing is enough. It is for an operator to accept the loss.
 func (c Count) Enough(waited bool) bool {
 	majority, all := c.voters/2+1, c.trusted+c.doubted+c.blank
 	switch {
-	case c.Warm():
+	case c.trusted+c.vouched >= majority:
 		return true
 	case c.trusted+c.doubted <= c.voters-majority || all == 0:
 		return false

@@ -8,19 +8,23 @@ func TestEnough(t *testing.T) {
 		count       Count
 		now, waited bool
 	}{
-		{"a trusted majority", Count{5, 3, 0, 0}, true, true},
-		{"two down, and a third restarted", Count{5, 2, 1, 0}, false, false},
-		{"one down, and two restarted", Count{5, 2, 2, 0}, false, true},
-		{"all back after a power cut", Count{5, 0, 5, 0}, true, true},
-		{"four back after a power cut", Count{5, 0, 4, 0}, false, true},
-		{"all back, two of them wiped", Count{5, 0, 3, 2}, true, true},
-		{"all up, three of them wiped", Count{5, 2, 0, 3}, false, false},
-		{"four back, two of them wiped", Count{5, 0, 2, 2}, false, false},
-		{"of three, one down and one restarted", Count{3, 1, 1, 0}, false, false},
-		{"of two, one wiped", Count{2, 1, 0, 1}, true, true},
-		{"a lone voter, restarted", Count{1, 0, 1, 0}, true, true},
-		{"a lone voter, damaged", Count{1, 0, 0, 1}, false, false},
+		{"a trusted majority", Count{5, 3, 0, 0, 0}, true, true},
+		{"two down, and a third restarted", Count{5, 2, 1, 0, 0}, false, false},
+		{"one down, and two restarted", Count{5, 2, 2, 0, 0}, false, true},
+		{"all back after a power cut", Count{5, 0, 5, 0, 0}, true, true},
+		{"four back after a power cut", Count{5, 0, 4, 0, 0}, false, true},
+		{"all back, two of them wiped", Count{5, 0, 3, 2, 0}, true, true},
+		{"all up, three of them wiped", Count{5, 2, 0, 3, 0}, false, false},
+		{"four back, two of them wiped", Count{5, 0, 2, 2, 0}, false, false},
+		{"of three, one down and one restarted", Count{3, 1, 1, 0, 0}, false, false},
+		{"of two, one wiped", Count{2, 1, 0, 1, 0}, true, true},
+		{"a lone voter, restarted", Count{1, 0, 1, 0, 0}, true, true},
+		{"a lone voter, damaged", Count{1, 0, 0, 1, 0}, false, false},
 		{"a replica that knows no members", Count{}, false, false},
+		{"three back after a power cut, and vouched for", Count{5, 0, 3, 0, 3}, true, true},
+		{"of three, one trusted and one vouched for", Count{3, 1, 1, 0, 1}, true, true},
+		{"three back, only two of them vouched for", Count{5, 0, 3, 0, 2}, false, false},
+		{"two vouched for, and one wiped", Count{5, 0, 2, 1, 2}, false, false},
 	} {
 		if now, waited := c.count.Enough(false), c.count.Enough(true); now != c.now || waited != c.waited {
 			t.Errorf("%s: enough at once = %v, after the grace period = %v", c.story, now, waited)

@@ -1,13 +1,17 @@
 package replica
 
-import "github.com/tallyhoe/verdict/internal/core/message"
+import (
+	"errors"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+)
 
 // This file is a restarted replica's own part in rejoining. The leader's is its gate.
 
 // witness takes note of the barrier that a leader names. The replica's replies
 // say so, and the leader may then go on without waiting for it to catch up.
 func (r *Replica) witness(barrier message.EntryID) {
-	if !r.doubt.Trusted() && barrier.After(r.witnessed) {
+	if !r.doubt.Trusted() && barrier.After(r.witnessed) && r.incarnationsDurable() {
 		r.witnessed = barrier
 	}
 }
@@ -28,4 +32,21 @@ func (r *Replica) trust(nonce uint64) {
 		r.writes.writes[len(r.writes.writes)-1].rejoins = true
 		r.w.Log.Info("replica has caught up from nothing", "group", r.group, "replica", r.id)
 	}
+}
+
+// Vouch takes an operator's word that the disk from which the named start began
+// was current. The replica stays in doubt, because it may have witnessed a barrier
+// that it lacks, but a bare majority of such replicas may elect and rejoin.
+func (r *Replica) Vouch(nonce uint64) error {
+	switch {
+	case r.doubt.Trusted():
+	case nonce != r.nonce:
+		return errors.New("the node has restarted since the plan was made; make a new one")
+	case r.doubt.Blank:
+		return errors.New("the replica started from an empty or damaged disk")
+	default:
+		r.w.Mark("rejoin.vouched")
+		r.doubt.Vouched = true
+	}
+	return nil
 }

@@ -39,6 +39,9 @@ func (q *diskQueue) ready(d disk.Disk) bool {
 	return len(q.writes) > 0 && q.writes[0].ticket <= d.Durable()
 }
 
+// latest returns the ticket of the write that was queued last.
+func (q *diskQueue) latest() disk.Ticket { return q.writes[len(q.writes)-1].ticket }
+
 // oldest returns when the oldest write that is not known to be durable began.
 func (q *diskQueue) oldest() (begun time.Duration, ok bool) {
 	if i := slices.IndexFunc(q.writes, func(w write) bool { return w.ticket != 0 }); i >= 0 {

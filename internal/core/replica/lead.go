@@ -33,7 +33,7 @@ type leadership struct {
 	expiry   uint64        // reads wait for this entry, which moves time past keys that are due
 	expired  int64         // the group time at which that was proposed
 	overdue  bool          // such an entry is needed, and a handover keeps it out of the log
-	settled  uint64
+	acked    cluster.Acks  // in this term, as of the last tick
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
 	appended uint64        // the last index when laggards were last noted
 	handover time.Duration // when the last transfer of leadership began
@@ -98,11 +98,13 @@ func (r *Replica) tickLeader() {
 		r.abdicate("nothing commits, though enough voters answer")
 		return
 	}
-	l.settled = r.applied.Index
+	l.acked = make(cluster.Acks, 0, len(r.members.List))
 	for _, m := range r.members.List {
 		p := l.peer(m.Replica)
-		l.settled, p.probe = min(l.settled, p.match), p.probe || r.ticks%heartbeatTicks == 0
+		p.probe = p.probe || r.ticks%heartbeatTicks == 0
+		l.acked = append(l.acked, cluster.Ack{Replica: m.Replica, Index: min(p.match, r.applied.Index)})
 	}
+	r.state.Acked, r.settled = r.state.Acked.Merged(l.acked, r.members), settledIndex(l.acked)
 	if r.ticks%10 == 0 {
 		l.keptUp = [2]uint64{l.keptUp[1], r.state.Commit}
 	}

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // entryOverhead is about what an entry costs in memory besides its data.
@@ -110,13 +112,18 @@ func (r *Replica) logBudget() int { return max(r.w.LogTail, int(r.Memory()/2)) }
 
 // trimLog forgets the entries that every member has, and keeps the rest within the budget.
 func (r *Replica) trimLog() {
-	settled, budget := r.leader.settled, r.logBudget()
-	if r.lead != nil {
-		settled = r.lead.settled
-		if len(r.lead.transfers) > 0 {
-			budget *= 4 // the receiver will need all that follows its snapshot
-		}
+	budget := r.logBudget()
+	if r.lead != nil && len(r.lead.transfers) > 0 {
+		budget *= 4 // the receiver will need all that follows its snapshot
 	}
-	r.log.trim(min(settled, r.applied.Index), 0)
+	r.log.trim(min(r.settled, r.applied.Index), 0)
 	r.log.trim(r.applied.Index, budget)
+}
+
+// settledIndex returns the index that every member's log reaches.
+func settledIndex(acks cluster.Acks) uint64 {
+	if len(acks) == 0 {
+		return 0
+	}
+	return slices.MinFunc(acks, func(a, b cluster.Ack) int { return cmp.Compare(a.Index, b.Index) }).Index
 }

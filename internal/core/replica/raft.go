@@ -154,7 +154,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		if r.lead != nil {
-			out.Time, out.Settled = r.clock.Estimate(), r.lead.settled
+			out.Time, out.Acked = r.clock.Estimate(), r.lead.acked
 			out.Hears = r.w.Since(r.lead.peer(to).heard) < r.w.ElectionTimeout
 		}
 	case raftpb.MsgHeartbeatResp:

@@ -26,12 +26,13 @@ type reads struct {
 	reply   message.ReadReply
 }
 
-// A reader waits for a round. It has one of the three kinds of message.
+// A reader waits for a round. It has one of the four kinds of message.
 type reader struct {
 	back     message.Route
 	read     message.Read
 	question *message.Question
 	follower *message.IndexRequest
+	members  *message.MembersRequest
 }
 
 type question struct {
@@ -42,6 +43,10 @@ type question struct {
 
 func (r *Replica) receiveRead(back message.Route, read *message.Read) {
 	r.reads.queue.Add(reader{back: back, read: *read}, 0, r.w.Now.Running)
+}
+
+func (r *Replica) receiveMembersRequest(back message.Route, req *message.MembersRequest) {
+	r.reads.queue.Add(reader{back: back, members: req}, 0, r.w.Now.Running)
 }
 
 func (r *Replica) receiveQuestion(back message.Route, q *message.Question) {
@@ -141,6 +146,8 @@ func (r *Replica) serve(rd reader, index uint64) (served bool) {
 		r.w.Send(r.group, rd.back, &message.IndexReply{IndexRequest: *rd.follower, Index: index, Commit: r.log.id(index)})
 	case index > r.applied.Index:
 		return false
+	case rd.members != nil:
+		r.w.Send(r.group, rd.back, &message.MembersReply{MembersRequest: *rd.members, Members: r.members})
 	case rd.question != nil:
 		r.w.Send(r.group, rd.back, fate.Judge(rd.question, r.kv, r.applied.Term))
 	default:

@@ -46,6 +46,8 @@ type Replica struct {
 	doubt     message.Doubt
 	witnessed message.EntryID // the latest barrier heard of while in doubt
 
+	incarnationsWritten disk.Ticket // of the record that last added to state.Incarnations
+
 	kv       *kv.State
 	members  cluster.Members
 	applied  message.EntryID
@@ -64,6 +66,7 @@ type Replica struct {
 	saving  *saving
 	arrival *arrival
 	saved   uint64 // the index of the snapshot on disk
+	settled uint64 // every member's log reaches this index, as the leader last saw it
 
 	ticks   int
 	traffic Traffic
@@ -75,8 +78,7 @@ type leaderLink struct {
 	lost     string            // how the last one went, if there is none and we know
 	heard    time.Duration
 	hearsUs  bool
-	timeless bool // it does not know group time yet
-	settled  uint64
+	timeless bool            // it does not know group time yet
 	commit   message.EntryID // known to be committed, perhaps before we hold it
 }
 
@@ -94,6 +96,7 @@ func New(w *world.World, saved disk.Saved, state *kv.State) *Replica {
 		field: election.Open(w, saved.Group, 0, 0),
 	}
 	r.doubt = message.Doubt{Nonce: r.nonce, Blank: r.state.Blank}
+	r.state.Incarnations, _ = r.state.Incarnations.With(cluster.Incarnation{Replica: r.id, Node: w.Self, Number: w.Incarnation})
 	r.log.reset(r.applied)
 	r.log.append(saved.Entries)
 
@@ -114,6 +117,30 @@ func (r *Replica) ID() cluster.ReplicaID { return r.id }
 // questions and a read's queries.
 func (r *Replica) Receive(m *message.Message) {
 	switch body := m.Body.(type) {
+	case *message.Forward:
+		if r.lead != nil {
+			r.lead.ledger.Take(m.Back(), body, r.kv)
+		}
+	case *message.Question:
+		r.receiveQuestion(m.Back(), body)
+	case *message.Read:
+		r.receiveRead(m.Back(), body)
+	case *message.MembersRequest:
+		r.receiveMembersRequest(m.Back(), body)
+	case *message.IndexRequest:
+		r.receiveIndexRequest(m.Back(), body)
+	case *message.IndexReply:
+		r.receiveIndexReply(body)
+	default:
+		if r.fromCurrentIncarnation(m) {
+			r.receiveFromReplica(m)
+		}
+	}
+}
+
+// receiveFromReplica takes a message in which the sender speaks as a member.
+func (r *Replica) receiveFromReplica(m *message.Message) {
+	switch body := m.Body.(type) {
 	case *message.Raft:
 		r.receiveRaft(m.From, body)
 	case *message.Standing:
@@ -126,22 +153,10 @@ func (r *Replica) Receive(m *message.Message) {
 		r.receiveReaffirm(body)
 	case *message.Admit:
 		r.trust(body.Nonce)
-	case *message.Forward:
-		if r.lead != nil {
-			r.lead.ledger.Take(m.Back(), body, r.kv)
-		}
-	case *message.Question:
-		r.receiveQuestion(m.Back(), body)
-	case *message.Read:
-		r.receiveRead(m.Back(), body)
 	case *message.LeaderCheck:
 		r.receiveLeaderCheck(m.From, body)
 	case *message.LeaderCheckResp:
 		r.receiveLeaderCheckResp(body)
-	case *message.IndexRequest:
-		r.receiveIndexRequest(m.Back(), body)
-	case *message.IndexReply:
-		r.receiveIndexReply(body)
 	case *message.Chunk:
 		r.receiveChunk(m.From, body)
 	case *message.ChunkAck:
@@ -187,6 +202,7 @@ func (r *Replica) DiskMoved() bool {
 func (r *Replica) Tick() {
 	r.drain()
 	r.ticks++
+	r.tickIncarnations()
 	switch {
 	case r.lead != nil:
 		r.tickLeader()
@@ -229,7 +245,9 @@ func (r *Replica) nodeOf(id cluster.ReplicaID) cluster.NodeID {
 
 func (r *Replica) send(to cluster.NodeID, body message.Body) {
 	if to != 0 {
-		r.w.Send(r.group, message.Direct(to), body)
+		r.w.Network.Send(message.Message{
+			Group: r.group, From: r.w.Self, Route: message.Direct(to), Body: body, Incarnations: r.state.Incarnations,
+		})
 	}
 }
 

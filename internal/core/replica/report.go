@@ -57,6 +57,8 @@ type Report struct {
 	Replica cluster.ReplicaID `json:"replica"`
 	Members cluster.Members   `json:"members"`
 	Trusted bool              `json:"trusted"`
+	Doubt   message.Doubt     `json:"doubt,omitzero"`  // if it is not trusted
+	Acked   cluster.Acks      `json:"acked,omitempty"` // by each member, at least
 
 	Term     uint64         `json:"term"`
 	Leader   cluster.NodeID `json:"leader"`
@@ -95,6 +97,7 @@ func (r *Replica) Report() Report {
 	last := r.log.last()
 	rep := Report{
 		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
+		Doubt: r.doubt, Acked: r.state.Acked,
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
 		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}

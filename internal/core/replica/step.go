@@ -63,7 +63,9 @@ func (r *Replica) follow(in *message.Raft) {
 		r.grant = grant{} // this leader may mend us, and then the vote no longer speaks for our log
 		r.witness(message.EntryID{Term: m.GetTerm(), Index: in.Barrier})
 		if m.GetType() == raftpb.MsgHeartbeat {
-			r.leader.hearsUs, r.leader.settled, r.leader.timeless = in.Hears, in.Settled, in.Time == 0
+			r.leader.hearsUs, r.leader.timeless = in.Hears, in.Time == 0
+			r.state.Acked = r.state.Acked.Merged(in.Acked, r.members)
+			r.settled = settledIndex(in.Acked)
 			r.clock.Follow(in.Time)
 		}
 	} else if begun, writing := r.writes.oldest(); writing && r.w.Since(begun) >= r.w.ElectionTimeout/4 {

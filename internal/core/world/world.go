@@ -25,7 +25,12 @@ type World struct {
 	Unfit bool // the node is stopping or its disk is in trouble, so it should lead nothing
 	Full  bool // the node is at its memory limit
 
-	Nodes []cluster.NodeID // all in the cluster, as of the latest map
+	// Replaced says that a later incarnation has taken this node's place. It then holds no replicas.
+	Replaced bool
+
+	// As of the latest map:
+	Nodes        []cluster.NodeID          // all in the cluster
+	Incarnations map[cluster.NodeID]uint64 // those that are not 0
 
 	Network Network
 	Disk    disk.Disk
@@ -46,6 +51,7 @@ type World struct {
 // Settings are a node's fixed choices.
 type Settings struct {
 	Self            cluster.NodeID
+	Incarnation     uint64 // of this node's data folder
 	ElectionTimeout time.Duration
 	Grace           time.Duration // how long a cold start waits for every voter
 	Retention       time.Duration // how far the ID floor trails group time

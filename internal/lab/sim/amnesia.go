@@ -5,7 +5,9 @@ import "slices"
 // This file takes disks away, but no more of them than is promised to be safe.
 
 // copyDisk keeps the disk as it is now, for the node to come back with later.
-func (n *node) copyDisk() { n.copies = append(n.copies, contents{n.image.clone(), n.atlas}) }
+func (n *node) copyDisk() {
+	n.copies = append(n.copies, contents{n.image.clone(), n.atlas, n.incarnation})
+}
 
 // amnesia crashes n. If no other node is making up for a lost disk, n loses its own.
 func (s *sim) amnesia(n *node) func() {
@@ -36,12 +38,12 @@ func (s *sim) spoilDisk(n *node) {
 // wipe empties the disk. The node gets its map from a peer.
 func (n *node) wipe() {
 	n.s.note("disk.empty", n)
-	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyNode().atlas}, true
+	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyNode().atlas, n.incarnation}, true
 }
 
 func (n *node) rollBack(old contents) {
 	n.s.note("disk.old", n)
-	n.contents, n.forgetful = contents{old.image.clone(), old.atlas}, true
+	n.contents, n.forgetful = contents{old.image.clone(), old.atlas, old.incarnation}, true
 }
 
 // damage loses the end of each log, and perhaps the snapshot, in a way that the store notices.
@@ -62,7 +64,7 @@ func (n *node) damage() {
 
 // stillForgetful reports whether n has yet to rejoin a group, or to give up a replica, since it lost its disk.
 func (n *node) stillForgetful() bool {
-	n.forgetful = n.forgetful && (n.process == nil || slices.ContainsFunc(n.s.groups, func(g *chronicle) bool {
+	n.forgetful = n.forgetful && (n.process == nil || len(n.process.host.Rejoining(nil)) > 0 || slices.ContainsFunc(n.s.groups, func(g *chronicle) bool {
 		member, _ := g.members.On(n.id)
 		r := n.replica(g.id)
 		return r.Replica != member.Replica || r.Replica != 0 && !r.Trusted

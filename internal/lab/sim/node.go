@@ -41,8 +41,9 @@ type node struct {
 
 // contents is all that a node keeps on its disk.
 type contents struct {
-	image image
-	atlas *cluster.Map
+	image       image
+	atlas       *cluster.Map
+	incarnation uint64
 }
 
 func (n *node) String() string { return fmt.Sprint("n", n.id) }
@@ -64,7 +65,7 @@ func (n *node) start() {
 		Settings: s.settings, Disk: &p.drive, Memory: &p.memory, Marks: s.marks, Log: n.logger(),
 		Rand: rand.New(rand.NewPCG(s.rand.Uint64(), 0)),
 	}
-	p.world.Self = n.id
+	p.world.Self, p.world.Incarnation = n.id, n.incarnation
 	p.readClocks()
 	ids := n.atlas.GroupIDs()
 	p.host = host.New(p.world, p, ids[:len(s.groups)])

@@ -38,11 +38,22 @@ func tell(t *testing.T, replicas int, story func(*stage)) {
 
 func tellTimes(t *testing.T, timings uint64, replicas int, story func(*stage)) {
 	t.Helper()
+	tellOn(t, timings, replicas, replicas+1, story)
+}
+
+// tellAmong is tell with a choice of how many nodes there are. The spare ones come last.
+func tellAmong(t *testing.T, replicas, nodes int, story func(*stage)) {
+	t.Helper()
+	tellOn(t, 10, replicas, nodes, story)
+}
+
+func tellOn(t *testing.T, timings uint64, replicas, nodes int, story func(*stage)) {
+	t.Helper()
 	t.Parallel()
 	trace := openTrace(t)
 	for seed := range timings {
 		s := &stage{sim: newSim(shape{
-			nodeCount: replicas + 1, groupCount: 1, replicas: replicas,
+			nodeCount: nodes, groupCount: 1, replicas: replicas,
 			settings: world.Settings{
 				ElectionTimeout: timeout, Grace: grace, Retention: 50 * timeout,
 				LogTail: 1 << 10, ChunkSize: 512, SnapshotRate: 1 << 20,
@@ -66,7 +77,7 @@ func (s *stage) raiseCurtain() {
 	s.heal()
 	s.pass(timeout)
 	s.leader, s.outsider = s.group.leader(), s.nodes[s.replicas]
-	followers := append(except(s.nodes, s.leader, s.outsider), nil, nil, nil, nil)
+	followers := append(except(s.nodes[:s.replicas], s.leader), nil, nil, nil, nil)
 	s.a, s.b, s.c, s.d = followers[0], followers[1], followers[2], followers[3]
 }
 

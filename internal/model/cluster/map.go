@@ -29,7 +29,8 @@ type Node struct {
 	Peer  string `json:"peer"`  // other nodes
 	Admin string `json:"admin"` // HTTP
 
-	Draining bool `json:"draining,omitempty"` // is to hold no replica
+	Draining    bool   `json:"draining,omitempty"`    // is to hold no replica
+	Incarnation uint64 `json:"incarnation,omitempty"` // of its data folder; see [Incarnation]
 }
 
 // A Group is a Map's record of one group, as last observed.

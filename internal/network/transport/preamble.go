@@ -14,7 +14,7 @@ const (
 	maxName = 30
 
 	// Version is that of the peer protocol, which both ends must share.
-	Version = 5
+	Version = 6
 
 	// PreambleSize is the length of an encoded [Preamble].
 	PreambleSize = 16 + maxName + 2

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -145,7 +146,7 @@ func expect(t testing.TB, replicas []Replica, state disk.State, log string) {
 	}
 	got, err := describe(replicas[0])
 	must(t, err)
-	if replicas[0].State != state || got != log {
+	if !reflect.DeepEqual(replicas[0].State, state) || got != log {
 		t.Fatalf("got %+v %q, want %+v %q", replicas[0].State, got, state, log)
 	}
 }

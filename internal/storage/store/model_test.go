@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -197,7 +198,7 @@ func (d *driver) kept(p promise, g int, r Replica) error {
 		return fmt.Errorf("group %d has its snapshot at %d, but one at %d was durable", g, r.Snapshot.Index, saved.Index)
 	}
 	for _, v := range slices.Backward(d.groups[g].versions) {
-		if v.state == r.State && v.after(r.Snapshot) == got {
+		if reflect.DeepEqual(v.state, r.State) && v.after(r.Snapshot) == got {
 			return nil
 		}
 		if v.ticket <= p.ticket {

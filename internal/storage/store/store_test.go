@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
@@ -153,4 +154,18 @@ func TestSmallFiles(t *testing.T) {
 	if _, err := s.ReadFile("map"); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("a damaged file: %v", err)
 	}
+}
+
+func TestWhatAReplicaKnowsOfItsPeersIsKept(t *testing.T) {
+	mem := crashfs.New()
+	s, _ := open(t, mem)
+	state := disk.State{
+		Replica: 1, Term: 2, Commit: 9,
+		Incarnations: cluster.Incarnations{{Replica: 2, Node: 7, Number: 1_800_000_000}},
+		Acked:        cluster.Acks{{Replica: 1, Index: 8}, {Replica: 2, Index: 0}, {Replica: 3, Index: 12}},
+	}
+	write(t, s, disk.Record{Group: 7, State: state})
+	must(t, s.Close())
+	_, replicas := open(t, mem)
+	expect(t, replicas, state, "0/0")
 }

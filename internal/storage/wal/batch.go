@@ -8,9 +8,11 @@
 //	header = "VWAL"  version:4  salt:8  segment:8  offset:8  oldest:8
 //	         capacity:8  length:4  last:4  sum(records):8  sum(header):8
 //	record = group  flags  replica  term  vote  commit  snapshot
-//	         first  prevTerm  count  entry...
+//	         first  prevTerm  count  entry...  [peers]
+//	peers  = count  (replica node incarnation)...  count  (replica acked)...
 //	entry  = term  type  length  data
 //
+// A flag says whether peers is present. Acked is a signed distance from commit.
 // Header fields are little-endian and sums are XXH3; all else is uvarints. The
 // magic, the version and the header's sum keep their places in every version.
 //
@@ -41,8 +43,8 @@ const (
 )
 
 // Version is the format that is written, and the newest that can be read.
-// Version 2 differs from 1 only in that its entries may hold sequences.
-const Version = 2
+// Version 2 added sequences to entries. Version 3 added transactions to them, and peers to records.
+const Version = 3
 
 // ErrTooNew means that the log is intact, but in a later format.
 var ErrTooNew = errors.New("log was written by a newer release of Verdict: upgrade to read it")

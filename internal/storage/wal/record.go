@@ -36,11 +36,13 @@ type record struct {
 const (
 	flagBlank = 1 << iota
 	flagRemoved
+	flagPeers
 )
 
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
-	return (10+3*len(r.run.Entries))*binary.MaxVarintLen64 + r.run.dataSize()
+	s := &r.head.State
+	return (12+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -52,11 +54,30 @@ func (r *record) appendTo(b []byte) []byte {
 	if s.Removed {
 		flags |= flagRemoved
 	}
+	if len(s.Incarnations) > 0 || len(s.Acked) > 0 {
+		flags |= flagPeers
+	}
 	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
 		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
 	for _, e := range r.run.Entries {
 		b = appendUvarints(b, e.GetTerm(), uint64(e.GetType()), uint64(len(e.Data)))
 		b = append(b, e.Data...)
+	}
+	if flags&flagPeers != 0 {
+		b = appendPeers(b, &s)
+	}
+	return b
+}
+
+func appendPeers(b []byte, s *disk.State) []byte {
+	b = appendUvarints(b, uint64(len(s.Incarnations)))
+	for _, x := range s.Incarnations {
+		b = appendUvarints(b, uint64(x.Replica), uint64(x.Node), x.Number)
+	}
+	b = appendUvarints(b, uint64(len(s.Acked)))
+	for _, a := range s.Acked {
+		b = appendUvarints(b, uint64(a.Replica))
+		b = binary.AppendVarint(b, int64(a.Index-s.Commit))
 	}
 	return b
 }
@@ -106,7 +127,26 @@ func (d *decoder) record(covered Covered) (r record) {
 		index := r.run.First + uint64(i)
 		r.run.Entries[i] = d.entry(index, index > skip)
 	}
+	if flags&flagPeers != 0 {
+		d.peers(&r.head.State)
+	}
 	return r
+}
+
+func (d *decoder) peers(s *disk.State) {
+	for range d.length() {
+		x := cluster.Incarnation{Replica: cluster.ReplicaID(d.uvarint()), Node: cluster.NodeID(d.uvarint()), Number: d.uvarint()}
+		s.Incarnations = append(s.Incarnations, x)
+	}
+	for range d.length() {
+		s.Acked = append(s.Acked, cluster.Ack{Replica: cluster.ReplicaID(d.uvarint()), Index: s.Commit + uint64(d.varint())})
+	}
+}
+
+// varint reads what binary.AppendVarint wrote, which keeps the sign in the lowest bit.
+func (d *decoder) varint() int64 {
+	v := d.uvarint()
+	return int64(v>>1) ^ -int64(v&1)
 }
 
 func (d *decoder) entry(index uint64, withData bool) *raftpb.Entry {

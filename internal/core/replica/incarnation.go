@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file keeps a replaced node from counting again.
+//
+// An empty node can take the name, and the replica IDs, of one that was only
+// paused. When the old process wakes it is still trusted in its own memory, but
+// lacks all that its replacement has acknowledged. So every message between
+// replicas carries the incarnations that its sender knows, and the receiver stores
+// them before it answers. Any quorum with the old process in it includes a replica
+// that helped the replacement to rejoin, and whoever counts that quorum hears from it.
+
+// fromCurrentIncarnation takes in the incarnations on m, and reports whether its
+// sender and this replica are both the latest known of their nodes.
+func (r *Replica) fromCurrentIncarnation(m *message.Message) bool {
+	for _, x := range m.Incarnations {
+		r.learnIncarnation(x)
+	}
+	if m.Incarnations.Of(m.From) < r.state.Incarnations.Of(m.From) {
+		r.w.Mark("rejoin.replaced-sender")
+		return false
+	}
+	return !r.w.Replaced
+}
+
+func (r *Replica) learnIncarnation(x cluster.Incarnation) {
+	if x.Node == r.w.Self {
+		r.w.Replaced = r.w.Replaced || x.Number > r.w.Incarnation
+		return
+	}
+	known, news := r.state.Incarnations.With(x)
+	if news && !r.members.Dropped(x.Replica) {
+		r.state.Incarnations = known
+		r.persist(nil)
+		r.incarnationsWritten = r.writes.latest()
+	}
+}
+
+// incarnationsDurable reports whether a restart would keep all that the replica knows of them.
+func (r *Replica) incarnationsDurable() bool { return r.incarnationsWritten <= r.w.Disk.Durable() }
+
+// tickIncarnations takes in what the map says, and forgets the replicas that have been removed.
+func (r *Replica) tickIncarnations() {
+	for _, m := range r.members.List {
+		r.learnIncarnation(cluster.Incarnation{Replica: m.Replica, Node: m.Node, Number: r.w.Incarnations[m.Node]})
+	}
+	removed := func(x cluster.Incarnation) bool { return x.Replica != r.id && r.members.Dropped(x.Replica) }
+	if slices.ContainsFunc(r.state.Incarnations, removed) {
+		r.state.Incarnations = slices.DeleteFunc(slices.Clone(r.state.Incarnations), removed)
+	}
+}

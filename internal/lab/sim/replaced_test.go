@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A machine is one of two that share a node's name. The stories here run only one at a time.
+type machine struct {
+	process *process
+	contents
+}
+
+// replaceMachine suspends n's machine, and starts an empty one under its name.
+func (s *stage) replaceMachine(n *node) (old machine) {
+	s.pass(timeout / 2) // so that no write to its disk is under way
+	s.within(timeout, "its disk is idle", func() bool { return n.process.drive.syncing == idle })
+	n.pause()
+	old = machine{n.process, n.contents}
+	n.process = nil
+	n.wipe()
+	n.incarnation++
+	n.start()
+	return old
+}
+
+// runInstead cuts the power of n's machine, and wakes the old one. It returns how to change back.
+func (s *stage) runInstead(n *node, old machine) (changeBack func()) {
+	n.crash(true)
+	current := n.contents
+	n.process, n.contents = old.process, old.contents
+	n.process.paused = false
+	n.process.wake()
+	return func() {
+		n.crash(true)
+		n.contents = current
+		n.start()
+	}
+}
+
+func TestAReplacedNodeThatWakesDoesNotHelpToElect(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		resume := s.suspend(s.d) // which never hears of the replacement
+		old := s.replaceMachine(s.a)
+		s.within(10*timeout, "the replacement rejoins", func() bool { return !s.a.stillForgetful() })
+		mend := s.isolate(s.c)
+		s.commit(s.leader) // on the leader, b and the new a
+
+		s.suspend(s.leader, s.b)
+		changeBack := s.runInstead(s.a, old)
+		mend()
+		resume()
+		s.noSuccessor()
+		s.must(s.a.process.world.Replaced && s.a.replica(0).Replica == 0, "the old process has given up its replica")
+		changeBack()
+	})
+}
+
+// Its peers must ignore it even if it hears nothing from them, and they have restarted since.
+func TestAReplacedNodeIsIgnoredAfterARestart(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		old := s.replaceMachine(s.a)
+		s.within(10*timeout, "the replacement rejoins", func() bool { return !s.a.stillForgetful() })
+		s.blackout(nil)
+		s.start(s.b)
+		s.lasting(s.net.cut(s.b, s.a, false))
+		changeBack := s.runInstead(s.a, old)
+		s.pass(3 * timeout)
+		s.reached("rejoin.replaced-sender")
+		changeBack()
+	})
+}
+
+func TestAnEmptyNodeEndsTheWaitAfterAPowerCut(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.commit(s.leader)
+		s.blackout(nil)
+		s.start(s.a, s.b, s.c)
+		s.noSuccessor()
+		s.d.wipe()
+		s.d.incarnation++
+		s.d.start()
+		s.expectValue(s.successor(), "count", "1")
+		s.expect(s.req(s.d, s.incr(0)), outcome.Committed)
+	})
+}

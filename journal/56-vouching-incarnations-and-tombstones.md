@@ -1,0 +1,59 @@
+# A bare majority, a replaced node, and a lost tombstone
+
+[Journal 02](02-rejoining.md) made every restarted replica wait until it has rejoined, because its disk may be an old copy.
+A review of that design found three faults. This entry is about the core's answer to each; [journal 57](57-recover-and-replace.md) has the operator's side.
+The options below were argued. The chosen ones have stories in `internal/lab/sim`, each of which fails without its fix, and are part of [the proof](../proof).
+
+## 1. `recover` lost writes that the survivors held
+
+After a power cut from which three of five nodes return, the group waits for a fourth: one of the three disks may be old.
+The only way out was `recover`, which kept what one replica *knew* to be committed. The last writes are in the logs before
+anyone knows that, so every run lost 1 to 23 acknowledged writes.
+
+| Option | Verdict |
+|---|---|
+| Start again from the longest log, whole | It may hold writes that were told `not-applied`, if the survivors are too few to know. It also ends every request ID. |
+| Mark the survivors as trusted, and let Raft elect | Our first plan, and unsafe. A survivor may have witnessed a barrier that it lacks. Another replica rejoined on its promise not to cast a full vote. A paused candidate with that replica's forgotten vote would now win. The operator's word about *this* disk is true, and a write is still lost. |
+| **Keep them in doubt, and lower the cold quorum** | Built. |
+
+The cold quorum is a majority plus one so that, with one disk lost, a majority of it remembers. If an operator vouches that none of these disks is lost,
+the extra voter is not needed. That is one line in `Count.Enough`. The recount and the latest barrier still apply, and the election is an ordinary one.
+So Raft itself keeps every acknowledged write, revives nothing, and leaves the request IDs alone. A vouch names one start of one replica, and a blank replica refuses it.
+
+An operator can be wrong. Being behind proves nothing, since any minority may lag. Having *acknowledged* more than one holds does. So a heartbeat
+now says how far each member has acknowledged, in place of the minimum over all of them, and each replica stores that with its next record (about 15 bytes).
+The minimum alone would have been free, but it stands still as soon as one member is down, which is when it is needed.
+The evidence is one heartbeat old, so a copy taken in the last 40 ms is not found out. The protocol does not rely on it.
+
+## 2. A replaced node may only be paused
+
+An empty node takes over the name and the replica IDs of the one that it replaces. If the old process wakes, it is trusted in its own memory and lacks all that
+its replacement has acknowledged. With two replicas that lag, it elects a leader without a committed write. This was so before, at the same address too; nobody had noticed.
+
+| Option | Verdict |
+|---|---|
+| Record the replacement in the map | The map needs the placement group, which may be waiting for this very node. |
+| Give the replacement new IDs, and count the old node as present and blank until it is removed | No shared identity. But it is a vouch that nobody gave, and each replaced disk becomes 64 changes of members. |
+| Exchange a table of replacements when nodes connect | Nothing on each message. But the table must be durable before a frame is delivered, so a stalled disk would make a node deaf. And the simulator would not run that code. |
+| **Carry the group's table on each message between replicas** | Built. |
+
+Each data folder has an *incarnation* number. A replica stores the highest that it has heard for each member, sends that list with every message, and ignores
+a sender with a lower one. The list is in the replica's own state, so its votes and acknowledgements wait for it like any other. A witness does not wait for
+the disk, so it does not witness until the list is durable. Any quorum that includes the old process also includes a replica that helped the new one to rejoin,
+and whoever counts that quorum hears from it. The list costs one byte a message until a member has been replaced, and about eight more for each that has.
+
+## 3. A lost tombstone was never restored
+
+"One lost disk at a time" meant: until the node's replicas have rejoined. A node that had *given up* its replica had nothing to rejoin, so it looked whole at once,
+without its tombstone. A paused leader could create the removed replica again. With one more lost disk, much later, the old members had a cold quorum, and committed a write in a group that had moved.
+
+| Option | Verdict |
+|---|---|
+| Do not create a replica that the map shows as removed | Kept, but not enough. The map may be older than the replica. |
+| A replica that a leader creates never counts in a cold quorum | Safe. But an old disk that predates its replica would then need an operator after a power cut. |
+| Let such a replica count only until the node has first been ready | We nearly built this. An ordinary restart opens the window again, and the tombstone is still missing. |
+| **Restore the tombstone at every start** | Built. |
+
+A node asks each group of which it holds no replica for its members, through a read index, and writes a tombstone at that epoch. Replica IDs are log indexes,
+so that bars every replica that it can ever have had. Until then it has not rejoined the group, and `/readyz` says so.
+The price is one read for each group at each start, and that a restarted node is not ready while any group is down.
