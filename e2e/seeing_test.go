@@ -152,6 +152,7 @@ func TestStatusPage(t *testing.T) {
 	page, conn := openTab(t, "http://"+host.Admin), dial(t, host.Addr)
 	page.await("#summary", "^4 of 4 groups led · 4 of 4 nodes up$")
 	page.await("#groups b", `^n\d( n\d){4}$`)
+	page.await("#settings", "retention 5 min")
 
 	committed, cancelled, unsent := newID(), newID(), newID()
 	position := conn.commit(committed, "SET", "seat", "held").([]any)

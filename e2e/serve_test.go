@@ -66,6 +66,7 @@ func TestServeRefusesBadFlags(t *testing.T) {
 		"give --advertise-peer": {"--peer", "0.0.0.0:7500"},
 		"between 20ms and 1m":   {"--election-timeout", "0"},
 		"at least 1s":           {"--retention", "-1s"},
+		"at least 1MiB":         {"--memory-limit", "8"},
 		"already in use":        {"--admin", n.addr},
 		"not a directory":       {"--data", file},
 	} {

@@ -16,7 +16,10 @@ func init() {
 		Use:   "init",
 		Short: "Found a cluster on running, empty nodes",
 		Long: `Found a cluster, once. Every listed node must be running and empty.
-If init fails part-way, run it again with the same nodes.`,
+If init fails part-way, run it again with the same nodes.
+
+A setting that is not given here comes from the nodes' flags, which must then agree,
+or else has its default. 'verdict config' changes it later.`,
 		Example: "  verdict init --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500",
 		Args:    cobra.NoArgs,
 	}
@@ -26,6 +29,7 @@ If init fails part-way, run it again with the same nodes.`,
 	cmd.Flags().IntVar(&req.Groups, "groups", 64, "consensus groups; this cannot be changed later")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		req.Settings = chosenSettings(cmd.Flags())
 		var m cluster.Map
 		if err := r.admin(cmd.Context(), "init", req, &m); err != nil {
 			return err
@@ -43,8 +47,10 @@ func addFoundingFlags(cmd *cobra.Command, req *server.InitRequest) {
 	f := cmd.Flags()
 	f.StringSliceVar(&req.Nodes, "nodes", nil, "peer `addresses` of the nodes (default: the node at --addr, alone)")
 	f.IntVar(&req.Replicas, "replicas", 0, "replicas of each group (default 5, or as many as there are nodes)")
+	addSettingFlags(f, "")
 }
 
 func printFounded(w io.Writer, m *cluster.Map) {
 	fmt.Fprintf(w, "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
+	fmt.Fprintln(w, "settings:", settingsLine(m.Settings))
 }

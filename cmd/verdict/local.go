@@ -23,7 +23,8 @@ func init() {
 		Long: `Run a cluster on this machine, one process a node, until interrupted.
 
 A folder that already holds a cluster is resumed, with the nodes, groups and
-ports that it has. Once every group serves, D/cluster.json lists each node's
+ports that it has, and the settings that no flag here changes.
+Once every group serves, D/cluster.json lists each node's
 process ID and addresses, and the command that restarts it. A node that someone
 kills stays down. One that was removed is left out, unless its folder is deleted:
 then it comes back as a spare.`,
@@ -38,6 +39,9 @@ then it comes back as a spare.`,
 			}
 			if !cmd.Flags().Changed("replicas") {
 				cfg.Replicas = min(cfg.Replicas, cfg.Nodes)
+			}
+			if !cmd.Flags().Changed("election-timeout") {
+				cfg.ElectionTimeout = 0 // a cluster that is resumed keeps its own
 			}
 			cfg.ServeFlags = args
 			return runLocal(cmd.Context(), cmd.OutOrStdout(), cfg)

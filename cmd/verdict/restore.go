@@ -17,7 +17,8 @@ func init() {
 		Short: "Found a new cluster from a backup",
 		Long: `Found a new cluster from a backup, on any number of running, empty nodes, in place of
 'verdict init'. It has as many groups as the old one. A damaged backup is refused
-before anything is sent.
+before anything is sent. A setting that neither this command nor the nodes' flags give
+is taken from the backup.
 
 Stop the old cluster first. Writes made after the backup are lost, and their request
 IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.`,
@@ -34,6 +35,7 @@ IDs get EXPIRED. So do new IDs for about a minute, since they look just the same
 			return err
 		}
 		defer f.Close()
+		req.Settings = chosenSettings(cmd.Flags())
 		c, err := f.Restore(cmd.Context(), r.adminAt, req)
 		if err != nil {
 			return err

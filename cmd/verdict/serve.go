@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +26,9 @@ of the nodes in --join. If that cluster lists a node of the same name, it takes
 that node's place and gets its data back from the others. A node that has been
 removed exits with status 5, and need not be started again.
 
+The flags marked "for a founding" give 'verdict init' the cluster's first settings.
+After that a node ignores them, and warns if they differ; see 'verdict config'.
+
 Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
 --config file (tls-ca = "ca.crt"). A flag beats a variable, which beats the file.
 To listen beyond loopback, a node needs the three --tls flags and --users.`,
@@ -38,7 +40,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 		Args:    cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return fromEnvAndFile(cmd.Flags()) },
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg.Version = release()
+			cfg.Version, cfg.Settings = release(), chosenSettings(cmd.Flags())
 			var err error
 			if cfg.Logger, err = logging.New(cmd.ErrOrStderr(), logFormat); err != nil {
 				return fmt.Errorf("--log-format: %w", err)
@@ -65,10 +67,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 	f.StringVar(&cfg.AdvertisePeer, "advertise-peer", "", "`address` at which other nodes reach this one, if not --peer")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some nodes of the cluster")
 	f.StringVar(&cfg.Zone, "zone", "", "the node's rack or zone; a group's replicas are spread over these")
-	f.DurationVar(&cfg.ElectionTimeout, "election-timeout", 200*time.Millisecond, "how long a leader may be silent before it is replaced")
-	f.DurationVar(&cfg.Grace, "grace", 5*time.Second, "how long a group whose majority has restarted waits for its other replicas")
-	f.DurationVar(&cfg.Retention, "retention", 5*time.Minute, "how long the outcome of a request ID is remembered")
-	f.DurationVar(&cfg.ReplaceAfter, "replace-after", 10*time.Minute, "how long a node may be dead before its replicas go to spares; 0 for never")
+	addSettingFlags(f, "for a founding: ")
 	f.Var((*byteSize)(&cfg.MemoryLimit), "memory-limit", "keys, values and outcomes, such as 8GiB, at which the groups that this node leads stop growing (default: none)")
 	f.StringVar(&cfg.TLSCA, "tls-ca", "", "`file` with the certificate of the authority that signs every node's")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "`file` with this node's certificate; turns on TLS for all three ports")

@@ -6,9 +6,11 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
@@ -38,7 +40,7 @@ func printStatus(w io.Writer, s server.Status) {
 	var led, up int
 	groups := newTable(w, "GROUP\tTERM\tLEADER\tKEYS\tVOTERS\t")
 	for _, g := range append(s.Groups, s.Placement) {
-		fmt.Fprintf(groups, "%s\t%d\t%s\t%d\t%s\t%s\n", groupLabel(g.ID), g.Term, cmp.Or(g.Leader, "NONE"), g.Keys, strings.Join(g.Voters, " "), remarks(g))
+		fmt.Fprintf(groups, "%s\t%d\t%s\t%d\t%s\t%s\n", groupLabel(g.ID), g.Term, cmp.Or(g.Leader, "NONE"), g.Keys, strings.Join(g.Voters, " "), remarks(g, s.Settings))
 		if g.Leader != "" && g.ID != s.Placement.ID {
 			led++
 		}
@@ -63,6 +65,9 @@ func printStatus(w io.Writer, s server.Status) {
 	}
 	nodes.Flush()
 
+	if s.Settings.Version != 0 {
+		fmt.Fprintf(w, "\nsettings: %s", settingsLine(s.Settings))
+	}
 	fmt.Fprintf(w, "\ncluster %s: %d of %d nodes up, %d of %d groups led\n", s.Cluster, up, len(s.Nodes), led, len(s.Groups))
 	if s.Placement.Leader == "" {
 		fmt.Fprintln(w, "The placement group has no leader. Reads and writes do not need it; joins and moves do.")
@@ -71,7 +76,7 @@ func printStatus(w io.Writer, s server.Status) {
 	}
 }
 
-func remarks(g server.GroupStatus) string {
+func remarks(g server.GroupStatus, settings cluster.Settings) string {
 	var list []string
 	if !slices.Equal(g.Intended, g.Voters) {
 		list = append(list, "moving to "+strings.Join(g.Intended, " "))
@@ -81,6 +86,9 @@ func remarks(g server.GroupStatus) string {
 	}
 	if len(g.Lagging) > 0 {
 		list = append(list, "lagging: "+strings.Join(g.Lagging, " "))
+	}
+	if g.Retention != 0 && g.Retention != settings.Retention.Truncate(time.Millisecond) {
+		list = append(list, "retention is still "+g.Retention.String())
 	}
 	return strings.Join(list, "; ")
 }

@@ -82,6 +82,9 @@ func (n *Node) SetMap(m *cluster.Map) {
 	n.atlas.set(m)
 	n.peers.SetPeers(n.roster.update(m, time.Now()))
 	n.loop.inbox.post(func() {
+		n.settings.Adopt(m.Settings)
+		n.timeout.Store(int64(n.settings.ElectionTimeout))
+		n.loop.quota.aimFor(n.settings.ElectionTimeout)
 		for _, s := range n.loop.shards {
 			s.host.SetMap(m)
 		}

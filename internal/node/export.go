@@ -35,7 +35,7 @@ func (n *Node) Export(ctx context.Context, g cluster.GroupID) (*Export, error) {
 			return x, nil
 		}
 		select {
-		case <-time.After(n.cfg.ElectionTimeout / 20):
+		case <-time.After(n.electionTimeout() / 20):
 		case <-ctx.Done():
 			return nil, errors.New("this node has no current replica of the group")
 		}

@@ -7,7 +7,7 @@ import "time"
 const stallTimeouts = 10
 
 // Trouble returns why the node's disk cannot be relied on, if it cannot.
-func (n *Node) Trouble() error { return n.store.Trouble(stallTimeouts * n.cfg.ElectionTimeout) }
+func (n *Node) Trouble() error { return n.store.Trouble(stallTimeouts * n.electionTimeout()) }
 
 // health tells the core, once a tick, how the node as a whole is doing.
 type health struct {

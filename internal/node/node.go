@@ -40,7 +40,8 @@ const (
 	snapshotRate = 400 << 20 // bytes a second, shared by the shards that are sending
 )
 
-// Config configures a Node. All but Self have defaults.
+// Config configures a Node. All but Self have defaults. The three durations count
+// only while the map has no settings.
 type Config struct {
 	Self            cluster.NodeID
 	Incarnation     uint64 // of the data folder
@@ -63,6 +64,7 @@ type Node struct {
 	roster   roster
 
 	replaced chan struct{}
+	timeout  atomic.Int64 // see electionTimeout
 	retiring atomic.Bool
 	running  sync.WaitGroup
 }
@@ -107,9 +109,12 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 		LogTail: logTail, ChunkSize: kv.ChunkSize, SnapshotRate: snapshotRate,
 	}
 
+	n.settings.Adopt(m.Settings)
+	n.timeout.Store(int64(n.settings.ElectionTimeout))
+
 	l := &n.loop
 	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{tr, map[destination][][]byte{}}, started: time.Now()}
-	l.quota = newQuota(cfg.ElectionTimeout)
+	l.quota = newQuota(n.settings.ElectionTimeout)
 	l.readClocks()
 	for _, ids := range groups {
 		l.shards = append(l.shards, newShard(n, l.now, ids))
@@ -129,6 +134,9 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	tr.Join(m.Cluster, cfg.Self, receiver{l.inbox})
 	return n
 }
+
+// electionTimeout returns the one in n.settings, which only the loop may read.
+func (n *Node) electionTimeout() time.Duration { return time.Duration(n.timeout.Load()) }
 
 func shardOf(g cluster.GroupID, shards int) int { return int(g) % shards }
 

@@ -101,9 +101,9 @@ func (n *Node) Recover(g cluster.GroupID) error {
 // after a few election timeouts, since every other voter may be stopping too.
 func (n *Node) Retire(ctx context.Context) error {
 	n.retiring.Store(true)
-	ctx, cancel := context.WithTimeout(ctx, 5*n.cfg.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 5*n.electionTimeout())
 	defer cancel()
-	poll := time.NewTicker(n.cfg.ElectionTimeout / 20)
+	poll := time.NewTicker(n.electionTimeout() / 20)
 	defer poll.Stop()
 	for slices.ContainsFunc(n.Replicas(), hasSuccessor) {
 		select {

@@ -21,8 +21,13 @@ const (
 )
 
 func newQuota(electionTimeout time.Duration) quota {
-	return quota{requests: firstQuota, longest: electionTimeout / 25}
+	q := quota{requests: firstQuota}
+	q.aimFor(electionTimeout)
+	return q
 }
+
+// aimFor sets the length of a turn to suit the election timeout.
+func (q *quota) aimFor(electionTimeout time.Duration) { q.longest = electionTimeout / 25 }
 
 // learn takes note that so many requests kept the loop busy for so long. One long
 // turn may have had another cause, so it can do no more than halve the quota.

@@ -7,7 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
-	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // Config holds the settings of `verdict serve`, whose help describes them.
@@ -19,11 +20,11 @@ type Config struct {
 	AdvertiseAddr, AdvertisePeer string
 	Join                         []string
 
-	ElectionTimeout time.Duration
-	Grace           time.Duration
-	Retention       time.Duration
-	ReplaceAfter    time.Duration
-	MemoryLimit     int64
+	// Settings holds the flags that were given for the cluster's settings. They
+	// count only towards a founding.
+	Settings cluster.Choices
+
+	MemoryLimit int64
 
 	TLSCA, TLSCert, TLSKey, Users string // files
 	Insecure                      bool
@@ -31,6 +32,9 @@ type Config struct {
 	Version string
 	Logger  *slog.Logger
 }
+
+// minMemoryLimit is the size of one value. A lower limit is a unit left out.
+const minMemoryLimit = 1 << 20
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -43,14 +47,11 @@ func (c Config) check() error {
 		return fmt.Errorf("--zone %q: %s", c.Zone, nameRule)
 	case c.Data == "":
 		return errors.New("--data must name a folder")
-	case c.ElectionTimeout < 20*time.Millisecond || c.ElectionTimeout > time.Minute:
-		return fmt.Errorf("--election-timeout must be between 20ms and 1m, not %v", c.ElectionTimeout)
-	case c.Grace <= 0:
-		return fmt.Errorf("--grace must be positive, not %v", c.Grace)
-	case c.Retention < time.Second:
-		return fmt.Errorf("--retention must be at least 1s, not %v", c.Retention)
-	case c.ReplaceAfter < 0:
-		return fmt.Errorf("--replace-after must be positive, or 0 for never, not %v", c.ReplaceAfter)
+	case c.MemoryLimit != 0 && c.MemoryLimit < minMemoryLimit:
+		return fmt.Errorf("--memory-limit must be at least 1MiB, not %d bytes; give a unit, as in 8GiB", c.MemoryLimit)
+	}
+	if err := c.Settings.Check(); err != nil {
+		return fmt.Errorf("--%w", err)
 	}
 	err := cmp.Or(
 		checkAddr("--addr", c.Addr), checkAddr("--peer", c.Peer), checkAddr("--admin", c.Admin),

@@ -92,6 +92,9 @@ func (c *controller) run(ctx context.Context) {
 }
 
 func (c *controller) round(ctx context.Context) error {
+	if err := c.adoptSettings(ctx); err != nil {
+		return err
+	}
 	c.mover.collect() // first, so that the reports are later than these outcomes
 	reports := c.watch.poll(ctx)
 	a, err := c.load(ctx)
@@ -120,7 +123,8 @@ func (c *controller) round(ctx context.Context) error {
 }
 
 func (c *controller) isDead(node cluster.NodeID) bool {
-	return c.cfg.ReplaceAfter > 0 && c.watch.silence(node) > c.cfg.ReplaceAfter
+	after := c.settings().ReplaceAfter
+	return after > 0 && c.watch.silence(node) > after
 }
 
 // nextSteps balances leaders only while no replica is moving.
@@ -163,7 +167,7 @@ func (c *controller) publish(ctx context.Context, a *atlas, m *cluster.Map) erro
 		return err
 	}
 	if intent {
-		c.log.Warn("replacing nodes that have been dead for too long", "after", c.cfg.ReplaceAfter)
+		c.log.Warn("replacing nodes that have been dead for too long", "after", c.settings().ReplaceAfter)
 	}
 	c.wroteMap = time.Now()
 	_, err := c.load(ctx)

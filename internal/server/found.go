@@ -19,6 +19,9 @@ type InitRequest struct {
 	Nodes    []string `json:"nodes"` // peer addresses; by default, the node asked
 	Groups   int      `json:"groups"`
 	Replicas int      `json:"replicas"` // by default 5, or as many as there are nodes
+
+	Settings cluster.Choices `json:"settings,omitempty"`  // these beat the nodes' flags
+	BackedUp cluster.Choices `json:"backed_up,omitempty"` // the settings in a backup, which the nodes' flags beat
 }
 
 // A Charter founds a cluster. It can be handed out any number of times, because
@@ -39,11 +42,13 @@ type description struct {
 	Folder  string       `json:"folder"`
 	Cluster string       `json:"cluster"`
 	Clock   int64        `json:"clock"` // Unix milliseconds
+
+	Flags cluster.Choices `json:"flags,omitempty"` // that it was given for the cluster's settings
 }
 
 func (s *server) describe(context.Context, none) (description, error) {
 	r := s.record.Load()
-	d := description{Node: s.listing(), Folder: r.Folder, Clock: time.Now().UnixMilli()}
+	d := description{Node: s.listing(), Folder: r.Folder, Clock: time.Now().UnixMilli(), Flags: s.cfg.Settings}
 	if r.Map != nil {
 		d.Cluster = r.Map.Cluster
 	}
@@ -160,5 +165,8 @@ func drawUp(nodes []description, req InitRequest) (c *Charter, err error) {
 	}
 	name := strings.ToLower(rand.Text()[:12])
 	c.Map, err = placement.Found(name, listings, req.Groups, cmp.Or(req.Replicas, min(5, len(nodes))))
+	if err == nil {
+		c.Map.Settings, err = foundingSettings(nodes, req)
+	}
 	return c, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
@@ -39,7 +40,7 @@ func newRig(t *testing.T, nodes int) *rig {
 		t.Cleanup(func() { claim.Close() })
 		r.cfgs = append(r.cfgs, Config{
 			Name: fmt.Sprint("n", i), Data: t.TempDir(), Addr: addrs[0], Peer: addrs[1], Admin: addrs[2],
-			ElectionTimeout: 200 * time.Millisecond, Grace: time.Second, Retention: time.Minute, Logger: slog.New(slog.DiscardHandler),
+			Settings: cluster.Choices{"grace": time.Second, "retention": time.Minute}, Logger: slog.New(slog.DiscardHandler),
 		})
 		r.start(i)
 	}

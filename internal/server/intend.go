@@ -84,7 +84,7 @@ func (s *server) patientSurvey(ctx context.Context) []placement.Report {
 	m, reports := s.cached(), s.survey(ctx)
 	v := placement.See(m, reports)
 	unled := func(g cluster.GroupID) bool { return v.Group(g).Leader == 0 }
-	if slices.ContainsFunc(m.GroupIDs(), unled) && sleep.For(ctx, s.cfg.ElectionTimeout) {
+	if slices.ContainsFunc(m.GroupIDs(), unled) && sleep.For(ctx, s.settings().ElectionTimeout) {
 		return s.survey(ctx)
 	}
 	return reports

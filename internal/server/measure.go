@@ -34,7 +34,7 @@ func (t *syncTimes) read() tally.Histogram {
 func (s *server) Measure() admin.Measures {
 	m := admin.Measures{
 		Ready: s.Ready() == nil, Store: s.store.Stats(), Syncs: s.syncs.read(),
-		ElectionTimeout: s.cfg.ElectionTimeout.Seconds(), MemoryLimit: s.cfg.MemoryLimit,
+		ElectionTimeout: s.settings().ElectionTimeout.Seconds(), MemoryLimit: s.cfg.MemoryLimit,
 	}
 	if s.isMember() {
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()

@@ -173,8 +173,13 @@ func (s *server) adopt(m *cluster.Map) {
 	if m.Version <= r.Map.Version || m.Cluster != r.Map.Cluster || len(m.Groups) != len(r.Map.Groups) {
 		return
 	}
+	changed := m.Settings != r.Map.Settings
 	r.Map = m
 	s.record.Store(&r)
+	if changed {
+		s.log.Info("the cluster's settings have changed", "settings", m.Settings.Choices())
+		s.warnOfIgnoredFlags()
+	}
 	s.node.SetMap(m)
 	offer(s.news, none{})
 	offer(s.unsaved, none{})

@@ -30,13 +30,13 @@ type Recovery struct {
 // voter. The controller then grows the group again.
 func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
 	// A leader that has only just lost its majority still claims to have one.
-	if !sleep.For(ctx, 3*s.cfg.ElectionTimeout) {
+	if !sleep.For(ctx, 3*s.settings().ElectionTimeout) {
 		return nil, ctx.Err()
 	}
 	rescues, err := s.rescues(ctx, req.Groups)
 	if err == nil && slices.ContainsFunc(rescues, placement.Rescue.MayHeal) {
 		// After a restart, a group can wait out the grace period and still elect.
-		if !sleep.For(ctx, s.cfg.Grace+10*s.cfg.ElectionTimeout) {
+		if !sleep.For(ctx, s.settings().Grace+10*s.settings().ElectionTimeout) {
 			return nil, ctx.Err()
 		}
 		earlier := rescues

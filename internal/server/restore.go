@@ -59,7 +59,11 @@ func (s *server) finishRestore(ctx context.Context, c Charter) (*cluster.Map, er
 // isFounding reports whether m is just what a founding on its nodes makes.
 func isFounding(m *cluster.Map) bool {
 	want, err := placement.Found(m.Cluster, m.Nodes, len(m.Groups), m.Replicas)
-	return err == nil && reflect.DeepEqual(m, want)
+	if err != nil || m.Settings.Version != 1 || m.Settings.Choices().Check() != nil {
+		return false
+	}
+	want.Settings = m.Settings
+	return reflect.DeepEqual(m, want)
 }
 
 // An intake is the groups that an empty node has been sent for one restore. It
@@ -138,6 +142,7 @@ func (s *server) plantRestored(c *Charter, self cluster.NodeID) error {
 		if !ok || a == nil {
 			continue
 		}
+		a.state.ClearRetention()
 		at := replica.Reopen(a.state, a.last, c.Restored)
 		r, err := s.store.Plant(disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, a.state)
 		if err != nil {

@@ -133,7 +133,7 @@ func (s *server) open(d doors) (closePorts func(), err error) {
 		return nil, fmt.Errorf("--peer: %w", err)
 	}
 	s.api = api.New(api.Config{
-		Logger: s.log, Version: s.cfg.Version, ElectionTimeout: s.cfg.ElectionTimeout,
+		Logger: s.log, Version: s.cfg.Version, ElectionTimeout: s.settings().ElectionTimeout,
 		TLS: d.clients, Users: d.users, Admin: s.adminVerbs().serve(s.wired),
 	})
 	web := &http.Server{Handler: admin.Handler(s), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug)}
@@ -163,11 +163,12 @@ func (s *server) live(ctx context.Context) {
 func (s *server) startNode() {
 	r := s.record.Load()
 	s.self = r.Self
+	s.warnOfIgnoredFlags()
 	s.node = node.Start(node.Config{
 		Self:            r.Self,
-		ElectionTimeout: s.cfg.ElectionTimeout,
-		Grace:           s.cfg.Grace,
-		Retention:       s.cfg.Retention,
+		ElectionTimeout: s.settings().ElectionTimeout,
+		Grace:           s.settings().Grace,
+		Retention:       s.settings().Retention,
 		MemoryLimit:     s.cfg.MemoryLimit,
 		Memory:          s.memory,
 		Logger:          s.log,

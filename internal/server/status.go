@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -18,6 +19,8 @@ type Status struct {
 	Nodes     []NodeStatus  `json:"nodes"`
 	Groups    []GroupStatus `json:"groups"`
 	Placement GroupStatus   `json:"placement"`
+
+	Settings cluster.Settings `json:"settings,omitzero"`
 }
 
 // A NodeStatus describes a node. It counts data groups only.
@@ -40,6 +43,8 @@ type GroupStatus struct {
 	Lagging  []string        `json:"lagging"` // members that the leader finds down, rejoining or behind
 	Epoch    uint64          `json:"epoch"`   // the index of the last membership change
 	Keys     int64           `json:"keys"`
+
+	Retention time.Duration `json:"retention_ns"` // in force; 0 if there is no leader to say
 }
 
 func (s *server) status(ctx context.Context, _ none) (Status, error) {
@@ -50,6 +55,7 @@ func (s *server) status(ctx context.Context, _ none) (Status, error) {
 func statusOf(m *cluster.Map, reports []placement.Report) Status {
 	v := placement.See(m, reports)
 	status := Status{Cluster: m.Cluster, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
+	status.Settings = m.Settings
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for g := range cluster.GroupID(len(m.Groups)) {
 		status.Groups = append(status.Groups, groupStatus(m, v, g))
@@ -83,6 +89,8 @@ func groupStatus(m *cluster.Map, v placement.View, g cluster.GroupID) GroupStatu
 		Learners: members(func(x cluster.Member) bool { return x.Learner }),
 		Lagging:  members(func(x cluster.Member) bool { return seen.Leader != 0 && !seen.Healthy(x.Node) }),
 		Intended: namesOf(m, m.Group(g).Intended),
+
+		Retention: seen.Lead.Retention,
 	}
 }
 

@@ -30,6 +30,7 @@ func (s *server) report(_ context.Context, req reportRequest) (report, error) {
 		s.polled.Store(true)
 	}
 	r := report{placement.Report{Node: s.self, Stopping: s.stopping.Load()}, s.cached().Version}
+	r.Settings = s.settings().Version
 	if err := s.node.Trouble(); err != nil {
 		r.Trouble = err.Error()
 	}
@@ -43,6 +44,10 @@ func (s *server) summarise(r replica.Report) placement.Replica {
 	summary := placement.Replica{
 		Group: r.Group, Term: r.Term, Members: r.Members, Applied: r.Applied,
 		Keys: int64(r.KV.Keys), Work: writeCost*r.Writes + r.Reads, Leading: r.Leading, Strained: r.Strained,
+	}
+	summary.Retention = time.Duration(r.Retention) * time.Millisecond
+	if r.Retention == r.LatestRetention.Period {
+		summary.RetentionVersion = r.LatestRetention.Version
 	}
 	if r.Leading {
 		summary.Date = max(r.Time, r.Floor+1) // after a recovery, the floor is ahead

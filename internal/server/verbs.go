@@ -24,6 +24,7 @@ func (s *server) adminVerbs() verbs {
 		"rebalance": memberVerb(s, s.rebalance),
 		"remove":    memberVerb(s, s.remove),
 		"pause":     memberVerb(s, s.pause),
+		"config":    memberVerb(s, s.configure),
 		"progress":  memberVerb(s, s.progress),
 		"change":    memberVerb(s, s.change),
 		"recover":   memberVerb(s, s.recoverGroups),

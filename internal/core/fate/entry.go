@@ -12,16 +12,30 @@ import (
 // An Entry is the data of a log entry: the term that its writes are fenced to,
 // the leader's stamp, and any number of writes.
 //
-//	term | time | floor | full | (request ID | len write)…
-//	  8      8      8       1         16        4
+//	term | time | floor | flags | [retention period | version] | (request ID | len write)…
+//	  8      8      8       1              8             8             16        4
 type Entry []byte
 
-const headerSize = 25
+const (
+	flagsAt       = 24
+	headerSize    = 25
+	retentionSize = 16
+
+	fullFlag      = 1 << 0
+	retentionFlag = 1 << 1 // the entry has the part in brackets
+)
 
 // NewEntry starts an entry for term in buf's memory.
 func NewEntry(buf []byte, term uint64) Entry {
 	e := binary.LittleEndian.AppendUint64(buf[:0], term)
 	return append(e, make([]byte, headerSize-len(e))...)
+}
+
+// WithRetention adds r to the stamp of an entry that has no writes yet.
+func (e Entry) WithRetention(r kv.Retention) Entry {
+	e[flagsAt] |= retentionFlag
+	e = binary.LittleEndian.AppendUint64(e, uint64(r.Period))
+	return binary.LittleEndian.AppendUint64(e, r.Version)
 }
 
 // With appends a write.
@@ -31,12 +45,13 @@ func (e Entry) With(id outcome.ID, w command.Write) Entry {
 	return append(e, w...)
 }
 
-// SetStamp stamps the entry.
+// SetStamp stamps the entry with all of s but its Retention.
 func (e Entry) SetStamp(s kv.Stamp) {
 	binary.LittleEndian.PutUint64(e[8:], uint64(s.Time))
 	binary.LittleEndian.PutUint64(e[16:], uint64(s.Floor))
-	if e[24] = 0; s.Full {
-		e[24] = 1
+	e[flagsAt] &^= fullFlag
+	if s.Full {
+		e[flagsAt] |= fullFlag
 	}
 }
 
@@ -45,17 +60,26 @@ func (e Entry) Term() uint64 { return binary.LittleEndian.Uint64(e) }
 
 // Stamp returns the entry's stamp.
 func (e Entry) Stamp() kv.Stamp {
-	return kv.Stamp{
+	s := kv.Stamp{
 		Time:  int64(binary.LittleEndian.Uint64(e[8:])),
 		Floor: int64(binary.LittleEndian.Uint64(e[16:])),
-		Full:  e[24] != 0,
+		Full:  e[flagsAt]&fullFlag != 0,
 	}
+	if e[flagsAt]&retentionFlag != 0 {
+		s.Retention.Period = int64(binary.LittleEndian.Uint64(e[headerSize:]))
+		s.Retention.Version = binary.LittleEndian.Uint64(e[headerSize+8:])
+	}
+	return s
 }
 
 // Writes yields the writes in order of offset.
 func (e Entry) Writes() iter.Seq2[outcome.ID, command.Write] {
 	return func(yield func(outcome.ID, command.Write) bool) {
-		for rest := e[headerSize:]; len(rest) > 0; {
+		rest := e[headerSize:]
+		if e[flagsAt]&retentionFlag != 0 {
+			rest = rest[retentionSize:]
+		}
+		for len(rest) > 0 {
 			end := 20 + binary.LittleEndian.Uint32(rest[16:])
 			if !yield(outcome.ID(rest), command.Write(rest[20:end])) {
 				return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/grouptime"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -27,6 +28,8 @@ type view struct {
 	floor     int64
 	floorTerm uint64        // the latest in which a floor was heard of
 	dated     time.Duration // when group time was last heard of
+
+	bound kv.FloorBound // the one that reaches furthest
 }
 
 // learn takes in an account of the group from the map.
@@ -57,6 +60,9 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 	}
 	if s.Floor != 0 {
 		v.floor, v.floorTerm = max(v.floor, s.Floor), max(v.floorTerm, s.Term)
+	}
+	if s.RetainedUntil > v.bound.Until {
+		v.bound = kv.FloorBound{Period: s.Retention, Until: s.RetainedUntil}
 	}
 	if relay != 0 {
 		v.hearRelayed(from, relay, s)
@@ -90,6 +96,6 @@ func (v *view) mint() (outcome.ID, bool) {
 // aboveFloor reports whether id is clearly young enough to be told not-applied.
 func (v *view) aboveFloor(id outcome.ID) bool {
 	now := v.time.At(v.w.Now)
-	floor := now - (v.w.Retention - v.w.ElectionTimeout/2).Milliseconds()
-	return now != 0 && id.Time() > max(v.floor, floor)
+	latest := now + (v.w.ElectionTimeout / 2).Milliseconds() // the estimate may be behind
+	return now != 0 && id.Time() > max(v.floor, v.bound.At(latest))
 }

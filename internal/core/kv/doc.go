@@ -20,11 +20,13 @@
 // little-endian, and take 8 bytes unless a size is given.
 //
 //	chunk    = number:4 | item…
-//	item     = 'H' | format | time | floor | fence | version | salt     the first
+//	item     = 'H' | format | time | floor | fence | version | salt
+//	               | retention                                          the first
 //	         | 'K' | sizes:4 | version | deadline | key | value         see record
 //	         | 'B' | date | count                                       a bucket, whose rows follow
 //	         | 'R' | term | index | count | row:32…                     see row
 //	         | 'E'                                                      the last
+//	retention = period | version | period in force | due                not in format 1
 package kv
 
 import "encoding/binary"

@@ -98,8 +98,9 @@ func (l *Loader) header(b []byte) (rest []byte, err error) {
 	if len(b) < headerSize {
 		return nil, errShort
 	}
-	if f := le.Uint64(b); f != format {
-		return nil, fmt.Errorf("it has format %d, and this version reads only %d; upgrade this node", f, format)
+	f := le.Uint64(b)
+	if f < 1 || f > format {
+		return nil, fmt.Errorf("it has format %d, and this version reads only up to %d; upgrade this node", f, format)
 	}
 	s := l.state
 	s.time, s.floor, s.fence = int64(le.Uint64(b[8:])), int64(le.Uint64(b[16:])), int64(le.Uint64(b[24:]))
@@ -108,7 +109,25 @@ func (l *Loader) header(b []byte) (rest []byte, err error) {
 		return nil, errors.New("a time or the version counter is out of range")
 	}
 	l.started = true
-	return b[headerSize:], nil
+	if f == 1 {
+		return b[headerSize:], nil
+	}
+	return l.retention(b[headerSize:])
+}
+
+func (l *Loader) retention(b []byte) (rest []byte, err error) {
+	if len(b) < retentionSize {
+		return nil, errShort
+	}
+	r := retention{
+		latest:  Retention{Period: int64(le.Uint64(b)), Version: le.Uint64(b[8:])},
+		inForce: int64(le.Uint64(b[16:])), due: int64(le.Uint64(b[24:])),
+	}
+	if r.latest.Period < 0 || r.inForce < r.latest.Period {
+		return nil, errors.New("the retention period is out of range")
+	}
+	l.state.retention = r
+	return b[retentionSize:], nil
 }
 
 func (l *Loader) key(b []byte) (rest []byte, err error) {

@@ -4,7 +4,7 @@ import "slices"
 
 // The parts of the format that the package comment draws.
 const (
-	format = 1
+	format = 2
 
 	headerTag = 'H'
 	keyTag    = 'K'
@@ -12,10 +12,11 @@ const (
 	runTag    = 'R'
 	endTag    = 'E'
 
-	numberSize = 4
-	headerSize = 6 * 8
-	bucketSize = 2 * 8
-	runSize    = 3 * 8 // before the rows
+	numberSize    = 4
+	headerSize    = 6 * 8 // in format 1
+	retentionSize = 4 * 8 // which format 2 adds to the header
+	bucketSize    = 2 * 8
+	runSize       = 3 * 8 // before the rows
 )
 
 // ChunkSize is the most that [Snapshot.Next] puts in a chunk, except that a
@@ -45,6 +46,7 @@ type Snapshot struct {
 type header struct {
 	time, floor, fence int64
 	version, salt      uint64
+	retention          retention
 }
 
 // A share is the rows of a bucket that a Snapshot has yet to copy.
@@ -57,7 +59,7 @@ type share struct {
 func (s *State) Snapshot() *Snapshot {
 	p := &Snapshot{
 		state:  s,
-		header: header{s.time, s.floor, s.fence, s.keys.version, s.keys.salt},
+		header: header{s.time, s.floor, s.fence, s.keys.version, s.keys.salt, s.retention},
 		saved:  slabs{mem: &s.mem},
 	}
 	for _, class := range s.keys.records.classes {
@@ -91,8 +93,9 @@ func (p *Snapshot) Next(buf []byte) (chunk []byte, last bool) {
 	}
 	c := chunker{buf: le.AppendUint32(buf[:0], p.chunks), limit: min(cap(buf), ChunkSize)}
 	if p.chunks++; p.chunks == 1 {
-		h := p.header
-		c.item(headerTag, format, uint64(h.time), uint64(h.floor), uint64(h.fence), h.version, h.salt)
+		h, r := p.header, p.header.retention
+		c.item(headerTag, format, uint64(h.time), uint64(h.floor), uint64(h.fence), h.version, h.salt,
+			uint64(r.latest.Period), r.latest.Version, uint64(r.inForce), uint64(r.due))
 	}
 	if last = p.copySaved(&c) && p.copyRecords(&c) && p.copyOutcomes(&c) && c.fits(0); last {
 		c.item(endTag)

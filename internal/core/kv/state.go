@@ -23,6 +23,7 @@ type State struct {
 	prefetcher  prefetcher
 
 	time, floor, fence int64
+	retention          retention
 
 	entry outcome.Position // being applied
 	full  bool             // as that entry's Stamp says
@@ -32,8 +33,11 @@ type State struct {
 // A Stamp is what the leader adds to an entry, so that no replica consults a
 // clock or a limit of its own.
 type Stamp struct {
-	Time, Floor int64 // Unix milliseconds
-	Full        bool  // the group is at its memory limit
+	Time  int64 // Unix milliseconds
+	Floor int64 // likewise; it counts only while the group has no retention period
+	Full  bool  // the group is at its memory limit
+
+	Retention Retention // zero, unless the leader offers a new one
 }
 
 // Stats describes what a State holds, including what awaits [State.Tidy]. It
@@ -63,10 +67,15 @@ func New(g cluster.GroupID, mem Memory, seed uint64) *State {
 	return s
 }
 
-// Begin starts an entry. A Time or Floor below the current one has no effect.
+// Begin starts an entry. A time or floor below the current one has no effect.
 func (s *State) Begin(term, index uint64, at Stamp) {
 	s.entry.Term, s.entry.Index, s.full, s.room = term, index, at.Full, command.MaxItems
-	s.time, s.floor = max(s.time, at.Time), max(s.floor, at.Floor)
+	s.time = max(s.time, at.Time)
+	s.retention.advance(s.time, at.Retention)
+	if s.retention.inForce != 0 {
+		at.Floor = s.time - s.retention.inForce
+	}
+	s.floor = max(s.floor, at.Floor)
 	s.outcomes.forget(s.floor)
 	s.transcripts.forget(s.time)
 }

@@ -96,7 +96,7 @@ func (w *world) Entry(t *rapid.T) {
 	term := w.at.Term + pick[uint64](t, "terms", 0, 0, 1, 1<<45)
 	index := w.at.Index + pick[uint64](t, "indexes", 1, 1, 65535, 65536, 1<<47)
 	now := w.model.time + pick[int64](t, "wait", 0, 1, 2, 10, 1024, -5, 70_000)
-	w.begin(term, index, Stamp{now, now - pick[int64](t, "retention", 3000, 1, now), pick(t, "full", false, false, false, true)})
+	w.begin(term, index, Stamp{Time: now, Floor: now - pick[int64](t, "retention", 3000, 1, now), Full: pick(t, "full", false, false, false, true)})
 }
 
 func (w *world) Reopen(t *rapid.T) {

@@ -40,7 +40,7 @@ func samples() (messages []Message) {
 		&Probe{},
 		&MembersRequest{1},
 		&MembersReply{MembersRequest{1}, members},
-		&Status{members, 1, 2, 3, 4, 5, true, true},
+		&Status{members, 1, 2, 3, 4, 5, true, true, 6, 7},
 		&Forward{1, 2, 3, []Proposal{{4, id, write}}},
 		&Receipt{1, 2, 3, 4},
 		&Question{1, 2, []Subject{{3, id, 4}}},

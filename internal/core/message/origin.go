@@ -33,6 +33,10 @@ type Status struct {
 
 	Live  bool // the sender is in touch with a leader, or with enough voters to elect one
 	Reply bool // this answers a message, so the way to the sender works too
+
+	// The floor trails group time by at least Retention milliseconds, at every
+	// group time before RetainedUntil. Both are 0 if the sender cannot tell.
+	Retention, RetainedUntil int64
 }
 
 func (*Status) kind() kind { return kindStatus }
@@ -46,6 +50,8 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.Floor)
 	flag(c, &s.Live)
 	flag(c, &s.Reply)
+	number(c, &s.Retention)
+	number(c, &s.RetainedUntil)
 }
 
 // A MembersRequest asks a replica for its group's members, as a linearizable read.

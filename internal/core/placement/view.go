@@ -10,6 +10,7 @@ package placement
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -19,6 +20,7 @@ type Report struct {
 	Node     cluster.NodeID `json:"node"`
 	Stopping bool           `json:"stopping,omitempty"`
 	Trouble  string         `json:"trouble,omitempty"` // with its disk
+	Settings uint64         `json:"settings"`          // the version in its map
 	Replicas []Replica      `json:"replicas"`
 }
 
@@ -30,6 +32,9 @@ type Replica struct {
 	Applied uint64          `json:"applied"` // zero if it has lost its state
 	Keys    int64           `json:"keys"`
 	Work    uint64          `json:"work"` // a rising count of what it has done
+
+	Retention        time.Duration `json:"retention_ns"`      // in force
+	RetentionVersion uint64        `json:"retention_version"` // of the settings that gave it; 0 while a shorter one is due
 
 	Leading  bool             `json:"leading,omitempty"`
 	Strained bool             `json:"strained,omitempty"` // if leading: its disk has lately been slow

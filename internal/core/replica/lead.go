@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/fate"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/readindex"
 	"github.com/tallyhoe/verdict/internal/core/rejoin"
@@ -37,6 +38,8 @@ type leadership struct {
 	keptUp   [2]uint64     // the commit index one to two election timeouts ago, and since
 	appended uint64        // the last index when laggards were last noted
 	handover time.Duration // when the last transfer of leadership began
+
+	offered kv.Retention // the latest in an entry of this term
 }
 
 func (r *Replica) startLeading(waited bool) {

@@ -38,7 +38,8 @@ func (r *Replica) propose() {
 	}
 }
 
-// proposeStamp appends an entry without writes: as a barrier, or to move group time.
+// proposeStamp appends an entry without writes: as a barrier, to move group time,
+// or to offer a retention period.
 func (r *Replica) proposeStamp() {
 	l, last := r.lead, r.log.last().Index
 	idle, since := r.applied.Index == last, r.w.Since(l.stamped)
@@ -46,10 +47,20 @@ func (r *Replica) proposeStamp() {
 	// Entries that are under way move time too, unless the log is stuck.
 	stuck := now-next > idleStamp.Milliseconds() && now-l.expired >= r.w.ElectionTimeout.Milliseconds()
 	expiring := next != 0 && next <= now && (idle && since >= r.w.Tick()/2 || stuck)
-	if l.overdue = false; !expiring && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
+	offer := r.retentionOffer()
+	offering := offer.Period != 0
+	if l.overdue = false; !expiring && !offering && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
 		return
 	}
-	if index, ok := r.proposeEntry(fate.NewEntry(nil, r.state.Term)); ok && expiring {
+	e := fate.NewEntry(nil, r.state.Term)
+	if offering {
+		e = e.WithRetention(offer)
+	}
+	index, ok := r.proposeEntry(e)
+	if ok && offering {
+		l.offered = offer
+	}
+	if ok && expiring {
 		l.expiry, l.expired = index, now
 	} else {
 		l.overdue = expiring

@@ -51,7 +51,7 @@ func (r *Replica) receiveMembersRequest(back message.Route, req *message.Members
 
 func (r *Replica) receiveQuestion(back message.Route, q *message.Question) {
 	switch {
-	case q.Term < r.state.Term:
+	case q.Term < r.state.Term && !r.needsCurrentFloor(q):
 		r.reads.closing = append(r.reads.closing, question{q, back, r.w.Now.Running})
 	case r.lead != nil:
 		// Wait for the whole log, so that "open" is not said of a write that is in it.

@@ -30,6 +30,8 @@ func (r *Replica) Memory() int64 { return int64(r.kv.Stats().Bytes) }
 // Status returns what an origin needs to know.
 func (r *Replica) Status() message.Status {
 	s := message.Status{Members: r.members, Time: r.clock.Estimate(), Floor: r.kv.Floor()}
+	bound := r.kv.FloorBound()
+	s.Retention, s.RetainedUntil = bound.Period, bound.Until
 	switch s.Term, s.Leader = r.Leader(); {
 	case r.lead != nil:
 		s.Live = r.quorate()
@@ -73,6 +75,9 @@ type Report struct {
 	Time  int64 `json:"time"`  // group time, in Unix milliseconds
 	Floor int64 `json:"floor"` // of request IDs
 
+	Retention       int64        `json:"retention"` // in force, in milliseconds
+	LatestRetention kv.Retention `json:"-"`
+
 	Traffic
 	KV    kv.Stats     `json:"kv"`
 	Peers []PeerReport `json:"peers,omitempty"` // of a leader, itself included
@@ -101,6 +106,7 @@ func (r *Replica) Report() Report {
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
 		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}
+	rep.LatestRetention, rep.Retention = r.kv.Retention()
 	if rep.Term, rep.Leader = r.Leader(); r.lead != nil {
 		rep.Strained = !r.quick(r.lead.peer(r.id))
 		for _, m := range r.members.List {

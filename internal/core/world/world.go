@@ -48,17 +48,26 @@ type World struct {
 	Allowance int
 }
 
-// Settings are a node's fixed choices.
+// Settings are a node's choices. Those that the cluster shares follow its map.
 type Settings struct {
 	Self            cluster.NodeID
 	Incarnation     uint64 // of this node's data folder
 	ElectionTimeout time.Duration
 	Grace           time.Duration // how long a cold start waits for every voter
-	Retention       time.Duration // how far the ID floor trails group time
+	Retention       time.Duration // what a leader offers its group, whose own state decides
+	SettingsVersion uint64        // of the three above; see [cluster.Settings]
 
 	LogTail      int // bytes of applied entries that a group may keep for a lagging member, at least
 	ChunkSize    int // of snapshots, in bytes
 	SnapshotRate int // bytes a second
+}
+
+// Adopt takes the cluster's settings, unless it has these or later ones already.
+func (s *Settings) Adopt(c cluster.Settings) {
+	if c.Version > s.SettingsVersion {
+		s.ElectionTimeout, s.Grace, s.Retention = c.ElectionTimeout, c.Grace, c.Retention
+		s.SettingsVersion = c.Version
+	}
 }
 
 // Tick returns the period of the core's timers.

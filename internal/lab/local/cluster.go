@@ -24,6 +24,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
@@ -31,6 +32,7 @@ import (
 // Its methods and those of its nodes are safe for concurrent use.
 type Cluster struct {
 	cfg    Config
+	chosen cluster.Choices // the settings that nodes are given as flags
 	reaper *reaper
 	keys   keys
 	sites  []site // of all nodes, removed ones too
@@ -43,6 +45,7 @@ type Cluster struct {
 // Start founds a cluster in cfg.Dir, or resumes the one that is there, and
 // returns once every group serves. ctx bounds only the start.
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	chosen := cfg.chosenSettings()
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
@@ -50,7 +53,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg, reaper: r}
+	c := &Cluster{cfg: cfg, chosen: chosen, reaper: r}
 	if err := c.start(ctx); err != nil {
 		c.release() // any manifest is another process's
 		return nil, err
@@ -62,6 +65,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	plan, resumed, err := c.plan()
 	if err != nil {
 		return err
+	}
+	if !resumed {
+		c.chosen = c.cfg.chosenSettings() // now with the default election timeout
 	}
 	if c.cfg.Secure {
 		if c.keys, err = makeKeys(c.path("keys")); err != nil {
@@ -93,6 +99,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	if err := c.awaitMembers(ctx); err != nil {
 		return err
+	}
+	if resumed {
+		if err := c.configure(ctx); err != nil {
+			return err
+		}
 	}
 	return c.writeManifest()
 }

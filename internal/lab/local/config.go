@@ -23,6 +23,7 @@ type Config struct {
 
 	Backup string // a file to found the cluster from, which must have as many Groups
 
+	// A cluster that is resumed keeps those of its settings that are zero here.
 	ElectionTimeout time.Duration // 200 ms
 	Grace           time.Duration // serve's default
 	Retention       time.Duration // serve's default

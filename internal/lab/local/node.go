@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -104,7 +105,6 @@ func (n *Node) serveArgv() []string {
 	argv := []string{
 		cfg.Binary, "serve", "--name", n.Name, "--data", n.Data,
 		"--addr", n.Addr, "--peer", n.Peer, "--admin", n.Admin,
-		"--election-timeout", cfg.ElectionTimeout.String(),
 	}
 	if n.AdvertisedAddr != n.Addr {
 		argv = append(argv, "--advertise-addr", n.AdvertisedAddr)
@@ -112,11 +112,8 @@ func (n *Node) serveArgv() []string {
 	if n.AdvertisedPeer != n.Peer {
 		argv = append(argv, "--advertise-peer", n.AdvertisedPeer)
 	}
-	if cfg.Grace != 0 {
-		argv = append(argv, "--grace", cfg.Grace.String())
-	}
-	if cfg.Retention != 0 {
-		argv = append(argv, "--retention", cfg.Retention.String())
+	for _, name := range slices.Sorted(maps.Keys(n.cluster.chosen)) {
+		argv = append(argv, "--"+name, n.cluster.chosen[name].String())
 	}
 	return slices.Concat(argv, n.cluster.keys.serveFlags, cfg.ServeFlags)
 }

@@ -12,6 +12,8 @@ type Map struct {
 	Version  uint64 `json:"version"`
 	Replicas int    `json:"replicas"` // voters that each group should have
 
+	Settings Settings `json:"settings,omitzero"`
+
 	LastNode NodeID `json:"last_node"`        // the highest ever given out; none is given twice
 	Paused   bool   `json:"paused,omitempty"` // no replica or leader is moved
 

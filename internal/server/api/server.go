@@ -43,7 +43,7 @@ type Backend interface {
 type Config struct {
 	Logger          *slog.Logger
 	Version         string        // Verdict's own, for INFO
-	ElectionTimeout time.Duration // for TOPOLOGY; clients time their suspicions by it
+	ElectionTimeout time.Duration // for TOPOLOGY, while the map has none; clients time their suspicions by it
 
 	TLS   *tls.Config // nil for plain TCP
 	Users auth.Users  // nil makes every client an admin

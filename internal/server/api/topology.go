@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -45,7 +46,7 @@ func topology(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
 		*cluster.Map
 		Self            cluster.NodeID `json:"self"`
 		ElectionTimeout int64          `json:"election_timeout_ms"`
-	}{m, c.server.self, c.server.cfg.ElectionTimeout.Milliseconds()})
+	}{m, c.server.self, cmp.Or(m.Settings.ElectionTimeout, c.server.cfg.ElectionTimeout).Milliseconds()})
 	if err != nil {
 		return resp.AppendError(dst, "ERR "+err.Error())
 	}

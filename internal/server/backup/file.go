@@ -25,6 +25,8 @@ type Header struct {
 	Cluster string    `json:"cluster"`
 	Began   time.Time `json:"began"` // every write acknowledged before this is in it
 	Groups  int       `json:"groups"`
+
+	Settings cluster.Settings `json:"settings,omitzero"`
 }
 
 // headerMeta marks the header. The placement group itself is never backed up.

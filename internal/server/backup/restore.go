@@ -20,6 +20,9 @@ const uploads = 16
 // are sent in memory, and write nothing until every one of them has it all.
 func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest) (*server.Charter, error) {
 	req.Groups = f.Groups
+	if f.Settings.Version != 0 {
+		req.BackedUp = f.Settings.Choices()
+	}
 	c := new(server.Charter)
 	if err := ask(ctx, "", "restore-plan", req, c); err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func Take(ctx context.Context, ask Ask, path string, progress func(done, groups 
 	defer os.Remove(file.Name())
 	defer file.Close()
 
-	if err := writeHeader(file, Header{status.Cluster, time.Now().UTC().Truncate(time.Second), len(status.Groups)}); err != nil {
+	if err := writeHeader(file, Header{status.Cluster, time.Now().UTC().Truncate(time.Second), len(status.Groups), status.Settings}); err != nil {
 		return err
 	}
 	t := taker{ask, file, status, map[string]int{}}

@@ -24,6 +24,19 @@ function summarise({nodes, groups, placement, paused}) {
   ].join(' · '));
 }
 
+// duration writes nanoseconds in the largest unit that divides them.
+function duration(ns) {
+  const [unit, size] = [['h', 3600e9], ['min', 60e9], ['s', 1e9]].find(([, size]) => ns % size === 0) ?? ['ms', 1e6];
+  return `${ns / size} ${unit}`;
+}
+
+function drawSettings({settings: s}) {
+  $('#settings').textContent = s ? [
+    `election timeout ${duration(s.election_timeout_ns)}`, `grace ${duration(s.grace_ns)}`, `retention ${duration(s.retention_ns)}`,
+    s.replace_after_ns ? `dead nodes replaced after ${duration(s.replace_after_ns)}` : 'dead nodes never replaced',
+  ].join(' · ') : '';
+}
+
 // refresh asks for nothing while the page is hidden: each overview costs a call to every node.
 async function refresh() {
   let wait = 500;
@@ -32,7 +45,7 @@ async function refresh() {
     const overview = await get('overview');
     $('main').classList.remove('stale');
     $('#origin').textContent = `cluster ${overview.cluster}, as seen from ${overview.self}`;
-    for (const draw of [summarise, drawFleet, drawTraffic, drawEvents]) draw(overview);
+    for (const draw of [summarise, drawSettings, drawFleet, drawTraffic, drawEvents]) draw(overview);
     wait = overview.refresh_ms;
   } catch (error) {
     $('main').classList.add('stale');

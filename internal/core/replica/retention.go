@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+)
+
+// The retention period is part of a group's replicated state. A leader only
+// offers the one in its map, and the state takes it if its version is higher. So
+// a leader with an old map cannot move the floor by an old period.
+
+// retentionOffer returns the period in this node's map, if neither the state nor
+// an entry of this term has it yet. Otherwise it returns the zero value.
+func (r *Replica) retentionOffer() kv.Retention {
+	own := kv.Retention{Period: r.w.Retention.Milliseconds(), Version: r.w.SettingsVersion}
+	latest, _ := r.kv.Retention()
+	if !own.Replaces(latest) || !own.Replaces(r.lead.offered) {
+		return kv.Retention{}
+	}
+	return own
+}
+
+// needsCurrentFloor reports whether q is about an ID that this replica has no
+// answer for, and that entries which it lacks may have put below the floor. Only a
+// leader that a majority has just confirmed may answer such a question.
+func (r *Replica) needsCurrentFloor(q *message.Question) bool {
+	highest := r.kv.FloorBound().At(cmp.Or(r.clock.Estimate(), r.w.Now.Wall))
+	return slices.ContainsFunc(q.Subjects, func(s message.Subject) bool {
+		if s.ID.Time() >= highest {
+			return false
+		}
+		_, known := r.kv.Lookup(s.ID, s.Hash)
+		return !known
+	})
+}

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Settings are the values on which all nodes of a cluster must agree.
+type Settings struct {
+	// Version rises with every change. It is 0 in the map of a cluster that was
+	// founded before maps had settings, until that cluster adopts some.
+	Version uint64 `json:"version"`
+
+	ElectionTimeout time.Duration `json:"election_timeout_ns"`
+	Grace           time.Duration `json:"grace_ns"`
+	Retention       time.Duration `json:"retention_ns"`
+	ReplaceAfter    time.Duration `json:"replace_after_ns"` // 0 for never
+}
+
+// The limits of the retention period. A node that does not know a group's period
+// relies on them.
+const (
+	MinRetention = time.Second
+	MaxRetention = 365 * 24 * time.Hour
+)
+
+// DefaultSettings returns the settings of a cluster for which nobody chose any.
+func DefaultSettings() Settings {
+	return Settings{ElectionTimeout: 200 * time.Millisecond, Grace: 5 * time.Second, Retention: 5 * time.Minute, ReplaceAfter: 10 * time.Minute}
+}
+
+// A Setting describes one field of [Settings].
+type Setting struct {
+	Name string // as in flags, and in `verdict config`
+	Help string
+
+	field       func(*Settings) *time.Duration
+	least, most time.Duration
+	rule        string // the limits, in words
+}
+
+// AllSettings lists the fields of [Settings], but for its version.
+var AllSettings = []Setting{{
+	Name: "election-timeout", Help: "how long a leader may be silent before it is replaced",
+	field: func(s *Settings) *time.Duration { return &s.ElectionTimeout },
+	least: 20 * time.Millisecond, most: time.Minute, rule: "between 20ms and 1m",
+}, {
+	Name: "grace", Help: "how long a group whose majority has restarted waits for its other replicas",
+	field: func(s *Settings) *time.Duration { return &s.Grace },
+	least: time.Millisecond, most: 8760 * time.Hour, rule: "between 1ms and 8760h",
+}, {
+	Name: "retention", Help: "how long the outcome of a request ID is remembered",
+	field: func(s *Settings) *time.Duration { return &s.Retention },
+	least: MinRetention, most: MaxRetention, rule: "at least 1s and at most 8760h",
+}, {
+	Name: "replace-after", Help: "how long a node may be dead before its replicas go to spares; 0 for never",
+	field: func(s *Settings) *time.Duration { return &s.ReplaceAfter },
+	most:  8760 * time.Hour, rule: "at most 8760h, or 0 for never",
+}}
+
+// Get returns this setting's value in s.
+func (x Setting) Get(s Settings) time.Duration { return *x.field(&s) }
+
+// Choices are values for some of the settings, by name.
+type Choices map[string]time.Duration
+
+// Check returns an error if a name is unknown or a value is outside its limits.
+func (c Choices) Check() error {
+	for name, value := range c {
+		x, err := SettingNamed(name)
+		if err != nil {
+			return err
+		}
+		if value < x.least || value > x.most {
+			return fmt.Errorf("%s must be %s, not %v", name, x.rule, value)
+		}
+	}
+	return nil
+}
+
+// SettingNamed returns the setting with the given name.
+func SettingNamed(name string) (Setting, error) {
+	var names []string
+	for _, x := range AllSettings {
+		if x.Name == name {
+			return x, nil
+		}
+		names = append(names, x.Name)
+	}
+	return Setting{}, fmt.Errorf("there is no setting %q; the settings are %s", name, strings.Join(names, ", "))
+}
+
+// With returns s with the chosen values in place of its own.
+func (s Settings) With(c Choices) Settings {
+	for _, x := range AllSettings {
+		if value, chosen := c[x.Name]; chosen {
+			*x.field(&s) = value
+		}
+	}
+	return s
+}
+
+// Choices returns all of s's values, by name.
+func (s Settings) Choices() Choices {
+	c := Choices{}
+	for _, x := range AllSettings {
+		c[x.Name] = x.Get(s)
+	}
+	return c
+}

@@ -1,0 +1,70 @@
+# 53. Settings belong to the cluster
+
+## The problem
+
+Every leader moved its group's ID floor by its own `--retention`, and the floor never falls. A review restarted one node of five with
+`--retention 1s`. Leaders were balanced onto it, and a fifth of the groups forgot their outcomes, with nothing in any log.
+`TestOneNodesRetentionFlagForgetsNothing` repeats this on three nodes. Before the change, two groups of six answered `EXPIRED` for an ID ten seconds old.
+
+## Which flags must agree
+
+| Flag of `serve` | If one node differs | Now |
+|---|---|---|
+| `--retention` | Its groups forget outcomes early. | The cluster's |
+| `--election-timeout` | Shorter: it says `unknown` when it is not cut off. Longer: it answers late. | The cluster's |
+| `--grace` | Shorter: a cold start goes ahead without a replica that it should wait for. | The cluster's |
+| `--replace-after` | What happens to a dead node depends on who leads the placement group. | The cluster's |
+| `--memory-limit` | Its groups answer `OOM` sooner. That is true, visible and the same on every replica, and machines do differ. | The node's. Under 1 MiB is refused: `8` was taken as 8 bytes. |
+| names, addresses, zone, TLS, users, logs | They describe the node, and change no answer. | The node's |
+
+The four settings are in the cluster map, which every node keeps on its disk. So they hold while the placement group is down.
+
+## Retention is in each group's state
+
+A map can be old: its node was down, cut off, or started from an old disk. That node can still win an election.
+
+| Option | Why not |
+|---|---|
+| Each leader stamps the floor by its map | One entry from a leader with an old map forgets outcomes for good. |
+| The command waits for every node | One dead node blocks it, and an old disk still defeats it. |
+| A leader asks the placement group first | Data would stop with the placement group. |
+| **The group's state holds the period and its version** | Chosen. |
+
+A leader whose map has a later version than the state adds the period to an entry, in 16 bytes. Every replica computes the floor from its
+state when it applies an entry, so what the leader believes does not matter, even before it has applied its own log. Nobody has to retry
+a change: any leader with the new map completes it. The command waits until a replica of each group has applied it.
+
+The version is that of the map that first had the value, because map versions keep rising through a recovery. A restore clears the
+period in each group, since the new cluster counts from 1.
+
+## A shorter period takes effect after ten seconds
+
+A node refuses a `FAILFAST` write as `not-applied` without asking anyone, if there is no leader or it is overloaded. It may do so only for an ID
+above the floor. A node that has missed a shorter period would get that wrong.
+
+| Option | Why not |
+|---|---|
+| Always assume the shortest period, 1 s | A retry that is older than that would get no quick refusal in any election. |
+| An ID keeps the period under which it was made | Going back from a mistaken `8760h` would take a year. |
+| **A shorter period takes effect ten seconds of group time after its entry** | Chosen. |
+
+A state at time t then proves a bound on the floor until t + 10 s, whatever entries follow (`kv.FloorBound`). Replicas pass it on in their status.
+When a node's bound has run out it assumes 1 s: new IDs are still refused at once, and older ones wait for a leader. The ten seconds were
+not measured. They are far longer than an election at the usual timeouts, and short enough for an operator to wait for.
+
+**What I missed at first.** Any replica could answer for a closed term, by its own floor. A leader that was paused while the period fell
+woke up and said `not-applied` of an ID below the floor (`TestADeposedLeaderDoesNotAnswerByItsOldFloor`). Such a question now goes through a
+round of confirmation, like a read, if the replica's bound does not cover the ID.
+
+## The other three follow the map
+
+No answer's truth depends on the election timeout, so nodes take a new one whenever the map reaches them. The command hands it to all that answer. A node
+that was away runs by its old values until its first exchange with a peer, which it begins as it starts. For `grace` this leaves a window: a node that missed a longer value,
+and whose exchanges of maps all fail while its Raft messages pass, waits only the old time. That was argued, and not tested.
+
+## Older folders
+
+An older map has no settings. The controller asks the running nodes for their flags, and stores the longest of each, since a longer value keeps what
+a shorter one promised. Until then nodes use their own timeouts, and the longest retention allowed, so that nothing is forgotten by one node's flag.
+Refusing to start until the flags agree would have turned an upgrade into an outage. Old entries are replayed by the floor in their stamps, and snapshots of
+format 1 load with no period.
