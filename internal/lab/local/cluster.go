@@ -144,6 +144,9 @@ func (c *Cluster) found(ctx context.Context) error {
 
 // enlist makes the Node for a site, without starting it.
 func (c *Cluster) enlist(s site) (n *Node, err error) {
+	if c.cfg.IP != nil {
+		s = s.on(c.cfg.IP(s.Name))
+	}
 	if err := checkFree(s.Addr, s.Peer, s.Admin); err != nil {
 		return nil, fmt.Errorf("%s cannot start: %w; stop what is using the port, or found a cluster on other ports", s.Name, err)
 	}

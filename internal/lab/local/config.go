@@ -34,6 +34,16 @@ type Config struct {
 	// returns the addresses at which clients and other nodes are told to find
 	// it, such as those of proxies in front of n.Addr and n.Peer.
 	Advertise func(n *Node) (addr, peer string, err error)
+
+	// IP, if set, returns the address on which a node listens, instead of 127.0.0.1.
+	IP func(name string) string
+
+	// PrepareThread, if set, is called on the thread that is about to start a
+	// node's process, and that ends afterwards. It may enter a namespace.
+	PrepareThread func(n *Node) error
+
+	// SlowDisks allows [Node.SlowDisk]. Each sync then waits for this process to let it go on.
+	SlowDisks bool
 }
 
 // DefaultElectionTimeout is the election timeout of a Config that gives none.

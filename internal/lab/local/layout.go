@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
 )
@@ -31,6 +32,12 @@ type site struct {
 	Addr  string `json:"addr"`
 	Peer  string `json:"peer"`
 	Admin string `json:"admin"`
+}
+
+// on returns the same ports at another address.
+func (s site) on(ip string) site {
+	move := func(addr string) string { return ip + addr[strings.LastIndexByte(addr, ':'):] }
+	return site{s.Name, move(s.Addr), move(s.Peer), move(s.Admin)}
 }
 
 // plan returns the sites of the cluster in the folder, or else of a new one.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -31,6 +32,8 @@ type Node struct {
 	exit    error         // how it ended
 	state   State
 	spent   float64 // CPU seconds of the processes that have ended
+
+	syncDelay atomic.Int64 // a time.Duration; see SlowDisk
 }
 
 // State is what a node's process is doing.
@@ -135,7 +138,7 @@ func (n *Node) launch(argv []string) error {
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = n.cluster.nodeEnv(), log, log
 	n.cluster.reaper.adopt(cmd)
-	if err := cmd.Start(); err != nil {
+	if err := n.startProcess(cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
 	n.process, n.exited, n.exit, n.state = cmd.Process, make(chan struct{}), nil, Running
