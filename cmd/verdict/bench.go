@@ -24,6 +24,7 @@ type bench struct {
 	record, clock               string
 	connections, resends        int
 	plain, spreadReads, stocked bool
+	untilServed                 bool
 }
 
 func init() {
@@ -56,7 +57,7 @@ read back at the end. One wrong answer makes the exit status 1.`,
 		}
 		return b.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}
-	cmd.AddCommand(newBenchMerge(), newBenchClock())
+	cmd.AddCommand(newBenchMerge(), newBenchClock(), newBenchFaults(), newBenchImpact())
 	root.AddCommand(cmd)
 }
 
@@ -87,6 +88,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.IntVar(&b.connections, "connections", 0, "connections in all, rounded up to as many for each leader (default: to suit the rate, or 1,000 if --plain)")
 	f.BoolVar(&b.plain, "plain", false, "use ordinary connections to any node, with one request in flight on each, not the Go client")
 	f.IntVar(&b.resends, "resends", 0, "how often to send a request again after --timeout; a short one makes impatient clients (default 100 if --plain)")
+	f.BoolVar(&b.untilServed, "until-served", false, "send a request again after any refusal or timeout, until it is served (not with --plain)")
 	f.BoolVar(&b.spreadReads, "spread-reads", false, "read from followers")
 	f.IntVar(&b.Workers, "workers", 0, "goroutines that generate load (default: to suit the rate)")
 

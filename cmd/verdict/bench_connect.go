@@ -50,7 +50,7 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 			gateways.Close()
 			return nil, err
 		}
-		gateways = append(gateways, &load.Gateway{Client: c, Resends: b.resends})
+		gateways = append(gateways, &load.Gateway{Client: c, Resends: b.resends, UntilServed: b.untilServed})
 		if err := c.Connect(ctx); err != nil {
 			fmt.Fprintln(progress, "going on without some leaders:", err)
 		}

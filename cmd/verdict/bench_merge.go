@@ -18,22 +18,27 @@ func newBenchMerge() *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		parts := make([]*load.Result, len(paths))
-		for i, path := range paths {
-			text, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			parts[i] = new(load.Result)
-			if err := json.Unmarshal(text, parts[i]); err != nil {
-				return fmt.Errorf("%s is not the output of 'verdict bench --json': %w", path, err)
-			}
-		}
-		sum, err := load.Merge(parts...)
+		sum, err := mergeResults(paths)
 		if err != nil {
 			return err
 		}
 		return reportSale(cmd.OutOrStdout(), sum, *asJSON)
 	}
 	return cmd
+}
+
+// mergeResults reads the results of the parts of one sale, and combines them.
+func mergeResults(paths []string) (*load.Result, error) {
+	parts := make([]*load.Result, len(paths))
+	for i, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		parts[i] = new(load.Result)
+		if err := json.Unmarshal(text, parts[i]); err != nil {
+			return nil, fmt.Errorf("%s is not the output of 'verdict bench --json': %w", path, err)
+		}
+	}
+	return load.Merge(parts...)
 }

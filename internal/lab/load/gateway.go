@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -17,6 +18,10 @@ type Gateway struct {
 	// ends it. With a short timeout, that makes an impatient gateway: the same
 	// request piles up at a store that is already slow.
 	Resends int
+
+	// UntilServed sends a command again after any refusal or timeout, however
+	// often, so that its latency covers the whole wait.
+	UntilServed bool
 }
 
 // Groups implements [Target].
@@ -68,10 +73,10 @@ func (g *Gateway) Send(cmd *Command, call *Call) {
 		g.Client.Start(e.translate(cmd), e.wrote, client.WithFreshID(id))
 		return
 	}
-	if g.Resends > 0 {
-		e.keys = e.keys[:0]
-		for _, key := range cmd.Keys {
-			e.keys = append(e.keys, slices.Clone(key))
+	if g.Resends > 0 || g.UntilServed {
+		e.keys = slices.Grow(e.keys[:0], len(cmd.Keys))[:len(cmd.Keys)]
+		for i, key := range cmd.Keys {
+			e.keys[i] = append(e.keys[i][:0], key...)
 		}
 	}
 	e.startRead(cmd.Keys)
@@ -120,8 +125,21 @@ func (e *errand) resend(err error) bool {
 	return true
 }
 
+// mayRetry reports whether a command that ended unserved, with err, is to be retried.
+func (e *errand) mayRetry(err error) bool {
+	return e.gateway.UntilServed && !errors.Is(err, client.ErrClosed) && !errors.Is(err, client.ErrExpired)
+}
+
+// retryLater waits a millisecond longer each time, up to 50: a client that is full refuses at once.
+func (e *errand) retryLater(retry func()) {
+	e.resends++
+	time.AfterFunc(time.Duration(min(e.resends, 50))*time.Millisecond, retry)
+}
+
 func (e *errand) onRead(items []client.Item, err error) {
 	switch {
+	case err != nil && e.mayRetry(err):
+		e.retryLater(func() { e.startRead(e.keys) })
 	case e.resend(err):
 		e.startRead(e.keys)
 	case err != nil:
@@ -137,12 +155,17 @@ func (e *errand) onRead(items []client.Item, err error) {
 func (e *errand) onWrite(o client.Outcome) {
 	if o.Refusals > 0 && e.resends == 0 {
 		e.call.NotApplied(o.FirstVerdict)
+	} else if o.Status == client.NotApplied && e.call.refused == 0 { // the client itself refused it
+		e.call.refused = e.call.worker.sale.clock.now()
 	}
 	switch {
 	case o.Status == client.Committed:
 		p := o.Position
 		e.call.Finish(Answer{Kind: history.Committed, Won: o.Won(),
 			Position: history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}})
+	case e.mayRetry(o.Err):
+		id := o.ID
+		e.retryLater(func() { e.gateway.Client.Start(&e.write, e.wrote, client.WithID(id)) })
 	case e.resend(o.Err):
 		e.gateway.Client.Start(&e.write, e.wrote, client.WithID(o.ID))
 	case o.Status == client.NotApplied:

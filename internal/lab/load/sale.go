@@ -168,6 +168,9 @@ func (s *Sale) Finish() *Result {
 // HottestKey returns a key of the section that gets the most traffic.
 func (s *Sale) HottestKey() string { return string(s.venue.appendKey(nil, 0)) }
 
+// HottestKey returns a key of the section that will get the most traffic, in a store of so many groups.
+func (w Workload) HottestKey(groups int) string { return string(newVenue(w, groups).appendKey(nil, 0)) }
+
 func (s *Sale) each(do func(*worker)) {
 	var wg sync.WaitGroup
 	for _, w := range s.workers {

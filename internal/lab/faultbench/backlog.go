@@ -1,0 +1,170 @@
+package faultbench
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/impact"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+const backlogConnections = 40
+
+// A commit is the arrival of one write's answer.
+type commit struct {
+	group int
+	at    time.Time
+}
+
+// measureBacklog kills every node, starts all but one, and gives them writes while
+// the groups wait for the last. It then starts that, and times each answer from
+// its group's election. Writes that a node has left in its socket are timed too.
+func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
+	own := *cfg
+	own.Cluster.ServeFlags = []string{"--log-format=json"}
+	t, err := startTrial(ctx, &own, k)
+	if err != nil {
+		return nil, err
+	}
+	defer t.close()
+	nodes := t.cluster.Nodes()
+	early, last := nodes[:len(nodes)-1], nodes[len(nodes)-1]
+	if len(early) == 0 {
+		return nil, errors.New("a backlog needs several nodes")
+	}
+	local.Kill(nodes...)
+	killed := time.Now()
+	for _, n := range early {
+		if err := n.Start(); err != nil {
+			return nil, err
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, k.length+time.Minute)
+	defer cancel()
+	commits := make([][]commit, backlogConnections)
+	var senders errgroup.Group
+	for i := range commits {
+		senders.Go(func() (err error) {
+			commits[i], err = t.sendBacklog(ctx, early[i%len(early)], i)
+			return err
+		})
+	}
+	sleep.For(ctx, k.length)
+	if err := errors.Join(last.Start(), senders.Wait()); err != nil {
+		return nil, err
+	}
+	return t.backlogRow(slices.Concat(commits...), killed)
+}
+
+func (t *trial) backlogRow(commits []commit, killed time.Time) (*impact.Row, error) {
+	elected, count, err := firstElections(t.cluster.Nodes(), killed)
+	if err != nil {
+		return nil, err
+	}
+	row, late := &impact.Row{Count: 1, Elections: count}, 0
+	for _, c := range commits {
+		if elected[c.group].IsZero() {
+			return nil, fmt.Errorf("no node logged the election of group %d", c.group)
+		}
+		took := c.at.Sub(elected[c.group])
+		row.Slowest.Write = max(row.Slowest.Write, impact.MillisOf(took))
+		if took > 2*t.Cluster.ElectionTimeout {
+			late++
+		}
+	}
+	row.Note = fmt.Sprintf("%d of %d late", late, len(commits))
+	row.Require("slowest", late == 0)
+	return row, nil
+}
+
+// sendBacklog sends one connection's share of the writes all at once, and waits for each to commit.
+func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) (commits []commit, err error) {
+	conn, err := dialWhenUp(ctx, n.Addr)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	commands, sent := []byte("HELLO 3\r\nCLIENT TAGGED\r\n"), 0
+	value := strings.Repeat("v", t.BacklogSize)
+	for i := connection; i < t.BacklogWrites; i += backlogConnections {
+		commands = fmt.Appendf(commands, "REQ %v SET k%d %s\r\n", client.NewID(), i, value)
+		sent++
+	}
+	go conn.Write(commands) // a failure shows in the replies
+
+	lines := bufio.NewScanner(conn)
+	for len(commits) < sent && lines.Scan() {
+		line := lines.Bytes()
+		if bytes.HasPrefix(line, []byte("-")) || bytes.HasSuffix(line, []byte("unknown")) || bytes.HasSuffix(line, []byte("not-applied")) {
+			return nil, fmt.Errorf("%s answered a write of the backlog with %q", n.Name, line)
+		}
+		if bytes.HasSuffix(line, []byte("committed")) && lines.Scan() {
+			group, err := strconv.Atoi(strings.TrimPrefix(lines.Text(), ":"))
+			if err != nil {
+				return nil, err
+			}
+			commits = append(commits, commit{group, time.Now()})
+		}
+	}
+	if len(commits) < sent {
+		return nil, fmt.Errorf("%s answered only %d of a connection's %d writes", n.Name, len(commits), sent)
+	}
+	return commits, nil
+}
+
+// dialWhenUp waits until a node that is starting knows its cluster, and connects to it.
+func dialWhenUp(ctx context.Context, addr string) (net.Conn, error) {
+	for {
+		c, err := client.Dial(ctx, []string{addr}, client.Options{})
+		if err == nil {
+			c.Close()
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+		if !sleep.For(ctx, 20*time.Millisecond) {
+			return nil, err
+		}
+	}
+}
+
+// firstElections reads from the nodes' logs when each group first had a leader
+// after since, and counts all elections since then.
+func firstElections(nodes []*local.Node, since time.Time) (first map[int]time.Time, count int, err error) {
+	first = map[int]time.Time{}
+	for _, n := range nodes {
+		text, err := os.ReadFile(n.Log)
+		if err != nil {
+			return nil, 0, err
+		}
+		for line := range bytes.Lines(text) {
+			var entry struct {
+				Time  time.Time
+				Msg   string
+				Group int
+			}
+			if json.Unmarshal(line, &entry) != nil || entry.Msg != "elected leader" || entry.Time.Before(since) {
+				continue
+			}
+			count++
+			if at, ok := first[entry.Group]; !ok || entry.Time.Before(at) {
+				first[entry.Group] = entry.Time
+			}
+		}
+	}
+	return first, count, nil
+}

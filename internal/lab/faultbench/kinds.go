@@ -1,0 +1,223 @@
+package faultbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/impact"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/netns"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// A scenario is the definition of a kind of fault.
+type scenario struct {
+	name   string
+	class  impact.Class
+	length time.Duration // by default
+	help   string
+
+	strike  strike
+	measure func(context.Context, *Config, Kind) (*impact.Row, error) // by default, measureFaults
+	load    func(t *trial, script func() error) (*load.Result, error) // by default, a sale
+
+	slowDisks bool
+	loopback  bool // it needs no namespaces
+	zoneDelay time.Duration
+}
+
+// A strike does a fault, undoes it, and fills in its times.
+type strike func(t *trial, victim *local.Node, f *impact.Fault) error
+
+// A harm begins a fault, and returns what ends it.
+type harm func(t *trial, victim *local.Node) (undo func() error, err error)
+
+const (
+	lossLength = 2 * time.Second
+	slowLength = 4 * time.Second
+)
+
+var scenarios = []*scenario{
+	{name: "capacity", length: 5 * time.Second, measure: findCapacity, help: "the best rate with everything served; later kinds run at half of it"},
+
+	{name: "kill", class: impact.Loss, length: lossLength, strike: hold(history.Down, kill), help: "SIGKILL"},
+	{name: "freeze", class: impact.Loss, length: lossLength, strike: hold(history.Paused, freeze), help: "SIGSTOP; its kernel still acknowledges packets"},
+	{name: "power-off", class: impact.Loss, length: lossLength, strike: hold(history.Down, powerOff), help: "cut, then SIGKILL, so that nobody sees a reset"},
+	{name: "cut", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(everyLink)), help: "all of its packets are dropped, to and from peers and clients"},
+	{name: "cut-out", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(outgoing)), help: "only those that it sends"},
+	{name: "cut-in", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(incoming)), help: "only those sent to it"},
+	{name: "cut-peers", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(peerLinks)), help: "only those to and from peers"},
+	{name: "cut-clients", class: impact.Loss, length: lossLength, strike: hold(history.Hidden, cut(clientLinks)), help: "only those to and from clients"},
+	{name: "second", class: impact.Loss, length: lossLength, strike: secondLeader, help: "a leader is killed; 2s later the next one freezes"},
+
+	{name: "delay", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(80*time.Millisecond)), help: "all that it sends is 80 ms late"},
+	{name: "narrow", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, narrow), help: "100 Mbit/s each way, with a queue of 50 ms"},
+	{name: "lossy", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, lossy), help: "5% of its packets are dropped, each way"},
+	{name: "slow-disk", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, slowDisk), slowDisks: true, help: "each sync takes 50 ms longer"},
+	{name: "throttle", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, throttle), help: "it is stopped for 70 ms of every 100"},
+
+	{name: "return", class: impact.CatchUp, length: time.Second, strike: hold(history.Down, kill), help: "it is killed, and started again after the length"},
+	{name: "wake", class: impact.CatchUp, length: lossLength, strike: hold(history.Paused, freeze), help: "it is frozen, and woken after the length"},
+	{name: "replace", class: impact.CatchUp, length: time.Second, strike: hold(history.Down, wipe), help: "as return, but with an empty folder"},
+	{name: "moves", class: impact.CatchUp, strike: moveAll, help: "every group moves a replica; adds a spare node if there is none"},
+
+	{name: "quiet", class: impact.Quiet, length: 20 * time.Second, strike: noFault, help: "no fault; counts elections"},
+	{name: "zones", class: impact.Quiet, length: 20 * time.Second, strike: noFault, zoneDelay: 20 * time.Millisecond, help: "the same, with a round trip of 20 ms between three zones"},
+	{name: "idle", length: 10 * time.Second, measure: measureIdle, loopback: true, help: "no fault and no load; counts elections and CPU"},
+
+	{name: "overload", class: impact.Overload, length: 5 * time.Second, measure: measureOverload, help: "three times capacity, once; refusals are not retried"},
+	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
+	{name: "seat-maps", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
+	{name: "cut-off", length: 2 * time.Second, measure: measureCutOff, help: "no load; how soon a node that has been cut off for 3 timeouts says so"},
+}
+
+// matches reports whether name is that of the scenario, or of a set that it is in.
+func (s *scenario) matches(name string) bool {
+	return name == s.name || name == "all-"+string(s.class) || name == "all" && s.name != "capacity"
+}
+
+// Help lists the kinds, with their default lengths.
+func Help() string {
+	var b strings.Builder
+	for _, s := range scenarios {
+		name := s.name
+		if s.length > 0 {
+			name += "=" + s.length.String()
+		}
+		fmt.Fprintf(&b, "  %-15s %s\n", name, s.help)
+	}
+	return b.String()
+}
+
+// ClassOf returns the class of a kind of fault, which may be followed by =LENGTH.
+func ClassOf(kind string) (impact.Class, error) {
+	name, _, _ := strings.Cut(kind, "=")
+	for _, s := range scenarios {
+		if s.name == name && s.class != "" {
+			return s.class, nil
+		}
+	}
+	return "", fmt.Errorf("no kind of fault is called %q; 'verdict bench faults --help' lists them", name)
+}
+
+// hold returns a strike that does harm for the trial's length, and waits for the victim to be ready.
+func hold(kind history.FaultKind, do harm) strike {
+	return func(t *trial, victim *local.Node, f *impact.Fault) error {
+		f.Start = time.Now()
+		defer t.recordFault(kind, victim)()
+		undo, err := do(t, victim)
+		if err != nil {
+			return err
+		}
+		sleep.For(t.ctx, t.kind.length)
+		f.End = time.Now()
+		if err := errors.Join(undo(), t.waitReady(victim)); err != nil {
+			return err
+		}
+		if kind == history.Down { // any other node is ready even while it is behind
+			f.CaughtUp = time.Now()
+		}
+		return nil
+	}
+}
+
+func kill(_ *trial, victim *local.Node) (func() error, error) {
+	victim.Kill()
+	return victim.Start, nil
+}
+
+func wipe(_ *trial, victim *local.Node) (func() error, error) { return victim.Start, victim.Wipe() }
+
+func freeze(_ *trial, victim *local.Node) (func() error, error) {
+	victim.Pause()
+	return withoutError(victim.Resume), nil
+}
+
+func powerOff(t *trial, victim *local.Node) (func() error, error) {
+	heal, err := cut(everyLink)(t, victim)
+	victim.Kill()
+	return func() error { return errors.Join(heal(), victim.Start()) }, err
+}
+
+func cut(choose linkFilter) harm {
+	return func(t *trial, victim *local.Node) (func() error, error) {
+		return t.network.Cut(t.links(victim, choose))
+	}
+}
+
+func delay(d time.Duration) harm {
+	return func(t *trial, victim *local.Node) (func() error, error) {
+		return t.network.Impair(t.links(victim, outgoing), netns.Impairment{Delay: d})
+	}
+}
+
+func lossy(t *trial, victim *local.Node) (func() error, error) {
+	return t.network.Impair(t.links(victim, everyLink), netns.Impairment{Loss: 0.05})
+}
+
+func narrow(t *trial, victim *local.Node) (func() error, error) {
+	return t.hosts[victim.Name].Limit(100)
+}
+
+func slowDisk(_ *trial, victim *local.Node) (func() error, error) {
+	return withoutError(victim.SlowDisk(50 * time.Millisecond)), nil
+}
+
+func throttle(_ *trial, victim *local.Node) (func() error, error) {
+	return withoutError(victim.Throttle(0.3)), nil
+}
+
+func withoutError(f func()) func() error {
+	return func() error {
+		f()
+		return nil
+	}
+}
+
+// secondLeader measures only the second of its two faults.
+func secondLeader(t *trial, first *local.Node, f *impact.Fault) error {
+	defer t.recordFault(history.Down, first)()
+	first.Kill()
+	sleep.For(t.ctx, lossLength)
+	second, err := t.hottestLeader()
+	if err != nil {
+		return err
+	}
+	f.Node, f.Led = second.Name, 0
+	if err := hold(history.Paused, freeze)(t, second, f); err != nil {
+		return err
+	}
+	return errors.Join(first.Start(), t.waitReady(first))
+}
+
+func moveAll(t *trial, _ *local.Node, f *impact.Fault) error {
+	f.Node, f.Led = "", 0
+	f.Start = time.Now()
+	f.End = f.Start
+	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	defer cancel()
+	changes, err := t.cluster.Run(ctx, "move", "--all", "--json")
+	f.CaughtUp = time.Now()
+	moved := 0
+	for line := range strings.Lines(string(changes)) {
+		if strings.Contains(line, `"remove"`) && strings.Contains(line, `"committed"`) {
+			moved++
+		}
+	}
+	t.note = fmt.Sprint(moved, " moved")
+	return err
+}
+
+func noFault(t *trial, _ *local.Node, f *impact.Fault) error {
+	f.Node, f.Led = "", 0
+	f.Start = time.Now()
+	cores := t.coresDuring(t.kind.length)
+	f.End = time.Now()
+	t.note = fmt.Sprintf("%.2f cores", cores)
+	return nil
+}

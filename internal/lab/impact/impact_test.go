@@ -1,0 +1,111 @@
+package impact
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/load"
+)
+
+const ms = time.Millisecond
+
+var start = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+
+func at(d time.Duration) time.Time { return start.Add(d) }
+
+// steady returns 20 s in which every operation took 2 ms.
+func steady() *load.Result {
+	r := &load.Result{Workload: load.Defaults().Workload, Start: start, Duration: 20 * time.Second, Interval: 100 * ms}
+	for range 200 {
+		t := new(load.Tally)
+		t.WritesDone = 100
+		for range 100 {
+			t.Read.Record(2 * ms)
+			t.Settle.Record(2 * ms)
+			t.Verdict.Record(2 * ms)
+		}
+		r.Timeline = append(r.Timeline, t)
+	}
+	return r
+}
+
+func reads(due time.Duration, count int, took time.Duration) func(*load.Result) {
+	return func(r *load.Result) {
+		for range count {
+			r.Timeline[due/r.Interval].Read.Record(took)
+		}
+	}
+}
+
+func TestTargets(t *testing.T) {
+	// The second fault is the one that the cases spoil.
+	faults := []Fault{
+		{Kind: "k", Start: at(3 * time.Second), End: at(6 * time.Second), CaughtUp: at(7 * time.Second)},
+		{Kind: "k", Start: at(10 * time.Second), End: at(13 * time.Second), CaughtUp: at(14 * time.Second), Settled: at(16 * time.Second)},
+	}
+	for _, c := range []struct {
+		name      string
+		class     Class
+		roundTrip time.Duration
+		spoil     func(*load.Result)
+		missed    []string
+	}{
+		{"50 ms more than usual", Loss, 0, reads(10100*ms, 1, 52*ms), nil},
+		{"51 ms more", Loss, 0, reads(10100*ms, 1, 53*ms), []string{"slowest"}},
+		{"51 ms more, with round trips", Loss, ms, reads(10100*ms, 1, 53*ms), nil},
+		{"a read due just before the fault", Loss, 0, reads(9900*ms, 1, 200*ms), []string{"slowest"}},
+		{"a slow write", Loss, 0, func(r *load.Result) { r.Timeline[125].Settle.Record(60 * ms) }, []string{"slowest"}},
+		{"the return is not the loss", Loss, 0, reads(13500*ms, 1, 200*ms), nil},
+		{"never served", Loss, 0, reads(11000*ms, 1, load.Never), []string{"slowest"}},
+		{"dropped between faults", Loss, 0, func(r *load.Result) { r.Timeline[80].Dropped++ }, []string{"unserved"}},
+		{"never served before any fault", Loss, 0, reads(time.Second, 1, load.Never), []string{"usual"}},
+
+		{"slow in the first second", Slow, 0, reads(10500*ms, 500, 200*ms), nil},
+		{"too slow in the first second", Slow, 0, reads(10500*ms, 1, 251*ms), []string{"slowest"}},
+		{"slow in a later second", Slow, 0, reads(12500*ms, 15, 5*ms), []string{"p99"}},
+
+		{"slow while it is away", CatchUp, 0, reads(11000*ms, 500, 200*ms), nil},
+		{"slow while leaders move back", CatchUp, 0, reads(15500*ms, 15, 5*ms), []string{"p99"}},
+
+		{"overload", Overload, 0, func(*load.Result) {}, nil},
+		{"too few commits", Overload, 0, func(r *load.Result) { r.Timeline[110].WritesDone -= 400 }, []string{"commits"}},
+		{"a late verdict", Overload, 0, func(r *load.Result) { r.Timeline[110].Verdict.Record(401 * ms) }, []string{"verdict"}},
+	} {
+		result := steady()
+		c.spoil(result)
+		sale, err := NewSale(result, faults, Setup{ElectionTimeout: 200 * ms, RoundTrip: c.roundTrip, Capacity: 6000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		row := sale.Measure(c.class, faults)
+		if !slices.Equal(row.Missed, c.missed) {
+			t.Errorf("%s: missed %v, want %v\n%s", c.name, row.Missed, c.missed, Table([]*Row{row}))
+		}
+		if _, err := json.Marshal(row); err != nil {
+			t.Errorf("%s: %v", c.name, err)
+		}
+	}
+}
+
+func TestCatchUpAndElectionsHaveLimits(t *testing.T) {
+	faults := []Fault{{Kind: "k", Start: at(3 * time.Second), End: at(4 * time.Second), CaughtUp: at(15 * time.Second), Elections: 1}}
+	sale, err := NewSale(steady(), faults, Setup{Groups: 64})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for class, want := range map[Class]string{CatchUp: "catch-up", Quiet: "elections"} {
+		if missed := sale.Measure(class, faults).Missed; !slices.Equal(missed, []string{want}) {
+			t.Errorf("%s: missed %v, want %s", class, missed, want)
+		}
+	}
+}
+
+func TestAFaultOutsideTheSaleIsAnError(t *testing.T) {
+	for _, f := range []Fault{{Start: at(0), End: at(time.Second)}, {Start: at(19 * time.Second), End: at(21 * time.Second)}, {Start: at(5 * time.Second)}} {
+		if _, err := NewSale(steady(), []Fault{f}, Setup{}); err == nil {
+			t.Errorf("a fault from %v to %v was measured", f.Start, f.End)
+		}
+	}
+}
