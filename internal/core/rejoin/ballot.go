@@ -40,6 +40,9 @@ func (b *Ballot) Cast(term uint64, voter cluster.ReplicaID, doubt message.Doubt,
 	}
 }
 
+// Discard drops voter's vote, which came from a process that has since been replaced.
+func (b *Ballot) Discard(voter cluster.ReplicaID) { delete(b.votes, voter) }
+
 // Recount returns the question for each voter, if nothing else stands in the way of winning term.
 func (b *Ballot) Recount(term uint64, members cluster.Members, waited bool) (questions []message.Recount) {
 	if cast := b.count(members, 0); term == b.term && !cast.Warm() && b.enough(cast, waited) {

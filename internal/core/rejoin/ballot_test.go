@@ -48,3 +48,14 @@ func TestOnlyAnswersFromAfterTheLastVoteCount(t *testing.T) {
 		t.Error("four that reaffirm must be enough after the grace period, and only then")
 	}
 }
+
+func TestTheVoteOfAReplacedProcessDoesNotCount(t *testing.T) {
+	var b Ballot
+	b.Cast(7, 1, message.Doubt{}, true)
+	b.Cast(7, 2, message.Doubt{}, true)
+	b.Discard(2)
+	b.Cast(7, 3, message.Doubt{}, true)
+	if won := b.Won(7, fiveVoters(), true); won != nil {
+		t.Errorf("won by %v", won)
+	}
+}

@@ -69,7 +69,7 @@ func (r *Replica) receiveSnapshot() (more bool) {
 	case done && err == nil:
 		r.restore()
 		return true
-	case !done && len(a.inbox) > 0 && a.writer.Ready():
+	case !done && len(a.inbox) > 0 && a.writer.Ready() && r.incarnationsDurable():
 		err, more = a.take(), true
 		r.ackChunks(false)
 	}

@@ -37,12 +37,14 @@ func (r *Replica) learnIncarnation(x cluster.Incarnation) {
 	known, news := r.state.Incarnations.With(x)
 	if news && !r.members.Dropped(x.Replica) {
 		r.state.Incarnations = known
+		r.ballot.Discard(x.Replica)
 		r.persist(nil)
 		r.incarnationsWritten = r.writes.latest()
 	}
 }
 
 // incarnationsDurable reports whether a restart would keep all that the replica knows of them.
+// Until then it witnesses no barrier, and stores no snapshot that might hold one.
 func (r *Replica) incarnationsDurable() bool { return r.incarnationsWritten <= r.w.Disk.Durable() }
 
 // tickIncarnations takes in what the map says, and forgets the replicas that have been removed.

@@ -104,6 +104,9 @@ func (r *Replica) drain() {
 			r.state.Term, r.state.Vote, r.state.Commit = hs.GetTerm(), cluster.ReplicaID(hs.GetVote()), hs.GetCommit()
 		}
 		voted := r.state.Vote != 0 && (r.state.Vote != was.Vote || r.state.Term != was.Term)
+		if voted && r.state.Vote == r.id {
+			r.grant = grant{} // as leader it may mend itself, and then the vote no longer speaks for its log
+		}
 		if !raft.IsEmptySnap(rd.Snapshot) {
 			r.install()
 		}
