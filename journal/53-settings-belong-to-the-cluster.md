@@ -68,3 +68,15 @@ An older map has no settings. The controller asks the running nodes for their fl
 a shorter one promised. Until then nodes use their own timeouts, and the longest retention allowed, so that nothing is forgotten by one node's flag.
 Refusing to start until the flags agree would have turned an upgrade into an outage. Old entries are replayed by the floor in their stamps, and snapshots of
 format 1 load with no period.
+
+## What was measured
+
+One run of each, on five nodes of one machine with eight groups:
+
+- A folder and a backup written by the previous version were opened by this one. An ID 15 minutes old, under `--retention 1h`, got its first answer again from both.
+- Under `bench` at 30,000 operations a second, the election timeout went from 300 ms to 5 s, 200 ms, 1 min, 100 ms, 2 s and 200 ms. There was no election, and no `unknown`,
+  `not-applied` or wrong answer. An idle group may well hold an election when the timeout falls far; that was not tried.
+- In the same run `config set retention` took 74 ms for a longer period, and 10.1 s for a shorter one.
+
+Six guards were removed in turn: the floor from the state, the version's order, the bound's end, the delay, the period in snapshots, and the confirmation.
+Each removal failed a test in the simulator's `retention_test.go`.
