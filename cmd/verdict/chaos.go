@@ -24,10 +24,10 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Run a local cluster under load and faults, and judge what its clients saw",
-		Long: fmt.Sprintf(`Chaos starts a cluster of its own, keeps it under load, and kills, pauses, cuts
-off and robs its nodes. Then it heals everything, settles every request, reads
-every key back and judges the history as 'verdict check' does. It exits with 1
-if a promise was broken, a node crashed or the cluster did not recover.
+		Long: fmt.Sprintf(`Chaos starts a cluster of its own, keeps it under load, and kills, pauses, slows,
+cuts off and robs its nodes. Then it heals everything, settles every request,
+reads every key back and judges the history as 'verdict check' does. It exits
+with 1 if a promise was broken, a node crashed or the cluster did not recover.
 
 The history and the nodes' logs stay in the folder; so does their data, unless
 the run passes.

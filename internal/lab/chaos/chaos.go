@@ -40,7 +40,7 @@ type Config struct {
 	Seed     uint64
 	Duration time.Duration // of the faults, which are let finish; zero for each of them once
 	Rate     int           // operations a second that the clients offer
-	Faults   []string      // among [Faults]; by default, all that the cluster has nodes for
+	Faults   []string      // among [Faults]; by default, all that the cluster and the machine allow
 	MaxDisk  int64         // bytes in Dir beyond which the run stops and fails
 	Check    check.Options
 	Progress io.Writer
@@ -73,6 +73,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.Cluster.SlowDisks = slices.ContainsFunc(deck, func(f fault) bool { return f.slowDisk })
 	r, err := start(ctx, cfg)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,12 @@ var faults = []fault{
 	{name: "hide", do: (*strike).hide},
 	{name: "delay", do: (*strike).delay},
 
+	{name: "slow-link", do: (*strike).slowLink},
+	{name: "narrow-link", do: (*strike).narrowLink},
+	{name: "lossy-link", do: (*strike).lossyLink},
+	{name: "slow-disk", slowDisk: true, do: (*strike).slowDisk},
+	{name: "throttle", victims: 1, do: (*strike).throttle},
+
 	{name: "move", spare: true, do: (*strike).move},
 	{name: "change", spare: true, byHand: true, do: (*strike).change},
 }

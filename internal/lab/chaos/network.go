@@ -28,11 +28,12 @@ type Network struct {
 	cancel  context.CancelFunc
 	proxies sync.WaitGroup
 
-	mu     sync.RWMutex
-	names  map[string]string // by alias
-	cuts   map[Link]int      // faults may overlap
-	delays map[Link]time.Duration
-	healed chan struct{} // closed, and replaced, whenever a cut ends
+	mu       sync.RWMutex
+	names    map[string]string // by alias
+	cuts     map[Link]int      // faults may overlap
+	delays   map[Link]time.Duration
+	healed   chan struct{} // closed, and replaced, whenever a cut ends
+	impaired []*impaired
 }
 
 // NewNetwork returns a network with no proxies yet.
@@ -184,10 +185,7 @@ func (n *Network) pipe(dst, src net.Conn, l Link) {
 			if err != nil {
 				return
 			}
-			n.mu.RLock()
-			due := time.Now().Add(n.delays[n.named(l)])
-			n.mu.RUnlock()
-			chunks <- chunk{bytes.Clone(buf[:size]), due}
+			chunks <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.lateness(l))}
 			if size == len(buf) && size < 256<<10 {
 				buf = make([]byte, 2*size)
 			}
@@ -195,7 +193,7 @@ func (n *Network) pipe(dst, src net.Conn, l Link) {
 	}()
 	for c := range chunks {
 		if time.Sleep(time.Until(c.due)); n.open(l) {
-			dst.Write(c.data) // if dst is gone, the other direction tells the sender
+			n.write(dst, c.data, l)
 		}
 	}
 	n.open(l)

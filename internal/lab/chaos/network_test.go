@@ -91,3 +91,43 @@ func TestCutSilencesAConnectionOlderThanItsCallersName(t *testing.T) {
 	_, err = callee.Read(make([]byte, 1))
 	must(err)
 }
+
+func TestAnImpairedNodeIsSlowToItsClientsToo(t *testing.T) {
+	out, in, other := Link{"n1", clients}, Link{clients, "n1"}, Link{"n2", clients}
+	for _, c := range []struct {
+		Impairment
+		link Link
+		want time.Duration
+	}{
+		{Impairment{Delay: time.Second}, out, time.Second},
+		{Impairment{Delay: time.Second}, in, 0},
+		{Impairment{Loss: 1}, out, retransmissionTimeout},
+		{Impairment{Loss: 1}, in, retransmissionTimeout},
+		{Impairment{BytesPerSecond: pacedBytes}, out, 3 * time.Second},
+		{Impairment{BytesPerSecond: pacedBytes}, in, 3 * time.Second},
+		{Impairment{Delay: time.Second, Loss: 1, BytesPerSecond: 1}, other, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := NewNetwork()
+			defer n.Close()
+			cross := func() time.Duration {
+				began := time.Now()
+				sender, receiver := across(n, c.link)
+				sender.Write(make([]byte, 4*pacedBytes))
+				sender.Close()
+				if got, _ := io.ReadAll(receiver); len(got) != 4*pacedBytes {
+					t.Errorf("%+v: %d bytes arrived", c, len(got))
+				}
+				return time.Since(began).Round(time.Millisecond)
+			}
+			heal := n.Impair("n1", c.Impairment)
+			if took := cross(); took != c.want {
+				t.Errorf("%+v: took %v", c, took)
+			}
+			heal()
+			if took := cross(); took != 0 {
+				t.Errorf("%+v: took %v after healing", c, took)
+			}
+		})
+	}
+}

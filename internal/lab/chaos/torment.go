@@ -16,12 +16,13 @@ import (
 
 // A fault is one kind of harm. It is done, held for a while, and undone.
 type fault struct {
-	name    string
-	victims int // nodes whose processes it needs for itself; everyone for all
-	badDisk bool
-	spare   bool // it needs a node beyond a group's replicas
-	byHand  bool // it needs the placement controller to keep still
-	do      func(*strike) error
+	name     string
+	victims  int // nodes whose processes it needs for itself; everyone for all
+	badDisk  bool
+	slowDisk bool // it needs [local.CanSlowDisks]
+	spare    bool // it needs a node beyond a group's replicas
+	byHand   bool // it needs the placement controller to keep still
+	do       func(*strike) error
 }
 
 const everyone = -1
@@ -36,7 +37,8 @@ func Faults() (names []string) {
 
 func deckOf(names []string, spare bool) (deck []fault, err error) {
 	if len(names) == 0 {
-		return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.spare && !spare }), nil
+		impossible := func(f fault) bool { return f.spare && !spare || f.slowDisk && !local.CanSlowDisks() }
+		return slices.DeleteFunc(slices.Clone(faults), impossible), nil
 	}
 	for _, name := range names {
 		i := slices.Index(Faults(), name)

@@ -86,7 +86,7 @@ const (
 	Down    FaultKind = "down"    // stopped, or with a failed disk; ends when the node has rejoined, not when it starts
 	Paused  FaultKind = "paused"  // frozen
 	Cut     FaultKind = "cut"     // what Node sends to Peer may be lost; with no Peer, both ways
-	Delayed FaultKind = "delayed" // the same traffic is late, by too little to cut anyone off
+	Delayed FaultKind = "delayed" // the same traffic is late, or Node is slow, by too little to cut anyone off
 	Hidden  FaultKind = "hidden"  // clients cannot reach Node; its peers can
 )
 
