@@ -63,11 +63,15 @@ func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
 	if ws.undecided -= p.size(); p.sent {
 		ws.inFlight -= p.load()
 	}
-	if p.req = nil; req.Parts != nil {
+	p.req = nil
+	if req.Parts != nil {
 		ws.disband(req, o, t, p.arrived)
-	} else {
-		ws.answer(req, o, p.arrived)
+		return
 	}
+	if o.Result.Kind == outcome.Stored && len(t) <= int(req.ResponseRoom) {
+		req.Response = command.Response(t)
+	}
+	ws.answer(req, o, p.arrived)
 }
 
 func (ws *writes) answer(req *request.Request, o outcome.Outcome, arrived time.Duration) {

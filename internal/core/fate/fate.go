@@ -16,6 +16,7 @@ package fate
 import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -32,17 +33,38 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 		absent = outcome.Refusal(outcome.TermClosed)
 	}
 	answers := &message.Answers{Stream: q.Stream, Term: q.Term, List: make([]message.Answer, len(q.Subjects))}
+	room := responseRoom(maxResponseBytes)
 	for i, s := range q.Subjects {
 		o, known := state.Lookup(s.ID, s.Hash)
 		// A state that is only known to be past the term may be far behind the time.
 		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
 		}
-		answers.List[i] = answer(s.Serial, o, state)
+		answers.List[i] = room.fit(answer(s.Serial, o, state))
 	}
 	return answers
 }
 
 func answer(serial uint64, o outcome.Outcome, state *kv.State) message.Answer {
+	if o.Result.Kind == outcome.Stored {
+		return message.Answer{Serial: serial, Outcome: o, Transcript: command.Transcript(state.Response(o))}
+	}
 	return message.Answer{Serial: serial, Outcome: o, Transcript: state.Transcript(o)}
+}
+
+// maxResponseBytes is the size at which a message takes no more responses.
+const maxResponseBytes = 1 << 20
+
+// A responseRoom is the bytes of responses that a message may still take. The last may exceed it.
+type responseRoom int
+
+// fit returns a, without its response if there is no room left. The request's owner then asks again.
+func (room *responseRoom) fit(a message.Answer) message.Answer {
+	if a.Outcome.Result.Kind == outcome.Stored {
+		if *room <= 0 {
+			a.Transcript = nil
+		}
+		*room -= responseRoom(len(a.Transcript))
+	}
+	return a
 }

@@ -53,6 +53,7 @@ type stream struct {
 	taken, applied uint64 // the last serials
 	receipt        message.Receipt
 	answers        message.Answers
+	room           responseRoom // in answers
 }
 
 // A Batch is the proposals that share an entry.
@@ -215,8 +216,9 @@ func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome, state *
 func (l *Ledger) owe(s *stream, a message.Answer) {
 	if len(s.answers.List) == 0 {
 		l.owed = append(l.owed, s)
+		s.room = maxResponseBytes
 	}
-	s.answers.List = append(s.answers.List, a)
+	s.answers.List = append(s.answers.List, s.room.fit(a))
 }
 
 // Flush sends the answers that are owed.

@@ -13,6 +13,9 @@
 //	            ├ index  hash of ID → row
 //	            └ rows   32 bytes an outcome
 //
+// Transactions add two structures on the Go heap: responses, which stores their
+// replies in blocks, and absentKeys, a bounded table of watched keys.
+//
 // # Snapshot format
 //
 // A snapshot is a sequence of chunks, which must reach the [Loader] whole and
@@ -25,6 +28,8 @@
 //	         | 'K' | sizes:4 | version | deadline | key | value         see record
 //	         | 'B' | date | count                                       a bucket, whose rows follow
 //	         | 'R' | term | index | count | row:32…                     see row
+//	         | 'S' | term | index | offset | ID time | size | response
+//	         | 'W' | token | since | time | size | key                  see absentKeys
 //	         | 'E'                                                      the last
 //	retention = period | version | period in force | due                not in format 1
 package kv

@@ -61,9 +61,13 @@ func (d *driver) do(steps ...command.Step) outcome.Result {
 		w = w.With(step)
 	}
 	d.buf = w
+	return d.apply(w).Result
+}
+
+func (d *driver) apply(w command.Write) outcome.Outcome {
 	d.serial++
 	o, _ := d.Apply(outcome.NewID(d.Time(), 0, d.serial<<2), w, 0)
-	return o.Result
+	return o
 }
 
 func set(key, value []byte, ttl int64) command.Step {

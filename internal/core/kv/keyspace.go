@@ -16,6 +16,7 @@ type keyspace struct {
 	index     index
 	records   slabs
 	timers    timers
+	absent    absentKeys
 	snapshots []*Snapshot
 
 	count int64
@@ -79,6 +80,7 @@ type edit struct {
 // write applies e to key, which is at p, under a new version.
 func (k *keyspace) write(p place, key []byte, e edit) {
 	k.version++
+	k.absent.written(key)
 	k.store(p, key, e, k.version)
 }
 

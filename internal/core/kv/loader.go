@@ -85,6 +85,10 @@ func (l *Loader) load(b []byte) (err error) {
 			b, err = l.startBucket(b[1:])
 		case tag == runTag:
 			b, err = l.run(b[1:])
+		case tag == responseTag:
+			b, err = l.response(b[1:])
+		case tag == watchTag:
+			b, err = l.watch(b[1:])
 		case tag == endTag:
 			b, l.ended = b[1:], true
 		default:
@@ -194,5 +198,5 @@ func recordable(o outcome.Outcome) bool {
 	if o.Status == outcome.NotApplied {
 		return outcome.TermClosed <= o.Reason && o.Reason <= outcome.ChangeUnsafe
 	}
-	return outcome.OK <= o.Result.Kind && o.Result.Kind <= outcome.OutOfMemory
+	return outcome.OK <= o.Result.Kind && o.Result.Kind < outcome.ResultKinds
 }

@@ -16,6 +16,7 @@ func sample() *State {
 		d.Begin(uint64(i+2), 9, Stamp{Time: d.Time() + 400})
 	}
 	d.Reject(outcome.NewID(epoch, 1, 1), command.NewChange(command.Remove, 1), outcome.ChangeUnsafe)
+	d.exec(guards(d.watch(seat(9)), seat(9)), queuedRead(seat(1)))
 	return d.State
 }
 
@@ -73,7 +74,7 @@ func TestChunksKeepToTheirSize(t *testing.T) {
 }
 
 func FuzzLoader(f *testing.F) {
-	whole, halves := chunksOf(sample(), ChunkSize), chunksOf(sample(), 450)
+	whole, halves := chunksOf(sample(), ChunkSize), chunksOf(sample(), 600)
 	f.Add(whole[0], []byte(nil))
 	f.Add(halves[0], halves[1])
 	f.Fuzz(loadAndUse)

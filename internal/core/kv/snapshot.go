@@ -4,7 +4,7 @@ import "slices"
 
 // The parts of the format that the package comment draws.
 const (
-	format = 2
+	format = 2 // 1 had no retention period, responses or watches
 
 	headerTag = 'H'
 	keyTag    = 'K'
@@ -20,7 +20,7 @@ const (
 )
 
 // ChunkSize is the most that [Snapshot.Next] puts in a chunk, except that a
-// larger key and value make a chunk by themselves.
+// larger key and value, or a larger response, make a chunk by themselves.
 const ChunkSize = 256 << 10
 
 // A Snapshot copies out a State as it was at one instant, while writes go on. A
@@ -40,7 +40,10 @@ type Snapshot struct {
 	cursor  ref
 	lengths []uint32
 	saved   slabs
-	shares  []share // yet to be copied
+	shares  []share // yet to be copied, like the next two
+
+	responses []responseBlock
+	watches   []savedWatch
 }
 
 type header struct {
@@ -61,6 +64,9 @@ func (s *State) Snapshot() *Snapshot {
 		state:  s,
 		header: header{s.time, s.floor, s.fence, s.keys.version, s.keys.salt, s.retention},
 		saved:  slabs{mem: &s.mem},
+
+		responses: slices.Clone(s.responses.blocks),
+		watches:   s.keys.absent.save(),
 	}
 	for _, class := range s.keys.records.classes {
 		p.lengths = append(p.lengths, class.len)
@@ -89,7 +95,7 @@ func (p *Snapshot) leaving(rec record, from, to ref) {
 // chunk has room for at least one item. It must not be called after the last.
 func (p *Snapshot) Next(buf []byte) (chunk []byte, last bool) {
 	if cap(buf) == 0 {
-		buf = make([]byte, 0, min(ChunkSize, 256+p.state.mem.reserved)) // no more than a small State needs
+		buf = make([]byte, 0, min(ChunkSize, 256+p.state.mem.reserved+2*p.state.responses.bytes+int64(p.state.keys.absent.bytes))) // no more than a small State needs
 	}
 	c := chunker{buf: le.AppendUint32(buf[:0], p.chunks), limit: min(cap(buf), ChunkSize)}
 	if p.chunks++; p.chunks == 1 {
@@ -97,7 +103,8 @@ func (p *Snapshot) Next(buf []byte) (chunk []byte, last bool) {
 		c.item(headerTag, format, uint64(h.time), uint64(h.floor), uint64(h.fence), h.version, h.salt,
 			uint64(r.latest.Period), r.latest.Version, uint64(r.inForce), uint64(r.due))
 	}
-	if last = p.copySaved(&c) && p.copyRecords(&c) && p.copyOutcomes(&c) && c.fits(0); last {
+	last = p.copySaved(&c) && p.copyRecords(&c) && p.copyOutcomes(&c) && p.copyResponses(&c) && p.copyWatches(&c) && c.fits(0)
+	if last {
 		c.item(endTag)
 		p.Close()
 	}

@@ -19,6 +19,7 @@ type State struct {
 	mem         meter
 	keys        keyspace
 	outcomes    outcomes
+	responses   responses
 	transcripts transcripts
 	prefetcher  prefetcher
 
@@ -44,7 +45,7 @@ type Stamp struct {
 // differs between replicas.
 type Stats struct {
 	Keys, Outcomes int64
-	Bytes          int64 // that those occupy, with their headers and index entries
+	Bytes          int64 // that those occupy, with their headers, index entries, responses and watches
 	Reserved       int64 // bytes taken from the Memory
 }
 
@@ -77,6 +78,8 @@ func (s *State) Begin(term, index uint64, at Stamp) {
 	}
 	s.floor = max(s.floor, at.Floor)
 	s.outcomes.forget(s.floor)
+	s.responses.forget(s.floor)
+	s.keys.absent.forget(s.floor)
 	s.transcripts.forget(s.time)
 }
 
@@ -99,6 +102,10 @@ func (s *State) Apply(id outcome.ID, w command.Write, offset uint16) (o outcome.
 		o.Result = s.execute(w)
 	case command.Sequence:
 		o.Result = outcome.Result{Kind: outcome.Integer, N: s.perform(id, w, o.Position)}
+	case command.Multi:
+		o.Result = s.executeMulti(id, w, o.Position)
+	case command.Watch:
+		o.Result = outcome.Result{Kind: outcome.Integer, N: int64(s.watch(w))}
 	case command.Change:
 		o.Result.Kind = outcome.OK
 	case command.Void:
@@ -169,7 +176,7 @@ func (s *State) Stats() Stats {
 	return Stats{
 		Keys:     s.keys.count,
 		Outcomes: s.outcomes.count,
-		Bytes:    keys + s.outcomes.count*(rowSize+slotSize),
+		Bytes:    keys + s.outcomes.count*(rowSize+slotSize) + s.responses.bytes + int64(s.keys.absent.bytes),
 		Reserved: s.mem.reserved,
 	}
 }

@@ -156,7 +156,7 @@ type Answers struct {
 type Answer struct {
 	Serial     uint64
 	Outcome    outcome.Outcome
-	Transcript command.Transcript // of a sequence, if the sender has it
+	Transcript command.Transcript // of a sequence, or the response of a transaction; either may be left out
 }
 
 func (*Answers) kind() kind { return kindAnswers }

@@ -125,6 +125,18 @@ func (s Items) With(it Item) Items {
 	return appendBytes(s, it.Value)
 }
 
+// Cut splits s after n items, or at its end.
+func (s Items) Cut(n int) (first, rest Items) {
+	for rest = s; n > 0 && len(rest) > 0; n-- {
+		for range 3 {
+			_, size := binary.Uvarint(rest)
+			rest = rest[max(size, 0):]
+		}
+		_, rest, _ = cutBytes(rest)
+	}
+	return s[:len(s)-len(rest)], rest
+}
+
 // All yields the items. Their values point into s.
 func (s Items) All() iter.Seq[Item] {
 	return func(yield func(Item) bool) {

@@ -105,9 +105,12 @@ func (w Write) validSequence() bool {
 	return n == int(w.count())
 }
 
+// CanBePart reports whether w is of a kind that a Sequence can hold.
+func (w Write) CanBePart() bool { return w.Kind() == Txn || w.Kind() == Void }
+
 func (p Part) valid() bool {
 	if len(p.Write) > 0 {
-		return (p.Write.Kind() == Txn || p.Write.Kind() == Void) && p.Write.Valid()
+		return p.Write.CanBePart() && p.Write.Valid()
 	}
 	return p.Query.Valid() && p.Query.hasKeys()
 }

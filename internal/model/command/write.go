@@ -27,6 +27,7 @@ const (
 //	Void      kind | reason
 //	Change    kind | change op | uint32 node
 //	Sequence  kind | uint16 count | part…  see sequence.go
+//	Multi, Watch                           see multi.go
 //
 // Every data command is a Txn: conditions, then effects that all happen if
 // every condition holds. The accessors assume a Write that is [Write.Valid].
@@ -41,6 +42,8 @@ const (
 	Void          // make the request ID unusable, unless it already has an outcome
 	Change        // alter the group's members
 	Sequence      // perform reads and writes in order
+	Multi         // perform reads and writes at one position
+	Watch         // mark an instant, for a later Multi
 )
 
 // Reply says how a Txn's result is formed.
@@ -155,10 +158,15 @@ func (w Write) Steps() iter.Seq[Step] {
 type Hash uint64
 
 // Hash returns w's hash. A Void is about whatever command has its ID, so its
-// hash is zero; no other is.
+// hash is zero; no other is. A Multi's leaves out the watches, which differ
+// when it is sent again on another connection.
 func (w Write) Hash() Hash {
-	if w.Kind() == Void {
+	switch w.Kind() {
+	case Void:
 		return 0
+	case Multi:
+		_, queue := w.Multi()
+		return Hash(xxh3.HashSeed(queue, uint64(Multi)) | 1)
 	}
 	return Hash(xxh3.Hash(w) | 1)
 }
@@ -177,6 +185,10 @@ func (w Write) Valid() bool {
 		return len(w) == 6 && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove
 	case Sequence:
 		return w.validSequence()
+	case Multi:
+		return w.validMulti()
+	case Watch:
+		return w.validWatch()
 	}
 	return false
 }

@@ -86,19 +86,25 @@ func (p Position) String() string {
 // of millions can be remembered.
 type Result struct {
 	Kind ResultKind
-	N    int64 // if Kind is Integer
+	N    int64 // if Kind is Integer; if it is Stored, the size of the response
 }
 
 // ResultKind is the kind of a Result.
 type ResultKind uint8
 
-// The kinds from NotInteger on are errors: the write is committed, and changed nothing.
+// The kinds from NotInteger to ResponsesFull mean that the write is committed, and changed nothing.
 const (
 	OK ResultKind = iota + 1
 	Nil
 	Integer
-	NotInteger  // the value to add to is not an integer
-	Overflow    // the sum does not fit in 64 bits
-	TooLarge    // the value would outgrow its limit
-	OutOfMemory // the write would grow a group that is at its memory limit
+	NotInteger       // the value to add to is not an integer
+	Overflow         // the sum does not fit in 64 bits
+	TooLarge         // the value would outgrow its limit
+	OutOfMemory      // the write would grow a group that is at its memory limit
+	WatchFailed      // a key that the transaction watched has changed
+	ResponseTooLarge // the transaction's reply might exceed its limit
+	ResponsesFull    // the group has no room to store the transaction's reply
+	Stored           // the write was executed, and its reply is stored beside its outcome
+
+	ResultKinds // one more than the last
 )

@@ -36,6 +36,17 @@ type Request struct {
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
 	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
+
+	// A write whose result is [outcome.Stored] has a response, which must not be
+	// changed. It may be left out, and always is if it is larger than ResponseRoom.
+	ResponseRoom int32
+	Response     command.Response
+}
+
+// LacksResponse reports whether r's outcome has a response that was left out. To
+// get it, ask about r's ID and [EndlessTerm].
+func (r *Request) LacksResponse() bool {
+	return r.Outcome.Result.Kind == outcome.Stored && int64(len(r.Response)) != r.Outcome.Result.N
 }
 
 // Sequence returns the request that has parts take effect in order, in one round.

@@ -1,0 +1,131 @@
+package kv
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Limits on stored responses. They decide what an entry does, so they belong to the log's format.
+const (
+	// A response up to this size is always stored, as an outcome is.
+	smallResponse = 256
+	// The larger ones may take so many bytes together.
+	maxLargeResponses = 64 << 20
+)
+
+const (
+	responseOverhead = 40 // bytes of a responseEntry
+
+	// A block takes no more responses once it has either of these.
+	blockBytes   = 64 << 10
+	blockEntries = 1 << 10
+)
+
+// Response returns the response of a write whose result is [outcome.Stored]. It
+// is kept for at least as long as the outcome. The bytes never change.
+func (s *State) Response(o outcome.Outcome) command.Response { return s.responses.find(o.Position) }
+
+// responses stores the replies that do not fit in a row of the outcome table. None is
+// dropped early to make room: a write whose response might not fit is not executed.
+//
+//  1. Entries are in order of position, and no block is empty.
+//  2. Entries and data are only appended, so a copy of the blocks is a snapshot.
+type responses struct {
+	blocks     []responseBlock
+	bytes      int64 // of all responses, with their entries
+	largeBytes int   // of those over smallResponse
+}
+
+// A responseBlock holds consecutive responses, in two objects that have no pointers.
+type responseBlock struct {
+	entries []responseEntry
+	data    []byte
+}
+
+type responseEntry struct {
+	at         logPlace
+	idTime     int64
+	start, end uint32 // in the block's data
+}
+
+// A logPlace is a position without its group.
+type logPlace struct {
+	term, index uint64
+	offset      uint16
+}
+
+func placeOf(at outcome.Position) logPlace { return logPlace{at.Term, at.Index, at.Offset} }
+
+func (p logPlace) compare(q logPlace) int {
+	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index), cmp.Compare(p.offset, q.offset))
+}
+
+func (b *responseBlock) response(e responseEntry) command.Response {
+	return b.data[e.start:e.end:e.end]
+}
+
+func (rs *responses) hasRoom(size int) bool {
+	return size <= smallResponse || rs.largeBytes+size <= maxLargeResponses
+}
+
+// follows reports whether at is after every position so far.
+func (rs *responses) follows(at outcome.Position) bool {
+	if len(rs.blocks) == 0 {
+		return true
+	}
+	entries := rs.blocks[len(rs.blocks)-1].entries
+	return placeOf(at).compare(entries[len(entries)-1].at) > 0
+}
+
+// add stores a copy of the response of the write at a position, whose ID is dated idTime.
+func (rs *responses) add(at outcome.Position, idTime int64, response command.Response) {
+	last := len(rs.blocks) - 1
+	if last < 0 || len(rs.blocks[last].data) >= blockBytes || len(rs.blocks[last].entries) >= blockEntries {
+		rs.blocks = append(rs.blocks, responseBlock{})
+		last++
+	}
+	b := &rs.blocks[last]
+	start := len(b.data)
+	b.data = append(b.data, response...)
+	b.entries = append(b.entries, responseEntry{placeOf(at), idTime, uint32(start), uint32(len(b.data))})
+	rs.count(len(response), +1)
+}
+
+// count adds a response of that size to the totals, or with a sign of -1 takes it away.
+func (rs *responses) count(size, sign int) {
+	rs.bytes += int64(sign * (responseOverhead + size))
+	if size > smallResponse {
+		rs.largeBytes += sign * size
+	}
+}
+
+func (rs *responses) find(at outcome.Position) command.Response {
+	place := placeOf(at)
+	after := sort.Search(len(rs.blocks), func(i int) bool { return rs.blocks[i].entries[0].at.compare(place) > 0 })
+	if after == 0 {
+		return nil
+	}
+	b := &rs.blocks[after-1]
+	i, found := slices.BinarySearchFunc(b.entries, place, func(e responseEntry, p logPlace) int { return e.at.compare(p) })
+	if !found {
+		return nil
+	}
+	return b.response(b.entries[i])
+}
+
+// forget drops the oldest responses, as far as their IDs are below floor. An ID
+// that was dated ahead keeps those after it, for a minute at most.
+func (rs *responses) forget(floor int64) {
+	for len(rs.blocks) > 0 && rs.blocks[0].entries[0].idTime < floor {
+		b := &rs.blocks[0]
+		rs.count(len(b.response(b.entries[0])), -1)
+		b.entries = b.entries[1:]
+		if len(b.entries) == 0 {
+			rs.blocks[0], rs.blocks = responseBlock{}, rs.blocks[1:]
+		}
+	}
+}

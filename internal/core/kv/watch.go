@@ -1,0 +1,121 @@
+package kv
+
+import "github.com/tallyhoe/verdict/internal/model/command"
+
+// watch carries out the Watch w, and returns its token. The token is a version
+// that no key has, so every write and every other watch is before or after it.
+func (s *State) watch(w command.Write) (token uint64) {
+	s.keys.version++
+	token = s.keys.version
+	for key := range w.Watched() {
+		if s.keys.find(key, s.time).live == nil {
+			s.keys.absent.add(absentWatch{key: string(key), token: token, time: s.time}, token)
+		}
+	}
+	return token
+}
+
+// unchangedSince reports whether key is certain not to have been written, deleted
+// or expired since the watch with that token.
+func (s *State) unchangedSince(key []byte, token uint64) bool {
+	if token <= s.reopenedVersion() {
+		return false // the watcher may have read a write that was then lost
+	}
+	if version := s.keys.find(key, s.time).version(); version != 0 {
+		return version < token
+	}
+	known, ok := s.keys.absent.keys[string(key)]
+	return ok && known.since <= token
+}
+
+// reopenedVersion returns a version above all that were given out before the
+// last Reopen and none since, or 0.
+func (s *State) reopenedVersion() uint64 { return uint64(max(s.fence-maxLead, 0)) * 1000 }
+
+// Limits on absentKeys. They decide what an entry does, so they belong to the log's format.
+const (
+	maxAbsentBytes = 8 << 20
+	absentOverhead = 128 // bytes charged for a watch besides its key
+)
+
+// absentKeys remembers the keys that were absent when they were watched, since
+// those have no version to show a change. A key is forgotten when it is created,
+// and with its latest watch. Forgetting can only make a watch fail.
+//
+//  1. A key in keys has been absent ever since the watch whose token is its since.
+//  2. Its latest is the token of its last watch in the queue.
+type absentKeys struct {
+	keys  map[string]absence
+	queue []absentWatch // oldest first
+	bytes int
+}
+
+type absence struct{ since, latest uint64 }
+
+type absentWatch struct {
+	key   string
+	token uint64
+	time  int64
+}
+
+func (w absentWatch) size() int { return absentOverhead + len(w.key) }
+
+// add queues w, and notes that its key has been absent since the given token
+// unless an earlier one is known. A token of 0 notes nothing.
+func (a *absentKeys) add(w absentWatch, since uint64) {
+	if a.keys == nil {
+		a.keys = map[string]absence{}
+	}
+	if known, ok := a.keys[w.key]; ok {
+		since = known.since
+	}
+	if since != 0 {
+		a.keys[w.key] = absence{since: since, latest: w.token}
+	}
+	a.queue = append(a.queue, w)
+	a.bytes += w.size()
+	for a.bytes > maxAbsentBytes {
+		a.dropOldest()
+	}
+}
+
+// written is told of each key that is written.
+func (a *absentKeys) written(key []byte) {
+	if len(a.keys) > 0 {
+		delete(a.keys, string(key))
+	}
+}
+
+// forget drops the watches that were made before floor.
+func (a *absentKeys) forget(floor int64) {
+	for len(a.queue) > 0 && a.queue[0].time < floor {
+		a.dropOldest()
+	}
+}
+
+func (a *absentKeys) dropOldest() {
+	w := a.queue[0]
+	if a.keys[w.key].latest == w.token {
+		delete(a.keys, w.key)
+	}
+	a.bytes -= w.size()
+	a.queue[0], a.queue = absentWatch{}, a.queue[1:]
+	if len(a.queue) == 0 {
+		*a = absentKeys{}
+	}
+}
+
+// A savedWatch is a watch in a snapshot.
+type savedWatch struct {
+	absentWatch
+	since uint64 // of its key; 0 if that is forgotten
+}
+
+// save returns a copy from which add can make the same absentKeys.
+func (a *absentKeys) save() []savedWatch {
+	saved := make([]savedWatch, len(a.queue))
+	for i, w := range a.queue {
+		saved[i] = savedWatch{w, a.keys[w.key].since}
+	}
+	return saved
+}
