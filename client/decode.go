@@ -33,7 +33,9 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 			Index:  uint64(r.Next().N),
 			Offset: uint16(r.Next().N),
 		}
-		a.Result, a.err = decodeResult(r.Next())
+		result := r.Next()
+		a.Result, a.err = decodeResult(result)
+		r.Skip(result)
 	case head.N == 3 && string(status) == "not-applied":
 		a.Status, a.Reason = NotApplied, decodeReason(r.Next().Text)
 		a.retryAfter = time.Duration(r.Next().N) * time.Millisecond
@@ -80,6 +82,8 @@ func decodeResult(t resp.Token) (Result, error) {
 		return Result{Kind: outcome.Integer, N: t.N}, nil
 	case t.Kind == '_':
 		return Result{Kind: outcome.Nil}, nil
+	case t.Kind == '*':
+		return Result{Kind: outcome.Stored}, nil
 	case !t.IsError():
 		return Result{Kind: outcome.OK}, nil
 	}

@@ -35,8 +35,10 @@ type Outcome struct {
 
 // Won reports whether the write is committed and its conditions held: the seat
 // was held, confirmed or released. A hold on a taken seat is Committed, but lost.
+// A transaction that another client sent with MULTI has won if it was executed.
 func (o Outcome) Won() bool {
-	return o.Status == Committed && (o.Result.Kind == outcome.OK || o.Result.Kind == outcome.Integer && o.Result.N != 0)
+	kind := o.Result.Kind
+	return o.Status == Committed && (kind == outcome.OK || kind == outcome.Stored || kind == outcome.Integer && o.Result.N != 0)
 }
 
 func (o Outcome) String() string {

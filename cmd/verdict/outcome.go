@@ -88,7 +88,7 @@ type outcomeReport struct {
 	Outcome  string           `json:"outcome"`
 	ID       client.ID        `json:"id"`
 	Position *client.Position `json:"position,omitempty"`
-	Result   *any             `json:"result,omitempty"` // "OK", a number, or null if a condition failed
+	Result   *any             `json:"result,omitempty"` // "OK", a number, "executed" for a transaction, or null if a condition failed
 	Reason   string           `json:"reason,omitempty"`
 	Term     uint64           `json:"term,omitempty"`
 	Error    string           `json:"error,omitempty"`
@@ -111,6 +111,8 @@ func resultOf(o client.Outcome) any {
 		return "OK"
 	case outcome.Integer:
 		return o.Result.N
+	case outcome.Stored:
+		return "executed"
 	}
 	return nil
 }

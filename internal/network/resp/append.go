@@ -54,6 +54,14 @@ func (v Version) AppendNull(dst []byte) []byte {
 	return append(dst, "$-1\r\n"...)
 }
 
+// AppendNullArray appends the absence of an array.
+func (v Version) AppendNullArray(dst []byte) []byte {
+	if v == V3 {
+		return v.AppendNull(dst)
+	}
+	return append(dst, "*-1\r\n"...)
+}
+
 // AppendMap starts a map of n keys, each followed by its value.
 func (v Version) AppendMap(dst []byte, n int) []byte {
 	if v == V3 {

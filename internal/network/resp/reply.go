@@ -38,6 +38,13 @@ func (r *Reply) Next() (t Token) {
 	return t
 }
 
+// Skip passes over the elements of t, which Next has just returned.
+func (r *Reply) Skip(t Token) {
+	for left := t.elements(); left > 0 && len(*r) > 0; left-- {
+		left += r.Next().elements()
+	}
+}
+
 // ReplySize returns the length of the reply or push that buf starts with, or
 // zero if buf does not yet hold all of it.
 func ReplySize(buf []byte) (int, error) {

@@ -63,6 +63,10 @@ func describe(r outcome.Result) string {
 		return "nil, because its condition did not hold"
 	case outcome.Integer:
 		return fmt.Sprint(r.N)
+	case outcome.WatchFailed:
+		return "nil, because a watched key had changed"
+	case outcome.Stored:
+		return "the transaction was executed, and FATE shows its replies"
 	}
 	return "an error; nothing changed"
 }

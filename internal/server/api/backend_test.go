@@ -207,4 +207,8 @@ func (a *adversary) execute(r *request.Request) {
 			r.Outcome.Status = outcome.Open
 		}
 	}
+	if r.Outcome.Result.Kind == outcome.Stored && r.Outcome.Result.N <= int64(r.ResponseRoom) {
+		r.Response = s.Response(r.Outcome)
+		a.itemBytes += len(r.Response)
+	}
 }

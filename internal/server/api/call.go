@@ -14,12 +14,13 @@ import (
 // While it is running, its requests belong to the Backend; all else is guarded
 // by its connection's mutex.
 type call struct {
-	conn    *conn
-	state   callState
-	version resp.Version // the connection's, when the command came
-	tag     int64        // its number on a tagged connection, or 0
-	slot    int          // on which it must keep its turn, or noSlot
-	form    form
+	conn       *conn
+	state      callState
+	incomplete bool         // it has yet to fetch a response
+	version    resp.Version // the connection's, when the command came
+	tag        int64        // its number on a tagged connection, or 0
+	slot       int          // on which it must keep its turn, or noSlot
+	form       form
 
 	reqs []request.Request // mostly one[:]
 	one  [1]request.Request

@@ -9,16 +9,17 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
-// A spec describes a command. Exactly one of txn, run and subs is set.
+// A spec describes a command. The table sets exactly one of txn, format, run and subs.
 type spec struct {
 	name  string    // in lower case; a subcommand's is "parent|child"
 	arity int       // the number of words, or minus the least number
 	role  auth.Role // the least that may send it; a guest may send even fewer
 	keys  keyRange
 
-	txn  func(buf []byte, args [][]byte) (command.Write, error)
-	run  func(c *conn, args [][]byte) error // starts exactly one call, or fails
-	subs []*spec
+	txn    func(buf []byte, args [][]byte) (command.Write, error)
+	format readFormat                         // of a read, whose run follows from it
+	run    func(c *conn, args [][]byte) error // starts exactly one call, or fails
+	subs   []*spec
 }
 
 // A keyRange says which arguments are keys, as COMMAND reports it. A negative
@@ -55,17 +56,23 @@ func commandTable() []*spec {
 		{name: "persist", arity: 2, role: auth.Writer, keys: oneKey, txn: persist},
 		{name: "txn", arity: -4, role: auth.Writer, keys: movable, txn: txn},
 
-		{name: "get", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Values, valueForm)},
-		{name: "getv", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Values, versionedForm)},
-		{name: "mget", arity: -2, role: auth.Reader, keys: allKeys, run: read(command.Values, valuesForm)},
-		{name: "exists", arity: -2, role: auth.Reader, keys: allKeys, run: read(command.Facts, existsForm)},
-		{name: "strlen", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, lengthForm)},
-		{name: "ttl", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, ttlForm(seconds))},
-		{name: "pttl", arity: 2, role: auth.Reader, keys: oneKey, run: read(command.Facts, ttlForm(milliseconds))},
+		{name: "get", arity: 2, role: auth.Reader, keys: oneKey, format: getFormat},
+		{name: "getv", arity: 2, role: auth.Reader, keys: oneKey, format: getvFormat},
+		{name: "mget", arity: -2, role: auth.Reader, keys: allKeys, format: mgetFormat},
+		{name: "exists", arity: -2, role: auth.Reader, keys: allKeys, format: existsFormat},
+		{name: "strlen", arity: 2, role: auth.Reader, keys: oneKey, format: strlenFormat},
+		{name: "ttl", arity: 2, role: auth.Reader, keys: oneKey, format: ttlFormat},
+		{name: "pttl", arity: 2, role: auth.Reader, keys: oneKey, format: pttlFormat},
 		{name: "scan", arity: -2, role: auth.Reader, run: scan},
 		{name: "dbsize", arity: 1, role: auth.Reader, run: dbSize},
 
-		{name: "req", arity: -4, role: auth.Writer, keys: movable, run: req},
+		{name: "multi", arity: 1, run: multi},
+		{name: "exec", arity: 1, run: exec},
+		{name: "discard", arity: 1, run: discard},
+		{name: "watch", arity: -2, role: auth.Writer, keys: allKeys, run: watchKeys},
+		{name: "unwatch", arity: 1, run: unwatch},
+
+		{name: "req", arity: -3, role: auth.Writer, keys: movable, run: req},
 		{name: "fate", arity: -5, role: auth.Reader, keys: oneKey, run: fate},
 		{name: "cancel", arity: 3, role: auth.Writer, keys: oneKey, run: cancel},
 		{name: "locate", arity: 2, role: auth.Reader, keys: oneKey, run: mapReply(locate)},
@@ -77,6 +84,7 @@ func commandTable() []*spec {
 		{name: "ping", arity: -1, run: ping},
 		{name: "echo", arity: 2, run: ping},
 		{name: "quit", arity: -1, run: quit},
+		{name: "reset", arity: 1, run: reset},
 		{name: "select", arity: 2, run: selectDB},
 		{name: "readonly", arity: 1, run: clusterMode},
 		{name: "readwrite", arity: 1, run: clusterMode},
@@ -86,6 +94,7 @@ func commandTable() []*spec {
 			{name: "client|getname", arity: 2, run: clientGetName},
 			{name: "client|setname", arity: 3, run: clientSetName},
 			{name: "client|setinfo", arity: 4, run: clientSetInfo},
+			{name: "client|reply", arity: 3, run: clientReply},
 			{name: "client|tracking", arity: -3, run: clientTracking},
 			{name: "client|tagged", arity: -2, role: auth.Reader, run: clientTagged},
 		}},
@@ -114,6 +123,9 @@ func init() {
 	commands = commandTable()
 	for _, s := range commands {
 		byName[s.name] = s
+		if s.format != 0 {
+			s.run = read(s.format)
+		}
 	}
 }
 
@@ -160,6 +172,29 @@ func (s *spec) sub(args [][]byte) *spec {
 
 // execute starts the one call that answers a command.
 func (c *conn) execute(args [][]byte) {
+	s, err := c.authorize(args)
+	if c.inMulti() {
+		c.executeInMulti(s, args, err)
+		return
+	}
+	switch {
+	case err != nil:
+	case s.txn != nil:
+		err = c.startTxn(s, args, attempt{}, plainForm)
+	default:
+		err = s.run(c, args)
+	}
+	if err == nil {
+		return
+	}
+	if s != nil && s.name == "watch" && c.role != auth.Guest {
+		c.transaction().watchRefused = true
+	}
+	c.fail(err)
+}
+
+// authorize returns the command that args ask for, if there is one, and any reason that it may not run.
+func (c *conn) authorize(args [][]byte) (*spec, error) {
 	s, err := lookup(args)
 	switch {
 	case err != nil:
@@ -167,14 +202,16 @@ func (c *conn) execute(args [][]byte) {
 		c.quit = c.quit || is(args[0], "post") || is(args[0], "host:")
 	case c.role != auth.Admin && !c.permits(s, args):
 		err = c.errForbidden(s)
-	case s.txn != nil:
-		err = c.startTxn(s, args, attempt{}, plainForm)
-	default:
-		err = s.run(c, args)
+	case c.wrongCluster && s.usesData():
+		err = errWrongCluster
+	case c.wrongDatabase && s.usesData():
+		err = errWrongDatabase
 	}
-	if err != nil {
-		c.fail(err)
-	}
+	return s, err
+}
+
+func (s *spec) usesData() bool {
+	return s.keys != keyRange{} || s.name == "scan" || s.name == "dbsize" || s.name == "verdict"
 }
 
 // reply answers a command in which the cluster has no part.

@@ -291,17 +291,26 @@ func FuzzCommands(f *testing.F) {
 	f.Add("FATE a TERM 1 " + testID(1))
 	f.Add("SCAN 5 MATCH [^a-\\ COUNT 1")
 	f.Fuzz(func(t *testing.T, line string) {
-		s := New(Config{})
-		s.Attach(1, newAdversary(t))
-		defer s.Shutdown(t.Context())
-		near, far := net.Pipe() // sockets would use up the machine's ports
-		defer near.Close()
-		s.open(far)
-
-		go near.Write(encode(line, "ECHO next"))
-		c := client{Conn: near, t: t}
-		if first, second := c.receive(), c.receive(); first == hungUp || second != "next" && second != hungUp {
+		c, next := dialPipe(t), "next"
+		if strings.EqualFold(line, "multi") {
+			next = "QUEUED"
+		}
+		c.flood(line, "ECHO next")
+		if first, second := c.receive(), c.receive(); first == hungUp || second != next && second != hungUp {
 			t.Errorf("%q did not get exactly one reply: %q, %q", line, first, second)
 		}
 	})
+}
+
+// dialPipe connects to a new server without a socket, of which a fuzzer would run out.
+func dialPipe(t *testing.T) *client {
+	s := New(Config{})
+	s.Attach(1, newAdversary(t))
+	near, far := net.Pipe()
+	t.Cleanup(func() {
+		near.Close()
+		s.Shutdown(t.Context())
+	})
+	s.open(far)
+	return &client{Conn: near, t: t}
 }

@@ -21,13 +21,14 @@ import (
 // Invariants:
 //  1. Every call gets one reply, and the connection ends only when none is left.
 //  2. The account holds the cost of every call and every unsent byte.
-//  3. A read's answer fits what was reserved for it. The exceptions are a read
+//  3. A read's answer or a response fits what was reserved for it. The exceptions are a read
 //     that found the account empty, and the head of the queue.
 //  4. Requests reach the Backend under the mutex, so in the order they were run.
 type conn struct {
-	server *Server
-	sock   net.Conn
-	id     int64
+	server  *Server
+	sock    net.Conn
+	rawSock net.Conn // without TLS, so that closing it never blocks
+	id      int64
 
 	finished   finishedList
 	wakeReader signal
@@ -49,11 +50,16 @@ type conn struct {
 	lastTag  int64
 	told     *cluster.Map // as of the last push
 	ownShare bool         // SCAN and DBSIZE cover only what this node is master of
+	tx       *transaction // nil unless there has been a WATCH or a MULTI
+
+	// The client has asked for another database or cluster. It may not wait for the
+	// error, so commands that use data are refused until it asks for the right one.
+	wrongDatabase, wrongCluster bool
 
 	calls     int
 	upcoming  upcoming
 	collected []*call   // the last that were taken from finished
-	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped
+	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped and incomplete
 	slots     slotOrder
 	batch     []*request.Request // run, but not yet submitted
 	room      <-chan struct{}    // if the Backend was busy at the last submission
@@ -157,12 +163,17 @@ func (c *conn) advance() {
 		prefetch.Bytes(c.collected[min(i+3, last)].request().Items)
 		c.collect(k)
 	}
-	for c.queue.head != nil && c.queue.head.state == ready {
+	for c.queue.head != nil && c.queue.head.state == ready && !c.queue.head.incomplete {
 		c.emit(c.queue.pop())
 		c.headAt = c.out.appended
 	}
-	if k := c.queue.head; k != nil && k.state == cramped && c.out.sent >= c.headAt {
-		c.repeat(k)
+	if k := c.queue.head; k != nil && c.out.sent >= c.headAt {
+		switch k.state {
+		case cramped:
+			c.repeat(k)
+		case ready:
+			c.fetchResponses(k)
+		}
 	}
 	if len(c.batch) > 0 {
 		c.room = c.server.backend.Submit(c.batch)
@@ -174,7 +185,7 @@ func (c *conn) advance() {
 
 // collect takes k back from the Backend.
 func (c *conn) collect(k *call) {
-	k.state = answered
+	k.state, k.incomplete = answered, k.canComplete()
 	if r := k.request(); r.Skipped {
 		k.state = held
 	} else if k.values > 0 && !r.Refused {
@@ -196,6 +207,9 @@ func (c *conn) settle(k *call) {
 		c.queue.push(k)
 	case k.queued:
 		k.state = ready
+	case k.incomplete:
+		k.state = ready
+		c.queue.push(k)
 	default:
 		c.emit(k)
 	}

@@ -23,6 +23,12 @@ const (
 	errReplyTooLarge failure = "ERR reply too large: the limit is 64 MiB; ask for fewer keys"
 	errOutOfMemory   failure = "OOM the group is at its memory limit and nothing was changed; delete keys or raise the limit"
 
+	errResponseTooLarge failure = "EXECABORT Transaction discarded because its reply could exceed 4 MiB; read fewer or smaller values in it"
+	errResponsesFull    failure = "OOM the group has no room to remember another large reply, so the transaction was discarded; read less in it, or try again later"
+
+	errWrongDatabase failure = "ERR this connection asked for a database that Verdict does not have, so the command was not executed; send SELECT 0"
+	errWrongCluster  failure = "ERR this connection asked for another cluster, so the command was not executed"
+
 	errNotReady failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
 	errStopping failure = "NOTREADY this node is stopping, and did not execute the command; try another node"
 	errRefused  failure = "REFUSED this node cannot confirm that it is current; try another node"

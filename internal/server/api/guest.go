@@ -24,6 +24,7 @@ const (
 
 // guard puts a new connection behind whichever of TLS and authentication the server has.
 func (c *conn) guard() {
+	c.rawSock = c.sock
 	c.role, c.leaveLobby = auth.Admin, func() {}
 	if c.server.cfg.Users != nil {
 		c.role, c.leaveLobby = auth.Guest, c.server.lobby.Enter(c.sock)

@@ -63,7 +63,14 @@ func clientTagged(c *conn, args [][]byte) error {
 	if err := c.needNode(); err != nil {
 		return err
 	}
-	if name := c.clusterMap().Cluster; len(args) > 2 && string(args[2]) != name {
+	if len(args) > 3 {
+		return errArity("client|tagged")
+	}
+	name := c.clusterMap().Cluster
+	if len(args) > 2 {
+		c.wrongCluster = string(args[2]) != name
+	}
+	if c.wrongCluster {
 		return failure("ERR this address now belongs to cluster " + name + "; a client must be dialled anew to use it")
 	}
 	c.reply(appendOK)

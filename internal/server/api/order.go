@@ -150,8 +150,8 @@ func (l *line) releaseSequence() leg {
 	return leg{head: l.head, n: n, sequence: true}
 }
 
-// fitsSequence reports whether k is a read, or a write that may be tried again.
+// fitsSequence reports whether k is a read, or a write that may be tried again and is no EXEC or WATCH.
 func (k *call) fitsSequence() bool {
 	r := k.request()
-	return r.Kind != request.Fate && !r.FailFast
+	return r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Write.CanBePart()
 }

@@ -50,6 +50,7 @@ func (c *conn) readLoop() {
 	c.mu.Lock()
 	c.readDone = true
 	c.dropUpcoming()
+	c.endTransaction()
 	c.mu.Unlock()
 	c.wakeWriter.raise()
 }
@@ -107,7 +108,7 @@ func (r *reader) executeAll() bool {
 		args, n, err := r.parser.Next(r.args, rest)
 		switch r.args, rest = args, rest[n:]; {
 		case errors.Is(err, resp.ErrTooLarge):
-			r.fail(errTooLarge)
+			r.refuse(errTooLarge)
 		case err != nil:
 			r.fail(failure("ERR " + err.Error()))
 			r.quit = true

@@ -6,52 +6,92 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
-// maxItemHead is the most that an item takes besides its value.
-const maxItemHead = 32
+// A readFormat names a command whose arguments are all keys to read. Stored
+// responses hold these numbers, so they must not change.
+type readFormat uint8
 
-// An itemsForm appends the reply to a read that was answered, with an item for each key.
-type itemsForm func(dst []byte, k *call, items command.Items) []byte
+const (
+	getFormat readFormat = iota + 1
+	getvFormat
+	mgetFormat
+	existsFormat
+	strlenFormat
+	ttlFormat
+	pttlFormat
+)
 
-// read returns the handler of a command whose arguments are all keys.
-func read(kind command.QueryKind, f itemsForm) func(*conn, [][]byte) error {
-	reply := func(dst []byte, k *call) []byte {
-		switch r := k.request(); {
-		case r.Refused:
-			return appendFailure(dst, errRefused)
-		case len(r.Items) == 0:
-			return appendFailure(dst, errReplyTooLarge)
-		default:
-			return f(dst, k, r.Items)
-		}
-	}
-	return func(c *conn, args [][]byte) error { return c.startRead(kind, args[1:], reply) }
+var readFormats = [...]struct {
+	kind command.QueryKind
+	form itemsForm
+}{
+	getFormat:    {command.Values, valueForm},
+	getvFormat:   {command.Values, versionedForm},
+	mgetFormat:   {command.Values, valuesForm},
+	existsFormat: {command.Facts, existsForm},
+	strlenFormat: {command.Facts, lengthForm},
+	ttlFormat:    {command.Facts, ttlForm(seconds)},
+	pttlFormat:   {command.Facts, ttlForm(milliseconds)},
 }
 
-func (c *conn) startRead(kind command.QueryKind, keys [][]byte, f form) error {
-	slot, err := c.route(keys)
-	if err != nil {
+// An itemsForm appends the reply to a read that was answered, with an item for
+// each key. values is how many of them hold values.
+type itemsForm func(dst []byte, v resp.Version, values int, items command.Items) []byte
+
+// read returns the handler of the command with the given format.
+func read(format readFormat) func(*conn, [][]byte) error {
+	kind, f := readFormats[format].kind, readFormats[format].form
+	reply := func(dst []byte, k *call) []byte {
+		if err := readFailure(k.request()); err != "" {
+			return appendFailure(dst, err)
+		}
+		return f(dst, k.version, k.values, k.request().Items)
+	}
+	return func(c *conn, args [][]byte) error {
+		slot, err := c.route(args[1:])
+		if err == nil {
+			c.start(c.newRead(slot, kind, args[1:], reply))
+		}
 		return err
 	}
-	values, reserve := 0, len(keys)*maxItemHead
+}
+
+// readFailure returns why a finished read has no items, or "".
+func readFailure(r *request.Request) failure {
+	switch {
+	case r.Refused:
+		return errRefused
+	case len(r.Items) == 0:
+		return errReplyTooLarge
+	}
+	return ""
+}
+
+// newRead returns a call that reads keys of one slot.
+func (c *conn) newRead(slot int, kind command.QueryKind, keys [][]byte, f form) *call {
+	values, reserve := 0, len(keys)*command.ItemOverhead
 	if kind == command.Values {
 		values, reserve = len(keys), len(keys)*int(c.guess)
 	}
 	k := c.newCall(sizeOf(keys)+reserve, f)
-	q := command.NewQuery(k.buf, kind)
-	for _, key := range keys {
-		q = q.With(key)
-	}
+	q := newQuery(k.buf, kind, keys)
 	k.slot, k.buf, k.values, k.reserve = slot, q, values, reserve
 	r := k.request()
 	r.Kind, r.Group, r.Query = request.Read, c.groupOf(slot), q
-	c.start(k)
-	return nil
+	return k
 }
 
-func valueForm(dst []byte, k *call, items command.Items) []byte {
+func newQuery(buf []byte, kind command.QueryKind, keys [][]byte) command.Query {
+	q := command.NewQuery(buf, kind)
+	for _, key := range keys {
+		q = q.With(key)
+	}
+	return q
+}
+
+func valueForm(dst []byte, v resp.Version, _ int, items command.Items) []byte {
 	for it := range items.All() {
 		if it.Version == 0 {
-			dst = k.version.AppendNull(dst)
+			dst = v.AppendNull(dst)
 		} else {
 			dst = resp.AppendBulk(dst, it.Value)
 		}
@@ -59,17 +99,17 @@ func valueForm(dst []byte, k *call, items command.Items) []byte {
 	return dst
 }
 
-func valuesForm(dst []byte, k *call, items command.Items) []byte {
-	return valueForm(resp.AppendArray(dst, k.values), k, items)
+func valuesForm(dst []byte, v resp.Version, values int, items command.Items) []byte {
+	return valueForm(resp.AppendArray(dst, values), v, values, items)
 }
 
-func versionedForm(dst []byte, k *call, items command.Items) []byte {
+func versionedForm(dst []byte, v resp.Version, values int, items command.Items) []byte {
 	it := first(items)
-	dst = valueForm(resp.AppendArray(dst, 3), k, items)
+	dst = valueForm(resp.AppendArray(dst, 3), v, values, items)
 	return appendInts(dst, int64(it.Version), ttlOf(it, milliseconds))
 }
 
-func existsForm(dst []byte, _ *call, items command.Items) []byte {
+func existsForm(dst []byte, _ resp.Version, _ int, items command.Items) []byte {
 	var present int64
 	for it := range items.All() {
 		if it.Version != 0 {
@@ -79,12 +119,12 @@ func existsForm(dst []byte, _ *call, items command.Items) []byte {
 	return resp.AppendInt(dst, present)
 }
 
-func lengthForm(dst []byte, _ *call, items command.Items) []byte {
+func lengthForm(dst []byte, _ resp.Version, _ int, items command.Items) []byte {
 	return resp.AppendInt(dst, int64(first(items).Size))
 }
 
 func ttlForm(u unit) itemsForm {
-	return func(dst []byte, _ *call, items command.Items) []byte {
+	return func(dst []byte, _ resp.Version, _ int, items command.Items) []byte {
 		return resp.AppendInt(dst, ttlOf(first(items), u))
 	}
 }

@@ -2,7 +2,7 @@
 // describes them.
 //
 // Each command becomes a call. One that needs the cluster carries requests for
-// the [Backend]: every write is one [command.Txn], every read one [command.Query].
+// the [Backend]: every write is one [command.Write], every read one [command.Query].
 // Those that alternate on a slot travel together, as a [request.Sequence].
 //
 //	        reader goroutine                          writer goroutine

@@ -37,16 +37,26 @@ func hello(c *conn, args [][]byte) error {
 	return nil
 }
 
-func (c *conn) helloOptions(options [][]byte) (err error) {
-	for len(options) > 0 && err == nil {
+// helloOptions applies all of HELLO's options, or none.
+func (c *conn) helloOptions(options [][]byte) error {
+	var login [][]byte
+	name := []byte(c.name)
+	for len(options) > 0 {
 		switch {
 		case len(options) >= 3 && is(options[0], "auth"):
-			err, options = c.logIn(options[1], options[2]), options[3:]
+			login, options = options[1:3], options[3:]
 		case len(options) >= 2 && is(options[0], "setname"):
-			err, options = c.setName(options[1]), options[2:]
+			name, options = options[1], options[2:]
 		default:
-			err = errUnsupported(options[0])
+			return errUnsupported(options[0])
 		}
+	}
+	err := checkName(name)
+	if err == nil && login != nil {
+		err = c.logIn(login[0], login[1])
+	}
+	if err == nil && c.role != auth.Guest {
+		c.name = string(name)
 	}
 	return err
 }
@@ -63,14 +73,33 @@ func (c *conn) appendHello(dst []byte) []byte {
 
 // PING [message], ECHO message
 func ping(c *conn, args [][]byte) error {
+	c.reply(func(dst []byte) []byte { return appendPong(dst, args) })
+	return nil
+}
+
+func appendPong(dst []byte, args [][]byte) []byte {
 	switch len(args) {
 	case 1:
-		c.reply(func(dst []byte) []byte { return resp.AppendSimple(dst, "PONG") })
+		return resp.AppendSimple(dst, "PONG")
 	case 2:
-		c.reply(func(dst []byte) []byte { return resp.AppendBulk(dst, args[1]) })
-	default:
-		return errArity("ping")
+		return resp.AppendBulk(dst, args[1])
 	}
+	return resp.AppendError(dst, errArity("ping").Error())
+}
+
+// reset makes the connection as it was when it was opened. A tagged one cannot go
+// back, and is closed, since its client would misread every later reply.
+func reset(c *conn, _ [][]byte) error {
+	c.endTransaction()
+	if c.tagged {
+		c.quit = true
+		return failure("ERR a tagged connection cannot be reset; open another")
+	}
+	c.version, c.name, c.ownShare, c.wrongDatabase, c.wrongCluster = resp.V2, "", false, false, false
+	if c.server.cfg.Users != nil {
+		c.role, c.leaveLobby = auth.Guest, c.server.lobby.Enter(c.rawSock)
+	}
+	c.reply(func(dst []byte) []byte { return resp.AppendSimple(dst, "RESET") })
 	return nil
 }
 
@@ -82,6 +111,7 @@ func quit(c *conn, _ [][]byte) error {
 
 func selectDB(c *conn, args [][]byte) error {
 	n, err := parseInt(args[1])
+	c.wrongDatabase = err != nil || n != 0
 	if err != nil {
 		return err
 	}
@@ -115,23 +145,34 @@ func clientGetName(c *conn, _ [][]byte) error {
 }
 
 func clientSetName(c *conn, args [][]byte) error {
-	if err := c.setName(args[2]); err != nil {
+	if err := checkName(args[2]); err != nil {
 		return err
 	}
+	c.name = string(args[2])
 	c.reply(appendOK)
 	return nil
 }
 
-func (c *conn) setName(name []byte) error {
+func checkName(name []byte) error {
 	if len(name) > 256 || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
 		return failure("ERR a client's name is at most 256 ASCII characters, without spaces")
 	}
-	c.name = string(name)
 	return nil
 }
 
 // clientSetInfo accepts what a library says about itself; nothing reads it.
 func clientSetInfo(c *conn, _ [][]byte) error {
+	c.reply(appendOK)
+	return nil
+}
+
+// clientReply is CLIENT REPLY ON|OFF|SKIP. A client that expects no replies would take
+// each for that of a later command, so the connection is closed before it executes any.
+func clientReply(c *conn, args [][]byte) error {
+	if !is(args[2], "on") {
+		c.quit = true
+		return failure("ERR Verdict answers every command, so CLIENT REPLY takes only ON; closing the connection")
+	}
 	c.reply(appendOK)
 	return nil
 }

@@ -19,10 +19,17 @@ type attempt struct {
 // REQ id [FAILFAST [TERM t]] write
 func req(c *conn, args [][]byte) error {
 	a, s, inner, err := parseReq(args)
-	if err != nil {
+	switch {
+	case err != nil && c.inMulti():
+		return errAbortedBy(err)
+	case err != nil:
 		return err
+	case s.txn != nil:
+		return c.startTxn(s, inner, a, verdictForm)
+	case !c.inMulti():
+		return errReqExecAlone
 	}
-	return c.startTxn(s, inner, a, verdictForm)
+	return c.startExec(a, verdictForm)
 }
 
 func parseReq(args [][]byte) (a attempt, s *spec, inner [][]byte, err error) {
@@ -30,7 +37,8 @@ func parseReq(args [][]byte) (a attempt, s *spec, inner [][]byte, err error) {
 		return a, nil, nil, err
 	}
 	inner = args[2:]
-	if a.failFast = is(inner[0], "failfast"); a.failFast {
+	a.failFast = len(inner) > 1 && is(inner[0], "failfast")
+	if a.failFast {
 		inner = inner[1:]
 	}
 	if is(inner[0], "term") {
@@ -42,7 +50,7 @@ func parseReq(args [][]byte) (a attempt, s *spec, inner [][]byte, err error) {
 		}
 		inner = inner[2:]
 	}
-	if s, err = lookup(inner); err == nil && s.txn == nil {
+	if s, err = lookup(inner); err == nil && s.txn == nil && s.name != "exec" {
 		err = failf("ERR REQ takes a write, and %s is not one", quote(inner[0]))
 	}
 	return a, s, inner, err
@@ -97,6 +105,7 @@ func cancel(c *conn, args [][]byte) error {
 	}
 	k := c.newCall(0, verdictForm)
 	k.slot, k.buf = slot, append(k.buf, command.NewVoid(outcome.Cancelled)...)
+	k.request().ResponseRoom = questionRoom
 	c.startWrite(k, attempt{id: id})
 	return nil
 }
@@ -116,7 +125,7 @@ func fate(c *conn, args [][]byte) error {
 	}
 	reqs := make([]request.Request, len(args[4:]))
 	for i, word := range args[4:] {
-		reqs[i] = request.Request{Kind: request.Fate, Group: c.groupOf(slot), Term: term}
+		reqs[i] = request.Request{Kind: request.Fate, Group: c.groupOf(slot), Term: term, ResponseRoom: questionRoom}
 		if reqs[i].ID, err = parseID(word); err != nil {
 			return err
 		}
@@ -128,6 +137,11 @@ func fate(c *conn, args [][]byte) error {
 }
 
 func fatesForm(dst []byte, k *call) []byte {
+	for i := range k.reqs {
+		if k.reqs[i].LacksResponse() {
+			return appendFailure(dst, "ERR reply too large: the limit is 64 MiB; ask about fewer IDs")
+		}
+	}
 	dst = resp.AppendArray(dst, len(k.reqs))
 	for i := range k.reqs {
 		dst = appendVerdict(dst, k.version, &k.reqs[i])
@@ -144,7 +158,7 @@ func appendVerdict(dst []byte, v resp.Version, r *request.Request) []byte {
 	switch o, p := r.Outcome, r.Outcome.Position; o.Status {
 	case outcome.Committed:
 		dst = appendInts(start(5), int64(p.Group), int64(p.Term), int64(p.Index), int64(p.Offset))
-		return appendResult(dst, v, o.Result)
+		return appendOutcomeResult(dst, v, r)
 	case outcome.NotApplied:
 		return resp.AppendInt(resp.AppendBulk(start(2), o.Reason.String()), r.RetryAfter.Milliseconds())
 	case outcome.Unknown:
@@ -164,9 +178,8 @@ func appendVerdict(dst []byte, v resp.Version, r *request.Request) []byte {
 // plainForm is the reply to a write without REQ. The client never saw its ID,
 // so of all that can be said, only the result or doubt means anything to it.
 func plainForm(dst []byte, k *call) []byte {
-	o := k.request().Outcome
-	if o.Status == outcome.Committed {
-		return appendResult(dst, k.version, o.Result)
+	if r := k.request(); r.Outcome.Status == outcome.Committed {
+		return appendOutcomeResult(dst, k.version, r)
 	}
 	return appendFailure(dst, errUnknown)
 }
@@ -187,6 +200,12 @@ func appendResult(dst []byte, v resp.Version, r outcome.Result) []byte {
 		return appendFailure(dst, errValueTooLarge)
 	case outcome.OutOfMemory:
 		return appendFailure(dst, errOutOfMemory)
+	case outcome.WatchFailed:
+		return v.AppendNullArray(dst)
+	case outcome.ResponseTooLarge:
+		return appendFailure(dst, errResponseTooLarge)
+	case outcome.ResponsesFull:
+		return appendFailure(dst, errResponsesFull)
 	}
 	panic("api: a write committed without a result")
 }

@@ -109,8 +109,11 @@ func oneEffect(buf []byte, s command.Step) command.Write {
 	return command.NewTxn(buf, command.ReplySum).With(s)
 }
 
+// An unsupportedOption is the error for an option that Redis may well have.
+type unsupportedOption struct{ failure }
+
 func errUnsupported(option []byte) error {
-	return failf("ERR Verdict does not support the option %s", quote(option))
+	return unsupportedOption{failure("ERR Verdict does not support the option " + quote(option))}
 }
 
 // setOptions are those of SET and MSETEX.

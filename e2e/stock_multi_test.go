@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+func TestTransactionsOfStockClients(t *testing.T) {
+	t.Parallel()
+	addr := startCluster(t, local.Config{}).Addrs()[0]
+	t.Run("redis-py", func(t *testing.T) {
+		same(t, output(t, "", needRedisPy(t), scriptArgs(t, "testdata/redis_py_multi.py", addr, false)...), "ok\n")
+	})
+	for name, client := range map[string]stockClient{"go-redis": goRedisTransactions, "ioredis": nodeScript("ioredis-multi")} {
+		t.Run(name+"/plain", func(t *testing.T) { client(t, addr, false) })
+		t.Run(name+"/cluster", func(t *testing.T) { client(t, addr, true) })
+	}
+}
+
+func goRedisTransactions(t *testing.T, addr string, clustered bool) {
+	for _, protocol := range []int{2, 3} {
+		ctx, key := bounded(t), seatKey(t, protocol)
+		c := redis.NewUniversalClient(&redis.UniversalOptions{
+			Addrs: []string{addr}, IsClusterMode: clustered, Protocol: protocol, ReadTimeout: patience,
+		})
+		defer c.Close()
+
+		p := c.TxPipeline()
+		won, lost, count, seats := p.SetNX(ctx, key, "ann", time.Hour), p.SetNX(ctx, key, "bob", time.Hour), p.Incr(ctx, key+"n"), p.MGet(ctx, key, key+"x")
+		_, err := p.Exec(ctx)
+		must(t, err)
+		same(t, []any{won.Val(), lost.Val(), count.Val(), seats.Val()}, "[true false 1 [ann <nil>]]")
+
+		// sell runs a transaction that watches an absent key, after calling meanwhile.
+		sell := func(meanwhile func()) error {
+			return c.Watch(ctx, func(tx *redis.Tx) error {
+				meanwhile()
+				_, err := tx.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Incr(ctx, key+"n").Err() })
+				return err
+			}, key+"x")
+		}
+		err = sell(func() {
+			must(t, c.Set(ctx, key+"x", "cat", 0).Err())
+			must(t, c.Del(ctx, key+"x").Err())
+		})
+		same(t, errors.Is(err, redis.TxFailedErr), true)
+		must(t, sell(func() {}))
+		same(t, c.Get(ctx, key+"n").Val(), "2")
+	}
+}

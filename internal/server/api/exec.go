@@ -1,0 +1,106 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+const (
+	errExecAlone    failure = "ERR EXEC without MULTI"
+	errReqExecAlone failure = "ERR EXEC without MULTI: this attempt did nothing; if it was resent after a lost connection, CANCEL tells what became of the first"
+	errAborted      failure = "EXECABORT Transaction discarded because of previous errors."
+	errWatchRefused failure = "EXECABORT Transaction discarded because a WATCH before it failed"
+	errNoKey        failure = "EXECABORT Transaction discarded because it has no key, and a request ID belongs to the group of a key"
+)
+
+// EXEC
+func exec(c *conn, _ [][]byte) error {
+	if !c.inMulti() {
+		return errExecAlone
+	}
+	return c.startExec(attempt{}, plainForm)
+}
+
+// startExec starts the call that runs the connection's transaction.
+func (c *conn) startExec(a attempt, f form) error {
+	tx := c.tx
+	guards, watched := c.guards()
+	switch {
+	case tx.aborted:
+		return errAborted
+	case !watched:
+		return errWatchRefused
+	case tx.crossSlot:
+		return errCrossSlot
+	case tx.slot == noSlot && !a.id.IsZero():
+		return errNoKey
+	case tx.slot == noSlot:
+		c.reply(func(dst []byte) []byte { return appendQueueReplies(dst, c.version, tx.queue, nil) })
+		return nil
+	}
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	if keys := keysRead(tx.queue); len(keys) > 0 && !tx.writes && guards == nil && a.id.IsZero() {
+		c.startExecAsRead(keys)
+		return nil
+	}
+	k := c.newCall(len(guards)+len(tx.queue), f)
+	k.slot, k.buf = tx.slot, command.NewMulti(k.buf, guards, tx.queue)
+	k.reserve = min(c.responseGuess(), command.MaxResponse)
+	k.request().ResponseRoom = int32(k.reserve)
+	c.startWrite(k, a)
+	return nil
+}
+
+// responseGuess returns the room to reserve for the transaction's response.
+func (c *conn) responseGuess() int {
+	size := c.tx.steps*(command.ElementOverhead+command.ItemOverhead) + c.tx.values*int(c.guess)
+	for q := range c.tx.queue.All() {
+		size += len(q.Reply)
+	}
+	return size
+}
+
+// keysRead returns the keys of all the reads in queue, in order.
+func keysRead(queue command.Queue) (keys [][]byte) {
+	for q := range queue.All() {
+		if q.Query != nil {
+			keys = slices.AppendSeq(keys, q.Query.Keys())
+		}
+	}
+	return keys
+}
+
+// startExecAsRead runs a transaction that only reads as one query, which sees one
+// instant. It needs neither the log nor a stored response.
+func (c *conn) startExecAsRead(keys [][]byte) {
+	queue, kind := c.tx.queue, command.Facts
+	if c.tx.values > 0 {
+		kind = command.Values
+	}
+	f := func(dst []byte, k *call) []byte {
+		if err := readFailure(k.request()); err != "" {
+			return appendFailure(dst, err)
+		}
+		return appendQueueReplies(dst, k.version, queue, k.request().Items)
+	}
+	k := c.newRead(c.tx.slot, kind, keys, f)
+	k.reserve += len(queue) // which f keeps
+	c.start(k)
+}
+
+// appendQueueReplies appends the reply to a transaction that has no writes, given the items of all its reads.
+func appendQueueReplies(dst []byte, v resp.Version, queue command.Queue, items command.Items) []byte {
+	dst = resp.AppendArray(dst, count(queue.All()))
+	for q := range queue.All() {
+		e := command.Element{Format: q.Format, Reply: q.Reply}
+		if q.Query != nil {
+			e.Items, items = items.Cut(q.Steps())
+		}
+		dst = appendElement(dst, v, e)
+	}
+	return dst
+}

@@ -1,0 +1,218 @@
+package api
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+const (
+	errNestedMulti  failure = "ERR MULTI calls can not be nested"
+	errNoMulti      failure = "ERR DISCARD without MULTI"
+	errNotInMulti   failure = "ERR Command not allowed inside a transaction"
+	errMultiTooLong failure = "ERR transaction too large: the limits are 4 MiB, 16384 tests, changes and reads of keys, and 1024 watched keys"
+)
+
+// A transaction is what a connection has sent towards its next EXEC: watches, and
+// after MULTI, commands. The cluster hears of no command before EXEC.
+type transaction struct {
+	watches      map[string]*watch
+	watchRefused bool // so the client may believe a key to be watched that is not
+
+	open    bool // MULTI has come
+	aborted bool // a command was refused
+	queue   command.Queue
+	steps   int
+	values  int // that its reads will return
+	writes  bool
+
+	slot      int // of its first key, or noSlot
+	crossSlot bool
+	bytes     int // of the watches and the queue
+}
+
+// transaction returns the connection's transaction, which it starts if need be.
+func (c *conn) transaction() *transaction {
+	if c.tx == nil {
+		c.tx = &transaction{slot: noSlot}
+	}
+	return c.tx
+}
+
+func (c *conn) inMulti() bool { return c.tx != nil && c.tx.open }
+
+// endTransaction drops the queued commands and the watches.
+func (c *conn) endTransaction() {
+	if c.tx != nil {
+		c.server.budget.held.Add(-int64(c.tx.bytes))
+		c.tx = nil
+	}
+}
+
+// growTransaction charges n more bytes, if they are within the limit. They count against the
+// server's budget but not the connection's account, which only replies may be needed to empty.
+func (c *conn) growTransaction(n int) error {
+	if c.tx.bytes+n > command.MaxBytes {
+		return errMultiTooLong
+	}
+	c.tx.bytes += n
+	c.server.budget.held.Add(int64(n))
+	return nil
+}
+
+func (tx *transaction) useSlot(slot int) {
+	if tx.slot == noSlot {
+		tx.slot = slot
+	}
+	tx.crossSlot = tx.crossSlot || slot != tx.slot
+}
+
+// MULTI
+func multi(c *conn, _ [][]byte) error {
+	c.transaction().open = true
+	c.reply(appendOK)
+	return nil
+}
+
+// DISCARD
+func discard(c *conn, _ [][]byte) error {
+	if !c.inMulti() {
+		return errNoMulti
+	}
+	c.endTransaction()
+	c.reply(appendOK)
+	return nil
+}
+
+// executeInMulti is execute between MULTI and EXEC. refusal is why the command may not run, if it may not.
+func (c *conn) executeInMulti(s *spec, args [][]byte, refusal error) {
+	switch {
+	case isExec(args):
+		c.endMulti(s, args, refusal)
+	case refusal != nil:
+		c.refuse(refusal)
+	case s.name == "multi":
+		c.fail(errNestedMulti)
+	case s.name == "watch":
+		c.fail(errWatchInMulti)
+	case s.name == "discard" || s.name == "quit" || s.name == "reset":
+		c.refuseIf(s.run(c, args))
+	default:
+		c.refuseIf(c.enqueue(s, args))
+	}
+}
+
+// isExec reports whether args are meant as EXEC, perhaps inside a REQ that is malformed.
+func isExec(args [][]byte) bool {
+	if len(args) > 1 && is(args[0], "req") {
+		args = args[min(2, len(args)-1):]
+		if len(args) > 1 && is(args[0], "failfast") {
+			args = args[1:]
+		}
+		if len(args) > 1 && is(args[0], "term") {
+			args = args[min(2, len(args)-1):]
+		}
+	}
+	return is(args[0], "exec")
+}
+
+// endMulti runs an EXEC. One that is refused ends the transaction too, as the
+// client expects: otherwise its next writes would be queued and never executed.
+func (c *conn) endMulti(s *spec, args [][]byte, refusal error) {
+	defer c.endTransaction()
+	if refusal != nil {
+		c.fail(errAbortedBy(refusal))
+	} else if err := s.run(c, args); err != nil {
+		c.fail(err)
+	}
+}
+
+func errAbortedBy(err error) error {
+	return failure("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(err.Error(), "ERR "))
+}
+
+// refuse answers a command with an error, and aborts the transaction that it was to be a part of.
+func (c *conn) refuse(err error) {
+	if c.inMulti() {
+		c.tx.aborted = true
+	}
+	c.fail(err)
+}
+
+func (c *conn) refuseIf(err error) {
+	if err != nil {
+		c.refuse(err)
+	}
+}
+
+// enqueue adds a command to the transaction.
+func (c *conn) enqueue(s *spec, args [][]byte) error {
+	tx := c.tx
+	q, err := tx.parse(s, args)
+	if err != nil {
+		return err
+	}
+	if !tx.aborted {
+		longer := tx.queue.With(q)
+		tx.steps += q.Steps()
+		if tx.steps > command.MaxSteps || c.growTransaction(len(longer)-len(tx.queue)) != nil {
+			return errMultiTooLong
+		}
+		tx.queue = longer
+	}
+	c.reply(func(dst []byte) []byte { return resp.AppendSimple(dst, "QUEUED") })
+	return nil
+}
+
+// parse returns a command in its queued form, and takes note of its keys.
+func (tx *transaction) parse(s *spec, args [][]byte) (command.Queued, error) {
+	switch {
+	case s.txn != nil:
+		return tx.parseWrite(s, args)
+	case s.format != 0:
+		return tx.parseRead(s.format, args[1:])
+	case s.name == "ping" || s.name == "echo":
+		return command.Queued{Reply: appendPong(nil, args)}, nil
+	case s.name == "unwatch" || s.name == "select" && string(args[1]) == "0":
+		return command.Queued{Reply: appendOK(nil)}, nil
+	}
+	return command.Queued{}, errNotInMulti
+}
+
+// parseWrite leaves a mistake in the arguments for EXEC to report, as Redis does. What
+// Redis would execute and Verdict cannot is refused now, so that nothing else runs without it.
+func (tx *transaction) parseWrite(s *spec, args [][]byte) (q command.Queued, err error) {
+	var slot int
+	w, mistake := s.txn(nil, args)
+	switch _, unsupported := errors.AsType[unsupportedOption](mistake); {
+	case unsupported:
+		return q, mistake
+	case mistake == nil:
+		q.Write, tx.writes = w, true
+		slot, err = slotOfTxn(w)
+	case s.keys.movable:
+		return command.Queued{Reply: resp.AppendError(nil, mistake.Error())}, nil
+	default:
+		q.Reply = resp.AppendError(nil, mistake.Error())
+		slot, err = slotOf(args[1:2])
+	}
+	if err == nil {
+		tx.useSlot(slot)
+	}
+	return q, err
+}
+
+func (tx *transaction) parseRead(format readFormat, keys [][]byte) (command.Queued, error) {
+	slot, err := slotOf(keys)
+	if err != nil {
+		return command.Queued{}, err
+	}
+	tx.useSlot(slot)
+	kind := readFormats[format].kind
+	if kind == command.Values {
+		tx.values += len(keys)
+	}
+	return command.Queued{Query: newQuery(nil, kind, keys), Format: uint8(format)}, nil
+}

@@ -1,0 +1,238 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// exec sends commands as a transaction that ends with last, and returns the reply to that.
+func (c *client) exec(last string, commands ...string) string {
+	c.t.Helper()
+	c.flood(append(append([]string{"MULTI"}, commands...), last)...)
+	c.want("OK")
+	for range commands {
+		c.receive()
+	}
+	return c.receive()
+}
+
+func (c *client) expectExec(want, last string, commands ...string) {
+	c.t.Helper()
+	if got := c.exec(last, commands...); !fits(got, want) {
+		c.t.Fatalf("%.100q, %s: got %.200q, want %.200q", commands[max(len(commands)-3, 0):], last, got, want)
+	}
+}
+
+func TestDiscardedCommandsHaveNoEffect(t *testing.T) {
+	c := start(t).dial()
+	c.expect("SET s 5", "OK")
+	c.expectExec("OK", "DISCARD", "DECR s")
+	c.expect("GET s", "5")
+}
+
+func TestTransaction(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	c.script(`
+		EXEC                    -> -ERR EXEC without MULTI
+		DISCARD                 -> -ERR DISCARD without MULTI
+		MULTI                   -> OK
+		SET {a}1 ann NX PX 5000 -> QUEUED
+		INCR {a}1               -> QUEUED
+		SET {a}2 x NX XX        -> QUEUED
+		MULTI                   -> -ERR MULTI calls can not be nested
+		WATCH a                 -> -ERR WATCH inside MULTI is not allowed
+		PING                    -> QUEUED
+		INCR a                  -> QUEUED
+		MGET a {a}1 {a}2        -> QUEUED
+		GETV {a}1               -> QUEUED
+		EXEC                    -> [OK -ERR value is not an integer or out of range -ERR syntax error PONG 1 [1 ann nil] [ann 1 5000]]`)
+	c.expectExec("[]", "EXEC")
+	c.expectExec("[x OK]", "EXEC", "ECHO x", "UNWATCH")
+	c.expectExec("[3 PONG [1 nil] 5 1]", "EXEC", "STRLEN {a}1", "PING", "MGET a {a}2", "TTL {a}1", "EXISTS a {a}2")
+	r.with(func() {
+		if r.index != 1 || r.submitted != 2 {
+			t.Errorf("%d writes among %d requests; want one write and one read", r.index, r.submitted)
+		}
+	})
+}
+
+func TestRefusedCommandAbortsTheTransaction(t *testing.T) {
+	r := start(t)
+	c, value := r.dial(), strings.Repeat("v", command.MaxValue)
+	for _, refused := range []string{
+		"NOSUCH", "GET", "MGET a b", "DEL a b", "SET a 1 GET", "EXPIRE a 1 NX", "SELECT 1", "HELLO 3", "AUTH x", "DBSIZE", "SCAN 0", "CLIENT TAGGED",
+		"REQ " + testID(1) + " SET a exec", "CANCEL a " + testID(1), "DISCARD now", "SET a v" + value, "MSET" + strings.Repeat(" a "+value, 4),
+	} {
+		c.expectExec("-EXECABORT …", "EXEC", "INCR a", refused, "INCR a")
+	}
+	c.expectExec("-EXECABORT …", "EXEC", times(4, "SET a "+value)...)
+	c.expectExec("-EXECABORT …", "EXEC", times(command.MaxSteps+1, "INCR a")...)
+	c.expectExec("-CROSSSLOT …", "EXEC", "INCR a", "GET b")
+	c.expectExec("-EXECABORT …", "REQ "+testID(1)+" EXEC", "PING")
+	c.expectExec("RESET", "RESET", "INCR a")
+	if n := r.get(&r.submitted); n != 0 {
+		t.Errorf("%d requests were submitted", n)
+	}
+	c.expectExec(fmt.Sprintf("[1 2 … %d]", command.MaxSteps), "EXEC", times(command.MaxSteps, "INCR a")...)
+}
+
+func TestRefusedExecEndsTheTransaction(t *testing.T) {
+	c := start(t).dial()
+	for i, last := range []string{"EXEC now", "REQ EXEC", "REQ 123 EXEC", "REQ $ TERM 1 EXEC", "REQ $ FAILFAST TERM EXEC", "REQ $ FAILFAST TERM 0 exec", "REQ $ EXEC now"} {
+		c.expectExec("-EXECABORT …", strings.ReplaceAll(last, "$", testID(1)), "INCR a")
+		c.expect("INCR a", fmt.Sprint(i+1))
+	}
+}
+
+func TestVerdictsOfTransactions(t *testing.T) {
+	r := start(t)
+	c, id := r.dial(), testID(1)
+	const verdict = "[committed 3 7 1 0 [1 1]]"
+	c.expectExec(verdict, "REQ "+id+" EXEC", "INCR a", "GET a")
+	c.script(`
+		INCR a                    -> 2
+		WATCH a                   -> OK
+		FATE a TERM 7 ` + id + `  -> [` + verdict + `]
+		CANCEL a ` + id + `       -> ` + verdict + `
+		REQ ` + id + ` INCR a     -> -IDREUSED …
+		REQ ` + id + ` EXEC       -> -ERR EXEC without MULTI: …
+		CANCEL a ` + testID(2) + ` -> [not-applied cancelled 0]`)
+	c.expectExec(verdict, "REQ "+id+" FAILFAST TERM 7 EXEC", "INCR a", "GET a")
+	c.expectExec("-IDREUSED …", "REQ "+id+" EXEC", "INCR a")
+	c.expectExec("[not-applied cancelled 0]", "REQ "+testID(2)+" FAILFAST EXEC", "INCR a")
+	c.expect("GET a", "2")
+}
+
+func TestWatch(t *testing.T) {
+	r := start(t)
+	c, other := r.dial(), r.dial()
+	for _, test := range []struct{ watch, meanwhile, want string }{
+		{"WATCH a {a}x", "SET {a}y 1; DEL a", "[OK]"},
+		{"WATCH a", "SET a 1; DEL a", "nil"},
+		{"WATCH {a}y", "SET {a}y 2 NX", "[OK]"},
+		{"WATCH {a}y", "SET {a}y 1", "nil"},
+		{"WATCH {a}y; DEL {a}y; WATCH {a}y", "PING", "nil"},
+		{"WATCH a; UNWATCH", "SET a 1", "[OK]"},
+		{"WATCH a; MULTI; DISCARD", "SET a 1", "[OK]"},
+		{"WATCH b", "PING", "-CROSSSLOT …"},
+		{"WATCH a b", "PING", "-EXECABORT …"},
+		{"WATCH a; WATCH b", "PING", "-EXECABORT …"},
+		{"PING", "SET a 2", "[OK]"},
+	} {
+		for command := range strings.SplitSeq(test.watch, "; ") {
+			c.do(command)
+		}
+		for command := range strings.SplitSeq(test.meanwhile, "; ") {
+			other.do(command)
+		}
+		if got := c.exec("EXEC", "SET {a}z 1"); !fits(got, test.want) {
+			t.Errorf("%+v: got %s", test, got)
+		}
+	}
+
+	c.send("WATCH a", "INCR a", "MULTI", "INCR a", "REQ "+testID(1)+" EXEC", "GET a")
+	c.Conn.(*net.TCPConn).CloseWrite()
+	if raw, _ := io.ReadAll(c); !fits(string(raw), "+OK\r\n:3\r\n+OK\r\n+QUEUED\r\n*6\r\n$9\r\ncommitted\r\n…*-1\r\n$1\r\n3\r\n") {
+		t.Errorf("a pipelined watch that fails: got %q", raw)
+	}
+}
+
+func TestUnansweredWatchAbortsTheTransaction(t *testing.T) {
+	r := start(t)
+	r.with(func() {
+		r.override = func(r *request.Request) { r.Outcome = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff} }
+	})
+	c := r.dial()
+	c.send("WATCH a", "MULTI", "INCR a", "EXEC")
+	c.want("-REFUSED …", "OK", "QUEUED", "-EXECABORT …")
+	c.expectExec("-UNKNOWN …", "EXEC", "INCR a")
+}
+
+func TestTransactionsKeepTheirPlaceInAPipeline(t *testing.T) {
+	c, large := start(t).dial(), strings.Repeat("v", 100<<10)
+	commands, replies := []string{"SET {a}large " + large}, []string{"OK"}
+	for i := 1; i < 400; i += 2 {
+		before, after := fmt.Sprint(i), fmt.Sprint(i+1)
+		commands = append(commands, "INCR a", "GET a", "WATCH a", "MULTI", "INCR a", "GET {a}large", "EXEC", "MULTI", "GET a", "GET {a}large", "EXEC", "GET a")
+		both := "[" + after + " " + large + "]"
+		replies = append(replies, before, before, "OK", "OK", "QUEUED", "QUEUED", both, "OK", "QUEUED", "QUEUED", both, after)
+	}
+	c.flood(commands...)
+	c.want(replies...)
+}
+
+func TestTransactionOnATaggedConnection(t *testing.T) {
+	c, large := start(t).dialTagged(), strings.Repeat("v", 100<<10)
+	c.script(`
+		WATCH a -> [1 OK]
+		MULTI   -> [2 OK]
+		SET a ` + large + ` -> [3 QUEUED]
+		GET a   -> [4 QUEUED]
+		EXEC    -> [5 [OK ` + large + `]]
+		RESET   -> [6 -ERR …]`)
+	c.want(hungUp)
+}
+
+func TestLargeResponsesAreFetchedOneCallAtATime(t *testing.T) {
+	r := start(t)
+	c, id, value := r.dial(), testID(1), strings.Repeat("v", command.MaxValue)
+	verdict := "[committed 3 7 1 0 [OK " + value + "]]"
+	c.expectExec(verdict, "REQ "+id+" EXEC", "SET a "+value, "GET a")
+	c.expect("FATE a TERM 7 "+id+" "+testID(2)+" "+id, "["+verdict+" [open] "+verdict+"]")
+	c.expect("FATE a TERM 7"+strings.Repeat(" "+id, 65), "-ERR reply too large…")
+
+	const asked = 200
+	before := r.get(&r.itemBytes)
+	c.send(times(asked, "CANCEL a "+id)...)
+	for i := range asked {
+		const socketBuffers = 32
+		if fetched := (r.get(&r.itemBytes) - before) / command.MaxValue; fetched > i+socketBuffers {
+			t.Fatalf("%d responses were fetched when the client had read %d", fetched, i)
+		}
+		c.want(verdict)
+	}
+}
+
+// FuzzTransactions holds that each line gets one reply, and that a write between
+// MULTI and EXEC takes effect if and only if EXEC says so.
+func FuzzTransactions(f *testing.F) {
+	for _, s := range commands {
+		f.Add("WATCH a", s.name+" a 1", "EXEC")
+		f.Add(s.name, s.name, s.name)
+	}
+	f.Add("WATCH a", "TXN IF a ABSENT THEN SET a 1 PX 2", "REQ "+testID(1)+" FAILFAST TERM 7 EXEC")
+	f.Fuzz(func(t *testing.T, before, inside, last string) {
+		c := dialPipe(t)
+		c.flood(before, "MULTI", "INCR {a}counter", inside, last, "RESET", "GET {a}counter")
+		var replies [7]string
+		for i := range replies {
+			replies[i] = c.receive()
+			if replies[i] == hungUp {
+				return
+			}
+		}
+		if strings.Contains(before+inside+last, "{a}counter") || strings.HasPrefix(replies[5], "[") {
+			return // the counter has other writers, or the connection is tagged
+		}
+		executed := false
+		for i, line := range []string{inside, last} {
+			words, reply := strings.Split(strings.ToLower(line), " "), replies[3+i]
+			reportsIt := strings.HasPrefix(reply, "[1") || fits(reply, "[committed … [1…")
+			executed = executed || words[len(words)-1] == "exec" && reportsIt
+			if reply != "QUEUED" && !strings.HasPrefix(reply, "-") {
+				break
+			}
+		}
+		if replies[5] != "RESET" || executed != (replies[6] == "1") {
+			t.Errorf("%q, %q, %q: got %q", before, inside, last, replies)
+		}
+	})
+}

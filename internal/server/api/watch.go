@@ -1,0 +1,90 @@
+package api
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+const (
+	errWatchInMulti failure = "ERR WATCH inside MULTI is not allowed"
+	errWatchUnknown failure = "REFUSED this node cannot watch the keys, most likely because it is cut off; try another node"
+
+	watchCost = 64 // bytes charged for a watched key besides itself
+)
+
+// A watch is one WATCH. It goes through the log, where the group takes note of
+// its keys, and comes back with a token that EXEC presents.
+type watch struct {
+	answered bool
+	token    uint64 // 0 unless it has succeeded
+}
+
+// WATCH key…
+func watchKeys(c *conn, args [][]byte) error {
+	tx, keys := c.transaction(), args[1:]
+	slot, err := c.route(keys)
+	if err != nil {
+		return err
+	}
+	if tx.slot != noSlot && slot != tx.slot {
+		return errCrossSlot
+	}
+	w := new(watch)
+	for _, key := range keys {
+		if tx.watches[string(key)] != nil {
+			continue // the earlier watch covers more
+		}
+		if len(tx.watches) == command.MaxKeys || c.growTransaction(watchCost+len(key)) != nil {
+			return errMultiTooLong
+		}
+		if tx.watches == nil {
+			tx.watches = map[string]*watch{}
+		}
+		tx.watches[string(key)] = w
+	}
+	tx.slot = slot
+	k := c.newCall(sizeOf(keys), w.form)
+	k.slot, k.buf = slot, command.NewWatch(k.buf, keys...)
+	c.startWrite(k, attempt{})
+	return nil
+}
+
+// form is the reply to the WATCH. It keeps the token.
+func (w *watch) form(dst []byte, k *call) []byte {
+	o := k.request().Outcome
+	w.answered = true
+	if o.Status != outcome.Committed {
+		return appendFailure(dst, errWatchUnknown)
+	}
+	w.token = uint64(o.Result.N)
+	return appendOK(dst)
+}
+
+// UNWATCH
+func unwatch(c *conn, _ [][]byte) error {
+	c.endTransaction()
+	c.reply(appendOK)
+	return nil
+}
+
+// guards returns the transaction's watches, once each is answered, and reports
+// whether every WATCH succeeded.
+func (c *conn) guards() (guards command.Guards, ok bool) {
+	if c.tx.watchRefused {
+		return nil, false
+	}
+	for _, key := range slices.Sorted(maps.Keys(c.tx.watches)) {
+		w := c.tx.watches[key]
+		if !w.answered {
+			c.await(func() bool { return w.answered || c.calls == 0 }) // a call that is dismissed is not answered by its form
+		}
+		if w.token == 0 {
+			return nil, false
+		}
+		guards = guards.With([]byte(key), w.token)
+	}
+	return guards, true
+}

@@ -1,0 +1,34 @@
+# 52. Commands that Verdict lacks
+
+`MULTI` showed that an error is not enough ([journal 51](51-transactions.md)). A client sends its next commands before it reads the error, and they run under an assumption that is false.
+So we asked of every command that Verdict refuses or only partly has: does it change the meaning of those after it?
+
+| Command | What happened | Now |
+|---|---|---|
+| `SELECT 1` | An error, and then the writes for database 1 went to database 0. | Commands that use data are refused until `SELECT 0`. |
+| `CLIENT TAGGED other` | An error, and then the writes for another cluster went to this one. | The same, until the right cluster is named. |
+| `CLIENT REPLY OFF`, `SKIP` | An error, and replies went on. A client would take one hold's `OK` for another's. | An error, and the connection is closed before it executes more. |
+| `HELLO` with a good option and a bad one | An error, although the name or the user had changed. | All options apply, or none. |
+| `RESET` | An error. With transactions, it would have left later writes queued for ever. | As in Redis. |
+| A malformed `EXEC` or `REQ id EXEC` | New. The same danger. | It ends the transaction. |
+| A command in a transaction that is too large to parse | New. The rest would run without it. | It aborts the transaction. |
+
+The first four have tests in `internal/server/api/session_test.go` that failed before the change.
+
+For `SELECT` we weighed closing the connection. Stock clients would reconnect, send `SELECT` again and loop, with no error for the write itself. A refusal reaches the caller, and says what to do.
+For `CLIENT REPLY` no reply can be trusted to reach the right caller, so only closing will do. To support it would mean writes whose outcome nobody is told.
+
+These were left as they are. That is argued from the code, and not tested against clients.
+
+| Command | Why it cannot mislead |
+|---|---|
+| `SUBSCRIBE`, `MONITOR` and their kin | One error, as from a Redis that forbids them. They change no data. |
+| `WAIT` | The write before it has its own reply, and is on a majority by then. |
+| `READONLY`, `READWRITE` | In Redis Cluster too, a master takes writes after either. |
+| `ASKING` | It follows only `ASK`, which Verdict never sends. |
+| A failed `AUTH` | Later commands run as the earlier user, or are refused, and their replies say which. |
+| `HELLO` with an unknown version | Replies stay in the earlier version, whose types a client can tell by their first byte. |
+| `CLIENT TRACKING ON` | Refused. A client that caches regardless has been told. |
+| `SET … GET`, `EXAT`, `EXPIRE … NX`, `SCAN … TYPE` | The whole command is refused. No option of a read or a write is ignored. |
+
+One gap remains. A `WATCH` with more than 10,240 arguments or 4 MiB is dropped before its name is known. It gets its error, but unlike any other refused `WATCH` it does not abort the next `EXEC`.
