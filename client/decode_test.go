@@ -1,0 +1,19 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+func TestAnswerAfterATransactionsIsDecoded(t *testing.T) {
+	r := resp.Reply("*6\r\n$9\r\ncommitted\r\n:1\r\n:2\r\n:3\r\n:0\r\n*2\r\n*1\r\n_\r\n-ERR syntax error\r\n" + "*1\r\n$4\r\nopen\r\n")
+	first, err := decodeAnswer(&r)
+	if err != nil || first.err != nil || first.Result.Kind != outcome.Stored {
+		t.Fatalf("got %+v, %v", first, err)
+	}
+	if second, err := decodeAnswer(&r); err != nil || second.Status != Open {
+		t.Fatalf("then got %+v, %v", second, err)
+	}
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// Stories of transactions. Package check does not know them, so they use keys of their
+// own and are left out of the history. Their outcomes are still held against the log.
+
+const soldKey, watchedKey = "{0}sold", "{0}watched"
+
+// transaction returns a job that counts a sale, makes the given changes, and reads the count.
+func (s *stage) transaction(guards command.Guards, changes ...command.Step) *job {
+	var queue command.Queue
+	for _, change := range append(changes, step(command.Add, soldKey, "", 1)) {
+		queue = queue.With(command.Queued{Write: command.NewTxn(nil, command.ReplySum).With(change)})
+	}
+	queue = queue.With(command.Queued{Query: read(0, soldKey).query})
+	return &job{id: s.newID(0), write: command.NewMulti(nil, guards, queue), args: []string{"EXEC"}}
+}
+
+// sendWithRoom sends a call that has room for any response.
+func (s *stage) sendWithRoom(n *node, j *job, form history.Form, term uint64) *call {
+	c := newCall(j, form, term)
+	c.ResponseRoom = command.MaxResponse
+	return s.send(n, c, nil)
+}
+
+func (s *stage) exec(n *node, j *job) *call { return s.sendWithRoom(n, j, history.Resendable, 0) }
+
+// expectSale wants c to be the transaction that read the given count.
+func (s *stage) expectSale(c *call, count int) {
+	s.expect(c, outcome.Committed)
+	s.must(c.Outcome.Result.Kind == outcome.Stored && !c.LacksResponse(), c.String()+" has its response")
+	s.must(bytes.Equal(c.Response, s.group.state.Response(c.Outcome)), "the response is the log's")
+	elements := slices.Collect(c.Response.All())
+	found := slices.Collect(elements[len(elements)-1].Items.All())[0].Value
+	s.must(string(found) == fmt.Sprint(count), fmt.Sprintf("it read %d, not %s", count, found))
+}
+
+func (s *stage) watch(n *node) command.Guards {
+	j := &job{id: s.newID(0), write: command.NewWatch(nil, []byte(watchedKey)), args: []string{"WATCH"}}
+	token := s.expect(s.req(n, j), outcome.Committed).Result.N
+	return command.Guards(nil).With([]byte(watchedKey), uint64(token))
+}
+
+func TestASuccessorHasTheResponseThatADeadLeaderCommitted(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		intercept[*message.Answers](s, s.leader, s.outsider)
+		c, term := s.exec(s.outsider, s.transaction(nil)), s.group.term
+		s.moment()
+		s.expectSale(s.exec(s.a, s.transaction(nil)), 2)
+		s.leader.crash(true)
+
+		s.successor()
+		s.expectSale(c, 1)
+		s.must(c.Outcome.Position.Term == term, "the position is in the old term")
+	})
+}
+
+func TestATransactionThatDiedWithItsLeaderHasNoEffect(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.loseRaft(raftpb.MsgApp)
+		once, resent := s.once(s.a, s.transaction(nil)), s.exec(s.b, s.transaction(nil))
+		s.moment()
+		s.leader.crash(false)
+		s.net.censor = nil
+
+		s.successor()
+		s.expect(once, outcome.NotApplied, outcome.TermClosed)
+		s.expectSale(resent, 1)
+	})
+}
+
+func TestResponsesAndWatchesArriveBySnapshot(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		rejoin := s.isolate(s.a)
+		broken := s.watch(s.b)
+		j := s.transaction(nil, step(command.Set, watchedKey, "ann", command.Forever), step(command.Delete, watchedKey, "", 0))
+		s.expectSale(s.exec(s.b, j), 1)
+		intact := s.watch(s.b)
+		all(s.leaveBehind(), rejoin)()
+		s.heal()
+		s.reached("snapshot.installed")
+		s.transfer(s.group, s.a)
+		s.within(2*timeout, "a leads", func() bool { return s.group.leader() == s.a })
+
+		s.expectSale(s.exec(s.outsider, j), 1)
+		s.expectSale(s.sendWithRoom(s.outsider, j, history.Cancel, 0), 1)
+		failed := s.expect(s.exec(s.outsider, s.transaction(broken)), outcome.Committed)
+		s.must(failed.Result.Kind == outcome.WatchFailed, "the earlier watch fails")
+		s.expectSale(s.exec(s.outsider, s.transaction(intact)), 2)
+	})
+}
+
+func TestAResponseThatIsLeftOutCanBeFetched(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		j := s.transaction(nil)
+		reply := command.Queued{Reply: []byte(strings.Repeat("x", 600<<10))}
+		_, queue := j.write.Multi()
+		j.write = command.NewMulti(nil, nil, append(command.Queue(nil).With(reply), queue...))
+
+		c := s.req(s.outsider, j)
+		s.expect(c, outcome.Committed)
+		s.must(c.LacksResponse(), "a call with no room gets no response")
+
+		// Questions that travel together are answered in one message, which has room for two.
+		var calls []*call
+		for range 4 {
+			c := newCall(j, history.Fate, request.EndlessTerm)
+			c.ResponseRoom = command.MaxResponse
+			s.address(s.outsider, c, nil)
+			c.arrive()
+			calls = append(calls, c)
+		}
+		s.expectSale(calls[1], 1)
+		s.expect(calls[3], outcome.Committed)
+		s.must(calls[3].LacksResponse(), "the message took no more")
+		s.expectSale(s.sendWithRoom(s.outsider, j, history.Fate, request.EndlessTerm), 1)
+	})
+}
