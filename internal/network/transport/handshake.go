@@ -45,7 +45,7 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 		return nil, err
 	}
 	sock := socket.New(tcp.(*net.TCPConn))
-	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster}}
+	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.cfg.TLS)
 	if !stop() {
@@ -139,8 +139,18 @@ func (t *Transport) vet(p Preamble) error {
 		return fmt.Errorf("the caller wants node %d and this is node %d; check the peer addresses", p.To, self.node)
 	case p.From == 0:
 		return errStranger
+	case p.Lane != Calls && t.superseded(p): // by a call it can still find that out
+		return fmt.Errorf("another process has replaced this one as node %d", p.From)
 	}
 	return nil
+}
+
+// superseded reports whether a higher incarnation of p's sender has opened a lane.
+// The two would otherwise take the lanes from each other, and lose frames each time.
+func (t *Transport) superseded(p Preamble) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return p.Incarnation < t.incarnations[p.From]
 }
 
 // refuse says why. It then reads a little, since closing with input unread

@@ -195,7 +195,7 @@ func FuzzPeerPort(f *testing.F) {
 	f.Add(opening(Preamble{Lane: Calls}, []byte("echo"), []byte("body")))
 	f.Add(append(opening(Preamble{From: 1, To: 2, Cluster: "c"}), 0xff, 0xff, 0xff, 3, 0, 0, 0, 0))
 	n := start(f, 2, Config{})
-	n.Join("c", 2, deaf{})
+	n.Join("c", 2, 0, deaf{})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if p, err := ReadPreamble(bytes.NewReader(input)); err == nil {
 			if again, _ := ReadPreamble(bytes.NewReader(p.Bytes())); again != p {

@@ -104,7 +104,7 @@ func (t *Transport) receive(c *conn) error {
 		if errors.Is(err, errDamaged) {
 			return err
 		} else if err != nil {
-			if !in.replaced.Load() && t.ctx.Err() == nil {
+			if !in.replaced.Load() && !t.superseded(c.preamble) && t.ctx.Err() == nil {
 				handler.Down(from.node)
 			}
 			return nil
@@ -126,6 +126,7 @@ func (t *Transport) takeOver(from source, in *inbound) (release func()) {
 	t.mu.Lock()
 	old := t.inbound[from]
 	t.inbound[from] = in
+	t.incarnations[from.node] = max(t.incarnations[from.node], in.preamble.Incarnation)
 	t.mu.Unlock()
 	if old != nil {
 		old.replaced.Store(true)

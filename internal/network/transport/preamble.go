@@ -11,13 +11,14 @@ import (
 
 const (
 	magic   = "VRDT"
+	nameAt  = 24
 	maxName = 30
 
 	// Version is that of the peer protocol, which both ends must share.
 	Version = 6
 
 	// PreambleSize is the length of an encoded [Preamble].
-	PreambleSize = 16 + maxName + 2
+	PreambleSize = nameAt + maxName + 2
 )
 
 var errStranger = errors.New("this is the peer port of a Verdict node, for other nodes only; clients connect to its --addr")
@@ -29,19 +30,22 @@ type Preamble struct {
 	TLS      bool
 	From, To cluster.NodeID
 	Cluster  string // at most 30 bytes
+
+	Incarnation uint64 // of the caller's data folder
 }
 
 // Bytes encodes p.
 func (p Preamble) Bytes() []byte {
 	b := make([]byte, PreambleSize)
 	copy(b, magic)
-	b[4], b[5], b[7] = Version, byte(p.Lane), byte(copy(b[16:][:maxName], p.Cluster))
-	copy(b[16+maxName:], "\r\n") // so that a client or HTTP port, dialled by mistake, objects at once
+	b[4], b[5], b[7] = Version, byte(p.Lane), byte(copy(b[nameAt:][:maxName], p.Cluster))
+	copy(b[nameAt+maxName:], "\r\n") // so that a client or HTTP port, dialled by mistake, objects at once
 	if p.TLS {
 		b[6] = 1
 	}
 	binary.LittleEndian.PutUint32(b[8:], uint32(p.From))
 	binary.LittleEndian.PutUint32(b[12:], uint32(p.To))
+	binary.LittleEndian.PutUint64(b[16:], p.Incarnation)
 	return b
 }
 
@@ -69,6 +73,8 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 		TLS:     b[6] == 1,
 		From:    cluster.NodeID(binary.LittleEndian.Uint32(b[8:])),
 		To:      cluster.NodeID(binary.LittleEndian.Uint32(b[12:])),
-		Cluster: string(b[16:][:b[7]]),
+		Cluster: string(b[nameAt:][:b[7]]),
+
+		Incarnation: binary.LittleEndian.Uint64(b[16:]),
 	}, nil
 }

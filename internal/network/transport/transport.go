@@ -14,7 +14,8 @@
 //	call:  verb, body frames  ->
 //	                          <-       error, reply frames
 //
-//	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | [30] cluster name | CR LF
+//	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | uint64 incarnation |
+//	           [30] cluster name | CR LF
 //	frame      uint32 length | uint32 CRC-32C of payload, seeded with length | payload
 package transport
 
@@ -83,15 +84,17 @@ type Transport struct {
 	outbound sync.Map                                 // each link's connection, to the link; most peers have none
 	warnings rate.Sometimes
 
-	mu      sync.Mutex
-	inbound map[source]*inbound
+	mu           sync.Mutex
+	inbound      map[source]*inbound
+	incarnations map[cluster.NodeID]uint64 // the highest that has opened a lane
 }
 
 // identity is zero until Join.
 type identity struct {
-	cluster string
-	node    cluster.NodeID
-	handler Handler
+	cluster     string
+	node        cluster.NodeID
+	incarnation uint64
+	handler     Handler
 }
 
 type peer struct {
@@ -109,11 +112,12 @@ func Listen(cfg Config) (*Transport, error) {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	t := &Transport{
-		cfg:      cfg,
-		listener: listener,
-		lobby:    lobby.Lobby{Size: lobbySize},
-		inbound:  map[source]*inbound{},
-		warnings: rate.Sometimes{First: 5, Interval: 5 * time.Second},
+		cfg:          cfg,
+		listener:     listener,
+		lobby:        lobby.Lobby{Size: lobbySize},
+		inbound:      map[source]*inbound{},
+		incarnations: map[cluster.NodeID]uint64{},
+		warnings:     rate.Sometimes{First: 5, Interval: 5 * time.Second},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.self.Store(&identity{})
@@ -127,8 +131,8 @@ func Listen(cfg Config) (*Transport, error) {
 func (t *Transport) Addr() string { return t.listener.Addr().String() }
 
 // Join says who this node is, and lets frames flow to h.
-func (t *Transport) Join(clusterName string, self cluster.NodeID, h Handler) {
-	t.self.Store(&identity{clusterName, self, h})
+func (t *Transport) Join(clusterName string, self cluster.NodeID, incarnation uint64, h Handler) {
+	t.self.Store(&identity{clusterName, self, incarnation, h})
 }
 
 // SetPeers gives the address of each node that may be sent to. Frames are

@@ -80,7 +80,7 @@ func start(t testing.TB, id cluster.NodeID, cfg Config) *testNode {
 	t.Cleanup(tr.Close)
 	n := &testNode{tr, make(chan event)}
 	if id != 0 {
-		tr.Join("c", id, n)
+		tr.Join("c", id, 0, n)
 	}
 	return n
 }
@@ -107,6 +107,22 @@ func sendUntilHeard(t *testing.T, a, b *testNode, text string) {
 		}
 	}
 	t.Fatalf("%q never arrived", text)
+}
+
+func TestAReplacedProcessCannotTakeBackALane(t *testing.T) {
+	old, b := pair(t, Config{})
+	sendUntilHeard(t, old, b, "before")
+	replacement := start(t, 0, Config{})
+	replacement.Join("c", 1, 5, replacement)
+	replacement.SetPeers(map[cluster.NodeID]string{2: b.Addr()})
+	sendUntilHeard(t, replacement, b, "after")
+
+	if _, err := old.dial(t.Context(), b.Addr(), 2, Control); !errors.Is(err, errRefused) {
+		t.Errorf("dialling a lane: %v", err)
+	}
+	if _, err := old.Call(t.Context(), b.Addr(), "echo", nil); err != nil {
+		t.Errorf("calling: %v", err)
+	}
 }
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
@@ -257,7 +273,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for _, size := range []int{100, 64 << 10} {
 		b.Run(strconv.Itoa(size), func(b *testing.B) {
 			near, far := pair(b, Config{})
-			far.Join("c", 2, mirror{Transport: far.Transport})
+			far.Join("c", 2, 0, mirror{Transport: far.Transport})
 			far.SetPeers(map[cluster.NodeID]string{1: near.Addr()})
 			frame := make([]byte, size)
 			b.SetBytes(2 * int64(size))
