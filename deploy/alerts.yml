@@ -8,7 +8,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "Group {{ $labels.group }} has no leader, so its keys cannot be read or written. Bring back a majority of its nodes; see 'verdict status'."
+          summary: "Group {{ $labels.group }} has no leader, so its keys cannot be read or written. 'verdict status' says why, and what to do."
 
       - alert: VerdictUnknownOutcomes
         expr: sum by (instance) (increase(verdict_outcomes_total{outcome="unknown"}[5m])) > 0

@@ -48,9 +48,17 @@ func (o operator) add() *local.Node {
 	return n
 }
 
+// status also checks that the command fails if, and only if, some group has no leader.
 func (o operator) status() (s server.Status) {
 	o.t.Helper()
-	must(o.t, json.Unmarshal(o.run("status", "--json"), &s))
+	out, err := o.Run(bounded(o.t), "status", "--json")
+	if json.Unmarshal(out, &s) != nil {
+		o.t.Fatalf("status printed %q: %v", out, err)
+	}
+	unled := slices.ContainsFunc(append(s.Groups, s.Placement), func(g server.GroupStatus) bool { return g.Leader == "" })
+	if unled != (err != nil) {
+		o.t.Fatalf("status ended with %v, and printed %s", err, out)
+	}
 	return s
 }
 

@@ -196,7 +196,9 @@ func TestDataFlowsWhilePlacementIsDown(t *testing.T) {
 	wiped := o.Node(s.Groups[0].Leader)
 	must(t, wiped.Wipe())
 	must(t, wiped.Start())
-	must(t, wiped.WaitReady(bounded(t)))
+	eventually(t, "its replica has rejoined and has a leader", func() bool {
+		return readiness(wiped) == "the node has yet to rejoin the placement group"
+	})
 	o.Node(s.Groups[0].Voters[(slices.Index(s.Groups[0].Voters, wiped.Name)+1)%3]).Kill()
 	writes.advance() // with the wiped node's vote
 
@@ -204,6 +206,7 @@ func TestDataFlowsWhilePlacementIsDown(t *testing.T) {
 		must(t, o.Node(name).Start())
 	}
 	eventually(t, "placement is back", func() bool { return o.status().Placement.Leader != "" })
+	must(t, wiped.WaitReady(bounded(t)))
 }
 
 func TestRecoverAfterAMajorityIsLost(t *testing.T) {
@@ -221,8 +224,9 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 	local.Kill(lost...)
 	o.await("no group has a leader", func(g server.GroupStatus) bool { return g.Leader == "" })
 	o.refuses("lost for good", "recover")
+	o.refuses("--accept-data-loss", "recover", "--yes")
 	checkChanges(t, before, o.status(), nil)
-	recoveries := jsonLines[server.Recovery](t, o.run("recover", "--yes", "--json"))
+	recoveries := jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", "--json"))
 	if len(recoveries) != 5 {
 		t.Fatalf("recovered %+v", recoveries)
 	}
@@ -273,5 +277,5 @@ func TestRecoverRightAfterTheLossMissesNoGroup(t *testing.T) {
 	o := operate(t, local.Config{})
 	o.awaitSettled()
 	local.Kill(o.Nodes()[1:]...)
-	same(t, len(jsonLines[server.Recovery](t, o.run("recover", "--yes", "--json"))), 5)
+	same(t, len(jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", "--json"))), 5)
 }

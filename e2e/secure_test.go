@@ -143,7 +143,9 @@ func (v vault) testRoles(t *testing.T) {
 		t.Fatalf("the verbs are %q", verbs)
 	}
 	for verb := range strings.SplitSeq(verbs, ", ") {
-		if verb != "status" && verb != "pending" {
+		if verb == "can-stop" {
+			reader.expectError("ERR", "VERDICT", verb) // allowed, but it names no node
+		} else if verb != "status" && verb != "pending" {
 			writer.expectError("NOPERM", "VERDICT", verb)
 		} else if reply, ok := reader.do("VERDICT", verb).(errorReply); ok {
 			t.Errorf("%s: %s", verb, reply)

@@ -40,8 +40,8 @@ func (n loneNode) start(t *testing.T, more ...string) {
 		}
 	})
 	eventually(t, "the node listens", func() bool {
-		out, err := exec.Command(binary(t), "status", "--addr", n.addr).CombinedOutput()
-		return err == nil || bytes.Contains(out, []byte("no cluster yet"))
+		out, _ := exec.Command(binary(t), "status", "--addr", n.addr).CombinedOutput()
+		return bytes.Contains(out, []byte("nodes up")) || bytes.Contains(out, []byte("no cluster yet"))
 	})
 }
 

@@ -5,14 +5,22 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
-const recoverRisks = `Recovery starts each group again from one replica, and this is what it risks:
+const vouchMeaning = `To vouch for a disk is to say that it is current: it holds all that its node ever synced.
+It is not a copy, a snapshot or a backup, and it has not dropped writes from its cache.
+If so, no acknowledged write is lost and request IDs stay valid. If not, writes can be
+lost unnoticed. To avoid vouching, start an empty node under a missing node's name.`
+
+const lossRisks = `A group that starts again from one replica risks this:
   - Acknowledged writes that this replica lacks, or does not know to be committed,
     are lost for good, so a seat that was held or sold may be free again.
   - Request IDs from before, and for about a minute after, get EXPIRED unless
@@ -24,16 +32,26 @@ If those nodes can be brought back, do that instead: nothing is then lost.`
 func init() {
 	cmd := &cobra.Command{
 		Use:   "recover",
-		Short: "Start again the groups that have lost their majority for good",
-		Long: "For each group that has lost its majority, make the reachable replica with the best\n" +
-			"log its only voter. The cluster then grows the group again; drain the nodes that are\n" +
-			"gone, or start empty ones under their names.\n\n" + recoverRisks,
+		Short: "Give a leader to the groups that cannot elect one",
+		Long: `Show how each group that cannot elect a leader would be recovered, and with --yes do it.
+
+Where a majority of a group's voters answer with their logs, you vouch for the disks of
+those that have restarted, and they elect a leader. Empty, damaged and provably old
+disks do not count. The command returns once the group serves.
+
+` + vouchMeaning + `
+
+Any other group needs --accept-data-loss as well. Its best replica becomes its only voter,
+and it grows again; drain the nodes that are gone, or start empty ones under their names.
+
+` + lossRisks,
 		Args: cobra.NoArgs,
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)
 	var req server.RecoverRequest
 	groups := cmd.Flags().StringSlice("group", nil, "only these `groups`: numbers, or 'placement'")
-	cmd.Flags().BoolVar(&req.Yes, "yes", false, "accept the risks; without this, only show what would be done")
+	cmd.Flags().BoolVar(&req.Yes, "yes", false, "vouch for the disks, and go ahead; without this, only show the plan")
+	cmd.Flags().BoolVar(&req.AcceptDataLoss, "accept-data-loss", false, "also recover the groups that can lose acknowledged writes by it")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if req.Groups, err = parseGroups(*groups); err != nil {
@@ -44,13 +62,8 @@ func init() {
 			return err
 		}
 		printRecoveries(cmd.OutOrStdout(), recoveries, r.json)
-		fmt.Fprintf(cmd.ErrOrStderr(), "\n%s\n\n", recoverRisks)
-		if !req.Yes {
-			return errors.New("nothing was changed; to go ahead, add --yes")
-		} else if slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Reason != "" }) {
-			return errors.New("some groups were not recovered")
-		}
-		return nil
+		printRisks(cmd.ErrOrStderr(), recoveries)
+		return recoveryError(req, recoveries)
 	}
 	root.AddCommand(cmd)
 }
@@ -62,9 +75,60 @@ func printRecoveries(w io.Writer, recoveries []server.Recovery, asJSON bool) {
 		}
 		return
 	}
-	table := newTable(w, "GROUP\tVOTERS UP\tFROM\tINDEX\tOUTCOME\t")
+	table := newTable(w, "GROUP\tVOTERS UP\tLOSES\tHOW\tOUTCOME\t")
 	for _, r := range recoveries {
-		fmt.Fprintf(table, "%s\t%d of %d\t%s\t%d\t%s\t%s\n", groupLabel(r.Group), r.Reachable, r.Voters, r.Node, r.Index, r.Outcome, r.Reason)
+		loses, how := "WRITES, MAYBE", fmt.Sprintf("start again from %s, at index %d", r.Node, r.Index)
+		switch {
+		case r.Lossless && len(r.Vouched) > 0:
+			loses, how = "nothing", "vouch for "+strings.Join(r.Vouched, " ")
+		case r.Lossless:
+			loses, how = "nothing", "wait for an election"
+		case r.Node == "":
+			loses, how = "-", "-"
+		}
+		fmt.Fprintf(table, "%s\t%d of %d\t%s\t%s\t%s\t%s\n", groupLabel(r.Group), r.Reachable, r.Voters, loses, how, r.Outcome, r.Reason)
 	}
 	table.Flush()
+}
+
+// printRisks says what the operator vouches for, and which groups can lose writes and why.
+func printRisks(w io.Writer, recoveries []server.Recovery) {
+	var vouched, reasons []string
+	lossy := map[string][]cluster.GroupID{}
+	for _, r := range recoveries {
+		vouched = append(vouched, r.Vouched...)
+		if r.Lossless {
+			continue
+		}
+		if lossy[r.Why] == nil {
+			reasons = append(reasons, r.Why)
+		}
+		lossy[r.Why] = append(lossy[r.Why], r.Group)
+	}
+	if len(vouched) > 0 {
+		slices.Sort(vouched)
+		fmt.Fprintf(w, "\nWith --yes, you vouch for the disks of %s.\n%s\n", strings.Join(slices.Compact(vouched), ", "), vouchMeaning)
+	}
+	for _, why := range reasons {
+		fmt.Fprintf(w, "\nToo few logs are left of %s: %s.", placement.GroupNames(lossy[why]), why)
+	}
+	if len(reasons) > 0 {
+		fmt.Fprintf(w, "\n%s\n", lossRisks)
+	}
+	fmt.Fprintln(w)
+}
+
+func recoveryError(req server.RecoverRequest, recoveries []server.Recovery) error {
+	lossy := slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return !r.Lossless })
+	switch {
+	case !req.Yes && lossy && !req.AcceptDataLoss:
+		return errors.New("nothing was changed; to go ahead, add --yes, and for the groups that can lose writes --accept-data-loss")
+	case !req.Yes:
+		return errors.New("nothing was changed; to go ahead, add --yes")
+	case lossy && !req.AcceptDataLoss:
+		return errors.New("the groups that can lose writes were left alone; they need --accept-data-loss")
+	case slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Reason != "" }):
+		return errors.New("some groups were not recovered")
+	}
+	return nil
 }

@@ -18,8 +18,9 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes and the groups",
-		Long:  "Show the nodes and the groups, as the nodes describe them now. This needs no majority.",
-		Args:  cobra.NoArgs,
+		Long: "Show the nodes and the groups, as the nodes describe them now. This needs no majority.\n" +
+			"If any group has no leader, say why and what to do, and exit with 1.",
+		Args: cobra.NoArgs,
 	}
 	r := newRemote(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -28,9 +29,13 @@ func init() {
 			return err
 		}
 		if r.json {
-			return printJSON(cmd.OutOrStdout(), status)
+			printJSON(cmd.OutOrStdout(), status)
+		} else {
+			printStatus(cmd.OutOrStdout(), status)
 		}
-		printStatus(cmd.OutOrStdout(), status)
+		if len(status.Outages) > 0 {
+			return exitCode(1)
+		}
 		return nil
 	}
 	root.AddCommand(cmd)
@@ -74,6 +79,9 @@ func printStatus(w io.Writer, s server.Status) {
 	} else if s.Paused {
 		fmt.Fprintln(w, "Placement is paused. 'verdict pause --undo' resumes it.")
 	}
+	for _, o := range s.Outages {
+		fmt.Fprintf(w, "\nNo leader in %s.\n  Why: %s.\n  What to do: %s\n", o.Label, o.Why, o.Advice)
+	}
 }
 
 func remarks(g server.GroupStatus, settings cluster.Settings) string {
@@ -84,8 +92,12 @@ func remarks(g server.GroupStatus, settings cluster.Settings) string {
 	if len(g.Learners) > 0 {
 		list = append(list, "learning: "+strings.Join(g.Learners, " "))
 	}
-	if len(g.Lagging) > 0 {
-		list = append(list, "lagging: "+strings.Join(g.Lagging, " "))
+	if len(g.Down) > 0 {
+		list = append(list, "down: "+strings.Join(g.Down, " "))
+	}
+	behind := slices.DeleteFunc(slices.Clone(g.Lagging), func(name string) bool { return slices.Contains(g.Down, name) })
+	if len(behind) > 0 {
+		list = append(list, "lagging: "+strings.Join(behind, " "))
 	}
 	if g.Retention != 0 && g.Retention != settings.Retention.Truncate(time.Millisecond) {
 		list = append(list, "retention is still "+g.Retention.String())

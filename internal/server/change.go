@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -72,18 +71,10 @@ func (s *server) submit(ctx context.Context, c Change, failFast bool, term uint6
 	return c, nil
 }
 
-// nameOf names a node that the map may no longer list. Zero has the empty name.
-func nameOf(m *cluster.Map, id cluster.NodeID) string {
-	if n, ok := m.Node(id); ok || id == 0 {
-		return n.Name
-	}
-	return "#" + strconv.Itoa(int(id))
-}
-
 func namesOf(m *cluster.Map, ids []cluster.NodeID) []string {
 	names := make([]string, len(ids))
 	for i, id := range ids {
-		names[i] = nameOf(m, id)
+		names[i] = placement.NodeName(m, id)
 	}
 	return names
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // An Order is the argument of the verbs drain, move, rebalance, remove and pause.
@@ -76,18 +75,6 @@ func (s *server) intend(ctx context.Context, o Order, decide decision, concern f
 		}
 	}
 	return plan, err
-}
-
-// patientSurvey looks a second time if a group seems to have no healthy leader.
-// A leader learns that a replica has rejoined up to a heartbeat after /readyz says so.
-func (s *server) patientSurvey(ctx context.Context) []placement.Report {
-	m, reports := s.cached(), s.survey(ctx)
-	v := placement.See(m, reports)
-	unled := func(g cluster.GroupID) bool { return v.Group(g).Leader == 0 }
-	if slices.ContainsFunc(m.GroupIDs(), unled) && sleep.For(ctx, s.settings().ElectionTimeout) {
-		return s.survey(ctx)
-	}
-	return reports
 }
 
 func (s *server) drain(ctx context.Context, o Order) (Plan, error) {

@@ -74,7 +74,7 @@ func (mv *mover) advance(ctx context.Context, a *atlas, v placement.View, steps 
 		seen, p := v.Group(step.Group), mv.paces[step.Group]
 		if step.Op != 0 && len(l.Open) < maxOpen && !l.busy(step.Group) && seen.Members.Epoch >= p.epoch && time.Now().After(p.until) {
 			id := outcome.NewID(seen.Lead.Date, rand.Uint64(), rand.Uint64())
-			l.Open = append(l.Open, Change{Group: step.Group, Op: step.Op.String(), Node: nameOf(a.m, step.Node), NodeID: step.Node, ID: id})
+			l.Open = append(l.Open, Change{Group: step.Group, Op: step.Op.String(), Node: placement.NodeName(a.m, step.Node), NodeID: step.Node, ID: id})
 		}
 	}
 	if len(filings) > 0 || len(l.Open) > carried {

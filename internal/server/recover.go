@@ -1,82 +1,192 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A RecoverRequest is the argument of the verb recover.
 type RecoverRequest struct {
-	Groups []cluster.GroupID `json:"groups"` // by default, all that have lost their majority
-	Yes    bool              `json:"yes"`    // otherwise nothing is done
+	Groups         []cluster.GroupID `json:"groups"` // by default, all that have no leader
+	Yes            bool              `json:"yes"`    // otherwise nothing is done
+	AcceptDataLoss bool              `json:"accept_data_loss"`
 }
 
-// A Recovery says what a group starts again from.
+// A Recovery says how a group gets a leader again.
 type Recovery struct {
 	Group     cluster.GroupID `json:"group"`
-	Node      string          `json:"node"`
-	Index     uint64          `json:"index"` // of the last entry that survives
+	Node      string          `json:"node"`  // whose replica has applied the most
+	Index     uint64          `json:"index"` // of the last entry that it has applied
 	Reachable int             `json:"reachable"`
 	Voters    int             `json:"voters"`
-	Outcome   string          `json:"outcome"`          // planned, recovered or failed
-	Reason    string          `json:"reason,omitempty"` // if failed
+
+	// Lossless says that the group elects a leader from its voters' logs. Otherwise
+	// it starts again from Node, and keeps nothing after Index.
+	Lossless bool     `json:"lossless"`
+	Vouched  []string `json:"vouched,omitempty"` // the nodes whose disks the operator says are current
+	Why      string   `json:"why"`               // the group has no leader
+
+	Outcome string `json:"outcome"`          // planned, recovered or failed
+	Reason  string `json:"reason,omitempty"` // if failed
 }
 
-// recoverGroups makes the best surviving replica of each lost group its only
-// voter. The controller then grows the group again.
+var errLossNotAccepted = errors.New("too few voters have their logs, so this can lose acknowledged writes; it needs --accept-data-loss")
+
+// recoverGroups ends the outage of each group, without loss wherever it can.
 func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
-	// A leader that has only just lost its majority still claims to have one.
-	if !sleep.For(ctx, 3*s.settings().ElectionTimeout) {
-		return nil, ctx.Err()
-	}
-	rescues, err := s.rescues(ctx, req.Groups)
-	if err == nil && slices.ContainsFunc(rescues, placement.Rescue.MayHeal) {
-		// After a restart, a group can wait out the grace period and still elect.
-		if !sleep.For(ctx, s.settings().Grace+10*s.settings().ElectionTimeout) {
-			return nil, ctx.Err()
-		}
-		earlier := rescues
-		rescues, err = s.rescues(ctx, req.Groups)
-		rescues = slices.DeleteFunc(rescues, func(r placement.Rescue) bool { // it may be in an ordinary election
-			return !slices.ContainsFunc(earlier, func(e placement.Rescue) bool { return e.Group == r.Group })
-		})
-	}
+	outages, err := s.lastingOutages(ctx, req.Groups)
 	if err != nil {
 		return nil, err
 	}
-	recoveries, _ := each(rescues, func(r placement.Rescue) (Recovery, error) { return s.carryOut(ctx, r, req.Yes), nil })
+	recoveries, _ := each(outages, func(o placement.Outage) (Recovery, error) {
+		r := planRecovery(s.cached(), o)
+		if err := s.carryOut(ctx, o, req); err != nil {
+			r.Outcome, r.Reason = "failed", err.Error()
+		} else if req.Yes {
+			r.Outcome = "recovered"
+		}
+		return r, nil
+	})
 	return recoveries, nil
 }
 
-func (s *server) rescues(ctx context.Context, groups []cluster.GroupID) ([]placement.Rescue, error) {
+// lastingOutages returns the outages that two surveys agree on. One survey is not
+// of one instant, and can make an ordinary election look like a lost majority.
+func (s *server) lastingOutages(ctx context.Context, groups []cluster.GroupID) ([]placement.Outage, error) {
+	// A leader that has only just lost its majority still claims to have one.
+	first, err := s.outagesAfter(ctx, 3*s.settings().ElectionTimeout, groups)
+	if err != nil {
+		return nil, err
+	}
+	wait := s.settings().ElectionTimeout
+	if slices.ContainsFunc(first, placement.Outage.Electing) {
+		wait = s.settings().Grace + 10*s.settings().ElectionTimeout
+	}
+	second, err := s.outagesAfter(ctx, wait, groups)
+	if err != nil {
+		return nil, err
+	}
+	var lasting []placement.Outage
+	for _, o := range second {
+		i := slices.IndexFunc(first, func(earlier placement.Outage) bool { return earlier.Group == o.Group })
+		switch {
+		case i >= 0 && first[i].Remedy == o.Remedy:
+			lasting = append(lasting, o)
+		case i >= 0 || !o.Electing(): // else it is in an ordinary election
+			return nil, fmt.Errorf("the state of %s is still changing, so nothing was done; see 'verdict status', and try again", placement.GroupName(o.Group))
+		}
+	}
+	return lasting, nil
+}
+
+func (s *server) outagesAfter(ctx context.Context, wait time.Duration, groups []cluster.GroupID) ([]placement.Outage, error) {
+	if !sleep.For(ctx, wait) {
+		return nil, ctx.Err()
+	}
 	reports := s.survey(ctx)
 	m := s.cached()
-	return placement.Rescues(m, placement.See(m, reports), groups)
+	return placement.OutagesToRecover(m, placement.See(m, reports), groups)
 }
 
-func (s *server) carryOut(ctx context.Context, r placement.Rescue, yes bool) Recovery {
-	n, ok := s.cached().Node(r.Node)
-	done := Recovery{Group: r.Group, Node: n.Name, Index: r.Index, Reachable: r.Reachable, Voters: r.Voters, Outcome: "failed"}
-	if !ok {
-		done.Reason = "no node that answered has any of its data; bring one back, or restore a backup"
-	} else if !yes {
-		done.Outcome = "planned"
-	} else if _, err := call[none](ctx, s, workTimeout, s.addrOf(n), "recover", r); err != nil {
-		done.Reason = err.Error()
-	} else {
-		done.Outcome = "recovered"
+func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
+	r := Recovery{
+		Group: o.Group, Node: placement.NodeName(m, o.Source), Index: o.Index,
+		Reachable: len(o.Voters) - len(o.With(placement.Down)), Voters: len(o.Voters),
+		Lossless: o.Lossless(), Why: o.Why(m), Outcome: "planned",
 	}
-	return done
+	if r.Lossless {
+		r.Vouched = placement.Names(m, o.With(placement.Restarted))
+	}
+	return r
 }
 
-func (s *server) recoverReplica(_ context.Context, r placement.Rescue) (none, error) {
-	if err := placement.CheckGroup(s.cached(), r.Group); err != nil {
+// carryOut recovers one group if req says so, and otherwise only says whether it could.
+func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRequest) error {
+	switch {
+	case o.Remedy == placement.Repair || o.Remedy == placement.Restore:
+		return errors.New(o.Advice(s.cached()))
+	case !req.Yes:
+		return nil
+	case o.Lossless():
+		return s.recoverWithoutLoss(ctx, o)
+	case !req.AcceptDataLoss:
+		return errLossNotAccepted
+	}
+	return s.tell(ctx, o.Source, "recover", recoverCall{o.Group, o.Index})
+}
+
+// recoverWithoutLoss vouches for the restarted voters, which then hold an ordinary election.
+func (s *server) recoverWithoutLoss(ctx context.Context, o placement.Outage) error {
+	_, errs := each(o.With(placement.Restarted), func(x placement.Voter) (none, error) {
+		return none{}, s.tell(ctx, x.Node, "vouch", vouchCall{o.Group, x.Doubt.Nonce})
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	return s.awaitService(ctx, o.Group)
+}
+
+// awaitService waits until g confirms a read, which takes a leader and a majority that has rejoined.
+func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
+	ctx, cancel := context.WithTimeout(ctx, workTimeout+10*s.settings().ElectionTimeout)
+	defer cancel()
+	for {
+		r := &request.Request{Kind: request.Read, Group: g, Query: command.NewQuery(nil, command.Values).With(mapKey)}
+		if err := s.node.Do(ctx, r); err == nil && !r.Refused {
+			return nil
+		}
+		if !sleep.For(ctx, s.settings().ElectionTimeout/4) {
+			return errors.New("it does not serve yet, and nothing has been lost; check that its nodes reach each other, and see 'verdict status'")
+		}
+	}
+}
+
+// tell sends node a verb that has work to do, and no reply.
+func (s *server) tell(ctx context.Context, node cluster.NodeID, verb string, arg any) error {
+	n, _ := s.cached().Node(node)
+	if _, err := call[none](ctx, s, workTimeout, s.addrOf(n), verb, arg); err != nil {
+		return fmt.Errorf("%s: %w", n.Name, err)
+	}
+	return nil
+}
+
+type vouchCall struct {
+	Group cluster.GroupID
+	Nonce uint64 // names the start that the plan saw
+}
+
+func (s *server) vouchForReplica(_ context.Context, c vouchCall) (none, error) {
+	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
 		return none{}, err
 	}
-	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", r.Group, "index", r.Index)
-	return none{}, s.node.Recover(r.Group)
+	err := s.node.Vouch(c.Group, c.Nonce)
+	if err == nil {
+		s.log.Warn("an operator has vouched that this replica's disk is current", "group", c.Group)
+	}
+	return none{}, err
+}
+
+type recoverCall struct {
+	Group cluster.GroupID
+	Index uint64
+}
+
+// recoverReplica makes this node's replica its group's only voter. The controller
+// then grows the group again.
+func (s *server) recoverReplica(_ context.Context, c recoverCall) (none, error) {
+	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
+		return none{}, err
+	}
+	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", c.Group, "index", c.Index)
+	return none{}, s.node.Recover(c.Group)
 }

@@ -155,6 +155,7 @@ func (s *server) live(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.checkHints(ctx) })
 	wg.Go(func() { s.stayCurrent(ctx) })
+	wg.Go(func() { s.logOutages(ctx) })
 	s.control(ctx)
 	wg.Wait()
 }
@@ -212,7 +213,10 @@ func (s *server) isMember() bool {
 // listing returns the node as the map should list it, but for its ID.
 func (s *server) listing() cluster.Node {
 	c := s.cfg
-	return cluster.Node{Name: c.Name, Zone: c.Zone, Addr: cmp.Or(c.AdvertiseAddr, c.Addr), Peer: cmp.Or(c.AdvertisePeer, c.Peer), Admin: c.Admin}
+	return cluster.Node{
+		Name: c.Name, Zone: c.Zone,
+		Addr: cmp.Or(c.AdvertiseAddr, c.Addr), Peer: cmp.Or(c.AdvertisePeer, c.Peer), Admin: c.Admin,
+	}
 }
 
 // Ready implements [admin.Node].
@@ -228,10 +232,11 @@ func (s *server) Ready() error {
 	}
 	for _, r := range s.node.Replicas() {
 		if r.Leader == 0 {
-			return fmt.Errorf("%s has no leader", placement.GroupName(r.Group))
-		} else if !r.Trusted {
-			return fmt.Errorf("the replica of %s is rejoining", placement.GroupName(r.Group))
+			return fmt.Errorf("%s has no leader; 'verdict status' says why", placement.GroupName(r.Group))
 		}
+	}
+	if groups := s.node.Rejoining(); len(groups) > 0 {
+		return fmt.Errorf("the node has yet to rejoin %s", placement.GroupNames(groups))
 	}
 	return nil
 }

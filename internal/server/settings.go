@@ -172,7 +172,7 @@ func (s *server) awaitSettings(ctx context.Context, version uint64, inGroups boo
 func nodesBehind(m *cluster.Map, reports []placement.Report, version uint64) (names []string) {
 	for _, r := range reports {
 		if r.Settings < version {
-			names = append(names, nameOf(m, r.Node))
+			names = append(names, placement.NodeName(m, r.Node))
 		}
 	}
 	return names

@@ -19,6 +19,7 @@ type Status struct {
 	Nodes     []NodeStatus  `json:"nodes"`
 	Groups    []GroupStatus `json:"groups"`
 	Placement GroupStatus   `json:"placement"`
+	Outages   []Outage      `json:"outages,omitempty"` // of the groups that have no leader
 
 	Settings cluster.Settings `json:"settings,omitzero"`
 }
@@ -41,6 +42,7 @@ type GroupStatus struct {
 	Learners []string        `json:"learners"`
 	Intended []string        `json:"intended"`
 	Lagging  []string        `json:"lagging"` // members that the leader finds down, rejoining or behind
+	Down     []string        `json:"down"`    // members whose nodes did not answer
 	Epoch    uint64          `json:"epoch"`   // the index of the last membership change
 	Keys     int64           `json:"keys"`
 
@@ -48,7 +50,7 @@ type GroupStatus struct {
 }
 
 func (s *server) status(ctx context.Context, _ none) (Status, error) {
-	reports := s.survey(ctx)
+	reports := s.patientSurvey(ctx)
 	return statusOf(s.cached(), reports), nil
 }
 
@@ -56,6 +58,7 @@ func statusOf(m *cluster.Map, reports []placement.Report) Status {
 	v := placement.See(m, reports)
 	status := Status{Cluster: m.Cluster, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
 	status.Settings = m.Settings
+	status.Outages = describeOutages(m, placement.Outages(m, v))
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for g := range cluster.GroupID(len(m.Groups)) {
 		status.Groups = append(status.Groups, groupStatus(m, v, g))
@@ -84,10 +87,11 @@ func groupStatus(m *cluster.Map, v placement.View, g cluster.GroupID) GroupStatu
 		return namesOf(m, ids)
 	}
 	return GroupStatus{
-		ID: g, Term: seen.Term, Leader: nameOf(m, seen.Leader), Epoch: seen.Members.Epoch, Keys: seen.Lead.Keys,
+		ID: g, Term: seen.Term, Leader: placement.NodeName(m, seen.Leader), Epoch: seen.Members.Epoch, Keys: seen.Lead.Keys,
 		Voters:   members(func(x cluster.Member) bool { return !x.Learner }),
 		Learners: members(func(x cluster.Member) bool { return x.Learner }),
 		Lagging:  members(func(x cluster.Member) bool { return seen.Leader != 0 && !seen.Healthy(x.Node) }),
+		Down:     members(func(x cluster.Member) bool { _, up := v.Report(x.Node); return !up }),
 		Intended: namesOf(m, m.Group(g).Intended),
 
 		Retention: seen.Lead.Retention,

@@ -2,13 +2,17 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 const (
@@ -32,7 +36,7 @@ func (s *server) report(_ context.Context, req reportRequest) (report, error) {
 	r := report{placement.Report{Node: s.self, Stopping: s.stopping.Load()}, s.cached().Version}
 	r.Settings = s.settings().Version
 	if err := s.node.Trouble(); err != nil {
-		r.Trouble = err.Error()
+		r.Trouble, r.DiskFailing = err.Error(), !errors.Is(err, store.ErrFull)
 	}
 	for _, own := range s.node.Replicas() {
 		r.Replicas = append(r.Replicas, s.summarise(own))
@@ -44,6 +48,7 @@ func (s *server) summarise(r replica.Report) placement.Replica {
 	summary := placement.Replica{
 		Group: r.Group, Term: r.Term, Members: r.Members, Applied: r.Applied,
 		Keys: int64(r.KV.Keys), Work: writeCost*r.Writes + r.Reads, Leading: r.Leading, Strained: r.Strained,
+		ID: r.Replica, Doubt: r.Doubt, Last: r.Last, Acked: r.Acked,
 	}
 	summary.Retention = time.Duration(r.Retention) * time.Millisecond
 	if r.Retention == r.LatestRetention.Period {
@@ -100,6 +105,18 @@ func (s *server) survey(ctx context.Context) []placement.Report {
 	reports := w.poll(ctx)
 	if s.cached().LastNode != known { // the replies brought a map with new nodes
 		reports = w.poll(ctx)
+	}
+	return reports
+}
+
+// patientSurvey looks a second time if a group has no healthy leader though enough voters
+// are up. A leader learns that a replica has rejoined up to a heartbeat after the group serves.
+func (s *server) patientSurvey(ctx context.Context) []placement.Report {
+	reports := s.survey(ctx)
+	m := s.cached()
+	outages := placement.Outages(m, placement.See(m, reports))
+	if slices.ContainsFunc(outages, placement.Outage.Electing) && sleep.For(ctx, s.settings().ElectionTimeout) {
+		return s.survey(ctx)
 	}
 	return reports
 }

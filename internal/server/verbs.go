@@ -19,6 +19,7 @@ func (s *server) adminVerbs() verbs {
 		"init":      verb(s.initCluster),
 		"status":    memberVerb(s, s.status),
 		"pending":   memberVerb(s, s.pending),
+		"can-stop":  memberVerb(s, s.canStop),
 		"drain":     memberVerb(s, s.drain),
 		"move":      memberVerb(s, s.move),
 		"rebalance": memberVerb(s, s.rebalance),
@@ -51,6 +52,7 @@ func (s *server) peerVerbs() verbs {
 		"pending":  memberVerb(s, s.ownPending),
 		"transfer": memberVerb(s, s.transfer),
 		"recover":  memberVerb(s, s.recoverReplica),
+		"vouch":    memberVerb(s, s.vouchForReplica),
 	}
 }
 

@@ -84,10 +84,11 @@ func (c *model) reports() (reports []Report) {
 		}
 		for _, id := range c.m.GroupIDs() {
 			g := c.m.Group(id)
-			if _, ok := g.Members.On(n.ID); !ok {
+			member, ok := g.Members.On(n.ID)
+			if !ok {
 				continue
 			}
-			r := Replica{Group: id, Term: g.Term, Members: g.Members, Applied: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID, Strained: c.strained}
+			r := Replica{ID: member.Replica, Group: id, Term: g.Term, Members: g.Members, Applied: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID, Strained: c.strained}
 			for _, x := range g.Members.List {
 				if r.Leading && !c.down[x.Node] {
 					r.Healthy = append(r.Healthy, x.Node)

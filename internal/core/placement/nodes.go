@@ -74,12 +74,14 @@ func (d *draft) firstLeaders() []cluster.NodeID {
 }
 
 // Enrol adds n under a new ID. If the map has a node of that name, it takes
-// n's zone and addresses instead.
+// n's zone, addresses and incarnation instead, unless its own incarnation is higher.
 func Enrol(m *cluster.Map, n cluster.Node) (*cluster.Map, error) {
 	m = m.Clone()
 	if i := slices.IndexFunc(m.Nodes, func(old cluster.Node) bool { return old.Name == n.Name }); i >= 0 {
 		n.ID, n.Draining = m.Nodes[i].ID, m.Nodes[i].Draining
-		m.Nodes[i] = n
+		if n.Incarnation >= m.Nodes[i].Incarnation {
+			m.Nodes[i] = n
+		}
 		return m, nil
 	}
 	if len(m.Nodes) == MaxNodes {

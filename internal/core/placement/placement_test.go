@@ -96,8 +96,8 @@ func TestRefusals(t *testing.T) {
 	refuses("no node is named")(Drain(c.m, c.view(), "n9"))
 	refuses("no node is named")(Move(c.m, c.view(), one, "n1", "n9"))
 	refuses("already has")(Move(c.m, c.view(), one, "n1", "n2"))
-	refuses("nothing to recover")(Rescues(c.m, c.view(), nil))
-	refuses("is healthy")(Rescues(c.m, c.view(), one))
+	refuses("nothing to recover")(OutagesToRecover(c.m, c.view(), nil))
+	refuses("is healthy")(OutagesToRecover(c.m, c.view(), one))
 	c.add("")
 	refuses("no group 4")(Move(c.m, c.view(), []cluster.GroupID{1, 4}, "n1", "n4"))
 	refuses("has no replica")(Move(c.m, c.view(), one, "n4", ""))
@@ -141,17 +141,20 @@ func TestDeposedLeaderIsNotBelieved(t *testing.T) {
 	}
 }
 
-func TestRescueTakesTheBestLogAndTheGroupGrowsBack(t *testing.T) {
+func TestLossyRecoveryTakesTheBestLogAndTheGroupGrowsBack(t *testing.T) {
 	c := newModel(t, unzoned(5), 1, 5)
 	c.down = map[cluster.NodeID]bool{1: true, 2: true, 3: true}
 	reports := c.reports()
 	reports[0].Replicas[0].Applied, reports[1].Replicas[0].Applied = 80, 90
-	rescues, err := Rescues(c.m, See(c.m, reports), nil)
-	if err != nil || len(rescues) != 2 || rescues[0] != (Rescue{0, 5, 90, 2, 5}) || rescues[0].MayHeal() {
-		t.Fatalf("got %+v, %v", rescues, err)
+	outages, err := OutagesToRecover(c.m, See(c.m, reports), nil)
+	if err != nil || len(outages) != 2 {
+		t.Fatalf("got %+v, %v", outages, err)
 	}
-	for _, r := range rescues {
-		c.m.Group(r.Group).Members = cluster.Members{Epoch: 1000, List: []cluster.Member{{Replica: 1000, Node: r.Node}}}
+	if o := outages[0]; o.Group != 0 || o.Source != 5 || o.Index != 90 || len(o.With(Trusted)) != 2 || len(o.Voters) != 5 || o.Remedy != AcceptLoss {
+		t.Fatalf("got %+v", o)
+	}
+	for _, r := range outages {
+		c.m.Group(r.Group).Members = cluster.Members{Epoch: 1000, List: []cluster.Member{{Replica: 1000, Node: r.Source}}}
 	}
 	c.down = nil
 	c.settle()

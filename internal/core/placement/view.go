@@ -9,9 +9,9 @@ package placement
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -22,6 +22,8 @@ type Report struct {
 	Trouble  string         `json:"trouble,omitempty"` // with its disk
 	Settings uint64         `json:"settings"`          // the version in its map
 	Replicas []Replica      `json:"replicas"`
+
+	DiskFailing bool `json:"disk_failing,omitempty"` // it has failed or stalled, and is not merely nearly full
 }
 
 // A Replica is what a node says of one of its replicas.
@@ -35,6 +37,11 @@ type Replica struct {
 
 	Retention        time.Duration `json:"retention_ns"`      // in force
 	RetentionVersion uint64        `json:"retention_version"` // of the settings that gave it; 0 while a shorter one is due
+
+	ID    cluster.ReplicaID `json:"id"`
+	Doubt message.Doubt     `json:"doubt,omitzero"`
+	Last  uint64            `json:"last"`            // the index at which its log ends
+	Acked cluster.Acks      `json:"acked,omitempty"` // what it remembers of the other members' logs
 
 	Leading  bool             `json:"leading,omitempty"`
 	Strained bool             `json:"strained,omitempty"` // if leading: its disk has lately been slow
@@ -58,15 +65,16 @@ type GroupView struct {
 	Leader cluster.NodeID
 	Lead   Replica // the leader's report
 
-	applied  uint64         // the most by any replica
-	furthest cluster.NodeID // where that replica is
+	applied  uint64                       // the most by any replica
+	furthest cluster.NodeID               // where that replica is
+	acked    map[cluster.ReplicaID]uint64 // the most that each replica is remembered to have acknowledged
 }
 
 // See combines the reports of the nodes that answered.
 func See(m *cluster.Map, reports []Report) View {
 	v := View{map[cluster.NodeID]Report{}, map[cluster.GroupID]*GroupView{}}
 	for _, g := range m.GroupIDs() {
-		v.groups[g] = &GroupView{Members: m.Group(g).Members, Term: m.Group(g).Term}
+		v.groups[g] = &GroupView{Members: m.Group(g).Members, Term: m.Group(g).Term, acked: map[cluster.ReplicaID]uint64{}}
 	}
 	for _, report := range reports {
 		v.nodes[report.Node] = report
@@ -98,6 +106,9 @@ func (g *GroupView) add(node cluster.NodeID, r Replica) {
 	if r.Applied > g.applied {
 		g.furthest, g.applied = node, r.Applied
 	}
+	for _, ack := range r.Acked {
+		g.acked[ack.Replica] = max(g.acked[ack.Replica], ack.Index)
+	}
 }
 
 // Report returns node's report, if it answered.
@@ -115,7 +126,7 @@ func (v View) Fit(node cluster.NodeID) bool {
 // Group returns what is known of one of the map's groups.
 func (v View) Group(g cluster.GroupID) *GroupView { return v.groups[g] }
 
-// Healthy reports whether the group's leader vouches for the member on node.
+// Healthy reports whether the group's leader finds the member on node healthy.
 func (g *GroupView) Healthy(node cluster.NodeID) bool { return slices.Contains(g.Lead.Healthy, node) }
 
 func (g *GroupView) healthyVoters() int {
@@ -135,12 +146,4 @@ func Observe(m *cluster.Map, v View) *cluster.Map {
 		}
 	}
 	return m
-}
-
-// GroupName names g in a message.
-func GroupName(g cluster.GroupID) string {
-	if g == cluster.PlacementGroup {
-		return "the placement group"
-	}
-	return "group " + strconv.Itoa(int(g))
 }

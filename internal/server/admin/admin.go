@@ -12,8 +12,8 @@ import (
 
 // A Node is what the pages are about.
 type Node interface {
-	// Ready returns nil if all of the node's replicas are trusted and have a
-	// leader, and otherwise what it is waiting for.
+	// Ready returns nil if the node has rejoined every group and its replicas
+	// have leaders, and otherwise what it is waiting for.
 	Ready() error
 
 	// Measure reads the node's own figures.

@@ -60,7 +60,7 @@ func (c *conn) permits(s *spec, args [][]byte) bool {
 	case c.role >= s.role:
 		return true
 	}
-	return s.name == "verdict" && (is(args[1], "status") || is(args[1], "pending"))
+	return s.name == "verdict" && (is(args[1], "status") || is(args[1], "pending") || is(args[1], "can-stop"))
 }
 
 func (c *conn) errForbidden(s *spec) error {

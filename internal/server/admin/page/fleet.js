@@ -8,13 +8,15 @@ const list = (label, names) => names?.length ? ` ${label}: ${names.join(', ')}.`
 
 function groupCell(g) {
   const moving = g.learners?.length || g.intended?.some(name => !g.voters.includes(name));
+  const lagging = g.lagging.filter(name => !g.down.includes(name));
   return {
     key: `group ${g.id}`,
-    tone: !g.leader ? 'bad' : moving ? 'move' : g.lagging?.length ? 'warn' : 'good',
+    tone: !g.leader ? 'bad' : moving ? 'move' : g.down.length || lagging.length ? 'warn' : 'good',
     content: [html('span', {}, groupLabel(g.id)), html('b', {}, g.leader || 'none')],
     related: [...g.voters, ...g.learners ?? []].map(name => `node ${name}`),
     detail: `In term ${g.term}, ${groupName(g.id)} has ${g.leader ? `${count(g.keys, 'key')} and is led by ${g.leader}` : 'no leader'}.` +
-      list('Voters', g.voters) + list('Learners', g.learners) + list('Lagging', g.lagging) + (moving ? list('Intended', g.intended) : ''),
+      list('Voters', g.voters) + list('Learners', g.learners) + list('Down', g.down) + list('Lagging', lagging) +
+      (moving ? list('Intended', g.intended) : ''),
   };
 }
 

@@ -37,6 +37,18 @@ function drawSettings({settings: s}) {
   ].join(' · ') : '';
 }
 
+// drawOutages leaves unchanged text alone, so that a command in it can be selected and copied.
+function drawOutages({outages = []}) {
+  const section = $('#outages');
+  const parts = outages.flatMap(o => [
+    html('h2', {}, `No leader in ${o.label}`),
+    html('p', {}, html('b', {}, 'Why: '), `${o.why}.`),
+    html('p', {}, html('b', {}, 'What to do: '), o.advice),
+  ]);
+  if (section.textContent !== parts.map(p => p.textContent).join('')) section.replaceChildren(...parts);
+  section.hidden = !outages.length;
+}
+
 // refresh asks for nothing while the page is hidden: each overview costs a call to every node.
 async function refresh() {
   let wait = 500;
@@ -45,7 +57,7 @@ async function refresh() {
     const overview = await get('overview');
     $('main').classList.remove('stale');
     $('#origin').textContent = `cluster ${overview.cluster}, as seen from ${overview.self}`;
-    for (const draw of [summarise, drawSettings, drawFleet, drawTraffic, drawEvents]) draw(overview);
+    for (const draw of [summarise, drawSettings, drawOutages, drawFleet, drawTraffic, drawEvents]) draw(overview);
     wait = overview.refresh_ms;
   } catch (error) {
     $('main').classList.add('stale');

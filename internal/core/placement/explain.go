@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file puts an outage into words, for status, recover, the logs and the page.
+
+var stateWords = [...]string{
+	Down:      "down",
+	Empty:     "disk damaged or empty",
+	Stale:     "disk out of date",
+	Failing:   "disk failed or stalled",
+	Restarted: "restarted, and not yet rejoined",
+}
+
+// Why says which voters do not count, and why not.
+func (o Outage) Why(m *cluster.Map) string {
+	parts := []string{fmt.Sprintf("%d of %d voters count, and %d must", len(o.With(Trusted)), len(o.Voters), len(o.Voters)/2+1)}
+	for state, words := range stateWords {
+		if voters := o.With(VoterState(state)); len(voters) > 0 {
+			parts = append(parts, words+": "+strings.Join(Names(m, voters), ", "))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// Advice says what an operator can do, with the safest way first.
+func (o Outage) Advice(m *cluster.Map) string {
+	if o.Electing() {
+		return "Wait: enough voters are up to elect a leader, at the latest after the grace period. If they do not, check that they reach each other."
+	}
+	var ways []string
+	if failing := o.With(Failing); len(failing) > 0 {
+		ways = append(ways, fmt.Sprintf("Mend the disk of %s and restart it.", anyOf(m, failing)))
+	}
+	if down := o.With(Down); len(down) > 0 {
+		ways = append(ways, fmt.Sprintf("Start %s again, with its disk.", anyOf(m, down)))
+	}
+	if o.Replaceable {
+		ways = append(ways, "If a node is gone, start an empty one under its name, at any address; that loses nothing.")
+	}
+	switch o.Remedy {
+	case Vouch:
+		ways = append(ways, "Or run 'verdict recover', which loses nothing if the restarted nodes' disks are current.")
+	case AcceptLoss:
+		ways = append(ways, "As a last resort, 'verdict recover --accept-data-loss' starts again from one replica, and can lose acknowledged writes.")
+	case Restore:
+		ways = append(ways, "No node that answers has any of the data; if none returns, restore a backup.")
+	}
+	return strings.Join(ways, " ")
+}
+
+func anyOf(m *cluster.Map, voters []Voter) string { return strings.Join(Names(m, voters), " or ") }
+
+// Names returns the names of the voters' nodes.
+func Names(m *cluster.Map, voters []Voter) (names []string) {
+	for _, x := range voters {
+		names = append(names, NodeName(m, x.Node))
+	}
+	return names
+}
+
+// NodeName names a node that the map may no longer list. Zero has the empty name.
+func NodeName(m *cluster.Map, id cluster.NodeID) string {
+	if n, ok := m.Node(id); ok || id == 0 {
+		return n.Name
+	}
+	return "#" + strconv.Itoa(int(id))
+}
+
+// GroupName names g in a message.
+func GroupName(g cluster.GroupID) string { return GroupNames([]cluster.GroupID{g}) }
+
+// GroupNames names groups, which are in order, as in "groups 0-3, 7 and the placement group".
+func GroupNames(groups []cluster.GroupID) string {
+	last := len(groups) - 1
+	switch {
+	case last == 0 && groups[0] == cluster.PlacementGroup:
+		return "the placement group"
+	case last == 0:
+		return "group " + strconv.Itoa(int(groups[0]))
+	case groups[last] == cluster.PlacementGroup:
+		return GroupNames(groups[:last]) + " and the placement group"
+	}
+	var ranges []string
+	for first, i := 0, 0; i <= last; i++ {
+		if i < last && groups[i+1] == groups[i]+1 {
+			continue
+		}
+		text := strconv.Itoa(int(groups[first]))
+		if i > first {
+			text += "-" + strconv.Itoa(int(groups[i]))
+		}
+		ranges, first = append(ranges, text), i+1
+	}
+	return "groups " + strings.Join(ranges, ", ")
+}

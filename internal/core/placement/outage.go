@@ -1,0 +1,120 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/rejoin"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Remedy is the least that ends a group's outage, if no missing node returns.
+type Remedy string
+
+// The remedies, from the mildest.
+const (
+	Wait       Remedy = "wait"             // enough voters are up to elect a leader
+	Vouch      Remedy = "vouch"            // a majority have their logs; an operator must say that those are current
+	Repair     Remedy = "repair"           // a majority have their logs, but some of those cannot write
+	AcceptLoss Remedy = "accept-data-loss" // the group can only start again from one replica
+	Restore    Remedy = "restore"          // no node that answered has any of its data
+)
+
+// An Outage says why a group has no leader, and what would end that.
+type Outage struct {
+	Group  cluster.GroupID
+	Voters []Voter // of the newest known membership, in order of node
+	Remedy Remedy
+
+	// Replaceable says that empty nodes in place of those that are down would end
+	// the outage too, with no loss and with no one vouching.
+	Replaceable bool
+
+	// Source holds the replica from which a recovery that accepts loss would start,
+	// or is zero. That keeps only entries known to be committed, up to Index, so
+	// the best replica is the one that has applied the most.
+	Source cluster.NodeID
+	Index  uint64
+}
+
+// Outages describes each group that has no leader.
+func Outages(m *cluster.Map, v View) (outages []Outage) {
+	var stale map[cluster.NodeID]bool
+	for _, g := range m.GroupIDs() {
+		seen := v.Group(g)
+		if seen.Leader != 0 {
+			continue
+		}
+		if stale == nil {
+			stale = v.staleDisks()
+		}
+		o := Outage{Group: g, Voters: v.voters(g, stale), Source: seen.furthest, Index: seen.applied}
+		o.Remedy = o.remedy(seen.Members)
+		o.Replaceable = o.replaceable(seen.Members)
+		outages = append(outages, o)
+	}
+	return outages
+}
+
+// OutagesToRecover returns the outages of groups, all of which must have one. With
+// no groups given, it returns all that there are. Its errors are for an operator.
+func OutagesToRecover(m *cluster.Map, v View, groups []cluster.GroupID) ([]Outage, error) {
+	for _, g := range groups {
+		if err := CheckGroup(m, g); err != nil {
+			return nil, err
+		}
+		if v.Group(g).Leader != 0 {
+			return nil, fmt.Errorf("%s is healthy, so there is nothing to recover; to replace one of its nodes, drain that node", GroupName(g))
+		}
+	}
+	outages := slices.DeleteFunc(Outages(m, v), func(o Outage) bool { return len(groups) > 0 && !slices.Contains(groups, o.Group) })
+	if len(outages) == 0 {
+		return nil, errors.New("every group is healthy, so there is nothing to recover; to replace a dead node, drain it")
+	}
+	return outages, nil
+}
+
+// With returns the voters that are in any of the given states.
+func (o Outage) With(states ...VoterState) []Voter {
+	return slices.DeleteFunc(slices.Clone(o.Voters), func(x Voter) bool { return !slices.Contains(states, x.State) })
+}
+
+// Electing reports whether the group can get a leader with no help.
+func (o Outage) Electing() bool { return o.Remedy == Wait }
+
+// Lossless reports whether a majority of the voters have answered with logs that
+// may be current. Such a majority holds every acknowledged write, if they are.
+func (o Outage) Lossless() bool { return len(o.With(Trusted, Restarted, Failing)) > len(o.Voters)/2 }
+
+func (o Outage) remedy(members cluster.Members) Remedy {
+	switch {
+	case o.count(members, Voter.doubt).Enough(true):
+		return Wait
+	case len(o.With(Trusted, Restarted)) >= members.Majority():
+		return Vouch
+	case o.Lossless():
+		return Repair
+	case o.Source != 0:
+		return AcceptLoss
+	}
+	return Restore
+}
+
+// replaceable counts a stale disk as empty, which the replicas themselves cannot.
+func (o Outage) replaceable(members cluster.Members) bool {
+	replaced := o.count(members, func(x Voter) (message.Doubt, bool) {
+		if x.State == Down || x.State == Stale {
+			return emptyDisk, true
+		}
+		return x.doubt()
+	})
+	return len(o.With(Down)) > 0 && replaced.Enough(true)
+}
+
+func (o Outage) count(members cluster.Members, present func(Voter) (message.Doubt, bool)) rejoin.Count {
+	return rejoin.Tally(members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		return present(o.Voters[slices.IndexFunc(o.Voters, func(x Voter) bool { return x.Replica == id })])
+	})
+}

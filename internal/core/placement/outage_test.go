@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// leaderless returns a cluster of two data groups, with a node for each letter:
+//
+//	T trusted    R restarted    - down    F restarted, with a failed disk
+//	E blank      N no replica   O a replica that the group has since removed
+//	S restarted, and in group 1 alone shorter than the others remember it
+func leaderless(t *testing.T, nodes string) (*cluster.Map, View) {
+	c := newModel(t, unzoned(len(nodes)), 2, len(nodes))
+	var reports []Report
+	for i, report := range c.reports() {
+		for j := range report.Replicas {
+			r := &report.Replicas[j]
+			r.Leading, r.Last, r.Doubt = false, 100, message.Doubt{Nonce: 7}
+			for _, x := range r.Members.List {
+				r.Acked = append(r.Acked, cluster.Ack{Replica: x.Replica, Index: 100})
+			}
+			switch letter := nodes[i]; {
+			case letter == 'T':
+				r.Doubt = message.Doubt{}
+			case letter == 'E':
+				r.Doubt.Blank, r.Last, r.Applied = true, 0, 0
+			case letter == 'O':
+				r.ID = cluster.MaxReplicas
+			case letter == 'S' && r.Group == 1:
+				r.Last = 99
+			}
+		}
+		report.DiskFailing = nodes[i] == 'F'
+		if nodes[i] == 'N' {
+			report.Replicas = nil
+		}
+		if nodes[i] != '-' {
+			reports = append(reports, report)
+		}
+	}
+	return c.m, See(c.m, reports)
+}
+
+func TestOutageHasTheMildestRemedy(t *testing.T) {
+	for _, want := range []struct {
+		nodes                 string
+		remedy                Remedy
+		lossless, replaceable bool
+	}{
+		{"TTT--", Wait, true, true},
+		{"RRRR-", Wait, true, true},
+		{"RRRE-", Wait, true, true},
+		{"RRR--", Vouch, true, true},
+		{"TTR--", Vouch, true, true},
+		{"RR-", Vouch, true, true},
+		{"RRF--", Repair, true, false},
+		{"RRE--", AcceptLoss, false, false},
+		{"RRN--", AcceptLoss, false, false},
+		{"RRO--", AcceptLoss, false, false},
+		{"RRS--", AcceptLoss, false, false},
+		{"RREEE", AcceptLoss, false, false},
+		{"TT---", AcceptLoss, false, false},
+		{"TT--", AcceptLoss, false, true},
+		{"RS-", AcceptLoss, false, false},
+		{"EE-", Restore, false, false},
+	} {
+		m, v := leaderless(t, want.nodes)
+		outages := Outages(m, v)
+		if len(outages) != 3 {
+			t.Fatalf("%s: got %+v", want.nodes, outages)
+		}
+		for _, o := range outages {
+			if o.Remedy != want.remedy || o.Lossless() != want.lossless || o.Replaceable != want.replaceable {
+				t.Errorf("%+v: got %+v", want, o)
+			}
+		}
+	}
+}
+
+func TestDamageInOneGroupLeavesTheOthersLossless(t *testing.T) {
+	m, v := leaderless(t, "RRR--")
+	damaged := &v.nodes[1].Replicas[0]
+	damaged.Doubt.Blank, damaged.Last = true, 0
+	if outages := Outages(m, v); outages[0].Lossless() || !outages[1].Lossless() {
+		t.Errorf("got %+v", outages)
+	}
+}
+
+func TestOutageInWords(t *testing.T) {
+	m, v := leaderless(t, "TRS--")
+	o := Outages(m, v)[0]
+	if why := o.Why(m); why != "1 of 5 voters count, and 3 must; down: n4, n5; disk out of date: n3; restarted, and not yet rejoined: n2" {
+		t.Error(why)
+	}
+	if advice := o.Advice(m); !strings.HasPrefix(advice, "Start n4 or n5 again") || strings.Contains(advice, "loses nothing") {
+		t.Error(advice)
+	}
+	if names := GroupNames([]cluster.GroupID{0, 1, 2, 5, 7, 8, cluster.PlacementGroup}); names != "groups 0-2, 5, 7-8 and the placement group" {
+		t.Error(names)
+	}
+}
+
+func TestOnlyVotersThatCountLetAnotherStop(t *testing.T) {
+	for name, spoil := range map[string]func(own *Report, lead *Replica){
+		"rejoining": func(own *Report, _ *Replica) { own.Replicas[0].Doubt.Nonce = 7 },
+		"stopping":  func(own *Report, _ *Replica) { own.Stopping = true },
+		"failing":   func(own *Report, _ *Replica) { own.DiskFailing = true },
+		"down":      func(own *Report, _ *Replica) { *own = Report{} },
+		"far behind": func(own *Report, lead *Replica) {
+			lead.Healthy = slices.DeleteFunc(lead.Healthy, func(n cluster.NodeID) bool { return n == own.Node })
+		},
+	} {
+		c := newModel(t, unzoned(3), 1, 3)
+		reports, leader := c.reports(), c.m.Groups[0].Leader
+		needs := func(node cluster.NodeID) bool {
+			return slices.Contains(GroupsThatNeed(c.m, See(c.m, reports), node), 0)
+		}
+		spoilt := leader%3 + 1
+		before := needs(leader)
+		spoil(&reports[spoilt-1], &reports[leader-1].Replicas[0])
+		if got := fmt.Sprint(before, needs(leader), needs(spoilt)); got != "false true false" {
+			t.Errorf("%s: got %s", name, got)
+		}
+	}
+}
+
+func TestEnrolNeverLowersAnIncarnation(t *testing.T) {
+	c := newModel(t, unzoned(1), 1, 1)
+	c.take(Enrol(c.m, cluster.Node{Name: "n1", Peer: "new", Incarnation: 5}))
+	c.take(Enrol(c.m, cluster.Node{Name: "n1", Peer: "old"}))
+	if n := c.m.Nodes[0]; n.Peer != "new" || n.Incarnation != 5 {
+		t.Errorf("got %+v", n)
+	}
+}

@@ -1,0 +1,123 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// An Outage says why some groups have no leader, and what to do about it.
+type Outage struct {
+	Groups []cluster.GroupID `json:"groups"`
+	Label  string            `json:"label"` // the groups, in words
+	Why    string            `json:"why"`
+	Remedy placement.Remedy  `json:"remedy"`
+	Advice string            `json:"advice"`
+}
+
+// describeOutages puts together the groups that wait for the same reason.
+func describeOutages(m *cluster.Map, outages []placement.Outage) (list []Outage) {
+	for _, o := range outages {
+		why, advice := o.Why(m), o.Advice(m)
+		i := slices.IndexFunc(list, func(other Outage) bool { return other.Why == why && other.Advice == advice })
+		if i < 0 {
+			i, list = len(list), append(list, Outage{Why: why, Remedy: o.Remedy, Advice: advice})
+		}
+		list[i].Groups = append(list[i].Groups, o.Group)
+	}
+	for i := range list {
+		list[i].Label = placement.GroupNames(list[i].Groups)
+	}
+	return list
+}
+
+// outageLogInterval is how often a node repeats why its groups have no leader.
+const outageLogInterval = 30 * time.Second
+
+// logOutages says why groups with a replica here have no leader, once that has
+// lasted longer than an election.
+func (s *server) logOutages(ctx context.Context) {
+	var earlier []cluster.GroupID
+	var logged time.Time
+	for sleep.For(ctx, 5*s.settings().ElectionTimeout) {
+		waiting := s.waitingGroups()
+		lasting := slices.DeleteFunc(earlier, func(g cluster.GroupID) bool { return !slices.Contains(waiting, g) })
+		earlier = waiting
+		if len(lasting) == 0 {
+			logged = time.Time{}
+		} else if time.Since(logged) >= outageLogInterval {
+			logged = time.Now()
+			for _, o := range s.askMembers(ctx, lasting) {
+				s.log.Warn("no leader", "groups", o.Label, "why", o.Why, "advice", o.Advice)
+			}
+		}
+	}
+}
+
+// waitingGroups returns the groups whose replica here has no leader, or has not rejoined.
+func (s *server) waitingGroups() (groups []cluster.GroupID) {
+	for _, r := range s.node.Replicas() {
+		if r.Leader == 0 || !r.Trusted {
+			groups = append(groups, r.Group)
+		}
+	}
+	return groups
+}
+
+// askMembers returns the outages among groups. It asks their members only: after a
+// power cut, a survey by every node would take as many calls as there are pairs of nodes.
+func (s *server) askMembers(ctx context.Context, groups []cluster.GroupID) []Outage {
+	m, _ := s.node.Map()
+	members := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool {
+		return !slices.ContainsFunc(groups, func(g cluster.GroupID) bool { _, ok := m.Group(g).Members.On(n.ID); return ok })
+	})
+	answers, errs := each(members, func(n cluster.Node) (placement.Report, error) { return s.ask(ctx, n, reportRequest{}) })
+	if ctx.Err() != nil {
+		return nil
+	}
+	var reports []placement.Report
+	for i, report := range answers {
+		if errs[i] == nil {
+			reports = append(reports, report)
+		}
+	}
+	outages := placement.Outages(m, placement.See(m, reports))
+	return describeOutages(m, slices.DeleteFunc(outages, func(o placement.Outage) bool { return !slices.Contains(groups, o.Group) }))
+}
+
+// A StopRequest is the argument of the verb can-stop.
+type StopRequest struct {
+	Node string `json:"node"`
+}
+
+// A StopAnswer is the reply to the verb can-stop.
+type StopAnswer struct {
+	Node    string            `json:"node"`
+	CanStop bool              `json:"can_stop"`
+	Groups  []cluster.GroupID `json:"groups"` // that would not serve without it
+}
+
+// canStop looks a second time before it says no. A leader learns that a replica
+// has rejoined up to a heartbeat after /readyz says so.
+func (s *server) canStop(ctx context.Context, req StopRequest) (StopAnswer, error) {
+	answer, err := s.canStopNow(ctx, req.Node)
+	if err == nil && !answer.CanStop && sleep.For(ctx, s.settings().ElectionTimeout) {
+		return s.canStopNow(ctx, req.Node)
+	}
+	return answer, err
+}
+
+func (s *server) canStopNow(ctx context.Context, name string) (StopAnswer, error) {
+	reports := s.survey(ctx)
+	m := s.cached()
+	n, err := placement.Find(m, name)
+	if err != nil {
+		return StopAnswer{}, err
+	}
+	groups := placement.GroupsThatNeed(m, placement.See(m, reports), n.ID)
+	return StopAnswer{name, len(groups) == 0, append([]cluster.GroupID{}, groups...)}, nil
+}
