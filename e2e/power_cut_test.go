@@ -94,6 +94,23 @@ func TestRecoverAfterOneRestartTooManyLosesNothing(t *testing.T) {
 	})
 }
 
+func TestEmptyNodeAtANewAddressEndsTheWait(t *testing.T) {
+	withBareMajority(t, func(o operator, _ *writers, kept, gone []*local.Node) {
+		o.cutPower(kept...)
+		o.awaitListed(gone[0].Name, o.replace(gone[0].Name))
+		o.awaitLeaders()
+	})
+}
+
+func TestEmptyNodeAtTheOldAddressEndsTheWait(t *testing.T) {
+	withBareMajority(t, func(o operator, _ *writers, kept, gone []*local.Node) {
+		o.cutPower(kept...)
+		must(o.t, gone[0].Wipe())
+		must(o.t, gone[0].Start())
+		o.awaitLeaders()
+	})
+}
+
 // Of the three nodes that return, one has lost writes that it acknowledged, though in one group only.
 func TestRecoverCountsNoEmptyOrStaleDisk(t *testing.T) {
 	for _, disk := range []string{"empty", "out of date"} {

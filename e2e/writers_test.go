@@ -1,8 +1,13 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -128,4 +133,36 @@ func (c *conn) doAll(writes []answeredWrite, command func(answeredWrite) []any) 
 		replies = append(replies, reply)
 	}
 	return replies
+}
+
+// recordSale runs `verdict bench` until finish is called, which judges its history.
+func (o operator) recordSale(flags ...string) (finish func()) {
+	dir := o.t.TempDir()
+	history, logPath := filepath.Join(dir, "history"), filepath.Join(dir, "log")
+	log, err := os.Create(logPath)
+	must(o.t, err)
+	defer log.Close()
+	args := []string{
+		"bench", "--addr", strings.Join(o.Addrs(), ","), "--record", history, "--sample", "1",
+		"--keys", "2000", "--rate", "2000", "--warmup", "0", "--duration", "10m",
+	}
+	cmd := exec.CommandContext(o.t.Context(), binary(o.t), append(args, flags...)...)
+	cmd.Stdout, cmd.Stderr = log, log
+	must(o.t, cmd.Start())
+	printed := func() []byte { text, _ := os.ReadFile(logPath); return text }
+	eventually(o.t, "the sale is under way", func() bool {
+		_, progress, _ := bytes.Cut(printed(), []byte("stocked in"))
+		return bytes.Count(progress, []byte("\n")) > 1
+	})
+	return func() {
+		o.t.Helper()
+		must(o.t, cmd.Process.Signal(os.Interrupt))
+		if err := cmd.Wait(); err != nil {
+			o.t.Errorf("bench: %v\n%s", err, printed())
+		}
+		report, err := exec.Command(binary(o.t), "check", history, "--expect", "durable,linearizable,one-owner,positions").CombinedOutput()
+		if err != nil {
+			o.t.Errorf("check: %v\n%s", err, report)
+		}
+	}
 }

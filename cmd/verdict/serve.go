@@ -23,8 +23,8 @@ func init() {
 
 A node with an empty data folder waits for 'verdict init', or joins the cluster
 of the nodes in --join. If that cluster lists a node of the same name, it takes
-that node's place and gets its data back from the others. A node that has been
-removed exits with status 5, and need not be started again.
+that node's place, at any address, and gets its data back from the others. A node
+that has been removed or replaced exits with status 5, and need not be started again.
 
 The flags marked "for a founding" give 'verdict init' the cluster's first settings.
 After that a node ignores them, and warns if they differ; see 'verdict config'.
@@ -48,7 +48,8 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 			if _, err := undertaker.Hire(); err != nil && runtime.GOOS == "linux" {
 				cfg.Logger.Info("should this node be killed, its peers will notice only once its memory is freed", "err", err)
 			}
-			if err = server.Run(cmd.Context(), cfg); errors.Is(err, server.ErrRemoved) {
+			err = server.Run(cmd.Context(), cfg)
+			if errors.Is(err, server.ErrRemoved) || errors.Is(err, server.ErrReplaced) {
 				cmd.PrintErrln("verdict:", err)
 				return exitCode(local.ExitRemoved)
 			}

@@ -43,7 +43,7 @@ type atlas struct {
 func (a *atlas) lost() bool { return a.m.Version > a.mapVersion+1 }
 
 func (s *server) load(ctx context.Context) (*atlas, error) {
-	cached := s.cached()
+	cached := s.published()
 	items, err := s.read(ctx, mapKey, ledgerKey)
 	if err != nil {
 		return nil, err

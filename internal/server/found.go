@@ -59,7 +59,7 @@ func (s *server) found(_ context.Context, c Charter) (none, error) {
 	if c.Map == nil {
 		return none{}, errors.New("the charter has no map")
 	}
-	return none{}, s.admit(c.Map, &c)
+	return none{}, s.admit(admission{Map: c.Map, Charter: &c})
 }
 
 // initCluster founds a cluster, or finishes a founding that failed part-way.

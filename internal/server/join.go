@@ -32,6 +32,9 @@ type admission struct {
 	Map     *cluster.Map `json:"map,omitempty"`     // if newer
 	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
 	Refusal string       `json:"refusal,omitempty"` // asking again will not help
+	Added   bool         `json:"added,omitempty"`   // this application added the name, so no folder had it before
+
+	Replacements []cluster.Node `json:"replacements,omitempty"` // that the map does not list yet
 }
 
 // enter returns once the node runs as a member.
@@ -60,11 +63,11 @@ func (s *server) apply(ctx context.Context, addr string) {
 	complaints := rate.Sometimes{Interval: 30 * time.Second}
 	for !s.isMember() {
 		a, err := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder})
-		if a.Refusal != "" {
+		if a.Refusal != "" && !s.isMember() {
 			s.fail(fmt.Errorf("cannot join through %s: %s", addr, a.Refusal))
 			return
 		} else if a.Map != nil {
-			err = s.admit(a.Map, a.Charter)
+			err = s.admit(a)
 		}
 		if err != nil && !s.isMember() {
 			complaints.Do(func() { s.log.Info("not admitted yet", "by", addr, "err", err) })
@@ -79,21 +82,28 @@ func (s *server) apply(ctx context.Context, addr string) {
 // back from the cached map alone, since the placement group may be waiting for it.
 func (s *server) join(ctx context.Context, app application) (a admission, err error) {
 	r := s.record.Load()
-	old, listed := r.Map.Named(app.Node.Name)
+	old, listed := r.current.Named(app.Node.Name)
+	// Of two members under one name, the lower incarnation stops once it hears of the higher.
+	otherFolder := app.Node.ID == old.ID && app.Node.Incarnation != old.Incarnation
 	if !validName.MatchString(app.Node.Name) {
 		return admission{Refusal: "that is not a valid name"}, nil
-	} else if listed && s.hasTwin(ctx, old, app.Node) {
+	} else if listed && !otherFolder && s.hasTwin(ctx, old, app.Node) {
 		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, old.Peer)}, nil
 	}
 	newcomer := app.Node.ID == 0 && !listed
-	relocated := listed && app.Node.ID == old.ID && !sameListing(old, app.Node) && app.Version >= r.Map.Version
+	relocated := listed && app.Node.ID == old.ID && !otherFolder && !sameListing(old, app.Node) && app.Version >= r.Map.Version
 	if newcomer || relocated {
-		if _, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return enrol(m, app.Node) }); err != nil {
+		before, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return enrol(m, app.Node) })
+		if err != nil {
 			return a, err
 		}
+		_, taken := before.m.Named(app.Node.Name)
+		a.Added = !taken
 	}
-	if m := s.cached(); m.Version > app.Version {
-		a.Map = m
+	r = s.record.Load()
+	a.Replacements = r.Replacements
+	if r.Map.Version > app.Version {
+		a.Map = r.Map
 	}
 	if app.Node.ID == 0 && r.Charter != nil && r.Charter.Folders[app.Node.Name] == app.Folder {
 		a.Charter = r.Charter
@@ -139,7 +149,7 @@ func (s *server) checkHints(ctx context.Context) {
 }
 
 // stayCurrent asks some peer for news whenever no controller is in touch: when
-// the placement group is down, or this node has moved, or has been removed.
+// the placement group is down, or this node has moved, or has been removed or replaced.
 func (s *server) stayCurrent(ctx context.Context) {
 	for {
 		m, self := s.cached(), s.listing()
@@ -147,6 +157,7 @@ func (s *server) stayCurrent(ctx context.Context) {
 		self.ID = s.self
 		if !s.polled.Swap(false) || !sameListing(listed, self) {
 			a, _ := call[admission](ctx, s, joinTimeout, s.anyPeer(m), "join", application{Node: self, Version: m.Version})
+			s.noteListings(a.Replacements)
 			if a.Map != nil {
 				s.adopt(a.Map)
 			} else if a.Refusal != "" {

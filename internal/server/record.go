@@ -33,10 +33,19 @@ type record struct {
 	Map      *cluster.Map   `json:"map,omitempty"`      // the newest seen
 	Charter  *Charter       `json:"charter,omitempty"`  // if it is a founder
 	Planting bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
+
+	Incarnation  uint64         `json:"incarnation,omitempty"`  // zero unless the folder has replaced another
+	Replacements []cluster.Node `json:"replacements,omitempty"` // with higher incarnations than Map has for them
+
+	current *cluster.Map // Map with Replacements in it; see [record.setMap]
 }
 
-// cached returns the newest map that a member has seen.
-func (s *server) cached() *cluster.Map { return s.record.Load().Map }
+// published returns the newest of the placement group's maps that a member has
+// seen. It is the one to edit, and to pass on.
+func (s *server) published() *cluster.Map { return s.record.Load().Map }
+
+// cached returns that map, with the replacements that it does not list yet.
+func (s *server) cached() *cluster.Map { return s.record.Load().current }
 
 func (s *server) loadRecord() error {
 	r, err := s.readRecord(mapFile)
@@ -57,6 +66,8 @@ func (s *server) loadRecord() error {
 		return fmt.Errorf("%s belongs to node %s of cluster %s, not to %s; correct --name or --data", s.cfg.Data, r.Name, r.Map.Cluster, s.cfg.Name)
 	case r.Map != nil && r.removed():
 		return s.errRemoved()
+	case r.Map != nil && r.replaced():
+		return s.errReplaced()
 	case err != nil || spareErr != nil:
 		return s.setRecord(r)
 	}
@@ -68,6 +79,9 @@ func (s *server) readRecord(file string) (r record, err error) {
 	text, err := s.store.ReadFile(file)
 	if err == nil {
 		err = json.Unmarshal(text, &r)
+	}
+	if err == nil && r.Map != nil {
+		r.setMap(r.Map, r.Replacements)
 	}
 	return r, err
 }
@@ -103,9 +117,11 @@ func (s *server) errRemoved() error {
 	return fmt.Errorf("%s %w; to add it again, empty %s and start it with --join", s.cfg.Name, ErrRemoved, s.cfg.Data)
 }
 
-// admit makes an empty node the member that m lists under its name. If c names
-// its folder, it founds its replicas; otherwise they start blank, and rejoin.
-func (s *server) admit(m *cluster.Map, c *Charter) error {
+// admit makes an empty node the member that the map lists under its name. If the
+// charter names its folder, it founds its replicas. Otherwise, unless it has just
+// been added, it replaces an earlier folder: its replicas start blank, and rejoin.
+func (s *server) admit(a admission) error {
+	m, c := a.Map, a.Charter
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := *s.record.Load()
@@ -120,9 +136,16 @@ func (s *server) admit(m *cluster.Map, c *Charter) error {
 	case s.stopping.Load():
 		return fmt.Errorf("%s is stopping", s.cfg.Name)
 	}
-	r.Name, r.Self, r.Map = self.Name, self.ID, m
+	r.Name, r.Self = self.Name, self.ID
+	r.setMap(m, a.Replacements)
 	if c != nil && c.Folders[self.Name] == r.Folder {
 		r.Charter, r.Planting = c, true
+	} else if !a.Added {
+		old, _ := r.current.Node(self.ID)
+		self = s.listing()
+		self.ID, self.Incarnation = old.ID, nextIncarnation(old)
+		r.Incarnation = self.Incarnation
+		r.setMap(m, append(r.Replacements, self))
 	}
 	err := s.setRecord(r)
 	if err == nil {
@@ -174,13 +197,18 @@ func (s *server) adopt(m *cluster.Map) {
 		return
 	}
 	changed := m.Settings != r.Map.Settings
-	r.Map = m
-	s.record.Store(&r)
+	r.setMap(m, r.current.Nodes) // a map that lacks a replacement does not undo it
+	s.useRecord(&r)
 	if changed {
 		s.log.Info("the cluster's settings have changed", "settings", m.Settings.Choices())
 		s.warnOfIgnoredFlags()
 	}
-	s.node.SetMap(m)
+}
+
+// useRecord makes r the record of a running node, and has it saved. The caller holds mu.
+func (s *server) useRecord(r *record) {
+	s.record.Store(r)
+	s.node.SetMap(r.current)
 	offer(s.news, none{})
 	offer(s.unsaved, none{})
 }
@@ -200,6 +228,8 @@ func (s *server) keepMap(ctx context.Context) {
 		}
 		if r.removed() {
 			s.fail(s.errRemoved())
+		} else if r.replaced() {
+			s.fail(s.errReplaced())
 		}
 	}
 }

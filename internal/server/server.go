@@ -155,6 +155,8 @@ func (s *server) live(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.checkHints(ctx) })
 	wg.Go(func() { s.stayCurrent(ctx) })
+	wg.Go(func() { s.announceReplacement(ctx) })
+	wg.Go(func() { s.stopIfReplaced(ctx) })
 	wg.Go(func() { s.logOutages(ctx) })
 	s.control(ctx)
 	wg.Wait()
@@ -167,13 +169,14 @@ func (s *server) startNode() {
 	s.warnOfIgnoredFlags()
 	s.node = node.Start(node.Config{
 		Self:            r.Self,
+		Incarnation:     r.Incarnation,
 		ElectionTimeout: s.settings().ElectionTimeout,
 		Grace:           s.settings().Grace,
 		Retention:       s.settings().Retention,
 		MemoryLimit:     s.cfg.MemoryLimit,
 		Memory:          s.memory,
 		Logger:          s.log,
-	}, r.Map, s.store, s.saved, s.peers)
+	}, r.current, s.store, s.saved, s.peers)
 	s.saved = nil
 	s.api.Attach(r.Self, s.node)
 	close(s.admitted)
@@ -214,7 +217,7 @@ func (s *server) isMember() bool {
 func (s *server) listing() cluster.Node {
 	c := s.cfg
 	return cluster.Node{
-		Name: c.Name, Zone: c.Zone,
+		Name: c.Name, Zone: c.Zone, Incarnation: s.record.Load().Incarnation,
 		Addr: cmp.Or(c.AdvertiseAddr, c.Addr), Peer: cmp.Or(c.AdvertisePeer, c.Peer), Admin: c.Admin,
 	}
 }

@@ -22,7 +22,8 @@ const (
 
 type report struct {
 	placement.Report
-	Version uint64 `json:"version"` // of its map
+	Version     uint64 `json:"version"` // of its map
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 type reportRequest struct {
@@ -33,7 +34,7 @@ func (s *server) report(_ context.Context, req reportRequest) (report, error) {
 	if req.Controller {
 		s.polled.Store(true)
 	}
-	r := report{placement.Report{Node: s.self, Stopping: s.stopping.Load()}, s.cached().Version}
+	r := report{placement.Report{Node: s.self, Stopping: s.stopping.Load()}, s.cached().Version, s.listing().Incarnation}
 	r.Settings = s.settings().Version
 	if err := s.node.Trouble(); err != nil {
 		r.Trouble, r.DiskFailing = err.Error(), !errors.Is(err, store.ErrFull)
@@ -65,7 +66,7 @@ func (s *server) summarise(r replica.Report) placement.Replica {
 	return summary
 }
 
-func (s *server) giveMap(context.Context, none) (*cluster.Map, error) { return s.cached(), nil }
+func (s *server) giveMap(context.Context, none) (*cluster.Map, error) { return s.published(), nil }
 
 func (s *server) takeMap(_ context.Context, m cluster.Map) (none, error) {
 	s.adopt(&m)
@@ -77,10 +78,10 @@ func (s *server) ask(ctx context.Context, n cluster.Node, req reportRequest) (pl
 	r, err := call[report](ctx, s, askTimeout, s.addrOf(n), "report", req)
 	if err != nil {
 		return r.Report, err
-	} else if r.Node != n.ID {
+	} else if r.Node != n.ID || r.Incarnation < n.Incarnation {
 		return r.Report, fmt.Errorf("another node than %s is at %s", n.Name, n.Peer)
 	}
-	if m := s.cached(); r.Version < m.Version {
+	if m := s.published(); r.Version < m.Version {
 		call[none](ctx, s, askTimeout, n.Peer, "adopt", m) // the next report will tell
 	} else if r.Version > m.Version {
 		if m, err := call[cluster.Map](ctx, s, askTimeout, n.Peer, "map", nil); err == nil {

@@ -53,6 +53,8 @@ func (s *server) peerVerbs() verbs {
 		"transfer": memberVerb(s, s.transfer),
 		"recover":  memberVerb(s, s.recoverReplica),
 		"vouch":    memberVerb(s, s.vouchForReplica),
+
+		"replacement": memberVerb(s, s.takeReplacement),
 	}
 }
 

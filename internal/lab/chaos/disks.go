@@ -7,15 +7,48 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
+
+// wipe empties the victim's disk. An old copy of it is then a replaced node's.
+func (s *strike) wipe() error {
+	n := s.nodes[0]
+	if _, err := os.Stat(oldData(n)); err != nil {
+		return n.Wipe()
+	}
+	return errors.Join(n.Wipe(), os.RemoveAll(replacedData(n)), os.Rename(oldData(n), replacedData(n)))
+}
+
+// startReplaced starts the victim, which is down, from a folder that a wipe has
+// replaced, if there is one. It must stop by itself, as a removed node does.
+func (s *strike) startReplaced() error {
+	n := s.nodes[0]
+	if _, err := os.Stat(replacedData(n)); err != nil {
+		return nil
+	}
+	s.logf("  starting %s from a folder that has been replaced", n.Name)
+	current := n.Data + ".current"
+	if err := errors.Join(os.Rename(n.Data, current), os.Rename(replacedData(n), n.Data), n.Start()); err != nil {
+		return err
+	}
+	select {
+	case <-n.Exited():
+	case <-time.After(patience):
+		n.Kill()
+	}
+	if !n.Removed() {
+		return fmt.Errorf("%s did not stop as a replaced node must (%v); see %s", n.Name, n.ExitError(), n.Log)
+	}
+	return errors.Join(os.RemoveAll(n.Data), os.Rename(current, n.Data))
+}
 
 // oldDisk brings a node back from a copy of its disk: one left by an earlier
 // strike, or else one that it makes first.
 func (s *strike) oldDisk() error {
 	data, old := s.nodes[0].Data, oldData(s.nodes[0])
-	save := func() error { return os.CopyFS(old, os.DirFS(data)) }
+	save := func() error { return errors.Join(s.startReplaced(), os.CopyFS(old, os.DirFS(data))) }
 	if _, err := os.Stat(old); err != nil {
 		if err := s.killAnd(save); err != nil {
 			return err
@@ -28,7 +61,8 @@ func (s *strike) oldDisk() error {
 	})
 }
 
-func oldData(n *local.Node) string { return n.Data + ".old" }
+func oldData(n *local.Node) string      { return n.Data + ".old" }
+func replacedData(n *local.Node) string { return n.Data + ".replaced" }
 
 // damage spoils a few of the victim's log segments and snapshots.
 func (s *strike) damage() (err error) {
@@ -86,7 +120,7 @@ func (r *run) withinDisk() error {
 // removeData leaves only the history and the nodes' logs.
 func (r *run) removeData() (err error) {
 	for _, n := range r.cluster.Nodes() {
-		err = errors.Join(err, os.RemoveAll(n.Data), os.RemoveAll(oldData(n)))
+		err = errors.Join(err, os.RemoveAll(n.Data), os.RemoveAll(oldData(n)), os.RemoveAll(replacedData(n)))
 	}
 	return err
 }

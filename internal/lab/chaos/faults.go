@@ -19,10 +19,10 @@ var faults = []fault{
 	{name: "pause", victims: 1, do: (*strike).pause},
 	{name: "pause-two", victims: 2, do: (*strike).pause},
 
-	{name: "wiped-disk", victims: 1, badDisk: true, do: func(s *strike) error { return s.killAnd(s.nodes[0].Wipe) }},
+	{name: "wiped-disk", victims: 1, badDisk: true, do: func(s *strike) error { return s.killAnd(s.wipe) }},
 	{name: "old-disk", victims: 1, badDisk: true, do: (*strike).oldDisk},
 	{name: "damaged-disk", victims: 1, badDisk: true, do: func(s *strike) error { return s.killAnd(s.damage) }},
-	{name: "kill-all-wipe-one", victims: everyone, badDisk: true, do: func(s *strike) error { return s.killAnd(s.nodes[0].Wipe) }},
+	{name: "kill-all-wipe-one", victims: everyone, badDisk: true, do: func(s *strike) error { return s.killAnd(s.wipe) }},
 
 	{name: "isolate", do: func(s *strike) error { return s.sever(both(s.nodes[:1], s.nodes[1:])) }},
 	{name: "split", do: func(s *strike) error { return s.sever(both(s.nodes[:2], s.nodes[2:])) }},

@@ -114,7 +114,7 @@ func (c *Cluster) awaitMembers(ctx context.Context) error {
 	for {
 		nodes := c.Nodes()
 		err := c.await(ctx, nodes, "/readyz")
-		members := slices.DeleteFunc(c.Nodes(), (*Node).removed)
+		members := slices.DeleteFunc(c.Nodes(), (*Node).Removed)
 		if len(members) == len(nodes) || len(members) == 0 {
 			return err
 		}

@@ -77,10 +77,11 @@ func (n *Node) ExitError() error {
 	return n.exit
 }
 
-// ExitRemoved is the exit status of a node that has been removed from its cluster.
+// ExitRemoved is the exit status of a node that has been removed from its cluster, or replaced.
 const ExitRemoved = 5
 
-func (n *Node) removed() bool {
+// Removed reports whether the node's latest process ended with [ExitRemoved].
+func (n *Node) Removed() bool {
 	exit, ok := errors.AsType[*exec.ExitError](n.ExitError())
 	return ok && exit.ExitCode() == ExitRemoved
 }

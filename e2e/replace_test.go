@@ -1,0 +1,130 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+// replace starts an empty node under a listed name, at new addresses.
+func (o operator) replace(name string) loneNode {
+	n := newLoneNode(o.t)
+	n.start(o.t, "--name", name, "--join", o.Running()[0].Peer)
+	return n
+}
+
+// awaitListed waits until every running node sends clients to n for the given name.
+func (o operator) awaitListed(name string, n loneNode) {
+	for _, other := range o.Running() {
+		eventually(o.t, other.Name+" lists the new addresses", func() bool {
+			m, err := other.Map(o.t.Context())
+			must(o.t, err)
+			listed, _ := m.Named(name)
+			return listed.Addr == n.addr && listed.Peer == n.peer
+		})
+	}
+}
+
+// awaitReplacedExit waits until n's process has ended as that of a replaced node does.
+func awaitReplacedExit(t *testing.T, n *local.Node) {
+	t.Helper()
+	eventually(t, "the replaced process stops", func() bool { return n.State() == local.Down })
+	if !n.Removed() || !strings.Contains(n.Tail(1), "has been replaced") {
+		t.Fatalf("%v:\n%s", n.ExitError(), n.Tail(5))
+	}
+}
+
+// The frozen node leads some groups, and trusts itself. It wakes together with a
+// node that has missed the latest write, and the two would be a majority.
+func TestReplacedProcessNeverCountsAgain(t *testing.T) {
+	heavy(t)
+	o := operate(t, local.Config{Groups: 8, Grace: time.Second})
+	finishSale := o.recordSale()
+	key := keyIn(o.Cluster, 0)
+	old, others := roles(t, o.Cluster, key)
+	atOld := dial(t, old.Addr)
+	atOld.expect("OK", "SET", key, "before")
+
+	old.Pause()
+	replacement := o.replace(old.Name)
+	o.awaitSettled()
+	others[1].Pause()
+	dial(t, replacement.addr).commit(newID(), "SET", key, "after")
+	atOld.send("GET", key)
+	atOld.send("REQ", newID(), "SET", key, "stolen", "IFEQ", "before")
+	must(t, atOld.flush())
+	old.Resume()
+	others[1].Resume()
+
+	awaitReplacedExit(t, old)
+	if read, _ := atOld.receive(); read == "before" {
+		t.Error("the replaced process served a stale read")
+	}
+	if write, _ := atOld.receive(); verdictOf(write) == "committed" && resultOf(write) != nil {
+		t.Errorf("the replaced process got %v", write)
+	}
+	must(t, old.Start())
+	awaitReplacedExit(t, old)
+	o.awaitListed(old.Name, replacement)
+	o.awaitSettled()
+	same(t, dial(t, replacement.addr).served("GET", key), "after")
+	finishSale()
+}
+
+// No map can say that the node has been replaced, and its old folder is intact.
+func TestReplacementHoldsWhilePlacementIsDown(t *testing.T) {
+	o := operate(t, local.Config{Nodes: 6, Groups: 1, Replicas: 3, Grace: time.Second})
+	before := o.awaitSettled()
+	writes := o.tally()
+	for _, name := range before.Placement.Voters {
+		o.Node(name).Kill()
+	}
+	old := o.Node(before.Groups[0].Leader)
+	old.Kill()
+	replacement := o.replace(old.Name)
+	o.awaitListed(old.Name, replacement)
+	whole := func() bool { g := o.status().Groups[0]; return g.Leader != "" && len(g.Lagging) == 0 }
+	eventually(t, "the replacement has rejoined", whole)
+
+	witness := o.Running()[0]
+	must(t, witness.Restart())
+	o.awaitListening(witness)
+	eventually(t, "a node has restarted and rejoined", whole)
+	same(t, strings.Contains(fmt.Sprint(dial(t, witness.Addr).do("LOCATE", "k")), replacement.addr), true)
+	must(t, old.Start())
+	awaitReplacedExit(t, old)
+	witness.Kill()
+	writes.advance() // with the replacement's vote
+
+	must(t, witness.Start())
+	for _, name := range before.Placement.Voters {
+		must(t, o.Node(name).Start())
+	}
+	o.awaitListening(o.Running()...)
+	o.awaitListed(old.Name, replacement)
+	eventually(t, "a new map lists the replacement", func() bool {
+		s := o.status()
+		return s.Version > before.Version && slices.ContainsFunc(s.Nodes, func(n server.NodeStatus) bool { return n.Peer == replacement.peer })
+	})
+}
+
+func TestOlderFolderAtTheSameAddressStops(t *testing.T) {
+	o := operate(t, local.Config{})
+	writes, n3 := o.tally(), o.Node("n3")
+	n3.Kill()
+	first := n3.Data
+	n3.Data = t.TempDir()
+	must(t, n3.Start())
+	must(t, n3.WaitReady(bounded(t)))
+
+	n3.Kill()
+	n3.Data = first
+	must(t, n3.Start())
+	awaitReplacedExit(t, n3)
+	writes.advance()
+}
