@@ -1,0 +1,342 @@
+"""The steps that a group can take. Each names the Go code that it models, under internal/core.
+
+r is a replica and c a candidacy or leader. The other parameters are arbitrary numbers.
+Where a guard is weaker than the code's, the model has more runs than the code, which is sound.
+s.has_rule marks a rule that examples.py takes out.
+"""
+
+from z3 import And, Implies, Not, Or
+
+from logic import Entry, Registry, choose, larger
+from rejoin.state import NONE
+
+action = Registry()
+
+# Starts and disks.
+
+
+@action
+def restart(s, r):
+    """replica.New, and host.group.create for a replica that has never run."""
+    if s.has_rule("tombstones"):
+        s.require(Not(s.destroyed[r]))
+    _start(s, r)
+
+
+@action
+def lose_disk(s, r, term, vote, last_term, last_index):
+    """A start from an old, damaged or empty disk, which may have lost a tombstone too.
+
+    The first guard is the fault model: one node at a time.
+    """
+    if s.has_rule("one lost disk"):
+        s.require(*[Implies(And(s.lost[x], Not(s.destroyed[x])), s.node[x] == s.node[r]) for x in s.replicas])
+    s.require(0 <= last_term, last_term <= term, last_term <= s.top_term, last_index < s.now)
+    s.term[r], s.vote[r], s.last[r] = term, vote, Entry(last_term, last_index)
+    s.lost[r], s.lost_node = True, s.node[r]
+    _start(s, r)
+
+
+@action
+def write_tombstone(s, r):
+    """host.group.retire, and the tombstone that a node restores after a start: see the tombstones model."""
+    _start(s, r)
+    s.destroyed[r] = True
+
+
+@action
+def vouch(s, r):
+    """Replica.Vouch. That the disk is not a lost one is what the operator vouches for."""
+    s.require(Not(s.destroyed[r]), Not(s.trusted[r]))
+    if s.has_rule("the operator is right"):
+        s.require(Not(s.lost[r]))
+    s.vouched[r] = True
+    if not s.has_rule("vouched is not trusted"):
+        s.trusted[r] = True
+
+
+@action
+def become_trusted(s, r):
+    """Replica.trust."""
+    s.require(s.admitted[r], s.last[r] >= s.witnessed[r])
+    s.trusted[r], s.lost[r] = True, False
+
+
+def _start(s, r):
+    s.start[r], s.top_term_at_start[r], s.last_without_tails[r] = s.now, s.top_term, s.last[r]
+    s.trusted[r] = s.vouched[r] = s.admitted[r] = s.destroyed[r] = False
+    s.witnessed[r], s.grant[r] = Entry(0, 0), NONE
+
+
+# Elections.
+
+
+@action
+def enter_term(s, r, term):
+    """Replica.enterTerm, and any message of a later term."""
+    s.require(term > s.term[r])
+    _raise_term(s, r, term)
+
+
+@action
+def campaign(s, r, term, parent, config, changes):
+    """Replica.campaign. The candidate's vote for itself is a step like any other vote.
+
+    Its members are the result of committed changes. They lag behind its log by one change at most:
+    an append carries the commit index, and Raft does not campaign with a committed change unapplied.
+    """
+    c, last = s.now, s.last[r]
+    s.require(term > last.term, s.won[parent], s.candidate_term[parent] == last.term, s.won_at[parent] <= last.index)
+    s.require(Not(s.holds_change(parent, last.index, changes + 1)))
+    s.require(0 <= config, config <= s.committed_changes, config <= changes)
+    if s.has_rule("members lag by one change"):
+        s.require(changes <= config + 1)
+    s.exists[c], s.candidate_term[c], s.candidate_last[c], s.parent[c] = True, term, last, parent
+    s.election_config[c], s.inherited_changes[c] = config, changes
+
+
+@action
+def grant_vote(s, r, c):
+    """Replica.vote, and Ballot.Cast at the candidate."""
+    term = s.candidate_term[c]
+    s.require(Not(s.destroyed[r]), s.exists[c], c != NONE, s.candidate_last[c] >= s.last[r])
+    s.require(Or(s.term[r] < term, And(s.term[r] == term, s.vote[r] == NONE)))
+    s.term[r], s.vote[r], s.grant[r] = term, c, c
+    s.voted[c, r] = True
+    s.voted_trusted[c, r] = Or(s.voted_trusted[c, r], s.trusted[r])
+
+
+@action
+def win_warm(s, c):
+    """Ballot.Won, by Count.Warm."""
+    electors = [s.voted_trusted[c, r] for r in s.replicas]
+    s.require(s.majority(s.election_config[c], lambda r: electors[r]))
+    _win(s, c, electors, warm=True)
+
+
+@action
+def win_cold(s, c):
+    """Ballot.Won, after a recount. This step is the instant at which the last vote came.
+
+    Whoever reaffirms a vote later (Replica.receiveRecount) had its grant at that instant.
+    """
+    reaffirms = lambda r: s.grant[r] == c if s.has_rule("recount") else s.voted[c, r]
+    believed = lambda r: And(reaffirms(r), Or(s.trusted[r], s.vouched[r]))
+    s.require(_enough(s, s.election_config[c], reaffirms, believed))
+    _win(s, c, [And(reaffirms(r), Not(s.lost[r])) for r in s.replicas], warm=False)
+
+
+def _enough(s, config, present, trusted_or_vouched):
+    """Count.Enough, with no grace period and no replica known to be blank. Both only forbid more."""
+    cold_quorum = s.larger_quorum if s.has_rule("larger quorum") else s.majority
+    return Or(cold_quorum(config, present), s.majority(config, trusted_or_vouched))
+
+
+def _win(s, c, electors, warm):
+    """Replica.startLeading."""
+    term, top_term = s.candidate_term[c], s.top_term
+    s.require(s.exists[c], Not(s.won[c]))
+    s.won[c], s.won_at[c], s.won_warm[c] = True, s.now, warm
+    for r in s.replicas:
+        s.elector[c, r] = electors[r]
+    s.config[c], s.logged_changes[c] = s.election_config[c], s.inherited_changes[c]
+    s.change_index.assign_where(lambda leader, k: leader == c, s.now)
+    s.successor.assign_where(lambda t: And(top_term <= t, t < term), c)
+    s.top_term = larger(top_term, term)
+    _choose_barrier(s, c)
+
+
+def _raise_term(s, r, term):
+    s.vote[r] = choose(term > s.term[r], NONE, s.vote[r])
+    s.term[r] = larger(s.term[r], term)
+
+
+# What a replica takes into its log.
+
+
+@action
+def hear_leader(s, r, c, barrier):
+    """Replica.follow and Replica.witness, for a heartbeat or an append. A leader follows itself."""
+    s.require(Not(s.destroyed[r]), s.is_leader(c), s.term[r] <= s.candidate_term[c], barrier <= s.latest_barrier[c])
+    _raise_term(s, r, s.candidate_term[c])
+    if s.has_rule("a leader ends the grant"):
+        s.grant[r] = NONE
+    witnesses = And(Not(s.trusted[r]), barrier > 0)
+    s.witnessed[r] = choose(witnesses, larger(s.witnessed[r], s.entry(c, barrier)), s.witnessed[r])
+
+
+@action
+def append(s, r, c, barrier, index):
+    """Replica.follow, for an append that brings the log up to one of the leader's own entries."""
+    hear_leader(s, r, c, barrier)
+    s.require(s.won_at[c] <= index, index < s.now)
+    _extend_log(s, r, s.entry(c, index))
+
+
+@action
+def install_snapshot(s, r, last_term, last_index):
+    """Replica.restore and Replica.install, whether or not the sender's term is over.
+
+    A snapshot can be durable before the term is. Then replica.New raises the term, as this does.
+    """
+    s.require(Not(s.destroyed[r]), last_term <= s.top_term, last_index < s.now)
+    _raise_term(s, r, last_term)
+    _extend_log(s, r, Entry(last_term, last_index))
+    s.grant[r] = NONE
+
+
+@action
+def take_tail(s, r, last_term, last_index):
+    """Replica.receiveTail. Unlike an append, it leaves the grant in place and is not acknowledged."""
+    end = Entry(last_term, last_index)
+    s.require(s.trusted[r], end > s.last[r], last_term <= s.term[r], last_term <= s.top_term, last_index < s.now)
+    s.last[r] = end
+
+
+def _extend_log(s, r, end):
+    s.last[r] = larger(s.last[r], end)
+    s.last_without_tails[r] = s.last[r]
+
+
+# What a leader hears.
+
+
+@action
+def knock(s, r, c):
+    """Gate.Knock, and NewGate for each voter in doubt: the leader hears of r's present start."""
+    s.require(s.is_leader(c), Not(s.destroyed[r]))
+    _choose_barrier(s, c)
+    s.seeker_start[c, r], s.seeker_barrier[c, r] = s.start[r], s.now
+    s.seeker_held[c, r] = s.seeker_witnessed[c, r] = 0
+    s.seeker_vouched[c, r] = s.seeker_admitted[c, r] = False
+
+
+@action
+def knock_late(s, c):
+    """Gate.Knock, for a start that is over. That one can never hold or witness the new barrier."""
+    s.require(s.is_leader(c))
+    _choose_barrier(s, c)
+
+
+def _choose_barrier(s, c):
+    s.latest_barrier[c], s.lost_node_at_barrier[c] = s.now, s.lost_node
+
+
+@action
+def acknowledge(s, r, c, index):
+    """Replica.acknowledge, from a replica that is trusted or that this leader has admitted."""
+    _require_holds(s, r, c, index)
+    if s.has_rule("doubted acknowledgements are held back"):
+        s.require(Or(s.trusted[r], And(s.is_current_seeker(c, r), s.seeker_admitted[c, r])))
+    s.match[c, r] = larger(s.match[c, r], index)
+
+
+@action
+def acknowledge_in_doubt(s, r, c, index):
+    """Replica.acknowledge, from a seeker. What Raft is told of it can commit nothing, and is left out."""
+    _require_holds(s, r, c, index)
+    s.require(Not(s.trusted[r]))
+    s.seeker_held[c, r] = larger(s.seeker_held[c, r], index)
+    _back(s, r, c, index)
+
+
+@action
+def report_witness(s, r, c):
+    """Replica.sendRaft names the barrier witnessed, and Replica.acknowledge records it."""
+    s.require(s.is_leader(c), s.term[r] == s.candidate_term[c])
+    barrier = s.witnessed[r].index
+    if s.has_rule("witnesses are in doubt"):
+        s.require(Not(s.trusted[r]), s.witnessed[r].term == s.term[r])
+    else:
+        barrier = s.latest_barrier[c]
+    s.seeker_witnessed[c, r] = larger(s.seeker_witnessed[c, r], barrier)
+    _back(s, r, c, barrier)
+
+
+def _require_holds(s, r, c, index):
+    term, last = s.candidate_term[c], s.last_without_tails[r]
+    s.require(Not(s.destroyed[r]), s.is_leader(c), s.term[r] == term, last.term == term, 0 < index, index <= last.index)
+
+
+def _back(s, r, c, index):
+    s.require(s.is_current_seeker(c, r))
+    s.seeker_vouched[c, r] = s.vouched[r]
+    s.backed_intact[c, r] = larger(s.backed_intact[c, r], choose(s.lost[r], 0, index))
+
+
+@action
+def answer_round(s, r, c, index):
+    """Replica.receiveLeaderCheck, for the round that began at the time index."""
+    s.require(s.is_leader(c), s.term[r] == s.candidate_term[c], index < s.now)
+    s.require(s.trusted[r] if s.has_rule("only the trusted confirm reads") else True)
+    s.answered_round[c, r] = larger(s.answered_round[c, r], index)
+
+
+# What a leader decides.
+
+
+@action
+def commit(s, c, index):
+    """Raft's commit rule, with the members that the leader has applied. Gate.safe then holds, by the warm path."""
+    config = s.config[c]
+    s.require(s.is_leader(c), index > s.commit[c], s.majority(config, lambda r: s.match[c, r] >= index))
+    s.commit[c], s.commit_config[c] = index, config
+    s.safe_barrier[c] = larger(s.safe_barrier[c], index)
+    _note_committed_change(s, c, config + 1)
+
+
+def _note_committed_change(s, c, k):
+    commits = s.holds_change(c, s.commit[c], k)
+    is_earliest = Or(k > s.committed_changes, s.candidate_term[c] < s.candidate_term[s.committer[k]])
+    s.committer[k] = choose(And(commits, is_earliest), c, s.committer[k])
+    s.committed_changes = choose(commits, larger(s.committed_changes, k), s.committed_changes)
+
+
+@action
+def pass_cold_barrier(s, c, index):
+    """Gate.safe by the cold path, and Gate.backers, for the barrier at index."""
+    s.require(s.is_leader(c), 0 < index, index <= s.latest_barrier[c])
+    if s.has_rule("latest barrier"):
+        s.require(index == s.latest_barrier[c])
+    matches = lambda r: s.match[c, r] >= index
+    holds = lambda r: Or(matches(r), s.seeker_held[c, r] >= index)
+    backs = lambda r: Or(holds(r), s.seeker_witnessed[c, r] >= index)
+    believed = lambda r: Or(matches(r), And(backs(r), s.seeker_vouched[c, r]))
+    s.require(s.majority(s.config[c], holds))
+    if s.has_rule("witnesses"):
+        s.require(_enough(s, s.config[c], backs, believed))
+    s.safe_barrier[c] = larger(s.safe_barrier[c], index)
+
+
+@action
+def admit(s, r, c):
+    """Gate.Admit and Replica.admit. The seeker's start may be over by now."""
+    barrier, held = s.seeker_barrier[c, r], s.seeker_held[c, r]
+    s.require(s.is_leader(c), s.seeker_start[c, r] > 0, barrier <= held, barrier <= s.safe_barrier[c])
+    s.seeker_admitted[c, r] = True
+    s.admitted[r] = Or(s.admitted[r], s.is_current_seeker(c, r))
+    s.match[c, r] = larger(s.match[c, r], held)
+
+
+@action
+def confirm_round(s, c, index):
+    """Poll.Confirmed, for the round that began at the time index."""
+    s.require(s.is_leader(c), index > s.confirmed_round[c])
+    s.require(s.majority(s.config[c], lambda r: s.answered_round[c, r] >= index))
+    s.confirmed_round[c] = index
+
+
+@action
+def propose_change(s, c):
+    """Replica.proposeChange. Raft takes a change only if the leader has applied every other in its log."""
+    k = s.logged_changes[c] + 1
+    s.require(s.is_leader(c), s.config[c] == s.logged_changes[c])
+    s.logged_changes[c], s.change_index[c, k] = k, s.now
+
+
+@action
+def apply_change(s, c):
+    """Replica.applyChange, at a leader that has committed the change."""
+    k = s.config[c] + 1
+    s.require(s.is_leader(c), s.holds_change(c, s.commit[c], k))
+    s.config[c] = k
