@@ -236,3 +236,11 @@ func FuzzTransactions(f *testing.F) {
 		}
 	})
 }
+
+// An error takes three bytes in a stored response, and many more in a reply.
+func TestReplyToFateIsBoundedAsItIsShown(t *testing.T) {
+	c, id := start(t).dial(), testID(1)
+	c.expect("SET a word", "OK")
+	c.expectExec("[committed …]", "REQ "+id+" EXEC", times(command.MaxSteps, "INCR a")...)
+	c.expect("FATE a TERM 7"+strings.Repeat(" "+id, 100), "-ERR reply too large…")
+}

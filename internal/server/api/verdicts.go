@@ -137,14 +137,14 @@ func fate(c *conn, args [][]byte) error {
 }
 
 func fatesForm(dst []byte, k *call) []byte {
-	for i := range k.reqs {
-		if k.reqs[i].LacksResponse() {
-			return appendFailure(dst, "ERR reply too large: the limit is 64 MiB; ask about fewer IDs")
-		}
-	}
+	start := len(dst)
 	dst = resp.AppendArray(dst, len(k.reqs))
 	for i := range k.reqs {
-		dst = appendVerdict(dst, k.version, &k.reqs[i])
+		r := &k.reqs[i]
+		dst = appendVerdict(dst, k.version, r)
+		if r.LacksResponse() || len(dst)-start > command.MaxReply {
+			return appendFailure(dst[:start], "ERR reply too large: the limit is 64 MiB; ask about fewer IDs")
+		}
 	}
 	return dst
 }
