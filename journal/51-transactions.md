@@ -61,3 +61,6 @@ The ID's hash leaves out the watches. They differ on each connection, and a rese
 
 The plain path gained a few branches. In three alternating runs on a busy machine, `BenchmarkPipeline` took 695 to 723 ns a command before and 530 to 768 after,
 and the smallest case of `BenchmarkApply` 441 to 466 ns before and 442 to 462 after. That shows no difference, but could hide one of several percent.
+
+Seven bugs were planted by hand, and the tests caught each: no token of its own, a write that leaves the key listed, a token from before a restore, no responses in snapshots,
+watches in the hash, watches ignored, and a transaction applied again. One real bug came from reading: `FATE` judged its reply by the stored size, where an error takes three bytes.
