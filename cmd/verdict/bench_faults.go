@@ -78,7 +78,7 @@ func addFaultFlags(f *pflag.FlagSet, cfg *faultbench.Config) {
 	f.Float64Var(&cfg.Capacity, "capacity", 0, "the capacity, if it is known; the kind capacity begins its search there")
 	f.Float64Var(&cfg.MaxRate, "max-rate", 0, "the most that the search for capacity may offer (default: no limit)")
 	f.IntVar(&cfg.Keys, "keys", 200_000, "keys in the store, of 400 bytes each")
-	f.DurationVar(&cfg.Warmup, "warmup", 5*time.Second, "unmeasured time at the start of a sale")
+	f.DurationVar(&cfg.Warmup, "warmup", 10*time.Second, "unmeasured time at the start of a sale, in which leaders are balanced")
 	f.DurationVar(&cfg.Usual, "usual", 5*time.Second, "measured time before the first fault")
 	f.DurationVar(&cfg.Settle, "settle", 10*time.Second, "the longest wait for leaders to move back after a fault")
 

@@ -3,6 +3,7 @@ package impact
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +29,8 @@ type Row struct {
 
 	Faults   []Effect `json:"faults,omitempty"`
 	Timeline []Point  `json:"timeline,omitempty"`
+
+	hasTarget bool
 }
 
 // An Effect is one fault, with its own figures.
@@ -63,6 +66,7 @@ func timeline(r *load.Result) (points []Point) {
 
 // Require notes a target as missed, unless it is met.
 func (r *Row) Require(target string, met bool) {
+	r.hasTarget = true
 	if !met && !slices.Contains(r.Missed, target) {
 		r.Missed = append(r.Missed, target)
 	}
@@ -127,6 +131,11 @@ func (p Pair) String() string {
 	return p.Write.String() + "/" + p.Read.String()
 }
 
+// maxAligned is the longest table whose columns are padded. All kinds must fit in the tail of a job's log.
+const maxAligned = 1900
+
+var padding = regexp.MustCompile(" +")
+
 // Table renders rows for people, a line each.
 func Table(rows []*Row) string {
 	var b strings.Builder
@@ -137,6 +146,9 @@ func Table(rows []*Row) string {
 			r.Kind, r.Count, r.UsualP99, r.UsualMax, r.Slowest, r.WorstP99, Millis(r.CatchUp), r.Elections, r.conclusion())
 	}
 	w.Flush()
+	if b.Len() > maxAligned {
+		return padding.ReplaceAllString(b.String(), " ")
+	}
 	return b.String()
 }
 
@@ -146,6 +158,8 @@ func (r *Row) conclusion() string {
 		return fmt.Sprintf("VOID %.40q", r.Void)
 	case len(r.Missed) > 0:
 		return strings.TrimSpace("MISSED " + strings.Join(r.Missed, ",") + " " + r.Note)
+	case !r.hasTarget:
+		return r.Note
 	}
 	return strings.TrimSpace("met " + r.Note)
 }
