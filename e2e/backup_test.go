@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -190,4 +191,20 @@ func TestBadRestoreWritesNothing(t *testing.T) {
 	exitsWith(t, "no cluster yet", "status", "--addr", n.addr)
 	same(t, strings.Contains(output(t, "", binary(t), "restore", path, "--addr", n.addr), "get EXPIRED until"), true)
 	same(t, c.served("GET", "seat"), "ann")
+}
+
+// A stored response cannot be split among chunks, and may be as large as a whole command.
+func TestRestoreKeepsTheLargestResponses(t *testing.T) {
+	t.Parallel()
+	old, path := operate(t, local.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
+	c, id := dial(t, old.Node("n1").Addr), newID()
+	c.expect("OK", "SET", "plan", strings.Repeat("x", command.MaxValue-64))
+	commands := [][]any{{"INCR", "{plan}sold"}, {"MGET", "plan", "plan", "plan", "plan"}}
+	first := c.commitExec(id, commands...)
+	old.run("backup", path)
+	old.Close()
+
+	c = dial(t, operate(t, local.Config{Nodes: 1, Backup: path}).Node("n1").Addr)
+	same(t, reflect.DeepEqual(c.commitExec(id, commands...), first), true)
+	same(t, c.served("GET", "{plan}sold"), 1)
 }

@@ -31,16 +31,22 @@ type Piece struct {
 	Index   uint64
 	Chunks  [][]byte
 	Last    bool
+
+	// Split says that the last of Chunks continues in the first of the next piece. A
+	// restore needs that, since one chunk can be larger than the command that carries it.
+	Split bool
 }
 
-// Full reports whether p should take no more chunks. Until then the largest
-// still fits within the 4 MiB of a command.
-func (p *Piece) Full() bool {
-	size := 0
+// pieceBytes is the size at which a piece is full. It is well within the 4 MiB of a command.
+const pieceBytes = 2 << 20
+
+// Room returns how many more bytes p should take.
+func (p *Piece) Room() int {
+	room := pieceBytes
 	for _, chunk := range p.Chunks {
-		size += len(chunk)
+		room -= len(chunk)
 	}
-	return size >= 2<<20
+	return max(room, 0)
 }
 
 // An exporter holds the one export that a node has open. A new one ends the
@@ -69,7 +75,7 @@ func (s *server) backup(ctx context.Context, req BackupRequest) (p Piece, err er
 	x.idle.Reset(exportIdle)
 	x.next.Piece++
 	p = Piece{Cluster: req.Cluster, Group: req.Group, Term: x.export.At.Term, Index: x.export.At.Index}
-	for err == nil && !p.Last && !p.Full() {
+	for err == nil && !p.Last && p.Room() > 0 {
 		var chunk []byte
 		chunk, p.Last, err = x.export.Next()
 		p.Chunks = append(p.Chunks, chunk)

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
 
 // restoreTimeout is how long a node gets to write out all of its groups.
@@ -76,7 +77,28 @@ type intake struct {
 type arrival struct {
 	last   message.EntryID
 	loader *kv.Loader
+	begun  []byte    // a chunk that the next piece continues
 	state  *kv.State // once it is whole
+}
+
+// load takes in p's chunks.
+func (a *arrival) load(p Piece) error {
+	for i, chunk := range p.Chunks {
+		if a.begun != nil {
+			chunk, a.begun = append(a.begun, chunk...), nil
+		}
+		if len(chunk) > snapshot.MaxChunk {
+			return errors.New("a chunk is larger than a backup can hold")
+		}
+		if p.Split && i == len(p.Chunks)-1 {
+			a.begun = chunk
+			break
+		}
+		if err := a.loader.Load(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // whole returns g, if all of it has arrived for m's cluster.
@@ -111,9 +133,7 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 		a = &arrival{last: message.EntryID{Term: p.Term, Index: p.Index}, loader: kv.NewLoader(p.Group, s.memory, rand.Uint64())}
 		s.intake.groups[p.Group] = a
 	}
-	for i := 0; i < len(p.Chunks) && err == nil; i++ {
-		err = a.loader.Load(p.Chunks[i])
-	}
+	err = a.load(p)
 	if err == nil && p.Last && a.state == nil {
 		a.state, err = a.loader.Finish()
 	}

@@ -52,18 +52,36 @@ func (f *File) upload(ctx context.Context, ask Ask, c *server.Charter, g cluster
 	if err != nil {
 		return err
 	}
+	var rest []byte // of the chunk that was read last
 	for p := (server.Piece{Cluster: c.Map.Cluster, Group: g, Term: r.Meta.Term, Index: r.Meta.Index}); !p.Last; p.Chunks = nil {
-		for !p.Last && !p.Full() {
-			chunk, err := r.Next()
-			if p.Last = err == io.EOF; err == nil {
-				p.Chunks = append(p.Chunks, bytes.Clone(chunk))
-			} else if !p.Last {
-				return err
-			}
+		rest, err = fill(&p, r, rest)
+		if err != nil {
+			return err
 		}
 		if err := ask(ctx, addr, "restore-load", p, new(struct{})); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// fill fills p with rest and then r's next chunks, and returns what is left of the last.
+func fill(p *server.Piece, r *snapshot.Reader, rest []byte) (_ []byte, err error) {
+	for p.Room() > 0 {
+		if len(rest) == 0 {
+			rest, err = r.Next()
+		}
+		if err == io.EOF {
+			p.Last, p.Split = true, false
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		n := min(len(rest), p.Room())
+		p.Chunks = append(p.Chunks, bytes.Clone(rest[:n]))
+		rest = rest[n:]
+	}
+	p.Split = len(rest) > 0
+	return rest, nil
 }
