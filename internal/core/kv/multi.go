@@ -17,7 +17,7 @@ func (s *State) executeMulti(id outcome.ID, w command.Write, at outcome.Position
 	switch size := s.responseBound(queue); {
 	case size > command.MaxResponse:
 		return outcome.Result{Kind: outcome.ResponseTooLarge}
-	case s.full && (size > smallResponse || s.mayGrow(queue)):
+	case s.full && (size-resultBytes(queue) > smallResponse || s.mayGrow(queue)):
 		return outcome.Result{Kind: outcome.OutOfMemory}
 	case !s.responses.hasRoom(size):
 		return outcome.Result{Kind: outcome.ResponsesFull}
@@ -65,6 +65,17 @@ func (s *State) responseBound(queue command.Queue) (size int) {
 					size += min(len(s.keys.find(key, s.time).value())+written[string(key)], command.MaxValue)
 				}
 			}
+		}
+	}
+	return size
+}
+
+// resultBytes returns how much of the response's bound is for the results of writes. The memory limit
+// excuses those, so that deletes go on: sent one by one, the same writes would take more in outcomes.
+func resultBytes(queue command.Queue) (size int) {
+	for q := range queue.All() {
+		if q.Write != nil {
+			size += command.ElementOverhead
 		}
 	}
 	return size

@@ -178,6 +178,18 @@ func TestTransactionWithoutRoomChangesNothing(t *testing.T) {
 	equal(t, "a value that shrank at the memory limit", string(get(d.State, large).Value), "sold")
 }
 
+func TestTransactionOfDeletesRunsAtTheMemoryLimit(t *testing.T) {
+	d := newDriver(Heap)
+	var deletes []command.Queued
+	for i := range 100 {
+		d.do(set(seat(i), nil, 0))
+		deletes = append(deletes, queuedWrite(del(seat(i))))
+	}
+	d.begin(Stamp{Full: true})
+	equal(t, "result", d.exec(nil, deletes...).Result.Kind, outcome.Stored)
+	equal(t, "keys", d.Stats().Keys, 0)
+}
+
 func TestSnapshotOfFormat1Loads(t *testing.T) {
 	chunk, err := hex.DecodeString(format1)
 	must(t, err)
