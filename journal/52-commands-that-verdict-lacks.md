@@ -31,4 +31,13 @@ These were left as they are. That is argued from the code, and not tested agains
 | `CLIENT TRACKING ON` | Refused. A client that caches regardless has been told. |
 | `SET … GET`, `EXAT`, `EXPIRE … NX`, `SCAN … TYPE` | The whole command is refused. No option of a read or a write is ignored. |
 
-One gap remains. A `WATCH` with more than 10,240 arguments or 4 MiB is dropped before its name is known. It gets its error, but unlike any other refused `WATCH` it does not abort the next `EXEC`.
+## What a review found
+
+| Command | What happened | Now |
+|---|---|---|
+| A `WATCH` that is too large to parse, has no keys, or is inside `REQ` | An error, and the next `EXEC` ran unguarded. | It aborts that `EXEC`. The parser reads a command's name before it skips the rest. |
+| `REQ id MULTI`, or `MULTI` with arguments | An error, and then `DECR s`, `DISCARD` decremented `s`. | An error, and the connection is closed. |
+| `SET … IFNE`, `IFDEQ`, `IFDNE` in a transaction | A syntax error in the reply, and the other commands ran. Redis 8.4 has these options. | They abort it. |
+
+A refused `MULTI` could instead have opened a transaction that is already aborted. But a client that does read the error would then put
+that connection back in its pool, and its later writes would be answered `QUEUED`, which go-redis takes for success.

@@ -41,8 +41,8 @@ type Parser struct {
 
 // Next appends to args[:0] the arguments of the command at the front of buf,
 // which they point into. The caller drops n bytes from the front of buf, also
-// after [ErrTooLarge]. If n is 0, more input is needed; otherwise, no arguments
-// mean that there was nothing to execute.
+// after [ErrTooLarge], which comes with the arguments that were within the limits.
+// If n is 0, more input is needed; otherwise, no arguments mean that there was nothing to execute.
 func (p *Parser) Next(args [][]byte, buf []byte) (_ [][]byte, n int, err error) {
 	args = args[:0]
 	if len(buf) == 0 || len(buf) < p.need {
@@ -57,7 +57,7 @@ func (p *Parser) Next(args [][]byte, buf []byte) (_ [][]byte, n int, err error) 
 	default:
 		args, n, err = p.inline(args, buf)
 	}
-	if n == 0 || err != nil {
+	if n == 0 {
 		args = args[:0]
 	}
 	return args, n, err
@@ -68,11 +68,11 @@ func (p *Parser) array(args [][]byte, buf []byte) ([][]byte, int, error) {
 	if at == 0 {
 		return args, 0, err
 	}
-	if count > p.MaxArgs {
-		p.skipArgs = count
-		return args, at, ErrTooLarge
-	}
 	for total := 0; count > 0; count-- {
+		if len(args) > 0 && len(args)+count > p.MaxArgs { // only now, so that the caller learns the command's name
+			p.skipArgs = count
+			return args, at, ErrTooLarge
+		}
 		size, n, err := header(buf[at:], '$')
 		if n == 0 {
 			return args, 0, err

@@ -184,13 +184,21 @@ func (c *conn) execute(args [][]byte) {
 	default:
 		err = s.run(c, args)
 	}
-	if err == nil {
-		return
+	if err != nil {
+		c.refuseOutsideMulti(args, err)
 	}
-	if s != nil && s.name == "watch" && c.role != auth.Guest {
-		c.transaction().watchRefused = true
+}
+
+// refuseTooLarge answers a command that is over the parser's limits, given its first words, if any.
+func (c *conn) refuseTooLarge(args [][]byte) {
+	switch {
+	case len(args) == 0:
+		c.refuse(errTooLarge)
+	case c.inMulti():
+		c.executeInMulti(nil, args, errTooLarge)
+	default:
+		c.refuseOutsideMulti(args, errTooLarge)
 	}
-	c.fail(err)
 }
 
 // authorize returns the command that args ask for, if there is one, and any reason that it may not run.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
@@ -13,6 +14,8 @@ const (
 	errNoMulti      failure = "ERR DISCARD without MULTI"
 	errNotInMulti   failure = "ERR Command not allowed inside a transaction"
 	errMultiTooLong failure = "ERR transaction too large: the limits are 4 MiB, 16384 tests, changes and reads of keys, and 1024 watched keys"
+
+	errMalformedMulti failure = "ERR MULTI takes no arguments, and a request ID goes with EXEC; closing the connection, so that the commands after it do not run one by one"
 )
 
 // A transaction is what a connection has sent towards its next EXEC: watches, and
@@ -89,7 +92,7 @@ func discard(c *conn, _ [][]byte) error {
 // executeInMulti is execute between MULTI and EXEC. refusal is why the command may not run, if it may not.
 func (c *conn) executeInMulti(s *spec, args [][]byte, refusal error) {
 	switch {
-	case isExec(args):
+	case is(innerName(args), "exec"):
 		c.endMulti(s, args, refusal)
 	case refusal != nil:
 		c.refuse(refusal)
@@ -104,8 +107,8 @@ func (c *conn) executeInMulti(s *spec, args [][]byte, refusal error) {
 	}
 }
 
-// isExec reports whether args are meant as EXEC, perhaps inside a REQ that is malformed.
-func isExec(args [][]byte) bool {
+// innerName returns the name of the command that args are meant as, perhaps inside a REQ that is malformed.
+func innerName(args [][]byte) []byte {
 	if len(args) > 1 && is(args[0], "req") {
 		args = args[min(2, len(args)-1):]
 		if len(args) > 1 && is(args[0], "failfast") {
@@ -115,7 +118,7 @@ func isExec(args [][]byte) bool {
 			args = args[min(2, len(args)-1):]
 		}
 	}
-	return is(args[0], "exec")
+	return args[0]
 }
 
 // endMulti runs an EXEC. One that is refused ends the transaction too, as the
@@ -137,6 +140,19 @@ func errAbortedBy(err error) error {
 func (c *conn) refuse(err error) {
 	if c.inMulti() {
 		c.tx.aborted = true
+	}
+	c.fail(err)
+}
+
+// refuseOutsideMulti answers a command with an error. The client may send more before it reads
+// that, so what was meant to follow a WATCH or a MULTI must not run without it.
+func (c *conn) refuseOutsideMulti(args [][]byte, err error) {
+	switch name := innerName(args); {
+	case c.role == auth.Guest: // nothing else runs either
+	case is(name, "watch"):
+		c.transaction().watchRefused = true
+	case is(name, "multi"):
+		err, c.quit = errMalformedMulti, true
 	}
 	c.fail(err)
 }

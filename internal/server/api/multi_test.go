@@ -244,3 +244,37 @@ func TestReplyToFateIsBoundedAsItIsShown(t *testing.T) {
 	c.expectExec("[committed …]", "REQ "+id+" EXEC", times(command.MaxSteps, "INCR a")...)
 	c.expect("FATE a TERM 7"+strings.Repeat(" "+id, 100), "-ERR reply too large…")
 }
+
+func TestAnyRefusedWatchAbortsTheTransaction(t *testing.T) {
+	c := start(t).dial()
+	for _, watch := range []string{
+		"WATCH" + strings.Repeat(" a", maxArgs),
+		"WATCH a " + strings.Repeat("k", command.MaxBytes),
+		"REQ " + testID(1) + " WATCH a",
+		"WATCH",
+	} {
+		c.expect(watch, "-ERR …")
+		if got := c.exec("EXEC", "INCR a"); !fits(got, "-EXECABORT …") {
+			t.Errorf("after %.50q: got %s", watch, got)
+		}
+	}
+	c.expect("SET a "+strings.Repeat("v", command.MaxBytes), "-ERR command too large…")
+	c.expectExec("[OK]", "EXEC", "SET a 1")
+}
+
+func TestNothingRunsAfterARefusedMulti(t *testing.T) {
+	r := start(t)
+	for _, multi := range []string{"MULTI now", "REQ " + testID(1) + " MULTI", "REQ " + testID(1) + " FAILFAST TERM 7 MULTI"} {
+		c := r.dial()
+		c.send(multi, "DECR s", "DISCARD")
+		c.want("-ERR …", hungUp)
+	}
+	r.dial().expect("GET s", "nil")
+}
+
+func TestNewerOptionsOfSetAbortTheTransaction(t *testing.T) {
+	c := start(t).dial()
+	for _, option := range []string{"IFNE", "IFDEQ", "IFDNE"} {
+		c.expectExec("-EXECABORT …", "EXEC", "SET a 1 "+option+" x", "INCR a")
+	}
+}

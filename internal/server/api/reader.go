@@ -108,7 +108,7 @@ func (r *reader) executeAll() bool {
 		args, n, err := r.parser.Next(r.args, rest)
 		switch r.args, rest = args, rest[n:]; {
 		case errors.Is(err, resp.ErrTooLarge):
-			r.refuse(errTooLarge)
+			r.refuseTooLarge(args)
 		case err != nil:
 			r.fail(failure("ERR " + err.Error()))
 			r.quit = true

@@ -144,7 +144,7 @@ func parseSetOptions(name []byte, words [][]byte) (o setOptions, err error) {
 			ok, ttl, words = choose(&ttlUnit, seconds), words[1], words[1:]
 		case is(word, "keepttl"):
 			ok, o.ttl = choose(&ttlUnit, keep), command.KeepTTL
-		case is(word, "get") || is(word, "exat") || is(word, "pxat"):
+		case is(word, "get"), is(word, "exat"), is(word, "pxat"), is(word, "ifne"), is(word, "ifdeq"), is(word, "ifdne"):
 			return o, errUnsupported(word)
 		default:
 			ok = false
