@@ -83,14 +83,24 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 // floor too: a new term may be a recovery's, which puts the floor in the future.
 func (v *view) mint() (outcome.ID, bool) {
 	now, age := v.time.At(v.w.Now), v.w.Since(v.dated)
-	if age >= 2*v.w.ElectionTimeout {
+	maxAge := v.maxTimeAge(now)
+	if age >= maxAge/2 {
 		v.refresh() // a node without a replica hears nothing unasked
 	}
 	date := max(now, v.floor+1)
-	if now == 0 || age >= 4*v.w.ElectionTimeout || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
+	if now == 0 || age >= maxAge || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
 		return outcome.ID{}, false
 	}
 	return outcome.NewID(date, v.w.Rand.Uint64(), v.w.Rand.Uint64()), true
+}
+
+// maxTimeAge returns for how long a reading of group time may date IDs. One that is
+// behind this node's own clock may have been long on the way, so it is soon read again.
+func (v *view) maxTimeAge(groupTime int64) time.Duration {
+	if v.w.Now.Wall-groupTime > v.w.ElectionTimeout.Milliseconds() {
+		return v.w.ElectionTimeout
+	}
+	return 4 * v.w.ElectionTimeout
 }
 
 // aboveFloor reports whether id is clearly young enough to be told not-applied.

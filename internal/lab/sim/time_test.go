@@ -239,3 +239,21 @@ func TestAReplyFromAnEarlierTermDatesNoID(t *testing.T) {
 		s.expect(write, outcome.Committed)
 	})
 }
+
+func TestALateReadingOfGroupTimeDoesNotDateIDsForLong(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Status](s, s.leader, s.outsider)
+		s.plain(s.outsider, s.incr(0))
+		s.pass(timeout)
+		s.net.censor = nil
+		s.pass(2 * s.settings.Retention)
+		s.commit(s.leader)
+
+		s.outsider.crash(false)
+		s.outsider.start()
+		s.pass(timeout / 2)
+		deliver()
+		s.pass(timeout + timeout/4)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}
