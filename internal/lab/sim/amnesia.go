@@ -11,11 +11,16 @@ func (n *node) copyDisk() {
 
 // amnesia crashes n. If no other node is making up for a lost disk, n loses its own.
 func (s *sim) amnesia(n *node) func() {
-	others := slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && other.stillForgetful() })
+	others := s.othersForgetful(n)
 	if n.crash(s.chance(0.5)); !others && s.spare() {
 		s.spoilDisk(n)
 	}
 	return n.start
+}
+
+// othersForgetful reports whether a node other than n has yet to make up for a lost disk.
+func (s *sim) othersForgetful(n *node) bool {
+	return slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && other.stillForgetful() })
 }
 
 // spare reports whether the groups can always do without one disk. One that is
@@ -38,11 +43,13 @@ func (s *sim) spoilDisk(n *node) {
 // wipe empties the disk. The node gets its map from a peer.
 func (n *node) wipe() {
 	n.s.note("disk.empty", n)
-	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyNode().atlas, n.incarnation}, true
+	n.noteReplicas(n.image)
+	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyCurrentNode().atlas, n.incarnation}, true
 }
 
 func (n *node) rollBack(old contents) {
 	n.s.note("disk.old", n)
+	n.noteReplicas(n.image)
 	n.contents, n.forgetful = contents{old.image.clone(), old.atlas, old.incarnation}, true
 }
 
@@ -62,13 +69,13 @@ func (n *node) damage() {
 	}
 }
 
-// stillForgetful reports whether n has yet to rejoin a group, or to give up a replica, since it lost its disk.
+// stillForgetful reports whether n has yet to rejoin a group since it lost its
+// disk. That is by its own word, which is all that an operator has.
 func (n *node) stillForgetful() bool {
-	n.forgetful = n.forgetful && (n.process == nil || len(n.process.host.Rejoining(nil)) > 0 || slices.ContainsFunc(n.s.groups, func(g *chronicle) bool {
-		member, _ := g.members.On(n.id)
-		r := n.replica(g.id)
-		return r.Replica != member.Replica || r.Replica != 0 && !r.Trusted
-	}))
+	if n.forgetful && n.process != nil && len(n.process.host.Rejoining(nil)) == 0 {
+		n.forgetful = false
+		n.checkTombstones()
+	}
 	return n.forgetful
 }
 

@@ -61,6 +61,8 @@ func newCall(j *job, form history.Form, term uint64) *call {
 
 func (c *call) answered() bool { return c.finished != 0 }
 
+func (c *call) committed() bool { return c.answered() && c.Outcome.Status == outcome.Committed }
+
 // attempts reports whether c can make its job take effect.
 func (c *call) attempts() bool { return c.Kind == request.Write && c.form != history.Cancel }
 

@@ -26,6 +26,9 @@ type chronicle struct {
 	proposed  map[message.EntryID]proposal // every entry that has been in any log
 	committed map[uint64]chapter           // by index
 	last      uint64
+	lastIn    map[uint64]uint64 // by term: the last index that a replica in it was the first to commit
+
+	incarnations map[message.EntryID]cluster.Incarnations // that the leader knew, by entry or barrier
 
 	state    *kv.State
 	members  cluster.Members
@@ -54,6 +57,7 @@ func newChronicle(s *sim, origin snapshot) *chronicle {
 	c := &chronicle{
 		s: s, id: origin.Group, proposed: map[message.EntryID]proposal{}, committed: map[uint64]chapter{},
 		outcomes: map[outcome.ID]outcome.Outcome{}, leaders: map[uint64]*process{},
+		incarnations: map[message.EntryID]cluster.Incarnations{},
 	}
 	c.begin(origin)
 	return c
@@ -62,6 +66,7 @@ func newChronicle(s *sim, origin snapshot) *chronicle {
 // begin starts the group's history, at its founding or after a recovery.
 func (c *chronicle) begin(origin snapshot) {
 	c.state, c.members, c.last = origin.load(kv.Heap, 0), origin.Members, origin.Index
+	c.lastIn = map[uint64]uint64{}
 	c.committed[c.last] = chapter{origin.Term, c.members.Epoch, c.s.now}
 }
 
@@ -78,9 +83,23 @@ func (c *chronicle) leads(p *process, term uint64) {
 	switch first := c.leaders[term]; {
 	case first == nil:
 		c.s.tracef("%v leads term %d of group %d", p.n, term, c.id)
+		c.checkComplete(p, term)
 		c.leaders[term], c.term, c.elections = p, max(c.term, term), append(c.elections, c.s.now)
 	case first != p:
 		c.s.fail("one-leader", "%v leads term %d of group %d, which %v has led", p.n, term, c.id, first.n)
+	}
+}
+
+// checkComplete checks that the new leader of term holds all that was committed in earlier terms.
+func (c *chronicle) checkComplete(p *process, term uint64) {
+	var index uint64
+	for earlier, last := range c.lastIn {
+		if earlier < term {
+			index = max(index, last)
+		}
+	}
+	if sh := &p.drive.written[c.id]; index > sh.snapshot.Index && sh.entry(index).GetTerm() != c.committed[index].term {
+		c.s.fail("complete-leader", "%v leads term %d of group %d without index %d, which is committed", p.n, term, c.id, index)
 	}
 }
 
@@ -91,6 +110,7 @@ func (c *chronicle) appended(n *node, r disk.Record) {
 		id := message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
 		if first, seen := c.proposed[id]; !seen {
 			c.proposed[id] = proposal{prevTerm, bytes.Clone(e.Data)}
+			c.noteIncarnations(id, r.State.Incarnations)
 			if entry := replica.Contents(e); len(entry) > 0 {
 				c.stamped(n.process, entry.Stamp().Time)
 			}
@@ -116,6 +136,7 @@ func (c *chronicle) observe(p *process, r *replica.Report) {
 			c.s.fail("one-log", "%v commits index %d of group %d, and has not written index %d", p.n, r.Commit, c.id, c.last+1)
 		}
 		c.apply(e)
+		c.lastIn[sh.state.Term] = c.last
 	}
 
 	term := sh.entry(r.Commit).GetTerm()

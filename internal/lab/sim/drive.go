@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -122,6 +123,9 @@ func (dr *draft) Commit() {
 			return
 		}
 		d.written[dr.Group].shelve(dr.snapshot)
+		if stored := d.n.image[dr.Group].state; stored.Replica == dr.Replica {
+			d.n.s.groups[dr.Group].requireIncarnations(d.n, message.EntryID{Term: dr.Term, Index: dr.Index}, stored.Incarnations)
+		}
 	})
 }
 

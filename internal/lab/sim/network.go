@@ -19,6 +19,9 @@ type network struct {
 
 	// censor, if set, sees each message first, and returns true to swallow it.
 	censor func(from, to cluster.NodeID, m *message.Message) bool
+
+	// filter is the same, for a run in which two machines may share an ID.
+	filter func(from, to *node, m *message.Message) bool
 }
 
 // Weather is what befalls every link. In the zero weather, each lane is quick and in order.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -23,8 +24,14 @@ type node struct {
 	starts  int
 
 	contents
-	copies    []contents // of the disk, from earlier
-	forgetful bool       // it has lost some of its disk, and has not made up for it yet
+	copies    []contents          // of the disk, from earlier
+	forgetful bool                // it has lost some of its disk, and has not made up for it yet
+	highest   []cluster.ReplicaID // by group: that any of its lost disks held or barred
+	stale     bool                // it gets no map, and no other news: see [newsFilter]
+
+	predecessor *node                               // the machine that it has replaced, if any
+	vouches     []func(*host.Host)                  // that an operator has ever sent it
+	witnessed   map[cluster.GroupID]message.EntryID // the latest barrier that it has answered to while in doubt
 
 	diskDelay   time.Duration // at most
 	diskBacklog time.Duration // always

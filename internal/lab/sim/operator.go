@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -13,7 +15,7 @@ import (
 func (s *sim) publish(share float64) {
 	m := new(cluster.Map)
 	for _, n := range s.nodes {
-		m.Nodes = append(m.Nodes, cluster.Node{ID: n.id})
+		m.Nodes = append(m.Nodes, cluster.Node{ID: n.id, Incarnation: n.incarnation})
 	}
 	for _, g := range s.groups {
 		record := cluster.Group{Members: g.members}
@@ -23,7 +25,7 @@ func (s *sim) publish(share float64) {
 		m.Groups = append(m.Groups, record)
 	}
 	for _, n := range s.nodes {
-		if s.chance(share) {
+		if s.chance(share) && !n.stale {
 			n.setMap(m)
 		}
 	}
@@ -43,6 +45,16 @@ func (s *sim) move(g *chronicle, steps int) {
 	if s.chance(0.85) {
 		op, n = s.nextStep(g)
 	}
+	s.askForChange(g, op, n, 2*timeout, func() {
+		if steps > 1 {
+			s.move(g, steps-1)
+		}
+	})
+}
+
+// askForChange asks for one change, unless it could leave g with too few voters.
+// It calls then at most delay after the answer.
+func (s *sim) askForChange(g *chronicle, op command.ChangeOp, n *node, delay time.Duration, then func()) {
 	if member, ok := g.members.On(n.id); op == command.Remove {
 		if g.removing || ok && !member.Learner && g.members.Size() <= s.replicas {
 			return
@@ -52,10 +64,9 @@ func (s *sim) move(g *chronicle, steps int) {
 	s.moves++
 	s.insist(s.change(g.id, op, n), func() {
 		g.removing = g.removing && op != command.Remove
-		s.later(2*timeout, func() {
-			if s.moves--; steps > 1 {
-				s.move(g, steps-1)
-			}
+		s.later(delay, func() {
+			s.moves--
+			then()
 		})
 	})
 }
@@ -78,7 +89,7 @@ func (s *sim) nextStep(g *chronicle) (command.ChangeOp, *node) {
 func (s *sim) insist(j *job, done func()) {
 	form := pick(s.rand, history.FailFast, history.Resendable)
 	if form == history.Resendable && s.chance(0.4) {
-		s.send(s.anyNode(), newCall(j, form, 0), nil)
+		s.send(s.anyCurrentNode(), newCall(j, form, 0), nil)
 	}
 	var then func(*call)
 	then = func(c *call) {
@@ -86,9 +97,9 @@ func (s *sim) insist(j *job, done func()) {
 			done()
 			return
 		}
-		s.later(timeout, func() { s.send(s.anyNode(), newCall(j, history.Resendable, 0), then) })
+		s.later(timeout, func() { s.send(s.anyCurrentNode(), newCall(j, history.Resendable, 0), then) })
 	}
-	s.send(s.anyNode(), newCall(j, form, 0), then)
+	s.send(s.anyCurrentNode(), newCall(j, form, 0), then)
 }
 
 func (s *sim) transfer(g *chronicle, to *node) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -16,6 +17,7 @@ var plant = flag.Bool("plant", false, "plant each bug in turn, and see which che
 
 // A bug is a few substitutions in one file of internal/. They are applied with
 // the compiler's -overlay, so no trace of them is in the tree or in any binary.
+// A bug that spans files has an entry for each, under one name.
 type bug struct {
 	name, file string
 	edits      []string // old, new, old, new…
@@ -103,11 +105,63 @@ var bugs = []bug{
 	{"the client calls an open attempt dead", "settle/group.go", []string{
 		"r.Kind == Write && r.state == unopened", "r.Kind == Write && r.state != loose",
 	}},
+
+	// The holes that reviews found in rejoining, and then its other guards.
+	{"a cold start needs no witnesses", "core/rejoin/gate.go", []string{
+		"return message.Doubt{}, false", "return message.Doubt{Nonce: 1}, true",
+		"return s.Doubt, s.Witnessed >= barrier", "return s.Doubt, true",
+	}},
+	{"no recount", "core/rejoin/ballot.go", []string{
+		"b.enough(b.count(members, b.round), waited)", "b.enough(b.count(members, 0), waited)",
+	}},
+	{"a voter reaffirms after hearing a leader", "core/replica/step.go", []string{"r.grant = grant{} //", "//"}},
+	{"a voter reaffirms after hearing a leader", "core/replica/arrival.go", []string{"r.grant = grant{} //", "//"}},
+	{"backers of any barrier count", "core/rejoin/gate.go", []string{
+		"backers, held = g.backers(g.latest, p)", "",
+	}},
+	{"a lost tombstone stays lost", "core/host/group.go", []string{"g.tracker.View().Members.Dropped(id) || ", ""}},
+	{"a lost tombstone stays lost", "core/host/tombstone.go", []string{"g.writeTombstone(cluster.ReplicaID(reply.Members.Epoch))", ""}},
+	{"rejoined before the tombstone is durable", "core/host/tombstone.go", []string{
+		" && r.tombstone <= g.w.Disk.Durable()", "",
+	}},
+	{"a tombstone from a reply to an earlier start", "core/host/tombstone.go", []string{
+		"reply.Nonce != g.rejoining.nonce || ", "",
+	}},
+	{"a tombstone from members that nobody confirmed", "core/replica/read.go", []string{
+		"r.reads.queue.Add(reader{back: back, members: req}, 0, r.w.Now.Running)", "r.serve(reader{back: back, members: req}, 0)",
+	}},
+	{"an admission of an earlier start counts", "core/replica/doubt.go", []string{
+		"r.doubt.Trusted() || nonce != r.nonce || ", "r.doubt.Trusted() || ",
+	}},
+	{"a witness is trusted without its barrier", "core/replica/doubt.go", []string{
+		" || r.witnessed.After(r.log.last())", "",
+	}},
+	{"a replica in doubt takes a heartbeat's commit index", "core/replica/step.go", []string{
+		"(!r.doubt.Trusted() || m.GetCommit() > r.log.last().Index)", "m.GetCommit() > r.log.last().Index",
+	}},
+	{"a vouch ends the doubt", "core/replica/doubt.go", []string{
+		"r.doubt.Vouched = true", "r.doubt = message.Doubt{}",
+	}},
+	{"a vouch for an empty disk", "core/replica/doubt.go", []string{"case r.doubt.Blank:", "case false:"}},
+	{"a vouch outlasts its start", "core/replica/doubt.go", []string{"case nonce != r.nonce:", "case false:"}},
+	{"a vouch counts for nothing", "core/rejoin/quorum.go", []string{
+		"c.trusted+c.vouched >= majority", "c.trusted >= majority",
+	}},
+	{"a replaced node still counts", "core/replica/incarnation.go", []string{
+		"if m.Incarnations.Of(m.From) < r.state.Incarnations.Of(m.From) {", "if false {",
+		"r.w.Replaced = r.w.Replaced || x.Number > r.w.Incarnation", "",
+	}},
+	{"a restart forgets who was replaced", "core/replica/replica.go", []string{
+		"r.state.Incarnations.With(cluster.Incarnation{", "cluster.Incarnations{}.With(cluster.Incarnation{",
+	}},
+	{"a witness has not stored who was replaced", "core/replica/doubt.go", []string{
+		" && r.incarnationsDurable()", "",
+	}},
 }
 
-// overlay writes the file with b in it, and the -overlay that puts it in place.
-func (b bug) overlay(t *testing.T) (path string) {
-	original, _ := filepath.Abs(filepath.Join("..", "..", b.file))
+// plant returns the path of b's file, and that of a copy with b in it.
+func (b bug) plant(t *testing.T) (original, planted string) {
+	original, _ = filepath.Abs(filepath.Join("..", "..", b.file))
 	source, err := os.ReadFile(original)
 	if err != nil {
 		t.Fatal(err)
@@ -119,37 +173,64 @@ func (b bug) overlay(t *testing.T) (path string) {
 		}
 		text = strings.Replace(text, b.edits[i], b.edits[i+1], 1)
 	}
-	dir := t.TempDir()
-	planted, path := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	spec, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}})
-	for name, data := range map[string][]byte{planted: []byte(text), path: spec} {
-		if err := os.WriteFile(name, data, 0o600); err != nil {
-			t.Fatal(err)
+	return original, writeTemp(t, "planted.go", []byte(text))
+}
+
+// overlay returns the path of the -overlay that plants the bug with the given name.
+func overlay(t *testing.T, name string) string {
+	files := map[string]string{}
+	for _, b := range bugs {
+		if b.name == name {
+			original, planted := b.plant(t)
+			files[original] = planted
 		}
+	}
+	spec, _ := json.Marshal(map[string]any{"Replace": files})
+	return writeTemp(t, "overlay.json", spec)
+}
+
+func writeTemp(t *testing.T, name string, data []byte) (path string) {
+	path = filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
 	}
 	return path
 }
 
-var caught = regexp.MustCompile(`seed \d+: ([^,]+), at`)
+// A bug must fail so many of the first seeds. One failure might be luck, which
+// the next change to the simulator would undo.
+const (
+	minCatches   = 5
+	plantedSeeds = 10000
+)
+
+var caught = regexp.MustCompile(`seed (\d+): ([^,]+), at`)
 
 // TestPlantedBugs shows that the seeds alone, with no story, catch each bug.
 // Without -plant it only checks that each can still be planted.
 func TestPlantedBugs(t *testing.T) {
-	for _, b := range bugs {
-		overlay := b.overlay(t)
-		if !*plant {
-			continue
-		}
-		out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".",
-			"-seeds", "2000", "-failures", "10").CombinedOutput()
-		var checks []string
-		for _, found := range caught.FindAllStringSubmatch(string(out), -1) {
-			checks = append(checks, found[1])
-		}
-		if slices.Sort(checks); checks == nil {
-			t.Errorf("%s: the bug survived (%v):\n%.2000s", b.name, err, out)
-		} else {
-			t.Logf("%-50s caught by %s", b.name, strings.Join(slices.Compact(checks), ", "))
-		}
+	for _, b := range slices.CompactFunc(slices.Clone(bugs), func(a, b bug) bool { return a.name == b.name }) {
+		t.Run(b.name, func(t *testing.T) {
+			if path := overlay(t, b.name); *plant {
+				expectCatches(t, path)
+			}
+		})
 	}
+}
+
+func expectCatches(t *testing.T, overlay string) {
+	out, err := exec.Command("go", "test", "-vet=off", "-timeout", "1h", "-overlay", overlay, "-run", "^TestSeeds$", ".",
+		"-seeds", strconv.Itoa(plantedSeeds), "-failures", strconv.Itoa(minCatches), "-script", *onlyScript).CombinedOutput()
+	var checks []string
+	lastSeed := 0
+	for _, found := range caught.FindAllStringSubmatch(string(out), -1) {
+		seed, _ := strconv.Atoi(found[1])
+		checks, lastSeed = append(checks, found[2]), max(lastSeed, seed)
+	}
+	if len(checks) < minCatches {
+		t.Fatalf("only %d seeds caught the bug (%v):\n%.2000s", len(checks), err, out)
+	}
+	count := len(checks)
+	slices.Sort(checks)
+	t.Logf("caught %d times in %d seeds, by %s", count, lastSeed, strings.Join(slices.Compact(checks), ", "))
 }

@@ -45,13 +45,24 @@ func (s *sim) outage() {
 // calm ends every fault, and waits for the cluster to become whole.
 func (s *sim) calm() {
 	s.note("spell.calm")
+	s.endFaults()
+	s.await("the cluster to become whole", s.whole)
+}
+
+func (s *sim) endFaults() {
 	for len(s.faults) > 0 {
 		faults := s.faults
 		s.faults = nil
 		all(faults...)()
 		s.pass(0) // an ambush may have sprung
 	}
-	s.await("the cluster to become whole", s.whole)
+}
+
+// poll lets time go by until done, or for limit.
+func (s *sim) poll(limit time.Duration, done func() bool) {
+	for end := s.now + limit; s.now < end && !done(); {
+		s.pass(timeout / 20)
+	}
 }
 
 // await waits for done. Maps get round meanwhile.

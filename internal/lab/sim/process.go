@@ -22,6 +22,8 @@ type process struct {
 
 	started time.Duration
 	paused  bool
+	vouched bool          // an operator has truthfully vouched for its disk
+	trusted []bool        // by group, after the last turn
 	woken   bool          // a turn is planned
 	alarm   time.Duration // the running time for which the timer is set
 	spins   int           // turns in a row that asked for another at once
@@ -44,7 +46,8 @@ const maxSpins = 5000
 func newProcess(n *node) *process {
 	return &process{
 		n: n, started: n.s.now, memory: loan{from: &n.s.memory}, views: make([]cluster.Group, len(n.image)),
-		drive: drive{n: n, written: n.image.clone(), syncing: idle},
+		trusted: make([]bool, len(n.image)),
+		drive:   drive{n: n, written: n.image.clone(), syncing: idle},
 	}
 }
 
@@ -127,9 +130,14 @@ func (p *process) Transmit(to cluster.NodeID, m message.Message) {
 	}
 	if raft, ok := m.Body.(*message.Raft); ok {
 		s.watchWire(p, m.Group, raft.Msg)
+		s.watchIncarnations(p, &m, raft)
+		p.n.noteWitness(m.Group, raft)
 	}
 	if s.ambush != nil {
 		s.ambush(p.n, m.Body)
+	}
+	if s.net.filter != nil && s.net.filter(p.n, p.n.addressee(to), &m) {
+		return
 	}
 	if s.net.censor == nil || !s.net.censor(p.n.id, to, &m) {
 		p.outbox[to][m.Lane()].Add(&m)
@@ -140,7 +148,7 @@ func (p *process) flush() {
 	for _, to := range p.n.s.nodes {
 		for lane := range message.Lanes {
 			if e := &p.outbox[to.id][lane]; len(e.Frame()) > 0 {
-				p.n.s.net.send(p.n, to, lane, e.Frame())
+				p.n.s.net.send(p.n, p.n.addressee(to.id), lane, e.Frame())
 				e.Reset()
 			}
 		}
@@ -163,6 +171,7 @@ func (p *process) observe() {
 	p.reports = p.host.Replicas(p.reports[:0])
 	for i := range p.reports {
 		s.groups[p.reports[i].Group].observe(p, &p.reports[i])
+		p.checkDoubt(&p.reports[i])
 	}
 	if len(p.finished) == 0 {
 		return

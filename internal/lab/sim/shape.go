@@ -21,6 +21,8 @@ type shape struct {
 	latency, pace time.Duration // at most: of a sound link, and from an event to a node's turn
 	buyerGap      time.Duration // on average
 	forgetting    float64       // the chance that a replica has no transcript to send
+
+	odds odds // of a long pause
 }
 
 func drawShape(dice *rand.Rand) shape {

@@ -2,7 +2,7 @@
 // network, disks and clocks that are made up. One seed picks the cluster, the
 // workload and the faults, and repeats exactly.
 //
-// A run is a series of spells, and the cluster must become whole after each:
+// A seed makes two runs. The first is a series of spells, and the cluster must become whole after each:
 //
 //	storm     faults of all kinds overlap; only safety is judged
 //	trial     one fault holds still, so that "in the majority" and "cut off"
@@ -10,7 +10,9 @@
 //	others    each aims at one hazard: a long wait, an outage, lost disks
 //	disaster  a majority is wiped, and an operator recovers the group
 //
-// Three witnesses judge it. The wire sees every message beside its sender's
+// The second never lets it become whole: see [longPause].
+//
+// Three witnesses judge them. The wire sees every message beside its sender's
 // disk. A chronicle keeps the one true log of each group, and holds every
 // replica and every answer against it. Package check, which knows nothing of
 // the server, gets what the clients saw.
@@ -23,6 +25,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -90,10 +93,42 @@ func (f *Failure) Error() string { return fmt.Sprintf("%s, at %v: %s", f.Check, 
 
 // Run runs one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Result {
-	dice := rand.New(rand.NewPCG(seed, 0))
-	s := newSim(drawShape(dice), dice, trace)
-	failure := s.attempt(s.play)
-	return Result{failure, s.marks, s.digest, len(s.calls), s.now}
+	return runScripts(seed, scripts, trace)
+}
+
+// A script is one kind of run. A seed plays each, on a cluster of its own.
+type script struct {
+	name   string
+	stream uint64 // of random numbers, so that a change to one script leaves the others' runs as they were
+	shape  func(*rand.Rand) shape
+	play   func(*sim)
+}
+
+var scripts = []script{
+	{"spells", 0, drawShape, (*sim).play},
+	{"long-pause", 2, drawLongPauseShape, (*sim).playLongPause},
+}
+
+func runScripts(seed uint64, list []script, trace io.Writer) Result {
+	total := Result{Marks: map[string]uint64{}}
+	for _, sc := range list {
+		dice := rand.New(rand.NewPCG(seed, sc.stream))
+		s := newSim(sc.shape(dice), dice, trace)
+		failure := s.attempt(func() { sc.play(s) })
+		total.add(Result{failure, s.marks, s.digest, len(s.calls), s.now})
+		if failure != nil {
+			break
+		}
+	}
+	return total
+}
+
+func (r *Result) add(other Result) {
+	r.Failure = cmp.Or(r.Failure, other.Failure)
+	r.Digest, r.Calls, r.Elapsed = r.Digest+other.Digest, r.Calls+other.Calls, r.Elapsed+other.Elapsed
+	for name, n := range other.Marks {
+		r.Marks[name] += n
+	}
 }
 
 func newSim(sh shape, dice *rand.Rand, trace io.Writer) *sim {

@@ -18,10 +18,11 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
-	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	traceTo   = flag.String("trace-to", "", "write all that happens to this file; use with -seeds 1, or with one story")
-	failures  = flag.Int("failures", 5, "stop after so many seeds have failed")
+	seeds      = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	firstSeed  = flag.Uint64("seed", 1, "the first seed")
+	traceTo    = flag.String("trace-to", "", "write all that happens to this file; use with -seeds 1, or with one story")
+	onlyScript = flag.String("script", "", "play only this script of each seed, such as spells or long-pause")
+	failures   = flag.Int("failures", 5, "stop after so many seeds have failed")
 )
 
 const defaultSeeds = 300
@@ -41,6 +42,8 @@ var rarePaths = strings.Fields(`
 	snapshot.saved snapshot.installed snapshot.abandoned
 	change.applied change.change-pending change.change-invalid change.change-unsafe
 	replica.created replica.destroyed replica.recovered disaster.lost-write-expired
+	fault.long-pause fault.replaced fault.stale-minority fault.starved message.replayed
+	rejoin.vouched rejoin.replaced-sender long-pause.served-after-vouching
 	checked.linearizable checked.porcupine checked.at-most-once checked.connection-order checked.expiry checked.versions
 `)
 
@@ -74,20 +77,18 @@ func TestSeeds(t *testing.T) {
 		total        = Result{Marks: map[string]uint64{}}
 	)
 	trace := openTrace(t)
+	chosen := slices.DeleteFunc(slices.Clone(scripts), func(sc script) bool { return *onlyScript != "" && sc.name != *onlyScript })
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := uint64(next.Add(1)); i <= count && failed.Load() < int64(*failures); i = uint64(next.Add(1)) {
 				seed := *firstSeed + i - 1
-				r := Run(seed, trace)
+				r := runScripts(seed, chosen, trace)
 				if r.Failure != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v\nfor a trace: go test ./internal/lab/sim -run TestSeeds -seed %[1]d -seeds 1 -trace-to $PWD/trace.txt", seed, r.Failure)
 				}
 				mu.Lock()
-				total.Calls, total.Elapsed = total.Calls+r.Calls, total.Elapsed+r.Elapsed
-				for name, n := range r.Marks {
-					total.Marks[name] += n
-				}
+				total.add(r)
 				mu.Unlock()
 			}
 		})
@@ -105,7 +106,7 @@ func TestSeeds(t *testing.T) {
 		t.Errorf("expiry was not judged in %d seeds of %d", excused, count)
 	}
 	for _, name := range rarePaths {
-		if total.Marks[name] == 0 && count >= defaultSeeds {
+		if total.Marks[name] == 0 && count >= defaultSeeds && *onlyScript == "" {
 			t.Errorf("no seed reached %s", name)
 		}
 	}

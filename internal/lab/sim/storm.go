@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,6 +39,10 @@ var stormFaults = []fault{
 	{"move", func(s *sim, _ *node) func() { s.move(pick(s.rand, s.groups...), 4); return nil }},
 	{"move", func(s *sim, _ *node) func() { s.move(pick(s.rand, s.groups...), 8); return nil }},
 	{"map", func(s *sim, _ *node) func() { s.publish(0.5); return nil }},
+}
+
+func faultsNamed(names ...string) []fault {
+	return slices.DeleteFunc(slices.Clone(stormFaults), func(f fault) bool { return !slices.Contains(names, f.name) })
 }
 
 // storm lets faults overlap for a while. It draws on a few kinds only, as each

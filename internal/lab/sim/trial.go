@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -13,11 +12,9 @@ import (
 const trialLength = 7 * timeout
 
 // trialFaults are those that hold still.
-var trialFaults = slices.DeleteFunc(slices.Clone(stormFaults), func(f fault) bool {
-	return !slices.Contains([]string{
-		"kill", "power-cut", "pause", "split", "deaf", "mute", "frayed", "false-alarm", "stalled-disk", "unfit", "transfer",
-	}, f.name)
-})
+var trialFaults = faultsNamed(
+	"kill", "power-cut", "pause", "split", "deaf", "mute", "frayed", "false-alarm", "stalled-disk", "unfit", "transfer",
+)
 
 // trial strikes a whole cluster with a fault or two at one instant, while
 // requests are in flight, and times the answers.

@@ -11,6 +11,7 @@ import (
 func (s *stage) vouchFor(nodes ...*node) (refusals int) {
 	for _, n := range nodes {
 		nonce := n.replica(0).Doubt.Nonce
+		n.process.vouched = true
 		n.do(func(h *host.Host) {
 			if h.Vouch(0, nonce) != nil {
 				refusals++

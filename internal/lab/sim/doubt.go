@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file checks how a node rejoins its groups. A mistake there does harm only
+// with several more faults, so it is caught where it is made.
+
+// noteWitness remembers the barrier in a reply from a replica in doubt, across restarts and lost disks.
+func (n *node) noteWitness(g cluster.GroupID, m *message.Raft) {
+	barrier := message.EntryID{Term: m.Msg.GetTerm(), Index: m.Barrier}
+	if m.Barrier == 0 || m.Doubt.Trusted() || m.FromLeader() || !barrier.After(n.witnessed[g]) {
+		return
+	}
+	if n.witnessed == nil {
+		n.witnessed = map[cluster.GroupID]message.EntryID{}
+	}
+	n.witnessed[g] = barrier
+}
+
+func (p *process) checkDoubt(r *replica.Report) {
+	n, last := p.n, message.EntryID{Term: r.LastTerm, Index: r.Last}
+	if r.Doubt.Vouched && (!p.vouched || r.Doubt.Blank) {
+		n.s.fail("vouch", "%v counts as vouched for in group %d, with %+v", n, r.Group, r.Doubt)
+	}
+	if barrier := n.witnessed[r.Group]; r.Trusted && !p.trusted[r.Group] && barrier.After(last) {
+		n.s.fail("witness", "%v is trusted in group %d with a log that ends at %+v, though it has witnessed %+v", n, r.Group, last, barrier)
+	}
+	p.trusted[r.Group] = r.Trusted
+}
+
+// noteReplicas remembers which replicas a disk had held, just before it is lost.
+func (n *node) noteReplicas(lost image) {
+	if n.highest == nil {
+		n.highest = make([]cluster.ReplicaID, len(lost))
+	}
+	for g := range lost {
+		n.highest[g] = max(n.highest[g], lost[g].state.Replica)
+	}
+}
+
+// checkTombstones checks that the disk of a node that has rejoined bars all the replicas that its lost disks did.
+func (n *node) checkTombstones() {
+	for g, id := range n.highest {
+		if sh := &n.image[g]; max(sh.state.Replica, sh.snapshot.Replica) < id {
+			n.s.fail("tombstone", "%v has rejoined group %d with %+v on its disk, which once held or barred replica %d", n, g, sh.state, id)
+		}
+	}
+}
