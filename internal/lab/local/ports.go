@@ -2,9 +2,11 @@ package local
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -23,7 +25,8 @@ const (
 // ClaimPorts returns three loopback addresses that no other caller on this
 // machine will get until claim is closed.
 func ClaimPorts() (addrs [portsPerNode]string, claim io.Closer, err error) {
-	const blocks = (highestPort + 1 - lowestPort) / blockSize
+	ephemeralRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it
+	blocks := (portLimit(string(ephemeralRange)) - lowestPort) / blockSize
 	for _, block := range rand.Perm(blocks) {
 		first := lowestPort + block*blockSize
 		if claim, err = net.Listen("tcp", loopback(first)); err != nil {
@@ -38,6 +41,17 @@ func ClaimPorts() (addrs [portsPerNode]string, claim io.Closer, err error) {
 		claim.Close()
 	}
 	return addrs, nil, errors.Join(errors.New("found no free ports"), err)
+}
+
+// portLimit returns the port above those to claim, given the kernel's range of
+// ephemeral ports. A range that leaves too few below it is ignored.
+func portLimit(ephemeralRange string) int {
+	const minPorts = 4096
+	var first int
+	if _, err := fmt.Sscan(ephemeralRange, &first); err != nil || first < lowestPort+minPorts {
+		return highestPort + 1
+	}
+	return min(first, highestPort+1)
 }
 
 // checkFree returns an error if something listens at one of addrs. It dials

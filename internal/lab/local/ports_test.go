@@ -19,3 +19,17 @@ func TestClaimedPortsAreNotGivenTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestPortsAreClaimedBelowTheEphemeralRange(t *testing.T) {
+	for ephemeralRange, want := range map[string]int{
+		"16384\t32767\n": 16384,
+		"32768\t60999\n": 32768,
+		"49152\t65535\n": 32768,
+		"1024\t65535\n":  32768, // no room below it
+		"":               32768,
+	} {
+		if got := portLimit(ephemeralRange); got != want {
+			t.Errorf("with the range %q the limit is %d, want %d", ephemeralRange, got, want)
+		}
+	}
+}
