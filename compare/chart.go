@@ -55,6 +55,9 @@ var colours = []color.RGBA{{213, 94, 0, 255}, {0, 114, 178, 255}, {0, 158, 115, 
 // draw writes the sheet's chart, if it has one. What was never answered is left out.
 func (s *sheet) draw(path string) error {
 	plot.DefaultFont = font.Font{Typeface: "Liberation", Variant: "Sans"}
+	if s.FaultRows != nil {
+		return s.drawFaults(path)
+	}
 	p, lines := plot.New(), s.Curves
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = s.Title, "operations a second", "p99, ms"
 	if s.Traces != nil {

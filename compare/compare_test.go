@@ -19,17 +19,17 @@ func TestMain(m *testing.M) {
 }
 
 // The long election timeout keeps a busy machine from deciding anything.
-func TestKillMeasuresBothStoresAndCleansUp(t *testing.T) {
+func TestKillMeasuresVerdictAndCleansUp(t *testing.T) {
 	if testing.Short() {
-		t.Skip("starts three clusters")
+		t.Skip("starts a cluster")
 	}
 	dir, out := t.TempDir(), t.TempDir()
 	var printed bytes.Buffer
-	args := "kill --runs 1 --faults 1 --outage 1s --warmup 0 --keys 1000 --rate 2000 --etcd-rate 300 --election-timeout 500ms"
+	args := "kill --runs 1 --faults 1 --outage 1s --warmup 0 --keys 1000 --rate 2000 --election-timeout 500ms"
 	if err := compare(t.Context(), append(strings.Fields(args), "--dir", dir, "--out", out), &printed); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"histories that passed: 1", "reply max", "blind retries: wrong", "settle max"} {
+	for _, want := range []string{"histories that passed: 1", "settle max"} {
 		if !strings.Contains(printed.String(), want) {
 			t.Errorf("the summary lacks %q:\n%s", want, &printed)
 		}
@@ -65,6 +65,9 @@ func TestImpactCountsExactlyTheWritesHit(t *testing.T) {
 	got := [...]float64{float64(i.Settle.Count()), ms(i.Settle.Max()), ms(i.Reply.Max()), ms(i.Others.Max()), ms(i.Usual.Max())}
 	if want := [...]float64{4, math.Inf(1), 70, 7, 3}; got != want {
 		t.Errorf("writes hit, settle, reply, others and usual are %v, want %v", got, want)
+	}
+	if want := 900 * time.Millisecond; i.SlowestWrite != want {
+		t.Errorf("the slowest write, hit or not, took %v, want %v", i.SlowestWrite, want)
 	}
 }
 

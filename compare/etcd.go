@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,10 +29,10 @@ import (
 const etcdMembers = 5
 
 // etcdFlags are explained in journal/32-a-fair-shot-for-etcd.md.
-func etcdFlags(electionTimeout time.Duration) []string {
+func (s *settings) etcdFlags() []string {
 	return []string{
-		fmt.Sprint("--election-timeout=", electionTimeout.Milliseconds()),
-		fmt.Sprint("--heartbeat-interval=", electionTimeout.Milliseconds()/10),
+		fmt.Sprint("--election-timeout=", s.Timeout.Milliseconds()),
+		fmt.Sprint("--heartbeat-interval=", s.etcdHeartbeat().Milliseconds()),
 		fmt.Sprint("--quota-backend-bytes=", int64(8<<30)),
 		"--auto-compaction-mode=periodic", "--auto-compaction-retention=30s",
 		"--snapshot-count=100000", "--snapshot-catchup-entries=100000",
@@ -39,10 +40,7 @@ func etcdFlags(electionTimeout time.Duration) []string {
 	}
 }
 
-// etcdPatience is when etcd itself gives up on a write; it cannot be configured.
-func etcdPatience(electionTimeout time.Duration) time.Duration {
-	return 5*time.Second + 2*electionTimeout
-}
+func (s *settings) etcdHeartbeat() time.Duration { return cmp.Or(s.EtcdHeartbeat, s.Timeout/10) }
 
 type etcdStore struct {
 	members []*etcdMember
@@ -81,7 +79,7 @@ func startEtcd(ctx context.Context, r *run, dir string, network *chaos.Network) 
 		}})
 	}
 	for _, m := range s.members {
-		m.args = slices.Concat(m.args, etcdFlags(r.Timeout), []string{"--initial-cluster=" + strings.Join(initial, ",")})
+		m.args = slices.Concat(m.args, r.etcdFlags(), []string{"--initial-cluster=" + strings.Join(initial, ",")})
 		if err := m.Start(); err != nil {
 			return nil, err
 		}

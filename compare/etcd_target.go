@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -23,7 +22,13 @@ type etcdTarget struct {
 	access
 	clients []*clientv3.Client
 	idle    chan *clientv3.Client // if each client takes one request at a time
-	lease   atomic.Int64          // shared by the holds of the moment
+	healthy *healthyMembers       // if HealthCheck
+
+	holdLease, recordLease sharedLease
+
+	// selling is true between stocking and the audit. Those two send large
+	// batches to a healthy cluster, so they have no deadline.
+	selling atomic.Bool
 
 	// misled counts the holds that a blind retry reported lost, because its own
 	// earlier attempt had won.
@@ -31,8 +36,10 @@ type etcdTarget struct {
 }
 
 const (
-	etcdClients = 8 // each has a connection to every member
-	leaseTurn   = 250 * time.Millisecond
+	etcdClients = 8                     // each has a connection to every member
+	retryLimit  = 10 * time.Second      // for all attempts of a request, as in Verdict's client
+	retryPause  = 10 * time.Millisecond // after an error that came before the deadline
+	maxDeadline = time.Second           // of an attempt, where deadlines double
 )
 
 // dialEtcd returns a client that finds a restarted member again soon.
@@ -44,9 +51,31 @@ func dialEtcd(addrs []string) (*clientv3.Client, error) {
 
 // newEtcdTarget returns a target that lasts as long as its process.
 func newEtcdTarget(ctx context.Context, addrs []string, a access, holdTime time.Duration) (*etcdTarget, error) {
-	t := &etcdTarget{access: a, clients: make([]*clientv3.Client, etcdClients)}
-	if a.Plain > 0 {
-		t.clients, t.idle = make([]*clientv3.Client, a.Plain), make(chan *clientv3.Client, a.Plain)
+	t := &etcdTarget{access: a}
+	if err := t.dial(ctx, addrs); err != nil {
+		return nil, err
+	}
+	leases, err := dialEtcd(addrs)
+	if err != nil {
+		return nil, err
+	}
+	if a.HealthCheck {
+		if t.healthy, err = newHealthyMembers(addrs); err != nil {
+			return nil, err
+		}
+	}
+	if a.Retention > 0 {
+		if err := t.recordLease.start(ctx, leases, a.Retention); err != nil {
+			return nil, err
+		}
+	}
+	return t, t.holdLease.start(ctx, leases, holdTime)
+}
+
+func (t *etcdTarget) dial(ctx context.Context, addrs []string) error {
+	t.clients = make([]*clientv3.Client, etcdClients)
+	if t.Plain > 0 {
+		t.clients, t.idle = make([]*clientv3.Client, t.Plain), make(chan *clientv3.Client, t.Plain)
 	}
 	var dialers errgroup.Group
 	dialers.SetLimit(64)
@@ -65,133 +94,79 @@ func newEtcdTarget(ctx context.Context, addrs []string, a access, holdTime time.
 			return err
 		})
 	}
-	if err := dialers.Wait(); err != nil {
-		return nil, err
-	}
-	leases, err := dialEtcd(addrs)
-	if err != nil {
-		return nil, err
-	}
-	// A lease is in use for a while, so it outlasts a hold by a second.
-	grant := func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		granted, err := leases.Grant(ctx, int64(math.Ceil(holdTime.Seconds()))+1)
-		if err == nil {
-			t.lease.Store(int64(granted.ID))
-		}
-		return err
-	}
-	go func() {
-		for range time.Tick(leaseTurn) {
-			go grant(context.Background()) // if it fails, the last lease serves until the next
-		}
-	}()
-	return t, until(ctx, grant)
+	return dialers.Wait()
 }
 
 // Groups implements [load.Target].
 func (t *etcdTarget) Groups() int { return 1 }
 
-// An etcdRequest is a command as a transaction.
-type etcdRequest struct {
-	kind       load.Kind
-	conditions []clientv3.Cmp
-	ops        []clientv3.Op
-	key, value string // one that a hold stores
-}
-
 // Send implements [load.Target].
 func (t *etcdTarget) Send(cmd *load.Command, call *load.Call) {
-	r := &etcdRequest{kind: cmd.Kind}
-	for i, k := range cmd.Keys {
-		key := string(k)
-		switch cmd.Kind {
-		case load.Hold:
-			r.conditions = append(r.conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
-		case load.Confirm, load.Release:
-			r.conditions = append(r.conditions, clientv3.Compare(clientv3.Value(key), "=", string(cmd.Expected[i])))
+	r := newEtcdRequest(cmd, call)
+	go func() {
+		answer, err := t.complete(r)
+		if err != nil {
+			answer = load.Answer{Kind: history.Failed, Reason: err.Error()}
 		}
-		switch {
-		case cmd.Kind == load.Read:
-			r.ops = append(r.ops, clientv3.OpGet(key))
-		case cmd.Deletes(i):
-			r.ops = append(r.ops, clientv3.OpDelete(key))
-		case cmd.Kind == load.Hold:
-			r.key, r.value = key, string(cmd.Values[i])
-			r.ops = append(r.ops, clientv3.OpPut(key, r.value, clientv3.WithLease(clientv3.LeaseID(t.lease.Load()))))
-		default:
-			r.ops = append(r.ops, clientv3.OpPut(key, string(cmd.Values[i])))
-		}
-	}
-	go func() { call.Finish(t.settle(r, call)) }()
+		call.Finish(answer)
+	}()
 }
 
-func (t *etcdTarget) settle(r *etcdRequest, call *load.Call) load.Answer {
+// complete makes all attempts of r.
+func (t *etcdTarget) complete(r *etcdRequest) (load.Answer, error) {
 	c := t.clients[rand.N(len(t.clients))]
 	if t.idle != nil {
 		c = <-t.idle
 		defer func() { t.idle <- c }()
 	}
-	for resends := 0; ; resends++ {
-		answer, err := t.attempt(c, r, call, resends > 0)
-		if err == nil {
-			return answer
-		} else if resends == t.Resends {
-			return load.Answer{Kind: history.Failed, Reason: err.Error()}
-		} else if !errors.Is(err, context.DeadlineExceeded) {
-			time.Sleep(10 * time.Millisecond)
+	if t.Deadline == 0 || !t.selling.Load() {
+		return t.attempt(context.Background(), c, r)
+	}
+	began, deadline := time.Now(), t.Deadline
+	for {
+		answer, err := t.attemptWithin(deadline, c, r)
+		if err == nil || time.Since(began) > retryLimit {
+			return answer, err
+		}
+		r.resent = true
+		if !errors.Is(err, context.DeadlineExceeded) {
+			time.Sleep(retryPause)
+		} else if t.HealthCheck {
+			// The next attempt waits for a healthy member, and then meets the
+			// whole backlog. It needs longer.
+			deadline = min(2*deadline, maxDeadline)
 		}
 	}
 }
 
-func (t *etcdTarget) attempt(c *clientv3.Client, r *etcdRequest, call *load.Call, resent bool) (load.Answer, error) {
-	ctx := context.Background()
-	if t.Deadline > 0 && r.kind != load.Stock {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, t.Deadline)
-		defer cancel()
+// attemptWithin makes one attempt, through c or else through a healthy member.
+// A member that knows of no leader refuses it at once.
+func (t *etcdTarget) attemptWithin(deadline time.Duration, c *clientv3.Client, r *etcdRequest) (load.Answer, error) {
+	var member *memberClient
+	if t.HealthCheck {
+		member = t.healthy.await()
+		c = member.client
 	}
-	if r.kind == load.Read {
-		return load.Answer{Kind: history.Served}, r.read(ctx, c, call)
+	sent := time.Now()
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(context.Background()), deadline)
+	defer cancel()
+	answer, err := t.attempt(ctx, c, r)
+	if err != nil && member != nil {
+		t.healthy.failed(member, sent)
 	}
-	txn := c.Txn(ctx).If(r.conditions...).Then(r.ops...)
-	inspect := resent && r.kind == load.Hold
-	if inspect {
-		txn = txn.Else(clientv3.OpGet(r.key))
+	return answer, err
+}
+
+func (t *etcdTarget) attempt(ctx context.Context, c *clientv3.Client, r *etcdRequest) (load.Answer, error) {
+	switch {
+	case r.kind == load.Read:
+		return load.Answer{Kind: history.Served}, r.read(ctx, c)
+	case t.Retention > 0 && r.kind != load.Stock:
+		return r.writeOnce(ctx, c, t.holdLease.current(), t.recordLease.current())
 	}
-	reply, err := txn.Commit()
-	if err != nil {
-		return load.Answer{}, err
-	}
-	if inspect && !reply.Succeeded && string(valueOf((*clientv3.GetResponse)(reply.Responses[0].GetResponseRange()))) == r.value {
+	answer, misled, err := r.write(ctx, c, t.holdLease.current())
+	if misled {
 		t.misled.Add(1)
 	}
-	return load.Answer{Kind: history.Committed, Won: reply.Succeeded, Position: history.Position{Term: reply.Header.RaftTerm}}, nil
-}
-
-// read is linearizable. A transaction that only reads does not go through etcd's log.
-func (r *etcdRequest) read(ctx context.Context, c *clientv3.Client, call *load.Call) error {
-	if len(r.ops) == 1 {
-		reply, err := c.Do(ctx, r.ops[0])
-		if err == nil {
-			call.Saw(valueOf(reply.Get()))
-		}
-		return err
-	}
-	reply, err := c.Txn(ctx).Then(r.ops...).Commit()
-	if err != nil {
-		return err
-	}
-	for _, each := range reply.Responses {
-		call.Saw(valueOf((*clientv3.GetResponse)(each.GetResponseRange())))
-	}
-	return nil
-}
-
-func valueOf(r *clientv3.GetResponse) []byte {
-	if len(r.Kvs) == 0 {
-		return nil
-	}
-	return r.Kvs[0].Value
+	return answer, err
 }

@@ -16,6 +16,7 @@ import (
 // impatient is a client that soon gives up on an attempt, and sends it again.
 var impatient = access{Deadline: 250 * time.Millisecond, Resends: 40}
 
+// play runs a trial in which f strikes r.Faults times.
 func (f fault) play(r *run, label string, a access) (*outcome, error) {
 	t := r.trial(label)
 	t.Duration, t.access, t.proxied, t.script = 0, a, f.kind == history.Cut, torment(f)
@@ -29,43 +30,17 @@ func (f fault) verdict(r *run) error {
 		return err
 	}
 	worst := o.worst(func(i impact) float64 { return ms(i.Settle.Max()) })
-	slowest, p99Bar, maxBar, timesBar := ms(worst.Settle.Max()), noBar, ms(2*r.Timeout), 10.0
+	slowest, p99Bar, maxBar := ms(worst.Settle.Max()), noBar, ms(2*r.Timeout)
 	if f.kind == history.Down {
-		p99Bar, maxBar, timesBar = 50, 100, 50
+		p99Bar, maxBar = 50, 100
 	}
 	r.held(o)
 	r.atLeast("writes hit by a fault", -o.most(func(i impact) float64 { return -float64(i.Settle.Count()) }), noBar)
 	r.atMost("settle p99, ms", o.most(func(i impact) float64 { return p99(&i.Settle) }), p99Bar)
 	r.atMost("settle max, ms", slowest, maxBar)
 	r.atMost("settle max of the median fault, ms", o.median(func(i impact) float64 { return ms(i.Settle.Max()) }), noBar)
-	if r.rival.figure > 0 {
-		r.atLeast("times faster than etcd", r.rival.figure/slowest, timesBar)
-	}
 	r.atMost("other groups' write p99 / usual", o.most(func(i impact) float64 { return p99(&i.Others) / p99(&i.Usual) }), 2)
 	r.trace(o, worst)
-	return nil
-}
-
-// etcd measures the same for etcd, first with no deadline and then with blind retries.
-func (f fault) etcd(r *run) error {
-	o, err := f.play(r, "no deadline", access{})
-	if err != nil {
-		return err
-	}
-	// A member that is paused replies when it wakes. So that a longer pause cannot
-	// flatter Verdict, etcd is charged no more than its own request timeout.
-	worst := o.worst(func(i impact) float64 { return ms(i.Reply.Max()) })
-	r.rival.figure = min(ms(worst.Reply.Max()), ms(etcdPatience(r.Timeout)))
-	r.atLeast("ops/s offered", o.Rate, noBar)
-	r.atMost("reply max, ms", ms(worst.Reply.Max()), noBar)
-	r.atMost("operations that failed", unserved(o), noBar)
-	r.trace(o, worst)
-
-	if o, err = f.play(r, "blind retries", impatient); err != nil {
-		return err
-	}
-	r.atMost("blind retries: settle max, ms", o.most(func(i impact) float64 { return ms(i.Settle.Max()) }), noBar)
-	r.atMost("blind retries: wrong or doubled results", float64(o.misled+o.Violations.Count), noBar)
 	return nil
 }
 

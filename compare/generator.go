@@ -22,8 +22,12 @@ type access struct {
 	Plain       int           // so many connections instead, with one request in flight on each
 	Pooled      int           // so many connections of the Go client, over the leaders
 	Deadline    time.Duration // of an attempt
-	Resends     int           // after the deadline
+	Resends     int           // after the deadline, to Verdict; etcd's go on until retryLimit
 	SpreadReads bool
+
+	// For etcd alone.
+	HealthCheck bool          // attempts go only to healthy members
+	Retention   time.Duration // if set, writes are idempotent, and their results are kept so long
 }
 
 // An Assignment is one generator's part in a trial.
@@ -131,6 +135,10 @@ func (g *Generator) Sell(start time.Time, _ *none) (err error) {
 	}
 	if g.sale, err = load.New(g.target, g.Sale); err != nil {
 		return err
+	}
+	if etcd, ok := g.target.(*etcdTarget); ok {
+		etcd.selling.Store(true)
+		defer etcd.selling.Store(false)
 	}
 	return g.sale.Run(g.selling)
 }

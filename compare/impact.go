@@ -26,6 +26,10 @@ type impact struct {
 	Others  load.Latencies  `json:"others"`        // of other groups' writes meanwhile
 	Usual   load.Latencies  `json:"others_before"` // of theirs in the calm before
 	Slowest []time.Duration `json:"slowest_ns"`    // reply to any write due in each traceStep from traceFrom
+
+	// SlowestWrite is the longest wait for a last answer of any write, hit or not,
+	// that was open at some time from the strike until calm after it was healed.
+	SlowestWrite time.Duration `json:"slowest_write_ns"`
 }
 
 const (
@@ -41,6 +45,7 @@ func (i *impact) add(j impact) {
 	i.Reply.Add(&j.Reply)
 	i.Others.Add(&j.Others)
 	i.Usual.Add(&j.Usual)
+	i.SlowestWrite = max(i.SlowestWrite, j.SlowestWrite)
 	if i.Slowest == nil {
 		i.Slowest = make([]time.Duration, traceSteps)
 	}
@@ -97,6 +102,9 @@ func (l *writeLog) impact(s strike) impact {
 	for due, w := range l.around(s.At) {
 		if step := (due - traceFrom) / traceStep; due >= traceFrom && step < traceSteps {
 			i.Slowest[step] = max(i.Slowest[step], w.took)
+		}
+		if w.took > -due && due <= s.Healed.Sub(s.At)+calm {
+			i.SlowestWrite = max(i.SlowestWrite, w.took)
 		}
 		if due < -calm && w.took <= -due || due > last {
 			continue

@@ -58,26 +58,27 @@ func child(part string, args ...string) *exec.Cmd {
 
 // settings are what the command line decides. Where one is zero, a scenario has its own.
 type settings struct {
-	Rate        float64        `json:"rate"`
-	Peaks       map[string]int `json:"peaks,omitempty"`
-	Keys        int            `json:"keys"`
-	Duration    time.Duration  `json:"duration_ns"`
-	Warmup      time.Duration  `json:"warmup_ns"`
-	Nodes       int            `json:"nodes"`
-	NodeCores   int            `json:"node_cores,omitempty"`
-	Connections int            `json:"connections"`
-	Faults      int            `json:"faults"`
-	Outage      time.Duration  `json:"outage_ns"`
-	Timeout     time.Duration  `json:"election_timeout_ns"`
-	Retention   time.Duration  `json:"retention_ns"`
-	History     bool           `json:"history"`
-	Etcd        bool           `json:"etcd"`
-	EtcdFaults  int            `json:"etcd_faults"`
-	EtcdOutage  time.Duration  `json:"etcd_outage_ns"`
-	EtcdRate    float64        `json:"etcd_rate"`
-	EtcdKeys    int            `json:"etcd_keys"`
-	OwnBench    []string       `json:"own_bench,omitempty"`
-	Runs        int            `json:"runs"`
+	Rate          float64        `json:"rate"`
+	Peaks         map[string]int `json:"peaks,omitempty"`
+	Keys          int            `json:"keys"`
+	Duration      time.Duration  `json:"duration_ns"`
+	Warmup        time.Duration  `json:"warmup_ns"`
+	Nodes         int            `json:"nodes"`
+	NodeCores     int            `json:"node_cores,omitempty"`
+	Connections   int            `json:"connections"`
+	Faults        int            `json:"faults"`
+	Outage        time.Duration  `json:"outage_ns"`
+	Timeout       time.Duration  `json:"election_timeout_ns"`
+	Retention     time.Duration  `json:"retention_ns"`
+	History       bool           `json:"history"`
+	Etcd          bool           `json:"etcd"`
+	EtcdKeys      int            `json:"etcd_keys"`
+	EtcdHeartbeat time.Duration  `json:"etcd_heartbeat_ns,omitempty"`
+	Groups        int            `json:"-"`
+	Kinds         []string       `json:"-"`
+	Setups        []string       `json:"-"`
+	OwnBench      []string       `json:"own_bench,omitempty"`
+	Runs          int            `json:"runs"`
 
 	binaries       []string
 	out, dir, from string
@@ -91,7 +92,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.StringArrayVar(&s.binaries, "verdict", nil, "a binary to measure, as `name=path`; may be repeated (default: this tree's)")
 	f.StringSliceVar(&s.OwnBench, "own-bench", nil, "`names` of binaries too old for this tree's client, such as baseline; the speed scenarios use their bench command")
 	f.IntVar(&s.Runs, "runs", 3, "runs of each scenario, of which the worst is reported")
-	f.Float64Var(&s.Rate, "rate", 0, "operations a second offered to Verdict (default: the scenario's)")
+	f.Float64Var(&s.Rate, "rate", 0, "operations a second offered (default: the scenario's)")
 	f.StringToIntVar(&s.Peaks, "peak", nil, "a Verdict's peak, as `name=rate`, of which peak, half, tenth, curve, memory and growth take shares (default: --rate)")
 	f.IntVar(&s.Keys, "keys", 0, "keys (default: the scenario's)")
 	f.DurationVar(&s.Duration, "duration", 0, "measured time of a trial with no set number of faults (default: the scenario's)")
@@ -104,13 +105,13 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.DurationVar(&s.Timeout, "election-timeout", 200*time.Millisecond, "E, for both stores")
 	f.DurationVar(&s.Retention, "retention", 30*time.Second, "how long Verdict remembers a request ID")
 	f.BoolVar(&s.History, "history", true, "record and check a history of each Verdict trial; the generator checks every answer regardless")
-	f.BoolVar(&s.Etcd, "etcd", true, "measure etcd too")
-	f.IntVar(&s.EtcdFaults, "etcd-faults", 0, "faults in a trial of etcd, each of which takes ten seconds (default: --faults)")
-	f.DurationVar(&s.EtcdOutage, "etcd-outage", 6*time.Second, "how long a fault of etcd lasts, which must outlast its request timeout")
-	f.Float64Var(&s.EtcdRate, "etcd-rate", 20_000, "operations a second offered to etcd while faults strike")
-	f.IntVar(&s.EtcdKeys, "etcd-keys", 500_000, "most keys to put in etcd")
+	f.BoolVar(&s.Etcd, "etcd", true, "measure etcd too in the speed scenarios")
+	f.IntVar(&s.EtcdKeys, "etcd-keys", 500_000, "most keys to put in etcd in the speed scenarios")
+	f.DurationVar(&s.EtcdHeartbeat, "etcd-heartbeat", 0, "etcd's heartbeat interval (default: a tenth of the election timeout)")
+	f.StringSliceVar(&s.Kinds, "kinds", []string{"kill", "pause", "cut"}, "`faults` in equal")
+	f.StringSliceVar(&s.Setups, "setups", []string{"plain", "verdict:1", "blind:25ms", "verdict:64", "idempotent+health:25ms"}, "`names` of the stores and clients in equal; see README.md")
 	f.StringVar(&s.out, "out", "out", "`folder` for JSON, tables and charts")
-	f.StringVar(&s.from, "from", "", "measure nothing, and make the speed scenarios' results from this `file` of readouts")
+	f.StringVar(&s.from, "from", "", "measure nothing, and make the results of equal or the speed scenarios from this `file` of readouts")
 	f.StringVar(&s.dir, "dir", os.TempDir(), "`folder` on the disk to use; what is put there is removed")
 	f.Int64Var(&s.maxDisk, "max-disk", 40, "`GiB` beyond which a trial is stopped")
 	f.Usage = func() {

@@ -26,9 +26,10 @@ var (
 )
 
 var scenarios = []scenario{
-	{"kill", "The hottest group's leader is killed", settings{Rate: 100_000, Keys: 5_000_000}, kill.etcd, kill.verdict},
-	{"pause", "The hottest group's leader is paused", failover, pause.etcd, pause.verdict},
-	{"cut", "The hottest group's leader is silently cut off from its peers", failover, cut.etcd, cut.verdict},
+	{"equal", "Verdict and etcd under the same load and faults", settings{Rate: 2000, Keys: 20_000}, nil, equal},
+	{"kill", "The hottest group's leader is killed", settings{Rate: 100_000, Keys: 5_000_000}, nil, kill.verdict},
+	{"pause", "The hottest group's leader is paused", failover, nil, pause.verdict},
+	{"cut", "The hottest group's leader is silently cut off from its peers", failover, nil, cut.verdict},
 	{"pending", "A leader dies with 20,000 proposals pending, local and forwarded", failover, nil, pending},
 	{"deposed", "A leader is paused or cut off with readers attached", failover, nil, deposed},
 	{"surge", "Three times capacity, impatient clients and a leader killed", settings{Keys: 500_000, Duration: 10 * time.Second, NodeCores: 1}, nil, surge},
@@ -74,15 +75,13 @@ type rival struct {
 func (sc scenario) measure(ctx context.Context, s settings, builds []system) *sheet {
 	s.Rate, s.Keys, s.Duration = cmp.Or(s.Rate, sc.own.Rate), cmp.Or(s.Keys, sc.own.Keys), cmp.Or(s.Duration, sc.own.Duration)
 	s.Nodes, s.NodeCores = cmp.Or(s.Nodes, sc.own.Nodes, 5), cmp.Or(s.NodeCores, sc.own.NodeCores)
+	s.Groups = groups
 	sheet := newSheet(sc, s)
 	for round := 1; round <= s.Runs; round++ {
 		var rival rival
 		turn := func(sys system, do func(*run) error) {
 			log.Printf("%s, run %d of %d: %s", sc.name, round, s.Runs, sys.name)
 			r := &run{s, sys, ctx, sheet, &rival, round}
-			if sys.isEtcd() {
-				r.Faults, r.Outage = cmp.Or(s.EtcdFaults, s.Faults), s.EtcdOutage
-			}
 			if r.void(ctx.Err()); ctx.Err() == nil {
 				r.void(do(r))
 			}

@@ -25,12 +25,13 @@ type sheet struct {
 	Cores    int       `json:"cores"`
 	Settings settings  `json:"settings"`
 
-	Figures  []*figure `json:"figures"`
-	Failures []string  `json:"failures,omitempty"` // any one voids the figures
-	Traces   []series  `json:"traces,omitempty"`   // across each system's worst fault
-	Curves   []series  `json:"curves,omitempty"`   // one for each run
-	Trials   []record  `json:"trials,omitempty"`
-	Readouts []string  `json:"readouts,omitempty"` // the logbook's lines, in place of Trials
+	Figures   []*figure  `json:"figures"`
+	Failures  []string   `json:"failures,omitempty"` // any one voids the figures
+	Traces    []series   `json:"traces,omitempty"`   // across each system's worst fault
+	Curves    []series   `json:"curves,omitempty"`   // one for each run
+	FaultRows []faultRow `json:"faults,omitempty"`
+	Trials    []record   `json:"trials,omitempty"`
+	Readouts  []string   `json:"readouts,omitempty"` // the logbook's lines, in place of Trials
 
 	passed int // histories behind the Readouts
 }
@@ -178,11 +179,11 @@ func (s *sheet) markdown() string {
 		}
 		fmt.Fprintf(&b, "| %s | %s | %v | %s | %s | %s |\n", f.System, f.Name, f.Worst, f.bar(), f.Verdict, strings.Join(runs, "; "))
 	}
-	if s.Traces != nil || s.Curves != nil {
+	if s.Traces != nil || s.Curves != nil || s.FaultRows != nil {
 		fmt.Fprintf(&b, "\n![%s](%s.svg)\n", s.Title, s.Scenario)
 	}
 	if s.Readouts != nil {
-		fmt.Fprintf(&b, "\nThe trials, each named by its kind, load, keys and duration:\n\n    %s\n", strings.Join(s.Readouts, "\n    "))
+		fmt.Fprintf(&b, "\nThe trials, each named by its settings:\n\n    %s\n", strings.Join(s.Readouts, "\n    "))
 	}
 	return b.String()
 }

@@ -40,13 +40,17 @@ type leadership struct {
 	term uint64
 }
 
-type verdictStore struct{ *local.Cluster }
+type verdictStore struct {
+	*local.Cluster
+	groups int
+}
 
+// groups is the number of groups in every scenario but equal.
 const groups = 64
 
 // startVerdict puts the traffic between nodes through network, unless that is nil.
 func startVerdict(ctx context.Context, r *run, dir string, network *chaos.Network) (store, error) {
-	cfg := local.Config{Dir: dir, Binary: r.binary, Nodes: r.Nodes, Groups: groups, ElectionTimeout: r.Timeout, Retention: r.Retention}
+	cfg := local.Config{Dir: dir, Binary: r.binary, Nodes: r.Nodes, Groups: r.Groups, ElectionTimeout: r.Timeout, Retention: r.Retention}
 	if r.NodeCores > 0 {
 		cfg.Env = []string{"GOMAXPROCS=" + strconv.Itoa(r.NodeCores)}
 	}
@@ -58,7 +62,7 @@ func startVerdict(ctx context.Context, r *run, dir string, network *chaos.Networ
 	}
 	c, err := local.Start(ctx, cfg)
 	if err != nil || network == nil {
-		return verdictStore{c}, err
+		return verdictStore{c, r.Groups}, err
 	}
 	m, err := c.Status(ctx)
 	if err != nil {
@@ -68,7 +72,7 @@ func startVerdict(ctx context.Context, r *run, dir string, network *chaos.Networ
 	for _, n := range m.Nodes {
 		network.Name(uint32(n.ID), n.Name)
 	}
-	return verdictStore{c}, nil
+	return verdictStore{c, r.Groups}, nil
 }
 
 func (s verdictStore) nodes() (all []node) {
@@ -103,7 +107,7 @@ func (s verdictStore) healed(ctx context.Context) error {
 	failed := s.WaitReady(ctx)
 	leaders, err := s.leaders(ctx)
 	for _, n := range s.Nodes() {
-		if led := len(ledBy(leaders, n.Name)); err == nil && led < groups/len(s.Nodes())/4 {
+		if led := len(ledBy(leaders, n.Name)); err == nil && led < s.groups/len(s.Nodes())/4 {
 			err = fmt.Errorf("%s leads only %d groups", n.Name, led)
 		}
 	}

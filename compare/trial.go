@@ -40,7 +40,7 @@ func (r *run) trial(label string) trial {
 	t := trial{Config: load.Defaults(), label: label}
 	t.Rate, t.Keys, t.Warmup, t.Duration = r.Rate, r.Keys, r.Warmup, r.Duration
 	if r.isEtcd() {
-		t.Rate, t.Keys = r.EtcdRate, min(r.Keys, r.EtcdKeys)
+		t.Keys = min(r.Keys, r.EtcdKeys)
 	}
 	return t
 }
@@ -62,7 +62,7 @@ type stage struct {
 // onStage starts a cluster, calls act, and removes every trace of both.
 func (r *run) onStage(proxied bool, act func(*stage) error) (err error) {
 	if r.from != "" {
-		return errors.New("only the speed scenarios can be made --from readouts")
+		return errors.New("only equal and the speed scenarios can be made --from readouts")
 	}
 	s := &stage{run: r}
 	if s.dir, err = os.MkdirTemp(r.dir, ""); err != nil {
@@ -169,7 +169,7 @@ func (s *stage) sell(t trial) (_ *outcome, err error) {
 		return nil, err
 	}
 	if s.hottest = hottest[0]; !s.isEtcd() {
-		s.hotGroup = cluster.GroupOf(cluster.Slot([]byte(s.hottest)), groups)
+		s.hotGroup = cluster.GroupOf(cluster.Slot([]byte(s.hottest)), s.Groups)
 	}
 
 	o := new(outcome)
