@@ -21,8 +21,8 @@ import (
 type sheet struct {
 	Scenario string    `json:"scenario"`
 	Title    string    `json:"title"`
-	Date     time.Time `json:"date"`
-	Cores    int       `json:"cores"`
+	Date     time.Time `json:"date,omitzero"`
+	Cores    int       `json:"cores,omitzero"`
 	Settings settings  `json:"settings"`
 
 	Figures   []*figure  `json:"figures"`
@@ -37,7 +37,11 @@ type sheet struct {
 }
 
 func newSheet(sc scenario, s settings) *sheet {
-	return &sheet{Scenario: sc.name, Title: sc.title, Date: time.Now().UTC().Truncate(time.Second), Cores: runtime.NumCPU(), Settings: s}
+	made := &sheet{Scenario: sc.name, Title: sc.title, Settings: s}
+	if s.from == "" { // readouts may come from another day and another machine
+		made.Date, made.Cores = time.Now().UTC().Truncate(time.Second), runtime.NumCPU()
+	}
+	return made
 }
 
 // A record is one trial in more detail.
@@ -165,9 +169,12 @@ func (s *sheet) save(dir string) error {
 
 func (s *sheet) markdown() string {
 	var b strings.Builder
-	o := s.Settings
-	fmt.Fprintf(&b, "# %s\n\n%s, on %d cores: %d nodes, %s keys, election timeout %v, request IDs kept for %v; %s.\n",
-		s.Title, s.Date.Format(time.DateOnly), s.Cores, o.Nodes, load.Commas(o.Keys), o.Timeout, o.Retention, s.soundness())
+	o, origin := s.Settings, "From readouts"
+	if !s.Date.IsZero() {
+		origin = fmt.Sprintf("%s, on %d cores", s.Date.Format(time.DateOnly), s.Cores)
+	}
+	fmt.Fprintf(&b, "# %s\n\n%s: %d nodes, %s keys, election timeout %v, request IDs kept for %v; %s.\n",
+		s.Title, origin, o.Nodes, load.Commas(o.Keys), o.Timeout, o.Retention, s.soundness())
 	if slices.ContainsFunc(s.Figures, func(f *figure) bool { return f.System == "etcd" }) {
 		fmt.Fprintf(&b, "etcd has %d members and %s keys.\n", etcdMembers, load.Commas(min(o.Keys, o.EtcdKeys)))
 	}
