@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"image/color"
 	"slices"
 	"strings"
@@ -28,12 +29,20 @@ func (s *sheet) addFaults(kind, setup string, slowest []float64) {
 	}
 }
 
+// sortedFaultRows returns the rows by kind, as they were run, and then by setup.
+func (s *sheet) sortedFaultRows() []faultRow {
+	rank := func(row faultRow) int { return slices.Index(s.Settings.Kinds, row.Kind) }
+	return slices.SortedFunc(slices.Values(s.FaultRows), func(a, b faultRow) int {
+		return cmp.Or(rank(a)-rank(b), strings.Compare(a.Setup, b.Setup))
+	})
+}
+
 var kindHeadings = map[string]string{"kill": "LEADER KILLED", "pause": "LEADER PAUSED", "cut": "LEADER CUT OFF"}
 
 // drawFaults charts every fault as a dot, in rows from the top down.
 func (s *sheet) drawFaults(path string) error {
 	p := plot.New()
-	p.X.Label.Text = "slowest write in each fault, until its result or an error, ms"
+	p.X.Label.Text = "slowest write of each fault, ms (log scale)"
 	grid := plotter.NewGrid()
 	grid.Horizontal.Color, grid.Vertical.Color = color.Gray{240}, color.Gray{215}
 	p.Add(grid)
@@ -44,8 +53,10 @@ func (s *sheet) drawFaults(path string) error {
 		labels = append(labels, plot.Tick{Value: y, Label: text})
 		return y
 	}
-	for i, row := range s.FaultRows {
-		if i == 0 || row.Kind != s.FaultRows[i-1].Kind {
+	rows := s.sortedFaultRows()
+	for i, row := range rows {
+		if i == 0 || row.Kind != rows[i-1].Kind {
+			addLabel(" ")
 			addLabel(kindHeadings[row.Kind])
 		}
 		dots, err := row.dots(addLabel(row.Setup))
@@ -54,8 +65,8 @@ func (s *sheet) drawFaults(path string) error {
 		}
 		p.Add(dots)
 	}
-	p.X.Min, p.X.Max = min(p.X.Min, 10), max(p.X.Max, 20_000)
-	p.Y.Min, p.Y.Max = 0.5-float64(len(labels)), 0
+	p.X.Min, p.X.Max = min(p.X.Min, 1), max(p.X.Max, 20_000)
+	p.Y.Min, p.Y.Max = 0.5-float64(len(labels)), -0.5
 	p.X.Scale, p.X.Tick.Marker, p.Y.Tick.Marker = plot.LogScale{}, readable{plot.LogTicks{}}, labels
 	p.Y.Tick.Length, p.Y.Width, p.X.Label.Padding = 0, 0, 6
 	return saveSVG(p, path)
