@@ -162,10 +162,10 @@ func TestTimeoutsChangeUnderLoad(t *testing.T) {
 	expectText(t, o.run("status"), "election-timeout 300ms, grace 2s, retention 5m0s, replace-after 0s")
 }
 
-// A frozen leader is replaced only after the election timeout, so that shows which one the nodes use.
+// Without suspicion a frozen leader is replaced only after the election timeout, so that shows which one the nodes use.
 func TestNodesRunByTheChangedElectionTimeout(t *testing.T) {
 	t.Parallel()
-	o := operate(t, local.Config{Groups: 1})
+	o := operate(t, local.Config{Groups: 1, ServeFlags: withoutSuspicion})
 	o.run("config", "set", "election-timeout", "3s")
 	leader, others := roles(t, o.Cluster, "seat")
 	conn := dial(t, others[0].Addr)

@@ -12,6 +12,10 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
+// withoutSuspicion leaves a silent leader in office for a whole election timeout,
+// for a test that needs the time.
+var withoutSuspicion = []string{"--suspect-after", "1m"}
+
 // Half of the holds reach the leader and half never do, so neither verdict
 // would be right for all. The election timeout is long enough for all of them to
 // be seen pending first, and for a busy machine not to decide the test.
@@ -25,7 +29,7 @@ func TestPendingHoldsAtFollowersGetVerdicts(t *testing.T) {
 	for _, fault := range []string{"killed", "paused"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: timeout})
+			c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: timeout, ServeFlags: withoutSuspicion})
 			leader, followers := roles(t, c, "seat")
 			for _, n := range followers {
 				dial(t, n.Addr).expect("OK", "SET", "warm", "up")
@@ -181,5 +185,20 @@ func (f *holdFlight) compare(n *local.Node) {
 				f.t.Fatalf("the hold of %s got %v, but %s shows %v", h.seat, h.reply, n.Name, values[i])
 			}
 		}
+	}
+}
+
+// With an election timeout of a minute, only suspicion can replace the leader within the test's patience.
+func TestAFrozenLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: time.Minute})
+	leader, followers := roles(t, c, "seat")
+	conn := dial(t, followers[0].Addr)
+	conn.commit(newID(), "SET", "seat", "free")
+	leader.Pause()
+	frozen := time.Now()
+	conn.commit(newID(), "SET", "seat", "sold")
+	if took := time.Since(frozen); took > time.Minute/2 {
+		t.Errorf("the write took %v, as if it had waited for the election timeout", took)
 	}
 }

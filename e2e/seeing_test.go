@@ -81,7 +81,7 @@ func TestMetricsTellWhatClientsWereTold(t *testing.T) {
 
 func TestMetricsFollowAProposalThroughAnElection(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, local.Config{ElectionTimeout: patience / 40})
+	c := startCluster(t, local.Config{ElectionTimeout: patience / 40, ServeFlags: withoutSuspicion})
 	leader, others := roles(t, c, "seat")
 	origin := others[0]
 	conn := dial(t, origin.Addr)

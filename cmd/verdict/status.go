@@ -60,6 +60,11 @@ func printStatus(w io.Writer, s server.Status) {
 			state = "up"
 			up++
 		}
+		if n.Up && n.Suspected {
+			state += ", slow"
+		} else if n.Up && n.Avoided {
+			state += ", on probation"
+		}
 		if n.Trouble != "" {
 			state += ", " + n.Trouble
 		}

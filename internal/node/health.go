@@ -9,13 +9,13 @@ const stallTimeouts = 10
 // Trouble returns why the node's disk cannot be relied on, if it cannot.
 func (n *Node) Trouble() error { return n.store.Trouble(stallTimeouts * n.electionTimeout()) }
 
-// health tells the core, once a tick, how the node as a whole is doing.
-type health struct {
+// condition tells the core, once a tick, how the node as a whole is doing.
+type condition struct {
 	due     time.Duration
 	trouble error
 }
 
-func (h *health) check(l *loop) {
+func (h *condition) check(l *loop) {
 	n := l.node
 	if l.now.Running < h.due {
 		return

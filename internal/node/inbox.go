@@ -42,6 +42,8 @@ type delivery struct {
 	messages, requests int
 	heldBack           bool // there are requests, and they were left
 	downs              []cluster.NodeID
+	pings              []message.Message // and pongs
+	dataFrom           []cluster.NodeID  // the sender of each frame of data
 	calls              []func()
 	closed             bool
 }
@@ -117,17 +119,25 @@ func (in *inbox) refill(quota int) {
 }
 
 // deliver takes the messages of a frame, waiting for room if need be.
-func (in *inbox) deliver(lane message.Lane, messages []message.Message, bytes int) {
+func (in *inbox) deliver(from cluster.NodeID, lane message.Lane, messages []message.Message, bytes int) {
 	in.put(func() {
 		for in.bytes[lane] > maxInboxBytes && !in.closed {
 			in.room.Wait()
 		}
+		before := in.messages
 		for _, m := range messages {
+			if m.ForMonitor() {
+				in.pings = append(in.pings, m)
+				continue
+			}
 			list := &in.mail[shardOf(m.Group, len(in.mail))].messages[lane]
 			*list = append(*list, m)
+			in.messages++
+		}
+		if lane == message.Data && in.messages > before {
+			in.dataFrom = append(in.dataFrom, from)
 		}
 		in.bytes[lane] += bytes
-		in.messages += len(messages)
 		in.signal()
 	})
 }

@@ -35,13 +35,14 @@ func (p pacing) after(n int) time.Duration {
 // deals with what has come for it; then all their records go to the disk in one
 // batch, and all their messages to each peer in one frame.
 type loop struct {
-	node   *Node
-	shards []*shard
-	crew   *crew
-	inbox  *inbox
-	outbox outbox
-	health health
-	quota  quota
+	node       *Node
+	shards     []*shard
+	crew       *crew
+	inbox      *inbox
+	outbox     outbox
+	condition  condition
+	neighbours *neighbours
+	quota      quota
 
 	started    time.Time
 	now        world.Now
@@ -79,7 +80,8 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	l.readClocks()
 	now := l.now.Running
 	got := l.inbox.take(l.shards, now >= l.nextIntake, l.quota.requests)
-	l.health.check(l)
+	l.condition.check(l)
+	l.neighbours.beginTurn(l.now.Elapsed, &got)
 
 	for _, s := range l.shards {
 		s.world.Now, s.downs = l.now, got.downs
@@ -90,6 +92,7 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	}
 	l.noteReplacement()
 	l.node.store.Kick()
+	pingDue := now + l.neighbours.endTurn(l.shards)
 	l.outbox.flush(l.shards)
 	weight := l.weigh(got.requests)
 	if l.readClocks(); got.requests > 0 {
@@ -97,7 +100,7 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 		l.quota.learn(got.requests, l.now.Running-now)
 	}
 
-	due = l.shards[0].host.NextTick()
+	due = min(l.shards[0].host.NextTick(), pingDue)
 	for _, s := range l.shards {
 		if s.more || len(got.calls) > 0 {
 			due = now

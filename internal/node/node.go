@@ -113,8 +113,9 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	n.timeout.Store(int64(n.settings.ElectionTimeout))
 
 	l := &n.loop
-	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{tr, map[destination][][]byte{}}, started: time.Now()}
+	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{peers: tr, parts: map[destination][][]byte{}}, started: time.Now()}
 	l.quota = newQuota(n.settings.ElectionTimeout)
+	l.neighbours = newNeighbours(n)
 	l.readClocks()
 	for _, ids := range groups {
 		l.shards = append(l.shards, newShard(n, l.now, ids))

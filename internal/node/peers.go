@@ -58,14 +58,14 @@ func (fs *frames) reset() {
 type outbox struct {
 	peers *transport.Transport
 	parts map[destination][][]byte
+	pings frames // and pongs
 }
 
 func (o *outbox) flush(shards []*shard) {
 	for _, s := range shards {
-		for _, f := range s.frames.filled {
-			o.parts[f.destination] = append(o.parts[f.destination], f.Frame())
-		}
+		o.add(&s.frames)
 	}
+	o.add(&o.pings) // last, so that a ping on the data lane waits behind the data
 	for lane := range message.Lanes {
 		for dest, parts := range o.parts {
 			if dest.lane == lane && len(parts) > 0 {
@@ -76,6 +76,13 @@ func (o *outbox) flush(shards []*shard) {
 	}
 	for _, s := range shards {
 		s.frames.reset()
+	}
+	o.pings.reset()
+}
+
+func (o *outbox) add(fs *frames) {
+	for _, f := range fs.filled {
+		o.parts[f.destination] = append(o.parts[f.destination], f.Frame())
 	}
 }
 
@@ -92,10 +99,10 @@ func (o *outbox) send(dest destination, parts [][]byte) {
 // A receiver is the node as its transport sees it.
 type receiver struct{ inbox *inbox }
 
-func (r receiver) Deliver(_ cluster.NodeID, lane transport.Lane, frame []byte) error {
+func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte) error {
 	messages, err := message.Decode(make([]message.Message, 0, 64), frame)
 	if err == nil {
-		r.inbox.deliver(message.Lane(lane), messages, len(frame))
+		r.inbox.deliver(from, message.Lane(lane), messages, len(frame))
 	}
 	return err
 }

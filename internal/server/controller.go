@@ -36,9 +36,10 @@ func idleInterval(m *cluster.Map) time.Duration {
 // harm, because only one can enter a change in the ledger.
 type controller struct {
 	*server
-	watch    watch
-	mover    mover
-	balancer placement.Balancer
+	watch     watch
+	mover     mover
+	balancer  placement.Balancer
+	handovers placement.Handovers
 
 	began, wroteMap, stepped time.Time
 }
@@ -108,7 +109,7 @@ func (c *controller) round(ctx context.Context) error {
 		m = placement.Replace(m, v, c.isDead)
 		steps = c.nextSteps(a.m, v)
 	}
-	if len(steps) > 0 {
+	if len(steps) > 0 || c.handovers.Waiting() {
 		c.stepped = time.Now()
 	}
 	for _, step := range steps {
@@ -134,12 +135,16 @@ func (c *controller) nextSteps(m *cluster.Map, v placement.View) (steps []placem
 			steps = append(steps, step)
 		}
 	}
-	if len(steps) == 0 {
-		if steps = c.balancer.Transfers(m, v, time.Since(c.began)); len(steps) > 0 {
-			c.log.Info("balancing leaders", "transfers", len(steps))
-		}
+	if len(steps) > 0 {
+		c.handovers.Add(nil)
+		return steps
 	}
-	return steps
+	now := time.Since(c.began)
+	if transfers := c.balancer.Transfers(m, v, now); len(transfers) > 0 {
+		c.log.Info("balancing leaders", "transfers", len(transfers))
+		c.handovers.Add(transfers)
+	}
+	return c.handovers.Next(v, now)
 }
 
 func (s *server) transfer(_ context.Context, step placement.Step) (none, error) {

@@ -26,7 +26,7 @@ func TestAClusterWithoutSettingsAdoptsTheLongestOnce(t *testing.T) {
 		ask[none](r, i, "found", c)
 	}
 
-	want := cluster.Settings{ElectionTimeout: 300 * time.Millisecond, Grace: 5 * time.Second, Retention: time.Hour}
+	want := cluster.Settings{ElectionTimeout: 300 * time.Millisecond, Grace: 5 * time.Second, Retention: time.Hour, SuspectAfter: 20 * time.Millisecond}
 	expectAdopted := func(i int) {
 		t.Helper()
 		var got cluster.Settings

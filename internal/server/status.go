@@ -31,6 +31,9 @@ type NodeStatus struct {
 	Trouble  string `json:"trouble,omitempty"` // with its disk
 	Replicas int    `json:"replicas"`
 	Leaders  int    `json:"leaders"`
+
+	Suspected bool `json:"suspected,omitempty"` // most of its neighbours find it silent or slow
+	Avoided   bool `json:"avoided,omitempty"`   // it is suspected, or was lately, and gets no leaderships
 }
 
 // A GroupStatus describes a group, naming nodes by name.
@@ -69,7 +72,7 @@ func statusOf(m *cluster.Map, reports []placement.Report) Status {
 	}
 	for _, n := range m.Nodes {
 		report, up := v.Report(n.ID)
-		status.Nodes = append(status.Nodes, NodeStatus{n, up, report.Trouble, replicas[n.ID], leaders[n.ID]})
+		status.Nodes = append(status.Nodes, NodeStatus{n, up, report.Trouble, replicas[n.ID], leaders[n.ID], v.Suspected(n.ID), v.Avoided(n.ID)})
 	}
 	return status
 }

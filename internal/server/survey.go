@@ -35,7 +35,7 @@ func (s *server) report(_ context.Context, req reportRequest) (report, error) {
 		s.polled.Store(true)
 	}
 	r := report{placement.Report{Node: s.self, Stopping: s.stopping.Load()}, s.cached().Version, s.listing().Incarnation}
-	r.Settings = s.settings().Version
+	r.Settings, r.Neighbours = s.settings().Version, s.node.Neighbours()
 	if err := s.node.Trouble(); err != nil {
 		r.Trouble, r.DiskFailing = err.Error(), !errors.Is(err, store.ErrFull)
 	}

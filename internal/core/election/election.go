@@ -161,7 +161,7 @@ func (f *Field) Due(self *message.Standing, members cluster.Members) (term uint6
 // complete reports whether every voter that can be expected has spoken.
 func (f *Field) complete(self *message.Standing, members cluster.Members) bool {
 	return members.Count(func(m cluster.Member) bool {
-		return m.Replica != self.From && m.Replica != f.lost && !f.Has(m.Replica)
+		return m.Replica != self.From && m.Replica != f.lost && !f.Has(m.Replica) && !f.w.Health.Suspects(m.Node)
 	}) == 0
 }
 

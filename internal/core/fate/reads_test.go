@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -35,7 +36,7 @@ func TestWhereAFollowerSendsReadsThatAreLate(t *testing.T) {
 		{"a crowd goes round one that is stuck, and is seldom repeated", crowd, false, batches{follower, leader, leader}},
 	} {
 		var sent batches
-		w := &world.World{Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: &sent, Rand: rand.New(rand.NewPCG(1, 1))}
+		w := &world.World{Health: health.New(follower), Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: &sent, Rand: rand.New(rand.NewPCG(1, 1))}
 		tracker := NewTracker(w, 0)
 		tracker.Local(message.Status{Term: 1, Leader: leader, Live: true}, true)
 		for range c.reads {
@@ -59,7 +60,7 @@ type nobody struct{}
 func (nobody) Finished(*request.Request) {}
 
 func TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers(t *testing.T) {
-	w := &world.World{Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: new(batches), Rand: rand.New(rand.NewPCG(1, 1))}
+	w := &world.World{Health: health.New(follower), Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: new(batches), Rand: rand.New(rand.NewPCG(1, 1))}
 	tracker := NewTracker(w, 0)
 	tracker.Local(message.Status{Term: 1, Leader: leader, Live: true}, true)
 	early, late := &request.Request{Kind: request.Read, Owner: nobody{}}, &request.Request{Kind: request.Read, Owner: nobody{}}

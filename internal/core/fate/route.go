@@ -35,6 +35,15 @@ func (v *view) route() message.Route { return message.Route{To: v.Leader, Via: v
 
 func (v *view) patience() time.Duration { return v.w.ElectionTimeout / 4 }
 
+// cutOff reports whether the origin has had no way to a working quorum for two
+// election timeouts, and has been looking for one throughout. The extra half
+// covers the time by which the last sign of life may precede the cut.
+func (v *view) cutOff() bool {
+	timeout := v.w.ElectionTimeout
+	searched := v.w.Since(v.probed) <= timeout && v.w.Since(v.probingSince) >= 2*timeout+v.w.Tick()
+	return searched && v.w.Since(v.alive) >= 5*timeout/2
+}
+
 // probe asks the other replicas for their status, at most once a tick. If none
 // has had good news for a while, it asks through other nodes as well.
 func (v *view) probe() {

@@ -10,6 +10,10 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
+// searchTimeouts is for how many election timeouts after its last request a
+// tracker goes on looking for a group that does not answer.
+const searchTimeouts = 50
+
 // A Tracker holds one node's requests for one group until each has its answer.
 type Tracker struct {
 	w      *world.World
@@ -19,11 +23,13 @@ type Tracker struct {
 
 	local   message.Status // of this node's replica, if it has one
 	trusted bool           // that replica has rejoined
+
+	requested time.Duration // when it last held a request
 }
 
 // NewTracker returns a tracker for g that knows nothing of it yet.
 func NewTracker(w *world.World, g cluster.GroupID) *Tracker {
-	t := &Tracker{w: w, view: view{w: w, group: g, way: way{probed: world.Never, refreshed: world.Never}, dated: world.Never}}
+	t := &Tracker{w: w, requested: world.Never, view: view{w: w, group: g, way: way{probed: world.Never, refreshed: world.Never}, dated: world.Never}}
 	t.view.electors = map[cluster.NodeID]time.Duration{}
 	stream := w.Nonce()
 	t.writes = writes{w: w, view: &t.view, stream: stream, first: 1, next: 1}
@@ -65,7 +71,12 @@ func (t *Tracker) Local(s message.Status, trusted bool) {
 	if lost := t.local.Leader; lost != 0 && s.Leader == 0 && t.local.Term == t.view.Term {
 		t.view.suspect(lost)
 	}
+	sameLeader := s.Leader != 0 && s.Leader == t.local.Leader && s.Term == t.local.Term
 	t.local, t.trusted = s, trusted
+	// A replica believes in its leader for an election timeout after a cut. The node knows better.
+	if sameLeader && s.Members.Size() > 1 && t.w.Health.MostlySilent() {
+		s.Live = false
+	}
 	if t.writes.consult.term = 0; trusted {
 		t.writes.consult.term = s.Term
 	}
@@ -90,6 +101,11 @@ func (t *Tracker) Flush() {
 	if t.writes.idle() && t.reads.idle() {
 		return
 	}
+	t.requested = t.w.Now.Running
+	if t.view.cutOff() {
+		t.Abandon()
+		return
+	}
 	if t.view.Leader == 0 || t.view.via != 0 {
 		t.view.probe()
 	}
@@ -104,11 +120,32 @@ func (t *Tracker) Ready() bool {
 
 // Tick looks after the requests that are overdue.
 func (t *Tracker) Tick() {
-	if max(t.writes.waited(), t.reads.waited()) >= t.w.ElectionTimeout/4 {
+	overdue := max(t.writes.waited(), t.reads.waited()) >= t.w.ElectionTimeout/4
+	if overdue || t.searching() {
 		t.view.probe()
 	}
 	t.writes.tick()
 	t.reads.tick()
+}
+
+// searching reports whether to probe although no request is overdue. A node that
+// may be cut off keeps asking, so that it can answer a new request at once, and
+// knows when the cut has healed. Once it is sure, it asks less often.
+func (t *Tracker) searching() bool {
+	v, timeout := &t.view, t.w.ElectionTimeout
+	if v.cutOff() && t.w.Since(v.probed) < timeout/3 {
+		return false
+	}
+	inUse := t.w.Since(t.requested) < searchTimeouts*timeout
+	return t.w.Health.MostlySilent() || inUse && v.probed > v.alive
+}
+
+// CheckRoute acts on the node's view of its neighbours. Call it when that has changed.
+func (t *Tracker) CheckRoute() {
+	waiting := !t.writes.idle() || !t.reads.idle()
+	if t.view.cutOff() || waiting && t.w.Health.Suspects(t.view.Leader) {
+		t.view.probe()
+	}
 }
 
 // Pending describes a proposal that has no outcome yet.
@@ -130,9 +167,9 @@ func (t *Tracker) Pending(dst []Pending) []Pending {
 	return dst
 }
 
-// Close answers every request, for a node that can no longer find out.
-func (t *Tracker) Close() {
-	t.writes.abandon(t.w.Now.Running)
+// Abandon answers every request, for a node that can no longer find out.
+func (t *Tracker) Abandon() {
+	t.writes.abandon()
 	t.reads.refuse(t.w.Now.Running)
 }
 

@@ -124,7 +124,7 @@ func (ws *writes) obstacle(req *request.Request) outcome.Reason {
 	switch {
 	case req.Kind != request.Write || !req.FailFast:
 		return 0
-	case ws.view.Leader == 0 || req.Term > ws.view.Term:
+	case ws.view.Leader == 0 || req.Term > ws.view.Term || ws.view.cutOff():
 		why = outcome.NoLeader
 	case ws.undecided > maxUndecided:
 		why = outcome.Overloaded
@@ -174,11 +174,6 @@ func (ws *writes) tick() {
 		return
 	}
 	timeout := ws.w.ElectionTimeout
-	// Two election timeouts make a node cut off. The other half covers the time
-	// before probing began, and between one probe and the next.
-	if cutoff := ws.w.Now.Running - 5*timeout/2; ws.view.alive <= cutoff {
-		ws.abandon(cutoff)
-	}
 	ws.endConsultation()
 	// A forward or its answer can be lost without any change of term.
 	if wait := timeout / 2 << min(ws.retries, 1); min(ws.waited(), ws.w.Since(ws.sent)) >= wait {
@@ -188,10 +183,10 @@ func (ws *writes) tick() {
 	}
 }
 
-// abandon answers unknown to the requests that had arrived by t.
-func (ws *writes) abandon(t time.Duration) {
+// abandon answers unknown to every request.
+func (ws *writes) abandon() {
 	for i := range ws.queue {
-		if p := &ws.queue[i]; p.req != nil && p.arrived <= t {
+		if p := &ws.queue[i]; p.req != nil {
 			ws.w.Mark("write.unknown")
 			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil)
 		}

@@ -32,11 +32,12 @@ type Outside interface {
 // A Host runs some of a node's groups. It takes requests for each of them,
 // whether or not the node holds a replica.
 type Host struct {
-	w       *world.World
-	outside Outside
-	groups  []*group
-	byID    map[cluster.GroupID]*group
-	ticked  time.Duration
+	w             *world.World
+	outside       Outside
+	groups        []*group
+	byID          map[cluster.GroupID]*group
+	ticked        time.Duration
+	healthChanges uint64 // as of the last Flush
 }
 
 // New returns a host for the given groups, and makes it w's network. Give it
@@ -122,6 +123,7 @@ func (h *Host) Flush() (more bool) {
 		allowance := int(float64(h.w.SnapshotRate) * h.w.Tick().Seconds())
 		h.w.Allowance = min(h.w.Allowance, 0) + allowance
 	}
+	h.checkHealth()
 	for _, g := range h.groups {
 		if tick {
 			g.tick()
@@ -136,6 +138,21 @@ func (h *Host) Flush() (more bool) {
 		}
 	}
 	return more
+}
+
+// checkHealth tells the groups when the node's view of its neighbours has changed.
+func (h *Host) checkHealth() {
+	if h.healthChanges == h.w.Health.Changes() {
+		return
+	}
+	h.healthChanges = h.w.Health.Changes()
+	for _, g := range h.groups {
+		g.touched = true
+		if g.replica != nil {
+			g.replica.CheckLeader()
+		}
+		g.tracker.CheckRoute()
+	}
 }
 
 func same(a, b cluster.Group) bool {
@@ -229,7 +246,7 @@ func (h *Host) Measure(sum *tally.Sum) {
 // Close answers what is still pending as best it can, and releases all memory.
 func (h *Host) Close() {
 	for _, g := range h.groups {
-		g.tracker.Close()
+		g.tracker.Abandon()
 		g.closeReplica()
 		if g.recovery != nil {
 			g.recovery.Close()

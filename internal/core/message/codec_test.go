@@ -38,6 +38,8 @@ func samples() (messages []Message) {
 		&Chunk{1, 2, 3, disk.SnapshotMeta{Group: 4, Replica: 5, Term: 6, Index: 7, Members: members}, 8, true, []byte("d")},
 		&ChunkAck{1, 2, true},
 		&Probe{},
+		&Ping{Data, 2, []cluster.NodeID{3}},
+		&Pong{Data, 2},
 		&MembersRequest{1},
 		&MembersReply{MembersRequest{1}, members},
 		&Status{members, 1, 2, 3, 4, 5, true, true, 6, 7},

@@ -72,6 +72,8 @@ const (
 	kindReaffirm
 	kindMembersRequest
 	kindMembersReply
+	kindPing
+	kindPong
 	kinds
 )
 
@@ -113,12 +115,21 @@ var table = [kinds]struct {
 	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},
 	kindMembersRequest:  {Control, func() Body { return new(MembersRequest) }},
 	kindMembersReply:    {Control, func() Body { return new(MembersReply) }},
+	kindPing:            {Control, func() Body { return new(Ping) }},
+	kindPong:            {Control, func() Body { return new(Pong) }},
 }
 
 // Lane returns the lane that m travels in.
 func (m *Message) Lane() Lane {
-	if r, ok := m.Body.(*Raft); ok && r.isAppend() {
-		return Data
+	switch body := m.Body.(type) {
+	case *Raft:
+		if body.isAppend() {
+			return Data
+		}
+	case *Ping:
+		return body.Lane
+	case *Pong:
+		return body.Lane
 	}
 	return table[m.Body.kind()].lane
 }

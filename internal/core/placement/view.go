@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -22,6 +23,8 @@ type Report struct {
 	Trouble  string         `json:"trouble,omitempty"` // with its disk
 	Settings uint64         `json:"settings"`          // the version in its map
 	Replicas []Replica      `json:"replicas"`
+
+	Neighbours []health.Report `json:"neighbours,omitempty"`
 
 	DiskFailing bool `json:"disk_failing,omitempty"` // it has failed or stalled, and is not merely nearly full
 }
@@ -51,8 +54,17 @@ type Replica struct {
 
 // A View is the cluster as one round of reports shows it.
 type View struct {
-	nodes  map[cluster.NodeID]Report
-	groups map[cluster.GroupID]*GroupView
+	nodes    map[cluster.NodeID]Report
+	groups   map[cluster.GroupID]*GroupView
+	opinions map[cluster.NodeID]opinions
+}
+
+// opinions counts what a node's neighbours say of it: one up for a yes, and one down for a no.
+type opinions struct{ suspected, avoided int }
+
+func (o opinions) with(r health.Report) opinions {
+	vote := map[bool]int{true: 1, false: -1}
+	return opinions{o.suspected + vote[r.Silent || r.Slow], o.avoided + vote[r.Avoided]}
 }
 
 // A GroupView is the newest that is known of one group.
@@ -72,12 +84,15 @@ type GroupView struct {
 
 // See combines the reports of the nodes that answered.
 func See(m *cluster.Map, reports []Report) View {
-	v := View{map[cluster.NodeID]Report{}, map[cluster.GroupID]*GroupView{}}
+	v := View{map[cluster.NodeID]Report{}, map[cluster.GroupID]*GroupView{}, map[cluster.NodeID]opinions{}}
 	for _, g := range m.GroupIDs() {
 		v.groups[g] = &GroupView{Members: m.Group(g).Members, Term: m.Group(g).Term, acked: map[cluster.ReplicaID]uint64{}}
 	}
 	for _, report := range reports {
 		v.nodes[report.Node] = report
+		for _, r := range report.Neighbours {
+			v.opinions[r.Node] = v.opinions[r.Node].with(r)
+		}
 		for _, r := range report.Replicas {
 			if g := v.groups[r.Group]; g != nil {
 				g.add(report.Node, r)
@@ -122,6 +137,12 @@ func (v View) Fit(node cluster.NodeID) bool {
 	r, ok := v.nodes[node]
 	return ok && !r.Stopping && r.Trouble == ""
 }
+
+// Suspected reports whether most of node's neighbours find it silent or slow.
+func (v View) Suspected(node cluster.NodeID) bool { return v.opinions[node].suspected > 0 }
+
+// Avoided reports whether most of node's neighbours suspect it, or did so lately.
+func (v View) Avoided(node cluster.NodeID) bool { return v.opinions[node].avoided > 0 }
 
 // Group returns what is known of one of the map's groups.
 func (v View) Group(g cluster.GroupID) *GroupView { return v.groups[g] }

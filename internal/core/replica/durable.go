@@ -23,16 +23,13 @@ type write struct {
 	rejoins bool // it ends the doubt about a blank replica
 }
 
-// afterwards holds messages until all that has been written so far is durable.
-func (q *diskQueue) afterwards(messages ...*raftpb.Message) {
-	if len(messages) == 0 {
-		return
-	}
+// afterwards holds m until all that has been written so far is durable.
+func (q *diskQueue) afterwards(m *raftpb.Message) {
 	if len(q.writes) == 0 {
 		q.writes = append(q.writes, write{})
 	}
 	last := &q.writes[len(q.writes)-1]
-	last.then = append(last.then, messages...)
+	last.then = append(last.then, m)
 }
 
 func (q *diskQueue) ready(d disk.Disk) bool {
@@ -58,6 +55,22 @@ func (r *Replica) persist(entries []*raftpb.Entry) {
 	}
 	r.writes.commit = r.state.Commit
 	r.writes.writes = append(r.writes.writes, write{ticket: r.w.Disk.Append(record), begun: r.w.Now.Running})
+}
+
+// stored takes the messages that Raft wants sent once the latest write is durable.
+//
+// One of them only tells Raft that it may read the entries back, and apply those
+// that are committed. Both are true at once, since the log is in memory and a
+// committed entry is durable on a majority. So one slow disk delays nobody, not
+// even the clients of its own node. A stalled one does, to bound its queue.
+func (r *Replica) stored(responses []*raftpb.Message) {
+	for _, m := range responses {
+		if m.GetType() == raftpb.MsgStorageAppendResp && !r.stalled() {
+			r.step(m)
+		} else {
+			r.writes.afterwards(m)
+		}
+	}
 }
 
 // collectDurable lets go of the messages whose writes have become durable.
@@ -105,7 +118,7 @@ func (r *Replica) tickDisk() {
 	if r.state.Commit > r.writes.commit && len(r.writes.writes) == 0 && r.state.Commit == r.log.last().Index {
 		r.persist(nil)
 	}
-	if r.saving == nil && r.arrival == nil && r.applied.Index > r.saved && r.w.Disk.WantsSnapshot(r.group) {
+	if r.saving == nil && r.arrival == nil && r.applied.Index > r.saved && r.incarnationsDurable() && r.w.Disk.WantsSnapshot(r.group) {
 		r.saving = beginSaving(r.w, r.snapshotMeta(r.id), r.kv)
 	}
 	r.tickArrival()

@@ -25,6 +25,8 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 		r.announce()
 	case r.id:
 		r.startLeading(field != nil && field.Waited())
+	default:
+		r.acceptLeader(leader)
 	}
 	if leader != 0 {
 		r.leader.lost = ""
@@ -46,7 +48,7 @@ func (r *Replica) standing() *message.Standing {
 		From: r.id, Term: r.state.Term, Doubt: r.doubt,
 		Last: r.log.last(), Commit: r.log.id(r.state.Commit),
 	}
-	s.Aside = r.w.Unfit || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.members)
+	s.Aside = r.w.Unfit || r.w.Health.MajoritySuspects(r.w.Self, r.members) || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.members)
 	return s
 }
 

@@ -145,7 +145,9 @@ func (r *Replica) handOver() {
 	var best *peer
 	for i := range r.members.List {
 		m := r.members.List[(i+int(r.group))%len(r.members.List)] // spread the groups among equals
-		if p := r.lead.peer(m.Replica); r.canSucceed(m) && r.wouldHelp(p) && (best == nil || min(p.match, r.state.Commit) > best.match) {
+		p := r.lead.peer(m.Replica)
+		eligible := r.canSucceed(m) && r.wouldHelp(p) && !r.w.Health.Suspects(m.Node)
+		if eligible && (best == nil || min(p.match, r.state.Commit) > best.match) {
 			best = p
 		}
 	}

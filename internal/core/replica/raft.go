@@ -130,7 +130,7 @@ func (r *Replica) drain() {
 func (r *Replica) dispatch(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgStorageAppend:
-		r.writes.afterwards(m.Responses...)
+		r.stored(m.Responses)
 	case raftpb.MsgVote:
 		// The library would send this before the term is durable. After a power
 		// loss the candidate could then lead the same term twice.

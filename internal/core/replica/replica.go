@@ -59,6 +59,7 @@ type Replica struct {
 	ballot    rejoin.Ballot
 	grant     grant
 	overheard overheard
+	suspicion suspicion
 
 	nodes   map[cluster.ReplicaID]cluster.NodeID // where each replica that has written to us lives
 	writes  diskQueue
@@ -203,6 +204,7 @@ func (r *Replica) Tick() {
 	r.drain()
 	r.ticks++
 	r.tickIncarnations()
+	r.CheckLeader()
 	switch {
 	case r.lead != nil:
 		r.tickLeader()

@@ -35,7 +35,9 @@ func (r *Replica) receiveRaft(node cluster.NodeID, in *message.Raft) {
 func (r *Replica) stepFiltered(in *message.Raft) {
 	switch m := in.Msg; m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		r.follow(in)
+		if !r.ignoresLeader(m.GetTerm()) {
+			r.follow(in)
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.lead != nil && m.GetTerm() == r.state.Term {
 			r.acknowledge(in)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/tally"
@@ -32,6 +33,7 @@ type World struct {
 	Nodes        []cluster.NodeID          // all in the cluster
 	Incarnations map[cluster.NodeID]uint64 // those that are not 0
 
+	Health  *health.Monitor // shared by the node's hosts, which only read it
 	Network Network
 	Disk    disk.Disk
 	Memory  kv.Memory
@@ -53,9 +55,10 @@ type Settings struct {
 	Self            cluster.NodeID
 	Incarnation     uint64 // of this node's data folder
 	ElectionTimeout time.Duration
+	SuspectAfter    time.Duration // the shortest silence for which a node is suspected
 	Grace           time.Duration // how long a cold start waits for every voter
 	Retention       time.Duration // what a leader offers its group, whose own state decides
-	SettingsVersion uint64        // of the three above; see [cluster.Settings]
+	SettingsVersion uint64        // of the four above; see [cluster.Settings]
 
 	LogTail      int // bytes of applied entries that a group may keep for a lagging member, at least
 	ChunkSize    int // of snapshots, in bytes
@@ -66,7 +69,7 @@ type Settings struct {
 func (s *Settings) Adopt(c cluster.Settings) {
 	if c.Version > s.SettingsVersion {
 		s.ElectionTimeout, s.Grace, s.Retention = c.ElectionTimeout, c.Grace, c.Retention
-		s.SettingsVersion = c.Version
+		s.SuspectAfter, s.SettingsVersion = c.SuspectAfter, c.Version
 	}
 }
 

@@ -34,9 +34,7 @@ func (s *sim) audit(c *call) {
 			s.fail("id-rules", "%v, for an ID that is not ahead at all", c)
 		}
 	case outcome.Unknown:
-		if c.running < 2*timeout {
-			s.fail("cut-off-only", "%v, after only %v", c, c.running)
-		}
+		s.auditUnknown(c)
 	}
 }
 

@@ -128,6 +128,7 @@ func TestTheMapTellsOfARemovalThatNoDiskRemembers(t *testing.T) {
 
 func TestAnotherEntryAtTheEpochIsNotTakenForTheChange(t *testing.T) {
 	tell(t, 5, func(s *stage) {
+		s.withoutSuspicion()
 		s.isolate(s.leader)
 		for range 10 {
 			s.once(s.leader, s.incr(0))

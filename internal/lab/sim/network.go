@@ -37,6 +37,9 @@ type link struct {
 	dam   bool     // blocked frames wait, as in a socket's buffer, and are not lost
 	held  [][]byte // behind the dam
 	clear [message.Lanes]time.Duration
+
+	drag      drag
+	busyUntil time.Duration // with the frames that drag holds up
 }
 
 func (net *network) open(from, to *node) bool { return net.links[from.id][to.id].cuts == 0 }
@@ -61,12 +64,12 @@ func (net *network) send(from, to *node, lane message.Lane, frame []byte) {
 	switch {
 	case l.cuts > 0 && l.dam:
 		l.held = append(l.held, bytes.Clone(frame))
-	case l.cuts > 0 || s.chance(net.loss):
+	case l.cuts > 0 || s.chance(max(net.loss, l.drag.loss)):
 	case s.chance(net.duplication):
 		net.carry(to, s.upTo(10*timeout), frame)
 		fallthrough
 	default:
-		delay := net.latency()
+		delay := net.latency() + l.dragged(s.now, len(frame))
 		if s.chance(net.reordering) {
 			delay += s.upTo(4 * timeout)
 		} else {

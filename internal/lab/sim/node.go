@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
@@ -73,6 +74,7 @@ func (n *node) start() {
 		Rand: rand.New(rand.NewPCG(s.rand.Uint64(), 0)),
 	}
 	p.world.Self, p.world.Incarnation = n.id, n.incarnation
+	p.world.Health = health.New(n.id)
 	p.readClocks()
 	ids := n.atlas.GroupIDs()
 	p.host = host.New(p.world, p, ids[:len(s.groups)])
@@ -119,7 +121,12 @@ func (n *node) crash(silent bool) {
 	n.hangUp()
 	for _, peer := range s.nodes {
 		if s.net.open(n, peer) {
-			s.after(s.net.latency(), func() { peer.do(func(h *host.Host) { h.Down(n.id) }) })
+			s.after(s.net.latency(), func() {
+				peer.do(func(h *host.Host) {
+					peer.process.world.Health.Down(n.id)
+					h.Down(n.id)
+				})
+			})
 		}
 	}
 }

@@ -43,13 +43,11 @@ var bugs = []bug{
 			return q.begun + 1
 		} //`,
 	}},
-	{"acknowledging before fsync", "core/replica/raft.go", []string{
-		"r.writes.afterwards(m.Responses...)", `for _, reply := range m.Responses {
-			if reply.GetType() == raftpb.MsgAppResp {
-				r.sendRaft(reply)
-			} else {
-				r.writes.afterwards(reply)
-			}
+	{"acknowledging before fsync", "core/replica/durable.go", []string{
+		"r.writes.afterwards(m)", `if m.GetType() == raftpb.MsgAppResp {
+			r.sendRaft(m)
+		} else {
+			r.writes.afterwards(m)
 		}`,
 	}},
 	{"the outcome table left out of snapshots", "core/kv/snapshot.go", []string{

@@ -25,7 +25,7 @@ type process struct {
 	vouched bool          // an operator has truthfully vouched for its disk
 	trusted []bool        // by group, after the last turn
 	woken   bool          // a turn is planned
-	alarm   time.Duration // the running time for which the timer is set
+	alarm   time.Duration // when the timer is set to fire
 	spins   int           // turns in a row that asked for another at once
 
 	frames   [][]byte
@@ -35,9 +35,11 @@ type process struct {
 	finished []*call
 	outbox   [maxNodes + 1][message.Lanes]message.Encoder
 
-	heard   [maxNodes + 1]time.Duration // when each node's clock was last read
-	reports []replica.Report            // after the last turn
-	views   []cluster.Group             // by group
+	sentData [maxNodes + 1]bool          // in this turn
+	heard    [maxNodes + 1]time.Duration // when each node's clock was last read
+	reports  []replica.Report            // after the last turn
+	views    []cluster.Group             // by group
+	searches []search                    // likewise
 }
 
 // maxSpins is more turns than any backlog here needs.
@@ -46,8 +48,9 @@ const maxSpins = 5000
 func newProcess(n *node) *process {
 	return &process{
 		n: n, started: n.s.now, memory: loan{from: &n.s.memory}, views: make([]cluster.Group, len(n.image)),
-		trusted: make([]bool, len(n.image)),
-		drive:   drive{n: n, written: n.image.clone(), syncing: idle},
+		trusted:  make([]bool, len(n.image)),
+		drive:    drive{n: n, written: n.image.clone(), syncing: idle},
+		searches: slices.Repeat([]search{noSearch}, len(n.image)),
 	}
 }
 
@@ -66,8 +69,12 @@ func (p *process) turn() {
 	}
 	p.readClocks()
 	p.world.Unfit = n.unfit || p.drive.syncing != idle && s.now-p.drive.syncing > 10*timeout
+	p.world.Health.SetLimits(s.settings.SuspectAfter, p.world.ElectionTimeout)
+	p.world.Health.Advance(p.world.Now.Elapsed)
 	p.takeIn()
+	p.world.Health.Judge()
 	more := p.host.Flush()
+	pingDue := p.ping()
 	p.drive.kick()
 	p.flush()
 	p.observe()
@@ -77,10 +84,26 @@ func (p *process) turn() {
 	} else if p.wake(); p.spins > maxSpins {
 		s.fail("spin", "%v has asked for %d turns without waiting for anything", n, p.spins)
 	}
-	if next := p.host.NextTick(); next != p.alarm {
+	// A timer that is set already will do, unless it is too late.
+	if next := s.now + min(p.host.NextTick()-p.world.Now.Running, pingDue); next < p.alarm || p.alarm <= s.now {
 		p.alarm = next
-		s.after(next-p.world.Now.Running, p.wake)
+		s.after(next-s.now, p.wake)
 	}
+}
+
+// ping tells the monitor where the turn has sent data, and sends the pings that are due.
+func (p *process) ping() (wait time.Duration) {
+	for id := range p.outbox {
+		if p.sentData[id] {
+			p.world.Health.NoteTraffic(cluster.NodeID(id))
+		}
+	}
+	clear(p.sentData[:])
+	return p.world.Health.Flush(p.sendForMonitor)
+}
+
+func (p *process) sendForMonitor(to cluster.NodeID, body message.Body) {
+	p.Transmit(to, message.Message{From: p.n.id, Route: message.Direct(to), Body: body})
 }
 
 func (p *process) readClocks() {
@@ -97,15 +120,25 @@ func (p *process) takeIn() {
 		if err != nil {
 			s.fail("codec", "%v cannot decode a frame: %v", p.n, err)
 		}
+		data := false
 		for i := range messages {
+			if messages[i].ForMonitor() {
+				p.world.Health.Receive(&messages[i], p.sendForMonitor)
+				continue
+			}
+			data = data || messages[i].Lane() == message.Data && messages[i].Via == 0
 			if s.trace != nil {
 				s.tracef("%v < n%d %s", p.n, messages[i].From, describe(&messages[i]))
 			}
 			if _, ok := messages[i].Body.(*message.Raft); ok {
 				p.heard[messages[i].From] = s.now
 			}
+			p.noteReceived(&messages[i])
 			s.loseTranscripts(&messages[i])
 			p.host.Receive(&messages[i])
+		}
+		if data {
+			p.world.Health.NoteTraffic(messages[0].From)
 		}
 	}
 	for _, chore := range p.chores {
@@ -125,7 +158,8 @@ func (p *process) takeIn() {
 // Transmit implements [host.Outside].
 func (p *process) Transmit(to cluster.NodeID, m message.Message) {
 	s := p.n.s
-	if s.trace != nil {
+	p.sentData[to] = p.sentData[to] || m.Lane() == message.Data && !m.ForMonitor()
+	if s.trace != nil && !m.ForMonitor() {
 		s.tracef("%v > n%d %s", p.n, to, describe(&m))
 	}
 	if raft, ok := m.Body.(*message.Raft); ok {
@@ -133,6 +167,7 @@ func (p *process) Transmit(to cluster.NodeID, m message.Message) {
 		s.watchIncarnations(p, &m, raft)
 		p.n.noteWitness(m.Group, raft)
 	}
+	p.noteSent(&m)
 	if s.ambush != nil {
 		s.ambush(p.n, m.Body)
 	}
@@ -158,6 +193,7 @@ func (p *process) flush() {
 // Changed implements [host.Outside].
 func (p *process) Changed(g cluster.GroupID, view cluster.Group) {
 	p.views[g] = view
+	p.world.Health.Watch(p.views)
 	for _, l := range p.n.s.libraries {
 		if l.group == g && l.connected[p.n.id] {
 			l.tell(p.n, view)

@@ -101,6 +101,10 @@ func (s *stage) start(nodes ...*node) {
 	}
 }
 
+// withoutSuspicion leaves a silent leader in office for a whole election timeout,
+// for a story that needs the time.
+func (s *stage) withoutSuspicion() { s.settings.SuspectAfter = timeout }
+
 // lasting has heal call end, unless the story has by then.
 func (s *stage) lasting(end func()) (mend func()) {
 	return s.inflict(fault{"of the story", func(*sim, *node) func() { return end }}, nil)

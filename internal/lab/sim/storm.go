@@ -32,6 +32,8 @@ var stormFaults = []fault{
 	{"amnesia", (*sim).amnesia},
 	{"amnesia", (*sim).amnesia},
 	{"slow-disk", func(s *sim, n *node) func() { return setFor(&n.diskDelay, s.between(timeout/10, 3*timeout)) }},
+	{"slow-links", (*sim).slowLinks},
+	{"throttle", (*sim).throttle},
 	{"stalled-disk", func(_ *sim, n *node) func() { return setFor(&n.diskStalled, true) }},
 	{"unfit", func(_ *sim, n *node) func() { return setFor(&n.unfit, true) }},
 	{"clock", (*sim).jumpClock},

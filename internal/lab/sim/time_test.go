@@ -18,6 +18,7 @@ import (
 
 func TestANewLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
 	tell(t, 3, func(s *stage) {
+		s.withoutSuspicion()
 		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout/2)), outcome.Committed)
 		s.leader.crash(true)
 

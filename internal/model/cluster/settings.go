@@ -16,6 +16,7 @@ type Settings struct {
 	Grace           time.Duration `json:"grace_ns"`
 	Retention       time.Duration `json:"retention_ns"`
 	ReplaceAfter    time.Duration `json:"replace_after_ns"` // 0 for never
+	SuspectAfter    time.Duration `json:"suspect_after_ns"`
 }
 
 // The limits of the retention period. A node that does not know a group's period
@@ -27,7 +28,10 @@ const (
 
 // DefaultSettings returns the settings of a cluster for which nobody chose any.
 func DefaultSettings() Settings {
-	return Settings{ElectionTimeout: 200 * time.Millisecond, Grace: 5 * time.Second, Retention: 5 * time.Minute, ReplaceAfter: 10 * time.Minute}
+	return Settings{
+		ElectionTimeout: 200 * time.Millisecond, Grace: 5 * time.Second, Retention: 5 * time.Minute,
+		ReplaceAfter: 10 * time.Minute, SuspectAfter: 20 * time.Millisecond,
+	}
 }
 
 // A Setting describes one field of [Settings].
@@ -42,7 +46,7 @@ type Setting struct {
 
 // AllSettings lists the fields of [Settings], but for its version.
 var AllSettings = []Setting{{
-	Name: "election-timeout", Help: "how long a leader may be silent before it is replaced",
+	Name: "election-timeout", Help: "the longest that a leader may be silent before it is replaced",
 	field: func(s *Settings) *time.Duration { return &s.ElectionTimeout },
 	least: 20 * time.Millisecond, most: time.Minute, rule: "between 20ms and 1m",
 }, {
@@ -57,6 +61,10 @@ var AllSettings = []Setting{{
 	Name: "replace-after", Help: "how long a node may be dead before its replicas go to spares; 0 for never",
 	field: func(s *Settings) *time.Duration { return &s.ReplaceAfter },
 	most:  8760 * time.Hour, rule: "at most 8760h, or 0 for never",
+}, {
+	Name: "suspect-after", Help: "the shortest silence for which a leader is replaced; a link's jitter lengthens it, up to the election timeout",
+	field: func(s *Settings) *time.Duration { return &s.SuspectAfter },
+	least: 10 * time.Millisecond, most: time.Minute, rule: "between 10ms and 1m",
 }}
 
 // Get returns this setting's value in s.

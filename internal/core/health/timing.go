@@ -1,0 +1,28 @@
+package health
+
+import "time"
+
+// These depend on how quickly machines answer, so they are not fractions of the
+// election timeout. That is only a ceiling on each wait.
+const (
+	pingInterval  = 5 * time.Millisecond // on the control lane of a busy link
+	dataIntervals = 4                    // the data lane is pinged so many times less often
+	idleInterval  = time.Second          // on either lane of an idle link
+	timerSlack    = time.Millisecond     // how late a timer may fire on a machine that is not stalled
+
+	// A neighbour is silent after silenceMargin plus one and a half times its
+	// link's longest recent round trip, within the monitor's limits.
+	silenceMargin = 10 * time.Millisecond
+	peakHalfLife  = 2 * time.Minute // how fast a long round trip is forgotten
+
+	// A neighbour is slow if its lag exceeds twice the others' by slowPercent of the
+	// shortest silence. That covers the longer turns of a node that leads a hot group.
+	slowPercent = 75
+	lagWindow   = 400 * time.Millisecond // the time constant of the lag
+
+	// Once a suspicion has ended, the neighbour is avoided for a time that doubles
+	// with each relapse. Each forgiveAfter without one takes a doubling back.
+	minProbation = time.Second
+	maxProbation = 32 * time.Second
+	forgiveAfter = 30 * time.Second
+)

@@ -1,0 +1,70 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file is what the rest of the node reads. A node that is no neighbour is never suspected.
+
+// Changes returns a count that rises whenever a suspicion begins or ends, here or at a neighbour.
+func (m *Monitor) Changes() uint64 { return m.changes }
+
+// Suspects reports whether this node finds node silent or slow.
+func (m *Monitor) Suspects(node cluster.NodeID) bool {
+	p := m.peer(node)
+	return p != nil && p.suspected()
+}
+
+// Avoids reports whether node is suspected, or was too recently to be given leaderships or readers.
+func (m *Monitor) Avoids(node cluster.NodeID) bool {
+	p := m.peer(node)
+	return p != nil && (p.suspected() || m.now < p.probation.until)
+}
+
+// MajoritySuspects reports whether more than half of the voters suspect node,
+// which may be this one. The opinion of a voter that is silent does not count.
+func (m *Monitor) MajoritySuspects(node cluster.NodeID, members cluster.Members) bool {
+	agreeing := members.Count(func(voter cluster.Member) bool {
+		if voter.Node == m.self {
+			return slices.Contains(m.suspects, node)
+		}
+		p := m.peer(voter.Node)
+		return p != nil && !p.silent && slices.Contains(p.opinion, node)
+	})
+	return agreeing >= members.Majority()
+}
+
+// MostlySilent reports whether more than half of the neighbours are silent, as they are to a node that is cut off.
+func (m *Monitor) MostlySilent() bool {
+	silent := 0
+	for _, p := range m.peers {
+		if p.silent {
+			silent++
+		}
+	}
+	return 2*silent > len(m.peers)
+}
+
+// A Report describes one neighbour to operators and clients.
+type Report struct {
+	Node    cluster.NodeID `json:"node"`
+	Silent  bool           `json:"silent,omitempty"`
+	Slow    bool           `json:"slow,omitempty"`
+	Avoided bool           `json:"avoided,omitempty"` // suspected, or on probation
+
+	Lag     time.Duration `json:"lag_ns"`     // the mean round trip on the slower lane
+	Timeout time.Duration `json:"timeout_ns"` // the silence after which it is suspected
+}
+
+// Reports appends a report on each neighbour to dst.
+func (m *Monitor) Reports(dst []Report) []Report {
+	for _, p := range m.peers {
+		lag := m.read(p).lag
+		dst = append(dst, Report{p.id, p.silent, p.slow, m.Avoids(p.id), max(lag[message.Control], lag[message.Data]), p.timeout})
+	}
+	return dst
+}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+)
+
+// A search is what the wire shows of one process's efforts to reach one group, in its running time.
+type search struct {
+	began, probed time.Duration // the first and the latest of a run of probes, with no gap of a timeout
+	answered      time.Duration // when a replica last replied that it was in touch with a quorum
+}
+
+var noSearch = search{probed: world.Never, answered: world.Never}
+
+func (p *process) noteSent(m *message.Message) {
+	if _, is := m.Body.(*message.Probe); !is || m.From != p.n.id {
+		return
+	}
+	search, now := &p.searches[m.Group], p.world.Now.Running
+	if now-search.probed > timeout {
+		search.began = now
+	}
+	search.probed = now
+}
+
+func (p *process) noteReceived(m *message.Message) {
+	if status, is := m.Body.(*message.Status); is && status.Live && status.Reply && m.Via == 0 {
+		p.searches[m.Group].answered = p.world.Now.Running
+	}
+}
+
+// auditUnknown checks that the node has tried for two election timeouts, for this
+// request or before it came, and that no working replica has answered in that time.
+func (s *sim) auditUnknown(c *call) {
+	p := c.node.process
+	search, now := p.searches[c.Group], p.world.Now.Running
+	tried := c.running
+	if now-search.probed <= timeout {
+		tried = max(tried, now-search.began)
+	}
+	if own := c.node.replica(c.Group); own.Doubt.Blank && s.groups[c.Group].members.Size() == 1 {
+		tried = now // the only copy is lost, and there is nobody to ask
+	}
+	if tried < 2*timeout {
+		s.fail("cut-off-only", "%v, after trying for only %v", c, tried)
+	}
+	if silence := now - search.answered; silence < 2*timeout {
+		s.fail("cut-off-only", "%v, only %v after a working replica answered", c, silence)
+	}
+}

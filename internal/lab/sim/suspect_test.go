@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// keepBusy writes at each follower in turn, so that the nodes ping each other often.
+func (s *stage) keepBusy(d time.Duration) {
+	writers := except(s.nodes, s.group.leader(), s.outsider)
+	for end, i := s.now+d, 0; s.now < end; i++ {
+		s.req(writers[i%len(writers)], s.incr(0))
+		s.pass(2 * time.Millisecond)
+	}
+}
+
+// delayFrom makes all that n sends late.
+func (s *stage) delayFrom(n *node, d time.Duration) {
+	s.lasting(s.dragFrom(n, drag{delay: d}))
+}
+
+func TestASilentLeaderIsReplacedLongBeforeTheTimeout(t *testing.T) {
+	for fault, strike := range map[string]func(*stage){
+		"frozen":  func(s *stage) { s.lasting(s.leader.pause()) },
+		"cut off": func(s *stage) { s.isolate(s.leader) },
+		"deaf": func(s *stage) {
+			for _, n := range except(s.nodes, s.leader) {
+				s.lasting(s.net.cut(n, s.leader, false))
+			}
+		},
+		"late": func(s *stage) { s.delayFrom(s.leader, 80*time.Millisecond) },
+	} {
+		t.Run(fault, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				s.keepBusy(timeout / 2)
+				strike(s)
+				write := s.req(s.a, s.incr(0))
+				s.within(timeout/4, "the write is answered", write.answered)
+				s.must(write.Outcome.Status == outcome.Committed && s.group.leader() != s.leader, "a new leader commits it")
+			})
+		})
+	}
+}
+
+func TestASecondLeaderIsReplacedAsQuickly(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.leader.crash(true)
+		second := s.successor()
+		survivors := except(s.nodes, s.leader, second, s.outsider)
+		for range 50 {
+			s.commit(survivors[0])
+		}
+		s.lasting(second.pause())
+		s.within(timeout/4, "the write is answered", s.req(survivors[0], s.incr(0)).answered)
+	})
+}
+
+func TestAMinoritysSuspicionCostsNothing(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		term := s.group.term
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			_, pong := m.Body.(*message.Pong)
+			return pong && from == s.leader.id && (to == s.a.id || to == s.b.id)
+		}
+		s.keepBusy(3 * timeout)
+		s.must(s.a.process.world.Health.Suspects(s.leader.id), "a suspects the leader")
+		s.must(s.group.term == term && s.marks["leader.suspected"] == 0, "everybody still follows it")
+	})
+}
+
+func TestASlowLeaderIsFollowedAgainIfNobodyCanSucceedIt(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.keepBusy(timeout / 2)
+		s.loseRaft(raftpb.MsgPreVote)
+		s.delayFrom(s.leader, 50*time.Millisecond)
+		s.keepBusy(timeout / 2)
+		s.reached("leader.suspected")
+		s.pass(timeout)
+		s.net.censor = nil
+		s.pass(timeout)
+		s.expect(s.req(s.a, s.incr(0)), outcome.Committed)
+	})
+}
+
+func TestALeadersSlowDiskDelaysNoWrite(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.lasting(setFor(&s.leader.diskBacklog, timeout))
+		s.within(timeout/10, "the write is answered", s.req(s.leader, s.incr(0)).answered)
+	})
+}
+
+func TestANodeThatHasBeenCutOffSaysSoAtOnce(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.keepBusy(timeout / 2)
+		mend := s.isolate(s.a)
+		s.pass(3 * timeout)
+		write, read := s.req(s.a, s.incr(0)), s.plain(s.a, readAll(0))
+		s.moment()
+		s.must(write.Outcome.Status == outcome.Unknown && read.Refused, "it says unknown, and refuses the read")
+
+		mend()
+		s.pass(timeout / 2)
+		s.expect(s.req(s.a, write.job), outcome.Committed)
+	})
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/health"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// neighbours drives the node's [health.Monitor], before and after the shards' turns.
+type neighbours struct {
+	node    *Node
+	monitor *health.Monitor
+	log     *slog.Logger
+	watched *edition // the map from which the monitor has its neighbours
+
+	changes uint64          // the monitor's count, as of reports
+	reports []health.Report // as last logged
+}
+
+func newNeighbours(n *Node) *neighbours {
+	return &neighbours{node: n, monitor: health.New(n.cfg.Self), log: n.cfg.Logger}
+}
+
+// beginTurn gives the monitor what has come for it, and has it judge.
+func (ns *neighbours) beginTurn(elapsed time.Duration, got *delivery) {
+	m := ns.monitor
+	m.SetLimits(ns.node.settings.SuspectAfter, ns.node.settings.ElectionTimeout)
+	m.Advance(elapsed)
+	if e := ns.node.atlas.get(); e != ns.watched {
+		ns.watched = e
+		m.Watch(append(slices.Clip(e.m.Groups), e.m.Placement))
+	}
+	for i := range got.pings {
+		m.Receive(&got.pings[i], ns.send)
+	}
+	for _, node := range got.dataFrom {
+		m.NoteTraffic(node)
+	}
+	for _, node := range got.downs {
+		m.Down(node)
+	}
+	m.Judge()
+	ns.logChanges()
+}
+
+// endTurn adds the pings that are due to the turn's frames, and returns the time until the next.
+func (ns *neighbours) endTurn(shards []*shard) time.Duration {
+	for _, s := range shards {
+		for _, f := range s.frames.filled {
+			if f.lane == message.Data {
+				ns.monitor.NoteTraffic(f.node)
+			}
+		}
+	}
+	return ns.monitor.Flush(ns.send)
+}
+
+func (ns *neighbours) send(to cluster.NodeID, body message.Body) {
+	m := message.Message{From: ns.node.cfg.Self, Route: message.Direct(to), Body: body}
+	ns.node.loop.outbox.pings.to(destination{to, m.Lane()}).Add(&m)
+}
+
+func (ns *neighbours) logChanges() {
+	if ns.changes == ns.monitor.Changes() {
+		return
+	}
+	before := ns.reports
+	ns.changes, ns.reports = ns.monitor.Changes(), ns.monitor.Reports(nil)
+	for _, now := range ns.reports {
+		i := slices.IndexFunc(before, func(r health.Report) bool { return r.Node == now.Node })
+		was, is := i >= 0 && (before[i].Silent || before[i].Slow), now.Silent || now.Slow
+		listing, _ := ns.watched.m.Node(now.Node)
+		if is && !was {
+			ns.log.Info("suspecting a node", "node", listing.Name, "silent", now.Silent, "lag", now.Lag, "timeout", now.Timeout)
+		} else if was && !is {
+			ns.log.Info("no longer suspecting a node", "node", listing.Name)
+		}
+	}
+}
+
+// Neighbours describes the nodes that share a group with this one.
+func (n *Node) Neighbours() (reports []health.Report) {
+	n.between(func() { reports = n.loop.neighbours.monitor.Reports(nil) })
+	return reports
+}
