@@ -211,6 +211,19 @@ func TestFoundersFlagsGiveTheFirstSettings(t *testing.T) {
 	expectText(t, []byte(out), "election-timeout 200ms, grace 2s, retention 3m0s, replace-after 10m0s")
 }
 
+// Otherwise every write that waits for an election would expire, and a plain one be told UNKNOWN by a node that is not cut off.
+func TestRetentionMustOutlastAnElection(t *testing.T) {
+	t.Parallel()
+	n := newLoneNode(t)
+	n.start(t)
+	found := []string{"init", "--addr", n.addr, "--groups", "1", "--election-timeout", "1s", "--retention"}
+	exitsWith(t, "at least 3 election timeouts", append(found, "2s")...)
+	mustRun(t, append(found, "3s")...)
+	exitsWith(t, "at least 3 election timeouts", "config", "set", "retention", "1s", "--addr", n.addr)
+	exitsWith(t, "at least 3 election timeouts", "config", "set", "election-timeout", "2s", "--addr", n.addr)
+	expectText(t, []byte(mustRun(t, "status", "--addr", n.addr)), "retention 3s")
+}
+
 func TestSettingsOutliveARestartAndABackup(t *testing.T) {
 	t.Parallel()
 	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")

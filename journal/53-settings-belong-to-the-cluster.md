@@ -62,6 +62,12 @@ No answer's truth depends on the election timeout, so nodes take a new one whene
 that was away runs by its old values until its first exchange with a peer, which it begins as it starts. For `grace` this leaves a window: a node that missed a longer value,
 and whose exchanges of maps all fail while its Raft messages pass, waits only the old time. That was argued, and not tested.
 
+## Retention must outlast an election
+
+A review set a retention of 1 s and an election timeout of 3 s, and froze a leader. The writes that waited for the election all expired, and a plain one
+was told `UNKNOWN` by a node that was not cut off. So `init`, `restore` and `config set` refuse a retention of under three election timeouts.
+That excludes only the settings under which an ordinary election does this. A longer outage can still outlast a short period.
+
 ## Older folders
 
 An older map has no settings. The controller asks the running nodes for their flags, and stores the longest of each, since a longer value keeps what

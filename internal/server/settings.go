@@ -61,7 +61,7 @@ func foundingSettings(nodes []description, req InitRequest) (cluster.Settings, e
 	}
 	settings := cluster.DefaultSettings().With(req.BackedUp).With(flags).With(req.Settings)
 	settings.Version = 1
-	return settings, nil
+	return settings, settings.Check()
 }
 
 // adoptSettings gives settings to a cluster that was founded before maps had any.
@@ -134,7 +134,7 @@ func (s *server) configure(ctx context.Context, req ConfigRequest) (cluster.Sett
 	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 		m = withSettings(m, req.Set)
 		stored = m.Settings
-		return m, nil
+		return m, stored.Check()
 	})
 	if err != nil {
 		return cluster.Settings{}, err

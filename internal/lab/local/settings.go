@@ -3,6 +3,8 @@ package local
 import (
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -31,7 +33,12 @@ func (c *Cluster) configure(ctx context.Context) error {
 		return err
 	}
 	current := settings.Choices()
-	for name, value := range c.chosen {
+	names := slices.Sorted(maps.Keys(c.chosen))
+	if c.chosen["retention"] > settings.Retention {
+		slices.Reverse(names) // a longer election timeout may need the longer retention first
+	}
+	for _, name := range names {
+		value := c.chosen[name]
 		if value == current[name] {
 			continue
 		}

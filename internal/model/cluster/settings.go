@@ -34,6 +34,19 @@ func DefaultSettings() Settings {
 	}
 }
 
+// retentionTimeouts is the shortest retention period, in election timeouts. An election can take two.
+const retentionTimeouts = 3
+
+// Check returns an error if the values do not suit each other. A write whose ID
+// expires while it waits for a new leader can never be told its outcome.
+func (s Settings) Check() error {
+	if s.Retention < retentionTimeouts*s.ElectionTimeout {
+		return fmt.Errorf("retention must be at least %d election timeouts, or writes expire during an election; retention would be %v and election-timeout %v",
+			retentionTimeouts, s.Retention, s.ElectionTimeout)
+	}
+	return nil
+}
+
 // A Setting describes one field of [Settings].
 type Setting struct {
 	Name string // as in flags, and in `verdict config`
