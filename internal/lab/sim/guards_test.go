@@ -188,7 +188,14 @@ func TestACandidateDropsTheVoteOfANodeThatHasSinceBeenReplaced(t *testing.T) {
 func TestASnapshotIsNotStoredBeforeTheReplacementsThatItRestsOn(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		rejoin := s.leaveBehind()
-		askForSnapshot := intercept[*message.Raft](s, s.a, s.leader)
+		var refusals message.Encoder // of entries that do not fit its log
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			held := from == s.a.id && isRaft(m, raftpb.MsgAppResp)
+			if held {
+				refusals.Add(m)
+			}
+			return held
+		}
 		rejoin()
 		s.pass(timeout / 2)
 		rejoin = s.isolate(s.a)
@@ -204,7 +211,7 @@ func TestASnapshotIsNotStoredBeforeTheReplacementsThatItRestsOn(t *testing.T) {
 		log := &s.a.process.drive
 		log.syncing = s.now // as if a sync were under way
 		rejoin()
-		askForSnapshot()
+		s.net.carry(s.leader, 0, refusals.Frame())
 		s.pass(timeout)
 		s.must(s.a.replica(0).Applied < s.group.last-10, "a waits for its log")
 		log.syncing = idle
