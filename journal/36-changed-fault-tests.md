@@ -177,3 +177,23 @@ The recount itself was **not safe**: see [02](02-rejoining.md#the-recount). It i
 | Change | Was the test wrong? | As strict? |
 |---|---|---|
 | TestAHoldThatRunsOutDuringAHandoverIsNotShown is new (c6aee04). | No; the system was, and was fixed. | Stricter: no old line changed. It fails with the fix undone, which the story that waits a second does not, and fails if reads ignore an expiry that is overdue. It covers an idle log. With entries stuck in the log, a hold can still be shown for a second, as designed (argued). |
+
+## The bound for `cutOff`, restored. By the change's author
+
+A node two links from a replica is now spared only if that replica leads or can be elected, which takes a majority that can write. So every node that
+had a bound before 3ae92d1 has it again, but for those that the promise itself excuses. The system then **failed 5 of 20,000 seeds** (1166, 15000, 16548, 17412, 18359):
+three reached a lone leader on a stalled disk, and two reached voters that needed one to elect. The bound and the seeds stayed, and the system was fixed.
+
+A status now says for how long its sender's majority has been waiting for its disks. One that comes through a peer counts as a sign of life from when that wait
+began, and not from now. So the two timeouts for a stall and the two for being cut off run together, which the argument above had missed.
+The price: behind a peer, a majority whose every write takes over two and a half timeouts also causes `unknown`. It could not have elected anyone in that time.
+Nodes that reach a replica directly still wait. The trial never bounded those, and TestSlowDisksElectAtTheFirstTryAndCutNobodyOff forbids them `unknown`.
+
+## Changes that came with the long pause. By their author
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The next disk may be lost as soon as the last node says that it has rejoined, not when the simulator sees it whole. | It had not failed. An operator has only the node's word. | Stricter: disks are lost sooner. A calm still waits for every member, and the end for removed replicas to go. |
+| A planted bug must fail 5 of 10,000 seeds, not 1 of 2,000. | It had not failed. | The same rate, with less luck in it. |
+| * After a vouch, maps get round while the group must serve, as in every other wait. | Yes. Seed 2574 sent the write to a node whose map named only members that were down or gone. | The limit is the same. It catches a vouch that counts for nothing. |
+| * The check of incarnations waits for the end of the turn. | Yes. In seed 1591 a leader forgot a replica that it had just removed, before the chronicle knew of the removal. | Yes. It judges the same messages, by members that are one turn newer. |

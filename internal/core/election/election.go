@@ -69,6 +69,9 @@ func (f *Field) Rivals() []Rival {
 // Has reports whether id is in the field.
 func (f *Field) Has(id cluster.ReplicaID) bool { return f.rival(id) != nil }
 
+// Writing returns for how long id, which must be in the field, had been waiting for its disk.
+func (f *Field) Writing(id cluster.ReplicaID) time.Duration { return f.rival(id).Writing }
+
 func (f *Field) rival(id cluster.ReplicaID) *Rival {
 	if i := slices.IndexFunc(f.rivals, func(r Rival) bool { return r.From == id }); i >= 0 {
 		return &f.rivals[i]

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -18,6 +20,9 @@ type Raft struct {
 	// From a leader: its latest barrier. On a reply to it: a sender that is
 	// in doubt will stay so until it holds this index.
 	Barrier uint64
+
+	// On replies to heartbeats only: for how long the sender has been waiting for its disk.
+	Writing time.Duration
 
 	// On heartbeats only:
 	Time  int64        // group time
@@ -58,6 +63,7 @@ func (r *Raft) fields(c *codec) {
 	number(c, &r.Wall)
 	number(c, &r.Run)
 	number(c, &r.Barrier)
+	number(c, &r.Writing)
 	number(c, &r.Time)
 	list(c, (*[]cluster.Ack)(&r.Acked), func(a *cluster.Ack, c *codec) {
 		number(c, &a.Replica)

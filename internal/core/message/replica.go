@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -26,8 +28,9 @@ type Standing struct {
 	Term         uint64
 	Last, Commit EntryID
 	Doubt        Doubt
-	Aside        bool // the sender does not mean to run; do not wait for it
-	Hears        bool // the sender has lately heard the receiver's standing
+	Writing      time.Duration // for how long the sender has been waiting for its disk
+	Aside        bool          // the sender does not mean to run; do not wait for it
+	Hears        bool          // the sender has lately heard the receiver's standing
 }
 
 func (*Standing) kind() kind { return kindStanding }
@@ -39,6 +42,7 @@ func (s *Standing) fields(c *codec) {
 	s.Last.fields(c)
 	s.Commit.fields(c)
 	s.Doubt.fields(c)
+	number(c, &s.Writing)
 	flag(c, &s.Aside)
 	flag(c, &s.Hears)
 	c.require(s.From != 0 && s.From != s.To)

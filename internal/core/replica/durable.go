@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // A diskQueue holds the messages that must wait for the disk.
@@ -106,8 +107,39 @@ func (r *Replica) stalled() bool { return r.waited(2) }
 func (r *Replica) mute() bool { return r.waited(20) }
 
 func (r *Replica) waited(timeouts time.Duration) bool {
-	begun, ok := r.writes.oldest()
-	return ok && r.w.Since(begun) >= timeouts*r.w.ElectionTimeout
+	return r.writing() >= timeouts*r.w.ElectionTimeout
+}
+
+// writing returns for how long the oldest write has been waiting, or 0 if none is.
+func (r *Replica) writing() time.Duration {
+	if begun, ok := r.writes.oldest(); ok {
+		return r.w.Since(begun)
+	}
+	return 0
+}
+
+// majorityWriting returns for how long the quickest majority of the voters in
+// touch with this replica has been waiting for a disk. A candidate needs its own too.
+func (r *Replica) majorityWriting() time.Duration {
+	waits := make([]time.Duration, 0, 2*cluster.MaxReplicas)
+	for m := range r.members.Voters() {
+		switch {
+		case m.Replica == r.id:
+			waits = append(waits, r.writing())
+		case r.lead != nil && r.active(m.Replica):
+			waits = append(waits, r.lead.peer(m.Replica).writing)
+		case r.field != nil && r.field.Has(m.Replica):
+			waits = append(waits, r.field.Writing(m.Replica))
+		}
+	}
+	if len(waits) < r.members.Majority() {
+		return 0
+	}
+	slices.Sort(waits)
+	if r.field != nil {
+		return max(waits[r.members.Majority()-1], r.writing())
+	}
+	return waits[r.members.Majority()-1]
 }
 
 func (r *Replica) unfit() bool { return r.w.Unfit || r.stalled() }

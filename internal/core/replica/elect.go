@@ -45,7 +45,7 @@ func (r *Replica) running() bool { return r.field != nil && r.state.Vote == r.id
 
 func (r *Replica) standing() *message.Standing {
 	s := &message.Standing{
-		From: r.id, Term: r.state.Term, Doubt: r.doubt,
+		From: r.id, Term: r.state.Term, Doubt: r.doubt, Writing: r.writing(),
 		Last: r.log.last(), Commit: r.log.id(r.state.Commit),
 	}
 	s.Aside = r.w.Unfit || r.w.Health.MajoritySuspects(r.w.Self, r.members) || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.members)

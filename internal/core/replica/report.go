@@ -34,11 +34,12 @@ func (r *Replica) Status() message.Status {
 	s.Retention, s.RetainedUntil = bound.Period, bound.Until
 	switch s.Term, s.Leader = r.Leader(); {
 	case r.lead != nil:
-		s.Live = r.quorate()
+		s.Live, s.Stalled = r.quorate(), r.majorityWriting()
 	case r.field != nil && s.Leader != 0:
 		s.Live, s.Silence = true, r.w.Since(r.overheard.heard)
 	case r.field != nil:
 		s.Live = r.members.IsVoter(r.id) && r.field.Live(r.standing(), r.members) // voters may hear a learner, and not each other
+		s.Stalled = r.majorityWriting()
 	default:
 		s.Live, s.Silence = r.leader.hearsUs, r.w.Since(r.leader.heard)
 		if r.leader.timeless {

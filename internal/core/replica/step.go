@@ -90,6 +90,9 @@ func (r *Replica) acknowledge(in *message.Raft) {
 	}
 	p := l.peer(from)
 	p.heard, p.unfit, p.trusted = r.w.Now.Running, in.Unfit, in.Doubt.Trusted()
+	if m.GetType() == raftpb.MsgHeartbeatResp {
+		p.writing = in.Writing
+	}
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() >= p.from {
 		p.answered = true
 	}

@@ -60,18 +60,20 @@ func (r reach) near(a, b *node) bool {
 }
 
 // cutOff reports whether n has no way to a replica that hears a majority or a
-// leader, nor through a peer to one that hears a majority and may lead. It does
-// not ask whether those can write: a stalled disk looks like a slow one, which cuts nobody off.
+// leader, nor through a peer to one that leads or can be elected.
 func (r reach) cutOff(n *node) bool {
 	return !slices.ContainsFunc(slices.Concat(r.before.List, r.members.List), func(m cluster.Member) bool {
 		via := r.s.node(m.Node)
 		led := r.leader() != nil && r.linked(via, r.leader())
 		quorate := r.majorities(func(peer *node) bool { return r.linked(via, peer) }) > 0
-		return r.linked(n, via) && (led || quorate) || r.near(n, via) && quorate && r.mayLead(m)
+		return r.linked(n, via) && (led || quorate) || r.near(n, via) && r.canLead(m)
 	})
 }
 
-// mayLead reports whether m is the leader or, if that does not work, a voter.
-func (r reach) mayLead(m cluster.Member) bool {
-	return r.s.node(m.Node) == r.leader() || !r.working() && !m.Learner
+// canLead reports whether m is the leader or, if that does not work, a voter. Either
+// way it must be able to write, and be linked to a majority of some membership that can.
+func (r reach) canLead(m cluster.Member) bool {
+	n := r.s.node(m.Node)
+	writers := r.majorities(func(peer *node) bool { return r.linked(n, peer) && !peer.diskStalled })
+	return writers > 0 && (n == r.leader() || !r.working() && !m.Learner && !n.diskStalled)
 }

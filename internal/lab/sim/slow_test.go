@@ -92,3 +92,40 @@ func TestAStallThatIsOverDoesNotPutOffTheElection(t *testing.T) {
 		s.successor()
 	})
 }
+
+// behindAPeer leaves a node without a replica only one way to the replicas: through another such node.
+func (s *stage) behindAPeer() *node {
+	for _, n := range s.nodes[:s.replicas] {
+		s.unlink(s.outsider, n)
+	}
+	s.pass(timeout)
+	return s.outsider
+}
+
+func TestANodeBehindAPeerIsCutOffFromAMajorityThatCannotWrite(t *testing.T) {
+	for name, stall := range map[string]func(*stage){
+		"with a leader": func(s *stage) { s.a.diskStalled, s.b.diskStalled = true, true },
+		"without one":   func(s *stage) { s.a.diskStalled = true; s.leader.crash(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellAmong(t, 3, 5, func(s *stage) {
+				n := s.behindAPeer()
+				s.commit(n)
+				stall(s)
+				c := s.req(n, s.incr(0))
+				s.within(4*timeout, "the write is answered", c.answered)
+				s.expect(c, outcome.Unknown)
+			})
+		})
+	}
+}
+
+func TestANodeBehindAPeerWaitsForSlowDisks(t *testing.T) {
+	tellAmong(t, 3, 5, func(s *stage) {
+		n := s.behindAPeer()
+		s.saturate(timeout, s.nodes...)
+		c := s.req(n, s.incr(0))
+		s.within(10*timeout, "the write is answered", c.answered)
+		s.expect(c, outcome.Committed)
+	})
+}
