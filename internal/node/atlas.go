@@ -13,9 +13,10 @@ import (
 type atlas struct {
 	current atomic.Pointer[edition] // nil when out of date
 
-	mu    sync.Mutex
-	base  *cluster.Map
-	views map[cluster.GroupID]cluster.Group
+	mu      sync.Mutex
+	base    *cluster.Map
+	views   map[cluster.GroupID]cluster.Group
+	avoided []cluster.NodeID
 }
 
 type edition struct {
@@ -39,6 +40,13 @@ func (a *atlas) update(g cluster.GroupID, view cluster.Group) {
 	a.invalidate()
 }
 
+func (a *atlas) setAvoided(nodes []cluster.NodeID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.avoided = nodes
+	a.invalidate()
+}
+
 func (a *atlas) invalidate() {
 	if old := a.current.Swap(nil); old != nil {
 		close(old.replaced)
@@ -55,7 +63,7 @@ func (a *atlas) get() *edition {
 		return e
 	}
 	m := *a.base
-	m.Groups = slices.Clone(m.Groups)
+	m.Groups, m.Avoided = slices.Clone(m.Groups), a.avoided
 	for id, view := range a.views {
 		g := m.Group(id)
 		if view.Members.Epoch > g.Members.Epoch {

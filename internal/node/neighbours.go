@@ -19,6 +19,8 @@ type neighbours struct {
 
 	changes uint64          // the monitor's count, as of reports
 	reports []health.Report // as last logged
+
+	rejoined bool // the node has caught up with every group since it started
 }
 
 func newNeighbours(n *Node) *neighbours {
@@ -56,7 +58,24 @@ func (ns *neighbours) endTurn(shards []*shard) time.Duration {
 			}
 		}
 	}
+	ns.adviseClients(shards)
 	return ns.monitor.Flush(ns.send)
+}
+
+// adviseClients keeps [cluster.Map.Avoided] up to date. A node that has just started names itself until it has caught up.
+func (ns *neighbours) adviseClients(shards []*shard) {
+	if !ns.rejoined {
+		var buf [64]cluster.GroupID
+		ns.rejoined = !slices.ContainsFunc(shards, func(s *shard) bool { return len(s.host.Rejoining(buf[:0])) > 0 })
+	}
+	var buf [16]cluster.NodeID
+	avoided := append(buf[:0], ns.node.cfg.Self)
+	if ns.rejoined {
+		avoided = ns.monitor.Avoided(buf[:0])
+	}
+	if !slices.Equal(avoided, ns.watched.m.Avoided) {
+		ns.node.atlas.setAvoided(append([]cluster.NodeID(nil), avoided...))
+	}
 }
 
 func (ns *neighbours) send(to cluster.NodeID, body message.Body) {

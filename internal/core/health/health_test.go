@@ -138,6 +138,18 @@ func TestHowSoonAMajoritySuspectsABadNode(t *testing.T) {
 	}
 }
 
+func TestClientsAreToldToAvoidASlowNodeByItselfAndByOthers(t *testing.T) {
+	m := newMesh()
+	m.run(time.Second)
+	m.delayFrom(1, 80*time.Millisecond, message.Control, message.Data)
+	m.run(200 * time.Millisecond)
+	for _, node := range []cluster.NodeID{1, 2} {
+		if got := m.monitors[node].Avoided(nil); len(got) != 1 || got[0] != 1 {
+			t.Errorf("n%d tells its clients to avoid %v", node, got)
+		}
+	}
+}
+
 func TestASlowNodeStaysSuspected(t *testing.T) {
 	for fault, strike := range map[string]func(*mesh){
 		"80 ms late": func(m *mesh) { m.delayFrom(1, 80*ms, message.Control, message.Data) },

@@ -25,6 +25,21 @@ func (m *Monitor) Avoids(node cluster.NodeID) bool {
 	return p != nil && (p.suspected() || m.now < p.probation.until)
 }
 
+// Avoided appends the nodes that clients should send no more than they must. A node
+// that avoids most of its neighbours is probably the bad one, and names only itself.
+func (m *Monitor) Avoided(dst []cluster.NodeID) []cluster.NodeID {
+	start := len(dst)
+	for _, p := range m.peers {
+		if m.Avoids(p.id) {
+			dst = append(dst, p.id)
+		}
+	}
+	if 2*(len(dst)-start) > len(m.peers) {
+		return append(dst[:start], m.self)
+	}
+	return dst
+}
+
 // MajoritySuspects reports whether more than half of the voters suspect node,
 // which may be this one. The opinion of a voter that is silent does not count.
 func (m *Monitor) MajoritySuspects(node cluster.NodeID, members cluster.Members) bool {

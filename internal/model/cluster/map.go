@@ -20,6 +20,9 @@ type Map struct {
 	Nodes     []Node  `json:"nodes"`  // in order of ID
 	Groups    []Group `json:"groups"` // data groups, indexed by ID
 	Placement Group   `json:"placement"`
+
+	// Avoided is one node's advice to its clients: the nodes that are slow, cut off or behind. It is never stored.
+	Avoided []NodeID `json:"-"`
 }
 
 // A Node is a Map's record of one node.

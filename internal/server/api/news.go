@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
@@ -42,12 +44,23 @@ func appendNews(dst []byte, old, m *cluster.Map) []byte {
 	if m.Version != old.Version {
 		dst = appendPush(dst, "map", int64(m.Version))
 	}
+	if !slices.Equal(m.Avoided, old.Avoided) {
+		dst = appendAvoided(dst, m.Avoided)
+	}
 	for g, now := range m.Groups {
 		if was := old.Groups[g]; now.Term != was.Term || now.Leader != was.Leader {
 			dst = appendPush(dst, "leader", int64(g), int64(now.Term), int64(now.Leader))
 		}
 	}
 	return dst
+}
+
+func appendAvoided(dst []byte, nodes []cluster.NodeID) []byte {
+	ids := make([]int64, len(nodes))
+	for i, node := range nodes {
+		ids[i] = int64(node)
+	}
+	return appendPush(dst, "avoid", ids...)
 }
 
 func appendPush(dst []byte, kind string, numbers ...int64) []byte {
@@ -77,7 +90,11 @@ func clientTagged(c *conn, args [][]byte) error {
 	c.barrier()
 	if !c.tagged {
 		c.wantsNews.Store(true)
-		c.tagged, c.told = true, c.clusterMap()
+		// TOPOLOGY does not say whom to avoid, so that is news from the start.
+		told := *c.clusterMap()
+		told.Avoided = nil
+		c.tagged, c.told = true, &told
+		c.clusterMap()
 	}
 	return nil
 }

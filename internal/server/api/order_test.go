@@ -194,6 +194,18 @@ func TestPushes(t *testing.T) {
 	plain.expect("PING", "PONG")
 }
 
+func TestTheNodesToAvoidArePushedFromTheStart(t *testing.T) {
+	r := start(t)
+	early := r.dialTagged()
+	r.editMap(func(m *cluster.Map) { m.Avoided = []cluster.NodeID{2, 3} })
+	early.want(">[avoid 2 3]")
+	late := r.dialTagged()
+	late.want(">[avoid 2 3]")
+	r.editMap(func(m *cluster.Map) { m.Avoided = nil })
+	early.want(">[avoid]")
+	late.want(">[avoid]")
+}
+
 func TestPushesGatherIntoOneWhileTheClientIsNotReading(t *testing.T) {
 	r := start(t, func(s *Server) { s.budget.perConn = 1 << 20 })
 	c := r.dialTagged()
