@@ -41,6 +41,7 @@ type Options struct {
 
 	// Connections is how many connections share the traffic to each node. The
 	// default is one. Each is opened when first needed, or by [Client.Connect].
+	// Those to a node that leads no group are closed again when they are idle.
 	Connections int
 
 	// SpreadReads shares reads among a group's replicas instead of sending
@@ -63,13 +64,14 @@ type Options struct {
 // for a process. Each consensus group and each connection has a lock of its own;
 // nothing else is shared between requests.
 type Client struct {
-	opts            Options
-	seeds           []string
-	electionTimeout time.Duration
-	epoch           time.Time
-	groups          []*group
-	directory       atomic.Pointer[directory]
-	stale           chan struct{} // holds a token when the directory needs refreshing
+	opts        Options
+	seeds       []string
+	epoch       time.Time
+	groups      []*group
+	directory   atomic.Pointer[directory]
+	stale       chan struct{} // holds a token when the directory needs refreshing
+	busyGroups  atomic.Int32  // those whose timers are armed
+	wakeMonitor chan struct{} // holds a token when the first of them has become so
 
 	ctx   context.Context // ends at Close
 	close context.CancelFunc
@@ -93,12 +95,12 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		opts:            o,
-		seeds:           append([]string(nil), addrs...),
-		electionTimeout: time.Duration(t.ElectionTimeoutMS) * time.Millisecond,
-		epoch:           time.Now().Add(-time.Hour), // so that the zero Time is long ago
-		groups:          make([]*group, len(t.Groups)),
-		stale:           make(chan struct{}, 1),
+		opts:        o,
+		seeds:       append([]string(nil), addrs...),
+		wakeMonitor: make(chan struct{}, 1),
+		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
+		groups:      make([]*group, len(t.Groups)),
+		stale:       make(chan struct{}, 1),
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	for id, g := range t.Groups {
@@ -106,6 +108,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	}
 	c.adopt(t)
 	go c.keepFresh()
+	go c.monitor()
 	return c, nil
 }
 
@@ -115,7 +118,7 @@ func (c *Client) Connect(ctx context.Context) error {
 	var errs []error
 	seen := map[*node]bool{nil: true}
 	for _, g := range c.groups {
-		if n := c.directory.Load().byID[g.leader()]; !seen[n] {
+		if n := c.directory.Load().byID[cluster.NodeID(g.leader.Load())]; !seen[n] {
 			seen[n] = true
 			errs = append(errs, n.connect(ctx))
 		}
@@ -136,5 +139,7 @@ func (c *Client) Close() {
 func (c *Client) Group(key []byte) int { return int(c.groupOf(cluster.Slot(key)).id) }
 
 func (c *Client) groupOf(slot int) *group { return c.groups[cluster.GroupOf(slot, len(c.groups))] }
+
+func (c *Client) electionTimeout() time.Duration { return c.directory.Load().settings.ElectionTimeout }
 
 func (c *Client) now() settle.Time { return time.Since(c.epoch) }

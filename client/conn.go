@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/settle"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
@@ -35,6 +37,9 @@ type conn struct {
 	flushing bool
 	dead     bool
 
+	isOpen     atomic.Bool
+	quietSince atomic.Int64 // since when it has owed a reply and brought none; zero if it owes none
+
 	awaited tagTable // run's own
 	pace    pace
 }
@@ -50,6 +55,9 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 		c.mu.Unlock()
 		return false
 	}
+	if c.quietSince.Load() == 0 {
+		c.setQuietSince(x.sent)
+	}
 	c.out = encode(c.out)
 	c.queued = append(c.queued, x)
 	prefetch.Room(c.out[:len(c.out):min(cap(c.out), len(c.out)+192)])
@@ -63,6 +71,16 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 		go c.flush()
 	}
 	return true
+}
+
+// setQuietSince keeps the node's count of connections that owe replies. The lock is held.
+func (c *conn) setQuietSince(t settle.Time) {
+	switch was := c.quietSince.Swap(int64(t)); {
+	case was == 0 && t != 0:
+		c.node.owing.Add(1)
+	case was != 0 && t == 0:
+		c.node.owing.Add(-1)
+	}
 }
 
 func (c *conn) flush() {
@@ -91,11 +109,15 @@ func (c *conn) flush() {
 // run is the life of a connection.
 func (c *conn) run() {
 	client := c.node.client
-	rc := receiver{client: client, from: c.node.id}
+	rc := receiver{client: client, node: c.node}
 	ctx, cancel := context.WithTimeout(client.ctx, client.giveUpAfter())
 	// Another cluster that has taken over the address would answer, and wrongly.
 	c.socket, c.openErr = open(ctx, c.node.addr, &client.opts, []string{"CLIENT", "TAGGED", client.directory.Load().cluster})
 	cancel()
+	c.node.opening.Add(-1)
+	if c.openErr == nil {
+		c.node.noteOpened(c)
+	}
 	close(c.opened)
 
 	cause := errUnsent
@@ -110,12 +132,13 @@ func (c *conn) run() {
 		client.refreshSoon() // the node may have moved
 	}
 
-	c.place.Store(nil)
+	rc.now = client.now()
+	c.node.noteClosed(c, rc.now, cause != errIdle)
 	c.mu.Lock()
 	c.dead = true
+	c.setQuietSince(0)
 	c.mu.Unlock()
 	c.collect()
-	rc.now = client.now()
 	for x := range c.awaited.all() {
 		rc.lose(x, cause)
 	}
@@ -129,36 +152,75 @@ func (c *conn) collect() {
 	c.queued = c.queued[:0]
 }
 
-var errSilent = errors.New("the node has stopped answering on this connection")
+// pause follows the last reply that one read brought.
+func (c *conn) pause(now settle.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.awaited.len() == 0 && len(c.queued) == 0 {
+		now = 0
+	}
+	c.setQuietSince(now)
+}
+
+// retire refuses further commands, unless a reply is still owed.
+func (c *conn) retire() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.quietSince.Load() == 0 {
+		c.place.Store(nil)
+		c.dead = true
+	}
+	return c.dead
+}
+
+var (
+	errSilent = errors.New("the node has stopped answering on this connection")
+	errIdle   = errors.New("the connection is no longer needed")
+)
 
 // receive handles replies until the connection is of no more use. The requests on
 // a silent one have long gone elsewhere; closing it frees their memory, and gets a
-// healed network a new connection sooner than TCP would revive the old.
+// healed network a new connection sooner than TCP would revive the old. An idle
+// one to a follower is closed too, or every failover would leave more connections.
 func (c *conn) receive(rc *receiver) error {
 	for owed := false; ; owed = c.awaited.len() > 0 {
 		c.socket.SetReadDeadline(time.Now().Add(rc.client.giveUpAfter()))
-		before := c.socket.received
+		before, commands := c.socket.received, c.awaited.added
 		if err := c.receiveUntilDeadline(rc); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
 		if c.collect(); owed && c.socket.received == before || c.awaited.len() > maxAwaited {
 			return errSilent
 		}
+		if c.awaited.added == commands && !rc.client.needs(c.node.id) && c.retire() {
+			return errIdle
+		}
 	}
 }
 
 func (c *conn) receiveUntilDeadline(rc *receiver) error {
-	for clocked := int64(-1); ; {
+	for {
 		r, err := c.socket.next()
+		if err == nil {
+			err = c.receiveBatch(rc, r)
+		}
 		if err != nil {
 			return err
 		}
-		first := clocked != c.socket.received // of those that one read brought
-		if first {
-			clocked, rc.now = c.socket.received, rc.client.now()
-			c.node.heard.Store(int64(rc.now))
-			c.collect()
+	}
+}
+
+// receiveBatch handles r and the replies that have arrived with it.
+func (c *conn) receiveBatch(rc *receiver, r resp.Reply) error {
+	rc.now = rc.client.now()
+	c.collect()
+	replied := false
+	defer func() {
+		if replied {
+			c.node.endReplies(c)
 		}
+	}()
+	for ; r != nil; r = c.socket.buffered() {
 		if r.Next().Kind == '>' {
 			rc.push(r)
 			continue
@@ -171,15 +233,18 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 		if x == nil {
 			return errMalformed
 		}
-		if first {
+		if !replied {
+			replied = true
 			c.pace.note(c.awaited.len(), rc.now-x.sent)
+			c.node.beginReplies(c, rc.now-x.sent)
 		}
 		if err := rc.reply(x, r); err != nil {
 			return err
 		}
 		c.awaited.remove(x)
 	}
+	return nil
 }
 
 // giveUpAfter is how long a connection may take to open, or to say anything that it owes.
-func (c *Client) giveUpAfter() time.Duration { return max(10*c.electionTimeout, 2*time.Second) }
+func (c *Client) giveUpAfter() time.Duration { return max(10*c.electionTimeout(), 2*time.Second) }

@@ -21,8 +21,11 @@ type exchange struct {
 	question  *question // Fate, instead of ticket and id
 }
 
-// locate is the kind of an exchange that serves no request.
-const locate settle.Kind = 0
+// The kinds of exchange that serve no request.
+const (
+	locate settle.Kind = 100 + iota
+	ping
+)
 
 type question struct {
 	ids     []ID
@@ -38,7 +41,7 @@ func (x *exchange) tickets() iter.Seq2[settle.Ticket, ID] {
 					return
 				}
 			}
-		} else if x.kind != locate {
+		} else if x.kind != locate && x.kind != ping {
 			yield(x.ticket, x.id)
 		}
 	}
@@ -47,7 +50,7 @@ func (x *exchange) tickets() iter.Seq2[settle.Ticket, ID] {
 // A receiver turns one connection's replies into events.
 type receiver struct {
 	client *Client
-	from   cluster.NodeID
+	node   *node
 	now    settle.Time
 	items  []Item
 
@@ -71,6 +74,8 @@ func (rc *receiver) reply(x *exchange, r resp.Reply) error {
 		return rc.fates(x, r)
 	case locate:
 		rc.location(x, r)
+		return nil
+	case ping:
 		return nil
 	}
 	a, err := decodeAnswer(&r)
@@ -159,8 +164,8 @@ func (rc *receiver) location(x *exchange, r resp.Reply) {
 
 	g := x.group
 	g.lock(rc.now, nil)
-	g.logic.Queued(rc.from, rc.sound(rc.now-x.sent))
-	g.logic.Leader(g.now, rc.from, term, leader)
+	g.logic.Queued(rc.node.id, rc.sound(rc.now-x.sent))
+	g.hearLeader(rc.node.id, term, leader)
 	if known, _ := g.logic.Route(); leader != 0 && term == known {
 		g.logic.Replicas(g.now, replicas)
 	}
@@ -175,9 +180,15 @@ func (rc *receiver) push(r resp.Reply) {
 		if id < uint64(len(c.groups)) {
 			g := c.groups[id]
 			g.lock(rc.now, nil)
-			g.logic.Leader(g.now, rc.from, term, leader)
+			g.hearLeader(rc.node.id, term, leader)
 			g.unlock(nil)
 		}
+	case "avoid":
+		var nodes []cluster.NodeID
+		for len(r) > 0 {
+			nodes = append(nodes, cluster.NodeID(r.Next().N))
+		}
+		rc.node.avoids.Store(&nodes)
 	case "map":
 		if uint64(r.Next().N) > c.directory.Load().version {
 			c.refreshSoon()

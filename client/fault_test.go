@@ -171,9 +171,17 @@ func TestTimeoutFullQueueAndClose(t *testing.T) {
 	expect(t, <-r.incr(), client.NotApplied, false, client.ErrOverloaded)
 	expect(t, <-first, client.Unknown, false, client.ErrTimeout)
 
-	last := r.incr()
+	unsent := r.incr() // every node is known to be silent by now
 	r.Close()
-	expect(t, <-last, client.Unknown, false, client.ErrClosed)
+	expect(t, <-unsent, client.NotApplied, false, client.ErrClosed)
+}
+
+func TestCloseLeavesAWriteThatWasSentUnknown(t *testing.T) {
+	r := newRig(t, client.Options{})
+	r.set(&r.deaf, r.addrs...)
+	sent := r.incr()
+	r.Close()
+	expect(t, <-sent, client.Unknown, false, client.ErrClosed)
 }
 
 func TestAnotherClusterAtTheAddressIsNotBelieved(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -31,7 +32,8 @@ type job struct {
 type group struct {
 	client *Client
 	id     cluster.GroupID
-	key    string // any key of the group, for FATE and LOCATE
+	key    string        // any key of the group, for FATE and LOCATE
+	leader atomic.Uint32 // as logic has it
 
 	mu     sync.Mutex
 	logic  *settle.Group[job]
@@ -54,9 +56,10 @@ type finished struct {
 	read    ReadFunc
 }
 
+// newGroup returns a group that is ready once [Client.adopt] has given it the topology.
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	g := &group{client: c, id: id, key: keyOf(id, len(c.groups))}
-	cfg := settle.Config{ElectionTimeout: c.electionTimeout, MaxPending: c.opts.MaxPending, Seed: rand.Uint64()}
+	cfg := settle.Config{MaxPending: c.opts.MaxPending, Seed: rand.Uint64()}
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
 }
@@ -105,7 +108,11 @@ func (g *group) arm() {
 	if due == 0 || g.armed != 0 && g.armed <= due {
 		return
 	}
-	if g.armed = due; g.timer == nil {
+	if g.armed == 0 {
+		g.client.groupBusy()
+	}
+	g.armed = due
+	if g.timer == nil {
 		g.timer = time.AfterFunc(due-g.now, g.tick)
 	} else {
 		g.timer.Reset(due - g.now)
@@ -114,10 +121,19 @@ func (g *group) arm() {
 
 func (g *group) tick() {
 	g.lock(g.client.now(), ErrTimeout)
+	if g.armed != 0 {
+		defer g.client.busyGroups.Add(-1) // after unlock has armed it again
+	}
 	g.armed = 0
-	g.logic.Hear(g.client.heard)
 	g.logic.Tick(g.now)
 	g.unlock(nil)
+}
+
+// hearLeader passes on what a node says about the leader. The lock is held.
+func (g *group) hearLeader(from cluster.NodeID, term uint64, leader cluster.NodeID) {
+	g.logic.Leader(g.now, from, term, leader)
+	_, leader = g.logic.Route()
+	g.leader.Store(uint32(leader))
 }
 
 // A handle lets a request be abandoned.
@@ -162,11 +178,4 @@ func (g *group) close() {
 	g.closed = true
 	g.logic.AbandonAll(g.now)
 	g.unlock(nil)
-}
-
-func (g *group) leader() cluster.NodeID {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	_, leader := g.logic.Route()
-	return leader
 }

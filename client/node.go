@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/settle"
@@ -15,14 +16,12 @@ type node struct {
 	id         cluster.NodeID
 	name, addr string
 	conns      []atomic.Pointer[conn]
-	heard      atomic.Int64 // when any of them last brought anything
-}
 
-func (c *Client) heard(id cluster.NodeID) settle.Time {
-	if n := c.directory.Load().byID[id]; n != nil {
-		return settle.Time(n.heard.Load())
-	}
-	return 0
+	// What the connections have in common, for [node.link].
+	open, opening, owing, reading atomic.Int32         // how many are so
+	latest                        atomic.Pointer[conn] // the open one that last brought a reply
+	heard, replyTime, broke       atomic.Int64
+	avoids                        atomic.Pointer[[]cluster.NodeID]
 }
 
 // conn returns the node's i-th connection, and starts one if there is none.
@@ -33,6 +32,7 @@ func (n *node) conn(i int) *conn {
 		}
 		c := &conn{node: n, place: &n.conns[i], opened: make(chan struct{}), flushing: true}
 		if c.place.CompareAndSwap(nil, c) {
+			n.opening.Add(1)
 			go c.run()
 			return c
 		}
@@ -41,10 +41,36 @@ func (n *node) conn(i int) *conn {
 
 // send queues a command, and reports whether there was room for it.
 func (n *node) send(x exchange, encode func([]byte) []byte) bool {
-	if len(n.conns) == 1 || x.kind == locate {
-		return n.conn(0).send(x, encode)
+	c := n.pick(x.sent)
+	if c.send(x, encode) {
+		return true
 	}
-	return n.conn(rand.IntN(len(n.conns))).send(x, encode)
+	other := n.pick(x.sent) // c may just have been closed
+	return other != c && other.send(x, encode)
+}
+
+// pick chooses a connection at random, but not one that would keep a command waiting
+// while another works. Further connections are opened one at a time, and only to a
+// node that works, so a failover does not multiply them.
+func (n *node) pick(now settle.Time) *conn {
+	const stuckAfter = 20 * time.Millisecond
+	latest := n.latest.Load()
+	if len(n.conns) == 1 || latest == nil {
+		return n.conn(0)
+	}
+	i := rand.IntN(len(n.conns))
+	c := n.conns[i].Load()
+	if c == nil && n.opening.Load() == 0 && n.client.needs(n.id) {
+		n.conn(i)
+	}
+	if c == nil || !c.isOpen.Load() {
+		return latest
+	}
+	quiet := settle.Time(c.quietSince.Load())
+	if quiet != 0 && now-quiet > stuckAfter+2*time.Duration(n.replyTime.Load()) {
+		return latest
+	}
+	return c
 }
 
 // connect opens all of n's connections, a few at a time to spare its listen queue.

@@ -49,6 +49,17 @@ func (s *socket) next() (resp.Reply, error) {
 	}
 }
 
+// buffered is next without waiting. It returns nil if no whole reply has arrived.
+func (s *socket) buffered() resp.Reply {
+	n, _ := resp.ReplySize(s.unread) // next meets any error again
+	if n <= 0 {
+		return nil
+	}
+	reply := s.unread[:n]
+	s.unread = s.unread[n:]
+	return reply
+}
+
 func (s *socket) fill() error {
 	held := len(s.unread)
 	switch {

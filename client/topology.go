@@ -21,10 +21,12 @@ type topology struct {
 
 // A directory lists the cluster's nodes. It is immutable.
 type directory struct {
-	cluster string
-	version uint64
-	byID    map[cluster.NodeID]*node
-	byAddr  map[string]*node
+	cluster  string
+	version  uint64
+	settings cluster.Settings
+	nodes    []*node
+	byID     map[cluster.NodeID]*node
+	byAddr   map[string]*node
 }
 
 // fetchTopology asks addrs in order until one answers. It does not wait long
@@ -78,6 +80,7 @@ func askTopology(ctx context.Context, addr string, o *Options) (*topology, error
 		len(t.Groups) == 0 || len(t.Groups) > cluster.Slots || slices.ContainsFunc(t.Groups, empty) {
 		return nil, fmt.Errorf("the topology from %s: %w", addr, errMalformed)
 	}
+	t.Settings.ElectionTimeout = time.Duration(t.ElectionTimeoutMS) * time.Millisecond // an older cluster has no settings
 	return t, nil
 }
 
@@ -93,20 +96,21 @@ func (c *Client) adopt(t *topology) {
 	for id, record := range t.Groups {
 		g := c.groups[id]
 		g.lock(c.now(), nil)
-		g.logic.Leader(g.now, 0, record.Term, record.Leader)
+		g.logic.SetElectionTimeout(c.electionTimeout())
+		g.hearLeader(0, record.Term, record.Leader)
 		if record.Members.Epoch > g.epoch {
 			g.epoch = record.Members.Epoch
 			g.logic.Replicas(g.now, voters(record.Members))
 		}
 		if old == nil {
-			g.logic.SetDetours(detours(t, record.Members))
+			g.logic.SetFallbacks(fallbacks(t, record.Members))
 		}
 		g.unlock(nil)
 	}
 }
 
-// detours picks a few nodes that are not among members.
-func detours(t *topology, members cluster.Members) (nodes []cluster.NodeID) {
+// fallbacks picks a few nodes that are not among members.
+func fallbacks(t *topology, members cluster.Members) (nodes []cluster.NodeID) {
 	const few = 3
 	for _, i := range rand.Perm(len(t.Nodes)) {
 		if _, member := members.On(t.Nodes[i].ID); !member && len(nodes) < few {
@@ -118,7 +122,7 @@ func detours(t *topology, members cluster.Members) (nodes []cluster.NodeID) {
 
 // newDirectory lists t's nodes, keeping the connections to those that have not moved.
 func (c *Client) newDirectory(t *topology, old *directory) *directory {
-	d := &directory{t.Cluster, t.Version, map[cluster.NodeID]*node{}, map[string]*node{}}
+	d := &directory{t.Cluster, t.Version, t.Settings, nil, map[cluster.NodeID]*node{}, map[string]*node{}}
 	for _, record := range t.Nodes {
 		var n *node
 		if old != nil {
@@ -127,6 +131,7 @@ func (c *Client) newDirectory(t *topology, old *directory) *directory {
 		if n == nil || n.addr != record.Addr {
 			n = &node{client: c, id: record.ID, name: record.Name, addr: record.Addr, conns: make([]atomic.Pointer[conn], c.opts.Connections)}
 		}
+		d.nodes = append(d.nodes, n)
 		d.byID[n.id], d.byAddr[n.addr] = n, n
 	}
 	return d
@@ -137,6 +142,12 @@ func voters(members cluster.Members) (nodes []cluster.NodeID) {
 		nodes = append(nodes, m.Node)
 	}
 	return nodes
+}
+
+// needs reports whether node is one that the client keeps its connections to.
+func (c *Client) needs(node cluster.NodeID) bool {
+	leads := func(g *group) bool { return cluster.NodeID(g.leader.Load()) == node }
+	return c.opts.SpreadReads || slices.ContainsFunc(c.groups, leads)
 }
 
 // nodeAt returns the node with an address, or zero.
@@ -170,7 +181,7 @@ func (c *Client) keepFresh() {
 			c.adopt(t)
 		}
 		select {
-		case <-time.After(5 * c.electionTimeout):
+		case <-time.After(5 * c.electionTimeout()):
 		case <-c.ctx.Done():
 			return
 		}

@@ -110,7 +110,7 @@ func TestClientWritesSentToADeadLeader(t *testing.T) {
 	for _, fault := range []string{"killed", "paused"} {
 		t.Run(fault, func(t *testing.T) {
 			heavy(t)
-			c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: electionTimeout})
+			c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: electionTimeout, ServeFlags: withoutSuspicion})
 			leader, others := roles(t, c, flightSeat(0))
 			witness := dial(t, others[0].Addr)
 			witness.do("SET", "warm", "up")

@@ -13,7 +13,9 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		g.Failed(now, t)
 		return
 	}
-	g.route.hear(now, t.Node, o.Status == outcome.Committed)
+	if o.Reason != outcome.NoLeader {
+		g.served(now, t.Node)
+	}
 	r := g.pending.find(t)
 	switch {
 	case r == nil:
@@ -58,13 +60,15 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 	r.noteVerdict(now)
 
 	newTerm := g.route.term > r.fence
-	if !newTerm && why != outcome.Overloaded {
+	if !newTerm && why == outcome.NoLeader {
+		g.fail(now, t.Node) // it may be cut off
+	} else if !newTerm && why != outcome.Overloaded {
 		g.catchUp(now, t.Node)
 	}
 	switch {
 	case r.Once || why == outcome.Overloaded && !g.budget.spend():
 		g.finish(now, r, outcome.Refusal(why))
-	case newTerm && why != outcome.Overloaded:
+	case why == outcome.NoLeader || newTerm && why != outcome.Overloaded:
 		g.dispatch(now, r)
 	default:
 		g.park(now, r, retryAfter)
@@ -82,7 +86,7 @@ func (g *Group[T]) catchUp(now Time, node cluster.NodeID) {
 // Served reports that a node answered a read. If the read is still pending, it
 // finishes during this call.
 func (g *Group[T]) Served(now Time, t Ticket) {
-	g.route.hear(now, t.Node, true)
+	g.served(now, t.Node)
 	if r := g.pending.find(t); r != nil {
 		g.succeed(now, r, outcome.Outcome{Status: outcome.Committed})
 	} else {
@@ -104,7 +108,7 @@ func (g *Group[T]) Failed(now Time, t Ticket) {
 	if r := g.pending.find(t); r == nil {
 		g.bury(now, t.Node)
 	} else if t.serial == r.latest && r.at != 0 {
-		g.leave(now, t.Node)
+		g.leave(now, t.Node, r)
 		g.ask()
 	}
 }
@@ -120,9 +124,10 @@ func (g *Group[T]) Unsent(now Time, t Ticket) {
 	r.state, r.refusal = unopened, outcome.NoLeader
 	g.recall(r)
 	if t.serial == r.latest {
-		g.leave(now, t.Node)
+		g.leave(now, t.Node, r)
+	} else {
+		g.offer(now, r)
 	}
-	g.divert(now, r)
 	g.ask()
 }
 
@@ -149,7 +154,7 @@ func (g *Group[T]) Replicas(now Time, nodes []cluster.NodeID) {
 	g.route.setReplicas(nodes)
 	for r := range g.pending.all() {
 		if r.at != 0 && g.route.peer(r.at) == nil {
-			g.divert(now, r)
+			g.offer(now, r)
 		}
 	}
 	g.ask()

@@ -16,17 +16,19 @@ func TestBurstsGetNoWrongAnswer(t *testing.T) {
 	for seed := range uint64(300) {
 		m := &model{rand: rand.New(rand.NewPCG(seed, 2)), now: time.Hour, term: 1}
 		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 256, Seed: seed}, []cluster.NodeID{1, 2, 3}, m)
-		m.SetDetours([]cluster.NodeID{5, 8, 9})
+		m.SetFallbacks([]cluster.NodeID{5, 8, 9})
 		for end := m.now + time.Minute; !m.calm || m.pending.len > 0; m.calm = len(m.writes) >= 200 {
 			if m.step(); !m.calm {
 				m.disturb()
+			} else if len(m.route.view) > 0 {
+				m.SetView(m.now, nil)
 			}
 			if err := errors.Join(m.wrong, m.checkBooks()); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			} else if m.now > end {
 				t.Fatalf("seed %d: a write is still pending after a minute", seed)
 			}
-			held, detoured = held || m.held.len > 0, detoured || m.route.best().detour
+			held, detoured = held || m.held.len > 0, detoured || m.route.best().fallback
 		}
 	}
 	if !held || !detoured {
@@ -48,18 +50,28 @@ func (m *model) disturb() {
 			nodes = append(nodes, cluster.NodeID(1+i))
 		}
 		m.Replicas(m.now, nodes)
+	case 2:
+		view := View{}
+		for range m.rand.IntN(8) {
+			view[cluster.NodeID(1+m.rand.IntN(9))] = Health{Silent: m.fault(2), Avoided: m.fault(2)}
+		}
+		m.SetView(m.now, view)
 	}
 }
 
 // checkBooks holds the group's counts against its requests.
 func (m *model) checkBooks() error {
-	held, out := 0, map[cluster.NodeID]int{}
+	held, blocked, out := 0, 0, map[cluster.NodeID]int{}
 	for r := range m.pending.all() {
 		switch {
 		case r.held && (r.at != 0 || r.state == fenced):
 			return fmt.Errorf("write %d is held, though it is out or open", r.Data)
 		case r.held:
 			held++
+		case r.blocked && r.at != 0:
+			return fmt.Errorf("write %d is blocked, though it is out", r.Data)
+		case r.blocked:
+			blocked++
 		case r.at != 0 && m.route.peer(r.at) == nil:
 			return fmt.Errorf("write %d is at n%d, which is no peer", r.Data, r.at)
 		}
@@ -73,6 +85,8 @@ func (m *model) checkBooks() error {
 	switch {
 	case held != m.held.len:
 		return fmt.Errorf("%d writes are held, not %d", held, m.held.len)
+	case blocked != m.blocked:
+		return fmt.Errorf("%d writes are blocked, not %d", blocked, m.blocked)
 	case m.pending.len > 0 && m.Due() == 0 || len(m.questions) > 0:
 		return errors.New("something waits for a tick or a question that will not come")
 	}

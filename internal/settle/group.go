@@ -49,7 +49,7 @@ type Driver[T any] interface {
 
 // Config is a Group's settings.
 type Config struct {
-	ElectionTimeout time.Duration // the cluster's; all patience is measured in it
+	ElectionTimeout time.Duration // the cluster's
 	MaxPending      int           // a request beyond so many finishes at once, as overloaded
 	Seed            uint64        // for jitter, and the choice among replicas
 }
@@ -59,7 +59,8 @@ type Config struct {
 //
 // Invariants:
 //  1. Between events, each pending request is either out at one node, under its
-//     latest ticket, or parked until a time, or held back by the window.
+//     latest ticket, or parked until a time, or held back by the window, or blocked
+//     until some node is usable.
 //  2. Serials rise, so a ticket tells which request, and which of its attempts,
 //     an answer is about, however late it comes.
 //  3. While any request is pending, due is set.
@@ -71,6 +72,9 @@ type Group[T any] struct {
 	pending   table[T]
 	serial    uint64
 	route     route
+	search    search
+	blocked   int  // requests
+	graceEnds Time // see redirectGrace; zero once it has
 	questions []question
 	budget    budget
 	window    window
@@ -80,7 +84,6 @@ type Group[T any] struct {
 	alarm    Time // no parking, or hasty request's deadline, ends before this
 	horizon  Time // no pending request's deadline is later
 	progress Time // when the group last committed a write or served a read
-	muster   Time // when the latest muster ends; zero once it has
 	located  Time // when a node was last asked for the leader
 }
 
@@ -93,9 +96,14 @@ func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
 	return g
 }
 
-// SetDetours names a few nodes that need have no replica. Any node serves any
+// SetElectionTimeout reports a change of the cluster's election timeout.
+func (g *Group[T]) SetElectionTimeout(d time.Duration) {
+	g.cfg.ElectionTimeout, g.window.timeout = d, d
+}
+
+// SetFallbacks names a few nodes that need have no replica. Any node serves any
 // key, so they are a last resort for a client that can reach no replica itself.
-func (g *Group[T]) SetDetours(nodes []cluster.NodeID) { g.route.detours = nodes }
+func (g *Group[T]) SetFallbacks(nodes []cluster.NodeID) { g.route.fallbacks = nodes }
 
 // NewRequest returns a request for the caller to fill in and submit. Its Data is
 // left over from an earlier request, so that buffers can be used again.
@@ -112,7 +120,7 @@ func (g *Group[T]) Upcoming() *T {
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	t := g.admit(now, r)
-	g.wakeBy(now + g.tickEvery())
+	g.wakeBy(now + min(g.tickEvery(), g.stallTime()))
 	g.resize(now)
 	r.refusal = outcome.Overloaded // should it never be sent
 	if g.pending.len > g.cfg.MaxPending || r.Once && g.full(1) {

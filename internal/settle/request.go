@@ -47,6 +47,7 @@ type Request[T any] struct {
 	answers int            // how many the window had counted by then
 	until   Time           // when its parking ends
 	held    bool           // it waits for room in the window, and is neither out nor parked
+	blocked bool           // it waits for a usable node, and is neither out nor parked
 	hasty   bool           // its deadline is sooner than an earlier request's
 	parked  uint8          // how often it has been parked
 

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -13,30 +14,43 @@ import (
 //  1. peers is not empty, and holds the leader if one is known.
 //  2. term never falls. Word of a term without a leader is ignored: it may come
 //     from a node that is cut off, and there is nothing to do about it anyway.
+//  3. Each peer's Health is what view says of it.
 type route struct {
 	term   uint64
 	leader cluster.NodeID
 	peers  []peer
+	view   View
 	turn   int // where the search for a way round the leader starts
 	spread int // the peer that took the latest spread read
-	scout  int // the peer that was last asked whether there is a new leader
 
-	detours []cluster.NodeID // the next to try is first
+	fallbacks []cluster.NodeID // the next to try is first
 }
 
-// A peer is a node with a replica of the group, or a detour that is in use.
+// A peer is a node with a replica of the group, or a fallback that is in use.
 type peer struct {
-	node    cluster.NodeID
-	suspect bool // it failed us, and has not shown since that it can serve
-	used    bool // it may hold requests
-	overdue bool // the latest Tick found a request that it has been sitting on
-	probing bool // it has been silent since a probe
-	probed  Time
-	heard   Time
-	term    uint64 // the latest in which it has named a leader
-	out     int    // pending requests that it holds
-	orphans int    // requests that it holds, though they have finished here
-	detour  bool
+	node cluster.NodeID
+	Health
+	failed   bool   // it could not serve this group, and has not shown since that it can
+	probed   Time   // when it was last asked whether it can
+	term     uint64 // the latest in which it has named a leader
+	out      int    // pending requests that it holds
+	orphans  int    // requests that it holds, though they have finished here
+	fallback bool
+}
+
+func (p *peer) usable() bool { return !p.failed && !p.Silent }
+
+// rank orders the peers by how well they can stand in for the leader, the best first.
+func (p *peer) rank() int {
+	switch {
+	case !p.usable():
+		return 3
+	case p.fallback:
+		return 2
+	case p.Avoided:
+		return 1
+	}
+	return 0
 }
 
 // peer returns node's record, or nil.
@@ -51,7 +65,7 @@ func (r *route) peer(node cluster.NodeID) *peer {
 
 func (r *route) setReplicas(nodes []cluster.NodeID) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer) bool {
-		return p.node != r.leader && !p.detour && !slices.Contains(nodes, p.node)
+		return p.node != r.leader && !p.fallback && !slices.Contains(nodes, p.node)
 	})
 	for _, node := range nodes {
 		r.include(node)
@@ -60,9 +74,9 @@ func (r *route) setReplicas(nodes []cluster.NodeID) {
 
 func (r *route) include(node cluster.NodeID) {
 	if p := r.peer(node); p != nil {
-		p.detour = false
+		p.fallback = false
 	} else {
-		r.peers = append(r.peers, peer{node: node})
+		r.peers = append(r.peers, peer{node: node, Health: r.view[node]})
 	}
 }
 
@@ -70,6 +84,7 @@ func (r *route) include(node cluster.NodeID) {
 func (r *route) follow(term uint64, leader cluster.NodeID) {
 	r.term, r.leader = term, leader
 	r.include(leader)
+	r.peer(leader).failed = false
 	for i := range r.peers {
 		if p := &r.peers[i]; p.node != leader {
 			p.orphans = 0
@@ -79,16 +94,17 @@ func (r *route) follow(term uint64, leader cluster.NodeID) {
 
 func (r *route) orphans() (n int) {
 	for i := range r.peers {
-		n += r.peers[i].orphans
+		if p := &r.peers[i]; !p.Silent {
+			n += p.orphans
+		}
 	}
 	return n
 }
 
 // direct reports whether there is a leader that we expect to reach.
-func (r *route) direct() bool { return r.leader != 0 && !r.peer(r.leader).suspect }
+func (r *route) direct() bool { return r.leader != 0 && r.peer(r.leader).usable() }
 
-// best returns the leader, or else a replica that can forward to it. If all are
-// suspect, it returns the one whose turn it is.
+// best returns the leader, or else a node that can forward to it. It is not usable if none is.
 func (r *route) best() *peer {
 	if r.direct() {
 		return r.peer(r.leader)
@@ -96,13 +112,28 @@ func (r *route) best() *peer {
 	return r.search(&r.turn)
 }
 
+// search moves a cursor on to the next peer of the best rank.
+func (r *route) search(cursor *int) *peer {
+	start := *cursor % len(r.peers)
+	*cursor = start
+	for step := 1; step < len(r.peers) && r.peers[*cursor].rank() > 0; step++ {
+		if i := (start + step) % len(r.peers); r.peers[i].rank() < r.peers[*cursor].rank() {
+			*cursor = i
+		}
+	}
+	return &r.peers[*cursor]
+}
+
 // reader returns each replica in turn, but passes over one that holds far more
 // than the next. Otherwise one stalled follower would soon fill the window.
-func (r *route) reader() *peer {
+// A replica that has lately recovered gets only a part of its turns.
+func (r *route) reader(now Time, random *rand.Rand) *peer {
 	const slack = 8
 	p := r.nextReader()
 	turn := r.spread
-	if next := r.nextReader(); p.out+p.orphans > 2*(next.out+next.orphans)+slack {
+	next := r.nextReader()
+	share, nextShare := p.readShare(now), next.readShare(now)
+	if p.out+p.orphans > 2*(next.out+next.orphans)+slack || share < nextShare && random.Float64()*nextShare > share {
 		return next
 	}
 	r.spread = turn
@@ -119,58 +150,36 @@ func (r *route) nextReader() *peer {
 	return r.search(&r.spread)
 }
 
-// followers counts those that are not suspect.
+// followers counts those that are fit to serve.
 func (r *route) followers() (n int) {
 	for i := range r.peers {
-		if p := &r.peers[i]; p.node != r.leader && !p.suspect && !p.detour {
+		if p := &r.peers[i]; p.node != r.leader && p.rank() == 0 {
 			n++
 		}
 	}
 	return n
 }
 
-// search moves a cursor on to a replica that is not suspect, or else to such a
-// detour, or else right round.
-func (r *route) search(cursor *int) *peer {
-	*cursor %= len(r.peers)
-	for step := range 2 * len(r.peers) {
-		if p := &r.peers[*cursor]; !p.suspect && p.detour == (step >= len(r.peers)) {
-			break
+// nth returns the n-th of the peers that match, counting round and round from turn, or nil.
+func (r *route) nth(n int, match func(*peer) bool) *peer {
+	matches := make([]*peer, 0, 8)
+	for i := range r.peers {
+		if p := &r.peers[(r.turn+i)%len(r.peers)]; match(p) {
+			matches = append(matches, p)
 		}
-		*cursor = (*cursor + 1) % len(r.peers)
 	}
-	return &r.peers[*cursor]
+	if len(matches) == 0 {
+		return nil
+	}
+	return matches[n%len(matches)]
 }
 
-// nextScout returns each replica but the leader in turn, if there are any.
-func (r *route) nextScout() cluster.NodeID {
-	r.scout = (r.scout + 1) % len(r.peers)
-	if r.peers[r.scout].node == r.leader {
-		r.scout = (r.scout + 1) % len(r.peers)
-	}
-	return r.peers[r.scout].node
-}
-
-// suspect steers requests away from node.
-func (r *route) suspect(node cluster.NodeID) {
-	if p := r.peer(node); p != nil {
-		p.suspect, p.probing, p.orphans = true, false, 0
-	}
-	if r.peers[r.turn%len(r.peers)].node == node {
-		r.turn++
-	}
-	for len(r.detours) > 0 && r.best().suspect {
-		if r.peer(r.detours[0]) == nil {
-			r.peers = append(r.peers, peer{node: r.detours[0], detour: true})
+// addFallback takes a fallback into use, if no peer is usable.
+func (r *route) addFallback() {
+	for len(r.fallbacks) > 0 && !r.best().usable() {
+		if node := r.fallbacks[0]; r.peer(node) == nil {
+			r.peers = append(r.peers, peer{node: node, Health: r.view[node], fallback: true})
 		}
-		r.detours = r.detours[1:]
-	}
-}
-
-// hear notes a sign of life from node, and whether it shows that node can serve.
-func (r *route) hear(now Time, node cluster.NodeID, serving bool) {
-	if p := r.peer(node); p != nil {
-		p.heard, p.probing = now, false
-		p.suspect = p.suspect && !serving
+		r.fallbacks = r.fallbacks[1:]
 	}
 }

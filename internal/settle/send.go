@@ -19,17 +19,27 @@ type question struct {
 // maxQuestion is the most IDs in one FATE command.
 const maxQuestion = 1000
 
-// dispatch takes r's next step, at the best node for it. Any event that
-// dispatches must end with ask.
+// dispatch takes r's next step at the best node for it, or blocks r if there is
+// none. Any event that dispatches must end with ask.
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	g.recall(r)
 	var p *peer
 	if r.Spread {
-		p = g.route.reader()
+		p = g.route.reader(now, g.rand)
 	} else {
 		p = g.route.best()
 	}
-	r.at, p.used, p.out = p.node, true, p.out+1
+	wantsVerdict := r.Once && r.Attempts == 0 && !p.Silent // and a refusal is one
+	if p.usable() || wantsVerdict {
+		g.send(now, r, p)
+	} else {
+		g.block(now, r)
+	}
+}
+
+// send takes r's next step at p.
+func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
+	r.at, p.out = p.node, p.out+1
 	g.serial++
 	r.latest, r.since, r.answers = g.serial, now, g.window.answers
 	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}
@@ -48,14 +58,16 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	}
 }
 
-// recall takes r from where it waits, at a node or for room in the window.
+// recall takes r from where it waits, at a node, for room in the window or for a usable node.
 func (g *Group[T]) recall(r *Request[T]) {
 	if r.held {
 		g.held.len--
+	} else if r.blocked {
+		g.blocked--
 	} else if p := g.route.peer(r.at); p != nil {
 		p.out--
 	}
-	r.at, r.held = 0, false
+	r.at, r.held, r.blocked = 0, false, false
 }
 
 func (g *Group[T]) attempt(t Ticket, r *Request[T], fence uint64) {
@@ -83,35 +95,4 @@ func (g *Group[T]) ask() {
 		g.driver.Ask(q.node, q.term, q.ids, q.tickets)
 	}
 	g.questions = nil
-}
-
-// divert dispatches r at once if some node is worth trying, or else after a while.
-func (g *Group[T]) divert(now Time, r *Request[T]) {
-	if g.route.best().suspect {
-		g.park(now, r, 0)
-	} else {
-		g.offer(now, r)
-	}
-}
-
-// leave stops waiting for node, and takes everything that it holds elsewhere.
-// Its answers still count if they come.
-func (g *Group[T]) leave(now Time, node cluster.NodeID) {
-	wasDirect := g.route.direct()
-	g.route.suspect(node)
-	if wasDirect && !g.route.direct() {
-		// Its successor may be known already, or the fault may be only a connection's.
-		g.locate(now, g.route.best().node)
-		g.wakeBy(now + resolution)
-	}
-	for r := range g.pending.all() {
-		if r.at == node {
-			g.divert(now, r)
-		}
-	}
-}
-
-func (g *Group[T]) locate(now Time, node cluster.NodeID) {
-	g.located = now
-	g.driver.Locate(node)
 }

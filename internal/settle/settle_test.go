@@ -23,7 +23,7 @@ func TestKilledLeader(t *testing.T) {
 
 	// n2 does not name the new leader, and may be cut off.
 	s.Leader(s.now, 3, 4, 3)
-	s.wait(s.musterTime())
+	s.wait(s.redirectGrace())
 	s.expect("n3 FATE TERM 3 a b c")
 
 	// Whichever node answers first is believed, and the other changes nothing.
@@ -47,9 +47,9 @@ func TestAFollowerThatNamesTheNewLeaderKeepsTheBacklog(t *testing.T) {
 	s.expect("n1 REQ a FAILFAST TERM 3", "n1 GET r", "n2 GET r", "n2 FATE TERM 3 a")
 
 	s.Leader(s.now, 3, 4, 3)
-	s.wait(s.musterTime() / 2)
+	s.wait(s.redirectGrace() / 2)
 	s.Leader(s.now, 2, 4, 3)
-	s.wait(s.musterTime())
+	s.wait(s.redirectGrace())
 	s.expect()
 
 	s.answer("n2 FATE a", termClosed)
@@ -69,12 +69,12 @@ func TestPausedLeader(t *testing.T) {
 	s.submit('r', read)
 	s.expect("n1 REQ a FAILFAST TERM 3", "n1 GET r")
 
-	s.wait(electionTimeout / 2)
-	s.expectLocate("n1")
+	s.frozen[1] = true
+	s.wait(25 * time.Millisecond)
 	s.expectLocate("n2")
 	s.expect()
 
-	s.wait(electionTimeout / 2)
+	s.Leader(s.now, 2, 3, 1)
 	s.expect("n2 GET r", "n2 FATE TERM 3 a")
 
 	// A higher term proves nothing by itself: the write may have reached its leader.
@@ -98,7 +98,9 @@ func TestSlowLeaderIsLeftInPeace(t *testing.T) {
 func TestOnlyWeAreCutOffFromTheLeader(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', once)
-	s.wait(electionTimeout)
+	s.frozen[1] = true
+	s.wait(25 * time.Millisecond)
+	s.Leader(s.now, 2, 3, 1)
 	s.submit('b', once)
 	s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", "n2 REQ b FAILFAST TERM 3")
 
@@ -111,9 +113,8 @@ func TestOnlyWeAreCutOffFromTheLeader(t *testing.T) {
 	s.answer("n2 REQ a", committed)
 	s.expect("a is committed")
 
-	s.wait(electionTimeout / 2)
-	s.expectLocate("n1")
-	s.Leader(s.now, 1, 3, 1)
+	s.frozen[1] = false
+	s.wait(PollInterval)
 	s.submit('c', once)
 	s.expect("n1 REQ c FAILFAST TERM 3")
 }
@@ -335,7 +336,7 @@ func TestGroupMovesAway(t *testing.T) {
 
 func TestAClientThatReachesNoReplicaTakesADetour(t *testing.T) {
 	s := newStory(t)
-	s.SetDetours([]cluster.NodeID{8, 9})
+	s.SetFallbacks([]cluster.NodeID{8, 9})
 	s.submit('a', read)
 	for _, node := range []string{"n1", "n2", "n3", "n8"} {
 		s.Failed(s.now, s.ticket(node+" GET a"))

@@ -13,21 +13,28 @@ import (
 
 const electionTimeout = 200 * time.Millisecond
 
+var settings = cluster.Settings{ElectionTimeout: electionTimeout, SuspectAfter: 20 * time.Millisecond}
+
 // A story is a Group whose actions are written down as lines. Its requests are
-// named by a letter. It starts with n1 leading n2 and n3 in term 3, and takes its
-// detours in the order n2, n3.
+// named by a letter. It starts with n1 leading n2 and n3 in term 3, and goes round
+// n1 in the order n2, n3. Nodes answer pings at once, unless they are frozen.
 type story struct {
 	*Group[byte]
 	t       *testing.T
 	now     Time
 	lines   []string
 	tickets map[string]Ticket // the latest for each of "n1 REQ a", "n2 FATE a"…
+
+	monitor *Monitor
+	links   [4]Link // of n1 to n3
+	frozen  [4]bool
 }
 
 func newStory(t *testing.T) *story {
 	s := &story{t: t, now: time.Hour, tickets: map[string]Ticket{}}
 	s.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 5000}, []cluster.NodeID{1, 2, 3}, s)
 	s.route.turn = 0
+	s.monitor = NewMonitor(func(node cluster.NodeID) { s.links[node].Owes = true })
 	s.Leader(s.now, 1, 3, 1)
 	return s
 }
@@ -96,12 +103,43 @@ func (s *story) answer(to string, o outcome.Outcome) {
 }
 
 func (s *story) wait(d time.Duration) {
-	end := s.now + d
-	for s.Due() != 0 && s.Due() <= end {
-		s.now = s.Due()
-		s.Tick(s.now)
+	for end := s.now + d; s.now < end; {
+		next := min(end, s.monitor.polled+PollInterval)
+		if s.Due() != 0 {
+			next = min(next, s.Due())
+		}
+		s.now = max(s.now, next)
+		if s.now >= s.monitor.polled+PollInterval {
+			s.poll()
+		}
+		if s.Due() != 0 && s.Due() <= s.now {
+			s.Tick(s.now)
+		}
 	}
-	s.now = end
+}
+
+func (s *story) poll() {
+	for node := cluster.NodeID(1); node <= 3; node++ {
+		l, p := &s.links[node], s.route.peer(node)
+		if !s.frozen[node] {
+			l.Heard, l.Owes = s.now, false
+		}
+		l.Node, l.Owes = node, l.Owes || p != nil && p.out+p.orphans > 0
+	}
+	if view, changed := s.monitor.Poll(s.now, settings, s.links[1:]); changed {
+		s.SetView(s.now, view)
+	}
+}
+
+// count returns how many lines contain text, and forgets them all.
+func (s *story) count(text string) (n int) {
+	for _, line := range s.lines {
+		if strings.Contains(line, text) {
+			n++
+		}
+	}
+	s.lines = nil
+	return n
 }
 
 // expect checks all that has happened since the last check, but for LOCATEs.

@@ -66,14 +66,6 @@ func (w *window) queue(now Time) time.Duration {
 // target returns the delay that requests should not exceed.
 func (w *window) target(now Time) time.Duration { return w.queue(now) + w.slack }
 
-// wait returns how long anything sent to the group may have to wait its turn.
-func (w *window) wait(now Time) time.Duration {
-	if w.size == 0 {
-		return 0
-	}
-	return w.target(now)
-}
-
 // allowance grows with the queue, or shares would even out ever more slowly.
 func (w *window) allowance(now Time) int {
 	longer := float64(w.queue(now)) / float64(w.least())

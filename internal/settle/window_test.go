@@ -39,6 +39,8 @@ type caller struct {
 	patience       time.Duration
 	served, failed int
 	located        []echo
+	monitor        *Monitor
+	link           Link
 }
 
 func (c *caller) Send(t Ticket, _ *Request[byte], _ uint64) {
@@ -68,6 +70,7 @@ func (c *caller) Finish(r *Request[byte]) {
 func (k *counter) join(patience time.Duration) *caller {
 	c := &caller{counter: k, patience: patience}
 	c.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 1 << 20}, []cluster.NodeID{1}, c)
+	c.monitor, c.link = NewMonitor(c.Locate), Link{Node: 1, Owes: true}
 	c.Leader(k.now, 1, 3, 1)
 	k.callers = append(k.callers, c)
 	return c
@@ -90,13 +93,18 @@ func (k *counter) offer(rate, milliseconds int) (longest int) {
 		for i := 0; i < capacity && len(k.queue) > 0 && k.now-k.queue[0].sent >= k.delay; i++ {
 			v := k.queue[0]
 			if k.queue = k.queue[1:]; v.caller != nil {
+				v.link.Heard, v.link.ReplyTime = k.now, k.now-v.sent
 				v.Served(k.now, v.Ticket)
 			}
 		}
 		for _, c := range k.callers {
 			for ; len(c.located) > 0 && k.now >= c.located[0].due; c.located = c.located[1:] {
+				c.link.Heard, c.link.ReplyTime = k.now, c.located[0].wait
 				c.Queued(1, c.located[0].wait)
 				c.Leader(k.now, 1, 3, 1)
+			}
+			if view, changed := c.monitor.Poll(k.now, settings, []Link{c.link}); changed {
+				c.SetView(k.now, view)
 			}
 			if due := c.Due(); due != 0 && k.now >= due {
 				c.Tick(k.now)
@@ -197,6 +205,7 @@ func TestOrphansAtASilentNodeDoNotBlockTheWindow(t *testing.T) {
 	s.lines = nil
 	s.submit('b', read)
 	s.expect()
+	s.frozen[1] = true
 	s.wait(3 * electionTimeout / 4)
 	s.expect("n2 GET b")
 }

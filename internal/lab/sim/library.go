@@ -13,11 +13,11 @@ import (
 
 // A library is one Go client's part in one group. It implements [settle.Driver].
 type library struct {
-	s         *sim
-	group     cluster.GroupID
-	logic     *settle.Group[*errand]
-	connected [maxNodes + 1]bool
-	alarm     time.Duration
+	s       *sim
+	gateway *gateway
+	group   cluster.GroupID
+	logic   *settle.Group[*errand]
+	alarm   time.Duration
 }
 
 // An errand is one call of the Go client, however many attempts it takes.
@@ -30,8 +30,10 @@ type errand struct {
 	then           func(*errand)
 }
 
-func newLibrary(s *sim, g *chronicle) *library {
-	l := &library{s: s, group: g.id}
+func newLibrary(gw *gateway, g *chronicle) *library {
+	s := gw.s
+	l := &library{s: s, gateway: gw, group: g.id}
+	gw.libraries = append(gw.libraries, l)
 	cfg := settle.Config{ElectionTimeout: timeout, MaxPending: 200, Seed: s.rand.Uint64()}
 	l.logic = settle.New(cfg, nodesOf(g.members), l)
 	return l
@@ -62,6 +64,7 @@ func (l *library) setAlarm() {
 		return
 	}
 	l.alarm = due
+	l.gateway.keepPolling()
 	l.s.after(due-l.s.now, func() {
 		if l.alarm == due {
 			l.alarm = 0
@@ -89,8 +92,10 @@ func (l *library) Ask(_ cluster.NodeID, term uint64, ids []outcome.ID, tickets [
 }
 
 func (l *library) send(t settle.Ticket, e *errand, c *call) {
-	c.inner, l.connected[t.Node] = true, true
+	c.inner = true
+	replied := l.gateway.expect(t.Node)
 	l.s.send(l.s.node(t.Node), c, func(c *call) {
+		replied(c.answered())
 		switch now := l.s.now; {
 		case c.unsent:
 			l.logic.Unsent(now, t)
@@ -109,20 +114,20 @@ func (l *library) send(t settle.Ticket, e *errand, c *call) {
 }
 
 func (l *library) Locate(id cluster.NodeID) {
-	l.connected[id] = true
-	l.s.after(l.s.clientLatency(), func() {
-		if n := l.s.node(id); n.running() && !n.hidden {
-			l.tell(n, n.process.views[l.group])
-		}
+	l.gateway.query(id, func(p *process) func() {
+		view := p.views[l.group]
+		return func() { l.hearLeader(id, view) }
 	})
 }
 
 // tell pushes a node's view of the group to the client.
 func (l *library) tell(from *node, view cluster.Group) {
-	l.s.after(l.s.clientLatency(), func() {
-		l.logic.Leader(l.s.now, from.id, view.Term, view.Leader)
-		l.setAlarm()
-	})
+	l.s.after(l.s.clientLatency(), func() { l.hearLeader(from.id, view) })
+}
+
+func (l *library) hearLeader(from cluster.NodeID, view cluster.Group) {
+	l.logic.Leader(l.s.now, from, view.Term, view.Leader)
+	l.setAlarm()
 }
 
 func (l *library) Finish(r *settle.Request[*errand]) {

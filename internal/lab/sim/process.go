@@ -195,7 +195,7 @@ func (p *process) Changed(g cluster.GroupID, view cluster.Group) {
 	p.views[g] = view
 	p.world.Health.Watch(p.views)
 	for _, l := range p.n.s.libraries {
-		if l.group == g && l.connected[p.n.id] {
+		if l.group == g && l.gateway.links[p.n.id].connected {
 			l.tell(p.n, view)
 		}
 	}

@@ -69,8 +69,9 @@ func (s *sim) found() {
 		}
 	}
 	for range 2 {
+		gw := newGateway(s)
 		for _, g := range s.groups {
-			s.libraries = append(s.libraries, newLibrary(s, g))
+			s.libraries = append(s.libraries, newLibrary(gw, g))
 		}
 	}
 	s.publish(1)

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// monitor runs the client's one view of the nodes, and gives each change to every
+// group. It sleeps while no group has requests.
+func (c *Client) monitor() {
+	m := settle.NewMonitor(c.ping)
+	var links []settle.Link
+	for c.awaitBusyGroup() {
+		now, d := c.now(), c.directory.Load()
+		links = links[:0]
+		for _, n := range d.nodes {
+			links = append(links, n.link(now))
+		}
+		if view, changed := m.Poll(now, d.settings, links); changed {
+			for _, g := range c.groups {
+				g.lock(now, nil)
+				g.logic.SetView(g.now, view)
+				g.unlock(nil)
+			}
+		}
+		time.Sleep(settle.PollInterval)
+	}
+}
+
+// awaitBusyGroup returns false if the client is closed first.
+func (c *Client) awaitBusyGroup() bool {
+	for c.busyGroups.Load() == 0 && c.ctx.Err() == nil {
+		select {
+		case <-c.wakeMonitor:
+		case <-c.ctx.Done():
+		}
+	}
+	return c.ctx.Err() == nil
+}
+
+func (c *Client) groupBusy() {
+	if c.busyGroups.Add(1) == 1 {
+		select {
+		case c.wakeMonitor <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Client) ping(id cluster.NodeID) {
+	if n := c.directory.Load().byID[id]; n != nil {
+		// The tag table tells an open exchange by its group, so any will do.
+		x := exchange{group: c.groups[0], kind: ping, sent: c.now()}
+		n.send(x, func(dst []byte) []byte { return appendCommand(dst, "PING") })
+	}
+}
+
+// link describes n's connections to the monitor.
+func (n *node) link(now settle.Time) settle.Link {
+	l := settle.Link{Node: n.id, Owes: n.owing.Load() > 0, Connecting: n.open.Load() == 0 && n.opening.Load() > 0}
+	if n.reading.Load() > 0 {
+		l.Heard = now // a slow callback is not the node's silence
+	} else {
+		l.Heard = settle.Time(n.heard.Load())
+	}
+	l.ReplyTime = time.Duration(n.replyTime.Load())
+	l.Broken = settle.Time(n.broke.Load()) > l.Heard
+	if avoids := n.avoids.Load(); avoids != nil {
+		l.Avoids = *avoids
+	}
+	return l
+}
+
+func (n *node) noteOpened(c *conn) {
+	c.isOpen.Store(true)
+	n.open.Add(1)
+	n.latest.CompareAndSwap(nil, c)
+}
+
+func (n *node) noteClosed(c *conn, now settle.Time, broken bool) {
+	c.place.CompareAndSwap(c, nil)
+	n.latest.CompareAndSwap(c, nil)
+	if c.isOpen.Swap(false) && n.open.Add(-1) == 0 {
+		n.avoids.Store(nil) // nothing will bring it up to date
+	}
+	if broken {
+		n.broke.Store(int64(now))
+	}
+}
+
+// beginReplies and endReplies enclose the handling of the replies that one read brought.
+func (n *node) beginReplies(c *conn, took time.Duration) {
+	n.reading.Add(1)
+	n.replyTime.Store(int64(took))
+	n.latest.Store(c)
+}
+
+func (n *node) endReplies(c *conn) {
+	now := n.client.now()
+	c.pause(now)
+	n.heard.Store(int64(now))
+	n.reading.Add(-1)
+}

@@ -1,0 +1,186 @@
+package settle
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// These depend on how quickly machines answer, so they are not fractions of the
+// election timeout. That is only a ceiling on each wait, and suspect-after is a floor.
+const (
+	// PollInterval is how often to call [Monitor.Poll] while the client has requests.
+	PollInterval = 3 * time.Millisecond
+
+	pingMargin    = 6 * time.Millisecond  // beyond the latest reply's time, before a quiet node is pinged
+	silenceMargin = 10 * time.Millisecond // beyond the longest recent reply's, before it is silent
+	peakDecay     = 512                   // the peak loses one part in so many at each poll that finds replies
+
+	maxPingBackoff = 50 * time.Millisecond // between attempts to reach a node that refuses connections
+	readerRamp     = 2 * time.Second       // how long a node that has recovered takes to win back all its readers
+
+	// accusers is how many nodes must ask for another to be avoided. One may have a bad link itself.
+	accusers = 2
+)
+
+// A Link is the state of a client's connections to one node.
+type Link struct {
+	Node       cluster.NodeID
+	Owes       bool             // some command has no reply yet
+	Connecting bool             // no connection is open, and one is being opened
+	Broken     bool             // a connection has failed since the latest reply
+	Heard      Time             // when the latest reply came; now, if the client is still busy with it
+	ReplyTime  time.Duration    // how long that reply took
+	Avoids     []cluster.NodeID // the node's latest "avoid" push
+}
+
+// Health is what a client thinks of a node. The zero value is a healthy one.
+type Health struct {
+	Silent    bool // it does not answer this client
+	Avoided   bool // the cluster finds it slow, cut off or behind
+	Recovered Time // when it last ceased to be either
+}
+
+func (h Health) good() bool { return !h.Silent && !h.Avoided }
+
+// readShare returns the part of its usual spread reads that the node is to get.
+func (h Health) readShare(now Time) float64 {
+	if !h.good() {
+		return 0
+	}
+	return min(float64(now-h.Recovered)/float64(readerRamp), 1)
+}
+
+// A View is the health of every node. It is immutable, so groups can share it.
+type View map[cluster.NodeID]Health
+
+// A Monitor is a client's one view of the nodes. It pings a node that owes replies
+// and has gone quiet, and calls it silent if the ping takes longer than that
+// node's recent replies explain. So a node that is distant or overloaded is given
+// more time. No outcome rests on the view. A Monitor is not safe for concurrent use.
+type Monitor struct {
+	ping  func(cluster.NodeID)
+	nodes map[cluster.NodeID]*watched
+	view  View
+
+	polled Time
+}
+
+// watched is a Monitor's record of one node.
+type watched struct {
+	heard            Time
+	quiet            time.Duration // for how long it has owed a reply and sent none
+	pingedAt         time.Duration // quiet, as of the latest ping; zero if there was none
+	owed, connecting bool          // as of the latest poll
+	silent           bool
+
+	peak       time.Duration // the longest recent reply time
+	outageOver Time          // replies to commands from before then say nothing about the link
+}
+
+// NewMonitor returns a Monitor that calls ping to have PING sent to a node.
+func NewMonitor(ping func(cluster.NodeID)) *Monitor {
+	return &Monitor{ping: ping, nodes: map[cluster.NodeID]*watched{}}
+}
+
+// Poll takes the state of the links. If the view has changed, it is to be given to
+// every [Group.SetView].
+func (m *Monitor) Poll(now Time, s cluster.Settings, links []Link) (v View, changed bool) {
+	passed := min(now-m.polled, 2*PollInterval) // the rest is a stall of the client itself
+	m.polled = now
+	var accused []cluster.NodeID
+	for i := range links {
+		l := &links[i]
+		w := m.nodes[l.Node]
+		if w == nil {
+			w = new(watched)
+			m.nodes[l.Node] = w
+		}
+		w.observe(l, passed, s.ElectionTimeout)
+		if w.judge(l, min(s.SuspectAfter, s.ElectionTimeout), s.ElectionTimeout) {
+			m.ping(l.Node)
+		}
+		if !w.silent {
+			accused = appendAccused(accused, l)
+		}
+	}
+	for i := range links {
+		node := links[i].Node
+		avoided := len(accused) > 0 && count(accused, node) >= accusers
+		changed = m.update(now, node, m.nodes[node].silent, avoided) || changed
+	}
+	return m.view, changed
+}
+
+// appendAccused appends the nodes that l's asks to avoid. Its word about itself is enough.
+func appendAccused(accused []cluster.NodeID, l *Link) []cluster.NodeID {
+	if slices.Contains(l.Avoids, l.Node) {
+		return append(accused, slices.Repeat([]cluster.NodeID{l.Node}, accusers)...)
+	}
+	return append(accused, l.Avoids...)
+}
+
+func count(nodes []cluster.NodeID, node cluster.NodeID) (n int) {
+	for _, other := range nodes {
+		if other == node {
+			n++
+		}
+	}
+	return n
+}
+
+func (m *Monitor) update(now Time, node cluster.NodeID, silent, avoided bool) (changed bool) {
+	if h := m.view[node]; h.Silent == silent && h.Avoided == avoided {
+		return false
+	}
+	next := View{}
+	maps.Copy(next, m.view)
+	next[node] = Health{Silent: silent, Avoided: avoided, Recovered: now}
+	m.view = next
+	return true
+}
+
+// observe takes in what has happened on the link since the last poll.
+func (w *watched) observe(l *Link, passed, ceiling time.Duration) {
+	switch {
+	case l.Heard != w.heard:
+		if w.quiet >= ceiling {
+			w.outageOver = l.Heard
+		}
+		w.peak -= w.peak / peakDecay
+		if l.Heard-l.ReplyTime >= w.outageOver {
+			w.peak = max(w.peak, l.ReplyTime)
+		}
+		w.heard, w.quiet, w.pingedAt, w.silent = l.Heard, 0, 0, false
+	case w.connecting && !l.Connecting && !w.silent:
+		// The commands have only now gone out, and the handshake took at least two round trips.
+		w.peak = max(w.peak, w.quiet/2)
+		w.quiet, w.pingedAt = 0, 0
+	case l.Owes && w.owed || w.silent:
+		w.quiet += passed
+	}
+	w.owed, w.connecting = l.Owes, l.Connecting
+}
+
+// judge decides whether the node is silent, and reports whether to ping it.
+func (w *watched) judge(l *Link, floor, ceiling time.Duration) (ping bool) {
+	sincePing := w.quiet - w.pingedAt
+	switch {
+	case w.silent:
+		ping = !l.Owes && sincePing >= min(w.quiet/4, maxPingBackoff)
+	case l.Broken:
+		w.silent = true
+	case l.Connecting:
+		w.silent = w.quiet >= max(floor, ceiling/2)
+	case w.pingedAt == 0:
+		ping = w.quiet >= min(pingMargin+min(l.ReplyTime, w.peak), ceiling/4)
+	default:
+		w.silent = w.quiet >= floor && sincePing >= min(silenceMargin+w.peak, ceiling)
+	}
+	if ping {
+		w.pingedAt = w.quiet
+	}
+	return ping
+}

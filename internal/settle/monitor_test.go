@@ -1,0 +1,133 @@
+package settle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A watch is a Monitor of three nodes, of which n1 owes replies.
+type watch struct {
+	*Monitor
+	now      Time
+	links    []Link
+	pings    int
+	settings cluster.Settings
+}
+
+func newWatch() *watch {
+	w := &watch{now: time.Hour, settings: settings, links: []Link{{Node: 1, Owes: true}, {Node: 2}, {Node: 3}}}
+	w.Monitor = NewMonitor(func(cluster.NodeID) { w.pings++ })
+	return w
+}
+
+func (w *watch) poll(after time.Duration) View {
+	w.now += after
+	view, _ := w.Poll(w.now, w.settings, w.links)
+	return view
+}
+
+// reply has n1 answer at every poll for a while, each time after took.
+func (w *watch) reply(took, lasting time.Duration) {
+	for end := w.now + lasting; w.now < end; w.poll(PollInterval) {
+		w.links[0].Heard, w.links[0].ReplyTime = w.now, took
+	}
+}
+
+// untilSilent returns how long n1 may stay quiet.
+func (w *watch) untilSilent() time.Duration {
+	began := w.now
+	for !w.poll(PollInterval)[1].Silent && w.now-began < time.Minute {
+	}
+	return w.now - began
+}
+
+func TestSilenceIsMeasuredByTheNodesOwnReplies(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name        string
+		past        func(*watch)
+		least, most time.Duration
+	}{
+		{"quick", func(w *watch) { w.reply(ms, time.Second) }, 15 * ms, 25 * ms},
+		{"distant or overloaded", func(w *watch) { w.reply(80*ms, time.Second) }, 120 * ms, 160 * ms},
+		{"slower than the ceiling", func(w *watch) { w.reply(time.Second, time.Second) }, electionTimeout, electionTimeout * 3 / 2},
+		{"suspect-after is longer", func(w *watch) { w.settings.SuspectAfter = 100 * ms }, 100 * ms, 105 * ms},
+		{"one recent stall", func(w *watch) { w.reply(60*ms, ms); w.reply(ms, 100*ms) }, 60 * ms, 90 * ms},
+		{"one stall long ago", func(w *watch) { w.reply(60*ms, ms); w.reply(ms, 10*time.Second) }, 15 * ms, 25 * ms},
+		{"just back from an outage", func(w *watch) {
+			w.reply(ms, time.Second)
+			for range time.Second / PollInterval {
+				w.poll(PollInterval)
+			}
+			w.reply(time.Second, 10*ms)
+			w.reply(ms, 10*ms)
+		}, 15 * ms, 25 * ms},
+	} {
+		w := newWatch()
+		c.past(w)
+		if took := w.untilSilent(); took < c.least || took > c.most {
+			t.Errorf("%s: silent after %v, want %v to %v", c.name, took, c.least, c.most)
+		}
+	}
+}
+
+func TestTheClientsOwnStallsAreNotSilence(t *testing.T) {
+	w := newWatch()
+	for range 10 {
+		w.reply(time.Millisecond, 100*time.Millisecond)
+		w.poll(time.Second)
+		if w.poll(time.Second)[1].Silent {
+			t.Fatal("the node is called silent")
+		}
+	}
+}
+
+func TestABusyOrUnusedNodeIsNotPinged(t *testing.T) {
+	w := newWatch()
+	if w.reply(time.Millisecond, time.Second); w.pings > 0 {
+		t.Errorf("%d pings were sent", w.pings)
+	}
+}
+
+func TestADeadNodeIsDialledWithOneBackoff(t *testing.T) {
+	w := newWatch()
+	w.links[0] = Link{Node: 1, Broken: true}
+	if !w.poll(PollInterval)[1].Silent {
+		t.Fatal("a broken connection is waited for")
+	}
+	for range 10 * time.Second / PollInterval {
+		w.poll(PollInterval)
+	}
+	if want := int(10 * time.Second / maxPingBackoff); w.pings < want*9/10 || w.pings > want*11/10 {
+		t.Errorf("it was dialled %d times, want about %d", w.pings, want)
+	}
+	w.links[0].Broken, w.links[0].Heard = false, w.now
+	if w.poll(PollInterval)[1].Silent {
+		t.Error("it is still silent after a reply")
+	}
+}
+
+func TestWhoseWordMakesANodeAvoided(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		avoids  [3][]cluster.NodeID
+		broken  bool // n2
+		avoided bool
+	}{
+		{"its own", [3][]cluster.NodeID{{1}}, false, true},
+		{"one other's", [3][]cluster.NodeID{nil, {1}}, false, false},
+		{"two others'", [3][]cluster.NodeID{nil, {1}, {1}}, false, true},
+		{"two others', of whom one is gone", [3][]cluster.NodeID{nil, {1}, {1}}, true, false},
+	} {
+		w := newWatch()
+		for i := range w.links {
+			w.links[i].Avoids = c.avoids[i]
+		}
+		w.links[1].Broken = c.broken
+		if got := w.poll(PollInterval)[1].Avoided; got != c.avoided {
+			t.Errorf("%s: avoided is %v", c.name, got)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package settle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file moves requests from one node to another. Answers from the first still count if they come.
+
+// SetView reports a change in the health of the nodes.
+//
+// New requests go round a bad node at once. Those that it holds stay until a better
+// one has answered a LOCATE, which shows that the trouble is not the client's own.
+func (g *Group[T]) SetView(now Time, v View) {
+	g.route.view = v
+	worse := false
+	for i := range g.route.peers {
+		p := &g.route.peers[i]
+		was := p.Health
+		p.Health = v[p.node]
+		worse = worse || p.Silent && !was.Silent || p.Avoided && !was.Avoided
+		if was.Silent && !p.Silent {
+			p.orphans = 0
+			g.search.due = now
+		}
+	}
+	if !slices.ContainsFunc(g.route.peers, func(p peer) bool { return !p.Silent }) {
+		g.route.addFallback()
+		g.window.size = allowance // the silence may be one long queue
+	}
+	if g.pending.len == 0 {
+		return
+	}
+	if worse {
+		g.search = search{}
+	}
+	g.continueSearch(now)
+	g.ask()
+}
+
+// misplaced reports whether p holds requests that other would serve better.
+func (g *Group[T]) misplaced(p, other *peer) bool {
+	avoided := p.Avoided && p.node != g.route.leader
+	return p.out > 0 && !other.Silent && (p.Silent || avoided && other.rank() == 0)
+}
+
+// wouldRelieve reports whether any peer holds requests that other would serve better.
+func (g *Group[T]) wouldRelieve(other *peer) bool {
+	return slices.ContainsFunc(g.route.peers, func(p peer) bool { return g.misplaced(&p, other) })
+}
+
+// Leader reports that node from says who leads the group; zero for nobody.
+func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader cluster.NodeID) {
+	current := leader != 0 && term >= g.route.term
+	news := current && (term > g.route.term || g.route.leader == 0)
+	deposed := g.route.leader
+	if news {
+		g.route.follow(term, leader)
+	}
+	sender := g.route.peer(from)
+	if sender != nil && current {
+		// A node that is cut off still names its old leader, so that alone does not end an outage.
+		sender.term, sender.failed = term, sender.failed && !news && !g.route.best().usable()
+	}
+	if news {
+		g.redirect(now, deposed)
+	} else if sender != nil && g.wouldRelieve(sender) {
+		g.route.turn = slices.IndexFunc(g.route.peers, func(p peer) bool { return p.node == from })
+		g.reclaim(now, func(p *peer) bool { return p != nil && g.misplaced(p, sender) })
+	}
+}
+
+// By the time of an election, the backlog has usually gone round the old leader
+// to a follower, which is now about to answer it. Sent to the new leader as well,
+// it would be served twice, and delay every other group on both nodes. But that
+// follower may be paused, or cut off with the old leader. So each node has a
+// moment in which to name the new leader too and keep what it holds.
+func (g *Group[T]) redirectGrace() time.Duration {
+	return min(10*time.Millisecond, g.cfg.ElectionTimeout/4)
+}
+
+// redirect gives a new leader the requests that nobody else is about to answer.
+func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
+	g.budget.excuse(g.pending.len)
+	g.reclaim(now, func(p *peer) bool {
+		return p == nil || p.node != g.route.leader && (p.node == deposed || p.Silent)
+	})
+	if g.pending.len > 0 {
+		g.graceEnds = now + g.redirectGrace()
+		g.wakeBy(g.graceEnds)
+	}
+}
+
+// endRedirectGrace takes their requests from the nodes that have not named the new leader in time.
+func (g *Group[T]) endRedirectGrace(now Time) {
+	switch {
+	case g.graceEnds == 0:
+	case now < g.graceEnds:
+		g.wakeBy(g.graceEnds)
+	default:
+		g.graceEnds = 0
+		g.reclaim(now, func(p *peer) bool { return p != nil && p.node != g.route.leader && p.term < g.route.term })
+	}
+}
+
+// reclaim dispatches each request whose holder is lost. The holder of a parked or blocked request is nil.
+func (g *Group[T]) reclaim(now Time, lost func(holder *peer) bool) {
+	for r := range g.pending.all() {
+		if !r.held && lost(g.route.peer(r.at)) {
+			g.dispatch(now, r)
+		}
+	}
+	g.ask()
+}
+
+// fail sends node no new requests until it has shown that it can serve the group.
+func (g *Group[T]) fail(now Time, node cluster.NodeID) {
+	p := g.route.peer(node)
+	if p == nil || p.failed {
+		return
+	}
+	p.failed, p.orphans = true, 0
+	if &g.route.peers[g.route.turn%len(g.route.peers)] == p {
+		g.route.turn++
+	}
+	if next := g.route.best(); node == g.route.leader && next.usable() {
+		// Its successor may be known already, or the fault may be only a connection's.
+		g.locate(now, next.node)
+		g.wakeBy(now + resolution)
+	} else {
+		p.probed = now
+	}
+}
+
+// leave fails node, and takes r and everything else that it holds elsewhere.
+func (g *Group[T]) leave(now Time, node cluster.NodeID, r *Request[T]) {
+	g.fail(now, node)
+	g.route.addFallback()
+	if p := g.route.peer(node); p == nil || p.out == 0 || p.out == 1 && r.at == node {
+		g.offer(now, r) // with no need to visit the rest
+		return
+	}
+	for other := range g.pending.all() {
+		if other.at == node || other == r {
+			g.offer(now, other)
+		}
+	}
+}
+
+// served notes an answer that shows that node can serve the group.
+func (g *Group[T]) served(now Time, node cluster.NodeID) {
+	if p := g.route.peer(node); p != nil && p.failed {
+		p.failed = false
+		g.wakeBy(now) // to unblock what waits
+	}
+}
+
+func (g *Group[T]) locate(now Time, node cluster.NodeID) {
+	g.located = now
+	g.driver.Locate(node)
+}

@@ -1,0 +1,126 @@
+package settle
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A search is a group's one backoff while it is not being served. At each round, one
+// more replica is asked who leads. That also connects us to it, so a new leader
+// is pushed to us the moment there is one.
+//
+// While no node is usable, requests are blocked: they wait here, with no timers of
+// their own. Each round lets one of them try a node, and its success frees the rest.
+type search struct {
+	rounds int
+	due    Time // of the next round
+}
+
+const (
+	minSearchBackoff = 4 * time.Millisecond
+	maxSearchBackoff = 25 * time.Millisecond
+)
+
+// block keeps r until some node is usable.
+func (g *Group[T]) block(now Time, r *Request[T]) {
+	r.blocked = true
+	if r.refusal == outcome.Overloaded {
+		r.refusal = outcome.NoLeader // should it end here
+	}
+	g.blocked++
+	g.wakeBy(max(g.search.due, now+resolution))
+}
+
+// stallTime returns for how long the group may serve nothing before a search begins.
+// A leader that has lost its peers still answers pings, but it asks to be avoided.
+// Without such a sign, an early search would only multiply connections.
+func (g *Group[T]) stallTime() time.Duration {
+	if p := g.route.peer(g.route.leader); p != nil && p.rank() == 0 {
+		return g.cfg.ElectionTimeout / 4
+	}
+	return 2 * minSearchBackoff
+}
+
+// stalled reports whether requests wait that another node might serve.
+func (g *Group[T]) stalled(now Time) bool {
+	if g.pending.len == 0 {
+		return false
+	}
+	if g.blocked > 0 || g.wouldRelieve(g.route.best()) {
+		return true
+	}
+	stallsAt := max(g.pending.first.Started, g.progress) + g.stallTime()
+	if now < stallsAt {
+		g.wakeBy(stallsAt)
+	}
+	return now >= stallsAt
+}
+
+// continueSearch makes the next round, if one is needed and due.
+func (g *Group[T]) continueSearch(now Time) {
+	if g.blocked > 0 && g.route.best().usable() {
+		for r := range g.pending.all() {
+			if r.blocked {
+				g.offer(now, r)
+			}
+		}
+	}
+	s := &g.search
+	if !g.stalled(now) {
+		*s = search{}
+		return
+	}
+	if now >= s.due {
+		g.askAround(now)
+		g.tryBlocked(now)
+		s.due = now + min(minSearchBackoff<<min(s.rounds, 8), maxSearchBackoff)
+		s.rounds++
+	}
+	g.wakeBy(s.due)
+}
+
+// askAround asks a node who leads: first one that can relieve a bad node, then each follower.
+func (g *Group[T]) askAround(now Time) {
+	p := g.route.best()
+	if g.search.rounds > 0 || !g.wouldRelieve(p) {
+		follower := func(p *peer) bool { return !p.Silent && p.node != g.route.leader }
+		p = cmp.Or(g.route.nth(g.search.rounds, follower), p)
+	}
+	if !p.Silent {
+		g.locate(now, p.node)
+	}
+}
+
+// tryBlocked sends the newest blocked request to a node that answers.
+func (g *Group[T]) tryBlocked(now Time) {
+	p := g.route.nth(g.search.rounds, func(p *peer) bool { return !p.Silent })
+	if p == nil || g.blocked == 0 {
+		return
+	}
+	r := g.pending.last
+	for !r.blocked {
+		r = r.prev
+	}
+	g.recall(r)
+	g.send(now, r, p)
+}
+
+// reprobe gives a peer that has failed the chance to clear itself. For a leader that
+// is silent, it asks the node that stands in whether there is a new one.
+func (g *Group[T]) reprobe(now Time, p *peer) {
+	interval := 4 * g.cfg.ElectionTimeout
+	if p.node == g.route.leader {
+		interval = g.cfg.ElectionTimeout / 4
+	}
+	if p.usable() || now-p.probed < interval || !g.route.best().usable() {
+		return
+	}
+	p.probed = now
+	if !p.Silent {
+		g.driver.Locate(p.node)
+	} else if p.node == g.route.leader {
+		g.driver.Locate(g.route.best().node)
+	}
+}
