@@ -12,7 +12,7 @@ unknown", mean nothing while faults keep changing.
 one queue of events. Messages go through the real codec. The disk is a model of the store's rules, since the
 store has goroutines; the RESP layer and placement are left out too. A run is four spells and a liveness
 phase. A seed makes about 800 calls, and costs about 50 ms of one core (20,000 seeds in 1,000 core-seconds,
-on a busy machine).
+on a busy machine). Each seed has since got [a second run](55-a-simulator-that-finds-holes-in-rejoining.md), and costs about 75 ms in all.
 
 **Faults that hold still.** Storms are judged for safety only. A trial strikes a whole cluster once, and then
 works out from the links who is in the majority. Its first false alarms were all leftovers of the spell before:
@@ -36,7 +36,7 @@ cutting them off. Planting bugs showed what the seeds were missing; passing did 
 
     go test ./internal/lab/sim -v -run TestPlantedBugs -plant
 
-substitutes a line or two with the compiler's `-overlay`, and runs seeds until ten fail: 68 s for all 20 on 4 cores.
+substitutes a line or two with the compiler's `-overlay`, and runs seeds until five fail, which must be within 10,000: 148 s for all 38 on 12 cores.
 The plain tests fail if a substitution no longer fits the source.
 
 | Bug | Caught by |
@@ -50,10 +50,18 @@ The plain tests fail if a substitution no longer fits the source.
 | voting straight after a restart from an old disk | one-leader, one-log, liveness; history: id-rules |
 | votes asked for before the term is durable | durable-vote |
 
-Twelve more, in rejoining, recovery, group time, routing, sequences and the client, are caught too. Not everything is. Without
-any one of these guards 1,500 seeds still passed, before the aimed spells were added: the nonce on votes, the nonce on
-`Admit`, refusing to repeat a vote, the commit index withheld from a doubted replica, and no grace after a refusal.
-Other guards overlap them. They stay on the argument alone.
+Twelve more, in rejoining, recovery, group time, routing, sequences and the client, are caught too. So are the eighteen in
+[55](55-a-simulator-that-finds-holes-in-rejoining.md#what-it-catches), which include the four holes that these seeds had missed.
+
+Five guards long rested on argument alone, because others overlap them and 1,500 seeds passed without each. All now have a story that fails without them.
+
+| Guard | Story | Seeds catch it |
+|---|---|---|
+| The nonce on votes | TestAVoteForAnEarlierStartDoesNotCount | No |
+| The nonce on `Admit` | TestAnAdmissionOfAnEarlierStartDoesNotCount | Yes |
+| Refusing to repeat a vote | TestAVoteIsNotRepeatedToACandidateOnAnOldDisk | No |
+| The commit index withheld from a doubted replica | TestAReplicaInDoubtDoesNotTakeACommitIndexFromAHeartbeat | Yes |
+| No grace after a refusal | TestAfterARefusalNoWaitExcusesTheFifthVoter | No: it takes two lost disks at once |
 
 ## Where the promises end
 
