@@ -141,9 +141,12 @@ class State:
         """Returns a state of which nothing is known."""
         return self._with(lambda name, variable: variable.any_value(name))
 
+    def clone(self):
+        return self._with(lambda name, variable: variable.copy_of(getattr(self, name)))
+
     def after(self, action, *arguments):
         """Returns the next state. Its guards say when the step may be taken."""
-        state = self._with(lambda name, variable: variable.copy_of(getattr(self, name)))
+        state = self.clone()
         action(state, *arguments)
         state.end_step()
         return state
@@ -153,6 +156,10 @@ class State:
 
     def require(self, *conditions):
         self.guards += map(term_of, conditions)
+
+    def require_for_all(self, condition):
+        """Requires condition for all values of its parameters. A proof uses it for the goal's own."""
+        self.require(condition(*map(z3.Int, inspect.signature(condition).parameters)))
 
     def has_rule(self, name):
         self.is_weakened = self.is_weakened or name == self.without

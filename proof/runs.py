@@ -28,7 +28,7 @@ class Run:
     def first_refused_step(self):
         """Returns a description of the first step that the rules do not allow, or None."""
         for number, (name, guard) in enumerate(self.steps, 1):
-            if not z3.is_true(guard):
+            if checker.decide(z3.Not(guard)) != z3.unsat:
                 return f"step {number}, {name}"
         return None
 

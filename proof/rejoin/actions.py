@@ -32,7 +32,8 @@ def lose_disk(s, r, term, vote, last_term, last_index):
     if s.has_rule("one lost disk"):
         s.require(*[Implies(And(s.lost[x], Not(s.destroyed[x])), s.node[x] == s.node[r]) for x in s.replicas])
     s.require(0 <= last_term, last_term <= term, last_term <= s.top_term, last_index < s.now)
-    s.term[r], s.vote[r], s.last[r] = term, vote, Entry(last_term, last_index)
+    s.term[r], s.vote[r] = term, vote
+    s.last[r] = s.peak[r] = Entry(last_term, last_index)
     s.lost[r], s.lost_node = True, s.node[r]
     _start(s, r)
 
@@ -63,7 +64,7 @@ def become_trusted(s, r):
 
 
 def _start(s, r):
-    s.start[r], s.top_term_at_start[r], s.last_without_tails[r] = s.now, s.top_term, s.last[r]
+    s.start[r], s.top_term_at_start[r], s.peak[r] = s.now, s.top_term, larger(s.peak[r], s.last[r])
     s.trusted[r] = s.vouched[r] = s.admitted[r] = s.destroyed[r] = False
     s.witnessed[r], s.grant[r] = Entry(0, 0), NONE
 
@@ -101,9 +102,10 @@ def grant_vote(s, r, c):
     term = s.candidate_term[c]
     s.require(Not(s.destroyed[r]), s.exists[c], c != NONE, s.candidate_last[c] >= s.last[r])
     s.require(Or(s.term[r] < term, And(s.term[r] == term, s.vote[r] == NONE)))
-    s.term[r], s.vote[r], s.grant[r] = term, c, c
+    in_time = Not(s.won[c])
+    s.term[r], s.vote[r], s.grant[r] = term, c, choose(in_time, c, NONE)
     s.voted[c, r] = True
-    s.voted_trusted[c, r] = Or(s.voted_trusted[c, r], s.trusted[r])
+    s.voted_trusted[c, r] = Or(s.voted_trusted[c, r], And(in_time, s.trusted[r]))
 
 
 @action
@@ -143,7 +145,14 @@ def _win(s, c, electors, warm):
     s.change_index.assign_where(lambda leader, k: leader == c, s.now)
     s.successor.assign_where(lambda t: And(top_term <= t, t < term), c)
     s.top_term = larger(top_term, term)
+    _note_overwriter(s, c)
     _choose_barrier(s, c)
+
+
+def _note_overwriter(s, c):
+    before, term = s.clone(), s.candidate_term[c]
+    is_earliest = lambda entry: And(entry.term < term, entry > before.candidate_last[c], Not(before.is_overwritten(entry, term)))
+    s.overwriter.assign_where(lambda t, i: is_earliest(Entry(t, i)), c)
 
 
 def _raise_term(s, r, term):
@@ -174,6 +183,19 @@ def append(s, r, c, barrier, index):
 
 
 @action
+def truncate(s, r, last_term, last_index):
+    """An append or a snapshot that conflicts with the log, and for now leaves it older than it was.
+
+    The guard is Raft's log matching: if every leader since an entry's term began with a log at least as
+    new as the entry, then each of them has the entry, and none removes it.
+    """
+    end, last = Entry(last_term, last_index), s.last[r]
+    s.require(0 <= last_term, last_index < s.now, last > end, last.term < s.term[r])
+    s.require_for_all(lambda t, i: Implies(And(Entry(t, i) > end, last >= Entry(t, i)), s.is_overwritten(Entry(t, i), s.term[r])))
+    s.last[r] = end
+
+
+@action
 def install_snapshot(s, r, last_term, last_index):
     """Replica.restore and Replica.install, whether or not the sender's term is over.
 
@@ -195,7 +217,7 @@ def take_tail(s, r, last_term, last_index):
 
 def _extend_log(s, r, end):
     s.last[r] = larger(s.last[r], end)
-    s.last_without_tails[r] = s.last[r]
+    s.peak[r] = larger(s.peak[r], s.last[r])
 
 
 # What a leader hears.
@@ -254,7 +276,7 @@ def report_witness(s, r, c):
 
 
 def _require_holds(s, r, c, index):
-    term, last = s.candidate_term[c], s.last_without_tails[r]
+    term, last = s.candidate_term[c], s.peak[r]
     s.require(Not(s.destroyed[r]), s.is_leader(c), s.term[r] == term, last.term == term, 0 < index, index <= last.index)
 
 
@@ -280,8 +302,8 @@ def commit(s, c, index):
     """Raft's commit rule, with the members that the leader has applied. Gate.safe then holds, by the warm path."""
     config = s.config[c]
     s.require(s.is_leader(c), index > s.commit[c], s.majority(config, lambda r: s.match[c, r] >= index))
-    s.commit[c], s.commit_config[c] = index, config
-    s.safe_barrier[c] = larger(s.safe_barrier[c], index)
+    s.commit[c] = index
+    _make_safe(s, c, index)
     _note_committed_change(s, c, config + 1)
 
 
@@ -302,10 +324,20 @@ def pass_cold_barrier(s, c, index):
     holds = lambda r: Or(matches(r), s.seeker_held[c, r] >= index)
     backs = lambda r: Or(holds(r), s.seeker_witnessed[c, r] >= index)
     believed = lambda r: Or(matches(r), And(backs(r), s.seeker_vouched[c, r]))
-    s.require(s.majority(s.config[c], holds))
+    if s.has_rule("a majority holds the barrier"):
+        s.require(s.majority(s.config[c], holds))
     if s.has_rule("witnesses"):
         s.require(_enough(s, s.config[c], backs, believed))
+    _make_safe(s, c, index)
+
+
+def _make_safe(s, c, index):
+    s.safe_config[c] = choose(index > s.safe_barrier[c], s.config[c], s.safe_config[c])
     s.safe_barrier[c] = larger(s.safe_barrier[c], index)
+    for r in s.replicas:
+        is_newest = And(s.backs_intact(c, r, index), s.entry(c, index) > s.safe_entry[r])
+        s.safe_entry[r] = choose(is_newest, s.entry(c, index), s.safe_entry[r])
+        s.safe_entry_leader[r] = choose(is_newest, c, s.safe_entry_leader[r])
 
 
 @action

@@ -23,8 +23,7 @@ def paused_candidate(without):
     before = g.s
     paused = g.run_for(D, 3, D, B)
     g.roll_back(B, before)
-    leader = g.run_for(A, 2, A, B, C, E)
-    g.win_cold(leader)
+    leader = g.elect_cold(A, 2, A, B, C, E)
     return g, paused, leader
 
 
@@ -138,8 +137,7 @@ def forgotten_write(without, voters):
 @examples.counterexample("larger quorum")
 def bare_majority(without):
     g, leader, _ = forgotten_write(without, THREE)
-    rival = g.run_for(C, 2, B, C)
-    g.win_cold(rival)
+    rival = g.elect_cold(C, 2, B, C)
     return g, leader_completeness(g.s, leader, rival)
 
 
@@ -147,8 +145,7 @@ def bare_majority(without):
 def vouched_old_disk(without):
     g, leader, _ = forgotten_write(without, THREE)
     g.vouch(B)
-    rival = g.run_for(C, 2, B, C)
-    g.win_cold(rival)
+    rival = g.elect_cold(C, 2, B, C)
     return g, leader_completeness(g.s, leader, rival)
 
 
@@ -156,8 +153,7 @@ def vouched_old_disk(without):
 def two_old_disks(without):
     g, leader, before = forgotten_write(without, FIVE)
     g.roll_back(E, before)
-    rival = g.run_for(C, 2, B, C, D, E)
-    g.win_cold(rival)
+    rival = g.elect_cold(C, 2, B, C, D, E)
     return g, leader_completeness(g.s, leader, rival)
 
 
@@ -203,6 +199,30 @@ def members_two_changes_behind(without):
     return g, leader_completeness(g.s, leader, rival)
 
 
+@examples.counterexample("a majority holds the barrier")
+def barrier_held_by_one(without):
+    """B and then E rejoin by barriers that nobody else holds. Later leaders lack those, and truncate them."""
+    g, _ = group(without, FIVE)
+    before, old = g.s, g.s.last[D]
+    paused = g.run_for(D, 9, D, B)
+    g.roll_back(B, before)
+    for r in A, C, E:
+        g.restart(r)
+        g.vouch(r)
+    g.rejoin_cold(g.elect_cold(A, 2, A, C, E), holders=[B], witnesses=(A, C, E))
+    leader = g.elect_cold(C, 3, A, C, E)
+    g.rejoin_cold(leader, holders=[E], witnesses=(A, C))
+    g.hear_leader(B, leader, 0)
+    g.truncate(B, old.term, old.index)
+    leader = g.elect_cold(A, 4, A, B, C)
+    g.commit(leader, g.rejoin_cold(leader, holders=(A, B, C)))
+    g.hear_leader(E, leader, 0)
+    g.truncate(E, old.term, old.index)
+    g.grant_vote(E, paused)
+    g.win_warm(paused)
+    return g, leader_completeness(g.s, leader, paused)
+
+
 @examples.tour
 def tour(without):
     """The group grows, shrinks, loses a disk, and comes back from a power cut with a vouched majority."""
@@ -213,8 +233,11 @@ def tour(without):
     g.change_members(leader, A, B)
     last = g.s.last[B]
     g.take_tail(C, last.term, last.index)
+    g.replicate(leader, A)
     g.enter_term(C, 2)
     leader = g.elect(B, 2, B, C, D, config=1)
+    g.hear_leader(A, leader, 0)
+    g.truncate(A, last.term, last.index)
     g.change_members(leader, B, C, D)
     g.write_tombstone(A)
     g.wipe(D)
@@ -225,8 +248,7 @@ def tour(without):
     for r in B, C:
         g.restart(r)
         g.vouch(r)
-    leader = g.run_for(B, 3, B, C, config=2)
-    g.win_cold(leader)
+    leader = g.elect_cold(B, 3, B, C, config=2)
     g.commit(leader, g.rejoin_cold(leader, holders=(B, C)))
     began = g.now() - 1
     g.answer_round(B, leader, began)

@@ -19,8 +19,7 @@ class Group(runs.Run):
     def found(self, leader):
         """Elects the first leader, has every voter trusted, and returns that leader."""
         voters = self.configs[0]
-        c = self.run_for(leader, 1, *voters)
-        self.win_cold(c)
+        c = self.elect_cold(leader, 1, *voters)
         self.rejoin_cold(c, holders=voters)
         self.write(c, *voters)
         return c
@@ -39,6 +38,12 @@ class Group(runs.Run):
         """Elects a leader by trusted votes, and returns it."""
         c = self.run_for(candidate, term, *voters, **members)
         self.win_warm(c)
+        return c
+
+    def elect_cold(self, candidate, term, *voters, **members):
+        """Elects a leader after a recount, and returns it."""
+        c = self.run_for(candidate, term, *voters, **members)
+        self.win_cold(c)
         return c
 
     def replicate(self, c, *replicas):

@@ -43,14 +43,39 @@ def start_position(s, r):
 
 def will_hold(s, r, entry):
     """Says that r's log will be at least as new as entry whenever r is trusted."""
-    return Or(s.last_without_tails[r] >= entry, s.witnessed[r] >= entry, start_position(s, r) >= entry)
+    return Or(s.peak[r] >= entry, s.witnessed[r] >= entry, start_position(s, r) >= entry)
 
 
 def can_win_warm(s, b):
     """Says that b has, or may yet get, a majority of trusted votes. Once false, it stays false."""
-    last = s.candidate_last[b]
-    may_vote = lambda r: Not(will_hold(s, r, Entry(last.term, last.index + 1)))
+    may_vote = lambda r: s.candidate_last[b] >= s.safe_entry[r]
     return And(s.exists[b], s.majority(s.election_config[b], lambda r: Or(s.voted_trusted[b, r], may_vote(r))))
+
+
+def can_win_cold(s, b):
+    """Says that a majority of intact disks would reaffirm their votes for b now."""
+    reaffirms = lambda r: And(s.grant[r] == b, Not(s.lost[r]))
+    return And(s.exists[b], b != FOUNDER, s.majority(s.election_config[b], reaffirms))
+
+
+def is_contender(s, b):
+    return Or(s.won[b], can_win_warm(s, b), can_win_cold(s, b))
+
+
+def keeps(s, r, entry):
+    """Says that r's log has been as new as entry, or will be before its lost disk is made up for."""
+    return Or(s.peak[r] >= entry, And(s.lost[r], start_position(s, r) >= entry))
+
+
+def has_backed(s, a, r, index):
+    """Says that r helped to make a's barrier at index safe."""
+    return And(s.backs_intact(a, r, index), s.safe_entry[r] >= s.entry(a, index))
+
+
+def covers(s, b, entry):
+    """Says that b's log is as new as entry, unless another leader, of no later term, has lacked it first."""
+    by_another = s.overwriter[entry.term, entry.index] != b
+    return Or(s.candidate_last[b] >= entry, And(by_another, s.is_overwritten(entry, s.candidate_term[b])))
 
 
 def warm_vote(s, b, r):
@@ -64,7 +89,7 @@ def cold_vote(s, b, r):
 def keeps_vote(s, r, b):
     """Says that r cannot vote for a rival in b's term, nor follow a leader of an earlier one."""
     term = s.candidate_term[b]
-    return Or(s.term[r] > term, And(s.term[r] == term, Or(s.vote[r] == b, s.last[r].term == term)))
+    return Or(s.term[r] > term, And(s.term[r] == term, Or(s.vote[r] == b, s.peak[r].term == term)))
 
 
 def lost_since(s, r, time):
@@ -105,9 +130,10 @@ def group_is_well_formed(s):
 def replica_is_well_formed(s, r):
     exists = lambda entry: And(0 <= entry.term, entry.term <= s.top_term, entry.index < s.now)
     return And(
-        exists(s.last[r]), exists(s.last_without_tails[r]), exists(s.witnessed[r]), exists(start_position(s, r)),
-        0 < s.start[r], s.last[r].term <= s.term[r], s.last[r] >= s.last_without_tails[r],
-        Implies(Not(s.trusted[r]), s.last[r] == s.last_without_tails[r]),
+        exists(s.last[r]), exists(s.peak[r]), exists(s.witnessed[r]), exists(start_position(s, r)),
+        0 < s.start[r], s.last[r].term <= s.term[r], s.peak[r].term <= s.term[r],
+        Implies(s.peak[r].term == s.term[r], s.last[r] >= s.peak[r]),
+        Implies(Not(s.trusted[r]), s.peak[r] >= s.last[r]),
         Implies(s.destroyed[r], And(Not(s.admitted[r]), s.grant[r] == NONE)),
     )
 
@@ -119,7 +145,7 @@ def candidacy_is_well_formed(s, a):
         0 <= a, a < s.now, is_committed(s, config), config <= changes, changes <= config + 1,
         Implies(a != FOUNDER, And(
             s.won[parent], last.term == s.candidate_term[parent], 0 <= last.term, last.term < s.candidate_term[a],
-            s.won_at[parent] <= last.index, last.index < a, s.won_at[s.committer[config]] < a,
+            0 <= last.index, s.won_at[parent] <= last.index, last.index < a, s.won_at[s.committer[config]] < a,
             Not(s.holds_change(parent, last.index, changes + 1)),
         )),
     ))
@@ -130,6 +156,7 @@ def leader_is_well_formed(s, a):
     indexes = [s.commit[a], s.latest_barrier[a], s.safe_barrier[a], s.confirmed_round[a]]
     return And(
         *[And(0 <= x, x < s.now, Implies(x > 0, s.is_leader(a))) for x in indexes],
+        s.commit[a] <= s.safe_barrier[a],
         Implies(s.won[a], And(
             s.exists[a], s.candidate_term[a] <= s.top_term, a <= s.won_at[a], s.won_at[a] < s.now,
             s.election_config[a] <= s.config[a], s.inherited_changes[a] <= s.logged_changes[a],
@@ -169,7 +196,37 @@ def start_follows_successor(s, t, r):
     return Implies(And(0 <= t, t < s.top_term_at_start[r]), s.won_at[s.successor[t]] < s.start[r])
 
 
+@invariant
+def overwriter_lacks_the_entry(s, t, i):
+    leader = s.overwriter[t, i]
+    return Implies(leader != NONE, And(s.won[leader], s.candidate_term[leader] > t, Entry(t, i) > s.candidate_last[leader]))
+
+
+@invariant
+def overwriter_is_the_earliest(s, t, i, a):
+    lacks = And(s.is_leader(a), s.candidate_term[a] > t, Entry(t, i) > s.candidate_last[a])
+    return Implies(lacks, s.is_overwritten(Entry(t, i), s.candidate_term[a]))
+
+
 # One replica.
+
+
+@invariant
+def only_overwritten_entries_are_truncated(s, r, t, i):
+    entry = Entry(t, i)
+    return Implies(s.peak[r] >= entry, Or(s.last[r] >= entry, s.is_overwritten(entry, s.term[r])))
+
+
+@invariant
+def safe_entry_is_safe(s, r):
+    entry, leader = s.safe_entry[r], s.safe_entry_leader[r]
+    is_safe = And(entry.term == s.candidate_term[leader], 0 < entry.index, entry.index <= s.safe_barrier[leader])
+    return Or(entry == Entry(0, 0), is_safe)
+
+
+@invariant
+def safe_entry_will_be_held(s, r):
+    return will_hold(s, r, s.safe_entry[r])
 
 
 @invariant
@@ -181,19 +238,20 @@ def lost_replica_is_in_doubt(s, r):
 @invariant
 def admitted_log_is_newer_than_start(s, r):
     """This is why a lost disk does no harm once its replica is trusted again."""
-    return Implies(s.admitted[r], s.last_without_tails[r] >= start_position(s, r))
+    return Implies(s.admitted[r], s.peak[r] >= start_position(s, r))
 
 
 @invariant
 def trusted_holds_what_it_witnessed(s, r):
-    return Implies(s.trusted[r], And(s.admitted[r], s.last_without_tails[r] >= s.witnessed[r]))
+    return Implies(s.trusted[r], And(s.admitted[r], s.peak[r] >= s.witnessed[r]))
 
 
 @invariant
-def grant_speaks_for_the_log(s, r):
-    b = s.grant[r]
+def grant_speaks_for_the_log(s, r, t, i):
+    b, entry = s.grant[r], Entry(t, i)
     remembers = Or(s.term[r] > s.candidate_term[b], And(s.term[r] == s.candidate_term[b], s.vote[r] == b))
-    return Implies(b != NONE, And(s.exists[b], remembers, s.candidate_last[b] >= s.last_without_tails[r]))
+    unmended = And(s.peak[r].term < s.candidate_term[b], Implies(s.peak[r] >= entry, covers(s, b, entry)))
+    return Implies(b != NONE, And(s.exists[b], remembers, unmended))
 
 
 # Votes.
@@ -235,10 +293,7 @@ def second_vote_comes_from_a_lost_disk(s, a, r):
 
 @invariant
 def acknowledgement_is_kept(s, a, r):
-    def kept(index):
-        entry = s.entry(a, index)
-        return Or(index == 0, s.last_without_tails[r] >= entry, And(s.lost[r], start_position(s, r) >= entry))
-
+    kept = lambda index: Or(index == 0, keeps(s, r, s.entry(a, index)))
     return And(kept(s.match[a, r]), kept(s.seeker_held[a, r]))
 
 
@@ -248,27 +303,28 @@ def backing_is_kept(s, a, r):
 
 
 @invariant
-def warm_vote_respects_answers(s, a, b, r):
-    covers = lambda index: Or(index == 0, s.candidate_last[b] >= s.entry(a, index))
-    return Implies(And(is_later(s, b, a), warm_vote(s, b, r)), And(covers(s.match[a, r]), covers(s.backed_intact[a, r])))
+def warm_vote_respects_answers(s, a, b, r, i):
+    answered = And(i > 0, s.backs_intact(a, r, i))
+    return Implies(And(answered, is_later(s, b, a), warm_vote(s, b, r)), covers(s, b, s.entry(a, i)))
 
 
 @invariant
-def elector_has_left_earlier_terms(s, a, b, r):
+def elector_has_left_earlier_terms(s, a, b, r, i):
     """All that an elector told an earlier leader came before the election, and the winner has what it acknowledged."""
     match = s.match[a, r]
     answers = [match, s.backed_intact[a, r], s.answered_round[a, r]]
     return Implies(And(is_later(s, b, a), s.won[b], s.elector[b, r]), And(
         *[Or(x == 0, x < s.won_at[b]) for x in answers],
-        Or(match == 0, s.candidate_last[b] >= s.entry(a, match)),
+        Implies(And(0 < i, i <= match), covers(s, b, s.entry(a, i))),
     ))
 
 
 @invariant
-def seeker_breaks_only_votes_of_earlier_starts(s, a, b, r):
+def seeker_breaks_only_votes_of_earlier_starts(s, a, b, r, i):
     held, start = s.seeker_held[a, r], s.seeker_start[a, r]
     after_election = And(s.won[b], s.elector[b, r], held >= s.won_at[b])
-    breaks = And(held > 0, is_later(s, b, a), Or(s.entry(a, held) > s.candidate_last[b], after_election))
+    lacked = And(0 < i, i <= held, Not(covers(s, b, s.entry(a, i))))
+    breaks = And(held > 0, is_later(s, b, a), Or(lacked, after_election))
     return Implies(breaks, And(Implies(warm_vote(s, b, r), b < start), Implies(cold_vote(s, b, r), s.won_at[b] < start)))
 
 
@@ -299,21 +355,22 @@ def safe_barrier_precedes_later_leaders(s, a):
 
 
 @invariant
-def safe_barrier_defeats_older_candidacies(s, a, b):
-    """So the votes that an admitted replica has forgotten no longer matter."""
-    return Implies(And(0 < b, b < s.safe_barrier[a], is_later(s, b, a)), Not(can_win_warm(s, b)))
-
-
-# Commits and changes of members.
+def safe_barrier_has_a_majority(s, a):
+    config, barrier = s.safe_config[a], s.safe_barrier[a]
+    return Implies(barrier > 0, And(
+        s.election_config[a] <= config, config <= s.config[a],
+        s.majority(config, lambda r: has_backed(s, a, r, barrier)),
+        s.majority(config, lambda r: keeps(s, r, s.entry(a, barrier))),
+    ))
 
 
 @invariant
-def commit_has_a_majority(s, a):
-    config = s.commit_config[a]
-    return Implies(s.commit[a] > 0, And(
-        s.election_config[a] <= config, config <= s.config[a],
-        s.majority(config, lambda r: s.match[a, r] >= s.commit[a]),
-    ))
+def later_leader_holds_safe_barrier(s, a, b):
+    is_due = And(s.safe_barrier[a] > 0, s.won[b], is_later(s, b, a))
+    return Implies(is_due, s.candidate_last[b] >= s.entry(a, s.safe_barrier[a]))
+
+
+# Changes of members.
 
 
 @invariant
@@ -323,7 +380,7 @@ def changes_are_logged_in_turn(s, a, k):
     return Implies(And(s.won[a], k <= s.logged_changes[a]), And(
         s.won_at[a] <= index, index < s.now,
         Implies(k <= s.inherited_changes[a], index == s.won_at[a]),
-        Implies(And(s.commit[a] > 0, k >= s.commit_config[a] + 2), s.commit[a] < index),
+        Implies(And(s.safe_barrier[a] > 0, k >= s.safe_config[a] + 2), s.safe_barrier[a] < index),
         Implies(And(k > s.config[a], s.is_leader(a), index <= s.commit[a]), committed_by_then),
     ))
 
@@ -335,7 +392,7 @@ def change_has_a_majority(s, k):
     index = s.change_index[leader, k]
     return Implies(And(k > 0, is_committed(s, k)), And(
         s.is_leader(leader), s.holds_change(leader, s.commit[leader], k),
-        s.majority(k - 1, lambda r: s.match[leader, r] >= index),
+        s.majority(k - 1, lambda r: And(s.match[leader, r] >= index, has_backed(s, leader, r, index))),
     ))
 
 
@@ -345,28 +402,64 @@ def changes_commit_in_order(s, j, k):
 
 
 @invariant
-def contender_holds_its_members_commit(s, a):
+def members_are_committed_below_the_log(s, a):
+    """A candidacy whose members come from a commit that its log falls short of gets no majority."""
     return Implies(Or(s.won[a], can_win_warm(s, a)), s.candidate_last[a] >= commit_position(s, s.election_config[a]))
+
+
+@lemma
+def safe_entry_is_not_overwritten(s, a, i):
+    return Implies(And(0 < i, i <= s.safe_barrier[a]), s.overwriter[s.candidate_term[a], i] == NONE)
+
+
+@lemma
+def contender_holds_its_members(s, b):
+    return Implies(is_contender(s, b), s.candidate_last[b] >= commit_position(s, s.election_config[b]))
 
 
 @lemma
 def contender_holds_earlier_changes(s, b, k):
     """Proved by induction on b's term. It keeps the members of any two that matter within one change."""
     earlier = And(is_committed(s, k), is_later(s, b, s.committer[k]))
-    return Implies(And(earlier, Or(s.won[b], can_win_warm(s, b))), k <= s.inherited_changes[b])
+    return Implies(And(earlier, is_contender(s, b)), k <= s.inherited_changes[b])
+
+
+@lemma
+def contender_holds_safe_barrier(s, a, b):
+    is_due = And(s.safe_barrier[a] > 0, is_contender(s, b), is_later(s, b, a))
+    return Implies(is_due, s.candidate_last[b] >= s.entry(a, s.safe_barrier[a]))
+
+
+@lemma
+def safe_barrier_defeats_older_candidacies(s, a, b):
+    """So the votes that an admitted replica has forgotten no longer matter."""
+    return Implies(And(0 < b, b < s.safe_barrier[a], is_later(s, b, a)), Not(can_win_warm(s, b)))
+
+
+@lemma
+def rivals_have_close_members(s, a, b):
+    rivals = And(is_contender(s, a), is_contender(s, b), s.candidate_term[a] == s.candidate_term[b])
+    return Implies(rivals, s.election_config[a] <= s.election_config[b] + 1)
+
+
+@lemma
+def leader_has_no_rival(s, a, b):
+    has_votes = Or(can_win_cold(s, b), And(s.exists[b], s.majority(s.election_config[b], lambda r: s.voted_trusted[b, r])))
+    return Implies(And(s.won[a], has_votes, s.candidate_term[a] == s.candidate_term[b]), a == b)
 
 
 @lemma
 def majority_answers_only_the_current_leader(s, a, i):
-    answered = lambda r: Or(s.match[a, r] >= i, s.backed_intact[a, r] >= i, s.answered_round[a, r] >= i)
+    answered = lambda r: Or(s.backs_intact(a, r, i), s.answered_round[a, r] >= i)
     return Implies(And(s.is_leader(a), i > 0, s.majority(s.config[a], answered)), was_current_at(s, a, i))
 
 
 @lemma
-def intact_majority_defeats_older_candidacies(s, a, b, i):
-    backs = lambda r: Or(s.match[a, r] >= i, s.backed_intact[a, r] >= i)
-    older = And(0 < b, b < i, is_later(s, b, a))
-    return Implies(And(s.is_leader(a), older, s.majority(s.config[a], backs)), Not(can_win_warm(s, b)))
+def backed_entry_is_not_overwritten(s, a, i):
+    """A leader may commit an entry, or pass a barrier, long after its successors were elected."""
+    holds = lambda r: Or(s.match[a, r] >= i, And(s.seeker_held[a, r] >= i, s.seeker_start[a, r] < i))
+    backed = And(s.majority(s.config[a], holds), s.majority(s.config[a], lambda r: s.backs_intact(a, r, i)))
+    return Implies(And(s.is_leader(a), i > 0, backed), s.overwriter[s.candidate_term[a], i] == NONE)
 
 
 # The promises.

@@ -1,5 +1,6 @@
 """Tells the checker which instances of the invariants each proof needs. A mistake here cannot make a false proof."""
 
+import collections
 import itertools
 
 from z3 import And, Implies, Int, Ints
@@ -13,9 +14,14 @@ a, b, i, j, k, t = Ints("a b i j k t")  # the goal's
 c = Int("step.c")  # the action's
 
 
+# What a proof speaks of: candidacies, changes of members, and entries as pairs of a leader and an index.
+Terms = collections.namedtuple("Terms", "candidacies changes entries")
+
+
 class Rejoin(checker.Model):
     actions = actions.action
     assumptions, invariants, lemmas = invariants.assumption, invariants.invariant, invariants.lemma
+    actor = 0
 
     def __init__(self, replicas, without=None):
         self.name = f"rejoin, {replicas} replicas"
@@ -24,20 +30,29 @@ class Rejoin(checker.Model):
     # The model treats all replicas alike. So replica 0 acts, and a goal is proved for it and for one other.
 
     def action_value(self, parameter):
-        return 0 if parameter == "r" else super().action_value(parameter)
+        return self.actor if parameter == "r" else super().action_value(parameter)
 
     def goal_values(self, parameter):
         return [0, 1] if parameter == "r" else super().goal_values(parameter)
 
     def instances(self, s, subject, fact):
-        candidacies, changes = _terms(s, subject.__name__ if subject else None)
-        if fact in self.assumptions:
-            changes = changes + [change - 1 for change in changes]
-        values = {
-            "r": s.replicas, "a": candidacies, "b": candidacies, "j": changes, "k": changes,
-            "t": [t, s.candidate_term[a], s.candidate_term[c]], "i": [i, Int("step.index")],
-        }
-        return itertools.product(*[values[name] for name in parameters(fact)])
+        terms = self.terms(s, subject.__name__ if subject else None)
+        changes = terms.changes + [change - 1 for change in terms.changes if fact in self.assumptions]
+        values = {"r": s.replicas, "a": terms.candidacies, "b": terms.candidacies, "j": changes, "k": changes}
+        values["t"] = [t] + [s.candidate_term[leader] for leader, _ in terms.entries]
+        names = parameters(fact)
+        if "i" not in names:
+            return itertools.product(*[values[name] for name in names])
+        # An index goes with its own term, or with its own leader.
+        if "t" in names:
+            entries = [{"t": t, "i": i}] + [{"t": s.candidate_term[leader], "i": index} for leader, index in terms.entries]
+        else:
+            entries = [{"a": leader, "i": index} for leader, index in terms.entries]
+        return [
+            arguments
+            for entry in entries
+            for arguments in itertools.product(*[[entry[name]] if name in entry else values[name] for name in names])
+        ]
 
     def induction_hypothesis(self, s, lemma):
         if lemma is not invariants.contender_holds_earlier_changes:
@@ -46,35 +61,50 @@ class Rejoin(checker.Model):
         smaller = And(0 <= s.candidate_term[parent], s.candidate_term[parent] < s.candidate_term[b])
         return [Implies(smaller, lemma(s, parent, s.inherited_changes[b] + 1))]
 
-
-def _terms(s, subject):
-    """Returns the candidacies and the changes of members that the proof of an action or a lemma speaks of."""
-    successor = s.successor[s.candidate_term[a]]
-    match subject:
-        case None:
-            return [], [0]
-        case "contender_holds_earlier_changes":
-            missing = s.inherited_changes[b] + 1
-            return [b, s.parent[b], s.committer[missing]], [k, missing, s.election_config[b]]
-        case "majority_answers_only_the_current_leader":
-            config = s.election_config[successor]
-            return [a, successor, s.committer[config]], [config, s.config[a]]
-        case "intact_majority_defeats_older_candidacies":
-            config = s.election_config[b]
-            return [a, b, s.parent[b], s.committer[config]], [config, s.config[a]]
-        case "leader_completeness":
-            config = s.election_config[b]
-            return [a, b, s.committer[config]], [config, s.config[a], s.commit_config[a]]
-        case "campaign":
-            config = Int("step.config")
-            changes = [j, k, config, s.election_config[a], s.config[a]]
-            return [a, b, s.now, Int("step.parent"), s.committer[config]], changes
-        case "restart" | "lose_disk" | "write_tombstone":
-            return [a, b, s.successor[t]], [k]
-        case "win_warm" | "win_cold":
-            config, missing = s.election_config[c], s.inherited_changes[c] + 1
-            candidacies = [a, b, c, s.parent[c], s.committer[config], s.committer[missing], s.successor[t], successor]
-            return candidacies, [k, config, missing, s.election_config[a], s.election_config[b]]
-        case "commit":
-            return [a, b, c, s.committer[s.config[c] + 1]], [j, k, s.config[c], s.config[c] + 1, s.election_config[a], s.config[a]]
-    return [a, b, c, s.grant[0]], [k, s.config[c], s.config[c] + 1, s.election_config[a]]
+    def terms(self, s, subject):
+        """Returns what the proof of an action or a lemma speaks of."""
+        config_a, config_b = s.election_config[a], s.election_config[b]
+        committed = lambda change: (s.committer[change], s.change_index[s.committer[change], change])
+        match subject:
+            case None:
+                return Terms([], [0], [])
+            case "safe_entry_is_not_overwritten":
+                return Terms([a, s.overwriter[s.candidate_term[a], i]], [], [(a, i)])
+            case "contender_holds_its_members":
+                return Terms([b, s.committer[config_b]], [config_b], [committed(config_b)])
+            case "contender_holds_earlier_changes":
+                missing = s.inherited_changes[b] + 1
+                return Terms([b, s.parent[b], s.committer[missing]], [k, missing, config_b], [committed(missing)])
+            case "contender_holds_safe_barrier":
+                return Terms([a, b, s.committer[config_b]], [config_b, s.config[a], s.safe_config[a]], [(a, s.safe_barrier[a])])
+            case "safe_barrier_defeats_older_candidacies":
+                return Terms([a, b, s.parent[b]], [], [(a, i)])
+            case "rivals_have_close_members":
+                return Terms([a, b, s.committer[config_a]], [config_a], [])
+            case "leader_has_no_rival":
+                return Terms([a, b], [config_a, config_b], [])
+            case "majority_answers_only_the_current_leader":
+                successor = s.successor[s.candidate_term[a]]
+                config = s.election_config[successor]
+                return Terms([a, successor, s.committer[config]], [config, s.config[a]], [(a, i)])
+            case "backed_entry_is_not_overwritten":
+                overwriter = s.overwriter[s.candidate_term[a], i]
+                config = s.election_config[overwriter]
+                return Terms([a, overwriter, s.committer[config]], [config, s.config[a]], [(a, i)])
+            case "restart" | "lose_disk" | "write_tombstone":
+                return Terms([a, b, s.successor[t]], [k], [(a, i)])
+            case "campaign":
+                config = Int("step.config")
+                candidacies = [a, b, s.now, Int("step.parent"), s.committer[config]]
+                return Terms(candidacies, [j, k, config, config_a, s.config[a]], [(a, i)])
+            case "grant_vote":
+                backed = (s.safe_entry_leader[self.actor], s.safe_entry[self.actor].index)
+                return Terms([a, b, c, backed[0]], [k], [(a, i), backed])
+            case "win_warm" | "win_cold":
+                config = s.election_config[c]
+                candidacies = [a, b, c, s.committer[config], s.successor[t], s.successor[s.candidate_term[a]]]
+                return Terms(candidacies, [k, config, config_a], [(a, i)])
+            case "commit" | "pass_cold_barrier":
+                changes = [j, k, s.config[c], s.config[c] + 1, config_a, s.config[a]]
+                return Terms([a, b, c, s.committer[s.config[c] + 1]], changes, [(a, i), (c, Int("step.index"))])
+        return Terms([a, b, c, s.grant[self.actor]], [k, s.config[c], s.config[c] + 1], [(a, i), (c, Int("step.index"))])

@@ -40,7 +40,9 @@ class State(logic.State):
     # By replica, ghosts.
     lost = Variable(False, keys=1)  # its disk was lost, and it has not been trusted since
     top_term_at_start = Variable(0, keys=1)
-    last_without_tails = Variable(Entry(0, 0), keys=1)  # last, but for the tails taken since it started
+    peak = Variable(Entry(0, 0), keys=1)  # the newest that last has been since the disk was lost, but for recent tails
+    safe_entry = Variable(Entry(0, 0), keys=1)  # the newest safe barrier that it helped to make safe
+    safe_entry_leader = Variable(FOUNDER, keys=1)
 
     # By candidacy.
     exists = Variable(False, keys=1)
@@ -66,7 +68,7 @@ class State(logic.State):
     latest_barrier = Variable(0, keys=1)
     safe_barrier = Variable(0, keys=1)  # Gate.safe holds for the barriers up to this one
     confirmed_round = Variable(0, keys=1)  # a round of reads is named by the time at which it began
-    commit_config = Variable(0, keys=1)  # ghost: config, when commit last rose
+    safe_config = Variable(0, keys=1)  # ghost: config, when safe_barrier last rose
     lost_node_at_barrier = Variable(0, keys=1)  # ghost: lost_node, when latest_barrier was chosen
 
     # By leader and replica: peer.match, readindex.Poll and rejoin.Seeker.
@@ -90,6 +92,7 @@ class State(logic.State):
     committer = Variable(FOUNDER, keys=1)  # by change: the leader of the earliest term that has committed it
     top_term = Variable(0)  # the highest that has had a leader
     successor = Variable(FOUNDER, keys=1)  # by term: the first candidacy to win any higher one
+    overwriter = Variable(NONE, keys=2)  # by term and index: the leader of the earliest later term to begin with an older log
     lost_node = Variable(0)  # the last to lose its disk
 
     def __init__(self, replicas, without=None):
@@ -128,6 +131,14 @@ class State(logic.State):
     def holds_change(self, leader, index, k):
         """Says that a log which ends with the leader's entry at index holds k changes of members, or more."""
         return And(k <= self.logged_changes[leader], self.change_index[leader, k] <= index)
+
+    def is_overwritten(self, entry, by_term):
+        """Says that a leader after the entry's term, up to by_term, began with a log older than entry."""
+        leader = self.overwriter[entry.term, entry.index]
+        return And(leader != NONE, self.candidate_term[leader] <= by_term)
+
+    def backs_intact(self, leader, r, index):
+        return Or(self.match[leader, r] >= index, self.backed_intact[leader, r] >= index)
 
     def is_current_seeker(self, leader, r):
         return self.seeker_start[leader, r] == self.start[r]
