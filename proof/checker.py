@@ -33,8 +33,9 @@ class Model:
         """Returns the values for which a goal is proved. They must stand for all others."""
         return [z3.Int(parameter)]
 
-    def action_value(self, parameter):
-        return z3.Int("step." + parameter)
+    def action_values(self, parameter):
+        """Returns the values with which an action is taken. They must stand for all others."""
+        return [z3.Int("step." + parameter)]
 
     def instances(self, s, subject, fact):
         """Returns the arguments with which fact is assumed, in the proof of an action or a lemma."""
@@ -58,8 +59,9 @@ def obligations(model):
     found = [Obligation(f"{model.name}: initial state", functools.partial(check_initial, model))]
     for lemma in model.lemmas:
         found.append(Obligation(f"{model.name}: lemma {lemma.__name__}", functools.partial(check_lemma, model, lemma)))
-    for action in model.actions:
-        found.append(Obligation(f"{model.name}: action {action.__name__}", functools.partial(check_action, model, action)))
+    for action, arguments in _steps(model):
+        name = " ".join([action.__name__, *(str(x) for x in arguments if isinstance(x, int))])
+        found.append(Obligation(f"{model.name}: action {name}", functools.partial(check_action, model, action, arguments)))
     return found
 
 
@@ -75,28 +77,30 @@ def check_lemma(model, lemma):
     return _prove(given + model.induction_hypothesis(s, lemma), _goals(model, s, [lemma]))
 
 
-def check_action(model, action):
-    return _prove(*_action_step(model, action))
+def check_action(model, action, arguments):
+    return _prove(*_induction_step(model, action, arguments))
 
 
 def check_weakened(model):
     """Tests the checker: a model that lacks a rule must fail where it lacks it, with a counterexample."""
-    for action in model.actions:
-        if _following(model, model.state.arbitrary(), action).is_weakened:
-            given, goals = _action_step(model, action)
+    for action, arguments in _steps(model):
+        if model.state.arbitrary().after(action, *arguments).is_weakened:
+            given, goals = _induction_step(model, action, arguments)
             if decide(z3.And(*given, z3.Or([z3.Not(goal) for _, goal in goals]))) == z3.sat:
                 return None
     return "no action of the weakened model was found to break an invariant"
 
 
-def _following(model, s, action):
-    return s.after(action, *map(model.action_value, parameters(action)))
+def _steps(model):
+    for action in model.actions:
+        for arguments in itertools.product(*map(model.action_values, parameters(action))):
+            yield action, arguments
 
 
-def _action_step(model, action):
+def _induction_step(model, action, arguments):
     """Returns what is given before the action, and the invariants that it may have changed."""
     s = model.state.arbitrary()
-    following = _following(model, s, action)
+    following = s.after(action, *arguments)
     given = _assume(model, s, action, [*model.assumptions, *model.invariants, *model.lemmas])
     before, after = _goals(model, s, model.invariants), _goals(model, following, model.invariants)
     changed = [new for old, new in zip(before, after) if not old[1].eq(new[1])]

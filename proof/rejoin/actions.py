@@ -200,6 +200,7 @@ def install_snapshot(s, r, last_term, last_index):
     """Replica.restore and Replica.install, whether or not the sender's term is over.
 
     A snapshot can be durable before the term is. Then replica.New raises the term, as this does.
+    This step also stands for an append that ends with an entry of an earlier term than the leader's.
     """
     s.require(Not(s.destroyed[r]), last_term <= s.top_term, last_index < s.now)
     _raise_term(s, r, last_term)

@@ -24,15 +24,17 @@ class Group(runs.Run):
         self.write(c, *voters)
         return c
 
-    def run_for(self, candidate, term, *voters, config=0, changes=None):
+    def run_for(self, candidate, term, *voters, **members):
         """Begins a candidacy, gives it the votes of voters, and returns it."""
         c, last_term = self.now(), number(self.s.last[candidate].term)
         is_parent = lambda x: z3.is_true(z3.simplify(z3.And(self.s.won[x], self.s.candidate_term[x] == last_term)))
-        parent = next(filter(is_parent, range(c)))
-        self.campaign(candidate, term, parent, config, config if changes is None else changes)
+        self.begin_campaign(candidate, term, next(filter(is_parent, range(c))), **members)
         for r in voters:
             self.grant_vote(r, c)
         return c
+
+    def begin_campaign(self, candidate, term, parent, config=0, changes=None):
+        self.campaign(candidate, term, parent, config, config if changes is None else changes)
 
     def elect(self, candidate, term, *voters, **members):
         """Elects a leader by trusted votes, and returns it."""

@@ -48,8 +48,8 @@ def will_hold(s, r, entry):
 
 def can_win_warm(s, b):
     """Says that b has, or may yet get, a majority of trusted votes. Once false, it stays false."""
-    may_vote = lambda r: s.candidate_last[b] >= s.safe_entry[r]
-    return And(s.exists[b], s.majority(s.election_config[b], lambda r: Or(s.voted_trusted[b, r], may_vote(r))))
+    is_possible = lambda r: Or(s.voted_trusted[b, r], s.may_vote_for(b, r))
+    return And(s.exists[b], s.majority(s.election_config[b], is_possible))
 
 
 def can_win_cold(s, b):
@@ -457,7 +457,7 @@ def majority_answers_only_the_current_leader(s, a, i):
 @lemma
 def backed_entry_is_not_overwritten(s, a, i):
     """A leader may commit an entry, or pass a barrier, long after its successors were elected."""
-    holds = lambda r: Or(s.match[a, r] >= i, And(s.seeker_held[a, r] >= i, s.seeker_start[a, r] < i))
+    holds = lambda r: Or(s.match[a, r] >= i, And(s.seeker_held[a, r] >= i, s.seeker_barrier[a, r] <= i))
     backed = And(s.majority(s.config[a], holds), s.majority(s.config[a], lambda r: s.backs_intact(a, r, i)))
     return Implies(And(s.is_leader(a), i > 0, backed), s.overwriter[s.candidate_term[a], i] == NONE)
 

@@ -18,22 +18,28 @@ c = Int("step.c")  # the action's
 Terms = collections.namedtuple("Terms", "candidacies changes entries")
 
 
+def if_parent_is_earlier(s, hypothesis):
+    """Guards the hypothesis of an induction on b's term, which speaks of b's parent."""
+    term = s.candidate_term[s.parent[b]]
+    return Implies(And(0 <= term, term < s.candidate_term[b]), hypothesis)
+
+
 class Rejoin(checker.Model):
     actions = actions.action
     assumptions, invariants, lemmas = invariants.assumption, invariants.invariant, invariants.lemma
-    actor = 0
+
+    # The model treats all replicas alike. So one acts, and a goal is proved for it and for one other.
+    actors, observed = [0], [0, 1]
 
     def __init__(self, replicas, without=None):
         self.name = f"rejoin, {replicas} replicas"
         self.state = State(replicas, without)
 
-    # The model treats all replicas alike. So replica 0 acts, and a goal is proved for it and for one other.
-
-    def action_value(self, parameter):
-        return self.actor if parameter == "r" else super().action_value(parameter)
+    def action_values(self, parameter):
+        return self.actors if parameter == "r" else super().action_values(parameter)
 
     def goal_values(self, parameter):
-        return [0, 1] if parameter == "r" else super().goal_values(parameter)
+        return self.observed if parameter == "r" else super().goal_values(parameter)
 
     def instances(self, s, subject, fact):
         terms = self.terms(s, subject.__name__ if subject else None)
@@ -55,11 +61,9 @@ class Rejoin(checker.Model):
         ]
 
     def induction_hypothesis(self, s, lemma):
-        if lemma is not invariants.contender_holds_earlier_changes:
-            return []
-        parent = s.parent[b]
-        smaller = And(0 <= s.candidate_term[parent], s.candidate_term[parent] < s.candidate_term[b])
-        return [Implies(smaller, lemma(s, parent, s.inherited_changes[b] + 1))]
+        if lemma is invariants.contender_holds_earlier_changes:
+            return [if_parent_is_earlier(s, lemma(s, s.parent[b], s.inherited_changes[b] + 1))]
+        return []
 
     def terms(self, s, subject):
         """Returns what the proof of an action or a lemma speaks of."""
@@ -98,8 +102,8 @@ class Rejoin(checker.Model):
                 candidacies = [a, b, s.now, Int("step.parent"), s.committer[config]]
                 return Terms(candidacies, [j, k, config, config_a, s.config[a]], [(a, i)])
             case "grant_vote":
-                backed = (s.safe_entry_leader[self.actor], s.safe_entry[self.actor].index)
-                return Terms([a, b, c, backed[0]], [k], [(a, i), backed])
+                backed = [(s.safe_entry_leader[r], s.safe_entry[r].index) for r in self.actors]
+                return Terms([a, b, c] + [leader for leader, _ in backed], [k], [(a, i)] + backed)
             case "win_warm" | "win_cold":
                 config = s.election_config[c]
                 candidacies = [a, b, c, s.committer[config], s.successor[t], s.successor[s.candidate_term[a]]]
@@ -107,4 +111,5 @@ class Rejoin(checker.Model):
             case "commit" | "pass_cold_barrier":
                 changes = [j, k, s.config[c], s.config[c] + 1, config_a, s.config[a]]
                 return Terms([a, b, c, s.committer[s.config[c] + 1]], changes, [(a, i), (c, Int("step.index"))])
-        return Terms([a, b, c, s.grant[self.actor]], [k, s.config[c], s.config[c] + 1], [(a, i), (c, Int("step.index"))])
+        grants = [s.grant[r] for r in self.actors]
+        return Terms([a, b, c, *grants], [k, s.config[c], s.config[c] + 1], [(a, i), (c, Int("step.index"))])

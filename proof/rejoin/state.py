@@ -137,6 +137,10 @@ class State(logic.State):
         leader = self.overwriter[entry.term, entry.index]
         return And(leader != NONE, self.candidate_term[leader] <= by_term)
 
+    def may_vote_for(self, b, r):
+        """Says that r's log may be old enough, when r is trusted, for it to vote for b."""
+        return self.candidate_last[b] >= self.safe_entry[r]
+
     def backs_intact(self, leader, r, index):
         return Or(self.match[leader, r] >= index, self.backed_intact[leader, r] >= index)
 

@@ -1,0 +1,148 @@
+"""The steps that bear on a request ID. Each names the Go code that it models, under internal/core.
+
+q is a request, r a replica and t a term. s.has_rule marks a rule that examples.py takes out.
+"""
+
+from z3 import Implies, Not, Or
+
+from fate.state import ABSENT, CANCELLED, COMMITTED, FENCE_MARGIN, HEAD, MAX_LEAD
+from logic import Registry, choose, larger
+
+action = Registry()
+
+# The origin: fate.Tracker.
+
+
+@action
+def forward(s, q, t):
+    """writes.flush and writes.fence. A FAILFAST write keeps the term of its first attempt, or the one that its caller names."""
+    s.require(t > 0, Not(s.told_not_applied[q]))
+    if s.has_rule("FAILFAST is forwarded in one term"):
+        s.require(Implies(s.is_failfast[q], Or(s.attempt_term[q] == 0, s.attempt_term[q] == t)))
+    s.attempt_term[q], s.forwarded[q, t] = t, True
+
+
+@action
+def refuse_unsent(s, q):
+    """writes.obstacle, and writes.conclude for a write that was withheld: no-leader and overloaded."""
+    s.require(s.is_failfast[q], s.attempt_term[q] == 0)
+    s.told_not_applied[q] = True
+
+
+@action
+def conclude_term_closed(s, q):
+    """writes.conclude. Any other request is forwarded again."""
+    s.require(s.said_term_closed[s.attempt_term[q]])
+    if s.has_rule("only FAILFAST is told term-closed"):
+        s.require(s.is_failfast[q])
+    s.told_not_applied[q] = True
+
+
+@action
+def conclude_cancelled(s, q):
+    """writes.conclude, for an ID that a CANCEL or a refused change of members has made void."""
+    s.require(s.said_cancelled)
+    s.told_not_applied[q] = True
+
+
+# The leader: fate.Ledger.
+
+
+@action
+def take(s, q, t, leader_term):
+    """Ledger.Take."""
+    s.require(s.forwarded[q, t])
+    if s.has_rule("attempts are fenced"):
+        s.require(t == leader_term)
+    s.appended[q, leader_term] = True
+
+
+# The committed log: Replica.apply.
+
+
+@action
+def begin_entry(s, t, time, floor):
+    """kv.State.Begin. The stamp is arbitrary, so no promise here depends on a clock or on the retention period."""
+    s.require(t >= s.applied_term[HEAD])
+    s.applied_term[HEAD] = t
+    s.time[HEAD], s.floor[HEAD] = larger(s.time[HEAD], time), larger(s.floor[HEAD], floor)
+    s.top_time = larger(s.top_time, s.time[HEAD])
+
+
+@action
+def apply_write(s, q):
+    """kv.State.Apply, for a fresh ID. For any other it does nothing."""
+    s.require(s.appended[q, s.applied_term[HEAD]])
+    if s.has_rule("the table absorbs a repeat"):
+        s.require(Not(s.is_known(HEAD)))
+    if s.has_rule("an ID that is ahead is refused"):
+        s.require(Not(s.is_ahead(HEAD)))
+    _decide(s, q)
+
+
+def _decide(s, q):
+    executes = Not(s.is_cancel[q])
+    s.outcome[HEAD], s.position[HEAD] = choose(executes, COMMITTED, CANCELLED), s.next_position
+    s.executions = choose(executes, s.executions + 1, s.executions)
+    s.executed_request = choose(executes, q, s.executed_request)
+    s.executed_term = choose(executes, s.applied_term[HEAD], s.executed_term)
+    s.executed_position = choose(executes, s.next_position, s.executed_position)
+    s.cancelled = Or(s.cancelled, s.is_cancel[q])
+    s.next_position += 1
+
+
+@action
+def forget(s, r):
+    """outcomes.forget."""
+    s.require(s.date < s.floor[r])
+    s.outcome[r] = ABSENT
+
+
+# The replicas.
+
+
+@action
+def catch_up(s, r):
+    """A replica reaches the end of the committed log, by entries or by a snapshot, and may then lag for any time.
+
+    One that starts from an old disk is another replica, which has lagged since then.
+    """
+    _copy_state(s, HEAD, r)
+    if not s.has_rule("snapshots hold the table"):
+        s.outcome[r] = ABSENT
+
+
+def _copy_state(s, source, target):
+    for table in s.applied_term, s.time, s.floor, s.fence, s.outcome, s.position:
+        table[target] = table[source]
+
+
+@action
+def say_outcome(s, r):
+    """fate.Judge, Ledger.Take and Ledger.Applied, for an ID that is in the table."""
+    s.require(s.outcome[r] != ABSENT)
+    s.said_cancelled = Or(s.said_cancelled, s.outcome[r] == CANCELLED)
+    s.said_committed[s.position[r]] = Or(s.said_committed[s.position[r]], s.outcome[r] == COMMITTED)
+
+
+@action
+def say_term_closed(s, r, t):
+    """fate.Judge and fate.Closed. The replica need not be current, nor trusted."""
+    s.require(Not(s.is_known(r)) if s.has_rule("an ID below the floor has expired") else s.outcome[r] == ABSENT)
+    if s.has_rule("a later entry has been applied"):
+        s.require(s.applied_term[r] > t)
+    s.said_term_closed[t] = True
+
+
+@action
+def recover_with_loss(s, r, t, wall):
+    """Replica.Recover, replica.Reopen and kv.State.Reopen: the log goes on from one replica's state.
+
+    The guards are assumptions about the wall clock. It is assumed too that the old members commit nothing more.
+    """
+    time = larger(s.time[r], wall)
+    s.require(t > s.applied_term[HEAD], s.top_time < time + FENCE_MARGIN)
+    _copy_state(s, r, HEAD)
+    s.applied_term[HEAD], s.time[HEAD], s.top_time = t, time, larger(s.top_time, time)
+    if s.has_rule("a recovery fences off lost IDs"):
+        s.fence[HEAD] = larger(s.fence[HEAD], time + MAX_LEAD + FENCE_MARGIN)

@@ -1,0 +1,146 @@
+"""For each rule about outcomes, a run that breaks a promise without it."""
+
+import runs
+from fate.invariants import at_most_once, not_applied_is_true, term_closed_is_true
+from fate.model import Fate
+from fate.state import HEAD, MAX_LEAD
+from logic import Table, term_of
+
+examples = runs.Examples("fate")
+
+FAILFAST, RESENDABLE, CANCEL, UNSENT = 1, 2, 3, 4  # requests
+FOLLOWER = 1
+NOW = 1_000_000
+
+
+class Request(runs.Run):
+    """A run in term 1, in which a follower has caught up."""
+
+    def __init__(self, without, date=NOW):
+        super().__init__(Fate(without))
+        self.s.date = term_of(date)
+        self.s.is_failfast = Table(lambda q: q.as_long() in (FAILFAST, UNSENT))
+        self.s.is_cancel = Table(lambda q: q.as_long() == CANCEL)
+        self.begin_term(1)
+        self.catch_up(FOLLOWER)
+
+    def begin_term(self, term):
+        self.begin_entry(term, NOW, 0)
+
+    def propose(self, q, term):
+        self.forward(q, term)
+        self.take(q, term, term)
+
+    def write(self, q, term):
+        self.propose(q, term)
+        self.apply_write(q)
+
+    def deny(self, q, r, term):
+        self.say_term_closed(r, term)
+        self.conclude_term_closed(q)
+
+
+@examples.counterexample("a later entry has been applied")
+def new_leader_commits_what_it_inherited(without):
+    g = Request(without)
+    g.propose(FAILFAST, 1)
+    g.deny(FAILFAST, FOLLOWER, 1)
+    g.apply_write(FAILFAST)
+    return g, not_applied_is_true(g.s, FAILFAST)
+
+
+@examples.counterexample("attempts are fenced")
+def late_forward(without):
+    g = Request(without)
+    g.forward(FAILFAST, 1)
+    g.begin_term(2)
+    g.deny(FAILFAST, HEAD, 1)
+    g.take(FAILFAST, 1, 2)
+    g.apply_write(FAILFAST)
+    return g, not_applied_is_true(g.s, FAILFAST)
+
+
+@examples.counterexample("FAILFAST is forwarded in one term")
+def second_attempt(without):
+    """The origin has heard of term 2, and then goes back to the leader of term 1."""
+    g = Request(without)
+    g.propose(FAILFAST, 2)
+    g.forward(FAILFAST, 1)
+    g.begin_term(2)
+    g.deny(FAILFAST, HEAD, 1)
+    g.apply_write(FAILFAST)
+    return g, not_applied_is_true(g.s, FAILFAST)
+
+
+@examples.counterexample("only FAILFAST is told term-closed")
+def attempt_at_another_node(without):
+    g = Request(without)
+    g.forward(RESENDABLE, 1)
+    g.propose(FAILFAST, 2)
+    g.begin_term(2)
+    g.deny(RESENDABLE, HEAD, 1)
+    g.apply_write(FAILFAST)
+    return g, not_applied_is_true(g.s, RESENDABLE)
+
+
+@examples.counterexample("the table absorbs a repeat")
+def resent_write(without):
+    g = Request(without)
+    g.write(RESENDABLE, 1)
+    g.begin_term(2)
+    g.write(RESENDABLE, 2)
+    return g, at_most_once(g.s)
+
+
+@examples.counterexample("snapshots hold the table")
+def snapshot_without_outcomes(without):
+    g = Request(without)
+    g.write(FAILFAST, 1)
+    g.begin_term(2)
+    g.catch_up(FOLLOWER)
+    g.deny(FAILFAST, FOLLOWER, 1)
+    return g, not_applied_is_true(g.s, FAILFAST)
+
+
+@examples.counterexample("an ID below the floor has expired")
+def forgotten_outcome(without):
+    g = Request(without)
+    g.write(FAILFAST, 1)
+    g.begin_entry(2, 2 * NOW, NOW + 1)
+    g.forget(HEAD)
+    g.say_term_closed(HEAD, 1)
+    return g, term_closed_is_true(g.s, 1)
+
+
+@examples.counterexample("a recovery fences off lost IDs")
+def lost_write_is_denied(without):
+    g = Request(without)
+    g.write(FAILFAST, 1)
+    g.recover_with_loss(FOLLOWER, 100, NOW)
+    g.say_term_closed(HEAD, 1)
+    return g, term_closed_is_true(g.s, 1)
+
+
+@examples.counterexample("an ID that is ahead is refused")
+def lost_write_above_the_fence(without):
+    g = Request(without, date=NOW + 2 * MAX_LEAD)
+    g.write(FAILFAST, 1)
+    g.recover_with_loss(FOLLOWER, 100, NOW)
+    g.say_term_closed(HEAD, 1)
+    return g, term_closed_is_true(g.s, 1)
+
+
+@examples.tour
+def tour(without):
+    g = Request(without)
+    g.refuse_unsent(UNSENT)
+    g.propose(FAILFAST, 1)
+    g.begin_term(2)
+    g.deny(FAILFAST, HEAD, 1)
+    g.write(CANCEL, 2)
+    g.say_outcome(HEAD)
+    g.conclude_cancelled(CANCEL)
+    g.begin_entry(2, 2 * NOW, NOW + 1)
+    g.forget(HEAD)
+    g.recover_with_loss(FOLLOWER, 100, 2 * NOW)
+    return g
