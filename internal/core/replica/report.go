@@ -79,6 +79,10 @@ type Report struct {
 	Retention       int64        `json:"retention"` // in force, in milliseconds
 	LatestRetention kv.Retention `json:"-"`
 
+	// For the simulator, which checks the proof's invariants.
+	Witnessed message.EntryID `json:"-"`
+	GrantTerm uint64          `json:"-"` // of the vote that it would reaffirm, or 0
+
 	Traffic
 	KV    kv.Stats     `json:"kv"`
 	Peers []PeerReport `json:"peers,omitempty"` // of a leader, itself included
@@ -103,7 +107,7 @@ func (r *Replica) Report() Report {
 	last := r.log.last()
 	rep := Report{
 		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
-		Doubt: r.doubt, Acked: r.state.Acked,
+		Doubt: r.doubt, Acked: r.state.Acked, Witnessed: r.witnessed, GrantTerm: r.grant.term,
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
 		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/lab/sim/invariant"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -38,6 +39,9 @@ type chronicle struct {
 	term      uint64              // the latest that has had a leader
 	elections []time.Duration
 
+	invariants *invariant.Group
+	closed     uint64 // the latest term that was called closed in this turn, or 0
+
 	removing bool // the operator has asked for a removal, and has no answer yet
 }
 
@@ -59,6 +63,7 @@ func newChronicle(s *sim, origin snapshot) *chronicle {
 		outcomes: map[outcome.ID]outcome.Outcome{}, leaders: map[uint64]*process{},
 		incarnations: map[message.EntryID]cluster.Incarnations{},
 	}
+	c.invariants = invariant.NewGroup(s, c.id)
 	c.begin(origin)
 	return c
 }
@@ -123,6 +128,7 @@ func (c *chronicle) appended(n *node, r disk.Record) {
 
 // observe learns from a replica what is newly committed, and checks the rest.
 func (c *chronicle) observe(p *process, r *replica.Report) {
+	c.invariants.Observe(p, r)
 	if r.Leading {
 		c.leads(p, r.Term)
 	}
@@ -149,6 +155,7 @@ func (c *chronicle) observe(p *process, r *replica.Report) {
 	if truth := c.committed[r.Applied].epoch; r.Members.Epoch != truth {
 		c.s.fail("one-membership", "%v has %+v at index %d of group %d, where the epoch is %d", p.n, r.Members, r.Applied, c.id, truth)
 	}
+	c.checkClosed()
 }
 
 func (c *chronicle) apply(e *raftpb.Entry) {

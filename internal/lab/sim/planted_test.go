@@ -210,13 +210,21 @@ func TestPlantedBugs(t *testing.T) {
 	for _, b := range slices.CompactFunc(slices.Clone(bugs), func(a, b bug) bool { return a.name == b.name }) {
 		t.Run(b.name, func(t *testing.T) {
 			if path := overlay(t, b.name); *plant {
-				expectCatches(t, path)
+				expectCatches(t, path, brokenInvariants[b.name])
 			}
 		})
 	}
 }
 
-func expectCatches(t *testing.T, overlay string) {
+// brokenInvariants names, for some bugs, an invariant of the proof that must be among the checks that catch them.
+var brokenInvariants = map[string]string{
+	"voting straight after a restart from an old disk": "admitted_log_is_newer_than_start",
+	"a cold start needs no witnesses":                  "safe_barrier_has_a_majority",
+	"a voter reaffirms after hearing a leader":         "grant_speaks_for_the_log",
+	"a witness is trusted without its barrier":         "trusted_holds_what_it_witnessed",
+}
+
+func expectCatches(t *testing.T, overlay, invariant string) {
 	out, err := exec.Command("go", "test", "-vet=off", "-timeout", "1h", "-overlay", overlay, "-run", "^TestSeeds$", ".",
 		"-seeds", strconv.Itoa(plantedSeeds), "-failures", strconv.Itoa(minCatches), "-script", *onlyScript).CombinedOutput()
 	var checks []string
@@ -227,6 +235,9 @@ func expectCatches(t *testing.T, overlay string) {
 	}
 	if len(checks) < minCatches {
 		t.Fatalf("only %d seeds caught the bug (%v):\n%.2000s", len(checks), err, out)
+	}
+	if invariant != "" && !slices.Contains(checks, invariant) {
+		t.Errorf("the bug did not break %s", invariant)
 	}
 	count := len(checks)
 	slices.Sort(checks)

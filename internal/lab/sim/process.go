@@ -162,6 +162,7 @@ func (p *process) Transmit(to cluster.NodeID, m message.Message) {
 	if s.trace != nil && !m.ForMonitor() {
 		s.tracef("%v > n%d %s", p.n, to, describe(&m))
 	}
+	p.checkSent(&m)
 	if raft, ok := m.Body.(*message.Raft); ok {
 		s.watchWire(p, m.Group, raft.Msg)
 		s.watchIncarnations(p, &m, raft)

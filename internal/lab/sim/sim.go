@@ -15,7 +15,8 @@
 // Three witnesses judge them. The wire sees every message beside its sender's
 // disk. A chronicle keeps the one true log of each group, and holds every
 // replica and every answer against it. Package check, which knows nothing of
-// the server, gets what the clients saw.
+// the server, gets what the clients saw. Package invariant also holds every
+// replica to the invariants of the proof.
 //
 // The tests are its command line:
 //

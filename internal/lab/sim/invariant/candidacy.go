@@ -1,0 +1,181 @@
+package invariant
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A candidacy is one start's run for leader in one term, and the leadership that it may win.
+// A lone voter asks for no votes, and so has none.
+type candidacy struct {
+	start     *start
+	run, term uint64
+	last      message.EntryID
+	members   cluster.Members
+
+	trustedVoters []cluster.ReplicaID
+	voters        []*start
+
+	// Once it has won.
+	configs [2]cluster.Members // the members that it has applied, and those before
+	commit  message.EntryID
+	safe    message.EntryID // at most the proof's safe_barrier
+	reached message.EntryID // the end of its log, until a later leader is elected
+}
+
+func (g *Group) campaign(s *start, m *message.Raft) {
+	term, last := m.Msg.GetTerm(), message.EntryID{Term: m.Msg.GetLogTerm(), Index: m.Msg.GetIndex()}
+	if g.candidacyOf(m.Run, term) != nil {
+		return
+	}
+	c := &candidacy{start: s, run: m.Run, term: term, last: last, members: s.members, voters: []*start{s}}
+	g.candidacies = append(g.candidacies, c)
+	if m.Doubt.Trusted() {
+		c.trustedVoters = append(c.trustedVoters, s.id)
+	}
+	if s.term == term && s.last == last { // it has not moved on while the request waited for the disk
+		changes := s.process.ChangesAfter(g.id, s.applied)
+		g.require("candidacy_is_well_formed", changes <= 1, "replica %d campaigns with %d changes of members not applied", s.id, changes)
+	}
+}
+
+func (g *Group) vote(s *start, m *message.Raft) {
+	c := g.candidacyOf(m.Run, m.Msg.GetTerm())
+	if c == nil {
+		return
+	}
+	c.voters = append(c.voters, s)
+	if m.Doubt.Trusted() {
+		c.trustedVoters = append(c.trustedVoters, s.id)
+	}
+}
+
+func (g *Group) canWinWarm(c *candidacy) bool {
+	possible := c.members.Count(func(m cluster.Member) bool {
+		return slices.Contains(c.trustedVoters, m.Replica) || !g.backing(m.Replica).After(c.last)
+	})
+	return possible >= c.members.Majority()
+}
+
+// elect notes that s leads term, and returns its candidacy, or nil.
+func (g *Group) elect(s *start, term uint64) *candidacy {
+	if leader := g.leaderOf(term); leader != nil {
+		if leader.start != s {
+			g.require("one_leader_a_term", false, "replica %d leads term %d, which replica %d has led", s.id, term, leader.start.id)
+		}
+		return leader
+	}
+	c := findLast(g.candidacies, func(c *candidacy) bool { return c.start == s && c.term == term })
+	if c == nil {
+		return nil
+	}
+	c.configs = [2]cluster.Members{c.members, c.members}
+	g.leaders, g.topTerm = append(g.leaders, c), max(g.topTerm, term)
+	g.checkElectors(c)
+	for _, earlier := range g.leaders {
+		g.checkSuccessor(earlier, c)
+	}
+	return c
+}
+
+// checkElectors checks that a majority of intact disks has elected c.
+func (g *Group) checkElectors(c *candidacy) {
+	if !g.isModelled(c.members) {
+		return
+	}
+	electors := c.members.Count(func(m cluster.Member) bool {
+		return slices.ContainsFunc(c.voters, func(s *start) bool { return s.id == m.Replica && s.isIntact() })
+	})
+	g.require("leader_has_electors", electors >= c.members.Majority(),
+		"replica %d leads term %d with the votes of %d intact disks", c.start.id, c.term, electors)
+}
+
+func (g *Group) checkSuccessor(earlier, later *candidacy) {
+	if later.term <= earlier.term {
+		return
+	}
+	g.require("leader_completeness", !earlier.commit.After(later.last),
+		"the leader of term %d began with %+v, and %+v is committed", later.term, later.last, earlier.commit)
+	g.require("later_leader_holds_safe_barrier", !earlier.safe.After(later.last),
+		"the leader of term %d began with %+v, and a barrier at or after %+v is safe", later.term, later.last, earlier.safe)
+}
+
+func (g *Group) observeLeader(s *start, r *replica.Report) {
+	c := g.elect(s, r.Term)
+	if c == nil {
+		return
+	}
+	if r.Members.Epoch != c.configs[0].Epoch {
+		c.configs = [2]cluster.Members{r.Members, c.configs[0]}
+	}
+	isCurrent := g.topTerm == c.term
+	if isCurrent {
+		c.reached = s.last
+	}
+	if r.Commit <= max(c.commit.Index, c.last.Index) {
+		return
+	}
+	c.commit = message.EntryID{Term: c.term, Index: r.Commit}
+	if !isCurrent {
+		g.require("safe_barrier_precedes_later_leaders", !c.commit.After(c.reached),
+			"%+v commits, and was appended after a later leader was elected", c.commit)
+		g.checkSuccessors(c)
+	}
+}
+
+func (g *Group) checkSuccessors(c *candidacy) {
+	for _, later := range g.leaders {
+		g.checkSuccessor(c, later)
+	}
+}
+
+// passBarrier checks the barrier by which leader admits s. It is taken to be the earliest that it can have been.
+func (g *Group) passBarrier(leader *candidacy, s *start) {
+	barrier := newer(message.EntryID{Term: leader.term, Index: leader.last.Index}, s.position)
+	barrier.Index++
+	leader.safe = newer(leader.safe, barrier)
+	g.checkSuccessors(leader)
+	if !g.isModelled(leader.configs[0]) || !g.isModelled(leader.configs[1]) {
+		return
+	}
+
+	isBacked := slices.ContainsFunc(leader.configs[:], func(members cluster.Members) bool {
+		return members.Count(func(m cluster.Member) bool { return !barrier.After(g.backing(m.Replica)) }) >= members.Majority()
+	})
+	g.require("safe_barrier_has_a_majority", isBacked,
+		"replica %d is admitted in term %d, and no majority of intact disks has backed %+v", s.id, leader.term, barrier)
+	for _, c := range g.candidacies[:s.earlier] {
+		if c.term > leader.term {
+			g.require("safe_barrier_defeats_older_candidacies", !g.canWinWarm(c),
+				"replica %d is admitted in term %d, and replica %d may yet win term %d", s.id, leader.term, c.start.id, c.term)
+		}
+	}
+}
+
+func (g *Group) candidacyOf(run, term uint64) *candidacy {
+	return findLast(g.candidacies, func(c *candidacy) bool { return c.run == run && c.term == term })
+}
+
+func (g *Group) leaderOf(term uint64) *candidacy {
+	return findLast(g.leaders, func(c *candidacy) bool { return c.term == term })
+}
+
+// leaderOn returns the leadership that p has now, or nil.
+func (g *Group) leaderOn(p Process) *candidacy {
+	if c := g.leaderOf(p.Term(g.id)); c != nil && c.start.process == p {
+		return c
+	}
+	return nil
+}
+
+func findLast(list []*candidacy, match func(*candidacy) bool) *candidacy {
+	for _, c := range slices.Backward(list) {
+		if match(c) {
+			return c
+		}
+	}
+	return nil
+}
