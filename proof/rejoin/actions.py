@@ -59,14 +59,15 @@ def vouch(s, r):
 @action
 def become_trusted(s, r):
     """Replica.trust."""
-    s.require(s.admitted[r], s.last[r] >= s.witnessed[r])
+    s.require(s.admitted[r], larger(s.last[r], s.received[r]) >= s.witnessed[r])
     s.trusted[r], s.lost[r] = True, False
 
 
 def _start(s, r):
     s.start[r], s.top_term_at_start[r], s.peak[r] = s.now, s.top_term, larger(s.peak[r], s.last[r])
     s.trusted[r] = s.vouched[r] = s.admitted[r] = s.destroyed[r] = False
-    s.witnessed[r], s.grant[r] = Entry(0, 0), NONE
+    s.witnessed[r] = s.received[r] = Entry(0, 0)
+    s.grant[r] = NONE
 
 
 # Elections.
@@ -74,7 +75,7 @@ def _start(s, r):
 
 @action
 def enter_term(s, r, term):
-    """Replica.enterTerm, and any message of a later term."""
+    """Replica.enterTerm, and any message of a later term, once that is durable."""
     s.require(term > s.term[r])
     _raise_term(s, r, term)
 
@@ -98,8 +99,9 @@ def campaign(s, r, term, parent, config, changes):
 
 @action
 def grant_vote(s, r, c):
-    """Replica.vote, and Ballot.Cast at the candidate."""
+    """Replica.vote, and Ballot.Cast at the candidate. The vote waits until all before it is durable."""
     term = s.candidate_term[c]
+    s.require(s.peak[r] >= s.received[r])
     s.require(Not(s.destroyed[r]), s.exists[c], c != NONE, s.candidate_last[c] >= s.last[r])
     s.require(Or(s.term[r] < term, And(s.term[r] == term, s.vote[r] == NONE)))
     in_time = Not(s.won[c])
@@ -165,9 +167,11 @@ def _raise_term(s, r, term):
 
 @action
 def hear_leader(s, r, c, barrier):
-    """Replica.follow and Replica.witness, for a heartbeat or an append. A leader follows itself."""
+    """Replica.follow and Replica.witness, for a heartbeat or an append. A leader follows itself.
+
+    This changes only the replica's memory. The leader's term is not durable yet.
+    """
     s.require(Not(s.destroyed[r]), s.is_leader(c), s.term[r] <= s.candidate_term[c], barrier <= s.latest_barrier[c])
-    _raise_term(s, r, s.candidate_term[c])
     if s.has_rule("a leader ends the grant"):
         s.grant[r] = NONE
     witnesses = And(Not(s.trusted[r]), barrier > 0)
@@ -175,10 +179,17 @@ def hear_leader(s, r, c, barrier):
 
 
 @action
+def receive_entries(s, r, last_term, last_index):
+    """Replica.drain puts entries into the log before they are durable. A restart may lose them."""
+    s.received[r] = larger(s.received[r], Entry(last_term, last_index))
+
+
+@action
 def append(s, r, c, barrier, index):
-    """Replica.follow, for an append that brings the log up to one of the leader's own entries."""
+    """Replica.follow and Replica.collectDurable, for an append that ends with one of the leader's own entries."""
     hear_leader(s, r, c, barrier)
     s.require(s.won_at[c] <= index, index < s.now)
+    _raise_term(s, r, s.candidate_term[c])
     _extend_log(s, r, s.entry(c, index))
 
 
@@ -266,10 +277,10 @@ def acknowledge_in_doubt(s, r, c, index):
 @action
 def report_witness(s, r, c):
     """Replica.sendRaft names the barrier witnessed, and Replica.acknowledge records it."""
-    s.require(s.is_leader(c), s.term[r] == s.candidate_term[c])
+    s.require(s.is_leader(c), s.term[r] <= s.candidate_term[c])
     barrier = s.witnessed[r].index
     if s.has_rule("witnesses are in doubt"):
-        s.require(Not(s.trusted[r]), s.witnessed[r].term == s.term[r])
+        s.require(Not(s.trusted[r]), s.witnessed[r].term == s.candidate_term[c])
     else:
         barrier = s.latest_barrier[c]
     s.seeker_witnessed[c, r] = larger(s.seeker_witnessed[c, r], barrier)
@@ -290,7 +301,7 @@ def _back(s, r, c, index):
 @action
 def answer_round(s, r, c, index):
     """Replica.receiveLeaderCheck, for the round that began at the time index."""
-    s.require(s.is_leader(c), s.term[r] == s.candidate_term[c], index < s.now)
+    s.require(s.is_leader(c), s.term[r] <= s.candidate_term[c], index < s.now)
     s.require(s.trusted[r] if s.has_rule("only the trusted confirm reads") else True)
     s.answered_round[c, r] = larger(s.answered_round[c, r], index)
 

@@ -2,7 +2,8 @@
 
 import runs
 from rejoin.group import Group
-from rejoin.invariants import leader_completeness, one_leader_a_term, read_round_is_current
+from rejoin.invariants import one_leader_a_term, read_round_is_current
+from rejoin.lemmas import leader_completeness
 from rejoin.model import Rejoin
 
 examples = runs.Examples("rejoin")
@@ -212,11 +213,11 @@ def barrier_held_by_one(without):
     g.rejoin_cold(g.elect_cold(A, 2, A, C, E), holders=[B], witnesses=(A, C, E))
     leader = g.elect_cold(C, 3, A, C, E)
     g.rejoin_cold(leader, holders=[E], witnesses=(A, C))
-    g.hear_leader(B, leader, 0)
+    g.enter_term(B, 3)
     g.truncate(B, old.term, old.index)
     leader = g.elect_cold(A, 4, A, B, C)
     g.commit(leader, g.rejoin_cold(leader, holders=(A, B, C)))
-    g.hear_leader(E, leader, 0)
+    g.enter_term(E, 4)
     g.truncate(E, old.term, old.index)
     g.grant_vote(E, paused)
     g.win_warm(paused)
@@ -236,10 +237,11 @@ def tour(without):
     g.replicate(leader, A)
     g.enter_term(C, 2)
     leader = g.elect(B, 2, B, C, D, config=1)
-    g.hear_leader(A, leader, 0)
+    g.enter_term(A, 2)
     g.truncate(A, last.term, last.index)
     g.change_members(leader, B, C, D)
     g.write_tombstone(A)
+    g.receive_entries(D, 2, g.now())
     g.wipe(D)
     g.knock_late(leader)
     g.commit(leader, g.rejoin_cold(leader, holders=(B, C, D)))

@@ -1,17 +1,20 @@
-"""What holds in every state of a group, and why the promises follow.
+"""What holds in every state of a group.
 
 r is any replica, a and b are any candidacies, k and j any changes of members, t any term and i any index.
 An assumption is taken as given. An invariant is shown to hold at first, and after every step.
-A lemma is shown to follow from the invariants and the lemmas above it.
 The simulator checks some of these on the real code, under the same names.
 """
 
 from z3 import And, Implies, Not, Or
 
-from logic import Entry, Registry, at_least
+from logic import Entry, Registry, at_least, larger
+from rejoin.definitions import (
+    can_win_warm, cold_vote, commit_position, covers, has_backed, is_committed, is_later, keeps, keeps_vote, lost_since,
+    start_position, warm_vote, was_current_at, will_hold,
+)
 from rejoin.state import FOUNDER, NONE
 
-assumption, invariant, lemma = Registry(), Registry(), Registry()
+assumption, invariant = Registry(), Registry()
 
 # The members.
 
@@ -31,89 +34,6 @@ def three_voters_or_more(s, k):
 def voters_are_on_different_nodes(s, k):
     both_vote = lambda r, x: And(s.is_voter[k, r], s.is_voter[k, x])
     return And([Implies(both_vote(r, x), s.node[r] != s.node[x]) for r in s.replicas for x in range(r)])
-
-
-# Words for the invariants.
-
-
-def start_position(s, r):
-    """Returns a position above every entry that existed when r started."""
-    return Entry(s.top_term_at_start[r], s.start[r])
-
-
-def will_hold(s, r, entry):
-    """Says that r's log will be at least as new as entry whenever r is trusted."""
-    return Or(s.peak[r] >= entry, s.witnessed[r] >= entry, start_position(s, r) >= entry)
-
-
-def can_win_warm(s, b):
-    """Says that b has, or may yet get, a majority of trusted votes. Once false, it stays false."""
-    is_possible = lambda r: Or(s.voted_trusted[b, r], s.may_vote_for(b, r))
-    return And(s.exists[b], s.majority(s.election_config[b], is_possible))
-
-
-def can_win_cold(s, b):
-    """Says that a majority of intact disks would reaffirm their votes for b now."""
-    reaffirms = lambda r: And(s.grant[r] == b, Not(s.lost[r]))
-    return And(s.exists[b], b != FOUNDER, s.majority(s.election_config[b], reaffirms))
-
-
-def is_contender(s, b):
-    return Or(s.won[b], can_win_warm(s, b), can_win_cold(s, b))
-
-
-def keeps(s, r, entry):
-    """Says that r's log has been as new as entry, or will be before its lost disk is made up for."""
-    return Or(s.peak[r] >= entry, And(s.lost[r], start_position(s, r) >= entry))
-
-
-def has_backed(s, a, r, index):
-    """Says that r helped to make a's barrier at index safe."""
-    return And(s.backs_intact(a, r, index), s.safe_entry[r] >= s.entry(a, index))
-
-
-def covers(s, b, entry):
-    """Says that b's log is as new as entry, unless another leader, of no later term, has lacked it first."""
-    by_another = s.overwriter[entry.term, entry.index] != b
-    return Or(s.candidate_last[b] >= entry, And(by_another, s.is_overwritten(entry, s.candidate_term[b])))
-
-
-def warm_vote(s, b, r):
-    return And(s.voted_trusted[b, r], can_win_warm(s, b))
-
-
-def cold_vote(s, b, r):
-    return And(s.won[b], Not(s.won_warm[b]), s.elector[b, r])
-
-
-def keeps_vote(s, r, b):
-    """Says that r cannot vote for a rival in b's term, nor follow a leader of an earlier one."""
-    term = s.candidate_term[b]
-    return Or(s.term[r] > term, And(s.term[r] == term, Or(s.vote[r] == b, s.peak[r].term == term)))
-
-
-def lost_since(s, r, time):
-    """Says that r has lost its disk, has started since time, and has not been admitted."""
-    return And(s.lost[r], Not(s.admitted[r]), time < s.start[r])
-
-
-def is_later(s, b, a):
-    return s.candidate_term[b] > s.candidate_term[a]
-
-
-def was_current_at(s, a, time):
-    """Says that no leader of a later term than a's had been elected by time."""
-    term = s.candidate_term[a]
-    return Implies(term < s.top_term, time < s.won_at[s.successor[term]])
-
-
-def is_committed(s, k):
-    return And(0 <= k, k <= s.committed_changes)
-
-
-def commit_position(s, k):
-    """Returns the entry that committed change k, in the earliest term in which any did."""
-    return s.entry(s.committer[k], s.change_index[s.committer[k], k])
 
 
 # Bookkeeping: what is recorded lies in the past, and the ghosts mean what state.py says.
@@ -243,7 +163,7 @@ def admitted_log_is_newer_than_start(s, r):
 
 @invariant
 def trusted_holds_what_it_witnessed(s, r):
-    return Implies(s.trusted[r], And(s.admitted[r], s.peak[r] >= s.witnessed[r]))
+    return Implies(s.trusted[r], And(s.admitted[r], larger(s.peak[r], s.received[r]) >= s.witnessed[r]))
 
 
 @invariant
@@ -407,62 +327,7 @@ def members_are_committed_below_the_log(s, a):
     return Implies(Or(s.won[a], can_win_warm(s, a)), s.candidate_last[a] >= commit_position(s, s.election_config[a]))
 
 
-@lemma
-def safe_entry_is_not_overwritten(s, a, i):
-    return Implies(And(0 < i, i <= s.safe_barrier[a]), s.overwriter[s.candidate_term[a], i] == NONE)
-
-
-@lemma
-def contender_holds_its_members(s, b):
-    return Implies(is_contender(s, b), s.candidate_last[b] >= commit_position(s, s.election_config[b]))
-
-
-@lemma
-def contender_holds_earlier_changes(s, b, k):
-    """Proved by induction on b's term. It keeps the members of any two that matter within one change."""
-    earlier = And(is_committed(s, k), is_later(s, b, s.committer[k]))
-    return Implies(And(earlier, is_contender(s, b)), k <= s.inherited_changes[b])
-
-
-@lemma
-def contender_holds_safe_barrier(s, a, b):
-    is_due = And(s.safe_barrier[a] > 0, is_contender(s, b), is_later(s, b, a))
-    return Implies(is_due, s.candidate_last[b] >= s.entry(a, s.safe_barrier[a]))
-
-
-@lemma
-def safe_barrier_defeats_older_candidacies(s, a, b):
-    """So the votes that an admitted replica has forgotten no longer matter."""
-    return Implies(And(0 < b, b < s.safe_barrier[a], is_later(s, b, a)), Not(can_win_warm(s, b)))
-
-
-@lemma
-def rivals_have_close_members(s, a, b):
-    rivals = And(is_contender(s, a), is_contender(s, b), s.candidate_term[a] == s.candidate_term[b])
-    return Implies(rivals, s.election_config[a] <= s.election_config[b] + 1)
-
-
-@lemma
-def leader_has_no_rival(s, a, b):
-    has_votes = Or(can_win_cold(s, b), And(s.exists[b], s.majority(s.election_config[b], lambda r: s.voted_trusted[b, r])))
-    return Implies(And(s.won[a], has_votes, s.candidate_term[a] == s.candidate_term[b]), a == b)
-
-
-@lemma
-def majority_answers_only_the_current_leader(s, a, i):
-    answered = lambda r: Or(s.backs_intact(a, r, i), s.answered_round[a, r] >= i)
-    return Implies(And(s.is_leader(a), i > 0, s.majority(s.config[a], answered)), was_current_at(s, a, i))
-
-
-@lemma
-def backed_entry_is_not_overwritten(s, a, i):
-    """A leader may commit an entry, or pass a barrier, long after its successors were elected."""
-    holds = lambda r: Or(s.match[a, r] >= i, And(s.seeker_held[a, r] >= i, s.seeker_barrier[a, r] <= i))
-    backed = And(s.majority(s.config[a], holds), s.majority(s.config[a], lambda r: s.backs_intact(a, r, i)))
-    return Implies(And(s.is_leader(a), i > 0, backed), s.overwriter[s.candidate_term[a], i] == NONE)
-
-
-# The promises.
+# Two promises. The third, leader_completeness, is in lemmas.py.
 
 
 @invariant
@@ -474,9 +339,3 @@ def one_leader_a_term(s, a, b):
 def read_round_is_current(s, a, b):
     """No later leader had been elected when a confirmed round of reads began."""
     return Implies(And(s.confirmed_round[a] > 0, s.won[b], is_later(s, b, a)), s.confirmed_round[a] < s.won_at[b])
-
-
-@lemma
-def leader_completeness(s, a, b):
-    """Every later leader began with a log at least as new as each committed entry."""
-    return Implies(And(s.commit[a] > 0, s.won[b], is_later(s, b, a)), s.candidate_last[b] >= s.entry(a, s.commit[a]))

@@ -1,4 +1,4 @@
-"""Tells the checker which instances of the invariants each proof needs. A mistake here cannot make a false proof."""
+"""Tells the checker which instances of the invariants each proof needs. Leaving one out can only make a proof fail."""
 
 import collections
 import itertools
@@ -7,7 +7,7 @@ from z3 import And, Implies, Int, Ints
 
 import checker
 from logic import parameters
-from rejoin import actions, invariants
+from rejoin import actions, invariants, lemmas
 from rejoin.state import State
 
 a, b, i, j, k, t = Ints("a b i j k t")  # the goal's
@@ -26,7 +26,7 @@ def if_parent_is_earlier(s, hypothesis):
 
 class Rejoin(checker.Model):
     actions = actions.action
-    assumptions, invariants, lemmas = invariants.assumption, invariants.invariant, invariants.lemma
+    assumptions, invariants, lemmas = invariants.assumption, invariants.invariant, lemmas.lemma
 
     # The model treats all replicas alike. So one acts, and a goal is proved for it and for one other.
     actors, observed = [0], [0, 1]
@@ -61,7 +61,7 @@ class Rejoin(checker.Model):
         ]
 
     def induction_hypothesis(self, s, lemma):
-        if lemma is invariants.contender_holds_earlier_changes:
+        if lemma is lemmas.contender_holds_earlier_changes:
             return [if_parent_is_earlier(s, lemma(s, s.parent[b], s.inherited_changes[b] + 1))]
         return []
 

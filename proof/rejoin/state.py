@@ -34,6 +34,7 @@ class State(logic.State):
     trusted = Variable(False, keys=1)
     vouched = Variable(False, keys=1)
     witnessed = Variable(Entry(0, 0), keys=1)
+    received = Variable(Entry(0, 0), keys=1)  # the newest entry that it has taken, durable yet or not
     grant = Variable(NONE, keys=1)  # the candidacy whose recount it would answer
     admitted = Variable(False, keys=1)  # an Admit for this start has been sent
 

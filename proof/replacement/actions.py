@@ -13,7 +13,7 @@ from replacement.state import FROM_THE_START, NEW, OLD
 action = Registry([
     base.restart, base.write_tombstone, base.vouch, base.become_trusted, base.enter_term, base.win_warm, base.win_cold,
     base.hear_leader, base.append, base.truncate, base.install_snapshot, base.take_tail, base.knock_late, base.admit,
-    base.confirm_round,
+    base.receive_entries, base.confirm_round,
 ])
 
 

@@ -3,7 +3,8 @@
 import runs
 from logic import Table, choose
 from rejoin.group import Group
-from rejoin.invariants import leader_completeness, one_leader_a_term
+from rejoin.invariants import one_leader_a_term
+from rejoin.lemmas import leader_completeness
 from replacement.model import Replacement
 from replacement.state import NEW, OLD
 
@@ -94,6 +95,7 @@ def tour(without):
     g.commit(leader, g.rejoin_cold(leader, holders=(NEW, B, C), witnesses=[D]))
     g.write_tombstone(OLD)
     last = g.s.last[C]
+    g.receive_entries(D, last.term, last.index)
     g.install_snapshot(D, last.term, last.index)
     g.take_tail(E, last.term, last.index)
     g.replicate(leader, B)

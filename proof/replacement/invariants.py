@@ -7,12 +7,12 @@ before it, the new one only after it, and a majority of the other voters stands 
 from z3 import And, Distinct, If, Implies, Not, Or
 
 from logic import Registry
-from rejoin import invariants as base
-from rejoin.invariants import covers, has_backed, is_contender, is_later, keeps
+from rejoin import invariants, lemmas
+from rejoin.definitions import covers, has_backed, is_contender, is_later, keeps
 from rejoin.state import FOUNDER, NONE
 from replacement.state import NEW, OLD
 
-assumption, invariant, lemma = Registry(), Registry(base.invariant), Registry([base.safe_entry_is_not_overwritten])
+assumption, invariant, lemma = Registry(), Registry(invariants.invariant), Registry([lemmas.safe_entry_is_not_overwritten])
 
 
 @assumption
@@ -125,4 +125,4 @@ def old_process_counts_only_before_replacement(s, a):
     return Implies(is_replaced(s), And([Or(x == 0, replacement(s) > s.entry(a, x)) for x in old_answers(s, a)]))
 
 
-lemma += [x for x in base.lemma if x not in lemma]
+lemma += [x for x in lemmas.lemma if x not in lemma]
