@@ -123,7 +123,7 @@ a schedule that does, and snapshots and tails. Five voters lose up to nine disks
 | Neither | 1,117,476 | 0 |
 | Neither, with changes of members | 1,002,083 | 0 |
 
-That is a search, not a proof, and the model has no clocks.
+That is a search, not a proof, and the model has no clocks. [The proof](54-the-proof.md) came later.
 
 ## Details that matter
 

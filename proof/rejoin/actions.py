@@ -122,7 +122,8 @@ def win_warm(s, c):
 def win_cold(s, c):
     """Ballot.Won, after a recount. This step is the instant at which the last vote came.
 
-    Whoever reaffirms a vote later (Replica.receiveRecount) had its grant at that instant.
+    Whoever reaffirms a vote later (Replica.receiveRecount) had its grant at that instant,
+    because a grant never comes back: see the lemma trusted_replica_refuses_older_candidacies.
     """
     reaffirms = lambda r: s.grant[r] == c if s.has_rule("recount") else s.voted[c, r]
     believed = lambda r: And(reaffirms(r), Or(s.trusted[r], s.vouched[r]))
@@ -347,9 +348,13 @@ def _make_safe(s, c, index):
     s.safe_config[c] = choose(index > s.safe_barrier[c], s.config[c], s.safe_config[c])
     s.safe_barrier[c] = larger(s.safe_barrier[c], index)
     for r in s.replicas:
-        is_newest = And(s.backs_intact(c, r, index), s.entry(c, index) > s.safe_entry[r])
-        s.safe_entry[r] = choose(is_newest, s.entry(c, index), s.safe_entry[r])
-        s.safe_entry_leader[r] = choose(is_newest, c, s.safe_entry_leader[r])
+        _note_safe_entry(s, r, c, index)
+
+
+def _note_safe_entry(s, r, c, index):
+    is_newest = And(s.backs_intact(c, r, index), s.entry(c, index) > s.safe_entry[r])
+    s.safe_entry[r] = choose(is_newest, s.entry(c, index), s.safe_entry[r])
+    s.safe_entry_leader[r] = choose(is_newest, c, s.safe_entry_leader[r])
 
 
 @action
@@ -360,6 +365,7 @@ def admit(s, r, c):
     s.seeker_admitted[c, r] = True
     s.admitted[r] = Or(s.admitted[r], s.is_current_seeker(c, r))
     s.match[c, r] = larger(s.match[c, r], held)
+    _note_safe_entry(s, r, c, barrier)
 
 
 @action

@@ -117,6 +117,11 @@ def start_follows_successor(s, t, r):
 
 
 @invariant
+def start_follows_older_candidacies(s, a, r):
+    return Implies(And(s.exists[a], a < s.start[r]), s.candidate_last[a].term <= s.top_term_at_start[r])
+
+
+@invariant
 def overwriter_lacks_the_entry(s, t, i):
     leader = s.overwriter[t, i]
     return Implies(leader != NONE, And(s.won[leader], s.candidate_term[leader] > t, Entry(t, i) > s.candidate_last[leader]))
@@ -158,7 +163,7 @@ def lost_replica_is_in_doubt(s, r):
 @invariant
 def admitted_log_is_newer_than_start(s, r):
     """This is why a lost disk does no harm once its replica is trusted again."""
-    return Implies(s.admitted[r], s.peak[r] >= start_position(s, r))
+    return Implies(s.admitted[r], And(s.peak[r] >= start_position(s, r), s.safe_entry[r] >= start_position(s, r)))
 
 
 @invariant

@@ -1,6 +1,6 @@
 """What follows from the invariants. Each lemma is proved from them and from the lemmas above it.
 
-a and b are any candidacies, k is any change of members, and i any index.
+r is any replica, a and b are any candidacies, k is any change of members, and i any index.
 """
 
 from z3 import And, Implies, Not, Or
@@ -17,6 +17,13 @@ lemma = Registry()
 @lemma
 def safe_entry_is_not_overwritten(s, a, i):
     return Implies(And(0 < i, i <= s.safe_barrier[a]), s.overwriter[s.candidate_term[a], i] == NONE)
+
+
+@lemma
+def trusted_replica_refuses_older_candidacies(s, b, r):
+    """So no two starts give one candidacy a trusted vote, which a recount could not tell apart."""
+    can_vote = And(s.trusted[r], s.peak[r] >= s.received[r])
+    return Implies(And(can_vote, s.exists[b], 0 < b, b < s.start[r]), s.last[r] > s.candidate_last[b])
 
 
 @lemma

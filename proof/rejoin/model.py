@@ -74,6 +74,8 @@ class Rejoin(checker.Model):
                 return Terms([], [0], [])
             case "safe_entry_is_not_overwritten":
                 return Terms([a, s.overwriter[s.candidate_term[a], i]], [], [(a, i)])
+            case "trusted_replica_refuses_older_candidacies":
+                return Terms([b], [], [(s.safe_entry_leader[r], s.safe_entry[r].index) for r in self.observed])
             case "contender_holds_its_members":
                 return Terms([b, s.committer[config_b]], [config_b], [committed(config_b)])
             case "contender_holds_earlier_changes":
@@ -96,7 +98,7 @@ class Rejoin(checker.Model):
                 config = s.election_config[overwriter]
                 return Terms([a, overwriter, s.committer[config]], [config, s.config[a]], [(a, i)])
             case "restart" | "lose_disk" | "write_tombstone":
-                return Terms([a, b, s.successor[t]], [k], [(a, i)])
+                return Terms([a, b, s.parent[a], s.successor[t]], [k], [(a, i)])
             case "campaign":
                 config = Int("step.config")
                 candidacies = [a, b, s.now, Int("step.parent"), s.committer[config]]

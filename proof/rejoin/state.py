@@ -42,7 +42,7 @@ class State(logic.State):
     lost = Variable(False, keys=1)  # its disk was lost, and it has not been trusted since
     top_term_at_start = Variable(0, keys=1)
     peak = Variable(Entry(0, 0), keys=1)  # the newest that last has been since the disk was lost, but for recent tails
-    safe_entry = Variable(Entry(0, 0), keys=1)  # the newest safe barrier that it helped to make safe
+    safe_entry = Variable(Entry(0, 0), keys=1)  # the newest safe barrier that it has backed
     safe_entry_leader = Variable(FOUNDER, keys=1)
 
     # By candidacy.
