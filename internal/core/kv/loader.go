@@ -108,7 +108,7 @@ func (l *Loader) header(b []byte) (rest []byte, err error) {
 	}
 	s := l.state
 	s.time, s.floor, s.fence = int64(le.Uint64(b[8:])), int64(le.Uint64(b[16:])), int64(le.Uint64(b[24:]))
-	s.keys.version, s.keys.salt = le.Uint64(b[32:]), le.Uint64(b[40:])
+	s.keys.version, s.keys.salt = le.Uint64(b[32:]), le.Uint64(b[saltOffset:])
 	if min(s.time, s.floor, s.fence, int64(s.keys.version)) < 0 {
 		return nil, errors.New("a time or the version counter is out of range")
 	}

@@ -15,6 +15,7 @@ const (
 	numberSize    = 4
 	headerSize    = 6 * 8 // in format 1
 	retentionSize = 4 * 8 // which format 2 adds to the header
+	saltOffset    = 5 * 8 // in the header
 	bucketSize    = 2 * 8
 	runSize       = 3 * 8 // before the rows
 )

@@ -15,7 +15,7 @@ import (
 
 // TestAgainstModel gives one log to the model and to several replicas. These
 // differ in their seeds, in how much they tidy, and in having been loaded from
-// snapshots that were copied out between the writes.
+// snapshots that were copied out between the writes, whole or as differences from an earlier state.
 func TestAgainstModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &world{mem: strictMemory{}, model: newModel(), at: outcome.Position{Group: group}}
@@ -41,6 +41,7 @@ type world struct {
 	model    *model
 	replicas []*State
 	copies   []*copying
+	laggards []laggard
 	at       outcome.Position
 	ids      []outcome.ID
 	writes   []command.Write
@@ -53,6 +54,16 @@ type copying struct {
 	loader   *Loader
 	model    *model // when it began
 	logged   int
+
+	// If the chunks go as differences:
+	differ *Differ
+	base   *State
+}
+
+// A laggard is a state that is given no more entries.
+type laggard struct {
+	*State
+	at Base
 }
 
 func pick[T any](t *rapid.T, label string, from ...T) T {
@@ -102,6 +113,7 @@ func (w *world) Entry(t *rapid.T) {
 func (w *world) Reopen(t *rapid.T) {
 	if pick(t, "really", false, false, false, true) {
 		now := w.model.time + pick[int64](t, "clock", -5000, 5)
+		w.laggards = nil // no member of the old group takes part in the new
 		w.model.reopen(now)
 		w.everywhere(func(s *State) { s.Reopen(now) })
 		w.submit(t, w.someID(t), command.NewVoid(outcome.Cancelled), 0)
@@ -207,9 +219,27 @@ func (w *world) StartCopy(t *rapid.T) {
 	}
 	source := w.replicas[rapid.IntRange(0, len(w.replicas)-1).Draw(t, "source")]
 	loader := NewLoader(group, w.mem, rapid.Uint64().Draw(t, "seed"))
-	w.copies = append(w.copies, &copying{source.Snapshot(), loader, w.model.clone(), len(w.log)})
-	at, full := w.at, w.model.full
-	w.begin(at.Term, at.Index+1, Stamp{Full: full})
+	c := &copying{snapshot: source.Snapshot(), loader: loader, model: w.model.clone(), logged: len(w.log)}
+	if i := rapid.IntRange(-1, len(w.laggards)-1).Draw(t, "base"); i >= 0 {
+		c.differ, c.base = NewDiffer(w.laggards[i].at), w.laggards[i].State
+	}
+	w.copies = append(w.copies, c)
+	w.endEntry()
+}
+
+func (w *world) endEntry() { w.begin(w.at.Term, w.at.Index+1, Stamp{Full: w.model.full}) }
+
+// Lag leaves behind a state that has applied the log so far.
+func (w *world) Lag(t *rapid.T) {
+	s := New(group, Heap, rapid.Uint64().Draw(t, "seed"))
+	for _, replay := range w.log {
+		replay(s)
+	}
+	if rapid.Bool().Draw(t, "tidied") {
+		s.Tidy()
+	}
+	w.laggards = append(w.laggards, laggard{s, Base{w.at.Index, s.Version()}})
+	w.endEntry()
 }
 
 func (w *world) Copy(t *rapid.T) {
@@ -221,6 +251,12 @@ func (w *world) Copy(t *rapid.T) {
 func (w *world) advance(t *rapid.T, i, chunkSize int) {
 	c := w.copies[i]
 	chunk, last := c.snapshot.Next(make([]byte, chunkSize))
+	if c.differ != nil {
+		patched, err := c.base.Patch(nil, c.differ.Diff(nil, chunk))
+		must(t, err)
+		equal(t, "the patched chunk is the source's", bytes.Equal(patched, chunk), true)
+		chunk = patched
+	}
 	must(t, c.loader.Load(chunk))
 	if !last {
 		return
