@@ -175,6 +175,17 @@ func TestSilentConnectionIsReplacedWithoutAlarm(t *testing.T) {
 	sendUntilHeard(t, a, b, "after")
 }
 
+func TestNothingIsQueuedForAPeerThatHasStoppedReading(t *testing.T) {
+	l := &link{lane: Control, out: &outbound{conn: new(conn), flushing: true}}
+	l.send([][]byte{[]byte("soon after")})
+	queued := len(l.queue)
+	l.silence.Store(silenceLimit)
+	l.send([][]byte{[]byte("stale")})
+	if queued == 0 || len(l.queue) != queued {
+		t.Errorf("%d bytes waited before the silence was noticed, and %d after", queued, len(l.queue))
+	}
+}
+
 func TestAbandonedDialDisturbsNothing(t *testing.T) {
 	a, b := pair(t, Config{})
 	a.Send(2, Control, []byte("one"))

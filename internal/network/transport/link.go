@@ -47,7 +47,7 @@ func (l *link) send(parts [][]byte) {
 	h := header(parts...)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed || len(l.queue) >= queueLimit[l.lane] {
+	if l.closed || len(l.queue) >= queueLimit[l.lane] || l.stalled() {
 		return
 	}
 	l.silence.CompareAndSwap(0, 1)
@@ -69,6 +69,10 @@ func (l *link) send(parts [][]byte) {
 		l.startFlushing()
 	}
 }
+
+// stalled reports whether the peer has stopped reading a connection that is still
+// open. Further frames would only be stale work for it when it wakes.
+func (l *link) stalled() bool { return l.out != nil && l.silence.Load() >= silenceLimit }
 
 func (l *link) startFlushing() {
 	if out := l.out; !out.flushing && len(l.queue) > 0 {

@@ -171,7 +171,7 @@ func (p *peer) close() {
 
 // Send sends parts as one frame of at most [MaxFrame] bytes. It never blocks, and
 // keeps none of them. The frame is dropped if the lane's queue is full, or the node is
-// unknown or cannot be reached.
+// unknown, cannot be reached or has stopped reading.
 func (t *Transport) Send(to cluster.NodeID, lane Lane, parts ...[]byte) {
 	if size := sizeOf(parts); size > MaxFrame {
 		t.warn("dropped a frame that is too large", "node", to, "bytes", size)
