@@ -30,15 +30,11 @@ func (h *condition) check(l *loop) {
 	}
 	h.trouble = trouble
 
-	memory, sending := int64(0), 0
+	var memory int64
 	for _, s := range l.shards {
 		memory += s.host.Memory()
-		if s.world.Allowance <= 0 {
-			sending++
-		}
 	}
 	for _, s := range l.shards {
-		s.world.SnapshotRate = snapshotRate / max(sending, 1)
 		s.world.Unfit = trouble != nil || n.retiring.Load()
 		s.world.Full = n.cfg.MemoryLimit > 0 && memory >= n.cfg.MemoryLimit
 	}

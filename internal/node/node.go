@@ -36,8 +36,7 @@ const (
 	maxHands      = 4 // threads at work on the shards
 	shardsPerHand = 4 // so that uneven shards still divide evenly
 
-	logTail      = 4 << 20
-	snapshotRate = 400 << 20 // bytes a second, shared by the shards that are sending
+	logTail = 4 << 20
 )
 
 // Config configures a Node. All but Self have defaults. The three durations count
@@ -66,6 +65,7 @@ type Node struct {
 	replaced chan struct{}
 	timeout  atomic.Int64 // see electionTimeout
 	retiring atomic.Bool
+	fetches  atomic.Int32 // see [world.World.Fetches]
 	running  sync.WaitGroup
 }
 
@@ -106,7 +106,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	n.settings = world.Settings{
 		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-		LogTail: logTail, ChunkSize: kv.ChunkSize, SnapshotRate: snapshotRate,
+		LogTail: logTail, ChunkSize: kv.ChunkSize,
 	}
 
 	n.settings.Adopt(m.Settings)

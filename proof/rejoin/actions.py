@@ -209,7 +209,7 @@ def truncate(s, r, last_term, last_index):
 
 @action
 def install_snapshot(s, r, last_term, last_index):
-    """Replica.restore and Replica.install, whether or not the sender's term is over.
+    """Replica.restore and Replica.install, whoever the sender is and whether or not its term is over. Also Replica.takeEntries.
 
     A snapshot can be durable before the term is. Then replica.New raises the term, as this does.
     This step also stands for an append that ends with an entry of an earlier term than the leader's.

@@ -43,7 +43,7 @@ type group struct {
 type told struct {
 	term    uint64
 	leader  cluster.NodeID
-	trusted bool
+	current bool // the replica is trusted, and not behind
 }
 
 // A watcher is a node that has lately asked for the status, and is sent the next leader unasked.
@@ -77,6 +77,10 @@ func (g *group) receive(m *message.Message) {
 		g.deliver(m, body.To)
 	case *message.Chunk:
 		g.deliver(m, body.Meta.Replica)
+	case *message.Behind:
+		g.deliver(m, body.To)
+	case *message.Fetch:
+		g.deliver(m, body.To)
 	case *message.Standing:
 		if g.deliver(m, body.To) && (g.told.leader != 0 || g.tracker.View().Members.Dropped(body.From)) {
 			g.redirect(m)
@@ -194,7 +198,7 @@ func (g *group) retire() {
 
 // due reports whether flush has anything to do.
 func (g *group) due() bool {
-	return g.touched || g.recovery != nil || g.replica != nil && g.replica.DiskMoved()
+	return g.touched || g.recovery != nil || g.replica != nil && g.replica.Due()
 }
 
 func (g *group) flush() (more bool) {
@@ -211,7 +215,7 @@ func (g *group) flush() (more bool) {
 
 	more = g.replica.Flush() || more
 	g.tracker.Applied(g.replica.Applied())
-	if term, leader := g.replica.Leader(); g.told != (told{term, leader, g.replica.Trusted()}) {
+	if term, leader := g.replica.Leader(); g.told != (told{term, leader, g.replica.Current()}) {
 		g.tell()
 		return true
 	}
@@ -221,8 +225,8 @@ func (g *group) flush() (more bool) {
 // tell passes the replica's status to the tracker, and a new leader to the watchers.
 func (g *group) tell() {
 	s, was := g.replica.Status(), g.told
-	g.told = told{s.Term, s.Leader, g.replica.Trusted()}
-	g.tracker.Local(s, g.told.trusted)
+	g.told = told{s.Term, s.Leader, g.replica.Current()}
+	g.tracker.Local(s, g.told.current)
 	if s.Leader == 0 || s.Leader == was.leader && s.Term == was.term {
 		return
 	}

@@ -120,8 +120,6 @@ func (h *Host) Flush() (more bool) {
 	tick := h.w.Now.Running >= h.NextTick()
 	if tick {
 		h.ticked = h.w.Now.Running
-		allowance := int(float64(h.w.SnapshotRate) * h.w.Tick().Seconds())
-		h.w.Allowance = min(h.w.Allowance, 0) + allowance
 	}
 	h.checkHealth()
 	for _, g := range h.groups {

@@ -31,7 +31,7 @@ type rejoining struct {
 func (g *group) rejoined() bool {
 	r := &g.rejoining
 	if g.replica != nil {
-		r.done = r.done || g.replica.Trusted()
+		r.done = r.done || g.replica.Current()
 	} else {
 		r.done = r.done || r.confirmed && r.tombstone <= g.w.Disk.Durable()
 	}

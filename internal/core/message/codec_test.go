@@ -22,7 +22,7 @@ func samples() (messages []Message) {
 	queries := Pack{}.With(func(b []byte) []byte { return append(b, command.NewQuery(nil, command.Values).With([]byte("k"))...) })
 	n := func(v uint64) *uint64 { return &v }
 	for _, body := range []Body{
-		&Raft{Doubt: Doubt{9, true, true}, Unfit: true, Wall: -1, Run: 2, Barrier: 5, Writing: 6, Time: 3, Acked: cluster.Acks{{Replica: 4, Index: 5}}, Hears: true, Msg: &raftpb.Message{
+		&Raft{Doubt: Doubt{9, true, true}, Unfit: true, Fetching: true, Wall: -1, Run: 2, Barrier: 5, Writing: 6, Time: 3, Acked: cluster.Acks{{Replica: 4, Index: 5}}, Hears: true, Msg: &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), To: n(1), From: n(2), Term: n(3), LogTerm: n(4), Index: n(5), Commit: n(6),
 			RejectHint: n(7), Reject: new(true), Context: []byte("c"),
 			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
@@ -35,8 +35,11 @@ func samples() (messages []Message) {
 		&LeaderCheckResp{LeaderCheck{1, 2, 3}},
 		&IndexRequest{1, 2},
 		&IndexReply{IndexRequest{1, 2}, 3, EntryID{4, 5}},
-		&Chunk{1, 2, 3, disk.SnapshotMeta{Group: 4, Replica: 5, Term: 6, Index: 7, Members: members}, 8, true, []byte("d")},
-		&ChunkAck{1, 2, true},
+		&Behind{1, 2, 3, 4, 5, true},
+		&Fetch{1, 2, 3, 4, 5, 6, 7, true},
+		&Chunk{1, 2, Entries, disk.SnapshotMeta{Group: 4, Replica: 5, Term: 6, Index: 7, Members: members}, 8, true, []byte("d"),
+			[]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(6), Index: n(8), Data: []byte("e")}}},
+		&ChunkAck{1, 2, 3, true, true},
 		&Probe{},
 		&Ping{Data, 2, []cluster.NodeID{3}},
 		&Pong{Data, 2},

@@ -74,6 +74,8 @@ const (
 	kindMembersReply
 	kindPing
 	kindPong
+	kindBehind
+	kindFetch
 	kinds
 )
 
@@ -85,7 +87,7 @@ type Lane uint8
 const (
 	Control Lane = iota // small messages that keep a group alive
 	Data                // entries, requests and answers
-	Bulk                // snapshots
+	Bulk                // snapshots, and old entries
 	Lanes
 )
 
@@ -102,6 +104,8 @@ var table = [kinds]struct {
 	kindIndexReply:      {Control, func() Body { return new(IndexReply) }},
 	kindChunk:           {Bulk, func() Body { return new(Chunk) }},
 	kindChunkAck:        {Control, func() Body { return new(ChunkAck) }},
+	kindBehind:          {Control, func() Body { return new(Behind) }},
+	kindFetch:           {Control, func() Body { return new(Fetch) }},
 	kindProbe:           {Control, func() Body { return new(Probe) }},
 	kindStatus:          {Control, func() Body { return new(Status) }},
 	kindForward:         {Data, func() Body { return new(Forward) }},

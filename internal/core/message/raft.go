@@ -12,10 +12,11 @@ import (
 type Raft struct {
 	Msg *raftpb.Message
 
-	Doubt Doubt  // about the sender
-	Unfit bool   // the sender should not be asked to lead
-	Wall  int64  // the sender's clock, in Unix milliseconds
-	Run   uint64 // on a vote and its reply: the candidate's nonce
+	Doubt    Doubt  // about the sender
+	Unfit    bool   // the sender should not be asked to lead
+	Fetching bool   // the sender is catching up by itself, and wants no entries
+	Wall     int64  // the sender's clock, in Unix milliseconds
+	Run      uint64 // on a vote and its reply: the candidate's nonce
 
 	// From a leader: its latest barrier. On a reply to it: a sender that is
 	// in doubt will stay so until it holds this index.
@@ -60,6 +61,7 @@ func (*Raft) kind() kind { return kindRaft }
 func (r *Raft) fields(c *codec) {
 	r.Doubt.fields(c)
 	flag(c, &r.Unfit)
+	flag(c, &r.Fetching)
 	number(c, &r.Wall)
 	number(c, &r.Run)
 	number(c, &r.Barrier)
@@ -112,8 +114,20 @@ func encodeRaft(c *codec, m *raftpb.Message) {
 	h := header{m.GetType(), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.GetReject()}
 	h.fields(c)
 	blob(c, &m.Context)
-	length(c, len(m.Entries), 3)
-	for _, e := range m.Entries {
+	entries(c, &m.Entries, h.index)
+}
+
+// entries handles a run of entries that follows the given index.
+func entries(c *codec, list *[]*raftpb.Entry, after uint64) {
+	n := length(c, len(*list), 3)
+	if c.decoding && n > 0 {
+		*list = make([]*raftpb.Entry, n)
+	}
+	for i, e := range *list {
+		if c.decoding {
+			(*list)[i] = decodeEntry(c, after+1+uint64(i))
+			continue
+		}
 		typ, term := e.GetType(), e.GetTerm()
 		number(c, &typ)
 		number(c, &term)
@@ -133,13 +147,7 @@ func decodeRaft(c *codec) *raftpb.Message {
 	blob(c, &m.Context)
 	c.require(travels(h.typ) && h.to != 0 && h.from != 0 && h.from != h.to && h.term != 0)
 	c.require(h.typ != raftpb.MsgHeartbeat && h.typ != raftpb.MsgHeartbeatResp || len(m.Context) == 0)
-
-	if n := length(c, 0, 3); n > 0 {
-		m.Entries = make([]*raftpb.Entry, n)
-		for i := range m.Entries {
-			m.Entries[i] = decodeEntry(c, h.index+1+uint64(i))
-		}
-	}
+	entries(c, &m.Entries, h.index)
 	return m
 }
 

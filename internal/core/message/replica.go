@@ -3,7 +3,6 @@ package message
 import (
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -121,46 +120,4 @@ func (r *IndexReply) fields(c *codec) {
 	r.IndexRequest.fields(c)
 	number(c, &r.Index)
 	r.Commit.fields(c)
-}
-
-// A Chunk is one part of a snapshot that a leader streams to a replica.
-type Chunk struct {
-	Transfer uint64 // names the stream
-	From     cluster.ReplicaID
-	Term     uint64            // the leader's
-	Meta     disk.SnapshotMeta // its Replica is the receiver
-	Seq      uint64            // from 0
-	Last     bool
-	Data     []byte
-}
-
-func (*Chunk) kind() kind { return kindChunk }
-
-func (k *Chunk) fields(c *codec) {
-	number(c, &k.Transfer)
-	number(c, &k.From)
-	number(c, &k.Term)
-	number(c, &k.Meta.Group)
-	number(c, &k.Meta.Replica)
-	number(c, &k.Meta.Term)
-	number(c, &k.Meta.Index)
-	members(c, &k.Meta.Members)
-	number(c, &k.Seq)
-	flag(c, &k.Last)
-	blob(c, &k.Data)
-}
-
-// A ChunkAck says how far a transfer has come.
-type ChunkAck struct {
-	Transfer uint64
-	Next     uint64 // the first chunk not yet taken
-	Done     bool   // the receiver needs no more
-}
-
-func (*ChunkAck) kind() kind { return kindChunkAck }
-
-func (a *ChunkAck) fields(c *codec) {
-	number(c, &a.Transfer)
-	number(c, &a.Next)
-	flag(c, &a.Done)
 }

@@ -1,156 +1,122 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// An arrival is a snapshot coming in from a leader. Its chunks go to the disk
+// An arrival is a snapshot that a fetch is bringing. Its chunks go to the disk
 // and into a new state side by side, and Raft hears of it once both are whole.
 type arrival struct {
-	head   message.Chunk // the first, without its data
-	sender cluster.NodeID
-	heard  time.Duration
-
-	inbox []*message.Chunk // received in order, and waiting for the disk
-	taken uint64
-
+	meta   disk.SnapshotMeta
 	loader *kv.Loader
 	writer disk.SnapshotWriter
 	state  *kv.State // once the last chunk is in; the writer is then committed
+	buf    []byte
 }
 
-func (r *Replica) receiveChunk(from cluster.NodeID, chunk *message.Chunk) {
-	if a := r.arrival; a == nil || a.head.Transfer != chunk.Transfer {
-		if r.drain(); chunk.Meta.Index <= r.state.Commit {
-			r.send(from, &message.ChunkAck{Transfer: chunk.Transfer, Done: true})
-			return
+func (r *Replica) arrival() *arrival {
+	if f := r.catchUp.fetch; f != nil {
+		return f.arrival
+	}
+	return nil
+}
+
+// advanceSnapshot moves along a fetch whose answer is a snapshot.
+func (r *Replica) advanceSnapshot(f *fetch) (more bool, err error) {
+	if f.arrival == nil {
+		// A snapshot that is already committed to the disk must land first, or it could land last.
+		if r.saving != nil && r.saving.source == nil {
+			return false, nil
 		}
-		if !r.beginArrival(from, chunk) {
-			return
+		r.drain()
+		meta := f.inbox[0].Meta
+		if meta.Index <= r.state.Commit || meta.Index < r.saved {
+			return false, errOvertaken
 		}
+		r.abortSave()
+		f.arrival = &arrival{meta: meta, loader: kv.NewLoader(r.group, r.w.Memory, r.w.Rand.Uint64()), writer: r.w.Disk.BeginSnapshot(meta)}
 	}
-	a := r.arrival
-	if a.heard = r.w.Now.Running; chunk.Seq == a.taken+uint64(len(a.inbox)) && a.state == nil && len(chunk.Data) > 0 {
-		a.inbox = append(a.inbox, chunk)
-	}
-}
-
-func (r *Replica) beginArrival(from cluster.NodeID, chunk *message.Chunk) bool {
-	// A snapshot that is already committed to the disk must land first, or it could land last.
-	landing := r.arrival != nil && r.arrival.state != nil || r.saving != nil && r.saving.source == nil
-	if landing || chunk.Seq != 0 || chunk.Term < r.state.Term || chunk.Meta.Index < r.saved {
-		return false
-	}
-	r.abortSave()
-	r.abortArrival()
-	r.arrival = &arrival{
-		head: *chunk, sender: from,
-		loader: kv.NewLoader(r.group, r.w.Memory, r.w.Rand.Uint64()), writer: r.w.Disk.BeginSnapshot(chunk.Meta),
-	}
-	r.arrival.head.Data = nil
-	return true
-}
-
-// receiveSnapshot moves the arrival along, if there is one.
-func (r *Replica) receiveSnapshot() (more bool) {
-	a := r.arrival
-	if a == nil {
-		return false
-	}
+	a := f.arrival
 	done, err := a.writer.Done()
 	switch {
 	case done && err == nil:
-		r.restore()
-		return true
-	case !done && len(a.inbox) > 0 && a.writer.Ready() && r.incarnationsDurable():
-		err, more = a.take(), true
-		r.ackChunks(false)
+		r.restore(f)
+		return true, nil
+	case !done && !f.landing() && a.meta.Index <= r.state.Commit:
+		return false, errOvertaken
+	case !done && len(f.inbox) > 0 && a.writer.Ready() && r.incarnationsDurable():
+		more, err = true, a.take(r.takeChunk(f), r.kv)
+		r.catchUp.whole = r.catchUp.whole || err != nil
 	}
 	if err != nil {
-		r.w.Log.Warn("cannot take the leader's snapshot; it will send another", "group", r.group, "error", err)
-		r.abortArrival()
+		r.w.Log.Warn("cannot take a snapshot from another member, and will ask again", "group", r.group, "error", err)
 	}
-	return more
+	return more, err
 }
 
-func (a *arrival) take() (err error) {
-	chunk := a.inbox[0]
-	a.inbox, a.taken = a.inbox[1:], a.taken+1
-	if err := a.loader.Load(chunk.Data); err != nil {
+// take loads and writes a chunk. base is the state from which it may be a difference.
+func (a *arrival) take(chunk *message.Chunk, base *kv.State) (err error) {
+	data := chunk.Data
+	if chunk.Form == message.Difference {
+		if a.buf, err = base.Patch(a.buf, data); err != nil {
+			return err
+		}
+		data = a.buf
+	}
+	if err := a.loader.Load(data); err != nil {
 		return err
 	}
-	if a.writer.Write(chunk.Data); chunk.Last {
-		if a.state, err = a.loader.Finish(); err == nil {
-			a.writer.Commit()
-		}
+	a.writer.Write(data)
+	if !chunk.Last {
+		return nil
+	}
+	if a.state, err = a.loader.Finish(); err == nil {
+		a.writer.Commit()
 	}
 	return err
 }
 
-func (r *Replica) ackChunks(done bool) {
-	a := r.arrival
-	r.send(a.sender, &message.ChunkAck{Transfer: a.head.Transfer, Next: a.taken, Done: done})
-}
-
 // restore offers the durable snapshot to Raft, which may by now have no use for it.
-func (r *Replica) restore() {
-	head := r.arrival.head
-	r.saved = head.Meta.Index
-	r.drain()
-	at := message.EntryID{Term: head.Meta.Term, Index: head.Meta.Index}
-	offer := &raftpb.Message{Snapshot: describeSnapshot(at, head.Meta.Members)}
-	if head.Term >= r.state.Term {
-		r.stepAs(head.From, head.Term, raftpb.MsgSnap, offer)
-	} else if r.lead == nil {
-		// The sender's term is over, but the disk will take no older snapshot now,
-		// and the next leader may have no newer one.
-		r.w.Mark("snapshot.outlived-term")
-		r.stepAsLeader(raftpb.MsgSnap, offer)
+// Then it asks the same source for the entries that follow, since that has kept them.
+func (r *Replica) restore(f *fetch) {
+	meta := f.arrival.meta
+	r.saved = meta.Index
+	if r.drain(); r.lead == nil {
+		if r.state.Term > f.request.Term {
+			// The disk will take no older snapshot now, and the next source may have no newer one.
+			r.w.Mark("snapshot.outlived-term")
+		}
+		at := message.EntryID{Term: meta.Term, Index: meta.Index}
+		r.stepAsLeader(raftpb.MsgSnap, &raftpb.Message{Snapshot: describeSnapshot(at, meta.Members)})
+		r.drain()
 	}
-	r.drain()
-	r.ackChunks(true)
-	r.dropArrival()
+	f.arrival.close()
+	r.catchUp.failures, r.catchUp.whole = 0, false
+	r.request(f.request.To, f.source)
 }
 
 // install replaces the replica's state with the arrival's, at Raft's bidding.
 func (r *Replica) install() {
 	r.w.Mark("snapshot.installed")
-	a := r.arrival
+	a := r.arrival()
 	r.kv, a.state = a.state, r.kv
-	r.members, r.applied = a.head.Meta.Members, message.EntryID{Term: a.head.Meta.Term, Index: a.head.Meta.Index}
+	r.members, r.applied = a.meta.Members, message.EntryID{Term: a.meta.Term, Index: a.meta.Index}
 	r.log.reset(r.applied)
 	r.grant = grant{} // it spoke for another log
 }
 
-func (r *Replica) tickArrival() {
-	switch a := r.arrival; {
-	case a == nil:
-	case a.state == nil && r.w.Since(a.heard) >= 25*r.w.ElectionTimeout:
-		r.abortArrival()
-	case r.ticks%heartbeatTicks == 0:
-		r.ackChunks(false) // a slow disk is no reason to give up on us
+// close releases the arrival's memory, and gives up its snapshot unless that is durable.
+func (a *arrival) close() {
+	if done, _ := a.writer.Done(); !done {
+		a.writer.Abort()
 	}
-}
-
-func (r *Replica) abortArrival() {
-	if r.arrival != nil {
-		r.arrival.writer.Abort()
-		r.dropArrival()
-	}
-}
-
-func (r *Replica) dropArrival() {
-	if a := r.arrival; a.state != nil {
+	if a.state != nil {
 		a.state.Close()
 	} else {
 		a.loader.Close()
 	}
-	r.arrival = nil
 }

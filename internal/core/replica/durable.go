@@ -150,8 +150,7 @@ func (r *Replica) tickDisk() {
 	if r.state.Commit > r.writes.commit && len(r.writes.writes) == 0 && r.state.Commit == r.log.last().Index {
 		r.persist(nil)
 	}
-	if r.saving == nil && r.arrival == nil && r.applied.Index > r.saved && r.incarnationsDurable() && r.w.Disk.WantsSnapshot(r.group) {
+	if r.saving == nil && r.arrival() == nil && r.applied.Index > r.saved && r.incarnationsDurable() && r.w.Disk.WantsSnapshot(r.group) {
 		r.saving = beginSaving(r.w, r.snapshotMeta(r.id), r.kv)
 	}
-	r.tickArrival()
 }

@@ -14,7 +14,7 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 	if leader == old {
 		return
 	}
-	r.stopLeading()
+	r.lead = nil
 	r.leader.id, r.leader.heard, r.leader.hearsUs = leader, r.w.Now.Running, false
 	r.reads.queue.Retry()
 

@@ -23,11 +23,10 @@ type leadership struct {
 	began  time.Duration
 	waited bool // its election sat out the grace period
 
-	ledger    *fate.Ledger
-	gate      *rejoin.Gate
-	poll      readindex.Poll
-	peers     []*peer // this replica too
-	transfers []*transfer
+	ledger *fate.Ledger
+	gate   *rejoin.Gate
+	poll   readindex.Poll
+	peers  []*peer // this replica too
 
 	stamped  time.Duration // when Raft last took an entry, other than a change of members
 	moved    time.Duration // when the log was last seen not to be stuck
@@ -52,15 +51,6 @@ func (r *Replica) startLeading(waited bool) {
 		first: first, expiry: stamp, began: r.w.Now.Running, moved: r.w.Now.Running, waited: waited,
 		ledger: fate.NewLedger(r.w, r.group, r.state.Term), gate: rejoin.NewGate(r.w, &r.ballot, stamp),
 		stamped: world.Never, handover: world.Never, keptUp: [2]uint64{r.state.Commit, r.state.Commit},
-	}
-}
-
-func (r *Replica) stopLeading() {
-	if r.lead != nil {
-		for _, t := range r.lead.transfers {
-			t.source.Close()
-		}
-		r.lead = nil
 	}
 }
 
@@ -95,7 +85,7 @@ func (r *Replica) tickLeader() {
 		r.abdicate("too few voters answer")
 		return
 	}
-	if r.state.Commit == r.log.last().Index || r.state.Commit > l.keptUp[1] || len(l.transfers) > 0 {
+	if r.state.Commit == r.log.last().Index || r.state.Commit > l.keptUp[1] || r.anyPeerFetching() {
 		l.moved = r.w.Now.Running
 	} else if r.w.Since(l.moved) > 2*r.w.Grace+10*r.w.ElectionTimeout {
 		r.abdicate("nothing commits, though enough voters answer")
@@ -117,7 +107,7 @@ func (r *Replica) tickLeader() {
 	if r.unfit() || r.hobbled() {
 		r.handOver()
 	}
-	r.tickTransfers()
+	r.tickPeersBehind()
 	r.raft().Tick()
 	r.drain()
 }
@@ -168,7 +158,7 @@ func (r *Replica) quick(p *peer) bool { return r.w.Since(p.lagged) >= 5*r.w.Elec
 
 func (r *Replica) canSucceed(m cluster.Member) bool {
 	p := r.lead.peer(m.Replica)
-	return m.Replica != r.id && !m.Learner && !p.unfit && r.healthy(m.Replica) && p.match >= r.lead.keptUp[0]
+	return m.Replica != r.id && !m.Learner && !p.unfit && r.healthy(m.Replica) && p.match >= r.lead.keptUp[0] && !r.withholds(p)
 }
 
 // Transfer hands leadership to node, if this replica leads and node's is fit to.

@@ -4,9 +4,6 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/core/world"
 )
 
 func TestAFloodOfHeartbeatRepliesSendsOneProbe(t *testing.T) {
@@ -40,16 +37,5 @@ func TestAFloodOfHeartbeatRepliesSendsOneProbe(t *testing.T) {
 		if entries != step.entries {
 			t.Errorf("%s: sent %d entries, not %d", step.story, entries, step.entries)
 		}
-	}
-}
-
-func TestAReceiverThatStartsOverDoesNotKeepATransferAlive(t *testing.T) {
-	sending := &transfer{next: message.Chunk{Transfer: 1, Seq: 6}, unacked: []message.Chunk{{Seq: 4}, {Seq: 5}}}
-	r := &Replica{w: &world.World{Now: world.Now{Running: 1}}, lead: &leadership{transfers: []*transfer{sending}}}
-	if r.receiveChunkAck(&message.ChunkAck{Transfer: 1, Next: 1}); sending.heard != 0 {
-		t.Error("a wish for a chunk that is gone counted as a sign of life")
-	}
-	if r.receiveChunkAck(&message.ChunkAck{Transfer: 1, Next: 4}); sending.heard == 0 {
-		t.Error("a receiver that is only slow was not heard")
 	}
 }

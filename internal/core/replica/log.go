@@ -15,7 +15,7 @@ import (
 const entryOverhead = 160
 
 // A log is the tail of a group's log that is kept in memory. The disk is read
-// only at a start: a member that needs more than the tail is sent a snapshot.
+// only at a start: a member that needs more than the tail fetches a snapshot.
 //
 // Invariants:
 //  1. entries[i] has index base.Index+1+i.
@@ -24,9 +24,10 @@ type log struct {
 	base    message.EntryID
 	entries []*raftpb.Entry
 	bytes   int
+	total   int // bytes ever appended
 }
 
-func (l *log) reset(base message.EntryID) { *l = log{base: base} }
+func (l *log) reset(base message.EntryID) { *l = log{base: base, total: l.total} }
 
 func (l *log) last() message.EntryID {
 	if len(l.entries) == 0 {
@@ -55,7 +56,8 @@ func (l *log) append(entries []*raftpb.Entry) {
 		l.entries = slices.Clip(l.entries[:keep]) // Raft may still hold the old ones
 	}
 	l.entries = append(l.entries, entries...)
-	l.bytes += size(entries)
+	added := size(entries)
+	l.bytes, l.total = l.bytes+added, l.total+added
 }
 
 // trim drops entries up to index, for as long as the log is larger than keep bytes.
@@ -113,7 +115,7 @@ func (r *Replica) logBudget() int { return max(r.w.LogTail, int(r.Memory()/2)) }
 // trimLog forgets the entries that every member has, and keeps the rest within the budget.
 func (r *Replica) trimLog() {
 	budget := r.logBudget()
-	if r.lead != nil && len(r.lead.transfers) > 0 {
+	if len(r.transfers) > 0 || r.anyPeerFetching() {
 		budget *= 4 // the receiver will need all that follows its snapshot
 	}
 	r.log.trim(min(r.settled, r.applied.Index), 0)

@@ -23,8 +23,9 @@ type peer struct {
 	answered   bool   // the peer has since acknowledged all up to from
 	probe      bool   // an append may go out even if it says nothing new
 
-	failures int           // snapshots abandoned since one was sent to it fit
-	spared   time.Duration // while unfit, it is sent no snapshot before this
+	reach    uint64        // where its log ends by its latest word, or unknownReach
+	fetching bool          // by its latest word
+	notified time.Duration // when it was last told that it is behind
 }
 
 func (l *leadership) peer(id cluster.ReplicaID) *peer {
@@ -33,7 +34,7 @@ func (l *leadership) peer(id cluster.ReplicaID) *peer {
 			return p
 		}
 	}
-	p := &peer{id: id, heard: world.Never, lagged: world.Never}
+	p := &peer{id: id, heard: world.Never, lagged: world.Never, reach: unknownReach, notified: world.Never}
 	l.peers = append(l.peers, p)
 	return p
 }
@@ -72,4 +73,12 @@ func (p *peer) thin(m *raftpb.Message, first uint64) bool {
 	}
 	p.probe = false
 	return true
+}
+
+// probeOnly takes the entries out of an append, and reports whether a probe is due.
+func (p *peer) probeOnly(m *raftpb.Message) bool {
+	due := p.probe
+	m.Entries = nil
+	p.from, p.sent, p.probe = m.GetIndex(), m.GetIndex(), false
+	return due
 }

@@ -39,7 +39,7 @@ func newRawNode(r *Replica) *raft.RawNode {
 
 		// These exceed what a ledger lets into the log uncommitted, so that a
 		// barrier can reach a replica whose acknowledgements are held back. They
-		// are no larger because all of a node's groups catch a peer up at once.
+		// are no larger because a peer that stalls finds all of it in its sockets.
 		MaxInflightMsgs:  512,
 		MaxInflightBytes: 3 << 20,
 	})
@@ -141,7 +141,7 @@ func (r *Replica) dispatch(m *raftpb.Message) {
 		}
 		r.step(m.Responses[0])
 	case raftpb.MsgSnap:
-		r.startTransfer(cluster.ReplicaID(m.GetTo()))
+		r.logTooShort(cluster.ReplicaID(m.GetTo()))
 	default:
 		r.sendRaft(m)
 	}
@@ -149,10 +149,10 @@ func (r *Replica) dispatch(m *raftpb.Message) {
 
 func (r *Replica) sendRaft(m *raftpb.Message) {
 	to := cluster.ReplicaID(m.GetTo())
-	out := message.Raft{Msg: m, Doubt: r.doubt, Unfit: r.unfit(), Wall: r.w.Now.Wall}
+	out := message.Raft{Msg: m, Doubt: r.doubt, Unfit: r.unfit(), Fetching: r.fetching(), Wall: r.w.Now.Wall}
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		if r.lead != nil && !r.lead.peer(to).thin(m, r.lead.first) {
+		if r.lead != nil && !r.filterAppend(r.lead.peer(to), m) {
 			return
 		}
 	case raftpb.MsgHeartbeat:

@@ -65,9 +65,12 @@ type Replica struct {
 	writes  diskQueue
 	reads   reads
 	saving  *saving
-	arrival *arrival
 	saved   uint64 // the index of the snapshot on disk
 	settled uint64 // every member's log reaches this index, as the leader last saw it
+
+	horizon   horizon
+	catchUp   catchUp
+	transfers []*transfer // to replicas that are catching up
 
 	ticks   int
 	traffic Traffic
@@ -158,6 +161,10 @@ func (r *Replica) receiveFromReplica(m *message.Message) {
 		r.receiveLeaderCheck(m.From, body)
 	case *message.LeaderCheckResp:
 		r.receiveLeaderCheckResp(body)
+	case *message.Behind:
+		r.catchUp.notice = *body
+	case *message.Fetch:
+		r.receiveFetch(m.From, body)
 	case *message.Chunk:
 		r.receiveChunk(m.From, body)
 	case *message.ChunkAck:
@@ -186,17 +193,17 @@ func (r *Replica) Flush() (more bool) {
 	r.serveReads()
 	if r.lead != nil {
 		r.lead.ledger.Flush()
-		more = r.sendSnapshots()
 	}
+	more = r.sendChunks()
 	more = r.save() || more
-	more = r.receiveSnapshot() || more
+	more = r.advanceFetch() || more
 	more = r.kv.Tidy() || more
 	return more || r.stirred || r.writes.ready(r.w.Disk)
 }
 
-// DiskMoved reports whether the disk may have given Flush something to do.
-func (r *Replica) DiskMoved() bool {
-	return r.writes.ready(r.w.Disk) || r.saving != nil || r.arrival != nil
+// Due reports whether the disk, or the end of another group's fetch, may have given Flush something to do.
+func (r *Replica) Due() bool {
+	return r.writes.ready(r.w.Disk) || r.saving != nil || r.catchUp.fetch != nil || r.canFetch()
 }
 
 // Tick runs the timers. Call it every [world.Settings.Tick], and Flush afterwards.
@@ -204,6 +211,7 @@ func (r *Replica) Tick() {
 	r.drain()
 	r.ticks++
 	r.tickIncarnations()
+	r.horizon.advance(r.w, r.state.Commit, r.log.last().Index)
 	r.CheckLeader()
 	switch {
 	case r.lead != nil:
@@ -216,6 +224,8 @@ func (r *Replica) Tick() {
 	}
 	r.tickReads()
 	r.tickDisk()
+	r.tickFetch()
+	r.tickTransfers()
 	r.trimLog()
 }
 
@@ -224,6 +234,7 @@ func (r *Replica) Down(node cluster.NodeID) {
 	if r.drain(); r.lead == nil && r.leader.id != 0 && r.nodeOf(r.leader.id) == node {
 		r.forgetLeader("hung-up")
 	}
+	r.sourceDown(node)
 }
 
 // Close releases the replica's memory. It must not be used again.
@@ -233,9 +244,10 @@ func (r *Replica) Close() {
 }
 
 func (r *Replica) stop() {
-	r.stopLeading()
+	r.lead = nil
 	r.abortSave()
-	r.abortArrival()
+	r.dropFetch()
+	r.endTransfers(func(*transfer) bool { return true })
 }
 
 func (r *Replica) nodeOf(id cluster.ReplicaID) cluster.NodeID {

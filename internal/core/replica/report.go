@@ -21,6 +21,9 @@ func (r *Replica) Leader() (term uint64, leader cluster.NodeID) {
 // Trusted reports whether the replica has rejoined since it started.
 func (r *Replica) Trusted() bool { return r.doubt.Trusted() }
 
+// Current reports whether the replica has rejoined and is not behind, and so is fit to answer its node's clients.
+func (r *Replica) Current() bool { return r.doubt.Trusted() && !r.behind() }
+
 // Applied returns the index of the last entry applied.
 func (r *Replica) Applied() uint64 { return r.applied.Index }
 
@@ -60,8 +63,9 @@ type Report struct {
 	Replica cluster.ReplicaID `json:"replica"`
 	Members cluster.Members   `json:"members"`
 	Trusted bool              `json:"trusted"`
-	Doubt   message.Doubt     `json:"doubt,omitzero"`  // if it is not trusted
-	Acked   cluster.Acks      `json:"acked,omitempty"` // by each member, at least
+	Behind  bool              `json:"behind,omitempty"` // it is catching up, or waits for its turn to
+	Doubt   message.Doubt     `json:"doubt,omitzero"`   // if it is not trusted
+	Acked   cluster.Acks      `json:"acked,omitempty"`  // by each member, at least
 
 	Term     uint64         `json:"term"`
 	Leader   cluster.NodeID `json:"leader"`
@@ -107,7 +111,7 @@ func (r *Replica) Report() Report {
 	last := r.log.last()
 	rep := Report{
 		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
-		Doubt: r.doubt, Acked: r.state.Acked, Witnessed: r.witnessed, GrantTerm: r.grant.term,
+		Behind: r.behind(), Doubt: r.doubt, Acked: r.state.Acked, Witnessed: r.witnessed, GrantTerm: r.grant.term,
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
 		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}

@@ -93,6 +93,7 @@ func (r *Replica) acknowledge(in *message.Raft) {
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		p.writing = in.Writing
 	}
+	p.noteReach(in)
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() >= p.from {
 		p.answered = true
 	}
@@ -106,7 +107,7 @@ func (r *Replica) acknowledge(in *message.Raft) {
 		r.welcome(seeker)
 	case seeker == nil || m.GetType() == raftpb.MsgHeartbeatResp:
 	case m.GetReject() && m.GetIndex() <= p.match:
-		r.mend(from)
+		r.mend(p)
 		return
 	case !m.GetReject():
 		// Up to here an acknowledgement can commit nothing, and still lets the replica catch up.
@@ -121,15 +122,14 @@ func (r *Replica) acknowledge(in *message.Raft) {
 }
 
 // mend deals with a follower that has lost entries which it once acknowledged.
-// Within a term Raft will not go back before them, but a snapshot can go past them.
-func (r *Replica) mend(id cluster.ReplicaID) {
-	switch match := r.lead.peer(id).match; {
-	case match <= r.applied.Index:
-		r.w.Mark("rejoin.lost-entries")
-		r.startTransfer(id)
-	case match > r.state.Commit:
+// Within a term Raft will not go back before them, so the follower must fetch them.
+func (r *Replica) mend(p *peer) {
+	if p.match > r.state.Commit {
 		r.abdicate("a follower has lost entries that are not committed")
+		return
 	}
+	r.w.Mark("rejoin.lost-entries")
+	r.notifyBehind(p)
 }
 
 // hearsay marks a heartbeat of our own making, and so Raft's reply to it.

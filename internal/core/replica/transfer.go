@@ -4,131 +4,190 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-const (
-	transferWindow = 8  // chunks on their way to one replica
-	leisure        = 20 // how many times slower a snapshot goes when nothing depends on it
-	maxDoublings   = 5  // of the wait between snapshots that an unfit replica does not take
-)
+// maxChunkGrowth is how many times the usual size a chunk of entries may have.
+const maxChunkGrowth = 16
 
-// A transfer streams a snapshot from a leader's memory to a replica.
+// A transfer is this replica's answer to a Fetch: the entries that the receiver
+// lacks if the log has them, and otherwise a snapshot. Any member can be the source.
+//
+// Invariant: all that it carries is committed, and is in the log of the leader of
+// the request's term. So the receiver may acknowledge it to that leader.
 type transfer struct {
-	source  *kv.Snapshot
-	next    message.Chunk   // all but the data of the chunk to send next
-	unacked []message.Chunk // kept to be sent again
-	heard   time.Duration
-	resent  time.Duration
-	over    bool
+	to   cluster.NodeID
+	term uint64        // the request's
+	next message.Chunk // all but the content of the chunk to send next
+
+	source *kv.Snapshot // nil for entries
+	differ *kv.Differ   // nil unless the snapshot goes as a difference
+	buf    []byte
+	logged int // the log's total when the snapshot was opened, or at the last chunk of entries
+
+	window   window
+	urgent   bool
+	inFlight []sentChunk // not yet taken by the receiver
+	received uint64      // the chunks from here on may have to be sent again
+	heard    time.Duration
+	advanced time.Duration // when received last rose, or the wait for that began
 }
 
-func (r *Replica) startTransfer(to cluster.ReplicaID) {
-	l := r.lead
-	if l == nil || slices.ContainsFunc(l.transfers, func(t *transfer) bool { return t.next.Meta.Replica == to }) {
-		return
+type sentChunk struct {
+	message.Chunk
+	sent time.Duration
+}
+
+func (r *Replica) receiveFetch(from cluster.NodeID, f *message.Fetch) {
+	for _, t := range r.transfers {
+		if t.next.Request == f.Request {
+			t.heard = r.w.Now.Running
+			return
+		}
 	}
-	// A disk that is in trouble may take a snapshot all the same, but one that has failed never will.
-	if p := l.peer(to); !p.unfit {
-		p.failures = 0
-	} else if r.w.Now.Running < p.spared {
-		r.raft().ReportSnapshot(uint64(to), raft.SnapshotFailure)
-		return
+	r.endTransfers(func(t *transfer) bool { return t.next.Meta.Replica == f.From })
+	t := &transfer{
+		to: from, term: f.Term, window: newWindow(), urgent: f.Urgent, heard: r.w.Now.Running, logged: r.log.total,
+		next: message.Chunk{Request: f.Request, Transfer: r.w.Nonce(), Meta: r.snapshotMeta(f.From)},
 	}
-	r.w.Mark("snapshot.sent")
-	l.transfers = append(l.transfers, &transfer{
-		source: r.kv.Snapshot(), heard: r.w.Now.Running, resent: r.w.Now.Running,
-		next: message.Chunk{Transfer: r.w.Nonce(), From: r.id, Term: r.state.Term, Meta: r.snapshotMeta(to)},
+	switch {
+	case !r.canServe(f):
+		r.refuse(t)
+		return
+	case f.After >= r.log.base.Index:
+		r.w.Mark("catch-up.entries")
+		t.next.Form, t.next.Meta.Index, t.next.Meta.Members = message.Entries, f.After, cluster.Members{}
+	case f.BaseIndex != 0:
+		r.w.Mark("snapshot.sent")
+		r.w.Mark("catch-up.difference")
+		t.next.Form, t.source = message.Difference, r.kv.Snapshot()
+		t.differ, t.buf = kv.NewDiffer(kv.Base{Index: f.BaseIndex, Version: f.BaseVersion}), make([]byte, 0, r.w.ChunkSize)
+	default:
+		r.w.Mark("snapshot.sent")
+		t.next.Form, t.source = message.Snapshot, r.kv.Snapshot()
+	}
+	if r.lead == nil {
+		r.w.Mark("catch-up.from-follower")
+	}
+	r.transfers = append(r.transfers, t)
+}
+
+// canServe reports whether this replica has something for f that keeps the invariant.
+// A log that holds an entry of a term agrees with that term's leader up to there.
+func (r *Replica) canServe(f *message.Fetch) bool {
+	_, member := r.members.ByID(f.From) // Raft takes no snapshot that leaves the receiver out
+	leads := r.lead != nil && r.state.Term == f.Term
+	return member && r.applied.Index >= f.After && (leads || r.applied.Term == f.Term)
+}
+
+func (r *Replica) refuse(t *transfer) {
+	r.w.Mark("catch-up.refused")
+	r.send(t.to, &message.Chunk{Request: t.next.Request, Form: message.Refusal, Meta: t.next.Meta})
+}
+
+// sendChunks sends each transfer's next chunk, if its window permits.
+func (r *Replica) sendChunks() (more bool) {
+	r.endTransfers(func(t *transfer) bool {
+		lost := !t.next.Last && !r.hasContent(t)
+		if lost {
+			r.refuse(t)
+		}
+		return lost
 	})
-}
-
-// sendSnapshots sends each transfer's next chunk, if its window and the node's allowance permit.
-func (r *Replica) sendSnapshots() (more bool) {
-	for _, t := range r.lead.transfers {
-		starved := t.next.Seq > 0 && r.w.Since(t.resent) >= 10*r.w.ElectionTimeout // the receiver would soon give up
-		if t.next.Last || len(t.unacked) >= transferWindow || r.w.Allowance <= 0 && !starved {
+	for _, t := range r.transfers {
+		if t.next.Last || len(t.inFlight) >= r.windowOf(t) {
 			continue
 		}
-		chunk := t.next
-		chunk.Data, chunk.Last = t.source.Next(make([]byte, 0, r.w.ChunkSize))
-		if len(t.unacked) == 0 {
-			t.heard, t.resent = r.w.Now.Running, r.w.Now.Running
+		if t.received == t.next.Seq {
+			t.advanced = r.w.Now.Running
 		}
-		t.next.Seq, t.next.Last, t.unacked = chunk.Seq+1, chunk.Last, append(t.unacked, chunk)
-		r.sendChunk(&chunk)
+		chunk := r.nextChunk(t)
+		t.next.Seq, t.next.Last = chunk.Seq+1, chunk.Last
+		t.inFlight = append(t.inFlight, sentChunk{chunk, r.w.Now.Running})
+		r.send(t.to, &chunk)
 		more = true
 	}
 	return more
 }
 
-func (r *Replica) sendChunk(chunk *message.Chunk) {
-	cost := len(chunk.Data)
-	// A group that is mending a voter is at risk, and one whose log is piling up
-	// must finish. Any other move can afford to leave the disks to the writes.
-	if !r.members.IsVoter(chunk.Meta.Replica) && r.log.bytes < r.logBudget() {
-		cost *= leisure
+// hasContent reports whether the state that t copies is still there, or the log is
+// and holds nothing of a later term.
+func (r *Replica) hasContent(t *transfer) bool {
+	if t.source != nil {
+		return !t.source.Closed()
 	}
-	r.w.Allowance -= cost
-	r.send(r.nodeOf(chunk.Meta.Replica), chunk)
+	return t.next.Meta.Index >= r.log.base.Index && r.applied.Term <= t.term
+}
+
+// windowOf returns how many chunks t may have on their way. A snapshot must finish
+// while the log still has the entries that follow it.
+func (r *Replica) windowOf(t *transfer) int {
+	if t.urgent || t.source != nil && r.log.total-t.logged > r.logBudget() {
+		return maxWindow
+	}
+	return t.window.chunks()
+}
+
+func (r *Replica) nextChunk(t *transfer) message.Chunk {
+	chunk := t.next
+	switch chunk.Form {
+	case message.Snapshot:
+		chunk.Data, chunk.Last = t.source.Next(make([]byte, 0, r.w.ChunkSize))
+	case message.Difference:
+		var whole []byte
+		whole, chunk.Last = t.source.Next(t.buf)
+		chunk.Data = t.differ.Diff(nil, whole)
+	default:
+		// It carries as much more as the log has grown since the last, so the receiver gains at any load.
+		limit := min(r.w.ChunkSize+r.log.total-t.logged, maxChunkGrowth*r.w.ChunkSize)
+		chunk.Entries, _ = r.log.Entries(chunk.Meta.Index+1, r.applied.Index+1, uint64(limit))
+		chunk.Entries = slices.Clone(chunk.Entries) // trimming the log clears its slots
+		t.next.Meta.Index += uint64(len(chunk.Entries))
+		t.logged, chunk.Last = r.log.total, t.next.Meta.Index == r.applied.Index
+	}
+	return chunk
 }
 
 func (r *Replica) receiveChunkAck(ack *message.ChunkAck) {
-	if r.lead == nil {
-		return
-	}
-	for _, t := range r.lead.transfers {
+	r.endTransfers(func(t *transfer) bool { return t.next.Transfer == ack.Transfer && ack.Done })
+	for _, t := range r.transfers {
 		if t.next.Transfer != ack.Transfer {
 			continue
 		}
-		// A receiver that has started over wants chunks that are gone. Let it time out.
-		if !ack.Done && ack.Next < t.next.Seq-uint64(len(t.unacked)) {
-			continue
+		t.heard, t.urgent = r.w.Now.Running, ack.Urgent
+		if ack.Received > t.received {
+			t.received, t.advanced = ack.Received, r.w.Now.Running
 		}
-		for t.heard = r.w.Now.Running; len(t.unacked) > 0 && t.unacked[0].Seq < ack.Next; {
-			t.unacked, t.resent = slices.Delete(t.unacked, 0, 1), r.w.Now.Running
-		}
-		if ack.Done {
-			r.endTransfer(t, raft.SnapshotFinish)
+		for len(t.inFlight) > 0 && t.inFlight[0].Seq < ack.Taken {
+			t.window.observe(r.w.Since(t.inFlight[0].sent))
+			t.inFlight = slices.Delete(t.inFlight, 0, 1)
 		}
 	}
-	r.sweepTransfers()
 }
 
 func (r *Replica) tickTransfers() {
-	for _, t := range r.lead.transfers {
-		_, member := r.members.ByID(t.next.Meta.Replica)
-		waiting := len(t.unacked) > 0 || t.next.Last
-		switch {
-		case !member || waiting && r.w.Since(t.heard) >= 5*r.w.ElectionTimeout:
-			r.w.Mark("snapshot.abandoned")
-			r.endTransfer(t, raft.SnapshotFailure)
-			p := r.lead.peer(t.next.Meta.Replica)
-			p.spared = r.w.Now.Running + 10*r.w.ElectionTimeout<<min(p.failures, maxDoublings)
-			p.failures++
-		case len(t.unacked) > 0 && r.w.Since(t.resent) >= 2*r.w.ElectionTimeout:
-			t.resent = r.w.Now.Running
-			for i := range t.unacked {
-				r.sendChunk(&t.unacked[i])
+	r.endTransfers(func(t *transfer) bool { return r.w.Since(t.heard) >= 5*r.w.ElectionTimeout })
+	for _, t := range r.transfers {
+		if t.received >= t.next.Seq || r.w.Since(t.advanced) < 2*r.w.ElectionTimeout {
+			continue
+		}
+		t.advanced = r.w.Now.Running
+		for i := range t.inFlight {
+			if chunk := &t.inFlight[i].Chunk; chunk.Seq >= t.received {
+				r.send(t.to, chunk)
 			}
-		case t.next.Last && len(t.unacked) == 0 && r.w.Since(t.resent) >= r.w.ElectionTimeout/2:
-			// The word that it is done may have been lost. A chunk without data asks for it again.
-			t.resent = r.w.Now.Running
-			r.sendChunk(new(t.next))
 		}
 	}
-	r.sweepTransfers()
 }
 
-func (r *Replica) endTransfer(t *transfer, status raft.SnapshotStatus) {
-	t.source.Close()
-	t.over = true
-	r.raft().ReportSnapshot(uint64(t.next.Meta.Replica), status)
-}
-
-func (r *Replica) sweepTransfers() {
-	r.lead.transfers = slices.DeleteFunc(r.lead.transfers, func(t *transfer) bool { return t.over })
+func (r *Replica) endTransfers(over func(*transfer) bool) {
+	r.transfers = slices.DeleteFunc(r.transfers, func(t *transfer) bool {
+		ends := over(t)
+		if ends && t.source != nil {
+			t.source.Close()
+		}
+		return ends
+	})
 }

@@ -46,8 +46,14 @@ type World struct {
 
 	Tally tally.Tally
 
-	// Allowance is how many bytes of snapshots may be sent before the next tick.
-	Allowance int
+	// Fetches counts the replicas that are catching up on the whole node.
+	Fetches Counter
+}
+
+// A Counter is a number that a node's hosts share.
+type Counter interface {
+	Add(delta int32) (now int32)
+	Load() int32
 }
 
 // Settings are a node's choices. Those that the cluster shares follow its map.
@@ -60,9 +66,8 @@ type Settings struct {
 	Retention       time.Duration // what a leader offers its group, whose own state decides
 	SettingsVersion uint64        // of the four above; see [cluster.Settings]
 
-	LogTail      int // bytes of applied entries that a group may keep for a lagging member, at least
-	ChunkSize    int // of snapshots, in bytes
-	SnapshotRate int // bytes a second
+	LogTail   int // bytes of applied entries that a group may keep for a lagging member, at least
+	ChunkSize int // of snapshots and of fetched entries, in bytes
 }
 
 // Adopt takes the cluster's settings, unless it has these or later ones already.

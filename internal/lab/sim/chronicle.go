@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
@@ -32,6 +33,7 @@ type chronicle struct {
 	incarnations map[message.EntryID]cluster.Incarnations // that the leader knew, by entry or barrier
 
 	state    *kv.State
+	readAll  command.Query
 	members  cluster.Members
 	outcomes map[outcome.ID]outcome.Outcome
 
@@ -55,6 +57,25 @@ type chapter struct {
 	term  uint64
 	epoch uint64 // of the members after it
 	at    time.Duration
+	state fingerprint // after it
+}
+
+// A fingerprint stands for a state: the keys that jobs use, and counts of the rest.
+type fingerprint struct {
+	items, version uint64
+	outcomes       int64
+}
+
+func (c *chronicle) fingerprintOf(state *kv.State) fingerprint {
+	return fingerprint{xxh3.Hash(state.Read(nil, c.readAll, 0)), state.Version(), state.Stats().Outcomes}
+}
+
+// checkSnapshot compares a snapshot that has reached a disk with the state that its entry left.
+func (c *chronicle) checkSnapshot(n *node, snap snapshot) {
+	truth, known := c.committed[snap.Index] // a recovery's is not known yet
+	if known && c.fingerprintOf(snap.load(kv.Heap, 0)) != truth.state {
+		c.s.fail("one-state", "%v stores a snapshot of group %d that is not the state at index %d", n, c.id, snap.Index)
+	}
 }
 
 func newChronicle(s *sim, origin snapshot) *chronicle {
@@ -64,6 +85,7 @@ func newChronicle(s *sim, origin snapshot) *chronicle {
 		incarnations: map[message.EntryID]cluster.Incarnations{},
 	}
 	c.invariants = invariant.NewGroup(s, c.id)
+	c.readAll = readAll(c.id).query
 	c.begin(origin)
 	return c
 }
@@ -72,7 +94,7 @@ func newChronicle(s *sim, origin snapshot) *chronicle {
 func (c *chronicle) begin(origin snapshot) {
 	c.state, c.members, c.last = origin.load(kv.Heap, 0), origin.Members, origin.Index
 	c.lastIn = map[uint64]uint64{}
-	c.committed[c.last] = chapter{origin.Term, c.members.Epoch, c.s.now}
+	c.committed[c.last] = chapter{origin.Term, c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
 }
 
 // leader returns the node that leads the latest term, if it still does.
@@ -168,7 +190,7 @@ func (c *chronicle) apply(e *raftpb.Entry) {
 			offset += w.Width()
 		}
 	}
-	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch, c.s.now}
+	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
 }
 
 func (c *chronicle) write(id outcome.ID, w command.Write, offset uint16) {

@@ -123,6 +123,7 @@ func (dr *draft) Commit() {
 			return
 		}
 		d.written[dr.Group].shelve(dr.snapshot)
+		d.n.s.groups[dr.Group].checkSnapshot(d.n, dr.snapshot)
 		if stored := d.n.image[dr.Group].state; stored.Replica == dr.Replica {
 			d.n.s.groups[dr.Group].requireIncarnations(d.n, message.EntryID{Term: dr.Term, Index: dr.Index}, stored.Incarnations)
 		}

@@ -194,7 +194,8 @@ func TestASnapshotIsNotStoredBeforeTheReplacementsThatItRestsOn(t *testing.T) {
 			if held {
 				refusals.Add(m)
 			}
-			return held
+			_, startsFetch := m.Body.(*message.Behind)
+			return held || startsFetch
 		}
 		rejoin()
 		s.pass(timeout / 2)

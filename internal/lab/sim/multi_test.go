@@ -92,7 +92,7 @@ func TestResponsesAndWatchesArriveBySnapshot(t *testing.T) {
 		s.expectSale(s.exec(s.b, j), 1)
 		intact := s.watch(s.b)
 		all(s.leaveBehind(), rejoin)()
-		s.heal()
+		s.awaitCatchUp(s.a, timeout)
 		s.reached("snapshot.installed")
 		s.transfer(s.group, s.a)
 		s.within(2*timeout, "a leads", func() bool { return s.group.leader() == s.a })

@@ -75,6 +75,9 @@ func (net *network) send(from, to *node, lane message.Lane, frame []byte) {
 		} else {
 			l.clear[lane] = max(l.clear[lane], s.now+delay)
 			delay = l.clear[lane] - s.now
+			if lane == message.Bulk {
+				l.clear[lane] += time.Duration(len(frame)) * time.Second / time.Duration(s.bulkRate)
+			}
 		}
 		net.carry(to, delay, frame)
 	}
@@ -115,7 +118,7 @@ func describe(m *message.Message) string {
 			text += fmt.Sprint(" ", p.Serial, ":", p.ID)
 		}
 	case *message.Chunk:
-		text = fmt.Sprintf("Chunk %d term %d seq %d last %v of %+v", body.Transfer, body.Term, body.Seq, body.Last, body.Meta)
+		text = fmt.Sprintf("Chunk %d form %d seq %d last %v of %+v", body.Transfer, body.Form, body.Seq, body.Last, body.Meta)
 	case *message.Read:
 		text = fmt.Sprint("Read ", body.Serial)
 	case *message.ReadReply:

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
@@ -70,7 +71,7 @@ func (n *node) start() {
 	}
 	p := newProcess(n)
 	p.world = &world.World{
-		Settings: s.settings, Disk: &p.drive, Memory: &p.memory, Marks: s.marks, Log: n.logger(),
+		Settings: s.settings, Disk: &p.drive, Memory: &p.memory, Marks: s.marks, Log: n.logger(), Fetches: new(atomic.Int32),
 		Rand: rand.New(rand.NewPCG(s.rand.Uint64(), 0)),
 	}
 	p.world.Self, p.world.Incarnation = n.id, n.incarnation

@@ -17,6 +17,7 @@ type shape struct {
 	badClocks             int // on the first nodes; a minority of any group
 
 	settings      world.Settings
+	bulkRate      int           // bytes a second on each bulk lane
 	snapshotEvery uint64        // entries
 	latency, pace time.Duration // at most: of a sound link, and from an event to a node's turn
 	buyerGap      time.Duration // on average
@@ -35,8 +36,8 @@ func drawShape(dice *rand.Rand) shape {
 			Retention:       pick(dice, 10*timeout, 5*time.Minute, 5*time.Minute),
 			LogTail:         pick(dice, 1<<10, 16<<10, 4<<20),
 			ChunkSize:       pick(dice, 512, 2<<10, 64<<10),
-			SnapshotRate:    pick(dice, 200<<10, 100<<20),
 		},
+		bulkRate:      pick(dice, 200<<10, 100<<20),
 		snapshotEvery: pick[uint64](dice, 10, 60, 1000),
 		latency:       pick(dice, 200*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 		pace:          pick(dice, 50*time.Microsecond, time.Millisecond),

@@ -40,6 +40,7 @@ var rarePaths = strings.Fields(`
 	rejoin.warm rejoin.cold rejoin.lost-entries spell.long-wait spell.betrayal spell.two-lost-disks spell.outage
 	disk.unsynced-lost disk.old disk.empty disk.damaged clock.jumped
 	snapshot.saved snapshot.installed snapshot.abandoned
+	catch-up.withheld catch-up.entries catch-up.difference catch-up.from-follower catch-up.refused
 	change.applied change.change-pending change.change-invalid change.change-unsafe
 	replica.created replica.destroyed replica.recovered disaster.lost-write-expired
 	fault.long-pause fault.replaced fault.stale-minority fault.starved message.replayed

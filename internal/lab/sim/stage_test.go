@@ -56,9 +56,9 @@ func tellOn(t *testing.T, timings uint64, replicas, nodes int, story func(*stage
 			nodeCount: nodes, groupCount: 1, replicas: replicas,
 			settings: world.Settings{
 				ElectionTimeout: timeout, Grace: grace, Retention: 50 * timeout,
-				LogTail: 1 << 10, ChunkSize: 512, SnapshotRate: 1 << 20,
+				LogTail: 1 << 10, ChunkSize: 512,
 			},
-			snapshotEvery: 20, latency: time.Millisecond, pace: 100 * time.Microsecond,
+			bulkRate: 1 << 20, snapshotEvery: 20, latency: time.Millisecond, pace: 100 * time.Microsecond,
 		}, rand.New(rand.NewPCG(seed, 0)), trace)}
 		failure := s.attempt(func() {
 			s.raiseCurtain()

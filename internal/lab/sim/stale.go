@@ -75,9 +75,9 @@ func (k knowledge) contradictedBy(body message.Body, senderIsStale bool) bool {
 		return body.Members.Epoch > k.epoch
 	case *message.Standing:
 		return body.Term > k.term
-	case *message.Chunk:
+	case *message.Behind:
 		return !senderIsStale || body.Term > k.term
-	case *message.Tail, *message.Admit:
+	case *message.Tail, *message.Chunk, *message.Admit:
 		return !senderIsStale
 	}
 	return false

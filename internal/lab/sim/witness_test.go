@@ -316,7 +316,7 @@ func TestColdStarts(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		sh := drawShape(dice)
-		sh.settings.ChunkSize, sh.settings.SnapshotRate = 512, 8<<10
+		sh.settings.ChunkSize, sh.bulkRate = 512, 8<<10
 		s := newSim(sh, dice, trace)
 		if failure := s.attempt(s.coldTrial); failure != nil {
 			t.Errorf("seed %d: %v", seed, failure)

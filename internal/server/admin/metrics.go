@@ -123,6 +123,7 @@ func (s sheet) replica(r replica.Report) {
 	s.gauge("replica_leading", "Whether the replica leads its group.", bit(r.Leading), group...)
 	s.gauge("replica_has_leader", "Whether the replica knows of a leader.", bit(r.Leader != 0), group...)
 	s.gauge("replica_rejoining", "Whether the replica has yet to catch up before it may vote or answer.", bit(!r.Trusted), group...)
+	s.gauge("replica_behind", "Whether the replica is fetching what it has missed, or waits for its turn to.", bit(r.Behind), group...)
 	s.gauge("replica_term", "The replica's term.", float64(r.Term), group...)
 	s.gauge("replica_keys", "Keys that the replica holds.", float64(r.KV.Keys), group...)
 	s.gauge("replica_apply_lag_entries", "Entries known to be committed and not yet applied.", behind(r.Applied, r.Commit), group...)
