@@ -49,6 +49,23 @@ func TestLeadersReturnAfterAFailure(t *testing.T) {
 	}
 }
 
+func TestANodeGetsNoLeadershipUntilAllItsVotersHaveCaughtUp(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	b.down[2] = true
+	b.run(1, idle)
+	b.down[2], b.behind = false, 2
+	b.run(20, idle)
+	for g, group := range b.m.Groups {
+		if group.Leader == 2 {
+			t.Fatalf("it leads group %d", g)
+		}
+	}
+	b.behind = 0
+	if b.run(20, idle); b.spread(ledBy) > 1 {
+		t.Errorf("afterwards nodes differ by %d leaders", b.spread(ledBy))
+	}
+}
+
 func TestSteadyPeakCausesNoElections(t *testing.T) {
 	for seed := range uint64(5) {
 		r := rand.New(rand.NewPCG(seed, 0))

@@ -18,6 +18,7 @@ type model struct {
 	strained bool
 	work     map[cluster.GroupID]uint64
 	sick     cluster.NodeID
+	behind   cluster.NodeID // its replica of group 0 is
 }
 
 // newModel founds a cluster with a node in each of zones, named n1, n2…
@@ -36,7 +37,7 @@ func newModel(t *testing.T, zones []string, groups, replicas int) *model {
 		first, _ := g.Members.ByID(election.Favourite(id, g.Members))
 		g.Leader, g.Term = first.Node, 1
 	}
-	return &model{t, m, map[cluster.NodeID]bool{}, false, map[cluster.GroupID]uint64{}, 0}
+	return &model{t, m, map[cluster.NodeID]bool{}, false, map[cluster.GroupID]uint64{}, 0, 0}
 }
 
 func unzoned(nodes int) []string { return make([]string, nodes) }
@@ -89,6 +90,7 @@ func (c *model) reports() (reports []Report) {
 				continue
 			}
 			r := Replica{ID: member.Replica, Group: id, Term: g.Term, Members: g.Members, Applied: g.Members.Epoch, Work: c.work[id], Leading: g.Leader == n.ID, Strained: c.strained}
+			r.Behind = n.ID == c.behind && id == 0
 			for _, x := range g.Members.List {
 				if r.Leading && !c.down[x.Node] {
 					r.Healthy = append(r.Healthy, x.Node)

@@ -83,5 +83,5 @@ func (g *GroupView) heir(v View, intended []cluster.NodeID) cluster.NodeID {
 
 func (g *GroupView) couldLead(v View, node cluster.NodeID) bool {
 	x, ok := g.Members.On(node)
-	return ok && !x.Learner && g.Healthy(node) && v.Fit(node) && !v.Avoided(node)
+	return ok && !x.Learner && g.Healthy(node) && v.Fit(node) && !v.Avoided(node) && !v.catchingUp(node)
 }

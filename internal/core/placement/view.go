@@ -41,10 +41,11 @@ type Replica struct {
 	Retention        time.Duration `json:"retention_ns"`      // in force
 	RetentionVersion uint64        `json:"retention_version"` // of the settings that gave it; 0 while a shorter one is due
 
-	ID    cluster.ReplicaID `json:"id"`
-	Doubt message.Doubt     `json:"doubt,omitzero"`
-	Last  uint64            `json:"last"`            // the index at which its log ends
-	Acked cluster.Acks      `json:"acked,omitempty"` // what it remembers of the other members' logs
+	ID     cluster.ReplicaID `json:"id"`
+	Doubt  message.Doubt     `json:"doubt,omitzero"`
+	Behind bool              `json:"behind,omitempty"` // it has yet to catch up
+	Last   uint64            `json:"last"`             // the index at which its log ends
+	Acked  cluster.Acks      `json:"acked,omitempty"`  // what it remembers of the other members' logs
 
 	Leading  bool             `json:"leading,omitempty"`
 	Strained bool             `json:"strained,omitempty"` // if leading: its disk has lately been slow
@@ -57,6 +58,7 @@ type View struct {
 	nodes    map[cluster.NodeID]Report
 	groups   map[cluster.GroupID]*GroupView
 	opinions map[cluster.NodeID]opinions
+	behind   map[cluster.NodeID]bool
 }
 
 // opinions counts what a node's neighbours say of it: one up for a yes, and one down for a no.
@@ -84,7 +86,7 @@ type GroupView struct {
 
 // See combines the reports of the nodes that answered.
 func See(m *cluster.Map, reports []Report) View {
-	v := View{map[cluster.NodeID]Report{}, map[cluster.GroupID]*GroupView{}, map[cluster.NodeID]opinions{}}
+	v := View{map[cluster.NodeID]Report{}, map[cluster.GroupID]*GroupView{}, map[cluster.NodeID]opinions{}, map[cluster.NodeID]bool{}}
 	for _, g := range m.GroupIDs() {
 		v.groups[g] = &GroupView{Members: m.Group(g).Members, Term: m.Group(g).Term, acked: map[cluster.ReplicaID]uint64{}}
 	}
@@ -96,6 +98,9 @@ func See(m *cluster.Map, reports []Report) View {
 		for _, r := range report.Replicas {
 			if g := v.groups[r.Group]; g != nil {
 				g.add(report.Node, r)
+			}
+			if r.Behind && r.Members.IsVoter(r.ID) {
+				v.behind[report.Node] = true
 			}
 		}
 	}
@@ -143,6 +148,9 @@ func (v View) Suspected(node cluster.NodeID) bool { return v.opinions[node].susp
 
 // Avoided reports whether most of node's neighbours suspect it, or did so lately.
 func (v View) Avoided(node cluster.NodeID) bool { return v.opinions[node].avoided > 0 }
+
+// catchingUp reports whether any of node's voters is behind. The node is then given no leaderships.
+func (v View) catchingUp(node cluster.NodeID) bool { return v.behind[node] }
 
 // Group returns what is known of one of the map's groups.
 func (v View) Group(g cluster.GroupID) *GroupView { return v.groups[g] }
