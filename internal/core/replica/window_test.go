@@ -17,6 +17,7 @@ func TestAWindowFillsThePathAndQueuesAboutTwoChunks(t *testing.T) {
 		"a great distance": {200 * ms, ms, maxWindow, maxWindow},
 	} {
 		w := newWindow()
+		w.observe(path.delay + path.perChunk) // the first chunk has none ahead of it
 		for range 1000 {
 			w.observe(max(path.delay+path.perChunk, time.Duration(w.chunks())*path.perChunk))
 		}
