@@ -195,5 +195,5 @@ Nodes that reach a replica directly still wait. The trial never bounded those, a
 |---|---|---|
 | The next disk may be lost as soon as the last node says that it has rejoined, not when the simulator sees it whole. | It had not failed. An operator has only the node's word. | Stricter: disks are lost sooner. A calm still waits for every member, and the end for removed replicas to go. |
 | A planted bug must fail 5 of 10,000 seeds, not 1 of 2,000. | It had not failed. | The same rate, with less luck in it. |
-| * After a vouch, maps get round while the group must serve, as in every other wait. | Yes. Seed 2574 sent the write to a node whose map named only members that were down or gone. | The limit is the same. It catches a vouch that counts for nothing. |
+| After a vouch, maps got round while the group had to serve. **Undone.** | **No; the system was.** In seed 2574 a node's map named only members that were down or gone, and it asked nobody else. Another seed then failed `cut-off-only` for the same reason. | The first form is back, and the system is fixed: TestANodeWhoseMapNamesOnlyRemovedMembersFindsTheGroup. |
 | * The check of incarnations waits for the end of the turn. | Yes. In seed 1591 a leader forgot a replica that it had just removed, before the chronicle knew of the removal. | Yes. It judges the same messages, by members that are one turn newer. |

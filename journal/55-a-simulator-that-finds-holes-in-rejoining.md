@@ -94,4 +94,6 @@ two disks are never lost at once, and no clock jumps in this run.
 - A node that had just started took one status, two seconds late, for the present. It dated an ID by it, below the floor, and a write without an ID got `EXPIRED`
   (seed 1480; TestALateReadingOfGroupTimeDoesNotDateIDsForLong). A reading that is behind the node's own clock now serves for one timeout, not four. The answer was true, and
   it takes a delay longer than the retention. Within that timeout it can still happen.
+- A node whose map named only members that had gone asked nobody else, and said `unknown` although its peers knew the group (seed 2574).
+  It now also asks the nodes that it tries as relays (TestANodeWhoseMapNamesOnlyRemovedMembersFindsTheGroup).
 - The bound for nodes that are cut off was restored at the same time, and found a write that waited for ever: see [36](36-changed-fault-tests.md).

@@ -69,6 +69,7 @@ func (v *view) probe() {
 		v.turn++
 		if node := v.w.Nodes[(int(v.w.Self)+v.turn)%len(v.w.Nodes)]; node != v.w.Self && node != v.relay {
 			v.probeVia(node)
+			v.probeStranger(node)
 		}
 	}
 }
@@ -89,6 +90,14 @@ func (v *view) probeVia(relay cluster.NodeID) {
 		if m.Node != v.w.Self && m.Node != relay {
 			v.w.Send(v.group, message.Route{To: m.Node, Via: relay}, new(message.Probe))
 		}
+	}
+}
+
+// probeStranger asks node itself, unless it is a member and has been asked. The members
+// that we know may all have been removed, and another node may know their successors.
+func (v *view) probeStranger(node cluster.NodeID) {
+	if _, member := v.Members.On(node); !member {
+		v.w.Send(v.group, message.Direct(node), new(message.Probe))
 	}
 }
 

@@ -139,3 +139,15 @@ func TestANodeHasNotRejoinedAGroupThatItCannotRead(t *testing.T) {
 		s.must(s.outsider.stillForgetful(), "a reply to an earlier start is not enough")
 	})
 }
+
+func TestANodeWhoseMapNamesOnlyRemovedMembersFindsTheGroup(t *testing.T) {
+	tellAmong(t, 1, 3, func(s *stage) {
+		founding, heir := s.currentMap(), s.nodes[2]
+		s.moveVoter(s.leader, heir)
+		s.leader.crash(true)
+		s.outsider.crash(true)
+		s.outsider.atlas = founding
+		s.outsider.start()
+		s.commit(s.outsider)
+	})
+}

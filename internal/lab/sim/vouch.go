@@ -106,6 +106,9 @@ func (s *sim) mustServe(g *chronicle, n *node) {
 		}
 	}
 	write(nil)
-	s.await("a majority that has been vouched for to commit", func() bool { return served })
+	s.poll(patience, func() bool { return served })
+	if !served {
+		s.fail("liveness", "a majority of group %d has been vouched for, and commits nothing%s", g.id, s.describe())
+	}
 	s.mark("long-pause.served-after-vouching")
 }
