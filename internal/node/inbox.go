@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -42,8 +43,8 @@ type delivery struct {
 	messages, requests int
 	heldBack           bool // there are requests, and they were left
 	downs              []cluster.NodeID
-	pings              []message.Message // and pongs
-	dataFrom           []cluster.NodeID  // the sender of each frame of data
+	pings              []arrival        // and pongs
+	dataFrom           []cluster.NodeID // the sender of each frame of data
 	calls              []func()
 	closed             bool
 }
@@ -127,7 +128,7 @@ func (in *inbox) deliver(from cluster.NodeID, lane message.Lane, messages []mess
 		before := in.messages
 		for _, m := range messages {
 			if m.ForMonitor() {
-				in.pings = append(in.pings, m)
+				in.pings = append(in.pings, arrival{m, time.Now()})
 				continue
 			}
 			list := &in.mail[shardOf(m.Group, len(in.mail))].messages[lane]

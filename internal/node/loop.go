@@ -92,7 +92,8 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	}
 	l.noteReplacement()
 	l.node.store.Kick()
-	pingDue := now + l.neighbours.endTurn(l.shards)
+	l.readClocks()
+	pingDue := l.now.Running + l.neighbours.endTurn(l.now.Elapsed, l.shards)
 	l.outbox.flush(l.shards)
 	weight := l.weigh(got.requests)
 	if l.readClocks(); got.requests > 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // neighbours drives the node's [health.Monitor], before and after the shards' turns.
@@ -21,6 +22,23 @@ type neighbours struct {
 	reports []health.Report // as last logged
 
 	rejoined bool // the node has caught up with every group since it started
+}
+
+// An arrival is a ping or a pong, and when it came.
+type arrival struct {
+	message.Message
+	arrived time.Time
+}
+
+// answerPings answers the pings in a frame of the control lane, without waiting for a turn.
+func answerPings(peers *transport.Transport, messages []message.Message) {
+	for i := range messages {
+		if reply := health.Reply(&messages[i]); reply != nil {
+			var e message.Encoder
+			e.Add(reply)
+			peers.Send(reply.To, transport.Control, e.Frame())
+		}
+	}
 }
 
 func newNeighbours(n *Node) *neighbours {
@@ -37,7 +55,11 @@ func (ns *neighbours) beginTurn(elapsed time.Duration, got *delivery) {
 		m.Watch(append(slices.Clip(e.m.Groups), e.m.Placement))
 	}
 	for i := range got.pings {
-		m.Receive(&got.pings[i], ns.send)
+		ping := &got.pings[i]
+		if reply := health.Reply(&ping.Message); reply != nil && reply.Lane() == message.Data {
+			ns.send(reply.To, reply.Body)
+		}
+		m.Receive(&ping.Message, time.Since(ping.arrived))
 	}
 	for _, node := range got.dataFrom {
 		m.NoteTraffic(node)
@@ -50,7 +72,8 @@ func (ns *neighbours) beginTurn(elapsed time.Duration, got *delivery) {
 }
 
 // endTurn adds the pings that are due to the turn's frames, and returns the time until the next.
-func (ns *neighbours) endTurn(shards []*shard) time.Duration {
+func (ns *neighbours) endTurn(elapsed time.Duration, shards []*shard) time.Duration {
+	ns.monitor.Advance(elapsed)
 	for _, s := range shards {
 		for _, f := range s.frames.filled {
 			if f.lane == message.Data {

@@ -132,7 +132,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	tr.SetPeers(n.roster.update(m, time.Now()))
 	st.Notify(l.inbox.signal)
 	n.running.Go(l.run)
-	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{l.inbox})
+	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{l.inbox, tr})
 	return n
 }
 

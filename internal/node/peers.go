@@ -97,10 +97,16 @@ func (o *outbox) send(dest destination, parts [][]byte) {
 }
 
 // A receiver is the node as its transport sees it.
-type receiver struct{ inbox *inbox }
+type receiver struct {
+	inbox *inbox
+	peers *transport.Transport
+}
 
 func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte) error {
 	messages, err := message.Decode(make([]message.Message, 0, 64), frame)
+	if err == nil && lane == transport.Control {
+		answerPings(r.peers, messages)
+	}
 	if err == nil {
 		r.inbox.deliver(from, message.Lane(lane), messages, len(frame))
 	}

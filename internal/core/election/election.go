@@ -96,8 +96,11 @@ func (f *Field) Live(self *message.Standing, members cluster.Members) bool {
 // Stranded reports whether self has had time to find such a quorum, and has not.
 // The last leader has had that time in office.
 func (f *Field) Stranded(self *message.Standing, members cluster.Members) bool {
-	return (f.lost == self.From || f.w.Since(f.opened) >= f.w.ElectionTimeout/2) && !f.Live(self, members)
+	return (f.lost == self.From || f.Long()) && !f.Live(self, members)
 }
+
+// Long reports whether the group has been without a leader for longer than an election should take.
+func (f *Field) Long() bool { return f.w.Since(f.opened) >= f.w.ElectionTimeout/2 }
 
 // Waited reports whether the voters that are missing have had their grace period.
 func (f *Field) Waited() bool {

@@ -34,6 +34,7 @@ type Monitor struct {
 	now     time.Duration // leaves out the time for which this node was stalled
 	elapsed time.Duration // the caller's clock, as of now
 	due     time.Duration // when there is next something to judge or to send
+	judged  bool          // since the last pings went out
 
 	suspects []cluster.NodeID // as the pings report them; never modified in place
 	changes  uint64
@@ -46,7 +47,7 @@ func New(self cluster.NodeID) *Monitor {
 }
 
 // SetLimits sets the shortest and the longest wait for a ping. Zero leaves one as
-// it is. If there is no room between them, only a node that hangs up is suspected.
+// it is. If there is no room between them, a node is suspected only after the longest.
 func (m *Monitor) SetLimits(suspectAfter, electionTimeout time.Duration) {
 	m.floor, m.ceiling = cmp.Or(suspectAfter, m.floor), cmp.Or(electionTimeout, m.ceiling)
 }
@@ -67,7 +68,7 @@ func (m *Monitor) Watch(groups []cluster.Group) {
 		if known := m.peer(id); known != nil {
 			peers = append(peers, known)
 		} else if id != m.self {
-			peers = append(peers, newPeer(id, m.now, m.floor))
+			peers = append(peers, newPeer(id, m.now))
 		}
 	}
 	m.peers, m.due = peers, m.now
@@ -100,24 +101,35 @@ func (m *Monitor) NoteTraffic(node cluster.NodeID) {
 // Down records that node has closed a connection, which a dying process does at once.
 func (m *Monitor) Down(node cluster.NodeID) {
 	if p := m.peer(node); p != nil {
-		p.hangUp()
+		p.noteOutage()
 		m.due = m.now
 	}
 }
 
-// Receive takes a [message.Ping] or a [message.Pong]. It passes any reply to send.
-func (m *Monitor) Receive(msg *message.Message, send func(cluster.NodeID, message.Body)) {
+// Reply returns the answer to msg, or nil if it is not a ping.
+//
+// A node answers the control lane at once, and the data lane in its next turn.
+// So a long turn can make a node slow, but only a stopped process makes it silent.
+func Reply(msg *message.Message) *message.Message {
+	ping, ok := msg.Body.(*message.Ping)
+	if !ok {
+		return nil
+	}
+	return &message.Message{From: msg.To, Route: msg.Back(), Body: &message.Pong{Lane: ping.Lane, Seq: ping.Seq}}
+}
+
+// Receive takes a [message.Ping] or a [message.Pong] that has waited on this node for so long.
+func (m *Monitor) Receive(msg *message.Message, waited time.Duration) {
 	p := m.peer(msg.From)
 	switch body := msg.Body.(type) {
 	case *message.Ping:
-		send(msg.From, &message.Pong{Lane: body.Lane, Seq: body.Seq})
 		if p != nil && body.Lane == message.Control {
 			m.hearOpinion(p, body.Suspects)
 			m.recheck(p)
 		}
 	case *message.Pong:
 		if p != nil {
-			p.receivePong(body, m.now, m.ceiling)
+			p.receivePong(body, m.now-waited, m.ceiling)
 			if p.suspected() {
 				m.due = m.now
 			}
@@ -152,7 +164,7 @@ func (m *Monitor) Flush(send func(cluster.NodeID, message.Body)) (wait time.Dura
 	if m.now < m.due {
 		return m.due - m.now
 	}
-	m.due = m.now + m.ceiling
+	m.due, m.judged = m.now+m.ceiling, false
 	for _, p := range m.peers {
 		for lane := range pingedLanes {
 			interval := m.interval(p, lane)
@@ -179,9 +191,9 @@ func (m *Monitor) ping(p *peer, lane message.Lane) *message.Ping {
 	return ping
 }
 
-// interval returns the time from one ping of p to the next.
+// interval returns the time from one ping of p to the next. It doubles with each ping after the traffic has stopped.
 func (m *Monitor) interval(p *peer, lane message.Lane) time.Duration {
-	interval := max(p.trafficGap, m.now-p.lastTraffic, pingInterval)
+	interval := max(p.trafficGap, p.links[lane].repeated-p.lastTraffic, pingInterval)
 	if lane == message.Data {
 		interval *= dataIntervals
 	}

@@ -79,7 +79,10 @@ func (m *mesh) turn(id cluster.NodeID) {
 	m.inFlight = slices.DeleteFunc(m.inFlight, arrived)
 	for _, d := range waiting {
 		if arrived(d) {
-			monitor.Receive(&d.Message, send)
+			if reply := Reply(&d.Message); reply != nil {
+				send(reply.To, reply.Body)
+			}
+			monitor.Receive(&d.Message, 0)
 		}
 	}
 	for _, other := range nodes {

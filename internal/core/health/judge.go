@@ -11,9 +11,10 @@ import (
 // Judge brings the suspicions up to date, if that is due. Call it after the
 // turn's pongs have been received, and before the hosts run.
 func (m *Monitor) Judge() {
-	if m.now < m.due {
+	if m.now < m.due && m.judged {
 		return
 	}
+	m.judged = true
 	var buf [16]reading
 	readings := buf[:0]
 	for _, p := range m.peers {
@@ -64,7 +65,14 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 	peak := max(own.peak, usual.peak)
 	p.timeout = min(max(silenceMargin+peak*3/2, m.floor), m.ceiling)
 	enabled := m.floor < m.ceiling
-	silent := p.hungUp || enabled && p.links[message.Control].age(m.now) >= p.timeout
+	if !enabled || p.trips < firstTrips {
+		p.timeout = m.ceiling
+	}
+	waited := p.links[message.Control].age(m.now)
+	if waited >= m.ceiling {
+		p.noteOutage()
+	}
+	silent := p.away || p.stall != 0 || waited >= p.timeout
 
 	slow, slowMargin := false, m.floor*slowPercent/100
 	for lane := range pingedLanes {
@@ -72,7 +80,7 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 		if p.slow {
 			limit -= slowMargin / 2 // so that a node near the limit does not come and go
 		}
-		slow = slow || enabled && comparable && own.lag[lane] > limit
+		slow = slow || enabled && comparable && p.trips >= firstTrips && own.lag[lane] > limit
 	}
 
 	if silent || slow {

@@ -12,8 +12,8 @@ type link struct {
 	waiting  bool          // ping seq has no answer yet
 	sent     time.Duration // when it first went out
 	repeated time.Duration // when it last did
+	outage   bool          // the neighbour has been away since
 
-	down     bool          // the neighbour has not answered yet, or has hung up since
 	answered time.Duration // when the ping before it was answered
 	lastTrip time.Duration // how long that took
 	lag      time.Duration // the mean round trip, weighted by time
@@ -30,14 +30,14 @@ func (l *link) send(now time.Duration) uint64 {
 }
 
 // answer closes the open ping, and reports whether its round trip says anything
-// about the link. One that spans an outage does not, unless the one before did too.
-func (l *link) answer(now, ceiling time.Duration) (telling bool) {
-	trip := min(l.age(now), ceiling)
-	telling = !l.down && (trip < ceiling || l.lastTrip == ceiling)
+// about the link. One that spans an outage does not.
+func (l *link) answer(arrived, ceiling time.Duration) (telling bool) {
+	arrived, telling = max(arrived, l.sent), !l.outage
 	if telling {
-		l.lag = l.currentLag(now, ceiling)
+		l.lag = l.currentLag(arrived, ceiling)
+		l.lastTrip = min(l.age(arrived), ceiling)
 	}
-	l.waiting, l.down, l.answered, l.lastTrip = false, false, now, trip
+	l.waiting, l.outage, l.answered = false, false, arrived
 	return telling
 }
 

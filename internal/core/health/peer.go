@@ -24,7 +24,11 @@ type peer struct {
 	peakAt  time.Duration
 	timeout time.Duration // the silence after which it is suspected
 
-	hungUp       bool // it has closed a connection, and answered no ping since
+	trips     int           // that have been timed on the control lane
+	stall     time.Duration // the longest of the late ones since one was last on time, or 0
+	stalledAt time.Duration // when the first of those ended
+
+	away         bool // it has answered no ping in time since an outage began
 	silent, slow bool
 	probation    probation
 
@@ -33,18 +37,19 @@ type peer struct {
 }
 
 // newPeer returns a peer whose first pings come quickly, as if it had just been busy.
-func newPeer(id cluster.NodeID, now, timeout time.Duration) *peer {
-	p := &peer{id: id, lastTraffic: now, timeout: timeout}
+func newPeer(id cluster.NodeID, now time.Duration) *peer {
+	p := &peer{id: id, lastTraffic: now}
 	for lane := range p.links {
-		p.links[lane] = link{down: true, answered: now}
+		p.links[lane] = link{outage: true, answered: now}
 	}
 	return p
 }
 
-func (p *peer) hangUp() {
-	p.hungUp = true
+// noteOutage records that the neighbour has hung up, or left a ping unanswered for an election timeout.
+func (p *peer) noteOutage() {
+	p.away, p.stall = true, 0
 	for lane := range p.links {
-		p.links[lane].down = true
+		p.links[lane].outage = true
 	}
 }
 
@@ -64,21 +69,42 @@ func (p *peer) nextPing(lane message.Lane, interval time.Duration) time.Duration
 	return l.repeated + max(interval, min(l.repeated-l.sent, idleInterval/16))
 }
 
-func (p *peer) receivePong(pong *message.Pong, now, ceiling time.Duration) {
+func (p *peer) receivePong(pong *message.Pong, arrived, ceiling time.Duration) {
 	l := &p.links[pong.Lane]
 	if !l.waiting || pong.Seq != l.seq {
 		return
 	}
-	telling := l.answer(now, ceiling)
+	inTime := l.age(arrived) < ceiling
+	telling := l.answer(arrived, ceiling)
 	if pong.Lane != message.Control {
 		return
 	}
-	// A stall that ends by itself is the link's jitter, and the next like it is
-	// waited out. An outage is not, and neither is the delay of a slow node.
-	if telling && !p.slow && l.lastTrip < ceiling && l.lastTrip > p.currentPeak(now) {
-		p.peak, p.peakAt = l.lastTrip, now
+	p.away = p.away && !inTime
+	if telling {
+		p.learn(l.lastTrip, arrived)
 	}
-	p.hungUp = false
+}
+
+// learn takes in a round trip on the control lane.
+//
+// A late one leaves the neighbour silent until one is on time. It was then a stall,
+// and the next like it is waited out. If none is on time, the link has changed for
+// good: its new round trip is accepted, unless that makes the neighbour slow.
+func (p *peer) learn(trip, now time.Duration) {
+	p.trips++
+	if trip >= p.timeout {
+		if p.stall == 0 {
+			p.stalledAt = now
+		}
+		p.stall = max(p.stall, trip)
+		if p.slow || now-p.stalledAt < lagWindow {
+			return
+		}
+	}
+	if longest := max(trip, p.stall); !p.slow && longest > p.currentPeak(now) {
+		p.peak, p.peakAt = longest, now
+	}
+	p.stall = 0
 }
 
 func (p *peer) currentPeak(now time.Duration) time.Duration {

@@ -13,6 +13,7 @@ const (
 	// A neighbour is silent after silenceMargin plus one and a half times its
 	// link's longest recent round trip, within the monitor's limits.
 	silenceMargin = 10 * time.Millisecond
+	firstTrips    = 4               // until so many have been timed, only the election timeout counts
 	peakHalfLife  = 2 * time.Minute // how fast a long round trip is forgotten
 
 	// A neighbour is slow if its lag exceeds twice the others' by slowPercent of the

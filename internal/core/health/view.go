@@ -19,6 +19,12 @@ func (m *Monitor) Suspects(node cluster.NodeID) bool {
 	return p != nil && p.suspected()
 }
 
+// Silent reports whether this node finds node silent.
+func (m *Monitor) Silent(node cluster.NodeID) bool {
+	p := m.peer(node)
+	return p != nil && p.silent
+}
+
 // Avoids reports whether node is suspected, or was too recently to be given leaderships or readers.
 func (m *Monitor) Avoids(node cluster.NodeID) bool {
 	p := m.peer(node)

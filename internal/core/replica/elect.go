@@ -26,7 +26,7 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 	case r.id:
 		r.startLeading(field != nil && field.Waited())
 	default:
-		r.acceptLeader(leader)
+		r.acceptLeader(leader, field)
 	}
 	if leader != 0 {
 		r.leader.lost = ""

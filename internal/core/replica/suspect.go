@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/election"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -28,6 +29,9 @@ type suspicion struct {
 // CheckLeader acts on the node's view of its neighbours. Call it when that has changed.
 func (r *Replica) CheckLeader() {
 	r.drain()
+	if r.lead != nil {
+		r.checkHandover()
+	}
 	s := &r.suspicion
 	expired := r.w.Since(s.since) >= retryDeposeAfter*r.w.ElectionTimeout
 	if s.term != r.state.Term || expired || !r.w.Health.MajoritySuspects(s.leader, r.members) {
@@ -43,12 +47,23 @@ func (r *Replica) CheckLeader() {
 	}
 }
 
-// acceptLeader gives a new leader its time in office, if it was elected although
-// it is suspected. There was probably no other choice.
-func (r *Replica) acceptLeader(id cluster.ReplicaID) {
+// acceptLeader gives a new leader its time in office although it is suspected, if
+// there was probably no other choice: after a restart, or a long election.
+func (r *Replica) acceptLeader(id cluster.ReplicaID, field *election.Field) {
+	noChoice := !r.doubt.Trusted() || field != nil && field.Long()
 	leader := r.nodeOf(id)
-	if r.suspicion.term != r.state.Term && r.w.Health.MajoritySuspects(leader, r.members) {
+	if noChoice && r.suspicion.term != r.state.Term && r.w.Health.MajoritySuspects(leader, r.members) {
 		r.suspicion = suspicion{r.state.Term, leader, r.w.Now.Running - r.w.ElectionTimeout}
+	}
+}
+
+// checkHandover calls off a transfer of leadership to a node that has fallen
+// silent. The leader takes no writes for as long as it waits for that node.
+func (r *Replica) checkHandover() {
+	to := cluster.ReplicaID(r.node.BasicStatus().LeadTransferee)
+	if to != 0 && r.w.Health.Silent(r.nodeOf(to)) && !r.w.Health.MostlySilent() {
+		r.w.Mark("leader.transfer-called-off")
+		r.raft().TransferLeader(uint64(r.id)) // which is how Raft is told to abort one
 	}
 }
 

@@ -99,6 +99,7 @@ func TestAnAdmissionOfAnEarlierStartDoesNotCount(t *testing.T) {
 // The old disk has other entries where the new leader remembers that the replica has its own.
 func TestAReplicaInDoubtDoesNotTakeACommitIndexFromAHeartbeat(t *testing.T) {
 	tell(t, 3, func(s *stage) {
+		s.withoutSuspicion()
 		rejoin := s.isolate(s.leader)
 		for range 8 {
 			s.once(s.leader, s.incr(0))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
@@ -123,7 +124,10 @@ func (p *process) takeIn() {
 		data := false
 		for i := range messages {
 			if messages[i].ForMonitor() {
-				p.world.Health.Receive(&messages[i], p.sendForMonitor)
+				if reply := health.Reply(&messages[i]); reply != nil {
+					p.Transmit(reply.To, *reply)
+				}
+				p.world.Health.Receive(&messages[i], 0)
 				continue
 			}
 			data = data || messages[i].Lane() == message.Data && messages[i].Via == 0

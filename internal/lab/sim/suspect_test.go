@@ -109,3 +109,27 @@ func TestANodeThatHasBeenCutOffSaysSoAtOnce(t *testing.T) {
 		s.expect(s.req(s.a, write.job), outcome.Committed)
 	})
 }
+
+func TestAHandoverToANodeThatFreezesIsCalledOff(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.keepBusy(timeout / 2)
+		s.lasting(s.a.pause())
+		s.transfer(s.group, s.a)
+		s.moment()
+		s.within(timeout/4, "the write is answered", s.req(s.b, s.incr(0)).answered)
+		s.reached("leader.transfer-called-off")
+	})
+}
+
+// Its old disk has a map in which it is the group's only member.
+func TestANodeThatKnowsNoOtherMemberAsksAround(t *testing.T) {
+	tellAmong(t, 1, 2, func(s *stage) {
+		first, founding := s.leader, s.currentMap()
+		s.moveVoter(first, s.outsider)
+		s.within(20*timeout, "the removed replica is destroyed", func() bool { return first.replica(0).Replica == 0 })
+		first.crash(false)
+		first.atlas = founding
+		first.start()
+		s.commit(first)
+	})
+}
