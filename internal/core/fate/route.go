@@ -1,7 +1,6 @@
 package fate
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -66,9 +65,6 @@ func (v *view) probe() {
 	if len(v.w.Nodes) > meshed {
 		wait *= 3 // a new relay takes new connections, which a cluster that is only slow can least afford
 	}
-	if v.knowsOnlySelf() {
-		wait = 0
-	}
 	for i := 0; lost >= wait && i < min(relaysPerProbe, len(v.w.Nodes)); i++ {
 		v.turn++
 		if node := v.w.Nodes[(int(v.w.Self)+v.turn)%len(v.w.Nodes)]; node != v.w.Self && node != v.relay {
@@ -89,17 +85,7 @@ func (v *view) refresh() {
 	}
 }
 
-// knowsOnlySelf reports whether the origin knows of no member on another node, as with a very old map.
-func (v *view) knowsOnlySelf() bool {
-	return !slices.ContainsFunc(v.Members.List, func(m cluster.Member) bool { return m.Node != v.w.Self })
-}
-
-// probeVia asks the members through relay, or directly if that is 0. With no
-// member to ask, it asks the relay, which may know of newer ones.
 func (v *view) probeVia(relay cluster.NodeID) {
-	if relay != 0 && v.knowsOnlySelf() {
-		v.w.Send(v.group, message.Direct(relay), new(message.Probe))
-	}
 	for _, m := range v.Members.List {
 		if m.Node != v.w.Self && m.Node != relay {
 			v.w.Send(v.group, message.Route{To: m.Node, Via: relay}, new(message.Probe))
