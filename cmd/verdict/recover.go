@@ -18,7 +18,8 @@ import (
 const vouchMeaning = `To vouch for a disk is to say that it is current: it holds all that its node ever synced.
 It is not a copy, a snapshot or a backup, and it has not dropped writes from its cache.
 If so, no acknowledged write is lost and request IDs stay valid. If not, writes can be
-lost unnoticed. To avoid vouching, start an empty node under a missing node's name.`
+lost unnoticed. If you doubt a disk, bring back a missing node with its own disk instead.
+An empty node in its place is no safer than vouching, because it counts as the one lost disk.`
 
 const lossRisks = `A group that starts again from one replica risks this:
   - Acknowledged writes that this replica lacks, or does not know to be committed,

@@ -91,6 +91,7 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 		call()
 	}
 	l.noteReplacement()
+	l.shareStaleDisk()
 	l.node.store.Kick()
 	l.readClocks()
 	pingDue := l.now.Running + l.neighbours.endTurn(l.now.Elapsed, l.shards)
@@ -124,6 +125,15 @@ func (l *loop) noteReplacement() {
 		s.world.Replaced = true
 	}
 	close(l.node.replaced)
+}
+
+// shareStaleDisk tells every shard once any has found that the disk is an old copy.
+func (l *loop) shareStaleDisk() {
+	if slices.ContainsFunc(l.shards, func(s *shard) bool { return s.world.StaleDisk }) {
+		for _, s := range l.shards {
+			s.world.StaleDisk = true
+		}
+	}
 }
 
 // weigh returns what the turn's requests count for in pacing. What waiting saves

@@ -51,9 +51,12 @@ type State struct {
 	Vote    cluster.ReplicaID
 	Commit  uint64
 
-	// Blank marks a replica that is known to have lost its past, to an empty
-	// or a damaged disk, until it has rejoined.
+	// Blank marks a replica that is known to have lost its past, to an empty,
+	// a damaged or an old disk, until it has rejoined.
 	Blank bool
+
+	// Stale says why it is blank: its disk was proved to be an old copy.
+	Stale bool
 
 	// Removed is the tombstone: this replica and all with lower IDs are gone.
 	Removed bool
@@ -61,8 +64,8 @@ type State struct {
 	// Incarnations names the data folder that speaks for each member.
 	Incarnations cluster.Incarnations
 
-	// Acked is how far each member is known to have acknowledged the log. Only an
-	// operator's recovery reads it, to find the disks that are out of date.
+	// Acked is how far each member is known to have acknowledged the log. It is the
+	// evidence by which a disk is found to be out of date.
 	Acked cluster.Acks
 }
 

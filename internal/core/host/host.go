@@ -38,6 +38,7 @@ type Host struct {
 	byID          map[cluster.GroupID]*group
 	ticked        time.Duration
 	healthChanges uint64 // as of the last Flush
+	markedStale   bool   // the replicas have been told of world.StaleDisk
 }
 
 // New returns a host for the given groups, and makes it w's network. Give it
@@ -122,6 +123,7 @@ func (h *Host) Flush() (more bool) {
 		h.ticked = h.w.Now.Running
 	}
 	h.checkHealth()
+	h.checkStaleDisk()
 	for _, g := range h.groups {
 		if tick {
 			g.tick()
@@ -150,6 +152,20 @@ func (h *Host) checkHealth() {
 			g.replica.CheckLeader()
 		}
 		g.tracker.CheckRoute()
+	}
+}
+
+// checkStaleDisk marks every replica once one has proved the disk to be an old copy, since disks are copied whole.
+func (h *Host) checkStaleDisk() {
+	if !h.w.StaleDisk || h.markedStale {
+		return
+	}
+	h.markedStale = true
+	for _, g := range h.groups {
+		if g.replica != nil {
+			g.touched = true
+			g.replica.MarkStale()
+		}
 	}
 }
 

@@ -67,10 +67,7 @@ func (r *Raft) fields(c *codec) {
 	number(c, &r.Barrier)
 	number(c, &r.Writing)
 	number(c, &r.Time)
-	list(c, (*[]cluster.Ack)(&r.Acked), func(a *cluster.Ack, c *codec) {
-		number(c, &a.Replica)
-		number(c, &a.Index)
-	})
+	acks(c, &r.Acked)
 	flag(c, &r.Hears)
 
 	if c.decoding {
@@ -78,6 +75,13 @@ func (r *Raft) fields(c *codec) {
 	} else {
 		encodeRaft(c, r.Msg)
 	}
+}
+
+func acks(c *codec, all *cluster.Acks) {
+	list(c, (*[]cluster.Ack)(all), func(a *cluster.Ack, c *codec) {
+		number(c, &a.Replica)
+		number(c, &a.Index)
+	})
 }
 
 // A Tail is the end of one leaderless replica's log, for another that lacks it.

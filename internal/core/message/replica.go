@@ -27,6 +27,7 @@ type Standing struct {
 	Term         uint64
 	Last, Commit EntryID
 	Doubt        Doubt
+	Acked        cluster.Acks  // how far the sender knows each member to have acknowledged the committed log
 	Writing      time.Duration // for how long the sender has been waiting for its disk
 	Aside        bool          // the sender does not mean to run; do not wait for it
 	Hears        bool          // the sender has lately heard the receiver's standing
@@ -41,6 +42,7 @@ func (s *Standing) fields(c *codec) {
 	s.Last.fields(c)
 	s.Commit.fields(c)
 	s.Doubt.fields(c)
+	acks(c, &s.Acked)
 	number(c, &s.Writing)
 	flag(c, &s.Aside)
 	flag(c, &s.Hears)

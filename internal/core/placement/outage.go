@@ -29,7 +29,8 @@ type Outage struct {
 	Remedy Remedy
 
 	// Replaceable says that empty nodes in place of those that are down would end
-	// the outage too, with no loss and with no one vouching.
+	// the outage too, with no one vouching. Each counts as a lost disk, so that
+	// loses nothing only if no other disk is an old copy.
 	Replaceable bool
 
 	// Source holds the replica from which a recovery that accepts loss would start,
@@ -102,7 +103,7 @@ func (o Outage) remedy(members cluster.Members) Remedy {
 	return Restore
 }
 
-// replaceable counts a stale disk as empty, which the replicas themselves cannot.
+// replaceable counts a stale disk as empty, as the replicas do once they have exchanged their records.
 func (o Outage) replaceable(members cluster.Members) bool {
 	replaced := o.count(members, func(x Voter) (message.Doubt, bool) {
 		if x.State == Down || x.State == Stale {

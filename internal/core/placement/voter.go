@@ -46,6 +46,8 @@ func (v View) voters(g cluster.GroupID, stale map[cluster.NodeID]bool) (voters [
 		switch {
 		case !up:
 			x.State = Down
+		case r.ID == member.Replica && r.Stale:
+			x.State = Stale
 		case r.ID != member.Replica || r.Doubt.Blank:
 			x.State = Empty
 		case stale[member.Node] && !r.Doubt.Trusted():

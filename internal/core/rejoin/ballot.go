@@ -25,6 +25,15 @@ type Ballot struct {
 type vote struct {
 	doubt      message.Doubt
 	reaffirmed uint64 // in this round
+	stale      bool   // the voter is proved to have forgotten, though it did not say so
+}
+
+// counted returns the doubt with which the vote counts.
+func (v vote) counted() message.Doubt {
+	if v.stale && !v.doubt.Trusted() {
+		return message.Doubt{Nonce: v.doubt.Nonce, Blank: true}
+	}
+	return v.doubt
 }
 
 // Cast records a voter's answer in term, which must be the candidate's.
@@ -43,6 +52,14 @@ func (b *Ballot) Cast(term uint64, voter cluster.ReplicaID, doubt message.Doubt,
 // Discard drops voter's vote, which came from a process that has since been replaced.
 func (b *Ballot) Discard(voter cluster.ReplicaID) { delete(b.votes, voter) }
 
+// CountAsBlank makes the vote that voter has cast in doubt count as that of a blank replica.
+func (b *Ballot) CountAsBlank(voter cluster.ReplicaID) {
+	if v, ok := b.votes[voter]; ok {
+		v.stale = true
+		b.votes[voter] = v
+	}
+}
+
 // Recount returns the question for each voter, if nothing else stands in the way of winning term.
 func (b *Ballot) Recount(term uint64, members cluster.Members, waited bool) (questions []message.Recount) {
 	if cast := b.count(members, 0); term == b.term && !cast.Warm() && b.enough(cast, waited) {
@@ -56,7 +73,8 @@ func (b *Ballot) Recount(term uint64, members cluster.Members, waited bool) (que
 // Reaffirm records that a voter has said yes to q.
 func (b *Ballot) Reaffirm(q message.Recount) {
 	if v, ok := b.votes[q.To]; ok && q.Term == b.term && q.Round == b.round {
-		b.votes[q.To] = vote{v.doubt, q.Round}
+		v.reaffirmed = q.Round
+		b.votes[q.To] = v
 	}
 }
 
@@ -72,7 +90,7 @@ func (b *Ballot) Won(term uint64, members cluster.Members, waited bool) []cluste
 func (b *Ballot) count(members cluster.Members, round uint64) Count {
 	return Tally(members, func(id cluster.ReplicaID) (message.Doubt, bool) {
 		v, ok := b.votes[id]
-		return v.doubt, ok && v.reaffirmed >= round
+		return v.counted(), ok && v.reaffirmed >= round
 	})
 }
 

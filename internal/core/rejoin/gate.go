@@ -37,7 +37,7 @@ type Seeker struct {
 func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 	g := &Gate{w: w, latest: barrier}
 	for _, id := range b.voters() {
-		if doubt := b.votes[id].doubt; !doubt.Trusted() {
+		if doubt := b.votes[id].counted(); !doubt.Trusted() {
 			g.add(id, doubt)
 		}
 	}
@@ -49,6 +49,7 @@ func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Seeker {
 	if s := g.find(id); s != nil && s.Doubt.Nonce == doubt.Nonce {
 		s.Doubt.Vouched = s.Doubt.Vouched || doubt.Vouched
+		s.Doubt.Blank = s.Doubt.Blank || doubt.Blank
 		return s
 	}
 	if g.Forget(id); doubt.Trusted() {

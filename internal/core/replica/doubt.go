@@ -27,7 +27,7 @@ func (r *Replica) trust(nonce uint64) {
 		r.doubt = message.Doubt{}
 	case r.state.Blank:
 		// The disk must say so first, or a restart would make a blank of a voter that others count on.
-		r.state.Blank = false
+		r.state.Blank, r.state.Stale = false, false
 		r.persist(nil)
 		r.writes.writes[len(r.writes.writes)-1].rejoins = true
 		r.w.Log.Info("replica has caught up from nothing", "group", r.group, "replica", r.id)
@@ -43,7 +43,7 @@ func (r *Replica) Vouch(nonce uint64) error {
 	case nonce != r.nonce:
 		return errors.New("the node has restarted since the plan was made; make a new one")
 	case r.doubt.Blank:
-		return errors.New("the replica started from an empty or damaged disk")
+		return errors.New("the replica started from an empty, damaged or old disk")
 	default:
 		r.w.Mark("rejoin.vouched")
 		r.doubt.Vouched = true

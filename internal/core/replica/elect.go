@@ -46,7 +46,7 @@ func (r *Replica) running() bool { return r.field != nil && r.state.Vote == r.id
 func (r *Replica) standing() *message.Standing {
 	s := &message.Standing{
 		From: r.id, Term: r.state.Term, Doubt: r.doubt, Writing: r.writing(),
-		Last: r.log.last(), Commit: r.log.id(r.state.Commit),
+		Last: r.log.last(), Commit: r.log.id(r.state.Commit), Acked: r.state.Acked,
 	}
 	s.Aside = r.w.Unfit || r.w.Health.MajoritySuspects(r.w.Self, r.members) || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.members)
 	return s
@@ -81,6 +81,7 @@ func (r *Replica) receiveStanding(node cluster.NodeID, s *message.Standing) {
 	if r.drain(); s.From == r.leader.id && (s.Term > r.state.Term || s.Last.Term == r.state.Term) {
 		r.forgetLeader("resigned")
 	}
+	r.hearAcked(s.Acked)
 	if r.field == nil {
 		return
 	}

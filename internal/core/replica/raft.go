@@ -170,6 +170,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgVoteResp:
 		if r.grant.term == m.GetTerm() && r.grant.candidate == to {
 			out.Run, out.Doubt = r.grant.run, r.grant.doubt
+			m.Index = new(r.log.last().Index) // for the candidate to check against its record
 		}
 	}
 	if r.lead != nil && out.FromLeader() {

@@ -65,6 +65,7 @@ type Report struct {
 	Trusted bool              `json:"trusted"`
 	Behind  bool              `json:"behind,omitempty"` // it is catching up, or waits for its turn to
 	Doubt   message.Doubt     `json:"doubt,omitzero"`   // if it is not trusted
+	Stale   bool              `json:"stale,omitempty"`  // it is blank because its disk was proved to be an old copy
 	Acked   cluster.Acks      `json:"acked,omitempty"`  // by each member, at least
 
 	Term     uint64         `json:"term"`
@@ -111,7 +112,7 @@ func (r *Replica) Report() Report {
 	last := r.log.last()
 	rep := Report{
 		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
-		Behind: r.behind(), Doubt: r.doubt, Acked: r.state.Acked, Witnessed: r.witnessed, GrantTerm: r.grant.term,
+		Behind: r.behind(), Doubt: r.doubt, Stale: r.state.Stale, Acked: r.state.Acked, Witnessed: r.witnessed, GrantTerm: r.grant.term,
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
 		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}

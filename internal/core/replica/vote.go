@@ -38,6 +38,9 @@ func (r *Replica) countVote(in *message.Raft) {
 	voter := cluster.ReplicaID(m.GetFrom())
 	if m.GetTerm() == r.state.Term && r.state.Vote == r.id && (m.GetReject() || in.Run == r.nonce || voter == r.id) {
 		r.ballot.Cast(m.GetTerm(), voter, in.Doubt, !m.GetReject())
+		if voter != r.id && m.GetIndex() < r.state.Acked.Of(voter) {
+			r.ballot.CountAsBlank(voter)
+		}
 	}
 	if m.GetReject() {
 		r.step(m)

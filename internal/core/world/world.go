@@ -29,6 +29,9 @@ type World struct {
 	// Replaced says that a later incarnation has taken this node's place. It then holds no replicas.
 	Replaced bool
 
+	// StaleDisk says that some replica has proved that the node started from an old copy of its disk.
+	StaleDisk bool
+
 	// As of the latest map:
 	Nodes        []cluster.NodeID          // all in the cluster
 	Incarnations map[cluster.NodeID]uint64 // those that are not 0

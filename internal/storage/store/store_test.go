@@ -87,7 +87,7 @@ func TestSnapshotIsTheFirstThingKnownOfAReplica(t *testing.T) {
 }
 
 func TestSnapshotOfAGoneReplicaNeverComesBack(t *testing.T) {
-	for _, next := range []disk.State{{Replica: 1, Term: 4, Removed: true}, {Replica: 40, Blank: true}} {
+	for _, next := range []disk.State{{Replica: 1, Term: 4, Removed: true}, {Replica: 40, Blank: true}, {Replica: 41, Blank: true, Stale: true}} {
 		mem, s, state := planted(t)
 		late := beginWith(s, metaAt(7, 1, 1, 11))
 		s.Append(disk.Record{Group: 7, State: next})

@@ -37,6 +37,7 @@ const (
 	flagBlank = 1 << iota
 	flagRemoved
 	flagPeers
+	flagStale
 )
 
 // maxSize returns a size that r's encoding does not exceed.
@@ -50,6 +51,9 @@ func (r *record) appendTo(b []byte) []byte {
 	var flags uint64
 	if s.Blank {
 		flags |= flagBlank
+	}
+	if s.Stale {
+		flags |= flagStale
 	}
 	if s.Removed {
 		flags |= flagRemoved
@@ -117,6 +121,7 @@ func (d *decoder) record(covered Covered) (r record) {
 		Vote:    cluster.ReplicaID(d.uvarint()),
 		Commit:  d.uvarint(),
 		Blank:   flags&flagBlank != 0,
+		Stale:   flags&flagStale != 0,
 		Removed: flags&flagRemoved != 0,
 	}
 	r.head.Snapshot = d.uvarint()

@@ -58,8 +58,8 @@ func (g *Group) historyOf(id cluster.ReplicaID, incarnation uint64) *history {
 func (s *start) update(r *replica.Report, last message.EntryID, term uint64) {
 	s.term, s.applied, s.members = term, r.Applied, r.Members
 	s.last, s.peak = last, newer(s.peak, last)
-	if r.Doubt.Vouched {
-		s.lost, s.beganLost = false, false // the proof assumes that the operator is right
+	if r.Doubt.Vouched && !s.process.DiskLost() {
+		s.lost, s.beganLost = false, false // the operator is right, as the proof assumes
 	}
 	if s.isIntact() {
 		s.backed = newer(s.backed, newer(s.peak, r.Witnessed))

@@ -1,0 +1,43 @@
+package replica
+
+import "github.com/tallyhoe/verdict/internal/model/cluster"
+
+// This file keeps a disk that is proved to be an old copy from counting as one that may be current.
+//
+// A replica only ever loses a committed entry that it has acknowledged together
+// with its disk. So a log that is shorter than the others have recorded is such a
+// proof. Replicas without a leader exchange their records, which are in state.Acked.
+
+// hearAcked takes in another replica's record, and checks this replica's log against it.
+func (r *Replica) hearAcked(acked cluster.Acks) {
+	r.state.Acked = r.state.Acked.Merged(acked, r.members)
+	last, recorded := r.log.last().Index, acked.Of(r.id)
+	if r.mayBeCurrent() && last < recorded {
+		r.w.Log.Warn("this disk is an old copy: its log lacks entries that it has acknowledged",
+			"group", r.group, "last", last, "acknowledged", recorded)
+		r.w.StaleDisk = true
+		r.MarkStale()
+	}
+}
+
+func (r *Replica) mayBeCurrent() bool { return !r.doubt.Trusted() && !r.doubt.Blank }
+
+// MarkStale makes the replica count as blank until it has rejoined, also after a
+// restart. It keeps its log. A group's only voter is left alone: it has nobody to rejoin.
+func (r *Replica) MarkStale() {
+	r.drain()
+	onlyVoter := r.members.Size() == 1 && r.members.IsVoter(r.id)
+	if !r.mayBeCurrent() || onlyVoter {
+		return
+	}
+	r.w.Mark("rejoin.stale")
+	r.w.Log.Info("replica counts as empty until it has caught up, because its disk is an old copy", "group", r.group)
+	r.doubt.Blank, r.doubt.Vouched = true, false
+	r.state.Blank, r.state.Stale = true, true
+	r.persist(nil)
+	r.grant = grant{}
+	r.ballot.CountAsBlank(r.id)
+	if r.lead != nil {
+		r.abdicate("its disk is an old copy")
+	}
+}

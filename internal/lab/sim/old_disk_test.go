@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// cutPowerAndRollBack leaves every node down, and a with a disk that b and c can
+// prove to be old. The second increment is then on the disks of the leader and d alone.
+func (s *stage) cutPowerAndRollBack() {
+	s.a.copyDisk()
+	s.commit(s.leader)
+	s.pass(timeout / 2)
+	s.expectCommitOfOtherKey() // with which b and c store their records
+	mend := s.isolate(s.b, s.c)
+	s.commit(s.leader)
+	s.blackout(nil)
+	mend()
+	s.a.restartFromCopy()
+}
+
+func (s *stage) expectCommitOfOtherKey() {
+	c := s.req(s.leader, s.hold(0, key(0, 0), "mine", timeout))
+	s.within(timeout, "the hold commits", c.committed)
+	s.moment()
+}
+
+func (s *stage) startEmpty(n *node) {
+	n.wipe()
+	n.incarnation++
+	n.start()
+}
+
+func TestReplacingAMissingNodeDoesNotLetAnOldDiskCount(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.cutPowerAndRollBack()
+		s.start(s.b, s.c)
+		s.noSuccessor()
+		s.startEmpty(s.d)
+		s.noSuccessor()
+		s.expectRefusal(s.b)
+
+		s.heal()
+		s.expectValue(s.b, "count", "2")
+	})
+}
+
+func TestACandidateChecksAVotersLogAgainstItsRecord(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.cutPowerAndRollBack()
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			_, standing := m.Body.(*message.Standing)
+			return standing && to == s.a.id
+		}
+		s.start(s.b, s.c)
+		s.startEmpty(s.d)
+		s.noSuccessor()
+		s.must(!s.a.replica(0).Stale, "a has not heard the evidence")
+		s.reached("election.campaign")
+	})
+}
+
+func TestAnOldDiskLosesItsVouchAndStaysMarked(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.cutPowerAndRollBack()
+		s.moment()
+		s.must(s.vouchFor(s.a) == 0, "a knows of nothing against its disk")
+		s.start(s.b, s.c)
+		s.moment()
+		s.vouchFor(s.b, s.c)
+		s.noSuccessor()
+
+		s.blackout(nil)
+		s.a.start()
+		s.moment()
+		s.must(s.a.replica(0).Stale && s.vouchFor(s.a) == 1, "a remembers by itself that its disk is old")
+		s.heal()
+		s.must(!s.a.replica(0).Stale, "the mark ends when a has rejoined")
+	})
+}
