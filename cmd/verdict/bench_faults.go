@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,6 +46,7 @@ all-catch-up (return to moves) and all (everything but capacity) stand for sever
 	}
 	addFaultFlags(cmd.Flags(), &cfg)
 	cmd.Flags().StringVar(&out, "out", "", "write JSON, with every fault and a timeline, to this `file`")
+	strict := cmd.Flags().Bool("strict", false, "exit with status 1 if a target is missed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		kinds, err := faultbench.ParseKinds(args)
 		if err != nil {
@@ -64,6 +66,9 @@ all-catch-up (return to moves) and all (everything but capacity) stand for sever
 		go heap.Tend(cmd.Context()) // delayed packets pass through this process
 		cfg.Generator, cfg.Progress = cmp.Or(cfg.Generator, self), cmd.ErrOrStderr()
 		rows, void := faultbench.Run(cmd.Context(), cfg, kinds)
+		if *strict && slices.ContainsFunc(rows, func(r *impact.Row) bool { return len(r.Missed) > 0 }) {
+			void = errors.Join(void, errors.New("a target was missed"))
+		}
 		return errors.Join(void, reportRows(cmd.OutOrStdout(), rows, out))
 	}
 	return cmd

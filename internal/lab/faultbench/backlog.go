@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -26,13 +27,15 @@ const backlogConnections = 40
 
 // A commit is the arrival of one write's answer.
 type commit struct {
+	id    client.ID
 	group int
 	at    time.Time
 }
 
 // measureBacklog kills every node, starts all but one, and gives them writes while
 // the groups wait for the last. It then starts that, and times each answer from
-// its group's election. Writes that a node has left in its socket are timed too.
+// its group's election. The promise is for the writes that nodes had taken by then,
+// which they list as pending. The wait of the others is reported beside it.
 func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	own := *cfg
 	own.Cluster.ServeFlags = []string{"--log-format=json"}
@@ -65,30 +68,57 @@ func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 		})
 	}
 	sleep.For(ctx, k.length)
-	if err := errors.Join(last.Start(), senders.Wait()); err != nil {
+	taken, err := t.takenWrites(ctx)
+	if err := errors.Join(err, last.Start(), senders.Wait()); err != nil {
 		return nil, err
 	}
-	return t.backlogRow(slices.Concat(commits...), killed)
+	return t.backlogRow(slices.Concat(commits...), taken, killed)
 }
 
-func (t *trial) backlogRow(commits []commit, killed time.Time) (*impact.Row, error) {
+// takenWrites returns a test for the writes that are pending now. If there are too
+// many to list, all writes count as taken.
+func (t *trial) takenWrites(ctx context.Context) (taken func(client.ID) bool, err error) {
+	reply, err := client.Admin(ctx, t.cluster.Running()[0].Addr, client.Options{}, "pending", nil)
+	if err != nil {
+		return nil, err
+	}
+	var pending server.Pending
+	if err := json.Unmarshal(reply, &pending); err != nil {
+		return nil, err
+	}
+	ids := map[client.ID]bool{}
+	for _, p := range pending.Proposals {
+		ids[p.ID] = true
+	}
+	incomplete := pending.Total > len(ids) || len(pending.Silent) > 1 // one node is down
+	return func(id client.ID) bool { return incomplete || ids[id] }, nil
+}
+
+func (t *trial) backlogRow(commits []commit, taken func(client.ID) bool, killed time.Time) (*impact.Row, error) {
 	elected, count, err := firstElections(t.cluster.Nodes(), killed)
 	if err != nil {
 		return nil, err
 	}
-	row, late := &impact.Row{Count: 1, Elections: count}, 0
+	row := &impact.Row{Count: 1, Elections: count}
+	var held, late int
+	var slowest time.Duration
 	for _, c := range commits {
 		if elected[c.group].IsZero() {
 			return nil, fmt.Errorf("no node logged the election of group %d", c.group)
 		}
 		took := c.at.Sub(elected[c.group])
+		slowest = max(slowest, took)
+		if !taken(c.id) {
+			continue
+		}
+		held++
 		row.Slowest.Write = max(row.Slowest.Write, impact.MillisOf(took))
 		if took > 2*t.Cluster.ElectionTimeout {
 			late++
 		}
 	}
-	row.Note = fmt.Sprintf("%d of %d late", late, len(commits))
-	row.Require("slowest", late == 0)
+	row.Note = fmt.Sprintf("%d of %d taken were late; all %d took %v", late, held, len(commits), impact.MillisOf(slowest))
+	row.Require("slowest", held > 0 && late == 0)
 	return row, nil
 }
 
@@ -100,30 +130,35 @@ func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) 
 	}
 	defer conn.Close()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	commands, sent := []byte("HELLO 3\r\nCLIENT TAGGED\r\n"), 0
+	commands := []byte("HELLO 3\r\nCLIENT TAGGED\r\n")
+	var ids []client.ID // by tag, less one
 	value := strings.Repeat("v", t.BacklogSize)
 	for i := connection; i < t.BacklogWrites; i += backlogConnections {
-		commands = fmt.Appendf(commands, "REQ %v SET k%d %s\r\n", client.NewID(), i, value)
-		sent++
+		ids = append(ids, client.NewID())
+		commands = fmt.Appendf(commands, "REQ %v SET k%d %s\r\n", ids[len(ids)-1], i, value)
 	}
 	go conn.Write(commands) // a failure shows in the replies
 
-	lines := bufio.NewScanner(conn)
-	for len(commits) < sent && lines.Scan() {
+	lines, tag := bufio.NewScanner(conn), 0
+	for len(commits) < len(ids) && lines.Scan() {
 		line := lines.Bytes()
 		if bytes.HasPrefix(line, []byte("-")) || bytes.HasSuffix(line, []byte("unknown")) || bytes.HasSuffix(line, []byte("not-applied")) {
 			return nil, fmt.Errorf("%s answered a write of the backlog with %q", n.Name, line)
 		}
+		if string(line) == "*2" && lines.Scan() {
+			tag, _ = strconv.Atoi(strings.TrimPrefix(lines.Text(), ":")) // checked where it is used
+			continue
+		}
 		if bytes.HasSuffix(line, []byte("committed")) && lines.Scan() {
 			group, err := strconv.Atoi(strings.TrimPrefix(lines.Text(), ":"))
-			if err != nil {
-				return nil, err
+			if err != nil || tag < 1 || tag > len(ids) {
+				return nil, fmt.Errorf("%s gave a malformed answer", n.Name)
 			}
-			commits = append(commits, commit{group, time.Now()})
+			commits = append(commits, commit{ids[tag-1], group, time.Now()})
 		}
 	}
-	if len(commits) < sent {
-		return nil, fmt.Errorf("%s answered only %d of a connection's %d writes", n.Name, len(commits), sent)
+	if len(commits) < len(ids) {
+		return nil, fmt.Errorf("%s answered only %d of a connection's %d writes", n.Name, len(commits), len(ids))
 	}
 	return commits, nil
 }
