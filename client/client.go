@@ -33,6 +33,10 @@ import (
 // Options configures a Client. The zero value is good for most uses.
 type Options struct {
 	// Timeout bounds every request, retries included. The default is 10 s.
+	//
+	// It also says how long a request may wait for an overloaded group before it
+	// finishes as [Overloaded]: for half of the Timeout, if one is given. By
+	// default it is refused within two of the cluster's election timeouts.
 	Timeout time.Duration
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish
@@ -65,6 +69,7 @@ type Options struct {
 // nothing else is shared between requests.
 type Client struct {
 	opts        Options
+	impatient   bool // no Timeout was given
 	seeds       []string
 	epoch       time.Time
 	groups      []*group
@@ -86,6 +91,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	if o.Timeout < 0 || o.MaxPending < 0 || o.Connections < 0 {
 		return nil, errors.New("the options Timeout, MaxPending and Connections must not be negative")
 	}
+	impatient := o.Timeout == 0
 	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
 	o.Connections = cmp.Or(o.Connections, 1)
@@ -96,6 +102,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	}
 	c := &Client{
 		opts:        o,
+		impatient:   impatient,
 		seeds:       append([]string(nil), addrs...),
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago

@@ -123,7 +123,6 @@ func (c *conn) run() {
 	cause := errUnsent
 	if c.openErr == nil {
 		stop := context.AfterFunc(client.ctx, func() { c.socket.Close() })
-		rc.distance = c.socket.distance
 		go c.flush()
 		cause = c.receive(&rc)
 		stop()

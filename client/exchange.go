@@ -2,7 +2,6 @@ package client
 
 import (
 	"iter"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -53,17 +52,6 @@ type receiver struct {
 	node   *node
 	now    settle.Time
 	items  []Item
-
-	distance time.Duration // the round trip to the node
-	queue    time.Duration // how long a LOCATE may wait there
-	sounded  settle.Time   // when one last came back
-}
-
-// sound takes in a LOCATE's round trip, and returns the node's queue. One LOCATE
-// may be lucky, so a longer wait is forgotten only gradually.
-func (rc *receiver) sound(took time.Duration) time.Duration {
-	rc.queue, rc.sounded = max(took-rc.distance, rc.queue-(rc.now-rc.sounded)/8, 0), rc.now
-	return rc.queue
 }
 
 func (rc *receiver) reply(x *exchange, r resp.Reply) error {
@@ -164,7 +152,6 @@ func (rc *receiver) location(x *exchange, r resp.Reply) {
 
 	g := x.group
 	g.lock(rc.now, nil)
-	g.logic.Queued(rc.node.id, rc.sound(rc.now-x.sent))
 	g.hearLeader(rc.node.id, term, leader)
 	if known, _ := g.logic.Route(); leader != 0 && term == known {
 		g.logic.Replicas(g.now, replicas)
@@ -189,6 +176,14 @@ func (rc *receiver) push(r resp.Reply) {
 			nodes = append(nodes, cluster.NodeID(r.Next().N))
 		}
 		rc.node.avoids.Store(&nodes)
+	case "delayed":
+		id, count := uint64(r.Next().N), int(r.Next().N)
+		if id < uint64(len(c.groups)) {
+			g := c.groups[id]
+			g.lock(rc.now, nil)
+			g.logic.Delayed(g.now, count)
+			g.unlock(nil)
+		}
 	case "map":
 		if uint64(r.Next().N) > c.directory.Load().version {
 			c.refreshSoon()

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
@@ -20,8 +19,6 @@ type socket struct {
 	unread   []byte // the end of what buf holds
 	received int64  // bytes, in all
 	filled   bool   // the latest read had no room to spare
-
-	distance time.Duration // what the greeting took, with nothing queued before it
 }
 
 // The read buffer starts small, for a process with thousands of quiet
@@ -89,12 +86,11 @@ func open(ctx context.Context, addr string, o *Options, further ...[]string) (*s
 		greeting[0] = append(greeting[0], "AUTH", cmp.Or(o.Username, "default"), o.Password)
 	}
 	greeting = append(greeting, further...)
-	s, began := &socket{Conn: rawsocket.Wrap(nc)}, time.Now()
+	s := &socket{Conn: rawsocket.Wrap(nc)}
 	if _, err := s.converse(ctx, greeting...); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("greeting the node at %s: %w", addr, err)
 	}
-	s.distance = time.Since(began)
 	return s, nil
 }
 

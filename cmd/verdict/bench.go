@@ -25,6 +25,7 @@ type bench struct {
 	connections, resends        int
 	plain, spreadReads, stocked bool
 	untilServed                 bool
+	patient                     bool // requests may wait for an overloaded group for half of --timeout
 }
 
 func init() {
@@ -123,6 +124,7 @@ func (b *bench) configure(cmd *cobra.Command) (err error) {
 	if b.Name == load.Even && !given("skew") {
 		b.Skew = 0
 	}
+	b.patient = given("timeout") || b.untilServed || b.Rate == 0
 	closedLoop := 1000
 	if b.plain {
 		b.connections = cmp.Or(b.connections, 1000)

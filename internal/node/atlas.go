@@ -92,7 +92,6 @@ func (n *Node) SetMap(m *cluster.Map) {
 	n.loop.inbox.post(func() {
 		n.settings.Adopt(m.Settings)
 		n.timeout.Store(int64(n.settings.ElectionTimeout))
-		n.loop.quota.aimFor(n.settings.ElectionTimeout)
 		for _, s := range n.loop.shards {
 			s.host.SetMap(m)
 		}

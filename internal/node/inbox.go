@@ -16,7 +16,13 @@ import (
 // connections that deliver it must wait too. It also bounds a turn.
 const maxInboxBytes = 16 << 20
 
+// leastQuota is how many requests may always gather for one turn.
+const leastQuota = 2048
+
 // An inbox is where other goroutines leave work for the loop.
+//
+// It takes only a quota of requests for each turn, and connections that have more
+// wait in line. Otherwise reading a surge could leave the loop no processor time.
 //
 // Invariant: there is a backlog only while the mail holds its quota of requests.
 type inbox struct {
@@ -50,7 +56,7 @@ type delivery struct {
 }
 
 func newInbox(shards int) *inbox {
-	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards), quota: firstQuota}
+	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards), quota: leastQuota}
 	in.room.L = &in.mu
 	return in
 }

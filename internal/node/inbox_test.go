@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -38,27 +37,5 @@ func isClosed(c chan struct{}) bool {
 		return true
 	default:
 		return false
-	}
-}
-
-func TestTheQuotaFollowsTheCostOfARequest(t *testing.T) {
-	q := newQuota(DefaultElectionTimeout)
-	for _, cost := range []time.Duration{10 * time.Microsecond, time.Microsecond, 40 * time.Microsecond} {
-		for range 20 {
-			q.learn(q.requests, time.Duration(q.requests)*cost)
-		}
-		if turn := time.Duration(q.requests) * cost; turn < q.longest*3/4 || turn > q.longest*5/4 {
-			t.Errorf("at %v a request, a turn takes %v", cost, turn)
-		}
-	}
-}
-
-func TestACalmSpellDoesNotRaiseTheQuota(t *testing.T) {
-	q := newQuota(DefaultElectionTimeout)
-	for range 1000 {
-		q.learn(100, 100*time.Microsecond)
-	}
-	if q.requests != firstQuota {
-		t.Errorf("the quota went from %d to %d without being tried", firstQuota, q.requests)
 	}
 }

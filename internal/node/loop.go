@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/core/world"
 )
 
@@ -42,7 +43,6 @@ type loop struct {
 	outbox     outbox
 	condition  condition
 	neighbours *neighbours
-	quota      quota
 
 	started    time.Time
 	now        world.Now
@@ -79,13 +79,14 @@ func (l *loop) run() {
 func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	l.readClocks()
 	now := l.now.Running
-	got := l.inbox.take(l.shards, now >= l.nextIntake, l.quota.requests)
+	got := l.inbox.take(l.shards, now >= l.nextIntake, max(leastQuota, l.inFlight()))
 	l.condition.check(l)
 	l.neighbours.beginTurn(l.now.Elapsed, &got)
 
 	for _, s := range l.shards {
 		s.world.Now, s.downs = l.now, got.downs
 	}
+	l.shareBurst()
 	l.crew.work()
 	for _, call := range got.calls {
 		call()
@@ -99,7 +100,6 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 	weight := l.weigh(got.requests)
 	if l.readClocks(); got.requests > 0 {
 		l.nextIntake = now + intake.after(weight)
-		l.quota.learn(got.requests, l.now.Running-now)
 	}
 
 	due = min(l.shards[0].host.NextTick(), pingDue)
@@ -112,6 +112,31 @@ func (l *loop) turn() (rest, due time.Duration, closed bool) {
 		due = min(due, l.nextIntake)
 	}
 	return now + beat.after(weight+got.messages), due, got.closed
+}
+
+// inFlight returns [world.Load.InFlight] for the whole node.
+func (l *loop) inFlight() (cost int) {
+	for _, s := range l.shards {
+		cost += s.world.Load.InFlight
+	}
+	return cost
+}
+
+// shareBurst tells each shard what the others have in flight, and divides what is
+// left of the node's burst among those that have requests to take.
+func (l *loop) shareBurst() {
+	total, takers := l.inFlight(), 0
+	for _, s := range l.shards {
+		if s.world.Load.Waiting+len(s.mail.requests) > 0 {
+			takers++
+		}
+	}
+	left := max(admission.Burst-total, 0)
+	for _, s := range l.shards {
+		load := &s.world.Load
+		load.Elsewhere = total - load.InFlight
+		load.Reserved = load.Elsewhere + left - left/max(takers, 1)
+	}
 }
 
 // noteReplacement tells every shard, and the node's owner, once any shard has

@@ -114,7 +114,6 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	l := &n.loop
 	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{peers: tr, parts: map[destination][][]byte{}}, started: time.Now()}
-	l.quota = newQuota(n.settings.ElectionTimeout)
 	l.neighbours = newNeighbours(n)
 	l.readClocks()
 	for _, ids := range groups {
@@ -145,8 +144,8 @@ func (n *Node) hostOf(g cluster.GroupID) *host.Host {
 	return n.loop.shards[shardOf(g, len(n.loop.shards))].host
 }
 
-// Submit hands over requests, and never blocks. If the node has all the work that
-// it can do soon, it returns a channel; the caller should then submit nothing new
+// Submit hands over requests, and never blocks. If the node has enough for its next
+// turn, it returns a channel; the caller should then submit nothing new
 // until that is closed. Callers that wait so take turns.
 func (n *Node) Submit(reqs []*request.Request) (room <-chan struct{}) {
 	return n.loop.inbox.submit(reqs)

@@ -36,6 +36,7 @@ func (s *server) Measure() admin.Measures {
 		Ready: s.Ready() == nil, Store: s.store.Stats(), Syncs: s.syncs.read(),
 		ElectionTimeout: s.settings().ElectionTimeout.Seconds(), MemoryLimit: s.cfg.MemoryLimit,
 	}
+	m.ConnectionPause = s.api.Paused()
 	if s.isMember() {
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
 	}

@@ -66,7 +66,7 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 		g.catchUp(now, t.Node)
 	}
 	switch {
-	case r.Once || why == outcome.Overloaded && !g.budget.spend():
+	case r.Once || why == outcome.Overloaded && (g.waitedTooLong(now, r) || !g.budget.spend()):
 		g.finish(now, r, outcome.Refusal(why))
 	case why == outcome.NoLeader || newTerm && why != outcome.Overloaded:
 		g.dispatch(now, r)
@@ -96,8 +96,6 @@ func (g *Group[T]) Served(now Time, t Ticket) {
 
 func (g *Group[T]) succeed(now Time, r *Request[T], o outcome.Outcome) {
 	g.progress = now
-	g.window.answers++
-	g.window.note(now, r.Kind, r.since, r.answers)
 	g.finish(now, r, o)
 	g.makeRoom(now)
 }

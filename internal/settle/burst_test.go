@@ -56,6 +56,8 @@ func (m *model) disturb() {
 			view[cluster.NodeID(1+m.rand.IntN(9))] = Health{Silent: m.fault(2), Avoided: m.fault(2)}
 		}
 		m.SetView(m.now, view)
+	case 3:
+		m.Delayed(m.now, m.rand.IntN(20))
 	}
 }
 

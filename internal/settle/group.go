@@ -25,6 +25,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 // Time is a reading of a monotonic clock with any origin in the past.
@@ -51,6 +52,7 @@ type Driver[T any] interface {
 type Config struct {
 	ElectionTimeout time.Duration // the cluster's
 	MaxPending      int           // a request beyond so many finishes at once, as overloaded
+	Impatient       bool          // refuse within two election timeouts what no node takes, not at half of the request's time
 	Seed            uint64        // for jitter, and the choice among replicas
 }
 
@@ -77,7 +79,7 @@ type Group[T any] struct {
 	graceEnds Time // see redirectGrace; zero once it has
 	questions []question
 	budget    budget
-	window    window
+	window    window.Window
 	held      held
 
 	due      Time // of the next Tick
@@ -90,7 +92,6 @@ type Group[T any] struct {
 // New returns a Group whose replicas are on the given nodes, at least one.
 func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
 	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), budget: fullBudget}
-	g.window.timeout = cfg.ElectionTimeout
 	g.route = route{term: 1, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
 	return g
@@ -98,7 +99,7 @@ func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
 
 // SetElectionTimeout reports a change of the cluster's election timeout.
 func (g *Group[T]) SetElectionTimeout(d time.Duration) {
-	g.cfg.ElectionTimeout, g.window.timeout = d, d
+	g.cfg.ElectionTimeout = d
 }
 
 // SetFallbacks names a few nodes that need have no replica. Any node serves any
@@ -121,9 +122,8 @@ func (g *Group[T]) Upcoming() *T {
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	t := g.admit(now, r)
 	g.wakeBy(now + min(g.tickEvery(), g.stallTime()))
-	g.resize(now)
 	r.refusal = outcome.Overloaded // should it never be sent
-	if g.pending.len > g.cfg.MaxPending || r.Once && g.full(1) {
+	if g.pending.len > g.cfg.MaxPending || g.turnAway(now, r) {
 		g.giveUp(now, r)
 	} else {
 		g.offer(now, r)
@@ -145,15 +145,12 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 		r.state = loose
 	}
 	if g.pending.len == 0 {
-		if g.horizon = 0; g.route.orphans() == 0 {
-			g.window.rest(now)
-		}
+		g.horizon = 0
 	}
 	if r.hasty = r.Deadline != 0 && r.Deadline < g.horizon; r.hasty {
 		g.alarm = min(g.alarm, r.Deadline)
 	}
 	g.horizon = max(g.horizon, cmp.Or(r.Deadline, math.MaxInt64))
-	g.window.patience = max(r.Deadline-now, 0)
 	g.pending.add(r)
 	return Ticket{slot: r.slot, serial: r.born}
 }

@@ -1,32 +1,50 @@
 package settle
 
 import (
+	"math"
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
+// For overloadMemory after a refusal, new requests join only a queue that is no older than shortWait.
+const (
+	overloadMemory = 500 * time.Millisecond
+	shortWait      = 10 * time.Millisecond
+)
+
 // held is the requests that wait for room in the window.
 //
-// They go out in turn until the oldest has used a quarter of its time, and then
-// newest first: that way some buyers are served at once, instead of all too late.
+// They go out in turn until the oldest has waited for half as long as it may, and
+// then newest first: that way some buyers are served at once, instead of all too late.
 type held struct {
 	doubtful line // writes that may have taken effect; they go first
 	others   line // what can truthfully be refused
 	len      int
+	refused  Time // when a request last waited in vain, or was turned away
 }
 
 // A line is tickets, oldest first. Some of their requests may have moved on since.
 type line []Ticket
 
+// Delayed reports that a node has marked n requests as delayed. Their answers follow.
+func (g *Group[T]) Delayed(now Time, n int) { g.window.Delayed(now, n, g.outstanding()) }
+
+// outstanding counts the requests that take a place in the window. An orphan, a
+// request whose caller has left, keeps its place until it is answered: the group
+// must still work through it.
+func (g *Group[T]) outstanding() int { return g.pending.len - g.held.len + g.route.orphans() }
+
 // full reports whether the window has no room, not counting so many pending requests.
-func (g *Group[T]) full(besides int) bool {
-	return g.window.size != 0 && g.pending.len-g.held.len-besides+g.route.orphans() >= g.window.size
+func (g *Group[T]) full(now Time, besides int) bool {
+	return !g.window.Unused() && g.window.Full(now, g.outstanding()-besides)
 }
 
 // offer dispatches r, or holds it if the window is full. A fenced write is never
 // held: it is only asked about, and giving it up would leave its fate unknown.
 func (g *Group[T]) offer(now Time, r *Request[T]) {
-	if r.state == fenced || !g.full(1) {
+	if r.state == fenced || !g.full(now, 1) {
 		g.dispatch(now, r)
 		return
 	}
@@ -56,8 +74,8 @@ func (g *Group[T]) release(now Time) {
 }
 
 func (g *Group[T]) serve(now Time, l *line) {
-	for r := g.oldest(l); r != nil && !g.full(0); r = g.oldest(l) {
-		if last := len(*l) - 1; r.used(now) > 1.0/4 {
+	for r := g.oldest(l); r != nil && !g.full(now, 0); r = g.oldest(l) {
+		if last := len(*l) - 1; now-r.Started > g.maxWait(r)/2 {
 			r, *l = g.stillHeld((*l)[last]), (*l)[:last]
 		}
 		if r != nil {
@@ -66,16 +84,38 @@ func (g *Group[T]) serve(now Time, l *line) {
 	}
 }
 
-// hopeless reports whether an overloaded group might answer r too late. Unsent, a
-// write is known not to have been applied, where a timeout would leave it in doubt.
-func (g *Group[T]) hopeless(now Time, r *Request[T]) bool {
-	return r.used(now) > 1.0/2 && r.Deadline-now < 10*g.cfg.ElectionTimeout
+// maxWait returns how long r may wait for an overloaded group. Unsent, a write is
+// known not to have been applied, where a timeout would leave it in doubt.
+func (g *Group[T]) maxWait(r *Request[T]) time.Duration {
+	switch {
+	case g.cfg.Impatient:
+		return 3 * g.cfg.ElectionTimeout / 4 // a node may keep it waiting for one more
+	case r.Deadline != 0:
+		return (r.Deadline - r.Started) / 2
+	}
+	return math.MaxInt64
 }
 
-// shed refuses the held requests that are hopeless.
+func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool { return now-r.Started > g.maxWait(r) }
+
+// turnAway reports whether a new request is refused at once. A burst may wait.
+// But once the wait has been in vain, the overload is a lasting one, and a long
+// queue would only delay the refusals. As in CoDel, it is then kept short.
+func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
+	if g.held.len == 0 || !g.cfg.Impatient || now-g.held.refused > overloadMemory || r.state == loose {
+		return false
+	}
+	if oldest := g.oldest(&g.held.others); oldest == nil || now-oldest.Started <= shortWait {
+		return false
+	}
+	g.held.refused = now
+	return true
+}
+
+// shed refuses the held requests that have waited too long.
 func (g *Group[T]) shed(now Time) {
-	for r := g.oldest(&g.held.others); r != nil && g.hopeless(now, r); r = g.oldest(&g.held.others) {
-		r.refusal = outcome.Overloaded
+	for r := g.oldest(&g.held.others); r != nil && g.waitedTooLong(now, r); r = g.oldest(&g.held.others) {
+		r.refusal, g.held.refused = outcome.Overloaded, now
 		g.giveUp(now, r)
 	}
 }
@@ -90,13 +130,14 @@ func (g *Group[T]) oldest(l *line) *Request[T] {
 	return nil
 }
 
-// orphan notes that r is being given up while it is out.
+// orphan notes that r is being given up while it is out. If it has been out for
+// long, the window closes as at a mark: a node that has stalled sends none.
 func (g *Group[T]) orphan(now Time, r *Request[T]) {
-	g.route.peer(r.at).orphans++
-	if now-r.since > g.window.least()+g.window.slack { // or it says nothing of the group
-		g.window.jilted = now
-		g.window.note(now, r.Kind, r.since, r.answers)
+	const long = 60 * time.Millisecond
+	if now-r.since > long {
+		g.Delayed(now, 0)
 	}
+	g.route.peer(r.at).orphans++
 }
 
 // bury handles node's answer to an orphan, or to a needless copy of a request.
@@ -104,28 +145,11 @@ func (g *Group[T]) bury(now Time, node cluster.NodeID) {
 	if p := g.route.peer(node); p != nil && p.orphans > 0 {
 		p.orphans--
 	}
-	g.window.answers++
 	g.makeRoom(now)
 }
 
-// noteStuck narrows the window if the oldest request has been out for longer than
-// any failover takes.
-func (g *Group[T]) noteStuck(now Time) {
-	if r := g.pending.first; r != nil && r.at != 0 && now-r.since > 2*g.cfg.ElectionTimeout {
-		g.window.note(now, r.Kind, r.since, r.answers)
-	}
-}
-
-// makeRoom follows an answer, which has freed a place, or a tick.
+// makeRoom follows an answer, which has freed a place.
 func (g *Group[T]) makeRoom(now Time) {
-	g.resize(now)
+	g.window.Answered(now, 1)
 	g.release(now)
-}
-
-// resize adjusts the window after each sample, and finds out why one was late.
-func (g *Group[T]) resize(now Time) {
-	if w := &g.window; w.ripe(now) && w.adjust(now, g.held.len > 0 || g.route.orphans() > 0) && now-w.sounded >= w.timeout/2 {
-		w.sounded = now
-		g.driver.Locate(g.route.best().node)
-	}
 }

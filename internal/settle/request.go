@@ -44,7 +44,6 @@ type Request[T any] struct {
 
 	at      cluster.NodeID // where it is out; zero if it is parked
 	since   Time           // when it went out
-	answers int            // how many the window had counted by then
 	until   Time           // when its parking ends
 	held    bool           // it waits for room in the window, and is neither out nor parked
 	blocked bool           // it waits for a usable node, and is neither out nor parked
@@ -71,14 +70,6 @@ func (r *Request[T]) OpenTerm() uint64 {
 		return r.fence
 	}
 	return 0
-}
-
-// used returns the share of its time that r has used up.
-func (r *Request[T]) used(now Time) float64 {
-	if r.Deadline == 0 {
-		return 0
-	}
-	return float64(now-r.Started) / float64(max(r.Deadline-r.Started, 1))
 }
 
 func (r *Request[T]) noteVerdict(now Time) {

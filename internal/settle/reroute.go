@@ -28,7 +28,6 @@ func (g *Group[T]) SetView(now Time, v View) {
 	}
 	if !slices.ContainsFunc(g.route.peers, func(p peer) bool { return !p.Silent }) {
 		g.route.addFallback()
-		g.window.size = allowance // the silence may be one long queue
 	}
 	if g.pending.len == 0 {
 		return

@@ -41,7 +41,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 	r.at, p.out = p.node, p.out+1
 	g.serial++
-	r.latest, r.since, r.answers = g.serial, now, g.window.answers
+	r.latest, r.since = g.serial, now
 	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}
 
 	switch {

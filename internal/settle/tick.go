@@ -40,9 +40,8 @@ func (g *Group[T]) Tick(now Time) {
 	}
 	g.continueSearch(now)
 	g.endRedirectGrace(now)
-	g.noteStuck(now)
 	g.shed(now)
-	g.makeRoom(now)
+	g.release(now)
 
 	if g.pending.len == 0 {
 		g.due = 0
@@ -65,7 +64,7 @@ func (g *Group[T]) review(now Time) {
 		}
 		switch {
 		case r.held || r.blocked:
-		case r.at == 0 && r.state == unopened && r.refusal == outcome.Overloaded && g.hopeless(now, r):
+		case r.at == 0 && r.state == unopened && r.refusal == outcome.Overloaded && g.waitedTooLong(now, r):
 			g.giveUp(now, r)
 		case r.at == 0 && now >= r.until:
 			g.offer(now, r)

@@ -60,10 +60,14 @@ func (ws *writes) conclude(p *proposal, term uint64, o outcome.Outcome) (_ outco
 // decide ends p. It may add to the queue.
 func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
 	req := p.req
-	if ws.undecided -= p.size(); p.sent {
+	ws.undecided -= p.size()
+	if p.sent {
 		ws.inFlight -= p.load()
 	}
 	p.req = nil
+	if req.Kind == request.Write {
+		ws.waiting.Done(req, p.arrived, o.Status == outcome.Committed)
+	}
 	if req.Parts != nil {
 		ws.disband(req, o, t, p.arrived)
 		return

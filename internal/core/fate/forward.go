@@ -12,6 +12,7 @@ const maxForward = 1 << 20
 
 // flush sends the proposals that the leader has not had yet, in order.
 func (ws *writes) flush() {
+	ws.admit()
 	if ws.view.Leader == 0 {
 		return
 	}

@@ -68,7 +68,7 @@ func TestRefusingAReadLeavesTheRestOfItsBatchTheirAnswers(t *testing.T) {
 	w.Now.Running += w.ElectionTimeout
 	tracker.Submit(late)
 	tracker.Flush()
-	reply := message.ReadReply{Stream: tracker.reads.stream, Serial: tracker.reads.batch.Serial}
+	reply := message.ReadReply{Stream: tracker.reads.stream, Serial: tracker.reads.serial}
 	for _, items := range []string{"early", "late"} {
 		reply.Items = reply.Items.With(func(b []byte) []byte { return append(b, items...) })
 	}

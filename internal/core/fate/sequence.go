@@ -98,6 +98,7 @@ func (ws *writes) salvage(part *request.Request, o outcome.Outcome, arrived time
 		ws.answer(part, o, arrived)
 	default:
 		ws.w.Mark("sequence.write-salvaged")
-		ws.enqueue(part, arrived)
+		ws.undecided += sizeOf(part)
+		ws.takeNow(part, arrived)
 	}
 }

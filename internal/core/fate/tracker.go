@@ -3,6 +3,7 @@ package fate
 import (
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -33,7 +34,9 @@ func NewTracker(w *world.World, g cluster.GroupID) *Tracker {
 	t.view.electors = map[cluster.NodeID]time.Duration{}
 	stream := w.Nonce()
 	t.writes = writes{w: w, view: &t.view, stream: stream, first: 1, next: 1}
-	t.reads = reads{w: w, view: &t.view, stream: stream, shunned: world.Never, moved: world.Never}
+	t.writes.waiting = admission.New(w, admission.WriteTarget)
+	t.reads = reads{w: w, view: &t.view, stream: stream, readRoute: readRoute{shunned: world.Never, moved: world.Never}}
+	t.reads.waiting = admission.New(w, admission.ReadTarget)
 	return t
 }
 

@@ -3,6 +3,7 @@ package fate
 import (
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -32,9 +33,10 @@ type writes struct {
 	view   *view
 	stream uint64
 
+	waiting     admission.Queue // writes that have not been taken yet
 	queue       []proposal
 	first, next uint64
-	undecided   int // bytes
+	undecided   int // bytes, in both
 
 	term      uint64
 	route     message.Route
@@ -53,8 +55,8 @@ type writes struct {
 
 type proposal struct {
 	req     *request.Request // nil once decided
-	arrived time.Duration
-	term    uint64 // the fence, once there is an attempt to ask about
+	arrived time.Duration    // when it was taken
+	term    uint64           // the fence, once there is an attempt to ask about
 	index   uint64
 	room    int32 // for the answers to a sequence's reads
 	sent    bool  // counted in inFlight
@@ -67,24 +69,27 @@ type proposal struct {
 // once reports whether p may not be tried again in a later term.
 func (p *proposal) once() bool { return p.req.FailFast || p.req.Kind == request.Fate }
 
-func (p *proposal) size() int {
-	if p.req.Kind == request.Fate {
+func (p *proposal) size() int { return sizeOf(p.req) }
+
+func sizeOf(req *request.Request) int {
+	if req.Kind == request.Fate {
 		return overhead
 	}
-	return overhead + len(p.req.Write)
+	return overhead + len(req.Write)
 }
 
 // load is what p takes of the window.
 func (p *proposal) load() int { return p.size() + int(p.room) }
 
-func (ws *writes) idle() bool { return len(ws.queue) == 0 }
+func (ws *writes) idle() bool { return len(ws.queue) == 0 && ws.waiting.Len() == 0 }
 
 func (ws *writes) ready() bool {
-	return ws.next < ws.first+uint64(len(ws.queue)) && ws.inFlight < window && !ws.undated
+	unsent := ws.next < ws.first+uint64(len(ws.queue))
+	return ws.waiting.Ready() || unsent && ws.inFlight < window && !ws.undated
 }
 
 func (ws *writes) waited() time.Duration {
-	if ws.idle() {
+	if len(ws.queue) == 0 {
 		return 0
 	}
 	return ws.w.Since(ws.queue[0].arrived)
@@ -96,58 +101,6 @@ func (ws *writes) at(serial uint64) *proposal {
 		return &ws.queue[i]
 	}
 	return nil
-}
-
-func (ws *writes) add(req *request.Request) {
-	if why := ws.obstacle(req); why != 0 {
-		req.Outcome, req.RetryAfter = outcome.Refusal(why), ws.retryAfter(why)
-		if why == outcome.NoLeader {
-			ws.view.probe()
-		}
-		ws.w.Tally.Writes.Count(req.Outcome)
-		finish(req)
-		return
-	}
-	ws.enqueue(req, ws.w.Now.Running)
-}
-
-func (ws *writes) enqueue(req *request.Request, arrived time.Duration) {
-	p := proposal{req: req, arrived: arrived, room: itemsRoom(req.Parts)}
-	ws.queue = append(ws.queue, p)
-	ws.undecided += p.size()
-}
-
-// obstacle returns the reason, if there is one, not to send a FAILFAST write at
-// all. Its caller vouches that no other attempt is open, so then none ever applies.
-func (ws *writes) obstacle(req *request.Request) outcome.Reason {
-	var why outcome.Reason
-	switch {
-	case req.Kind != request.Write || !req.FailFast:
-		return 0
-	case ws.view.Leader == 0 || req.Term > ws.view.Term || ws.view.cutOff():
-		why = outcome.NoLeader
-	case ws.undecided > maxUndecided:
-		why = outcome.Overloaded
-	default:
-		return 0
-	}
-	if !ws.view.aboveFloor(req.ID) {
-		return 0 // it may be owed EXPIRED, which only a replica can tell
-	}
-	if why == outcome.NoLeader {
-		ws.w.Mark("write.no-leader")
-	}
-	return why
-}
-
-func (ws *writes) retryAfter(why outcome.Reason) time.Duration {
-	switch why {
-	case outcome.NoLeader:
-		return ws.w.Tick() / 4
-	case outcome.Overloaded:
-		return ws.w.Tick()
-	}
-	return 0
 }
 
 func (ws *writes) trim() {
@@ -174,6 +127,8 @@ func (ws *writes) tick() {
 		return
 	}
 	timeout := ws.w.ElectionTimeout
+	ws.noteStall()
+	ws.refuseOverdue()
 	ws.endConsultation()
 	// A forward or its answer can be lost without any change of term.
 	if wait := timeout / 2 << min(ws.retries, 1); min(ws.waited(), ws.w.Since(ws.sent)) >= wait {
@@ -185,6 +140,9 @@ func (ws *writes) tick() {
 
 // abandon answers unknown to every request.
 func (ws *writes) abandon() {
+	for _, e := range ws.waiting.RemoveAll(ws.w.Now.Running) {
+		ws.takeNow(e.Request, e.Arrived)
+	}
 	for i := range ws.queue {
 		if p := &ws.queue[i]; p.req != nil {
 			ws.w.Mark("write.unknown")

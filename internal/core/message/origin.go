@@ -202,6 +202,7 @@ func (r *Read) fields(c *codec) {
 // A ReadReply holds the items for the first few of a Read's queries, usually all.
 type ReadReply struct {
 	Stream, Serial uint64
+	Index          uint64 // of the last entry in the state that was read
 	Items          Pack
 
 	// More says that the items for the next queries follow, before anything else
@@ -214,6 +215,7 @@ func (*ReadReply) kind() kind { return kindReadReply }
 func (r *ReadReply) fields(c *codec) {
 	number(c, &r.Stream)
 	number(c, &r.Serial)
+	number(c, &r.Index)
 	blob(c, &r.Items)
 }
 

@@ -165,7 +165,7 @@ func (r *Replica) answer(back message.Route, read *message.Read) {
 	if local {
 		room = maxLocalReply
 	}
-	*reply = message.ReadReply{Stream: read.Stream, Serial: read.Serial, Items: reply.Items[:0]}
+	*reply = message.ReadReply{Stream: read.Stream, Serial: read.Serial, Index: r.applied.Index, Items: reply.Items[:0]}
 	for stride, rest := read.Queries.Cut(readStride); ; stride, rest = rest.Cut(readStride) {
 		r.readInto(reply, stride, room)
 		if reply.More = len(rest) > 0 && len(reply.Items) < room; !reply.More {

@@ -48,6 +48,7 @@ type World struct {
 	Marks map[string]uint64
 
 	Tally tally.Tally
+	Load  Load
 
 	// Fetches counts the replicas that are catching up on the whole node.
 	Fetches Counter
@@ -57,6 +58,16 @@ type World struct {
 type Counter interface {
 	Add(delta int32) (now int32)
 	Load() int32
+}
+
+// Load is what admission needs to know beyond one group. The node sets the
+// last two fields before each turn, if it has several hosts.
+type Load struct {
+	Waiting  int // requests that this host has not taken yet
+	InFlight int // the cost of those that it has taken and not answered, beyond each queue's allowance
+
+	Elsewhere int // the same cost at the node's other hosts
+	Reserved  int // the part of the node's burst that this host must leave to them
 }
 
 // Settings are a node's choices. Those that the cluster shares follow its map.

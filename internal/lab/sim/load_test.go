@@ -15,6 +15,9 @@ import (
 
 func TestTwentyThousandPendingWritesAreSettledByOneEntry(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) {
+		for _, n := range []*node{s.a, s.b, s.outsider} {
+			n.process.world.Load.Reserved = -20_000 // it takes them all, as a node that has been serving such a load would
+		}
 		var writes []*call
 		half := func() {
 			for range 10_000 {
@@ -36,6 +39,41 @@ func TestTwentyThousandPendingWritesAreSettledByOneEntry(t *testing.T) {
 			want := [...]outcome.Status{outcome.Committed, outcome.NotApplied}[i/10_000]
 			s.must(write.Outcome.Status == want, write.String()+" is "+want.String()+", like the rest of its half")
 		}
+	})
+}
+
+func TestWritesThatWaitToBeTakenGetTheirVerdictsAtTheElectionToo(t *testing.T) {
+	tellTimes(t, 1, 5, func(s *stage) {
+		s.expect(s.plain(s.a, s.incr(0)), outcome.Committed)
+		s.loseRaft(raftpb.MsgApp)
+		var writes []*call
+		for range 10_000 {
+			writes = append(writes, s.once(s.a, s.hold(0, key(0, seats+len(writes)), "mine", 50*timeout)))
+		}
+		s.moment()
+		s.must(s.a.process.world.Load.Waiting > 0, "some wait")
+		s.leader.crash(true)
+		s.net.censor = nil
+
+		s.successor()
+		s.pass(timeout / 4)
+		s.must(!slices.ContainsFunc(writes, func(c *call) bool { return !c.definite() }), "every write is definite")
+	})
+}
+
+func TestAFailFastWriteThatNoNodeTakesIsRefusedInTimeAndOthersWait(t *testing.T) {
+	tellTimes(t, 1, 5, func(s *stage) {
+		s.expect(s.plain(s.a, s.incr(0)), outcome.Committed)
+		s.loseRaft(raftpb.MsgApp)
+		for range 6000 {
+			s.plain(s.a, s.incr(0))
+		}
+		s.moment()
+		failFast, patient := s.once(s.a, s.incr(0)), s.plain(s.a, s.incr(0))
+		s.within(5*timeout/4, "the FAILFAST write is refused", func() bool { return failFast.Outcome.Status == outcome.NotApplied })
+		s.reached("write.not-taken")
+		s.net.censor = nil
+		s.expect(patient, outcome.Committed)
 	})
 }
 

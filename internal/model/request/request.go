@@ -15,7 +15,7 @@ import (
 // submitted until its Owner is told, it belongs to the node; afterwards the
 // node keeps nothing of it, so it and its buffers may be used again.
 //
-// Of the requests that are submitted for one group, one call after another, the
+// Of the requests that one source submits for one group, one call after another, the
 // writes take effect in order, and so do the reads. Reads and writes are not
 // ordered against each other: for that, wait for the earlier to finish, or make
 // them the parts of a [Sequence].
@@ -23,6 +23,9 @@ type Request struct {
 	Kind  Kind
 	Group cluster.GroupID
 	Owner Owner
+
+	// Source names the connection that it came on, or is 0. Under overload, sources are served in turn.
+	Source int64
 
 	ID       outcome.ID    // Write, Fate; a Write that has none is given one
 	Write    command.Write // Write
@@ -35,6 +38,7 @@ type Request struct {
 	RetryAfter time.Duration   // a hint that goes with NotApplied
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
+	Delayed    bool            // it waited long before the node took it, so its source should send less
 	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
 
 	// A write whose result is [outcome.Stored] has a response, which must not be
@@ -49,6 +53,14 @@ func (r *Request) LacksResponse() bool {
 	return r.Outcome.Result.Kind == outcome.Stored && int64(len(r.Response)) != r.Outcome.Result.N
 }
 
+// MarkDelayed sets Delayed, for r's parts too.
+func (r *Request) MarkDelayed() {
+	r.Delayed = true
+	for _, part := range r.Parts {
+		part.Delayed = true
+	}
+}
+
 // Sequence returns the request that has parts take effect in order, in one round.
 // They are reads of keys and writes without FailFast, for one group. Each is
 // finished as if it had been submitted itself, and the sequence never is.
@@ -61,7 +73,7 @@ func Sequence(parts []*Request) *Request {
 	for _, p := range parts {
 		w = w.WithPart(command.Part{ID: p.ID, Write: p.Write, Query: p.Query})
 	}
-	return &Request{Kind: Write, Group: parts[0].Group, Write: w, Parts: parts}
+	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts}
 }
 
 // Expect prefetches what a loop over requests will need, given two of those that

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -19,6 +20,8 @@ import (
 // Measures are a node's own figures at one moment.
 type Measures struct {
 	tally.Sum
+	ConnectionPause time.Duration // see [api.Server.Paused]
+
 	Ready    bool
 	Marks    map[string]uint64
 	Replicas []replica.Report
@@ -56,10 +59,14 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 func (s sheet) requests(m *Measures) {
 	s.outcomes("write", &m.Writes)
 	s.outcomes("fate", &m.Fates)
-	s.gauge("pending_proposals", "Writes that this node has received and not yet answered.", float64(m.Pending))
+	s.gauge("pending_proposals", "Writes that this node has taken and not yet answered.", float64(m.Pending))
 	s.gauge("oldest_pending_proposal_seconds", "Age of the oldest pending proposal.", m.Oldest.Seconds())
 	s.counter("reads_total", "Reads answered.", float64(m.Reads))
 	s.counter("refused_reads_total", "Reads refused because no replica could confirm that it is current.", float64(m.Refused))
+
+	s.gauge("waiting_requests", "Requests that this node has read and not yet taken.", float64(m.Waiting))
+	s.histogram("admission_wait_seconds", "Time for which a request waited until the node took or refused it, if it waited at all.", m.AdmissionWait)
+	s.counter("connection_pause_seconds_total", "Time for which connections were not read because of overload, summed over connections.", m.ConnectionPause.Seconds())
 
 	const latency = "Time from when the core takes a request until its answer."
 	s.histogram("request_duration_seconds", latency, m.WriteLatency, "request", "write")

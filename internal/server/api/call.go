@@ -88,6 +88,7 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 	for i := range k.reqs {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
+		r.Source, r.Delayed = k.conn.id, false
 		batch = append(batch, r)
 	}
 	return batch

@@ -63,6 +63,7 @@ type conn struct {
 	slots     slotOrder
 	batch     []*request.Request // run, but not yet submitted
 	room      <-chan struct{}    // if the Backend was busy at the last submission
+	throttle  throttle
 	account   account
 	guess     guess
 	out       output
@@ -116,12 +117,16 @@ func (c *conn) start(k *call) {
 	if k.values > 0 && c.account.held > 0 {
 		k.request().Query.SetLimit(k.reserve)
 	}
+	failFast := k.request().FailFast
 	c.admit(k)
 	if k.slot == noSlot || c.slots.enter(k) {
 		c.run(leg{head: k, n: 1})
 	} else if !c.slots.hasRoom() {
 		c.await(c.slots.hasRoom)
 		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
+	}
+	if !failFast {
+		c.pauseIfThrottled()
 	}
 }
 
@@ -157,6 +162,7 @@ func (c *conn) answer(k *call) {
 // advance does all that can be done without waiting.
 func (c *conn) advance() {
 	c.collected = c.finished.swap(c.collected)
+	c.noteDelays(c.collected)
 	for i, k := range c.collected {
 		last := len(c.collected) - 1
 		prefetch.Object(c.collected[min(i+6, last)])
@@ -271,7 +277,9 @@ func (c *conn) submit() {
 	if room := c.room; room != nil {
 		c.room = nil
 		c.mu.Unlock()
+		began := time.Now()
 		<-room
+		c.server.notePause(began)
 		c.mu.Lock()
 	}
 }

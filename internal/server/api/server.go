@@ -59,6 +59,7 @@ type Server struct {
 	budget  budget
 	lobby   lobby.Lobby
 	lastID  atomic.Int64 // of a connection
+	paused  atomic.Int64 // see Paused
 
 	attached chan struct{} // closed once the next three are set
 	self     cluster.NodeID

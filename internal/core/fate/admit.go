@@ -1,0 +1,117 @@
+package fate
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// This file takes writes in, makes them wait, or refuses them.
+
+// add takes a write or a question. A question never waits: deciding the writes
+// that are open comes before new ones.
+func (ws *writes) add(req *request.Request) {
+	if why := ws.obstacle(req); why != 0 {
+		ws.refuse(req, why)
+		return
+	}
+	ws.undecided += sizeOf(req)
+	if req.Kind == request.Fate || ws.waiting.Offer(req) {
+		ws.enqueue(req, ws.w.Now.Running)
+	}
+}
+
+// admit takes the waiting writes for which there is room. A FAILFAST write
+// that waited for a leader which has gone is refused at once, like those it had.
+func (ws *writes) admit() {
+	if ws.view.Leader == 0 {
+		ws.refuseWaiting(ws.w.Now.Running)
+	} else if ws.term != ws.view.Term {
+		ws.refuseWaiting(ws.view.elected - 1)
+	}
+	for e, ok := ws.waiting.Next(); ok; e, ok = ws.waiting.Next() {
+		ws.enqueue(e.Request, ws.w.Now.Running)
+	}
+}
+
+// takeNow takes a write whatever the limit is.
+func (ws *writes) takeNow(req *request.Request, arrived time.Duration) {
+	ws.waiting.Take(req)
+	ws.enqueue(req, arrived)
+}
+
+func (ws *writes) enqueue(req *request.Request, arrived time.Duration) {
+	ws.queue = append(ws.queue, proposal{req: req, arrived: arrived, room: itemsRoom(req.Parts)})
+}
+
+// noteStall tells the queue whether the leader has stopped answering.
+func (ws *writes) noteStall() {
+	const stall = 100 * time.Millisecond
+	silence := min(ws.waited(), ws.w.Since(ws.waiting.LastServed()))
+	ws.waiting.SetStalled(ws.view.Leader != 0 && silence >= stall)
+}
+
+// refuseOverdue refuses the FAILFAST writes that have waited for an election
+// timeout. That leaves their senders the other of the two that are promised.
+func (ws *writes) refuseOverdue() {
+	ws.refuseWaiting(ws.w.Now.Running - ws.w.ElectionTimeout + ws.w.Tick())
+}
+
+// refuseWaiting refuses the waiting FAILFAST writes that had arrived by t.
+func (ws *writes) refuseWaiting(t time.Duration) {
+	for _, e := range ws.waiting.RemoveFailFast(t) {
+		if !ws.view.aboveFloor(e.Request.ID) {
+			ws.takeNow(e.Request, ws.w.Now.Running) // as in obstacle
+			continue
+		}
+		why := outcome.Overloaded
+		if ws.view.Leader == 0 || e.Arrived < ws.view.elected || e.Arrived >= ws.waiting.LastServed() {
+			why = outcome.NoLeader // it was an outage that kept it waiting
+		}
+		ws.w.Mark("write.not-taken")
+		ws.undecided -= sizeOf(e.Request)
+		ws.refuse(e.Request, why)
+	}
+}
+
+// obstacle returns the reason, if there is one, not to send a FAILFAST write at
+// all. Its caller vouches that no other attempt is open, so then none ever applies.
+func (ws *writes) obstacle(req *request.Request) outcome.Reason {
+	var why outcome.Reason
+	switch {
+	case req.Kind != request.Write || !req.FailFast:
+		return 0
+	case ws.view.Leader == 0 || req.Term > ws.view.Term || ws.view.cutOff():
+		why = outcome.NoLeader
+	case ws.undecided > maxUndecided:
+		why = outcome.Overloaded
+	default:
+		return 0
+	}
+	if !ws.view.aboveFloor(req.ID) {
+		return 0 // it may be owed EXPIRED, which only a replica can tell
+	}
+	return why
+}
+
+func (ws *writes) refuse(req *request.Request, why outcome.Reason) {
+	req.Outcome, req.RetryAfter = outcome.Refusal(why), ws.retryAfter(why)
+	req.Delayed = why == outcome.Overloaded
+	if why == outcome.NoLeader {
+		ws.w.Mark("write.no-leader")
+		ws.view.probe()
+	}
+	ws.w.Tally.Writes.Count(req.Outcome)
+	finish(req)
+}
+
+func (ws *writes) retryAfter(why outcome.Reason) time.Duration {
+	switch why {
+	case outcome.NoLeader:
+		return ws.w.Tick() / 4
+	case outcome.Overloaded:
+		return ws.w.Tick()
+	}
+	return 0
+}
