@@ -68,7 +68,10 @@ On a shared machine of 32 cores, with z3 4.8.12.
 | `rejoin` with 10 replicas, and `replacement` with 7 voters, once | They hold; 84 s on 12 cores |
 | Rules with a run that fails without them | 31 |
 | The simulator's checks, over 400 seeds, twice | 4% and 6% more CPU |
-| Seeds 10,000 to 39,999 | No invariant failed. Six seeds failed the checks on when a node says `unknown`, which the proof does not cover. |
+| Seeds 10,000 to 64,999 | One failed `vote_is_kept`: see below. Twelve failed the checks on when a node says `unknown`, which the proof does not cover. |
+
+That one failure, at seed 43,274, was in the check. It held a replaced process to a vote that its replacement had given, because they share a replica ID.
+The proof states the invariant for each process, and the check now does too (TestOnlyTheProcessThatVotedMustKeepTheVote).
 
 The invariants catch planted bugs early, because they need no second fault to turn a broken rule into a lost write.
 One run each, until five seeds or more had failed:

@@ -16,7 +16,7 @@ type candidacy struct {
 	last      message.EntryID
 	members   cluster.Members
 
-	trustedVoters []cluster.ReplicaID
+	trustedVoters []*history
 	voters        []*start
 
 	// Once it has won.
@@ -34,7 +34,7 @@ func (g *Group) campaign(s *start, m *message.Raft) {
 	c := &candidacy{start: s, run: m.Run, term: term, last: last, members: s.members, voters: []*start{s}}
 	g.candidacies = append(g.candidacies, c)
 	if m.Doubt.Trusted() {
-		c.trustedVoters = append(c.trustedVoters, s.id)
+		c.trustedVoters = append(c.trustedVoters, s.history)
 	}
 	if s.term == term && s.last == last { // it has not moved on while the request waited for the disk
 		changes := s.process.ChangesAfter(g.id, s.applied)
@@ -49,13 +49,14 @@ func (g *Group) vote(s *start, m *message.Raft) {
 	}
 	c.voters = append(c.voters, s)
 	if m.Doubt.Trusted() {
-		c.trustedVoters = append(c.trustedVoters, s.id)
+		c.trustedVoters = append(c.trustedVoters, s.history)
 	}
 }
 
 func (g *Group) canWinWarm(c *candidacy) bool {
 	possible := c.members.Count(func(m cluster.Member) bool {
-		return slices.Contains(c.trustedVoters, m.Replica) || !g.backing(m.Replica).After(c.last)
+		hasVoted := slices.ContainsFunc(c.trustedVoters, func(h *history) bool { return h.id == m.Replica })
+		return hasVoted || !g.backing(m.Replica).After(c.last)
 	})
 	return possible >= c.members.Majority()
 }

@@ -9,6 +9,7 @@ import (
 )
 
 // A history is what one replica has done over all its starts, whatever its disk remembers.
+// A node that replaces another has a history of its own.
 type history struct {
 	id          cluster.ReplicaID
 	incarnation uint64
@@ -102,7 +103,7 @@ func (g *Group) becomeTrusted(s *start, r *replica.Report) {
 	g.require("trusted_holds_what_it_witnessed", !r.Witnessed.After(s.peak),
 		"replica %d is trusted with %+v, and has witnessed %+v", s.id, s.peak, r.Witnessed)
 	for _, c := range g.candidacies {
-		if c.term > s.term && slices.Contains(c.trustedVoters, s.id) {
+		if c.term > s.term && slices.Contains(c.trustedVoters, s.history) {
 			g.require("vote_is_kept", !g.canWinWarm(c),
 				"replica %d is trusted in term %d, and its vote may yet elect replica %d in term %d", s.id, s.term, c.start.id, c.term)
 		}
