@@ -197,3 +197,6 @@ Nodes that reach a replica directly still wait. The trial never bounded those, a
 | A planted bug must fail 5 of 10,000 seeds, not 1 of 2,000. | It had not failed. | The same rate, with less luck in it. |
 | After a vouch, maps got round while the group had to serve. **Undone.** | **No; the system was.** In seed 2574 a node's map named only members that were down or gone, and it asked nobody else. Another seed then failed `cut-off-only` for the same reason. | The first form is back, and the system is fixed: TestANodeWhoseMapNamesOnlyRemovedMembersFindsTheGroup. |
 | * The check of incarnations waits for the end of the turn. | Yes. In seed 1591 a leader forgot a replica that it had just removed, before the chronicle knew of the removal. | Yes. It judges the same messages, by members that are one turn newer. |
+| The audit of `unknown` also excuses a cluster's only node while it is recovering its lost replica. | Yes. In seed 11132 that node had been cut off for seven timeouts, with nobody to ask. It was excused while its replica was blank, but a replica under recovery is not reported. | It excuses one more moment, in clusters of one node. |
+
+Seed 1174 then failed the restored bound: a voter counted on the sound disk of a peer that could not hear it. The system was fixed (TestAVoterThatCannotBeAskedDoesNotMakeUpForAStalledDisk).

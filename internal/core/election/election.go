@@ -69,6 +69,9 @@ func (f *Field) Rivals() []Rival {
 // Has reports whether id is in the field.
 func (f *Field) Has(id cluster.ReplicaID) bool { return f.rival(id) != nil }
 
+// Mutual reports whether id is in the field, and hears this replica too.
+func (f *Field) Mutual(id cluster.ReplicaID) bool { return f.Has(id) && f.rival(id).Hears }
+
 // Writing returns for how long id, which must be in the field, had been waiting for its disk.
 func (f *Field) Writing(id cluster.ReplicaID) time.Duration { return f.rival(id).Writing }
 

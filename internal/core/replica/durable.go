@@ -128,7 +128,7 @@ func (r *Replica) majorityWriting() time.Duration {
 			waits = append(waits, r.writing())
 		case r.lead != nil && r.active(m.Replica):
 			waits = append(waits, r.lead.peer(m.Replica).writing)
-		case r.field != nil && r.field.Has(m.Replica):
+		case r.field != nil && r.field.Mutual(m.Replica):
 			waits = append(waits, r.field.Writing(m.Replica))
 		}
 	}

@@ -41,7 +41,8 @@ func (s *sim) auditUnknown(c *call) {
 	if now-search.probed <= timeout {
 		tried = max(tried, now-search.began)
 	}
-	if own := c.node.replica(c.Group); own.Doubt.Blank && s.groups[c.Group].members.Size() == 1 {
+	recovering := len(s.nodes) == 1 && c.node.forgetful && c.node.replica(c.Group).Replica == 0
+	if lost := c.node.replica(c.Group).Doubt.Blank || recovering; lost && s.groups[c.Group].members.Size() == 1 {
 		tried = now // the only copy is lost, and there is nobody to ask
 	}
 	if tried < 2*timeout {

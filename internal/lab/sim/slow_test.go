@@ -120,6 +120,17 @@ func TestANodeBehindAPeerIsCutOffFromAMajorityThatCannotWrite(t *testing.T) {
 	}
 }
 
+// b hears a, and has a sound disk, but a cannot hear its requests for votes.
+func TestAVoterThatCannotBeAskedDoesNotMakeUpForAStalledDisk(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.lasting(s.net.cut(s.leader, s.a, false))
+		s.lasting(s.net.cut(s.b, s.a, false))
+		s.leader.diskStalled = true
+		c := s.req(s.a, s.incr(0))
+		s.within(4*timeout, "the write is answered", c.answered)
+	})
+}
+
 func TestANodeBehindAPeerWaitsForSlowDisks(t *testing.T) {
 	tellAmong(t, 3, 5, func(s *stage) {
 		n := s.behindAPeer()
