@@ -27,6 +27,7 @@ func replaceBesideAnOldDisk(t *testing.T, o operator) {
 	n3.Kill()
 	must(t, os.CopyFS(older, os.DirFS(n3.Data)))
 	must(t, n3.Start())
+	o.awaitListening(n3)
 	o.awaitSettled()
 	o.writeUntilAcksAreSaved(n3, count)
 	local.Kill(n1, n2)

@@ -121,6 +121,7 @@ func TestRecoverCountsNoEmptyOrStaleDisk(t *testing.T) {
 			n3.Kill()
 			must(t, os.CopyFS(older, os.DirFS(n3.Data)))
 			must(t, n3.Start())
+			o.awaitListening(n3)
 			o.awaitSettled()
 			o.writeUntilAcksAreSaved(n3, keyIn(o.Cluster, 0))
 
