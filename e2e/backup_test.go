@@ -186,7 +186,8 @@ func TestBadRestoreWritesNothing(t *testing.T) {
 
 	// A node that has not been sent its groups refuses to be founded.
 	c := dial(t, n.addr)
-	same(t, strings.Contains(fmt.Sprint(c.do("VERDICT", "restore-found", c.do("VERDICT", "restore-plan", `{"groups":4}`))), "lacks group 0"), true)
+	plan := fmt.Sprintf(`{"groups":4,"clock":%d}`, time.Now().UnixMilli())
+	same(t, strings.Contains(fmt.Sprint(c.do("VERDICT", "restore-found", c.do("VERDICT", "restore-plan", plan))), "lacks group 0"), true)
 
 	exitsWith(t, "no cluster yet", "status", "--addr", n.addr)
 	same(t, strings.Contains(output(t, "", binary(t), "restore", path, "--addr", n.addr), "get EXPIRED until"), true)

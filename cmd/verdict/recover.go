@@ -44,6 +44,7 @@ disks do not count. The command returns once the group serves.
 
 Any other group needs --accept-data-loss as well. Its best replica becomes its only voter,
 and it grows again; drain the nodes that are gone, or start empty ones under their names.
+It is refused unless this machine's clock and those of the nodes agree within a second.
 
 ` + lossRisks,
 		Args: cobra.NoArgs,
@@ -58,6 +59,7 @@ and it grows again; drain the nodes that are gone, or start empty ones under the
 		if req.Groups, err = parseGroups(*groups); err != nil {
 			return err
 		}
+		req.Clock = time.Now().UnixMilli()
 		var recoveries []server.Recovery
 		if err := r.admin(cmd.Context(), "recover", req, &recoveries); err != nil {
 			return err

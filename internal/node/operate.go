@@ -88,10 +88,10 @@ func (n *Node) Vouch(g cluster.GroupID, nonce uint64) error {
 }
 
 // Recover makes this node's replica the only member of g. Writes that it does
-// not know to be committed are lost.
-func (n *Node) Recover(g cluster.GroupID) error {
+// not know to be committed are lost. The group's time resumes from now.
+func (n *Node) Recover(g cluster.GroupID, now int64) error {
 	done := make(chan error, 1)
-	if !n.loop.inbox.post(func() { n.hostOf(g).Recover(g, func(err error) { done <- err }) }) {
+	if !n.loop.inbox.post(func() { n.hostOf(g).Recover(g, now, func(err error) { done <- err }) }) {
 		return errStopping
 	}
 	return <-done

@@ -20,6 +20,8 @@ type InitRequest struct {
 	Groups   int      `json:"groups"`
 	Replicas int      `json:"replicas"` // by default 5, or as many as there are nodes
 
+	Clock int64 `json:"clock,omitempty"` // for a restore: the sender's, in Unix milliseconds
+
 	Settings cluster.Choices `json:"settings,omitempty"`  // these beat the nodes' flags
 	BackedUp cluster.Choices `json:"backed_up,omitempty"` // the settings in a backup, which the nodes' flags beat
 }

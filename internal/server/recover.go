@@ -20,6 +20,7 @@ type RecoverRequest struct {
 	Groups         []cluster.GroupID `json:"groups"` // by default, all that have no leader
 	Yes            bool              `json:"yes"`    // otherwise nothing is done
 	AcceptDataLoss bool              `json:"accept_data_loss"`
+	Clock          int64             `json:"clock"` // the sender's, in Unix milliseconds
 }
 
 // A Recovery says how a group gets a leader again.
@@ -44,13 +45,19 @@ var errLossNotAccepted = errors.New("too few voters have their logs, so this can
 
 // recoverGroups ends the outage of each group, without loss wherever it can.
 func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
+	operator := operatorClock(req.Clock)
 	outages, err := s.lastingOutages(ctx, req.Groups)
 	if err != nil {
 		return nil, err
 	}
+	now, clockErr := s.recoveryTime(ctx, operator, outages)
 	recoveries, _ := each(outages, func(o placement.Outage) (Recovery, error) {
 		r := planRecovery(s.cached(), o)
-		if err := s.carryOut(ctx, o, req); err != nil {
+		err := clockErr
+		if o.Remedy != placement.AcceptLoss || clockErr == nil {
+			err = s.carryOut(ctx, o, req, now)
+		}
+		if err != nil {
 			r.Outcome, r.Reason = "failed", err.Error()
 		} else if req.Yes {
 			r.Outcome = "recovered"
@@ -58,6 +65,25 @@ func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recov
 		return r, nil
 	})
 	return recoveries, nil
+}
+
+// recoveryTime returns the time from which the groups that lose writes start again, if there are any.
+func (s *server) recoveryTime(ctx context.Context, operator clockReading, outages []placement.Outage) (int64, error) {
+	m := s.cached()
+	var sources []string
+	for _, o := range outages {
+		if o.Remedy == placement.AcceptLoss {
+			sources = append(sources, placement.NodeName(m, o.Source))
+		}
+	}
+	if len(sources) == 0 {
+		return 0, nil
+	}
+	nodes := slices.Clone(m.Nodes)
+	for i, n := range nodes {
+		nodes[i].Peer = s.addrOf(n)
+	}
+	return s.agreedTime(ctx, operator, nodes, sources...)
 }
 
 // lastingOutages returns the outages that two surveys agree on. One survey is not
@@ -111,7 +137,7 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 }
 
 // carryOut recovers one group if req says so, and otherwise only says whether it could.
-func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRequest) error {
+func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRequest, now int64) error {
 	switch {
 	case o.Remedy == placement.Repair || o.Remedy == placement.Restore:
 		return errors.New(o.Advice(s.cached()))
@@ -122,7 +148,7 @@ func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRe
 	case !req.AcceptDataLoss:
 		return errLossNotAccepted
 	}
-	return s.tell(ctx, o.Source, "recover", recoverCall{o.Group, o.Index})
+	return s.tell(ctx, o.Source, "recover", recoverCall{o.Group, o.Index, max(now, o.LatestTime)})
 }
 
 // recoverWithoutLoss vouches for the restarted voters, which then hold an ordinary election.
@@ -179,6 +205,7 @@ func (s *server) vouchForReplica(_ context.Context, c vouchCall) (none, error) {
 type recoverCall struct {
 	Group cluster.GroupID
 	Index uint64
+	Time  int64 // at which the group starts again, in Unix milliseconds
 }
 
 // recoverReplica makes this node's replica its group's only voter. The controller
@@ -188,5 +215,5 @@ func (s *server) recoverReplica(_ context.Context, c recoverCall) (none, error) 
 		return none{}, err
 	}
 	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", c.Group, "index", c.Index)
-	return none{}, s.node.Recover(c.Group)
+	return none{}, s.node.Recover(c.Group, c.Time)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
@@ -24,21 +23,23 @@ const restoreTimeout = 30 * time.Minute
 
 // planRestore draws up a charter, and changes nothing.
 func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, error) {
+	operator := operatorClock(req.Clock)
 	nodes, err := s.meet(ctx, req.Nodes)
 	if err != nil {
 		return nil, err
 	}
-	var clocks []int64
+	var names []string
 	for _, d := range nodes {
 		if d.Cluster != "" {
 			return nil, fmt.Errorf("%s already belongs to cluster %s; a backup is restored only onto empty nodes", d.Node.Name, d.Cluster)
 		}
-		clocks = append(clocks, d.Clock)
+		names = append(names, d.Node.Name)
 	}
-	// Like group time, this must not follow a minority of wrong clocks.
-	slices.Sort(clocks)
 	c, err := drawUp(nodes, req)
-	c.Restored = clocks[(len(clocks)-1)/2]
+	if err != nil {
+		return nil, err
+	}
+	c.Restored, err = s.agreedTime(ctx, operator, c.Map.Nodes, names...)
 	return c, err
 }
 

@@ -203,13 +203,14 @@ func (h *Host) Rejoining(dst []cluster.GroupID) []cluster.GroupID {
 }
 
 // Recover makes this node's replica the only member of g, and calls done when that is durable.
-func (h *Host) Recover(id cluster.GroupID, done func(error)) {
+// now is the time that several clocks have agreed on; this node's alone is not to be trusted.
+func (h *Host) Recover(id cluster.GroupID, now int64, done func(error)) {
 	g := h.byID[id]
 	if g.replica == nil {
 		done(errNoReplica)
 		return
 	}
-	g.replica, g.recovery, g.recovered = nil, g.replica.Recover(), done
+	g.replica, g.recovery, g.recovered = nil, g.replica.Recover(now), done
 }
 
 // Snapshot is [replica.Replica.Snapshot] for this node's replica of g, if it has one.

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"time"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -55,6 +57,9 @@ const (
 	// fenceMargin allows for the lost leader's time having been ahead of the
 	// clock that Reopen is given.
 	fenceMargin = 1000
+
+	// MaxClockError is fenceMargin as a duration: how wrong the clock that Reopen is given may be.
+	MaxClockError = fenceMargin * time.Millisecond
 
 	tidySteps = 80 // of about a microsecond each
 )

@@ -38,6 +38,9 @@ type Outage struct {
 	// the best replica is the one that has applied the most.
 	Source cluster.NodeID
 	Index  uint64
+
+	// LatestTime is the latest group time that any replica has seen. Such a recovery must not start below it.
+	LatestTime int64
 }
 
 // Outages describes each group that has no leader.
@@ -51,7 +54,7 @@ func Outages(m *cluster.Map, v View) (outages []Outage) {
 		if stale == nil {
 			stale = v.staleDisks()
 		}
-		o := Outage{Group: g, Voters: v.voters(g, stale), Source: seen.furthest, Index: seen.applied}
+		o := Outage{Group: g, Voters: v.voters(g, stale), Source: seen.furthest, Index: seen.applied, LatestTime: seen.latestTime}
 		o.Remedy = o.remedy(seen.Members)
 		o.Replaceable = o.replaceable(seen.Members)
 		outages = append(outages, o)

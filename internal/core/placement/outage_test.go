@@ -92,6 +92,18 @@ func TestDamageInOneGroupLeavesTheOthersLossless(t *testing.T) {
 	}
 }
 
+func TestAnOutageHasTheLatestTimeOfAnyReplica(t *testing.T) {
+	c := newModel(t, unzoned(3), 1, 3)
+	reports := c.reports()
+	for i, seen := range []int64{5, 9, 7} {
+		r := &reports[i].Replicas[0]
+		r.Leading, r.LatestTime = false, seen
+	}
+	if o := Outages(c.m, See(c.m, reports))[0]; o.LatestTime != 9 {
+		t.Errorf("got %+v", o)
+	}
+}
+
 func TestOutageInWords(t *testing.T) {
 	m, v := leaderless(t, "TRS--")
 	o := Outages(m, v)[0]

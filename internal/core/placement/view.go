@@ -41,12 +41,13 @@ type Replica struct {
 	Retention        time.Duration `json:"retention_ns"`      // in force
 	RetentionVersion uint64        `json:"retention_version"` // of the settings that gave it; 0 while a shorter one is due
 
-	ID     cluster.ReplicaID `json:"id"`
-	Doubt  message.Doubt     `json:"doubt,omitzero"`
-	Behind bool              `json:"behind,omitempty"` // it has yet to catch up
-	Stale  bool              `json:"stale,omitempty"`  // it is blank because it knows that its disk is an old copy
-	Last   uint64            `json:"last"`             // the index at which its log ends
-	Acked  cluster.Acks      `json:"acked,omitempty"`  // what it remembers of the other members' logs
+	ID         cluster.ReplicaID `json:"id"`
+	Doubt      message.Doubt     `json:"doubt,omitzero"`
+	Behind     bool              `json:"behind,omitempty"`      // it has yet to catch up
+	Stale      bool              `json:"stale,omitempty"`       // it is blank because it knows that its disk is an old copy
+	Last       uint64            `json:"last"`                  // the index at which its log ends
+	Acked      cluster.Acks      `json:"acked,omitempty"`       // what it remembers of the other members' logs
+	LatestTime int64             `json:"latest_time,omitempty"` // the latest group time that it has seen
 
 	Leading  bool             `json:"leading,omitempty"`
 	Strained bool             `json:"strained,omitempty"` // if leading: its disk has lately been slow
@@ -80,9 +81,10 @@ type GroupView struct {
 	Leader cluster.NodeID
 	Lead   Replica // the leader's report
 
-	applied  uint64                       // the most by any replica
-	furthest cluster.NodeID               // where that replica is
-	acked    map[cluster.ReplicaID]uint64 // the most that each replica is remembered to have acknowledged
+	latestTime int64                        // that any replica has seen
+	applied    uint64                       // the most by any replica
+	furthest   cluster.NodeID               // where that replica is
+	acked      map[cluster.ReplicaID]uint64 // the most that each replica is remembered to have acknowledged
 }
 
 // See combines the reports of the nodes that answered.
@@ -120,7 +122,7 @@ func (g *GroupView) add(node cluster.NodeID, r Replica) {
 	if r.Members.Epoch > g.Members.Epoch {
 		g.Members = r.Members
 	}
-	g.Term = max(g.Term, r.Term)
+	g.Term, g.latestTime = max(g.Term, r.Term), max(g.latestTime, r.LatestTime)
 	if r.Leading && r.Term > g.Lead.Term {
 		g.Leader, g.Lead = node, r
 	}

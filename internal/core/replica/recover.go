@@ -29,18 +29,34 @@ type Recovery struct {
 
 // Recover ends r and starts its successor. The successor keeps only what r knows
 // to be committed: the rest of the log may hold writes that were told not-applied.
-func (r *Replica) Recover() *Recovery {
+// Its time starts at now, or at the latest that r has seen.
+func (r *Replica) Recover(now int64) *Recovery {
 	for r.stirred {
 		r.drain()
 	}
 	r.stop()
-	at := Reopen(r.kv, message.EntryID{Term: r.state.Term, Index: r.log.last().Index}, r.w.Now.Wall)
+	at := Reopen(r.kv, message.EntryID{Term: r.state.Term, Index: r.log.last().Index}, max(now, r.latestTime()))
 	self := cluster.Member{Replica: cluster.ReplicaID(at.Index), Node: r.w.Self}
 	meta := disk.SnapshotMeta{
 		Group: r.group, Replica: self.Replica, Term: at.Term, Index: at.Index,
 		Members: cluster.Members{Epoch: at.Index, List: []cluster.Member{self}},
 	}
 	return &Recovery{r.w, r.kv, beginSaving(r.w, meta, r.kv)}
+}
+
+// latestTime returns the latest group time that the replica has seen, also in entries that it has not applied.
+func (r *Replica) latestTime() int64 {
+	latest := max(r.kv.Time(), r.clock.Estimate())
+	for index := r.log.last().Index; index > r.applied.Index; index-- {
+		entries, err := r.log.Entries(index, index+1, 1)
+		if err != nil {
+			break
+		}
+		if entry := Contents(entries[0]); len(entry) > 0 {
+			return max(latest, entry.Stamp().Time)
+		}
+	}
+	return latest
 }
 
 // Flush moves the recovery along. It is over when it returns a replica or an error.

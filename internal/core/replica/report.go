@@ -81,6 +81,8 @@ type Report struct {
 	Time  int64 `json:"time"`  // group time, in Unix milliseconds
 	Floor int64 `json:"floor"` // of request IDs
 
+	LatestTime int64 `json:"-"` // the latest group time that it has seen, also before its restart
+
 	Retention       int64        `json:"retention"` // in force, in milliseconds
 	LatestRetention kv.Retention `json:"-"`
 
@@ -114,7 +116,7 @@ func (r *Replica) Report() Report {
 		Group: r.group, Replica: r.id, Members: r.members, Trusted: r.doubt.Trusted(), Leading: r.lead != nil,
 		Behind: r.behind(), Doubt: r.doubt, Stale: r.state.Stale, Acked: r.state.Acked, Witnessed: r.witnessed, GrantTerm: r.grant.term,
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
-		Time: r.clock.Estimate(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
+		Time: r.clock.Estimate(), LatestTime: r.latestTime(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
 	}
 	rep.LatestRetention, rep.Retention = r.kv.Retention()
 	if rep.Term, rep.Leader = r.Leader(); r.lead != nil {

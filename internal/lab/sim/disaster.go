@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -18,7 +19,6 @@ func (s *sim) disaster() {
 	s.note("spell.disaster")
 	voters := shuffled(s.rand, nodesOf(g.members))
 	heir, doomed := s.node(voters[len(voters)-1]), voters[:g.members.Majority()]
-	heir.skew = 0 // a recovery dates the group by this clock
 
 	first := len(s.calls)
 	s.crowd(5)
@@ -61,11 +61,37 @@ func (s *sim) standStill(g *chronicle) {
 	}
 }
 
+// recoveryTime makes the check of clocks that a recovery makes. The operator's own is right.
+func (s *sim) recoveryTime(g *chronicle) (int64, error) {
+	clocks := []placement.Clock{{Name: "the operator", Time: s.wall().UnixMilli()}}
+	var latest int64
+	for _, n := range s.nodes {
+		if n.process != nil {
+			clocks = append(clocks, placement.Clock{Name: n.String(), Time: s.wall().Add(n.skew).UnixMilli()})
+			latest = max(latest, n.replica(g.id).LatestTime)
+		}
+	}
+	now, err := placement.AgreedTime(clocks)
+	return max(now, latest), err
+}
+
+// recover recovers g from heir. If that is refused, the operator first sets the running nodes' clocks right.
 func (s *sim) recover(g *chronicle, heir *node) {
+	now, err := s.recoveryTime(g)
+	if err != nil {
+		s.mark("disaster.clocks-disagree")
+		for _, n := range s.nodes {
+			if n.process != nil {
+				n.skew = 0
+			}
+		}
+		s.recover(g, heir)
+		return
+	}
 	s.note("operator.recover", heir)
 	done := false
 	heir.do(func(h *host.Host) {
-		h.Recover(g.id, func(err error) {
+		h.Recover(g.id, now, func(err error) {
 			if done = true; err != nil {
 				s.fail("liveness", "%v cannot recover group %d: %v", heir, g.id, err)
 			}
