@@ -1,12 +1,19 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/json"
+	"net"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
 )
 
 // One of the three disks that return is an old copy, and the other two can prove it,
@@ -50,4 +57,87 @@ func replaceBesideAnOldDisk(t *testing.T, o operator) {
 	must(t, o.Node("n5").Start())
 	o.awaitLeaders()
 	same(t, c.served("GET", seat), "ann")
+}
+
+// loseAllButOne recovers group 0 from one of its five voters, and sells a seat there.
+// It checks that the plan and the result both name the other voters.
+func (o operator) loseAllButOne() (survivor *local.Node, missing []*local.Node) {
+	voters := o.Nodes()[:5]
+	survivor, missing = voters[0], voters[1:]
+	dial(o.t, survivor.Addr).commit(newID(), "SET", "seat", "free")
+	o.awaitSettled()
+	local.Kill(missing...)
+	o.refuses("EMPTY THE DATA FOLDERS OF n2, n3, n4, n5 before", "recover")
+	for _, r := range jsonLines[server.Recovery](o.t, o.run("recover", "--yes", "--accept-data-loss", "--json")) {
+		same(o.t, strings.Join(r.Missing, " "), "n2 n3 n4 n5")
+	}
+	o.awaitLeaders()
+	same(o.t, dial(o.t, survivor.Addr).served("SET", "seat", "ann"), "OK")
+	return survivor, missing
+}
+
+// checkOldGroupStaysDown reads at n for several grace periods.
+func (o operator) checkOldGroupStaysDown(n *local.Node) {
+	c := dial(o.t, n.Addr)
+	for began := time.Now(); time.Since(began) < 5*o.Config().Grace; {
+		if seat := c.do("GET", "seat"); seat == "free" || seat == nil {
+			o.t.Fatalf("the old members serve a stale read, and answer %v", c.do("REQ", newID(), "SET", "seat", "bob", "IFEQ", "free"))
+		}
+	}
+}
+
+// The missing nodes are emptied, as recover asks. They return while the survivor is down.
+func TestNodesThatReturnAfterALossyRecoveryCommitNothingThatIsThenLost(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second})
+	survivor, missing := o.loseAllButOne()
+	survivor.Kill()
+	for _, n := range missing {
+		must(t, n.Wipe())
+		must(t, n.Start())
+	}
+	eventually(t, "an emptied node takes connections", func() bool {
+		c, err := net.Dial("tcp", missing[0].Addr)
+		return err == nil && c.Close() == nil
+	})
+	o.checkOldGroupStaysDown(missing[0])
+
+	must(t, survivor.Start())
+	o.awaitListening(o.Nodes()...)
+	o.awaitSettled()
+	same(t, dial(t, missing[0].Addr).served("GET", "seat"), "ann")
+}
+
+// savedMap returns the map in n's folder, or an empty one if it has none yet.
+func savedMap(n *local.Node) cluster.Map {
+	var record struct{ Map cluster.Map }
+	text, _ := os.ReadFile(filepath.Join(n.Data, "map"))
+	_, text, _ = bytes.Cut(text, []byte("\n")) // the checksum
+	_ = json.Unmarshal(text, &record)
+	return record.Map
+}
+
+// The missing nodes keep their disks, and return while the survivor is down. A spare knows of the recovery.
+func TestANodeThatKnowsOfALossyRecoveryStopsTheOldMembers(t *testing.T) {
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second})
+	spare := o.add()
+	eventually(t, "every node has saved a map with the spare", func() bool {
+		return !slices.ContainsFunc(o.Nodes(), func(n *local.Node) bool {
+			return len(savedMap(n).Nodes) < len(o.Nodes())
+		})
+	})
+	survivor, missing := o.loseAllButOne()
+	eventually(t, "the spare has saved a map with the recovery", func() bool { return savedMap(spare).Groups[0].Members.Epoch > 1<<30 })
+	survivor.Kill()
+	for _, n := range missing {
+		must(t, n.Start())
+	}
+	o.awaitListening(missing...)
+	o.checkOldGroupStaysDown(missing[0])
+
+	must(t, survivor.Start())
+	o.awaitListening(survivor)
+	o.awaitLeaders()
+	same(t, dial(t, missing[0].Addr).served("GET", "seat"), "ann")
 }

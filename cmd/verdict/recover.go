@@ -28,6 +28,8 @@ const lossRisks = `A group that starts again from one replica risks this:
     their outcomes survived: what became of them can no longer be known.
   - If the missing nodes are only cut off and still serving, there will be two
     of each group. Make sure that they are stopped.
+  - If they ever start with their old folders, they can revive the old group,
+    whose writes are then lost. Empty those folders before they start again.
 If those nodes can be brought back, do that instead: nothing is then lost.`
 
 func init() {
@@ -96,10 +98,11 @@ func printRecoveries(w io.Writer, recoveries []server.Recovery, asJSON bool) {
 
 // printRisks says what the operator vouches for, and which groups can lose writes and why.
 func printRisks(w io.Writer, recoveries []server.Recovery) {
-	var vouched, reasons []string
+	var vouched, missing, reasons []string
 	lossy := map[string][]cluster.GroupID{}
 	for _, r := range recoveries {
 		vouched = append(vouched, r.Vouched...)
+		missing = append(missing, r.Missing...)
 		if r.Lossless {
 			continue
 		}
@@ -117,6 +120,10 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 	}
 	if len(reasons) > 0 {
 		fmt.Fprintf(w, "\n%s\n", lossRisks)
+	}
+	if len(missing) > 0 {
+		slices.Sort(missing)
+		fmt.Fprintf(w, "\nAfter such a recovery, EMPTY THE DATA FOLDERS OF %s before they ever start again.\n", strings.Join(slices.Compact(missing), ", "))
 	}
 	fmt.Fprintln(w)
 }

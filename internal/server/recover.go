@@ -35,6 +35,7 @@ type Recovery struct {
 	// it starts again from Node, and keeps nothing after Index.
 	Lossless bool     `json:"lossless"`
 	Vouched  []string `json:"vouched,omitempty"` // the nodes whose disks the operator says are current
+	Missing  []string `json:"missing,omitempty"` // if not lossless: the nodes whose folders must be emptied before they start again
 	Why      string   `json:"why"`               // the group has no leader
 
 	Outcome string `json:"outcome"`          // planned, recovered or failed
@@ -132,6 +133,8 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 	}
 	if r.Lossless {
 		r.Vouched = placement.Names(m, o.With(placement.Restarted))
+	} else if o.Remedy == placement.AcceptLoss {
+		r.Missing = placement.Names(m, o.With(placement.Down))
 	}
 	return r
 }

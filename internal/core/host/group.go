@@ -163,6 +163,7 @@ func (g *group) tick() {
 		if g.ticks++; g.ticks%greetTicks == 0 {
 			g.greet()
 		}
+		g.askAboutRecovery()
 		g.retire()
 	}
 	g.askMembers()
@@ -208,6 +209,7 @@ func (g *group) flush() (more bool) {
 	if g.w.Replaced && g.replica != nil {
 		g.closeReplica()
 	}
+	g.destroyIfSuperseded()
 	g.tracker.Flush()
 	if g.replica == nil {
 		return more

@@ -1,12 +1,28 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
+
+// recoveryGap is the least distance between a log's last index and the first after its recovery.
+const recoveryGap = 1 << 30
+
+// Superseded reports whether members are of a history that a recovery began without
+// this replica. A replica's ID is a log index, so all of theirs lie beyond the gap.
+// Half the gap allows for this log being longer than the one that was recovered.
+func (r *Replica) Superseded(members cluster.Members) bool {
+	if !members.Dropped(r.id) || len(r.members.List) == 0 {
+		return false
+	}
+	gap := r.log.last().Index + recoveryGap/2
+	return !slices.ContainsFunc(members.List, func(m cluster.Member) bool { return uint64(m.Replica) < gap })
+}
 
 // Reopen readies state to carry on a group whose later history may be lost, and
 // returns where the new history starts, given the last entry known of the old.
@@ -16,7 +32,7 @@ import (
 // clock, which counts faster than any of them.
 func Reopen(state *kv.State, last message.EntryID, wall int64) message.EntryID {
 	state.Reopen(wall)
-	return message.EntryID{Term: max(last.Term+1<<20, uint64(wall)), Index: max(last.Index+1<<30, uint64(wall)*16)}
+	return message.EntryID{Term: max(last.Term+1<<20, uint64(wall)), Index: max(last.Index+recoveryGap, uint64(wall)*16)}
 }
 
 // A Recovery turns a replica into the only member of its group, under a new ID

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -50,28 +51,37 @@ func TestALossyRecoveryAtAFastClockKeepsHolds(t *testing.T) {
 	})
 }
 
-// A majority of clocks was ahead, and has been set right. Only b has seen the time that they gave the group.
-func TestALossyRecoveryStartsNoEarlierThanAnyReplicaHasSeen(t *testing.T) {
-	tell(t, 5, func(s *stage) {
+// b holds the last write, and has restarted before it learnt that the write was committed.
+func TestARestartedReplicaReportsTheLatestTimeInItsLog(t *testing.T) {
+	tell(t, 3, func(s *stage) {
 		s.a.crash(true)
-		for _, n := range except(s.nodes, s.a) {
-			n.skew = time.Hour
-		}
-		s.pass(timeout)
-		s.expect(s.plain(s.leader, s.incr(0)), outcome.Committed)
+		s.pass(10 * timeout)
+		before := s.wall().UnixMilli()
+		s.commit(s.leader)
 		s.blackout(nil)
-		for _, n := range s.nodes {
-			n.skew = 0
-		}
 		s.start(s.b)
 		s.moment()
-		seen := s.b.replica(0).LatestTime
-		s.must(seen > s.wall().Add(time.Hour/2).UnixMilli(), "b remembers the group's time")
+		s.must(s.b.replica(0).LatestTime >= before-5, "b knows the time of the write")
+	})
+}
 
-		s.isolate(s.a)
-		s.start(s.a)
-		s.moment()
+// Only the outsider knows of the recovery, and no client asks it or the old members anything.
+func TestOldMembersLearnOfALossyRecoveryBeforeTheyElect(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.commit(s.leader)
+		s.pass(timeout)
+		missing := []*node{s.leader, s.b, s.c, s.d}
+		for _, n := range missing {
+			n.crash(true)
+		}
 		s.recover(s.group, s.a)
-		s.must(s.a.replica(0).Floor > seen, "the fence is above that time")
+		s.pass(5 * timeout)
+		s.expectValue(s.outsider, "count", "1")
+		s.a.crash(true)
+
+		s.start(missing...)
+		s.within(grace/2, "the old replicas are destroyed", func() bool {
+			return !slices.ContainsFunc(missing, func(n *node) bool { return n.replica(0).Replica != 0 })
+		})
 	})
 }
