@@ -57,11 +57,16 @@ func (s *server) describe(context.Context, none) (description, error) {
 	return d, nil
 }
 
-func (s *server) found(_ context.Context, c Charter) (none, error) {
+func (s *server) found(ctx context.Context, c Charter) (none, error) {
 	if c.Map == nil {
 		return none{}, errors.New("the charter has no map")
 	}
-	return none{}, s.admit(admission{Map: c.Map, Charter: &c})
+	a := admission{Map: c.Map, Charter: &c}
+	old, listed := c.Map.Named(s.cfg.Name)
+	if listed && !s.isMember() && c.Folders[old.Name] != s.record.Load().Folder {
+		a.Incarnation = s.chooseIncarnation(ctx, c.Map, old)
+	}
+	return none{}, s.admit(a)
 }
 
 // initCluster founds a cluster, or finishes a founding that failed part-way.

@@ -32,8 +32,8 @@ type admission struct {
 	Map     *cluster.Map `json:"map,omitempty"`     // if newer
 	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
 	Refusal string       `json:"refusal,omitempty"` // asking again will not help
-	Added   bool         `json:"added,omitempty"`   // this application added the name, so no folder had it before
 
+	Incarnation  uint64         `json:"incarnation,omitempty"`  // for an empty folder that replaces an earlier one
 	Replacements []cluster.Node `json:"replacements,omitempty"` // that the map does not list yet
 }
 
@@ -92,13 +92,14 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 	}
 	newcomer := app.Node.ID == 0 && !listed
 	relocated := listed && app.Node.ID == old.ID && !otherFolder && !sameListing(old, app.Node) && app.Version >= r.Map.Version
+	added := false // by this application, so no folder had the name before
 	if newcomer || relocated {
 		before, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return enrol(m, app.Node) })
 		if err != nil {
 			return a, err
 		}
 		_, taken := before.m.Named(app.Node.Name)
-		a.Added = !taken
+		added = !taken
 	}
 	r = s.record.Load()
 	a.Replacements = r.Replacements
@@ -107,6 +108,10 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 	}
 	if app.Node.ID == 0 && r.Charter != nil && r.Charter.Folders[app.Node.Name] == app.Folder {
 		a.Charter = r.Charter
+	}
+	old, listed = r.current.Named(app.Node.Name)
+	if app.Node.ID == 0 && listed && !added && a.Charter == nil {
+		a.Incarnation = s.chooseIncarnation(ctx, r.current, old)
 	}
 	return a, nil
 }

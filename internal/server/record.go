@@ -118,8 +118,8 @@ func (s *server) errRemoved() error {
 }
 
 // admit makes an empty node the member that the map lists under its name. If the
-// charter names its folder, it founds its replicas. Otherwise, unless it has just
-// been added, it replaces an earlier folder: its replicas start blank, and rejoin.
+// charter names its folder, it founds its replicas. If it is given an
+// incarnation, it replaces an earlier folder: its replicas start blank, and rejoin.
 func (s *server) admit(a admission) error {
 	m, c := a.Map, a.Charter
 	s.mu.Lock()
@@ -140,10 +140,9 @@ func (s *server) admit(a admission) error {
 	r.setMap(m, a.Replacements)
 	if c != nil && c.Folders[self.Name] == r.Folder {
 		r.Charter, r.Planting = c, true
-	} else if !a.Added {
-		old, _ := r.current.Node(self.ID)
+	} else if a.Incarnation != 0 {
 		self = s.listing()
-		self.ID, self.Incarnation = old.ID, nextIncarnation(old)
+		self.ID, self.Incarnation = r.Self, a.Incarnation
 		r.Incarnation = self.Incarnation
 		r.setMap(m, append(r.Replacements, self))
 	}

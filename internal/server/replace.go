@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -23,15 +21,6 @@ var ErrReplaced = errors.New("has been replaced")
 
 func (s *server) errReplaced() error {
 	return fmt.Errorf("%s %w by a node that started with an empty folder, so %s is out of date for good; delete it", s.cfg.Name, ErrReplaced, s.cfg.Data)
-}
-
-// nextIncarnation is for a folder that replaces old. It goes by the clock, since
-// the node that listed old may not have heard of a later replacement. The low bits
-// are random, so that two folders that start at once do not both count.
-func nextIncarnation(old cluster.Node) uint64 {
-	const randomBits = 20
-	high := max(old.Incarnation>>randomBits+1, uint64(time.Now().UnixMilli()))
-	return high<<randomBits | rand.Uint64N(1<<randomBits)
 }
 
 // setMap gives r its published map, and lays over it those of listings that have

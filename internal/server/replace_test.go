@@ -26,3 +26,53 @@ func TestAMapThatLacksAReplacementDoesNotUndoIt(t *testing.T) {
 		t.Errorf("the node passes on %+v as the placement group's word", published.Nodes[2])
 	}
 }
+
+// An empty folder is admitted, and stops before it has told anyone its number. Its
+// successor is admitted by another node, after a power cut from which three of five return.
+func TestAnAbandonedReplacementDoesNotDisplaceALaterOne(t *testing.T) {
+	r := newRig(t, 5)
+	r.must(r.init(0))
+	app := application{Node: ask[description](r, 4, "describe", nil).Node, Folder: "empty"}
+	r.stops[4]()
+	var abandoned uint64
+	for range 3 {
+		abandoned = max(abandoned, ask[admission](r, 0, "join", app).Incarnation)
+	}
+
+	for i := range 4 {
+		r.stops[i]()
+	}
+	for i := 1; i < 4; i++ {
+		r.start(i)
+		r.awaitMember(i)
+	}
+	if later := ask[admission](r, 3, "join", app).Incarnation; abandoned == 0 || later <= abandoned {
+		t.Errorf("number %d came after %d", later, abandoned)
+	}
+}
+
+func TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys(t *testing.T) {
+	r := newRig(t, 5)
+	r.must(r.init(0))
+	app := application{Node: ask[description](r, 4, "describe", nil).Node, Folder: "empty"}
+	for i := 1; i < 5; i++ {
+		r.stops[i]()
+	}
+	var abandoned uint64
+	for range 3 {
+		abandoned = max(abandoned, ask[admission](r, 0, "join", app).Incarnation)
+	}
+
+	r.stops[0]()
+	for i := 1; i < 4; i++ {
+		r.start(i)
+		r.awaitMember(i)
+	}
+	if later := ask[admission](r, 3, "join", app).Incarnation; abandoned == 0 || later <= abandoned {
+		t.Errorf("number %d came after %d", later, abandoned)
+	}
+}
+
+func (r *rig) awaitMember(i int) {
+	r.until(func() bool { _, err := r.peer.Call(r.ctx, r.cfgs[i].Peer, "map", nil); return err == nil })
+}

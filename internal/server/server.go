@@ -50,6 +50,8 @@ type server struct {
 	self     cluster.NodeID
 	node     *node.Node
 
+	reserving sync.Mutex // held while reservationsFile changes
+
 	exporter exporter
 	started  time.Time
 	syncs    syncTimes

@@ -54,6 +54,7 @@ func (s *server) peerVerbs() verbs {
 		"recover":  memberVerb(s, s.recoverReplica),
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
+		"reserve":     memberVerb(s, s.reserveIncarnation),
 		"replacement": memberVerb(s, s.takeReplacement),
 	}
 }
