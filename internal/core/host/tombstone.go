@@ -59,14 +59,13 @@ func (g *group) receiveMembers(reply *message.MembersReply) {
 		return
 	}
 	g.tracker.Learn(cluster.Group{Members: reply.Members})
-	if member, ok := reply.Members.On(g.w.Self); ok && member.Replica > g.latest {
-		g.create(member.Replica)
+	if member, ok := reply.Members.On(g.w.Self); ok {
+		g.create(member.Replica) // if that is refused, the node asks again
+		return
 	}
-	if g.replica == nil {
-		// Any replica that is added from now on has a higher ID than the epoch.
-		g.writeTombstone(cluster.ReplicaID(reply.Members.Epoch))
-		g.rejoining.confirmed = true
-	}
+	// Any replica that is added from now on has a higher ID than the epoch.
+	g.writeTombstone(cluster.ReplicaID(reply.Members.Epoch))
+	g.rejoining.confirmed = true
 }
 
 // writeTombstone records that no replica with an ID up to id may be created here.
