@@ -210,17 +210,29 @@ func TestAStallThatEndsIsWaitedOutNextTime(t *testing.T) {
 	}
 }
 
-func TestAnOutageDoesNotDelayTheNextSuspicion(t *testing.T) {
-	m := newMesh()
-	m.run(time.Second)
-	m.stall(1, time.Second)
-	m.run(time.Second + 30*ms)
-	if m.agreed() {
-		t.Error("it is still suspected after it has woken")
-	}
-	m.stall(1, time.Second)
-	if took := m.until(time.Second, m.agreed); took > 30*ms {
-		t.Errorf("agreed after %v", took)
+func TestAFaultDoesNotDelayTheNextSuspicion(t *testing.T) {
+	for fault, strike := range map[string]func(*mesh, cluster.NodeID){
+		"frozen":     func(m *mesh, node cluster.NodeID) { m.stall(node, never) },
+		"80 ms late": func(m *mesh, node cluster.NodeID) { m.delayFrom(node, 80*ms, message.Control, message.Data) },
+		"running 30% of the time": func(m *mesh, node cluster.NodeID) {
+			m.stalled = func(id cluster.NodeID) bool { return id == node && m.now%(100*ms) < 70*ms }
+		},
+	} {
+		m := newMesh()
+		m.run(time.Second)
+		for _, node := range nodes {
+			strike(m, node)
+			m.run(4 * time.Second)
+			m.heal()
+			m.run(3 * time.Second)
+		}
+		if m.anyAgreed() {
+			t.Errorf("%s: a node is still suspected", fault)
+		}
+		m.stall(1, never)
+		if took := m.until(time.Second, m.agreed); took > 30*ms {
+			t.Errorf("after each node was %s: agreed after %v", fault, took)
+		}
 	}
 }
 

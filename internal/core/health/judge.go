@@ -31,8 +31,12 @@ func (m *Monitor) Judge() {
 			m.changes++
 		}
 	}
-	if 2*len(suspects) > len(m.peers) {
-		suspects = nil // the trouble is this node's own, or everybody's
+	ownFault := 2*len(suspects) > len(m.peers) // or everybody's, and then nobody would lead better
+	if ownFault {
+		suspects = nil
+	}
+	for _, p := range m.peers {
+		p.jitter.review(m.now, ownFault || p.faulty(m.now))
 	}
 	if !slices.Equal(suspects, m.suspects) {
 		m.suspects = suspects
@@ -44,13 +48,13 @@ func (m *Monitor) Judge() {
 
 // A reading is one neighbour's measures at an instant.
 type reading struct {
-	peer *peer
-	lag  [pingedLanes]time.Duration
-	peak time.Duration
+	peer   *peer
+	lag    [pingedLanes]time.Duration
+	jitter time.Duration
 }
 
 func (m *Monitor) read(p *peer) reading {
-	r := reading{peer: p, peak: p.currentPeak(m.now)}
+	r := reading{peer: p, jitter: p.jitter.value(m.now)}
 	for lane := range pingedLanes {
 		r.lag[lane] = p.links[lane].currentLag(m.now, m.ceiling)
 	}
@@ -62,8 +66,8 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 	usual, comparable := usualAmongOthers(p, readings)
 
 	// A machine's noise soon shows on some of its links, and will on the rest.
-	peak := max(own.peak, usual.peak)
-	p.timeout = min(max(silenceMargin+peak*3/2, m.floor), m.ceiling)
+	expected := p.links[message.Control].lag + max(own.jitter, usual.jitter)*3/2
+	p.timeout = min(max(expected+silenceMargin, m.floor), m.ceiling)
 	enabled := m.floor < m.ceiling
 	if !enabled || p.trips < firstTrips {
 		p.timeout = m.ceiling
@@ -72,11 +76,11 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 	if waited >= m.ceiling {
 		p.noteOutage()
 	}
-	silent := p.away || p.stall != 0 || waited >= p.timeout
+	silent := p.away || p.late || waited >= p.timeout
 
 	slow, slowMargin := false, m.floor*slowPercent/100
 	for lane := range pingedLanes {
-		limit := slowMargin + 2*usual.lag[lane] + usual.peak/2
+		limit := slowMargin + 2*usual.lag[lane] + usual.jitter/2
 		if p.slow {
 			limit -= slowMargin / 2 // so that a node near the limit does not come and go
 		}
@@ -84,6 +88,9 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 	}
 
 	if silent || slow {
+		if !p.suspected() {
+			p.suspectedAt = m.now
+		}
 		p.probation.extend(m.now, !p.suspected())
 	}
 	if silent != p.silent || slow != p.slow {
@@ -94,7 +101,7 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 
 // usualAmongOthers returns what is usual for the neighbours other than p that are
 // not suspected, if there are any. The lag is their upper quartile, so that it
-// covers the nodes of another zone. The peak is their median.
+// covers the nodes of another zone. The jitter is their median.
 func usualAmongOthers(p *peer, readings []reading) (usual reading, ok bool) {
 	quantile := func(quarters int, measure func(*reading) time.Duration) time.Duration {
 		var buf [16]time.Duration
@@ -114,6 +121,6 @@ func usualAmongOthers(p *peer, readings []reading) (usual reading, ok bool) {
 	for lane := range pingedLanes {
 		usual.lag[lane] = quantile(3, func(r *reading) time.Duration { return r.lag[lane] })
 	}
-	usual.peak = quantile(2, func(r *reading) time.Duration { return r.peak })
+	usual.jitter = quantile(2, func(r *reading) time.Duration { return r.jitter })
 	return usual, ok
 }

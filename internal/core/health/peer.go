@@ -1,7 +1,6 @@
 package health
 
 import (
-	"math"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -20,16 +19,15 @@ type peer struct {
 	trafficGap  time.Duration // between such frames, smoothed
 	pingNow     bool          // the next ping on the control lane is not to wait for its interval
 
-	peak    time.Duration // the longest round trip on the control lane, as of peakAt
-	peakAt  time.Duration
+	trips   int // that have been timed on the control lane
+	jitter  jitter
 	timeout time.Duration // the silence after which it is suspected
 
-	trips     int           // that have been timed on the control lane
-	stall     time.Duration // the longest of the late ones since one was last on time, or 0
-	stalledAt time.Duration // when the first of those ended
+	late bool // it has answered no ping in time since one was late
+	away bool // or since an outage began
 
-	away         bool // it has answered no ping in time since an outage began
 	silent, slow bool
+	suspectedAt  time.Duration // when the latest suspicion began
 	probation    probation
 
 	opinion      []cluster.NodeID // whom it suspects
@@ -47,7 +45,7 @@ func newPeer(id cluster.NodeID, now time.Duration) *peer {
 
 // noteOutage records that the neighbour has hung up, or left a ping unanswered for an election timeout.
 func (p *peer) noteOutage() {
-	p.away, p.stall = true, 0
+	p.away = true
 	for lane := range p.links {
 		p.links[lane].outage = true
 	}
@@ -74,41 +72,27 @@ func (p *peer) receivePong(pong *message.Pong, arrived, ceiling time.Duration) {
 	if !l.waiting || pong.Seq != l.seq {
 		return
 	}
-	inTime := l.age(arrived) < ceiling
+	trip, mean := l.age(max(arrived, l.sent)), l.lag
 	telling := l.answer(arrived, ceiling)
 	if pong.Lane != message.Control {
 		return
 	}
-	p.away = p.away && !inTime
-	if telling {
-		p.learn(l.lastTrip, arrived)
+	p.away = p.away && trip >= ceiling
+	p.late = telling && trip >= p.timeout
+	if !telling {
+		return
 	}
-}
-
-// learn takes in a round trip on the control lane.
-//
-// A late one leaves the neighbour silent until one is on time. It was then a stall,
-// and the next like it is waited out. If none is on time, the link has changed for
-// good: its new round trip is accepted, unless that makes the neighbour slow.
-func (p *peer) learn(trip, now time.Duration) {
 	p.trips++
-	if trip >= p.timeout {
-		if p.stall == 0 {
-			p.stalledAt = now
-		}
-		p.stall = max(p.stall, trip)
-		if p.slow || now-p.stalledAt < lagWindow {
-			return
-		}
+	if p.trips <= firstTrips {
+		l.lag = trip
+	} else {
+		p.jitter.observe(trip-mean, arrived)
 	}
-	if longest := max(trip, p.stall); !p.slow && longest > p.currentPeak(now) {
-		p.peak, p.peakAt = longest, now
-	}
-	p.stall = 0
 }
 
-func (p *peer) currentPeak(now time.Duration) time.Duration {
-	return time.Duration(float64(p.peak) * math.Exp2(-float64(now-p.peakAt)/float64(peakHalfLife)))
+// faulty reports whether the neighbour's trouble has lasted too long to be noise.
+func (p *peer) faulty(now time.Duration) bool {
+	return p.away || p.suspected() && now-p.suspectedAt >= faultAfter
 }
 
 // A probation is the time after a suspicion for which a node gets no leaderships and no readers.

@@ -10,11 +10,16 @@ const (
 	idleInterval  = time.Second          // on either lane of an idle link
 	timerSlack    = time.Millisecond     // how late a timer may fire on a machine that is not stalled
 
-	// A neighbour is silent after silenceMargin plus one and a half times its
-	// link's longest recent round trip, within the monitor's limits.
-	silenceMargin = 10 * time.Millisecond
-	firstTrips    = 4               // until so many have been timed, only the election timeout counts
-	peakHalfLife  = 2 * time.Minute // how fast a long round trip is forgotten
+	// A neighbour is silent after its link's mean round trip, one and a half times
+	// its jitter, and silenceMargin; but within the monitor's limits.
+	silenceMargin = 8 * time.Millisecond
+	firstTrips    = 4 // until so many have been timed, only the election timeout counts
+
+	// A suspicion that lasts for faultAfter is of a fault. A record of jitter is
+	// provisional for longer than it takes to find that out.
+	faultAfter     = 700 * time.Millisecond
+	provisionalFor = 1500 * time.Millisecond
+	jitterHalfLife = 2 * time.Minute
 
 	// A neighbour is slow if its lag exceeds twice the others' by slowPercent of the
 	// shortest silence. That covers the longer turns of a node that leads a hot group.
