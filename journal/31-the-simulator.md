@@ -12,7 +12,7 @@ unknown", mean nothing while faults keep changing.
 one queue of events. Messages go through the real codec. The disk is a model of the store's rules, since the
 store has goroutines; the RESP layer and placement are left out too. A run is four spells and a liveness
 phase. A seed makes about 800 calls, and costs about 50 ms of one core (20,000 seeds in 1,000 core-seconds,
-on a busy machine). Each seed has since got [a second run](55-a-simulator-that-finds-holes-in-rejoining.md), and costs about 75 ms in all.
+on a busy machine). Each seed has since got [a second run](55-a-simulator-that-finds-holes-in-rejoining.md), and cost 76 ms in all. With the proof's invariants checked too, 10,000 seeds took 127 ms each on an overloaded machine.
 
 **Faults that hold still.** Storms are judged for safety only. A trial strikes a whole cluster once, and then
 works out from the links who is in the majority. Its first false alarms were all leftovers of the spell before:
