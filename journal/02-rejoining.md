@@ -164,6 +164,19 @@ The term made version 2 of snapshots and of the peer protocol.
 If no running node knows of the removal, the map still names the fourth replica, and the group waits for its node,
 with or without a disk, as after any power cut.
 
+## An acknowledgement of another entry
+
+[The review of the proof](../proof/REVIEW.md) found a fifth hole, as a step that the code could take and the model could not.
+Raft answers an append from below its commit index by acknowledging that index, and compares no entry. In Raft alone that is true,
+because only a leader tells a replica of a commit, and so raises its term. Here the map, a standing or a snapshot can do so too.
+A replica could thus tell a deposed leader that it held entries which that leader had yet to write, and so back every barrier to come.
+With two disks lost in turn, the simulator made that leader commit over committed entries. The options (argued; only the last was built):
+
+1. **Ignore an acknowledgement beyond the end of the log.** One that is late enough would still count.
+2. **Raise the term with the commit index.** The map has the term of the entry, and not that of the leader which committed it.
+3. **Name the entry.** An acknowledgement carries the term of the entry at its index, in a field that Raft leaves empty.
+   A leader drops one that is for an index of its own term and names another. That is the guard that the model always had.
+
 ## The price
 
 A restarted replica counts as down until it has rejoined. With two of five nodes down, restarting a

@@ -289,8 +289,12 @@ def report_witness(s, r, c):
 
 
 def _require_holds(s, r, c, index):
+    """Replica.acksOtherEntry. Raft alone would also acknowledge an index at which a later leader has committed another entry."""
     term, last = s.candidate_term[c], s.peak[r]
-    s.require(Not(s.destroyed[r]), s.is_leader(c), s.term[r] == term, last.term == term, 0 < index, index <= last.index)
+    holds = And(last.term == term, index <= last.index)
+    if not s.has_rule("an acknowledgement names its entry"):
+        holds = Or(holds, s.is_overwritten(s.entry(c, index), s.top_term))
+    s.require(Not(s.destroyed[r]), s.is_leader(c), s.term[r] == term, 0 < index, holds)
 
 
 def _back(s, r, c, index):

@@ -126,6 +126,22 @@ def fourth_hole(without):
     return g, leader_completeness(g.s, deposed, leader)
 
 
+@examples.counterexample("an acknowledgement names its entry")
+def fifth_hole(without):
+    """E, and then B from an old disk, acknowledge an index that A has yet to reach. That backs all of A's later barriers."""
+    g, deposed = group(without, FIVE)
+    before, far_ahead = g.s, 1000
+    leader = g.elect(D, 2, B, C, D)
+    g.acknowledge(E, deposed, far_ahead)
+    g.roll_back(B, before)
+    g.knock(B, deposed)
+    g.acknowledge_in_doubt(B, deposed, far_ahead)
+    g.rejoin_warm(leader, B, C, D, E)
+    g.roll_back(C, before)
+    g.commit(deposed, g.rejoin_cold(deposed, holders=(A, C)))
+    return g, leader_completeness(g.s, deposed, leader)
+
+
 def forgotten_write(without, voters):
     """A bare majority, with A and B in it, commits a write. Then B starts from a disk that lacks it."""
     g, leader = group(without, voters)

@@ -66,6 +66,9 @@ func (r *Replica) persist(entries []*raftpb.Entry) {
 // even the clients of its own node. A stalled one does, to bound its queue.
 func (r *Replica) stored(responses []*raftpb.Message) {
 	for _, m := range responses {
+		if isAck(m) {
+			m.LogTerm = new(r.log.id(m.GetIndex()).Term) // see acksOtherEntry
+		}
 		if m.GetType() == raftpb.MsgStorageAppendResp && !r.stalled() {
 			r.step(m)
 		} else {

@@ -85,7 +85,7 @@ func (r *Replica) follow(in *message.Raft) {
 func (r *Replica) acknowledge(in *message.Raft) {
 	m, l := in.Msg, r.lead
 	from := cluster.ReplicaID(m.GetFrom())
-	if _, member := r.members.ByID(from); !member {
+	if _, member := r.members.ByID(from); !member || r.acksOtherEntry(m) {
 		return
 	}
 	p := l.peer(from)
@@ -94,7 +94,7 @@ func (r *Replica) acknowledge(in *message.Raft) {
 		p.writing = in.Writing
 	}
 	p.noteReach(in)
-	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() >= p.from {
+	if isAck(m) && m.GetIndex() >= p.from {
 		p.answered = true
 	}
 	seeker := l.gate.Knock(from, in.Doubt, r.log.last().Index+1)
@@ -115,10 +115,24 @@ func (r *Replica) acknowledge(in *message.Raft) {
 		seeker.Held = max(seeker.Held, m.GetIndex())
 		m.Index = new(min(m.GetIndex(), harmless))
 	}
-	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+	if isAck(m) {
 		p.match = max(p.match, m.GetIndex())
 	}
 	r.step(m)
+}
+
+// isAck reports whether m says that its sender's log reaches m.Index.
+func isAck(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+
+// acksOtherEntry reports whether m acknowledges an index of this leader's term at
+// which the sender holds an entry of another.
+//
+// Raft answers an append from below the commit index by acknowledging that index,
+// without comparing entries. A replica can learn of a later leader's commit and stay
+// in its own term: from the map, a standing or a snapshot. A deposed leader would
+// then count it as holding entries, and barriers, that it has yet to write.
+func (r *Replica) acksOtherEntry(m *raftpb.Message) bool {
+	return isAck(m) && m.GetIndex() >= r.lead.first && m.GetLogTerm() != r.state.Term
 }
 
 // mend deals with a follower that has lost entries which it once acknowledged.

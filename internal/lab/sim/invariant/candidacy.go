@@ -3,6 +3,8 @@ package invariant
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -24,6 +26,8 @@ type candidacy struct {
 	commit  message.EntryID
 	safe    message.EntryID // at most the proof's safe_barrier
 	reached message.EntryID // the end of its log, until a later leader is elected
+
+	acknowledged map[cluster.ReplicaID]uint64 // the last entry of its term that each has said it holds
 }
 
 func (g *Group) campaign(s *start, m *message.Raft) {
@@ -73,7 +77,7 @@ func (g *Group) elect(s *start, term uint64) *candidacy {
 	if c == nil {
 		return nil
 	}
-	c.configs = [2]cluster.Members{c.members, c.members}
+	c.configs, c.acknowledged = [2]cluster.Members{c.members, c.members}, map[cluster.ReplicaID]uint64{}
 	g.leaders, g.topTerm = append(g.leaders, c), max(g.topTerm, term)
 	g.checkElectors(c)
 	for _, earlier := range g.leaders {
@@ -112,6 +116,7 @@ func (g *Group) observeLeader(s *start, r *replica.Report) {
 	if r.Members.Epoch != c.configs[0].Epoch {
 		c.configs = [2]cluster.Members{r.Members, c.configs[0]}
 	}
+	g.checkMatches(c, r)
 	isCurrent := g.topTerm == c.term
 	if isCurrent {
 		c.reached = s.last
@@ -124,6 +129,27 @@ func (g *Group) observeLeader(s *start, r *replica.Report) {
 		g.require("safe_barrier_precedes_later_leaders", !c.commit.After(c.reached),
 			"%+v commits, and was appended after a later leader was elected", c.commit)
 		g.checkSuccessors(c)
+	}
+}
+
+// noteAcknowledgement records m, if it says that its sender holds an entry of its leader's own term.
+func (g *Group) noteAcknowledgement(m *raftpb.Message) {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetLogTerm() != m.GetTerm() {
+		return
+	}
+	if c := g.leaderOf(m.GetTerm()); c != nil {
+		from := cluster.ReplicaID(m.GetFrom())
+		c.acknowledged[from] = max(c.acknowledged[from], m.GetIndex())
+	}
+}
+
+// checkMatches checks that c counts nobody as holding more of its entries than they have said.
+func (g *Group) checkMatches(c *candidacy, r *replica.Report) {
+	for _, p := range r.Peers {
+		if p.Replica != r.Replica && p.Match > max(c.last.Index, c.acknowledged[p.Replica]) {
+			g.require("acknowledgement_is_kept", false,
+				"the leader of term %d counts replica %d as holding its entry %d, which that has not said", c.term, p.Replica, p.Match)
+		}
 	}
 }
 

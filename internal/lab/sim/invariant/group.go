@@ -92,6 +92,7 @@ func (g *Group) Observe(p Process, r *replica.Report) {
 func (g *Group) Sent(p Process, body message.Body) {
 	switch body := body.(type) {
 	case *message.Raft:
+		g.noteAcknowledgement(body.Msg)
 		s := g.starts[startKey{p, cluster.ReplicaID(body.Msg.GetFrom())}]
 		if s != nil && !body.Msg.GetReject() {
 			g.sentRaft(s, body)
@@ -112,7 +113,7 @@ func (g *Group) sentRaft(s *start, m *message.Raft) {
 	case raftpb.MsgApp:
 		g.elect(s, m.Msg.GetTerm())
 	case raftpb.MsgAppResp:
-		g.acknowledge(s, message.EntryID{Term: m.Msg.GetTerm(), Index: m.Msg.GetIndex()})
+		g.acknowledge(s, message.EntryID{Term: m.Msg.GetLogTerm(), Index: m.Msg.GetIndex()})
 	}
 }
 
