@@ -82,10 +82,12 @@ func (n *node) noteOpened(c *conn) {
 func (n *node) noteClosed(c *conn, now settle.Time, broken bool) {
 	c.place.CompareAndSwap(c, nil)
 	n.latest.CompareAndSwap(c, nil)
-	if c.isOpen.Swap(false) && n.open.Add(-1) == 0 {
+	wasOpen := c.isOpen.Swap(false)
+	if wasOpen && n.open.Add(-1) == 0 {
 		n.avoids.Store(nil) // nothing will bring it up to date
 	}
-	if broken {
+	// A further connection may fail to open for the client's own reasons, such as a lack of files.
+	if broken && (wasOpen || n.open.Load() == 0) {
 		n.broke.Store(int64(now))
 	}
 }
