@@ -83,12 +83,18 @@ func (f *fakeCluster) elect(g int, leader cluster.NodeID) {
 	f.groups[g].term++
 	f.groups[g].Unlock()
 
+	f.editMap(func(m *cluster.Map) {
+		m.Groups[g].Term++
+		m.Groups[g].Leader = leader
+	})
+}
+
+func (f *fakeCluster) editMap(edit func(*cluster.Map)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	next := *f.layout
 	next.Groups = slices.Clone(next.Groups)
-	next.Groups[g].Term++
-	next.Groups[g].Leader = leader
+	edit(&next)
 	close(f.changed)
 	f.layout, f.changed = &next, make(chan struct{})
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// Bursts narrow the window, while the group moves and the client takes detours.
+// Bursts narrow the window, while the group moves and the client takes fallbacks.
 func TestBurstsGetNoWrongAnswer(t *testing.T) {
-	var held, detoured bool
+	var held, fellBack bool
 	for seed := range uint64(300) {
 		m := &model{rand: rand.New(rand.NewPCG(seed, 2)), now: time.Hour, term: 1}
 		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 256, Seed: seed}, []cluster.NodeID{1, 2, 3}, m)
@@ -28,11 +28,11 @@ func TestBurstsGetNoWrongAnswer(t *testing.T) {
 			} else if m.now > end {
 				t.Fatalf("seed %d: a write is still pending after a minute", seed)
 			}
-			held, detoured = held || m.held.len > 0, detoured || m.route.best().fallback
+			held, fellBack = held || m.held.len > 0, fellBack || m.route.best().fallback
 		}
 	}
-	if !held || !detoured {
-		t.Errorf("a request was held: %v; a detour was taken: %v", held, detoured)
+	if !held || !fellBack {
+		t.Errorf("a request was held: %v; a fallback was taken: %v", held, fellBack)
 	}
 }
 

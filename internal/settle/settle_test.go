@@ -334,7 +334,7 @@ func TestGroupMovesAway(t *testing.T) {
 	s.expect("a is committed", "n5 GET b")
 }
 
-func TestAClientThatReachesNoReplicaTakesADetour(t *testing.T) {
+func TestAClientThatReachesNoReplicaTakesAFallback(t *testing.T) {
 	s := newStory(t)
 	s.SetFallbacks([]cluster.NodeID{8, 9})
 	s.submit('a', read)
