@@ -21,7 +21,7 @@ const (
 // ExpectRead says that q is about to be read. Announcing a whole batch before
 // the first Read makes it faster, and changes no answer.
 func (s *State) ExpectRead(q command.Query) {
-	if q.Kind() == command.Values || q.Kind() == command.Facts {
+	if q.HasKeys() {
 		for key := range q.Keys() {
 			s.expect(key)
 		}

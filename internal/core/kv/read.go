@@ -31,15 +31,17 @@ func (s *State) Read(dst command.Items, q command.Query, asOf int64) command.Ite
 func (s *State) readKeys(dst command.Items, q command.Query, asOf int64, limit int) command.Items {
 	s.prefetcher.fetch(&s.keys)
 	start, end := len(dst), len(dst)+limit
+	i := 0
 	for key := range q.Keys() {
 		p := s.keys.find(key, s.time)
 		item := command.Item{Version: p.version(), Size: uint64(len(p.value()))}
 		if p.deadline() != 0 {
 			item.TTL = max(p.deadline()-max(asOf, s.time), 1)
 		}
-		if q.Kind() == command.Values {
+		if q.WantsValue(i) {
 			item.Value = p.value()
 		}
+		i++
 		if len(dst)+len(item.Value) > end { // before the copy, which the limit is there to prevent
 			return dst[:start]
 		}

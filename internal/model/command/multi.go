@@ -93,7 +93,7 @@ func (q Queued) valid() bool {
 	case q.Write != nil:
 		return len(q.Write) > 0 && q.Write.Kind() == Txn && q.Write.Valid()
 	case q.Query != nil:
-		return q.Query.Valid() && q.Query.hasKeys()
+		return q.Query.Valid() && (q.Query.Kind() == Values || q.Query.Kind() == Facts)
 	}
 	return true
 }

@@ -8,6 +8,7 @@ import (
 // A Query is an encoded read, which sees its group at one instant:
 //
 //	Values, Facts  kind | uint32 limit | (len key)…
+//	Mixed          kind | uint32 limit | uint32 values | (len key)…
 //	Scan           kind | uint64 cursor | uint32 count
 //	Size           kind
 //
@@ -23,36 +24,53 @@ const (
 	Facts                       // an item for each key, without its value
 	Scan                        // an item for each key found, its Value the key; then one whose Size is the next cursor, or 0
 	Size                        // one item, whose Size is the number of keys
+	Mixed                       // an item for each key, with the values of only the first so many
 )
 
 // NewQuery starts a Query in buf's memory. Add any keys with [Query.With].
 func NewQuery(buf []byte, kind QueryKind) Query {
 	q := append(buf[:0], byte(kind))
-	if Query(q).hasKeys() {
+	if Query(q).HasKeys() {
 		q = binary.LittleEndian.AppendUint32(q, MaxReply)
 	}
 	return q
 }
 
-// keysAt is where a Query's keys start.
-const keysAt = 5
+// NewMixed starts a Query that asks for the values of its first few keys, and for the facts of the rest.
+func NewMixed(buf []byte, values int) Query {
+	return binary.LittleEndian.AppendUint32(NewQuery(buf, Mixed), uint32(values))
+}
 
-func (q Query) hasKeys() bool { return q.Kind() == Values || q.Kind() == Facts }
+// HasKeys reports whether q names the keys that it reads.
+func (q Query) HasKeys() bool { return q.Kind() == Values || q.Kind() == Facts || q.Kind() == Mixed }
+
+// keysAt returns where q's keys start.
+func (q Query) keysAt() int {
+	if q.Kind() == Mixed {
+		return 9
+	}
+	return 5
+}
+
+// WantsValue reports whether q asks for the value of its key number i, from 0.
+func (q Query) WantsValue(i int) bool {
+	return q.Kind() == Values || q.Kind() == Mixed && uint32(i) < binary.LittleEndian.Uint32(q[5:])
+}
 
 // Limit returns how large the answer to q may be. One that would be larger is
 // answered with no items at all.
 func (q Query) Limit() int {
-	if !q.hasKeys() {
+	if !q.HasKeys() {
 		return MaxReply
 	}
 	return int(min(binary.LittleEndian.Uint32(q[1:]), MaxReply))
 }
 
-// SetLimit sets the limit of a Values or Facts query. With it, an asker can
+// SetLimit sets the limit of a query that has keys. With it, an asker can
 // have many queries open and still bound the memory that their answers take.
 func (q Query) SetLimit(n int) { binary.LittleEndian.PutUint32(q[1:], uint32(n)) }
 
-// With appends a key to a Values or Facts query.
+// With appends a key to a query that has keys.
 func (q Query) With(key []byte) Query { return appendBytes(q, key) }
 
 // NewScan returns the Query for about count keys from cursor on. A cursor is
@@ -70,10 +88,10 @@ func (q Query) Scan() (cursor uint64, count uint32) {
 	return binary.LittleEndian.Uint64(q[1:]), binary.LittleEndian.Uint32(q[9:])
 }
 
-// Keys yields the keys of a Values or Facts query.
+// Keys yields the keys of a query that has any.
 func (q Query) Keys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest := []byte(q[keysAt:]); len(rest) > 0; {
+		for rest := []byte(q[q.keysAt():]); len(rest) > 0; {
 			var key []byte
 			if key, rest, _ = cutBytes(rest); !yield(key) {
 				return
@@ -88,12 +106,12 @@ func (q Query) Valid() bool {
 		return false
 	}
 	switch q.Kind() {
-	case Values, Facts:
-		if len(q) < keysAt {
+	case Values, Facts, Mixed:
+		if len(q) < q.keysAt() {
 			return false
 		}
 		ok := true
-		for rest := []byte(q[keysAt:]); ok && len(rest) > 0; {
+		for rest := []byte(q[q.keysAt():]); ok && len(rest) > 0; {
 			_, rest, ok = cutBytes(rest)
 		}
 		return ok

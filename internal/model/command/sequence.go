@@ -33,7 +33,7 @@ const (
 type Part struct {
 	ID    outcome.ID // of a write; zero stands for [PartID]
 	Write Write      // a Txn or a Void
-	Query Query      // Values or Facts
+	Query Query      // one that has keys
 }
 
 // PartID returns the request ID of a sequence's i-th part, if that has none of its own.
@@ -112,7 +112,7 @@ func (p Part) valid() bool {
 	if len(p.Write) > 0 {
 		return p.Write.CanBePart() && p.Write.Valid()
 	}
-	return p.Query.Valid() && p.Query.hasKeys()
+	return p.Query.Valid() && p.Query.HasKeys()
 }
 
 // A Transcript holds the answers to the parts that a Sequence performed, in

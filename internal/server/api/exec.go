@@ -37,15 +37,18 @@ func (c *conn) startExec(a attempt, f form) error {
 	case tx.slot == noSlot && !a.id.IsZero():
 		return errNoKey
 	case tx.slot == noSlot:
-		c.reply(func(dst []byte) []byte { return appendQueueReplies(dst, c.version, tx.queue, nil) })
+		c.reply(func(dst []byte) []byte { return appendQueueReplies(dst, c.version, tx.queue, nil, nil) })
 		return nil
 	}
 	if err := c.needNode(); err != nil {
 		return err
 	}
-	if keys := keysRead(tx.queue); len(keys) > 0 && !tx.writes && guards == nil && a.id.IsZero() {
-		c.startExecAsRead(keys)
-		return nil
+	if !tx.writes && guards == nil && a.id.IsZero() {
+		values, facts := keysRead(tx.queue, command.Values), keysRead(tx.queue, command.Facts)
+		if len(values)+len(facts) > 0 {
+			c.startExecAsRead(values, facts)
+			return nil
+		}
 	}
 	k := c.newCall(len(guards)+len(tx.queue), f)
 	k.slot, k.buf = tx.slot, command.NewMulti(k.buf, guards, tx.queue)
@@ -64,10 +67,10 @@ func (c *conn) responseGuess() int {
 	return size
 }
 
-// keysRead returns the keys of all the reads in queue, in order.
-func keysRead(queue command.Queue) (keys [][]byte) {
+// keysRead returns the keys of the reads of one kind in queue, in order.
+func keysRead(queue command.Queue, kind command.QueryKind) (keys [][]byte) {
 	for q := range queue.All() {
-		if q.Query != nil {
+		if q.Query != nil && q.Query.Kind() == kind {
 			keys = slices.AppendSeq(keys, q.Query.Keys())
 		}
 	}
@@ -75,30 +78,31 @@ func keysRead(queue command.Queue) (keys [][]byte) {
 }
 
 // startExecAsRead runs a transaction that only reads as one query, which sees one
-// instant. It needs neither the log nor a stored response.
-func (c *conn) startExecAsRead(keys [][]byte) {
-	queue, kind := c.tx.queue, command.Facts
-	if c.tx.values > 0 {
-		kind = command.Values
-	}
+// instant. It needs neither the log nor a stored response. It fetches the values
+// of the first list of keys, and only the facts of the second.
+func (c *conn) startExecAsRead(values, facts [][]byte) {
+	queue := c.tx.queue
 	f := func(dst []byte, k *call) []byte {
 		if err := readFailure(k.request()); err != "" {
 			return appendFailure(dst, err)
 		}
-		return appendQueueReplies(dst, k.version, queue, k.request().Items)
+		valueItems, factItems := k.request().Items.Cut(k.values)
+		return appendQueueReplies(dst, k.version, queue, valueItems, factItems)
 	}
-	k := c.newRead(c.tx.slot, kind, keys, f)
+	k := c.newRead(c.tx.slot, values, facts, f)
 	k.reserve += len(queue) // which f keeps
 	c.start(k)
 }
 
-// appendQueueReplies appends the reply to a transaction that has no writes, given the items of all its reads.
-func appendQueueReplies(dst []byte, v resp.Version, queue command.Queue, items command.Items) []byte {
+// appendQueueReplies appends the reply to a transaction that has no writes, given the items of its reads of each kind.
+func appendQueueReplies(dst []byte, v resp.Version, queue command.Queue, values, facts command.Items) []byte {
 	dst = resp.AppendArray(dst, count(queue.All()))
 	for q := range queue.All() {
 		e := command.Element{Format: q.Format, Reply: q.Reply}
-		if q.Query != nil {
-			e.Items, items = items.Cut(q.Steps())
+		if q.Query != nil && q.Query.Kind() == command.Values {
+			e.Items, values = values.Cut(q.Steps())
+		} else if q.Query != nil {
+			e.Items, facts = facts.Cut(q.Steps())
 		}
 		dst = appendElement(dst, v, e)
 	}

@@ -278,3 +278,12 @@ func TestNewerOptionsOfSetAbortTheTransaction(t *testing.T) {
 		c.expectExec("-EXECABORT …", "EXEC", "SET a 1 "+option+" x", "INCR a")
 	}
 }
+
+func TestAReadOnlyTransactionFetchesOnlyTheValuesThatItShows(t *testing.T) {
+	c := start(t).dial()
+	c.expect("SET {a}big "+strings.Repeat("v", command.MaxValue), "OK")
+	c.expect("SET a small", "OK")
+	lengths := times(70, "STRLEN {a}big")
+	want := strings.Repeat(fmt.Sprint(command.MaxValue, " "), 70)
+	c.expectExec("["+want+"small 5 small]", "EXEC", append(lengths, "GET a", "STRLEN a", "GET a")...)
+}

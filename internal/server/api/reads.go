@@ -48,8 +48,12 @@ func read(format readFormat) func(*conn, [][]byte) error {
 	}
 	return func(c *conn, args [][]byte) error {
 		slot, err := c.route(args[1:])
-		if err == nil {
-			c.start(c.newRead(slot, kind, args[1:], reply))
+		switch {
+		case err != nil:
+		case kind == command.Values:
+			c.start(c.newRead(slot, args[1:], nil, reply))
+		default:
+			c.start(c.newRead(slot, nil, args[1:], reply))
 		}
 		return err
 	}
@@ -66,22 +70,30 @@ func readFailure(r *request.Request) failure {
 	return ""
 }
 
-// newRead returns a call that reads keys of one slot.
-func (c *conn) newRead(slot int, kind command.QueryKind, keys [][]byte, f form) *call {
-	values, reserve := 0, len(keys)*command.ItemOverhead
-	if kind == command.Values {
-		values, reserve = len(keys), len(keys)*int(c.guess)
+// newRead returns a call that reads the values of some keys of one slot, and then the facts of others.
+func (c *conn) newRead(slot int, values, facts [][]byte, f form) *call {
+	reserve := len(values)*int(c.guess) + len(facts)*command.ItemOverhead
+	k := c.newCall(sizeOf(values)+sizeOf(facts)+reserve, f)
+	var q command.Query
+	switch {
+	case len(facts) == 0:
+		q = newQuery(k.buf, command.Values, values)
+	case len(values) == 0:
+		q = newQuery(k.buf, command.Facts, facts)
+	default:
+		q = withKeys(withKeys(command.NewMixed(k.buf, len(values)), values), facts)
 	}
-	k := c.newCall(sizeOf(keys)+reserve, f)
-	q := newQuery(k.buf, kind, keys)
-	k.slot, k.buf, k.values, k.reserve = slot, q, values, reserve
+	k.slot, k.buf, k.values, k.reserve = slot, q, len(values), reserve
 	r := k.request()
 	r.Kind, r.Group, r.Query = request.Read, c.groupOf(slot), q
 	return k
 }
 
 func newQuery(buf []byte, kind command.QueryKind, keys [][]byte) command.Query {
-	q := command.NewQuery(buf, kind)
+	return withKeys(command.NewQuery(buf, kind), keys)
+}
+
+func withKeys(q command.Query, keys [][]byte) command.Query {
 	for _, key := range keys {
 		q = q.With(key)
 	}
