@@ -1,7 +1,7 @@
 # A bare majority, a replaced node, and a lost tombstone
 
 [Journal 02](02-rejoining.md) made every restarted replica wait until it has rejoined, because its disk may be an old copy.
-A review of that design found three faults. This entry is about the core's answer to each; [journal 57](57-recover-and-replace.md) has the operator's side.
+A review of that design found three faults. This entry is about the core's answer to each; [journal 57](57-the-operator-after-a-power-cut.md) has the operator's side.
 The options below were argued. The chosen ones have stories in `internal/lab/sim`, each of which fails without its fix, and are part of [the proof](../proof).
 
 ## 1. `recover` lost writes that the survivors held
@@ -23,7 +23,7 @@ So Raft itself keeps every acknowledged write, revives nothing, and leaves the r
 An operator can be wrong. Being behind proves nothing, since any minority may lag. Having *acknowledged* more than one holds does. So a heartbeat
 now says how far each member has acknowledged, in place of the minimum over all of them, and each replica stores that with its next record (about 15 bytes).
 The minimum alone would have been free, but it stands still as soon as one member is down, which is when it is needed.
-The evidence is one heartbeat old, so a copy taken in the last 40 ms is not found out. The protocol does not rely on it.
+The evidence is one heartbeat old, so a copy taken in the last 40 ms is not found out. At first only `recover` read it; [entry 58](58-four-ways-the-manual-lost-a-write.md) made it binding.
 
 ## 2. A replaced node may only be paused
 

@@ -31,7 +31,8 @@ so their advice cannot disagree with what `recover` does. `can-stop` sorts voter
 `recover` had confirmed a read: a leader learns that a follower has rejoined one heartbeat later. `status` now looks a second time if enough voters are up.
 
 **What it cannot find.** The proof that a disk is stale is that one of its logs is shorter than another replica remembers. That proof is
-gone once the replica has caught up. So a group that mends itself first says nothing about the groups that still wait, and those rest on their own records and the operator's word.
+gone once the replica has caught up. Since [entry 58](58-four-ways-the-manual-lost-a-write.md) the node marks all its replicas when one is found out without a leader. A replica that a leader mends at once
+still says nothing about the groups that wait, and those rest on their own records and the operator's word.
 
 ## Where a replacement is
 
@@ -44,9 +45,8 @@ The map says where nodes are, the placement group keeps the map, and that group 
 
 The replacement tells every node, about once a second, until the published map lists it. It makes that edit itself.
 
-Its incarnation is the time in milliseconds, or one more than the highest that it has been told of, followed by 20 random bits. A counter would not do: the one node that admits
-it may have missed the previous replacement. If its clock is behind as well, the newcomer is the one that stops, which is safe. Two folders get the same number only in the
-same millisecond or with slow clocks, and then once in a million times.
+The node that admits it chooses its incarnation, and reserves that on the others first. It used to come from the new machine's clock, and this entry said that a slow clock
+was safe, because the newcomer would be the one to stop. That was wrong: it may stop long after it has rejoined, which is a lost disk that nobody announced. See [entry 58](58-four-ways-the-manual-lost-a-write.md).
 
 A node has one connection for each lane from each peer, and a new one displaces the old. A replaced process that wakes would take lanes from its replacement, and both would
 lose frames until it stopped. So the preamble carries the incarnation, and a lane from a lower one is refused. Calls are still answered, and that is how it learns to stop.
