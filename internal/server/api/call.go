@@ -54,7 +54,7 @@ const (
 
 func (k *call) request() *request.Request { return &k.reqs[0] }
 
-func (k *call) writes() bool { return k.request().Kind == request.Write }
+func (k *call) kind() request.Kind { return k.request().Kind }
 
 // Finished implements [request.Owner]. Of a burst of calls only the first wakes anybody.
 func (k *call) Finished(*request.Request) {

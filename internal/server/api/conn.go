@@ -140,7 +140,7 @@ func (c *conn) run(l leg) {
 	case l.sequence:
 		parts := make([]*request.Request, 0, l.n)
 		for k := range l.calls {
-			if parts = k.begin(parts); !k.writes() {
+			if parts = k.begin(parts); k.kind() != request.Write {
 				k.request().Query.SetLimit(k.reserve)
 			}
 		}

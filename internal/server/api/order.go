@@ -17,9 +17,9 @@ const (
 )
 
 // A slotOrder makes an ordinary connection's commands on one slot take effect in
-// the order sent. The Backend keeps writes in order, and reads, and the parts of
-// a sequence. So a slot's calls go in legs of one of those three sorts, and each
-// leg waits for the last.
+// the order sent. The Backend keeps writes in order, and reads, and FATE
+// questions, and the parts of a sequence. So a slot's calls go in legs of one of
+// those four sorts, and each leg waits for the last.
 type slotOrder struct {
 	lines   map[int]line
 	backlog int // the weight of the calls in them
@@ -62,7 +62,7 @@ func (o *slotOrder) hasRoom() bool { return o.backlog < maxBacklog }
 func (o *slotOrder) enter(k *call) bool {
 	l, exists := o.lines[k.slot]
 	if exists {
-		l.open = l.open && l.tail.writes() == k.writes()
+		l.open = l.open && l.tail.kind() == k.kind()
 		l.tail.nextInSlot, l.tail = k, k
 	} else {
 		l = line{head: k, tail: k, open: true}
@@ -121,7 +121,7 @@ func (o *slotOrder) repeat(k *call) (next leg) {
 // releaseAlike releases the calls at the head, as far as they are of one kind.
 func (l *line) releaseAlike() leg {
 	k := l.head
-	for writes := k.writes(); k != nil && k.writes() == writes && k.state != cramped; k = k.nextInSlot {
+	for kind := k.kind(); k != nil && k.kind() == kind && k.state != cramped; k = k.nextInSlot {
 		l.running++
 	}
 	l.open = k == nil
@@ -138,7 +138,7 @@ func (l *line) releaseSequence() leg {
 	var n, turns int32
 	room, last := maxSequence-l.wasted, l.head
 	for k := l.head; k != nil && k.fitsSequence() && k.cost <= room; k = k.nextInSlot {
-		if k.writes() != last.writes() {
+		if k.kind() != last.kind() {
 			turns++
 		}
 		n, room, last = n+1, room-k.cost, k

@@ -133,7 +133,9 @@ func TestOnlyTheOtherKindOnTheSameSlotWaits(t *testing.T) {
 		{"SET a 1", "GET {a}b", 1},
 		{"GET a", "DEL a", 1},
 		{"SET a 1", "FATE a TERM 1 " + id, 1},
-		{"GET a", "FATE a TERM 1 " + id, 2},
+		{"GET a", "FATE a TERM 1 " + id, 1},
+		{"FATE a TERM 1 " + id, "GET a", 1}, // or it could miss the write that FATE reports
+		{"FATE a TERM 1 " + id, "FATE a TERM 2 " + id, 2},
 		{"GET a", "CANCEL a " + id, 1},
 		{"SET a 1", "CANCEL a " + id, 2},
 		{"SET a 1", "GET e", 2}, // another slot of the same group
