@@ -16,10 +16,10 @@ import (
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
-// One of the three disks that return is an old copy, and the other two can prove it,
-// though in one group only. The operator replaces a missing node.
+// One of the three disks that return is an old copy, and the other two can prove it.
+// The operator replaces a missing node.
 func TestReplacingAMissingNodeDoesNotLetAnOldDiskCount(t *testing.T) {
-	for name, groups := range map[string]int{"proved in its group": 1, "proved in another": 8} {
+	for name, groups := range map[string]int{"one group": 1, "eight groups": 8} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			replaceBesideAnOldDisk(t, operate(t, local.Config{Nodes: 5, Groups: groups, Grace: time.Second}))

@@ -33,7 +33,7 @@ look settled, which it does for one election timeout after a kill. It now waits 
 Four of five return with their disks while the survivor is down. They are a cold quorum of the old group, and say `committed` to writes that are then lost. Nothing on
 their disks can tell them, so the plan and the result of `recover` name them, and say to empty their folders.
 
-**Guessed wrong.** We expected a node that knows of the recovery to stop them already. It did not, for two reasons. Nobody asked it before the election. And a replica that hears of its
+**Guessed wrong.** We expected a node that knows of the recovery to stop them already. It did not, for two reasons. Nobody asked it before the election, unless a client's request was waiting. And a replica that hears of its
 removal stays to vote until the group has had a leader for a while, because other members may need that vote.
 
 Now a restarted replica without a leader asks one node outside the group on each tick. If the members that it hears of all have IDs half a billion entries past its log,

@@ -69,6 +69,7 @@ func TestAnOldDiskLosesItsVouchAndStaysMarked(t *testing.T) {
 		s.must(s.vouchFor(s.a) == 0, "a knows of nothing against its disk")
 		s.start(s.b, s.c)
 		s.moment()
+		s.must(s.a.process.world.StaleDisk, "a's other groups are told")
 		s.vouchFor(s.b, s.c)
 		s.noSuccessor()
 
@@ -78,5 +79,15 @@ func TestAnOldDiskLosesItsVouchAndStaysMarked(t *testing.T) {
 		s.must(s.a.replica(0).Stale && s.vouchFor(s.a) == 1, "a remembers by itself that its disk is old")
 		s.heal()
 		s.must(!s.a.replica(0).Stale, "the mark ends when a has rejoined")
+	})
+}
+
+func TestADiskThatAnotherGroupHasProvedOldCountsAsEmpty(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.blackout(nil)
+		s.a.start()
+		s.a.process.world.StaleDisk = true
+		s.moment()
+		s.must(s.a.replica(0).Stale && s.a.replica(0).Doubt.Blank, "a's replica is marked")
 	})
 }

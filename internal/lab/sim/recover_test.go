@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -80,8 +79,6 @@ func TestOldMembersLearnOfALossyRecoveryBeforeTheyElect(t *testing.T) {
 		s.a.crash(true)
 
 		s.start(missing...)
-		s.within(grace/2, "the old replicas are destroyed", func() bool {
-			return !slices.ContainsFunc(missing, func(n *node) bool { return n.replica(0).Replica != 0 })
-		})
+		s.within(grace/2, "the old replicas are destroyed", func() bool { return s.marks["replica.superseded"] == uint64(len(missing)) })
 	})
 }
