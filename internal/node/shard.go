@@ -38,7 +38,7 @@ func newShard(n *Node, now world.Now, groups []cluster.GroupID) *shard {
 	s := &shard{atlas: &n.atlas}
 	s.world = &world.World{
 		Settings: n.settings, Now: now,
-		Health: n.loop.neighbours.monitor, Disk: n.store, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches,
+		Health: n.loop.neighbours.monitor, Disk: n.store, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, Go: n.startTask,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	s.host = host.New(s.world, s, groups)

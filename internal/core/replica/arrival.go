@@ -1,22 +1,34 @@
 package replica
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 )
 
 // An arrival is a snapshot that a fetch is bringing. Its chunks go to the disk
 // and into a new state side by side, and Raft hears of it once both are whole.
+//
+// Loading a chunk can take milliseconds, so it is done beside the host, one chunk at a time.
 type arrival struct {
-	meta   disk.SnapshotMeta
-	loader *kv.Loader
-	writer disk.SnapshotWriter
-	state  *kv.State // once the last chunk is in; the writer is then committed
+	meta      disk.SnapshotMeta
+	writer    disk.SnapshotWriter
+	committed bool // the writer is
+
+	// These belong to the task while it runs.
+	task   world.Task
 	buf    []byte
+	loader *kv.Loader
+	state  *kv.State // once the last chunk is in
+	err    error
 }
+
+func (a *arrival) loading() bool { return a.task != nil && !a.task.Done() }
 
 func (r *Replica) arrival() *arrival {
 	if f := r.catchUp.fetch; f != nil {
@@ -25,59 +37,67 @@ func (r *Replica) arrival() *arrival {
 	return nil
 }
 
-// advanceSnapshot moves along a fetch whose answer is a snapshot.
-func (r *Replica) advanceSnapshot(f *fetch) (more bool, err error) {
-	if f.arrival == nil {
-		// A snapshot that is already committed to the disk must land first, or it could land last.
-		if r.saving != nil && r.saving.source == nil {
-			return false, nil
-		}
-		r.drain()
-		meta := f.inbox[0].Meta
-		if meta.Index <= r.state.Commit || meta.Index < r.saved {
-			return false, errOvertaken
-		}
-		r.abortSave()
-		f.arrival = &arrival{meta: meta, loader: kv.NewLoader(r.group, r.w.Memory, r.w.Rand.Uint64()), writer: r.w.Disk.BeginSnapshot(meta)}
+// beginArrival makes ready for the snapshot whose first chunk has come, if it can yet.
+func (r *Replica) beginArrival(f *fetch) error {
+	// A snapshot that is already committed to the disk must land first, or it could land last.
+	if r.saving != nil && r.saving.source == nil {
+		return nil
 	}
+	r.drain()
+	meta := f.inbox[0].Meta
+	if meta.Index <= r.state.Commit || meta.Index < r.saved {
+		return errOvertaken
+	}
+	r.abortSave()
+	f.arrival = &arrival{meta: meta, loader: kv.NewLoader(r.group, r.w.Memory, r.w.Rand.Uint64()), writer: r.w.Disk.BeginSnapshot(meta)}
+	return nil
+}
+
+// advanceArrival takes the next step with f's snapshot.
+func (r *Replica) advanceArrival(f *fetch) (more bool, err error) {
 	a := f.arrival
 	done, err := a.writer.Done()
 	switch {
-	case done && err == nil:
+	case a.loading():
+	case err != nil || a.err != nil:
+		err = cmp.Or(err, a.err)
+		r.w.Log.Warn("cannot take a snapshot from another member, and will ask again", "group", r.group, "error", err)
+		r.catchUp.whole = r.catchUp.whole || a.err != nil
+		return false, err
+	case done:
 		r.restore(f)
 		return true, nil
-	case !done && !f.landing() && a.meta.Index <= r.state.Commit:
+	case a.committed:
+	case a.meta.Index <= r.state.Commit:
 		return false, errOvertaken
-	case !done && len(f.inbox) > 0 && a.writer.Ready() && r.incarnationsDurable():
-		more, err = true, a.take(r.takeChunk(f), r.kv)
-		r.catchUp.whole = r.catchUp.whole || err != nil
+	case !r.incarnationsDurable():
+	case a.state != nil:
+		a.writer.Commit()
+		a.committed = true
+	case len(f.inbox) > 0 && a.writer.Ready():
+		a.take(r.w, r.takeChunk(f), r.kv)
+		return true, nil
 	}
-	if err != nil {
-		r.w.Log.Warn("cannot take a snapshot from another member, and will ask again", "group", r.group, "error", err)
-	}
-	return more, err
+	return false, nil
 }
 
-// take loads and writes a chunk. base is the state from which it may be a difference.
-func (a *arrival) take(chunk *message.Chunk, base *kv.State) (err error) {
+// take writes a chunk, and begins to load it. base is the state from which it may be a difference.
+func (a *arrival) take(w *world.World, chunk *message.Chunk, base *kv.State) {
 	data := chunk.Data
 	if chunk.Form == message.Difference {
-		if a.buf, err = base.Patch(a.buf, data); err != nil {
-			return err
-		}
+		a.buf, a.err = base.Patch(a.buf, data)
 		data = a.buf
 	}
-	if err := a.loader.Load(data); err != nil {
-		return err
+	if a.err != nil {
+		return
 	}
 	a.writer.Write(data)
-	if !chunk.Last {
-		return nil
-	}
-	if a.state, err = a.loader.Finish(); err == nil {
-		a.writer.Commit()
-	}
-	return err
+	a.task = w.Go(func() {
+		a.err = a.loader.Load(data)
+		if a.err == nil && chunk.Last {
+			a.state, a.err = a.loader.Finish()
+		}
+	})
 }
 
 // restore offers the durable snapshot to Raft, which may by now have no use for it.
@@ -114,6 +134,14 @@ func (a *arrival) close() {
 	if done, _ := a.writer.Done(); !done {
 		a.writer.Abort()
 	}
+	if a.loading() {
+		a.task.Abandon(a.free)
+	} else {
+		a.free()
+	}
+}
+
+func (a *arrival) free() {
 	if a.state != nil {
 		a.state.Close()
 	} else {

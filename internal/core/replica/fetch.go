@@ -41,15 +41,13 @@ type fetch struct {
 	transfer uint64 // 0 until a chunk has come
 	heard    time.Duration
 
+	ended   bool             // the last chunk has come
 	inbox   []*message.Chunk // received in order, and waiting for the disk
 	taken   uint64
 	arrival *arrival // if the answer is a snapshot
 }
 
 func (f *fetch) received() uint64 { return f.taken + uint64(len(f.inbox)) }
-
-// landing reports whether the disk has been told to keep the snapshot, which cannot be taken back.
-func (f *fetch) landing() bool { return f.arrival != nil && f.arrival.state != nil }
 
 var (
 	errRefused   = errors.New("the source has refused")
@@ -117,13 +115,14 @@ func (r *Replica) receiveChunk(from cluster.NodeID, chunk *message.Chunk) {
 	asked := f != nil && f.request.Request == chunk.Request
 	switch {
 	case chunk.Form == message.Refusal:
-		if asked && !f.landing() {
+		if asked && !f.ended {
 			r.failFetch(errRefused)
 		}
 	case !asked || f.transfer != 0 && f.transfer != chunk.Transfer:
 		r.send(from, &message.ChunkAck{Transfer: chunk.Transfer, Done: true})
-	case chunk.Seq == f.received():
-		f.transfer, f.heard, f.inbox = chunk.Transfer, r.w.Now.Running, append(f.inbox, chunk)
+	case chunk.Seq == f.received() && !f.ended:
+		f.transfer, f.heard, f.ended = chunk.Transfer, r.w.Now.Running, chunk.Last
+		f.inbox = append(f.inbox, chunk)
 	}
 }
 
@@ -137,9 +136,14 @@ func (r *Replica) advanceFetch() (more bool) {
 		return false
 	}
 	var err error
-	if f.arrival != nil || len(f.inbox) > 0 && f.inbox[0].Form != message.Entries {
-		more, err = r.advanceSnapshot(f)
-	} else if len(f.inbox) > 0 && r.diskHasRoom() {
+	switch {
+	case f.arrival != nil:
+		more, err = r.advanceArrival(f)
+	case len(f.inbox) == 0:
+	case f.inbox[0].Form != message.Entries:
+		err = r.beginArrival(f)
+		more = f.arrival != nil
+	case r.diskHasRoom():
 		more, err = true, r.takeEntries(f)
 	}
 	if err != nil {
@@ -190,7 +194,7 @@ func (r *Replica) tickFetch() {
 		return
 	}
 	patience := 3 * r.w.ElectionTimeout << min(r.catchUp.failures, maxDoublings-2) // the link may be narrow
-	waiting := len(f.inbox) == 0 && !f.landing()
+	waiting := len(f.inbox) == 0 && !f.ended
 	switch {
 	case waiting && r.w.Since(f.heard) >= patience:
 		r.w.Mark("snapshot.abandoned")
@@ -205,7 +209,7 @@ func (r *Replica) tickFetch() {
 
 // sourceDown gives up a fetch from a node that has closed its connection.
 func (r *Replica) sourceDown(node cluster.NodeID) {
-	if f := r.catchUp.fetch; f != nil && f.source == node && !f.landing() {
+	if f := r.catchUp.fetch; f != nil && f.source == node && !f.ended {
 		r.failFetch(errSilent)
 	}
 }

@@ -52,6 +52,18 @@ type World struct {
 
 	// Fetches counts the replicas that are catching up on the whole node.
 	Fetches Counter
+
+	// Go runs work beside the hosts, and has them flushed when it is done. Until
+	// then the caller must leave alone whatever the work touches.
+	Go func(work func()) Task
+}
+
+// A Task is work that runs beside the hosts.
+type Task interface {
+	Done() bool
+
+	// Abandon has cleanUp run beside the hosts too, once the work is done.
+	Abandon(cleanUp func())
 }
 
 // A Counter is a number that a node's hosts share.

@@ -107,6 +107,23 @@ func (p *process) sendForMonitor(to cluster.NodeID, body message.Body) {
 	p.Transmit(to, message.Message{From: p.n.id, Route: message.Direct(to), Body: body})
 }
 
+// A task does its work at once, but says so only a little later.
+type task struct{ done bool }
+
+// startTask is [world.World.Go].
+func (p *process) startTask(work func()) world.Task {
+	work()
+	t := new(task)
+	p.n.s.underway(p.n.s.upTo(p.n.s.pace), func() {
+		t.done = true
+		p.wake()
+	})
+	return t
+}
+
+func (t *task) Done() bool             { return t.done }
+func (t *task) Abandon(cleanUp func()) { cleanUp() }
+
 func (p *process) readClocks() {
 	s, now := p.n.s, &p.world.Now
 	elapsed := s.now - p.started
