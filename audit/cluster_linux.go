@@ -1,0 +1,194 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tallyhoe/verdict/audit/load"
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+// A cluster is local processes, each on a loopback address of its own.
+type cluster struct {
+	binary, dir string
+	record      *record.Record
+	load        *load.Recorder
+	random      *rand.Rand
+	members     []*node
+	all         []*node // with those that were replaced
+
+	addrs atomic.Pointer[[]string] // where the load sends
+	mu    sync.Mutex               // guards record.Observations
+}
+
+// A node is one address and data folder, and the process that has them at present.
+type node struct {
+	name   string
+	number int
+	flags  []string
+	cmd    *exec.Cmd
+	exited chan struct{}
+	doomed *atomic.Bool // the plan expects this process to end
+	fault  int          // one more than the index of its open fault, or 0
+}
+
+func (n *node) host() string  { return fmt.Sprint("127.0.1.", n.number) }
+func (n *node) addr() string  { return n.host() + ":7400" }
+func (n *node) peer() string  { return n.host() + ":7500" }
+func (n *node) admin() string { return n.host() + ":7600" }
+
+// gid is the group ID of the node's process, by which the firewall knows its connections.
+func (n *node) gid() uint32 { return uint32(60000 + n.number) }
+
+func (c *cluster) folder(n *node) string { return filepath.Join(c.dir, "data", fmt.Sprint(n.number)) }
+
+func (c *cluster) newNode(name string) *node {
+	n := &node{name: name, number: len(c.all) + 1}
+	c.all = append(c.all, n)
+	return n
+}
+
+// sendTo directs the load at the members, and any others given.
+func (c *cluster) sendTo(others ...*node) {
+	addrs := each(append(others, c.members...), (*node).addr)
+	c.addrs.Store(&addrs)
+}
+
+func each(nodes []*node, f func(*node) string) (texts []string) {
+	for _, n := range nodes {
+		texts = append(texts, f(n))
+	}
+	return texts
+}
+
+// found starts a new cluster, and returns when it serves.
+func (c *cluster) found(nodes, groups int) {
+	for i := range nodes {
+		c.members = append(c.members, c.newNode(fmt.Sprint("n", i+1)))
+	}
+	c.sendTo()
+	c.start(c.members...)
+	c.mustRun("init", "--groups", fmt.Sprint(groups), "--nodes", strings.Join(each(c.members, (*node).peer), ","))
+	c.ready(c.members...)
+}
+
+// mark ends each node's open fault, and begins one of the given kind unless that is empty.
+func (c *cluster) mark(kind string, nodes ...*node) {
+	now := record.Now()
+	for _, n := range nodes {
+		if n.fault != 0 {
+			c.record.Faults[n.fault-1].End = now
+		}
+		n.fault = 0
+		if kind != "" {
+			c.record.Faults = append(c.record.Faults, record.Fault{Kind: kind, Node: n.addr(), Start: now, End: now + 24*time.Hour})
+			n.fault = len(c.record.Faults)
+		}
+	}
+}
+
+// observe records whether a promise held.
+func (c *cluster) observe(check string, held bool, format string, args ...any) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.record.Observations = append(c.record.Observations, record.Observation{Check: check, Held: held, Detail: fmt.Sprintf(format, args...)})
+}
+
+// A planError ends a plan that cannot go on. It travels by panic, so that a plan reads as a list of steps.
+type planError struct{ error }
+
+func must(err error) {
+	if err != nil {
+		panic(planError{err})
+	}
+}
+
+func (c *cluster) start(nodes ...*node) {
+	for _, n := range nodes {
+		log, err := os.OpenFile(filepath.Join(c.dir, fmt.Sprint(n.number, ".log")), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+		must(err)
+		others := slices.DeleteFunc(slices.Clone(c.members), func(m *node) bool { return m == n })
+		cmd := exec.Command(c.binary, "serve", "--name", n.name, "--data", c.folder(n), "--addr", n.addr(), "--peer", n.peer(),
+			"--admin", n.admin(), "--join", strings.Join(each(others, (*node).peer), ","))
+		cmd.Args = append(cmd.Args, n.flags...)
+		cmd.Stderr = log
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: n.gid()}, Pdeathsig: syscall.SIGKILL}
+		must(cmd.Start())
+		log.Close()
+		exited, doomed := make(chan struct{}), new(atomic.Bool)
+		n.cmd, n.exited, n.doomed = cmd, exited, doomed
+		go func() {
+			err := cmd.Wait()
+			c.observe("stays-up", doomed.Load(), "%s at %s ended by itself: %v", n.name, n.addr(), err)
+			close(exited)
+		}()
+	}
+	for _, n := range nodes {
+		c.await(n, "/healthz")
+		c.mark(record.Rejoining, n)
+	}
+}
+
+// ready waits for /readyz, as the manual says to before the next node is touched.
+func (c *cluster) ready(nodes ...*node) {
+	for _, n := range nodes {
+		c.await(n, "/readyz")
+		c.mark("", n)
+	}
+}
+
+func (c *cluster) await(n *node, path string) {
+	web := http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && !n.endsWithin(20*time.Millisecond); {
+		response, err := web.Get("http://" + n.admin() + path)
+		if err != nil {
+			continue
+		}
+		response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			return
+		}
+	}
+	must(fmt.Errorf("%s at %s ended, or did not pass %s within a minute", n.name, n.addr(), path))
+}
+
+func (n *node) endsWithin(limit time.Duration) bool {
+	select {
+	case <-n.exited:
+		return true
+	case <-time.After(limit):
+		return false
+	}
+}
+
+// run runs a command of verdict's against the members that have no open fault, or else against all.
+func (c *cluster) run(args ...string) (string, error) {
+	nodes := slices.DeleteFunc(slices.Clone(c.members), func(n *node) bool { return n.fault != 0 })
+	if len(nodes) == 0 {
+		nodes = c.members
+	}
+	return command(c.binary, append(args, "--addr", strings.Join(each(nodes, (*node).addr), ","))...)
+}
+
+func (c *cluster) mustRun(args ...string) string {
+	out, err := c.run(args...)
+	must(err)
+	return out
+}
+
+// pick returns the members in a random order.
+func (c *cluster) pick() []*node {
+	nodes := slices.Clone(c.members)
+	c.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}

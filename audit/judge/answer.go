@@ -1,0 +1,111 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+// idSlack is how far outside its window an ID may be and still be executed, as docs/guarantees.md allows.
+const idSlack = time.Minute
+
+// checkAnswer judges what can be judged of one call alone.
+func (j *judge) checkAnswer(c *record.Call) {
+	j.expect("answer-form", allowed(c), "the protocol does not allow this answer", c)
+	switch c.Detail {
+	case "EXPIRED":
+		held := c.ID != "" && j.mayHaveExpired(record.Date(c.ID), c.Done)
+		j.expect("retention", held, "an ID expired within the retention period", c)
+	case "IDAHEAD":
+		held := c.ID != "" && record.Date(c.ID) > c.Sent+time.Minute
+		j.expect("id-window", held, "IDAHEAD for an ID that is not ahead", c)
+	}
+	if c.Form == record.Reuse {
+		decided := c.Status == record.Committed || c.Status == record.NotApplied
+		j.expect("id-reused", !decided, "a verdict for another command under a used ID", c)
+	}
+	if c.Status == record.Closed {
+		held := j.impaired(c.Node, c.Sent-recoveryTime, c.Done, record.Down, record.Stopping)
+		j.expect("no-shedding", held, "a running node closed a connection", c)
+	}
+}
+
+// allowed reports whether the protocol has this kind of answer for this form of call.
+func allowed(c *record.Call) bool {
+	switch c.Status {
+	case record.Closed, record.GaveUp:
+		return true
+	case record.Error:
+		return allowedError(c)
+	case record.Replied:
+		return c.ID == "" && c.Form != record.Abort
+	case record.Committed, record.Unknown:
+		return c.ID != ""
+	case record.Open:
+		return c.Form == record.Fate
+	case record.NotApplied:
+		oneAttempt := c.Form == record.FailFast || c.Form == record.Fate || c.Form == record.GoWrite
+		return oneAttempt || c.Detail == "cancelled"
+	}
+	return false
+}
+
+func allowedError(c *record.Call) bool {
+	switch c.Detail {
+	case "NOTREADY":
+		return true
+	case "REFUSED":
+		return c.Form == record.Read
+	case "UNKNOWN":
+		return c.Form == record.Plain
+	case "EXPIRED", "IDAHEAD":
+		return c.ID != ""
+	case "IDREUSED":
+		return c.Form == record.Reuse
+	case "EXECABORT":
+		return c.Form == record.Abort
+	}
+	return false
+}
+
+// inForceUntil returns the last moment, up to now, at which retention period i can have been in force.
+func (j *judge) inForceUntil(i int, now record.Time) record.Time {
+	if i+1 < len(j.Retentions) {
+		return min(now, j.Retentions[i+1].End)
+	}
+	return now
+}
+
+// mayHaveExpired reports whether any retention period up to now can have raised the ID floor above date.
+func (j *judge) mayHaveExpired(date, now record.Time) bool {
+	for i, r := range j.Retentions {
+		if r.Start <= now && j.inForceUntil(i, now)-date >= r.Period {
+			return true
+		}
+	}
+	return false
+}
+
+// outsideWindow reports whether the attempt's ID was surely too old or too new to be executed.
+func (j *judge) outsideWindow(c *record.Call) bool {
+	date := record.Date(c.ID)
+	if date > c.Done+time.Minute+idSlack {
+		return true
+	}
+	for i, r := range j.Retentions {
+		inForce := r.End <= c.Sent && j.inForceUntil(i, c.Sent) == c.Sent
+		replaced := i+1 < len(j.Retentions) && j.Retentions[i+1].Start <= c.Done
+		if inForce && !replaced {
+			return c.Sent-date > r.Period+idSlack
+		}
+	}
+	return false
+}
+
+// impaired reports whether node had a fault of one of the kinds at any time between from and to.
+func (j *judge) impaired(node string, from, to record.Time, kinds ...string) bool {
+	return slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		return f.Node == node && f.Start <= to && f.End >= from && slices.Contains(kinds, f.Kind)
+	})
+}

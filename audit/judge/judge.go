@@ -1,0 +1,140 @@
+// Package judge holds a record against Verdict's promises. It was written from
+// the documents alone, and imports nothing of Verdict's.
+//
+// It first works out what became of each write (write.go), then puts each tag's
+// writes in order and replays them (replay.go), and then fits every read between
+// them (order.go). Promises about time are judged apart (timing.go).
+package judge
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+// A Check counts the cases that bear on one promise, and those that break it.
+type Check struct {
+	Cases, Broken int
+	Evidence      []string // of the first few that break it
+}
+
+// A Report is the result of all checks, by name.
+type Report struct {
+	Checks  map[string]*Check
+	Slowest time.Duration // the longest time from an election to a verdict that was due
+}
+
+// timingChecks are those that a busy machine can fail without any untrue answer.
+var timingChecks = []string{"two-timeouts", "cut-off-only", "expires-soon"}
+
+type judge struct {
+	*record.Record
+	Report
+	elections map[int][]record.Election // by group, in order of time
+}
+
+// Judge runs every check. It sorts the record's calls.
+func Judge(r *record.Record) Report {
+	j := &judge{r, Report{Checks: map[string]*Check{}}, map[int][]record.Election{}}
+	slices.SortFunc(r.Elections, func(a, b record.Election) int { return cmp.Compare(a.At, b.At) })
+	for _, e := range r.Elections {
+		j.elections[e.Group] = append(j.elections[e.Group], e)
+	}
+	slices.SortFunc(r.Calls, func(a, b *record.Call) int {
+		return cmp.Or(cmp.Compare(a.Sent, b.Sent), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	byTag := map[string][]*record.Call{}
+	for _, c := range r.Calls {
+		j.checkAnswer(c)
+		j.checkTiming(c)
+		tag := record.Tag(c.Key)
+		byTag[tag] = append(byTag[tag], c)
+	}
+	var all []*write
+	for _, tag := range slices.Sorted(maps.Keys(byTag)) {
+		calls := byTag[tag]
+		writes := j.settle(calls)
+		all = append(all, writes...)
+		switch tag[0] {
+		case record.SeatTag:
+			j.checkOrder(calls, j.replay(j.orderByPosition(writes)))
+		case record.LogTag:
+			j.checkOrder(calls, j.replay(j.orderByTokens(calls, writes)))
+		case record.ExpiryTag:
+			j.checkExpiry(calls, writes)
+		}
+	}
+	j.checkPositions(all)
+	for _, o := range r.Observations {
+		j.expect(o.Check, o.Held, o.Detail)
+	}
+	return j.Report
+}
+
+// expect counts one case of a check, and keeps the evidence if it did not hold.
+func (j *judge) expect(name string, held bool, problem string, evidence ...*record.Call) {
+	check := j.Checks[name]
+	if check == nil {
+		check = new(Check)
+		j.Checks[name] = check
+	}
+	check.Cases++
+	if held {
+		return
+	}
+	check.Broken++
+	if len(check.Evidence) == 3 {
+		return
+	}
+	for _, c := range evidence {
+		line, _ := json.Marshal(c)
+		problem += fmt.Sprintf("\n      %.700s", line)
+	}
+	check.Evidence = append(check.Evidence, problem)
+}
+
+// Totals returns how many cases were wrong, and how many only broke a promise about time.
+func (r Report) Totals() (wrong, late int) {
+	for name, check := range r.Checks {
+		if slices.Contains(timingChecks, name) {
+			late += check.Broken
+		} else {
+			wrong += check.Broken
+		}
+	}
+	return wrong, late
+}
+
+// Add adds the counts of other to r.
+func (r *Report) Add(other Report) {
+	if r.Checks == nil {
+		r.Checks = map[string]*Check{}
+	}
+	for name, check := range other.Checks {
+		sum := cmp.Or(r.Checks[name], new(Check))
+		sum.Cases += check.Cases
+		sum.Broken += check.Broken
+		r.Checks[name] = sum
+	}
+	r.Slowest = max(r.Slowest, other.Slowest)
+}
+
+// Print writes a line for each check that saw a case, with any evidence below it.
+func (r Report) Print(w io.Writer, onlyBroken bool) {
+	for _, name := range slices.Sorted(maps.Keys(r.Checks)) {
+		check := r.Checks[name]
+		if onlyBroken && check.Broken == 0 {
+			continue
+		}
+		fmt.Fprintf(w, "  %-18s %10d cases %7d broken\n", name, check.Cases, check.Broken)
+		for _, text := range check.Evidence {
+			fmt.Fprintf(w, "    %s\n", text)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package judge
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+const ms = time.Millisecond
+
+// start is when the story begins, and the date of its IDs.
+const start = 1_800_000_000_000 * ms
+
+// A story is a short, true record, whose calls have names so that a test can falsify one.
+type story struct {
+	*record.Record
+	call map[string]*record.Call
+	now  record.Time
+}
+
+func id(date record.Time, n int) string {
+	t := date.Milliseconds()
+	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", t>>16, t&0xffff, n)
+}
+
+// add adds a call that begins after the last has ended. Semicolons separate a transaction's commands.
+func (s *story) add(name, form string, request int, commands, status, result string) *record.Call {
+	c := &record.Call{Node: "a", Form: form, Status: status, Result: result, Sent: s.now, Done: s.now + 5*ms, Sequence: int64(len(s.Calls))}
+	for command := range strings.SplitSeq(commands, ";") {
+		c.Commands = append(c.Commands, strings.Fields(command))
+	}
+	c.Multi, c.Key = len(c.Commands) > 1, commands[strings.IndexByte(commands, '{'):]
+	c.Key = strings.Fields(c.Key)[0]
+	if request != 0 {
+		c.ID = id(start, request)
+	}
+	switch status {
+	case record.Committed:
+		c.Position = record.Position{Term: 2, Index: uint64(request)}
+	case record.Error, record.NotApplied:
+		c.Detail, c.Result = result, ""
+	}
+	s.now += 10 * ms
+	s.Calls, s.call[name] = append(s.Calls, c), c
+	return c
+}
+
+// pipeline makes the named calls overlap, on one ordinary connection.
+func (s *story) pipeline(names ...string) {
+	first, last := s.call[names[0]], s.call[names[len(names)-1]]
+	for _, name := range names {
+		c := s.call[name]
+		c.Connection, c.Sent, c.Done = int(first.Sequence), first.Sent, last.Done
+	}
+}
+
+func (s *story) seats() {
+	s.add("empty", record.Read, 0, "GET {s}a", record.Replied, "nil")
+	s.add("hold", record.FailFast, 1, "SET {s}a ann NX PX 9", record.Committed, "OK").Term = 2
+	s.add("hold again", record.Req, 1, "SET {s}a ann NX PX 9", record.Committed, "OK")
+	s.add("reuse", record.Reuse, 1, "INCR {s}a", record.Error, "IDREUSED")
+	s.add("rival", record.Req, 2, "SET {s}a bob NX PX 9", record.Committed, "nil")
+	s.add("held", record.Read, 0, "GETV {s}a", record.Replied, "[ann :5 :9]")
+	s.add("pair", record.Req, 3, "MSETEX 2 {s}b cy {s}c cy NX PX 9", record.Committed, ":1")
+	s.add("map", record.Read, 0, "MGET {s}b {s}c", record.Replied, "[cy cy]")
+	s.add("before", record.Read, 0, "GET {s}a", record.Replied, "ann")
+	s.add("confirm", record.Req, 4, "SET {s}a sold IFEQ ann", record.Committed, "OK")
+	s.add("after", record.Read, 0, "GET {s}a", record.Replied, "sold")
+	s.pipeline("before", "confirm", "after")
+	s.add("sold", record.Read, 0, "GETV {s}a", record.Replied, "[sold :8 :-1]")
+	s.add("refused", record.FailFast, 5, "INCR {s}n", record.NotApplied, "no-leader")
+	s.add("cancel refused", record.Cancel, 5, "- {s}n", record.NotApplied, "cancelled")
+	s.add("lost", record.FailFast, 6, "INCR {s}n", record.GaveUp, "").Term = 2
+	s.add("fate", record.Fate, 6, "- {s}n", record.NotApplied, "term-closed").Term = 2
+	s.add("cancel lost", record.Cancel, 6, "- {s}n", record.NotApplied, "cancelled")
+	s.add("go", record.GoWrite, 7, "INCR {s}n", record.NotApplied, "no-leader")
+	s.add("cancel go", record.Cancel, 7, "- {s}n", record.NotApplied, "cancelled")
+	s.add("void", record.Req, 7, "INCR {s}n", record.NotApplied, "cancelled")
+	s.add("take", record.Req, 8, "SET {s}d di NX PX 9", record.Committed, "OK")
+	s.add("release", record.Req, 9, "DELIFEQ {s}d di", record.Committed, ":1")
+	look := s.add("look", record.Read, 0, "GETV {s}d", record.Replied, "[nil :0 :-2]")
+	s.add("watched", record.Req, 10, "SET {s}d ed; INCR {s}m", record.Committed, "[OK :1]").Watch = look
+	s.add("slow", record.Req, 11, "INCR {s}m", record.Committed, ":2")
+	s.add("first look", record.Read, 0, "GET {s}m", record.Replied, "2")
+	s.add("second look", record.Read, 0, "GET {s}m", record.Replied, "2")
+	s.call["slow"].Done, s.call["slow"].Tagged = s.now, true
+	s.Elections = []record.Election{{At: s.call["slow"].Sent + ms}}
+}
+
+func (s *story) logs() {
+	s.add("plain", record.Plain, 0, "APPEND {l}log 00000001", record.Replied, ":8")
+	s.add("discard", record.Discard, 0, "APPEND {l}log 00000002; INCR {l}n", record.Replied, "OK")
+	s.add("not ready", record.Plain, 0, "APPEND {l}log 00000003", record.Error, "NOTREADY")
+	s.add("old", record.Req, 20, "APPEND {l}log 00000004", record.Error, "EXPIRED").ID = id(start-time.Hour, 20)
+	s.add("ahead", record.Req, 21, "APPEND {l}log 00000005", record.Error, "IDAHEAD").ID = id(start+time.Hour, 21)
+	stopped := s.add("stopped", record.Plain, 0, "APPEND {l}log 00000006", record.Closed, "")
+	s.Faults = append(s.Faults, record.Fault{Kind: record.Stopping, Node: "a", Start: stopped.Sent, End: s.now})
+	unknown := s.add("unknown", record.Plain, 0, "APPEND {l}log 00000007", record.Error, "UNKNOWN")
+	s.Faults = append(s.Faults, record.Fault{Kind: record.Cut, Node: "b", Start: start - time.Second, End: s.now})
+	unknown.Node = "b"
+	s.add("log", record.Read, 0, "GET {l}log", record.Replied, "0000000100000007").Final = true
+}
+
+func (s *story) timers() {
+	s.add("timer", record.Req, 30, "SET {x}t set PX 1000", record.Committed, "OK")
+	s.add("running", record.Read, 0, "GET {x}t", record.Replied, "set")
+	s.now += 4 * time.Second
+	s.add("expired", record.Read, 0, "GET {x}t", record.Replied, "nil")
+	s.add("still expired", record.Read, 0, "GET {x}t", record.Replied, "nil")
+}
+
+func trueStory() *story {
+	r := &record.Record{Groups: 1, Replicas: 5, ElectionTimeout: 200 * ms, Retentions: []record.Retention{{Period: 5 * time.Minute}}}
+	s := &story{r, map[string]*record.Call{}, start}
+	s.seats()
+	s.logs()
+	s.timers()
+	return s
+}
+
+func TestTrueRecordPasses(t *testing.T) {
+	report := Judge(trueStory().Record)
+	if wrong, late := report.Totals(); wrong+late > 0 {
+		var out strings.Builder
+		report.Print(&out, true)
+		t.Fatal(out.String())
+	}
+}
+
+func TestGroupIsThatOfRedisCluster(t *testing.T) {
+	if slot := record.Group("{123456789}", 16384); slot != 0x31c3 {
+		t.Fatalf("the slot is %#x", slot)
+	}
+}

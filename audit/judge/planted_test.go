@@ -1,0 +1,105 @@
+package judge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+func result(name, text string) func(*story) {
+	return func(s *story) { s.call[name].Result = text }
+}
+
+func status(name, status, detail string) func(*story) {
+	return func(s *story) { s.call[name].Status, s.call[name].Detail = status, detail }
+}
+
+// commit makes the named calls say that their INCR committed.
+func commit(names ...string) func(*story) {
+	return func(s *story) {
+		for _, name := range names {
+			c := s.call[name]
+			c.Status, c.Detail, c.Result, c.Position = record.Committed, "", ":1", record.Position{Term: 2, Index: 99}
+		}
+	}
+}
+
+// planted has a wrong answer of each kind, and the check that must catch it.
+var planted = []struct {
+	name, check string
+	plant       func(*story)
+}{
+	{"an error that makes clients resend", "answer-form", status("plain", record.Error, "TRYAGAIN")},
+	{"not-applied without FAILFAST", "answer-form", status("void", record.NotApplied, "no-leader")},
+	{"a closed connection", "no-shedding", func(s *story) { s.call["stopped"].Node = "c" }},
+	{"a stale read", "linearizable", result("held", "[nil :0 :-2]")},
+	{"a read of the future", "linearizable", result("empty", "ann")},
+	{"a read that goes back", "linearizable", result("second look", "1")},
+	{"half of a write", "linearizable", result("map", "[cy nil]")},
+	{"an effect that nobody was told of", "linearizable", func(s *story) { s.add("", record.Read, 0, "GET {s}n", record.Replied, "1") }},
+	{"a write ordered before an acknowledged one", "linearizable", func(s *story) { s.call["pair"].Position.Index = 0 }},
+	{"a read that misses the write before it", "connection-order", result("after", "ann")},
+	{"a read that sees the write after it", "connection-order", result("before", "sold")},
+	{"a read that misses what FATE said before it", "order-after-fate", func(s *story) {
+		s.add("write", record.Req, 12, "INCR {s}m", record.Committed, ":3").Done += time.Second
+		s.add("ask", record.Fate, 12, "- {s}m", record.Committed, ":3")
+		s.add("read", record.Read, 0, "GET {s}m", record.Replied, "2")
+		s.pipeline("ask", "read")
+	}},
+	{"a seat held twice", "one-owner", result("rival", "OK")},
+	{"free seats refused", "all-or-none", result("pair", ":0")},
+	{"a counter that skips", "results", result("slow", ":3")},
+	{"a wrong reply in a transaction", "transactions", result("watched", "[OK :2]")},
+	{"a watch that misses a create and delete", "watch", func(s *story) { s.call["look"].Sent, s.call["look"].Done = start, start+ms }},
+	{"a version that falls", "versions", result("sold", "[sold :4 :-1]")},
+	{"another result for a resend", "same-answer", result("hold again", "nil")},
+	{"another position for a resend", "same-answer", func(s *story) { s.call["hold again"].Position.Offset++ }},
+	{"one position twice", "positions", func(s *story) { s.call["timer"].Position.Index = 2 }},
+	{"a term that falls", "positions", func(s *story) { s.call["timer"].Position.Term = 1 }},
+	{"a commit in another term", "fence", func(s *story) { s.call["hold"].Term, s.call["hold again"].Form = 1, record.Cancel }},
+	{"a wrong not-applied", "not-applied", commit("cancel refused")},
+	{"a wrong FATE", "fate", commit("cancel lost")},
+	{"a wrong NotApplied from the Go client", "go-not-applied", func(s *story) { commit("cancel go", "void")(s); s.call["void"].Form = record.Cancel }},
+	{"a cancelled ID executed", "cancelled", commit("void")},
+	{"no verdict", "all-decided", func(s *story) { s.add("", record.Req, 40, "INCR {s}n", record.GaveUp, "") }},
+	{"a lost write", "durable", result("log", "00000007")},
+	{"a write executed twice", "at-most-once", result("log", "000000010000000700000007")},
+	{"a discarded write executed", "discarded", result("log", "0000000100000002")},
+	{"a NOTREADY write executed", "error-no-effect", result("log", "0000000100000003")},
+	{"an expired ID executed", "id-window", result("log", "0000000100000004")},
+	{"an ID of the future executed", "id-window", result("log", "0000000100000005")},
+	{"a stopping node that does not answer", "graceful-stop", result("log", "0000000100000006")},
+	{"a young ID expired", "retention", func(s *story) { s.call["old"].ID = id(start-time.Minute, 20) }},
+	{"an ID expired by a period that had been lengthened", "retention", func(s *story) {
+		s.Retentions = append(s.Retentions, record.Retention{Period: 2 * time.Hour, Start: start - time.Hour, End: start - time.Hour})
+	}},
+	{"a reused ID accepted", "id-reused", status("reuse", record.Committed, "")},
+	{"an early expiry", "expiry", result("running", "nil")},
+	{"an expiry undone", "expiry", result("still expired", "set")},
+	{"a late expiry", "expires-soon", result("expired", "set")},
+	{"unknown from a connected node", "cut-off-only", func(s *story) { s.call["unknown"].Node = "c" }},
+	{"unknown too soon", "cut-off-only", func(s *story) { s.Faults[1].Start = s.call["unknown"].Sent }},
+	{"a late verdict", "two-timeouts", func(s *story) { s.call["slow"].Done, s.Faults = s.Elections[0].At+401*ms, s.Faults[1:] }},
+	{"a node that crashed", "stays-up", func(s *story) { s.Observations = []record.Observation{{Check: "stays-up"}} }},
+}
+
+func TestPlantedWrongAnswersAreCaught(t *testing.T) {
+	for _, p := range planted {
+		t.Run(p.name, func(t *testing.T) {
+			s := trueStory()
+			p.plant(s)
+			path := t.TempDir() + "/record"
+			if err := s.Save(path); err != nil {
+				t.Fatal(err)
+			}
+			loaded, err := record.Load(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if check := Judge(loaded).Checks[p.check]; check == nil || check.Broken == 0 {
+				t.Errorf("%s did not catch it", p.check)
+			}
+		})
+	}
+}

@@ -1,0 +1,141 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+// A write is all the calls under one request ID, or one call that has no ID.
+type write struct {
+	calls    []*record.Call // in the order sent; the first has the commands
+	answer   *record.Call   // the first to bring the write's result
+	suspects []*record.Call // the attempts that can have taken effect, if the write did
+}
+
+// settle collects one tag's calls into writes, and checks that the answers about each agree.
+func (j *judge) settle(calls []*record.Call) []*write {
+	var writes []*write
+	byID := map[string]*write{}
+	for _, c := range calls {
+		if c.Form == record.Read || c.Form == record.Reuse {
+			continue
+		}
+		w := byID[c.ID]
+		if w == nil || c.ID == "" {
+			w = new(write)
+			byID[c.ID] = w
+			writes = append(writes, w)
+		}
+		w.calls = append(w.calls, c)
+		if !hasResult(c) {
+			continue
+		}
+		if w.answer == nil {
+			w.answer = c
+			continue
+		}
+		same := c.Position == w.answer.Position && c.Result == w.answer.Result
+		j.expect("same-answer", same, "two answers for one ID differ", w.answer, c)
+	}
+	return writes
+}
+
+func hasResult(c *record.Call) bool {
+	return c.Status == record.Committed || c.Status == record.Replied && c.Form == record.Plain
+}
+
+func isAttempt(c *record.Call) bool { return c.Form != record.Fate && c.Form != record.Cancel }
+
+// request returns the write's first attempt, which has its commands.
+func (w *write) request() *record.Call {
+	return w.calls[max(0, slices.IndexFunc(w.calls, isAttempt))]
+}
+
+// checkEffect holds what was said about a write against whether it took effect.
+// If it did, some attempt must be left that no answer or rule has excluded.
+func (j *judge) checkEffect(w *write, tookEffect bool) {
+	var checks []string
+	for _, attempt := range w.calls {
+		if !isAttempt(attempt) {
+			continue
+		}
+		if check := j.excludedBy(w, attempt); check != "" {
+			checks = append(checks, check)
+			continue
+		}
+		w.suspects = append(w.suspects, attempt)
+		if attempt.Term != 0 && tookEffect {
+			checks = append(checks, "fence")
+		}
+	}
+	held := !tookEffect || len(w.suspects) > 0
+	slices.Sort(checks)
+	for _, check := range slices.Compact(checks) {
+		j.expect(check, held, "a write took effect, though none of its attempts may have", w.calls...)
+	}
+	if !held {
+		w.suspects = w.calls[:1] // so that one wrong answer is reported once
+	}
+}
+
+// excludedBy names the promise by which the attempt had no effect, if there is one.
+func (j *judge) excludedBy(w *write, attempt *record.Call) string {
+	if attempt.Form == record.Discard || attempt.Form == record.Abort {
+		return "discarded"
+	}
+	if attempt.ID != "" && j.outsideWindow(attempt) {
+		return "id-window"
+	}
+	for _, c := range w.calls {
+		denied := c.Status == record.NotApplied
+		switch {
+		case denied && c.Detail == "cancelled":
+			return "cancelled"
+		case denied && c.Form == record.Fate && attempt.Term != 0 && attempt.Term <= c.Term:
+			return "fate"
+		case denied && c.Form == record.GoWrite && attempt.Sent <= c.Sent:
+			return "go-not-applied"
+		case denied && c.Form != record.Fate && attempt.Sent <= c.Sent:
+			return "not-applied"
+		case c.Detail == "EXPIRED" && attempt.Sent > c.Done:
+			return "id-window"
+		}
+	}
+	switch {
+	case attempt.Status == record.Error && attempt.Detail != "UNKNOWN" && attempt.Detail != "EXPIRED":
+		return "error-no-effect"
+	case attempt.Status == record.Closed && j.impaired(attempt.Node, attempt.Done, attempt.Done, record.Stopping):
+		return "graceful-stop"
+	case attempt.Term != 0 && w.answer != nil && w.answer.Position.Term != attempt.Term:
+		return "fence"
+	}
+	return ""
+}
+
+func comparePositions(a, b *write) int {
+	p, q := a.answer.Position, b.answer.Position
+	return cmp.Or(cmp.Compare(p.Group, q.Group), cmp.Compare(p.Index, q.Index), cmp.Compare(p.Offset, q.Offset))
+}
+
+func (w *write) hasPosition() bool { return w.answer != nil && w.answer.ID != "" }
+
+// checkPositions checks that all positions are those of one log for each group.
+func (j *judge) checkPositions(writes []*write) {
+	writes = slices.DeleteFunc(writes, func(w *write) bool { return !w.hasPosition() })
+	slices.SortFunc(writes, comparePositions)
+	for i, w := range writes {
+		q := w.answer.Position
+		if int(q.Group) != record.Group(w.answer.Key, j.Groups) {
+			j.expect("positions", false, "the position is in another group than the key", w.answer)
+		}
+		if i == 0 || writes[i-1].answer.Position.Group != q.Group {
+			continue
+		}
+		p := writes[i-1].answer.Position
+		sameEntry := p.Index == q.Index && p.Term == q.Term && p.Offset < q.Offset
+		laterEntry := p.Index < q.Index && p.Term <= q.Term
+		j.expect("positions", sameEntry || laterEntry, "no log has both positions", writes[i-1].answer, w.answer)
+	}
+}

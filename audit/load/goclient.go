@@ -1,0 +1,134 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/audit/record"
+	"github.com/tallyhoe/verdict/client"
+)
+
+const callersPerClient = 48
+
+// startGoClients starts a client that gives up early, and one that waits and reads from followers.
+func (r *Recorder) startGoClients(ctx context.Context, rate int) error {
+	options := []client.Options{{Timeout: 150 * time.Millisecond}, {Timeout: 3 * time.Second, SpreadReads: true}}
+	interval := time.Second * time.Duration(len(options)*callersPerClient) / time.Duration(rate)
+	for _, o := range options {
+		c, err := client.Dial(ctx, r.nodes(), o)
+		if err != nil {
+			return err
+		}
+		r.clients.Go(func() {
+			defer c.Close()
+			var callers sync.WaitGroup
+			for range callersPerClient {
+				callers.Go(func() { r.callGoClient(ctx, c, interval) })
+			}
+			callers.Wait()
+		})
+	}
+	return nil
+}
+
+func (r *Recorder) callGoClient(ctx context.Context, c *client.Client, interval time.Duration) {
+	time.Sleep(rand.N(interval))
+	tick := time.NewTicker(interval)
+	defer tick.Stop()
+	for ; ctx.Err() == nil; <-tick.C {
+		if rand.N(2) == 0 {
+			r.finished(step{call: goRead(c, seatRead(r.seatTag()))})
+			continue
+		}
+		call := r.seatWrite(r.seatTag())
+		call.Form, call.ID = record.GoWrite, client.NewID().String()
+		q := r.track(call)
+		id, _ := client.ParseID(call.ID)
+		options := []client.WriteOption{client.WithFreshID(id), client.Once()}
+		goWrite(c, call, options[:1+rand.N(2)]...)
+		if call.Status == record.Unknown && rand.N(2) == 0 {
+			r.finished(step{call: call})
+			call = q.again(record.GoWrite, 0)
+			goWrite(c, call, client.WithID(id))
+		}
+		r.finished(step{call, q})
+	}
+}
+
+// goWrite makes the call through the method that stands for its command.
+func goWrite(c *client.Client, call *record.Call, options ...client.WriteOption) {
+	ctx, w := context.Background(), call.Commands[0]
+	var o client.Outcome
+	won, lost := ":1", ":0"
+	call.Sent = record.Now()
+	switch {
+	case w[0] == "SET" && w[3] == "NX":
+		o, won, lost = c.Hold(ctx, w[1], w[2], holdTime, options...), "OK", "nil"
+	case w[0] == "SET":
+		o, won, lost = c.Confirm(ctx, w[1], w[4], w[2], options...), "OK", "nil"
+	case w[0] == "DELIFEQ":
+		o = c.Release(ctx, w[1], w[2], options...)
+	case w[0] == "MSETEX":
+		o = c.HoldAll(ctx, []string{w[2], w[4]}, w[3], holdTime, options...)
+	case w[0] == "TXN":
+		conditions := []client.Condition{client.Equal(w[2], w[4]), client.Absent(w[6])}
+		o = c.Txn(ctx, conditions, []client.Effect{client.Delete(w[10]), client.Put(w[12], w[13], 0)}, options...)
+	default:
+		o = c.Incr(ctx, w[1], 1, options...)
+		won = fmt.Sprint(":", o.Result.N)
+		lost = won
+	}
+	call.Done = record.Now()
+	switch o.Status {
+	case client.Committed:
+		p := o.Position
+		call.Status, call.Result = record.Committed, lost
+		call.Position = record.Position{Group: uint64(p.Group), Term: uint64(p.Term), Index: uint64(p.Index), Offset: uint64(p.Offset)}
+		if o.Won() {
+			call.Result = won
+		}
+	case client.NotApplied:
+		call.Status, call.Detail = record.NotApplied, fmt.Sprint(o.Reason)
+	default:
+		call.Status = record.Unknown
+	}
+}
+
+func goRead(c *client.Client, call *record.Call) *record.Call {
+	ctx, w := context.Background(), call.Commands[0]
+	var item client.Item
+	var items []client.Item
+	var err error
+	call.Sent = record.Now()
+	switch w[0] {
+	case "GET":
+		item, err = c.Get(ctx, w[1])
+		call.Result = itemText(item)
+	case "GETV":
+		item, err = c.GetV(ctx, w[1])
+		call.Result = fmt.Sprintf("[%s :%d]", itemText(item), item.Version)
+	default:
+		items, err = c.MGet(ctx, w[1:]...)
+		var texts []string
+		for _, item := range items {
+			texts = append(texts, itemText(item))
+		}
+		call.Result = "[" + strings.Join(texts, " ") + "]"
+	}
+	call.Done, call.Status = record.Now(), record.Replied
+	if err != nil {
+		call.Status, call.Result = record.GaveUp, err.Error()
+	}
+	return call
+}
+
+func itemText(item client.Item) string {
+	if !item.Found {
+		return "nil"
+	}
+	return string(item.Value)
+}

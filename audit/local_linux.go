@@ -1,0 +1,101 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/tallyhoe/verdict/audit/judge"
+	"github.com/tallyhoe/verdict/audit/load"
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+const inNamespace = "AUDIT_IN_NAMESPACE"
+
+// runPlans runs the chosen plans, each on a new cluster. It first moves to a network
+// namespace of its own, so that its ports and firewall rules concern nobody else.
+func runPlans(o options) (total judge.Report, err error) {
+	if os.Getenv(inNamespace) == "" {
+		return total, enterNamespace()
+	}
+	if _, err := command("ip", "link", "set", "lo", "up"); err != nil {
+		return total, err
+	}
+	for _, name := range strings.FieldsFunc(o.plans, func(r rune) bool { return r == ',' }) {
+		if !slices.ContainsFunc(plans, func(p plan) bool { return p.name == name }) {
+			return total, fmt.Errorf("there is no plan %q", name)
+		}
+	}
+	for i, p := range plans {
+		if o.plans != "" && !slices.Contains(strings.Split(o.plans, ","), p.name) {
+			continue
+		}
+		dir, err := newFolder(o.dir, p.name)
+		if err != nil {
+			return total, err
+		}
+		c := &cluster{binary: o.binary, dir: dir, record: new(record.Record), random: rand.New(rand.NewPCG(o.seed, uint64(i)))}
+		c.play(p, o.rate)
+		c.record.Elections = readElections(filepath.Join(c.dir, "*.log"))
+		total.Add(conclude(p.name, c.record, c.dir, o.keep))
+		debug.FreeOSMemory()
+	}
+	return total, nil
+}
+
+// enterNamespace runs this program again in a new network namespace, and exits as that does.
+func enterNamespace() error {
+	cmd := exec.Command("/proc/self/exe", os.Args[1:]...)
+	cmd.Env = append(os.Environ(), inNamespace+"=1")
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Run(); cmd.ProcessState == nil {
+		return fmt.Errorf("cannot make a network namespace; run as root: %w", err)
+	}
+	os.Exit(cmd.ProcessState.ExitCode())
+	return nil
+}
+
+// play records one plan under load. A plan that cannot be finished counts as a broken promise.
+func (c *cluster) play(p plan, rate int) {
+	err := catch(func() {
+		c.found(p.nodes, p.groups)
+		c.record.Faults = nil
+		var err error
+		c.load, err = load.Start(c.record, func() []string { return *c.addrs.Load() }, rate)
+		must(err)
+		wait(1.5)
+		p.inflict(c)
+		wait(1.5)
+	})
+	if c.load != nil {
+		err = errors.Join(err, c.load.Finish())
+	}
+	c.observe("recovers", err == nil, "%v", err)
+	faults := slices.Clone(c.record.Faults)
+	c.kill(slices.DeleteFunc(c.all, func(n *node) bool { return n.cmd == nil })...)
+	c.record.Faults = faults
+	command("nft", "delete table ip audit") // left by a plan that ended early
+	os.RemoveAll(filepath.Join(c.dir, "data"))
+}
+
+func catch(steps func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case planError:
+			err = cause
+		default:
+			panic(cause)
+		}
+	}()
+	steps()
+	return nil
+}

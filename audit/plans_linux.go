@@ -1,0 +1,206 @@
+package main
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+// A plan is a list of faults, on a cluster of five replicas. It leaves every member ready.
+type plan struct {
+	name          string
+	nodes, groups int
+	inflict       func(*cluster)
+}
+
+var plans = []plan{
+	{"kills", 6, 16, kills},
+	{"pauses", 5, 16, pauses},
+	{"partitions", 6, 16, partitions},
+	{"restarts", 6, 16, restarts},
+	{"disks", 5, 16, disks},
+	{"power-cuts", 5, 64, powerCuts},
+	{"replace", 5, 16, replacements},
+	{"moves", 6, 64, moves},
+	{"settings", 5, 16, settings},
+	{"drain", 6, 64, drain},
+	{"pending", 5, 1, pending},
+}
+
+func wait(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
+
+func kills(c *cluster) {
+	for _, count := range []int{1, 2, 1, 3, 2, 1, 6} {
+		victims := c.pick()[:count]
+		c.kill(victims...)
+		wait(1.2)
+		c.restart(victims...)
+		wait(1.5)
+	}
+}
+
+func pauses(c *cluster) {
+	for i, seconds := range []float64{0.03, 0.06, 0.1, 0.15, 0.25, 0.4, 1, 2, 5} {
+		victims := c.pick()[:1+i%2]
+		c.freeze(victims...)
+		wait(seconds)
+		c.thaw(victims...)
+		wait(1.2)
+	}
+	c.throttle(3*time.Second, c.pick()[0])
+	wait(1)
+	c.throttle(3*time.Second, c.pick()[:2]...)
+}
+
+func partitions(c *cluster) {
+	for _, count := range []int{1, 2, 1} {
+		nodes := c.pick()
+		c.partition(record.Cut, nodes[:count], nodes[count:])
+		wait(2)
+		c.heal(nodes[:count]...)
+		wait(2)
+	}
+	for _, linksLeft := range []int{1, 3} {
+		nodes := c.pick()
+		c.partition(record.Detoured, nodes[:1], nodes[1+linksLeft:])
+		wait(2.5)
+		c.heal(nodes[0])
+		wait(2)
+	}
+	nodes := c.pick()
+	c.mark(record.Cut, nodes...) // some groups have a majority in one half, and some in the other
+	c.partition(record.Cut, nodes[:3], nodes[3:])
+	wait(2)
+	c.heal(nodes...)
+}
+
+func restarts(c *cluster) {
+	for _, n := range append(c.pick(), c.pick()...) {
+		c.stop(n)
+		c.restart(n)
+		wait(0.7)
+	}
+}
+
+// disks spoils one disk at a time: alone, and while all other nodes crash.
+func disks(c *cluster) {
+	for _, crashes := range []int{1, 5, 2} {
+		nodes := c.pick()
+		c.kill(nodes[:crashes]...)
+		c.wipe(nodes[0])
+		c.restart(nodes[:crashes]...)
+		wait(1.5)
+
+		nodes = c.pick()
+		putBack := c.copyDisk(nodes[0])
+		wait(2)
+		c.kill(nodes[:crashes]...)
+		putBack()
+		c.restart(nodes[:crashes]...)
+		wait(1.5)
+	}
+}
+
+// powerCuts brings back a bare majority. From the second time on, it includes nodes that were behind.
+func powerCuts(c *cluster) {
+	for behind := range 3 {
+		nodes := c.pick()
+		c.freeze(nodes[:behind]...)
+		wait(1)
+		c.kill(nodes...)
+		c.start(nodes[:3]...)
+		wait(1.5)
+		_, err := c.run("status")
+		c.observe("status-exit", err != nil, "status exited with 0 while only a restarted majority was up")
+		c.mustRun("recover", "--yes")
+		c.ready(nodes[:3]...)
+		wait(2.5)
+		c.restart(nodes[3:]...)
+		wait(1.5)
+	}
+}
+
+// replacements replaces a node that is frozen, one that is cut off, and one that is frozen through a power cut.
+func replacements(c *cluster) {
+	nodes := c.pick()
+	c.freeze(nodes[0])
+	wait(1)
+	c.ready(c.replace(nodes[0]))
+	wait(1.5)
+	c.thaw(nodes[0])
+	c.expectExit(nodes[0])
+	wait(1.5)
+
+	nodes = c.pick()
+	successor := &node{number: len(c.all) + 1}
+	c.partition(record.Cut, nodes[:1], append(nodes[1:], successor))
+	wait(1)
+	c.ready(c.replace(nodes[0]))
+	wait(1.5)
+	c.mark(record.Down, nodes[0])
+	c.heal()
+	c.expectExit(nodes[0])
+	wait(1.5)
+
+	nodes = c.pick()
+	c.freeze(nodes[0])
+	wait(1)
+	c.kill(nodes[1:]...)
+	c.start(nodes[1:4]...)
+	c.ready(c.replace(nodes[0]))
+	c.ready(nodes[1:4]...)
+	wait(1.5)
+	c.thaw(nodes[0])
+	c.expectExit(nodes[0])
+	c.restart(nodes[4])
+}
+
+// settings restarts a node with flags that must be ignored and kills others, so that it leads.
+// It then shortens the retention period, and lengthens it while a node is away.
+func settings(c *cluster) {
+	before := c.mustRun("config", "--json")
+	nodes := c.pick()
+	c.stop(nodes[0])
+	nodes[0].flags = strings.Fields("--retention 1s --election-timeout 30ms --grace 1ms --replace-after 1s --suspect-after 10ms")
+	c.restart(nodes[0])
+	c.kill(nodes[1:3]...)
+	wait(3)
+	c.restart(nodes[1:3]...)
+	after, err := command(c.binary, "config", "--json", "--addr", nodes[0].addr())
+	c.observe("flags-ignored", err == nil && after == before, "the settings were %s, and are %s", before, after)
+
+	c.setRetention(10 * time.Second)
+	wait(2)
+	c.kill(nodes[1])
+	wait(1)
+	c.setRetention(6 * time.Minute)
+	c.restart(nodes[1])
+	c.kill(nodes[2:4]...)
+	wait(3)
+	c.restart(nodes[2:4]...)
+	wait(8) // so that IDs from after the change grow older than the short period
+}
+
+// pending freezes the only group's leader, and sends the others 20,000 writes before they elect the next.
+func pending(c *cluster) {
+	c.mustRun("config", "set", "suspect-after", c.record.ElectionTimeout.String())
+	for range 4 {
+		groups := c.groups()
+		nodes := c.pick()
+		i := slices.IndexFunc(nodes, func(n *node) bool { return len(groups) == 1 && n.name == groups[0].Leader })
+		if i < 0 {
+			must(errors.New("status names no leader"))
+		}
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+		send, err := c.load.PrepareBurst(20000, each(nodes[1:], (*node).addr))
+		must(err)
+		c.freeze(nodes[0])
+		send()
+		wait(1)
+		c.thaw(nodes[0])
+		wait(2)
+	}
+}

@@ -1,0 +1,147 @@
+// Package record defines what an audit writes down: every call of a client
+// with its answer, and what was done to the cluster meanwhile.
+package record
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A Time is nanoseconds since 1970, as a Duration for easy arithmetic.
+type Time = time.Duration
+
+var origin = time.Now()
+
+// Now returns the present. It never runs backwards, whatever the wall clock does.
+func Now() Time { return Time(origin.UnixNano()) + time.Since(origin) }
+
+// A Record is all that the judge knows about one run.
+type Record struct {
+	Groups, Replicas int
+	ElectionTimeout  time.Duration
+	Retentions       []Retention
+	Faults           []Fault
+	Elections        []Election
+	Observations     []Observation
+	Calls            []*Call `json:"-"`
+}
+
+// A Retention is a retention period that was asked for at Start, and in force by End.
+type Retention struct {
+	Period     time.Duration
+	Start, End Time
+}
+
+// A Fault is a time during which the node at one client address was impaired.
+type Fault struct {
+	Kind, Node string
+	Start, End Time
+}
+
+// The kinds of Fault.
+const (
+	Down      = "down"      // killed or replaced
+	Stopping  = "stopping"  // asked to stop, and not yet gone
+	Rejoining = "rejoining" // started, and not yet ready
+	Frozen    = "frozen"
+	Slow      = "slow"
+	Cut       = "cut"      // has no way to a majority
+	Detoured  = "detoured" // has lost some links, but has a way through a peer
+)
+
+// An Election is one "elected leader" line in a node's log.
+type Election struct {
+	Group int
+	At    Time
+}
+
+// An Observation is a promise that the driver tested itself, such as an exit status.
+type Observation struct {
+	Check, Detail string
+	Held          bool
+}
+
+// A Call is one command or transaction that a client sent, and its answer.
+type Call struct {
+	Node       string `json:",omitempty"` // empty for the Go client, which chooses
+	Connection int    `json:",omitempty"` // set only on a connection that keeps order
+	Tagged     bool   `json:",omitempty"`
+	Sequence   int64  // rises in the order in which a connection sent its calls
+
+	Form     string
+	ID       string     `json:",omitempty"`
+	Term     uint64     `json:",omitempty"` // the fence of FailFast, or the term that Fate asks about
+	Key      string     // one of the keys, which names the tag and the group
+	Commands [][]string `json:",omitempty"`
+	Multi    bool       `json:",omitempty"` // the commands are between MULTI and EXEC
+	Watch    *Call      `json:",omitempty"` // the GETV that followed the transaction's WATCH
+	Final    bool       `json:",omitempty"` // a read after all writes were settled
+
+	Sent, Done Time
+	Status     string
+	Detail     string   `json:",omitempty"` // a verdict's reason, or an error's first word
+	Position   Position `json:",omitzero"`
+	Result     string   `json:",omitempty"` // as text: OK, nil, :12, -ERR, [a nil :3]
+}
+
+// The forms of a Call.
+const (
+	Read     = "read"
+	Plain    = "plain" // a write without REQ
+	Req      = "req"
+	FailFast = "failfast"
+	GoWrite  = "go" // all the attempts of one call of the Go client
+	Fate     = "fate"
+	Cancel   = "cancel"
+	Reuse    = "reuse"   // another command under an ID that has committed
+	Discard  = "discard" // a transaction that ends in DISCARD
+	Abort    = "abort"   // a transaction with an unknown command
+)
+
+// The statuses of a Call.
+const (
+	Committed  = "committed"
+	NotApplied = "not-applied"
+	Unknown    = "unknown"
+	Open       = "open"
+	Replied    = "replied" // an ordinary reply, in Result
+	Error      = "error"
+	Closed     = "closed"    // the node closed the connection first
+	GaveUp     = "gave-up"   // the client stopped waiting
+	Malformed  = "malformed" // the reply was not of the form that the protocol gives
+)
+
+// A Position is a write's place in its group's log.
+type Position struct{ Group, Term, Index, Offset uint64 }
+
+// The first letter of a hash tag says how the load uses its keys.
+const (
+	SeatTag   = 's' // every write has an ID, so positions give their order
+	LogTag    = 'l' // every write appends a token to one key, whose last value gives their order
+	ExpiryTag = 'x' // one key, written once with a short time to live
+)
+
+// TokenSize is the length of what a write appends under a LogTag.
+const TokenSize = 8
+
+// Tag returns the hash tag with which key begins, without its braces.
+func Tag(key string) string { return key[1:strings.IndexByte(key, '}')] }
+
+// Group returns the group that holds key, by the CRC-16/XMODEM of its tag.
+func Group(key string, groups int) int {
+	var crc uint16
+	for _, b := range []byte(Tag(key)) {
+		crc ^= uint16(b) << 8
+		for range 8 {
+			crc = crc<<1 ^ crc>>15*0x1021
+		}
+	}
+	return int(crc%16384) * groups / 16384
+}
+
+// Date returns the timestamp of a request ID.
+func Date(id string) Time {
+	ms, _ := strconv.ParseInt(id[:8]+id[9:13], 16, 64)
+	return Time(ms) * time.Millisecond
+}
