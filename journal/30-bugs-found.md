@@ -78,3 +78,4 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | When a node failed, a narrow window held back the questions about its writes. Newer requests could overtake those until their time ran out, as `Unknown`. | They queued for room as if they were new. A write with an open attempt no longer waits. | `settle`: TestANarrowWindowHoldsBackNoVerdict |
 | On a kernel with pages of 16 or 64 KB, a large log buffer could have zeroed memory beyond its end (argued). | `madvise` rounds a length up to a page. It is now given whole huge pages. | None: our machines' pages are 4 KB. |
 | A pipelined `REQ` could have taken effect after later commands on its slot (argued). | It was told `IDAHEAD` within a sequence, whose transcript was lost, and was tried again once its date had come. A sequence now stops there. | `kv`: TestASequenceStopsAtAnIDThatIsAhead |
+| At a node with a backlog that had just started, a pipelined `FAILFAST` write took effect before earlier writes of its connection. | Without group time the node could not refuse it, and so took it out of turn. It now keeps its place. | TestAFailFastWriteThatCannotBeRefusedKeepsItsPlace |

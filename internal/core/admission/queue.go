@@ -52,7 +52,7 @@ type Entry struct {
 type flow struct {
 	source  int64
 	entries []Entry // one that has been removed has no request
-	checked int     // so many at the front are known not to be FAILFAST
+	checked int     // so many at the front are known to stay when FAILFAST writes are removed
 	credit  int     // the cost that is left of its turn
 }
 
@@ -155,20 +155,24 @@ func (q *Queue) delays(source int64) bool {
 }
 
 // RemoveAll removes and returns the waiting requests that had arrived by t.
-func (q *Queue) RemoveAll(t time.Duration) []Entry { return q.removeOld(t, false) }
+func (q *Queue) RemoveAll(t time.Duration) []Entry { return q.removeOld(t, nil) }
 
-// RemoveFailFast removes and returns the waiting FAILFAST writes that had arrived by t.
-func (q *Queue) RemoveFailFast(t time.Duration) []Entry { return q.removeOld(t, true) }
+// RemoveFailFast removes and returns the waiting FAILFAST writes that had arrived by t
+// and are refusable. One that is not keeps its place, and is not looked at again.
+func (q *Queue) RemoveFailFast(t time.Duration, refusable func(*request.Request) bool) []Entry {
+	return q.removeOld(t, func(r *request.Request) bool { return r.FailFast && refusable(r) })
+}
 
-func (q *Queue) removeOld(t time.Duration, onlyFailFast bool) []Entry {
+// removeOld removes the requests that had arrived by t and pass filter, if there is one.
+func (q *Queue) removeOld(t time.Duration, filter func(*request.Request) bool) []Entry {
 	var removed []Entry
 	q.turns = slices.DeleteFunc(q.turns, func(f *flow) bool {
 		i := 0
-		if onlyFailFast {
+		if filter != nil {
 			i = f.checked
 		}
 		for ; i < len(f.entries) && f.entries[i].Arrived <= t; i++ {
-			if r := f.entries[i].Request; r != nil && (r.FailFast || !onlyFailFast) {
+			if r := f.entries[i].Request; r != nil && (filter == nil || filter(r)) {
 				removed = append(removed, q.remove(f, i))
 			}
 		}

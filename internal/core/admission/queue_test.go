@@ -70,7 +70,7 @@ func TestOnlyOldFailFastWritesAreRemovedWhereverTheyWait(t *testing.T) {
 	offer(q, 1, true, 6, 1)
 	for at, want := range [][]uint64{{2, 3}, {4}} {
 		var got []uint64
-		for _, e := range q.RemoveFailFast(time.Duration(at)) {
+		for _, e := range q.RemoveFailFast(time.Duration(at), func(*request.Request) bool { return true }) {
 			got = append(got, e.Request.Term)
 		}
 		if !slices.Equal(got, want) {

@@ -58,13 +58,14 @@ func (ws *writes) refuseOverdue() {
 	ws.refuseWaiting(ws.w.Now.Running - ws.w.ElectionTimeout + ws.w.Tick())
 }
 
-// refuseWaiting refuses the waiting FAILFAST writes that had arrived by t.
+// refuseWaiting refuses the waiting FAILFAST writes that had arrived by t. One that may
+// be owed EXPIRED waits its turn: taken now, it would overtake its connection's earlier writes.
 func (ws *writes) refuseWaiting(t time.Duration) {
-	for _, e := range ws.waiting.RemoveFailFast(t) {
-		if !ws.view.aboveFloor(e.Request.ID) {
-			ws.takeNow(e.Request, ws.w.Now.Running) // as in obstacle
-			continue
-		}
+	if ws.view.time.At(ws.w.Now) == 0 {
+		return // until group time is known, that may be any of them
+	}
+	refusable := func(req *request.Request) bool { return ws.view.aboveFloor(req.ID) }
+	for _, e := range ws.waiting.RemoveFailFast(t, refusable) {
 		why := outcome.Overloaded
 		if ws.view.Leader == 0 || e.Arrived < ws.view.elected || e.Arrived >= ws.waiting.LastServed() {
 			why = outcome.NoLeader // it was an outage that kept it waiting

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -96,5 +98,31 @@ func TestAFloodIsRefusedWhileAReplicaRejoinsBehindIt(t *testing.T) {
 		s.within(10*timeout, "every write is definite", func() bool {
 			return !slices.ContainsFunc(writes, func(c *call) bool { return !c.definite() })
 		})
+	})
+}
+
+// A node that does not know group time may not refuse a FAILFAST write, which could be owed EXPIRED.
+func TestAFailFastWriteThatCannotBeRefusedKeepsItsPlace(t *testing.T) {
+	tellTimes(t, 1, 5, func(s *stage) {
+		s.net.censor = func(_, to cluster.NodeID, _ *message.Message) bool { return to == s.outsider.id }
+		s.outsider.crash(false)
+		s.outsider.start()
+		s.moment()
+		for range 6000 {
+			s.plain(s.outsider, s.incr(0))
+		}
+		first := s.plain(s.outsider, s.set(0, key(0, 0), "first"))
+		second := s.once(s.outsider, s.set(0, key(0, 0), "second"))
+		s.pass(5 * timeout / 4)
+		s.must(s.outsider.process.world.Load.Waiting > 0, "some wait")
+
+		s.net.censor = nil
+		s.expect(first, outcome.Committed)
+		s.within(2*timeout, "the FAILFAST write is definite", second.definite)
+		want := "first"
+		if second.Outcome.Status == outcome.Committed {
+			want = "second"
+		}
+		s.expectValue(s.a, 0, want)
 	})
 }
