@@ -24,7 +24,7 @@ def forward(s, q, t):
 
 @action
 def refuse_unsent(s, q):
-    """writes.obstacle, and writes.conclude for a write that was withheld: no-leader and overloaded."""
+    """writes.obstacle, writes.refuseWaiting, and writes.conclude for a write that was withheld: no-leader and overloaded."""
     s.require(s.is_failfast[q], s.attempt_term[q] == 0)
     s.told_not_applied[q] = True
 

@@ -1,4 +1,4 @@
-"""For each rule, a run that breaks a promise without it. Journal 02 tells the first four holes at length."""
+"""For each rule, a run that breaks a promise without it. Journal 02 tells most of the five holes at length."""
 
 import runs
 from rejoin.group import Group
