@@ -169,17 +169,39 @@ func (g *Group) passBarrier(leader *candidacy, s *start) {
 		return
 	}
 
-	isBacked := slices.ContainsFunc(leader.configs[:], func(members cluster.Members) bool {
-		return members.Count(func(m cluster.Member) bool { return !barrier.After(g.backing(m.Replica)) }) >= members.Majority()
-	})
-	g.require("safe_barrier_has_a_majority", isBacked,
-		"replica %d is admitted in term %d, and no majority of intact disks has backed %+v", s.id, leader.term, barrier)
+	a := admission{replica: s.id, barrier: barrier, configs: leader.configs}
+	for _, h := range g.histories {
+		if !barrier.After(h.backed) {
+			a.backers = append(a.backers, h.id)
+		}
+	}
+	leader.start.admissions = append(leader.start.admissions, a)
 	for _, c := range g.candidacies[:s.earlier] {
 		if c.term > leader.term {
 			g.require("safe_barrier_defeats_older_candidacies", !g.canWinWarm(c),
 				"replica %d is admitted in term %d, and replica %d may yet win term %d", s.id, leader.term, c.start.id, c.term)
 		}
 	}
+}
+
+// An admission is a barrier that a leader has passed in its present turn.
+type admission struct {
+	replica cluster.ReplicaID
+	barrier message.EntryID
+	backers []cluster.ReplicaID // with intact disks, at that moment
+	configs [2]cluster.Members  // the leader's, when the turn began
+}
+
+// checkAdmissions waits for the end of s's turn, because s may have applied a change of members earlier in it.
+func (g *Group) checkAdmissions(s *start) {
+	for _, a := range s.admissions {
+		isBacked := func(members cluster.Members) bool {
+			return members.Count(func(m cluster.Member) bool { return slices.Contains(a.backers, m.Replica) }) >= members.Majority()
+		}
+		g.require("safe_barrier_has_a_majority", slices.ContainsFunc(a.configs[:], isBacked) || isBacked(s.members),
+			"replica %d is admitted, and no majority of intact disks has backed %+v", a.replica, a.barrier)
+	}
+	s.admissions = nil
 }
 
 func (g *Group) candidacyOf(run, term uint64) *candidacy {

@@ -84,6 +84,7 @@ func (g *Group) Observe(p Process, r *replica.Report) {
 	if r.Trusted && !s.trusted {
 		g.becomeTrusted(s, r)
 	}
+	g.checkAdmissions(s)
 	g.checkGrant(s, r)
 	g.checkAcknowledgement(s)
 }

@@ -46,3 +46,34 @@ func TestOnlyTheProcessThatVotedMustKeepTheVote(t *testing.T) {
 		}
 	}
 }
+
+// A leader may apply a change of members, commit by the new ones and admit a replica, all in one turn.
+func TestABarrierNeedsAMajorityOfTheMembersThatTheLeaderHas(t *testing.T) {
+	four, five := cluster.Founders([]cluster.NodeID{1, 2, 3, 4}), cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
+	five.Epoch++
+	for _, c := range []struct {
+		story   string
+		members cluster.Members // at the end of the turn
+		backers []cluster.ReplicaID
+		want    []string
+	}{
+		{"three of the five", five, []cluster.ReplicaID{2, 5}, nil},
+		{"two of the five", five, []cluster.ReplicaID{5}, []string{"safe_barrier_has_a_majority"}},
+		{"two of the four, and a learner", four, []cluster.ReplicaID{2, 5}, []string{"safe_barrier_has_a_majority"}},
+	} {
+		got, p := new(failures), new(process)
+		g := NewGroup(got, 0)
+		report := &replica.Report{Replica: 1, Members: four, LastTerm: 1, Last: 5}
+		g.Observe(p, report)
+		leader := &candidacy{start: g.starts[startKey{p, 1}], term: 1, configs: [2]cluster.Members{four, four}}
+		for _, id := range c.backers {
+			g.historyOf(id, 0).backed = message.EntryID{Term: 1, Index: 5}
+		}
+		g.passBarrier(leader, &start{history: g.historyOf(3, 0)})
+		report.Members = c.members
+		g.Observe(p, report)
+		if !slices.Equal(got.names, c.want) {
+			t.Errorf("%s back the barrier: %v failed, want %v", c.story, got.names, c.want)
+		}
+	}
+}

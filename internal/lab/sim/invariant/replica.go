@@ -27,6 +27,8 @@ type start struct {
 	beganLost bool
 	earlier   int // how many candidacies had begun by then
 
+	admissions []admission // that it has made in this turn
+
 	// As of its last turn.
 	term, applied     uint64
 	members           cluster.Members
