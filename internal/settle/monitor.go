@@ -14,8 +14,8 @@ const (
 	// PollInterval is how often to call [Monitor.Poll] while the client has requests.
 	PollInterval = 3 * time.Millisecond
 
-	pingMargin    = 6 * time.Millisecond  // beyond the latest reply's time, before a quiet node is pinged
-	silenceMargin = 10 * time.Millisecond // beyond the longest recent reply's, before it is silent
+	pingMargin    = 6 * time.Millisecond  // beyond the link's round trip, before a quiet node is pinged
+	silenceMargin = 10 * time.Millisecond // beyond the link's peak, before a ping is given up
 	peakDecay     = 512                   // the peak loses one part in so many at each poll that finds replies
 
 	maxPingBackoff = 50 * time.Millisecond // between attempts to reach a node that refuses connections
@@ -58,7 +58,7 @@ type View map[cluster.NodeID]Health
 
 // A Monitor is a client's one view of the nodes. It pings a node that owes replies
 // and has gone quiet, and calls it silent if the ping takes longer than that
-// node's recent replies explain. So a node that is distant or overloaded is given
+// link's recent silences explain. So a node that is distant or overloaded is given
 // more time. No outcome rests on the view. A Monitor is not safe for concurrent use.
 type Monitor struct {
 	ping  func(cluster.NodeID)
@@ -75,9 +75,7 @@ type watched struct {
 	pingedAt         time.Duration // quiet, as of the latest ping; zero if there was none
 	owed, connecting bool          // as of the latest poll
 	silent           bool
-
-	peak       time.Duration // the longest recent reply time
-	outageOver Time          // replies to commands from before then say nothing about the link
+	peak             time.Duration // the longest recent silence that ended by itself, less pingMargin
 }
 
 // NewMonitor returns a Monitor that calls ping to have PING sent to a node.
@@ -146,12 +144,9 @@ func (m *Monitor) update(now Time, node cluster.NodeID, silent, avoided bool) (c
 func (w *watched) observe(l *Link, passed, ceiling time.Duration) {
 	switch {
 	case l.Heard != w.heard:
-		if w.quiet >= ceiling {
-			w.outageOver = l.Heard
-		}
 		w.peak -= w.peak / peakDecay
-		if l.Heard-l.ReplyTime >= w.outageOver {
-			w.peak = max(w.peak, l.ReplyTime)
+		if w.quiet < ceiling { // an outage says nothing about the link
+			w.peak = max(w.peak, w.quiet-pingMargin)
 		}
 		w.heard, w.quiet, w.pingedAt, w.silent = l.Heard, 0, 0, false
 	case w.connecting && !l.Connecting && !w.silent:

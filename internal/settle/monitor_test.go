@@ -28,9 +28,12 @@ func (w *watch) poll(after time.Duration) View {
 	return view
 }
 
-// reply has n1 answer at every poll for a while, each time after took.
+// reply has n1 answer for a while, each time after a silence of took.
 func (w *watch) reply(took, lasting time.Duration) {
 	for end := w.now + lasting; w.now < end; w.poll(PollInterval) {
+		for range took / PollInterval {
+			w.poll(PollInterval)
+		}
 		w.links[0].Heard, w.links[0].ReplyTime = w.now, took
 	}
 }
@@ -43,7 +46,7 @@ func (w *watch) untilSilent() time.Duration {
 	return w.now - began
 }
 
-func TestSilenceIsMeasuredByTheNodesOwnReplies(t *testing.T) {
+func TestSilenceIsMeasuredByTheLinksOwnJitter(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name        string
@@ -51,19 +54,12 @@ func TestSilenceIsMeasuredByTheNodesOwnReplies(t *testing.T) {
 		least, most time.Duration
 	}{
 		{"quick", func(w *watch) { w.reply(ms, time.Second) }, 15 * ms, 25 * ms},
-		{"distant or overloaded", func(w *watch) { w.reply(80*ms, time.Second) }, 120 * ms, 160 * ms},
-		{"slower than the ceiling", func(w *watch) { w.reply(time.Second, time.Second) }, electionTimeout, electionTimeout * 3 / 2},
+		{"distant or overloaded", func(w *watch) { w.reply(80*ms, time.Second) }, 120 * ms, 150 * ms},
+		{"nearly as slow as the ceiling", func(w *watch) { w.reply(197*ms, time.Second) }, electionTimeout, electionTimeout * 4 / 3},
 		{"suspect-after is longer", func(w *watch) { w.settings.SuspectAfter = 100 * ms }, 100 * ms, 105 * ms},
 		{"one recent stall", func(w *watch) { w.reply(60*ms, ms); w.reply(ms, 100*ms) }, 60 * ms, 90 * ms},
 		{"one stall long ago", func(w *watch) { w.reply(60*ms, ms); w.reply(ms, 10*time.Second) }, 15 * ms, 25 * ms},
-		{"just back from an outage", func(w *watch) {
-			w.reply(ms, time.Second)
-			for range time.Second / PollInterval {
-				w.poll(PollInterval)
-			}
-			w.reply(time.Second, 10*ms)
-			w.reply(ms, 10*ms)
-		}, 15 * ms, 25 * ms},
+		{"just back from an outage", func(w *watch) { w.reply(time.Second, ms); w.reply(ms, 10*ms) }, 15 * ms, 25 * ms},
 	} {
 		w := newWatch()
 		c.past(w)
