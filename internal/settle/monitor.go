@@ -145,8 +145,9 @@ func (w *watched) observe(l *Link, passed, ceiling time.Duration) {
 	switch {
 	case l.Heard != w.heard:
 		w.peak -= w.peak / peakDecay
-		if w.quiet < ceiling { // an outage says nothing about the link
-			w.peak = max(w.peak, w.quiet-pingMargin)
+		// An outage says nothing about the link. One long gap may be a short outage, so it counts only in part.
+		if w.quiet < ceiling {
+			w.peak = max(w.peak, min(w.quiet-pingMargin, 2*w.peak+silenceMargin))
 		}
 		w.heard, w.quiet, w.pingedAt, w.silent = l.Heard, 0, 0, false
 	case w.connecting && !l.Connecting && !w.silent:

@@ -57,8 +57,9 @@ func TestSilenceIsMeasuredByTheLinksOwnJitter(t *testing.T) {
 		{"distant or overloaded", func(w *watch) { w.reply(80*ms, time.Second) }, 120 * ms, 150 * ms},
 		{"nearly as slow as the ceiling", func(w *watch) { w.reply(197*ms, time.Second) }, electionTimeout, electionTimeout * 4 / 3},
 		{"suspect-after is longer", func(w *watch) { w.settings.SuspectAfter = 100 * ms }, 100 * ms, 105 * ms},
-		{"one recent stall", func(w *watch) { w.reply(60*ms, ms); w.reply(ms, 100*ms) }, 60 * ms, 90 * ms},
-		{"one stall long ago", func(w *watch) { w.reply(60*ms, ms); w.reply(ms, 10*time.Second) }, 15 * ms, 25 * ms},
+		{"one recent stall", func(w *watch) { w.reply(150*ms, ms); w.reply(ms, 100*ms) }, 25 * ms, 35 * ms},
+		{"recent stalls", func(w *watch) { w.reply(60*ms, 200*ms); w.reply(ms, 100*ms) }, 60 * ms, 90 * ms},
+		{"stalls long ago", func(w *watch) { w.reply(60*ms, 200*ms); w.reply(ms, 10*time.Second) }, 15 * ms, 25 * ms},
 		{"just back from an outage", func(w *watch) { w.reply(time.Second, ms); w.reply(ms, 10*ms) }, 15 * ms, 25 * ms},
 	} {
 		w := newWatch()
