@@ -29,6 +29,8 @@ resends without `FAILFAST` only after `open`, where nothing else would do.
 
 ## Hearing of the new leader (argued, not measured)
 
+The waits below have since been [replaced](66-going-round-a-bad-node.md).
+
 A standing connection to a second replica of every group would double a gateway's connections to
 guard against something rare. Instead the client connects on suspicion. When a request has waited E/4,
 it sends `LOCATE` to the silent node and to the other replicas in turn; each then pushes its leader

@@ -200,3 +200,14 @@ Nodes that reach a replica directly still wait. The trial never bounded those, a
 | The audit of `unknown` also excuses a cluster's only node while it is recovering its lost replica. | Yes. In seed 11132 that node had been cut off for seven timeouts, with nobody to ask. It was excused while its replica was blank, but a replica under recovery is not reported. | It excuses one more moment, in clusters of one node. |
 
 Seed 1174 then failed the restored bound: a voter counted on the sound disk of a peer that could not hear it. The system was fixed (TestAVoterThatCannotBeAskedDoesNotMakeUpForAStalledDisk).
+
+## Changes that came with the client's monitor. By their author
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| TestClientWritesSentToADeadLeader sets `suspect-after` above the election timeout. It **failed** without: the client left the leader after 3,854 of 20,000 writes. | No; the design changed. | Yes. The writes, limits and checks are the same. TestTheClientGoesRoundABadLeaderWithoutWaitingForIt covers the default. |
+| In TestTimeoutFullQueueAndClose, a write after a second of silence from every node is `not-applied` at `Close`. It **failed**, expecting `unknown`. | No; that write is no longer sent. | Yes. TestCloseLeavesAWriteThatWasSentUnknown has the old assertion. |
+| TestPausedLeader and TestOnlyWeAreCutOffFromTheLeader freeze n1, and have n2 answer a `LOCATE`. The second ends the cut with a reply to a ping. | No; the design changed. | Stricter in time: 25 ms, not 200. The requests and outcomes are the same. They no longer expect a `LOCATE` to n1. |
+| In `settle`'s stories, nodes answer pings unless frozen. So TestSlowLeaderIsLeftInPeace rests on pings, and TestOrphansAtASilentNodeDoNotBlockTheWindow freezes n1. | No; the design changed. | Yes. No assertion changed. |
+| The model of an overloaded group ran a monitor. TestClientsShareAnOverloadedGroup **failed** until silence narrowed the window again, as it had before. | No; the system was, and was fixed. | Yes. No limit changed. That window has since been replaced. |
+| TestBurstsGetNoWrongAnswer also changes the nodes' health at random. The simulator's clients run the monitor, and a paused node answers their `LOCATE` when it wakes. | No. | Stricter, but every seed plays differently. On the way, seed 349 **failed** `cut-off-only`: a node whose old map named only itself asked nobody. That was fixed in the node. |
