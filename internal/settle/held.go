@@ -89,7 +89,7 @@ func (g *Group[T]) serve(now Time, l *line) {
 func (g *Group[T]) maxWait(r *Request[T]) time.Duration {
 	switch {
 	case g.cfg.Impatient:
-		return 3 * g.cfg.ElectionTimeout / 4 // a node may keep it waiting for one more
+		return 3 * g.cfg.ElectionTimeout / 4 // a node may keep it waiting for as long again
 	case r.Deadline != 0:
 		return (r.Deadline - r.Started) / 2
 	}

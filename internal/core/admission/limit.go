@@ -18,7 +18,8 @@ const (
 	lightLoad = Burst * 5 / 4
 
 	// A group that has stalled has no rate to go by. The node then takes what even a
-	// starved one, at slowestDecision a request, can decide within an election timeout.
+	// starved one can decide within an election timeout, once it has a leader at work.
+	slowestElection = 200 * time.Millisecond
 	slowestDecision = 40 * time.Microsecond
 
 	// allowance is added to every limit. It is the same for all, so groups and

@@ -23,7 +23,7 @@ const (
 	WaitTarget = 20 * time.Millisecond
 
 	// quantum is the cost that a connection is served in one turn.
-	quantum = 8
+	quantum = 16
 )
 
 // A Queue holds one group's reads, or its writes, until the node takes them.
@@ -84,7 +84,7 @@ func (q *Queue) hasRoom() bool {
 	if q.inFlight < q.limit.value() || load.InFlight+load.Reserved < Burst {
 		return true
 	}
-	return q.stalled && load.InFlight+load.Elsewhere < int(q.w.ElectionTimeout/slowestDecision)
+	return q.stalled && load.InFlight+load.Elsewhere < int((q.w.ElectionTimeout-slowestElection)/slowestDecision)
 }
 
 // Offer reports whether r is taken at once. If not, r waits.
@@ -148,10 +148,11 @@ func (q *Queue) Done(r *request.Request, taken time.Duration, served bool) {
 	q.charge(-c)
 }
 
-// delays reports whether a request from source has been waiting for too long.
+// delays reports whether source has too much waiting. One turn's worth is its fair
+// share, however long other sources make it wait.
 func (q *Queue) delays(source int64) bool {
 	f := q.flows[source]
-	return f != nil && q.w.Since(f.entries[0].Arrived) > WaitTarget
+	return f != nil && len(f.entries) > quantum && q.w.Since(f.entries[0].Arrived) > WaitTarget
 }
 
 // RemoveAll removes and returns the waiting requests that had arrived by t.

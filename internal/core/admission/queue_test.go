@@ -47,9 +47,13 @@ func TestABacklogIsNotTakenBeforeAnythingHasBeenServed(t *testing.T) {
 
 func TestSourcesAreServedInTurnAndEachInOrder(t *testing.T) {
 	q, taken := fullQueue()
-	offer(q, 1, false, 100, 10)
+	offer(q, 1, false, 100, quantum+2)
 	offer(q, 2, false, 200, 2)
-	want := []uint64{100, 101, 102, 103, 104, 105, 106, 107, 200, 201, 108, 109}
+	var want []uint64
+	for i := range uint64(quantum) {
+		want = append(want, 100+i)
+	}
+	want = append(want, 200, 201, 100+quantum, 101+quantum)
 	if got := drain(q, taken); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -82,9 +86,10 @@ func TestOnlyOldFailFastWritesAreRemovedWhereverTheyWait(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSourceThatWaitsIsToldToSendLess(t *testing.T) {
+func TestOnlyASourceWithMoreThanItsShareWaitingIsToldToSendLess(t *testing.T) {
 	q, taken := fullQueue()
-	offer(q, 1, false, 0, 1)
+	offer(q, 1, false, 0, quantum+1)
+	offer(q, 2, false, 0, quantum)
 	early, late, other := taken[0], taken[1], taken[2]
 	early.Source, late.Source, other.Source = 1, 1, 2
 	q.Done(early, 0, true)

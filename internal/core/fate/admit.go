@@ -52,10 +52,11 @@ func (ws *writes) noteStall() {
 	ws.waiting.SetStalled(ws.view.Leader != 0 && silence >= stall)
 }
 
-// refuseOverdue refuses the FAILFAST writes that have waited for an election
-// timeout. That leaves their senders the other of the two that are promised.
+// refuseOverdue refuses the FAILFAST writes that have waited for about three
+// quarters of an election timeout. The Go client may have held one for as long,
+// and the sum must stay below the two timeouts that are promised.
 func (ws *writes) refuseOverdue() {
-	ws.refuseWaiting(ws.w.Now.Running - ws.w.ElectionTimeout + ws.w.Tick())
+	ws.refuseWaiting(ws.w.Now.Running - 7*ws.w.ElectionTimeout/10)
 }
 
 // refuseWaiting refuses the waiting FAILFAST writes that had arrived by t. One that may
