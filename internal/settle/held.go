@@ -8,10 +8,12 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// For overloadMemory after a refusal, new requests join only a queue that is no older than shortWait.
+// For overloadMemory after a refusal, the overload counts as lasting. A request then
+// joins only a queue that is no older than shortWait, and stays for lastingWait at most.
 const (
 	overloadMemory = 500 * time.Millisecond
 	shortWait      = 10 * time.Millisecond
+	lastingWait    = 40 * time.Millisecond
 )
 
 // held is the requests that wait for room in the window.
@@ -75,7 +77,7 @@ func (g *Group[T]) release(now Time) {
 
 func (g *Group[T]) serve(now Time, l *line) {
 	for r := g.oldest(l); r != nil && !g.full(now, 0); r = g.oldest(l) {
-		if last := len(*l) - 1; now-r.Started > g.maxWait(r)/2 {
+		if last := len(*l) - 1; now-r.Started > g.maxWait(now, r)/2 {
 			r, *l = g.stillHeld((*l)[last]), (*l)[:last]
 		}
 		if r != nil {
@@ -86,8 +88,10 @@ func (g *Group[T]) serve(now Time, l *line) {
 
 // maxWait returns how long r may wait for an overloaded group. Unsent, a write is
 // known not to have been applied, where a timeout would leave it in doubt.
-func (g *Group[T]) maxWait(r *Request[T]) time.Duration {
+func (g *Group[T]) maxWait(now Time, r *Request[T]) time.Duration {
 	switch {
+	case g.lastingOverload(now):
+		return min(lastingWait, 3*g.cfg.ElectionTimeout/4)
 	case g.cfg.Impatient:
 		return 3 * g.cfg.ElectionTimeout / 4 // a node may keep it waiting for as long again
 	case r.Deadline != 0:
@@ -96,13 +100,20 @@ func (g *Group[T]) maxWait(r *Request[T]) time.Duration {
 	return math.MaxInt64
 }
 
-func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool { return now-r.Started > g.maxWait(r) }
+func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
+	return now-r.Started > g.maxWait(now, r)
+}
 
-// turnAway reports whether a new request is refused at once. A burst may wait.
-// But once the wait has been in vain, the overload is a lasting one, and a long
-// queue would only delay the refusals. As in CoDel, it is then kept short.
+// lastingOverload reports whether an impatient client's requests have lately waited
+// in vain. A burst may wait, but then a long queue would only delay the refusals.
+// As in CoDel, it is kept short.
+func (g *Group[T]) lastingOverload(now Time) bool {
+	return g.cfg.Impatient && now-g.held.refused <= overloadMemory
+}
+
+// turnAway reports whether a new request is refused at once.
 func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
-	if g.held.len == 0 || !g.cfg.Impatient || now-g.held.refused > overloadMemory || r.state == loose {
+	if g.held.len == 0 || !g.lastingOverload(now) || r.state == loose {
 		return false
 	}
 	if oldest := g.oldest(&g.held.others); oldest == nil || now-oldest.Started <= shortWait {

@@ -27,7 +27,8 @@ chaos() {
 		for node in $(pgrep -P $pid -f ' serve '); do taskset -a -p -c 0-1 "$node" >/dev/null 2>&1; done
 		sleep 0.02
 	done
-	grep -i 'prompt\|a second\|failed\|undecided' "$dir/chaos.txt" | tr -s ' ' | cut -c1-200 | head -n 5
+	grep -i 'prompt\|failed\|undecided' "$dir/chaos.txt" | tr -s ' ' | cut -c1-150 | head -n 4
+	grep 'a second' "$dir/chaos.txt" | tail -n 1
 	rm -rf "$dir/chaos"
 }
 
@@ -38,8 +39,8 @@ for name; do
 	short) faults 0-31 capacity=3s --capacity 1400000 --max-rate 1700000 --election-timeout 30ms ;;
 	long) faults 0-31 capacity=3s --capacity 1400000 --max-rate 1700000 --election-timeout 2s ;;
 	latency) faults 0-31 quiet=2s --rate 700000 ;;
-	small) faults 5-31 overload=4s --capacity 700000 --server "$dir/small" ;;
-	starved) faults 2-31 overload=4s --capacity 300000 --server "$dir/starved" ;;
+	small) faults 5-31 overload=4s --capacity 600000 --server "$dir/small" ;;
+	starved) faults 2-31 overload=4s --capacity 280000 --server "$dir/starved" ;;
 	backlog) faults 0-31 backlog ;;
 	starved-backlog) faults 2-31 backlog --server "$dir/starved" ;;
 	seat-maps) faults 0-31 seat-maps --settle 1s ;;
