@@ -6,8 +6,8 @@ const (
 	// ReadTarget and WriteTarget are how much longer a taken request may need
 	// under overload than on a lightly loaded node. A write passes through about
 	// twice as many queues as a read.
-	ReadTarget  = 50 * time.Millisecond
-	WriteTarget = 70 * time.Millisecond
+	ReadTarget  = 20 * time.Millisecond
+	WriteTarget = 40 * time.Millisecond
 
 	// Burst is the cost that a node may have in flight whatever its limits are. It
 	// lets a pipeline that arrives at an idle node go in one round.
