@@ -3,7 +3,7 @@
 #
 #     run.sh BINARY CASE...
 #
-# Starved nodes have one thread each, and two cores between the five of them.
+# Small nodes have one thread and one core each. Starved ones have two cores between the five.
 set -u
 verdict=$(realpath "$1")
 shift
@@ -35,9 +35,9 @@ chaos() {
 for name; do
 	echo "== $name"
 	case $name in
-	capacity) faults 0-31 capacity=3s --capacity 1400000 --max-rate 1700000 ;;
-	short) faults 0-31 capacity=3s --capacity 1400000 --max-rate 1700000 --election-timeout 30ms ;;
-	long) faults 0-31 capacity=3s --capacity 1400000 --max-rate 1700000 --election-timeout 2s ;;
+	capacity) faults 0-31 capacity=3s --capacity 1500000 --max-rate 1650000 ;;
+	timeout-30ms) faults 0-31 quiet=2s --rate 1350000 --election-timeout 30ms ;;
+	timeout-2s) faults 0-31 quiet=2s --rate 1350000 --election-timeout 2s ;;
 	latency) faults 0-31 quiet=2s --rate 700000 ;;
 	small) faults 5-31 overload=4s --capacity 600000 --server "$dir/small" ;;
 	starved) faults 2-31 overload=4s --capacity 280000 --server "$dir/starved" ;;
