@@ -21,6 +21,7 @@ import (
 // A cluster is local processes, each on a loopback address of its own.
 type cluster struct {
 	binary, dir string
+	env         []string // added to the nodes' environment
 	record      *record.Record
 	load        *load.Recorder
 	random      *rand.Rand
@@ -121,6 +122,7 @@ func (c *cluster) start(nodes ...*node) {
 		cmd := exec.Command(c.binary, "serve", "--name", n.name, "--data", c.folder(n), "--addr", n.addr(), "--peer", n.peer(),
 			"--admin", n.admin(), "--join", strings.Join(each(others, (*node).peer), ","))
 		cmd.Args = append(cmd.Args, n.flags...)
+		cmd.Env = append(os.Environ(), c.env...)
 		cmd.Stderr = log
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: n.gid()}, Pdeathsig: syscall.SIGKILL}
 		must(cmd.Start())

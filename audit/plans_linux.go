@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,7 @@ var plans = []plan{
 	{"settings", 5, 16, settings},
 	{"drain", 6, 64, drain},
 	{"pending", 5, 1, pending},
+	{"overload", 5, 4, overload},
 }
 
 func wait(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
@@ -202,5 +204,27 @@ func pending(c *cluster) {
 		wait(1)
 		c.thaw(nodes[0])
 		wait(2)
+	}
+}
+
+// overload gives each node one processor, and kills nodes while verdict bench offers more than they can do.
+func overload(c *cluster) {
+	c.kill(c.members...)
+	c.env = []string{"GOMAXPROCS=1"}
+	c.restart(c.members...)
+	bench := exec.Command(c.binary, strings.Fields("bench --rate 500000 --reads-per-write 0 --keys 20000 --value-size 64 --duration 5m")...)
+	bench.Args = append(bench.Args, "--addr", c.members[0].addr())
+	must(bench.Start())
+	defer func() {
+		bench.Process.Kill()
+		err := bench.Wait()
+		c.observe("recovers", !bench.ProcessState.Exited(), "verdict bench ended early: %v", err)
+	}()
+	for _, count := range []int{1, 2, 1, 2} {
+		wait(2.5)
+		victims := c.pick()[:count]
+		c.kill(victims...)
+		wait(1)
+		c.restart(victims...)
 	}
 }
