@@ -66,4 +66,5 @@ One machine of 32 cores, shared with other work (load 30 to 110), so only large 
 
 - One stuck connection among several to a node gets no new commands, but those that it holds wait for TCP.
 - After a cut, the client returns to the leader only when TCP retransmits: 0.8 s after a cut of 0.7 s. Followers forward meanwhile.
-- At 150,000 operations a second on the overloaded machine, an earlier version missed usual + 50 ms in five kinds of six. The last version was not measured there.
+- With the final code, five nodes, 150,000 operations a second and a load of about 100, four kinds of six met usual + 50 ms. A leader whose outgoing packets were lost cost 89 ms
+  against a usual 29, and one whose incoming packets were lost 107 against 32. How much of that was the election was not measured.
