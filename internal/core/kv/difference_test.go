@@ -66,3 +66,29 @@ func FuzzPatch(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkDifference counts the bytes of whole chunks, of which a hundredth has changed.
+func BenchmarkDifference(b *testing.B) {
+	base, source := stocked(200_000, 0), stocked(200_000, 2000)
+	chunks, diffs := chunksOf(source.State, ChunkSize), differences(base, source)
+	whole := len(slices.Concat(chunks...))
+	var buf []byte
+	b.Run("Diff", func(b *testing.B) {
+		b.SetBytes(int64(whole))
+		for b.Loop() {
+			differ := NewDiffer(Base{base.index, base.Version()})
+			for _, chunk := range chunks {
+				buf = differ.Diff(buf[:0], chunk)
+			}
+		}
+		b.ReportMetric(100*float64(len(slices.Concat(diffs...)))/float64(whole), "%sent")
+	})
+	b.Run("Patch", func(b *testing.B) {
+		b.SetBytes(int64(whole))
+		for b.Loop() {
+			for _, diff := range diffs {
+				buf, _ = base.Patch(buf, diff)
+			}
+		}
+	})
+}
