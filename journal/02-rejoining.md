@@ -129,7 +129,8 @@ That is a search, not a proof, and the model has no clocks. [The proof](54-the-p
 
 - **Lost entries get a snapshot, not a new term.** Raft will not probe below what a follower once
   acknowledged. A new term resets that, but a wiped node would cause 64 elections. A snapshot goes
-  past the gap instead, and a wiped node needs one anyway.
+  past the gap instead, and a wiped node needs one anyway. Since [64](64-catching-up-in-the-background.md), the follower
+  fetches the entries themselves if a member still has them.
 - **A vote is never repeated.** Raft grants a second request from the same candidate in the same
   term. A candidate on an old disk could lead one term twice. Replies also echo the candidate's
   nonce, so that a late one cannot count for its next start.

@@ -26,7 +26,7 @@ def retransmits(paths):
 rows = json.load(open(sys.argv[1]))
 faults = [fault for row in rows for fault in row["faults"]]
 origin = seconds(faults[0]["start"]) - faults[0]["at_s"]
-steps = [(origin + step["at_s"], step["p99_ms"]["write"]) for step in rows[0]["timeline"]]
+steps = [(origin + step["at_s"], step["p99_ms"]["write"] or float("inf")) for step in rows[0]["timeline"]]
 losses = list(retransmits(sys.argv[2:]))
 limit = 3 * rows[0]["usual_p99_ms"]["write"]
 
