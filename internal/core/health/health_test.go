@@ -210,6 +210,20 @@ func TestAStallThatEndsIsWaitedOutNextTime(t *testing.T) {
 	}
 }
 
+func TestAnOutageDoesNotDelayTheNextSuspicion(t *testing.T) {
+	m := newMesh()
+	m.run(time.Second)
+	m.stall(1, time.Second)
+	m.run(time.Second + 30*ms)
+	if m.agreed() {
+		t.Error("it is still suspected after it has woken")
+	}
+	m.stall(1, time.Second)
+	if took := m.until(time.Second, m.agreed); took > 30*ms {
+		t.Errorf("agreed after %v", took)
+	}
+}
+
 func TestAFaultDoesNotDelayTheNextSuspicion(t *testing.T) {
 	for fault, strike := range map[string]func(*mesh, cluster.NodeID){
 		"frozen":     func(m *mesh, node cluster.NodeID) { m.stall(node, never) },

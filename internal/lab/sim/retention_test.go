@@ -118,7 +118,7 @@ func TestADeposedLeaderDoesNotAnswerByItsOldFloor(t *testing.T) {
 		j := s.incr(0)
 		j.id = s.newID(retentionNotice)
 		question := s.send(s.leader, newCall(j, history.Fate, 1), nil)
-		s.pass(2 * timeout) // it notices the cut only once it runs again
+		s.pass(timeout) // it notices the cut only once it runs again
 		s.expect(question, outcome.Unknown)
 		s.judgeByShortestRetention()
 	})
