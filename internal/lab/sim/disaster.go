@@ -88,6 +88,11 @@ func (s *sim) recover(g *chronicle, heir *node) {
 		s.recover(g, heir)
 		return
 	}
+	s.recoverAt(g, heir, now)
+}
+
+// recoverAt recovers g from heir, at a time in Unix milliseconds.
+func (s *sim) recoverAt(g *chronicle, heir *node, now int64) {
 	s.note("operator.recover", heir)
 	done := false
 	heir.do(func(h *host.Host) {

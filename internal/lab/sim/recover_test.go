@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -61,6 +62,21 @@ func TestARestartedReplicaReportsTheLatestTimeInItsLog(t *testing.T) {
 		s.start(s.b)
 		s.moment()
 		s.must(s.b.replica(0).LatestTime >= before-5, "b knows the time of the write")
+	})
+}
+
+// All clocks are slow alike, so nothing refuses the recovery. The last write is only in b's log, and is lost.
+func TestALossyRecoveryStartsNoEarlierThanItsReplicaHasSeen(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		s.a.crash(true)
+		s.pass(10 * timeout)
+		before := s.wall().UnixMilli()
+		s.commit(s.leader)
+		s.blackout(nil)
+		s.start(s.b)
+		s.moment()
+		s.recoverAt(s.group, s.b, before-time.Hour.Milliseconds())
+		s.must(s.b.replica(0).Floor >= kv.Fence(before-5), "the fence is dated no earlier than the write")
 	})
 }
 
