@@ -10,7 +10,7 @@ import (
 // A search is what the wire shows of one process's efforts to reach one group, in its running time.
 type search struct {
 	began, probed time.Duration // the first and the latest of a run of probes, with no gap of a timeout
-	answered      time.Duration // when a replica last replied that it was in touch with a quorum
+	answered      time.Duration // when a replica last replied that it was in touch with a quorum; through a peer, only the leader counts
 }
 
 var noSearch = search{probed: world.Never, answered: world.Never}
@@ -27,8 +27,17 @@ func (p *process) noteSent(m *message.Message) {
 }
 
 func (p *process) noteReceived(m *message.Message) {
-	if status, is := m.Body.(*message.Status); is && status.Live && status.Reply && m.Via == 0 {
-		p.searches[m.Group].answered = p.world.Now.Running
+	status, is := m.Body.(*message.Status)
+	if !is || !status.Live || !status.Reply {
+		return
+	}
+	search, now := &p.searches[m.Group], p.world.Now.Running
+	leads := status.Leader == m.From && status.Term == p.n.s.groups[m.Group].term
+	switch {
+	case m.Via == 0:
+		search.answered = now
+	case leads && m.To == p.n.id:
+		search.answered = max(search.answered, now-status.Stalled)
 	}
 }
 
