@@ -50,8 +50,9 @@ func (s *sim) auditUnknown(c *call) {
 	if now-search.probed <= timeout {
 		tried = max(tried, now-search.began)
 	}
-	recovering := len(s.nodes) == 1 && c.node.forgetful && c.node.replica(c.Group).Replica == 0
-	if lost := c.node.replica(c.Group).Doubt.Blank || recovering; lost && s.groups[c.Group].members.Size() == 1 {
+	own := c.node.replica(c.Group)
+	recovering := c.node.forgetful && own.Replica == 0
+	if len(s.nodes) == 1 && (own.Doubt.Blank || recovering) {
 		tried = now // the only copy is lost, and there is nobody to ask
 	}
 	if tried < 2*timeout {
