@@ -211,3 +211,54 @@ Seed 1174 then failed the restored bound: a voter counted on the sound disk of a
 | In `settle`'s stories, nodes answer pings unless frozen. So TestSlowLeaderIsLeftInPeace rests on pings, and TestOrphansAtASilentNodeDoNotBlockTheWindow freezes n1. | No; the design changed. | Yes. No assertion changed. |
 | The model of an overloaded group ran a monitor. TestClientsShareAnOverloadedGroup **failed** until silence narrowed the window again, as it had before. | No; the system was, and was fixed. | Yes. No limit changed. That window has since been replaced. |
 | TestBurstsGetNoWrongAnswer also changes the nodes' health at random. The simulator's clients run the monitor, and a paused node answers their `LOCATE` when it wakes. | No. | Stricter, but every seed plays differently. On the way, seed 349 **failed** `cut-off-only`: a node whose old map named only itself asked nobody. That was fixed in the node. |
+
+## Every change since 218c404, checked by someone who wrote none
+
+The check read each commit that changed a test or a checker, the two sections above included. Renames, and changes that only follow a new
+signature or add a check, are left out. "Catches" means that the bug was planted and the test failed.
+
+### Less strict than before
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The test of nodes that return after a lossy recovery now empties their folders ([58](58-four-ways-the-manual-lost-a-write.md)). | It asked the impossible: nothing on their disks tells them of the recovery (argued). | **No.** Its first form still fails: the old members say `committed`, and the write is lost. Only the operator, or a node that knows of the recovery, prevents that. |
+| The story of an empty node beside an old disk lets the survivors store their records first. | It lost two disks at once, which is more than is promised. | **No.** Its first form still loses the write. The new story and the test on real processes both catch a disk that is proved old and still counts. |
+| TestALossyRecoveryStartsNoEarlierThanAnyReplicaHasSeen was replaced by a story that reads only a report (b7bd12d). | Yes: it set most clocks ahead, which the simulator forbids. | **No**: a recovery could ignore that time and fail nothing. A new story catches that in the replica. **No test** sees the server pass on another replica's time. |
+| `unknown` may come at once from a node that has been searching for two timeouts (5294ec5). | No; a node that is cut off must now say so within 10 ms. | It catches a node that gives up early or without searching. It **missed** one that ignores its leader's replies through a peer. Those count now, and that is caught. |
+| That audit excused a group's only member (5294ec5, 1b7751c). | Yes, where the cluster has no other node to ask. | **Wider than needed.** Now only such a node is excused. Seeds 5501 and 10162, which failed at c02829b, pass there with the fix of b6d0635. |
+| * TestADeposedLeaderDoesNotAnswerByItsOldFloor waited four timeouts, not three. | Not for today's system. | It waits three again, and catches an answer by the old floor. |
+| The test of suspicion after an outage gave way to one of three faults (d14f2d4). | No. | **No**: it dropped the 30 ms in which a node that wakes must be trusted. The old test is back beside it. |
+| TestAReceiverThatStartsOverDoesNotKeepATransferAlive is gone (e62c1cf). | No; the design changed. A receiver that starts over makes a new request, and ends the old transfer (argued). | It has no successor. Only the seeds' wait for a whole cluster covers it. |
+
+### As strict
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| Three stories and four tests on real processes turn suspicion off. | No; their set-up needs a leader to stay for a timeout. | Yes. Each story catches its bug. With suspicion on, only the simulator has 20,000 writes pending at a failover. |
+| The story of 20,000 pending writes lifts the nodes' limit on what they take (f4f704e). | No; a node now takes only what it can decide in time. | Yes. The verdicts and the time are the same, and a new story covers writes that wait. |
+| The window's tests moved to `admission`. Those of quotas, portions and probes are gone (f4f704e). | No; those mechanisms are gone. | Yes. Loads and shares are the same, and one share rose from 50% to 75%. |
+| `settle`'s stories freeze a node and answer a probe, and Close may find a write unsent (a44a9aa). | No; the client now notices silence. | Yes. The same requests are expected sooner, and a write that was sent must still end as unknown. |
+| The client's test of silence makes gaps, not slow replies, and one stall counts for less (d9607ff, 49bdd93). | No; the design changed. | Yes. No upper limit rose, and the ceiling is still tested. |
+| The admission queue's tests go by its quantum, and spare a source with no more than that waiting (66605da). | No; the design changed. | Yes. The tests of equal shares did not change. |
+| The bound for `cutOff` (a63b814). | It was too loose. | Stricter. |
+| `stillForgetful` takes the node's word, and the check of incarnations waits for the turn's end (aaabbc1). | As their author says above. | Stricter, and as strict. |
+| A planted bug must fail 5 of 10,000 seeds. "Acknowledging before fsync" moved with its code. Storms have two more faults. | No. | Yes. At c117868 all 38 bugs failed five seeds, the slowest within 1,792. |
+| `vote_is_kept` holds only the process that voted (90dcce2). | Yes: it held a replaced process to its replacement's vote. | Yes. Its unit test shows that the voter is still held. |
+| `acknowledgement_is_kept` takes the entry that an acknowledgement names (e1d120c). | Yes: it took Raft's index for a claim about this leader's entry. | Stricter. It catches a leader that ignores the entry's term, and a follower that misstates it. |
+| `safe_barrier_has_a_majority` also tries the members at the turn's end (5035d18). | Yes: in seed 2741 they changed within the turn. | Yes. Backers are still taken at the admission, and three planted bugs of rejoining are still caught. |
+| A vouch for a disk that was lost no longer makes it intact (9310ceb). | Yes: the proof assumes a true vouch. | Stricter about electors. |
+| A disaster sets clocks right only after a refusal (86a9cd4). | Yes: it hid a bug. | Stricter. Its stories catch a recovery by one clock. |
+| Two tests of the server replace the story of an abandoned replacement (9b17aac). | Yes: it chose by hand the numbers that the fix now chooses. | Yes, where a majority admits the node. They catch a number that ignores earlier ones. Entry 58 names two cases that remain. |
+| The story of a snapshot and a replacement holds back more messages (969afa9, e62c1cf). | Yes: it did not reach the snapshot. | Stricter. It catches a snapshot that is stored first. |
+| The story of old members after a recovery counts their ends (24b7222). | Yes: it passed before they had run. | Stricter. It catches a replica that stays. |
+| A lane's rate limits snapshots, not the sender's setting (e62c1cf). The test of the chunks' window starts with one chunk that did not queue (c02829b). | No; the setting is gone. Yes: no first chunk has a queue ahead of it. | Yes. The rates and limits are the same. |
+| `FATE` and a read of its slot wait for each other (5894ee4). | Yes: it demanded an overlap that broke the connection's order. | Stricter. |
+| TestDataFlowsWhilePlacementIsDown waits for `/readyz` to lack only the placement group. Lossy recoveries pass `--accept-data-loss`. `status` may fail, and readers may call `can-stop`. | No; the behaviour changed. | Stricter. The flag's absence must be refused, and `status` must fail exactly when a group has no leader. |
+| Chaos's `old-disk` does not bring back a folder from before a wipe (3578b2e). | No; such a folder has been replaced. | Yes. It is started, and must exit. |
+| TestChaos has five more faults, so its seed deals another order (ee49aca). | No. | Yes. The old deck was run once with that seed, and passed. |
+| Two tests of old disks wait for a node to listen (2afaa21). TestBadRestoreWritesNothing sends a clock. | Yes: they dialled too soon. No; the request changed. | Yes. No assertion moved. |
+| FuzzCommands expects `QUEUED` after `MULTI`. FuzzLoader's sample grew, and is still two chunks. | No. | Yes. |
+| The comparison's `kill` measures Verdict alone (2002e79). | No; the scenario was unfair to etcd. | Yes. The test of `equal` runs both stores, and checks the clean-up. |
+| Bench dates a first verdict by the client's own refusal. Its backlog holds only taken writes to two timeouts (60b0c84, 2334ed6). | No; the promise is for writes that a node has taken. | Yes. The whole wait is reported beside each. A write taken after the list was read, just before the last node starts, is not held to the bound. |
+
+The five repairs in the first table only add to what is checked. Nobody else has checked them.
