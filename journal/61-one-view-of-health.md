@@ -43,6 +43,10 @@ The figures in this list are from single runs made while building. [The results]
 4. **When every link became slow at once, a majority formed for a moment**, from opinions that were already out of date. A node that suspects most
    of its neighbours now gives no opinion.
 5. **A handover to a node that had just become slow stopped the group's writes for 166 ms.** The leader now calls it off.
+6. **We expected pings to show loss.** TCP repairs most of it within a round trip, and slows down. With 5% loss a majority agreed only after 200 to 300 ms, when queues
+   had formed, or on five machines not at all. The monitor now also reads TCP's count of resent segments, and each ping carries the sender's share, so that both ends of a link know.
+7. **We thought that the loop's pacing slowed elections.** With no pacing for 50 ms after a suspicion, the first leader was elected 35 to 40 ms after a freeze, against
+   35 to 38 with it (five freezes each, 700,000 operations a second). We dropped that change.
 
 ## What a wrong suspicion costs
 
@@ -57,6 +61,4 @@ without requests, so a node that has searched in vain for that long answers at o
 
 ## Left as it is
 
-- With 5% loss a node often keeps its groups, since its neighbours seldom suspect it at the same moment. TCP's own count of retransmissions would show loss at once. The p99 was
-  near twice the usual without it.
 - A node without a replica of a group does not ping its leader. It finds a new one by asking, after a quarter of an election timeout.

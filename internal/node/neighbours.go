@@ -60,6 +60,10 @@ func (ns *neighbours) beginTurn(elapsed time.Duration, got *delivery) {
 			ns.send(reply.To, reply.Body)
 		}
 		m.Receive(&ping.Message, time.Since(ping.arrived))
+		if ping.Lane() == message.Data { // these come often enough on a busy link, and seldom on an idle one
+			sent, resent := ns.node.peers.NewSegments(ping.From)
+			m.NoteSegments(ping.From, sent, resent)
+		}
 	}
 	for _, node := range got.dataFrom {
 		m.NoteTraffic(node)

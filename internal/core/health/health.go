@@ -5,7 +5,7 @@
 // neighbour, and suspects one for either of two reasons:
 //
 //	silent  a ping has gone unanswered for longer than that link's own jitter explains
-//	slow    its pings take far longer than the other neighbours' do
+//	slow    its pings take far longer than the other neighbours' do, or its link loses far more
 //
 // Pings carry the sender's suspects, so each node also knows what the others
 // think, and a leader is replaced only if a majority of its group suspects it.
@@ -98,6 +98,13 @@ func (m *Monitor) NoteTraffic(node cluster.NodeID) {
 	}
 }
 
+// NoteSegments records that TCP has sent so many more segments to node, of which so many were resent.
+func (m *Monitor) NoteSegments(node cluster.NodeID, sent, resent int) {
+	if p := m.peer(node); p != nil {
+		p.loss.note(m.now, sent, resent)
+	}
+}
+
 // Down records that node has closed a connection, which a dying process does at once.
 func (m *Monitor) Down(node cluster.NodeID) {
 	if p := m.peer(node); p != nil {
@@ -126,6 +133,7 @@ func (m *Monitor) Receive(msg *message.Message, waited time.Duration) {
 		if p != nil && body.Lane == message.Control {
 			m.hearOpinion(p, body.Suspects)
 			m.recheck(p)
+			p.loss.reported, p.loss.reportedAt = float64(body.LossPermille)/1000, m.now
 		}
 	case *message.Pong:
 		if p != nil {
@@ -187,6 +195,7 @@ func (m *Monitor) ping(p *peer, lane message.Lane) *message.Ping {
 	ping := &message.Ping{Lane: lane, Seq: p.links[lane].send(m.now)}
 	if lane == message.Control {
 		ping.Suspects, p.pingNow = m.suspects, false
+		ping.LossPermille = uint16(1000 * p.loss.outbound(m.now))
 	}
 	return ping
 }

@@ -25,6 +25,7 @@ type mesh struct {
 	idle    bool
 	delay   func(from, to cluster.NodeID, lane message.Lane) time.Duration
 	stalled func(cluster.NodeID) bool
+	lossy   func(from, to cluster.NodeID) bool // one segment in twenty is sent again
 }
 
 type delivery struct {
@@ -47,6 +48,7 @@ func newMesh() *mesh {
 func (m *mesh) heal() {
 	m.delay = func(_, _ cluster.NodeID, _ message.Lane) time.Duration { return 0 }
 	m.stalled = func(cluster.NodeID) bool { return false }
+	m.lossy = func(_, _ cluster.NodeID) bool { return false }
 }
 
 // delayFrom delays all that node sends on the given lanes.
@@ -88,6 +90,8 @@ func (m *mesh) turn(id cluster.NodeID) {
 	for _, other := range nodes {
 		if !m.idle {
 			monitor.NoteTraffic(other)
+			resent := map[bool]int{true: 1}[m.lossy(id, other) && m.now%(10*ms) == 0]
+			monitor.NoteSegments(other, 2, resent)
 		}
 	}
 	monitor.Judge()
@@ -130,6 +134,8 @@ func TestHowSoonAMajoritySuspectsABadNode(t *testing.T) {
 		{"frozen", func(m *mesh) { m.stall(1, never) }, 30 * ms},
 		{"unable to send", func(m *mesh) { m.delayFrom(1, never, message.Control, message.Data) }, 30 * ms},
 		{"80 ms late", func(m *mesh) { m.delayFrom(1, 80*ms, message.Control, message.Data) }, 30 * ms},
+		{"losing 5% of what it sends", func(m *mesh) { m.lossy = func(from, _ cluster.NodeID) bool { return from == 1 } }, 150 * ms},
+		{"losing 5% of what it is sent", func(m *mesh) { m.lossy = func(_, to cluster.NodeID) bool { return to == 1 } }, 150 * ms},
 		{"stuck on the data lane alone", func(m *mesh) { m.delayFrom(1, never, message.Data) }, 150 * ms},
 	} {
 		m := newMesh()
@@ -183,6 +189,7 @@ func TestNobodyIsSuspectedWithoutCause(t *testing.T) {
 				return map[bool]time.Duration{true: 10 * ms}[from%2 != to%2]
 			}
 		},
+		"every link loses 5%": func(m *mesh) { m.lossy = func(_, _ cluster.NodeID) bool { return true } },
 		"one link is cut": func(m *mesh) {
 			m.delay = func(from, to cluster.NodeID, _ message.Lane) time.Duration {
 				return map[bool]time.Duration{true: never}[from+to == 3]

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,10 +52,11 @@ type reading struct {
 	peer   *peer
 	lag    [pingedLanes]time.Duration
 	jitter time.Duration
+	loss   float64
 }
 
 func (m *Monitor) read(p *peer) reading {
-	r := reading{peer: p, jitter: p.jitter.value(m.now)}
+	r := reading{peer: p, jitter: p.jitter.value(m.now), loss: p.loss.share(m.now)}
 	for lane := range pingedLanes {
 		r.lag[lane] = p.links[lane].currentLag(m.now, m.ceiling)
 	}
@@ -78,14 +80,7 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 	}
 	silent := p.away || p.late || waited >= p.timeout
 
-	slow, slowMargin := false, m.floor*slowPercent/100
-	for lane := range pingedLanes {
-		limit := slowMargin + 2*usual.lag[lane] + usual.jitter/2
-		if p.slow {
-			limit -= slowMargin / 2 // so that a node near the limit does not come and go
-		}
-		slow = slow || enabled && comparable && p.trips >= firstTrips && own.lag[lane] > limit
-	}
+	slow := enabled && comparable && p.trips >= firstTrips && m.standsOut(own, usual)
 
 	if silent || slow {
 		if !p.suspected() {
@@ -99,28 +94,50 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 	}
 }
 
-// usualAmongOthers returns what is usual for the neighbours other than p that are
-// not suspected, if there are any. The lag is their upper quartile, so that it
-// covers the nodes of another zone. The jitter is their median.
-func usualAmongOthers(p *peer, readings []reading) (usual reading, ok bool) {
-	quantile := func(quarters int, measure func(*reading) time.Duration) time.Duration {
-		var buf [16]time.Duration
-		values := buf[:0]
-		for i := range readings {
-			if other := &readings[i]; other.peer != p && !other.peer.suspected() {
-				values = append(values, measure(other))
-			}
-		}
-		if len(values) == 0 {
-			return 0
-		}
-		ok = true
-		slices.Sort(values)
-		return values[(quarters*len(values)-1)/4]
+// standsOut reports whether a neighbour's link is far worse than is usual. The
+// margins are halved for one that is slow already, so that it does not come and go.
+func (m *Monitor) standsOut(own, usual reading) bool {
+	lagMargin, lossMargin := m.floor*slowPercent/100, lossLimit
+	if own.peer.slow {
+		lagMargin, lossMargin = lagMargin/2, lossMargin/2
 	}
 	for lane := range pingedLanes {
-		usual.lag[lane] = quantile(3, func(r *reading) time.Duration { return r.lag[lane] })
+		if own.lag[lane] > 2*usual.lag[lane]+usual.jitter/2+lagMargin {
+			return true
+		}
 	}
-	usual.jitter = quantile(2, func(r *reading) time.Duration { return r.jitter })
-	return usual, ok
+	return own.loss > 3*usual.loss+lossMargin
+}
+
+// usualAmongOthers returns what is usual for the neighbours other than p that are
+// not suspected, if there are any. Lag and loss are their upper quartile, which
+// covers the nodes of another zone. The jitter is their median.
+func usualAmongOthers(p *peer, readings []reading) (usual reading, ok bool) {
+	var buf [16]reading
+	others := buf[:0]
+	for _, r := range readings {
+		if r.peer != p && !r.peer.suspected() {
+			others = append(others, r)
+		}
+	}
+	if len(others) == 0 {
+		return usual, false
+	}
+	for lane := range pingedLanes {
+		usual.lag[lane] = quartile(others, 3, func(r *reading) time.Duration { return r.lag[lane] })
+	}
+	usual.loss = quartile(others, 3, func(r *reading) float64 { return r.loss })
+	usual.jitter = quartile(others, 2, func(r *reading) time.Duration { return r.jitter })
+	return usual, true
+}
+
+// quartile returns the n-th quartile of one measure of the readings.
+func quartile[T cmp.Ordered](readings []reading, n int, measure func(*reading) T) T {
+	var buf [16]T
+	values := buf[:0]
+	for i := range readings {
+		values = append(values, measure(&readings[i]))
+	}
+	slices.Sort(values)
+	return values[(n*len(values)-1)/4]
 }

@@ -21,6 +21,7 @@ type peer struct {
 
 	trips   int // that have been timed on the control lane
 	jitter  jitter
+	loss    loss
 	timeout time.Duration // the silence after which it is suspected
 
 	late bool // it has answered no ping in time since one was late

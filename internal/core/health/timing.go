@@ -26,6 +26,12 @@ const (
 	slowPercent = 75
 	lagWindow   = 400 * time.Millisecond // the time constant of the lag
 
+	// A neighbour is slow too if more than lossLimit of its link's segments are sent
+	// again, beyond three times the others' share. A few prove nothing.
+	lossLimit  = 0.015
+	minResent  = 6
+	lossWindow = 300 * time.Millisecond
+
 	// Once a suspicion has ended, the neighbour is avoided for a time that doubles
 	// with each relapse. Each forgiveAfter without one takes a doubling back.
 	minProbation = time.Second

@@ -41,7 +41,7 @@ func samples() (messages []Message) {
 			[]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(6), Index: n(8), Data: []byte("e")}}},
 		&ChunkAck{1, 2, 3, true, true},
 		&Probe{},
-		&Ping{Data, 2, []cluster.NodeID{3}},
+		&Ping{Data, 2, []cluster.NodeID{3}, 4},
 		&Pong{Data, 2},
 		&MembersRequest{1},
 		&MembersReply{MembersRequest{1}, members},

@@ -6,9 +6,12 @@ import "github.com/tallyhoe/verdict/internal/model/cluster"
 
 // A Ping asks for a Pong on the same lane.
 type Ping struct {
-	Lane     Lane
-	Seq      uint64
-	Suspects []cluster.NodeID // on the control lane: the nodes that the sender finds silent or slow
+	Lane Lane
+	Seq  uint64
+
+	// On the control lane:
+	Suspects     []cluster.NodeID // the nodes that the sender finds silent or slow
+	LossPermille uint16           // the share of its segments to the receiver that it has lately sent again
 }
 
 func (*Ping) kind() kind { return kindPing }
@@ -16,6 +19,7 @@ func (*Ping) kind() kind { return kindPing }
 func (p *Ping) fields(c *codec) {
 	pingedLane(c, &p.Lane)
 	number(c, &p.Seq)
+	number(c, &p.LossPermille)
 	if n := length(c, len(p.Suspects), 1); c.decoding && n > 0 {
 		p.Suspects = make([]cluster.NodeID, n)
 	}

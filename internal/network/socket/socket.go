@@ -82,3 +82,10 @@ func (c *Conn) Offer(pieces ...[]byte) int {
 	clear(c.pieces)
 	return max(c.put, 0)
 }
+
+// Segments returns how many segments of data TCP has sent on c, and how many of
+// those it sent again. Both counts wrap around, and are zero except on Linux.
+func (c *Conn) Segments() (sent, resent uint32) {
+	c.raw.Control(func(fd uintptr) { sent, resent = segments(fd) })
+	return sent, resent
+}

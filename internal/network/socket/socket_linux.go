@@ -33,3 +33,12 @@ func result(n, _ uintptr, errno unix.Errno) (int, error) {
 	}
 	return int(n), nil
 }
+
+// segments returns how many segments of data the kernel has sent, and how many of those were sent again.
+func segments(fd uintptr) (sent, resent uint32) {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, 0
+	}
+	return info.Data_segs_out, info.Total_retrans
+}

@@ -7,3 +7,5 @@ import "golang.org/x/sys/unix"
 func writev(fd uintptr, pieces [][]byte) (int, error) { return unix.Writev(int(fd), pieces) }
 
 func read(fd uintptr, b []byte) (int, error) { return unix.Read(int(fd), b) }
+
+func segments(uintptr) (sent, resent uint32) { return 0, 0 }

@@ -40,7 +40,24 @@ type link struct {
 
 type outbound struct {
 	*conn
-	flushing bool
+	flushing     bool
+	sent, resent uint32 // TCP's counts of segments, when they were last read
+}
+
+// newSegments returns how far TCP's counts have risen since the last call.
+func (l *link) newSegments() (sent, resent int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	out := l.out
+	if out == nil {
+		return 0, 0
+	}
+	wasSent, wasResent := out.sent, out.resent
+	out.sent, out.resent = out.tcp.Segments()
+	if out.sent == 0 { // it has just been closed
+		return 0, 0
+	}
+	return int(out.sent - wasSent), int(out.resent - wasResent)
 }
 
 func (l *link) send(parts [][]byte) {

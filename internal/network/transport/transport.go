@@ -180,6 +180,18 @@ func (t *Transport) Send(to cluster.NodeID, lane Lane, parts ...[]byte) {
 	}
 }
 
+// NewSegments returns how many segments TCP has sent to a node on the control and
+// data lanes since the last call, and how many of those it sent again.
+func (t *Transport) NewSegments(to cluster.NodeID) (sent, resent int) {
+	if p := (*t.peers.Load())[to]; p != nil {
+		for _, lane := range []Lane{Control, Data} {
+			s, r := p.links[lane].newSegments()
+			sent, resent = sent+s, resent+r
+		}
+	}
+	return sent, resent
+}
+
 // Close ends every connection, and waits for calls of the Handler and of Serve to return.
 func (t *Transport) Close() {
 	t.mu.Lock()
