@@ -228,7 +228,7 @@ signature or add a check, are left out. "Catches" means that the bug was planted
 | That audit excused a group's only member (5294ec5, 1b7751c). | Yes, where the cluster has no other node to ask. | **Wider than needed.** Now only such a node is excused. Seeds 5501 and 10162, which failed at c02829b, pass there with the fix of b6d0635. |
 | * TestADeposedLeaderDoesNotAnswerByItsOldFloor waited four timeouts, not three. | Not for today's system. | It waits three again, and catches an answer by the old floor. |
 | The test of suspicion after an outage gave way to one of three faults (d14f2d4). | No. | **No**: it dropped the 30 ms in which a node that wakes must be trusted. The old test is back beside it. |
-| TestAReceiverThatStartsOverDoesNotKeepATransferAlive is gone (e62c1cf). | No; the design changed. A receiver that starts over makes a new request, and ends the old transfer (argued). | It has no successor. Only the seeds' wait for a whole cluster covers it. |
+| TestAReceiverThatStartsOverDoesNotKeepATransferAlive is gone (e62c1cf). | No; the design changed. A receiver that starts over makes a new request, and ends the old transfer (argued). | It had no successor. A new story catches a source that keeps to the old transfer. |
 
 ### As strict
 
@@ -261,4 +261,4 @@ signature or add a check, are left out. "Catches" means that the bug was planted
 | The comparison's `kill` measures Verdict alone (2002e79). | No; the scenario was unfair to etcd. | Yes. The test of `equal` runs both stores, and checks the clean-up. |
 | Bench dates a first verdict by the client's own refusal. Its backlog holds only taken writes to two timeouts (60b0c84, 2334ed6). | No; the promise is for writes that a node has taken. | Yes. The whole wait is reported beside each. A write taken after the list was read, just before the last node starts, is not held to the bound. |
 
-The five repairs in the first table only add to what is checked. Nobody else has checked them.
+The six repairs in the first table only add to what is checked. Nobody else has checked them.

@@ -250,3 +250,24 @@ func TestASourceServesOnlyTheTermThatItHasApplied(t *testing.T) {
 		s.must(sent.chunks[s.b.id] == 0, "nothing is sent")
 	})
 }
+
+// The source still has the first transfer, whose early chunks are gone.
+func TestAReceiverThatStartsOverDoesNotWaitForItsOldTransfer(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		rejoin := s.missWrites(0, 60)
+		stalled := false
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			chunk, is := m.Body.(*message.Chunk)
+			lost := is && chunk.Seq > 2
+			stalled = stalled || lost
+			return lost
+		}
+		rejoin()
+		s.within(2*timeout, "a has part of a snapshot", func() bool { return stalled })
+		s.moment()
+		s.a.crash(true)
+		s.net.censor = nil
+		s.a.start()
+		s.awaitCatchUp(s.a, timeout)
+	})
+}
