@@ -68,7 +68,7 @@ func (r *Replica) fetchLimit() int32 {
 	if r.members.IsVoter(r.id) {
 		return maxFetches
 	}
-	return maxFetches - 1
+	return 1
 }
 
 // canFetch reports whether a fetch should begin now.
