@@ -68,7 +68,7 @@ func (r *Replica) fetchLimit() int32 {
 	if r.members.IsVoter(r.id) {
 		return maxFetches
 	}
-	return 1
+	return maxFetches - 1
 }
 
 // canFetch reports whether a fetch should begin now.

@@ -203,7 +203,7 @@ func (r *Replica) Flush() (more bool) {
 
 // Due reports whether the disk, or the end of another group's fetch, may have given Flush something to do.
 func (r *Replica) Due() bool {
-	return r.writes.ready(r.w.Disk) || r.saving != nil || r.catchUp.fetch != nil || r.canFetch() || len(r.transfers) > 0
+	return r.writes.ready(r.w.Disk) || r.saving != nil || r.catchUp.fetch != nil || r.canFetch()
 }
 
 // Tick runs the timers. Call it every [world.Settings.Tick], and Flush afterwards.

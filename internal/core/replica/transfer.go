@@ -12,9 +12,6 @@ import (
 // maxChunkGrowth is how many times the usual size a chunk of entries may have.
 const maxChunkGrowth = 16
 
-// chunkInterval caps a transfer at 22 MB/s.
-const chunkInterval = 12 * time.Millisecond
-
 // A transfer is this replica's answer to a Fetch: the entries that the receiver
 // lacks if the log has them, and otherwise a snapshot. Any member can be the source.
 //
@@ -32,7 +29,6 @@ type transfer struct {
 
 	window   window
 	urgent   bool
-	due      time.Duration
 	inFlight []sentChunk // not yet taken by the receiver
 	received uint64      // the chunks from here on may have to be sent again
 	heard    time.Duration
@@ -101,13 +97,12 @@ func (r *Replica) sendChunks() (more bool) {
 		return lost
 	})
 	for _, t := range r.transfers {
-		if t.next.Last || len(t.inFlight) >= r.windowOf(t) || !t.urgent && r.w.Now.Running < t.due {
+		if t.next.Last || len(t.inFlight) >= r.windowOf(t) {
 			continue
 		}
 		if t.received == t.next.Seq {
 			t.advanced = r.w.Now.Running
 		}
-		t.due = max(t.due, r.w.Now.Running-chunkInterval) + chunkInterval
 		chunk := r.nextChunk(t)
 		t.next.Seq, t.next.Last = chunk.Seq+1, chunk.Last
 		t.inFlight = append(t.inFlight, sentChunk{chunk, r.w.Now.Running})
