@@ -57,11 +57,22 @@ So it is quicker, and no gentler that we could see. On one overloaded machine it
 
 Letting a node fetch for one learner at a time, instead of two, made moves take 12.6 s instead of 8.4, and gained nothing that could be seen.
 
-## What we guessed wrong
+## Moves on one machine
 
-On one machine, moves took the p99 to three times the usual. We took that for the transfers' doing, and capped each at 64 and then 43 MB/s. Nothing changed.
-Then we moved 8 MB instead of 400, and still nothing changed. So the cost is in the moves themselves. There were 29 handovers in 200 ms, and 64 new snapshot files on the one disk,
-but the machine was too busy to tell which matters. **This is not solved.** On separate machines the same moves cost about half of the usual p99 more.
+When six nodes share 8 cores and all of them receive, moves take the p99 to about three times the usual. On an overloaded machine a cap changed nothing, and neither did moving
+8 MB instead of 400, so we blamed the moves' handovers. That was wrong. On quiet machines:
+
+| 64 moves of 0.4 GB | Worst second / usual | Met the target | Seconds |
+|---|---|--:|--:|
+| As built | 2.0 to 7.1 | 0 of 10 | 1.2 to 3.9 |
+| As built, with 8 MB | 0.9 to 1.6, and once 11 | 3 of 4 | 1.3 |
+| One handover in each round | 2.8 to 4.4 | 0 of 4 | 2.4 to 3.6 |
+| One learner at a time | 2.3 to 2.9, and once 0.7 | 1 of 4 | 2.1 to 2.5 |
+| That, and 22 MB/s for each transfer (aa131ec) | 0.9 to 2.8 | 5 of 8 | 4.3 to 5.9 |
+
+The window keeps queues short, but it still fills whatever processor time is spare, and here twelve transfers share it with the sale.
+The cap helps, but one node would then need 45 s for each GB that moves to it (argued), so it was removed. **This is not solved.** A cap for nodes that lead groups, and none for a node that leads
+nothing, might serve both cases. On separate machines the same moves raise the median p99 by two thirds at most.
 
 The code did not shrink. The allowance and its exceptions are gone, but the fetch, the source's part and differences add about 850 lines more than they replace.
 
