@@ -1,5 +1,7 @@
 # Where to wait in a surge
 
+The quota and the window described here have [been replaced](62-one-overload-control.md).
+
 ## The problem
 
 At three times capacity, with clients that give up after 250 ms and send again, the cluster committed a tenth of what it

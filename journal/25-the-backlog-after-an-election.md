@@ -16,7 +16,7 @@ A profile of those moments was flat: reads, then judging, then allocation. There
 
 1. **A follower judges a closed term by its own replica** (`fate/consult.go`). It used to pass every question on to the leader. The leader now tells
    its followers at once that its first entry is committed. A follower that is behind gets two ticks, and then the leader is asked after all.
-2. **A backlog of reads is served in slices** (`fate/portion.go`): a batch is at most 512 reads, or an eighth more than recent ones.
+2. **A backlog of reads is served in slices** ([now by admission](62-one-overload-control.md)): a batch is at most 512 reads, or an eighth more than recent ones.
    A fixed limit would have capped a hot group (argued). This one cost it nothing: 1.43 and 1.47 million operations a second without, 1.44 and 1.46 with.
 3. **The client leaves its backlog with a follower that knows of the new leader.** It used to send everything to that leader as well, to be served twice.
 

@@ -262,3 +262,14 @@ signature or add a check, are left out. "Catches" means that the bug was planted
 | Bench dates a first verdict by the client's own refusal. Its backlog holds only taken writes to two timeouts (60b0c84, 2334ed6). | No; the promise is for writes that a node has taken. | Yes. The whole wait is reported beside each. A write taken after the list was read, just before the last node starts, is not held to the bound. |
 
 The six repairs in the first table only add to what is checked. Nobody else has checked them.
+
+## Changes that came with the overload control. By their author
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| * TestTwentyThousandPendingWritesAreSettledByOneEntry gives its three origins room for all the writes. | It failed. It needs an idle node to take 3,300 writes at once, which a node now declines at a timeout of 200 ms. | Its assertions are the same. TestWritesThatWaitToBeTakenGetTheirVerdictsAtTheElectionToo covers the writes that are not taken. |
+| * The kind `backlog` of `bench faults` judges the writes that nodes list as pending, and only reports the time for all. | It asked for 400,000 writes in 400 ms, which is more than is promised. By that measure it still fails. | No: it is the promise. It fails if none was taken, and judges all if the list is incomplete. |
+| * Five tests moved from `settle/window_test.go` to `admission/overload_test.go`: TestImpatientCallersStillGetMostOfAnOverloadedGroup, TestClientsShareAnOverloadedGroup, TestASlowGroupIsNotTakenForAnOverloadedOne, TestImpatientCallersGetAllOfASlowGroup and TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs. | Their node sent no marks. The model now has the real queue. | Rates and limits are the same, but latecomers need 75% of a share, not 50%. "The window is open" became "a burst of 10,000 is sent at once", after which the first test rests for 2 s. The last test's delay now lies on the way back to the client, not in the node. A `LOCATE` no longer waits in the model's queue. |
+| The stories in `settle/window_test.go` narrow the window with a mark, to 4 and not 16. TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle and TestBurstsGetNoWrongAnswer get marks too. | They set or provoked the old window. | The same expectations. |
+| Removed: TestOneQuickProbeDoesNotPassALongQueueForASlowDisk, TestTheQuotaFollowsTheCostOfARequest, TestACalmSpellDoesNotRaiseTheQuota and TestABacklogIsSlicedAndASteadyLoadIsNot. | What they tested is gone. | Their purposes are in TestOverloadIsServedOrRefusedWithinTwoTimeouts, TestABacklogIsNotTakenBeforeAnythingHasBeenServed and TestCapacityDoesNotDependOnTheElectionTimeout. No test bounds the length of a turn now. |
+| An open-loop `verdict bench` without `--timeout` or `--until-served` uses the client's default, and so is refused early. | It asked to wait for seconds. | Stricter on capacity, since a refusal counts as unserved. It shortens the slowest verdict, as it does for any caller. |
