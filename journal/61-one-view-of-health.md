@@ -59,6 +59,9 @@ A node that relapses is kept from leading for twice as long each time, up to 32 
 Each write used to wait for two and a half timeouts of its own before `unknown`. Now the search for a majority belongs to the node and the group, and goes on
 without requests, so a node that has searched in vain for that long answers at once. We kept the half timeout of margin, because the last sign of life may precede the cut.
 
+Four of 224,000 seeds then failed. In three, a node knew of no member but itself, so its search had asked nobody and still counted. Now only a search that sends probes counts,
+and the simulator's check excuses no case. In the fourth, an answer that needed no commit came through a relay, and passed for a sign of life of a majority that could not write.
+
 ## Left as it is
 
 - A node without a replica of a group does not ping its leader. It finds a new one by asking, after a quarter of an election timeout.

@@ -34,8 +34,8 @@ func (ws *writes) answers(as *message.Answers) {
 			}
 		}
 	}
-	if as.Term >= ws.view.Term { // a replica that is cut off can still speak for closed terms
-		ws.view.alive, ws.retries = ws.w.Now.Running, 0
+	if as.Term >= ws.view.Term {
+		ws.retries = 0
 	}
 	ws.trim()
 }

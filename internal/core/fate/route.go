@@ -25,7 +25,8 @@ type way struct {
 	alive                 time.Duration // when we last had a way to a working quorum
 	reached               time.Duration // when a direct reply last said so; our own replica is slow to notice a cut
 	refreshed             time.Duration
-	probed, probingSince  time.Duration
+	probed, probingSince  time.Duration // the latest round of probing, and the first of this search
+	asked, askingSince    time.Duration // the same, for the rounds that had anybody to ask
 	leaderHeard, viaHeard time.Duration // their last replies
 
 	electors map[cluster.NodeID]time.Duration // when each last said, through a relay, that it could elect a leader
@@ -40,8 +41,22 @@ func (v *view) patience() time.Duration { return v.w.ElectionTimeout / 4 }
 // covers the time by which the last sign of life may precede the cut.
 func (v *view) cutOff() bool {
 	timeout := v.w.ElectionTimeout
-	searched := v.w.Since(v.probed) <= timeout && v.w.Since(v.probingSince) >= 2*timeout+v.w.Tick()
-	return searched && v.w.Since(v.alive) >= 5*timeout/2
+	searched := v.asking() && v.w.Since(v.askingSince) >= 2*timeout+v.w.Tick()
+	return searched && v.w.Since(v.alive) >= v.cutOffAfter()
+}
+
+func (v *view) cutOffAfter() time.Duration { return 5 * v.w.ElectionTimeout / 2 }
+
+// asking reports whether a probe has lately gone out. None does while the origin knows of nobody to ask.
+func (v *view) asking() bool { return v.w.Since(v.asked) <= v.w.ElectionTimeout }
+
+// ask sends a probe in search of the group.
+func (v *view) ask(route message.Route) {
+	if !v.asking() {
+		v.askingSince = v.w.Now.Running
+	}
+	v.asked = v.w.Now.Running
+	v.w.Send(v.group, route, new(message.Probe))
 }
 
 // probe asks the other replicas for their status, at most once a tick. If none
@@ -88,7 +103,7 @@ func (v *view) refresh() {
 func (v *view) probeVia(relay cluster.NodeID) {
 	for _, m := range v.Members.List {
 		if m.Node != v.w.Self && m.Node != relay {
-			v.w.Send(v.group, message.Route{To: m.Node, Via: relay}, new(message.Probe))
+			v.ask(message.Route{To: m.Node, Via: relay})
 		}
 	}
 }
@@ -97,7 +112,7 @@ func (v *view) probeVia(relay cluster.NodeID) {
 // that we know may all have been removed, and another node may know their successors.
 func (v *view) probeStranger(node cluster.NodeID) {
 	if _, member := v.Members.On(node); !member {
-		v.w.Send(v.group, message.Direct(node), new(message.Probe))
+		v.ask(message.Direct(node))
 	}
 }
 

@@ -30,7 +30,7 @@ type Tracker struct {
 
 // NewTracker returns a tracker for g that knows nothing of it yet.
 func NewTracker(w *world.World, g cluster.GroupID) *Tracker {
-	t := &Tracker{w: w, requested: world.Never, view: view{w: w, group: g, way: way{probed: world.Never, refreshed: world.Never}, dated: world.Never}}
+	t := &Tracker{w: w, requested: world.Never, view: view{w: w, group: g, way: way{probed: world.Never, asked: world.Never, refreshed: world.Never}, dated: world.Never}}
 	t.view.electors = map[cluster.NodeID]time.Duration{}
 	stream := w.Nonce()
 	t.writes = writes{w: w, view: &t.view, stream: stream, first: 1, next: 1}
@@ -63,6 +63,11 @@ func (t *Tracker) Receive(m *message.Message) {
 	case *message.Receipt:
 		t.writes.receipt(body)
 	case *message.Answers:
+		// A replica that is cut off can still speak for closed terms. And through a
+		// relay, only a status can show whether the leader's majority can write.
+		if body.Stream == t.writes.stream && body.Term >= t.view.Term && m.Via == 0 {
+			t.view.alive = t.w.Now.Running
+		}
 		t.writes.answers(body)
 	case *message.ReadReply:
 		t.reads.reply(body)
@@ -172,7 +177,7 @@ func (t *Tracker) Pending(dst []Pending) []Pending {
 
 // Abandon answers every request, for a node that can no longer find out.
 func (t *Tracker) Abandon() {
-	t.writes.abandon()
+	t.writes.abandon(t.w.Now.Running)
 	t.reads.refuse(t.w.Now.Running)
 }
 

@@ -127,6 +127,10 @@ func (ws *writes) tick() {
 		return
 	}
 	timeout := ws.w.ElectionTimeout
+	// With nobody to ask, no search can show that the node is cut off. Each request must wait that long itself.
+	if cutoff := ws.w.Now.Running - ws.view.cutOffAfter(); !ws.view.asking() && ws.view.alive <= cutoff {
+		ws.abandon(cutoff)
+	}
 	ws.noteStall()
 	ws.refuseOverdue()
 	ws.endConsultation()
@@ -138,13 +142,13 @@ func (ws *writes) tick() {
 	}
 }
 
-// abandon answers unknown to every request.
-func (ws *writes) abandon() {
-	for _, e := range ws.waiting.RemoveAll(ws.w.Now.Running) {
+// abandon answers unknown to the requests that had arrived by t.
+func (ws *writes) abandon(t time.Duration) {
+	for _, e := range ws.waiting.RemoveAll(t) {
 		ws.takeNow(e.Request, e.Arrived)
 	}
 	for i := range ws.queue {
-		if p := &ws.queue[i]; p.req != nil {
+		if p := &ws.queue[i]; p.req != nil && p.arrived <= t {
 			ws.w.Mark("write.unknown")
 			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil)
 		}

@@ -50,11 +50,6 @@ func (s *sim) auditUnknown(c *call) {
 	if now-search.probed <= timeout {
 		tried = max(tried, now-search.began)
 	}
-	own := c.node.replica(c.Group)
-	recovering := c.node.forgetful && own.Replica == 0
-	if len(s.nodes) == 1 && (own.Doubt.Blank || recovering) {
-		tried = now // the only copy is lost, and there is nobody to ask
-	}
 	if tried < 2*timeout {
 		s.fail("cut-off-only", "%v, after trying for only %v", c, tried)
 	}
