@@ -214,7 +214,7 @@ Seed 1174 then failed the restored bound: a voter counted on the sound disk of a
 
 ## Every change since 218c404, checked by someone who wrote none
 
-The check read each commit that changed a test or a checker, the two sections above included. Renames, and changes that only follow a new
+The check read each commit up to 87fd768 that changed a test or a checker, the two sections above included. Renames, and changes that only follow a new
 signature or add a check, are left out. "Catches" means that the bug was planted and the test failed.
 
 ### Less strict than before
@@ -225,7 +225,7 @@ signature or add a check, are left out. "Catches" means that the bug was planted
 | The story of an empty node beside an old disk lets the survivors store their records first. | It lost two disks at once, which is more than is promised. | **No.** Its first form still loses the write. The new story and the test on real processes both catch a disk that is proved old and still counts. |
 | TestALossyRecoveryStartsNoEarlierThanAnyReplicaHasSeen was replaced by a story that reads only a report (b7bd12d). | Yes: it set most clocks ahead, which the simulator forbids. | **No**: a recovery could ignore that time and fail nothing. A new story catches that in the replica. **No test** sees the server pass on another replica's time. |
 | `unknown` may come at once from a node that has been searching for two timeouts (5294ec5). | No; a node that is cut off must now say so within 10 ms. | It catches a node that gives up early or without searching. It **missed** one that ignores its leader's replies through a peer. Those count now, and that is caught. |
-| That audit excused a group's only member (5294ec5, 1b7751c). | Yes, where the cluster has no other node to ask. | **Wider than needed.** Now only such a node is excused. Seeds 5501 and 10162, which failed at c02829b, pass there with the fix of b6d0635. |
+| That audit excused a group's only member (5294ec5, 1b7751c). | **No; the system was.** It said `unknown` after a search that had asked nobody. | **No.** The excuse was narrowed, and is gone since 87fd768 fixed the system. Seeds 5501 and 10162, which failed at c02829b, pass there with the fix of b6d0635. |
 | * TestADeposedLeaderDoesNotAnswerByItsOldFloor waited four timeouts, not three. | Not for today's system. | It waits three again, and catches an answer by the old floor. |
 | The test of suspicion after an outage gave way to one of three faults (d14f2d4). | No. | **No**: it dropped the 30 ms in which a node that wakes must be trusted. The old test is back beside it. |
 | TestAReceiverThatStartsOverDoesNotKeepATransferAlive is gone (e62c1cf). | No; the design changed. A receiver that starts over makes a new request, and ends the old transfer (argued). | It had no successor. A new story catches a source that keeps to the old transfer. |
@@ -258,6 +258,7 @@ signature or add a check, are left out. "Catches" means that the bug was planted
 | TestChaos has five more faults, so its seed deals another order (ee49aca). | No. | Yes. The old deck was run once with that seed, and passed. |
 | Two tests of old disks wait for a node to listen (2afaa21). TestBadRestoreWritesNothing sends a clock. | Yes: they dialled too soon. No; the request changed. | Yes. No assertion moved. |
 | FuzzCommands expects `QUEUED` after `MULTI`. FuzzLoader's sample grew, and is still two chunks. | No. | Yes. |
+| * The [audit](../results/audit.md#every-run) counts disorder after `FATE` apart, gives `--suspect-after 10ms`, and crashes nodes sooner in a move. Checked by reading. | No. Yes: a node refuses 1 ms. No. | Yes. Both bounds still apply to each call, the flags must still be ignored, and more groups are left to move. |
 | The comparison's `kill` measures Verdict alone (2002e79). | No; the scenario was unfair to etcd. | Yes. The test of `equal` runs both stores, and checks the clean-up. |
 | Bench dates a first verdict by the client's own refusal. Its backlog holds only taken writes to two timeouts (60b0c84, 2334ed6). | No; the promise is for writes that a node has taken. | Yes. The whole wait is reported beside each. A write taken after the list was read, just before the last node starts, is not held to the bound. |
 
