@@ -80,6 +80,10 @@ func (t *Tracker) Local(s message.Status, trusted bool) {
 		t.view.suspect(lost)
 	}
 	sameLeader := s.Leader != 0 && s.Leader == t.local.Leader && s.Term == t.local.Term
+	if trusted && t.trusted && s.Leader != 0 && !sameLeader { // not in a cold start, when nothing says how much the group can do
+		t.writes.waiting.NoteFailover()
+		t.reads.waiting.NoteFailover()
+	}
 	t.local, t.trusted = s, trusted
 	// A replica believes in its leader for an election timeout after a cut. The node knows better.
 	if sameLeader && s.Members.Size() > 1 && t.w.Health.MostlySilent() {
