@@ -39,6 +39,20 @@ The stall rule exists because TestPendingHoldsAtFollowersGetVerdicts failed with
 [The figures](../results/overload.md) are beside their raw output. A cold start now keeps the promise, and capacity is as before. **Several targets are still missed**:
 in a surge the slowest verdict takes 420 to 760 ms, starved nodes can be late, and a timeout of 30 ms is not steady near capacity.
 
+## It slowed failover
+
+We had argued that a failover's backlog would be served. At 700,000 operations a second it was not served soon: new leaders were elected within 60 ms, but the slowest write of each
+tenth of a second then ran, for example, 200, 229, 191 and 124 ms. A new leader's node had never taken that group's requests, so its limit began at 16. The backlog was marked, and the
+client's window closed and reopened slowly.
+
+| Option | Slowest write, worst of three faults: second leader, delay, loss | One surge to three times capacity |
+|---|---|---|
+| As it was (87fd768) | 136, 233, 298 ms | 93% commit; slowest verdict 370 ms |
+| Mark only a queue that has stood for 100 ms, as CoDel does, and allow a larger burst after a new leader (9b829a7) | 103, 182, 206 ms | 88%; 648 ms |
+| **Do both only for 150 ms after a new leader or a change of suspicion, and not in an overload** | [see the results](../results/one-machine-fails.md) | |
+
+The second is the more general rule, but it reacts later to a real surge, and there a promise is at stake. One run of each is thin evidence, so we took the one that leaves a surge as it was.
+
 ## What is left
 
 - **The code grew**, by about 550 lines, overlapping reads included. The client's half shrank, but a fair queue did not exist before.

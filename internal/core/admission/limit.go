@@ -13,9 +13,9 @@ const (
 	// lets a pipeline that arrives at an idle node go in one round.
 	Burst = 1024
 
-	// failoverBurst takes the place of Burst for a group that has just failed over.
-	// Even a starved node decides that much within the two timeouts, at their default.
-	failoverBurst = 6 * Burst
+	// backlogBurst takes the place of Burst just after a failover. Even a starved
+	// node decides that much within the two timeouts, at their default.
+	backlogBurst = 6 * Burst
 
 	// With less than lightLoad in flight, the time that a request needs is taken to
 	// be the disks' and links' own. Every node falls to that if its limits are too low.

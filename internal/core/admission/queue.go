@@ -22,10 +22,7 @@ const (
 	// WaitTarget is the wait after which a request is marked as delayed.
 	WaitTarget = 20 * time.Millisecond
 
-	// A queue marks nothing until it has gone for burstTime without running empty,
-	// unless it has marked within overloadMemory. As in CoDel, a queue that drains by
-	// itself is a burst, and senders that slowed down for it would drain it late.
-	burstTime      = 100 * time.Millisecond
+	// A queue that has marked a request within overloadMemory is overloaded, whatever else has happened.
 	overloadMemory = time.Second
 
 	// quantum is the cost that a connection is served in one turn.
@@ -42,10 +39,7 @@ type Queue struct {
 	limit    limit
 	inFlight int // the cost of the requests that are taken and not done
 	stalled  bool
-	failover time.Duration // when the group last changed its leader
-
-	emptied time.Duration // when no request was last waiting
-	marked  time.Duration // when one was last marked
+	marked   time.Duration // when a request was last marked
 
 	flows map[int64]*flow
 	turns []*flow // the first is being served
@@ -68,7 +62,7 @@ type flow struct {
 
 // New returns an empty queue. The target is ReadTarget or WriteTarget.
 func New(w *world.World, target time.Duration) Queue {
-	return Queue{w: w, limit: limit{target: target}, flows: map[int64]*flow{}, failover: world.Never, marked: world.Never}
+	return Queue{w: w, limit: limit{target: target}, flows: map[int64]*flow{}, marked: world.Never}
 }
 
 // cost is the work in r, counted in small requests.
@@ -89,16 +83,19 @@ func (q *Queue) LastServed() time.Duration { return q.limit.servedAt }
 // It holds until the next call, or until a request is served.
 func (q *Queue) SetStalled(stalled bool) { q.stalled = stalled }
 
-// NoteFailover says that a working group has a new leader. Its backlog is about to
-// come, perhaps to a node that has served none of its requests and so has no limit to go by.
-func (q *Queue) NoteFailover() { q.failover = q.w.Now.Running }
+// inBacklog reports whether what waits is probably the backlog of a failover. That drains
+// by itself, and later if its senders slow down. And it may come to a node that
+// has served none of the group's requests, and so has no limit to go by.
+func (q *Queue) inBacklog() bool {
+	return q.w.Now.Running < q.w.Load.BacklogUntil && q.w.Since(q.marked) >= overloadMemory
+}
 
 func (q *Queue) hasRoom() bool {
 	load := &q.w.Load
 	if q.inFlight < q.limit.value() || load.InFlight+load.Reserved < Burst {
 		return true
 	}
-	if q.w.Since(q.failover) < burstTime && load.InFlight+load.Elsewhere < failoverBurst {
+	if q.inBacklog() && load.InFlight+load.Elsewhere < backlogBurst {
 		return true
 	}
 	return q.stalled && load.InFlight+load.Elsewhere < int((q.w.ElectionTimeout-slowestElection)/slowestDecision)
@@ -109,9 +106,6 @@ func (q *Queue) Offer(r *request.Request) (taken bool) {
 	if q.len == 0 && q.hasRoom() {
 		q.Take(r)
 		return true
-	}
-	if q.len == 0 {
-		q.emptied = q.w.Now.Running
 	}
 	f := q.flows[r.Source]
 	if f == nil {
@@ -162,15 +156,11 @@ func (q *Queue) Done(r *request.Request, taken time.Duration, served bool) {
 		q.limit.sample(q.w.Since(taken), load.InFlight+load.Elsewhere < lightLoad)
 		q.limit.serve(q.w.Now.Running, q.w.ElectionTimeout, c)
 	}
-	if q.len > 0 && q.overloaded() && q.delays(r.Source) {
+	if q.len > 0 && !q.inBacklog() && q.delays(r.Source) {
 		q.marked = q.w.Now.Running
 		r.MarkDelayed()
 	}
 	q.charge(-c)
-}
-
-func (q *Queue) overloaded() bool {
-	return q.w.Since(q.emptied) >= burstTime || q.w.Since(q.marked) < overloadMemory
 }
 
 // delays reports whether source has too much waiting. One turn's worth is its fair

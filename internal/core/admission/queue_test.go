@@ -100,3 +100,25 @@ func TestOnlyASourceWithMoreThanItsShareWaitingIsToldToSendLess(t *testing.T) {
 		t.Errorf("marked: %v before the target, %v after it, %v of another source", early.Delayed, late.Delayed, other.Delayed)
 	}
 }
+
+func TestTheBacklogOfAFailoverIsTakenAndNotMarked(t *testing.T) {
+	q, taken := fullQueue()
+	q.w.ExpectBacklog()
+	offer(q, 0, false, 0, backlogBurst)
+	if q.Len() > len(taken) {
+		t.Errorf("%d of the backlog wait", q.Len())
+	}
+	during, after := taken[0], taken[1]
+	q.w.Now.Running += 2 * WaitTarget
+	q.Done(during, 0, true)
+	q.w.Now.Running = q.w.Load.BacklogUntil
+	q.Done(after, 0, true)
+	if during.Delayed || !after.Delayed {
+		t.Errorf("marked: %v during the failover, %v after it", during.Delayed, after.Delayed)
+	}
+
+	q.w.ExpectBacklog()
+	if q.Done(taken[2], 0, true); !taken[2].Delayed {
+		t.Error("a failover hid an overload that had already begun")
+	}
+}

@@ -80,9 +80,9 @@ func (t *Tracker) Local(s message.Status, trusted bool) {
 		t.view.suspect(lost)
 	}
 	sameLeader := s.Leader != 0 && s.Leader == t.local.Leader && s.Term == t.local.Term
-	if trusted && t.trusted && s.Leader != 0 && !sameLeader { // not in a cold start, when nothing says how much the group can do
-		t.writes.waiting.NoteFailover()
-		t.reads.waiting.NoteFailover()
+	// After a cold start the replica is not trusted yet, and nothing says how much the group can do.
+	if trusted && t.trusted && s.Leader != 0 && !sameLeader {
+		t.w.ExpectBacklog()
 	}
 	t.local, t.trusted = s, trusted
 	// A replica believes in its leader for an election timeout after a cut. The node knows better.
@@ -154,6 +154,9 @@ func (t *Tracker) searching() bool {
 
 // CheckRoute acts on the node's view of its neighbours. Call it when that has changed.
 func (t *Tracker) CheckRoute() {
+	if t.trusted {
+		t.w.ExpectBacklog() // a node has fallen silent, or has woken
+	}
 	waiting := !t.writes.idle() || !t.reads.idle()
 	if t.view.cutOff() || waiting && t.w.Health.Suspects(t.view.Leader) {
 		t.view.probe()

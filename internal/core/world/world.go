@@ -72,15 +72,21 @@ type Counter interface {
 	Load() int32
 }
 
-// Load is what admission needs to know beyond one group. The node sets the
-// last two fields before each turn, if it has several hosts.
+// Load is what admission needs to know beyond one group. The node sets
+// Elsewhere and Reserved before each turn, if it has several hosts.
 type Load struct {
 	Waiting  int // requests that this host has not taken yet
 	InFlight int // the cost of those that it has taken and not answered, beyond each queue's allowance
 
 	Elsewhere int // the same cost at the node's other hosts
 	Reserved  int // the part of the node's burst that this host must leave to them
+
+	BacklogUntil time.Duration // see [World.ExpectBacklog]
 }
+
+// ExpectBacklog says that a failover is under way, so that for a moment more requests
+// may wait than the node would otherwise allow.
+func (w *World) ExpectBacklog() { w.Load.BacklogUntil = w.Now.Running + 150*time.Millisecond }
 
 // Settings are a node's choices. Those that the cluster shares follow its map.
 type Settings struct {
