@@ -42,6 +42,10 @@ a sender with a lower one. The list is in the replica's own state, so its votes 
 the disk, so it does not witness until the list is durable. Any quorum that includes the old process also includes a replica that helped the new one to rejoin,
 and whoever counts that quorum hears from it. The list costs one byte a message until a member has been replaced, and about eight more for each that has.
 
+At first a replica forgot a number when that member was removed, to keep the list short. [That lost writes](../proof/REVIEW.md#a-second-review-outside-the-proof): a replica that
+catches up passes through the old memberships, and nobody told it. We could have waited until every member held the removal, but removed replicas and tails
+would each need an argument. So the list keeps one number for each replaced node that has ever held a replica of the group.
+
 ## 3. A lost tombstone was never restored
 
 "One lost disk at a time" meant: until the node's replicas have rejoined. A node that had *given up* its replica had nothing to rejoin, so it looked whole at once,

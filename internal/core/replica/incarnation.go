@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -15,6 +13,9 @@ import (
 // replicas carries the incarnations that its sender knows, and the receiver stores
 // them before it answers. Any quorum with the old process in it includes a replica
 // that helped the replacement to rejoin, and whoever counts that quorum hears from it.
+//
+// A number is kept after its node has left the group. A replica that catches up
+// passes through the old memberships, and has only its source to tell it.
 
 // fromCurrentIncarnation takes in the incarnations on m, and reports whether its
 // sender and this replica are both the latest known of their nodes.
@@ -35,25 +36,24 @@ func (r *Replica) learnIncarnation(x cluster.Incarnation) {
 		return
 	}
 	known, news := r.state.Incarnations.With(x)
-	if news && !r.members.Dropped(x.Replica) {
-		r.state.Incarnations = known
-		r.ballot.Discard(x.Replica)
-		r.persist(nil)
-		r.incarnationsWritten = r.writes.latest()
+	if !news {
+		return
 	}
+	r.state.Incarnations = known
+	if member, ok := r.members.On(x.Node); ok {
+		r.ballot.Discard(member.Replica) // x may name a later replica on that node
+	}
+	r.persist(nil)
+	r.incarnationsWritten = r.writes.latest()
 }
 
 // incarnationsDurable reports whether a restart would keep all that the replica knows of them.
 // Until then it witnesses no barrier, and stores no snapshot that might hold one.
 func (r *Replica) incarnationsDurable() bool { return r.incarnationsWritten <= r.w.Disk.Durable() }
 
-// tickIncarnations takes in what the map says, and forgets the replicas that have been removed.
+// tickIncarnations takes in what the map says.
 func (r *Replica) tickIncarnations() {
 	for _, m := range r.members.List {
 		r.learnIncarnation(cluster.Incarnation{Replica: m.Replica, Node: m.Node, Number: r.w.Incarnations[m.Node]})
-	}
-	removed := func(x cluster.Incarnation) bool { return x.Replica != r.id && r.members.Dropped(x.Replica) }
-	if slices.ContainsFunc(r.state.Incarnations, removed) {
-		r.state.Incarnations = slices.DeleteFunc(slices.Clone(r.state.Incarnations), removed)
 	}
 }

@@ -49,17 +49,11 @@ func (c *chronicle) noteIncarnations(id message.EntryID, known cluster.Incarnati
 	}
 }
 
-// requireIncarnations checks that known covers what the leader of entry id knew, but for
-// replicas that have been removed. The chronicle learns of a removal at the end of the turn.
+// requireIncarnations checks that known covers what the leader of entry id knew.
 func (c *chronicle) requireIncarnations(n *node, id message.EntryID, known cluster.Incarnations) {
 	for _, x := range c.incarnations[id] {
-		if x.Node == n.id || known.Of(x.Node) >= x.Number {
-			continue
+		if x.Node != n.id && known.Of(x.Node) < x.Number {
+			c.s.fail("incarnation", "%v answers for %+v of group %d, and could forget %+v", n, id, c.id, x)
 		}
-		c.s.after(0, func() {
-			if !c.members.Dropped(x.Replica) {
-				c.s.fail("incarnation", "%v answers for %+v of group %d, and could forget %+v", n, id, c.id, x)
-			}
-		})
 	}
 }

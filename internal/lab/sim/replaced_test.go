@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -83,5 +86,53 @@ func TestAnEmptyNodeEndsTheWaitAfterAPowerCut(t *testing.T) {
 		s.d.start()
 		s.expectValue(s.successor(), "count", "1")
 		s.expect(s.req(s.d, s.incr(0)), outcome.Committed)
+	})
+}
+
+// A replica that catches up passes through old memberships. It must hear of a
+// replacement in them, though its source has since removed that member.
+func TestAReplacedNodeDoesNotCountAfterItsReplicaIsRemoved(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.leader.process.world.LogTail = 1 << 20
+		change := func(op command.ChangeOp, n *node) {
+			s.expect(s.req(s.leader, s.change(0, op, n)), outcome.Committed)
+			s.pass(3 * timeout)
+		}
+		reconnect := s.isolate(s.d)
+		old := s.replaceMachine(s.a)
+		s.within(10*timeout, "the replacement rejoins", func() bool { return !s.a.stillForgetful() })
+
+		// The group shrinks to the leader, a and d. It commits writes, and then a moves.
+		change(command.Remove, s.b)
+		change(command.Remove, s.c)
+		shrunk := s.group.members.Epoch
+		for range 30 {
+			s.commit(s.leader)
+		}
+		change(command.AddLearner, s.outsider)
+		change(command.Promote, s.outsider)
+		change(command.Remove, s.a)
+
+		// d catches up as far as the group of three, and no further.
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			switch body := m.Body.(type) {
+			case *message.Chunk:
+				return body.Meta.Index >= shrunk
+			case *message.Fetch:
+				return to != s.leader.id
+			case *message.Raft:
+				return to == s.d.id && (from != s.leader.id || len(body.Msg.Entries) > 0)
+			}
+			return to == s.d.id && from != s.leader.id
+		}
+		reconnect()
+		s.within(20*timeout, "d knows the group of three", func() bool { return s.d.replica(0).Members.Epoch == shrunk })
+
+		s.isolate(s.d, s.a)
+		s.net.censor = nil
+		changeBack := s.runInstead(s.a, old)
+		s.noSuccessor()
+		s.must(s.a.process.world.Replaced, "the old process knows that it has been replaced")
+		changeBack()
 	})
 }

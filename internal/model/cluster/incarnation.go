@@ -11,8 +11,8 @@ type Incarnation struct {
 	Number  uint64
 }
 
-// Incarnations lists the highest known numbers for a group's replicas, and leaves
-// out zeros. It is a value: it is never modified in place.
+// Incarnations lists the highest known number for each node that has held a replica
+// of a group, and leaves out zeros. It is a value: it is never modified in place.
 type Incarnations []Incarnation
 
 // Of returns the highest number that the list has for node.
@@ -27,14 +27,9 @@ func (list Incarnations) Of(node NodeID) (number uint64) {
 
 // With returns the list with x in it, and reports whether x was news.
 func (list Incarnations) With(x Incarnation) (_ Incarnations, news bool) {
-	i := slices.IndexFunc(list, func(old Incarnation) bool { return old.Replica == x.Replica })
-	switch {
-	case x.Number == 0 || i >= 0 && list[i].Number >= x.Number:
+	if x.Number <= list.Of(x.Node) {
 		return list, false
-	case i < 0:
-		return append(slices.Clip(list), x), true
 	}
-	list = slices.Clone(list)
-	list[i] = x
-	return list, true
+	others := slices.DeleteFunc(slices.Clone(list), func(old Incarnation) bool { return old.Node == x.Node })
+	return append(others, x), true
 }
