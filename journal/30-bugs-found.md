@@ -43,6 +43,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | After a cold start the votes split, which cost over half a timeout. | The wait for the last voter counted as time in which the best had failed to run, so all ran when it ended. | TestWhenTheWaitForTheFifthEndsOnlyOneRuns |
 | A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
 | A group split its vote in every term, and had no leader (seed 52051). | One voter had missed a change of members, so it did not give way to the new one, whose log was newer. Their timers kept them in step. | `election`: TestANewerLogGoesFirstThoughItsOwnerIsNotKnownToVote |
+| After an outage, a read showed a hold 3.5 seconds past its end. Found in one of a million seeds, 350864. | A leader had confirmed the read, which waited for the entry that moves time. The next leader's first entry, which carries no time, took that entry's place. A leader that steps down now confirms its reads again. | TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt |
 
 ## On real processes
 

@@ -42,6 +42,14 @@ func (q *Queue[T]) Len() int { return len(q.reads) }
 // Retry says that the rounds under way may never be confirmed.
 func (q *Queue[T]) Retry() { q.again = true }
 
+// Unconfirm makes every read wait for another round.
+func (q *Queue[T]) Unconfirm() {
+	for i := range q.reads {
+		q.reads[i].confirmed = false
+	}
+	q.Retry()
+}
+
 // Begin returns the number of a new round, if a read needs one. The caller must
 // start that round afterwards.
 func (q *Queue[T]) Begin() (round uint64, ok bool) {

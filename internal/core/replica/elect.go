@@ -14,6 +14,10 @@ func (r *Replica) changeRole(leader cluster.ReplicaID) {
 	if leader == old {
 		return
 	}
+	if r.lead != nil {
+		// The reads may wait for an entry that moves time, and the next leader may replace that entry.
+		r.reads.queue.Unconfirm()
+	}
 	r.lead = nil
 	r.leader.id, r.leader.heard, r.leader.hearsUs = leader, r.w.Now.Running, false
 	r.reads.queue.Retry()

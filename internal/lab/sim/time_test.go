@@ -29,6 +29,26 @@ func TestANewLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
 	})
 }
 
+// The read waits for an entry that moves time, and the successor's first takes that entry's place.
+func TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", timeout/2)), outcome.Committed)
+		s.pass(timeout / 4)
+		s.loseRaft(raftpb.MsgApp)
+		s.pass(timeout / 2)
+		c := s.plain(s.leader, read(0, key(0, 0)))
+		s.moment()
+
+		resume := s.leader.pause()
+		s.net.censor = nil
+		heir := s.successor()
+		s.commitNoFurther(heir.replica(0).Last - 1)
+		resume()
+		s.expect(c, 0)
+		s.must(!c.Refused && c.op().Result[0].Text == "", c.String()+" finds nothing")
+	})
+}
+
 // commitNoFurther holds the commit index back for a while, as slow disks might.
 func (s *stage) commitNoFurther(index uint64) {
 	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
