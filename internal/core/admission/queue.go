@@ -87,7 +87,13 @@ func (q *Queue) SetStalled(stalled bool) { q.stalled = stalled }
 // by itself, and later if its senders slow down. And it may come to a node that
 // has served none of the group's requests, and so has no limit to go by.
 func (q *Queue) inBacklog() bool {
-	return q.w.Now.Running < q.w.Load.BacklogUntil && q.w.Since(q.marked) >= overloadMemory
+	return q.w.Now.Running < q.w.Load.BacklogUntil && q.w.Since(q.marked) >= overloadMemory && !q.afterOutage()
+}
+
+// afterOutage reports whether the next request has waited longer than a failover takes. Far more
+// may then wait than any burst, and the requests that are already taken need the node first.
+func (q *Queue) afterOutage() bool {
+	return q.len > 0 && q.w.Since(q.turns[0].entries[0].Arrived) > 2*q.w.ElectionTimeout
 }
 
 func (q *Queue) hasRoom() bool {

@@ -101,6 +101,16 @@ func TestOnlyASourceWithMoreThanItsShareWaitingIsToldToSendLess(t *testing.T) {
 	}
 }
 
+func TestTheBacklogOfALongOutageGetsNoLargerBurst(t *testing.T) {
+	q, _ := fullQueue()
+	offer(q, 0, false, 0, backlogBurst)
+	q.w.Now.Running += 3 * q.w.ElectionTimeout
+	q.w.ExpectBacklog()
+	if q.Ready() {
+		t.Error("more is taken before anything has been served")
+	}
+}
+
 func TestTheBacklogOfAFailoverIsTakenAndNotMarked(t *testing.T) {
 	q, taken := fullQueue()
 	q.w.ExpectBacklog()
