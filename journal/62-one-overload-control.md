@@ -55,7 +55,7 @@ The second is the more general rule, but it reacts later to a real surge, and th
 
 That choice had a cost that we had not looked for, and CI found it. A cold start also brings a new leader, so the larger burst let new writes crowd those that
 had been taken. With 400,000 waiting, the slowest of them took 288 to 319 ms instead of 105 to 142, and once 402. A queue that has stood for two timeouts now gets no
-larger burst: 60 to 123 ms. That is four runs of `verdict bench faults backlog` for each ([output](../results/raw/backlog-after-outage.txt)).
+larger burst: 60 to 123 ms. That is four runs of `verdict bench faults backlog` for each ([output](../results/overload/backlog-after-outage.txt)).
 
 ## What is left
 
