@@ -31,6 +31,14 @@ acknowledgement that a living leader still counts on. Now a replica whose log ha
 first, and takes only a tail that makes its log newer. If the missing entries have left memory, or 256 KB from
 its commit index do not get that far, the group still waits for a link to heal.
 
+## A candidate that cannot win
+
+One seed in a million (226636) elected nobody for 10 s on a healed network. All three voters had restarted, so a leader needed every vote, and one of them
+had an old disk. A replica that had missed its own removal still counted that one as a member, and ran too. It could never win, but it asked 3 ms sooner, and took that vote.
+Both candidates then waited equally long, so every term went the same way. Now a replica does not run while a rival's standing names a committed entry
+that is newer than its own log (TestARemovedReplicaDoesNotTakeAVoteThatTheMembersNeed). A random wait would only have made the collision less likely (argued).
+The rule only forbids a campaign, which [the proof](../proof/README.md) allows at any time and never demands, and by `leader_completeness` that campaign would have been lost.
+
 ## Timers
 
 Timeouts count *running* time. A loop that finds that it was paused or starved credits itself two

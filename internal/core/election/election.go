@@ -167,6 +167,12 @@ func (f *Field) Due(self *message.Standing, members cluster.Members) (term uint6
 	return term, true
 }
 
+// LacksCommitted reports whether self's log is older than an entry that a rival knows
+// to be committed. Then self cannot win, and would only use up votes that another needs.
+func (f *Field) LacksCommitted(self *message.Standing) bool {
+	return slices.ContainsFunc(f.Rivals(), func(r Rival) bool { return r.Commit.After(self.Last) })
+}
+
 // complete reports whether every voter that can be expected has spoken.
 func (f *Field) complete(self *message.Standing, members cluster.Members) bool {
 	return members.Count(func(m cluster.Member) bool {

@@ -114,12 +114,16 @@ func (r *Replica) campaign() {
 	if _, writing := r.writes.oldest(); writing && r.state.Vote != 0 || r.stalled() {
 		return // give a vote that is on its way to the disk its chance
 	}
-	term, due := r.field.Due(r.standing(), r.members)
+	self := r.standing()
+	term, due := r.field.Due(self, r.members)
 	if !due {
 		return
 	}
 	if term > r.state.Term {
-		r.enterTerm(term)
+		r.enterTerm(term) // even if it does not run: it can take a tail only from a term that it has entered
+	}
+	if r.field.LacksCommitted(self) {
+		return
 	}
 	r.w.Mark("election.campaign")
 	_ = r.raft().Campaign()
