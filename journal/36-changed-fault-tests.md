@@ -275,10 +275,11 @@ The six repairs in the first table only add to what is checked. Nobody else has 
 | Removed: TestOneQuickProbeDoesNotPassALongQueueForASlowDisk, TestTheQuotaFollowsTheCostOfARequest, TestACalmSpellDoesNotRaiseTheQuota and TestABacklogIsSlicedAndASteadyLoadIsNot. | What they tested is gone. | Their purposes are in TestOverloadIsServedOrRefusedWithinTwoTimeouts, TestABacklogIsNotTakenBeforeAnythingHasBeenServed and TestCapacityDoesNotDependOnTheElectionTimeout. No test bounds the length of a turn now. |
 | An open-loop `verdict bench` without `--timeout` or `--until-served` uses the client's default, and so is refused early. | It asked to wait for seconds. | Stricter on capacity, since a refusal counts as unserved. It shortens the slowest verdict, as it does for any caller. |
 
-## Changes from 87fd768 to 3f32c18, checked by someone who wrote none
+## Changes from 87fd768 to 282a13b, checked by someone who wrote none
 
 | Change | Was the test wrong? | As strict? |
 |---|---|---|
 | `requireIncarnations` no longer excuses a replica that has been removed, and so fails at once and not at the turn's end (f6c9983). | Yes: the excuse hid a bug. | Stricter. Whatever failed before still fails. With the fix taken out, it fails the new story. |
 | New stories: TestAReplacedNodeDoesNotCountAfterItsReplicaIsRemoved (f6c9983) and TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt (1de0f53). | No test was changed. | They only add. Each fails with its fix taken out. |
 | New tests of the admission queue: TestTheBacklogOfAFailoverIsTakenAndNotMarked (a054289) and TestTheBacklogOfALongOutageGetsNoLargerBurst (780ae30). | No test was changed. | They only add. Checked by reading. |
+| A new story: TestARemovedReplicaDoesNotTakeAVoteThatTheMembersNeed (282a13b). | No test was changed. | It only adds. Checked by reading. |
