@@ -61,3 +61,37 @@ without its tombstone. A paused leader could create the removed replica again. W
 A node asks each group of which it holds no replica for its members, through a read index, and writes a tombstone at that epoch. Replica IDs are log indexes,
 so that bars every replica that it can ever have had. Until then it has not rejoined the group, and `/readyz` says so.
 The price is one read for each group at each start, and that a restarted node is not ready while any group is down.
+
+## 4. A group that grows again
+
+A later [review](../proof/REVIEW.md#a-second-review-outside-the-proof) lost writes in two ways in a group that had grown from fewer than three voters, as one does after a lossy recovery. The proof covers neither.
+
+**From two voters to three.** One voter holds the third's promotion, and is cut off before it hears that this committed. The group goes on without it.
+Later the other voter loses its disk. The pair are all the voters that they know of, but share only the lost disk with the majority of three.
+
+If the promotion committed, both voters held it. One of them still does, and so does any candidate that it votes for. So the log shows when there is a danger.
+
+| Option | Verdict |
+|---|---|
+| Wait until somebody says that the promotion committed | If it did not, nobody ever will. |
+| Go by the learner's standing | A standing can be old. |
+| **Need the learner's vote too** | Built. The vote is recounted like any other. |
+
+Two voters that are trusted or vouched for still need nobody else. Otherwise the quorum is all three, as it will be once the promotion is applied.
+The barrier needs the same quorum: two trusted voters can elect a leader that has not heard of the commit, and that leader can be paused until the disk is lost.
+
+The rule alone can stop a group for good. A learner may get entries that the leader then loses. It refuses both voters, and cannot run itself.
+So until the promotion commits, the leader sends it only what both voters have acknowledged. A learner with a newer log then knows that it is a voter, and runs.
+Each of these parts has a story that fails without it.
+
+The price: if a voter restarts during that promotion while the learner is down, the group waits for the learner or for `recover`.
+Had the promotion been applied a moment sooner, it would wait too.
+
+**From one voter.** A copy of a sole voter's disk is a quorum by itself, however the group has grown since. This is open. The options were only argued:
+
+| Option | Verdict |
+|---|---|
+| A restarted sole voter waits for the other nodes of its map | A real sole voter has the same disk and hears the same silence: it is alone because the others are gone. Every restart would stop it. And the copy's map may list none of the later voters. |
+| It waits for an operator to vouch for each start | Safe. But no group with one replica would survive a restart unattended. Limited to groups that want more replicas, it misses a copy from before that wish. |
+
+[The guarantees](../docs/guarantees.md#disks) tell the operator to delete such copies.

@@ -137,16 +137,17 @@ func (g *Gate) safe(s *Seeker, p Progress) bool {
 // backers counts the voters that hold barrier or have witnessed it, and reports
 // whether a majority holds it.
 func (g *Gate) backers(barrier uint64, p Progress) (_ Count, held bool) {
-	holders := 0
+	holders := p.Members.Count(func(m cluster.Member) bool {
+		s := g.find(m.Replica)
+		return p.Match(m.Replica) >= barrier || s != nil && s.Held >= barrier
+	})
 	backers := Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
 		switch s := g.find(id); {
 		case p.Match(id) >= barrier:
-			holders++
 			return message.Doubt{}, true
 		case s == nil:
 			return message.Doubt{}, false
 		case s.Held >= barrier:
-			holders++
 			return s.Doubt, true
 		default:
 			return s.Doubt, s.Witnessed >= barrier

@@ -52,7 +52,7 @@ func (r *Replica) standing() *message.Standing {
 		From: r.id, Term: r.state.Term, Doubt: r.doubt, Writing: r.writing(),
 		Last: r.log.last(), Commit: r.log.id(r.state.Commit), Acked: r.state.Acked,
 	}
-	s.Aside = r.w.Unfit || r.w.Health.MajoritySuspects(r.w.Self, r.members) || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.members)
+	s.Aside = r.w.Unfit || r.w.Health.MajoritySuspects(r.w.Self, r.members) || !r.members.IsVoter(r.id) || r.field.Stranded(s, r.electorate())
 	return s
 }
 
@@ -115,7 +115,7 @@ func (r *Replica) campaign() {
 		return // give a vote that is on its way to the disk its chance
 	}
 	self := r.standing()
-	term, due := r.field.Due(self, r.members)
+	term, due := r.field.Due(self, r.electorate())
 	if !due {
 		return
 	}

@@ -74,7 +74,7 @@ func (r *Replica) healthy(id cluster.ReplicaID) bool {
 
 // quorate reports whether the leader hears enough voters to commit, now or once they have rejoined.
 func (r *Replica) quorate() bool {
-	return r.w.Since(r.lead.began) < r.w.ElectionTimeout || rejoin.Tally(r.members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+	return r.w.Since(r.lead.began) < r.w.ElectionTimeout || rejoin.Tally(r.electorate(), func(id cluster.ReplicaID) (message.Doubt, bool) {
 		return r.lead.gate.Doubt(id), r.active(id)
 	}).Enough(true)
 }
@@ -175,7 +175,7 @@ func (r *Replica) Transfer(node cluster.NodeID) {
 func (r *Replica) admit() {
 	l := r.lead
 	admitted := l.gate.Admit(rejoin.Progress{
-		Members: r.members, Commit: r.state.Commit, Waited: l.waited && r.state.Commit < l.first,
+		Members: r.electorate(), Commit: r.state.Commit, Waited: l.waited && r.state.Commit < l.first,
 		Match: func(id cluster.ReplicaID) uint64 { return l.peer(id).match },
 	})
 	for _, s := range admitted {

@@ -41,7 +41,7 @@ func (r *Replica) Status() message.Status {
 	case r.field != nil && s.Leader != 0:
 		s.Live, s.Silence = true, r.w.Since(r.overheard.heard)
 	case r.field != nil:
-		s.Live = r.members.IsVoter(r.id) && r.field.Live(r.standing(), r.members) // voters may hear a learner, and not each other
+		s.Live = r.members.IsVoter(r.id) && r.field.Live(r.standing(), r.electorate()) // voters may hear a learner, and not each other
 		s.Stalled = r.majorityWriting()
 	default:
 		s.Live, s.Silence = r.leader.hearsUs, r.w.Since(r.leader.heard)
@@ -67,6 +67,8 @@ type Report struct {
 	Doubt   message.Doubt     `json:"doubt,omitzero"`   // if it is not trusted
 	Stale   bool              `json:"stale,omitempty"`  // it is blank because its disk was proved to be an old copy
 	Acked   cluster.Acks      `json:"acked,omitempty"`  // by each member, at least
+
+	Promoting cluster.NodeID `json:"promoting,omitempty"` // of a learner that may already be the third voter
 
 	Term     uint64         `json:"term"`
 	Leader   cluster.NodeID `json:"leader"`
@@ -117,6 +119,9 @@ func (r *Replica) Report() Report {
 		Behind: r.behind(), Doubt: r.doubt, Stale: r.state.Stale, Acked: r.state.Acked, Witnessed: r.witnessed, GrantTerm: r.grant.term,
 		LastTerm: last.Term, Last: last.Index, Commit: r.state.Commit, Applied: r.applied.Index,
 		Time: r.clock.Estimate(), LatestTime: r.latestTime(), Floor: r.kv.Floor(), Traffic: r.traffic, KV: r.kv.Stats(),
+	}
+	if i := r.pendingThirdVoter(); i >= 0 {
+		rep.Promoting = r.members.List[i].Node
 	}
 	rep.LatestRetention, rep.Retention = r.kv.Retention()
 	if rep.Term, rep.Leader = r.Leader(); r.lead != nil {

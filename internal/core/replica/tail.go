@@ -23,7 +23,7 @@ const maxTail = 256 << 10 // bytes of entries in one message
 
 // offerTail sends the rivals that mean to run what they lack, if this replica cannot win.
 func (r *Replica) offerTail() {
-	if r.ticks%heartbeatTicks != 0 || !r.doubt.Trusted() || !r.field.Stranded(r.standing(), r.members) {
+	if r.ticks%heartbeatTicks != 0 || !r.doubt.Trusted() || !r.field.Stranded(r.standing(), r.electorate()) {
 		return
 	}
 	last := r.log.last()

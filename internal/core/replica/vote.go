@@ -53,7 +53,7 @@ func (r *Replica) countVote(in *message.Raft) {
 }
 
 func (r *Replica) recount() {
-	for _, q := range r.ballot.Recount(r.state.Term, r.members, r.field.Waited()) {
+	for _, q := range r.ballot.Recount(r.state.Term, r.electorate(), r.field.Waited()) {
 		if q.From, q.Run = r.id, r.nonce; q.To == r.id {
 			r.ballot.Reaffirm(q)
 		} else {
@@ -78,7 +78,7 @@ func (r *Replica) receiveReaffirm(yes *message.Reaffirm) {
 }
 
 func (r *Replica) closeBallot() {
-	for _, id := range r.ballot.Won(r.state.Term, r.members, r.field.Waited()) {
+	for _, id := range r.ballot.Won(r.state.Term, r.electorate(), r.field.Waited()) {
 		r.stepAs(id, r.state.Term, raftpb.MsgVoteResp, new(raftpb.Message))
 	}
 }

@@ -10,6 +10,10 @@ type Member struct {
 	Replica ReplicaID `json:"replica"`
 	Node    NodeID    `json:"node"`
 	Learner bool      `json:"learner,omitempty"`
+
+	// Promoting marks a learner that may already be the group's third voter. It is
+	// set only in the copy by which a replica counts quorums, and never stored or sent.
+	Promoting bool `json:"-"`
 }
 
 // Members is a group's membership at one point of its log. It is a value:
