@@ -71,8 +71,11 @@ func (m *Monitor) judge(p *peer, readings []reading) {
 	expected := p.links[message.Control].lag + max(own.jitter, usual.jitter)*3/2
 	p.timeout = min(max(expected+silenceMargin, m.floor), m.ceiling)
 	enabled := m.floor < m.ceiling
-	if !enabled || p.trips < firstTrips {
+	switch {
+	case !enabled:
 		p.timeout = m.ceiling
+	case p.trips < firstTrips:
+		p.timeout = min(max(firstTimeout, m.floor), m.ceiling)
 	}
 	waited := p.links[message.Control].age(m.now)
 	if waited >= m.ceiling {

@@ -13,7 +13,8 @@ const (
 	// A neighbour is silent after its link's mean round trip, one and a half times
 	// its jitter, and silenceMargin; but within the monitor's limits.
 	silenceMargin = 8 * time.Millisecond
-	firstTrips    = 4 // until so many have been timed, only the election timeout counts
+	firstTrips    = 4 // until so many have been timed, it is silent after firstTimeout
+	firstTimeout  = time.Second
 
 	// A suspicion that lasts for faultAfter is of a fault. A record of jitter is
 	// provisional for longer than it takes to find that out.
