@@ -10,7 +10,8 @@ import (
 
 func TestMemoryLimit(t *testing.T) {
 	t.Parallel()
-	o := operate(t, local.Config{Groups: 1, ServeFlags: []string{"--memory-limit", "1MiB"}})
+	// The limit is the leader's, so a busy machine must not get the leader replaced.
+	o := operate(t, local.Config{Groups: 1, ServeFlags: append([]string{"--memory-limit", "1MiB"}, withoutSuspicion...)})
 	o.run("pause")
 	// One follower has no limit, so it can agree with the others only by their log.
 	_, followers := roles(t, o.Cluster, "")

@@ -283,3 +283,8 @@ The six repairs in the first table only add to what is checked. Nobody else has 
 | New stories: TestAReplacedNodeDoesNotCountAfterItsReplicaIsRemoved (f6c9983) and TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt (1de0f53). | No test was changed. | They only add. Each fails with its fix taken out. |
 | New tests of the admission queue: TestTheBacklogOfAFailoverIsTakenAndNotMarked (a054289) and TestTheBacklogOfALongOutageGetsNoLargerBurst (780ae30). | No test was changed. | They only add. Checked by reading. |
 | A new story: TestARemovedReplicaDoesNotTakeAVoteThatTheMembersNeed (282a13b). | No test was changed. | It only adds. Checked by reading. |
+
+## TestMemoryLimit
+
+It failed in CI at 3f32c18. On a busy machine the leader was silent for 20 ms, and the one node without a limit took its place. A limit applies to the groups that a node leads,
+so the system did what the manual says, and the test no longer had the case that it is about. It now runs with suspicion off, as it did before suspicion was built. No assertion changed.

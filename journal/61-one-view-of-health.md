@@ -47,6 +47,8 @@ The figures in this list are from single runs made while building. [The results]
    had formed, or on five machines not at all. The monitor now also reads TCP's count of resent segments, and each ping carries the sender's share, so that both ends of a link know.
 7. **We thought that the loop's pacing slowed elections.** With no pacing for 50 ms after a suspicion, the first leader was elected 35 to 40 ms after a freeze, against
    35 to 38 with it (five freezes each, 700,000 operations a second). We dropped that change.
+8. **A link that had not been timed yet had only the election timeout.** With a timeout of a minute, a leader that froze just after the start stayed in office for that long,
+   and TestAFrozenLeaderIsReplacedBeforeTheElectionTimeout failed on a busy machine. Such a link now gets one second at most. The test then passed 180 of 180 runs, though at a lower load.
 
 ## What a wrong suspicion costs
 
