@@ -44,6 +44,7 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | A node that was cut off said `unknown` only after four timeouts (seed 4088). | A leader that had stepped down, and could send but not hear, kept the others waiting for half a timeout. It now stands aside at once. | TestALeaderThatHearsNobodyDoesNotDelayItsSuccessor |
 | A group split its vote in every term, and had no leader (seed 52051). | One voter had missed a change of members, so it did not give way to the new one, whose log was newer. Their timers kept them in step. | `election`: TestANewerLogGoesFirstThoughItsOwnerIsNotKnownToVote |
 | After an outage, a read showed a hold 3.5 seconds past its end. Found in one of a million seeds, 350864. | A leader had confirmed the read, which waited for the entry that moves time. The next leader's first entry, which carries no time, took that entry's place. A leader that steps down now confirms its reads again. | TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt |
+| A hold of two seconds ended at once, though every clock was right. Found by a review. | A replica that had just started took the time from one late heartbeat. It was then elected by votes that were late too, and stamped the hold with that old time. Until a leader has rejoined, its estimate no longer excuses it from waiting for fresh clocks. | TestALateHeartbeatAndOldVotesEndNoHoldEarly |
 
 ## On real processes
 

@@ -79,14 +79,16 @@ func (c *Clock) Follow(ms int64) { c.group.Observe(ms, c.w.Now, 5*c.w.ElectionTi
 // Estimate returns group time as well as this replica can tell, or 0.
 func (c *Clock) Estimate() int64 { return c.group.At(c.w.Now) }
 
-// Known reports whether self, which has led for so long, can tell group time at
-// all. After a start it cannot until it hears a majority, and what it hears first
-// may have been held up on the way. A time that its own clock does not confirm is
-// therefore believed only once fresher readings have had the chance to come.
+// Known reports whether self, which has led for so long, can tell group time at all.
 func (c *Clock) Known(self cluster.ReplicaID, members cluster.Members, led time.Duration) bool {
-	if c.Estimate() != 0 {
-		return true
-	}
+	return c.Estimate() != 0 || c.Confirmed(self, members, led)
+}
+
+// Confirmed is Known by the voters' clocks alone, as after a start. It takes a
+// majority, and what self hears first may have been held up on the way. A time that
+// its own clock does not confirm is therefore believed only once fresher readings
+// have had the chance to come.
+func (c *Clock) Confirmed(self cluster.ReplicaID, members cluster.Members, led time.Duration) bool {
 	walls, timeout := c.walls(nil, self, members), c.w.ElectionTimeout
 	behind := len(walls) - members.Majority()
 	if behind < 0 {

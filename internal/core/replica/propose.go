@@ -15,7 +15,7 @@ const idleStamp = time.Second
 // propose appends the ledger's batches, or an empty entry if one is needed.
 func (r *Replica) propose() {
 	l := r.lead
-	if !r.clock.Known(r.id, r.members, r.w.Since(l.began)) {
+	if !r.knowsTime() {
 		return
 	}
 	for r.drain(); r.lead == l; r.drain() {
@@ -36,6 +36,16 @@ func (r *Replica) propose() {
 	if r.lead == l {
 		r.proposeStamp()
 	}
+}
+
+// knowsTime reports whether the leader may stamp entries. Until it has rejoined, its
+// estimate may rest on one heartbeat that waited in a socket, and so does not count.
+func (r *Replica) knowsTime() bool {
+	led := r.w.Since(r.lead.began)
+	if r.doubt.Trusted() {
+		return r.clock.Known(r.id, r.members, led)
+	}
+	return r.clock.Confirmed(r.id, r.members, led)
 }
 
 // proposeStamp appends an entry without writes: as a barrier, to move group time,

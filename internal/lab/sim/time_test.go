@@ -92,6 +92,45 @@ func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
 	})
 }
 
+// The leader's estimate of time and its readings of the voters' clocks have both waited in sockets.
+func TestALateHeartbeatAndOldVotesEndNoHoldEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.a.crash(false)
+		s.a.start()
+		deliver := intercept[*message.Raft](s, s.leader, s.a)
+		wake := s.a.pause()
+		s.pass(timeout / 4)
+		s.leader.crash(true)
+		s.net.censor = nil
+		s.pass(3 * time.Second)
+		wake()
+		deliver()
+		s.pass(2 * timeout)
+
+		// The last word of a's recount is late, and by then the votes are long past.
+		s.leader.unfit, s.b.unfit = true, true // so that a runs
+		s.leader.start()
+		deliver = intercept[*message.Reaffirm](s, s.b, s.a)
+		s.within(grace, "a runs", func() bool { return s.a.replica(0).Term > s.group.term })
+		s.moment()
+		s.leader.unfit, s.b.unfit = false, false
+		resume := all(s.leader.pause(), s.b.pause())
+		wake = s.a.pause()
+		s.pass(3 * time.Second)
+		wake()
+		deliver()
+		s.net.censor = nil
+		s.successor()
+		write := s.req(s.a, s.hold(0, key(0, 0), "mine", 2*time.Second))
+		s.moment()
+
+		resume()
+		s.expect(write, outcome.Committed)
+		s.commit(s.a)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
 func TestAfterALongOutageAFreshIDIsNotCalledAhead(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.transfer(s.group, s.a)
