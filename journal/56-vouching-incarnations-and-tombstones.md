@@ -95,3 +95,21 @@ Had the promotion been applied a moment sooner, it would wait too.
 | It waits for an operator to vouch for each start | Safe. But no group with one replica would survive a restart unattended. Limited to groups that want more replicas, it misses a copy from before that wish. |
 
 [The guarantees](../docs/guarantees.md#disks) tell the operator to delete such copies.
+
+## 5. A replaced process is given a new replica
+
+We had thought that only a replaced node's own groups need to know of the replacement. [A review](../proof/REVIEW.md#a-third-review-replacements-and-time) showed otherwise.
+Another group, which has not heard, can make the old process a voter. The replacement later starts that replica blank. That is a lost disk, though the node has long said that it is ready.
+
+| Option | Verdict |
+|---|---|
+| Rely on the map and on the replacement's announcements | What we had. Both can be lost for a whole move. |
+| Name the incarnation in the order to add a learner | The order can come from a map that is just as old. |
+| **Have every group store the number before the replacement is ready** | Built. |
+
+A node already asks each group of which it holds no replica for its members, at every start. That request now carries its incarnation. If that is not zero, only the leader answers.
+It learns the number, commits one more entry, and then replies with the members. Whoever holds an entry knows all the numbers that its leader knew, so every later leader ignores the old process.
+If the old process was added before that entry, the reply lists it, and the replacement rejoins as a member.
+
+The price: a replacement must reach each group's leader itself before it is ready, and costs each group one entry at every start. And every group's messages now carry about ten bytes for each node
+that has ever been replaced, where before only that node's groups did. We have not measured that on a large cluster.

@@ -51,7 +51,7 @@ func (g *group) askMembers() {
 	}
 	r.asked++
 	r.wait = min(r.asked, maxAskTicks)
-	g.w.Send(g.id, message.Direct(to), &message.MembersRequest{Nonce: r.nonce})
+	g.w.Send(g.id, message.Direct(to), &message.MembersRequest{Nonce: r.nonce, Incarnation: g.w.Incarnation})
 }
 
 func (g *group) receiveMembers(reply *message.MembersReply) {

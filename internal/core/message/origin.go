@@ -57,10 +57,17 @@ func (s *Status) fields(c *codec) {
 }
 
 // A MembersRequest asks a replica for its group's members, as a linearizable read.
-type MembersRequest struct{ Nonce uint64 }
+type MembersRequest struct {
+	Nonce       uint64
+	Incarnation uint64 // the sender's; if it is not 0, a majority must store it before the reply
+}
 
-func (*MembersRequest) kind() kind        { return kindMembersRequest }
-func (r *MembersRequest) fields(c *codec) { number(c, &r.Nonce) }
+func (*MembersRequest) kind() kind { return kindMembersRequest }
+
+func (r *MembersRequest) fields(c *codec) {
+	number(c, &r.Nonce)
+	number(c, &r.Incarnation)
+}
 
 // A MembersReply holds members that were current after its request arrived.
 type MembersReply struct {

@@ -15,7 +15,8 @@ import (
 // that helped the replacement to rejoin, and whoever counts that quorum hears from it.
 //
 // A number is kept after its node has left the group. A replica that catches up
-// passes through the old memberships, and has only its source to tell it.
+// passes through the old memberships, and has only its source to tell it. Groups in
+// which the node holds no replica keep it too, or they could add the old process.
 
 // fromCurrentIncarnation takes in the incarnations on m, and reports whether its
 // sender and this replica are both the latest known of their nodes.
@@ -45,6 +46,14 @@ func (r *Replica) learnIncarnation(x cluster.Incarnation) {
 	}
 	r.persist(nil)
 	r.incarnationsWritten = r.writes.latest()
+}
+
+// spreadIncarnation has the leader learn x, and returns the index of its next entry.
+// Whoever holds that entry knows x, so once it commits every later leader does.
+func (r *Replica) spreadIncarnation(x cluster.Incarnation) (index uint64) {
+	r.learnIncarnation(x)
+	r.lead.spreading = r.log.last().Index + 1
+	return r.lead.spreading
 }
 
 // incarnationsDurable reports whether a restart would keep all that the replica knows of them.

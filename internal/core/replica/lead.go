@@ -38,7 +38,8 @@ type leadership struct {
 	appended uint64        // the last index when laggards were last noted
 	handover time.Duration // when the last transfer of leadership began
 
-	offered kv.Retention // the latest in an entry of this term
+	offered   kv.Retention // the latest in an entry of this term
+	spreading uint64       // the log must reach this index, to spread an incarnation
 }
 
 func (r *Replica) startLeading(waited bool) {

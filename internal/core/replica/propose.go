@@ -59,7 +59,8 @@ func (r *Replica) proposeStamp() {
 	expiring := next != 0 && next <= now && (idle && since >= r.w.Tick()/2 || stuck)
 	offer := r.retentionOffer()
 	offering := offer.Period != 0
-	if l.overdue = false; !expiring && !offering && l.gate.Barrier() <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
+	barrier := max(l.gate.Barrier(), l.spreading)
+	if l.overdue = false; !expiring && !offering && barrier <= last && l.stamped >= l.began && !(idle && since >= idleStamp) {
 		return
 	}
 	e := fate.NewEntry(nil, r.state.Term)

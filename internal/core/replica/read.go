@@ -33,6 +33,7 @@ type reader struct {
 	question *message.Question
 	follower *message.IndexRequest
 	members  *message.MembersRequest
+	term     uint64 // if not 0, only this term's leader may answer
 }
 
 type question struct {
@@ -46,7 +47,13 @@ func (r *Replica) receiveRead(back message.Route, read *message.Read) {
 }
 
 func (r *Replica) receiveMembersRequest(back message.Route, req *message.MembersRequest) {
-	r.reads.queue.Add(reader{back: back, members: req}, 0, r.w.Now.Running)
+	switch {
+	case req.Incarnation == 0:
+		r.reads.queue.Add(reader{back: back, members: req}, 0, r.w.Now.Running)
+	case r.lead != nil:
+		index := r.spreadIncarnation(cluster.Incarnation{Node: back.To, Number: req.Incarnation})
+		r.reads.queue.Add(reader{back: back, members: req, term: r.state.Term}, index, r.w.Now.Running)
+	}
 }
 
 func (r *Replica) receiveQuestion(back message.Route, q *message.Question) {
@@ -139,6 +146,8 @@ func (r *Replica) serveReads() {
 
 func (r *Replica) serve(rd reader, index uint64) (served bool) {
 	switch {
+	case rd.term != 0 && rd.term != r.state.Term:
+		// Another leader's entry may have taken that index. The node asks again.
 	case rd.follower != nil:
 		if index > r.state.Commit {
 			return false

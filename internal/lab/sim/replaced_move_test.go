@@ -3,43 +3,42 @@ package sim
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-func TestAReplacedProcessIsGivenNoNewReplica(t *testing.T) {
+// No map lists the replacement, so the group knows only what the replacement has told it.
+// The leader that was told is gone when the old process is added.
+func TestAReplacedProcessDoesNotBecomeAVoter(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		x := s.outsider
-		change := func(op command.ChangeOp, n *node) {
-			s.expect(s.req(s.leader, s.change(0, op, n)), outcome.Committed)
-			s.pass(3 * timeout)
-		}
-		swap := func(m machine) machine {
-			s.within(timeout, "its disk is idle", func() bool { return x.process.drive.syncing == idle })
-			x.pause()
-			was := machine{x.process, x.contents}
-			x.process, x.contents = m.process, m.contents
-			x.process.paused = false
-			x.process.wake()
-			return was
-		}
 		old := s.replaceMachine(x)
 		s.within(10*timeout, "the replacement rejoins", func() bool { return !x.stillForgetful() })
-		replacement := swap(old)
-		change(command.AddLearner, x)
-		change(command.Promote, x)
-		change(command.Remove, s.d)
-		s.a.copyDisk()
-		mend := s.isolate(s.b, s.c)
-		s.commit(s.leader) // on the leader, a and the old process
+		s.leader.crash(false)
+		heir := s.successor()
+		s.pass(timeout)
 
-		s.suspend(s.leader)
-		s.a.crash(true)
-		swap(replacement)
-		s.must(len(x.process.host.Rejoining(nil)) == 0, "the replacement says that it has rejoined")
-		s.a.restartFromCopy()
-		s.publish(1)
-		mend()
-		s.noSuccessor()
+		changeBack := s.runInstead(x, old)
+		s.expect(s.req(heir, s.change(0, command.AddLearner, x)), outcome.Committed)
+		s.pass(3 * timeout)
+		s.must(x.process.world.Replaced, "the old process knows that it has been replaced")
+		s.req(heir, s.change(0, command.Promote, x))
+		s.pass(3 * timeout)
+		member, _ := s.group.members.On(x.id)
+		s.must(member.Learner, "the old process is no voter")
+		changeBack()
+	})
+}
+
+func TestAReplacementHasNotRejoinedUntilAMajorityKnowsOfIt(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.loseRaft(raftpb.MsgApp, s.a)
+		s.replaceMachine(s.outsider)
+		s.pass(3 * timeout)
+		s.must(s.outsider.stillForgetful(), "the replacement waits")
+		s.net.censor = nil
+		s.within(10*timeout, "the replacement rejoins", func() bool { return !s.outsider.stillForgetful() })
 	})
 }

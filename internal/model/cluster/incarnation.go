@@ -11,8 +11,8 @@ type Incarnation struct {
 	Number  uint64
 }
 
-// Incarnations lists the highest known number for each node that has held a replica
-// of a group, and leaves out zeros. It is a value: it is never modified in place.
+// Incarnations lists the highest known number for each node, as one
+// group has heard it, and leaves out zeros. It is a value: it is never modified in place.
 type Incarnations []Incarnation
 
 // Of returns the highest number that the list has for node.
