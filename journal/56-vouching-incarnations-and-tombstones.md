@@ -107,9 +107,10 @@ Another group, which has not heard, can make the old process a voter. The replac
 | Name the incarnation in the order to add a learner | The order can come from a map that is just as old. |
 | **Have every group store the number before the replacement is ready** | Built. |
 
-A node already asks each group of which it holds no replica for its members, at every start. That request now carries its incarnation. If that is not zero, only the leader answers.
-It learns the number, commits one more entry, and then replies with the members. Whoever holds an entry knows all the numbers that its leader knew, so every later leader ignores the old process.
+A node already asks each group of which it holds no replica for its members, at every start. That request now carries its incarnation. If that is not zero, only the leader answers, and a follower says who leads.
+The leader learns the number, commits one more entry, and then replies with the members. Whoever holds an entry knows all the numbers that its leader knew, so every later leader ignores the old process.
 If the old process was added before that entry, the reply lists it, and the replacement rejoins as a member.
+A lossy recovery [forgets the numbers](../proof/REVIEW.md#the-fix-for-run-2-reviewed).
 
 The price: a replacement must reach each group's leader itself before it is ready, and costs each group one entry at every start. And every group's messages now carry about ten bytes for each node
 that has ever been replaced, where before only that node's groups did. We have not measured that on a large cluster.

@@ -93,6 +93,11 @@ func (g *group) receive(m *message.Message) {
 		if g.deliver(m, g.latest) && g.told.leader != g.w.Self {
 			g.redirect(m)
 		}
+	case *message.MembersRequest:
+		needsLeader := body.Incarnation != 0
+		if g.deliver(m, g.latest) && needsLeader && g.told.leader != g.w.Self {
+			g.redirect(m)
+		}
 	default:
 		g.deliver(m, g.latest)
 	}

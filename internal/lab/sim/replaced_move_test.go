@@ -42,3 +42,63 @@ func TestAReplacementHasNotRejoinedUntilAMajorityKnowsOfIt(t *testing.T) {
 		s.within(10*timeout, "the replacement rejoins", func() bool { return !s.outsider.stillForgetful() })
 	})
 }
+
+// The whole run that once lost a write, with no demand that the old process is promoted.
+// The simulator's own checks judge it.
+func TestAnOrderToPromoteAReplacedProcessLosesNoWrite(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		x := s.outsider
+		change := func(op command.ChangeOp, n *node) {
+			s.req(s.leader, s.change(0, op, n))
+			s.pass(3 * timeout)
+		}
+		swap := func(m machine) machine {
+			s.within(timeout, "its disk is idle", func() bool { return x.process.drive.syncing == idle })
+			x.pause()
+			was := machine{x.process, x.contents}
+			x.process, x.contents = m.process, m.contents
+			x.process.paused = false
+			x.process.wake()
+			return was
+		}
+		old := s.replaceMachine(x)
+		s.within(10*timeout, "the replacement rejoins", func() bool { return !x.stillForgetful() })
+		replacement := swap(old)
+		change(command.AddLearner, x)
+		change(command.Promote, x)
+		change(command.Remove, s.d)
+		s.a.copyDisk()
+		mend := s.isolate(s.b, s.c)
+		s.req(s.leader, s.incr(0)) // commits only if the old process counts
+		s.pass(timeout / 4)
+
+		s.suspend(s.leader)
+		s.a.crash(true)
+		swap(replacement)
+		s.a.restartFromCopy()
+		s.publish(1)
+		mend()
+		s.pass(grace + 30*timeout)
+	})
+}
+
+// Only the leader answers a replacement, so the other members must say who that is.
+func TestAReplacementFindsALeaderThatItsMapDoesNotList(t *testing.T) {
+	tellAmong(t, 3, 5, func(s *stage) {
+		x, heir := s.node(4), s.node(5)
+		old := x.atlas
+		for _, op := range []command.ChangeOp{command.AddLearner, command.Promote} {
+			s.expect(s.req(s.leader, s.change(0, op, heir)), outcome.Committed)
+			s.pass(3 * timeout)
+		}
+		s.leader.process.host.Transfer(0, heir.id)
+		s.within(10*timeout, "the new member leads", func() bool { return heir.replica(0).Leader == heir.id })
+
+		x.crash(true)
+		x.wipe()
+		x.atlas = old
+		x.incarnation++
+		x.start()
+		s.within(10*timeout, "the replacement rejoins", func() bool { return !x.stillForgetful() })
+	})
+}
