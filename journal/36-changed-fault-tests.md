@@ -288,3 +288,9 @@ The six repairs in the first table only add to what is checked. Nobody else has 
 
 It failed in CI at 3f32c18. On a busy machine the leader was silent for 20 ms, and the one node without a limit took its place. A limit applies to the groups that a node leads,
 so the system did what the manual says, and the test no longer had the case that it is about. It now runs with suspicion off, as it did before suspicion was built. No assertion changed.
+
+## The story of a replaced process that is given a new replica, checked by someone who did not write the change
+
+TestAReplacedProcessIsGivenNoNewReplica required the old process to be promoted, which is the bug. With the fix, the promotion is refused.
+TestAReplacedProcessDoesNotBecomeAVoter and TestAReplacementHasNotRejoinedUntilAMajorityKnowsOfIt took its place. Both fail without the fix, and forbid an earlier step of the run, so they are as strict.
+Neither plays the run to its end. So the reviewer added TestAnOrderToPromoteAReplacedProcessLosesNoWrite, which has the same faults and lets the orders be refused. Without the fix it loses the write, and with it none.
