@@ -289,6 +289,16 @@ The six repairs in the first table only add to what is checked. Nobody else has 
 It failed in CI at 3f32c18. On a busy machine the leader was silent for 20 ms, and the one node without a limit took its place. A limit applies to the groups that a node leads,
 so the system did what the manual says, and the test no longer had the case that it is about. It now runs with suspicion off, as it did before suspicion was built. No assertion changed.
 
+Someone who wrote neither change checked this one (64559a3) and one new story, at 4ba7f04.
+
+- **The test was wrong, and it is as strict as before.** The failed run's log shows the node without a limit elected 0.4 s after it started, and the guarantees say that the leader's node counts.
+  The test still fails if no entry is marked as over the limit, and if each replica goes by its own memory. A leader that is silent for a whole election timeout could still spoil it.
+- **TestTheThirdPromotionSurvivesRestartsAtAnyMoment (45246ea) can fail.** If the learner's vote is not needed, a leader lacks a committed entry (timing 114).
+  If the learner is not asked (timing 0), or its entries are not limited (timing 29), the group never becomes whole.
+- TestALateHeartbeatAndOldVotesEndNoHoldEarly (2592e14) fails with its fix taken out.
+- The fix for a link that has not been timed (07a81ca) has no test of its own: the tests of `health` pass without it.
+  TestAFrozenLeaderIsReplacedBeforeTheElectionTimeout meets that case only by chance.
+
 ## The story of a replaced process that is given a new replica, checked by someone who did not write the change
 
 TestAReplacedProcessIsGivenNoNewReplica required the old process to be promoted, which is the bug. With the fix, the promotion is refused.
