@@ -23,6 +23,11 @@ behind for five election timeouts, it follows the majority again, which keeps co
 A leader that has just started has nothing to coast from. It stamps nothing until it has read a majority
 of clocks, and if slow clocks and silent voters then make a majority between them, time does lag.
 
+A million seeds at a1440f9 found four such runs. In one (456903) the leader's own clock was the slow one, and it took that for confirmation. It now waits up to a timeout
+for the missing voters if any clock that it has read is later. **The other three still fail** (12369, 275750 and 352849): a leader with a wrong clock had no estimate, and
+ended up with a time in the past, so a hold ended early. In 12369 a follower knew the right time all along. The next thing to try is that followers report their estimate of group time, and
+that a leader without one starts from the latest of those.
+
 ## Expiry without traffic
 
 Only an entry moves a replica's time. An idle leader appends an empty one when an expiry is due, at most

@@ -94,8 +94,12 @@ func (c *Clock) Confirmed(self cluster.ReplicaID, members cluster.Members, led t
 	if behind < 0 {
 		return false
 	}
-	gap := time.Duration(c.w.Now.Wall-walls[behind]) * time.Millisecond
-	return led >= timeout || gap.Abs() <= timeout/4
+	agrees := func(wall int64) bool {
+		return (time.Duration(wall-walls[behind]) * time.Millisecond).Abs() <= timeout/4
+	}
+	// Its own clock may be the slow one. A voter that is not heard yet would then side with a later clock.
+	settled := len(walls) >= members.Size() || agrees(walls[len(walls)-1])
+	return led >= timeout || agrees(c.w.Now.Wall) && settled
 }
 
 // walls appends the voters' clocks that have lately been read, and sorts them.

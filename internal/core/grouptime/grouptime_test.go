@@ -93,3 +93,17 @@ func TestALeaderWhoseClockIsSetBackCannotVouchForAFirstReading(t *testing.T) {
 		t.Error("a reading that may be stale must be believed after a timeout, and not before")
 	}
 }
+
+func TestALeaderWithASlowClockWaitsForTheVoterThatWouldOutvoteIt(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	three := cluster.Founders([]cluster.NodeID{1, 2, 3})
+	c := New(&world.World{Settings: world.Settings{ElectionTimeout: timeout}, Now: world.Now{Wall: noon - hour}})
+	c.Observe(2, noon)
+	if c.Known(1, three, 0) {
+		t.Error("it believes its own clock against the only other that it has read")
+	}
+	c.Observe(3, noon)
+	if !c.Known(1, three, timeout) || c.Lead(1, three, 0) != noon {
+		t.Error("it does not follow the majority")
+	}
+}
