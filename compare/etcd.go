@@ -181,7 +181,7 @@ func (m *etcdMember) Start() error {
 	defer log.Close()
 	cmd := child("etcd", m.args...)
 	cmd.Stdout, cmd.Stderr = log, log
-	if err := cmd.Start(); err != nil {
+	if err := startChild(cmd); err != nil {
 		return err
 	}
 	m.mu.Lock()

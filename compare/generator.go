@@ -180,7 +180,7 @@ func startGenerator(ctx context.Context) (*remoteGenerator, error) {
 	if err := errors.Join(inErr, outErr); err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := startChild(cmd); err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { cmd.Process.Kill() })

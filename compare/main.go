@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -54,6 +55,18 @@ func child(part string, args ...string) *exec.Cmd {
 	cmd.Env = append(os.Environ(), partVariable+"="+part)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd
+}
+
+// startChild starts a [child] from a thread that never ends. Linux kills the child
+// when the thread that started it ends, and starting a node may end any unlocked thread.
+func startChild(cmd *exec.Cmd) error {
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		started <- cmd.Start()
+		select {}
+	}()
+	return <-started
 }
 
 // settings are what the command line decides. Where one is zero, a scenario has its own.
