@@ -24,6 +24,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/chaos"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 const etcdMembers = 5
@@ -87,7 +88,7 @@ func startEtcd(ctx context.Context, r *run, dir string, network *chaos.Network) 
 	if s.client, err = dialEtcd(s.Addrs()); err != nil {
 		return nil, err
 	}
-	return s, until(ctx, s.healed)
+	return s, until(ctx, func(ctx context.Context) error { return s.healed(ctx, 0) })
 }
 
 // identify names a caller by the peer URL in its first request. Only health
@@ -159,7 +160,7 @@ func (s *etcdStore) leaders(ctx context.Context) (found []leadership, err error)
 	return found, nil
 }
 
-func (s *etcdStore) healed(ctx context.Context) error {
+func (s *etcdStore) healed(ctx context.Context, _ cluster.GroupID) error {
 	_, err := s.leaders(ctx)
 	return err
 }

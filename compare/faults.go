@@ -85,7 +85,7 @@ func (s *stage) leader(leaders []leadership) node {
 // awaitCalm waits until the cluster is whole, and has had the same leaders for a while.
 func (s *stage) awaitCalm() (leaders []leadership, err error) {
 	err = until(s.ctx, func(ctx context.Context) error {
-		if err := s.healed(ctx); err != nil {
+		if err := s.healed(ctx, s.hotGroup); err != nil {
 			return err
 		}
 		before, err := s.leaders(ctx)
@@ -117,7 +117,7 @@ func (s *stage) strike(f fault, victim node, leaders []leadership, outage time.D
 		end() // a node that was down stays so until it has rejoined
 	}
 	return until(s.ctx, func(ctx context.Context) error {
-		if err := s.healed(ctx); err != nil {
+		if err := s.healed(ctx, s.hotGroup); err != nil {
 			return err
 		}
 		now, err := s.leaders(ctx)

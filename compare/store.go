@@ -18,8 +18,8 @@ type store interface {
 	Close()
 
 	nodes() []node
-	leaders(context.Context) ([]leadership, error) // by group; an error if one has none
-	healed(context.Context) error                  // nil if every node serves
+	leaders(context.Context) ([]leadership, error)             // by group; an error if one has none
+	healed(ctx context.Context, hottest cluster.GroupID) error // nil if every node serves
 }
 
 // A node is a process that faults can strike.
@@ -98,7 +98,8 @@ func (s verdictStore) leaders(ctx context.Context) (all []leadership, err error)
 }
 
 // healed also wants every node to lead again, where there are groups enough.
-func (s verdictStore) healed(ctx context.Context) error {
+// Leaders are spread by load, so the hottest group can be one node's whole share.
+func (s verdictStore) healed(ctx context.Context, hottest cluster.GroupID) error {
 	for _, n := range s.Nodes() {
 		if n.State() == local.Down {
 			return fmt.Errorf("%s ended by itself (%v):\n%s", n.Name, n.ExitError(), n.Tail(30))
@@ -107,8 +108,9 @@ func (s verdictStore) healed(ctx context.Context) error {
 	failed := s.WaitReady(ctx)
 	leaders, err := s.leaders(ctx)
 	for _, n := range s.Nodes() {
-		if led := len(ledBy(leaders, n.Name)); err == nil && led < s.groups/len(s.Nodes())/4 {
-			err = fmt.Errorf("%s leads only %d groups", n.Name, led)
+		led := ledBy(leaders, n.Name)
+		if _, hot := led[hottest]; err == nil && !hot && len(led) < s.groups/len(s.Nodes())/4 {
+			err = fmt.Errorf("%s leads only %d groups", n.Name, len(led))
 		}
 	}
 	return errors.Join(failed, err)

@@ -304,3 +304,11 @@ Someone who wrote neither change checked this one (64559a3) and one new story, a
 TestAReplacedProcessIsGivenNoNewReplica required the old process to be promoted, which is the bug. With the fix, the promotion is refused.
 TestAReplacedProcessDoesNotBecomeAVoter and TestAReplacementHasNotRejoinedUntilAMajorityKnowsOfIt took its place. Both fail without the fix, and forbid an earlier step of the run, so they are as strict.
 Neither plays the run to its end. So the reviewer added TestAnOrderToPromoteAReplacedProcessLosesNoWrite, which has the same faults and lets the orders be refused. Without the fix it loses the write, and with it none.
+
+## When the comparison takes a cluster to have healed
+
+TestKillMeasuresVerdictAndCleansUp failed twice in CI, at 4ba7f04 and 4600118: it waited three minutes for every node to lead at least three of 64 groups.
+The cluster was whole. Leaders are spread by load, and with only 11 sections the node that led the hottest group had its share with that group alone.
+The wait now takes leading the hottest group as a share too. Every other node must still lead three, and nothing that is measured or checked has changed.
+Someone who did not write the change worked out the balancer's weights (12.2 to 13.1, against a mean of 12.8), and found the test wrong and the new condition as strict for a skewed sale.
+It can still fail wrongly, if a node leads just the second and third hottest groups. A floor on each node's share of the load would be better.
