@@ -22,6 +22,18 @@ func (s *stage) grow(nodes ...*node) {
 	}
 }
 
+// growAndWipeTheFirstVoter grows the group to five and commits a write. It then
+// cuts the first two voters off together, and restarts the first with an empty disk.
+func (s *stage) growAndWipeTheFirstVoter() {
+	s.grow(s.nodes[3:]...)
+	s.commit(s.leader)
+
+	s.isolate(s.a, s.leader)
+	s.leader.crash(false)
+	s.leader.wipe()
+	s.leader.start()
+}
+
 // Two of two voters share only one with a majority of three, and that one may be the lost disk.
 func TestAVoterThatMissedTheThirdIsNotElectedByAnEmptyDisk(t *testing.T) {
 	tellAmong(t, 2, 5, func(s *stage) {
@@ -37,13 +49,7 @@ func TestAVoterThatMissedTheThirdIsNotElectedByAnEmptyDisk(t *testing.T) {
 		away := s.isolate(s.a)
 		s.net.censor = nil
 		s.pass(2 * timeout)
-		s.grow(s.nodes[3:]...)
-		s.commit(s.leader)
-
-		s.isolate(s.a, s.leader)
-		s.leader.crash(false)
-		s.leader.wipe()
-		s.leader.start()
+		s.growAndWipeTheFirstVoter()
 		away()
 		s.pass(grace + 5*timeout)
 		s.expectRefusal(s.a)
@@ -73,13 +79,7 @@ func TestALeaderThatMissedTheThirdDoesNotAdmitAnEmptyDisk(t *testing.T) {
 		away := s.isolate(s.a)
 		s.net.censor = nil
 		s.pass(5 * timeout)
-		s.grow(s.nodes[3:]...)
-		s.commit(s.leader)
-
-		s.isolate(s.a, s.leader)
-		s.leader.crash(false)
-		s.leader.wipe()
-		s.leader.start()
+		s.growAndWipeTheFirstVoter()
 		away()
 		resume()
 		s.pass(grace + 5*timeout)
