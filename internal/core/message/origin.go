@@ -32,7 +32,7 @@ type Status struct {
 	Time  int64 // group time; 0 if the sender cannot tell
 	Floor int64 // the ID floor
 
-	Live  bool // the sender is in touch with a leader, or with enough voters to elect one
+	Live  bool // the sender is in touch with a leader, or with a majority of the voters
 	Reply bool // this answers a message, so the way to the sender works too
 
 	// The floor trails group time by at least Retention milliseconds, at every

@@ -63,7 +63,12 @@ func TestAnOldDiskDoesNotHelpADeposedLeaderToCommit(t *testing.T) {
 		resume()
 		write := s.send(s.leader, newCall(s.incr(0), history.FailFast, term), nil)
 		s.expectRefusal(s.leader)
-		s.expect(write, outcome.Unknown)
+
+		// The two are a majority, so the write waits until b shows that its term is over.
+		s.noSuccessor()
+		s.must(!write.answered(), write.String()+" waits")
+		s.heal()
+		s.expect(write, outcome.NotApplied, outcome.TermClosed)
 	})
 }
 
@@ -235,5 +240,25 @@ func TestAfterAWipedMajorityOnlyRecoveryServesAndDeniesNothing(t *testing.T) {
 		s.expect(s.fate(s.b, lost), outcome.Expired)
 		s.expect(s.cancel(s.b, lost.job), outcome.Expired)
 		s.expect(s.req(s.b, lost.job), outcome.Expired)
+	})
+}
+
+// Three restarted voters of five cannot elect a leader, but they are a majority, and so nobody is cut off.
+func TestANodeThatReachesARestartedMajorityWaits(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.blackout(nil)
+		s.start(s.a, s.b, s.c, s.outsider)
+		writes := []*call{s.req(s.a, s.incr(0)), s.req(s.outsider, s.incr(0)), s.plain(s.b, s.incr(0))}
+		s.noSuccessor()
+		for _, write := range writes {
+			s.must(!write.answered(), write.String()+" waits")
+		}
+		s.expectRefusal(s.a)
+
+		s.start(s.leader, s.d)
+		s.successor()
+		for _, write := range writes {
+			s.expect(write, outcome.Committed)
+		}
 	})
 }
