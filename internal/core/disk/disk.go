@@ -67,6 +67,15 @@ type State struct {
 	// Acked is how far each member is known to have acknowledged the log. It is the
 	// evidence by which a disk is found to be out of date.
 	Acked cluster.Acks
+
+	Stopwatch Stopwatch
+}
+
+// A Stopwatch says when the stopwatch of Term's leader read zero, by this node's wall
+// clock. After a restart that tells for how long the replica was down. Term is 0 if it is unknown.
+type Stopwatch struct {
+	Term    uint64
+	Started int64 // in Unix milliseconds
 }
 
 // SnapshotMeta says which state a snapshot holds.

@@ -22,6 +22,9 @@ type Raft struct {
 	// in doubt will stay so until it holds this index.
 	Barrier uint64
 
+	// From a leader: the reading of its stopwatch, once it has resumed that.
+	Stopwatch int64
+
 	// On replies to heartbeats only: for how long the sender has been waiting for its disk.
 	Writing time.Duration
 
@@ -65,6 +68,7 @@ func (r *Raft) fields(c *codec) {
 	number(c, &r.Wall)
 	number(c, &r.Run)
 	number(c, &r.Barrier)
+	number(c, &r.Stopwatch)
 	number(c, &r.Writing)
 	number(c, &r.Time)
 	acks(c, &r.Acked)

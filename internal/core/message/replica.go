@@ -29,8 +29,16 @@ type Standing struct {
 	Doubt        Doubt
 	Acked        cluster.Acks  // how far the sender knows each member to have acknowledged the committed log
 	Writing      time.Duration // for how long the sender has been waiting for its disk
-	Aside        bool          // the sender does not mean to run; do not wait for it
-	Hears        bool          // the sender has lately heard the receiver's standing
+	Stopwatch    Stopwatch
+	Aside        bool // the sender does not mean to run; do not wait for it
+	Hears        bool // the sender has lately heard the receiver's standing
+}
+
+// A Stopwatch is where the stopwatch of Term's leader stands, or would if it had
+// gone on leading, in milliseconds. A Reading of 0 means that the sender cannot tell.
+type Stopwatch struct {
+	Term    uint64
+	Reading int64
 }
 
 func (*Standing) kind() kind { return kindStanding }
@@ -44,6 +52,8 @@ func (s *Standing) fields(c *codec) {
 	s.Doubt.fields(c)
 	acks(c, &s.Acked)
 	number(c, &s.Writing)
+	number(c, &s.Stopwatch.Term)
+	number(c, &s.Stopwatch.Reading)
 	flag(c, &s.Aside)
 	flag(c, &s.Hears)
 	c.require(s.From != 0 && s.From != s.To)

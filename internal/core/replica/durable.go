@@ -50,6 +50,7 @@ func (q *diskQueue) oldest() (begun time.Duration, ok bool) {
 
 // persist writes the replica's state, and entries that are already in r.log.
 func (r *Replica) persist(entries []*raftpb.Entry) {
+	r.state.Stopwatch = r.stopwatch.Save()
 	record := disk.Record{Group: r.group, State: r.state, Entries: entries}
 	if len(entries) > 0 {
 		record.PrevTerm = r.log.id(entries[0].GetIndex() - 1).Term

@@ -38,12 +38,13 @@ const (
 	flagRemoved
 	flagPeers
 	flagStale
+	flagStopwatch
 )
 
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
 	s := &r.head.State
-	return (12+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
+	return (14+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -61,6 +62,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if len(s.Incarnations) > 0 || len(s.Acked) > 0 {
 		flags |= flagPeers
 	}
+	if s.Stopwatch.Term != 0 {
+		flags |= flagStopwatch
+	}
 	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
 		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
 	for _, e := range r.run.Entries {
@@ -69,6 +73,9 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if flags&flagPeers != 0 {
 		b = appendPeers(b, &s)
+	}
+	if flags&flagStopwatch != 0 {
+		b = binary.AppendVarint(appendUvarints(b, s.Stopwatch.Term), s.Stopwatch.Started)
 	}
 	return b
 }
@@ -134,6 +141,9 @@ func (d *decoder) record(covered Covered) (r record) {
 	}
 	if flags&flagPeers != 0 {
 		d.peers(&r.head.State)
+	}
+	if flags&flagStopwatch != 0 {
+		r.head.State.Stopwatch = disk.Stopwatch{Term: d.uvarint(), Started: d.varint()}
 	}
 	return r
 }
