@@ -27,3 +27,19 @@ func TestANewerLogGoesFirstThoughItsOwnerIsNotKnownToVote(t *testing.T) {
 		t.Error("it never runs, though the other may be a ghost")
 	}
 }
+
+func TestTheWaitAfterAVoteShortensWithTheElectionTimeout(t *testing.T) {
+	w := &world.World{Settings: world.Settings{ElectionTimeout: 2 * time.Second}}
+	f := Open(w, 0, 0, 0)
+	for range 5 {
+		f.Voted()
+	}
+	w.Now.Running += 2 * time.Second
+	if !f.Deciding() {
+		t.Error("five failed elections have not lengthened the wait")
+	}
+	w.ElectionTimeout = 200 * time.Millisecond
+	if f.Deciding() {
+		t.Error("it still waits by the old timeout")
+	}
+}
