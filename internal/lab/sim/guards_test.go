@@ -167,6 +167,68 @@ func TestAVoterThatHasSinceLedDoesNotReaffirm(t *testing.T) {
 	})
 }
 
+// A leader wins a term in which d has run too. Then a forgets that term, begins to fetch, loses
+// the leader, and votes for d. The entries come after that, and nothing more from the leader does.
+func TestAVoterThatHasSinceFetchedEntriesDoesNotReaffirm(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.a.copyDisk()
+		var request *message.Raft
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			if from == s.d.id && to == s.a.id && isRaft(m, raftpb.MsgVote) {
+				sent := *m.Body.(*message.Raft)
+				request = &sent
+			}
+			_, standing := m.Body.(*message.Standing)
+			return from == s.d.id && (isRaft(m, raftpb.MsgVote) || standing && request != nil) || from != s.d.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		s.leader.crash(false)
+		s.within(10*timeout, "d asks for votes", func() bool { return request != nil })
+		s.isolate(s.d)
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			return from != s.b.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		s.must(s.successor() == s.b && s.group.term == request.Msg.GetTerm(), "b wins that very term")
+		s.leader.start()
+		s.commit(s.b)
+		s.pass(timeout)
+
+		var chunks message.Encoder
+		fetching, reaffirmed := false, 0
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			switch m.Body.(type) {
+			case *message.Chunk:
+				chunks.Add(m)
+				fetching = true
+			case *message.Reaffirm:
+				reaffirmed++
+			}
+			return to == s.a.id && fetching
+		}
+		s.a.restartFromCopy()
+		s.within(5*timeout, "a fetches", func() bool { return fetching })
+		s.within(2*timeout, "a loses the leader", func() bool { return s.a.replica(0).Leader == 0 })
+
+		fromD := func(body message.Body) {
+			var e message.Encoder
+			e.Add(&message.Message{From: s.d.id, Route: message.Direct(s.a.id), Body: body})
+			s.net.carry(s.a, 0, e.Frame())
+			s.moment()
+		}
+		before := *s.a.replica(0)
+		recount := &message.Recount{From: s.d.replica(0).Replica, To: before.Replica, Term: before.Term, Run: request.Run, Doubt: before.Doubt}
+		fromD(request)
+		fromD(recount)
+		s.must(reaffirmed == 1, "a stands by its vote")
+
+		s.net.carry(s.a, 0, chunks.Frame())
+		s.moment()
+		s.reached("catch-up.entries")
+		s.must(s.a.replica(0).Last > before.Last, "a takes the entries")
+		fromD(recount)
+		s.must(reaffirmed == 1, "a no longer stands by its vote")
+	})
+}
+
 func TestACandidateDropsTheVoteOfANodeThatHasSinceBeenReplaced(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		deliver, _ := s.holdVotes(s.d, s.b, s.c)

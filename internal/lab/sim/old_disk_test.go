@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -89,5 +91,40 @@ func TestADiskThatAnotherGroupHasProvedOldCountsAsEmpty(t *testing.T) {
 		s.a.process.world.StaleDisk = true
 		s.moment()
 		s.must(s.a.replica(0).Stale && s.a.replica(0).Doubt.Blank, "a's replica is marked")
+	})
+}
+
+// The write is on the leader's disk alone, and an operator has wrongly vouched for a's.
+// Another group proves that disk old after a has voted, and before b's recount reaches it.
+func TestAVoterWhoseDiskIsThenProvedOldDoesNotReaffirm(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		rejoin := s.isolate(s.b)
+		s.a.copyDisk()
+		s.commit(s.leader)
+		s.blackout(nil)
+		rejoin()
+		s.a.restartFromCopy()
+		s.b.start()
+
+		var recount message.Encoder
+		asked := false
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			if _, held := m.Body.(*message.Recount); held {
+				recount.Add(m)
+				asked = true
+				return true
+			}
+			return from == s.a.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		s.moment()
+		s.vouchFor(s.a, s.b)
+		s.within(5*timeout, "b has a's vote", func() bool { return asked })
+
+		s.a.process.world.StaleDisk = true
+		s.within(timeout/4, "a is marked", func() bool { return s.a.replica(0).Stale })
+		s.net.carry(s.a, 0, recount.Frame())
+		s.pass(timeout)
+		s.heal()
+		s.expectValue(s.b, "count", "1")
 	})
 }
