@@ -68,6 +68,36 @@ A review set a retention of 1 s and an election timeout of 3 s, and froze a lead
 was told `UNKNOWN` by a node that was not cut off. So `init`, `restore` and `config set` refuse a retention of under three election timeouts.
 That excludes only the settings under which an ordinary election does this. A longer outage can still outlast a short period.
 
+## An election timeout that the links cannot meet
+
+A review set `election-timeout 20ms` on three nodes with a round trip of 40 ms. The command succeeded. A leader abdicates if no majority answers within
+one timeout, so none stayed in office, and writes got no answer. The setting could not be changed back, because that needs the placement group's leader,
+and a restart ignored the flag (`TestAnElectionTimeoutThatIsTooShortCanBeTakenBack`). While the timeout was a flag, a restart had undone such a mistake.
+
+**`config set` now refuses a shorter timeout that is under four round trips** of any link within a group. A first vote gets half a timeout, for one round trip and
+two writes to disk; four leaves half of that time for the disks. This was argued, and a test replaces a leader at the limit. The manual still advises ten.
+A longer timeout is never refused, since it can only help.
+
+| Which round trip | Why not |
+|---|---|
+| The mean that `health` keeps | Load raises it, so a busy cluster would refuse a good value. |
+| The least of the last few seconds | It hides a link that has just become slow, as the one in the review's test had. |
+| **The least that is timed while the command runs** | Chosen. |
+
+Each node reports its latest ping of each neighbour, and how many it has timed. The command asks all nodes until every link has had one new ping that is quick enough,
+or for three seconds. An idle link is pinged once a second. A link that times no ping is not judged, or one dead node would block the change.
+
+**No check is enough**, because links can slow down later, and a founding has measured nothing. So there is a way back that needs no quorum.
+
+| Option | Why not |
+|---|---|
+| Let `--election-timeout` lengthen the cluster's | Founders keep that flag, so they would ignore every later, shorter value. |
+| Lengthen the timeout by itself when round trips grow | The promises are in election timeouts, and would stretch without anyone having chosen that. |
+| A command that each node obeys until it restarts | It saves the restart, but of a cluster that serves nothing, and is state that no file shows. |
+| **A flag of its own, `--min-election-timeout`** | Chosen. It cannot shorten the timeout, so it cannot make a node say `unknown` early. |
+
+Clients are still told the cluster's value, and the flag is not checked against `retention`. Both end with the `config set` that follows.
+
 ## Older folders
 
 An older map has no settings. The controller asks the running nodes for their flags, and stores the longest of each, since a longer value keeps what

@@ -21,7 +21,10 @@ func init() {
 
 A change needs the placement group. The command returns once every node that answers
 has the new value; the others get it when they are back. A new retention must also be
-in force in every group: a longer one is at once, a shorter one after ten seconds.`,
+in force in every group: a longer one is at once, a shorter one after ten seconds.
+
+A shorter election-timeout is refused if it is under four round trips of any link within
+a group. If the timeout is too short already, see --min-election-timeout of 'verdict serve'.`,
 		Example: "  verdict config\n  verdict config set retention 15m",
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)

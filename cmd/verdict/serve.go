@@ -69,6 +69,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some nodes of the cluster")
 	f.StringVar(&cfg.Zone, "zone", "", "the node's rack or zone; a group's replicas are spread over these")
 	addSettingFlags(f, "for a founding: ")
+	f.DurationVar(&cfg.MinElectionTimeout, "min-election-timeout", 0, "lengthen this node's election timeout to this, if the cluster's is too short to elect a leader")
 	f.Var((*byteSize)(&cfg.MemoryLimit), "memory-limit", "keys, values and outcomes, such as 8GiB, at which the groups that this node leads stop growing (default: none)")
 	f.StringVar(&cfg.TLSCA, "tls-ca", "", "`file` with the certificate of the authority that signs every node's")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "`file` with this node's certificate; turns on TLS for all three ports")

@@ -50,6 +50,8 @@ type Config struct {
 	MemoryLimit     int64         // bytes of keys, values and outcomes; 0 for no limit
 	Memory          kv.Memory
 	Logger          *slog.Logger
+
+	MinElectionTimeout time.Duration // lengthens the timeout of the map's settings
 }
 
 // A Node is safe for use by several goroutines.
@@ -106,7 +108,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	n.settings = world.Settings{
 		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-		LogTail: logTail, ChunkSize: kv.ChunkSize,
+		MinElectionTimeout: cfg.MinElectionTimeout, LogTail: logTail, ChunkSize: kv.ChunkSize,
 	}
 
 	n.settings.Adopt(m.Settings)

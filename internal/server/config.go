@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -24,7 +25,8 @@ type Config struct {
 	// count only towards a founding.
 	Settings cluster.Choices
 
-	MemoryLimit int64
+	MinElectionTimeout time.Duration // 0 for none
+	MemoryLimit        int64
 
 	TLSCA, TLSCert, TLSKey, Users string // files
 	Insecure                      bool
@@ -52,6 +54,11 @@ func (c Config) check() error {
 	}
 	if err := c.Settings.Check(); err != nil {
 		return fmt.Errorf("--%w", err)
+	}
+	if c.MinElectionTimeout != 0 {
+		if err := (cluster.Choices{"election-timeout": c.MinElectionTimeout}).Check(); err != nil {
+			return fmt.Errorf("--min-%w", err)
+		}
 	}
 	err := cmp.Or(
 		checkAddr("--addr", c.Addr), checkAddr("--peer", c.Peer), checkAddr("--admin", c.Admin),

@@ -34,7 +34,7 @@ func (t *syncTimes) read() tally.Histogram {
 func (s *server) Measure() admin.Measures {
 	m := admin.Measures{
 		Ready: s.Ready() == nil, Store: s.store.Stats(), Syncs: s.syncs.read(),
-		ElectionTimeout: s.settings().ElectionTimeout.Seconds(), MemoryLimit: s.cfg.MemoryLimit,
+		ElectionTimeout: s.electionTimeout().Seconds(), MemoryLimit: s.cfg.MemoryLimit,
 	}
 	m.ConnectionPause = s.api.Paused()
 	if s.isMember() {

@@ -43,7 +43,7 @@ const outageLogInterval = 30 * time.Second
 func (s *server) logOutages(ctx context.Context) {
 	var earlier []cluster.GroupID
 	var logged time.Time
-	for sleep.For(ctx, 5*s.settings().ElectionTimeout) {
+	for sleep.For(ctx, 5*s.electionTimeout()) {
 		waiting := s.waitingGroups()
 		lasting := slices.DeleteFunc(earlier, func(g cluster.GroupID) bool { return !slices.Contains(waiting, g) })
 		earlier = waiting
@@ -105,7 +105,7 @@ type StopAnswer struct {
 // has rejoined up to a heartbeat after /readyz says so.
 func (s *server) canStop(ctx context.Context, req StopRequest) (StopAnswer, error) {
 	answer, err := s.canStopNow(ctx, req.Node)
-	if err == nil && !answer.CanStop && sleep.For(ctx, s.settings().ElectionTimeout) {
+	if err == nil && !answer.CanStop && sleep.For(ctx, s.electionTimeout()) {
 		return s.canStopNow(ctx, req.Node)
 	}
 	return answer, err

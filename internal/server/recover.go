@@ -91,13 +91,13 @@ func (s *server) recoveryTime(ctx context.Context, operator clockReading, outage
 // of one instant, and can make an ordinary election look like a lost majority.
 func (s *server) lastingOutages(ctx context.Context, groups []cluster.GroupID) ([]placement.Outage, error) {
 	// A leader that has only just lost its majority still claims to have one.
-	first, err := s.outagesAfter(ctx, 3*s.settings().ElectionTimeout, groups)
+	first, err := s.outagesAfter(ctx, 3*s.electionTimeout(), groups)
 	if err != nil {
 		return nil, err
 	}
-	wait := s.settings().ElectionTimeout
+	wait := s.electionTimeout()
 	if slices.ContainsFunc(first, placement.Outage.Electing) {
-		wait = s.settings().Grace + 10*s.settings().ElectionTimeout
+		wait = s.settings().Grace + 10*s.electionTimeout()
 	}
 	second, err := s.outagesAfter(ctx, wait, groups)
 	if err != nil {
@@ -167,14 +167,14 @@ func (s *server) recoverWithoutLoss(ctx context.Context, o placement.Outage) err
 
 // awaitService waits until g confirms a read, which takes a leader and a majority that has rejoined.
 func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
-	ctx, cancel := context.WithTimeout(ctx, workTimeout+10*s.settings().ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, workTimeout+10*s.electionTimeout())
 	defer cancel()
 	for {
 		r := &request.Request{Kind: request.Read, Group: g, Query: command.NewQuery(nil, command.Values).With(mapKey)}
 		if err := s.node.Do(ctx, r); err == nil && !r.Refused {
 			return nil
 		}
-		if !sleep.For(ctx, s.settings().ElectionTimeout/4) {
+		if !sleep.For(ctx, s.electionTimeout()/4) {
 			return errors.New("it does not serve yet, and nothing has been lost; check that its nodes reach each other, and see 'verdict status'")
 		}
 	}

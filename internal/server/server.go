@@ -135,7 +135,7 @@ func (s *server) open(d doors) (closePorts func(), err error) {
 		return nil, fmt.Errorf("--peer: %w", err)
 	}
 	s.api = api.New(api.Config{
-		Logger: s.log, Version: s.cfg.Version, ElectionTimeout: s.settings().ElectionTimeout,
+		Logger: s.log, Version: s.cfg.Version, ElectionTimeout: s.electionTimeout(),
 		TLS: d.clients, Users: d.users, Admin: s.adminVerbs().serve(s.wired),
 	})
 	web := &http.Server{Handler: admin.Handler(s), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug)}
@@ -169,15 +169,21 @@ func (s *server) startNode() {
 	r := s.record.Load()
 	s.self = r.Self
 	s.warnOfIgnoredFlags()
+	if own := s.electionTimeout(); own > s.settings().ElectionTimeout {
+		s.log.Warn(fmt.Sprintf("USING --min-election-timeout %v: the cluster's timeout is %v; run 'verdict config set election-timeout %v', and then remove the flag",
+			own, s.settings().ElectionTimeout, own))
+	}
 	s.node = node.Start(node.Config{
 		Self:            r.Self,
 		Incarnation:     r.Incarnation,
-		ElectionTimeout: s.settings().ElectionTimeout,
+		ElectionTimeout: s.electionTimeout(),
 		Grace:           s.settings().Grace,
 		Retention:       s.settings().Retention,
 		MemoryLimit:     s.cfg.MemoryLimit,
 		Memory:          s.memory,
 		Logger:          s.log,
+
+		MinElectionTimeout: s.cfg.MinElectionTimeout,
 	}, r.current, s.store, s.saved, s.peers)
 	s.saved = nil
 	s.api.Attach(r.Self, s.node)

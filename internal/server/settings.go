@@ -127,6 +127,11 @@ func (s *server) configure(ctx context.Context, req ConfigRequest) (cluster.Sett
 	if err := req.Set.Check(); err != nil {
 		return cluster.Settings{}, err
 	}
+	if timeout, chosen := req.Set["election-timeout"]; chosen && timeout < s.electionTimeout() {
+		if err := s.checkRoundTrips(ctx, timeout); err != nil {
+			return cluster.Settings{}, err
+		}
+	}
 	if err := s.adoptSettings(ctx); err != nil {
 		return cluster.Settings{}, err
 	}

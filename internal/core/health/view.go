@@ -79,13 +79,20 @@ type Report struct {
 
 	Lag     time.Duration `json:"lag_ns"`     // the mean round trip on the slower lane
 	Timeout time.Duration `json:"timeout_ns"` // the silence after which it is suspected
+
+	Trip  time.Duration `json:"trip_ns"` // the latest round trip on the control lane
+	Trips int           `json:"trips"`   // how many have been timed there
 }
 
 // Reports appends a report on each neighbour to dst.
 func (m *Monitor) Reports(dst []Report) []Report {
 	for _, p := range m.peers {
 		lag := m.read(p).lag
-		dst = append(dst, Report{p.id, p.silent, p.slow, m.Avoids(p.id), max(lag[message.Control], lag[message.Data]), p.timeout})
+		dst = append(dst, Report{
+			Node: p.id, Silent: p.silent, Slow: p.slow, Avoided: m.Avoids(p.id),
+			Lag: max(lag[message.Control], lag[message.Data]), Timeout: p.timeout,
+			Trip: p.links[message.Control].lastTrip, Trips: p.trips,
+		})
 	}
 	return dst
 }

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// This file keeps the election timeout long enough for the links. Under one that is too
+// short no leader stays in office, and without a leader the setting cannot be changed.
+
+const (
+	// timeoutTrips is the shortest election timeout, in round trips. A vote gets half a
+	// timeout, and needs one round trip and two writes to disk.
+	timeoutTrips = 4
+
+	// measureFor is time for three pings on an idle link.
+	measureFor = 3 * time.Second
+)
+
+// electionTimeout returns the timeout that this node uses.
+func (s *server) electionTimeout() time.Duration {
+	return max(s.settings().ElectionTimeout, s.cfg.MinElectionTimeout)
+}
+
+// checkRoundTrips returns an error if some link within a group is too slow for timeout.
+func (s *server) checkRoundTrips(ctx context.Context, timeout time.Duration) error {
+	meter := tripMeter{}
+	for began := time.Now(); time.Since(began) < measureFor; {
+		meter.observe(s.survey(ctx))
+		if _, trip := meter.slowest(); meter.complete() && timeoutTrips*trip <= timeout {
+			return nil
+		}
+		if !sleep.For(ctx, busyInterval(s.cached())) {
+			return ctx.Err()
+		}
+	}
+	slowest, trip := meter.slowest()
+	if timeoutTrips*trip <= timeout {
+		return nil // a node that is down must not block the change
+	}
+	least := (timeoutTrips * trip).Truncate(time.Millisecond) + time.Millisecond
+	return fmt.Errorf("election-timeout must be at least %v, not %v: a round trip between %s and %s takes %v, and a leader needs %d to be elected and stay in office; ten are advised",
+		least, timeout, placement.NodeName(s.cached(), slowest.from), placement.NodeName(s.cached(), slowest.to), trip.Round(10*time.Microsecond), timeoutTrips)
+}
+
+// A tripMeter finds the least round trip of each link, among the pings that end after its first
+// report. Earlier pings may be from before the link changed, and load would raise a mean.
+type tripMeter map[link]linkTrips
+
+type link struct{ from, to cluster.NodeID }
+
+type linkTrips struct {
+	before int           // how many pings had been timed at the first report
+	timed  bool          // another has been since
+	least  time.Duration // of those
+}
+
+func (m tripMeter) observe(reports []placement.Report) {
+	for _, report := range reports {
+		for _, neighbour := range report.Neighbours {
+			l := link{report.Node, neighbour.Node}
+			trips, known := m[l]
+			switch {
+			case !known:
+				trips.before = neighbour.Trips
+			case neighbour.Trips > trips.before && (!trips.timed || neighbour.Trip < trips.least):
+				trips.timed, trips.least = true, neighbour.Trip
+			}
+			m[l] = trips
+		}
+	}
+}
+
+// complete reports whether every link has been timed.
+func (m tripMeter) complete() bool {
+	for _, trips := range m {
+		if !trips.timed {
+			return false
+		}
+	}
+	return true
+}
+
+// slowest returns the link whose least round trip is the longest, and that round trip.
+func (m tripMeter) slowest() (slowest link, trip time.Duration) {
+	for l, trips := range m {
+		if trips.least > trip {
+			slowest, trip = l, trips.least
+		}
+	}
+	return slowest, trip
+}
