@@ -66,6 +66,9 @@ Measured: the seeds that it took for five to fail. The test demands five in 10,0
 The `tombstone` check was written with its hole in mind. Without it, 3 seeds of 4,000 found that hole by its harm.
 The long pause costs 20 ms of one core, and the first run 56 ms.
 
+Two more are planted, and caught by a story each, since 2,000 seeds caught neither: a voter that reaffirms after its disk is proved old, and one that does so after
+it has fetched entries. The first elects a leader that lacks a committed write. The second breaks `grant_speaks_for_the_log`; we found no way for it to lose one.
+
 Other guards are overlapped by others, and are not planted. Each has a story that fails without it, most in `guards_test.go`:
 
 | Guard | Without it, 2,000 long pauses |
