@@ -61,9 +61,7 @@ func (ws *writes) conclude(p *proposal, term uint64, o outcome.Outcome) (_ outco
 func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
 	req := p.req
 	ws.undecided -= p.size()
-	if p.sent {
-		ws.inFlight -= p.load()
-	}
+	ws.inFlight -= int(p.load)
 	p.req = nil
 	if req.Kind == request.Write {
 		ws.waiting.Done(req, p.arrived, o.Status == outcome.Committed)
@@ -72,7 +70,7 @@ func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
 		ws.disband(req, o, t, p.arrived)
 		return
 	}
-	if o.Result.Kind == outcome.Stored && len(t) <= int(req.ResponseRoom) {
+	if o.Result.Kind == outcome.Stored {
 		req.Response = command.Response(t)
 	}
 	ws.answer(req, o, p.arrived)

@@ -33,38 +33,28 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 		absent = outcome.Refusal(outcome.TermClosed)
 	}
 	answers := &message.Answers{Stream: q.Stream, Term: q.Term, List: make([]message.Answer, len(q.Subjects))}
-	room := responseRoom(maxResponseBytes)
 	for i, s := range q.Subjects {
 		o, known := state.Lookup(s.ID, s.Hash)
 		// A state that is only known to be past the term may be far behind the time.
 		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
 		}
-		answers.List[i] = room.fit(answer(s.Serial, o, state))
+		answers.List[i] = answer(s.Serial, s.Room, o, state)
 	}
 	return answers
 }
 
-func answer(serial uint64, o outcome.Outcome, state *kv.State) message.Answer {
+// answer returns o with its response or transcript, unless that is larger than the
+// origin's room. So a small request cannot cause a large answer that nobody has counted.
+func answer(serial uint64, room int32, o outcome.Outcome, state *kv.State) message.Answer {
+	a := message.Answer{Serial: serial, Outcome: o}
 	if o.Result.Kind == outcome.Stored {
-		return message.Answer{Serial: serial, Outcome: o, Transcript: command.Transcript(state.Response(o))}
+		a.Transcript = command.Transcript(state.Response(o))
+	} else {
+		a.Transcript = state.Transcript(o)
 	}
-	return message.Answer{Serial: serial, Outcome: o, Transcript: state.Transcript(o)}
-}
-
-// maxResponseBytes is the size at which a message takes no more responses.
-const maxResponseBytes = 1 << 20
-
-// A responseRoom is the bytes of responses that a message may still take. The last may exceed it.
-type responseRoom int
-
-// fit returns a, without its response if there is no room left. The request's owner then asks again.
-func (room *responseRoom) fit(a message.Answer) message.Answer {
-	if a.Outcome.Result.Kind == outcome.Stored {
-		if *room <= 0 {
-			a.Transcript = nil
-		}
-		*room -= responseRoom(len(a.Transcript))
+	if len(a.Transcript) > int(room) {
+		a.Transcript = nil
 	}
 	return a
 }

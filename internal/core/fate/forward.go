@@ -7,8 +7,9 @@ import (
 
 // This file takes an origin's proposals, and its questions, to the leader.
 
-// maxForward is the size at which a forward takes no more writes.
-const maxForward = 1 << 20
+// maxMessage is the size at which a forward takes no more writes, and a message no more
+// answers. A window that travels in several messages shows its progress, and is not sent again.
+const maxMessage = 1 << 20
 
 // flush sends the proposals that the leader has not had yet, in order.
 func (ws *writes) flush() {
@@ -38,10 +39,10 @@ func (ws *writes) flush() {
 			ws.ask(p)
 			continue
 		}
-		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write})
+		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room})
 		p.sent = true
-		ws.inFlight += p.load()
-		if size += p.size(); size >= maxForward {
+		ws.charge(p, p.size())
+		if size += p.size(); size >= maxMessage {
 			ws.sendForward()
 			size = 0
 		}
@@ -50,10 +51,16 @@ func (ws *writes) flush() {
 	ws.sendForward()
 }
 
+// charge counts p in the window: the bytes that go out, and its room for those that come back.
+func (ws *writes) charge(p *proposal, size int) {
+	p.load = int32(size) + p.room
+	ws.inFlight += int(p.load)
+}
+
 // rewind arranges for every undecided proposal to be sent, or asked about, again.
 func (ws *writes) rewind() {
 	for i := range ws.queue {
-		ws.queue[i].sent = false
+		ws.queue[i].sent, ws.queue[i].load = false, 0
 	}
 	ws.next, ws.prev, ws.inFlight, ws.sent = ws.first, 0, 0, ws.w.Now.Running
 }
@@ -80,17 +87,19 @@ func (ws *writes) fence(p *proposal) bool {
 }
 
 func (ws *writes) ask(p *proposal) {
-	if ws.question != nil && ws.question.Term != p.term {
+	if ws.question != nil && (ws.question.Term != p.term || ws.questionRoom >= maxMessage) {
 		ws.sendQuestion()
 	}
 	if ws.question == nil {
-		ws.question = &message.Question{Stream: ws.stream, Term: p.term}
+		ws.question, ws.questionRoom = &message.Question{Stream: ws.stream, Term: p.term}, 0
 	}
-	s := message.Subject{Serial: ws.next, ID: p.req.ID}
+	s := message.Subject{Serial: ws.next, ID: p.req.ID, Room: p.room}
 	if p.req.Kind == request.Write {
 		s.Hash = p.req.Write.Hash()
 	}
 	ws.question.Subjects = append(ws.question.Subjects, s)
+	ws.questionRoom += int(p.room)
+	ws.charge(p, overhead)
 }
 
 func (ws *writes) sendQuestion() {

@@ -53,7 +53,6 @@ type stream struct {
 	taken, applied uint64 // the last serials
 	receipt        message.Receipt
 	answers        message.Answers
-	room           responseRoom // in answers
 }
 
 // A Batch is the proposals that share an entry.
@@ -69,6 +68,7 @@ type Batch struct {
 type claim struct {
 	stream *stream
 	serial uint64
+	room   int32
 }
 
 // NewLedger returns an empty ledger for the leader of g in term.
@@ -100,9 +100,9 @@ func (l *Ledger) Take(from message.Route, f *message.Forward, state *kv.State) {
 		repeated, s.taken = repeated || taken, max(s.taken, p.Serial)
 		if o, known := recall(state, p); known && (o.Status != outcome.Ahead || p.Serial <= s.applied) {
 			l.w.Mark("forward.already-decided")
-			l.owe(s, answer(p.Serial, o, state))
+			l.owe(s, answer(p.Serial, p.Room, o, state))
 		} else if !taken {
-			l.add(claim{s, p.Serial}, p)
+			l.add(claim{s, p.Serial, p.Room}, p)
 		}
 	}
 	if repeated {
@@ -201,7 +201,7 @@ func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome, state *
 	}
 	b := l.batches[0]
 	for i, c := range b.claims {
-		l.owe(c.stream, answer(c.serial, outcomes[i], state))
+		l.owe(c.stream, answer(c.serial, c.room, outcomes[i], state))
 		c.stream.applied = c.serial
 	}
 	l.batches = slices.Delete(l.batches, 0, 1)
@@ -216,17 +216,29 @@ func (l *Ledger) Applied(term, index uint64, outcomes []outcome.Outcome, state *
 func (l *Ledger) owe(s *stream, a message.Answer) {
 	if len(s.answers.List) == 0 {
 		l.owed = append(l.owed, s)
-		s.room = maxResponseBytes
 	}
-	s.answers.List = append(s.answers.List, s.room.fit(a))
+	s.answers.List = append(s.answers.List, a)
 }
 
 // Flush sends the answers that are owed.
 func (l *Ledger) Flush() {
 	for _, s := range l.owed {
-		l.w.Send(l.group, s.route, &s.answers)
-		clear(s.answers.List)
-		s.answers.List = s.answers.List[:0]
+		all := s.answers.List
+		for rest := all; len(rest) > 0; {
+			s.answers.List, rest = cutAnswers(rest)
+			l.w.Send(l.group, s.route, &s.answers)
+		}
+		clear(all)
+		s.answers.List = all[:0]
 	}
 	l.owed = l.owed[:0]
+}
+
+// cutAnswers takes the answers for one message from the front of list.
+func cutAnswers(list []message.Answer) (first, rest []message.Answer) {
+	n := 0
+	for size := 0; n < len(list) && size < maxMessage; n++ {
+		size += len(list[n].Transcript)
+	}
+	return list[:n], list[n:]
 }

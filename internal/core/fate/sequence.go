@@ -12,14 +12,15 @@ import (
 // proposed again in each new term, and takes effect at most once. This file then
 // answers its parts.
 
-// itemsRoom returns the most bytes that the reads among parts can bring back.
-func itemsRoom(parts []*request.Request) (room int32) {
+// transcriptRoom returns a size that the transcript of parts cannot exceed.
+func transcriptRoom(parts []*request.Request) int32 {
+	items := 0
 	for _, part := range parts {
 		if part.Kind == request.Read {
-			room = min(room+int32(part.Query.Limit()), command.MaxItems)
+			items = min(items+part.Query.Limit(), command.MaxItems)
 		}
 	}
-	return room
+	return int32(items + len(parts)*command.PartOverhead)
 }
 
 // partID returns the ID of the write that is a sequence's i-th part, if it has one yet.

@@ -28,6 +28,7 @@ const (
 //  2. Every undecided proposal before serial next has been sent, or asked about,
 //     in term and along route.
 //  3. A FAILFAST write is forwarded in one term only.
+//  4. inFlight is the sum of the undecided proposals' loads, and no answer exceeds its proposal's room.
 type writes struct {
 	w      *world.World
 	view   *view
@@ -48,9 +49,10 @@ type writes struct {
 	sent    time.Duration // when queue[0] came to the front, or the leader was last reminded of it
 	retries int           // since the last answer
 
-	consult  consultation
-	forward  message.Forward
-	question *message.Question
+	consult      consultation
+	forward      message.Forward
+	question     *message.Question
+	questionRoom int // of its subjects together
 }
 
 type proposal struct {
@@ -58,8 +60,9 @@ type proposal struct {
 	arrived time.Duration    // when it was taken
 	term    uint64           // the fence, once there is an attempt to ask about
 	index   uint64
-	room    int32 // for the answers to a sequence's reads
-	sent    bool  // counted in inFlight
+	room    int32 // for its response, or its transcript
+	load    int32 // counted in inFlight
+	sent    bool  // forwarded, and not only asked about
 
 	// withheld marks a write that was fenced to a term not yet begun. It is only
 	// ever asked about, so that an answer cannot cross with the write itself.
@@ -77,9 +80,6 @@ func sizeOf(req *request.Request) int {
 	}
 	return overhead + len(req.Write)
 }
-
-// load is what p takes of the window.
-func (p *proposal) load() int { return p.size() + int(p.room) }
 
 func (ws *writes) idle() bool { return len(ws.queue) == 0 && ws.waiting.Len() == 0 }
 

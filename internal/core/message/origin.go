@@ -99,6 +99,7 @@ type Proposal struct {
 	Serial uint64
 	ID     outcome.ID
 	Write  command.Write
+	Room   int32 // the most bytes that the Transcript of its Answer may have
 }
 
 func (*Forward) kind() kind { return kindForward }
@@ -111,6 +112,7 @@ func (f *Forward) fields(c *codec) {
 		number(c, &p.Serial)
 		fixed(c, p.ID[:])
 		blob(c, &p.Write)
+		number(c, &p.Room)
 		c.require(!c.decoding || p.Write.Valid())
 	})
 }
@@ -140,6 +142,7 @@ type Subject struct {
 	Serial uint64
 	ID     outcome.ID
 	Hash   command.Hash
+	Room   int32 // as in a Proposal
 }
 
 func (*Question) kind() kind { return kindQuestion }
@@ -151,6 +154,7 @@ func (q *Question) fields(c *codec) {
 		number(c, &s.Serial)
 		fixed(c, s.ID[:])
 		number(c, &s.Hash)
+		number(c, &s.Room)
 	})
 }
 
@@ -165,7 +169,7 @@ type Answers struct {
 type Answer struct {
 	Serial     uint64
 	Outcome    outcome.Outcome
-	Transcript command.Transcript // of a sequence, or the response of a transaction; either may be left out
+	Transcript command.Transcript // of a sequence, or the response of a transaction; left out if it has no room
 }
 
 func (*Answers) kind() kind { return kindAnswers }

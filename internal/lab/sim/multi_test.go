@@ -116,7 +116,7 @@ func TestAResponseThatIsLeftOutCanBeFetched(t *testing.T) {
 		s.expect(c, outcome.Committed)
 		s.must(c.LacksResponse(), "a call with no room gets no response")
 
-		// Questions that travel together are answered in one message, which has room for two.
+		// These questions name more room than the origin's window has, so the last waits.
 		var calls []*call
 		for range 4 {
 			c := newCall(j, history.Fate, request.EndlessTerm)
@@ -125,9 +125,10 @@ func TestAResponseThatIsLeftOutCanBeFetched(t *testing.T) {
 			c.arrive()
 			calls = append(calls, c)
 		}
-		s.expectSale(calls[1], 1)
-		s.expect(calls[3], outcome.Committed)
-		s.must(calls[3].LacksResponse(), "the message took no more")
+		for _, c := range calls {
+			s.expectSale(c, 1)
+		}
+		s.must(calls[3].returned > calls[2].returned, "the window took no more")
 		s.expectSale(s.sendWithRoom(s.outsider, j, history.Fate, request.EndlessTerm), 1)
 	})
 }

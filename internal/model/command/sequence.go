@@ -119,6 +119,9 @@ func (p Part) valid() bool {
 // order: an outcome for each write, and items for each read.
 type Transcript []byte
 
+// PartOverhead is the most that a part takes of a Transcript, besides its items: the eight fields of an outcome.
+const PartOverhead = 8 * binary.MaxVarintLen64
+
 // WithItems appends the answer to a read.
 func (t Transcript) WithItems(items Items) Transcript { return appendBytes(t, items) }
 

@@ -42,7 +42,7 @@ type Request struct {
 	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
 
 	// A write whose result is [outcome.Stored] has a response, which must not be
-	// changed. It may be left out, and always is if it is larger than ResponseRoom.
+	// changed. It is left out if it is larger than ResponseRoom.
 	ResponseRoom int32
 	Response     command.Response
 }
