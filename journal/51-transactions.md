@@ -29,7 +29,7 @@ A stored reply (`command.Response`) describes itself, since `FATE` must show it 
 
 A client cannot know the size of what `FATE` will bring: 10,000 copies of one ID could ask for 40 GB. So a response may be left out of any answer, while the outcome always has its size.
 The connection then asks for it once that call is the next to be sent. It asks as `FATE` does. Proposing the write again would have been less code, but a `FAILFAST` write that had
-committed could then have been told `no-leader`.
+committed could then have been told `no-leader`. [Journal 67](67-room-for-answers.md) found faults in both the bound and the fetch, and replaces them.
 
 ## The watch
 

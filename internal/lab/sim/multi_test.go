@@ -132,3 +132,25 @@ func TestAResponseThatIsLeftOutCanBeFetched(t *testing.T) {
 		s.expectSale(s.sendWithRoom(s.outsider, j, history.Fate, request.EndlessTerm), 1)
 	})
 }
+
+func TestANodeFetchesAResponseFromItsOwnReplicaFirst(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		j := s.transaction(nil)
+		fetch := func(n *node, of *call) *call {
+			c := newCall(j, history.Fate, request.EndlessTerm)
+			c.Request = *request.Fetch(&of.Request, nil)
+			return s.send(n, c, nil)
+		}
+		rejoin := s.isolate(s.b)
+		c := s.req(s.a, j)
+		s.expect(c, outcome.Committed)
+		s.moment()
+
+		behind := fetch(s.b, c)
+		s.expectSale(fetch(s.outsider, c), 1)
+		rejoin()
+		s.expectSale(behind, 1)
+		s.isolate(s.a)
+		s.expectSale(fetch(s.a, c), 1)
+	})
+}

@@ -47,10 +47,18 @@ type Request struct {
 	Response     command.Response
 }
 
-// LacksResponse reports whether r's outcome has a response that was left out. To
-// get it, ask about r's ID and [EndlessTerm].
+// LacksResponse reports whether r's outcome has a response that was left out. See [Fetch].
 func (r *Request) LacksResponse() bool {
 	return r.Outcome.Result.Kind == outcome.Stored && int64(len(r.Response)) != r.Outcome.Result.N
+}
+
+// Fetch returns the question whose answer has the response that r lacks. It
+// starts with r's outcome, by which any replica can find that response.
+func Fetch(r *Request, owner Owner) *Request {
+	return &Request{
+		Kind: Fate, Group: r.Group, Owner: owner, ID: r.ID, Term: EndlessTerm,
+		Outcome: r.Outcome, ResponseRoom: int32(r.Outcome.Result.N),
+	}
 }
 
 // MarkDelayed sets Delayed, for r's parts too.

@@ -37,6 +37,9 @@ type adversary struct {
 	changed  chan struct{}
 	room     chan struct{} // what Submit returns
 
+	stallsFetches bool
+	fetches       []*request.Request // that are stalled
+
 	submits, submitted, executed, itemBytes, sequences, skipped int
 }
 
@@ -87,6 +90,10 @@ func (a *adversary) Submit(reqs []*request.Request) (room <-chan struct{}) {
 		a.submits++
 		a.submitted += len(reqs)
 		for _, r := range reqs {
+			if a.stallsFetches && r.Term == request.EndlessTerm {
+				a.fetches = append(a.fetches, r)
+				continue
+			}
 			lane := 2 * int(r.Group)
 			if r.Kind == request.Write {
 				lane++
@@ -113,6 +120,15 @@ func (a *adversary) get(counter *int) (n int) {
 
 func (a *adversary) stall(key string, stalled bool) {
 	a.with(func() { a.stalled[cluster.GroupOf(cluster.Slot([]byte(key)), testGroups)] = stalled })
+}
+
+func (a *adversary) resumeFetches() {
+	a.with(func() {
+		for _, r := range a.fetches {
+			a.lanes[2*r.Group] = append(a.lanes[2*r.Group], r)
+		}
+		a.stallsFetches, a.fetches = false, nil
+	})
 }
 
 func (a *adversary) editMap(edit func(*cluster.Map)) {

@@ -43,9 +43,12 @@ func (a *account) post() {
 	}
 }
 
-func (a *account) hasRoom() bool {
+func (a *account) hasRoom() bool { return a.allows(a.held) }
+
+// allows reports whether n of the bytes that are held are below the connection's limit.
+func (a *account) allows(n int64) bool {
 	b := a.budget
-	return a.held < b.perConn && (a.held*b.conns.Load() < b.total || b.held.Load()+a.held-a.posted < b.total)
+	return n < b.perConn && (n*b.conns.Load() < b.total || b.held.Load()+a.held-a.posted < b.total)
 }
 
 // A guess is how much room a connection's reads reserve for each value. It

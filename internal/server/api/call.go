@@ -26,11 +26,12 @@ type call struct {
 	one  [1]request.Request
 	buf  []byte // the Write or Query, or the reply if the cluster has no part in it
 
-	values  int // how many the answer holds; they may not fit in what is reserved
-	reserve int // bytes set aside for the answer
-	cost    int // as charged to the connection
-	weight  int // in its connection's backlog
-	class   int // of the pool that it came from
+	values  int   // how many the answer holds; they may not fit in what is reserved
+	reserve int   // bytes set aside for the answer
+	cost    int   // as charged to the connection
+	weight  int   // in its connection's backlog
+	fetched int64 // bytes of responses that it has asked for, which are part of its cost
+	class   int   // of the pool that it came from
 
 	queued      bool
 	nextInQueue *call
@@ -49,7 +50,8 @@ const (
 	running                   // with the Backend
 	cramped                   // a read whose answer did not fit; it must run again
 	answered                  // but it runs again if a read before it on its slot is cramped
-	ready                     // its reply is final
+	ready                     // its reply is final, unless it is incomplete
+	fetching                  // its responses, after it was ready
 )
 
 func (k *call) request() *request.Request { return &k.reqs[0] }
@@ -169,7 +171,19 @@ func (k *call) recycle() {
 }
 
 // A callQueue is a FIFO of calls.
-type callQueue struct{ head, tail *call }
+type callQueue struct {
+	head, tail *call
+
+	passed  *call // if not nil, no call up to this one has a fetch to start
+	fetched int64 // by all its calls
+}
+
+func (q *callQueue) nextToFetch() *call {
+	if q.passed == nil {
+		return q.head
+	}
+	return q.passed.nextInQueue
+}
 
 func (q *callQueue) push(k *call) {
 	if k.queued = true; q.head == nil {
@@ -185,6 +199,10 @@ func (q *callQueue) pop() *call {
 	if q.head = k.nextInQueue; q.head == nil {
 		q.tail = nil
 	}
+	if q.passed == k {
+		q.passed = nil
+	}
+	q.fetched -= k.fetched
 	return k
 }
 

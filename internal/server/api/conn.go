@@ -177,10 +177,11 @@ func (c *conn) advance() {
 		switch k.state {
 		case cramped:
 			c.repeat(k)
-		case ready:
-			c.fetchResponses(k)
+		case ready, fetching:
+			c.fetchResponses(true)
 		}
 	}
+	c.fetchResponses(false)
 	if len(c.batch) > 0 {
 		c.room = c.server.backend.Submit(c.batch)
 		clear(c.batch)
@@ -191,6 +192,10 @@ func (c *conn) advance() {
 
 // collect takes k back from the Backend.
 func (c *conn) collect(k *call) {
+	if k.state == fetching {
+		k.state, k.incomplete = ready, false
+		return
+	}
 	k.state, k.incomplete = answered, k.canComplete()
 	if r := k.request(); r.Skipped {
 		k.state = held

@@ -29,13 +29,14 @@ const (
 	errWrongDatabase failure = "ERR this connection asked for a database that Verdict does not have, so the command was not executed; send SELECT 0"
 	errWrongCluster  failure = "ERR this connection asked for another cluster, so the command was not executed"
 
-	errNotReady failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
-	errStopping failure = "NOTREADY this node is stopping, and did not execute the command; try another node"
-	errRefused  failure = "REFUSED this node cannot confirm that it is current; try another node"
-	errUnknown  failure = "UNKNOWN the write may or may not take effect, most likely because this node is cut off; with REQ you could ask another"
-	errExpired  failure = "EXPIRED this request ID is older than the group remembers, or the group has just been restored or recovered, so its outcome cannot be told; read the keys to see"
-	errReused   failure = "IDREUSED this request ID belongs to a different command; make a new ID for each request"
-	errAhead    failure = "IDAHEAD this request ID is dated more than a minute ahead of the group's time; check the client's clock"
+	errNotReady     failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
+	errStopping     failure = "NOTREADY this node is stopping, and did not execute the command; try another node"
+	errRefused      failure = "REFUSED this node cannot confirm that it is current; try another node"
+	errResponseGone failure = "COMMITTED the transaction took effect, so do not send it again; its reply has expired, or this node is cut off from the replicas that have it"
+	errUnknown      failure = "UNKNOWN the write may or may not take effect, most likely because this node is cut off; with REQ you could ask another"
+	errExpired      failure = "EXPIRED this request ID is older than the group remembers, or the group has just been restored or recovered, so its outcome cannot be told; read the keys to see"
+	errReused       failure = "IDREUSED this request ID belongs to a different command; make a new ID for each request"
+	errAhead        failure = "IDAHEAD this request ID is dated more than a minute ahead of the group's time; check the client's clock"
 )
 
 func failf(format string, args ...any) error { return failure(fmt.Sprintf(format, args...)) }

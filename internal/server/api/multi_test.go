@@ -181,8 +181,8 @@ func TestTransactionOnATaggedConnection(t *testing.T) {
 	c.want(hungUp)
 }
 
-func TestLargeResponsesAreFetchedOneCallAtATime(t *testing.T) {
-	r := start(t)
+func TestLargeResponsesAreFetchedOnlyAsTheAccountHasRoom(t *testing.T) {
+	r := start(t, func(s *Server) { s.budget.perConn = 8 << 20 })
 	c, id, value := r.dial(), testID(1), strings.Repeat("v", command.MaxValue)
 	verdict := "[committed 3 7 1 0 [OK " + value + "]]"
 	c.expectExec(verdict, "REQ "+id+" EXEC", "SET a "+value, "GET a")

@@ -10,47 +10,93 @@ import (
 )
 
 // An outcome comes without its response if that is larger than the room that was
-// reserved. The call is then incomplete. Once it is at the head of the queue it may
-// take all the room it needs, and fetches the response from the group's store.
+// reserved. The call is then incomplete, and fetches the response from the group's
+// store. That keeps it only for the retention period, so calls fetch as early as
+// there is room, and many at once. A fetch never changes the outcome.
 
 // questionRoom is the room for a response in the answer to FATE or CANCEL. It is part of callCost.
 const questionRoom = 256
 
-// canComplete reports whether k lacks responses, and its reply would have room for them.
-func (k *call) canComplete() bool {
-	lacking, size := false, int64(0)
-	for i := range k.reqs {
-		if r := &k.reqs[i]; r.Outcome.Result.Kind == outcome.Stored {
-			lacking, size = lacking || r.LacksResponse(), size+r.Outcome.Result.N
-		}
-	}
-	return lacking && size <= command.MaxReply
-}
-
-// fetchResponses asks for the responses that k lacks. It does so even if the server
-// is stopping, for the writes have taken effect, and k cannot be dismissed.
-func (c *conn) fetchResponses(k *call) {
-	owner := &countdown{call: k}
-	k.state, k.slot = running, noSlot
+// responseBytes returns the size of all of k's responses, and of those that it lacks.
+func (k *call) responseBytes() (all, lacking int64) {
 	for i := range k.reqs {
 		r := &k.reqs[i]
-		if !r.LacksResponse() {
-			continue
+		if r.Outcome.Result.Kind == outcome.Stored {
+			all += r.Outcome.Result.N
+			lacking += r.Outcome.Result.N - int64(len(r.Response))
 		}
-		c.guess.learn(int(r.Outcome.Result.N))
-		*r = request.Request{
-			Kind: request.Fate, Group: r.Group, Owner: owner,
-			ID: r.ID, Term: request.EndlessTerm, ResponseRoom: command.MaxResponse,
-		}
-		owner.left.Add(1)
-		c.batch = append(c.batch, r)
 	}
+	return all, lacking
+}
+
+// canComplete reports whether k lacks responses, and its reply would have room for them.
+func (k *call) canComplete() bool {
+	all, lacking := k.responseBytes()
+	return lacking > 0 && all <= command.MaxReply
+}
+
+// fetchResponses starts the fetches of the ready calls at the front of the queue,
+// in order, as far as the account has room for them.
+//
+// Commands may fill the account, and give no room back until the head has ended.
+// So if the head may grow, it always fetches, and the calls behind it do too, up
+// to the size of one large response in all.
+func (c *conn) fetchResponses(headMayGrow bool) {
+	q := &c.queue
+	for k := q.nextToFetch(); k != nil && k.state == ready; k = q.nextToFetch() {
+		if k.incomplete {
+			_, size := k.responseBytes()
+			excused := headMayGrow && (k == q.head || q.fetched+size <= command.MaxResponse)
+			if !excused && !c.account.allows(c.account.held+size) {
+				return
+			}
+			c.fetch(k, size)
+		}
+		q.passed = k
+	}
+}
+
+// fetch asks for the size bytes of responses that k lacks. It does so even if the server
+// is stopping, for the writes have taken effect, and k cannot be dismissed.
+func (c *conn) fetch(k *call, size int64) {
+	k.state, k.fetched = fetching, size
+	k.request().Delayed = false // that has been noted
+	k.cost += int(size)
+	c.account.add(int(size))
+	c.queue.fetched += size
+
+	all := &countdown{call: k}
+	all.left.Store(1) // for this function, so that k also finishes if nothing is asked
+	for i := range k.reqs {
+		if r := &k.reqs[i]; r.LacksResponse() && !c.broken {
+			c.guess.learn(int(r.Outcome.Result.N))
+			all.left.Add(1)
+			c.batch = append(c.batch, request.Fetch(r, fetcher{r, all}))
+		}
+	}
+	all.Finished(nil)
+}
+
+// A fetcher owns the fetch of one request's response.
+type fetcher struct {
+	request *request.Request
+	all     *countdown
+}
+
+func (f fetcher) Finished(fetch *request.Request) {
+	if fetch.Outcome == f.request.Outcome {
+		f.request.Response = fetch.Response
+	}
+	f.all.Finished(fetch)
 }
 
 // appendOutcomeResult appends the reply of r's write, which is committed.
 func appendOutcomeResult(dst []byte, v resp.Version, r *request.Request) []byte {
 	if r.Outcome.Result.Kind != outcome.Stored {
 		return appendResult(dst, v, r.Outcome.Result)
+	}
+	if r.LacksResponse() {
+		return appendFailure(dst, errResponseGone)
 	}
 	dst = resp.AppendArray(dst, count(r.Response.All()))
 	for e := range r.Response.All() {

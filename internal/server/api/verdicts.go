@@ -138,11 +138,11 @@ func fate(c *conn, args [][]byte) error {
 
 func fatesForm(dst []byte, k *call) []byte {
 	start := len(dst)
+	responses, _ := k.responseBytes()
 	dst = resp.AppendArray(dst, len(k.reqs))
 	for i := range k.reqs {
-		r := &k.reqs[i]
-		dst = appendVerdict(dst, k.version, r)
-		if r.LacksResponse() || len(dst)-start > command.MaxReply {
+		dst = appendVerdict(dst, k.version, &k.reqs[i])
+		if responses > command.MaxReply || len(dst)-start > command.MaxReply {
 			return appendFailure(dst[:start], "ERR reply too large: the limit is 64 MiB; ask about fewer IDs")
 		}
 	}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+func TestACommittedTransactionStaysSoIfItsResponseCannotBeFetched(t *testing.T) {
+	for _, failed := range []outcome.Outcome{{Status: outcome.Expired}, {Status: outcome.Unknown, Reason: outcome.CutOff}} {
+		r, id := start(t), testID(1)
+		committed := outcome.Outcome{
+			Status: outcome.Committed, Position: outcome.Position{Group: 3, Term: 7, Index: 1},
+			Result: outcome.Result{Kind: outcome.Stored, N: 1 << 20},
+		}
+		r.with(func() {
+			r.override = func(r *request.Request) {
+				if r.Term == request.EndlessTerm {
+					r.Outcome = failed
+				} else {
+					r.Outcome = committed
+				}
+			}
+		})
+		c, verdict := r.dial(), "[committed 3 7 1 0 -COMMITTED …]"
+		c.expectExec("-COMMITTED …", "EXEC", "INCR a", "GET a")
+		c.expectExec(verdict, "REQ "+id+" EXEC", "INCR a", "GET a")
+		c.expect("CANCEL a "+id, verdict)
+		c.expect("FATE a TERM 7 "+id, "["+verdict+"]")
+	}
+}
+
+func TestResponsesAreFetchedTogether(t *testing.T) {
+	const asked = 100
+	for name, test := range map[string]struct {
+		dial   func(*rig) *client
+		budget int64
+	}{
+		"ordinary":                  {(*rig).dial, connBudget},
+		"tagged":                    {(*rig).dialTagged, connBudget},
+		"commands fill the account": {(*rig).dial, asked * callCost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, func(s *Server) { s.budget.perConn = test.budget })
+			id, value := testID(1), strings.Repeat("v", 2000)
+			verdict := "[committed 3 7 1 0 [OK " + value + "]]"
+			r.dial().expectExec(verdict, "REQ "+id+" EXEC", "SET a "+value, "GET a")
+
+			// Keep the fetches from being answered, to see how many are made without waiting.
+			c, before := test.dial(r), r.get(&r.submitted)
+			r.with(func() { r.stallsFetches = true })
+			t.Cleanup(r.resumeFetches)
+			c.send(times(asked, "FATE a TERM 7 "+id)...)
+			r.waitSubmitted(before + 2*asked)
+			r.resumeFetches()
+			c.want(times(asked, "…"+verdict+"…")...)
+		})
+	}
+}
