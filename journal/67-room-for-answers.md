@@ -41,3 +41,22 @@ A fetch can still fail: the client leaves its whole account unread until the ID 
 | Reserve 4 MiB for every transaction | A connection could have 16 outstanding. |
 | Close the connection | Stock clients then send the transaction again. |
 | **Say so: the error `COMMITTED`** | Chosen. It is true. A client that sends a transaction again after any error applies it twice, as it would after `UNKNOWN`. |
+
+## Many connections
+
+We then sent other small commands about a value of 1 MiB, and read no replies. On one connection, sequences, `CANCEL`, `SCAN` and `VERDICT status` left every node below 110 MiB.
+But every connection had room for one command, whose reply could take 64 MiB. Fifty connections with one `FATE` each, 45 kB in all, took their node past 2 GiB. `MGET` could pile up replies in the same way.
+
+| Option | Why not, or why |
+|---|---|
+| Make such a reply wait for room | The connections that hold the room may never read, and nothing may close them. |
+| Reserve 64 MiB for each read that did not fit | Eight reads of 5 MiB would spend the node's budget. |
+| **A reply of over 4 MiB must fit in the node's budget, or gets `OOM`** | Chosen. No write has such a reply. A read's room doubles until it fits, so it holds at most twice its need. |
+
+The price is up to five more rounds for a large read, and that clients which do not read can make other clients' large reads fail.
+
+Those fifty connections now take their node to 1.7 GiB, since a reply is copied as it is encoded and the budget does not count garbage. What remains:
+
+- Each connection can hold about 4 MiB beyond the budget. A `FATE` is judged by the stored size of its responses, and errors in them are about 16 times as long when shown.
+- A node without a replica sends a batch of reads again when its answer is late, so a leader may encode an answer of 64 MiB several times.
+  With `MGET`s of 60 MiB through such a node, other nodes reached 0.9 GiB within 3 s.

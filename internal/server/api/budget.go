@@ -36,6 +36,12 @@ type account struct {
 
 func (a *account) add(n int) { a.held += int64(n) }
 
+// overspends posts the account, and reports whether all connections together hold more than the total.
+func (a *account) overspends() bool {
+	a.post()
+	return a.budget.held.Load() > a.budget.total
+}
+
 func (a *account) post() {
 	if a.held != a.posted {
 		a.budget.held.Add(a.held - a.posted)

@@ -30,6 +30,7 @@ type call struct {
 	reserve int   // bytes set aside for the answer
 	cost    int   // as charged to the connection
 	weight  int   // in its connection's backlog
+	extra   int   // bytes added to its cost since it was cramped
 	fetched int64 // bytes of responses that it has asked for, which are part of its cost
 	class   int   // of the pool that it came from
 

@@ -21,8 +21,8 @@ import (
 // Invariants:
 //  1. Every call gets one reply, and the connection ends only when none is left.
 //  2. The account holds the cost of every call and every unsent byte.
-//  3. A read's answer or a response fits what was reserved for it. The exceptions are a read
-//     that found the account empty, and the head of the queue.
+//  3. A read's answer or a response fits what was reserved for it. The exceptions, which are
+//     not large, are a read that found the account empty, and the head of the queue.
 //  4. Requests reach the Backend under the mutex, so in the order they were run.
 type conn struct {
 	server  *Server
@@ -116,6 +116,8 @@ func (c *conn) start(k *call) {
 	}
 	if k.values > 0 && c.account.held > 0 {
 		k.request().Query.SetLimit(k.reserve)
+	} else if k.values > 0 {
+		k.request().Query.SetLimit(largeReply)
 	}
 	failFast := k.request().FailFast
 	c.admit(k)
@@ -226,18 +228,18 @@ func (c *conn) settle(k *call) {
 	}
 }
 
-// repeat runs the cramped head of the queue again, with all the room it needs.
+// repeat runs the cramped head of the queue again, with more room.
 // That is safe because a read has no effect, and takes place at any instant
 // before its reply.
 func (c *conn) repeat(k *call) {
-	if !c.broken {
-		k.request().Query.SetLimit(command.MaxReply)
+	l := leg{head: k, n: 1}
+	if k.slot != noSlot {
+		l = c.slots.repeat(k)
 	}
-	if k.slot == noSlot {
-		c.run(leg{head: k, n: 1})
-	} else {
-		c.run(c.slots.repeat(k))
+	if l.n > 0 && !c.broken {
+		c.widen(k)
 	}
+	c.run(l)
 }
 
 // emit encodes k's reply, and ends k.

@@ -24,6 +24,7 @@ const (
 	errOutOfMemory   failure = "OOM the group is at its memory limit and nothing was changed; delete keys or raise the limit"
 
 	errResponseTooLarge failure = "EXECABORT Transaction discarded because its reply could exceed 4 MiB; read fewer or smaller values in it"
+	errNoRoom           failure = "OOM this node has no room now for a reply of over 4 MiB; ask for less at a time, or try again later"
 	errResponsesFull    failure = "OOM the group has no room to remember another large reply, so the transaction was discarded; read less in it, or try again later"
 
 	errWrongDatabase failure = "ERR this connection asked for a database that Verdict does not have, so the command was not executed; send SELECT 0"

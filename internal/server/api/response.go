@@ -46,7 +46,7 @@ func (c *conn) fetchResponses(headMayGrow bool) {
 	for k := q.nextToFetch(); k != nil && k.state == ready; k = q.nextToFetch() {
 		if k.incomplete {
 			_, size := k.responseBytes()
-			excused := headMayGrow && (k == q.head || q.fetched+size <= command.MaxResponse)
+			excused := headMayGrow && (k == q.head || q.fetched+size <= largeReply)
 			if !excused && !c.account.allows(c.account.held+size) {
 				return
 			}
@@ -61,14 +61,13 @@ func (c *conn) fetchResponses(headMayGrow bool) {
 func (c *conn) fetch(k *call, size int64) {
 	k.state, k.fetched = fetching, size
 	k.request().Delayed = false // that has been noted
-	k.cost += int(size)
-	c.account.add(int(size))
+	wanted := !c.broken && c.charge(k, int(size))
 	c.queue.fetched += size
 
 	all := &countdown{call: k}
 	all.left.Store(1) // for this function, so that k also finishes if nothing is asked
 	for i := range k.reqs {
-		if r := &k.reqs[i]; r.LacksResponse() && !c.broken {
+		if r := &k.reqs[i]; wanted && r.LacksResponse() {
 			c.guess.learn(int(r.Outcome.Result.N))
 			all.left.Add(1)
 			c.batch = append(c.batch, request.Fetch(r, fetcher{r, all}))

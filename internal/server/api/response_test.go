@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -56,6 +57,50 @@ func TestResponsesAreFetchedTogether(t *testing.T) {
 			r.waitSubmitted(before + 2*asked)
 			r.resumeFetches()
 			c.want(times(asked, "…"+verdict+"…")...)
+		})
+	}
+}
+
+// Each connection sends one small command whose reply takes 30 MiB, and reads nothing.
+func TestConnectionsCannotPileUpLargeReplies(t *testing.T) {
+	const total, conns, values = 64 << 20, 20, 30
+	id, value := testID(1), strings.Repeat("v", command.MaxValue)
+	for name, large := range map[string]string{
+		"MGET":                   "MGET" + strings.Repeat(" a", values),
+		"MGET with a high guess": "MGET" + strings.Repeat(" a", values) + strings.Repeat(" {a}absent", 900),
+		"FATE":                   "FATE a TERM 7" + strings.Repeat(" "+id, values),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, func(s *Server) { s.budget.total = total })
+			other := r.dial()
+			other.expectExec("[committed …]", "REQ "+id+" EXEC", "SET a "+value, "GET a")
+			served := func(reply string) bool { return len(reply) > values*len(value) }
+			if reply := other.do(large); !served(reply) {
+				t.Fatalf("an idle node answered %.100q", reply)
+			}
+
+			var clients []*client
+			for range conns {
+				c := r.dial()
+				c.expect("GET a", value)
+				clients = append(clients, c)
+			}
+			before := r.get(&r.submitted)
+			for _, c := range clients {
+				c.send(large)
+			}
+			r.waitSubmitted(before + conns)
+			eventually(t, "every reply is encoded", func() bool { return r.calls() == 0 })
+			if held := r.budget.held.Load(); held > total+1<<20 {
+				t.Fatalf("%d MiB are held", held>>20)
+			}
+			other.expect("GET a", value)
+			other.expect("FATE a TERM 7 "+id, "[[committed 3 7 1 0 [OK "+value+"]]]")
+			for _, c := range clients {
+				if reply := c.receive(); !served(reply) && !fits(reply, "-OOM …") {
+					t.Errorf("got %.100q", reply)
+				}
+			}
 		})
 	}
 }
