@@ -15,6 +15,7 @@ connection, so a limit on their number that is safe for large values is useless 
 4. *Put the limit in the query.* A read reserves room, from 1 to 64 KiB a value by what the connection
    has met lately, and the state machine answers with nothing rather than exceed it. Such a read runs
    again without a limit once it is its connection's oldest and the earlier replies are sent.
+   (That could deadlock, so it now [also runs while the reader waits](68-a-pipeline-that-is-written-first.md).)
 
 One node; a client sends 3,000 `GET`s of a 1 MiB value and reads nothing, while another makes small reads for
 5 s. Two runs each, on a busy machine (load about 65 on 32 cores):

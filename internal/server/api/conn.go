@@ -24,6 +24,9 @@ import (
 //  3. A read's answer or a response fits what was reserved for it. The exceptions, which are
 //     not large, are a read that found the account empty, and the head of the queue.
 //  4. Requests reach the Backend under the mutex, so in the order they were run.
+//  5. Whatever the reader waits for holds once no call is left. While it waits, no call waits
+//     for the client, unless the unsent replies alone fill the account. So a client may write
+//     a whole pipeline before it reads.
 type conn struct {
 	server  *Server
 	sock    net.Conn
@@ -67,9 +70,9 @@ type conn struct {
 	account   account
 	guess     guess
 	out       output
-	// The head of the queue may take all the room it likes, but only once
-	// the replies before it are sent: when out.sent has come to this.
-	headAt int64
+
+	headAt      int64 // the replies before the head of the queue are sent when out.sent has come to this
+	readerWaits bool  // in await
 
 	patience time.Time // how long the commands just read may wait for Attach
 	quit     bool      // execute nothing more
@@ -175,7 +178,7 @@ func (c *conn) advance() {
 		c.emit(c.queue.pop())
 		c.headAt = c.out.appended
 	}
-	if k := c.queue.head; k != nil && c.out.sent >= c.headAt {
+	if k := c.queue.head; k != nil && c.headMayGrow() {
 		switch k.state {
 		case cramped:
 			c.repeat(k)
@@ -190,6 +193,15 @@ func (c *conn) advance() {
 		c.batch = c.batch[:0]
 	}
 	c.account.post()
+}
+
+// headMayGrow reports whether the head of the queue may take all the room it needs.
+// It waits until the replies before it are sent, so that a slow client costs little memory.
+// But while the reader waits, the client may be blocked in a write, and take no reply. Then
+// the head needs only room among the unsent replies. The calls behind it do not count
+// against that room, because they cannot end before it does.
+func (c *conn) headMayGrow() bool {
+	return c.out.sent >= c.headAt || c.readerWaits && c.account.allows(c.out.unsent())
 }
 
 // collect takes k back from the Backend.
@@ -256,6 +268,8 @@ func (c *conn) emit(k *call) {
 
 // await makes the reader wait, with the mutex released, until done holds.
 func (c *conn) await(done func() bool) {
+	c.readerWaits = true
+	defer func() { c.readerWaits = false }()
 	// Room that other connections give back raises no signal here.
 	recheck := time.NewTicker(100 * time.Millisecond)
 	defer recheck.Stop()

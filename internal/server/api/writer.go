@@ -73,6 +73,9 @@ const maxPooledOutput = 4 << 20
 
 func (o *output) waiting() bool { return o.buf != nil && len(*o.buf) > 0 }
 
+// unsent includes all of a write that is under way.
+func (o *output) unsent() int64 { return o.appended - o.sent }
+
 // buffer returns the replies so far, to append to and pass to extend.
 func (o *output) buffer() []byte {
 	if o.buf == nil {
