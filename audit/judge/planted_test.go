@@ -80,6 +80,12 @@ var planted = []struct {
 	{"a late expiry", "expires-soon", result("expired", "set")},
 	{"unknown from a connected node", "cut-off-only", func(s *story) { s.call["unknown"].Node = "c" }},
 	{"unknown too soon", "cut-off-only", func(s *story) { s.Faults[1].Start = s.call["unknown"].Sent }},
+	{"unknown beside a restarted majority", "cut-off-only", func(s *story) {
+		for _, node := range []string{"a", "b", "c"} {
+			s.Faults = append(s.Faults, record.Fault{Kind: record.Rejoining, Node: node, Start: start - time.Second, End: s.now})
+		}
+		s.call["unknown"].Node = "c"
+	}},
 	{"a late verdict", "two-timeouts", func(s *story) { s.call["slow"].Done, s.Faults = s.Elections[0].At+401*ms, s.Faults[1:] }},
 	{"a node that crashed", "stays-up", func(s *story) { s.Observations = []record.Observation{{Check: "stays-up"}} }},
 }

@@ -71,11 +71,11 @@ type State struct {
 	Stopwatch Stopwatch
 }
 
-// A Stopwatch says when the stopwatch of Term's leader read zero, by this node's wall
-// clock. After a restart that tells for how long the replica was down. Term is 0 if it is unknown.
+// A Stopwatch says when the group's stopwatch read zero, by this node's wall clock.
+// After a restart that tells for how long the replica was down. Epoch is 0 if it is unknown.
 type Stopwatch struct {
-	Term    uint64
-	Started int64 // in Unix milliseconds
+	Epoch, Term uint64 // of the leader that it was last heard from
+	Started     int64  // in Unix milliseconds
 }
 
 // SnapshotMeta says which state a snapshot holds.

@@ -19,35 +19,41 @@ import (
 //  1. Within a term it runs by the leader's monotonic clock.
 //  2. A new leader goes on from the last entry in its log, and adds the time for
 //     which it has held that entry. That time began after the entry was stamped.
-//  3. Rule 2 misses a power cut. So each voter reports where the last leader's
-//     stopwatch would stand now, counting any time in which the voter was down by
-//     its own wall clock. The new leader adds what a majority of the reports
-//     has reached, which is no more than one right clock says.
+//  3. Rule 2 misses a power cut. So each voter reports where the stopwatch would
+//     stand if it had run on, counting any time in which the voter was down by its
+//     own wall clock. The new leader adds what a majority of the reports has
+//     reached, which is no more than one right clock says; and no more than group
+//     time has gained, so that both kinds of evidence must be wrong to do harm.
+//  4. Time that has been lost must not be added later, since keys have been given
+//     deadlines without it. So a leader that may have lost an election timeout
+//     or more begins a new epoch, and only the reports of the latest epoch count.
+//     A voter that has not heard the last leader has an election timeout taken off its report.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
 
-	offset time.Duration // the reading, less our monotonic time
-	led    uint64        // the latest term that this replica has resumed the stopwatch in
+	offset   time.Duration // the reading, less our monotonic time
+	last     kv.Stamp      // of the last entry in the log that has one
+	lastTerm uint64
 
-	lastTerm uint64 // of the last entry in the log that has a stamp
-	last     kv.Stamp
+	led  uint64 // the latest term that this replica has resumed the stopwatch in
+	skew int64  // our wall clock less the reading, when it last led
 
 	reports map[cluster.ReplicaID]*report // this replica's too
 }
 
-// A report follows the stopwatch of one term's leader, as one replica sees it.
+// A report follows the stopwatch as one replica sees it.
 type report struct {
-	term uint64
+	epoch, term uint64 // of the last leader that it has heard
 	Estimate
 }
 
 // NewStopwatch returns the stopwatch of replica self, given what its disk holds.
 func NewStopwatch(w *world.World, self cluster.ReplicaID, saved disk.Stopwatch) *Stopwatch {
 	s := &Stopwatch{w: w, self: self, reports: map[cluster.ReplicaID]*report{self: {}}}
-	if saved.Term != 0 {
+	if saved.Epoch != 0 {
 		const rounding = 1 // of the wall clock to whole milliseconds
-		s.Hear(self, message.Stopwatch{Term: saved.Term, Reading: w.Now.Wall - saved.Started - rounding})
+		s.Hear(self, message.Stopwatch{Epoch: saved.Epoch, Term: saved.Term, Reading: w.Now.Wall - saved.Started - rounding})
 	}
 	return s
 }
@@ -59,31 +65,37 @@ func (s *Stopwatch) set(reading int64) {
 	s.offset = time.Duration(reading)*time.Millisecond - s.w.Now.Elapsed
 }
 
+// tolerance is the most, in milliseconds, by which readings may differ because of delays alone.
+func (s *Stopwatch) tolerance() int64 { return s.w.ElectionTimeout.Milliseconds() }
+
 // Hold says that the log now ends with an entry of term, or a snapshot, that has stamp.
 func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
-	s.lastTerm, s.last = term, stamp
+	s.last, s.lastTerm = stamp, term
 	if term != s.led {
 		s.set(stamp.Reading())
 	}
 }
 
-// Hear takes in a replica's report. This replica's own are the readings that its leader sends.
+// Hear takes in a replica's report. This replica's own are the readings that its leaders send.
+//
+// An election may lose a message's delay, so a later term's reading replaces one that
+// is a little ahead. A reading that is far behind has probably been long on the way.
 func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 	r := s.reports[from]
-	if m.Reading <= 0 || r != nil && m.Term < r.term {
+	if m.Reading <= 0 || r != nil && m.Epoch < r.epoch {
 		return
 	}
-	if r == nil || m.Term > r.term {
-		r = &report{term: m.Term}
+	if r == nil || m.Epoch > r.epoch || m.Term > r.term && r.At(s.w.Now)-m.Reading <= s.tolerance() {
+		r = &report{epoch: m.Epoch, term: m.Term}
 		s.reports[from] = r
 	}
-	r.Observe(m.Reading, s.w.Now, 5*s.w.ElectionTimeout)
+	r.Observe(m.Reading, s.w.Now, s.w.ElectionTimeout)
 }
 
 // Report returns this replica's report.
 func (s *Stopwatch) Report() message.Stopwatch {
 	own := s.reports[s.self]
-	return message.Stopwatch{Term: own.term, Reading: own.At(s.w.Now)}
+	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: own.At(s.w.Now)}
 }
 
 // Save returns the report in the form that outlasts a restart.
@@ -92,36 +104,63 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 	if own.Reading <= 0 {
 		return disk.Stopwatch{}
 	}
-	return disk.Stopwatch{Term: own.Term, Started: s.w.Now.Wall - own.Reading}
+	return disk.Stopwatch{Epoch: own.Epoch, Term: own.Term, Started: s.w.Now.Wall - own.Reading}
 }
 
 // Resumed reports whether Resume has been called for term.
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
-// Resume applies rule 3, before the leader of term stamps its first entry at groupTime.
-//
-// A report from before the last entry's term does not count: an election since
-// may have lost time, and keys have been given deadlines without it. Nor does one that
-// rule 2 shows to be wrong, as from a clock that was set back. If fewer than a majority
-// are left, the least is taken. Group time sets a second limit, so that a key ends
-// early only if both kinds of evidence are wrong.
+// Resume applies rules 3 and 4, before the leader of term stamps its first entry at groupTime.
 func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
-	var readings []int64
-	plausible := max(s.Now()-s.w.ElectionTimeout.Milliseconds(), 1)
-	for m := range members.Voters() {
-		if r := s.reports[m.Replica]; r != nil && r.term >= s.lastTerm && r.At(s.w.Now) >= plausible {
-			readings = append(readings, r.At(s.w.Now))
-		}
-	}
-	slices.Sort(readings)
+	epoch, readings := s.latestReports(members)
+	byGroupTime := s.last.Reading() + groupTime - s.last.Time
 
-	reached := s.last.Reading() + groupTime - s.last.Time
-	if len(readings) > 0 {
-		reached = min(reached, readings[max(len(readings)-members.Majority(), 0)])
+	// A report that rule 2 shows to be wrong, as from a clock that was set back, would only lose time.
+	wrong, _ := slices.BinarySearch(readings, s.Now()-2*s.tolerance())
+	reached := byGroupTime
+	if wrong < len(readings) {
+		reached = min(reached, readings[max(len(readings)-members.Majority(), wrong)])
 	}
 	if reached > s.Now() {
 		s.set(reached)
 	}
-	s.led = term
-	s.reports[s.self] = &report{term, Estimate{offset: s.offset}}
+
+	agreeing, _ := slices.BinarySearch(readings, s.Now()+s.tolerance())
+	disputed := agreeing < len(readings) || byGroupTime >= s.Now()+s.tolerance()
+	if epoch == 0 || disputed && agreeing < members.Majority() {
+		epoch++
+	}
+	s.led, s.skew = term, s.w.Now.Wall-s.Now()
+	s.reports[s.self] = &report{epoch, term, Estimate{offset: s.offset}}
+}
+
+// latestReports returns the latest epoch that a voter has reported, and its readings in rising order.
+func (s *Stopwatch) latestReports(members cluster.Members) (epoch uint64, readings []int64) {
+	for m := range members.Voters() {
+		r := s.reports[m.Replica]
+		if r == nil || r.epoch == 0 || r.epoch < epoch {
+			continue
+		}
+		if r.epoch > epoch {
+			epoch, readings = r.epoch, nil
+		}
+		reading := r.At(s.w.Now)
+		if r.term < s.lastTerm {
+			reading -= s.tolerance()
+		}
+		readings = append(readings, reading)
+	}
+	slices.Sort(readings)
+	return epoch, readings
+}
+
+// Lead returns the leader's reading, for an entry or a message. If its wall clock has
+// jumped ahead, its monotonic clock may have stopped, as when a machine is suspended.
+func (s *Stopwatch) Lead() message.Stopwatch {
+	own, skew := s.reports[s.self], s.w.Now.Wall-s.Now()
+	if skew-s.skew > s.tolerance() {
+		own.epoch++
+	}
+	s.skew = skew
+	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: s.Now()}
 }

@@ -12,35 +12,51 @@ import (
 )
 
 func TestWhatANewLeaderAddsToTheStopwatch(t *testing.T) {
-	const last, lastTime, held = 1_000_000, 5_000_000, 100 // the last entry is of term 4
+	const last, lastTime, held = 1_000_000, 5_000_000, 100
 	type report struct {
-		term  uint64
+		epoch uint64
 		added int64
 	}
 	for name, c := range map[string]struct {
 		reports   []report
 		groupTime int64 // since the last entry
-		want      int64
+		want      report
 	}{
-		"what a majority has reached":            {[]report{{4, 500}, {4, 9000}, {4, 600}, {4, 9000}, {4, 0}}, 9000, 600},
-		"the least of fewer than a majority":     {[]report{{4, 9000}, {4, 500}}, 9000, 500},
-		"nothing from reports of older terms":    {[]report{{4, 9000}, {4, 500}, {3, 9000}, {3, 9000}}, 9000, 500},
-		"nothing from a clock that was set back": {[]report{{4, 500}, {4, -9000}}, 9000, 500},
-		"no more than group time has gained":     {[]report{{4, 9000}, {3, 500}, {3, 500}}, 500, 500},
-		"group time, if there are no reports":    {nil, 500, 500},
-		"at least the time that it has waited":   {[]report{{4, 0}, {4, 0}, {4, 0}}, 0, held},
+		"what a majority has reached":               {[]report{{4, 500}, {4, 9000}, {4, 600}, {4, 9000}, {4, 0}}, 9000, report{4, 600}},
+		"the least of a bare majority":              {[]report{{4, 9000}, {4, 500}, {4, 9000}}, 9000, report{5, 500}},
+		"nothing from reports of older epochs":      {[]report{{3, 9000}, {4, 9000}, {4, 500}, {3, 9000}}, 9000, report{5, 500}},
+		"nothing from a clock that was set back":    {[]report{{4, 500}, {4, -9000}, {4, 500}}, 9000, report{4, 500}},
+		"no more than group time has gained":        {[]report{{4, 9000}, {4, 9000}, {4, 9000}}, 500, report{5, 500}},
+		"by group time, if there are no reports":    {nil, 500, report{1, 500}},
+		"at least the time for which it has waited": {[]report{{4, 0}, {4, 0}, {4, 0}}, 0, report{4, held}},
 	} {
 		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
 		members := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
 		s := NewStopwatch(w, members.List[0].Replica, disk.Stopwatch{})
-		s.Hold(4, kv.Stamp{Time: lastTime, Stopwatch: last})
+		s.Hold(7, kv.Stamp{Time: lastTime, Stopwatch: last})
 		w.Now.Elapsed += held * time.Millisecond
 		for i, r := range c.reports {
-			s.Hear(members.List[i].Replica, message.Stopwatch{Term: r.term, Reading: last + r.added})
+			s.Hear(members.List[i].Replica, message.Stopwatch{Epoch: r.epoch, Term: 7, Reading: last + r.added})
 		}
-		s.Resume(5, members, lastTime+c.groupTime)
-		if got := s.Now() - last; got != c.want {
-			t.Errorf("%s: added %d ms, want %d", name, got, c.want)
+		s.Resume(8, members, lastTime+c.groupTime)
+		if got := s.Lead(); (report{got.Epoch, got.Reading - last}) != c.want {
+			t.Errorf("%s: added %d ms in epoch %d, want %+v", name, got.Reading-last, got.Epoch, c.want)
 		}
+	}
+}
+
+func TestVotersThatHaveNotHeardTheLastLeaderDoNotAddWhatItLost(t *testing.T) {
+	const last, outage, lost = 1_000_000, 5000, 900
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
+	members := cluster.Founders([]cluster.NodeID{1, 2, 3})
+	s := NewStopwatch(w, members.List[0].Replica, disk.Stopwatch{})
+	s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
+	s.Hear(members.List[0].Replica, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + outage})
+	for _, m := range members.List[1:] {
+		s.Hear(m.Replica, message.Stopwatch{Epoch: 1, Term: 6, Reading: last + outage + lost})
+	}
+	s.Resume(8, members, last+outage+lost)
+	if added := s.Now() - last; added > outage || added < outage-1000 {
+		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
 }

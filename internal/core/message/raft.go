@@ -23,7 +23,7 @@ type Raft struct {
 	Barrier uint64
 
 	// From a leader: the reading of its stopwatch, once it has resumed that.
-	Stopwatch int64
+	Stopwatch Stopwatch
 
 	// On replies to heartbeats only: for how long the sender has been waiting for its disk.
 	Writing time.Duration
@@ -68,7 +68,7 @@ func (r *Raft) fields(c *codec) {
 	number(c, &r.Wall)
 	number(c, &r.Run)
 	number(c, &r.Barrier)
-	number(c, &r.Stopwatch)
+	r.Stopwatch.fields(c)
 	number(c, &r.Writing)
 	number(c, &r.Time)
 	acks(c, &r.Acked)

@@ -34,11 +34,17 @@ type Standing struct {
 	Hears        bool // the sender has lately heard the receiver's standing
 }
 
-// A Stopwatch is where the stopwatch of Term's leader stands, or would if it had
-// gone on leading, in milliseconds. A Reading of 0 means that the sender cannot tell.
+// A Stopwatch is where the group's stopwatch stands, in milliseconds; see package
+// grouptime. A Reading of 0 means that the sender cannot tell.
 type Stopwatch struct {
-	Term    uint64
-	Reading int64
+	Epoch, Term uint64 // of the leader that the reading comes from
+	Reading     int64
+}
+
+func (s *Stopwatch) fields(c *codec) {
+	number(c, &s.Epoch)
+	number(c, &s.Term)
+	number(c, &s.Reading)
 }
 
 func (*Standing) kind() kind { return kindStanding }
@@ -52,8 +58,7 @@ func (s *Standing) fields(c *codec) {
 	s.Doubt.fields(c)
 	acks(c, &s.Acked)
 	number(c, &s.Writing)
-	number(c, &s.Stopwatch.Term)
-	number(c, &s.Stopwatch.Reading)
+	s.Stopwatch.fields(c)
 	flag(c, &s.Aside)
 	flag(c, &s.Hears)
 	c.require(s.From != 0 && s.From != s.To)
