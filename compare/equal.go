@@ -1,58 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log"
 	"slices"
-	"strconv"
-	"strings"
-	"time"
 )
 
-// equalKinds are the faults of the scenario equal.
-var equalKinds = map[string]fault{"kill": kill, "pause": pause, "cut": cut}
+// equalFaults are the kinds of the scenario equal that strike the leader.
+var equalFaults = map[string]fault{"kill": kill, "pause": pause, "cut": cut}
 
-// A setup is a store and a way of using it. README.md explains the names.
-type setup struct {
-	name, label string
-	etcd        bool
-	groups      int // Verdict's
-	access      access
-}
+// These kinds have no fault. They show what a setup costs while nothing fails.
+const (
+	steady    = "steady"    // at --rate
+	saturated = "saturated" // a closed loop
 
-func parseSetup(name string, retention time.Duration) (setup, error) {
-	kind, arg, _ := strings.Cut(name, ":")
-	retry, healthCheck := strings.CutSuffix(kind, "+health")
-	groups, groupsErr := strconv.Atoi(arg)
-	deadline, deadlineErr := time.ParseDuration(arg)
-	switch {
-	case name == "plain":
-		return setup{name: name, label: "etcd, no retry", etcd: true}, nil
-	case kind == "verdict" && groupsErr == nil:
-		label := fmt.Sprintf("Verdict, %d groups", groups)
-		if groups == 1 {
-			label = "Verdict, 1 group"
-		}
-		return setup{name: name, label: label, groups: groups}, nil
-	case (retry == "blind" || retry == "idempotent") && deadlineErr == nil:
-		s := setup{name: name, label: fmt.Sprintf("etcd, %s retry after %v", retry, deadline), etcd: true}
-		s.access = access{Deadline: deadline, HealthCheck: healthCheck}
-		if retry == "idempotent" {
-			s.access.Retention = retention
-		}
-		if healthCheck {
-			s.label += ", health checks"
-		}
-		return s, nil
-	}
-	return setup{}, fmt.Errorf("--setups has %q; give plain, blind[+health]:DEADLINE, idempotent[+health]:DEADLINE or verdict:GROUPS", name)
-}
+	saturatedInFlight = 1024
+)
 
 // equal gives every setup the same faults under the same load, one after the other.
 func equal(r *run) error {
 	for _, kind := range r.Kinds {
-		if _, ok := equalKinds[kind]; !ok {
-			return fmt.Errorf("--kinds has %q; give kill, pause or cut", kind)
+		_, isFault := equalFaults[kind]
+		if !isFault && kind != steady && kind != saturated {
+			return fmt.Errorf("--kinds has %q; give kill, pause, cut, steady or saturated", kind)
 		}
 		for _, name := range r.Setups {
 			s, err := parseSetup(name, r.Retention)
@@ -66,29 +37,58 @@ func equal(r *run) error {
 }
 
 func (s setup) measure(r run, kind string) error {
-	name := fmt.Sprintf("%s/%v/%.0f/%s", kind, r.Outage, r.Rate, s.name)
-	r.Groups = s.groups
+	length, play, report := r.Outage, s.playFaults, (*run).reportFaults
+	if _, isFault := equalFaults[kind]; !isFault {
+		length, play, report = r.Duration, s.playNoFault, (*run).reportNoFault
+	}
+	if kind == saturated {
+		r.Rate = 0
+	}
+	name := fmt.Sprintf("%s/%v/%.0f/%s", kind, length, r.Rate, s.name)
+	r.Groups, r.Timeout, r.etcdHeartbeat = s.groups, cmp.Or(s.timeout, r.Timeout), s.heartbeat
 	if s.etcd {
 		r.system, r.EtcdKeys = system{name: "etcd"}, r.Keys
-		name += fmt.Sprint("/heartbeat:", r.etcdHeartbeat())
+		name += fmt.Sprint("/heartbeat:", r.heartbeat())
 	}
 	got, err := r.read(name, func(r *run) (readout, error) {
 		log.Printf("%s %s", r.name, name)
-		return s.play(r, equalKinds[kind])
+		return play(r, kind)
 	})
 	if err != nil {
 		return err
 	}
 	r.name = s.label
-	r.reportEqual(kind, got)
+	report(&r, kind, got)
+	r.atMost(kind+": writes that ended in an error", got["failed"], noBar)
+	r.atMost(kind+": wrong results", got["wrong"], noBar)
 	return nil
 }
 
-func (s setup) play(r *run, f fault) (readout, error) {
-	o, err := f.play(r, s.name, s.access)
+func (s setup) playFaults(r *run, kind string) (readout, error) {
+	o, err := equalFaults[kind].play(r, s.name, s.access)
 	if err != nil {
 		return nil, err
 	}
+	return o.equalReadout(), nil
+}
+
+func (s setup) playNoFault(r *run, kind string) (readout, error) {
+	t := r.trial(s.name)
+	if kind == saturated {
+		t.InFlight = saturatedInFlight
+	}
+	var terms uint64
+	t.access, t.script = s.access, countTerms(&terms)
+	o, err := r.play(t)
+	if err != nil {
+		return nil, err
+	}
+	got := o.equalReadout()
+	got["elections"], got["w99"], got["wmax"] = float64(terms), p99(&o.Total.Settle), ms(o.Total.Settle.Max())
+	return got, nil
+}
+
+func (o *outcome) equalReadout() readout {
 	got := readout{
 		"ops": o.OpsPerSecond, "writes": float64(o.Total.Settle.Count()), "w50": ms(o.Total.Settle.Quantile(0.5)),
 		"failed": float64(o.Total.Settle.Count()) - float64(o.Total.Committed), "wrong": float64(o.misled + o.Violations.Count),
@@ -104,10 +104,10 @@ func (s setup) play(r *run, f fault) (readout, error) {
 	if o.report != nil && o.report.Err() == nil {
 		got["histories"] = 1
 	}
-	return got, nil
+	return got
 }
 
-func (r *run) reportEqual(kind string, got readout) {
+func (r *run) reportFaults(kind string, got readout) {
 	var slowest []float64
 	for n := range r.Faults {
 		slowest = append(slowest, got[fmt.Sprint("fault", n+1)])
@@ -116,6 +116,11 @@ func (r *run) reportEqual(kind string, got readout) {
 	r.sheet.addFaults(kind, r.name, slowest)
 	r.atMost(kind+": slowest write in the median fault, ms", slowest[len(slowest)/2], noBar)
 	r.atMost(kind+": slowest write, ms", slices.Max(slowest), noBar)
-	r.atMost(kind+": writes that ended in an error", got["failed"], noBar)
-	r.atMost(kind+": wrong results", got["wrong"], noBar)
+}
+
+func (r *run) reportNoFault(kind string, got readout) {
+	r.atLeast(kind+": ops/s", got["ops"], noBar)
+	r.atMost(kind+": elections", got["elections"], noBar)
+	r.atMost(kind+": write p99, ms", got["w99"], noBar)
+	r.atMost(kind+": slowest write, ms", got["wmax"], noBar)
 }

@@ -33,7 +33,7 @@ const etcdMembers = 5
 func (s *settings) etcdFlags() []string {
 	return []string{
 		fmt.Sprint("--election-timeout=", s.Timeout.Milliseconds()),
-		fmt.Sprint("--heartbeat-interval=", s.etcdHeartbeat().Milliseconds()),
+		fmt.Sprint("--heartbeat-interval=", s.heartbeat().Milliseconds()),
 		fmt.Sprint("--quota-backend-bytes=", int64(8<<30)),
 		"--auto-compaction-mode=periodic", "--auto-compaction-retention=30s",
 		"--snapshot-count=100000", "--snapshot-catchup-entries=100000",
@@ -41,7 +41,7 @@ func (s *settings) etcdFlags() []string {
 	}
 }
 
-func (s *settings) etcdHeartbeat() time.Duration { return cmp.Or(s.EtcdHeartbeat, s.Timeout/10) }
+func (s *settings) heartbeat() time.Duration { return cmp.Or(s.etcdHeartbeat, s.Timeout/10) }
 
 type etcdStore struct {
 	members []*etcdMember

@@ -26,12 +26,9 @@ type memberClient struct {
 }
 
 // Probes overlap, so that one that is lost in an election delays nothing.
-const (
-	probeInterval = 10 * time.Millisecond
-	probeDeadline = 100 * time.Millisecond
-)
+const probeDeadline = 100 * time.Millisecond
 
-func newHealthyMembers(addrs []string) (*healthyMembers, error) {
+func newHealthyMembers(addrs []string, probeInterval time.Duration) (*healthyMembers, error) {
 	h := new(healthyMembers)
 	h.added.L = &h.mu
 	for _, addr := range addrs {
@@ -39,7 +36,7 @@ func newHealthyMembers(addrs []string) (*healthyMembers, error) {
 		if err != nil {
 			return nil, err
 		}
-		go h.watch(&memberClient{client: c})
+		go h.watch(&memberClient{client: c}, probeInterval)
 	}
 	return h, nil
 }
@@ -64,7 +61,7 @@ func (h *healthyMembers) failed(m *memberClient, sent time.Time) {
 }
 
 // watch probes m whenever it is out of use.
-func (h *healthyMembers) watch(m *memberClient) {
+func (h *healthyMembers) watch(m *memberClient, probeInterval time.Duration) {
 	for range time.Tick(probeInterval) {
 		h.mu.Lock()
 		if !slices.Contains(h.members, m) {

@@ -36,10 +36,11 @@ type etcdTarget struct {
 }
 
 const (
-	etcdClients = 8                     // each has a connection to every member
-	retryLimit  = 10 * time.Second      // for all attempts of a request, as in Verdict's client
-	retryPause  = 10 * time.Millisecond // after an error that came before the deadline
-	maxDeadline = time.Second           // of an attempt, where deadlines double
+	etcdClients = 8                // each has a connection to every member
+	retryLimit  = 10 * time.Second // for all attempts of a request, as in Verdict's client
+	maxDeadline = time.Second      // of an attempt, where deadlines double
+
+	defaultRetryPause = 10 * time.Millisecond
 )
 
 // dialEtcd returns a client that finds a restarted member again soon.
@@ -60,7 +61,7 @@ func newEtcdTarget(ctx context.Context, addrs []string, a access, holdTime time.
 		return nil, err
 	}
 	if a.HealthCheck {
-		if t.healthy, err = newHealthyMembers(addrs); err != nil {
+		if t.healthy, err = newHealthyMembers(addrs, a.RetryPause); err != nil {
 			return nil, err
 		}
 	}
@@ -130,7 +131,7 @@ func (t *etcdTarget) complete(r *etcdRequest) (load.Answer, error) {
 		}
 		r.resent = true
 		if !errors.Is(err, context.DeadlineExceeded) {
-			time.Sleep(retryPause)
+			time.Sleep(t.RetryPause)
 		} else if t.HealthCheck {
 			// The next attempt waits for a healthy member, and then meets the
 			// whole backlog. It needs longer.

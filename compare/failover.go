@@ -114,24 +114,39 @@ func rolling(r *run) error {
 	return nil
 }
 
-// quiet counts every new term, so a transfer by the balancer counts too.
-func quiet(r *run) error {
-	var terms uint64
-	t := r.trial("quiet")
-	t.script = func(s *stage) error {
-		before, err := s.leaders(s.ctx)
+// countTerms returns a script that does no harm, and counts the new terms of the
+// measured time. So a transfer by the balancer counts too.
+func countTerms(terms *uint64) func(*stage) error {
+	return func(s *stage) error {
+		end := time.Now().Add(s.Duration)
+		before, err := s.sumOfTerms()
 		if err != nil {
 			return err
 		}
-		sleep.For(s.ctx, r.Duration)
-		return until(s.ctx, func(ctx context.Context) error {
-			after, err := s.leaders(ctx)
-			for g := range after {
-				terms += after[g].term - before[g].term
-			}
-			return err
-		})
+		sleep.For(s.ctx, time.Until(end))
+		after, err := s.sumOfTerms()
+		*terms = after - before
+		return err
 	}
+}
+
+// sumOfTerms waits until every group has a leader.
+func (s *stage) sumOfTerms() (sum uint64, err error) {
+	var leaders []leadership
+	err = until(s.ctx, func(ctx context.Context) (err error) {
+		leaders, err = s.leaders(ctx)
+		return err
+	})
+	for _, l := range leaders {
+		sum += l.term
+	}
+	return sum, err
+}
+
+func quiet(r *run) error {
+	var terms uint64
+	t := r.trial("quiet")
+	t.script = countTerms(&terms)
 	o, err := r.play(t)
 	if err != nil {
 		return err

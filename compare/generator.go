@@ -26,6 +26,7 @@ type access struct {
 	SpreadReads bool
 
 	// For etcd alone.
+	RetryPause  time.Duration // after an error that came before the deadline, and between probes of a failed member
 	HealthCheck bool          // attempts go only to healthy members
 	Retention   time.Duration // if set, writes are idempotent, and their results are kept so long
 }

@@ -71,32 +71,32 @@ func startChild(cmd *exec.Cmd) error {
 
 // settings are what the command line decides. Where one is zero, a scenario has its own.
 type settings struct {
-	Rate          float64        `json:"rate"`
-	Peaks         map[string]int `json:"peaks,omitempty"`
-	Keys          int            `json:"keys"`
-	Duration      time.Duration  `json:"duration_ns"`
-	Warmup        time.Duration  `json:"warmup_ns"`
-	Nodes         int            `json:"nodes"`
-	NodeCores     int            `json:"node_cores,omitempty"`
-	Connections   int            `json:"connections"`
-	Faults        int            `json:"faults"`
-	Outage        time.Duration  `json:"outage_ns"`
-	Timeout       time.Duration  `json:"election_timeout_ns"`
-	Retention     time.Duration  `json:"retention_ns"`
-	History       bool           `json:"history"`
-	Etcd          bool           `json:"etcd"`
-	EtcdKeys      int            `json:"etcd_keys"`
-	EtcdHeartbeat time.Duration  `json:"etcd_heartbeat_ns,omitempty"`
-	Groups        int            `json:"-"`
-	Kinds         []string       `json:"-"`
-	Setups        []string       `json:"-"`
-	OwnBench      []string       `json:"own_bench,omitempty"`
-	Runs          int            `json:"runs"`
+	Rate        float64        `json:"rate"`
+	Peaks       map[string]int `json:"peaks,omitempty"`
+	Keys        int            `json:"keys"`
+	Duration    time.Duration  `json:"duration_ns"`
+	Warmup      time.Duration  `json:"warmup_ns"`
+	Nodes       int            `json:"nodes"`
+	NodeCores   int            `json:"node_cores,omitempty"`
+	Connections int            `json:"connections"`
+	Faults      int            `json:"faults"`
+	Outage      time.Duration  `json:"outage_ns"`
+	Timeout     time.Duration  `json:"election_timeout_ns"`
+	Retention   time.Duration  `json:"retention_ns"`
+	History     bool           `json:"history"`
+	Etcd        bool           `json:"etcd"`
+	EtcdKeys    int            `json:"etcd_keys"`
+	Groups      int            `json:"-"`
+	Kinds       []string       `json:"-"`
+	Setups      []string       `json:"-"`
+	OwnBench    []string       `json:"own_bench,omitempty"`
+	Runs        int            `json:"runs"`
 
 	binaries       []string
 	out, dir, from string
 	book           *logbook
-	maxDisk        int64 // GiB
+	maxDisk        int64         // GiB
+	etcdHeartbeat  time.Duration // from a setup
 }
 
 func (s *settings) flags() *pflag.FlagSet {
@@ -120,8 +120,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	f.BoolVar(&s.History, "history", true, "record and check a history of each Verdict trial; the generator checks every answer regardless")
 	f.BoolVar(&s.Etcd, "etcd", true, "measure etcd too in the speed scenarios")
 	f.IntVar(&s.EtcdKeys, "etcd-keys", 500_000, "most keys to put in etcd in the speed scenarios")
-	f.DurationVar(&s.EtcdHeartbeat, "etcd-heartbeat", 0, "etcd's heartbeat interval (default: a tenth of the election timeout)")
-	f.StringSliceVar(&s.Kinds, "kinds", []string{"kill", "pause", "cut"}, "`faults` in equal")
+	f.StringSliceVar(&s.Kinds, "kinds", []string{"kill", "pause", "cut"}, "`faults` in equal; steady and saturated have none")
 	f.StringSliceVar(&s.Setups, "setups", []string{"plain", "verdict:1", "blind:25ms", "verdict:64", "idempotent+health:25ms"}, "`names` of the stores and clients in equal; see README.md")
 	f.StringVar(&s.out, "out", "out", "`folder` for JSON, tables and charts")
 	f.StringVar(&s.from, "from", "", "measure nothing, and make the results of equal or the speed scenarios from this `file` of readouts")

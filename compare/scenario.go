@@ -26,7 +26,7 @@ var (
 )
 
 var scenarios = []scenario{
-	{"equal", "Verdict and etcd under the same load and faults", settings{Rate: 2000, Keys: 20_000}, nil, equal},
+	{"equal", "Verdict and etcd under the same load and faults", settings{Rate: 2000, Keys: 20_000, Duration: 20 * time.Second}, nil, equal},
 	{"kill", "The hottest group's leader is killed", settings{Rate: 100_000, Keys: 5_000_000}, nil, kill.verdict},
 	{"pause", "The hottest group's leader is paused", failover, nil, pause.verdict},
 	{"cut", "The hottest group's leader is silently cut off from its peers", failover, nil, cut.verdict},
