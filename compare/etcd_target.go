@@ -27,7 +27,8 @@ type etcdTarget struct {
 	holdLease, recordLease sharedLease
 
 	// selling is true between stocking and the audit. Those two send large
-	// batches to a healthy cluster, so they have no deadline.
+	// batches, so they get maxDeadline. They are retried, because with a short
+	// election timeout their own load can cause an election.
 	selling atomic.Bool
 
 	// misled counts the holds that a blind retry reported lost, because its own
@@ -120,10 +121,13 @@ func (t *etcdTarget) complete(r *etcdRequest) (load.Answer, error) {
 		c = <-t.idle
 		defer func() { t.idle <- c }()
 	}
-	if t.Deadline == 0 || !t.selling.Load() {
+	if t.Deadline == 0 {
 		return t.attempt(context.Background(), c, r)
 	}
 	began, deadline := time.Now(), t.Deadline
+	if !t.selling.Load() {
+		deadline = maxDeadline
+	}
 	for {
 		answer, err := t.attemptWithin(deadline, c, r)
 		if err == nil || time.Since(began) > retryLimit {
