@@ -30,7 +30,9 @@ func equal(r *run) error {
 			if err != nil {
 				return err
 			}
-			r.void(s.measure(*r, kind))
+			row := *r
+			row.name = s.label
+			row.void(s.measure(*r, kind))
 		}
 	}
 	return nil
