@@ -37,6 +37,23 @@ Both wait for the same election timeout. The large lead is real only when a proc
 We had also taken etcd's wrong results for our main advantage. They belong to the blind retry: the idempotent one gave none in any trial.
 What remains is that Verdict needs no such client, and no deadline fitted to the load. etcd's best deadline was 25 ms at one load and 100 ms at four times that.
 
+## The same election timeout was unfair too
+
+Later, Verdict began to replace a leader after [20 ms of silence](61-one-view-of-health.md), while etcd still waited 200 ms. The setting was equal, but the wait was not, and
+our table showed Verdict six to nine times faster after a pause or a cut. One run of etcd with 20 ms closed most of that gap.
+So each etcd setup now names its own timeout, heartbeat, deadline and pause between retries. [results/etcd-timeouts.md](../results/etcd-timeouts.md) has the figures.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which timeout? | 5, 10, 20 and 50 ms. The median pause took 23, 34, 35 and 74 ms, against Verdict's 30. | All are published. 5 ms has the best medians, but held 2 needless elections in 20 s of light load. 10 ms is the shortest that held none there, and 20 ms the shortest that held none at any load. |
+| Which deadline? | 3, 5, 10 and 25 ms. At a timeout of 10 ms their medians were 42, 33, 35 and 32 ms, and their worst 71, 142, 67 and 79. | 10 ms. |
+| Which pause between retries and probes? | 10 ms, as before, is as long as the election. The median was 49 ms with it, and 43 with 1 ms. | 1 ms. |
+| How is the cost measured? | With the client that recovers fastest, or with one that suits the load. | Both. Near capacity the first did not finish, so it cannot show what the timeout alone costs. |
+
+We had expected a short timeout to cost etcd elections and throughput under load. At 20 ms it cost neither, on one machine and in trials of up to 20 s.
+So most of our lead after a pause or a cut came from etcd's setting. What remains is the kill (6 ms against 16 to 35), a shorter worst fault, and that
+Verdict needs neither a timeout nor a deadline fitted to the load.
+
 ## etcd's settings
 
 These choices are argued, not measured.
