@@ -42,3 +42,12 @@ func segments(fd uintptr) (sent, resent uint32) {
 	}
 	return info.Data_segs_out, info.Total_retrans
 }
+
+// Reserve grows the process's table of open files to n entries, if its limit allows.
+// Linux doubles that table when it is full, and the call that opens or accepts a socket
+// then waits for 10 to 40 ms. A node with one thread seems to be frozen for so long.
+func Reserve(n int) {
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, n-1); err == nil {
+		unix.Close(fd)
+	}
+}

@@ -9,3 +9,6 @@ func writev(fd uintptr, pieces [][]byte) (int, error) { return unix.Writev(int(f
 func read(fd uintptr, b []byte) (int, error) { return unix.Read(int(fd), b) }
 
 func segments(uintptr) (sent, resent uint32) { return 0, 0 }
+
+// Reserve does nothing here. On Linux it grows the table of open files.
+func Reserve(int) {}
