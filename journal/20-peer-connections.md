@@ -18,6 +18,7 @@ wakes from a pause would find that all its peers had "died".
 - The listener closes the connection that was replaced, and reports nothing.
 
 The price is two round trips before a lane's first frame, so replicas keep the lanes that an election needs open.
+Other lanes close when they are idle ([journal 69](69-a-quiet-fleet.md)).
 
 ## Writing from the sender's goroutine
 

@@ -53,6 +53,7 @@ func (ns *neighbours) beginTurn(elapsed time.Duration, got *delivery) {
 	if e := ns.node.atlas.get(); e != ns.watched {
 		ns.watched = e
 		m.Watch(append(slices.Clip(e.m.Groups), e.m.Placement))
+		ns.tellTransport()
 	}
 	for i := range got.pings {
 		ping := &got.pings[i]
@@ -73,6 +74,14 @@ func (ns *neighbours) beginTurn(elapsed time.Duration, got *delivery) {
 	}
 	m.Judge()
 	ns.logChanges()
+}
+
+func (ns *neighbours) tellTransport() {
+	var nodes []cluster.NodeID
+	for _, r := range ns.monitor.Reports(nil) {
+		nodes = append(nodes, r.Node)
+	}
+	ns.node.peers.SetNeighbours(nodes)
 }
 
 // endTurn adds the pings that are due to the turn's frames, and returns the time until the next.

@@ -21,6 +21,11 @@ const trustedSize = 4 << 20
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	errDamaged = errors.New("damaged frame")
+
+	// goodbye takes the place of a header, and ends a lane whose sender lives on.
+	// No frame is so long, and one flipped bit cannot turn a header into it.
+	goodbye    = [headerSize]byte([]byte("bye\xffbye\xff"))
+	errGoodbye = errors.New("the sender has no more use for the connection")
 )
 
 // The length seeds the checksum, and is inverted so that zeroes are no frame.
@@ -60,6 +65,9 @@ func readFrame(r io.Reader, buf []byte, limit int) ([]byte, error) {
 	var h [headerSize]byte
 	if _, err := io.ReadFull(r, h[:]); err != nil {
 		return nil, err
+	}
+	if h == goodbye {
+		return nil, errGoodbye
 	}
 	size := binary.LittleEndian.Uint32(h[:])
 	if size > uint32(limit) {

@@ -101,7 +101,9 @@ func (t *Transport) receive(c *conn) error {
 	var buf []byte
 	for {
 		frame, err := readFrame(r, buf, MaxFrame)
-		if errors.Is(err, errDamaged) {
+		if errors.Is(err, errGoodbye) {
+			return nil
+		} else if errors.Is(err, errDamaged) {
 			return err
 		} else if err != nil {
 			if !in.replaced.Load() && !t.superseded(c.preamble) && t.ctx.Err() == nil {

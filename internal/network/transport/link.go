@@ -2,8 +2,10 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -29,20 +31,25 @@ type link struct {
 	// silence counts the ticks, from one, since the first frame that no beat
 	// has followed. Ticks, unlike the clock, stand still while this node is paused.
 	silence atomic.Int32
+	idle    atomic.Int32 // the ticks since the last frame or beat
 
 	mu           sync.Mutex
 	out          *outbound
 	queue, spare []byte
 	header       [headerSize]byte   // here so that it is not allocated for each frame
 	stopDialling context.CancelFunc // nil unless dialling
+	retryAfter   time.Duration      // the last wait after a failed dial
 	closed       bool
 }
 
 type outbound struct {
 	*conn
 	flushing     bool
+	last         []byte // what ends the stream, once the link has released it
 	sent, resent uint32 // TCP's counts of segments, when they were last read
 }
+
+func (l *link) toNeighbour() bool { return slices.Contains(*l.t.neighbours.Load(), l.to) }
 
 // newSegments returns how far TCP's counts have risen since the last call.
 func (l *link) newSegments() (sent, resent int) {
@@ -64,6 +71,7 @@ func (l *link) send(parts [][]byte) {
 	h := header(parts...)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.idle.Store(0)
 	if l.closed || len(l.queue) >= queueLimit[l.lane] || l.stalled() {
 		return
 	}
@@ -114,6 +122,7 @@ func (l *link) flush(out *outbound) {
 		}
 	}
 	out.flushing = false
+	l.sayGoodbye(out)
 }
 
 // listen takes out's beats, and notices its end.
@@ -125,6 +134,7 @@ func (l *link) listen(out *outbound) {
 			break
 		}
 		l.silence.Store(0)
+		l.idle.Store(0)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

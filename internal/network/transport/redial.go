@@ -14,7 +14,7 @@ const (
 	silenceLimit = 3                      // ticks
 	dialInterval = 200 * time.Millisecond // between overlapping dials that get no answer
 	dialTimeout  = 2 * time.Second
-	retryDelay   = 20 * time.Millisecond // after a dial has failed
+	retryDelay   = 20 * time.Millisecond // after a dial has failed; see [link.backOff]
 	linger       = 5 * time.Second       // for the peer to close a replaced connection first
 )
 
@@ -54,10 +54,22 @@ func (l *link) redial(ctx context.Context) {
 		case <-time.After(dialInterval):
 		case failed := <-failed:
 			if failed {
-				time.Sleep(retryDelay)
+				time.Sleep(l.backOff())
 			}
 		}
 	}
+}
+
+// backOff returns the wait after a failed dial. It doubles up to dialInterval, because
+// every node of a large cluster may be dialling the same dead one. Its neighbours are few.
+func (l *link) backOff() time.Duration {
+	if l.toNeighbour() {
+		return retryDelay
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.retryAfter = min(max(2*l.retryAfter, retryDelay), dialInterval)
+	return l.retryAfter
 }
 
 func (l *link) keepDialling() bool {
@@ -102,7 +114,8 @@ func (l *link) adopt(c *conn) {
 		time.AfterFunc(linger, func() { old.Close() })
 	}
 	out := &outbound{conn: c}
-	l.out = out
+	l.out, l.retryAfter = out, 0
+	l.idle.Store(0)
 	l.t.outbound.Store(out, l)
 	l.silence.Store(min(1, int32(len(l.queue))))
 	l.t.wg.Go(func() { l.listen(out) })

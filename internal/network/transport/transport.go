@@ -11,6 +11,7 @@
 //	preamble again            ->                    authenticates it; the dialler is still there
 //	lane:  frame…             ->
 //	                          <-       beat…        one byte a tick, while bytes arrive
+//	       goodbye            ->                    if the lane is idle; the listener then closes
 //	call:  verb, body frames  ->
 //	                          <-       error, reply frames
 //
@@ -33,6 +34,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
 // A Lane is a class of traffic that no other class can delay.
@@ -48,6 +50,9 @@ const (
 
 // tick paces beats, and the check for connections that have gone silent.
 const tick = 200 * time.Millisecond
+
+// reservedFiles is enough for two lanes each way to each of a thousand nodes.
+const reservedFiles = 4096
 
 // Config configures a Transport.
 type Config struct {
@@ -65,8 +70,8 @@ type Handler interface {
 	// error closes the connection.
 	Deliver(from cluster.NodeID, lane Lane, frame []byte) error
 
-	// Down says that from has closed or reset a connection, whose frames have
-	// all been delivered. Usually its process has died.
+	// Down says that from has closed or reset a connection without a goodbye. Its
+	// frames have all been delivered. Usually its process has died.
 	Down(from cluster.NodeID)
 }
 
@@ -78,11 +83,12 @@ type Transport struct {
 	cancel   context.CancelFunc
 	wg       sync.WaitGroup
 
-	self     atomic.Pointer[identity]
-	peers    atomic.Pointer[map[cluster.NodeID]*peer] // replaced under mu, never modified
-	lobby    lobby.Lobby                              // handshakes and calls
-	outbound sync.Map                                 // each link's connection, to the link; most peers have none
-	warnings rate.Sometimes
+	self       atomic.Pointer[identity]
+	peers      atomic.Pointer[map[cluster.NodeID]*peer] // replaced under mu, never modified
+	neighbours atomic.Pointer[[]cluster.NodeID]
+	lobby      lobby.Lobby // handshakes and calls
+	outbound   sync.Map    // each link's connection, to the link; most peers have none
+	warnings   rate.Sometimes
 
 	mu           sync.Mutex
 	inbound      map[source]*inbound
@@ -111,6 +117,7 @@ func Listen(cfg Config) (*Transport, error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
+	socket.Reserve(reservedFiles)
 	t := &Transport{
 		cfg:          cfg,
 		listener:     listener,
@@ -122,6 +129,7 @@ func Listen(cfg Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.self.Store(&identity{})
 	t.peers.Store(&map[cluster.NodeID]*peer{})
+	t.SetNeighbours(nil)
 	t.wg.Go(t.accept)
 	t.wg.Go(t.watch)
 	return t, nil
@@ -162,6 +170,10 @@ func (t *Transport) SetPeers(addrs map[cluster.NodeID]string) {
 		}
 	}
 }
+
+// SetNeighbours names the nodes that share a group with this one, and keeps the slice. An
+// election cannot wait for a dial, so their lanes never close for being idle, and never back off.
+func (t *Transport) SetNeighbours(nodes []cluster.NodeID) { t.neighbours.Store(&nodes) }
 
 func (p *peer) close() {
 	for lane := range Calls {
@@ -204,7 +216,7 @@ func (t *Transport) Close() {
 	t.wg.Wait()
 }
 
-// watch sends the beats that are due, and looks for those that are overdue.
+// watch sends the beats that are due, and looks for links that are idle or silent.
 func (t *Transport) watch() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -220,6 +232,7 @@ func (t *Transport) watch() {
 		}
 		t.mu.Unlock()
 		for _, l := range t.outbound.Range {
+			l.(*link).checkIdle()
 			l.(*link).checkPulse()
 		}
 	}
