@@ -8,11 +8,15 @@ import "github.com/tallyhoe/verdict/internal/core/message"
 
 // askAboutRecovery asks one node after another what it knows of the group, while a
 // restarted replica waits for a leader. Members are not asked: they answer its standing.
+// In a large cluster it asks the hubs, and no faster than a node asks them for members.
 func (g *group) askAboutRecovery() {
 	if g.replica.Trusted() || g.told.leader != 0 || len(g.w.Nodes) == 0 {
 		return
 	}
 	node := g.w.Nodes[(int(g.w.Self)+g.ticks)%len(g.w.Nodes)]
+	if g.w.Large() {
+		node = g.hub(g.ticks / maxAskTicks)
+	}
 	_, member := g.tracker.View().Members.On(node)
 	if !member && node != g.w.Self {
 		g.w.Send(g.id, message.Direct(node), &message.Probe{})

@@ -44,7 +44,7 @@ func samples() (messages []Message) {
 		&Ping{Data, 2, []cluster.NodeID{3}, 4},
 		&Pong{Data, 2},
 		&MembersRequest{1, 7},
-		&MembersReply{MembersRequest{1, 7}, members},
+		&MembersReply{MembersRequest{1, 7}, members, 7, 3},
 		&Status{members, 1, 2, 3, 8, 4, 5, true, true, 6, 7},
 		&Forward{1, 2, 3, []Proposal{{4, id, write, 5}}},
 		&Receipt{1, 2, 3, 4},

@@ -73,6 +73,10 @@ func (r *MembersRequest) fields(c *codec) {
 type MembersReply struct {
 	MembersRequest
 	Members cluster.Members
+
+	// The leader is a hint. Without it, the node's first request would have to connect to every member.
+	Term   uint64
+	Leader cluster.NodeID
 }
 
 func (*MembersReply) kind() kind { return kindMembersReply }
@@ -80,6 +84,8 @@ func (*MembersReply) kind() kind { return kindMembersReply }
 func (r *MembersReply) fields(c *codec) {
 	r.MembersRequest.fields(c)
 	members(c, &r.Members)
+	number(c, &r.Term)
+	number(c, &r.Leader)
 }
 
 // A Forward carries proposals to the leader of Term, the only term in which

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Stories in a cluster that is too large for all nodes to be connected to each other.
+
+// contacts gathers the nodes that n sends anything to, from now on.
+func (s *stage) contacts(n *node) map[cluster.NodeID]bool {
+	contacts := map[cluster.NodeID]bool{}
+	s.net.censor = func(from, to cluster.NodeID, _ *message.Message) bool {
+		if from == n.id {
+			contacts[to] = true
+		}
+		return false
+	}
+	return contacts
+}
+
+// A node that had to ask every member of 64 groups would open hundreds of connections, and refuse reads meanwhile.
+func TestTheFirstReadAfterAStartGoesOnlyToTheLeader(t *testing.T) {
+	tellAmong(t, 5, maxNodes, func(s *stage) {
+		s.commit(s.leader)
+		s.outsider.crash(false)
+		s.outsider.atlas = s.currentMap() // it names no leader
+		s.outsider.start()
+		s.within(5*timeout, "the node rejoins", func() bool { return len(s.outsider.process.host.Rejoining(nil)) == 0 })
+		s.must(s.outsider.atlas.Groups[0].Leader == 0, "no map has told it of the leader")
+
+		contacts := s.contacts(s.outsider)
+		s.expectValue(s.outsider, "count", "1")
+		s.must(len(contacts) == 1, fmt.Sprint("it turns to one node, not to ", contacts))
+	})
+}
+
+// Node IDs that differ by 3 are in one zone. That zone has all the hubs of the first round.
+func TestANodeStartsWhileAllTheFirstHubsAreDown(t *testing.T) {
+	tellAmong(t, 5, maxNodes, func(s *stage) {
+		for i := 0; i < maxNodes; i += 3 {
+			s.nodes[i].crash(false)
+		}
+		s.outsider.crash(false)
+		s.outsider.start()
+		s.within(15*timeout, "the node rejoins", func() bool { return len(s.outsider.process.host.Rejoining(nil)) == 0 })
+		s.commit(s.outsider)
+	})
+}
+
+func TestACutOffNodeSearchesOnlyForAGroupInUse(t *testing.T) {
+	tellAmong(t, 5, maxNodes, func(s *stage) {
+		mend := s.isolate(s.a)
+		contacts := s.contacts(s.a)
+		s.pass(5 * timeout)
+		s.must(len(contacts) == 4, fmt.Sprint("it turns only to the members, not to ", contacts))
+
+		write := s.req(s.a, s.incr(0))
+		s.within(3*timeout, "the first write is answered", func() bool { return write.returned != 0 })
+		s.must(write.Outcome.Status == outcome.Unknown, "it is unknown")
+		write = s.req(s.a, s.incr(0))
+		s.moment()
+		s.must(write.Outcome.Status == outcome.Unknown, "the next is unknown at once")
+
+		mend()
+		s.pass(timeout)
+		s.commit(s.a)
+	})
+}
+
+func TestAReplicaThatWaitsForALeaderAsksFewNodesAboutARecovery(t *testing.T) {
+	tellAmong(t, 5, maxNodes, func(s *stage) {
+		for _, n := range s.nodes[:s.replicas] {
+			n.crash(false)
+		}
+		contacts := s.contacts(s.a)
+		s.a.start()
+		s.pass(4 * timeout)
+		s.must(len(contacts) <= 4+5, fmt.Sprint("it turns to the members and to one node a timeout, not to ", contacts))
+	})
+}
+
+func TestOldMembersLearnOfALossyRecoveryFromAHub(t *testing.T) {
+	tellAmong(t, 5, maxNodes, func(s *stage) {
+		s.commit(s.leader)
+		s.pass(timeout)
+		missing := []*node{s.leader, s.b, s.c, s.d}
+		for _, n := range missing {
+			n.crash(true)
+		}
+		s.recover(s.group, s.a)
+		s.pass(5 * timeout)
+		for _, n := range s.nodes[s.replicas:] {
+			s.expectValue(n, "count", "1") // so it knows of the recovery, as it would from the next map
+		}
+		s.a.crash(true)
+
+		s.start(missing...)
+		s.within(grace/2, "the old replicas are destroyed", func() bool { return s.marks["replica.superseded"] == uint64(len(missing)) })
+
+		s.a.start()
+		s.vouchUntilWhole()
+	})
+}
