@@ -26,7 +26,7 @@ import (
 //     time has gained, so that both kinds of evidence must be wrong to do harm.
 //  4. Time that has been lost must not be added later, since keys have been given
 //     deadlines without it. So a leader that may have lost an election timeout
-//     or more begins a new epoch, and only the reports of the latest epoch count.
+//     or more begins a new epoch, and a report from an earlier one adds nothing.
 //     A voter that has not heard the last leader has an election timeout taken off its report.
 type Stopwatch struct {
 	w    *world.World
@@ -112,7 +112,7 @@ func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
 // Resume applies rules 3 and 4, before the leader of term stamps its first entry at groupTime.
 func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
-	epoch, readings := s.latestReports(members)
+	epoch, readings, outdated := s.readings(members)
 	byGroupTime := s.last.Reading() + groupTime - s.last.Time
 
 	// A report that rule 2 shows to be wrong, as from a clock that was set back, would only lose time.
@@ -127,31 +127,34 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 
 	agreeing, _ := slices.BinarySearch(readings, s.Now()+s.tolerance())
 	disputed := agreeing < len(readings) || byGroupTime >= s.Now()+s.tolerance()
-	if epoch == 0 || disputed && agreeing < members.Majority() {
+	if epoch == 0 || disputed && agreeing-wrong-outdated < members.Majority() {
 		epoch++
 	}
 	s.led, s.skew = term, s.w.Now.Wall-s.Now()
 	s.reports[s.self] = &report{epoch, term, Estimate{offset: s.offset}}
 }
 
-// latestReports returns the latest epoch that a voter has reported, and its readings in rising order.
-func (s *Stopwatch) latestReports(members cluster.Members) (epoch uint64, readings []int64) {
+// readings returns the latest epoch that a voter has reported, what each report counts
+// for, in rising order, and how many are from earlier epochs.
+func (s *Stopwatch) readings(members cluster.Members) (epoch uint64, readings []int64, outdated int) {
+	var reports []*report
 	for m := range members.Voters() {
-		r := s.reports[m.Replica]
-		if r == nil || r.epoch == 0 || r.epoch < epoch {
-			continue
+		if r := s.reports[m.Replica]; r != nil && r.epoch != 0 {
+			reports, epoch = append(reports, r), max(epoch, r.epoch)
 		}
-		if r.epoch > epoch {
-			epoch, readings = r.epoch, nil
+	}
+	for _, r := range reports {
+		switch {
+		case r.epoch < epoch:
+			readings, outdated = append(readings, s.Now()), outdated+1
+		case r.term < s.lastTerm:
+			readings = append(readings, r.At(s.w.Now)-s.tolerance())
+		default:
+			readings = append(readings, r.At(s.w.Now))
 		}
-		reading := r.At(s.w.Now)
-		if r.term < s.lastTerm {
-			reading -= s.tolerance()
-		}
-		readings = append(readings, reading)
 	}
 	slices.Sort(readings)
-	return epoch, readings
+	return epoch, readings, outdated
 }
 
 // Lead returns the leader's reading, for an entry or a message. If its wall clock has
