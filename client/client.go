@@ -35,8 +35,9 @@ type Options struct {
 	// Timeout bounds every request, retries included. The default is 10 s.
 	//
 	// It also says how long a request may wait for an overloaded group before it
-	// finishes as [Overloaded]: for half of the Timeout, if one is given. By
-	// default it is refused within two of the cluster's election timeouts.
+	// finishes as [Overloaded]: for nearly half of the Timeout, if one is given.
+	// By default it waits for 0.6 s, and for much less in an overload that lasts. It
+	// then also has a verdict within two election timeouts of a change of leader.
 	Timeout time.Duration
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish

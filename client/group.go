@@ -160,6 +160,9 @@ func (g *group) submit(now settle.Time, refuse error, fill func(*request)) handl
 		g.cause = refuse
 		g.logic.Decline(g.now, r)
 	} else {
+		if g.logic.Full() {
+			g.cause = ErrMaxPending
+		}
 		h.ticket = g.logic.Submit(g.now, r)
 	}
 	g.unlock(nil)

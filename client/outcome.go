@@ -100,7 +100,8 @@ func ParseID(text string) (ID, error) { return outcome.ParseID([]byte(text)) }
 var (
 	ErrTimeout    = errors.New("no answer within the client's timeout; a majority of the key's group may be out of reach")
 	ErrClosed     = errors.New("the client is closed")
-	ErrOverloaded = errors.New("too many requests are pending for the key's group; slow down, or raise MaxPending")
+	ErrOverloaded = errors.New("the key's group is being sent more than it can serve; slow down, or set a Timeout to wait longer")
+	ErrMaxPending = maxPendingError{}
 	ErrCrossSlot  = errors.New("the keys of one command must share a slot; give them a common {tag}")
 	ErrLimit      = errors.New("a command takes 1 to 1,024 keys of up to 1 KiB, values of up to 1 MiB, and 4 MiB in all")
 	ErrExpired    = errors.New("the request ID is older than the cluster remembers, or it was restored or recovered within the last minute; read the key to learn where things stand")
@@ -109,6 +110,15 @@ var (
 
 	errUnsent = errors.New("not sent: there is no usable connection to the node")
 )
+
+// maxPendingError is a kind of [ErrOverloaded].
+type maxPendingError struct{}
+
+func (maxPendingError) Error() string {
+	return "this client has MaxPending unfinished requests for the key's group; slow down, or raise MaxPending"
+}
+
+func (maxPendingError) Unwrap() error { return ErrOverloaded }
 
 // A ServerError is an error reply, as the node worded it.
 type ServerError string

@@ -100,7 +100,8 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	n := &Node{cfg: cfg, store: st, peers: tr, replaced: make(chan struct{})}
 	n.atlas.set(m)
-	hands := min(runtime.GOMAXPROCS(0), maxHands, len(m.Groups))
+	cores := min(runtime.GOMAXPROCS(0), maxHands)
+	hands := min(cores, len(m.Groups))
 	groups := make([][]cluster.GroupID, min(shardsPerHand*(hands-1)+1, len(m.Groups)))
 	for _, g := range m.GroupIDs() {
 		i := shardOf(g, len(groups))
@@ -108,7 +109,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	n.settings = world.Settings{
 		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-		MinElectionTimeout: cfg.MinElectionTimeout, LogTail: logTail, ChunkSize: kv.ChunkSize,
+		MinElectionTimeout: cfg.MinElectionTimeout, Cores: cores, LogTail: logTail, ChunkSize: kv.ChunkSize,
 	}
 
 	n.settings.Adopt(m.Settings)

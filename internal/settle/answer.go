@@ -21,7 +21,6 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	case r == nil:
 		g.bury(now, t.Node)
 	case o.Status == outcome.Committed:
-		g.budget.earn()
 		g.succeed(now, r, o)
 		if o.Position.Term > g.route.term {
 			g.catchUp(now, t.Node)
@@ -66,7 +65,7 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 		g.catchUp(now, t.Node)
 	}
 	switch {
-	case r.Once || why == outcome.Overloaded && (g.waitedTooLong(now, r) || !g.budget.spend()):
+	case r.Once || why == outcome.Overloaded && g.waitedTooLong(now, r):
 		g.finish(now, r, outcome.Refusal(why))
 	case why == outcome.NoLeader || newTerm && why != outcome.Overloaded:
 		g.dispatch(now, r)

@@ -52,7 +52,7 @@ type Driver[T any] interface {
 type Config struct {
 	ElectionTimeout time.Duration // the cluster's
 	MaxPending      int           // a request beyond so many finishes at once, as overloaded
-	Impatient       bool          // refuse within two election timeouts what no node takes, not at half of the request's time
+	Impatient       bool          // refuse after burstWait what no node takes, not at half of the request's time
 	Seed            uint64        // for jitter, and the choice among replicas
 }
 
@@ -78,7 +78,6 @@ type Group[T any] struct {
 	blocked   int  // requests
 	graceEnds Time // see redirectGrace; zero once it has
 	questions []question
-	budget    budget
 	window    window.Window
 	held      held
 
@@ -86,12 +85,13 @@ type Group[T any] struct {
 	alarm    Time // no parking, or hasty request's deadline, ends before this
 	horizon  Time // no pending request's deadline is later
 	progress Time // when the group last committed a write or served a read
+	elected  Time // when it last heard of a new leader
 	located  Time // when a node was last asked for the leader
 }
 
 // New returns a Group whose replicas are on the given nodes, at least one.
 func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
-	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), budget: fullBudget}
+	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
 	g.route = route{term: 1, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
 	return g
@@ -117,6 +117,9 @@ func (g *Group[T]) Upcoming() *T {
 	}
 	return nil
 }
+
+// Full reports whether MaxPending requests are pending, so that Submit would refuse the next.
+func (g *Group[T]) Full() bool { return g.pending.len >= g.cfg.MaxPending }
 
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {

@@ -1,25 +1,23 @@
 package settle
 
 import (
-	"math"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// For overloadMemory after a refusal, the overload counts as lasting. A request then
-// joins only a queue that is no older than shortWait, and stays for lastingWait at most.
+// By default a request may wait for burstWait, which outlasts the backlog of a failover or
+// of a stalled machine. For overloadMemory after a refusal, the overload counts as lasting. A
+// request then joins only a queue that is no older than shortWait, and stays for lastingWait at most.
 const (
+	burstWait      = 600 * time.Millisecond
 	overloadMemory = 500 * time.Millisecond
 	shortWait      = 10 * time.Millisecond
 	lastingWait    = 40 * time.Millisecond
 )
 
-// held is the requests that wait for room in the window.
-//
-// They go out in turn until the oldest has waited for half as long as it may, and
-// then newest first: that way some buyers are served at once, instead of all too late.
+// held is the requests that wait for room in the window. They go out in turn.
 type held struct {
 	doubtful line // writes that may have taken effect; they go first
 	others   line // what can truthfully be refused
@@ -77,31 +75,25 @@ func (g *Group[T]) release(now Time) {
 
 func (g *Group[T]) serve(now Time, l *line) {
 	for r := g.oldest(l); r != nil && !g.full(now, 0); r = g.oldest(l) {
-		if last := len(*l) - 1; now-r.Started > g.maxWait(now, r)/2 {
-			r, *l = g.stillHeld((*l)[last]), (*l)[:last]
-		}
-		if r != nil {
-			g.dispatch(now, r)
-		}
+		g.dispatch(now, r)
 	}
 }
 
-// maxWait returns how long r may wait for an overloaded group. Unsent, a write is
-// known not to have been applied, where a timeout would leave it in doubt.
-func (g *Group[T]) maxWait(now Time, r *Request[T]) time.Duration {
+// waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,
+// a write is known not to have been applied, where a timeout would leave it in doubt.
+//
+// A node may need an election timeout to take a request and serve it. That comes out
+// of the caller's time, and out of the two timeouts in which a failover is to be settled.
+func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
+	waited, timeout := now-r.Started, g.cfg.ElectionTimeout
 	switch {
 	case g.lastingOverload(now):
-		return min(lastingWait, 3*g.cfg.ElectionTimeout/4)
+		return waited > lastingWait
 	case g.cfg.Impatient:
-		return 3 * g.cfg.ElectionTimeout / 4 // a node may keep it waiting for as long again
-	case r.Deadline != 0:
-		return (r.Deadline - r.Started) / 2
+		failoverIsDue := r.Started < g.elected && now-g.elected > max(3*timeout/4, burstWait/4)
+		return waited > burstWait || failoverIsDue
 	}
-	return math.MaxInt64
-}
-
-func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
-	return now-r.Started > g.maxWait(now, r)
+	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-timeout, 0)/2
 }
 
 // lastingOverload reports whether an impatient client's requests have lately waited

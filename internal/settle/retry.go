@@ -14,33 +14,3 @@ func (g *Group[T]) park(now Time, r *Request[T], atLeast time.Duration) {
 	g.wakeBy(r.until)
 	g.alarm = min(g.alarm, r.until)
 }
-
-// A budget limits retries after "overloaded" to a tenth of the writes that
-// commit, beyond an allowance for bursts, so that a client cannot multiply the
-// load on a group that is already refusing it. Retries after a change of leader
-// are free: each replaces an attempt that the new leader never saw.
-type budget int
-
-const (
-	retryCost  budget = 10 // commits
-	fullBudget        = 1000 * retryCost
-)
-
-func (b *budget) earn() {
-	if *b < fullBudget {
-		*b++
-	}
-}
-
-// excuse allows a retry for each of n requests that a failover held back. They
-// reach the new leader all at once, and may fill its queue for a moment without
-// the group being overloaded at all.
-func (b *budget) excuse(n int) { *b = max(*b, budget(n)*retryCost) }
-
-func (b *budget) spend() bool {
-	if *b < retryCost {
-		return false
-	}
-	*b -= retryCost
-	return true
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 func TestKilledLeader(t *testing.T) {
@@ -223,35 +224,21 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 	s.expect("n1 REQ a FAILFAST TERM 3")
 }
 
-func TestRetryBudget(t *testing.T) {
+// A node marks each write that it refuses as overloaded.
+func TestRefusedWritesAreSentAgainOnlyAsTheWindowAllows(t *testing.T) {
 	s := newStory(t)
-	refused := func() bool {
+	var burst []Ticket
+	for range 1000 {
 		s.submit('a', settled)
-		s.answer("n1 REQ a", overloaded)
-		defer func() { s.lines = nil }()
-		return slices.Contains(s.lines, "a is not-applied overloaded")
+		burst = append(burst, s.ticket("n1 REQ a"))
 	}
-	for i := range 1000 {
-		if refused() {
-			t.Fatalf("gave up on write %d of a burst", i)
-		}
-	}
-	if !refused() {
-		t.Fatal("still retrying with the budget spent")
-	}
-	for range 10 {
-		s.submit('b', settled)
-		s.answer("n1 REQ b", committed)
-	}
-	if refused() || !refused() {
-		t.Fatal("ten commits did not earn exactly one retry")
-	}
-
-	s.submit('c', settled)
-	s.Leader(s.now, 2, 4, 2)
 	s.lines = nil
-	s.answer("n1 REQ c", termClosed)
-	s.expect("n2 REQ c FAILFAST TERM 4")
+	for _, t := range burst {
+		s.Delayed(s.now, 1)
+		s.Answer(s.now, t, overloaded, 0)
+	}
+	s.wait(electionTimeout / 8)
+	s.expect(slices.Repeat([]string{"n1 REQ a FAILFAST TERM 3"}, window.Least)...)
 }
 
 func TestBacklogMayOverflowTheNewLeader(t *testing.T) {

@@ -92,12 +92,12 @@ func TestARefusedWriteWithLittleTimeLeftIsNotSentAgain(t *testing.T) {
 	s.expect("n1 REQ a FAILFAST TERM 3", "a is not-applied overloaded")
 }
 
-func TestByDefaultAHeldWriteIsRefusedWithinTwoTimeoutsAndThenTheQueueIsKeptShort(t *testing.T) {
+func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.T) {
 	s := narrowed(t)
 	s.cfg.Impatient = true
 	s.submit('b', settled)
 	s.submit('c', once)
-	for range 5 { // the node is alive, and busy with others
+	for range burstWait/(electionTimeout/8) - 1 { // the node is alive, and busy with others
 		s.wait(electionTimeout / 8)
 		s.Leader(s.now, 1, 3, 1)
 	}
@@ -112,4 +112,32 @@ func TestByDefaultAHeldWriteIsRefusedWithinTwoTimeoutsAndThenTheQueueIsKeptShort
 	s.expect("e is not-applied overloaded")
 	s.answer("n1 REQ a", committed)
 	s.expect("a is committed", "n1 REQ d FAILFAST TERM 3")
+}
+
+func TestByDefaultAHeldWriteHasItsVerdictSoonAfterAChangeOfLeader(t *testing.T) {
+	s := narrowed(t)
+	s.cfg.Impatient = true
+	s.submit('b', settled)
+	s.Leader(s.now+time.Millisecond, 2, 4, 2)
+	for range 8 { // the new leader is alive, and busy with others
+		s.wait(electionTimeout / 8)
+		s.Leader(s.now, 2, 4, 2)
+	}
+	if !slices.Contains(s.lines, "b is not-applied overloaded") {
+		t.Errorf("after an election timeout: %q", s.lines)
+	}
+}
+
+func TestHeldRequestsAreNotOvertaken(t *testing.T) {
+	s := narrowed(t)
+	patient := settled
+	patient.Deadline = s.now + 10*time.Second
+	s.submit('b', patient)
+	for range 4 * time.Second / (electionTimeout / 8) {
+		s.wait(electionTimeout / 8)
+		s.Leader(s.now, 1, 3, 1)
+	}
+	s.submit('c', settled)
+	s.answer("n1 REQ a", committed)
+	s.expect("a is committed", "n1 REQ b FAILFAST TERM 3", "n1 REQ c FAILFAST TERM 3")
 }

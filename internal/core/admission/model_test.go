@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	capacity        = 40 // answers a millisecond
+	capacity        = coreRate / 1000 // answers a millisecond
 	electionTimeout = 200 * time.Millisecond
 )
 
@@ -59,7 +59,7 @@ type caller struct {
 func newModel() *model {
 	m := &model{w: &world.World{Settings: world.Settings{ElectionTimeout: electionTimeout}}}
 	m.w.Now.Running = time.Hour
-	m.queues = [2]Queue{New(m.w, ReadTarget), New(m.w, ReadTarget)}
+	m.queues = [2]Queue{New(m.w), New(m.w)}
 	return m
 }
 
@@ -155,7 +155,7 @@ func (m *model) serve() {
 		m.taken = m.taken[1:]
 		if v != nil {
 			v.served, m.slowest = m.now(), max(m.slowest, m.now()-v.taken)
-			m.queues[v.Group].Done(&v.Request, v.taken, true)
+			m.queues[v.Group].Done(&v.Request, true)
 			m.replies = append(m.replies, v)
 		}
 	}

@@ -103,16 +103,48 @@ func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
 	}
 }
 
+// longestTaken is the most that a request may need once it is taken: a horizon, and the allowances.
+func (m *model) longestTaken() time.Duration { return horizon(&m.w.Settings) * 11 / 10 }
+
+// The client first takes an overload for a burst, and waits. From then on it refuses quickly.
 func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {
 		m := newModel()
 		m.w.ElectionTimeout = timeout
 		c := m.join(0)
 		m.offer(capacity/2, 1000)
-		m.offer(3*capacity, 20_000)
-		if c.served < 20_000*capacity*95/100 || c.slowest > 2*timeout || m.slowest > electionTimeout/2 {
-			t.Errorf("with a timeout of %v, %d were served; the slowest took %v, and %v once taken", timeout, c.served, c.slowest, m.slowest)
+		for _, phase := range []struct {
+			ms   int
+			most time.Duration
+		}{{2000, 600*time.Millisecond + timeout}, {18_000, 2 * timeout}} {
+			m.offer(3*capacity, phase.ms)
+			if c.served < phase.ms*capacity*95/100 || c.slowest > phase.most || m.slowest > m.longestTaken() {
+				t.Errorf("with a timeout of %v, %d were served; the slowest took %v, and %v once taken", timeout, c.served, c.slowest, m.slowest)
+			}
 		}
+	}
+}
+
+// A node that is far slower than its burst assumes takes too much at first, and then goes by what it serves.
+func TestASlowNodeSoonTakesOnlyWhatItServes(t *testing.T) {
+	m := newModel()
+	m.w.Cores = 4
+	c := m.join(0)
+	m.offer(3*capacity, 2000)
+	m.offer(3*capacity, 5000)
+	if c.served < 5000*capacity*95/100 || c.slowest > 2*electionTimeout || m.slowest > m.longestTaken() {
+		t.Errorf("%d were served; the slowest took %v, and %v once taken", c.served, c.slowest, m.slowest)
+	}
+}
+
+func TestNothingIsRefusedAfterAStallBelowCapacity(t *testing.T) {
+	m := newModel()
+	c := m.join(0)
+	m.offer(capacity*8/10, 1000)
+	m.taken = append(make([]*visit, 300*capacity), m.taken...)
+	m.offer(capacity*8/10, 3000)
+	if c.failed > 0 || !c.holdsNothing() {
+		t.Errorf("%d failed, and then %d of a burst were sent", c.failed, c.sent)
 	}
 }
 
@@ -149,7 +181,7 @@ func TestAHotGroupLeavesAnotherItsShare(t *testing.T) {
 	cold.group, cold.rate = 1, capacity/10
 	m.offer(capacity/2, 1000)
 	m.offer(10*capacity, 5000)
-	if cold.failed > 0 || cold.slowest > electionTimeout/2 || hot.failed == 0 {
+	if cold.failed > 0 || cold.slowest > m.longestTaken() || hot.failed == 0 {
 		t.Errorf("the cold group had %d failures, and took up to %v; the hot one had %d", cold.failed, cold.slowest, hot.failed)
 	}
 }

@@ -1,10 +1,11 @@
-// Package admission decides when a node takes a request.
+// Package admission decides when a node takes a request. It is a safety net:
+// below the node's capacity, every request is taken at once.
 //
-// A node takes only what it can answer soon (see limit). The rest waits in a
-// [Queue], where it costs nothing but memory, and connections are served from
-// there in turn. A request that waited long is marked as delayed, which tells its
-// sender to keep fewer outstanding. So the wait ends up at the sender, where a
-// request can be given up for free.
+// A node takes a request if its group has lately served that many (see rate), or
+// if the node's [Burst] has room. The rest waits in a [Queue], where it costs nothing
+// but memory, and connections are served from there in turn. A request that waited
+// long is marked as delayed, which tells its sender to keep fewer outstanding. So the
+// wait ends up at the sender, where a request can be given up for free.
 //
 // Each group has one queue for reads and one for writes. A hot or stalled group
 // therefore delays no other, and a slow disk delays no read.
@@ -22,11 +23,14 @@ const (
 	// WaitTarget is the wait after which a request is marked as delayed.
 	WaitTarget = 20 * time.Millisecond
 
-	// A queue that has marked a request within overloadMemory is overloaded, whatever else has happened.
+	// A queue that has marked a request within overloadMemory is overloaded.
 	overloadMemory = time.Second
 
 	// quantum is the cost that a connection is served in one turn.
-	quantum = 16
+	quantum = 16 * writeCost
+
+	// writeCost is the work in a write, counted in reads.
+	writeCost = 4
 )
 
 // A Queue holds one group's reads, or its writes, until the node takes them.
@@ -36,9 +40,8 @@ const (
 //  2. Each flow is in flows and in turns, and its first entry holds a request.
 type Queue struct {
 	w        *world.World
-	limit    limit
-	inFlight int // the cost of the requests that are taken and not done
-	stalled  bool
+	rate     rate
+	inFlight int           // the cost of the requests that are taken and not done
 	marked   time.Duration // when a request was last marked
 
 	flows map[int64]*flow
@@ -60,14 +63,15 @@ type flow struct {
 	credit  int     // the cost that is left of its turn
 }
 
-// New returns an empty queue. The target is ReadTarget or WriteTarget.
-func New(w *world.World, target time.Duration) Queue {
-	return Queue{w: w, limit: limit{target: target}, flows: map[int64]*flow{}, marked: world.Never}
-}
+// New returns an empty queue.
+func New(w *world.World) Queue { return Queue{w: w, flows: map[int64]*flow{}, marked: world.Never} }
 
-// cost is the work in r, counted in small requests.
+// cost is the work in r, counted in small reads.
 func cost(r *request.Request) int {
-	return 1 + len(r.Parts) + len(r.Write)/1024 + len(r.Query)/128
+	if r.Kind == request.Read {
+		return 1 + len(r.Query)/128
+	}
+	return writeCost * (1 + len(r.Parts) + len(r.Write)/1024)
 }
 
 // Len returns the number of waiting requests.
@@ -77,34 +81,18 @@ func (q *Queue) Len() int { return q.len }
 func (q *Queue) Ready() bool { return q.len > 0 && q.hasRoom() }
 
 // LastServed returns when a request was last served.
-func (q *Queue) LastServed() time.Duration { return q.limit.servedAt }
-
-// SetStalled says whether the group has a leader but has long served nothing.
-// It holds until the next call, or until a request is served.
-func (q *Queue) SetStalled(stalled bool) { q.stalled = stalled }
-
-// inBacklog reports whether what waits is probably the backlog of a failover. That drains
-// by itself, and later if its senders slow down. And it may come to a node that
-// has served none of the group's requests, and so has no limit to go by.
-func (q *Queue) inBacklog() bool {
-	return q.w.Now.Running < q.w.Load.BacklogUntil && q.w.Since(q.marked) >= overloadMemory && !q.afterOutage()
-}
-
-// afterOutage reports whether the next request has waited longer than a failover takes. Far more
-// may then wait than any burst, and the requests that are already taken need the node first.
-func (q *Queue) afterOutage() bool {
-	return q.len > 0 && q.w.Since(q.turns[0].entries[0].Arrived) > 2*q.w.ElectionTimeout
-}
+func (q *Queue) LastServed() time.Duration { return q.rate.servedAt }
 
 func (q *Queue) hasRoom() bool {
+	burst := Burst(&q.w.Settings)
+	if q.inFlight < int(q.rate.served)+burst/allowancePart {
+		return true
+	}
 	load := &q.w.Load
-	if q.inFlight < q.limit.value() || load.InFlight+load.Reserved < Burst {
-		return true
+	if q.w.Since(q.marked) < overloadMemory {
+		return load.InFlight+load.Elsewhere < burst/overloadedPart
 	}
-	if q.inBacklog() && load.InFlight+load.Elsewhere < backlogBurst {
-		return true
-	}
-	return q.stalled && load.InFlight+load.Elsewhere < int((q.w.ElectionTimeout-slowestElection)/slowestDecision)
+	return load.InFlight+load.Reserved < burst
 }
 
 // Offer reports whether r is taken at once. If not, r waits.
@@ -129,9 +117,8 @@ func (q *Queue) Offer(r *request.Request) (taken bool) {
 func (q *Queue) Take(r *request.Request) { q.charge(cost(r)) }
 
 func (q *Queue) charge(cost int) {
-	before := max(q.inFlight-allowance, 0)
 	q.inFlight += cost
-	q.w.Load.InFlight += max(q.inFlight-allowance, 0) - before
+	q.w.Load.InFlight += cost
 }
 
 // Next takes a waiting request, if there is room for one.
@@ -153,16 +140,14 @@ func (q *Queue) Next() (e Entry, ok bool) {
 	return e, true
 }
 
-// Done ends a request that was taken at the given time. It counts as served if
-// the group did its work, and not if it was refused or given up.
-func (q *Queue) Done(r *request.Request, taken time.Duration, served bool) {
-	load, c := &q.w.Load, cost(r)
+// Done ends a request that was taken. It counts as served if the group did
+// its work, and not if it was refused or given up.
+func (q *Queue) Done(r *request.Request, served bool) {
+	c := cost(r)
 	if served {
-		q.stalled = false
-		q.limit.sample(q.w.Since(taken), load.InFlight+load.Elsewhere < lightLoad)
-		q.limit.serve(q.w.Now.Running, q.w.ElectionTimeout, c)
+		q.rate.serve(q.w, c)
 	}
-	if q.len > 0 && !q.inBacklog() && q.delays(r.Source) {
+	if served && q.len > 0 && q.delays(r.Source) {
 		q.marked = q.w.Now.Running
 		r.MarkDelayed()
 	}
@@ -173,7 +158,7 @@ func (q *Queue) Done(r *request.Request, taken time.Duration, served bool) {
 // share, however long other sources make it wait.
 func (q *Queue) delays(source int64) bool {
 	f := q.flows[source]
-	return f != nil && len(f.entries) > quantum && q.w.Since(f.entries[0].Arrived) > WaitTarget
+	return f != nil && len(f.entries) > quantum/writeCost && q.w.Since(f.entries[0].Arrived) > WaitTarget
 }
 
 // RemoveAll removes and returns the waiting requests that had arrived by t.

@@ -9,9 +9,11 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
+const turn = quantum / writeCost // in requests
+
 // fullQueue returns a queue with no room, and the requests that it has taken.
 func fullQueue() (q *Queue, taken []*request.Request) {
-	q = new(New(&world.World{Settings: world.Settings{ElectionTimeout: electionTimeout}}, WriteTarget))
+	q = new(New(&world.World{Settings: world.Settings{ElectionTimeout: electionTimeout}}))
 	for q.hasRoom() {
 		taken = append(taken, new(request.Request))
 		q.Offer(taken[len(taken)-1])
@@ -29,7 +31,7 @@ func offer(q *Queue, source int64, failFast bool, first, n uint64) {
 // drain refuses what is taken, and returns the terms of what the queue then takes.
 func drain(q *Queue, taken []*request.Request) (terms []uint64) {
 	for _, r := range taken {
-		q.Done(r, 0, false)
+		q.Done(r, false)
 	}
 	for e, ok := q.Next(); ok; e, ok = q.Next() {
 		terms = append(terms, e.Request.Term)
@@ -40,24 +42,24 @@ func drain(q *Queue, taken []*request.Request) (terms []uint64) {
 func TestABacklogIsNotTakenBeforeAnythingHasBeenServed(t *testing.T) {
 	q, taken := fullQueue()
 	offer(q, 1, false, 0, 100_000)
-	if len(taken) != Burst+allowance || q.Len() != 100_000 || q.Ready() {
+	if len(taken) != Burst(&q.w.Settings)/writeCost || q.Len() != 100_000 || q.Ready() {
 		t.Errorf("%d were taken, and %d wait", len(taken), q.Len())
 	}
 }
 
 func TestSourcesAreServedInTurnAndEachInOrder(t *testing.T) {
 	q, taken := fullQueue()
-	offer(q, 1, false, 100, quantum+2)
+	offer(q, 1, false, 100, turn+2)
 	offer(q, 2, false, 200, 2)
 	var want []uint64
-	for i := range uint64(quantum) {
+	for i := range uint64(turn) {
 		want = append(want, 100+i)
 	}
-	want = append(want, 200, 201, 100+quantum, 101+quantum)
+	want = append(want, 200, 201, 100+turn, 101+turn)
 	if got := drain(q, taken); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if q.w.Load.Waiting != 0 || q.inFlight != len(want) || len(q.flows) != 0 {
+	if q.w.Load.Waiting != 0 || q.inFlight != writeCost*len(want) || len(q.flows) != 0 {
 		t.Errorf("the load is %+v, with %d flows", q.w.Load, len(q.flows))
 	}
 }
@@ -88,47 +90,30 @@ func TestOnlyOldFailFastWritesAreRemovedWhereverTheyWait(t *testing.T) {
 
 func TestOnlyASourceWithMoreThanItsShareWaitingIsToldToSendLess(t *testing.T) {
 	q, taken := fullQueue()
-	offer(q, 1, false, 0, quantum+1)
-	offer(q, 2, false, 0, quantum)
+	offer(q, 1, false, 0, turn+1)
+	offer(q, 2, false, 0, turn)
 	early, late, other := taken[0], taken[1], taken[2]
 	early.Source, late.Source, other.Source = 1, 1, 2
-	q.Done(early, 0, true)
+	q.Done(early, true)
 	q.w.Now.Running += 2 * WaitTarget
-	q.Done(late, 0, true)
-	q.Done(other, 0, true)
+	q.Done(late, true)
+	q.Done(other, true)
 	if early.Delayed || !late.Delayed || other.Delayed {
 		t.Errorf("marked: %v before the target, %v after it, %v of another source", early.Delayed, late.Delayed, other.Delayed)
 	}
 }
 
-func TestTheBacklogOfALongOutageGetsNoLargerBurst(t *testing.T) {
-	q, _ := fullQueue()
-	offer(q, 0, false, 0, backlogBurst)
-	q.w.Now.Running += 3 * q.w.ElectionTimeout
-	q.w.ExpectBacklog()
-	if q.Ready() {
-		t.Error("more is taken before anything has been served")
-	}
-}
-
-func TestTheBacklogOfAFailoverIsTakenAndNotMarked(t *testing.T) {
+func TestAQueueThatHasBeenMarkedGoesByWhatItServes(t *testing.T) {
 	q, taken := fullQueue()
-	q.w.ExpectBacklog()
-	offer(q, 0, false, 0, backlogBurst)
-	if q.Len() > len(taken) {
-		t.Errorf("%d of the backlog wait", q.Len())
-	}
-	during, after := taken[0], taken[1]
+	offer(q, 0, false, 0, 100_000)
 	q.w.Now.Running += 2 * WaitTarget
-	q.Done(during, 0, true)
-	q.w.Now.Running = q.w.Load.BacklogUntil
-	q.Done(after, 0, true)
-	if during.Delayed || !after.Delayed {
-		t.Errorf("marked: %v during the failover, %v after it", during.Delayed, after.Delayed)
+	q.Done(taken[0], true)
+	if got, most := len(drain(q, taken[1:])), len(taken)/overloadedPart; got > most {
+		t.Errorf("it served one, and then took %d", got)
 	}
 
-	q.w.ExpectBacklog()
-	if q.Done(taken[2], 0, true); !taken[2].Delayed {
-		t.Error("a failover hid an overload that had already begun")
+	q.w.Now.Running += overloadMemory
+	if !q.Ready() {
+		t.Error("it never gets the whole burst again")
 	}
 }

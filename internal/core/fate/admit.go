@@ -45,13 +45,6 @@ func (ws *writes) enqueue(req *request.Request, arrived time.Duration) {
 	ws.queue = append(ws.queue, proposal{req: req, arrived: arrived, room: req.ResponseRoom + transcriptRoom(req.Parts)})
 }
 
-// noteStall tells the queue whether the leader has stopped answering.
-func (ws *writes) noteStall() {
-	const stall = 100 * time.Millisecond
-	silence := min(ws.waited(), ws.w.Since(ws.waiting.LastServed()))
-	ws.waiting.SetStalled(ws.view.Leader != 0 && silence >= stall)
-}
-
 // refuseOverdue refuses the FAILFAST writes that have waited for about three
 // quarters of an election timeout. The Go client may have held one for as long,
 // and the sum must stay below the two timeouts that are promised.

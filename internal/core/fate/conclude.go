@@ -64,7 +64,7 @@ func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
 	ws.inFlight -= int(p.load)
 	p.req = nil
 	if req.Kind == request.Write {
-		ws.waiting.Done(req, p.arrived, o.Status == outcome.Committed)
+		ws.waiting.Done(req, o.Status == outcome.Committed)
 	}
 	if req.Parts != nil {
 		ws.disband(req, o, t, p.arrived)

@@ -130,7 +130,7 @@ func (rs *reads) deliver(b *batch, replies message.Pack) {
 		rd.req.Items, rd.req.Refused = append(rd.req.Items[:0], items...), false
 		counts.Reads++
 		counts.ReadLatency.Observe(rs.w.Since(rd.taken))
-		rs.waiting.Done(rd.req, rd.taken, true)
+		rs.waiting.Done(rd.req, true)
 		finish(rd.req)
 	}
 }
@@ -149,7 +149,7 @@ func (rs *reads) tick() {
 func (rs *reads) refuse(t time.Duration) {
 	n := 0
 	for ; n < len(rs.queue) && rs.queue[n].arrived <= t; n++ {
-		rs.waiting.Done(rs.queue[n].req, rs.queue[n].taken, false)
+		rs.waiting.Done(rs.queue[n].req, false)
 		rs.refuseOne(rs.queue[n].req)
 	}
 	rs.queue = slices.Delete(rs.queue, 0, n)

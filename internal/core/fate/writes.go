@@ -131,7 +131,6 @@ func (ws *writes) tick() {
 	if cutoff := ws.w.Now.Running - ws.view.cutOffAfter(); !ws.view.asking() && ws.view.alive <= cutoff {
 		ws.abandon(cutoff)
 	}
-	ws.noteStall()
 	ws.refuseOverdue()
 	ws.endConsultation()
 	// A forward or its answer can be lost without any change of term.
