@@ -21,6 +21,8 @@ type neighbours struct {
 	changes uint64          // the monitor's count, as of reports
 	reports []health.Report // as last logged
 
+	destinations []destination // of the turn's frames
+
 	rejoined bool // the node has caught up with every group since it started
 }
 
@@ -61,7 +63,7 @@ func (ns *neighbours) beginTurn(elapsed time.Duration, got *delivery) {
 			ns.send(reply.To, reply.Body)
 		}
 		m.Receive(&ping.Message, time.Since(ping.arrived))
-		if ping.Lane() == message.Data { // these come often enough on a busy link, and seldom on an idle one
+		if _, asks := ping.Body.(*message.Ping); asks && ping.Lane() == message.Data { // these come often enough on a busy link, and seldom on an idle one
 			sent, resent := ns.node.peers.NewSegments(ping.From)
 			m.NoteSegments(ping.From, sent, resent)
 		}
@@ -84,14 +86,20 @@ func (ns *neighbours) tellTransport() {
 	ns.node.peers.SetNeighbours(nodes)
 }
 
-// endTurn adds the pings that are due to the turn's frames, and returns the time until the next.
+// endTurn adds echoes, and the pings that are due, to the turn's frames, and returns the time until the next.
 func (ns *neighbours) endTurn(elapsed time.Duration, shards []*shard) time.Duration {
 	ns.monitor.Advance(elapsed)
+	ns.destinations = ns.destinations[:0]
 	for _, s := range shards {
 		for _, f := range s.frames.filled {
-			if f.lane == message.Data {
-				ns.monitor.NoteTraffic(f.node)
+			if !slices.Contains(ns.destinations, f.destination) {
+				ns.destinations = append(ns.destinations, f.destination)
 			}
+		}
+	}
+	for _, to := range ns.destinations {
+		if echo := ns.monitor.Sending(to.node, to.lane); echo != nil {
+			ns.send(to.node, echo)
 		}
 	}
 	ns.adviseClients(shards)

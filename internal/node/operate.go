@@ -65,6 +65,15 @@ func (n *Node) Transfer(g cluster.GroupID, to cluster.NodeID) {
 	n.loop.inbox.post(func() { n.hostOf(g).Transfer(g, to) })
 }
 
+// SetSuccessors sets [world.World.Successors].
+func (n *Node) SetSuccessors(successors [][]cluster.NodeID) {
+	n.loop.inbox.post(func() {
+		for _, s := range n.loop.shards {
+			s.world.Successors = successors
+		}
+	})
+}
+
 // Rejoining lists the groups that the node has not rejoined since it started.
 // While there are any, no other node's disk may be lost.
 func (n *Node) Rejoining() (groups []cluster.GroupID) {

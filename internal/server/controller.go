@@ -109,7 +109,8 @@ func (c *controller) round(ctx context.Context) error {
 		m = placement.Replace(m, v, c.isDead)
 		steps = c.nextSteps(a.m, v)
 	}
-	if len(steps) > 0 || c.handovers.Waiting() {
+	c.watch.request.Successors = c.balancer.Successors(a.m, v)
+	if len(steps) > 0 || c.handovers.Waiting() || c.balancer.Waiting() || v.Recovering() {
 		c.stepped = time.Now()
 	}
 	for _, step := range steps {
@@ -140,11 +141,11 @@ func (c *controller) nextSteps(m *cluster.Map, v placement.View) (steps []placem
 		return steps
 	}
 	now := time.Since(c.began)
-	if transfers := c.balancer.Transfers(m, v, now); len(transfers) > 0 {
+	if transfers := c.balancer.Transfers(m, v, now); len(transfers) > 0 && !c.handovers.Waiting() {
 		c.log.Info("balancing leaders", "transfers", len(transfers))
 		c.handovers.Add(transfers)
 	}
-	return c.handovers.Next(v, now)
+	return c.handovers.Next(v)
 }
 
 func (s *server) transfer(_ context.Context, step placement.Step) (none, error) {

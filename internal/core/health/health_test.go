@@ -22,7 +22,10 @@ type mesh struct {
 	inFlight []delivery
 	sent     int
 
+	pings int // on the control lane
+
 	idle    bool
+	echoing bool // the data carries echoes, so that pings are not the only sign of life
 	delay   func(from, to cluster.NodeID, lane message.Lane) time.Duration
 	stalled func(cluster.NodeID) bool
 	lossy   func(from, to cluster.NodeID) bool // one segment in twenty is sent again
@@ -74,6 +77,9 @@ func (m *mesh) turn(id cluster.NodeID) {
 			m.inFlight = append(m.inFlight, delivery{msg, m.now + delay})
 		}
 		m.sent++
+		if ping, ok := body.(*message.Ping); ok && ping.Lane == message.Control {
+			m.pings++
+		}
 	}
 	monitor.Advance(m.now)
 	arrived := func(d delivery) bool { return d.To == id && d.at < m.now }
@@ -92,6 +98,9 @@ func (m *mesh) turn(id cluster.NodeID) {
 			monitor.NoteTraffic(other)
 			resent := map[bool]int{true: 1}[m.lossy(id, other) && m.now%(10*ms) == 0]
 			monitor.NoteSegments(other, 2, resent)
+		}
+		if m.echoing && other != id {
+			send(other, monitor.Sending(other, message.Data))
 		}
 	}
 	monitor.Judge()

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -12,24 +13,39 @@ const pingedLanes = message.Bulk
 
 // A peer is what the monitor knows of one neighbour.
 type peer struct {
-	id    cluster.NodeID
-	links [pingedLanes]link
+	id     cluster.NodeID
+	stamps [pingedLanes]time.Duration // the latest that came from it
 
 	lastTraffic time.Duration // when a frame of data last passed, either way
 	trafficGap  time.Duration // between such frames, smoothed
-	pingNow     bool          // the next ping on the control lane is not to wait for its interval
 
-	trips   int // that have been timed on the control lane
+	echoed  time.Duration // the latest of our stamps that it has echoed
+	heard   time.Duration // when that came
+	asked   time.Duration // when the first ping since then went out, or 0
+	pinged  time.Duration // when the last did
+	pingNow bool          // the next is not to wait for its interval
+
+	trips    int           // that have been timed
+	lastTrip time.Duration // how long the latest took
+	timed    time.Duration // when it ended
+	least    leastTrip
+	baseTrip time.Duration // the same, but slow to rise
+
 	jitter  jitter
+	absence float64 // the share of recent time in which a ping had waited for longer than the floor
+	data    dataLane
 	loss    loss
-	timeout time.Duration // the silence after which it is suspected
+	timeout time.Duration // the wait for an echo after which it is silent
 
-	late bool // it has answered no ping in time since one was late
+	late bool // no echo has come in time since one was overdue
 	away bool // or since an outage began
 
 	silent, slow bool
+	grave        bool          // it is slow by more than load explains
+	demoted      time.Duration // since when it has been a suspect for its slowness, or 0
+	blameless    bool          // until then it was not avoided, and so may have been leading
 	suspectedAt  time.Duration // when the latest suspicion began
-	probation    probation
+	probation    backoff       // while it lasts, the node gets no leaderships and no readers
 
 	opinion      []cluster.NodeID // whom it suspects
 	opinionHeard time.Duration
@@ -37,77 +53,124 @@ type peer struct {
 
 // newPeer returns a peer whose first pings come quickly, as if it had just been busy.
 func newPeer(id cluster.NodeID, now time.Duration) *peer {
-	p := &peer{id: id, lastTraffic: now}
-	for lane := range p.links {
-		p.links[lane] = link{outage: true, answered: now}
-	}
-	return p
+	return &peer{id: id, lastTraffic: now, pingNow: true, timeout: firstTimeout}
 }
 
-// noteOutage records that the neighbour has hung up, or left a ping unanswered for an election timeout.
+// noteOutage records that the neighbour has hung up, or left a ping unanswered for
+// an election timeout. The waits of an outage say nothing about the link.
 func (p *peer) noteOutage() {
-	p.away = true
-	for lane := range p.links {
-		p.links[lane].outage = true
-	}
+	p.away, p.late, p.absence = true, true, 0
+	p.data.asked, p.data.lastTrip = 0, 0
 }
 
 func (p *peer) suspected() bool { return p.silent || p.slow }
-
-func (p *peer) noteTraffic(now time.Duration) {
-	gap := min(now-p.lastTraffic, idleInterval)
-	p.trafficGap, p.lastTraffic = (p.trafficGap+gap)/2, now
-}
-
-// nextPing returns when the lane's next ping is due.
-func (p *peer) nextPing(lane message.Lane, interval time.Duration) time.Duration {
-	l := &p.links[lane]
-	if p.pingNow && lane == message.Control {
-		return 0
-	}
-	return l.repeated + max(interval, min(l.repeated-l.sent, idleInterval/16))
-}
-
-func (p *peer) receivePong(pong *message.Pong, arrived, ceiling time.Duration) {
-	l := &p.links[pong.Lane]
-	if !l.waiting || pong.Seq != l.seq {
-		return
-	}
-	trip, mean := l.age(max(arrived, l.sent)), l.lag
-	telling := l.answer(arrived, ceiling)
-	if pong.Lane != message.Control {
-		return
-	}
-	p.away = p.away && trip >= ceiling
-	p.late = telling && trip >= p.timeout
-	if !telling {
-		return
-	}
-	p.trips++
-	if p.trips <= firstTrips {
-		l.lag = trip
-	} else {
-		p.jitter.observe(trip-mean, arrived)
-	}
-}
 
 // faulty reports whether the neighbour's trouble has lasted too long to be noise.
 func (p *peer) faulty(now time.Duration) bool {
 	return p.away || p.suspected() && now-p.suspectedAt >= faultAfter
 }
 
-// A probation is the time after a suspicion for which a node gets no leaderships and no readers.
-type probation struct {
-	length time.Duration // of the latest
-	until  time.Duration
+func (p *peer) noteTraffic(now time.Duration) {
+	gap := min(now-p.lastTraffic, idleInterval)
+	p.trafficGap, p.lastTraffic = (p.trafficGap+gap)/2, now
 }
 
-// extend keeps the probation from running out while the node is suspected.
-// began says that the suspicion is new.
-func (pr *probation) extend(now time.Duration, began bool) {
-	if began {
-		forgiven := max(now-pr.until, 0) / forgiveAfter
-		pr.length = min(max(2*pr.length>>forgiven, minProbation), maxProbation)
+// interval returns for how long the link may go without an echo. It doubles with each ping after the traffic has stopped.
+func (p *peer) interval() time.Duration {
+	return min(max(p.trafficGap, p.pinged-p.lastTraffic, pingInterval), idleInterval)
+}
+
+func (p *peer) notePing(now time.Duration) {
+	p.pinged, p.pingNow = now, false
+	if p.asked == 0 {
+		p.asked = now
 	}
-	pr.until = now + pr.length
+}
+
+// waited returns how long an echo has been asked for, or 0 if none has.
+func (p *peer) waited(now time.Duration) time.Duration {
+	if p.asked == 0 {
+		return 0
+	}
+	return now - p.asked
+}
+
+func (p *peer) receiveEcho(pong *message.Pong, arrived, floor, ceiling time.Duration) {
+	age, answer := arrived-pong.Echo, pong.Stamp == 0
+	if answer && pong.Lane == message.Data {
+		p.data.receivePong(pong.Echo, arrived)
+	}
+	// Any other echo may have waited at the neighbour for a frame to go in.
+	if answer && pong.Lane == message.Control || age < pingInterval {
+		p.trips, p.lastTrip, p.timed = p.trips+1, age, arrived
+		p.least.observe(min(age, ceiling), arrived)
+		if p.trips <= firstTrips {
+			p.baseTrip = p.least.value()
+		}
+	}
+	if pong.Echo <= p.echoed {
+		return
+	}
+	if !p.away && p.trips > firstTrips {
+		p.jitter.observe(p.waited(arrived)-p.least.value(), arrived)
+	}
+	p.echoed, p.heard, p.asked = pong.Echo, arrived, 0
+	if age < min(p.least.value()+floor, p.timeout) {
+		p.late, p.away = false, false
+	}
+}
+
+// noteAbsence brings the absence up to date, after so much time has passed.
+func (p *peer) noteAbsence(absent bool, passed time.Duration) {
+	weight := 1 - math.Exp(-float64(passed)/float64(absenceWindow))
+	p.absence -= weight * p.absence
+	if absent {
+		p.absence += weight
+	}
+}
+
+// A leastTrip is the least round trip of the latest two periods that had any.
+type leastTrip struct {
+	current, before time.Duration
+	began           time.Duration // the current period, or 0
+}
+
+func (l *leastTrip) value() time.Duration { return min(l.current, l.before) }
+
+func (l *leastTrip) observe(trip, now time.Duration) {
+	switch {
+	case l.began == 0:
+		*l = leastTrip{trip, trip, now}
+	case now-l.began >= leastPeriod:
+		*l = leastTrip{trip, l.current, now}
+	default:
+		l.current = min(l.current, trip)
+	}
+}
+
+// A dataLane times the pings that wait behind the data. They show a lane that is stuck while the control lane works.
+type dataLane struct {
+	asked, pinged time.Duration // the first ping that has no answer, or 0; and the latest
+	lastTrip      time.Duration
+}
+
+func (d *dataLane) notePing(now time.Duration) {
+	d.pinged = now
+	if d.asked == 0 {
+		d.asked = now
+	}
+}
+
+func (d *dataLane) receivePong(echo, arrived time.Duration) {
+	if d.asked != 0 && echo >= d.asked {
+		d.asked, d.lastTrip = 0, arrived-echo
+	}
+}
+
+// trip returns the latest round trip, or the age of the open ping if that is more.
+func (d *dataLane) trip(now time.Duration) time.Duration {
+	if d.asked == 0 {
+		return d.lastTrip
+	}
+	return max(d.lastTrip, now-d.asked)
 }

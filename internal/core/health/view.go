@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -28,7 +27,7 @@ func (m *Monitor) Silent(node cluster.NodeID) bool {
 // Avoids reports whether node is suspected, or was too recently to be given leaderships or readers.
 func (m *Monitor) Avoids(node cluster.NodeID) bool {
 	p := m.peer(node)
-	return p != nil && (p.suspected() || m.now < p.probation.until)
+	return p != nil && (p.suspected() || p.probation.lasts(m.now))
 }
 
 // Avoided appends the nodes that clients should send no more than they must. A node
@@ -77,7 +76,7 @@ type Report struct {
 	Slow    bool           `json:"slow,omitempty"`
 	Avoided bool           `json:"avoided,omitempty"` // suspected, or on probation
 
-	Lag     time.Duration `json:"lag_ns"`     // the mean round trip on the slower lane
+	Lag     time.Duration `json:"lag_ns"`     // the least recent round trip
 	Timeout time.Duration `json:"timeout_ns"` // the silence after which it is suspected
 
 	Trip  time.Duration `json:"trip_ns"` // the latest round trip on the control lane
@@ -87,11 +86,10 @@ type Report struct {
 // Reports appends a report on each neighbour to dst.
 func (m *Monitor) Reports(dst []Report) []Report {
 	for _, p := range m.peers {
-		lag := m.read(p).lag
 		dst = append(dst, Report{
 			Node: p.id, Silent: p.silent, Slow: p.slow, Avoided: m.Avoids(p.id),
-			Lag: max(lag[message.Control], lag[message.Data]), Timeout: p.timeout,
-			Trip: p.links[message.Control].lastTrip, Trips: p.trips,
+			Lag: p.least.value(), Timeout: p.timeout,
+			Trip: p.lastTrip, Trips: p.trips,
 		})
 	}
 	return dst

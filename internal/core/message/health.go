@@ -1,16 +1,19 @@
 package message
 
-import "github.com/tallyhoe/verdict/internal/model/cluster"
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
 
 // This file holds what nodes say about their own links. It concerns no group.
 
 // A Ping asks for a Pong on the same lane.
 type Ping struct {
-	Lane Lane
-	Seq  uint64
+	Lane  Lane
+	Stamp time.Duration // the sender's clock, which means nothing to the receiver
 
-	// On the control lane:
-	Suspects     []cluster.NodeID // the nodes that the sender finds silent or slow
+	Suspects     []cluster.NodeID // on the control lane: the nodes that the sender would not have as leaders
 	LossPermille uint16           // the share of its segments to the receiver that it has lately sent again
 }
 
@@ -18,7 +21,7 @@ func (*Ping) kind() kind { return kindPing }
 
 func (p *Ping) fields(c *codec) {
 	pingedLane(c, &p.Lane)
-	number(c, &p.Seq)
+	number(c, &p.Stamp)
 	number(c, &p.LossPermille)
 	if n := length(c, len(p.Suspects), 1); c.decoding && n > 0 {
 		p.Suspects = make([]cluster.NodeID, n)
@@ -28,17 +31,20 @@ func (p *Ping) fields(c *codec) {
 	}
 }
 
-// A Pong answers the Ping with the same lane and number.
+// A Pong shows that its sender has received the stamp Echo. It either answers the Ping
+// with that stamp, or goes unasked in a frame of other messages, with a Stamp of its own.
 type Pong struct {
-	Lane Lane
-	Seq  uint64
+	Lane  Lane
+	Echo  time.Duration
+	Stamp time.Duration // 0 if it answers a Ping
 }
 
 func (*Pong) kind() kind { return kindPong }
 
 func (p *Pong) fields(c *codec) {
 	pingedLane(c, &p.Lane)
-	number(c, &p.Seq)
+	number(c, &p.Echo)
+	number(c, &p.Stamp)
 }
 
 func pingedLane(c *codec, lane *Lane) {

@@ -30,8 +30,9 @@ type Standing struct {
 	Acked        cluster.Acks  // how far the sender knows each member to have acknowledged the committed log
 	Writing      time.Duration // for how long the sender has been waiting for its disk
 	Stopwatch    Stopwatch
-	Aside        bool // the sender does not mean to run; do not wait for it
-	Hears        bool // the sender has lately heard the receiver's standing
+	Preference   uint8 // its place among the successors that the controller has chosen, from 1; or 0
+	Aside        bool  // the sender does not mean to run; do not wait for it
+	Hears        bool  // the sender has lately heard the receiver's standing
 }
 
 // A Stopwatch is where the group's stopwatch stands, in milliseconds; see package
@@ -59,6 +60,7 @@ func (s *Standing) fields(c *codec) {
 	acks(c, &s.Acked)
 	number(c, &s.Writing)
 	s.Stopwatch.fields(c)
+	number(c, &s.Preference)
 	flag(c, &s.Aside)
 	flag(c, &s.Hears)
 	c.require(s.From != 0 && s.From != s.To)

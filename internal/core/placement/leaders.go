@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -15,8 +17,9 @@ const (
 	// weight before any is made. Rates wander by far less.
 	tolerance = 0.5
 
-	patience  = 3 * time.Second // how long an imbalance must last
-	smoothing = 5 * time.Second // the time constant of a group's rate
+	patience        = 3 * time.Second        // how long an imbalance must last
+	vacancyPatience = 100 * time.Millisecond // the same, if a node leads nothing, as after a fault
+	smoothing       = 5 * time.Second        // the time constant of a group's rate
 )
 
 // A Balancer spreads the leaders of the data groups.
@@ -27,10 +30,10 @@ const (
 // distance between those two marks is what keeps a steady load free of elections.
 // It waits while many disks are slow: an election takes four writes in a row.
 type Balancer struct {
-	meters  []meter
-	last    time.Duration // the previous call
-	uneven  time.Duration // for how long the imbalance has lasted
-	started bool
+	meters         []meter
+	last           time.Duration // the previous call
+	uneven, vacant onset         // of the imbalance, and of one in which a node leads nothing
+	started        bool
 }
 
 // A meter follows one group's rate of work.
@@ -57,15 +60,60 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	}
 
 	s := b.weigh(m, v)
-	if _, gain := s.bestTransfer(); gain <= s.slack || 4*strained > len(b.meters) {
-		b.uneven = 0
+	best, gain := s.bestTransfer()
+	uneven := gain > s.slack && 4*strained <= len(b.meters)
+	lasted := b.uneven.note(now, uneven) >= patience
+	vacancyLasted := b.vacant.note(now, uneven && s.nodes[best.Node] == 0) >= vacancyPatience
+	if !lasted && !vacancyLasted {
 		return nil
 	}
-	if b.uneven += elapsed; b.uneven < patience {
-		return nil
-	}
-	b.uneven = 0
+	b.uneven, b.vacant = 0, 0
 	return s.level()
+}
+
+// Waiting reports whether a node that leads nothing is about to be given groups.
+func (b *Balancer) Waiting() bool { return b.vacant != 0 }
+
+// An onset is the time at which a condition began to hold, or 0 if it does not.
+type onset time.Duration
+
+// note returns for how long the condition has held.
+func (o *onset) note(now time.Duration, holds bool) time.Duration {
+	if !holds {
+		*o = 0
+		return 0
+	}
+	*o = cmp.Or(*o, onset(now))
+	return now - time.Duration(*o)
+}
+
+// Successors returns, for each data group, the nodes that should take over if its leader's
+// node is lost, the best first. That node's groups are dealt out from the heaviest,
+// each to the node that has the least by then. Call Transfers first.
+func (b *Balancer) Successors(m *cluster.Map, v View) [][]cluster.NodeID {
+	if len(b.meters) != len(m.Groups) {
+		return nil
+	}
+	s := b.weigh(m, v)
+	heaviestFirst := slices.DeleteFunc(m.GroupIDs(), func(g cluster.GroupID) bool { return int(g) >= len(m.Groups) })
+	slices.SortStableFunc(heaviestFirst, func(a, b cluster.GroupID) int { return cmp.Compare(s.weights[b], s.weights[a]) })
+
+	type inheritance struct{ from, to cluster.NodeID }
+	inherited := map[inheritance]float64{}
+	successors := make([][]cluster.NodeID, len(m.Groups))
+	for _, g := range heaviestFirst {
+		seen := v.Group(g)
+		nodes := slices.DeleteFunc(slices.Clone(m.Group(g).Intended), func(n cluster.NodeID) bool {
+			return n == seen.Leader || !seen.couldLead(v, n)
+		})
+		load := func(n cluster.NodeID) float64 { return s.nodes[n] + inherited[inheritance{seen.Leader, n}] }
+		slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return cmp.Compare(load(a), load(b)) })
+		successors[g] = nodes
+		if len(nodes) > 0 {
+			inherited[inheritance{seen.Leader, nodes[0]}] += s.weights[g]
+		}
+	}
+	return successors
 }
 
 func (t *meter) update(g *GroupView, elapsed time.Duration) {

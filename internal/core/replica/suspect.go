@@ -34,7 +34,9 @@ func (r *Replica) CheckLeader() {
 	}
 	s := &r.suspicion
 	expired := r.w.Since(s.since) >= retryDeposeAfter*r.w.ElectionTimeout
-	if s.term != r.state.Term || expired || !r.w.Health.MajoritySuspects(s.leader, r.members) {
+	// An election that has begun must finish: followers that went back would ignore the candidate, who has left their term.
+	withdrawn := r.w.Since(s.since) >= r.w.ElectionTimeout/4 && !r.w.Health.MajoritySuspects(s.leader, r.members)
+	if s.term != r.state.Term || expired || withdrawn {
 		*s = suspicion{since: world.Never}
 	}
 	if r.lead != nil || r.leader.id == 0 || s.leader != 0 || !r.doubt.Trusted() {
