@@ -373,3 +373,17 @@ func TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore(t *testing.T) {
 		s.must(!first.Refused && second.Refused, "only the first is served")
 	})
 }
+
+// The removed voter, a and b are a majority of the five that it knows, and two of the four that are left are not.
+func TestARemovedReplicaDoesNotHideThatTooFewVotersAreLeft(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.d.crash(false)
+		s.expect(s.req(s.leader, s.change(0, command.Remove, s.d)), outcome.Committed)
+		s.pass(timeout)
+		s.leader.crash(false)
+		s.c.crash(false)
+		s.d.start()
+		write := s.req(s.outsider, s.incr(0))
+		s.within(4*timeout, "the write is answered", write.answered)
+	})
+}
