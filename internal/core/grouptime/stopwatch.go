@@ -26,7 +26,8 @@ import (
 //     time has gained, so that both kinds of evidence must be wrong to do harm.
 //  4. Time that has been lost must not be added later, since keys have been given
 //     deadlines without it. So a leader that may have lost an election timeout
-//     or more begins a new epoch, and a report from an earlier one adds nothing.
+//     or more begins a new epoch, and a report from an earlier one adds nothing,
+//     except as far as it confirms one from the latest.
 //     A voter that has not heard the last leader has an election timeout taken off its report.
 type Stopwatch struct {
 	w    *world.World
@@ -144,26 +145,35 @@ func (s *Stopwatch) readings(members cluster.Members) (epoch uint64, readings []
 		}
 	}
 	for _, r := range reports {
+		reading := r.At(s.w.Now)
 		switch {
 		case r.epoch < epoch:
-			readings, outdated = append(readings, s.Now()), outdated+1
+			i := slices.IndexFunc(reports, func(latest *report) bool {
+				return latest.epoch == epoch && (latest.offset-r.offset).Abs() < 5*s.w.ElectionTimeout
+			})
+			if i < 0 {
+				reading, outdated = s.Now(), outdated+1
+			} else {
+				reading = min(reading, reports[i].At(s.w.Now))
+			}
 		case r.term < s.lastTerm:
-			readings = append(readings, r.At(s.w.Now)-s.tolerance())
-		default:
-			readings = append(readings, r.At(s.w.Now))
+			reading -= s.tolerance()
 		}
+		readings = append(readings, reading)
 	}
 	slices.Sort(readings)
 	return epoch, readings, outdated
 }
 
-// Lead returns the leader's reading, for an entry or a message. If its wall clock has
-// jumped ahead, its monotonic clock may have stopped, as when a machine is suspended.
+// Lead returns the leader's reading, for its messages.
 func (s *Stopwatch) Lead() message.Stopwatch {
-	own, skew := s.reports[s.self], s.w.Now.Wall-s.Now()
-	if skew-s.skew > s.tolerance() {
-		own.epoch++
-	}
-	s.skew = skew
-	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: s.Now()}
+	return message.Stopwatch{Epoch: s.reports[s.self].epoch, Term: s.led, Reading: s.Now()}
+}
+
+// MayHaveStopped reports whether the leader's wall clock has jumped ahead of its monotonic
+// one since the last call. That is how a suspended machine looks from inside.
+func (s *Stopwatch) MayHaveStopped() bool {
+	before := s.skew
+	s.skew = s.w.Now.Wall - s.Now()
+	return s.skew-before > s.tolerance()
 }

@@ -24,7 +24,8 @@ func TestWhatANewLeaderAddsToTheStopwatch(t *testing.T) {
 	}{
 		"what a majority has reached":               {[]report{{4, 500}, {4, 9000}, {4, 600}, {4, 9000}, {4, 0}}, 9000, report{4, 600}},
 		"the least of a bare majority":              {[]report{{4, 9000}, {4, 500}, {4, 9000}}, 9000, report{5, 500}},
-		"nothing from reports of older epochs":      {[]report{{3, 9000}, {4, 9000}, {4, 500}, {3, 9000}}, 9000, report{5, held}},
+		"nothing from reports of older epochs":      {[]report{{3, 8000}, {4, 20_000}, {4, 500}, {3, 8000}}, 20_000, report{5, held}},
+		"unless the latest agrees":                  {[]report{{3, 5000}, {4, 5000}, {3, 5000}}, 9000, report{4, 5000}},
 		"nothing from a clock that was set back":    {[]report{{4, 500}, {4, -9000}, {4, 500}}, 9000, report{5, 500}},
 		"no more than group time has gained":        {[]report{{4, 9000}, {4, 9000}, {4, 9000}}, 500, report{5, 500}},
 		"by group time, if there are no reports":    {nil, 500, report{1, 500}},
