@@ -36,8 +36,8 @@ type Options struct {
 	//
 	// It also says how long a request may wait for an overloaded group before it
 	// finishes as [Overloaded]: for nearly half of the Timeout, if one is given.
-	// By default it waits for 0.6 s, and for much less in an overload that lasts. It
-	// then also has a verdict within two election timeouts of a change of leader.
+	// By default it waits for a second, and for much less in an overload that
+	// has lasted that long, or that meets a change of leader.
 	Timeout time.Duration
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish

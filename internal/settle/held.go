@@ -11,7 +11,7 @@ import (
 // of a stalled machine. For overloadMemory after a refusal, the overload counts as lasting. A
 // request then joins only a queue that is no older than shortWait, and stays for lastingWait at most.
 const (
-	burstWait      = 600 * time.Millisecond
+	burstWait      = time.Second
 	overloadMemory = 500 * time.Millisecond
 	shortWait      = 10 * time.Millisecond
 	lastingWait    = 40 * time.Millisecond
@@ -81,19 +81,24 @@ func (g *Group[T]) serve(now Time, l *line) {
 
 // waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,
 // a write is known not to have been applied, where a timeout would leave it in doubt.
-//
-// A node may need an election timeout to take a request and serve it. That comes out
-// of the caller's time, and out of the two timeouts in which a failover is to be settled.
 func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
-	waited, timeout := now-r.Started, g.cfg.ElectionTimeout
+	waited := now - r.Started
 	switch {
 	case g.lastingOverload(now):
 		return waited > lastingWait
 	case g.cfg.Impatient:
-		failoverIsDue := r.Started < g.elected && now-g.elected > max(3*timeout/4, burstWait/4)
-		return waited > burstWait || failoverIsDue
+		return waited > burstWait
 	}
-	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-timeout, 0)/2
+	// A node may need an election timeout to take a request and serve it.
+	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-g.cfg.ElectionTimeout, 0)/2
+}
+
+// endBurst is called at a change of leader. A queue that is long by then is no backlog of
+// the failover, and would not be served in the two timeouts in which that is to be settled.
+func (g *Group[T]) endBurst(now Time) {
+	if r := g.oldest(&g.held.others); r != nil && now-r.Started > max(3*g.cfg.ElectionTimeout/4, burstWait/8) {
+		g.held.refused = now
+	}
 }
 
 // lastingOverload reports whether an impatient client's requests have lately waited

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
@@ -114,17 +115,22 @@ func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.
 	s.expect("a is committed", "n1 REQ d FAILFAST TERM 3")
 }
 
-func TestByDefaultAHeldWriteHasItsVerdictSoonAfterAChangeOfLeader(t *testing.T) {
-	s := narrowed(t)
-	s.cfg.Impatient = true
-	s.submit('b', settled)
-	s.Leader(s.now+time.Millisecond, 2, 4, 2)
-	for range 8 { // the new leader is alive, and busy with others
-		s.wait(electionTimeout / 8)
-		s.Leader(s.now, 2, 4, 2)
-	}
-	if !slices.Contains(s.lines, "b is not-applied overloaded") {
-		t.Errorf("after an election timeout: %q", s.lines)
+func TestByDefaultALongQueueIsRefusedAtAChangeOfLeaderAndAShortOneIsNot(t *testing.T) {
+	for eighths, want := range map[int]bool{2: false, 7: true} {
+		s := narrowed(t)
+		s.cfg.Impatient = true
+		s.submit('b', settled)
+		serveOthers := func(eighths int, term uint64, leader cluster.NodeID) {
+			for range eighths {
+				s.wait(electionTimeout / 8)
+				s.Leader(s.now, leader, term, leader)
+			}
+		}
+		serveOthers(eighths, 3, 1)
+		serveOthers(4, 4, 2)
+		if refused := slices.Contains(s.lines, "b is not-applied overloaded"); refused != want {
+			t.Errorf("after %d eighths of a timeout: %q", eighths, s.lines)
+		}
 	}
 }
 

@@ -116,7 +116,7 @@ func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 		for _, phase := range []struct {
 			ms   int
 			most time.Duration
-		}{{2000, 600*time.Millisecond + timeout}, {18_000, 2 * timeout}} {
+		}{{3000, time.Second + timeout}, {17_000, 2 * timeout}} {
 			m.offer(3*capacity, phase.ms)
 			if c.served < phase.ms*capacity*95/100 || c.slowest > phase.most || m.slowest > m.longestTaken() {
 				t.Errorf("with a timeout of %v, %d were served; the slowest took %v, and %v once taken", timeout, c.served, c.slowest, m.slowest)
@@ -130,7 +130,7 @@ func TestASlowNodeSoonTakesOnlyWhatItServes(t *testing.T) {
 	m := newModel()
 	m.w.Cores = 4
 	c := m.join(0)
-	m.offer(3*capacity, 2000)
+	m.offer(3*capacity, 3000)
 	m.offer(3*capacity, 5000)
 	if c.served < 5000*capacity*95/100 || c.slowest > 2*electionTimeout || m.slowest > m.longestTaken() {
 		t.Errorf("%d were served; the slowest took %v, and %v once taken", c.served, c.slowest, m.slowest)
