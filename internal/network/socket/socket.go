@@ -32,6 +32,7 @@ type Conn struct {
 func New(tcp *net.TCPConn) *Conn {
 	c := &Conn{TCPConn: tcp}
 	c.raw, _ = tcp.SyscallConn() // fails only for the zero TCPConn
+	c.raw.Control(tune)
 	c.tryRead = func(fd uintptr) bool {
 		c.got, c.readErr = read(fd, c.buf)
 		return c.readErr != syscall.EAGAIN

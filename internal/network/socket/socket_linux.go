@@ -51,3 +51,15 @@ func Reserve(n int) {
 		unix.Close(fd)
 	}
 }
+
+// tune chooses the kernel's settings for short delays, as far as it has and allows them.
+//
+// BBR paces a burst at the rate that it has seen so far, and every 10 s it nearly stops a
+// connection for 200 ms. Any process may choose Reno. And by default a lost segment can cost 200 ms.
+func tune(fd uintptr) {
+	const leastRetransmitMicroseconds = 20_000
+	if current, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); current == "bbr" {
+		unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
+	unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, leastRetransmitMicroseconds)
+}

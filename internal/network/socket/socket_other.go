@@ -12,3 +12,5 @@ func segments(uintptr) (sent, resent uint32) { return 0, 0 }
 
 // Reserve does nothing here. On Linux it grows the table of open files.
 func Reserve(int) {}
+
+func tune(uintptr) {}
