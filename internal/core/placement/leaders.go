@@ -18,7 +18,7 @@ const (
 	tolerance = 0.5
 
 	patience        = 3 * time.Second        // how long an imbalance must last
-	vacancyPatience = 100 * time.Millisecond // the same, if a node leads nothing, as after a fault
+	vacancyPatience = 100 * time.Millisecond // the same, during a fault and after it: see hasVacancy
 	smoothing       = 5 * time.Second        // the time constant of a group's rate
 )
 
@@ -31,8 +31,9 @@ const (
 // It waits while many disks are slow: an election takes four writes in a row.
 type Balancer struct {
 	meters         []meter
-	last           time.Duration // the previous call
-	uneven, vacant onset         // of the imbalance, and of one in which a node leads nothing
+	last           time.Duration  // the previous call
+	uneven, vacant onset          // of the imbalance, and of one with a vacancy
+	receiver       cluster.NodeID // of the best transfer, at the previous call
 	started        bool
 }
 
@@ -63,7 +64,10 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	best, gain := s.bestTransfer()
 	uneven := gain > s.slack && 4*strained <= len(b.meters)
 	lasted := b.uneven.note(now, uneven) >= patience
-	vacancyLasted := b.vacant.note(now, uneven && s.nodes[best.Node] == 0) >= vacancyPatience
+	if best.Node != b.receiver {
+		b.receiver, b.vacant = best.Node, 0
+	}
+	vacancyLasted := b.vacant.note(now, uneven && s.hasVacancy()) >= vacancyPatience
 	if !lasted && !vacancyLasted {
 		return nil
 	}
@@ -71,7 +75,7 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	return s.level()
 }
 
-// Waiting reports whether a node that leads nothing is about to be given groups.
+// Waiting reports whether transfers are about to be made because of a vacancy.
 func (b *Balancer) Waiting() bool { return b.vacant != 0 }
 
 // An onset is the time at which a condition began to hold, or 0 if it does not.
@@ -155,6 +159,12 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 		s.slack = tolerance * max(1, groups/float64(len(m.Nodes)))
 	}
 	return s
+}
+
+// hasVacancy reports whether a node leads less than half of its share, as one does that is lost or has just come back.
+func (s *scale) hasVacancy() bool {
+	share := float64(len(s.m.Groups)) / float64(len(s.m.Nodes))
+	return slices.ContainsFunc(s.m.Nodes, func(n cluster.Node) bool { return s.nodes[n.ID] < share/2 })
 }
 
 // bestTransfer returns the transfer after which its receiver is furthest below

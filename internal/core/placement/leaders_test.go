@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,5 +127,33 @@ func TestLeadersStayWhileDisksAreSlow(t *testing.T) {
 	}
 	if b.strained = false; b.run(20, idle) == 0 {
 		t.Error("no transfers afterwards")
+	}
+}
+
+func TestAHealedNodeHasItsShareBackAtTheSecondLook(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	b.down[2] = true
+	b.run(5, idle)
+	b.down[2] = false
+	if b.run(2, idle); b.spread(ledBy) > 1 {
+		t.Errorf("nodes differ by %d leaders", b.spread(ledBy))
+	}
+}
+
+func TestSuccessorsShareALostNodesLoad(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	b.elect()
+	hot := slices.IndexFunc(b.m.Groups, func(g cluster.Group) bool { return g.Leader == 1 })
+	b.run(3, func(g int) float64 { return map[bool]float64{true: 10_000, false: 1000}[g == hot] })
+
+	successors := b.Successors(b.m, b.view())
+	inherited := map[cluster.NodeID]int{}
+	for g, group := range b.m.Groups {
+		if group.Leader == 1 {
+			inherited[successors[g][0]]++
+		}
+	}
+	if len(inherited) != 4 || inherited[successors[hot][0]] != 1 {
+		t.Errorf("the hot group goes to n%d, and the nodes inherit %v", successors[hot][0], inherited)
 	}
 }
