@@ -37,9 +37,7 @@ type commit struct {
 // its group's election. The promise is for the writes that nodes had taken by then,
 // which they list as pending. The wait of the others is reported beside it.
 func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
-	own := *cfg
-	own.Cluster.ServeFlags = []string{"--log-format=json"}
-	t, err := startTrial(ctx, &own, k)
+	t, err := startTrial(ctx, cfg, k)
 	if err != nil {
 		return nil, err
 	}

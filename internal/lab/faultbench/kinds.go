@@ -28,6 +28,7 @@ type scenario struct {
 
 	slowDisks bool
 	loopback  bool // it needs no namespaces
+	forwarded bool // its client cannot reach the leader
 	zoneDelay time.Duration
 }
 
@@ -72,6 +73,8 @@ var scenarios = []*scenario{
 
 	{name: "overload", class: impact.Overload, length: 5 * time.Second, measure: measureOverload, help: "three times capacity, once; refusals are not retried"},
 	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
+	{name: "pending", measure: measurePending, loopback: true, help: "a leader is killed with 20,000 holds pending; timed from the election"},
+	{name: "forwarded", measure: measurePending, loopback: true, forwarded: true, help: "the same, with the holds sent through its followers"},
 	{name: "seat-maps", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
 	{name: "cut-off", length: 2 * time.Second, measure: measureCutOff, help: "no load; how soon a node that has been cut off for 3 timeouts says so"},
 }

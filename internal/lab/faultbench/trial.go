@@ -53,6 +53,7 @@ func startTrial(ctx context.Context, cfg *Config, k Kind) (*trial, error) {
 func (t *trial) start() (err error) {
 	shape := t.Cluster
 	shape.Dir, shape.SlowDisks = t.dir, t.kind.slowDisks
+	shape.ServeFlags = []string{"--log-format=json"} // for firstElections
 	shape.Replicas = cmp.Or(shape.Replicas, min(5, shape.Nodes))
 	if t.kind.name == "moves" {
 		shape.Nodes = max(shape.Nodes, shape.Replicas+1)
