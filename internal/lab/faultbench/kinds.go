@@ -72,6 +72,7 @@ var scenarios = []*scenario{
 	{name: "idle", length: 10 * time.Second, measure: measureIdle, loopback: true, help: "no fault and no load; counts elections and CPU"},
 
 	{name: "overload", class: impact.Overload, length: 5 * time.Second, measure: measureOverload, help: "three times capacity, once; refusals are not retried"},
+	{name: "overload-kill", class: impact.Overload, length: 5 * time.Second, measure: measureOverloadKill, help: "the same, and a leader is killed two fifths of the way through"},
 	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
 	{name: "pending", measure: measurePending, loopback: true, help: "a leader is killed with 20,000 holds pending; timed from the election"},
 	{name: "forwarded", measure: measurePending, loopback: true, forwarded: true, help: "the same, with the holds sent through its followers"},
@@ -92,7 +93,7 @@ func Help() string {
 		if s.length > 0 {
 			name += "=" + s.length.String()
 		}
-		fmt.Fprintf(&b, "  %-15s %s\n", name, s.help)
+		fmt.Fprintf(&b, "  %-16s %s\n", name, s.help)
 	}
 	return b.String()
 }

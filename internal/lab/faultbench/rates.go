@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
@@ -60,6 +61,50 @@ func tryRate(ctx context.Context, cfg *Config, k Kind, rate float64) (*load.Resu
 }
 
 func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
+	return measureSurge(ctx, cfg, k, nil, func(*trial, *impact.Fault) error {
+		sleep.For(ctx, cfg.Usual+k.length+2*time.Second)
+		return nil
+	})
+}
+
+// measureOverloadKill kills the hottest group's leader in a surge, and leaves it down.
+// The timeline is fine, since verdicts are timed from the election by their intervals.
+func measureOverloadKill(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
+	return measureSurge(ctx, cfg, k, []string{"--interval=10ms"}, func(t *trial, f *impact.Fault) error {
+		t.facts.PromptLibrary = true
+		end := time.Now().Add(cfg.Usual + k.length + 5*time.Second)
+		sleep.For(ctx, cfg.Usual+k.length*2/5)
+		before, err := t.cluster.Status(ctx)
+		if err != nil {
+			return err
+		}
+		leader, _ := before.Node(before.Groups[t.cluster.GroupOf(t.hottest)].Leader)
+		victim := t.cluster.Node(leader.Name)
+		if victim == nil {
+			return errors.New("the hottest group had no leader to kill")
+		}
+		f.Node, f.Led = victim.Name, leaderships(before)[victim.Name]
+		t.logf("killing %s, which leads %d groups", f.Node, f.Led)
+		defer t.recordFault(history.Down, victim)()
+		killed := time.Now()
+		victim.Kill()
+		sleep.For(ctx, time.Until(end))
+
+		elected, _, err := firstElections(t.cluster.Nodes(), killed)
+		for g, at := range elected {
+			if before.Groups[g].Leader == leader.ID {
+				f.Elected = append(f.Elected, at)
+			}
+		}
+		if f.Elected == nil {
+			return cmp.Or(err, fmt.Errorf("no node logged an election in a group that %s led", f.Node))
+		}
+		return nil
+	})
+}
+
+// measureSurge runs a sale with one surge to three times capacity, until script returns.
+func measureSurge(ctx context.Context, cfg *Config, k Kind, flags []string, script func(*trial, *impact.Fault) error) (*impact.Row, error) {
 	if cfg.Capacity == 0 {
 		return nil, errors.New("give --capacity, or put the kind capacity first")
 	}
@@ -68,18 +113,20 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 		return nil, err
 	}
 	defer t.close()
-	surge := []string{fmt.Sprint("--surge=", 3*cfg.Capacity/cfg.rate()), fmt.Sprint("--surge-at=", cfg.Usual), fmt.Sprint("--surge-for=", k.length)}
+	flags = append(flags, fmt.Sprint("--surge=", 3*cfg.Capacity/cfg.rate()), fmt.Sprint("--surge-at=", cfg.Usual), fmt.Sprint("--surge-for=", k.length))
 	if cfg.Record {
-		surge = append(surge, fmt.Sprint("--workers=", 1+int(3*cfg.Capacity/recordingRate)))
+		flags = append(flags, fmt.Sprint("--workers=", 1+int(3*cfg.Capacity/recordingRate)))
 	}
-	var elections int
-	result, err := t.sell(cfg.rate(), surge, func() (err error) {
-		elections, err = t.electionsDuring(func() { sleep.For(ctx, cfg.Usual+k.length+2*time.Second) })
-		return err
+	f := impact.Fault{Kind: k.label}
+	result, err := t.sell(cfg.rate(), flags, func() (err error) {
+		var failed error
+		f.Elections, err = t.electionsDuring(func() { failed = script(t, &f) })
+		return errors.Join(failed, err)
 	})
 	if result != nil {
-		start := result.Start.Add(cfg.Usual)
-		t.faults = []impact.Fault{{Kind: k.label, Start: start, End: start.Add(k.length), Elections: elections}}
+		f.Start = result.Start.Add(cfg.Usual)
+		f.End = f.Start.Add(k.length)
+		t.faults = []impact.Fault{f}
 	}
 	return t.row(result, err)
 }

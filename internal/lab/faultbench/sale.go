@@ -105,6 +105,9 @@ func (t *trial) checkHistory() error {
 	}
 	began := time.Now()
 	options := check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable, check.OneOwner}}
+	if t.facts.PromptLibrary {
+		options.Expect = append(options.Expect, check.Prompt)
+	}
 	report, err := check.Files([]string{t.salePath(), faultsPath}, options)
 	if err != nil {
 		return err

@@ -38,6 +38,8 @@ type Fault struct {
 	CaughtUp  time.Time `json:"caught_up,omitzero"` // when a restarted node was ready, or the moves were done
 	Settled   time.Time `json:"settled,omitzero"`   // when leaders had stopped moving back
 	Elections int       `json:"elections"`          // new terms from Start until Settled, handovers included
+
+	Elected []time.Time `json:"elected,omitempty"` // if Node was killed in a surge: when each of its groups had a new leader
 }
 
 // Setup is what the targets depend on, besides the sale.
@@ -161,7 +163,39 @@ func (s *Sale) judgeOverload(row *Row) {
 	}
 	row.Note = fmt.Sprintf("commits %.0f%% of capacity; slowest verdict %v", 100*share, verdict)
 	row.Require("commits", share >= 0.9)
+	if f := row.Faults[0]; f.Elected != nil {
+		verdict = s.verdictAfter(f.Elected)
+		again := s.usualAgain(f.End, row.UsualMax)
+		row.Note += fmt.Sprintf(", %v after an election; usual again after %.2f s", verdict, again.Seconds())
+		row.Require("usual-again", again <= 2*time.Second)
+	}
 	row.Require("verdict", verdict <= MillisOf(2*s.ElectionTimeout+3*s.RoundTrip))
+}
+
+// verdictAfter returns the longest time from one of the elections to the first verdict
+// of a write that was due by then. It is an upper bound: it counts the writes of
+// every group, each as if it fell due at the end of its interval.
+func (s *Sale) verdictAfter(elections []time.Time) (longest Millis) {
+	for _, elected := range elections {
+		for i, t := range s.result.Timeline {
+			start := s.result.Start.Add(time.Duration(i) * s.result.Interval)
+			if start.Before(elected) {
+				longest = max(longest, MillisOf(t.Verdict.Max())-MillisOf(elected.Sub(start)-s.result.Interval))
+			}
+		}
+	}
+	return longest
+}
+
+// usualAgain returns how long after from an operation last fell due that missed the target of a Loss.
+func (s *Sale) usualAgain(from time.Time, usual Pair) (after time.Duration) {
+	margin := 50 + MillisOf(3*s.RoundTrip)
+	for i, t := range s.result.Timeline {
+		if !Quantile(t, 1).within(Pair{usual.Write + margin, usual.Read + margin}) {
+			after = max(after, s.result.Start.Add(time.Duration(i+1)*s.result.Interval).Sub(from))
+		}
+	}
+	return after
 }
 
 // Unserved counts the operations of a sale that were neither served nor committed.

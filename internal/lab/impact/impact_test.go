@@ -109,3 +109,30 @@ func TestAFaultOutsideTheSaleIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeWithAKill(t *testing.T) {
+	faults := []Fault{{Kind: "k", Start: at(10 * time.Second), End: at(13 * time.Second), Elected: []time.Time{at(11500 * ms)}}}
+	verdict := func(due, took time.Duration) func(*load.Result) {
+		return func(r *load.Result) { r.Timeline[due/r.Interval].Verdict.Record(took) }
+	}
+	for name, c := range map[string]struct {
+		spoil  func(*load.Result)
+		missed []string
+	}{
+		"slow, but soon after the election": {verdict(11*time.Second, 750*ms), nil},
+		"late after the election":           {verdict(11*time.Second, 950*ms), []string{"verdict"}},
+		"never":                             {verdict(11*time.Second, load.Never), []string{"verdict"}},
+		"slow just after the surge":         {reads(14500*ms, 1, 60*ms), nil},
+		"slow long after it":                {reads(15500*ms, 1, 60*ms), []string{"usual-again"}},
+	} {
+		result := steady()
+		c.spoil(result)
+		sale, err := NewSale(result, faults, Setup{ElectionTimeout: 200 * ms, Capacity: 6000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if row := sale.Measure(Overload, faults); !slices.Equal(row.Missed, c.missed) {
+			t.Errorf("%s: missed %v, want %v\n%s", name, row.Missed, c.missed, Table([]*Row{row}))
+		}
+	}
+}
