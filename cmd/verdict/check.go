@@ -32,6 +32,9 @@ if there was one, and prompt_library holds bench's Go client to the promise:
   {"election_timeout": 200000000, "nodes": ["n1", "n2", "n3"], "prompt_library": true,
    "faults": [{"kind": "down", "node": "n2", "start": 1893499230000000000}]}
 
+A node that is down counts so until "end", when it has rejoined. For cut-off-only
+it counts so only until "restarted", if that is given: when its process answered again.
+
 The checks are %v.`, check.All()),
 		Example: `  verdict check run/history --expect not-applied,expiry
   verdict check run/history --dump --match '{show7}' | sort

@@ -83,6 +83,11 @@ func (s *strike) outage(stop func(victims []*local.Node) error) error {
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	for _, n := range victims {
+		if !s.badDisk && n.WaitUp(ctx) == nil { // a failure shows below
+			s.noteRestart(n.Name)
+		}
+	}
+	for _, n := range victims {
 		if late := n.WaitReady(ctx); late != nil {
 			return errors.Join(err, fmt.Errorf("%s did not rejoin after %s: %w", n.Name, s.name, late))
 		}

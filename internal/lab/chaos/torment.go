@@ -149,6 +149,17 @@ func (s *strike) begin(kind history.FaultKind, node, peer string) (end func()) {
 	return func() { s.history.Note(func(facts *history.Facts) { facts.Faults[i].End = history.Now() }) }
 }
 
+// noteRestart notes that a node which is down answers again.
+func (s *strike) noteRestart(node string) {
+	s.history.Note(func(facts *history.Facts) {
+		for i, f := range facts.Faults {
+			if f.Kind == history.Down && f.Node == node && f.End == 0 {
+				facts.Faults[i].Restarted = history.Now()
+			}
+		}
+	})
+}
+
 // hold lets a fault last: for about an election timeout, or for many.
 func (s *strike) hold() {
 	if timeout := s.cluster.Config().ElectionTimeout; s.IntN(4) == 0 {

@@ -77,6 +77,10 @@ type Fault struct {
 	Start int64     `json:"start"`
 	End   int64     `json:"end"`            // zero if it never ended
 	Note  string    `json:"note,omitempty"` // for people: "SIGKILL, disk wiped"
+
+	// Restarted is when a node that was Down answered again, with its disk as it
+	// left it. From then until End it was rejoining. Zero if that is not known.
+	Restarted int64 `json:"restarted,omitempty"`
 }
 
 // A FaultKind says what a fault takes away.

@@ -34,6 +34,11 @@ func (n *Node) WaitReady(ctx context.Context) error {
 	return n.cluster.await(ctx, []*Node{n}, "/readyz")
 }
 
+// WaitUp waits until the node's process answers, which may be long before it is ready.
+func (n *Node) WaitUp(ctx context.Context) error {
+	return n.cluster.await(ctx, []*Node{n}, "/healthz")
+}
+
 // await waits until each of nodes has answered 200 at an HTTP path.
 func (c *Cluster) await(ctx context.Context, nodes []*Node, path string) error {
 	for _, n := range nodes {
