@@ -135,6 +135,9 @@ func (t *trial) row(result *load.Result, void error) (*impact.Row, error) {
 	}
 	row := sale.Measure(t.kind.class, t.faults)
 	row.Note = cmp.Or(row.Note, t.note)
+	if void != nil && row.Note != "" {
+		t.logf("%s", row.Note) // the table leaves it out
+	}
 	return row, void
 }
 
