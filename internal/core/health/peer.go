@@ -31,11 +31,12 @@ type peer struct {
 	least    leastTrip
 	baseTrip time.Duration // the same, but slow to rise
 
-	jitter  jitter
-	absence float64 // the share of recent time in which a ping had waited for longer than the floor
-	data    dataLane
-	loss    loss
-	timeout time.Duration // the wait for an echo after which it is silent
+	jitter        jitter
+	absence       float64 // the share of recent time in which a ping had waited for longer than the floor
+	data          dataLane
+	loss          loss
+	leastInterval time.Duration // see interval
+	timeout       time.Duration // the wait for an echo after which it is silent
 
 	late bool // no echo has come in time since one was overdue
 	away bool // or since an outage began
@@ -53,7 +54,7 @@ type peer struct {
 
 // newPeer returns a peer whose first pings come quickly, as if it had just been busy.
 func newPeer(id cluster.NodeID, now time.Duration) *peer {
-	return &peer{id: id, lastTraffic: now, pingNow: true, timeout: firstTimeout}
+	return &peer{id: id, lastTraffic: now, pingNow: true, leastInterval: pingInterval, timeout: firstTimeout}
 }
 
 // noteOutage records that the neighbour has hung up, or left a ping unanswered for
@@ -75,9 +76,10 @@ func (p *peer) noteTraffic(now time.Duration) {
 	p.trafficGap, p.lastTraffic = (p.trafficGap+gap)/2, now
 }
 
-// interval returns for how long the link may go without an echo. It doubles with each ping after the traffic has stopped.
+// interval returns for how long the link may go without an echo. It doubles with each ping after the
+// traffic has stopped. On a busy machine it grows with the timeout, or the pings would make that busier.
 func (p *peer) interval() time.Duration {
-	return min(max(p.trafficGap, p.pinged-p.lastTraffic, pingInterval), idleInterval)
+	return min(max(p.trafficGap, p.pinged-p.lastTraffic, p.leastInterval), idleInterval)
 }
 
 func (p *peer) notePing(now time.Duration) {
@@ -101,7 +103,7 @@ func (p *peer) receiveEcho(pong *message.Pong, arrived, floor, ceiling time.Dura
 		p.data.receivePong(pong.Echo, arrived)
 	}
 	// Any other echo may have waited at the neighbour for a frame to go in.
-	if answer && pong.Lane == message.Control || age < pingInterval {
+	if answer && pong.Lane == message.Control || age < p.leastInterval {
 		p.trips, p.lastTrip, p.timed = p.trips+1, age, arrived
 		p.least.observe(min(age, ceiling), arrived)
 		if p.trips <= firstTrips {
