@@ -14,6 +14,9 @@ const (
 	// shortestHorizon is what a busy node needs to work in full batches, with room to spare.
 	shortestHorizon = 100 * time.Millisecond
 
+	// What a queue has served counts for so many horizons, which outlasts a stall of a disk or a link.
+	peakHorizons = 20
+
 	// A queue that has shown what it can serve may borrow only this part of the burst.
 	overloadedPart = 8
 
@@ -31,11 +34,12 @@ func Burst(s *world.Settings) int {
 	return max(s.Cores, 1) * int(horizon(s)/(time.Second/coreRate))
 }
 
-// A rate is the cost that a queue has served during the last horizon. With no more
+// A rate is the cost that a queue has shown it can serve in a horizon. With no more
 // than that in flight, a request needs a horizon at most (Little's law), whichever
 // loop, disk or link is the slowest. While requests need less, it stays ahead of the load.
 type rate struct {
 	served   float64       // cost, decayed with the horizon as time constant
+	peak     float64       // the most that has lately been, decayed over peakHorizons
 	servedAt time.Duration // when that was last added to
 	decay    float64       // the factor that was applied then
 }
@@ -47,7 +51,9 @@ func (r *rate) serve(w *world.World, cost int) {
 		horizon := horizon(&w.Settings)
 		r.decay = float64(horizon) / float64(horizon+now-r.servedAt)
 		r.served *= r.decay
+		r.peak *= float64(peakHorizons*horizon) / float64(peakHorizons*horizon+min(now-r.servedAt, horizon))
 		r.servedAt = now
 	}
 	r.served += float64(cost) * r.decay
+	r.peak = max(r.peak, r.served)
 }

@@ -60,6 +60,7 @@ type flow struct {
 	source  int64
 	entries []Entry // one that has been removed has no request
 	checked int     // so many at the front are known to stay when FAILFAST writes are removed
+	marks   int     // so many of the entries have been made up for by a mark
 	credit  int     // the cost that is left of its turn
 }
 
@@ -85,7 +86,7 @@ func (q *Queue) LastServed() time.Duration { return q.rate.servedAt }
 
 func (q *Queue) hasRoom() bool {
 	burst := Burst(&q.w.Settings)
-	if q.inFlight < int(q.rate.served)+burst/allowancePart {
+	if q.inFlight < int(q.rate.peak)+burst/allowancePart {
 		return true
 	}
 	load := &q.w.Load
@@ -148,6 +149,7 @@ func (q *Queue) Done(r *request.Request, served bool) {
 		q.rate.serve(q.w, c)
 	}
 	if served && q.len > 0 && q.delays(r.Source) {
+		q.flows[r.Source].marks++
 		q.marked = q.w.Now.Running
 		r.MarkDelayed()
 	}
@@ -155,10 +157,11 @@ func (q *Queue) Done(r *request.Request, served bool) {
 }
 
 // delays reports whether source has too much waiting. One turn's worth is its fair
-// share, however long other sources make it wait.
+// share, however long other sources make it wait. It gets one mark for each request beyond that: when
+// a stalled disk answers everything at once, a mark on each answer would close its window altogether.
 func (q *Queue) delays(source int64) bool {
 	f := q.flows[source]
-	return f != nil && len(f.entries) > quantum/writeCost && q.w.Since(f.entries[0].Arrived) > WaitTarget
+	return f != nil && len(f.entries)-f.marks > quantum/writeCost && q.w.Since(f.entries[0].Arrived) > WaitTarget
 }
 
 // RemoveAll removes and returns the waiting requests that had arrived by t.
@@ -192,7 +195,7 @@ func (q *Queue) removeOld(t time.Duration, filter func(*request.Request) bool) [
 // remove ends the wait of f's i-th entry, and returns it.
 func (q *Queue) remove(f *flow, i int) Entry {
 	e := f.entries[i]
-	f.entries[i].Request = nil
+	f.entries[i].Request, f.marks = nil, max(f.marks-1, 0)
 	q.len--
 	q.w.Load.Waiting--
 	q.w.Tally.AdmissionWait.Observe(q.w.Since(e.Arrived))
