@@ -85,6 +85,7 @@ type Group[T any] struct {
 	alarm    Time // no parking, or hasty request's deadline, ends before this
 	horizon  Time // no pending request's deadline is later
 	progress Time // when the group last committed a write or served a read
+	elected  Time // when it last heard of a new leader
 	located  Time // when a node was last asked for the leader
 }
 

@@ -19,10 +19,10 @@ const (
 
 // held is the requests that wait for room in the window. They go out in turn.
 type held struct {
-	doubtful line // writes that may have taken effect; they go first
-	others   line // what can truthfully be refused
-	len      int
-	refused  Time // when a request last waited in vain, or was turned away
+	resent  line // what has been sent before, or may have taken effect; it goes first
+	others  line // what can truthfully be refused
+	len     int
+	refused Time // when a request last waited in vain, or was turned away
 }
 
 // A line is tickets, oldest first. Some of their requests may have moved on since.
@@ -50,8 +50,8 @@ func (g *Group[T]) offer(now Time, r *Request[T]) {
 	}
 	g.recall(r)
 	l := &g.held.others
-	if r.state == loose {
-		l = &g.held.doubtful
+	if r.state == loose || r.Attempts > 0 {
+		l = &g.held.resent
 	}
 	*l = append(*l, Ticket{slot: r.slot, serial: r.born})
 	r.held = true
@@ -68,7 +68,7 @@ func (g *Group[T]) stillHeld(t Ticket) *Request[T] {
 
 // release sends held requests while there is room.
 func (g *Group[T]) release(now Time) {
-	g.serve(now, &g.held.doubtful)
+	g.serve(now, &g.held.resent)
 	g.serve(now, &g.held.others)
 	g.ask()
 }
@@ -93,12 +93,15 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-g.cfg.ElectionTimeout, 0)/2
 }
 
-// endBurst is called at a change of leader. A queue that is long by then is no backlog of
-// the failover, and would not be served in the two timeouts in which that is to be settled.
-func (g *Group[T]) endBurst(now Time) {
-	if r := g.oldest(&g.held.others); r != nil && now-r.Started > max(3*g.cfg.ElectionTimeout/4, burstWait/8) {
-		g.held.refused = now
-	}
+// failoverIsDue reports whether r has waited since before the latest change of leader, and now needs
+// its verdict. That is promised within two election timeouts, and a node may need more than one.
+func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
+	return g.cfg.Impatient && r.Started < g.elected && now-g.elected > max(3*g.cfg.ElectionTimeout/4, burstWait/8)
+}
+
+// expired reports whether r is to be refused, and not sent.
+func (g *Group[T]) expired(now Time, r *Request[T]) bool {
+	return g.waitedTooLong(now, r) || g.failoverIsDue(now, r)
 }
 
 // lastingOverload reports whether an impatient client's requests have lately waited
@@ -122,8 +125,11 @@ func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 
 // shed refuses the held requests that have waited too long.
 func (g *Group[T]) shed(now Time) {
-	for r := g.oldest(&g.held.others); r != nil && g.waitedTooLong(now, r); r = g.oldest(&g.held.others) {
-		r.refusal, g.held.refused = outcome.Overloaded, now
+	for r := g.oldest(&g.held.others); r != nil && g.expired(now, r); r = g.oldest(&g.held.others) {
+		if g.waitedTooLong(now, r) {
+			g.held.refused = now
+		}
+		r.refusal = outcome.Overloaded
 		g.giveUp(now, r)
 	}
 }

@@ -82,7 +82,7 @@ func (g *Group[T]) redirectGrace() time.Duration {
 
 // redirect gives a new leader the requests that nobody else is about to answer.
 func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
-	g.endBurst(now)
+	g.elected = now
 	g.reclaim(now, func(p *peer) bool {
 		return p == nil || p.node != g.route.leader && (p.node == deposed || p.Silent)
 	})

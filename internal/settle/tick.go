@@ -64,7 +64,7 @@ func (g *Group[T]) review(now Time) {
 		}
 		switch {
 		case r.held || r.blocked:
-		case r.at == 0 && r.state == unopened && r.refusal == outcome.Overloaded && g.waitedTooLong(now, r):
+		case r.at == 0 && r.state == unopened && r.refusal == outcome.Overloaded && g.expired(now, r):
 			g.giveUp(now, r)
 		case r.at == 0 && now >= r.until:
 			g.offer(now, r)

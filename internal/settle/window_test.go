@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
@@ -115,22 +114,19 @@ func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.
 	s.expect("a is committed", "n1 REQ d FAILFAST TERM 3")
 }
 
-func TestByDefaultALongQueueIsRefusedAtAChangeOfLeaderAndAShortOneIsNot(t *testing.T) {
-	for eighths, want := range map[int]bool{2: false, 7: true} {
-		s := narrowed(t)
-		s.cfg.Impatient = true
-		s.submit('b', settled)
-		serveOthers := func(eighths int, term uint64, leader cluster.NodeID) {
-			for range eighths {
-				s.wait(electionTimeout / 8)
-				s.Leader(s.now, leader, term, leader)
-			}
-		}
-		serveOthers(eighths, 3, 1)
-		serveOthers(4, 4, 2)
-		if refused := slices.Contains(s.lines, "b is not-applied overloaded"); refused != want {
-			t.Errorf("after %d eighths of a timeout: %q", eighths, s.lines)
-		}
+func TestByDefaultAHeldWriteHasItsVerdictSoonAfterAChangeOfLeader(t *testing.T) {
+	s := narrowed(t)
+	s.cfg.Impatient = true
+	s.submit('b', settled)
+	s.wait(electionTimeout / 8)
+	s.Leader(s.now, 2, 4, 2)
+	s.submit('c', settled)
+	for range 8 { // the new leader is alive, and busy with others
+		s.wait(electionTimeout / 8)
+		s.Leader(s.now, 2, 4, 2)
+	}
+	if !slices.Contains(s.lines, "b is not-applied overloaded") || slices.Contains(s.lines, "c is not-applied overloaded") {
+		t.Errorf("only the write from before the change is to be refused: %q", s.lines)
 	}
 }
 
