@@ -82,6 +82,9 @@ func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
 // An election may lose a message's delay, so a later term's reading replaces one that
 // is a little ahead. A reading that is far behind has probably been long on the way.
 func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
+	if m.Reading <= 0 && from != s.self {
+		delete(s.reports, from) // it has lost its disk, so its earlier report may be of any age
+	}
 	r := s.reports[from]
 	if m.Reading <= 0 || r != nil && m.Epoch < r.epoch {
 		return

@@ -22,7 +22,7 @@ type Raft struct {
 	// in doubt will stay so until it holds this index.
 	Barrier uint64
 
-	// From a leader: the reading of its stopwatch, once it has resumed that.
+	// From a leader: the reading of its stopwatch, once it has resumed that. On a vote: the voter's report.
 	Stopwatch Stopwatch
 
 	// On replies to heartbeats only: for how long the sender has been waiting for its disk.
