@@ -21,8 +21,6 @@ type neighbours struct {
 	changes uint64          // the monitor's count, as of reports
 	reports []health.Report // as last logged
 
-	destinations []destination // of the turn's frames
-
 	rejoined bool // the node has caught up with every group since it started
 }
 
@@ -87,17 +85,9 @@ func (ns *neighbours) tellTransport() {
 }
 
 // endTurn adds echoes, and the pings that are due, to the turn's frames, and returns the time until the next.
-func (ns *neighbours) endTurn(elapsed time.Duration, shards []*shard) time.Duration {
+func (ns *neighbours) endTurn(elapsed time.Duration, shards []*shard, destinations []destination) time.Duration {
 	ns.monitor.Advance(elapsed)
-	ns.destinations = ns.destinations[:0]
-	for _, s := range shards {
-		for _, f := range s.frames.filled {
-			if !slices.Contains(ns.destinations, f.destination) {
-				ns.destinations = append(ns.destinations, f.destination)
-			}
-		}
-	}
-	for _, to := range ns.destinations {
+	for _, to := range destinations {
 		if echo := ns.monitor.Sending(to.node, to.lane); echo != nil {
 			ns.send(to.node, echo)
 		}

@@ -58,17 +58,25 @@ func (fs *frames) reset() {
 type outbox struct {
 	peers *transport.Transport
 	parts map[destination][][]byte
-	pings frames // and pongs
+	used  []destination // those that have parts
+	pings frames        // and pongs
 }
 
-func (o *outbox) flush(shards []*shard) {
+// gather takes the shards' frames, and returns where they go.
+func (o *outbox) gather(shards []*shard) []destination {
 	for _, s := range shards {
 		o.add(&s.frames)
 	}
+	return o.used
+}
+
+// flush sends what gather has taken, and the pings.
+func (o *outbox) flush(shards []*shard) {
 	o.add(&o.pings) // last, so that a ping on the data lane waits behind the data
 	for lane := range message.Lanes {
-		for dest, parts := range o.parts {
-			if dest.lane == lane && len(parts) > 0 {
+		for _, dest := range o.used {
+			if dest.lane == lane {
+				parts := o.parts[dest]
 				o.send(dest, parts)
 				o.parts[dest] = emptied(parts)
 			}
@@ -78,11 +86,16 @@ func (o *outbox) flush(shards []*shard) {
 		s.frames.reset()
 	}
 	o.pings.reset()
+	o.used = o.used[:0]
 }
 
 func (o *outbox) add(fs *frames) {
 	for _, f := range fs.filled {
-		o.parts[f.destination] = append(o.parts[f.destination], f.Frame())
+		parts := o.parts[f.destination]
+		if len(parts) == 0 {
+			o.used = append(o.used, f.destination)
+		}
+		o.parts[f.destination] = append(parts, f.Frame())
 	}
 }
 
