@@ -36,8 +36,8 @@ type Options struct {
 	//
 	// It also says how long a request may wait for an overloaded group before it
 	// finishes as [Overloaded]: for nearly half of the Timeout, if one is given.
-	// By default it waits for a second, and for much less in an overload that has
-	// lasted that long. After a change of leader it has its verdict within two election timeouts.
+	// By default it waits for a second, and for much less once the overload is
+	// plain. After a change of leader it has its verdict within two election timeouts.
 	Timeout time.Duration
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish

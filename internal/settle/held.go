@@ -8,10 +8,11 @@ import (
 )
 
 // By default a request may wait for burstWait, which outlasts the backlog of a failover or
-// of a stalled machine. For overloadMemory after a refusal, the overload counts as lasting. A
+// of a stalled machine; but only for surgeWait in a surge. For overloadMemory after a refusal, the overload counts as lasting. A
 // request then joins only a queue that is no older than shortWait, and stays for lastingWait at most.
 const (
 	burstWait      = time.Second
+	surgeWait      = 150 * time.Millisecond
 	overloadMemory = 500 * time.Millisecond
 	shortWait      = 10 * time.Millisecond
 	lastingWait    = 40 * time.Millisecond
@@ -22,6 +23,7 @@ type held struct {
 	resent  line // what has been sent before, or may have taken effect; it goes first
 	others  line // what can truthfully be refused
 	len     int
+	backlog int  // what was outstanding when the window closed
 	refused Time // when a request last waited in vain, or was turned away
 }
 
@@ -29,7 +31,17 @@ type held struct {
 type line []Ticket
 
 // Delayed reports that a node has marked n requests as delayed. Their answers follow.
-func (g *Group[T]) Delayed(now Time, n int) { g.window.Delayed(now, n, g.outstanding()) }
+func (g *Group[T]) Delayed(now Time, n int) {
+	if g.window.Unused() || g.held.len == 0 {
+		g.held.backlog = 0
+	}
+	g.held.backlog = max(g.held.backlog, g.outstanding())
+	g.window.Delayed(now, n, g.outstanding())
+}
+
+// surging reports whether far more has come since the window closed than had come before.
+// Below capacity, what gathers while a backlog is served is less than that backlog.
+func (g *Group[T]) surging() bool { return g.held.len > 2*g.held.backlog }
 
 // outstanding counts the requests that take a place in the window. An orphan, a
 // request whose caller has left, keeps its place until it is answered: the group
@@ -87,7 +99,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	case g.lastingOverload(now):
 		return waited > lastingWait
 	case g.cfg.Impatient:
-		return waited > burstWait
+		return waited > burstWait || waited > surgeWait && g.surging()
 	}
 	// A node may need an election timeout to take a request and serve it.
 	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-g.cfg.ElectionTimeout, 0)/2

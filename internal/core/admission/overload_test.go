@@ -106,21 +106,15 @@ func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
 // longestTaken is the most that a request may need once it is taken: a horizon, and the allowances.
 func (m *model) longestTaken() time.Duration { return horizon(&m.w.Settings) * 11 / 10 }
 
-// The client first takes an overload for a burst, and waits. From then on it refuses quickly.
 func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {
 		m := newModel()
 		m.w.ElectionTimeout = timeout
 		c := m.join(0)
 		m.offer(capacity/2, 1000)
-		for _, phase := range []struct {
-			ms   int
-			most time.Duration
-		}{{3000, time.Second + timeout}, {17_000, 2 * timeout}} {
-			m.offer(3*capacity, phase.ms)
-			if c.served < phase.ms*capacity*95/100 || c.slowest > phase.most || m.slowest > m.longestTaken() {
-				t.Errorf("with a timeout of %v, %d were served; the slowest took %v, and %v once taken", timeout, c.served, c.slowest, m.slowest)
-			}
+		m.offer(3*capacity, 20_000)
+		if c.served < 20_000*capacity*95/100 || c.slowest > 2*timeout || m.slowest > m.longestTaken() {
+			t.Errorf("with a timeout of %v, %d were served; the slowest took %v, and %v once taken", timeout, c.served, c.slowest, m.slowest)
 		}
 	}
 }
@@ -183,5 +177,15 @@ func TestAHotGroupLeavesAnotherItsShare(t *testing.T) {
 	m.offer(10*capacity, 5000)
 	if cold.failed > 0 || cold.slowest > m.longestTaken() || hot.failed == 0 {
 		t.Errorf("the cold group had %d failures, and took up to %v; the hot one had %d", cold.failed, cold.slowest, hot.failed)
+	}
+}
+
+func TestASurgeIsRefusedLongBeforeABacklogWouldBe(t *testing.T) {
+	m := newModel()
+	c := m.join(0)
+	m.offer(capacity/2, 1000)
+	m.offer(3*capacity, 500)
+	if c.failed == 0 {
+		t.Error("nothing has been refused after half a second")
 	}
 }
