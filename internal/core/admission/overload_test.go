@@ -104,7 +104,7 @@ func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
 }
 
 // longestTaken is the most that a request may need once it is taken: a horizon, and the allowances.
-func (m *model) longestTaken() time.Duration { return horizon(&m.w.Settings) * 11 / 10 }
+func (m *model) longestTaken() time.Duration { return horizon(&m.w.Settings) * 21 / 20 }
 
 func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {
