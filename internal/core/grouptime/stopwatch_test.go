@@ -61,3 +61,19 @@ func TestVotersThatHaveNotHeardTheLastLeaderDoNotAddWhatItLost(t *testing.T) {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
 }
+
+func TestTheReportOfAVoterThatHasLostItsDiskIsVoid(t *testing.T) {
+	const last, outage = 1_000_000, 5000
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
+	members := cluster.Founders([]cluster.NodeID{1, 2, 3})
+	self, wiped := members.List[0].Replica, members.List[1].Replica
+	s := NewStopwatch(w, self, disk.Stopwatch{})
+	s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
+	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + outage})
+	s.Hear(wiped, message.Stopwatch{Epoch: 1, Term: 7, Reading: last})
+	s.Hear(wiped, message.Stopwatch{})
+	s.Resume(8, members, last+outage)
+	if added := s.Now() - last; added != outage {
+		t.Errorf("added %d ms, of an outage of %d", added, outage)
+	}
+}
