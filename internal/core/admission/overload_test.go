@@ -189,3 +189,15 @@ func TestASurgeIsRefusedLongBeforeABacklogWouldBe(t *testing.T) {
 		t.Error("nothing has been refused after half a second")
 	}
 }
+
+// The node serves a third of what its burst assumes, as when it shares its cores.
+func TestASlowNodeAnswersWithinTwoTimeoutsFromTheStartOfASurge(t *testing.T) {
+	m := newModel()
+	m.w.Cores = 3
+	c := m.join(0)
+	m.offer(capacity/2, 1000)
+	m.offer(3*capacity, 5000)
+	if c.slowest > 2*electionTimeout {
+		t.Errorf("the slowest took %v, and %v once taken", c.slowest, m.slowest)
+	}
+}
