@@ -39,9 +39,9 @@ func (g *Group[T]) Delayed(now Time, n int) {
 	g.window.Delayed(now, n, g.outstanding())
 }
 
-// surging reports whether far more has come since the window closed than had come before.
+// surging reports whether more has come since the window closed than had come before.
 // Below capacity, what gathers while a backlog is served is less than that backlog.
-func (g *Group[T]) surging() bool { return g.held.len > 2*g.held.backlog }
+func (g *Group[T]) surging() bool { return g.held.len > g.held.backlog+g.held.backlog/4 }
 
 // outstanding counts the requests that take a place in the window. An orphan, a
 // request whose caller has left, keeps its place until it is answered: the group
