@@ -1,5 +1,7 @@
 # 62. One overload control
 
+The limits described here have [been replaced](70-admission-as-a-safety-net.md).
+
 It replaces the quota and the window of [06](06-overload.md), and the read slices of [25](25-the-backlog-after-an-election.md).
 
 ## The problem

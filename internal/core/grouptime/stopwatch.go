@@ -1,6 +1,7 @@
 package grouptime
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -69,6 +70,10 @@ func (s *Stopwatch) set(reading int64) {
 // tolerance is the most, in milliseconds, by which readings may differ because of delays alone.
 func (s *Stopwatch) tolerance() int64 { return s.w.ElectionTimeout.Milliseconds() }
 
+// disproves reports whether rule 2 shows a reading to be wrong: it has been long on
+// the way, or comes from a clock that was set back.
+func (s *Stopwatch) disproves(reading int64) bool { return reading < s.Now()-2*s.tolerance() }
+
 // Hold says that the log now ends with an entry of term, or a snapshot, that has stamp.
 func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
 	s.last, s.lastTerm = stamp, term
@@ -93,7 +98,7 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 		r = &report{epoch: m.Epoch, term: m.Term}
 		s.reports[from] = r
 	}
-	r.Observe(m.Reading, s.w.Now, s.w.ElectionTimeout)
+	r.Observe(m.Reading, s.w.Now, 25*s.w.ElectionTimeout)
 }
 
 // Report returns this replica's report.
@@ -115,57 +120,80 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
 // Resume applies rules 3 and 4, before the leader of term stamps its first entry at groupTime.
-func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
-	epoch, readings, outdated := s.readings(members)
-	byGroupTime := s.last.Reading() + groupTime - s.last.Time
-
-	// A report that rule 2 shows to be wrong, as from a clock that was set back, would only lose time.
-	wrong, _ := slices.BinarySearch(readings, s.Now()-2*s.tolerance())
-	reached := byGroupTime
-	if wrong < len(readings) {
-		reached = min(reached, readings[max(len(readings)-members.Majority(), wrong)])
+//
+// The reports of its electors came with their votes. Another's may have been long on
+// the way, so it can raise the result, and not lower it.
+func (s *Stopwatch) Resume(term uint64, members cluster.Members, electors []cluster.ReplicaID, groupTime int64) {
+	var (
+		reports, fresh []*report
+		epoch          uint64
+	)
+	for m := range members.Voters() {
+		if r := s.reports[m.Replica]; r != nil && r.epoch != 0 {
+			reports, epoch = append(reports, r), max(epoch, r.epoch)
+			if slices.Contains(electors, m.Replica) {
+				fresh = append(fresh, r)
+			}
+		}
 	}
-	if reached > s.Now() {
+	byGroupTime := s.last.Reading() + groupTime - s.last.Time
+	byReports := s.reached(reports, epoch, members.Majority())
+	if byFresh := s.reached(fresh, epoch, members.Majority()); byFresh != noLimit {
+		byReports = max(byReports, byFresh)
+	}
+	if reached := min(byGroupTime, byReports); reached > s.Now() {
 		s.set(reached)
 	}
 
-	agreeing, _ := slices.BinarySearch(readings, s.Now()+s.tolerance())
-	disputed := agreeing < len(readings) || byGroupTime >= s.Now()+s.tolerance()
-	if epoch == 0 || disputed && agreeing-wrong-outdated < members.Majority() {
+	disputed, agreeing := byGroupTime-s.Now() >= s.tolerance(), 0
+	for _, r := range reports {
+		switch ahead := r.At(s.w.Now) - s.Now(); {
+		case ahead >= s.tolerance():
+			disputed = disputed || r.epoch == epoch
+		case ahead > -s.tolerance():
+			agreeing++
+		}
+	}
+	if epoch == 0 || disputed && agreeing < members.Majority() {
 		epoch++
 	}
 	s.led, s.skew = term, s.w.Now.Wall-s.Now()
 	s.reports[s.self] = &report{epoch, term, Estimate{offset: s.offset}}
 }
 
-// readings returns the latest epoch that a voter has reported, what each report counts
-// for, in rising order, and how many are from earlier epochs.
-func (s *Stopwatch) readings(members cluster.Members) (epoch uint64, readings []int64, outdated int) {
-	var reports []*report
-	for m := range members.Voters() {
-		if r := s.reports[m.Replica]; r != nil && r.epoch != 0 {
-			reports, epoch = append(reports, r), max(epoch, r.epoch)
+const noLimit = math.MaxInt64
+
+// reached returns the reading that a majority of reports has reached, or the least if there
+// are fewer. One that rule 2 disproves is left out.
+func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int) int64 {
+	var readings []int64
+	for _, r := range reports {
+		if reading := s.countsFor(r, reports, epoch); !s.disproves(reading) {
+			readings = append(readings, reading)
 		}
 	}
-	for _, r := range reports {
-		reading := r.At(s.w.Now)
-		switch {
-		case r.epoch < epoch:
-			i := slices.IndexFunc(reports, func(latest *report) bool {
-				return latest.epoch == epoch && (latest.offset-r.offset).Abs() < 5*s.w.ElectionTimeout
-			})
-			if i < 0 {
-				reading, outdated = s.Now(), outdated+1
-			} else {
-				reading = min(reading, reports[i].At(s.w.Now))
-			}
-		case r.term < s.lastTerm:
-			reading -= s.tolerance()
-		}
-		readings = append(readings, reading)
+	if len(readings) == 0 {
+		return noLimit
 	}
 	slices.Sort(readings)
-	return epoch, readings, outdated
+	return readings[max(len(readings)-majority, 0)]
+}
+
+// countsFor returns r's reading, less what rule 4 takes off.
+func (s *Stopwatch) countsFor(r *report, all []*report, epoch uint64) int64 {
+	reading := r.At(s.w.Now)
+	if r.epoch == epoch && r.term < s.lastTerm {
+		return reading - s.tolerance()
+	}
+	if r.epoch == epoch {
+		return reading
+	}
+	for _, latest := range all {
+		if latest.epoch == epoch && (latest.offset-r.offset).Abs() < 5*s.w.ElectionTimeout {
+			return min(reading, latest.At(s.w.Now))
+		}
+	}
+	return s.Now()
 }
 
 // Lead returns the leader's reading, for its messages.

@@ -39,7 +39,7 @@ func TestWhatANewLeaderAddsToTheStopwatch(t *testing.T) {
 		for i, r := range c.reports {
 			s.Hear(members.List[i].Replica, message.Stopwatch{Epoch: r.epoch, Term: 7, Reading: last + r.added})
 		}
-		s.Resume(8, members, lastTime+c.groupTime)
+		s.Resume(8, members, nil, lastTime+c.groupTime)
 		if got := s.Lead(); (report{got.Epoch, got.Reading - last}) != c.want {
 			t.Errorf("%s: added %d ms in epoch %d, want %+v", name, got.Reading-last, got.Epoch, c.want)
 		}
@@ -56,7 +56,7 @@ func TestVotersThatHaveNotHeardTheLastLeaderDoNotAddWhatItLost(t *testing.T) {
 	for _, m := range members.List[1:] {
 		s.Hear(m.Replica, message.Stopwatch{Epoch: 1, Term: 6, Reading: last + outage + lost})
 	}
-	s.Resume(8, members, last+outage+lost)
+	s.Resume(8, members, nil, last+outage+lost)
 	if added := s.Now() - last; added > outage || added < outage-1000 {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
@@ -72,7 +72,22 @@ func TestTheReportOfAVoterThatHasLostItsDiskIsVoid(t *testing.T) {
 	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + outage})
 	s.Hear(wiped, message.Stopwatch{Epoch: 1, Term: 7, Reading: last})
 	s.Hear(wiped, message.Stopwatch{})
-	s.Resume(8, members, last+outage)
+	s.Resume(8, members, nil, last+outage)
+	if added := s.Now() - last; added != outage {
+		t.Errorf("added %d ms, of an outage of %d", added, outage)
+	}
+}
+
+func TestAnOldReportFromAVoterThatDidNotVoteDelaysNoExpiry(t *testing.T) {
+	const last, outage = 1_000_000, 5000
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
+	members := cluster.Founders([]cluster.NodeID{1, 2, 3})
+	self, blank, absent := members.List[0].Replica, members.List[1].Replica, members.List[2].Replica
+	s := NewStopwatch(w, self, disk.Stopwatch{})
+	s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
+	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + outage})
+	s.Hear(absent, message.Stopwatch{Epoch: 1, Term: 7, Reading: last})
+	s.Resume(8, members, []cluster.ReplicaID{self, blank}, last+outage)
 	if added := s.Now() - last; added != outage {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}

@@ -152,6 +152,8 @@ func (r *Replica) chooseSource() cluster.ReplicaID {
 	return followers[int(r.group)%len(followers)]
 }
 
+// anyPeerFetching reports whether a peer is catching up. One whose disk has stalled is not, whatever it says.
 func (r *Replica) anyPeerFetching() bool {
-	return r.lead != nil && slices.ContainsFunc(r.lead.peers, func(p *peer) bool { return p.fetching && r.active(p.id) })
+	fetches := func(p *peer) bool { return p.fetching && !p.unfit && r.active(p.id) }
+	return r.lead != nil && slices.ContainsFunc(r.lead.peers, fetches)
 }

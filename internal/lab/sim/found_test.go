@@ -387,3 +387,28 @@ func TestARemovedReplicaDoesNotHideThatTooFewVotersAreLeft(t *testing.T) {
 		s.within(4*timeout, "the write is answered", write.answered)
 	})
 }
+
+// c begins to catch up, and its disk stalls. The leader reaches no other majority, and must not wait for c for ever.
+func TestALeaderDoesNotWaitForAFetchToAStalledDisk(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		rejoin := s.isolate(s.c)
+		for range 3 {
+			s.commit(s.d)
+			s.pass(timeout)
+		}
+		s.ambush = func(n *node, body message.Body) {
+			if _, fetches := body.(*message.Fetch); fetches && n == s.c {
+				s.c.diskStalled = true
+			}
+		}
+		rejoin()
+		s.within(2*timeout, "c fetches", func() bool { return s.c.diskStalled })
+		s.ambush = nil
+		s.moment()
+		s.unlink(s.leader, s.a)
+		s.unlink(s.leader, s.b)
+		write := s.req(s.d, s.incr(0))
+		s.must(s.successor() == s.d, "the one that reaches everyone takes over")
+		s.expect(write, outcome.Committed)
+	})
+}
