@@ -30,7 +30,7 @@ Once a queue has stood for 20 ms, it goes by that alone. So a node that is slowe
 The client serves its waiting requests in order, and has no budget of retries: the window bounds those. By default it waits for a second,
 which outlasts the backlog of a failover or a stalled machine. It refuses sooner in two cases:
 
-- **A surge.** Below capacity, what gathers while a backlog is served is less than that backlog. So twice as much means overload.
+- **A surge.** Below capacity, what gathers while a backlog is served is less than that backlog. So a quarter more, after 150 ms, means overload.
 - **A new leader.** A request from before the election has its verdict within two timeouts of it.
 
 ## What we got wrong
