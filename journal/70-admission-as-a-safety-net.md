@@ -41,6 +41,7 @@ which outlasts the backlog of a failover or a stalled machine. It refuses sooner
    In a closed loop on one machine the slowest write took 4.0 to 4.2 s, or was refused, against 1.0 to 1.2 s at 218c404. With one mark for each waiting request, and a limit
    that goes by the recent peak, it took 2.3 to 2.7 s.
 3. **Waiting a second in a surge** filled the load generator's 500,000 places first. Hence the rule for a surge.
+   That rule then mistook a new leader's backlog for a surge, and refused 74,600 requests at two of ten faults. It now rests for a second after a change of leader.
 4. **We raised the capacity in the model's tests** to the assumed rate. A reviewer showed that a node with a third of it then took 443 ms. That case has its own test now.
 
 ## A trade-off that we measured

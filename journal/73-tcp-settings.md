@@ -2,8 +2,8 @@
 
 ## The problem
 
-On five machines with nothing failing, a link now and then carried almost nothing for about 200 ms. The kernel's default there is BBR.
-Every 10 s it holds a connection to four packets a round trip, to measure the delay. It also paces a burst at the rate that it has seen so far,
+The kernel's default on our five machines is BBR, and the rule for a stuck data lane already had to allow for it.
+Every 10 s it holds a connection to four packets a round trip for 200 ms, to measure the delay. It also paces a burst at the rate that it has seen so far,
 and a failover sends a burst over a link that was quiet. Separately, a segment lost in a cut is not resent for 200 ms.
 
 ## The options

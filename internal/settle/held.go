@@ -41,7 +41,11 @@ func (g *Group[T]) Delayed(now Time, n int) {
 
 // surging reports whether more has come since the window closed than had come before.
 // Below capacity, what gathers while a backlog is served is less than that backlog.
-func (g *Group[T]) surging() bool { return g.held.len > g.held.backlog+g.held.backlog/4 }
+// That tells nothing of a new leader, which has the backlogs of other groups too.
+func (g *Group[T]) surging(now Time) bool {
+	settled := g.elected == 0 || now-g.elected > burstWait
+	return settled && g.held.len > g.held.backlog+g.held.backlog/4
+}
 
 // outstanding counts the requests that take a place in the window. An orphan, a
 // request whose caller has left, keeps its place until it is answered: the group
@@ -99,7 +103,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	case g.lastingOverload(now):
 		return waited > lastingWait
 	case g.cfg.Impatient:
-		return waited > burstWait || waited > surgeWait && g.surging()
+		return waited > burstWait || waited > surgeWait && g.surging(now)
 	}
 	// A node may need an election timeout to take a request and serve it.
 	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-g.cfg.ElectionTimeout, 0)/2

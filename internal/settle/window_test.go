@@ -143,3 +143,20 @@ func TestHeldRequestsAreNotOvertaken(t *testing.T) {
 	s.answer("n1 REQ a", committed)
 	s.expect("a is committed", "n1 REQ b FAILFAST TERM 3", "n1 REQ c FAILFAST TERM 3")
 }
+
+func TestAQueueThatGrowsBehindANewLeaderIsNoSurge(t *testing.T) {
+	s := narrowed(t)
+	s.cfg.Impatient = true
+	s.wait(electionTimeout / 8)
+	s.Leader(s.now, 2, 4, 2)
+	for name := byte('b'); name <= 'z'; name++ {
+		s.submit(name, settled)
+	}
+	for began := s.now; s.now-began < burstWait/2; {
+		s.wait(electionTimeout / 8)
+		s.Leader(s.now, 2, 4, 2)
+	}
+	if slices.Contains(s.lines, "z is not-applied overloaded") {
+		t.Errorf("a write was refused within %v of the election: %q", burstWait/2, s.lines)
+	}
+}
