@@ -70,9 +70,9 @@ func (s *Stopwatch) set(reading int64) {
 // tolerance is the most, in milliseconds, by which readings may differ because of delays alone.
 func (s *Stopwatch) tolerance() int64 { return s.w.ElectionTimeout.Milliseconds() }
 
-// disproves reports whether rule 2 shows a reading to be wrong: it has been long on
-// the way, or comes from a clock that was set back.
-func (s *Stopwatch) disproves(reading int64) bool { return reading < s.Now()-2*s.tolerance() }
+// disproves reports whether rule 2 shows a report to be wrong: its reading was long on
+// the way, or it comes from a clock that was set back.
+func (s *Stopwatch) disproves(r *report) bool { return r.At(s.w.Now) < s.Now()-s.tolerance() }
 
 // Hold says that the log now ends with an entry of term, or a snapshot, that has stamp.
 func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
@@ -99,6 +99,15 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 		s.reports[from] = r
 	}
 	r.Observe(m.Reading, s.w.Now, 25*s.w.ElectionTimeout)
+}
+
+// HearUndated takes in a leader's reading that may be of any age, as it is until this replica
+// has rejoined. Only its epoch is news. A report with that epoch has a reading that rule 2 disproves.
+func (s *Stopwatch) HearUndated(m message.Stopwatch) {
+	if m.Epoch > s.reports[s.self].epoch {
+		m.Reading = 1
+		s.Hear(s.self, m)
+	}
 }
 
 // Report returns this replica's report.
@@ -168,8 +177,8 @@ const noLimit = math.MaxInt64
 func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int) int64 {
 	var readings []int64
 	for _, r := range reports {
-		if reading := s.countsFor(r, reports, epoch); !s.disproves(reading) {
-			readings = append(readings, reading)
+		if !s.disproves(r) {
+			readings = append(readings, s.countsFor(r, reports, epoch))
 		}
 	}
 	if len(readings) == 0 {

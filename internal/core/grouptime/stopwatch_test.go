@@ -92,3 +92,25 @@ func TestAnOldReportFromAVoterThatDidNotVoteDelaysNoExpiry(t *testing.T) {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
 }
+
+func TestAReadingThatWasLongOnTheWayDelaysNoExpiry(t *testing.T) {
+	const last, outage = 1_000_000, 5000
+	members := cluster.Founders([]cluster.NodeID{1, 2})
+	self, other := members.List[0].Replica, members.List[1].Replica
+	for name, hear := range map[string]func(*Stopwatch){
+		"from well before the last entry": func(s *Stopwatch) { s.Hear(other, message.Stopwatch{Epoch: 2, Term: 7, Reading: last - 1500}) },
+		"at a voter that has restarted":   func(s *Stopwatch) { s.HearUndated(message.Stopwatch{Epoch: 2, Term: 7, Reading: last}) },
+	} {
+		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
+		voter := NewStopwatch(w, other, disk.Stopwatch{})
+		hear(voter)
+		s := NewStopwatch(w, self, disk.Stopwatch{})
+		s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
+		s.Hear(self, message.Stopwatch{Epoch: 2, Term: 7, Reading: last + outage})
+		s.Hear(other, voter.Report())
+		s.Resume(8, members, []cluster.ReplicaID{self, other}, last+outage)
+		if added := s.Now() - last; added != outage || voter.Report().Epoch != 2 {
+			t.Errorf("%s: added %d ms, of an outage of %d; the voter reports %+v", name, added, outage, voter.Report())
+		}
+	}
+}
