@@ -25,6 +25,10 @@ func (j *judge) checkAnswer(c *record.Call) {
 		decided := c.Status == record.Committed || c.Status == record.NotApplied
 		j.expect("id-reused", !decided, "a verdict for another command under a used ID", c)
 	}
+	if lostReply(c) { // the load reads every reply at once, so none expires unread
+		held := j.mayBeCutOff(c) || j.impaired(c.Node, c.Sent, c.Done, record.Stopping)
+		j.expect("lost-reply", held, "COMMITTED from a node that was neither cut off nor stopping", c)
+	}
 	if c.Status == record.Closed {
 		held := j.impaired(c.Node, c.Sent-recoveryTime, c.Done, record.Down, record.Stopping)
 		j.expect("no-shedding", held, "a running node closed a connection", c)
@@ -57,7 +61,7 @@ func allowedError(c *record.Call) bool {
 		return true
 	case "REFUSED":
 		return c.Form == record.Read
-	case "UNKNOWN":
+	case "UNKNOWN", "COMMITTED":
 		return c.Form == record.Plain
 	case "EXPIRED", "IDAHEAD":
 		return c.ID != ""

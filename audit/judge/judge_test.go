@@ -104,6 +104,15 @@ func (s *story) logs() {
 	s.add("log", record.Read, 0, "GET {l}log", record.Replied, "0000000100000007").Final = true
 }
 
+// lostReplies has node b, which is cut off, say COMMITTED with and without a verdict.
+func (s *story) lostReplies() {
+	s.add("no reply", record.Plain, 0, "APPEND {l2}log 00000008; INCR {l2}n", record.Error, "COMMITTED").Node = "b"
+	s.add("length", record.Read, 0, "STRLEN {l2}log", record.Replied, ":8")
+	s.add("bare verdict", record.Req, 25, "APPEND {l2}log 00000009; INCR {l2}n", record.Committed, "-COMMITTED").Node = "b"
+	s.add("full verdict", record.Fate, 25, "- {l2}log", record.Committed, "[:16 :2]")
+	s.add("second log", record.Read, 0, "GET {l2}log", record.Replied, "0000000800000009").Final = true
+}
+
 func (s *story) timers() {
 	s.add("timer", record.Req, 30, "SET {x}t set PX 1000", record.Committed, "OK")
 	s.add("running", record.Read, 0, "GET {x}t", record.Replied, "set")
@@ -117,6 +126,7 @@ func trueStory() *story {
 	s := &story{r, map[string]*record.Call{}, start}
 	s.seats()
 	s.logs()
+	s.lostReplies()
 	s.timers()
 	return s
 }

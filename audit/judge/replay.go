@@ -70,7 +70,7 @@ func (j *judge) replay(order []*write) *history {
 			j.checkWatch(h, i, w)
 		}
 		want := state{h, i + 1}.run(request.Commands, request.Multi)
-		if w.answer != nil {
+		if w.answer != nil && !lostReply(w.answer) {
 			j.expect(resultCheck(request), w.answer.Result == want, "the replay gives "+want, request, w.answer)
 		}
 	}

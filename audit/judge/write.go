@@ -36,14 +36,23 @@ func (j *judge) settle(calls []*record.Call) []*write {
 			w.answer = c
 			continue
 		}
-		same := c.Position == w.answer.Position && c.Result == w.answer.Result
-		j.expect("same-answer", same, "two answers for one ID differ", w.answer, c)
+		sameResult := c.Result == w.answer.Result || lostReply(c) || lostReply(w.answer)
+		j.expect("same-answer", c.Position == w.answer.Position && sameResult, "two answers for one ID differ", w.answer, c)
+		if lostReply(w.answer) {
+			w.answer = c
+		}
 	}
 	return writes
 }
 
+// hasResult reports whether the call's answer says that its write took effect.
 func hasResult(c *record.Call) bool {
-	return c.Status == record.Committed || c.Status == record.Replied && c.Form == record.Plain
+	return c.Status == record.Committed || c.Status == record.Replied && c.Form == record.Plain || lostReply(c)
+}
+
+// lostReply reports whether the error COMMITTED took the place of the write's reply.
+func lostReply(c *record.Call) bool {
+	return c.Status == record.Committed && c.Result == "-COMMITTED" || c.Form == record.Plain && c.Detail == "COMMITTED"
 }
 
 func isAttempt(c *record.Call) bool { return c.Form != record.Fate && c.Form != record.Cancel }
@@ -56,6 +65,9 @@ func (w *write) request() *record.Call {
 // checkEffect holds what was said about a write against whether it took effect.
 // If it did, some attempt must be left that no answer or rule has excluded.
 func (j *judge) checkEffect(w *write, tookEffect bool) {
+	if slices.ContainsFunc(w.calls, lostReply) {
+		j.expect("lost-reply", w.request().Multi, "COMMITTED for a write that is no transaction", w.calls...)
+	}
 	var checks []string
 	for _, attempt := range w.calls {
 		if !isAttempt(attempt) {
@@ -104,7 +116,7 @@ func (j *judge) excludedBy(w *write, attempt *record.Call) string {
 		}
 	}
 	switch {
-	case attempt.Status == record.Error && attempt.Detail != "UNKNOWN" && attempt.Detail != "EXPIRED":
+	case attempt.Status == record.Error && attempt.Detail != "UNKNOWN" && attempt.Detail != "EXPIRED" && !lostReply(attempt):
 		return "error-no-effect"
 	case attempt.Status == record.Closed && j.impaired(attempt.Node, attempt.Done, attempt.Done, record.Stopping):
 		return "graceful-stop"
