@@ -70,9 +70,9 @@ func (s *Stopwatch) set(reading int64) {
 // tolerance is the most, in milliseconds, by which readings may differ because of delays alone.
 func (s *Stopwatch) tolerance() int64 { return s.w.ElectionTimeout.Milliseconds() }
 
-// disproves reports whether rule 2 shows a report to be wrong: its reading was long on
-// the way, or it comes from a clock that was set back.
-func (s *Stopwatch) disproves(r *report) bool { return r.At(s.w.Now) < s.Now()-s.tolerance() }
+// disproves reports whether rule 2 shows a reading to be wrong: it has been long on
+// the way, or comes from a clock that was set back.
+func (s *Stopwatch) disproves(reading int64) bool { return reading < s.Now()-2*s.tolerance() }
 
 // Hold says that the log now ends with an entry of term, or a snapshot, that has stamp.
 func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
@@ -101,15 +101,6 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 	r.Observe(m.Reading, s.w.Now, 25*s.w.ElectionTimeout)
 }
 
-// HearUndated takes in a leader's reading that may be of any age, as it is until this replica
-// has rejoined. Only its epoch is news. A report with that epoch has a reading that rule 2 disproves.
-func (s *Stopwatch) HearUndated(m message.Stopwatch) {
-	if m.Epoch > s.reports[s.self].epoch {
-		m.Reading = 1
-		s.Hear(s.self, m)
-	}
-}
-
 // Report returns this replica's report.
 func (s *Stopwatch) Report() message.Stopwatch {
 	own := s.reports[s.self]
@@ -129,28 +120,18 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
 // Resume applies rules 3 and 4, before the leader of term stamps its first entry at groupTime.
-//
-// The reports of its electors came with their votes. Another's may have been long on
-// the way, so it can raise the result, and not lower it.
-func (s *Stopwatch) Resume(term uint64, members cluster.Members, electors []cluster.ReplicaID, groupTime int64) {
+func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
 	var (
-		reports, fresh []*report
-		epoch          uint64
+		reports []*report
+		epoch   uint64
 	)
 	for m := range members.Voters() {
 		if r := s.reports[m.Replica]; r != nil && r.epoch != 0 {
 			reports, epoch = append(reports, r), max(epoch, r.epoch)
-			if slices.Contains(electors, m.Replica) {
-				fresh = append(fresh, r)
-			}
 		}
 	}
 	byGroupTime := s.last.Reading() + groupTime - s.last.Time
-	byReports := s.reached(reports, epoch, members.Majority())
-	if byFresh := s.reached(fresh, epoch, members.Majority()); byFresh != noLimit {
-		byReports = max(byReports, byFresh)
-	}
-	if reached := min(byGroupTime, byReports); reached > s.Now() {
+	if reached := min(byGroupTime, s.reached(reports, epoch, members.Majority())); reached > s.Now() {
 		s.set(reached)
 	}
 
@@ -170,19 +151,17 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, electors []clus
 	s.reports[s.self] = &report{epoch, term, Estimate{offset: s.offset}}
 }
 
-const noLimit = math.MaxInt64
-
 // reached returns the reading that a majority of reports has reached, or the least if there
 // are fewer. One that rule 2 disproves is left out.
 func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int) int64 {
 	var readings []int64
 	for _, r := range reports {
-		if !s.disproves(r) {
-			readings = append(readings, s.countsFor(r, reports, epoch))
+		if reading := s.countsFor(r, reports, epoch); !s.disproves(reading) {
+			readings = append(readings, reading)
 		}
 	}
 	if len(readings) == 0 {
-		return noLimit
+		return math.MaxInt64
 	}
 	slices.Sort(readings)
 	return readings[max(len(readings)-majority, 0)]

@@ -39,7 +39,7 @@ func TestWhatANewLeaderAddsToTheStopwatch(t *testing.T) {
 		for i, r := range c.reports {
 			s.Hear(members.List[i].Replica, message.Stopwatch{Epoch: r.epoch, Term: 7, Reading: last + r.added})
 		}
-		s.Resume(8, members, nil, lastTime+c.groupTime)
+		s.Resume(8, members, lastTime+c.groupTime)
 		if got := s.Lead(); (report{got.Epoch, got.Reading - last}) != c.want {
 			t.Errorf("%s: added %d ms in epoch %d, want %+v", name, got.Reading-last, got.Epoch, c.want)
 		}
@@ -56,7 +56,7 @@ func TestVotersThatHaveNotHeardTheLastLeaderDoNotAddWhatItLost(t *testing.T) {
 	for _, m := range members.List[1:] {
 		s.Hear(m.Replica, message.Stopwatch{Epoch: 1, Term: 6, Reading: last + outage + lost})
 	}
-	s.Resume(8, members, nil, last+outage+lost)
+	s.Resume(8, members, last+outage+lost)
 	if added := s.Now() - last; added > outage || added < outage-1000 {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
@@ -72,45 +72,31 @@ func TestTheReportOfAVoterThatHasLostItsDiskIsVoid(t *testing.T) {
 	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + outage})
 	s.Hear(wiped, message.Stopwatch{Epoch: 1, Term: 7, Reading: last})
 	s.Hear(wiped, message.Stopwatch{})
-	s.Resume(8, members, nil, last+outage)
+	s.Resume(8, members, last+outage)
 	if added := s.Now() - last; added != outage {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
 }
 
-func TestAnOldReportFromAVoterThatDidNotVoteDelaysNoExpiry(t *testing.T) {
-	const last, outage = 1_000_000, 5000
-	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
-	members := cluster.Founders([]cluster.NodeID{1, 2, 3})
-	self, blank, absent := members.List[0].Replica, members.List[1].Replica, members.List[2].Replica
-	s := NewStopwatch(w, self, disk.Stopwatch{})
-	s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
-	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + outage})
-	s.Hear(absent, message.Stopwatch{Epoch: 1, Term: 7, Reading: last})
-	s.Resume(8, members, []cluster.ReplicaID{self, blank}, last+outage)
-	if added := s.Now() - last; added != outage {
-		t.Errorf("added %d ms, of an outage of %d", added, outage)
-	}
-}
-
-func TestAReadingThatWasLongOnTheWayDelaysNoExpiry(t *testing.T) {
-	const last, outage = 1_000_000, 5000
-	members := cluster.Founders([]cluster.NodeID{1, 2})
-	self, other := members.List[0].Replica, members.List[1].Replica
-	for name, hear := range map[string]func(*Stopwatch){
-		"from well before the last entry": func(s *Stopwatch) { s.Hear(other, message.Stopwatch{Epoch: 2, Term: 7, Reading: last - 1500}) },
-		"at a voter that has restarted":   func(s *Stopwatch) { s.HearUndated(message.Stopwatch{Epoch: 2, Term: 7, Reading: last}) },
+// No time has passed. Group time and the leader's own report are an hour ahead.
+func TestOneElectorAloneAddsNoTime(t *testing.T) {
+	const last, hour, none = 10_000_000, 3_600_000, -10_000_000
+	for name, added := range map[string][]int64{
+		"three electors, two votes late; two others right":   {hour, -3000, -3000, 0, 0},
+		"three electors, one blank, one set back; two right": {hour, none, -hour, 0, 0},
+		"control: votes on time":                             {hour, 0, 0, 0, 0},
 	} {
 		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
-		voter := NewStopwatch(w, other, disk.Stopwatch{})
-		hear(voter)
-		s := NewStopwatch(w, self, disk.Stopwatch{})
+		members := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
+		l := members.List
+		s := NewStopwatch(w, l[0].Replica, disk.Stopwatch{})
 		s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
-		s.Hear(self, message.Stopwatch{Epoch: 2, Term: 7, Reading: last + outage})
-		s.Hear(other, voter.Report())
-		s.Resume(8, members, []cluster.ReplicaID{self, other}, last+outage)
-		if added := s.Now() - last; added != outage || voter.Report().Epoch != 2 {
-			t.Errorf("%s: added %d ms, of an outage of %d; the voter reports %+v", name, added, outage, voter.Report())
+		for i, a := range added {
+			s.Hear(l[i].Replica, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + a})
+		}
+		s.Resume(8, members, last+hour)
+		if got := s.Now() - last; got != 0 {
+			t.Errorf("%s: added %d ms", name, got)
 		}
 	}
 }

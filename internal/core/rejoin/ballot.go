@@ -63,7 +63,7 @@ func (b *Ballot) CountAsBlank(voter cluster.ReplicaID) {
 // Recount returns the question for each voter, if nothing else stands in the way of winning term.
 func (b *Ballot) Recount(term uint64, members cluster.Members, waited bool) (questions []message.Recount) {
 	if cast := b.count(members, 0); term == b.term && !cast.Warm() && b.enough(cast, waited) {
-		for _, id := range b.Voters() {
+		for _, id := range b.voters() {
 			questions = append(questions, message.Recount{To: id, Term: term, Round: b.round, Doubt: b.votes[id].doubt})
 		}
 	}
@@ -81,7 +81,7 @@ func (b *Ballot) Reaffirm(q message.Recount) {
 // Won returns the voters whose votes Raft may now count in term, if any.
 func (b *Ballot) Won(term uint64, members cluster.Members, waited bool) []cluster.ReplicaID {
 	if term == b.term && (b.count(members, 0).Warm() || b.enough(b.count(members, b.round), waited)) {
-		return b.Voters()
+		return b.voters()
 	}
 	return nil
 }
@@ -97,5 +97,4 @@ func (b *Ballot) count(members cluster.Members, round uint64) Count {
 // A voter that refused may be the only one that remembers, so after a refusal no wait excuses it.
 func (b *Ballot) enough(c Count, waited bool) bool { return c.Enough(waited && !b.opposed) }
 
-// Voters returns those that have given their votes, in order.
-func (b *Ballot) Voters() []cluster.ReplicaID { return slices.Sorted(maps.Keys(b.votes)) }
+func (b *Ballot) voters() []cluster.ReplicaID { return slices.Sorted(maps.Keys(b.votes)) }

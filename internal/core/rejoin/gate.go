@@ -36,7 +36,7 @@ type Seeker struct {
 // voters' starts, so they share a barrier, ahead of all the writes that have been waiting.
 func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 	g := &Gate{w: w, latest: barrier}
-	for _, id := range b.Voters() {
+	for _, id := range b.voters() {
 		if doubt := b.votes[id].counted(); !doubt.Trusted() {
 			g.add(id, doubt)
 		}
