@@ -36,7 +36,7 @@ sale() {
 			"$dir/cluster/cluster.json" "$(basename "$leader" .log)")
 		(sleep "$2" && kill -9 "$pid") &
 	fi
-	"$verdict" bench --local "$dir/cluster" "${@:3}" 2>/dev/null | grep -E '^(done|not|failed|unknown|wrong|read  |write |first)' | tr -s ' '
+	"$verdict" bench --local "$dir/cluster" "${@:3}" 2>/dev/null | grep -E '^(done|not|failed|unknown|wrong|read  |write |writes|first)' | tr -s ' '
 	echo "elections after the founding: $(cat "$dir"/cluster/n?.log | grep 'elected leader' | grep -v 'term=2 ' | grep -o 'predecessor=.*' | sort | uniq -c | xargs)"
 	kill $cluster
 	wait
