@@ -160,7 +160,7 @@ func (g *group) submit(now settle.Time, refuse error, fill func(*request)) handl
 		g.cause = refuse
 		g.logic.Decline(g.now, r)
 	} else {
-		if g.logic.Full() {
+		if g.logic.AtMaxPending() {
 			g.cause = ErrMaxPending
 		}
 		h.ticket = g.logic.Submit(g.now, r)

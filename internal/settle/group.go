@@ -118,15 +118,16 @@ func (g *Group[T]) Upcoming() *T {
 	return nil
 }
 
-// Full reports whether MaxPending requests are pending, so that Submit would refuse the next.
-func (g *Group[T]) Full() bool { return g.pending.len >= g.cfg.MaxPending }
+// AtMaxPending reports whether MaxPending requests are pending, so that Submit would refuse the next.
+func (g *Group[T]) AtMaxPending() bool { return g.pending.len >= g.cfg.MaxPending }
 
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
+	tooMany := g.AtMaxPending()
 	t := g.admit(now, r)
 	g.wakeBy(now + min(g.tickEvery(), g.stallTime()))
 	r.refusal = outcome.Overloaded // should it never be sent
-	if g.pending.len > g.cfg.MaxPending || g.turnAway(now, r) {
+	if tooMany || g.turnAway(now, r) {
 		g.giveUp(now, r)
 	} else {
 		g.offer(now, r)

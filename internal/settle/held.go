@@ -7,9 +7,11 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// By default a request may wait for burstWait, which outlasts the backlog of a failover or
-// of a stalled machine; but only for surgeWait in a surge. For overloadMemory after a refusal, the overload counts as lasting. A
-// request then joins only a queue that is no older than shortWait, and stays for lastingWait at most.
+// By default a request may wait for burstWait, which outlasts the backlog of a failover
+// or of a stalled machine. In a surge it waits only for surgeWait.
+//
+// For overloadMemory after a refusal, the overload counts as lasting. A request then
+// joins only a queue that is no older than shortWait, and stays for lastingWait at most.
 const (
 	burstWait      = time.Second
 	surgeWait      = 150 * time.Millisecond
@@ -39,7 +41,7 @@ func (g *Group[T]) Delayed(now Time, n int) {
 	g.window.Delayed(now, n, g.outstanding())
 }
 
-// surging reports whether more has come since the window closed than had come before.
+// surging reports whether a quarter more is held than was outstanding when the window closed.
 // Below capacity, what gathers while a backlog is served is less than that backlog.
 // That tells nothing of a new leader, which has the backlogs of other groups too.
 func (g *Group[T]) surging(now Time) bool {
