@@ -148,17 +148,24 @@ func (p *blackhole) pump(from, to net.Conn, era int32) {
 	}
 }
 
-func TestSilentConnectionIsReplacedWithoutAlarm(t *testing.T) {
-	a, b := pair(t, Config{})
+// connectThroughBlackhole makes a reach b by a proxy, and waits until a frame has come through.
+func connectThroughBlackhole(t *testing.T, a, b *testNode) *blackhole {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
+	t.Cleanup(func() { listener.Close() })
 	proxy := &blackhole{Listener: listener, swallowed: make(chan struct{}, 1000)}
 	go proxy.run(b.Addr())
 	a.SetPeers(map[cluster.NodeID]string{2: proxy.Addr().String()})
 	sendUntilHeard(t, a, b, "before")
+	return proxy
+}
+
+func TestSilentConnectionIsReplacedWithoutAlarm(t *testing.T) {
+	a, b := pair(t, Config{})
+	proxy := connectThroughBlackhole(t, a, b)
 
 	proxy.era.Add(1)
 	for dials, deadline := 0, time.After(patience); dials < 2; {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"net"
 	"strconv"
 	"testing"
 	"time"
@@ -87,15 +86,7 @@ func TestANeighboursConnectionStaysOpen(t *testing.T) {
 
 func TestASilentPeerIsDialledOnlyWhileThereAreFramesForIt(t *testing.T) {
 	a, b := pair(t, Config{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	proxy := &blackhole{Listener: listener, swallowed: make(chan struct{}, 1000)}
-	go proxy.run(b.Addr())
-	a.SetPeers(map[cluster.NodeID]string{2: proxy.Addr().String()})
-	sendUntilHeard(t, a, b, "before")
+	proxy := connectThroughBlackhole(t, a, b)
 
 	proxy.era.Add(1)
 	l := a.linkTo(Control)
