@@ -76,6 +76,7 @@ type State struct {
 type Stopwatch struct {
 	Epoch, Term uint64 // of the leader that it was last heard from
 	Started     int64  // in Unix milliseconds
+	Slack       int64  // the most by which it started earlier
 }
 
 // SnapshotMeta says which state a snapshot holds.

@@ -30,6 +30,9 @@ import (
 //     or more begins a new epoch, and a report from an earlier one adds nothing,
 //     except as far as it confirms one from the latest.
 //     A voter that has not heard the last leader has an election timeout taken off its report.
+//  5. A reading that was long on the way makes a low report, which would hide an outage.
+//     So each message echoes its receiver's clock, which bounds the delay. A low report
+//     cannot lower the result if its delay may be the cause.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
@@ -48,14 +51,19 @@ type Stopwatch struct {
 type report struct {
 	epoch, term uint64 // of the last leader that it has heard
 	Estimate
+	most time.Duration // what the estimate's offset would be at most, had no message been delayed
 }
+
+// slack returns the most, in milliseconds, by which r is behind.
+func (r *report) slack() int64 { return max(r.most-r.offset, 0).Milliseconds() }
 
 // NewStopwatch returns the stopwatch of replica self, given what its disk holds.
 func NewStopwatch(w *world.World, self cluster.ReplicaID, saved disk.Stopwatch) *Stopwatch {
 	s := &Stopwatch{w: w, self: self, reports: map[cluster.ReplicaID]*report{self: {}}}
 	if saved.Epoch != 0 {
 		const rounding = 1 // of the wall clock to whole milliseconds
-		s.Hear(self, message.Stopwatch{Epoch: saved.Epoch, Term: saved.Term, Reading: w.Now.Wall - saved.Started - rounding})
+		reading := w.Now.Wall - saved.Started - rounding
+		s.Hear(self, message.Stopwatch{Epoch: saved.Epoch, Term: saved.Term, Reading: reading, Slack: saved.Slack, Echo: w.Now.Wall})
 	}
 	return s
 }
@@ -69,10 +77,6 @@ func (s *Stopwatch) set(reading int64) {
 
 // tolerance is the most, in milliseconds, by which readings may differ because of delays alone.
 func (s *Stopwatch) tolerance() int64 { return s.w.ElectionTimeout.Milliseconds() }
-
-// disproves reports whether rule 2 shows a reading to be wrong: it has been long on
-// the way, or comes from a clock that was set back.
-func (s *Stopwatch) disproves(reading int64) bool { return reading < s.Now()-2*s.tolerance() }
 
 // Hold says that the log now ends with an entry of term, or a snapshot, that has stamp.
 func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
@@ -94,17 +98,39 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 	if m.Reading <= 0 || r != nil && m.Epoch < r.epoch {
 		return
 	}
-	if r == nil || m.Epoch > r.epoch || m.Term > r.term && r.At(s.w.Now)-m.Reading <= s.tolerance() {
-		r = &report{epoch: m.Epoch, term: m.Term}
+	most := time.Duration(m.Reading+min(m.Slack+s.age(m), unbounded))*time.Millisecond - s.w.Now.Elapsed
+	switch {
+	case r == nil || m.Epoch > r.epoch:
+		r = &report{epoch: m.Epoch, term: m.Term, most: most}
 		s.reports[from] = r
+	case m.Term > r.term && r.At(s.w.Now)-m.Reading <= s.tolerance():
+		r.term, r.Estimate = m.Term, Estimate{}
 	}
 	r.Observe(m.Reading, s.w.Now, 25*s.w.ElectionTimeout)
+
+	// Keep the closer bound. One that is far below the estimate came from a clock that was set back.
+	closer, wider := min(r.most, most), max(r.most, most)
+	if r.most = closer; closer < r.offset-s.w.ElectionTimeout {
+		r.most = wider
+	}
+}
+
+// unbounded is the slack of a reading that may be of any age: a year, in milliseconds.
+const unbounded = 365 * 24 * 3600 * 1000
+
+// age returns the longest, in milliseconds, that m can have been on the way.
+func (s *Stopwatch) age(m message.Stopwatch) int64 {
+	age := s.w.Now.Wall - m.Echo
+	if age < -s.tolerance() { // our clock has been set back
+		return unbounded
+	}
+	return max(age, 0)
 }
 
 // Report returns this replica's report.
 func (s *Stopwatch) Report() message.Stopwatch {
 	own := s.reports[s.self]
-	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: own.At(s.w.Now)}
+	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: own.At(s.w.Now), Slack: own.slack()}
 }
 
 // Save returns the report in the form that outlasts a restart.
@@ -113,7 +139,7 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 	if own.Reading <= 0 {
 		return disk.Stopwatch{}
 	}
-	return disk.Stopwatch{Epoch: own.Epoch, Term: own.Term, Started: s.w.Now.Wall - own.Reading}
+	return disk.Stopwatch{Epoch: own.Epoch, Term: own.Term, Started: s.w.Now.Wall - own.Reading, Slack: own.Slack}
 }
 
 // Resumed reports whether Resume has been called for term.
@@ -131,7 +157,7 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 		}
 	}
 	byGroupTime := s.last.Reading() + groupTime - s.last.Time
-	if reached := min(byGroupTime, s.reached(reports, epoch, members.Majority())); reached > s.Now() {
+	if reached := s.reached(reports, epoch, members.Majority(), byGroupTime); reached > s.Now() {
 		s.set(reached)
 	}
 
@@ -148,23 +174,40 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 		epoch++
 	}
 	s.led, s.skew = term, s.w.Now.Wall-s.Now()
-	s.reports[s.self] = &report{epoch, term, Estimate{offset: s.offset}}
+	s.reports[s.self] = &report{epoch, term, Estimate{offset: s.offset}, s.offset}
 }
 
-// reached returns the reading that a majority of reports has reached, or the least if there
-// are fewer. One that rule 2 disproves is left out.
-func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int) int64 {
-	var readings []int64
+// reached returns the reading, up to limit, that the reports support. One counts for nothing
+// if rule 2 shows that its clock was set back, and by rule 5 it may not lower the result.
+func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int, limit int64) int64 {
+	highest := s.Now()
 	for _, r := range reports {
-		if reading := s.countsFor(r, reports, epoch); !s.disproves(reading) {
-			readings = append(readings, reading)
+		highest = max(highest, min(s.countsFor(r, reports, epoch), limit))
+	}
+	var all, timely []int64
+	for _, r := range reports {
+		reading := s.countsFor(r, reports, epoch)
+		if reading+r.slack() < s.Now()-2*s.tolerance() {
+			continue
+		}
+		all = append(all, reading)
+		if gap := highest - reading; gap <= s.tolerance() || gap > r.slack()+s.tolerance() {
+			timely = append(timely, reading)
 		}
 	}
+	if len(all) == 0 {
+		return limit
+	}
+	return min(max(reachedBy(majority, all), reachedBy(majority, timely)), highest, limit)
+}
+
+// reachedBy returns what n of the readings have reached, or the least if there are fewer. None sets no limit.
+func reachedBy(n int, readings []int64) int64 {
 	if len(readings) == 0 {
 		return math.MaxInt64
 	}
 	slices.Sort(readings)
-	return readings[max(len(readings)-majority, 0)]
+	return readings[max(len(readings)-n, 0)]
 }
 
 // countsFor returns r's reading, less what rule 4 takes off.

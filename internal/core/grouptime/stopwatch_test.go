@@ -100,3 +100,64 @@ func TestOneElectorAloneAddsNoTime(t *testing.T) {
 		}
 	}
 }
+
+// Three of five voters report. The leader's own report and group time say that a minute has passed.
+func TestALowReportCountsUnlessItsDelayExplainsIt(t *testing.T) {
+	const last, wall, minute = 10_000_000, 50_000_000, 60_000
+	for name, c := range map[string]struct {
+		low  message.Stopwatch
+		want int64
+	}{
+		"it came at once":                    {message.Stopwatch{Reading: last, Echo: wall}, 0},
+		"it was a minute on the way":         {message.Stopwatch{Reading: last, Echo: wall - minute}, minute},
+		"its sender's reading was":           {message.Stopwatch{Reading: last, Slack: minute, Echo: wall}, minute},
+		"it may be of any age":               {message.Stopwatch{Reading: last}, minute},
+		"it was late, but not by so much":    {message.Stopwatch{Reading: last - 5000, Echo: wall - 5000}, 0},
+		"our clock was set back since":       {message.Stopwatch{Reading: last, Echo: wall + minute}, minute},
+		"it is no later than an election is": {message.Stopwatch{Reading: last + minute - 900}, minute - 900},
+	} {
+		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall}}
+		members := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
+		l := members.List
+		s := NewStopwatch(w, l[0].Replica, disk.Stopwatch{Epoch: 1, Term: 7, Started: wall - last - minute - 1})
+		s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
+		c.low.Epoch, c.low.Term = 1, 7
+		s.Hear(l[1].Replica, c.low)
+		s.Hear(l[2].Replica, c.low)
+		s.Resume(8, members, last+minute)
+		if got := s.Now() - last; got != c.want {
+			t.Errorf("%s: added %d ms, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAReplicaRemembersHowLateItsReadingMayBe(t *testing.T) {
+	const self, reading, wall = 1, 10_000_000, 50_000_000
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall}}
+	s := NewStopwatch(w, self, disk.Stopwatch{})
+	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: reading, Echo: wall - 3000})
+	s = NewStopwatch(w, self, s.Save())
+	if got := s.Report().Slack; got != 3000 {
+		t.Errorf("after a late reading and a restart, the slack is %d ms", got)
+	}
+	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: reading + 2990, Echo: wall - 20})
+	if got := s.Report().Slack; got > 20 {
+		t.Errorf("after a fresh reading, the slack is %d ms", got)
+	}
+}
+
+func TestAClockThatWasSetBackDoesNotVouchForALateReading(t *testing.T) {
+	const self, reading, wall, hour = 1, 10_000_000, 50_000_000, 3_600_000
+	late := message.Stopwatch{Epoch: 1, Term: 7, Reading: reading - 3000, Echo: wall - 3000}
+	setBack := message.Stopwatch{Epoch: 1, Term: 7, Reading: reading - hour, Echo: wall}
+	for _, order := range [][]message.Stopwatch{{late, setBack}, {setBack, late}} {
+		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall}}
+		s := NewStopwatch(w, self, disk.Stopwatch{})
+		for _, m := range order {
+			s.Hear(self, m)
+		}
+		if got := s.Report(); got.Reading+got.Slack != reading {
+			t.Errorf("after %+v, the report is %+v", order, got)
+		}
+	}
+}

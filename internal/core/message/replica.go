@@ -29,6 +29,7 @@ type Standing struct {
 	Doubt        Doubt
 	Acked        cluster.Acks  // how far the sender knows each member to have acknowledged the committed log
 	Writing      time.Duration // for how long the sender has been waiting for its disk
+	Wall         int64         // the sender's clock, in Unix milliseconds
 	Stopwatch    Stopwatch
 	Preference   uint8 // its place among the successors that the controller has chosen, from 1; or 0
 	Aside        bool  // the sender does not mean to run; do not wait for it
@@ -40,12 +41,19 @@ type Standing struct {
 type Stopwatch struct {
 	Epoch, Term uint64 // of the leader that the reading comes from
 	Reading     int64
+	Slack       int64 // the most by which Reading is behind, since the leader's messages took time
+
+	// Echo is a time that the receiver's wall clock had reached when this was sent, or 0.
+	// It tells the receiver for how long, at most, this has been on the way.
+	Echo int64
 }
 
 func (s *Stopwatch) fields(c *codec) {
 	number(c, &s.Epoch)
 	number(c, &s.Term)
 	number(c, &s.Reading)
+	number(c, &s.Slack)
+	number(c, &s.Echo)
 }
 
 func (*Standing) kind() kind { return kindStanding }
@@ -59,6 +67,7 @@ func (s *Standing) fields(c *codec) {
 	s.Doubt.fields(c)
 	acks(c, &s.Acked)
 	number(c, &s.Writing)
+	number(c, &s.Wall)
 	s.Stopwatch.fields(c)
 	number(c, &s.Preference)
 	flag(c, &s.Aside)

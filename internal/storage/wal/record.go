@@ -44,7 +44,7 @@ const (
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
 	s := &r.head.State
-	return (15+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
+	return (16+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -75,7 +75,7 @@ func (r *record) appendTo(b []byte) []byte {
 		b = appendPeers(b, &s)
 	}
 	if flags&flagStopwatch != 0 {
-		b = binary.AppendVarint(appendUvarints(b, s.Stopwatch.Epoch, s.Stopwatch.Term), s.Stopwatch.Started)
+		b = binary.AppendVarint(appendUvarints(b, s.Stopwatch.Epoch, s.Stopwatch.Term, uint64(s.Stopwatch.Slack)), s.Stopwatch.Started)
 	}
 	return b
 }
@@ -143,7 +143,7 @@ func (d *decoder) record(covered Covered) (r record) {
 		d.peers(&r.head.State)
 	}
 	if flags&flagStopwatch != 0 {
-		r.head.State.Stopwatch = disk.Stopwatch{Epoch: d.uvarint(), Term: d.uvarint(), Started: d.varint()}
+		r.head.State.Stopwatch = disk.Stopwatch{Epoch: d.uvarint(), Term: d.uvarint(), Slack: int64(d.uvarint()), Started: d.varint()}
 	}
 	return r
 }
