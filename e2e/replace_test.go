@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -127,4 +128,51 @@ func TestOlderFolderAtTheSameAddressStops(t *testing.T) {
 	must(t, n3.Start())
 	awaitReplacedExit(t, n3)
 	writes.advance()
+}
+
+// expectNoUnknownOnWaking wakes a replaced process with a write waiting for it. It
+// reaches a majority, so it may hang up but may not say unknown.
+func expectNoUnknownOnWaking(t *testing.T, old *local.Node, atOld *conn) {
+	t.Helper()
+	atOld.send("REQ", newID(), "SET", "k", "after")
+	must(t, atOld.flush())
+	old.Resume()
+	if reply, _ := atOld.receive(); verdictOf(reply) == "unknown" {
+		t.Errorf("the replaced process said %v", reply)
+	}
+	awaitReplacedExit(t, old)
+}
+
+func TestReplacedProcessWakesAndNeverSaysUnknown(t *testing.T) {
+	o := operate(t, local.Config{Grace: time.Second})
+	old, _ := roles(t, o.Cluster, "k")
+	atOld := dial(t, old.Addr)
+	atOld.commit(newID(), "SET", "k", "before")
+
+	old.Pause()
+	o.awaitListed(old.Name, o.replace(old.Name))
+	o.awaitSettled()
+	expectNoUnknownOnWaking(t, old, atOld)
+}
+
+// The peers have restarted and the replacement is dead, so only their maps say that there was one.
+func TestPeersRefuseAReplacedProcessByTheMapAlone(t *testing.T) {
+	o := operate(t, local.Config{Nodes: 5, Replicas: 5, Grace: time.Second})
+	old, others := roles(t, o.Cluster, "k")
+	atOld := dial(t, old.Addr)
+	atOld.commit(newID(), "SET", "k", "before")
+
+	old.Pause()
+	replacement := newLoneNode(t)
+	process := exec.CommandContext(t.Context(), binary(t), replacement.args("--name", old.Name, "--join", others[0].Peer)...)
+	must(t, process.Start())
+	o.awaitListed(old.Name, replacement)
+	o.awaitSettled()
+	must(t, process.Process.Kill())
+	process.Wait()
+	for _, n := range others { // in turn, so that a majority stays
+		must(t, n.Restart())
+		must(t, n.WaitReady(bounded(t)))
+	}
+	expectNoUnknownOnWaking(t, old, atOld)
 }

@@ -49,7 +49,7 @@ The node that admits it chooses its incarnation, and reserves that on the others
 was safe, because the newcomer would be the one to stop. That was wrong: it may stop long after it has rejoined, which is a lost disk that nobody announced. See [entry 58](58-four-ways-the-manual-lost-a-write.md).
 
 A node has one connection for each lane from each peer, and a new one displaces the old. A replaced process that wakes would take lanes from its replacement, and both would
-lose frames until it stopped. So the preamble carries the incarnation, and a lane from a lower one is refused. Calls are still answered, and that is how it learns to stop.
+lose frames until it stopped. So the preamble carries the incarnation, and a lane from a lower one is refused. Calls are still answered, and that is how it [learns to stop](74-a-replaced-process-that-wakes.md).
 
 **The price.** A folder from before a wipe used to be one more old disk, which the node mended. Now its node exits with status 5, even if the replacement is dead.
 `verdict chaos` used to start nodes from such copies and expect them to rejoin. It now requires that exit, and then goes on with a copy of the present folder. One run of four minutes

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -88,7 +87,7 @@ func (n *Node) Map() (m *cluster.Map, changed <-chan struct{}) {
 // SetMap takes a newer map.
 func (n *Node) SetMap(m *cluster.Map) {
 	n.atlas.set(m)
-	n.peers.SetPeers(n.roster.update(m, time.Now()))
+	n.setPeers(m)
 	n.loop.inbox.post(func() {
 		n.settings.Adopt(m.Settings)
 		n.timeout.Store(int64(n.settings.ElectionTimeout))

@@ -131,7 +131,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	replay(l.shards)
 	l.crew = newCrew(l.shards, hands)
 
-	tr.SetPeers(n.roster.update(m, time.Now()))
+	n.setPeers(m)
 	st.Notify(l.inbox.signal)
 	n.running.Go(l.run)
 	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{l.inbox, tr})

@@ -157,21 +157,27 @@ func (s *server) checkHints(ctx context.Context) {
 // the placement group is down, or this node has moved, or has been removed or replaced.
 func (s *server) stayCurrent(ctx context.Context) {
 	for {
-		m, self := s.cached(), s.listing()
+		m := s.cached()
 		listed, _ := m.Node(s.self)
-		self.ID = s.self
-		if !s.polled.Swap(false) || !sameListing(listed, self) {
-			a, _ := call[admission](ctx, s, joinTimeout, s.anyPeer(m), "join", application{Node: self, Version: m.Version})
-			s.noteListings(a.Replacements)
-			if a.Map != nil {
-				s.adopt(a.Map)
-			} else if a.Refusal != "" {
-				s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
-			}
+		if !s.polled.Swap(false) || !sameListing(listed, s.listing()) {
+			s.askForNews(ctx, s.anyPeer(m))
 		}
 		if !sleep.For(ctx, idleInterval(m)*3/2) {
 			return
 		}
+	}
+}
+
+// askForNews takes in the map and the replacements that the node at addr knows.
+func (s *server) askForNews(ctx context.Context, addr string) {
+	self := s.listing()
+	self.ID = s.self
+	a, _ := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
+	s.noteListings(a.Replacements)
+	if a.Map != nil {
+		s.adopt(a.Map)
+	} else if a.Refusal != "" {
+		s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
 	}
 }
 

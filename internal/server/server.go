@@ -102,7 +102,11 @@ func Run(ctx context.Context, cfg Config) error {
 	s.stopping.Store(true)
 	cancel()
 	wg.Wait()
-	s.stop()
+	if errors.Is(err, ErrReplaced) {
+		s.stop(0) // no peer answers it, so waiting would only end in unknown
+	} else {
+		s.stop(stopTimeout)
+	}
 	return err
 }
 
@@ -128,7 +132,10 @@ func (s *server) open(d doors) (closePorts func(), err error) {
 		clients.Close()
 		return nil, fmt.Errorf("--admin: %w", err)
 	}
-	s.peers, err = transport.Listen(transport.Config{Listen: s.cfg.Peer, TLS: d.peers, Logger: s.log, Serve: s.peerVerbs().serve(s.wired)})
+	s.peers, err = transport.Listen(transport.Config{
+		Listen: s.cfg.Peer, TLS: d.peers, Logger: s.log,
+		Serve: s.peerVerbs().serve(s.wired), Superseded: s.askForNews,
+	})
 	if err != nil {
 		clients.Close()
 		pages.Close()
@@ -191,21 +198,22 @@ func (s *server) startNode() {
 	s.log.Info("serving", "cluster", r.Map.Cluster, "id", r.Self, "map", r.Map.Version)
 }
 
-// stop hands over what the node leads, and answers what it holds.
-func (s *server) stop() {
+// stop hands over what the node leads, and answers what it holds. Each may take
+// up to timeout. It then closes the clients' connections.
+func (s *server) stop(timeout time.Duration) {
 	s.mu.Lock() // an admission under way ends; none follows
 	member := s.isMember()
 	s.mu.Unlock()
 	s.log.Info("stopping")
 	if member {
 		defer s.node.Close()
-		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		if err := s.node.Retire(ctx); err != nil {
 			s.log.Warn("stopping without having handed over every leadership", "err", err)
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if err := s.api.Shutdown(ctx); err != nil {
 		s.log.Warn("stopping without having answered every command", "err", err)

@@ -20,8 +20,9 @@ const maxText = 16 << 10
 var ErrOtherCluster = errors.New("the two nodes belong to different clusters; check the peer addresses and the data folders")
 
 var (
-	errRefused   = errors.New("refused")
-	errNotJoined = errors.New("this node has not joined a cluster yet")
+	errRefused    = errors.New("refused")
+	errSuperseded = errors.New("another process has replaced this one")
+	errNotJoined  = errors.New("this node has not joined a cluster yet")
 )
 
 // A conn is a connection that has been through the handshake.
@@ -70,6 +71,8 @@ func (c *conn) introduce(addr string, cfg *tls.Config) error {
 		return fmt.Errorf("no answer from %s: %w", addr, err)
 	case string(why) == ErrOtherCluster.Error():
 		return fmt.Errorf("%w by %s: %w", errRefused, addr, ErrOtherCluster)
+	case string(why) == errSuperseded.Error():
+		return fmt.Errorf("%w by %s: %w", errRefused, addr, errSuperseded)
 	case string(why) == errNotJoined.Error(): // it soon will have
 		return errNotJoined
 	case len(why) > 0:
@@ -140,12 +143,12 @@ func (t *Transport) vet(p Preamble) error {
 	case p.From == 0:
 		return errStranger
 	case p.Lane != Calls && t.superseded(p): // by a call it can still find that out
-		return fmt.Errorf("another process has replaced this one as node %d", p.From)
+		return errSuperseded
 	}
 	return nil
 }
 
-// superseded reports whether a higher incarnation of p's sender has opened a lane.
+// superseded reports whether p's sender is known to have a higher incarnation.
 // The two would otherwise take the lanes from each other, and lose frames each time.
 func (t *Transport) superseded(p Preamble) bool {
 	t.mu.Lock()

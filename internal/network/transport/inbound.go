@@ -128,8 +128,8 @@ func (t *Transport) takeOver(from source, in *inbound) (release func()) {
 	t.mu.Lock()
 	old := t.inbound[from]
 	t.inbound[from] = in
-	t.incarnations[from.node] = max(t.incarnations[from.node], in.preamble.Incarnation)
 	t.mu.Unlock()
+	t.NoteIncarnation(from.node, in.preamble.Incarnation)
 	if old != nil {
 		old.replaced.Store(true)
 		old.Close()

@@ -90,6 +90,9 @@ func (l *link) dialOnce(ctx context.Context) (ok bool) {
 	if errors.Is(err, errRefused) {
 		l.t.warn("cannot connect to a peer", "node", l.to, "err", err)
 	}
+	if errors.Is(err, errSuperseded) && l.t.cfg.Superseded != nil {
+		l.t.cfg.Superseded(attempt, l.addr)
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -62,6 +62,10 @@ type Config struct {
 
 	// Serve answers calls. Its context ends when the caller gives up.
 	Serve func(ctx context.Context, verb string, body []byte) ([]byte, error)
+
+	// Superseded, if set, is called each time that the node at addr refuses a lane because this
+	// process has been replaced. It may block until ctx ends. A refusal comes before TLS, so it proves nothing.
+	Superseded func(ctx context.Context, addr string)
 }
 
 // A Handler receives frames. For one sender and lane, calls never overlap.
@@ -92,7 +96,7 @@ type Transport struct {
 
 	mu           sync.Mutex
 	inbound      map[source]*inbound
-	incarnations map[cluster.NodeID]uint64 // the highest that has opened a lane
+	incarnations map[cluster.NodeID]uint64 // the highest known; see NoteIncarnation
 }
 
 // identity is zero until Join.
@@ -167,6 +171,19 @@ func (t *Transport) SetPeers(addrs map[cluster.NodeID]string) {
 	for id, p := range old {
 		if peers[id] != p {
 			p.close()
+		}
+	}
+}
+
+// NoteIncarnation refuses lanes from node's processes with lower incarnations. It closes
+// those that are open, so that such a process dials again and hears why.
+func (t *Transport) NoteIncarnation(node cluster.NodeID, incarnation uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.incarnations[node] = max(t.incarnations[node], incarnation)
+	for lane := range Calls {
+		if in := t.inbound[source{node, lane}]; in != nil && in.preamble.Incarnation < t.incarnations[node] {
+			in.Close()
 		}
 	}
 }

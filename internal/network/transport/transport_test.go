@@ -125,6 +125,34 @@ func TestAReplacedProcessCannotTakeBackALane(t *testing.T) {
 	}
 }
 
+func TestAReplacedProcessWithAnOpenLaneHearsWhoRefusesIt(t *testing.T) {
+	refusers := make(chan string)
+	old, b := pair(t, Config{Superseded: func(ctx context.Context, addr string) {
+		select {
+		case refusers <- addr:
+		case <-ctx.Done():
+		}
+	}})
+	sendUntilHeard(t, old, b, "before")
+	b.NoteIncarnation(1, 5)
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		old.Send(2, Control, []byte("after"))
+		select {
+		case addr := <-refusers:
+			if addr != b.Addr() {
+				t.Errorf("refused by %s, want %s", addr, b.Addr())
+			}
+			return
+		case e := <-b.events:
+			if string(e.frame) != "before" {
+				t.Fatalf("the peer took %q from the replaced process, or reported the node down", e.frame)
+			}
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	t.Fatal("it was never refused")
+}
+
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: mutualTLS(t)}} {
 		t.Run(name, func(t *testing.T) {
