@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +72,43 @@ func TestAMinoritysSuspicionCostsNothing(t *testing.T) {
 		s.keepBusy(3 * timeout)
 		s.must(s.a.process.world.Health.Suspects(s.leader.id), "a suspects the leader")
 		s.must(s.group.term == term && s.marks["leader.suspected"] == 0, "everybody still follows it")
+	})
+}
+
+// Voters that went back to the leader would ignore the candidate, who has already left its term.
+func TestAnElectionFinishesThoughTheSuspectedLeaderRecovers(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.keepBusy(timeout / 2)
+		term := s.group.term
+		requests := map[cluster.NodeID]*message.Encoder{}
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			raft, ok := m.Body.(*message.Raft)
+			if ok && raft.Msg.GetType() == raftpb.MsgVote {
+				requests[to] = new(message.Encoder)
+				requests[to].Add(m)
+				return true
+			}
+			return ok && to == s.leader.id && raft.Msg.GetTerm() > term // it would step down, and nobody could go back to it
+		}
+		wake := s.lasting(s.leader.pause())
+		s.req(s.a, s.incr(0))
+		s.within(timeout/4, "a candidate asks for votes", func() bool { return len(requests) > 0 })
+		s.reached("leader.suspected")
+
+		wake()
+		followers := except(s.nodes, s.leader, s.outsider)
+		s.within(timeout/8, "nobody suspects the leader", func() bool {
+			return !slices.ContainsFunc(followers, func(n *node) bool { return n.process.world.Health.Suspects(s.leader.id) })
+		})
+		s.moment()
+		s.net.censor = nil
+		for _, n := range followers {
+			if request := requests[n.id]; request != nil {
+				s.net.carry(n, 0, request.Frame())
+			}
+		}
+		s.moment()
+		s.must(s.group.term == term+1 && s.group.leader() != s.leader, "the candidate wins")
 	})
 }
 
