@@ -100,7 +100,7 @@ func rolling(r *run) error {
 			defer s.note(history.Down, n.Name)()
 			ctx, cancel := context.WithTimeout(s.ctx, patience)
 			defer cancel()
-			return errors.Join(n.Stop(ctx), n.Start(), n.WaitReady(ctx))
+			return errors.Join(n.Stop(ctx), s.start(n), n.WaitReady(ctx))
 		})
 	}
 	o, err := r.play(t)

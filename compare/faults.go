@@ -21,9 +21,9 @@ type fault struct {
 }
 
 var (
-	kill = fault{history.Down, func(_ *stage, n node) func() error {
+	kill = fault{history.Down, func(s *stage, n node) func() error {
 		n.Kill()
-		return n.Start
+		return func() error { return s.start(n.process) }
 	}}
 	pause = fault{history.Paused, func(_ *stage, n node) func() error {
 		n.Pause()

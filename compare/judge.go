@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"log"
 	"path/filepath"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/check"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
 // clockError is how far two processes on one machine may disagree about the time.
@@ -27,10 +29,25 @@ func (s *stage) openHistory(generators int) (err error) {
 // note records the start of a fault, and returns what records its end.
 func (s *stage) note(kind history.FaultKind, node string) (end func()) {
 	f := history.Fault{Kind: kind, Node: node, Start: history.Now()}
-	return func() {
-		f.End = history.Now()
-		s.history.Note(func(facts *history.Facts) { facts.Faults = append(facts.Faults, f) })
+	var i int
+	s.history.Note(func(facts *history.Facts) { i, facts.Faults = len(facts.Faults), append(facts.Faults, f) })
+	return func() { s.history.Note(func(facts *history.Facts) { facts.Faults[i].End = history.Now() }) }
+}
+
+// start starts a node that is down. If it is Verdict's, start records when it answers.
+func (s *stage) start(p process) error {
+	err := p.Start()
+	n, verdict := p.(*local.Node)
+	if err != nil || !verdict {
+		return err
 	}
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	if err := n.WaitUp(ctx); err != nil {
+		return err
+	}
+	s.history.Note(func(facts *history.Facts) { facts.NoteRestart(n.Name) })
+	return nil
 }
 
 // judge stops the cluster, and checks the histories of the stage and its generators.

@@ -41,7 +41,7 @@ func pending(r *run) error {
 			bursts = append(bursts, b)
 			err := s.strike(fault{history.Down, func(*stage, node) func() error {
 				b.fire(c, victim)
-				return victim.Start
+				return func() error { return s.start(victim.process) }
 			}}, victim, leaders, s.Outage)
 			return errors.Join(err, b.record(c))
 		})

@@ -48,6 +48,7 @@ func (s *stage) restart(victim node) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	n, began := s.store.(verdictStore).Node(victim.name), time.Now()
-	err := errors.Join(n.Restart(), n.WaitReady(ctx))
+	n.Kill()
+	err := errors.Join(s.start(n), n.WaitReady(ctx))
 	return time.Since(began), err
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
 	"github.com/tallyhoe/verdict/internal/lab/netns"
 )
@@ -20,9 +21,9 @@ func TestBenchFaultsServesEverythingAndCleansUp(t *testing.T) {
 	if _, err := exec.LookPath("ip"); err != nil {
 		t.Skip("install iproute2")
 	}
-	dir, out := t.TempDir(), filepath.Join(t.TempDir(), "rows.json")
+	dir, kept, out := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "rows.json")
 	args := strings.Fields("bench faults power-off=1s --count 1 --groups 4 --keys 1000 --rate 1000 --warmup 0 --usual 2s --settle 0 --record --bench-flag=--timeout=100ms")
-	text, err := exec.CommandContext(t.Context(), binary(t), append(args, "--dir", dir, "--out", out)...).CombinedOutput()
+	text, err := exec.CommandContext(t.Context(), binary(t), append(args, "--dir", dir, "--keep", kept, "--out", out)...).CombinedOutput()
 	if strings.Contains(string(text), netns.ErrUnavailable.Error()) {
 		t.Skip(string(text))
 	}
@@ -38,6 +39,12 @@ func TestBenchFaultsServesEverythingAndCleansUp(t *testing.T) {
 	}
 	if !strings.Contains(string(text), "the history passed") {
 		t.Error("no history was checked")
+	}
+	files, _ := filepath.Glob(filepath.Join(kept, "*", "faults.history"))
+	h, err := history.Load(files...)
+	must(t, err)
+	if f := h.Faults[0]; f.Restarted <= f.Start || f.End < f.Restarted {
+		t.Errorf("the history does not say when the node restarted: %+v", f)
 	}
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("left behind: %v", left)

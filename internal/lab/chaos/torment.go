@@ -151,13 +151,7 @@ func (s *strike) begin(kind history.FaultKind, node, peer string) (end func()) {
 
 // noteRestart notes that a node which is down answers again.
 func (s *strike) noteRestart(node string) {
-	s.history.Note(func(facts *history.Facts) {
-		for i, f := range facts.Faults {
-			if f.Kind == history.Down && f.Node == node && f.End == 0 {
-				facts.Faults[i].Restarted = history.Now()
-			}
-		}
-	})
+	s.history.Note(func(facts *history.Facts) { facts.NoteRestart(node) })
 }
 
 // hold lets a fault last: for about an election timeout, or for many.

@@ -130,9 +130,9 @@ func hold(kind history.FaultKind, do harm) strike {
 	}
 }
 
-func kill(_ *trial, victim *local.Node) (func() error, error) {
+func kill(t *trial, victim *local.Node) (func() error, error) {
 	victim.Kill()
-	return victim.Start, nil
+	return func() error { return t.restart(victim) }, nil
 }
 
 func wipe(_ *trial, victim *local.Node) (func() error, error) { return victim.Start, victim.Wipe() }
@@ -145,7 +145,7 @@ func freeze(_ *trial, victim *local.Node) (func() error, error) {
 func powerOff(t *trial, victim *local.Node) (func() error, error) {
 	heal, err := cut(everyLink)(t, victim)
 	victim.Kill()
-	return func() error { return errors.Join(heal(), victim.Start()) }, err
+	return func() error { return errors.Join(heal(), t.restart(victim)) }, err
 }
 
 func cut(choose linkFilter) harm {
@@ -196,7 +196,7 @@ func secondLeader(t *trial, first *local.Node, f *impact.Fault) error {
 	if err := hold(history.Paused, freeze)(t, second, f); err != nil {
 		return err
 	}
-	return errors.Join(first.Start(), t.waitReady(first))
+	return errors.Join(t.restart(first), t.waitReady(first))
 }
 
 func moveAll(t *trial, _ *local.Node, f *impact.Fault) error {

@@ -108,11 +108,20 @@ func (t *trial) logf(format string, args ...any) {
 
 // recordFault notes the start of a fault for the history, and returns what notes its end.
 func (t *trial) recordFault(kind history.FaultKind, n *local.Node) (end func()) {
-	f := history.Fault{Kind: kind, Node: n.Name, Start: history.Now(), Note: t.kind.name}
-	return func() {
-		f.End = history.Now()
-		t.facts.Faults = append(t.facts.Faults, f)
+	i := len(t.facts.Faults)
+	t.facts.Faults = append(t.facts.Faults, history.Fault{Kind: kind, Node: n.Name, Start: history.Now(), Note: t.kind.name})
+	return func() { t.facts.Faults[i].End = history.Now() }
+}
+
+// restart starts a node that is down and has kept its disk, and notes when it answers.
+func (t *trial) restart(n *local.Node) error {
+	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	defer cancel()
+	if err := errors.Join(n.Start(), n.WaitUp(ctx)); err != nil {
+		return err
 	}
+	t.facts.NoteRestart(n.Name)
+	return nil
 }
 
 func (t *trial) hottestLeader() (*local.Node, error) {

@@ -128,3 +128,12 @@ type Members struct {
 	// placement controller, may have changed since the group's previous Members.
 	Unrecorded []string `json:"unrecorded,omitempty"`
 }
+
+// NoteRestart notes that a node whose fault of kind Down has not ended answers again.
+func (f *Facts) NoteRestart(node string) {
+	for i, fault := range f.Faults {
+		if fault.Kind == Down && fault.Node == node && fault.End == 0 {
+			f.Faults[i].Restarted = Now()
+		}
+	}
+}
