@@ -35,3 +35,19 @@ can end without the client, until the unsent replies alone reach the limit. So n
 **What it costs.** The commands behind the oldest do not count against its room, since they cannot end before it does. So a connection can hold
 up to 64 MiB of commands and 64 MiB of unsent replies at once, and one reply more. When the server's 512 MiB are spent, both limits fall to the
 connection's share. Large values are still read one at a time.
+
+## A reader that waits does not show that the client is blocked
+
+`TestAClientThatDoesNotReadCannotPileUpLargeValues` later failed now and then, with the 68 MiB of option 3: in 2 of 5 runs under the race detector on two threads.
+If the first large value came back before the remaining `GET`s were parsed, each of those reserved 64 KiB. A thousand of them filled the account, and the reader waited.
+So a client that had written all of its 80 kB, and was only slow to read, was treated as blocked. The backlog and `DBSIZE` had the same effect.
+
+| Option | Why not, or why |
+|---|---|
+| Do not raise the guess for a value that it cannot cover, or take back a cramped read's room | The reader still waits for the backlog, for `DBSIZE`, or after more commands. Argued. |
+| Ask the kernel how much input is unread | The amount at which a client blocks depends on both kernels and on any proxy. Argued. |
+| **While the reader waits, take up to 256 KiB more from the socket** | Chosen. No write stays blocked unless that lookahead is full, so only then does a read run again before the earlier replies are sent. |
+
+Unlike option 2, this puts no limit on a pipeline. The lookahead is filled only while a read waits for the client, so other connections pay nothing for it.
+It is not charged to the budget, like the input buffer. A fetch does not wait for it, because a response expires and a read loses nothing by waiting.
+The most that a connection can hold is otherwise the same: a client that writes enough and never reads still has 64 MiB copied for it.

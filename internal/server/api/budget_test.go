@@ -129,6 +129,45 @@ func TestAClientThatDoesNotReadCannotPileUpLargeValues(t *testing.T) {
 	}
 }
 
+// The first GET makes the connection guess high, so that 40 kB of commands make its reader wait.
+// The client has written them all, and so needs no reply to be made before it reads.
+func TestAClientThatHasWrittenEverythingCannotPileUpLargeValuesWhileTheReaderWaits(t *testing.T) {
+	const gets, inSockets = 2000, 32 << 20
+	for name, test := range map[string]struct {
+		dial     func(*rig) *client
+		commands []string
+	}{
+		"for the account":   {(*rig).dialTagged, times(gets, "GET a")},
+		"for the backlog":   {(*rig).dial, times(gets, "GET a")},
+		"for earlier calls": {(*rig).dial, append(times(100, "GET a"), "DBSIZE")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, value := start(t), strings.Repeat("x", command.MaxValue)
+			c := test.dial(r)
+			c.do("SET a " + value)
+			c.do("GET a")
+			c.send(test.commands...)
+			eventually(t, "the reader waits, and the next read waits for the client", func() (stopped bool) {
+				r.eachConn(func(c *conn) {
+					c.mu.Lock()
+					defer c.mu.Unlock()
+					head := c.queue.head
+					stopped = c.readerWaits && head != nil && head.state == cramped && c.slots.lines[head.slot].running == 0
+				})
+				return stopped
+			})
+			if n := r.get(&r.itemBytes); n > inSockets {
+				t.Fatalf("the backend was made to copy %d MiB", n>>20)
+			}
+			for range 2 * inSockets / len(value) {
+				if reply := c.receive(); !strings.Contains(reply, value) {
+					t.Fatalf("got %.200q", reply)
+				}
+			}
+		})
+	}
+}
+
 func liveMemory() int64 {
 	var m runtime.MemStats
 	runtime.GC()

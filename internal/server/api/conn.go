@@ -24,9 +24,9 @@ import (
 //  3. A read's answer or a response fits what was reserved for it. The exceptions, which are
 //     not large, are a read that found the account empty, and the head of the queue.
 //  4. Requests reach the Backend under the mutex, so in the order they were run.
-//  5. Whatever the reader waits for holds once no call is left. While it waits, no call waits
-//     for the client, unless the unsent replies alone fill the account. So a client may write
-//     a whole pipeline before it reads.
+//  5. Whatever the reader waits for holds once no call is left. While it waits with a full
+//     lookahead, no call waits for the client, unless the unsent replies alone fill the account.
+//     So a client may write a whole pipeline before it reads.
 type conn struct {
 	server  *Server
 	sock    net.Conn
@@ -38,6 +38,7 @@ type conn struct {
 	wakeWriter signal
 	wantsNews  atomic.Bool
 	hasNews    atomic.Bool
+	lookahead  lookahead
 
 	mu sync.Mutex
 
@@ -73,6 +74,7 @@ type conn struct {
 
 	headAt      int64 // the replies before the head of the queue are sent when out.sent has come to this
 	readerWaits bool  // in await
+	inputWaits  bool  // in await with a full lookahead, so the client may be blocked in a write
 
 	patience time.Time // how long the commands just read may wait for Attach
 	quit     bool      // execute nothing more
@@ -197,12 +199,15 @@ func (c *conn) advance() {
 
 // headMayGrow reports whether the head of the queue may take all the room it needs.
 // It waits until the replies before it are sent, so that a slow client costs little memory.
-// But while the reader waits, the client may be blocked in a write, and take no reply. Then
-// the head needs only room among the unsent replies. The calls behind it do not count
-// against that room, because they cannot end before it does.
+// But a client that is blocked in a write takes no reply. If it may be, the head needs only
+// room among the unsent replies. The calls behind it do not count against that room, because
+// they cannot end before it does. A response expires, so its fetch does not wait for the lookahead.
 func (c *conn) headMayGrow() bool {
-	return c.out.sent >= c.headAt || c.readerWaits && c.account.allows(c.out.unsent())
+	urgent := c.inputWaits || c.readerWaits && !c.headIsCramped()
+	return c.out.sent >= c.headAt || urgent && c.account.allows(c.out.unsent())
 }
+
+func (c *conn) headIsCramped() bool { return c.queue.head != nil && c.queue.head.state == cramped }
 
 // collect takes k back from the Backend.
 func (c *conn) collect(k *call) {
@@ -268,18 +273,27 @@ func (c *conn) emit(k *call) {
 
 // await makes the reader wait, with the mutex released, until done holds.
 func (c *conn) await(done func() bool) {
-	c.readerWaits = true
-	defer func() { c.readerWaits = false }()
+	c.readerWaits, c.inputWaits = true, c.lookahead.full()
+	defer func() { c.readerWaits, c.inputWaits = false, false }()
 	// Room that other connections give back raises no signal here.
 	recheck := time.NewTicker(100 * time.Millisecond)
 	defer recheck.Stop()
-	for c.flush(); !done(); c.flush() {
-		c.mu.Unlock()
+	wait := func() {
 		select {
 		case <-c.wakeReader:
 		case <-recheck.C:
 		}
+	}
+	for c.flush(); !done(); c.flush() {
+		needsInput := !c.inputWaits && c.headIsCramped() && !c.headMayGrow()
+		c.mu.Unlock()
+		if needsInput {
+			c.lookahead.fillDuring(wait, c.sock, c.wakeReader)
+		} else {
+			wait()
+		}
 		c.mu.Lock()
+		c.inputWaits = c.lookahead.full()
 	}
 }
 

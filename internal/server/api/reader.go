@@ -67,7 +67,7 @@ func (c *conn) interruptRead() {
 
 // read executes what one read brings, and reports whether to read on.
 func (r *reader) read() bool {
-	n, err := r.sock.Read(r.input[len(r.input):cap(r.input)])
+	n, err := r.lookahead.read(r.sock, r.input[len(r.input):cap(r.input)])
 	if n > 0 {
 		r.input = r.input[:len(r.input)+n]
 		filled := len(r.input) == cap(r.input)
