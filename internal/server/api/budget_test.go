@@ -103,6 +103,19 @@ func TestAFullServerStillServesEveryConnection(t *testing.T) {
 	c.want(append(times(999, "…"), "1000")...)
 }
 
+// waitsForClient reports whether a connection's reader waits, and its oldest command
+// is a read that will not run again until the client takes a reply.
+func (r *rig) waitsForClient() (waits bool) {
+	r.eachConn(func(c *conn) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.readerWaits && c.headIsCramped() && c.slots.lines[c.queue.head.slot].running == 0 {
+			waits = true
+		}
+	})
+	return waits
+}
+
 // The small values first make the connection guess low.
 func TestAClientThatDoesNotReadCannotPileUpLargeValues(t *testing.T) {
 	for _, dial := range []func(*rig) *client{(*rig).dial, (*rig).dialTagged} {
@@ -115,7 +128,9 @@ func TestAClientThatDoesNotReadCannotPileUpLargeValues(t *testing.T) {
 		eventually(t, "a large value is read", func() bool { return r.get(&r.itemBytes) > len(value) })
 		for i := range 100 { // each wakes the reader, though the writer is stuck
 			c.send("INCR c")
-			eventually(t, "the server has read all that it will", func() bool { return other.do("GET c") == fmt.Sprint(i+1) || r.full() == 1 })
+			eventually(t, "the server has read all that it will", func() bool {
+				return other.do("GET c") == fmt.Sprint(i+1) || r.full() == 1 || r.waitsForClient()
+			})
 		}
 		const inSockets = 32 << 20
 		if n := r.get(&r.itemBytes); n > inSockets {
@@ -147,15 +162,7 @@ func TestAClientThatHasWrittenEverythingCannotPileUpLargeValuesWhileTheReaderWai
 			c.do("SET a " + value)
 			c.do("GET a")
 			c.send(test.commands...)
-			eventually(t, "the reader waits, and the next read waits for the client", func() (stopped bool) {
-				r.eachConn(func(c *conn) {
-					c.mu.Lock()
-					defer c.mu.Unlock()
-					head := c.queue.head
-					stopped = c.readerWaits && head != nil && head.state == cramped && c.slots.lines[head.slot].running == 0
-				})
-				return stopped
-			})
+			eventually(t, "the reader waits, and the next read waits for the client", r.waitsForClient)
 			if n := r.get(&r.itemBytes); n > inSockets {
 				t.Fatalf("the backend was made to copy %d MiB", n>>20)
 			}
