@@ -89,30 +89,27 @@ func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
 // Hear takes in a replica's report. This replica's own are the readings that its leaders send.
 //
 // An election may lose a message's delay, so a later term's reading replaces one that
-// is a little ahead. A reading that is far behind has probably been long on the way.
+// is a little ahead. If no delay explains the gap between two readings, a clock has
+// jumped, and the one that came last replaces the other.
 func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 	if m.Reading <= 0 && from != s.self {
 		delete(s.reports, from) // it has lost its disk, so its earlier report may be of any age
 	}
 	r := s.reports[from]
-	if m.Reading <= 0 || r != nil && m.Epoch < r.epoch {
+	if m.Reading <= 0 || r != nil && (m.Epoch < r.epoch || m.Epoch == r.epoch && m.Term < r.term) {
 		return
 	}
-	most := time.Duration(m.Reading+min(m.Slack+s.age(m), unbounded))*time.Millisecond - s.w.Now.Elapsed
+	least := time.Duration(m.Reading)*time.Millisecond - s.w.Now.Elapsed
+	most := least + time.Duration(min(m.Slack+s.age(m), unbounded))*time.Millisecond
 	switch {
-	case r == nil || m.Epoch > r.epoch:
+	case r == nil || m.Epoch > r.epoch || most < r.offset-s.w.ElectionTimeout || least > r.most+s.w.ElectionTimeout:
 		r = &report{epoch: m.Epoch, term: m.Term, most: most}
 		s.reports[from] = r
 	case m.Term > r.term && r.At(s.w.Now)-m.Reading <= s.tolerance():
 		r.term, r.Estimate = m.Term, Estimate{}
 	}
+	r.most = min(r.most, most)
 	r.Observe(m.Reading, s.w.Now, 25*s.w.ElectionTimeout)
-
-	// Keep the closer bound. One that is far below the estimate came from a clock that was set back.
-	closer, wider := min(r.most, most), max(r.most, most)
-	if r.most = closer; closer < r.offset-s.w.ElectionTimeout {
-		r.most = wider
-	}
 }
 
 // unbounded is the slack of a reading that may be of any age: a year, in milliseconds.

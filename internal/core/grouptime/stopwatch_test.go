@@ -156,7 +156,7 @@ func TestAClockThatWasSetBackDoesNotVouchForALateReading(t *testing.T) {
 		for _, m := range order {
 			s.Hear(self, m)
 		}
-		if got := s.Report(); got.Reading+got.Slack != reading {
+		if got := s.Report(); got.Reading != order[1].Reading || got.Slack != wall-order[1].Echo {
 			t.Errorf("after %+v, the report is %+v", order, got)
 		}
 	}
