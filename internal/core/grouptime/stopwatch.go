@@ -188,7 +188,8 @@ func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int, limit
 			continue
 		}
 		all = append(all, reading)
-		if gap := highest - reading; gap <= s.tolerance() || gap > r.slack()+s.tolerance() {
+		// Twice the slack, since rule 4 may have widened the gap.
+		if gap := highest - reading; gap <= s.tolerance() || gap > 2*r.slack()+s.tolerance() {
 			timely = append(timely, reading)
 		}
 	}

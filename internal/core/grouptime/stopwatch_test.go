@@ -1,6 +1,7 @@
 package grouptime
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -111,6 +112,7 @@ func TestALowReportCountsUnlessItsDelayExplainsIt(t *testing.T) {
 		"it came at once":                    {message.Stopwatch{Reading: last, Echo: wall}, 0},
 		"it was a minute on the way":         {message.Stopwatch{Reading: last, Echo: wall - minute}, minute},
 		"its sender's reading was":           {message.Stopwatch{Reading: last, Slack: minute, Echo: wall}, minute},
+		"the same, from the leader before":   {message.Stopwatch{Term: 6, Reading: last - 5, Slack: minute, Echo: wall}, minute},
 		"it may be of any age":               {message.Stopwatch{Reading: last}, minute},
 		"it was late, but not by so much":    {message.Stopwatch{Reading: last - 5000, Echo: wall - 5000}, 0},
 		"our clock was set back since":       {message.Stopwatch{Reading: last, Echo: wall + minute}, minute},
@@ -121,7 +123,7 @@ func TestALowReportCountsUnlessItsDelayExplainsIt(t *testing.T) {
 		l := members.List
 		s := NewStopwatch(w, l[0].Replica, disk.Stopwatch{Epoch: 1, Term: 7, Started: wall - last - minute - 1})
 		s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
-		c.low.Epoch, c.low.Term = 1, 7
+		c.low.Epoch, c.low.Term = 1, cmp.Or(c.low.Term, 7)
 		s.Hear(l[1].Replica, c.low)
 		s.Hear(l[2].Replica, c.low)
 		s.Resume(8, members, last+minute)
