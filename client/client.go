@@ -35,9 +35,9 @@ type Options struct {
 	// Timeout bounds every request, retries included. The default is 10 s.
 	//
 	// It also says how long a request may wait for an overloaded group before it
-	// finishes as [Overloaded]: for nearly half of the Timeout, if one is given.
-	// By default it waits for a second, and for much less once the overload is
-	// plain. After a change of leader it has its verdict within two election timeouts.
+	// finishes as [Overloaded]: for nearly half of the Timeout.
+	// If none is given, it waits for much less once the overload is plain, and after
+	// a change of leader it has its verdict within two election timeouts.
 	Timeout time.Duration
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish
@@ -70,7 +70,8 @@ type Options struct {
 // nothing else is shared between requests.
 type Client struct {
 	opts        Options
-	impatient   bool // no Timeout was given
+	impatient   bool         // no Timeout was given
+	refused     atomic.Int64 // see [settle.Config.Refused]
 	seeds       []string
 	epoch       time.Time
 	groups      []*group

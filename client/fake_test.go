@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -22,6 +23,8 @@ type fakeCluster struct {
 	servers []*api.Server
 	addrs   []string
 	groups  []fakeGroup
+
+	overloaded atomic.Pointer[chan *request.Request] // if set, requests wait here for the test
 
 	mu      sync.Mutex
 	layout  *cluster.Map
@@ -109,6 +112,10 @@ func (f *fakeCluster) Submit(reqs []*request.Request) <-chan struct{} {
 	now := time.Now().UnixMilli()
 	for _, r := range reqs {
 		f.groups[r.Group].execute(r, now)
+		if queue := f.overloaded.Load(); queue != nil {
+			*queue <- r
+			continue
+		}
 		r.Owner.Finished(r)
 	}
 	return nil

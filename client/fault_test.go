@@ -5,10 +5,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // wires is a Dial hook that can lose what goes to or comes from an address.
@@ -199,5 +201,45 @@ func TestAnotherClusterAtTheAddressIsNotBelieved(t *testing.T) {
 	f.mu.Unlock()
 	if item, err := c.Get(t.Context(), "seat"); err == nil {
 		t.Errorf("the other cluster was believed: %+v", item)
+	}
+}
+
+// One answer makes room for the next read, which may then turn out to have waited too long.
+func TestARefusedReadIsNotGivenAnothersValue(t *testing.T) {
+	const reads = 1000
+	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond})
+	<-r.incr()
+	queue := make(chan *request.Request, 100*reads)
+	r.overloaded.Store(&queue)
+	var (
+		open    sync.WaitGroup
+		refused atomic.Int64
+	)
+	for i := range reads {
+		for _, key := range []string{"n", "absent", "absent"} {
+			open.Add(1)
+			r.StartGet([]byte(key), func(items []client.Item, err error) {
+				defer open.Done()
+				if err != nil {
+					refused.Add(1)
+				} else if len(items) != 1 || (len(items[0].Value) > 0) != (key == "n") {
+					t.Errorf("read %d of %s found %+v", i, key, items)
+				}
+			})
+		}
+		if time.Sleep(200 * time.Microsecond); len(queue) > 0 {
+			next := <-queue
+			next.MarkDelayed()
+			next.Owner.Finished(next)
+		}
+	}
+	open.Wait()
+	r.overloaded.Store(nil)
+	for len(queue) > 0 {
+		next := <-queue
+		next.Owner.Finished(next)
+	}
+	if refused.Load() == 0 {
+		t.Error("no read was refused")
 	}
 }

@@ -59,7 +59,7 @@ type finished struct {
 // newGroup returns a group that is ready once [Client.adopt] has given it the topology.
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	g := &group{client: c, id: id, key: keyOf(id, len(c.groups))}
-	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: c.impatient, Seed: rand.Uint64()}
+	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: c.impatient, Refused: &c.refused, Seed: rand.Uint64()}
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
 }
@@ -97,8 +97,10 @@ func (g *group) unlock(items []Item) {
 	for i := range ready {
 		if f := &ready[i]; f.wrote != nil {
 			f.wrote(f.outcome)
+		} else if f.outcome.Err != nil {
+			f.read(nil, f.outcome.Err)
 		} else {
-			f.read(items, f.outcome.Err)
+			f.read(items, nil)
 		}
 	}
 }

@@ -32,8 +32,13 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		g.finish(now, r, o)
 	case o.Status == outcome.Open:
 		// The attempt may be lost or only late, so it can be neither awaited nor
-		// called dead. Under one ID, a second attempt is safe beside it.
-		if r.state == fenced && t.serial == r.latest {
+		// called dead. Under one ID, a second attempt is safe beside it. But no node
+		// can refuse that one, so in an overload the first is given its time.
+		switch {
+		case r.state != fenced || t.serial != r.latest:
+		case g.window.Closed(now) && now-r.Started < 2*g.cfg.ElectionTimeout:
+			g.park(now, r, g.tickEvery())
+		default:
 			r.state = loose
 			g.dispatch(now, r)
 		}

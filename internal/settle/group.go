@@ -52,8 +52,12 @@ type Driver[T any] interface {
 type Config struct {
 	ElectionTimeout time.Duration // the cluster's
 	MaxPending      int           // a request beyond so many finishes at once, as overloaded
-	Impatient       bool          // refuse after burstWait what no node takes, not at half of the request's time
+	Impatient       bool          // in a surge or after an election, refuse at once what no node takes
 	Seed            uint64        // for jitter, and the choice among replicas
+
+	// Refused is when any of the client's groups last refused a request for overload, or nil.
+	// One group alone may see too little of a surge to tell it from a backlog.
+	Refused SharedTime
 }
 
 // A Group holds one client's requests to one consensus group. T is whatever the
@@ -91,6 +95,9 @@ type Group[T any] struct {
 
 // New returns a Group whose replicas are on the given nodes, at least one.
 func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
+	if cfg.Refused == nil {
+		cfg.Refused = new(ownTime)
+	}
 	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
 	g.route = route{term: 1, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)

@@ -7,26 +7,48 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// By default a request may wait for burstWait, which outlasts the backlog of a failover
-// or of a stalled machine. In a surge it waits only for surgeWait.
+// A request may wait for half of its time, which outlasts the backlog of a failover or of a
+// stalled machine. By default it waits only for surgeWait in a surge. A leader that is
+// younger than newLeader has other groups' backlogs too, so its queue shows no surge.
 //
 // For overloadMemory after a refusal, the overload counts as lasting. A request then
 // joins only a queue that is no older than shortWait, and stays for lastingWait at most.
 const (
-	burstWait      = time.Second
 	surgeWait      = 150 * time.Millisecond
+	newLeader      = time.Second
 	overloadMemory = 500 * time.Millisecond
 	shortWait      = 10 * time.Millisecond
 	lastingWait    = 40 * time.Millisecond
+
+	// A busy node answers no sooner if the election timeout is below this.
+	shortestTimeout = 200 * time.Millisecond
 )
 
 // held is the requests that wait for room in the window. They go out in turn.
 type held struct {
-	resent  line // what has been sent before, or may have taken effect; it goes first
-	others  line // what can truthfully be refused
+	loose   line // what may have taken effect, and so cannot be refused; it goes first
+	resent  line // what has been sent before
+	unsent  line
 	len     int
-	backlog int  // what was outstanding when the window closed
-	refused Time // when a request last waited in vain, or was turned away
+	backlog int // what was outstanding when the window closed
+}
+
+// A SharedTime is a [Time] that a client's groups share. An *atomic.Int64 is one.
+type SharedTime interface {
+	Load() int64
+	Store(int64)
+}
+
+type ownTime int64
+
+func (t *ownTime) Load() int64   { return int64(*t) }
+func (t *ownTime) Store(v int64) { *t = ownTime(v) }
+
+// noteRefusal records that a request has waited in vain, or was turned away.
+func (g *Group[T]) noteRefusal(now Time) {
+	if now-Time(g.cfg.Refused.Load()) > shortWait { // so that groups rarely write it
+		g.cfg.Refused.Store(int64(now))
+	}
 }
 
 // A line is tickets, oldest first. Some of their requests may have moved on since.
@@ -43,9 +65,8 @@ func (g *Group[T]) Delayed(now Time, n int) {
 
 // surging reports whether a quarter more is held than was outstanding when the window closed.
 // Below capacity, what gathers while a backlog is served is less than that backlog.
-// That tells nothing of a new leader, which has the backlogs of other groups too.
 func (g *Group[T]) surging(now Time) bool {
-	settled := g.elected == 0 || now-g.elected > burstWait
+	settled := g.elected == 0 || now-g.elected > newLeader
 	return settled && g.held.len > g.held.backlog+g.held.backlog/4
 }
 
@@ -67,8 +88,10 @@ func (g *Group[T]) offer(now Time, r *Request[T]) {
 		return
 	}
 	g.recall(r)
-	l := &g.held.others
-	if r.state == loose || r.Attempts > 0 {
+	l := &g.held.unsent
+	if r.state == loose {
+		l = &g.held.loose
+	} else if r.Attempts > 0 {
 		l = &g.held.resent
 	}
 	*l = append(*l, Ticket{slot: r.slot, serial: r.born})
@@ -86,8 +109,9 @@ func (g *Group[T]) stillHeld(t Ticket) *Request[T] {
 
 // release sends held requests while there is room.
 func (g *Group[T]) release(now Time) {
+	g.serve(now, &g.held.loose)
 	g.serve(now, &g.held.resent)
-	g.serve(now, &g.held.others)
+	g.serve(now, &g.held.unsent)
 	g.ask()
 }
 
@@ -101,20 +125,17 @@ func (g *Group[T]) serve(now Time, l *line) {
 // a write is known not to have been applied, where a timeout would leave it in doubt.
 func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	waited := now - r.Started
-	switch {
-	case g.lastingOverload(now):
-		return waited > lastingWait
-	case g.cfg.Impatient:
-		return waited > burstWait || waited > surgeWait && g.surging(now)
+	if g.lastingOverload(now) && waited > lastingWait || g.cfg.Impatient && waited > surgeWait && g.surging(now) {
+		return true
 	}
 	// A node may need an election timeout to take a request and serve it.
 	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-g.cfg.ElectionTimeout, 0)/2
 }
 
 // failoverIsDue reports whether r has waited since before the latest change of leader, and now needs
-// its verdict. That is promised within two election timeouts, and a node may need more than one.
+// its verdict. That is promised within two election timeouts, and a node may need one and a half.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
-	return g.cfg.Impatient && r.Started < g.elected && now-g.elected > max(3*g.cfg.ElectionTimeout/4, burstWait/8)
+	return g.cfg.Impatient && r.Started < g.elected && now-g.elected > max(g.cfg.ElectionTimeout, shortestTimeout)/2
 }
 
 // expired reports whether r is to be refused, and not sent.
@@ -126,7 +147,7 @@ func (g *Group[T]) expired(now Time, r *Request[T]) bool {
 // in vain. A burst may wait, but then a long queue would only delay the refusals.
 // As in CoDel, it is kept short.
 func (g *Group[T]) lastingOverload(now Time) bool {
-	return g.cfg.Impatient && now-g.held.refused <= overloadMemory
+	return g.cfg.Impatient && now-Time(g.cfg.Refused.Load()) <= overloadMemory
 }
 
 // turnAway reports whether a new request is refused at once.
@@ -134,22 +155,27 @@ func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 	if g.held.len == 0 || !g.lastingOverload(now) || r.state == loose {
 		return false
 	}
-	if oldest := g.oldest(&g.held.others); oldest == nil || now-oldest.Started <= shortWait {
+	if oldest := g.oldest(&g.held.unsent); oldest == nil || now-oldest.Started <= shortWait {
 		return false
 	}
-	g.held.refused = now
+	g.noteRefusal(now)
 	return true
 }
 
 // shed refuses the held requests that have waited too long.
-func (g *Group[T]) shed(now Time) {
-	for r := g.oldest(&g.held.others); r != nil && g.expired(now, r); r = g.oldest(&g.held.others) {
-		if g.waitedTooLong(now, r) {
-			g.held.refused = now
-		}
-		r.refusal = outcome.Overloaded
-		g.giveUp(now, r)
+func (g *Group[T]) shed(now Time, l *line) {
+	for r := g.oldest(l); r != nil && g.expired(now, r); r = g.oldest(l) {
+		g.refuse(now, r)
 	}
+}
+
+// refuse ends r, which has expired.
+func (g *Group[T]) refuse(now Time, r *Request[T]) {
+	if g.waitedTooLong(now, r) {
+		g.noteRefusal(now)
+	}
+	r.refusal = outcome.Overloaded
+	g.giveUp(now, r)
 }
 
 // oldest returns the first request in l, or nil, and drops those that have moved on.

@@ -19,10 +19,19 @@ type question struct {
 // maxQuestion is the most IDs in one FATE command.
 const maxQuestion = 1000
 
-// dispatch takes r's next step at the best node for it, or blocks r if there is
-// none. Any event that dispatches must end with ask.
+// dispatch takes r's next step at the best node for it, or blocks r if there is none. If
+// the group is overloaded, and r has expired and cannot have taken effect, it refuses r.
+// Any event that dispatches must end with ask.
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
+	wasOut := r.at != 0
 	g.recall(r)
+	if r.state == unopened && g.window.Closed(now) && g.expired(now, r) {
+		g.refuse(now, r)
+		if wasOut { // its place goes with it, or a backlog would only be exchanged for a newer one
+			g.window.Delayed(now, 0, g.outstanding())
+		}
+		return
+	}
 	var p *peer
 	if r.Spread {
 		p = g.route.reader(now, g.rand)

@@ -40,7 +40,8 @@ func (g *Group[T]) Tick(now Time) {
 	}
 	g.continueSearch(now)
 	g.endRedirectGrace(now)
-	g.shed(now)
+	g.shed(now, &g.held.resent)
+	g.shed(now, &g.held.unsent)
 	g.release(now)
 
 	if g.pending.len == 0 {

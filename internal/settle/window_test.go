@@ -95,9 +95,13 @@ func TestARefusedWriteWithLittleTimeLeftIsNotSentAgain(t *testing.T) {
 func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.T) {
 	s := narrowed(t)
 	s.cfg.Impatient = true
-	s.submit('b', settled)
-	s.submit('c', once)
-	for range burstWait/(electionTimeout/8) - 1 { // the node is alive, and busy with others
+	const wait = time.Second
+	b, c := settled, once
+	b.Deadline = s.now + 2*wait + electionTimeout
+	c.Deadline = b.Deadline
+	s.submit('b', b)
+	s.submit('c', c)
+	for range wait/(electionTimeout/8) - 1 { // the node is alive, and busy with others
 		s.wait(electionTimeout / 8)
 		s.Leader(s.now, 1, 3, 1)
 	}
@@ -152,11 +156,91 @@ func TestAQueueThatGrowsBehindANewLeaderIsNoSurge(t *testing.T) {
 	for name := byte('b'); name <= 'z'; name++ {
 		s.submit(name, settled)
 	}
-	for began := s.now; s.now-began < burstWait/2; {
+	for began := s.now; s.now-began < newLeader/2; {
 		s.wait(electionTimeout / 8)
 		s.Leader(s.now, 2, 4, 2)
 	}
 	if slices.Contains(s.lines, "z is not-applied overloaded") {
-		t.Errorf("a write was refused within %v of the election: %q", burstWait/2, s.lines)
+		t.Errorf("a write was refused within %v of the election: %q", newLeader/2, s.lines)
+	}
+}
+
+// inLastingOverload makes s's client impatient, and has another of its groups refuse a request just now.
+func (s *story) inLastingOverload() {
+	s.cfg.Impatient = true
+	other := newStory(s.t)
+	other.now, other.cfg, other.elected = s.now, s.cfg, 0
+	other.Delayed(other.now, 0)
+	for range 3 * window.Least {
+		other.submit('x', settled)
+	}
+	other.Tick(other.now + 2*surgeWait)
+	if other.count("x is not-applied overloaded") == 0 {
+		s.t.Fatal("the other group refused nothing")
+	}
+	s.now += 2 * surgeWait
+}
+
+func TestASurgeInOneGroupKeepsTheQueuesOfOthersShort(t *testing.T) {
+	s := narrowed(t)
+	s.inLastingOverload()
+	s.submit('b', settled)
+	s.wait(2 * lastingWait)
+	s.expect("b is not-applied overloaded")
+}
+
+func TestInASurgeAFailoverSendsNothingAgain(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.submit('b', read)
+	s.Delayed(s.now, 0)
+	s.inLastingOverload()
+	s.lines = nil
+	s.Leader(s.now, 2, 4, 2)
+	s.answer("n2 FATE a", termClosed)
+	s.expect("b is unknown overloaded", "n2 FATE TERM 3 a", "a is not-applied overloaded")
+}
+
+func TestWhatAFailoverRefusesLeavesNoRoomForAnotherBacklog(t *testing.T) {
+	s := newStory(t)
+	for range 1000 {
+		s.submit('a', read)
+	}
+	s.Delayed(s.now, 0)
+	s.inLastingOverload()
+	s.Leader(s.now, 2, 4, 2)
+	for range 1000 {
+		s.submit('b', read)
+	}
+	if sent := s.count("n2 GET"); sent != window.Least {
+		t.Errorf("the new leader was sent %d reads", sent)
+	}
+}
+
+func TestARefusedWriteThatWaitsForRoomAgainIsRefusedInTime(t *testing.T) {
+	s := newStory(t)
+	hasty := settled
+	hasty.Deadline = s.now + 3*electionTimeout
+	s.submit('b', hasty)
+	for range window.Least {
+		s.submit('a', settled)
+	}
+	s.Delayed(s.now, s.pending.len)
+	s.lines = nil
+	s.answer("n1 REQ b", overloaded)
+	s.wait(3 * electionTimeout / 2)
+	s.expect("b is not-applied overloaded")
+}
+
+func TestInAnOverloadAnOpenWriteIsNotSentTwiceAtOnce(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.Delayed(s.now, 0)
+	s.Failed(s.now, s.ticket("n1 REQ a"))
+	for began := s.now; !slices.Contains(s.lines, "n2 REQ a"); s.wait(resolution) {
+		s.answer("n2 FATE a", open)
+		if sent, waited := slices.Contains(s.lines, "n2 REQ a"), s.now-began; sent && waited < electionTimeout || waited > 5*electionTimeout {
+			t.Fatalf("after %v: %q", waited, s.lines)
+		}
 	}
 }

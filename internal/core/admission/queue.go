@@ -85,15 +85,16 @@ func (q *Queue) Ready() bool { return q.len > 0 && q.hasRoom() }
 func (q *Queue) LastServed() time.Duration { return q.rate.servedAt }
 
 func (q *Queue) hasRoom() bool {
-	burst := Burst(&q.w.Settings)
-	if q.inFlight < int(q.rate.peak)+burst/allowancePart {
-		return true
+	burst, load := Burst(&q.w.Settings), &q.w.Load
+	shown, allowance := int(q.rate.peak), burst/allowancePart
+	if q.w.Since(q.marked) >= overloadMemory {
+		return q.inFlight < shown+allowance || load.InFlight+load.Reserved < burst
 	}
-	load := &q.w.Load
-	if q.w.Since(q.marked) < overloadMemory {
-		return load.InFlight+load.Elsewhere < burst/overloadedPart
+	total := load.InFlight + load.Elsewhere
+	if total >= burst {
+		shown /= 2 // the node has work enough, so more would only lengthen its turns
 	}
-	return load.InFlight+load.Reserved < burst
+	return q.inFlight < shown+allowance || total < burst/overloadedPart
 }
 
 // Offer reports whether r is taken at once. If not, r waits.

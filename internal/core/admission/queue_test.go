@@ -117,3 +117,21 @@ func TestAQueueThatHasBeenMarkedGoesByWhatItServes(t *testing.T) {
 		t.Error("it never gets the whole burst again")
 	}
 }
+
+func TestAnOverloadedQueueOnAFullNodeTakesHalfOfWhatItHasServed(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		q, taken := fullQueue()
+		offer(q, 0, false, 0, 100_000)
+		q.w.Now.Running += 2 * WaitTarget
+		for _, r := range taken {
+			q.Done(r, true)
+		}
+		want := q.rate.peak
+		if full {
+			q.w.Load.Elsewhere, want = Burst(&q.w.Settings), want/2
+		}
+		if drain(q, nil); float64(q.inFlight) < want || float64(q.inFlight) > 1.05*want {
+			t.Errorf("on a node that is full (%v), it took %d of %.0f", full, q.inFlight, q.rate.peak)
+		}
+	}
+}

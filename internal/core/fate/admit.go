@@ -45,11 +45,11 @@ func (ws *writes) enqueue(req *request.Request, arrived time.Duration) {
 	ws.queue = append(ws.queue, proposal{req: req, arrived: arrived, room: req.ResponseRoom + transcriptRoom(req.Parts)})
 }
 
-// refuseOverdue refuses the FAILFAST writes that have waited for about three
-// quarters of an election timeout. The Go client may have held one for as long,
-// and the sum must stay below the two timeouts that are promised.
+// refuseOverdue refuses the FAILFAST writes that have waited for half an election
+// timeout. The Go client may have held one for as long. Of the two timeouts that are
+// promised, that leaves one for a write that is taken, and for the way there and back.
 func (ws *writes) refuseOverdue() {
-	ws.refuseWaiting(ws.w.Now.Running - 7*ws.w.ElectionTimeout/10)
+	ws.refuseWaiting(ws.w.Now.Running - ws.w.ElectionTimeout/2)
 }
 
 // refuseWaiting refuses the waiting FAILFAST writes that had arrived by t. One that may

@@ -162,6 +162,9 @@ func (s *Sale) judgeOverload(row *Row) {
 		verdict = max(verdict, MillisOf(t.Verdict.Max()))
 	}
 	row.Note = fmt.Sprintf("commits %.0f%% of capacity; slowest verdict %v", 100*share, verdict)
+	if dropped := s.result.Total.Dropped; dropped > 0 {
+		row.Note += fmt.Sprintf(" (the generator had no room for %s)", load.Commas(float64(dropped)))
+	}
 	row.Require("commits", share >= 0.9)
 	if f := row.Faults[0]; f.Elected != nil {
 		verdict = s.verdictAfter(f.Elected)

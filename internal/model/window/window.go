@@ -53,6 +53,9 @@ func (w *Window) Answered(now time.Duration, n int) {
 // Unused reports, without a clock, that the window is certainly open.
 func (w *Window) Unused() bool { return w.size == 0 }
 
+// Closed reports whether the window bounds anything: it has lately been marked, or full.
+func (w *Window) Closed(now time.Duration) bool { return !w.open(now) }
+
 func (w *Window) open(now time.Duration) bool { return w.size == 0 || now-w.needed >= memory }
 
 // Full reports whether another request must wait.
