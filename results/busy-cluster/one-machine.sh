@@ -55,6 +55,7 @@ for job; do
 	fleet-sale) "$fleet" "$verdict" --ask 0 --idle 3 --rate 30000 | grep -E 'idle for|elections|^(done|write settled)' | tr -s ' ' ;;
 	lost) faults kill=1s freeze=1s cut=1s --count 5 "${half[@]}" ;;
 	surge) cores=5-31 faults overload-kill --capacity 600000 --keys 100000 --server "$dir/small" ;;
+	surge-recorded) cores=5-31 faults overload-kill --capacity 600000 --keys 100000 --server "$dir/small" --record; grep -E "history passed|VIOLATED" "$dir/log" ;;
 	zones) faults zones=300s --rate 300000 --keys 1000000 --warmup 5s --usual 2s --settle 1s ;;
 	other-losses) faults power-off=1s cut-out=1s cut-in=1s cut-clients=1s second=1s --count 2 "${half[@]}" ;;
 	slow) faults delay=3s narrow=3s lossy=3s slow-disk=3s throttle=3s --count 2 "${half[@]}" ;;
