@@ -14,8 +14,8 @@ const (
 	// shortestHorizon is what a busy node needs to work in full batches, with room to spare.
 	shortestHorizon = 100 * time.Millisecond
 
-	// What a queue has served counts for so many horizons, which outlasts a stall of a disk or a link.
-	peakHorizons = 20
+	// What a queue has served counts for so many horizons, which outlasts a spell of stalls of a disk or a link.
+	peakHorizons = 300
 
 	// A queue that has shown what it can serve may borrow only this part of the burst.
 	overloadedPart = 8

@@ -92,7 +92,7 @@ func (q *Queue) hasRoom() bool {
 	}
 	total := load.InFlight + load.Elsewhere
 	if total >= burst {
-		shown /= 2 // the node has work enough, so more would only lengthen its turns
+		shown = int(q.rate.served) / 2 // the node has work enough, so more would only lengthen its turns
 	}
 	return q.inFlight < shown+allowance || total < burst/overloadedPart
 }
