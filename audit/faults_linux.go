@@ -121,6 +121,7 @@ func (c *cluster) replace(old *node) *node {
 	old.doomed.Store(true)
 	c.members[slices.Index(c.members, old)] = n
 	c.mark(record.Down, n)
+	c.record.Replacements = append(c.record.Replacements, record.Replacement{Old: old.addr(), New: n.addr(), At: record.Now()})
 	c.sendTo(old)
 	c.start(n)
 	return n

@@ -121,6 +121,17 @@ func (s *story) timers() {
 	s.add("still expired", record.Read, 0, "GET {x}t", record.Replied, "nil")
 }
 
+func (s *story) down(node string, from, to record.Time) {
+	s.Faults = append(s.Faults, record.Fault{Kind: record.Down, Node: node, Start: from, End: to})
+}
+
+// replace replaces a node that stays down, and has a connected node say unknown while node b is cut off.
+func (s *story) replace(at record.Time) {
+	s.down("old", start-time.Minute, s.now)
+	s.Replacements = []record.Replacement{{Old: "old", New: "new", At: at}}
+	s.call["unknown"].Node = "c"
+}
+
 func trueStory() *story {
 	r := &record.Record{Groups: 1, Replicas: 5, ElectionTimeout: 200 * ms, Retentions: []record.Retention{{Period: 5 * time.Minute}}}
 	s := &story{r, map[string]*record.Call{}, start}
@@ -137,6 +148,15 @@ func TestTrueRecordPasses(t *testing.T) {
 		var out strings.Builder
 		report.Print(&out, true)
 		t.Fatal(out.String())
+	}
+}
+
+func TestANodeCountsAsDownUntilItIsReplaced(t *testing.T) {
+	s := trueStory()
+	s.replace(s.now)
+	s.down("d", start-time.Second, s.now)
+	if Judge(s.Record).Checks["cut-off-only"].Broken > 0 {
+		t.Fatal("unknown was not accepted with three of five members impaired")
 	}
 }
 

@@ -94,6 +94,14 @@ var planted = []struct {
 		}
 		s.call["unknown"].Node = "c"
 	}},
+	{"unknown long after a replacement", "cut-off-only", func(s *story) {
+		s.replace(start - 2*time.Second)
+		s.down("d", start-time.Second, s.now)
+	}},
+	{"unknown while a node and its successor are down", "cut-off-only", func(s *story) {
+		s.replace(start - 300*ms)
+		s.down("new", start-300*ms, s.now)
+	}},
 	{"a late verdict", "two-timeouts", func(s *story) { s.call["slow"].Done, s.Faults = s.Elections[0].At+401*ms, s.Faults[1:] }},
 	{"a node that crashed", "stays-up", func(s *story) { s.Observations = []record.Observation{{Check: "stays-up"}} }},
 }

@@ -22,6 +22,7 @@ type Record struct {
 	ElectionTimeout  time.Duration
 	Retentions       []Retention
 	Faults           []Fault
+	Replacements     []Replacement // in the order of time
 	Elections        []Election
 	Observations     []Observation
 	Calls            []*Call `json:"-"`
@@ -49,6 +50,12 @@ const (
 	Cut       = "cut"      // has no way to a majority
 	Detoured  = "detoured" // has lost some links, but has a way through a peer
 )
+
+// A Replacement says that from At on, the node at address New has the place of the one at Old.
+type Replacement struct {
+	Old, New string
+	At       Time
+}
 
 // An Election is one "elected leader" line in a node's log.
 type Election struct {
