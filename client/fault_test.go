@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -204,29 +205,14 @@ func TestAnotherClusterAtTheAddressIsNotBelieved(t *testing.T) {
 	}
 }
 
-// One answer makes room for the next read, which may then turn out to have waited too long.
-func TestARefusedReadIsNotGivenAnothersValue(t *testing.T) {
-	const reads = 1000
-	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond})
-	<-r.incr()
-	queue := make(chan *request.Request, 100*reads)
+// overload calls send a thousand times, while the node gives one late answer for each. It then waits for open.
+// An answer makes room for the next request, which may by then have waited too long.
+func (r *rig) overload(open *sync.WaitGroup, send func()) {
+	const rounds = 1000
+	queue := make(chan *request.Request, 100*rounds)
 	r.overloaded.Store(&queue)
-	var (
-		open    sync.WaitGroup
-		refused atomic.Int64
-	)
-	for i := range reads {
-		for _, key := range []string{"n", "absent", "absent"} {
-			open.Add(1)
-			r.StartGet([]byte(key), func(items []client.Item, err error) {
-				defer open.Done()
-				if err != nil {
-					refused.Add(1)
-				} else if len(items) != 1 || (len(items[0].Value) > 0) != (key == "n") {
-					t.Errorf("read %d of %s found %+v", i, key, items)
-				}
-			})
-		}
+	for range rounds {
+		send()
 		if time.Sleep(200 * time.Microsecond); len(queue) > 0 {
 			next := <-queue
 			next.MarkDelayed()
@@ -239,7 +225,47 @@ func TestARefusedReadIsNotGivenAnothersValue(t *testing.T) {
 		next := <-queue
 		next.Owner.Finished(next)
 	}
+}
+
+func TestARefusedReadIsNotGivenAnothersValue(t *testing.T) {
+	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond})
+	<-r.incr()
+	var (
+		open    sync.WaitGroup
+		refused atomic.Int64
+	)
+	r.overload(&open, func() {
+		for _, key := range []string{"n", "absent", "absent"} {
+			open.Add(1)
+			r.StartGet([]byte(key), func(items []client.Item, err error) {
+				defer open.Done()
+				if err != nil {
+					refused.Add(1)
+				} else if len(items) != 1 || (len(items[0].Value) > 0) != (key == "n") {
+					t.Errorf("a read of %s found %+v", key, items)
+				}
+			})
+		}
+	})
 	if refused.Load() == 0 {
 		t.Error("no read was refused")
 	}
+}
+
+func TestARefusedRequestIsNotGivenAnothersError(t *testing.T) {
+	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond})
+	r.Set(ctx, "n", "text", 0)
+	var open sync.WaitGroup
+	check := func(what string, err error) {
+		defer open.Done()
+		if errors.As(err, new(client.ServerError)) {
+			t.Errorf("%s got: %v", what, err)
+		}
+	}
+	r.overload(&open, func() {
+		open.Add(2)
+		r.incr() // which fails
+		r.StartGet([]byte("absent"), func(_ []client.Item, err error) { check("a read", err) })
+		r.Start(new(client.Command).Set([]byte("k"), []byte("v"), 0), func(o client.Outcome) { check("a write", o.Err) })
+	})
 }

@@ -174,7 +174,7 @@ func (g *Group[T]) refuse(now Time, r *Request[T]) {
 	if g.waitedTooLong(now, r) {
 		g.noteRefusal(now)
 	}
-	r.refusal = outcome.Overloaded
+	r.refusal, r.Shed = outcome.Overloaded, true
 	g.giveUp(now, r)
 }
 

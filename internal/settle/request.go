@@ -32,6 +32,7 @@ type Request[T any] struct {
 	Outcome      outcome.Outcome
 	Attempts     int  // times it was sent, not counting questions about it
 	Refusals     int  // times it was not applied
+	Shed         bool // it was refused here because it had waited too long, whatever the event was about
 	Started      Time // when it was submitted
 	FirstVerdict Time // when it was first committed or not applied; zero if never
 

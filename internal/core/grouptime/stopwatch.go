@@ -27,9 +27,9 @@ import (
 //     time has gained, so that both kinds of evidence must be wrong to do harm.
 //  4. Time that has been lost must not be added later, since keys have been given
 //     deadlines without it. So a leader that may have lost an election timeout
-//     or more begins a new epoch, and a report from an earlier one adds nothing,
-//     except as far as it confirms one from the latest.
-//     A voter that has not heard the last leader has an election timeout taken off its report.
+//     or more begins a new epoch. The report of a voter that has not heard the last leader
+//     counts as far as it confirms a later one. Otherwise an election timeout is taken
+//     off it, and if it is from an earlier epoch it adds nothing.
 //  5. A reading that was long on the way makes a low report, which would hide an outage.
 //     So each message echoes its receiver's clock, which bounds the delay. A low report
 //     cannot lower the result if its delay may be the cause.
@@ -188,8 +188,8 @@ func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int, limit
 			continue
 		}
 		all = append(all, reading)
-		// Twice the slack, since rule 4 may have widened the gap.
-		if gap := highest - reading; gap <= s.tolerance() || gap > 2*r.slack()+s.tolerance() {
+		// A small gap costs little, and rule 4 may have widened it.
+		if gap := highest - reading; gap <= 4*s.tolerance() || gap > r.slack()+2*s.tolerance() {
 			timely = append(timely, reading)
 		}
 	}
@@ -211,16 +211,17 @@ func reachedBy(n int, readings []int64) int64 {
 // countsFor returns r's reading, less what rule 4 takes off.
 func (s *Stopwatch) countsFor(r *report, all []*report, epoch uint64) int64 {
 	reading := r.At(s.w.Now)
-	if r.epoch == epoch && r.term < s.lastTerm {
-		return reading - s.tolerance()
-	}
-	if r.epoch == epoch {
+	if r.epoch == epoch && r.term >= s.lastTerm {
 		return reading
 	}
-	for _, latest := range all {
-		if latest.epoch == epoch && (latest.offset-r.offset).Abs() < 5*s.w.ElectionTimeout {
-			return min(reading, latest.At(s.w.Now))
+	for _, o := range all {
+		later := o.epoch == epoch && (r.epoch < epoch || o.term >= s.lastTerm)
+		if later && (o.offset-r.offset).Abs() < 5*s.w.ElectionTimeout {
+			return min(reading, o.At(s.w.Now))
 		}
+	}
+	if r.epoch == epoch {
+		return reading - s.tolerance()
 	}
 	return s.Now()
 }

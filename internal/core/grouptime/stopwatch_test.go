@@ -163,3 +163,22 @@ func TestAClockThatWasSetBackDoesNotVouchForALateReading(t *testing.T) {
 		}
 	}
 }
+
+// The last leader lost 700 ms, and so did group time. Two voters did not hear it, and their round trips are slow.
+func TestOnlyARightClockConfirmsAReportFromTheLeaderBefore(t *testing.T) {
+	const last, wall, outage, lost, hour = 10_000_000, 50_000_000, 9000, 700, 3_600_000
+	for own, want := range map[int64]int64{outage: outage, hour: outage + lost - 1000} {
+		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall}}
+		members := cluster.Founders([]cluster.NodeID{1, 2, 3})
+		s := NewStopwatch(w, members.List[0].Replica, disk.Stopwatch{})
+		s.Hold(7, kv.Stamp{Time: last, Stopwatch: last})
+		s.Hear(members.List[0].Replica, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + own, Echo: wall})
+		for _, m := range members.List[1:] {
+			s.Hear(m.Replica, message.Stopwatch{Epoch: 1, Term: 6, Reading: last + outage + lost, Echo: wall - 500})
+		}
+		s.Resume(8, members, last+outage+lost+10)
+		if got := s.Now() - last; got != want {
+			t.Errorf("with its own report at %d, the leader added %d ms, want %d", own, got, want)
+		}
+	}
+}
