@@ -92,7 +92,7 @@ func measureOverloadKill(ctx context.Context, cfg *Config, k Kind) (*impact.Row,
 
 		elected, _, err := firstElections(t.cluster.Nodes(), killed)
 		for g, at := range elected {
-			if before.Groups[g].Leader == leader.ID {
+			if int(g) < len(before.Groups) && before.Groups[g].Leader == leader.ID { // not the placement group
 				f.Elected = append(f.Elected, at)
 			}
 		}
