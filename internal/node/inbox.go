@@ -23,6 +23,8 @@ const leastQuota = 2048
 //
 // It takes only a quota of requests for each turn, and connections that have more
 // wait in line. Otherwise reading a surge could leave the loop no processor time.
+// The quota is well above what a turn serves: a request that is left unread cannot be
+// marked or refused, and it holds up the questions behind it.
 //
 // Invariant: there is a backlog only while the mail holds its quota of requests.
 type inbox struct {
