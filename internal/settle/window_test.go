@@ -244,3 +244,39 @@ func TestInAnOverloadAnOpenWriteIsNotSentTwiceAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// waitBehindOthers lets time pass while n1 is alive, and busy with other requests.
+func (s *story) waitBehindOthers(d time.Duration) {
+	for range d / (electionTimeout / 8) {
+		s.wait(electionTimeout / 8)
+		s.Leader(s.now, 1, 3, 1)
+	}
+}
+
+// To refuse it would leave its fate unknown, though its caller has time left.
+func TestAHeldWriteThatMayHaveTakenEffectIsNotGivenUp(t *testing.T) {
+	s := narrowed(t)
+	s.inLastingOverload()
+	b, c := resumed, settled
+	b.Deadline = s.now + 10*time.Second
+	c.Deadline = b.Deadline
+	s.submit('b', b)
+	s.submit('c', c)
+	s.waitBehindOthers(9 * time.Second)
+	s.expect("c is not-applied overloaded")
+	s.answer("n1 REQ a", committed)
+	s.answer("n1 REQ b", committed)
+	s.expect("a is committed", "n1 REQ b", "b is committed")
+}
+
+func TestByDefaultAHeldWriteWaitsForHalfOfItsTimeWithoutASurgeOrAnElection(t *testing.T) {
+	s := narrowed(t)
+	s.cfg.Impatient = true
+	b := settled
+	b.Deadline = s.now + 10*time.Second // the client's default
+	s.submit('b', b)
+	s.waitBehindOthers(4800 * time.Millisecond)
+	s.expect()
+	s.waitBehindOthers(200 * time.Millisecond)
+	s.expect("b is not-applied overloaded")
+}

@@ -115,6 +115,7 @@ func TestALowReportCountsUnlessItsDelayExplainsIt(t *testing.T) {
 		"the same, from the leader before":   {message.Stopwatch{Term: 6, Reading: last - 5, Slack: minute, Echo: wall}, minute},
 		"it may be of any age":               {message.Stopwatch{Reading: last}, minute},
 		"it was late, but not by so much":    {message.Stopwatch{Reading: last - 5000, Echo: wall - 5000}, 0},
+		"it was late by three seconds less":  {message.Stopwatch{Reading: last, Echo: wall - minute + 3000}, 0},
 		"our clock was set back since":       {message.Stopwatch{Reading: last, Echo: wall + minute}, minute},
 		"it is no later than an election is": {message.Stopwatch{Reading: last + minute - 900}, minute - 900},
 	} {
@@ -179,6 +180,21 @@ func TestOnlyARightClockConfirmsAReportFromTheLeaderBefore(t *testing.T) {
 		s.Resume(8, members, last+outage+lost+10)
 		if got := s.Now() - last; got != want {
 			t.Errorf("with its own report at %d, the leader added %d ms, want %d", own, got, want)
+		}
+	}
+}
+
+// The leader of term 7 lost time that a late message from term 6 still has, or a clock has jumped between them.
+func TestAReadingFromAnEarlierTermIsIgnored(t *testing.T) {
+	const self, reading, wall, hour = 1, 10_000_000, 50_000_000, 3_600_000
+	for _, ahead := range []int64{900, hour, -hour} {
+		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall}}
+		s := NewStopwatch(w, self, disk.Stopwatch{})
+		s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: reading, Echo: wall})
+		s.Hear(self, message.Stopwatch{Epoch: 1, Term: 6, Reading: reading + ahead, Echo: wall})
+		want := message.Stopwatch{Epoch: 1, Term: 7, Reading: reading}
+		if got := s.Report(); got != want {
+			t.Errorf("after a reading that is %d ms ahead, the report is %+v, want %+v", ahead, got, want)
 		}
 	}
 }
