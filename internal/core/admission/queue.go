@@ -116,7 +116,10 @@ func (q *Queue) Offer(r *request.Request) (taken bool) {
 }
 
 // Take counts r as taken, whatever the limit is.
-func (q *Queue) Take(r *request.Request) { q.charge(cost(r)) }
+func (q *Queue) Take(r *request.Request) {
+	q.w.Load.Taken++
+	q.charge(cost(r))
+}
 
 func (q *Queue) charge(cost int) {
 	q.inFlight += cost
@@ -154,6 +157,7 @@ func (q *Queue) Done(r *request.Request, served bool) {
 		q.marked = q.w.Now.Running
 		r.MarkDelayed()
 	}
+	q.w.Load.Taken--
 	q.charge(-c)
 }
 
