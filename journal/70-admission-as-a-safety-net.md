@@ -1,6 +1,7 @@
 # 70. Admission as a safety net
 
 It replaces the limits of [62](62-one-overload-control.md), and keeps that design's queue, marks and window.
+The client's waits have [changed since](75-the-promise-in-a-surge.md).
 
 ## The problem
 
