@@ -39,6 +39,7 @@ const (
 	flagPeers
 	flagStale
 	flagStopwatch
+	flagSlack // of the stopwatch; the first records of version 4 have none
 )
 
 // maxSize returns a size that r's encoding does not exceed.
@@ -65,6 +66,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if s.Stopwatch.Epoch != 0 {
 		flags |= flagStopwatch
 	}
+	if s.Stopwatch.Slack != 0 {
+		flags |= flagSlack
+	}
 	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
 		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
 	for _, e := range r.run.Entries {
@@ -75,7 +79,10 @@ func (r *record) appendTo(b []byte) []byte {
 		b = appendPeers(b, &s)
 	}
 	if flags&flagStopwatch != 0 {
-		b = binary.AppendVarint(appendUvarints(b, s.Stopwatch.Epoch, s.Stopwatch.Term, uint64(s.Stopwatch.Slack)), s.Stopwatch.Started)
+		b = binary.AppendVarint(appendUvarints(b, s.Stopwatch.Epoch, s.Stopwatch.Term), s.Stopwatch.Started)
+	}
+	if flags&flagSlack != 0 {
+		b = binary.AppendVarint(b, s.Stopwatch.Slack)
 	}
 	return b
 }
@@ -143,7 +150,10 @@ func (d *decoder) record(covered Covered) (r record) {
 		d.peers(&r.head.State)
 	}
 	if flags&flagStopwatch != 0 {
-		r.head.State.Stopwatch = disk.Stopwatch{Epoch: d.uvarint(), Term: d.uvarint(), Slack: int64(d.uvarint()), Started: d.varint()}
+		r.head.State.Stopwatch = disk.Stopwatch{Epoch: d.uvarint(), Term: d.uvarint(), Started: d.varint()}
+	}
+	if flags&flagSlack != 0 {
+		r.head.State.Stopwatch.Slack = d.varint()
 	}
 	return r
 }
