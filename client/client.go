@@ -67,7 +67,7 @@ type Options struct {
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough
 // for a process. Each consensus group and each connection has a lock of its own;
-// nothing else is shared between requests.
+// requests share nothing else but the time of the last refusal.
 type Client struct {
 	opts        Options
 	impatient   bool         // no Timeout was given

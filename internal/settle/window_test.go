@@ -101,10 +101,7 @@ func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.
 	c.Deadline = b.Deadline
 	s.submit('b', b)
 	s.submit('c', c)
-	for range wait/(electionTimeout/8) - 1 { // the node is alive, and busy with others
-		s.wait(electionTimeout / 8)
-		s.Leader(s.now, 1, 3, 1)
-	}
+	s.waitBehindOthers(wait - electionTimeout/8)
 	s.expect()
 	s.wait(electionTimeout / 4)
 	s.Leader(s.now, 1, 3, 1)
@@ -139,10 +136,7 @@ func TestHeldRequestsAreNotOvertaken(t *testing.T) {
 	patient := settled
 	patient.Deadline = s.now + 10*time.Second
 	s.submit('b', patient)
-	for range 4 * time.Second / (electionTimeout / 8) {
-		s.wait(electionTimeout / 8)
-		s.Leader(s.now, 1, 3, 1)
-	}
+	s.waitBehindOthers(4 * time.Second)
 	s.submit('c', settled)
 	s.answer("n1 REQ a", committed)
 	s.expect("a is committed", "n1 REQ b FAILFAST TERM 3", "n1 REQ c FAILFAST TERM 3")

@@ -142,7 +142,7 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 // Resumed reports whether Resume has been called for term.
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
-// Resume applies rules 3 and 4, before the leader of term stamps its first entry at groupTime.
+// Resume applies rules 3 to 5, before the leader of term stamps its first entry at groupTime.
 func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
 	var (
 		reports []*report
