@@ -21,10 +21,10 @@ import (
 // An operator runs subcommands against a cluster.
 type operator struct {
 	*local.Cluster
-	t *testing.T
+	t testing.TB
 }
 
-func operate(t *testing.T, cfg local.Config) operator { return operator{startCluster(t, cfg), t} }
+func operate(t testing.TB, cfg local.Config) operator { return operator{startCluster(t, cfg), t} }
 
 func (o operator) run(subcommand string, args ...string) []byte {
 	o.t.Helper()
@@ -84,7 +84,7 @@ func (o operator) awaitSettled() server.Status {
 	})
 }
 
-func jsonLines[T any](t *testing.T, out []byte) (values []T) {
+func jsonLines[T any](t testing.TB, out []byte) (values []T) {
 	t.Helper()
 	for line := range bytes.Lines(out) {
 		var v T
@@ -96,7 +96,7 @@ func jsonLines[T any](t *testing.T, out []byte) (values []T) {
 
 // checkChanges checks that changes are all definite, and that the committed
 // ones, no more and no fewer, lead from one membership to the other.
-func checkChanges(t *testing.T, before, after server.Status, changes []server.Change) {
+func checkChanges(t testing.TB, before, after server.Status, changes []server.Change) {
 	t.Helper()
 	is := append(after.Groups, after.Placement)
 	for i, was := range append(before.Groups, before.Placement) {
@@ -143,7 +143,7 @@ func keyIn(c *local.Cluster, g cluster.GroupID) string {
 // A tally counts up a key in each of some groups until the test ends. The test
 // fails if any write does not commit, or is lost or doubled.
 type tally struct {
-	t      *testing.T
+	t      testing.TB
 	counts []atomic.Int64
 }
 

@@ -32,7 +32,7 @@ func (o operator) awaitListed(name string, n loneNode) {
 }
 
 // awaitReplacedExit waits until n's process has ended as that of a replaced node does.
-func awaitReplacedExit(t *testing.T, n *local.Node) {
+func awaitReplacedExit(t testing.TB, n *local.Node) {
 	t.Helper()
 	eventually(t, "the replaced process stops", func() bool { return n.State() == local.Down })
 	if !n.Removed() || !strings.Contains(n.Tail(1), "has been replaced") {
@@ -132,7 +132,7 @@ func TestOlderFolderAtTheSameAddressStops(t *testing.T) {
 
 // expectNoUnknownOnWaking wakes a replaced process with a write waiting for it. It
 // reaches a majority, so it may hang up but may not say unknown.
-func expectNoUnknownOnWaking(t *testing.T, old *local.Node, atOld *conn) {
+func expectNoUnknownOnWaking(t testing.TB, old *local.Node, atOld *conn) {
 	t.Helper()
 	atOld.send("REQ", newID(), "SET", "k", "after")
 	must(t, atOld.flush())

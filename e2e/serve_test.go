@@ -17,7 +17,7 @@ import (
 // A loneNode is a process started by hand, as a user would.
 type loneNode struct{ addr, peer, admin, data string }
 
-func newLoneNode(t *testing.T) loneNode {
+func newLoneNode(t testing.TB) loneNode {
 	addrs, claim, err := local.ClaimPorts()
 	must(t, err)
 	t.Cleanup(func() { claim.Close() })
@@ -29,7 +29,7 @@ func (n loneNode) args(more ...string) []string {
 }
 
 // start returns once the node answers, whether or not it has a cluster.
-func (n loneNode) start(t *testing.T, more ...string) {
+func (n loneNode) start(t testing.TB, more ...string) {
 	var log bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), binary(t), n.args(more...)...)
 	cmd.Stderr = &log
@@ -46,7 +46,7 @@ func (n loneNode) start(t *testing.T, more ...string) {
 }
 
 // exitsWith checks that verdict exits with status 1, and says why.
-func exitsWith(t *testing.T, why string, args ...string) {
+func exitsWith(t testing.TB, why string, args ...string) {
 	t.Helper()
 	cmd := exec.CommandContext(bounded(t), binary(t), args...)
 	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 1 || !bytes.Contains(out, []byte(why)) {

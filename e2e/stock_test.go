@@ -42,7 +42,7 @@ const stockSeats = 20
 func seatKey(t *testing.T, i int) string { return fmt.Sprintf("%s:{%d}", t.Name(), i) }
 
 // same fails the test unless got prints as want does.
-func same(t *testing.T, got, want any) {
+func same(t testing.TB, got, want any) {
 	t.Helper()
 	if fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Fatalf("got %v, want %v", got, want)

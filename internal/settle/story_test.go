@@ -20,7 +20,7 @@ var settings = cluster.Settings{ElectionTimeout: electionTimeout, SuspectAfter: 
 // n1 in the order n2, n3. Nodes answer pings at once, unless they are frozen.
 type story struct {
 	*Group[byte]
-	t       *testing.T
+	t       testing.TB
 	now     Time
 	lines   []string
 	tickets map[string]Ticket // the latest for each of "n1 REQ a", "n2 FATE a"…
@@ -30,7 +30,7 @@ type story struct {
 	frozen  [4]bool
 }
 
-func newStory(t *testing.T) *story {
+func newStory(t testing.TB) *story {
 	s := &story{t: t, now: time.Hour, tickets: map[string]Ticket{}}
 	s.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 5000}, []cluster.NodeID{1, 2, 3}, s)
 	s.route.turn = 0

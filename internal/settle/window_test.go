@@ -53,7 +53,7 @@ func TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle(t *testing.T) {
 }
 
 // narrowed returns a story whose window is full of writes named a.
-func narrowed(t *testing.T) *story {
+func narrowed(t testing.TB) *story {
 	s := newStory(t)
 	for range window.Least {
 		s.submit('a', settled)

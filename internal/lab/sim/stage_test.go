@@ -3,7 +3,6 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
-	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -31,23 +31,23 @@ type stage struct {
 const grace = 5 * timeout
 
 // tell runs a story on one whole group, under several timings.
-func tell(t *testing.T, replicas int, story func(*stage)) {
+func tell(t mark.Test, replicas int, story func(*stage)) {
 	t.Helper()
 	tellTimes(t, 10, replicas, story)
 }
 
-func tellTimes(t *testing.T, timings uint64, replicas int, story func(*stage)) {
+func tellTimes(t mark.Test, timings uint64, replicas int, story func(*stage)) {
 	t.Helper()
 	tellOn(t, timings, replicas, replicas+1, story)
 }
 
 // tellAmong is tell with a choice of how many nodes there are. The spare ones come last.
-func tellAmong(t *testing.T, replicas, nodes int, story func(*stage)) {
+func tellAmong(t mark.Test, replicas, nodes int, story func(*stage)) {
 	t.Helper()
 	tellOn(t, 10, replicas, nodes, story)
 }
 
-func tellOn(t *testing.T, timings uint64, replicas, nodes int, story func(*stage)) {
+func tellOn(t mark.Test, timings uint64, replicas, nodes int, story func(*stage)) {
 	t.Helper()
 	t.Parallel()
 	trace := openTrace(t)
