@@ -161,7 +161,11 @@ func (c *conn) dropUpcoming() {
 	}
 }
 
+// recycle gives k to the pool, from which any connection may take it.
 func (k *call) recycle() {
+	if k.queued {
+		panic("api: a call that is still queued was recycled")
+	}
 	buf, items, class := k.buf[:0], k.one[0].Items[:0], k.class
 	if cap(buf)+cap(items) > maxPooled<<class {
 		buf, items = nil, nil
@@ -186,8 +190,13 @@ func (q *callQueue) nextToFetch() *call {
 	return q.passed.nextInQueue
 }
 
+// push puts k last. A call that is in the queue already keeps its place.
 func (q *callQueue) push(k *call) {
-	if k.queued = true; q.head == nil {
+	if k.queued {
+		return
+	}
+	k.queued = true
+	if q.head == nil {
 		q.head = k
 	} else {
 		q.tail.nextInQueue = k
@@ -204,6 +213,7 @@ func (q *callQueue) pop() *call {
 		q.passed = nil
 	}
 	q.fetched -= k.fetched
+	k.queued, k.nextInQueue = false, nil
 	return k
 }
 
