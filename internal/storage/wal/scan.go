@@ -18,6 +18,7 @@ type scan struct {
 	number   uint64
 	fileSize int64
 	batches  []batch
+	tooNew   error // a later release has added to the segment
 }
 
 type batch struct {
@@ -88,6 +89,9 @@ func (f folder) scanAll(numbers []uint64, s survey, covered Covered) ([]scan, er
 				return err
 			}
 			scans[i] = scanSegment(data, number, s.salt, covered)
+			if err := scans[i].tooNew; err != nil {
+				return fmt.Errorf("%s: %w", f.path(number), err)
+			}
 			return nil
 		})
 	}
@@ -99,7 +103,11 @@ func scanSegment(data []byte, number, salt uint64, covered Covered) scan {
 	s := scan{number: number, fileSize: int64(len(data))}
 	for at := int64(0); at < s.fileSize; {
 		h, err := parseHeader(data[at:])
-		if err == nil && h.segment == number && h.offset == at && (h.salt == salt || salt == 0) {
+		if err != errNoHeader && h.segment == number && h.offset == at && (h.salt == salt || salt == 0) {
+			if err != nil {
+				s.tooNew = err
+				return s
+			}
 			if b, ok := parseBatch(h, data[at:], covered); ok {
 				s.batches = append(s.batches, b)
 				at = b.end()

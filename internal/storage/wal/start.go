@@ -29,7 +29,11 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	}
 	l.size.Add(w.current.size)
 	w.supply.order(w.current.number+1, l.Size())
-	if err := restate(groups); err != nil {
+	err := r.endOlderSegment(w)
+	if err == nil {
+		err = restate(groups)
+	}
+	if err != nil {
 		w.current.file.Close()
 		w.supply.close()
 		return nil, err
@@ -68,6 +72,18 @@ func (r *Recovery) resume(w *writer) (err error) {
 	}
 	w.current.file, err = r.fs.Open(r.path(tail.number))
 	return err
+}
+
+// endOlderSegment ends w's segment with an empty batch, if an older version began it.
+// The first records of this version then begin a segment, where that one looks for them.
+func (r *Recovery) endOlderSegment(w *writer) error {
+	tail := r.scan(w.current.number)
+	if tail == nil || len(tail.batches) == 0 || tail.batches[0].version == Version {
+		return nil
+	}
+	w.current.capacity = w.current.size
+	w.begin()
+	return w.commit(0)
 }
 
 func (f folder) sync(number uint64) error {
