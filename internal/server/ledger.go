@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 type ledger struct {
 	Open   []Change `json:"open"`
 	Closed uint64   `json:"closed"`
+
+	// Before has the members for which each open change was chosen. A ledger of an older release lacks them.
+	Before map[cluster.GroupID]cluster.Members `json:"before,omitempty"`
 }
 
 func changeKey(n uint64) []byte { return strconv.AppendUint([]byte("change/"), n, 10) }
@@ -38,9 +42,22 @@ func (l *ledger) busy(g cluster.GroupID) bool {
 	return slices.ContainsFunc(l.Open, func(c Change) bool { return c.Group == g })
 }
 
+func (l *ledger) holds(id outcome.ID) bool {
+	return slices.ContainsFunc(l.Open, func(c Change) bool { return c.ID == id })
+}
+
+// open enters a change that was chosen for the given members.
+func (l *ledger) open(c Change, before cluster.Members) {
+	if l.Before == nil {
+		l.Before = map[cluster.GroupID]cluster.Members{}
+	}
+	l.Open, l.Before[c.Group] = append(l.Open, c), before
+}
+
 // close takes a change out of Open, and returns the step that files it.
 func (l *ledger) close(c Change) command.Step {
 	l.Open = slices.DeleteFunc(l.Open, func(open Change) bool { return open.ID == c.ID })
+	delete(l.Before, c.Group)
 	l.Closed++
 	return setJSON(changeKey(l.Closed-1), c, ledgerTTL)
 }
