@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +19,9 @@ import (
 const orderHelp = `
 
 The cluster does the work; this command records what is wanted, and follows it
-until it is done. Interrupting it stops nothing. With --json it prints a line for
-each membership change, with its request ID and outcome; in a dry run, a line for
-each move. Progress goes to standard error.`
+until it is done. It fails if a move is called off. Interrupting it stops nothing.
+With --json it prints a line for each membership change, with its request ID and
+outcome; in a dry run, a line for each move. Progress goes to standard error.`
 
 const (
 	followInterval = 100 * time.Millisecond
@@ -85,14 +86,16 @@ func describeMove(m server.Move) string {
 // follow prints each change to the plan's groups, until they have all moved. It
 // outlives the death of any node, the one asked included.
 func (o *orderer) follow(ctx context.Context, plan server.Plan, out, notes io.Writer) error {
-	planned := func(g cluster.GroupID) bool {
-		return slices.ContainsFunc(plan.Moves, func(m server.Move) bool { return m.Group == g })
+	var groups []cluster.GroupID
+	for _, m := range plan.Moves {
+		groups = append(groups, m.Group)
 	}
+	planned := func(g cluster.GroupID) bool { return slices.Contains(groups, g) }
 	o.addrs = append(o.addrs, plan.Addrs...)
 	left, noted, cursor := plan.Moves, time.Now(), plan.Cursor
 	for {
 		var p server.Progress
-		err := o.admin(ctx, "progress", server.ProgressRequest{Cursor: cursor}, &p)
+		err := o.admin(ctx, "progress", server.ProgressRequest{Cursor: cursor, Groups: groups}, &p)
 		if err != nil {
 			o.addrs = append(o.addrs[1:], o.addrs[0])
 		} else {
@@ -102,12 +105,13 @@ func (o *orderer) follow(ctx context.Context, plan server.Plan, out, notes io.Wr
 				}
 			}
 			p.Moves = slices.DeleteFunc(p.Moves, func(m server.Move) bool { return !planned(m.Group) })
+			calledOff := o.calledOff(plan, p.Voters)
 			if len(p.Moves) != len(left) {
-				fmt.Fprintf(notes, "%d of %d groups have moved\n", len(plan.Moves)-len(p.Moves), len(plan.Moves))
+				fmt.Fprintf(notes, "%d of %d groups have moved\n", len(plan.Moves)-len(p.Moves)-len(calledOff), len(plan.Moves))
 				noted = time.Now()
 			}
 			if left, cursor = p.Moves, p.Cursor; len(left) == 0 && !p.More {
-				return nil
+				return errors.Join(calledOff...)
 			} else if p.Paused {
 				err = errors.New("placement is paused")
 			}
@@ -122,6 +126,25 @@ func (o *orderer) follow(ctx context.Context, plan server.Plan, out, notes io.Wr
 			return errors.New("interrupted; the moves go on, and 'verdict status' shows them")
 		}
 	}
+}
+
+// calledOff returns an error for each group that has come to rest where the order did
+// not want it. Another order can cause that, and so can the death of a move's target.
+func (o *orderer) calledOff(plan server.Plan, voters map[cluster.GroupID][]string) (errs []error) {
+	for _, m := range plan.Moves {
+		names, atRest := voters[m.Group]
+		leaving := m.Leaving
+		if source := cmp.Or(o.Node, o.From); source != "" {
+			leaving = []string{source} // any other is leaving by an earlier order
+		}
+		stays := slices.ContainsFunc(leaving, func(name string) bool { return slices.Contains(names, name) })
+		missed := o.To != "" && !slices.Contains(names, o.To)
+		if atRest && (stays || missed) {
+			errs = append(errs, fmt.Errorf("the move of group %s (%s) was called off, and its voters are %s; see 'verdict status', and give the order again",
+				groupLabel(m.Group), describeMove(m), strings.Join(names, " ")))
+		}
+	}
+	return errs
 }
 
 func noteStall(w io.Writer, left []server.Move, err error) {

@@ -65,6 +65,8 @@ func (l *ledger) close(c Change) command.Step {
 // A ProgressRequest is the argument of the verb progress.
 type ProgressRequest struct {
 	Cursor uint64 `json:"cursor"` // the first change wanted
+
+	Groups []cluster.GroupID `json:"groups,omitempty"` // whose voters are wanted
 }
 
 // Progress says how the controller's work is going.
@@ -74,6 +76,8 @@ type Progress struct {
 	More    bool     `json:"more"`    // there are further changes already
 	Moves   []Move   `json:"moves"`   // not yet finished
 	Paused  bool     `json:"paused"`
+
+	Voters map[cluster.GroupID][]string `json:"voters,omitempty"` // of the groups asked about, if they have no move
 }
 
 func (s *server) progress(ctx context.Context, req ProgressRequest) (Progress, error) {
@@ -84,7 +88,13 @@ func (s *server) progress(ctx context.Context, req ProgressRequest) (Progress, e
 	first := min(req.Cursor, a.ledger.Closed) // a recovery can set the ledger back
 	p := Progress{Cursor: min(a.ledger.Closed, first+maxProgress), Paused: a.m.Paused}
 	p.More = p.Cursor < a.ledger.Closed
-	p.Moves = moves(a.m, func(g cluster.GroupID) bool { return a.ledger.busy(g) || !placement.Settled(a.m.Group(g)) })
+	moving := func(g cluster.GroupID) bool { return a.ledger.busy(g) || !placement.Settled(a.m.Group(g)) }
+	p.Moves, p.Voters = moves(a.m, moving), map[cluster.GroupID][]string{}
+	for _, g := range req.Groups {
+		if placement.CheckGroup(a.m, g) == nil && !moving(g) {
+			p.Voters[g] = namesOf(a.m, a.m.Group(g).Intended)
+		}
+	}
 	p.Changes, err = s.readChanges(ctx, first, p.Cursor)
 	return p, err
 }
