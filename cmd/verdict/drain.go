@@ -11,6 +11,7 @@ func init() {
 	}
 	o := newOrderer(cmd)
 	cmd.Flags().BoolVar(&o.Undo, "undo", false, "let the node be given replicas again, as by 'verdict rebalance'")
+	cmd.Flags().BoolVar(&o.CrowdZones, "crowd-zones", false, "drain even if more of a group's replicas then share a zone")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		o.Node = args[0]
 		return o.run(cmd)

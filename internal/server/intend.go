@@ -18,6 +18,8 @@ type Order struct {
 	All    bool              `json:"all"`    // move: every data group that can go that way
 	From   string            `json:"from"`   // move; by default the busiest
 	To     string            `json:"to"`     // move; by default the idlest
+
+	CrowdZones bool `json:"crowd_zones,omitempty"` // drain: also if more of a group's replicas then share a zone
 }
 
 // A Plan is the reply to an [Order]. The controller carries it out.
@@ -82,6 +84,9 @@ func (s *server) drain(ctx context.Context, o Order) (Plan, error) {
 		return s.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) { return placement.Undrain(m, o.Node) }, nil)
 	}
 	return s.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
+		if o.CrowdZones {
+			return placement.DrainCrowding(m, v, o.Node)
+		}
 		return placement.Drain(m, v, o.Node)
 	}, func(m *cluster.Map, g *cluster.Group) bool {
 		n, _ := m.Named(o.Node)

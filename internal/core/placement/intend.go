@@ -9,7 +9,17 @@ import (
 )
 
 // Drain intends all of a node's replicas for other nodes, and keeps new ones off it.
+// It refuses to spread a group less evenly over the zones.
 func Drain(m *cluster.Map, v View, name string) (*cluster.Map, error) {
+	return drain(m, v, name, false)
+}
+
+// DrainCrowding is [Drain] without that refusal, for a zone that is gone for good.
+func DrainCrowding(m *cluster.Map, v View, name string) (*cluster.Map, error) {
+	return drain(m, v, name, true)
+}
+
+func drain(m *cluster.Map, v View, name string, mayCrowd bool) (*cluster.Map, error) {
 	n, err := Find(m, name)
 	if err != nil {
 		return nil, err
@@ -25,6 +35,9 @@ func Drain(m *cluster.Map, v View, name string) (*cluster.Map, error) {
 		to := d.bestHost(g, n.ID)
 		if to == 0 {
 			return nil, errNoHost(d, g)
+		}
+		if !mayCrowd && d.zoneCost(g, n.ID, to) > 0 {
+			return nil, fmt.Errorf("the drain would put more replicas of %s in one zone; start a node in zone %q first, or allow it with --crowd-zones", GroupName(g), n.Zone)
 		}
 		d.swap(g, n.ID, to)
 	}

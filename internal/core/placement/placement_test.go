@@ -170,7 +170,7 @@ func TestMovesAlwaysFinishSafely(t *testing.T) {
 				n, m := c.m.Nodes[r.IntN(len(c.m.Nodes))], c.m
 				switch r.IntN(10) {
 				case 0:
-					m, _ = Drain(m, c.view(), n.Name)
+					m, _ = DrainCrowding(m, c.view(), n.Name)
 				case 1:
 					m, _ = Undrain(m, n.Name)
 				case 2:
