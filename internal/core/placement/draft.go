@@ -118,18 +118,29 @@ func (d *draft) even(groups []cluster.GroupID) {
 func (d *draft) evenOnce(groups []cluster.GroupID) bool {
 	hosts := d.busiestFirst(d.hosts)
 	for _, from := range hosts {
+		closed := map[string]bool{} // the zones to which none of from's replicas may go
 		for _, to := range slices.Backward(hosts) {
 			if d.load[from]-d.load[to] < 2 {
 				break
 			}
+			target, _ := d.Node(to)
+			if closed[target.Zone] {
+				continue
+			}
+			open := false
 			for i, g := range groups {
-				if d.intends(g, from) && !d.intends(g, to) && d.zoneCost(g, from, to) <= 0 {
+				if !d.intends(g, from) || d.zoneCost(g, from, to) > 0 {
+					continue
+				}
+				open = true
+				if !d.intends(g, to) {
 					d.swap(g, from, to)
 					copy(groups[i:], groups[i+1:])
 					groups[len(groups)-1] = g
 					return true
 				}
 			}
+			closed[target.Zone] = !open
 		}
 	}
 	return false
