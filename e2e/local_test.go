@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -164,5 +166,27 @@ func TestDemo(t *testing.T) {
 	}
 	if left, _ := filepath.Glob(filepath.Join(temp, "*")); len(left) > 0 {
 		t.Errorf("the demo left %v behind", left)
+	}
+}
+
+// A wrapper of the binary fails init, as Ctrl-C would, before or after it has done its work.
+func TestLocalStartsAgainAfterItsFirstStartWasInterrupted(t *testing.T) {
+	for name, work := range map[string]string{"before init": ":", "after init": `"$verdict" "$@"`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wrapper := filepath.Join(t.TempDir(), "verdict")
+			script := fmt.Sprintf("#!/bin/sh\nverdict='%s'\n[ \"$1\" = init ] || exec \"$verdict\" \"$@\"\n%s\nexit 1\n", binary(t), work)
+			syscall.ForkLock.RLock() // or another test's child may hold the file open for writing, and it cannot be run
+			err := os.WriteFile(wrapper, []byte(script), 0o755)
+			syscall.ForkLock.RUnlock()
+			must(t, err)
+
+			cfg := local.Config{Binary: wrapper, Dir: t.TempDir(), Nodes: 3, Groups: 2}
+			if c, err := local.Start(bounded(t), cfg); err == nil {
+				c.Close()
+				t.Fatal("the first start was not interrupted")
+			}
+			dial(t, startCluster(t, cfg).Addrs()[0]).commit(newID(), "SET", "seat", "ann")
+		})
 	}
 }

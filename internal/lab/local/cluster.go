@@ -37,6 +37,8 @@ type Cluster struct {
 	keys   keys
 	sites  []site // of all nodes, removed ones too
 
+	founding bool // see [layout]
+
 	mu     sync.Mutex
 	nodes  []*Node
 	claims []io.Closer // on the nodes' ports
@@ -136,9 +138,18 @@ func (c *Cluster) found(ctx context.Context) error {
 	if c.cfg.Backup != "" {
 		subcommand, source = "restore", c.cfg.Backup
 	}
-	if _, err := c.Run(ctx, subcommand, source, "--nodes", strings.Join(peers, ","), "--replicas", strconv.Itoa(c.cfg.Replicas)); err != nil {
+	// The nodes record their addresses as soon as init reaches them, so the layout must come first.
+	interrupted := c.founding
+	c.founding = true
+	if err := c.writeLayout(); err != nil {
 		return err
 	}
+	_, err := c.Run(ctx, subcommand, source, "--nodes", strings.Join(peers, ","), "--replicas", strconv.Itoa(c.cfg.Replicas))
+	finishedBefore := err != nil && interrupted && strings.Contains(err.Error(), "already belongs to cluster")
+	if err != nil && !finishedBefore {
+		return err
+	}
+	c.founding = false
 	return c.writeLayout()
 }
 

@@ -7,6 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // Config describes a cluster. Only Dir is required.
@@ -59,6 +62,8 @@ func (cfg *Config) complete() (err error) {
 		return errors.New("a local cluster needs a folder for its data")
 	case cfg.Nodes < 0 || cfg.Groups < 0 || cfg.Replicas < 0:
 		return errors.New("nodes, groups and replicas must each be at least 1")
+	case cfg.Groups > placement.MaxGroups || cfg.Replicas > cluster.MaxReplicas:
+		return fmt.Errorf("a cluster has at most %d groups, of at most %d replicas", placement.MaxGroups, cluster.MaxReplicas)
 	case cfg.Replicas > cfg.Nodes:
 		return fmt.Errorf("%d replicas a group need as many nodes, not %d", cfg.Replicas, cfg.Nodes)
 	case cfg.BasePort < 0 || cfg.BasePort+portsPerNode*cfg.Nodes > 1<<16:

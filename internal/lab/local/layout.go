@@ -24,6 +24,8 @@ type layout struct {
 	Replicas int    `json:"replicas"`
 	Secure   bool   `json:"secure,omitempty"`
 	Sites    []site `json:"nodes"`
+
+	Founding bool `json:"founding,omitempty"` // init has begun, and may not have finished
 }
 
 // A site is a node's name and ports.
@@ -49,7 +51,8 @@ func (c *Cluster) plan() (sites []site, resumed bool, err error) {
 	case err == nil:
 		c.cfg.Secure = saved.Secure
 		c.cfg.Nodes, c.cfg.Groups, c.cfg.Replicas = len(saved.Sites), saved.Groups, saved.Replicas
-		return saved.Sites, true, nil
+		c.founding = saved.Founding
+		return saved.Sites, !saved.Founding, nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, false, err
 	}
@@ -78,7 +81,7 @@ func (c *Cluster) freeSite(i int) (site, error) {
 func nodeName(i int) string { return "n" + strconv.Itoa(i+1) }
 
 func (c *Cluster) writeLayout() error {
-	return writeJSON(c.path(layoutFile), layout{c.cfg.Groups, c.cfg.Replicas, c.cfg.Secure, c.sites})
+	return writeJSON(c.path(layoutFile), layout{c.cfg.Groups, c.cfg.Replicas, c.cfg.Secure, c.sites, c.founding})
 }
 
 // A Manifest is the content of cluster.json, which appears once every group serves.
