@@ -1,0 +1,16 @@
+# C2. A leader whose disk had failed stayed in office if the other disks were nearly full
+
+**How it showed.** Disks of one size fill together, and the leader's ran out first. The others could write, and committed every entry.
+Yet no write to that leader's groups got an answer, until an operator stepped in.
+
+**Cause.** A leader whose disk has stalled applies nothing, so it answers nobody. It hands over only to a fit follower, and one with a nearly full disk is not fit.
+The commit index moved, so it saw no reason to step down.
+
+**Fix.** A leader steps down when one of its writes has waited for twelve election timeouts, and for five times as long as the others needed to commit it.
+Voters that are not fit already elect each other. Without the second condition, disks that are all very slow would depose one leader after another, and hardly commit.
+Asking for followers that are quick would not do either: it keeps a dead disk in office for as long as the others are a little slow.
+
+**Cost.** Writes still wait for those twelve timeouts, and for an election.
+
+**Tests.** TestALeaderWithADeadDiskGivesWayToUnfitFollowers, TestALeaderWithADeadDiskGivesWayToSlowUnfitFollowers, and
+TestALeaderWhoseDiskRunsOutGivesWayToNearlyFullFollowers with the real store. TestABusyGroupCommitsThoughEveryDiskIsVerySlow guards the second condition.
