@@ -53,7 +53,7 @@ func (l *log) append(entries []*raftpb.Entry) {
 	}
 	if keep := int(entries[0].GetIndex() - l.base.Index - 1); keep != len(l.entries) {
 		l.bytes -= size(l.entries[keep:])
-		l.entries = slices.Clip(l.entries[:keep]) // Raft may still hold the old ones
+		l.entries = slices.Clip(l.entries[:keep])
 	}
 	l.entries = append(l.entries, entries...)
 	added := size(entries)
@@ -105,7 +105,7 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 			break
 		}
 	}
-	return slices.Clip(entries), nil
+	return slices.Clone(entries), nil // Raft may hold them past a trim, which clears the log's slots
 }
 
 // logBudget bounds the entries kept for a lagging member. Past half the size of

@@ -143,7 +143,6 @@ func (r *Replica) nextChunk(t *transfer) message.Chunk {
 		// It carries as much more as the log has grown since the last, so the receiver gains at any load.
 		limit := min(r.w.ChunkSize+r.log.total-t.logged, maxChunkGrowth*r.w.ChunkSize)
 		chunk.Entries, _ = r.log.Entries(chunk.Meta.Index+1, r.applied.Index+1, uint64(limit))
-		chunk.Entries = slices.Clone(chunk.Entries) // trimming the log clears its slots
 		t.next.Meta.Index += uint64(len(chunk.Entries))
 		t.logged, chunk.Last = r.log.total, t.next.Meta.Index == r.applied.Index
 	}
