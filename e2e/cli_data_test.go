@@ -3,7 +3,9 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -49,4 +51,46 @@ func TestDataCommands(t *testing.T) {
 		n.Kill()
 	}
 	run(4, "verdict cancel", "set", "seat", "ann", "--id", newID().String(), "--timeout", "2s")
+}
+
+// The command that `verdict` advises must be about the same key, or its not-applied is false.
+func TestTheAdvisedCancelIsAboutTheSameKey(t *testing.T) {
+	const key = "{gig-$50}:A1"
+	o := operate(t, local.Config{Groups: 16})
+	id := newID().String()
+	out, _ := o.Run(bounded(t), "fate", key, id) // open, with the same advice as after unknown
+	_, advice, _ := strings.Cut(string(out), "to decide it: ")
+	if advice == "" {
+		t.Fatalf("fate printed %q", out)
+	}
+	o.run("set", key, "ann", "--nx", "--id", id) // the write arrives after all
+
+	cmd := exec.CommandContext(bounded(t), "sh", "-c", advice)
+	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"), "VERDICT_ADDR="+o.Addrs()[0])
+	if out, _ := cmd.CombinedOutput(); !strings.HasPrefix(string(out), "committed") {
+		t.Errorf("the seat is %q's, but\n%s\nsays %s", strings.TrimSpace(string(o.run("get", key))), strings.TrimSpace(advice), out)
+	}
+}
+
+// The advice is pasted into a shell whose environment names another cluster.
+func TestTheAdvisedCancelIsAboutTheSameClusterWhateverTheKey(t *testing.T) {
+	o, other := operate(t, local.Config{Groups: 16}), operate(t, local.Config{Nodes: 3, Groups: 1})
+	for _, key := range []string{"plain", "-x", "", "it's `id` $(id) \\ ! \"é\"", "two\nlines\n", "\xfe\t\x1b[0m"} {
+		verdict := func(subcommand string, args ...string) string {
+			out, _ := exec.CommandContext(bounded(t), binary(t), append([]string{subcommand, "--addr", o.Addrs()[0]}, args...)...).Output()
+			return string(out)
+		}
+		id := newID().String()
+		_, advice, _ := strings.Cut(verdict("fate", "--", key, id), "to decide it: ")
+		if strings.ContainsFunc(strings.TrimSuffix(advice, "\n"), func(c rune) bool { return c < ' ' || c > '~' }) {
+			t.Errorf("a terminal may alter %q", advice)
+		}
+		verdict("set", "--id", id, "--", key, "ann")
+
+		cmd := exec.CommandContext(bounded(t), "sh", "-c", advice)
+		cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(binary(t))+":"+os.Getenv("PATH"), "VERDICT_ADDR="+other.Addrs()[0])
+		if out, _ := cmd.CombinedOutput(); !strings.HasPrefix(string(out), "committed") {
+			t.Errorf("%q has been written, but %q says %q", key, advice, out)
+		}
+	}
 }

@@ -58,7 +58,7 @@ func (r *remote) decide(cmd *cobra.Command, key string, ask func(*client.Client)
 	if r.json {
 		err = printJSON(cmd.OutOrStdout(), reportOutcome(o))
 	} else {
-		printOutcome(cmd.OutOrStdout(), key, o)
+		r.printOutcome(cmd.OutOrStdout(), key, o)
 	}
 	switch o.Status {
 	case client.Committed:
@@ -69,7 +69,7 @@ func (r *remote) decide(cmd *cobra.Command, key string, ask func(*client.Client)
 	return exitUnknown
 }
 
-func printOutcome(w io.Writer, key string, o client.Outcome) {
+func (r *remote) printOutcome(w io.Writer, key string, o client.Outcome) {
 	fmt.Fprintln(w, o)
 	if o.Status == client.Committed && o.Err == nil {
 		if result := resultOf(o); result != nil {
@@ -80,7 +80,7 @@ func printOutcome(w io.Writer, key string, o client.Outcome) {
 	}
 	fmt.Fprintln(w, "id:", o.ID)
 	if o.Status == client.Open || o.Status == client.Unknown && o.Err != client.ErrExpired && o.Err != client.ErrIDReused {
-		fmt.Fprintf(w, "to decide it: verdict cancel %q %v\n", key, o.ID)
+		r.adviseCancel(w, key, o.ID)
 	}
 }
 
