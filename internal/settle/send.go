@@ -2,6 +2,7 @@ package settle
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -18,6 +19,10 @@ type question struct {
 
 // maxQuestion is the most IDs in one FATE command.
 const maxQuestion = 1000
+
+// endlessTerm never closes, so only a replica that has confirmed that it is current answers
+// about it. About a closed term, a replica may answer that has yet to apply later ones.
+const endlessTerm = math.MaxInt64
 
 // dispatch takes r's next step at the best node for it, or blocks r if there is none. If
 // the group is overloaded, and r has expired and cannot have taken effect, it refuses r.
@@ -56,7 +61,7 @@ func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 	switch {
 	case r.Kind == Fate:
 		r.refusal = 0
-		g.enquire(t, r.ID, cmp.Or(r.Term, g.route.term))
+		g.enquire(t, r.ID, cmp.Or(r.Term, endlessTerm))
 	case r.state == fenced:
 		g.enquire(t, r.ID, r.fence)
 	case r.Kind == Write && r.state == unopened:

@@ -211,7 +211,7 @@ func TestFateWithoutATermIsNeverNotApplied(t *testing.T) {
 	s.submit('b', Request[byte]{Kind: Fate, Term: 2})
 	s.answer("n1 FATE a", termClosed)
 	s.answer("n1 FATE b", termClosed)
-	s.expect("n1 FATE TERM 3 a", "n1 FATE TERM 2 b", "a is open", "b is not-applied term-closed")
+	s.expect("n1 FATE TERM 9223372036854775807 a", "n1 FATE TERM 2 b", "a is open", "b is not-applied term-closed")
 }
 
 func TestRetryAfterIsHonoured(t *testing.T) {
