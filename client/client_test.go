@@ -189,3 +189,25 @@ func TestAdmin(t *testing.T) {
 		t.Errorf("a bad verb gives %v", err)
 	}
 }
+
+func TestAnIncrementToZeroHasWon(t *testing.T) {
+	_, c := setUp(t, 3, 1, client.Options{})
+	c.Set(ctx, "left", "1", 0)
+	o := c.Incr(ctx, "left", -1)
+	if left, _ := c.Get(ctx, "left"); !o.Won() {
+		t.Errorf("the last ticket has been taken, and %s are left, but Won is false", left.Value)
+	}
+}
+
+func TestOnlyAConditionCanLose(t *testing.T) {
+	_, c := setUp(t, 3, 1, client.Options{})
+	raw := func(name, key, arg string) client.Outcome {
+		return c.Do(ctx, new(client.Command).Raw(name, []byte(key), []byte(arg)))
+	}
+	expect(t, raw("decrby", "n", "0"), client.Committed, true, nil)
+	expect(t, raw("APPEND", "text", ""), client.Committed, true, nil)
+	expect(t, raw("SETNX", "text", "other"), client.Committed, false, nil)
+	if o := raw("INCRBY", "text", "1"); o.Won() {
+		t.Errorf("adding to a word has won: %v", o)
+	}
+}

@@ -63,7 +63,7 @@ func (d *driver) Finish(r *request) {
 		cause = ErrOverloaded // it spent its time waiting for a turn
 	}
 	o := publish(r.ID, r.Outcome, cause)
-	o.Attempts, o.Refusals = r.Attempts, r.Refusals
+	o.Attempts, o.Refusals, o.sum = r.Attempts, r.Refusals, r.Data.sum
 	if r.FirstVerdict != 0 {
 		o.FirstVerdict = r.FirstVerdict - r.Started
 	}

@@ -19,6 +19,7 @@ type job struct {
 	body      []byte // the command's words, without REQ
 	words     int
 	versioned bool // it is a GETV
+	sum       bool // see [Command]
 	wrote     func(Outcome)
 	read      ReadFunc
 }

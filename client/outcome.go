@@ -31,14 +31,21 @@ type Outcome struct {
 	Attempts     int           // how often the write was sent
 	Refusals     int           // how often it was not applied on the way
 	FirstVerdict time.Duration // from the start until an attempt was first committed or not applied
+
+	sum bool // see [Command]
 }
 
 // Won reports whether the write is committed and its conditions held: the seat
 // was held, confirmed or released. A hold on a taken seat is Committed, but lost.
 // A transaction that another client sent with MULTI has won if it was executed.
+// An Incr wins whatever its sum, and a Del if it removed a key.
+//
+// Cancel and Fate are not told the command, and take a result of 0 for a loss. After
+// them, judge an Incr by its Status and Err, or resume it [WithID] instead.
 func (o Outcome) Won() bool {
 	kind := o.Result.Kind
-	return o.Status == Committed && (kind == outcome.OK || kind == outcome.Stored || kind == outcome.Integer && o.Result.N != 0)
+	counted := kind == outcome.Integer && (o.sum || o.Result.N != 0)
+	return o.Status == Committed && (kind == outcome.OK || kind == outcome.Stored || counted)
 }
 
 func (o Outcome) String() string {

@@ -100,7 +100,7 @@ func (c *Client) startWrite(cmd *Command, refuse error, done func(Outcome), opts
 	}
 	return c.groupOf(cmd.slot).submit(now.Sub(c.epoch), refuse, func(r *request) {
 		r.Kind, r.ID, r.Fresh, r.Once = settle.Write, o.id, o.fresh, o.once
-		r.Data = job{body: append(r.Data.body[:0], cmd.body...), words: cmd.n, wrote: done}
+		r.Data = job{body: append(r.Data.body[:0], cmd.body...), words: cmd.n, sum: cmd.sum, wrote: done}
 	})
 }
 
