@@ -88,6 +88,8 @@ func decodeResult(t resp.Token) (Result, error) {
 		return Result{Kind: outcome.OK}, nil
 	}
 	switch e := ServerError(t.Text); {
+	case e.Code() == "COMMITTED": // it was executed, and only its reply is missing
+		return Result{Kind: outcome.Stored}, nil
 	case e.Code() == "OOM":
 		return Result{Kind: outcome.OutOfMemory}, e
 	case strings.Contains(e.Error(), "overflow"):

@@ -17,3 +17,12 @@ func TestAnswerAfterATransactionsIsDecoded(t *testing.T) {
 		t.Fatalf("then got %+v, %v", second, err)
 	}
 }
+
+// This is the reply that api's TestACommittedTransactionStaysSoIfItsResponseCannotBeFetched expects of CANCEL and FATE.
+func TestATransactionWhoseReplyIsOutOfReachHasWon(t *testing.T) {
+	r := resp.Reply("*6\r\n$9\r\ncommitted\r\n:3\r\n:7\r\n:1\r\n:0\r\n-COMMITTED the transaction took effect, so do not send it again\r\n")
+	a, err := decodeAnswer(&r)
+	if o := publish(NewID(), a.Outcome, a.err); err != nil || !o.Won() || o.Err != nil {
+		t.Errorf("won %v, result %+v, and Err says that nothing was changed: %v", o.Won(), o.Result, o.Err)
+	}
+}
