@@ -67,11 +67,12 @@ type Options struct {
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough
 // for a process. Each consensus group and each connection has a lock of its own;
-// requests share nothing else but the time of the last refusal.
+// requests share nothing else but a record of refusals.
 type Client struct {
 	opts        Options
 	impatient   bool         // no Timeout was given
 	refused     atomic.Int64 // see [settle.Config.Refused]
+	nested      atomic.Int32 // callbacks that are running inside a Start
 	seeds       []string
 	epoch       time.Time
 	groups      []*group

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,8 @@ type job struct {
 // Invariants:
 //  1. An event is given to logic between lock and unlock. A group's lock is taken
 //     before a connection's, and never with another group's.
-//  2. Callbacks run after the lock is released, on the goroutine of the event.
+//  2. Callbacks run after the lock is released, on the goroutine of the event
+//     unless they are nested too deeply.
 type group struct {
 	client *Client
 	id     cluster.GroupID
@@ -83,18 +85,26 @@ func (g *group) lock(now settle.Time, cause error) {
 
 // unlock ends an event. Any read that it served is given the items.
 func (g *group) unlock(items []Item) {
+	var one [1]finished // the usual case, kept off the heap
+	callBack(g.endEvent(one[:0]), items)
+}
+
+// endEvent releases the lock, and appends the callbacks that are to run to ready.
+func (g *group) endEvent(ready []finished) []finished {
 	for i := 0; i < len(g.unsent); i++ {
 		g.logic.Unsent(g.now, g.unsent[i])
 	}
 	g.unsent = g.unsent[:0]
 	g.arm()
 
-	var one [1]finished // the usual case, kept off the heap
-	ready := append(one[:0], g.finished...)
+	ready = append(ready, g.finished...)
 	clear(g.finished)
 	g.finished = g.finished[:0]
 	g.mu.Unlock()
+	return ready
+}
 
+func callBack(ready []finished, items []Item) {
 	for i := range ready {
 		if f := &ready[i]; f.wrote != nil {
 			f.wrote(f.outcome)
@@ -168,8 +178,23 @@ func (g *group) submit(now settle.Time, refuse error, fill func(*request)) handl
 		}
 		h.ticket = g.logic.Submit(g.now, r)
 	}
-	g.unlock(nil)
+	var one [1]finished
+	if ready := g.endEvent(one[:0]); len(ready) > 0 {
+		g.client.callBackInStart(ready)
+	}
 	return h
+}
+
+// callBackInStart runs the callbacks of requests that have finished inside a Start. Each may
+// start a request that is refused too, so a long chain goes on with a new stack.
+func (c *Client) callBackInStart(ready []finished) {
+	const maxNested = 100
+	defer c.nested.Add(-1)
+	if c.nested.Add(1) > maxNested {
+		go callBack(slices.Clone(ready), nil)
+	} else {
+		callBack(ready, nil)
+	}
 }
 
 func (h handle) abandon(cause error) {
