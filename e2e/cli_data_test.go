@@ -94,3 +94,15 @@ func TestTheAdvisedCancelIsAboutTheSameClusterWhateverTheKey(t *testing.T) {
 		}
 	}
 }
+
+// JSON cannot hold these bytes in a string. Either an error or another encoding would do.
+func TestGetAsJSONDoesNotAlterAValue(t *testing.T) {
+	o := operate(t, local.Config{})
+	c := dial(t, o.Addrs()[0])
+	c.commit(newID(), "SET", "seat", "\xfe")
+	out, err := o.Run(bounded(t), "get", "seat", "--json")
+	var got struct{ Value *string }
+	if err == nil && json.Unmarshal(out, &got) == nil && got.Value != nil && *got.Value != "\xfe" {
+		t.Errorf("the value %q is shown as %+q, with status 0", "\xfe", *got.Value)
+	}
+}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 )
@@ -26,6 +28,9 @@ func init() {
 		}
 		value := string(item.Value)
 		if r.json {
+			if !utf8.ValidString(args[0]) || !utf8.ValidString(value) {
+				return errors.New("the key or its value is not UTF-8, which JSON cannot hold; leave out --json")
+			}
 			report := struct {
 				Key     string  `json:"key"`
 				Value   *string `json:"value"`
