@@ -210,10 +210,10 @@ func (c *conn) authorize(args [][]byte) (*spec, error) {
 		c.quit = c.quit || is(args[0], "post") || is(args[0], "host:")
 	case c.role != auth.Admin && !c.permits(s, args):
 		err = c.errForbidden(s)
-	case c.wrongCluster && s.usesData():
-		err = errWrongCluster
 	case c.wrongDatabase && s.usesData():
 		err = errWrongDatabase
+	case c.mayBeWrongCluster && s.usesData():
+		err = c.checkCluster()
 	}
 	return s, err
 }

@@ -58,7 +58,8 @@ type conn struct {
 
 	// The client has asked for another database or cluster. It may not wait for the
 	// error, so commands that use data are refused until it asks for the right one.
-	wrongDatabase, wrongCluster bool
+	wrongDatabase, mayBeWrongCluster bool
+	cluster                          string // as the client named it
 
 	calls     int
 	upcoming  upcoming

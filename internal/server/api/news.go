@@ -70,6 +70,9 @@ func appendPush(dst []byte, kind string, numbers ...int64) []byte {
 
 // clientTagged is CLIENT TAGGED [cluster]. Its own reply is the last in order.
 func clientTagged(c *conn, args [][]byte) error {
+	if len(args) > 2 {
+		c.cluster, c.mayBeWrongCluster = string(args[2][:min(len(args[2]), maxClusterName)]), true
+	}
 	if c.version != resp.V3 {
 		return failure("ERR CLIENT TAGGED needs RESP3; send HELLO 3 first")
 	}
@@ -79,12 +82,8 @@ func clientTagged(c *conn, args [][]byte) error {
 	if len(args) > 3 {
 		return errArity("client|tagged")
 	}
-	name := c.clusterMap().Cluster
-	if len(args) > 2 {
-		c.wrongCluster = string(args[2]) != name
-	}
-	if c.wrongCluster {
-		return failure("ERR this address now belongs to cluster " + name + "; a client must be dialled anew to use it")
+	if c.checkCluster() != nil {
+		return failure("ERR this address now belongs to cluster " + c.clusterMap().Cluster + "; a client must be dialled anew to use it")
 	}
 	c.reply(appendOK)
 	c.barrier()
@@ -96,5 +95,23 @@ func clientTagged(c *conn, args [][]byte) error {
 		c.tagged, c.told = true, &told
 		c.clusterMap()
 	}
+	return nil
+}
+
+// maxClusterName is how much a connection keeps of the name that it was given. No cluster's is so long.
+const maxClusterName = 256
+
+// checkCluster fails unless the node belongs to the cluster that the client has named, if it has named one.
+func (c *conn) checkCluster() error {
+	if !c.mayBeWrongCluster {
+		return nil
+	}
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	if c.cluster != c.clusterMap().Cluster {
+		return errWrongCluster
+	}
+	c.mayBeWrongCluster = false
 	return nil
 }

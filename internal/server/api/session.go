@@ -95,7 +95,7 @@ func reset(c *conn, _ [][]byte) error {
 		c.quit = true
 		return failure("ERR a tagged connection cannot be reset; open another")
 	}
-	c.version, c.name, c.ownShare, c.wrongDatabase, c.wrongCluster = resp.V2, "", false, false, false
+	c.version, c.name, c.ownShare, c.wrongDatabase, c.mayBeWrongCluster = resp.V2, "", false, false, false
 	if c.server.cfg.Users != nil {
 		c.role, c.leaveLobby = auth.Guest, c.server.lobby.Enter(c.rawSock)
 	}
