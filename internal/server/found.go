@@ -61,12 +61,30 @@ func (s *server) found(ctx context.Context, c Charter) (none, error) {
 	if c.Map == nil {
 		return none{}, errors.New("the charter has no map")
 	}
-	a := admission{Map: c.Map, Charter: &c}
 	old, listed := c.Map.Named(s.cfg.Name)
 	if listed && !s.isMember() && c.Folders[old.Name] != s.record.Load().Folder {
-		a.Incarnation = s.chooseIncarnation(ctx, c.Map, old)
+		return none{}, s.joinFounders(ctx, c.Map)
 	}
-	return none{}, s.admit(a)
+	return none{}, s.admit(admission{Map: c.Map, Charter: &c})
+}
+
+// joinFounders has a folder that the charter does not name apply as any other
+// replacement does, since only a member can tell whether the earlier folder is needed.
+func (s *server) joinFounders(ctx context.Context, m *cluster.Map) error {
+	for _, n := range m.Nodes {
+		d, err := call[description](ctx, s, askTimeout, n.Peer, "describe", nil)
+		if err != nil || d.Cluster != m.Cluster {
+			continue
+		}
+		a, err := s.askToJoin(ctx, n.Peer)
+		if err != nil {
+			continue
+		} else if a.Map == nil {
+			return errors.New(cmp.Or(a.Refusal, a.Wait))
+		}
+		return s.admit(a)
+	}
+	return fmt.Errorf("%s has been emptied since the founding began, and no member admits it", s.cfg.Name)
 }
 
 // initCluster founds a cluster, or finishes a founding that failed part-way.
@@ -82,20 +100,22 @@ func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map
 	return s.handOut(ctx, c, nodes)
 }
 
-func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (_ *cluster.Map, err error) {
+func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
 	timeout := workTimeout
 	if c.Restored != 0 {
 		timeout = restoreTimeout
 	}
 	found := func(d description) (none, error) { return call[none](ctx, s, timeout, d.Node.Peer, "found", c) }
 
-	// Of two inits at once, only one gets past the first node.
-	if _, err = found(slices.MinFunc(nodes, func(a, b description) int { return strings.Compare(a.Folder, b.Folder) })); err == nil {
-		_, errs := each(nodes, found)
-		err = cmp.Or(errs...)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes: %w", err)
+	// Of two inits at once, only one gets past the first node. Emptied nodes come last, because they need the founders.
+	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b description) int { return strings.Compare(a.Folder, b.Folder) })
+	founders := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return c.Folders[d.Node.Name] != d.Folder })
+	emptied := slices.DeleteFunc(nodes, func(d description) bool { return c.Folders[d.Node.Name] == d.Folder })
+	for _, stage := range [][]description{founders[:min(1, len(founders))], founders, emptied} {
+		_, errs := each(stage, found)
+		if err := cmp.Or(errs...); err != nil {
+			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes: %w", err)
+		}
 	}
 	return c.Map, nil
 }

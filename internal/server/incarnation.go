@@ -33,8 +33,8 @@ type reservation struct {
 }
 
 // chooseIncarnation returns a number for a folder that replaces old, once the other
-// nodes of m that answer have stored it. It does not wait for a majority, which may be
-// waiting for this very folder.
+// nodes of m that answer have stored it. It does not wait for a majority of the nodes,
+// since only the voters of old's own groups must be up.
 func (s *server) chooseIncarnation(ctx context.Context, m *cluster.Map, old cluster.Node) uint64 {
 	others := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n.ID == old.ID })
 	majority := len(others)/2 + 1

@@ -18,6 +18,7 @@ import (
 
 const (
 	joinInterval = 200 * time.Millisecond
+	waitInterval = time.Second // after an answer that says to wait, which costs the member a survey
 	joinTimeout  = 5 * time.Second
 )
 
@@ -32,6 +33,7 @@ type admission struct {
 	Map     *cluster.Map `json:"map,omitempty"`     // if newer
 	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
 	Refusal string       `json:"refusal,omitempty"` // asking again will not help
+	Wait    string       `json:"wait,omitempty"`    // why an empty folder may not replace an earlier one yet
 
 	Incarnation  uint64         `json:"incarnation,omitempty"`  // for an empty folder that replaces an earlier one
 	Replacements []cluster.Node `json:"replacements,omitempty"` // that the map does not list yet
@@ -61,21 +63,40 @@ func (s *server) enter(ctx context.Context) error {
 // apply asks the node at addr for admission, until it comes from anywhere.
 func (s *server) apply(ctx context.Context, addr string) {
 	complaints := rate.Sometimes{Interval: 30 * time.Second}
+	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for !s.isMember() {
-		a, err := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder})
+		pause := joinInterval
+		a, err := s.askToJoin(ctx, addr)
 		if a.Refusal != "" && !s.isMember() {
 			s.fail(fmt.Errorf("cannot join through %s: %s", addr, a.Refusal))
 			return
 		} else if a.Map != nil {
 			err = s.admit(a)
+		} else if a.Wait != "" && !s.isMember() {
+			pause = waitInterval
+			s.waiting.Store(&a.Wait)
+			warnings.Do(func() { s.log.Warn("not admitted yet", "by", addr, "why", a.Wait) })
 		}
 		if err != nil && !s.isMember() {
 			complaints.Do(func() { s.log.Info("not admitted yet", "by", addr, "err", err) })
 		}
-		if !sleep.For(ctx, joinInterval) {
+		if !sleep.For(ctx, pause) {
 			return
 		}
 	}
+}
+
+// askToJoin applies once. The member may wait for silent nodes several times before it answers.
+func (s *server) askToJoin(ctx context.Context, addr string) (admission, error) {
+	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder})
+}
+
+// notMember says why the node is not a member yet.
+func (s *server) notMember() error {
+	if why := s.waiting.Load(); why != nil {
+		return fmt.Errorf("this node belongs to no cluster yet: %s", *why)
+	}
+	return errNoCluster
 }
 
 // join answers an application. A node that is listed already gets its place
@@ -111,9 +132,26 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 	}
 	old, listed = r.current.Named(app.Node.Name)
 	if app.Node.ID == 0 && listed && !added && a.Charter == nil {
+		if why := s.whyNotReplace(ctx, old); why != "" {
+			return admission{Wait: why}, nil
+		}
 		a.Incarnation = s.chooseIncarnation(ctx, r.current, old)
 	}
 	return a, nil
+}
+
+// whyNotReplace says why an empty folder may not take old's place now, if it may not. A
+// replacement ends the earlier folder for good, and that may only be unmounted or misnamed.
+func (s *server) whyNotReplace(ctx context.Context, old cluster.Node) string {
+	reports := s.survey(ctx)
+	m := s.cached()
+	groups := placement.GroupsThatNeedFolder(m, placement.See(m, reports), old.ID)
+	if len(groups) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s has started with an empty folder, but its earlier one may hold the last copy of writes in %s, where too few other voters answer with their logs. "+
+		"If that folder exists, keep it, and start the node with it: check --data, and that its volume is mounted. "+
+		"If it is lost, see 'verdict status'; this node is admitted once those groups can do without it", old.Name, placement.GroupNames(groups))
 }
 
 // enrol leaves alone a name that the newest map gives to another node than the

@@ -46,7 +46,7 @@ func (s *server) Measure() admin.Measures {
 // Lookup implements [admin.Node].
 func (s *server) Lookup(ctx context.Context, id outcome.ID) ([]admin.Answer, error) {
 	if !s.isMember() {
-		return nil, errNoCluster
+		return nil, s.notMember()
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

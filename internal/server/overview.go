@@ -65,7 +65,7 @@ type overviewCache struct {
 // Overview implements [admin.Node].
 func (s *server) Overview(ctx context.Context) (_ []byte, err error) {
 	if !s.isMember() {
-		return nil, errNoCluster
+		return nil, s.notMember()
 	}
 	c := &s.overview
 	c.mu.Lock()

@@ -53,7 +53,9 @@ func TestAnAbandonedReplacementDoesNotDisplaceALaterOne(t *testing.T) {
 
 func TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys(t *testing.T) {
 	r := newRig(t, 5)
-	r.must(r.init(0))
+	req := r.initRequest()
+	req.Replicas = 1 // so that the last node is a spare, which a minority may admit
+	r.must(r.admin(0, "init", req))
 	app := application{Node: ask[description](r, 4, "describe", nil).Node, Folder: "empty"}
 	for i := 1; i < 5; i++ {
 		r.stops[i]()

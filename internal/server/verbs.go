@@ -117,7 +117,7 @@ func memberVerb[Arg, Reply any](s *server, f func(context.Context, Arg) (Reply, 
 	h := verb(f)
 	return func(ctx context.Context, text []byte) ([]byte, error) {
 		if !s.isMember() {
-			return nil, errNoCluster
+			return nil, s.notMember()
 		}
 		return h(ctx, text)
 	}
