@@ -112,6 +112,7 @@ var (
 	ErrCrossSlot  = errors.New("the keys of one command must share a slot; give them a common {tag}")
 	ErrLimit      = errors.New("a command takes 1 to 1,024 keys of up to 1 KiB, values of up to 1 MiB, and 4 MiB in all")
 	ErrExpired    = errors.New("the request ID is older than the cluster remembers, or it was restored or recovered within the last minute; read the key to learn where things stand")
+	ErrBadID      = outcome.ErrBadID
 	ErrIDReused   = errors.New("the request ID belongs to a different command; give each request an ID of its own")
 	ErrIDAhead    = errors.New("the request ID is dated in the future; check the clock of the machine that made it")
 

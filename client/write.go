@@ -91,6 +91,9 @@ func (c *Client) startWrite(cmd *Command, refuse error, done func(Outcome), opts
 			o.id, o.fresh = opt.id, opt.fresh
 		}
 	}
+	if !o.id.IsZero() && !o.id.Valid() {
+		refuse = ErrBadID // a node would reject every question that names it
+	}
 	now := time.Now()
 	if o.id.IsZero() {
 		o.id, o.fresh = newID(now), true
@@ -122,6 +125,9 @@ func (c *Client) Fate(ctx context.Context, key string, id ID, term uint64) Outco
 
 func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID, term uint64) Outcome {
 	return await(ctx, func(refuse error, done func(Outcome)) handle {
+		if !id.Valid() {
+			refuse = ErrBadID
+		}
 		cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())
 		return c.groupOf(cluster.Slot([]byte(key))).submit(c.now(), refuse, func(r *request) {
 			r.Kind, r.ID, r.Term = kind, id, term

@@ -37,6 +37,9 @@ func ParseID(text []byte) (ID, error) {
 // Time returns the ID's date in Unix milliseconds.
 func (id ID) Time() int64 { return int64(binary.BigEndian.Uint64(id[:8]) >> 16) }
 
+// Valid reports whether id is a UUIDv7.
+func (id ID) Valid() bool { return id[6]>>4 == 7 && id[8]>>6 == 2 }
+
 // IsZero reports whether id is unset.
 func (id ID) IsZero() bool { return id == ID{} }
 
