@@ -18,3 +18,15 @@ func TestABadIDLeavesNoOtherWriteUnknown(t *testing.T) {
 	<-guilty
 	expect(t, <-innocent, client.Committed, true, nil)
 }
+
+// A gateway has lost the ID that it stored, and resumes the write with the zero value.
+func TestAZeroIDIsRefusedAndNotReplaced(t *testing.T) {
+	r := newRig(t, client.Options{})
+	expect(t, <-r.incr(), client.Committed, true, nil)
+	var lost client.ID
+	expect(t, <-r.incr(client.WithID(lost)), client.Unknown, false, client.ErrBadID)
+	expect(t, <-r.incr(client.WithFreshID(lost), client.Once()), client.NotApplied, false, client.ErrBadID)
+	expect(t, r.Cancel(ctx, "n", lost), client.Unknown, false, client.ErrBadID)
+	expect(t, r.Fate(ctx, "n", lost, 0), client.Unknown, false, client.ErrBadID)
+	r.expectCount(t, "1")
+}

@@ -11,6 +11,7 @@ import (
 // A WriteOption changes how one write is made.
 type WriteOption struct {
 	once, fresh bool
+	hasID       bool
 	id          ID
 }
 
@@ -21,12 +22,13 @@ func Once() WriteOption { return WriteOption{once: true} }
 // WithID makes the write under an ID that may have been sent before, by anyone:
 // the way to resume after Unknown, or after a crash. Since an earlier attempt may
 // be open, the write is NotApplied only if the ID has been cancelled.
-func WithID(id ID) WriteOption { return WriteOption{id: id} }
+// An ID that is not a UUIDv7, such as the zero ID, is refused with [ErrBadID].
+func WithID(id ID) WriteOption { return WriteOption{id: id, hasID: true} }
 
 // WithFreshID makes the write under the caller's ID. The caller vouches that the
 // ID is new, or that its last outcome was NotApplied, and that nobody else is
 // sending it. If that is untrue, a NotApplied may be untrue too.
-func WithFreshID(id ID) WriteOption { return WriteOption{id: id, fresh: true} }
+func WithFreshID(id ID) WriteOption { return WriteOption{id: id, hasID: true, fresh: true} }
 
 // Hold takes seat for token, if it is free, until ttl has passed.
 func (c *Client) Hold(ctx context.Context, seat, token string, ttl time.Duration, opts ...WriteOption) Outcome {
@@ -87,16 +89,16 @@ func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
 func (c *Client) startWrite(cmd *Command, refuse error, done func(Outcome), opts []WriteOption) handle {
 	var o WriteOption
 	for _, opt := range opts {
-		if o.once = o.once || opt.once; !opt.id.IsZero() {
-			o.id, o.fresh = opt.id, opt.fresh
+		o.once = o.once || opt.once
+		if opt.hasID {
+			o.id, o.hasID, o.fresh = opt.id, true, opt.fresh
 		}
 	}
-	if !o.id.IsZero() && !o.id.Valid() {
-		refuse = ErrBadID // a node would reject every question that names it
-	}
 	now := time.Now()
-	if o.id.IsZero() {
+	if !o.hasID {
 		o.id, o.fresh = newID(now), true
+	} else if !o.id.Valid() {
+		refuse = ErrBadID // a node would reject every question that names it
 	}
 	if refuse == nil {
 		refuse = cmd.check()
