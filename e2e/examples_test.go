@@ -67,3 +67,19 @@ func startGateway(t *testing.T, addrs string) (ask func(method, path string) str
 	eventually(t, "the gateway serves", func() bool { return ask("GET", "/gig/A1") == "200 {gig}:A1 free" })
 	return ask
 }
+
+// The first response of each pair is lost, and the request ID with it.
+func TestTheExampleGatewayTellsABuyerWhoRetriesThatHerSeatsAreHers(t *testing.T) {
+	t.Parallel()
+	ask := startGateway(t, strings.Join(operate(t, local.Config{}).Addrs(), ","))
+	for _, path := range []string{"/gig/A1,A2/hold?buyer=ann", "/gig/A1/confirm?buyer=ann"} {
+		same(t, ask("POST", path)[:3], 200)
+		same(t, ask("POST", path), "200 done already")
+	}
+	same(t, ask("POST", "/gig/A1/hold?buyer=bob")[:3], 409)
+	same(t, ask("POST", "/gig/A1/confirm?buyer=bob")[:3], 409)
+	same(t, ask("POST", "/gig/A2,A3/hold?buyer=ann")[:3], 409)
+	same(t, ask("POST", "/gig/A2/release?buyer=ann")[:3], 200)
+	same(t, ask("POST", "/gig/A2/release?buyer=ann"), "200 done already")
+	same(t, ask("POST", "/gig/A1/release?buyer=ann")[:3], 409)
+}

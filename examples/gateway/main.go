@@ -67,15 +67,19 @@ func (g gateway) write(w http.ResponseWriter, r *http.Request) {
 	}
 	var tests []client.Condition
 	var effects []client.Effect
+	var isDone func(value string) bool // whether a seat is as this request would leave it
 	held, sold := "held:"+buyer, "sold:"+buyer // of one length, so that a sale needs no more memory
 	for _, seat := range seatsOf(r) {
 		switch r.PathValue("action") {
 		case "hold":
 			tests, effects = append(tests, client.Absent(seat)), append(effects, client.Put(seat, held, holdTime))
+			isDone = func(value string) bool { return value == held || value == sold }
 		case "confirm":
 			tests, effects = append(tests, client.Equal(seat, held)), append(effects, client.Put(seat, sold, 0))
+			isDone = func(value string) bool { return value == sold }
 		case "release":
 			tests, effects = append(tests, client.Equal(seat, held)), append(effects, client.Delete(seat))
+			isDone = func(value string) bool { return value != held && value != sold }
 		default:
 			http.NotFound(w, r)
 			return
@@ -93,8 +97,26 @@ func (g gateway) write(w http.ResponseWriter, r *http.Request) {
 		opts = append(opts, client.WithID(id))
 	}
 	status, text := describe(g.verdict.Txn(r.Context(), tests, effects, opts...))
+	if status == http.StatusConflict {
+		status, text = g.explainLoss(r, isDone)
+	}
 	w.WriteHeader(status)
 	fmt.Fprintln(w, text)
+}
+
+// explainLoss looks at the seats. A caller whose response was lost has no ID to come
+// back with, so her second request loses to her first.
+func (g gateway) explainLoss(r *http.Request, isDone func(value string) bool) (status int, text string) {
+	items, err := g.verdict.MGet(r.Context(), seatsOf(r)...)
+	if err != nil {
+		return http.StatusServiceUnavailable, fmt.Sprint("this request changed nothing, but an earlier one may have; repeat it: ", err)
+	}
+	for _, item := range items {
+		if !isDone(string(item.Value)) {
+			return http.StatusConflict, "refused: a seat is taken, or the hold has run out"
+		}
+	}
+	return http.StatusOK, "done already"
 }
 
 func describe(o client.Outcome) (status int, text string) {
@@ -102,7 +124,7 @@ func describe(o client.Outcome) (status int, text string) {
 	case o.Won():
 		return http.StatusOK, "done " + o.ID.String()
 	case o.Status == client.Committed && o.Err == nil:
-		return http.StatusConflict, "refused: a seat is taken, or the hold has run out"
+		return http.StatusConflict, "" // see explainLoss
 	case o.Status == client.Committed, o.Status == client.NotApplied:
 		return http.StatusServiceUnavailable, fmt.Sprint("nothing was changed; start again: ", o)
 	case errors.Is(o.Err, client.ErrExpired):
