@@ -22,6 +22,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -95,7 +96,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		return nil, errors.New("the options Timeout, MaxPending and Connections must not be negative")
 	}
 	impatient := o.Timeout == 0
-	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
+	o.Timeout = min(cmp.Or(o.Timeout, 10*time.Second), math.MaxInt64/2) // a deadline must not overflow
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
 	o.Connections = cmp.Or(o.Connections, 1)
 

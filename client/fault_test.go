@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -268,4 +269,16 @@ func TestARefusedRequestIsNotGivenAnothersError(t *testing.T) {
 		r.StartGet([]byte("absent"), func(_ []client.Item, err error) { check("a read", err) })
 		r.Start(new(client.Command).Set([]byte("k"), []byte("v"), 0), func(o client.Outcome) { check("a write", o.Err) })
 	})
+}
+
+func TestTheLongestTimeoutIsNotTheShortest(t *testing.T) {
+	r := newRig(t, client.Options{Timeout: math.MaxInt64})
+	queue := make(chan *request.Request, 100)
+	r.overloaded.Store(&queue)
+	time.AfterFunc(200*time.Millisecond, func() {
+		r.overloaded.Store(nil)
+		next := <-queue
+		next.Owner.Finished(next)
+	})
+	expect(t, <-r.incr(), client.Committed, true, nil)
 }
