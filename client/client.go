@@ -66,6 +66,8 @@ type Options struct {
 	Observe func(Event)
 }
 
+const defaultTimeout = 10 * time.Second
+
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough
 // for a process. Each consensus group and each connection has a lock of its own;
 // requests share nothing else but a record of refusals.
@@ -96,11 +98,11 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		return nil, errors.New("the options Timeout, MaxPending and Connections must not be negative")
 	}
 	impatient := o.Timeout == 0
-	o.Timeout = min(cmp.Or(o.Timeout, 10*time.Second), math.MaxInt64/2) // a deadline must not overflow
+	o.Timeout = min(cmp.Or(o.Timeout, defaultTimeout), math.MaxInt64/2) // a deadline must not overflow
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
 	o.Connections = cmp.Or(o.Connections, 1)
 
-	t, err := fetchTopology(ctx, addrs, &o)
+	t, err := fetchTopology(ctx, addrs, &o, "", o.Timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -29,11 +29,14 @@ type directory struct {
 	byAddr   map[string]*node
 }
 
+// headStart is how long one address has to give the topology before the next is asked too.
+const headStart = 100 * time.Millisecond
+
 // fetchTopology asks addrs in order until one answers. It does not wait long
 // for one before it also tries the next, since a paused node never says no.
-func fetchTopology(ctx context.Context, addrs []string, o *Options) (*topology, error) {
-	const headStart = 100 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+// If clusterID is not empty, only that cluster's answer counts.
+func fetchTopology(ctx context.Context, addrs []string, o *Options, clusterID string, timeout time.Duration) (*topology, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
 	type result struct {
@@ -47,6 +50,9 @@ func fetchTopology(ctx context.Context, addrs []string, o *Options) (*topology, 
 		if asked < len(addrs) && ctx.Err() == nil {
 			go func(addr string) {
 				t, err := askTopology(ctx, addr, o)
+				if err == nil && clusterID != "" && t.Cluster != clusterID {
+					err = fmt.Errorf("%s belongs to another cluster", addr)
+				}
 				results <- result{t, err}
 			}(addrs[asked])
 			asked++
@@ -177,7 +183,10 @@ func (c *Client) keepFresh() {
 		case <-c.ctx.Done():
 			return
 		}
-		if t, err := fetchTopology(c.ctx, c.informants(), &c.opts); err == nil {
+		// The last address has its time too, whatever a request's Timeout is.
+		addrs := c.informants()
+		timeout := time.Duration(len(addrs))*headStart + max(c.giveUpAfter(), min(c.opts.Timeout, defaultTimeout))
+		if t, err := fetchTopology(c.ctx, addrs, &c.opts, c.directory.Load().cluster, timeout); err == nil {
 			c.adopt(t)
 		}
 		select {
