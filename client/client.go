@@ -43,6 +43,10 @@ type Options struct {
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish
 	// at once, as [Overloaded]. The default is 65,536.
+	//
+	// Writes [WithID], Cancel and Fate have a bound of their own, of the same size. At
+	// that bound their callers wait for room, within the Timeout. A callback cannot wait,
+	// so what it starts is taken up to twice the bound, and is Unknown beyond that.
 	MaxPending int
 
 	// Connections is how many connections share the traffic to each node. The

@@ -45,6 +45,9 @@ type group struct {
 	timer  *time.Timer
 	armed  settle.Time // when the timer fires; zero if it is idle
 
+	waiters int           // callers in awaitRoom
+	room    chan struct{} // holds a token when one of them may go on
+
 	// These belong to the current event.
 	now      settle.Time
 	cause    error           // for whatever it finishes
@@ -61,7 +64,7 @@ type finished struct {
 
 // newGroup returns a group that is ready once [Client.adopt] has given it the topology.
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
-	g := &group{client: c, id: id, key: keyOf(id, len(c.groups))}
+	g := &group{client: c, id: id, key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
 	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: c.impatient, Refused: &c.refused, Seed: rand.Uint64()}
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
@@ -96,6 +99,7 @@ func (g *group) endEvent(ready []finished) []finished {
 	}
 	g.unsent = g.unsent[:0]
 	g.arm()
+	g.wakeWaiter()
 
 	ready = append(ready, g.finished...)
 	clear(g.finished)
@@ -159,12 +163,17 @@ type handle struct {
 // is a reason to refuse it.
 func (g *group) submit(now settle.Time, refuse error, fill func(*request)) handle {
 	g.lock(now, ErrOverloaded)
+	return g.submitLocked(g.now, refuse, fill)
+}
+
+// submitLocked ends the event. The request's Timeout counts from began.
+func (g *group) submitLocked(began settle.Time, refuse error, fill func(*request)) handle {
 	r := g.logic.NewRequest()
 	if next := g.logic.Upcoming(); next != nil {
 		prefetch.Room(next.body[:0:min(cap(next.body), 64)])
 	}
 	fill(r)
-	r.Deadline = g.now + g.client.opts.Timeout
+	r.Deadline = began + g.client.opts.Timeout
 	if g.closed {
 		refuse = ErrClosed
 	}
@@ -173,7 +182,7 @@ func (g *group) submit(now settle.Time, refuse error, fill func(*request)) handl
 		g.cause = refuse
 		g.logic.Decline(g.now, r)
 	} else {
-		if g.logic.AtMaxPending() {
+		if g.logic.AtMaxPending(r) {
 			g.cause = ErrMaxPending
 		}
 		h.ticket = g.logic.Submit(g.now, r)

@@ -74,19 +74,22 @@ func (c *Client) Txn(ctx context.Context, conditions []Condition, effects []Effe
 // Unknown, or NotApplied if no attempt is open at that moment.
 func (c *Client) Do(ctx context.Context, cmd *Command, opts ...WriteOption) Outcome {
 	return await(ctx, func(refuse error, done func(Outcome)) handle {
-		return c.startWrite(cmd, refuse, done, opts)
+		return c.startWrite(ctx, cmd, refuse, done, opts)
 	})
 }
 
 // Start makes a write, and calls done exactly once with its outcome, perhaps before
 // Start returns. done runs on a goroutine that serves other requests: it may start
 // more of them, but must not block.
+//
+// Start returns at once, unless a write [WithID] must wait for room: see Options.MaxPending.
+// So do not start one while holding a lock that a callback needs.
 func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
-	c.startWrite(cmd, nil, done, opts)
+	c.startWrite(context.Background(), cmd, nil, done, opts)
 }
 
 // startWrite submits cmd, unless refuse is a reason not to.
-func (c *Client) startWrite(cmd *Command, refuse error, done func(Outcome), opts []WriteOption) handle {
+func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, done func(Outcome), opts []WriteOption) handle {
 	var o WriteOption
 	for _, opt := range opts {
 		o.once = o.once || opt.once
@@ -103,10 +106,14 @@ func (c *Client) startWrite(cmd *Command, refuse error, done func(Outcome), opts
 	if refuse == nil {
 		refuse = cmd.check()
 	}
-	return c.groupOf(cmd.slot).submit(now.Sub(c.epoch), refuse, func(r *request) {
+	fill := func(r *request) {
 		r.Kind, r.ID, r.Fresh, r.Once = settle.Write, o.id, o.fresh, o.once
 		r.Data = job{body: append(r.Data.body[:0], cmd.body...), words: cmd.n, sum: cmd.sum, wrote: done}
-	})
+	}
+	if o.fresh {
+		return c.groupOf(cmd.slot).submit(now.Sub(c.epoch), refuse, fill)
+	}
+	return c.groupOf(cmd.slot).submitSettling(ctx, now.Sub(c.epoch), refuse, fill)
 }
 
 // Cancel decides a write for good: Committed if it had taken effect, and otherwise
@@ -131,7 +138,7 @@ func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID,
 			refuse = ErrBadID
 		}
 		cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())
-		return c.groupOf(cluster.Slot([]byte(key))).submit(c.now(), refuse, func(r *request) {
+		return c.groupOf(cluster.Slot([]byte(key))).submitSettling(ctx, c.now(), refuse, func(r *request) {
 			r.Kind, r.ID, r.Term = kind, id, term
 			r.Data = job{body: cmd.body, words: cmd.n, wrote: done}
 		})

@@ -51,7 +51,7 @@ type Driver[T any] interface {
 // Config is a Group's settings.
 type Config struct {
 	ElectionTimeout time.Duration // the cluster's
-	MaxPending      int           // a request beyond so many finishes at once, as overloaded
+	MaxPending      int           // a request beyond so many finishes at once, as overloaded; but see FullOfSettling
 	Impatient       bool          // in a surge or after an election, refuse at once what no node takes
 	Seed            uint64        // for jitter, and the choice among replicas
 
@@ -80,6 +80,7 @@ type Group[T any] struct {
 	route     route
 	search    search
 	blocked   int  // requests
+	settling  int  // requests; see [Request.Settles]
 	graceEnds Time // see redirectGrace; zero once it has
 	questions []question
 	window    window.Window
@@ -125,12 +126,22 @@ func (g *Group[T]) Upcoming() *T {
 	return nil
 }
 
-// AtMaxPending reports whether MaxPending requests are pending, so that Submit would refuse the next.
-func (g *Group[T]) AtMaxPending() bool { return g.pending.len >= g.cfg.MaxPending }
+// AtMaxPending reports whether Submit would refuse r because too many of its kind are pending.
+func (g *Group[T]) AtMaxPending(r *Request[T]) bool {
+	if r.Settles() {
+		return g.settling/2 >= g.cfg.MaxPending
+	}
+	return g.pending.len-g.settling >= g.cfg.MaxPending
+}
+
+// FullOfSettling reports whether MaxPending requests that settle a write are pending. To
+// refuse another would leave that write unknown, so its caller should wait. As many
+// again are taken, for callers that cannot.
+func (g *Group[T]) FullOfSettling() bool { return g.settling >= g.cfg.MaxPending }
 
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
-	tooMany := g.AtMaxPending()
+	tooMany := g.AtMaxPending(r)
 	t := g.admit(now, r)
 	g.wakeBy(now + min(g.tickEvery(), g.stallTime()))
 	r.refusal = outcome.Overloaded // should it never be sent
@@ -152,8 +163,9 @@ func (g *Group[T]) Decline(now Time, r *Request[T]) {
 func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	g.serial++
 	r.born, r.Started = g.serial, now
-	if r.Kind == Cancel || r.Kind == Write && !r.Fresh {
+	if r.Settles() {
 		r.state = loose
+		g.settling++
 	}
 	if g.pending.len == 0 {
 		g.horizon = 0
@@ -196,6 +208,9 @@ func (g *Group[T]) finish(now Time, r *Request[T], o outcome.Outcome) {
 	r.Outcome = o
 	if o.Status == outcome.Committed || o.Status == outcome.NotApplied {
 		r.noteVerdict(now)
+	}
+	if r.Settles() {
+		g.settling--
 	}
 	g.recall(r)
 	g.driver.Finish(r)

@@ -64,6 +64,11 @@ const (
 	loose                 // any number, at any time
 )
 
+// Settles reports whether r is about a write that may have been sent before.
+func (r *Request[T]) Settles() bool {
+	return r.Kind == Cancel || r.Kind == Fate || r.Kind == Write && !r.Fresh
+}
+
 // OpenTerm returns the term to ask FATE about, if a write finishes as Unknown.
 // It is zero if no term bounds the write's attempts.
 func (r *Request[T]) OpenTerm() uint64 {

@@ -267,7 +267,7 @@ func TestFullQueue(t *testing.T) {
 	s.submit('a', settled)
 	s.submit('b', settled)
 	s.submit('c', resumed)
-	s.expect("n1 REQ a FAILFAST TERM 3", "b is not-applied overloaded", "c is unknown overloaded")
+	s.expect("n1 REQ a FAILFAST TERM 3", "b is not-applied overloaded", "n1 REQ c")
 }
 
 func TestSpreadReadsAvoidARefuser(t *testing.T) {

@@ -158,3 +158,13 @@ func (s *story) expectLocate(node string) {
 		s.t.Fatalf("got %q, want a LOCATE to %s", s.lines, node)
 	}
 }
+
+// hasEnded reports whether the named request has finished, since the last expect.
+func (s *story) hasEnded(name string) bool {
+	return slices.ContainsFunc(s.lines, func(l string) bool { return strings.HasPrefix(l, name+" is ") })
+}
+
+// withoutLocates returns the story so far.
+func (s *story) withoutLocates() []string {
+	return slices.DeleteFunc(slices.Clone(s.lines), func(l string) bool { return strings.HasSuffix(l, "LOCATE") })
+}

@@ -274,3 +274,43 @@ func TestByDefaultAHeldWriteWaitsForHalfOfItsTimeWithoutASurgeOrAnElection(t *te
 	s.waitBehindOthers(200 * time.Millisecond)
 	s.expect("b is not-applied overloaded")
 }
+
+// docs/gateways.md: a write that is resumed "is never refused". The same must go for the other ways to learn a fate.
+func TestWhatSettlesAWriteIsNeverRefused(t *testing.T) {
+	for name, r := range map[string]Request[byte]{"resumed": resumed, "cancel": {Kind: Cancel}, "fate": {Kind: Fate, Term: 2}} {
+		check := func(s *story, when string) {
+			r.Deadline = s.now + 10*time.Second
+			s.submit('b', r)
+			if s.wait(2 * lastingWait); s.hasEnded("b") {
+				t.Errorf("%s, %s, with ten seconds left: %q", name, when, s.withoutLocates())
+			}
+		}
+		s := narrowed(t)
+		s.cfg.MaxPending = window.Least
+		check(s, "at MaxPending")
+
+		s = narrowed(t)
+		s.inLastingOverload()
+		check(s, "in an overload")
+	}
+}
+
+func TestResumedWritesDoNotKeepFreshOnesOut(t *testing.T) {
+	s := newStory(t)
+	s.cfg.MaxPending = 1
+	s.submit('a', resumed)
+	s.submit('b', settled)
+	s.expect("n1 REQ a", "n1 REQ b FAILFAST TERM 3")
+}
+
+// A gateway that gives every write its own ID meets an outage.
+func TestMaxPendingBoundsResumedWritesToo(t *testing.T) {
+	s := newStory(t)
+	s.cfg.MaxPending = 10
+	for range 10_000 {
+		s.submit('a', resumed)
+	}
+	if s.pending.len > 10*s.cfg.MaxPending {
+		t.Errorf("MaxPending is %d, and %d requests are pending", s.cfg.MaxPending, s.pending.len)
+	}
+}

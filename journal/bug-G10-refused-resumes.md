@@ -1,0 +1,13 @@
+# G10. Resumed writes, `Cancel` and `Fate` were refused, as `Unknown`, with time left
+
+**How it showed.** At `MaxPending` all three ended at once, and `Fate` also in any overload. So the ways to settle a write failed just when many were in doubt.
+
+**Cause.** The bound was applied to every request alike, and `Fate` was counted with the reads.
+
+**Fix.** They have a bound of their own, so neither kind keeps the other out. At that bound the caller waits, in turn, until there is room, its time is up or the client is closed. Its request is not copied meanwhile, so memory stays bounded.
+
+A callback must not wait: it may run on the goroutine that reads the replies that would make room. The client tells a callback by its stack, which it reads only when the group is full. What callbacks start is taken up to twice the bound. Beyond that it is still `Unknown`, with `ErrMaxPending`: a caller that cannot wait, a bound and no refusal cannot all be had.
+
+**Cost.** `Start` with `WithID` can now block. A group can have three times `MaxPending` requests. Speed was not measured.
+
+**Tests.** TestWhatSettlesAWriteIsNeverRefused, TestMaxPendingBoundsResumedWritesToo, TestResumedWritesDoNotKeepFreshOnesOut, TestResumedWritesBeyondMaxPendingWaitForRoom, TestAResumedWriteWaitsForRoomOnlyUntilItsTimeoutOrClose, TestACallbackThatResumesWritesDoesNotWaitForRoom. TestFullQueue demanded the refusal, and now demands that the write is sent.
