@@ -30,7 +30,7 @@ func (ws *writes) answers(as *message.Answers) {
 	for _, a := range as.List {
 		if p := ws.at(a.Serial); p != nil {
 			if o, final := ws.conclude(p, as.Term, a.Outcome); final {
-				ws.decide(p, o, a.Transcript)
+				ws.decide(p, o, a.Transcript, a.Preempted)
 			}
 		}
 	}
@@ -58,8 +58,12 @@ func (ws *writes) conclude(p *proposal, term uint64, o outcome.Outcome) (_ outco
 }
 
 // decide ends p. It may add to the queue.
-func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
+func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript, preempted bool) {
 	req := p.req
+	if p.performed != nil && o.Status != outcome.Committed {
+		ws.w.Mark("sequence.result-lost")
+		o = outcome.Outcome{Status: outcome.Committed, Position: *p.performed}
+	}
 	ws.undecided -= p.size()
 	ws.inFlight -= int(p.load)
 	p.req = nil
@@ -67,7 +71,7 @@ func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript) {
 		ws.waiting.Done(req, o.Status == outcome.Committed)
 	}
 	if req.Parts != nil {
-		ws.disband(req, o, t, p.arrived)
+		ws.disband(req, o, t, preempted, p.arrived)
 		return
 	}
 	if o.Result.Kind == outcome.Stored {

@@ -39,7 +39,7 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
 		}
-		answers.List[i] = answer(s.Serial, s.Room, o, state)
+		answers.List[i] = answerAgain(s.Serial, s.Room, s.ID, o, state)
 	}
 	return answers
 }
@@ -55,6 +55,21 @@ func answer(serial uint64, room int32, o outcome.Outcome, state *kv.State) messa
 	}
 	if len(a.Transcript) > int(room) {
 		a.Transcript = nil
+	}
+	return a
+}
+
+// answerAgain is answer for an outcome from the table. If that is a sequence's, the transcript may be gone.
+func answerAgain(serial uint64, room int32, id outcome.ID, o outcome.Outcome, state *kv.State) message.Answer {
+	a := answer(serial, room, o, state)
+	mayBeSequence := room > 0 && o.Result.Kind == outcome.Integer && o.Result.N <= command.MaxParts
+	if !mayBeSequence || a.Transcript != nil {
+		return a
+	}
+	for i := range int(o.Result.N) {
+		if part, known := state.Lookup(command.PartID(id, i), 0); known && part.Position != partPosition(o, i) {
+			a.Preempted = true
+		}
 	}
 	return a
 }

@@ -31,6 +31,13 @@ func partID(sequence *request.Request, i int) outcome.ID {
 	return command.PartID(sequence.ID, i)
 }
 
+// partPosition returns where a sequence that has committed has performed its i-th part.
+func partPosition(sequence outcome.Outcome, i int) outcome.Position {
+	at := sequence.Position
+	at.Offset += 1 + uint16(i)
+	return at
+}
+
 // writeIDs yields the IDs of the undecided writes in p: its own, or those of its parts.
 func (p *proposal) writeIDs(yield func(outcome.ID) bool) {
 	if p.req == nil || p.req.Kind != request.Write {
@@ -47,7 +54,7 @@ func (p *proposal) writeIDs(yield func(outcome.ID) bool) {
 }
 
 // disband answers the parts of a sequence, given its outcome and what transcript there is.
-func (ws *writes) disband(sequence *request.Request, o outcome.Outcome, t command.Transcript, arrived time.Duration) {
+func (ws *writes) disband(sequence *request.Request, o outcome.Outcome, t command.Transcript, preempted bool, arrived time.Duration) {
 	reached := len(sequence.Parts) // for all that is known
 	if o.Status == outcome.Committed {
 		reached = int(o.Result.N)
@@ -59,13 +66,18 @@ func (ws *writes) disband(sequence *request.Request, o outcome.Outcome, t comman
 			finish(part)
 			continue
 		}
+		// A part with an ID of its own may have been a duplicate, or cancelled.
+		fresh := part.ID.IsZero() && o.Status == outcome.Committed && !preempted
 		if part.Kind == request.Write {
 			part.ID = partID(sequence, i)
 		}
-		if len(t) > 0 {
+		switch {
+		case len(t) > 0:
 			t = ws.recite(part, t, arrived)
-		} else {
-			ws.salvage(part, o, arrived)
+		case fresh:
+			ws.salvage(part, o, new(partPosition(o, i)), arrived)
+		default:
+			ws.salvage(part, o, nil, arrived)
 		}
 	}
 }
@@ -88,7 +100,7 @@ func (ws *writes) recite(part *request.Request, t command.Transcript, arrived ti
 // salvage does without a transcript, for a part that may have been performed. A
 // write is proposed alone, and the outcome table answers it. A read that was made
 // again could show a later write, so it is refused.
-func (ws *writes) salvage(part *request.Request, o outcome.Outcome, arrived time.Duration) {
+func (ws *writes) salvage(part *request.Request, o outcome.Outcome, performed *outcome.Position, arrived time.Duration) {
 	switch {
 	case part.Kind == request.Read:
 		ws.w.Mark("sequence.read-refused")
@@ -101,5 +113,6 @@ func (ws *writes) salvage(part *request.Request, o outcome.Outcome, arrived time
 		ws.w.Mark("sequence.write-salvaged")
 		ws.undecided += sizeOf(part)
 		ws.takeNow(part, arrived)
+		ws.queue[len(ws.queue)-1].performed = performed
 	}
 }

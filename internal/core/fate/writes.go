@@ -67,6 +67,9 @@ type proposal struct {
 	// withheld marks a write that was fenced to a term not yet begun. It is only
 	// ever asked about, so that an answer cannot cross with the write itself.
 	withheld bool
+
+	// performed is where a sequence is known to have performed this write. Only its result is missing.
+	performed *outcome.Position
 }
 
 // once reports whether p may not be tried again in a later term.
@@ -149,7 +152,7 @@ func (ws *writes) abandon(t time.Duration) {
 	for i := range ws.queue {
 		if p := &ws.queue[i]; p.req != nil && p.arrived <= t {
 			ws.w.Mark("write.unknown")
-			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil)
+			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil, false)
 		}
 	}
 	ws.trim()

@@ -51,7 +51,7 @@ func samples() (messages []Message) {
 		&Question{1, 2, []Subject{{3, id, 4, 5}}},
 		&Answers{1, 2, []Answer{{3, outcome.Outcome{
 			Status: 1, Reason: 2, Position: outcome.Position{Group: 3, Term: 4, Index: 5, Offset: 6}, Result: outcome.Result{Kind: 3, N: -7},
-		}, []byte("t")}}},
+		}, []byte("t"), true}}},
 		&Read{1, 2, queries},
 		&ReadReply{Stream: 1, Serial: 2, Items: queries},
 		&Tail{&raftpb.Message{

@@ -176,6 +176,10 @@ type Answer struct {
 	Serial     uint64
 	Outcome    outcome.Outcome
 	Transcript command.Transcript // of a sequence, or the response of a transaction; left out if it has no room
+
+	// Preempted goes with a sequence that lacks its transcript. The ID that one of
+	// its parts derives from the sequence's had been used before, as by a CANCEL.
+	Preempted bool
 }
 
 func (*Answers) kind() kind { return kindAnswers }
@@ -195,6 +199,7 @@ func (as *Answers) fields(c *codec) {
 		number(c, &o.Result.Kind)
 		number(c, &o.Result.N)
 		blob(c, &a.Transcript)
+		flag(c, &a.Preempted)
 	})
 }
 

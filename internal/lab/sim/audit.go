@@ -22,6 +22,10 @@ func (s *sim) audit(c *call) {
 
 	switch o.Status {
 	case outcome.Committed:
+		if c.lacksResult() {
+			o.Result = truth.Result
+			s.auditUnknown(c) // only a node that may say unknown may leave it out
+		}
 		if o != truth {
 			s.fail("true-outcome", "%v, but the log says %+v", c, truth)
 		}

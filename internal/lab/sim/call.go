@@ -143,3 +143,8 @@ func (c *call) String() string {
 	op := c.op()
 	return fmt.Sprintf("%s (from %v) -> %v %s %v %v", text, c.submitted, op.Answer, op.Reason, op.Position, op.Result)
 }
+
+// lacksResult reports whether c is a plain write of a sequence, and was told only that it has committed.
+func (c *call) lacksResult() bool {
+	return c.committed() && c.form == history.Plain && c.whole != nil && c.Outcome.Result.Kind == 0
+}

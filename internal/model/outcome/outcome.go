@@ -13,7 +13,7 @@ type Outcome struct {
 	Status   Status
 	Reason   Reason   // if NotApplied or Unknown
 	Position Position // if Committed
-	Result   Result   // if Committed
+	Result   Result   // if Committed; zero if a sequence's origin could not get it for a part
 }
 
 // Status is the kind of an Outcome. Zero means that there is none yet.

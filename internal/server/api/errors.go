@@ -33,6 +33,7 @@ const (
 	errNotReady     failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
 	errStopping     failure = "NOTREADY this node is stopping, and did not execute the command; try another node"
 	errRefused      failure = "REFUSED this node cannot confirm that it is current; try another node"
+	errResultGone   failure = "COMMITTED the command was executed, so do not send it again; its reply has expired, or this node is cut off from the replicas that have it"
 	errResponseGone failure = "COMMITTED the transaction took effect, so do not send it again; its reply has expired, or this node is cut off from the replicas that have it"
 	errUnknown      failure = "UNKNOWN the write may or may not take effect, most likely because this node is cut off; with REQ you could ask another"
 	errExpired      failure = "EXPIRED this request ID is older than the group remembers, or the group has just been restored or recovered, so its outcome cannot be told; read the keys to see"

@@ -91,6 +91,9 @@ func (f fetcher) Finished(fetch *request.Request) {
 
 // appendOutcomeResult appends the reply of r's write, which is committed.
 func appendOutcomeResult(dst []byte, v resp.Version, r *request.Request) []byte {
+	if r.Outcome.Result.Kind == 0 {
+		return appendFailure(dst, errResultGone)
+	}
 	if r.Outcome.Result.Kind != outcome.Stored {
 		return appendResult(dst, v, r.Outcome.Result)
 	}

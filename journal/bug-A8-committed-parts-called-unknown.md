@@ -1,0 +1,13 @@
+# A8. Writes that a node knew to have committed were told `UNKNOWN`
+
+**How it showed.** A node heard that a pipelined sequence had committed, but got no transcript of its answers. Then it was cut off, and said `UNKNOWN` for each write of the sequence.
+
+**Cause.** Without a transcript the origin proposes each write again, so that the outcome table gives its result. It kept nothing of the sequence's own outcome.
+
+**Fix.** The origin keeps the position of each plain write that the sequence has performed. If it cannot get the result, the client gets the error `COMMITTED`, as for a transaction.
+A part with a request ID of its own may have been a duplicate or cancelled, so it stays `unknown`, which a node that is cut off may say.
+The ID of a plain part can be cancelled too, since `verdict pending` shows it. So a replica that answers without a transcript says whether any such ID had been used before.
+
+**Cost.** One more field in an answer, so the peer protocol's version rises. A plain write can now get the error `COMMITTED`, and the audit and the simulator accept that from a node that is cut off.
+
+**Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown, TestACancelledPartOfASequenceIsNotCalledCommitted, TestAWriteThatCommittedWithoutItsResultSaysSo.
