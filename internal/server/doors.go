@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/certs"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
 )
 
 // doors is what guards the three ports. Whatever is nil is open.
@@ -77,6 +78,7 @@ func checkLoopback(flag, addr string) error {
 // guardWeb returns the listener that web must serve.
 func (d doors) guardWeb(web *http.Server, l net.Listener) net.Listener {
 	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = auth.Patience, time.Minute, 16<<10
+	l = lobby.Bound(l.(*net.TCPListener), lobby.Share(lobby.FileLimit()).Web)
 	if d.users != nil {
 		d.users.Guard(web, roleForPage)
 	}

@@ -15,14 +15,12 @@ import (
 // Patience is how long a connection may remain a guest.
 const Patience = 10 * time.Second
 
-const httpGuests = 256
-
 // Guard makes web ask for Basic authentication, with the role that need gives
 // for each request.
 func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
 	type leaveKey struct{}
 	var leaves sync.Map // of each open connection
-	guests := &lobby.Lobby{Size: httpGuests, Patience: Patience}
+	guests := &lobby.Lobby{Size: lobby.Share(lobby.FileLimit()).WebGuests, Patience: Patience}
 	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		tcp := c
 		if secure, ok := c.(*tls.Conn); ok {

@@ -1,4 +1,5 @@
-// Package lobby bounds the connections that have yet to show who they are.
+// Package lobby bounds the connections that have yet to show who they are,
+// and divides a node's open files among its ports.
 package lobby
 
 import (
@@ -22,9 +23,7 @@ type Lobby struct {
 func (l *Lobby) Enter(c io.Closer) (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conns.Len() == l.Size {
-		l.conns.Remove(l.conns.Front()).(io.Closer).Close()
-	}
+	l.trim(l.Size - 1)
 	seat := l.conns.PushBack(c)
 	var timer *time.Timer
 	if l.Patience > 0 {
@@ -36,6 +35,21 @@ func (l *Lobby) Enter(c io.Closer) (leave func()) {
 		if l.conns.Remove(seat); timer != nil {
 			timer.Stop()
 		}
+	}
+}
+
+// Resize changes the Size of a lobby that is in use.
+func (l *Lobby) Resize(size int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Size = size
+	l.trim(size)
+}
+
+// trim closes the oldest connections, until at most n are left.
+func (l *Lobby) trim(n int) {
+	for l.conns.Len() > n {
+		l.conns.Remove(l.conns.Front()).(io.Closer).Close()
 	}
 }
 

@@ -36,3 +36,12 @@ func TestPatienceEnds(t *testing.T) {
 	l.Enter(idler)
 	<-idler
 }
+
+func TestSharesLeaveFilesForTheDiskAndThePeers(t *testing.T) {
+	for files := 128; files <= 1<<20; files += files / 7 {
+		s := Share(files)
+		if left := files - s.Clients - s.Operators - s.Guests - s.Web - s.PeerGuests; left < min(files/4, 3000) {
+			t.Errorf("of %d files, %+v leaves %d", files, s, left)
+		}
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 const (
 	greetTimeout = 5 * time.Second // for the handshake, and a call's request
-	lobbySize    = 512
+	lobbySize    = 512             // or less, under a low limit on open files
 	readBuffer   = 32 << 10
 )
 

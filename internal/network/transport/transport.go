@@ -125,7 +125,7 @@ func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg:          cfg,
 		listener:     listener,
-		lobby:        lobby.Lobby{Size: lobbySize},
+		lobby:        lobby.Lobby{Size: min(lobbySize, lobby.Share(lobby.FileLimit()).PeerGuests)},
 		inbound:      map[source]*inbound{},
 		incarnations: map[cluster.NodeID]uint64{},
 		warnings:     rate.Sometimes{First: 5, Interval: 5 * time.Second},

@@ -210,6 +210,9 @@ func (c *conn) authorize(args [][]byte) (*spec, error) {
 		c.quit = c.quit || is(args[0], "post") || is(args[0], "host:")
 	case c.role != auth.Admin && !c.permits(s, args):
 		err = c.errForbidden(s)
+	case !c.admitted && !c.mayRunFromLobby(s):
+		c.server.cfg.Logger.Warn("turning a client away, to keep files for the disk and the peers; raise ulimit -n")
+		err, c.quit = errNoPlace, true
 	case c.wrongDatabase && s.usesData():
 		err = errWrongDatabase
 	case c.mayBeWrongCluster && s.usesData():

@@ -46,6 +46,9 @@ type conn struct {
 	role        auth.Role
 	guestErrors uint8
 	leaveLobby  func()
+	admitted    bool // it has been given a place
+
+	place place
 
 	// What the client has asked for.
 	version  resp.Version

@@ -10,10 +10,7 @@ import (
 
 // A guest is a connection that has not authenticated. It waits in the server's
 // lobby, its input buffer never grows, and all that it can be told is an error.
-const (
-	maxGuests      = 8192
-	maxGuestErrors = 16
-)
+const maxGuestErrors = 16
 
 const (
 	errNoAuth    failure = "NOAUTH Authentication required."
@@ -27,8 +24,9 @@ func (c *conn) guard() {
 	c.rawSock = c.sock
 	c.role, c.leaveLobby = auth.Admin, func() {}
 	if c.server.cfg.Users != nil {
-		c.role, c.leaveLobby = auth.Guest, c.server.lobby.Enter(c.sock)
-	} else if c.server.cfg.TLS != nil {
+		c.role = auth.Guest
+	}
+	if c.server.cfg.TLS != nil || !c.takePlace(false) {
 		c.leaveLobby = c.server.lobby.Enter(c.sock)
 	}
 	if c.server.cfg.TLS != nil {
@@ -46,8 +44,8 @@ func (c *conn) handshake() bool {
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		io.WriteString(plain.Conn, "-"+string(errNeedsTLS)+"\r\n")
 	}
-	if c.role != auth.Guest {
-		c.leaveLobby()
+	if err == nil {
+		c.takePlace(false)
 	}
 	return err == nil
 }
@@ -97,6 +95,6 @@ func (c *conn) logIn(name, secret []byte) error {
 		return errWrongPass
 	}
 	c.role = role
-	c.leaveLobby()
+	c.takePlace(false)
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -58,6 +59,7 @@ type Server struct {
 	started time.Time
 	budget  budget
 	lobby   lobby.Lobby
+	places  places
 	lastID  atomic.Int64 // of a connection
 	paused  atomic.Int64 // see Paused
 
@@ -84,7 +86,8 @@ func New(cfg Config) *Server {
 	}
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.budget.perConn, s.budget.total = connBudget, serverBudget
-	s.lobby.Size, s.lobby.Patience = maxGuests, auth.Patience
+	s.lobby.Patience = auth.Patience
+	s.shareFiles(lobby.FileLimit())
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -113,6 +116,9 @@ func (s *Server) Serve(l net.Listener) error {
 			return err
 		default:
 			s.cfg.Logger.Warn("cannot accept a client; if files have run out, raise ulimit -n", "err", err)
+			if errors.Is(err, syscall.EMFILE) {
+				s.shareFiles(lobby.FileLimit()) // it may have been lowered
+			}
 			time.Sleep(250 * time.Millisecond)
 		}
 	}
@@ -128,6 +134,7 @@ func (s *Server) open(sock net.Conn) {
 	})
 	if !admitted {
 		c.leaveLobby()
+		s.places.release(c)
 		sock.Close()
 		return
 	}
@@ -140,6 +147,7 @@ func (s *Server) open(sock net.Conn) {
 
 func (s *Server) forget(c *conn) {
 	c.leaveLobby()
+	s.places.release(c)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)

@@ -79,7 +79,7 @@ var _ disk.Disk = (*Store)(nil)
 // Damage is logged, not returned: a replica that may have lost something comes
 // back durably Blank, with only what is certainly intact.
 func Open(dir string, o Options) (*Store, []Replica, error) {
-	o.FS = vfs.Gentle(cmp.Or[vfs.FS](o.FS, vfs.OS{}))
+	o.FS = vfs.Gentle(cmp.Or[vfs.FS](o.FS, vfs.OS{Logger: o.Logger}))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
 	o.Memory = cmp.Or(o.Memory, kv.Heap)

@@ -3,14 +3,38 @@ package vfs
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // OS is the operating system's file system.
-type OS struct{}
+//
+// While the process or the machine has no file to spare, it waits. That says nothing of the
+// disk and leaves no write in doubt, so the disk counts as stalled meanwhile, and not as failed.
+type OS struct {
+	Logger *slog.Logger // is told of such waits; may be nil
+}
+
+// fileWait is how often a lack of files is looked at again.
+const fileWait = 10 * time.Millisecond
+
+func (o OS) openFile(name string, flags int) (*os.File, error) {
+	for told := false; ; time.Sleep(fileWait) {
+		f, err := os.OpenFile(name, flags, 0o600)
+		if !errors.Is(err, unix.EMFILE) && !errors.Is(err, unix.ENFILE) {
+			return f, err
+		}
+		if !told && o.Logger != nil {
+			o.Logger.Warn("the disk waits until a file can be opened; if this lasts or returns, raise ulimit -n", "err", err)
+			told = true
+		}
+	}
+}
 
 func (o OS) MkdirAll(dir string) error {
 	dir = filepath.Clean(dir)
@@ -27,8 +51,8 @@ func (o OS) MkdirAll(dir string) error {
 	return o.SyncDir(parent)
 }
 
-func (OS) Lock(name string) (io.Closer, error) {
-	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+func (o OS) Lock(name string) (io.Closer, error) {
+	f, err := o.openFile(name, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
@@ -42,22 +66,24 @@ func (OS) Lock(name string) (io.Closer, error) {
 	return f, nil
 }
 
-func (OS) Create(name string) (File, error) { return open(name, os.O_CREATE|os.O_TRUNC) }
-func (OS) Open(name string) (File, error)   { return open(name, 0) }
-func (OS) Rename(from, to string) error     { return os.Rename(from, to) }
-func (OS) Remove(name string) error         { return os.Remove(name) }
+func (o OS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
+func (o OS) Open(name string) (File, error)   { return o.open(name, 0) }
+func (OS) Rename(from, to string) error       { return os.Rename(from, to) }
+func (OS) Remove(name string) error           { return os.Remove(name) }
 
-func (OS) List(dir string) ([]string, error) {
-	entries, err := os.ReadDir(dir)
-	names := make([]string, len(entries))
-	for i, e := range entries {
-		names[i] = e.Name()
+func (o OS) List(dir string) ([]string, error) {
+	f, err := o.openFile(dir, os.O_RDONLY)
+	if err != nil {
+		return nil, err
 	}
+	defer f.Close()
+	names, err := f.Readdirnames(0)
+	slices.Sort(names)
 	return names, err
 }
 
-func (OS) SyncDir(dir string) error {
-	f, err := os.Open(dir)
+func (o OS) SyncDir(dir string) error {
+	f, err := o.openFile(dir, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -75,8 +101,8 @@ func (OS) Free(dir string) (int64, error) {
 
 type osFile struct{ *os.File }
 
-func open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(name, os.O_RDWR|flags, 0o600)
+func (o OS) open(name string, flags int) (File, error) {
+	f, err := o.openFile(name, os.O_RDWR|flags)
 	if err != nil {
 		return nil, err
 	}

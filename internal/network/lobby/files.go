@@ -1,0 +1,37 @@
+package lobby
+
+import (
+	"math"
+	"syscall"
+)
+
+// Shares says how many connections of each kind a node may hold. Together they leave
+// files for the disk and the peers: over a quarter of a small limit, and 3,000 of a large one.
+type Shares struct {
+	Clients    int // on the client port, that may use data
+	Operators  int // more on that port, that only an admin's VERDICT command can take
+	Guests     int // more on that port, that have yet to be admitted
+	Web        int // on the HTTP port
+	WebGuests  int // of those, that have yet to authenticate
+	PeerGuests int // on the peer port, that have yet to authenticate
+}
+
+// Share divides a limit on open files.
+func Share(files int) Shares {
+	part := func(n, most int) int { return max(min(files/n, most), 2) }
+	s := Shares{
+		Operators: part(64, 64), Guests: part(8, 8192),
+		Web: part(16, 512), WebGuests: part(32, 256), PeerGuests: part(8, 512),
+	}
+	s.Clients = max(files-part(2, 4096)-s.Guests-s.Operators, 1)
+	return s
+}
+
+// FileLimit returns the process's limit on open files.
+func FileLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
+}

@@ -1,0 +1,78 @@
+package api
+
+import (
+	"sync"
+
+	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
+)
+
+// Each connection is an open file, and the disk and the peers need files too. So a
+// connection either has one of the server's places, or is in its lobby, and both are bounded.
+// From the lobby it can still authenticate and send VERDICT, so an operator always gets in.
+
+const errNoPlace failure = "NOTREADY this node has as many clients as its limit on open files allows, and did not execute the command; try another node"
+
+// places counts the connections that have been admitted.
+type places struct {
+	mu     sync.Mutex
+	shares lobby.Shares
+	taken  int
+}
+
+// A place is what [places] knows of one connection. Its mutex guards it.
+type place struct {
+	held, closed bool
+}
+
+// shareFiles sets the server's bounds by the given limit on open files.
+func (s *Server) shareFiles(limit int) {
+	shares := lobby.Share(limit)
+	s.lobby.Resize(shares.Guests)
+	s.places.mu.Lock()
+	defer s.places.mu.Unlock()
+	s.places.shares = shares
+}
+
+// take gives c a place, if there is one. An operator may have one beyond the clients' share.
+func (p *places) take(c *conn, operator bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	limit := p.shares.Clients
+	if operator {
+		limit += p.shares.Operators
+	}
+	if p.taken >= limit || c.place.closed {
+		return false
+	}
+	p.taken++
+	c.place.held = true
+	return true
+}
+
+// release notes that c's socket is closed.
+func (p *places) release(c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.place.held {
+		p.taken--
+	}
+	c.place = place{closed: true}
+}
+
+// takePlace moves c out of the lobby, if it is no guest and there is a place for it.
+func (c *conn) takePlace(operator bool) bool {
+	if c.role == auth.Guest {
+		return false
+	}
+	if c.admitted = c.admitted || c.server.places.take(c, operator); c.admitted {
+		c.leaveLobby()
+	}
+	return c.admitted
+}
+
+// mayRunFromLobby tries again to get c a place, and reports whether c may run a command.
+func (c *conn) mayRunFromLobby(s *spec) bool {
+	verb := s.name == "verdict"
+	return c.takePlace(verb && c.role == auth.Admin) || verb || s.name == "auth" || s.name == "hello" || s.name == "quit"
+}

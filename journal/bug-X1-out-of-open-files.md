@@ -1,0 +1,19 @@
+# X1. Running out of open files failed the disk until a restart
+
+Also found as S3.
+
+**How it showed.** Idle connections took a node to its limit on open files for a few seconds. Strangers could do that, with no secret.
+The log's next `open` failed, and the node stored nothing more. On a majority of the nodes, that stopped the cluster until they were restarted.
+
+**Cause.** Every error of `open` counted as a failure of the disk. And no port looked at the limit: the lobby held 8,192 guests under any limit, and nothing bounded other connections.
+
+**Fix.** `vfs.OS` waits while the error is `EMFILE` or `ENFILE`, and logs why. The disk is then only stalled.
+`lobby.Share` divides the limit among the three ports, and leaves the rest to the disk and the peers. On the client port a connection has a *place*, or is in the lobby.
+From the lobby it may authenticate and send `VERDICT`, for which an admin gets one of a few more places. So an operator gets in when clients hold all of theirs.
+If `accept` finds no file, the client port reads the limit again, since it may have been lowered.
+
+**Cost.** A node takes fewer clients than before: 368 under a limit of 1,024, and 53,184 under 65,536. The rest get `NOTREADY`. Lobbies are smaller under a low limit.
+The HTTP port closes its oldest connection beyond 512. Each command tests one more flag; that was not measured.
+
+**Tests.** TestIdleStrangersDoNotFailTheDisk, TestAClusterServesAgainAfterItHasRunOutOfOpenFiles, TestClientsCannotUseUpANodesFiles,
+TestClientsLeaveFilesAndAnOperatorStillGetsIn, TestALackOfFilesIsWaitedOutAndLogged, TestSharesLeaveFilesForTheDiskAndThePeers.
