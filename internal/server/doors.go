@@ -46,7 +46,7 @@ func (c Config) doors() (d doors, err error) {
 	if time.Until(n.Expires()) < renewalNotice {
 		c.Logger.Warn("the node's certificate expires soon; make another with 'verdict certs'", "expires", n.Expires())
 	}
-	d.clients, d.peers, d.web = n.Server(), n.Peer(), n.Server()
+	d.clients, d.peers, d.web = n.Clients(), n.Peer(), n.Web()
 	return d, nil
 }
 
@@ -81,6 +81,7 @@ func (d doors) guardWeb(web *http.Server, l net.Listener) net.Listener {
 	l = lobby.Bound(l.(*net.TCPListener), lobby.Share(lobby.FileLimit()).Web)
 	if d.users != nil {
 		d.users.Guard(web, roleForPage)
+		l = lobby.RationedListener{Listener: l}
 	}
 	if d.web != nil {
 		return tls.NewListener(l, d.web)

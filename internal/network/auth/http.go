@@ -16,9 +16,9 @@ import (
 const Patience = 10 * time.Second
 
 // Guard makes web ask for Basic authentication, with the role that need gives
-// for each request.
+// for each request. It lifts the [lobby.Ration] of a connection that authenticates.
 func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
-	type leaveKey struct{}
+	type admitKey struct{}
 	var leaves sync.Map // of each open connection
 	guests := &lobby.Lobby{Size: lobby.Share(lobby.FileLimit()).WebGuests, Patience: Patience}
 	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
@@ -27,8 +27,9 @@ func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
 			tcp = secure.NetConn() // saying goodbye in TLS could block
 		}
 		leave := guests.Enter(tcp)
+		admit := func() { leave(); lobby.Lift(c) }
 		leaves.Store(c, leave)
-		return context.WithValue(ctx, leaveKey{}, leave)
+		return context.WithValue(ctx, admitKey{}, admit)
 	}
 	web.ConnState = func(c net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
@@ -37,6 +38,7 @@ func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
 		}
 	}
 
+	web.DisableGeneralOptionsHandler = true // it would answer OPTIONS * before the guard
 	pages := web.Handler
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, secret, _ := r.BasicAuth()
@@ -44,7 +46,7 @@ func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
 		if role == Guest {
 			w.Header().Set("Connection", "close") // before the lobby does, under a later request
 		} else {
-			r.Context().Value(leaveKey{}).(func())()
+			r.Context().Value(admitKey{}).(func())()
 		}
 		switch need := need(r); {
 		case role >= need:

@@ -5,8 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -77,7 +81,7 @@ func TestOnlyANodeIsAPeer(t *testing.T) {
 
 func TestHandshakeThatWouldWaitTooLongIsRefused(t *testing.T) {
 	node := newNode(t, t.TempDir())
-	pace := newPace()
+	pace := newPace(clientsPart)
 	port := node.paced(pace)
 	must(t, shake(t, node.base, port))
 	for pace.Reserve().Delay() < time.Minute {
@@ -85,4 +89,31 @@ func TestHandshakeThatWouldWaitTooLongIsRefused(t *testing.T) {
 	if shake(t, node.base, port) == nil {
 		t.Error("a handshake went ahead of a minute's queue")
 	}
+}
+
+// Both ports are asked to begin handshakes as fast as they will.
+func TestThePortsTogetherKeepToTheRateOfHandshakes(t *testing.T) {
+	node := newNode(t, t.TempDir())
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		const lasting = time.Second
+		var begun atomic.Int64
+		var wg sync.WaitGroup
+		for _, port := range []*tls.Config{node.Clients(), node.Web()} {
+			pace := port.GetConfigForClient
+			port.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+				for began := time.Now(); time.Since(began) < lasting; begun.Add(1) {
+					pace(hello)
+				}
+				return nil, errors.New("enough")
+			}
+			a, b := net.Pipe()
+			wg.Go(func() { tls.Client(a, &tls.Config{ServerName: "localhost"}).Handshake() })
+			wg.Go(func() { tls.Server(b, port).Handshake() })
+		}
+		wg.Wait()
+		if n := begun.Load(); n < handshakesPerCore || n > handshakesPerCore+2*(handshakeBurst+1) {
+			t.Errorf("one core began %d handshakes in %v", n, lasting)
+		}
+	})
 }

@@ -98,11 +98,18 @@ const (
 	handshakeWait     = 1500 * time.Millisecond
 )
 
-// Server returns the settings for one port that clients use.
-func (n *Node) Server() *tls.Config { return n.paced(newPace()) }
+// Each port has a part of the rate to itself, so that a crowd of gateways keeps no health check out.
+const clientsPart, webPart = 0.9, 0.1
 
-func newPace() *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(handshakesPerCore*min(runtime.GOMAXPROCS(0), handshakeCores)), handshakeBurst)
+// Clients returns the settings for the client port.
+func (n *Node) Clients() *tls.Config { return n.paced(newPace(clientsPart)) }
+
+// Web returns the settings for the HTTP port.
+func (n *Node) Web() *tls.Config { return n.paced(newPace(webPart)) }
+
+func newPace(part float64) *rate.Limiter {
+	all := handshakesPerCore * min(runtime.GOMAXPROCS(0), handshakeCores)
+	return rate.NewLimiter(rate.Limit(part*float64(all)), handshakeBurst)
 }
 
 func (n *Node) paced(pace *rate.Limiter) *tls.Config {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
@@ -115,9 +116,10 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	sock := socket.New(tcp)
 	c := &conn{sock, sock, p}
 	if p.TLS {
-		c.Conn = tls.Server(sock, t.cfg.TLS)
+		c.Conn = tls.Server(lobby.NewRation(sock), t.cfg.TLS)
 	}
 	again, err := ReadPreamble(c)
+	lobby.Lift(c.Conn)
 	if err == nil && again != p {
 		err = errors.New("the preamble was altered on its way")
 	}

@@ -45,6 +45,7 @@ type conn struct {
 	// Who the client is. Only the reader changes these.
 	role        auth.Role
 	guestErrors uint8
+	guestInput  int // bytes
 	leaveLobby  func()
 	admitted    bool // it has been given a place
 

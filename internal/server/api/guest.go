@@ -6,11 +6,15 @@ import (
 	"io"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
 )
 
 // A guest is a connection that has not authenticated. It waits in the server's
 // lobby, its input buffer never grows, and all that it can be told is an error.
-const maxGuestErrors = 16
+const (
+	maxGuestErrors = 16
+	maxGuestInput  = 4 << 10 // in all, since blank lines and the rest of a command that is too large cause no error
+)
 
 const (
 	errNoAuth    failure = "NOAUTH Authentication required."
@@ -30,7 +34,7 @@ func (c *conn) guard() {
 		c.leaveLobby = c.server.lobby.Enter(c.sock)
 	}
 	if c.server.cfg.TLS != nil {
-		c.sock = tls.Server(c.sock, c.server.cfg.TLS)
+		c.sock = tls.Server(lobby.NewRation(c.sock), c.server.cfg.TLS)
 	}
 }
 
@@ -44,10 +48,19 @@ func (c *conn) handshake() bool {
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		io.WriteString(plain.Conn, "-"+string(errNeedsTLS)+"\r\n")
 	}
-	if err == nil {
+	if err == nil && c.role != auth.Guest {
+		lobby.Lift(c.sock)
 		c.takePlace(false)
 	}
 	return err == nil
+}
+
+// guestRoom shortens dst to what c may still send, if it is a guest.
+func (c *conn) guestRoom(dst []byte) []byte {
+	if c.role != auth.Guest {
+		return dst
+	}
+	return dst[:min(len(dst), maxGuestInput-c.guestInput)]
 }
 
 // permits reports whether the connection's role allows a command.
@@ -94,7 +107,8 @@ func (c *conn) logIn(name, secret []byte) error {
 	if role == auth.Guest {
 		return errWrongPass
 	}
-	c.role = role
+	c.role, c.guestInput = role, 0
+	lobby.Lift(c.sock)
 	c.takePlace(false)
 	return nil
 }

@@ -67,15 +67,18 @@ func (c *conn) interruptRead() {
 
 // read executes what one read brings, and reports whether to read on.
 func (r *reader) read() bool {
-	n, err := r.lookahead.read(r.sock, r.input[len(r.input):cap(r.input)])
+	n, err := r.lookahead.read(r.sock, r.guestRoom(r.input[len(r.input):cap(r.input)]))
 	if n > 0 {
+		if r.role == auth.Guest {
+			r.guestInput += n
+		}
 		r.input = r.input[:len(r.input)+n]
 		filled := len(r.input) == cap(r.input)
 		if !r.executeAll() {
 			return false
 		}
 		if r.role == auth.Guest {
-			return len(r.input) < cap(r.input)
+			return r.guestInput < maxGuestInput && len(r.input) < cap(r.input)
 		}
 		if filled && (cap(r.input) < busyInput || len(r.input) == cap(r.input)) {
 			r.resize(2 * cap(r.input))

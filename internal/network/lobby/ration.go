@@ -1,0 +1,64 @@
+package lobby
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+)
+
+// rationSize is room for a TLS handshake and one full record, which may hold commands after AUTH.
+const rationSize = 24 << 10
+
+const lifted = -1
+
+var errSpent = errors.New("too much input before authentication")
+
+// A Ration is a connection that yields only a little input until it is lifted. It belongs
+// below TLS, which would otherwise hold 256 KiB of a handshake, and update its keys without end.
+type Ration struct {
+	net.Conn
+	left atomic.Int64
+}
+
+// NewRation rations c.
+func NewRation(c net.Conn) *Ration {
+	r := &Ration{Conn: c}
+	r.left.Store(rationSize)
+	return r
+}
+
+func (r *Ration) Read(b []byte) (int, error) {
+	switch left := r.left.Load(); left {
+	case lifted:
+		return r.Conn.Read(b)
+	case 0:
+		return 0, errSpent
+	default:
+		n, err := r.Conn.Read(b[:min(int64(len(b)), left)])
+		r.left.CompareAndSwap(left, left-int64(n))
+		return n, err
+	}
+}
+
+// Lift ends the rationing of c, which may be a [Ration], or TLS over one.
+func Lift(c net.Conn) {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	if r, ok := c.(*Ration); ok {
+		r.left.Store(lifted)
+	}
+}
+
+// A RationedListener gives each connection as a [Ration].
+type RationedListener struct{ net.Listener }
+
+// Accept implements [net.Listener].
+func (l RationedListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return NewRation(c), nil
+}
