@@ -37,6 +37,12 @@ func (n *Node) Replicas() (reports []replica.Report) {
 	return reports
 }
 
+// Replica describes the node's replica of g. The report is zero if there is none.
+func (n *Node) Replica(g cluster.GroupID) (report replica.Report) {
+	n.between(func() { report = n.hostOf(g).Replica(g) })
+	return report
+}
+
 // Pending lists the proposals that this node holds without an outcome.
 func (n *Node) Pending() (pending []fate.Pending) {
 	n.each(func(s *shard) { pending = s.host.Pending(pending) })
@@ -98,9 +104,10 @@ func (n *Node) Vouch(g cluster.GroupID, nonce uint64) error {
 
 // Recover makes this node's replica the only member of g. Writes that it does
 // not know to be committed are lost. The group's time resumes from now.
-func (n *Node) Recover(g cluster.GroupID, now int64) error {
+// It refuses unless index is the last that the replica has applied.
+func (n *Node) Recover(g cluster.GroupID, index uint64, now int64) error {
 	done := make(chan error, 1)
-	if !n.loop.inbox.post(func() { n.hostOf(g).Recover(g, now, func(err error) { done <- err }) }) {
+	if !n.loop.inbox.post(func() { n.hostOf(g).Recover(g, index, now, func(err error) { done <- err }) }) {
 		return errStopping
 	}
 	return <-done

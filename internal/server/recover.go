@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -108,6 +109,8 @@ func (s *server) lastingOutages(ctx context.Context, groups []cluster.GroupID) (
 		i := slices.IndexFunc(first, func(earlier placement.Outage) bool { return earlier.Group == o.Group })
 		switch {
 		case i >= 0 && first[i].Remedy == o.Remedy:
+			// Nor does one survey show that a claim's source answered after the claim was made.
+			o.Abandoned = slices.DeleteFunc(o.Abandoned, func(nonce uint64) bool { return !slices.Contains(first[i].Abandoned, nonce) })
 			lasting = append(lasting, o)
 		case i >= 0 || !o.Electing(): // else it is in an ordinary election
 			return nil, fmt.Errorf("the state of %s is still changing, so nothing was done; see 'verdict status', and try again", placement.GroupName(o.Group))
@@ -131,7 +134,9 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 		Reachable: len(o.Voters) - len(o.With(placement.Down)), Voters: len(o.Voters),
 		Lossless: o.Lossless(), Why: o.Why(m), Outcome: "planned",
 	}
-	if r.Lossless {
+	if o.Claimant != 0 {
+		r.Node, r.Index, r.Lossless = "", 0, false
+	} else if r.Lossless {
 		r.Vouched = placement.Names(m, o.With(placement.Restarted))
 	} else if o.Remedy == placement.AcceptLoss {
 		r.Missing = placement.Names(m, o.With(placement.Down))
@@ -142,7 +147,7 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 // carryOut recovers one group if req says so, and otherwise only says whether it could.
 func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRequest, now int64) error {
 	switch {
-	case o.Remedy == placement.Repair || o.Remedy == placement.Restore:
+	case o.Remedy == placement.Repair || o.Remedy == placement.Restore || o.Claimant != 0:
 		return errors.New(o.Advice(s.cached()))
 	case !req.Yes:
 		return nil
@@ -151,7 +156,12 @@ func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRe
 	case !req.AcceptDataLoss:
 		return errLossNotAccepted
 	}
-	return s.tell(ctx, o.Source, "recover", recoverCall{o.Group, o.Index, max(now, o.LatestTime)})
+	claim := placement.Claim{Group: o.Group, Source: o.Source, Nonce: rand.Uint64(), Term: o.Term}
+	err := s.tell(ctx, o.Source, "recover", recoverCall{claimCall{claim, o.Index, o.Abandoned}, o.Holders, max(now, o.LatestTime)})
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w; the recovery may still be under way, so see 'verdict status'", err)
+	}
+	return err
 }
 
 // recoverWithoutLoss vouches for the restarted voters, which then hold an ordinary election.
@@ -203,20 +213,4 @@ func (s *server) vouchForReplica(_ context.Context, c vouchCall) (none, error) {
 		s.log.Warn("an operator has vouched that this replica's disk is current", "group", c.Group)
 	}
 	return none{}, err
-}
-
-type recoverCall struct {
-	Group cluster.GroupID
-	Index uint64
-	Time  int64 // at which the group starts again, in Unix milliseconds
-}
-
-// recoverReplica makes this node's replica its group's only voter. The controller
-// then grows the group again.
-func (s *server) recoverReplica(_ context.Context, c recoverCall) (none, error) {
-	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
-		return none{}, err
-	}
-	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", c.Group, "index", c.Index)
-	return none{}, s.node.Recover(c.Group, c.Time)
 }

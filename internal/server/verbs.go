@@ -52,6 +52,7 @@ func (s *server) peerVerbs() verbs {
 		"pending":  memberVerb(s, s.ownPending),
 		"transfer": memberVerb(s, s.transfer),
 		"recover":  memberVerb(s, s.recoverReplica),
+		"claim":    memberVerb(s, s.takeClaim),
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
 		"reserve":     memberVerb(s, s.reserveIncarnation),

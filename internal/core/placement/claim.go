@@ -1,0 +1,53 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A Claim says that a node may have begun to recover a group from its own replica, accepting loss.
+//
+// Two such recoveries would begin two histories, and the later would void the writes of
+// the earlier. So the source first leaves a claim with each other node that the plan found
+// a replica on. A node that holds a claim takes no other, and is no source itself, until a
+// plan has found that claim abandoned. That holds while the source is silent, or restarts.
+type Claim struct {
+	Group  cluster.GroupID `json:"group"`
+	Source cluster.NodeID  `json:"source"`
+	Nonce  uint64          `json:"nonce"` // names one attempt
+
+	// Term is the latest that the plan saw. The claim ends at a replica that gets an entry
+	// of a later term, since the group has then had a leader again.
+	Term uint64 `json:"term"`
+}
+
+func (v View) addRecoveries(report Report) {
+	for _, id := range report.Recovering {
+		if g := v.groups[id]; g != nil {
+			g.recovering = report.Node
+		}
+	}
+	for _, c := range report.Claims {
+		if g := v.groups[c.Group]; g != nil && !slices.Contains(g.claims, c) {
+			g.claims = append(g.claims, c)
+		}
+	}
+}
+
+// weighClaims changes o's remedy if a recovery is under way, or may be.
+func (o *Outage) weighClaims(m *cluster.Map, v View) {
+	seen := v.Group(o.Group)
+	if seen.recovering != 0 {
+		o.Remedy, o.Claimant, o.Replaceable = Recovering, seen.recovering, false
+		return
+	}
+	for _, c := range seen.claims {
+		_, listed := m.Node(c.Source)
+		if _, answered := v.Report(c.Source); answered || !listed {
+			o.Abandoned = append(o.Abandoned, c.Nonce)
+		} else if !o.Electing() {
+			o.Remedy, o.Claimant, o.Replaceable = Claimed, c.Source, false
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/store"
+)
+
+// This file is a survivor's part in a recovery that accepts loss. [placement.Claim] has the rule.
+
+// claimsFile holds the last claim that the node has taken for each group.
+const claimsFile = "claims"
+
+// claims are the recoveries that a node takes part in.
+type claims struct {
+	mu      sync.Mutex
+	running map[cluster.GroupID]bool // with this node as the source
+	taken   map[cluster.GroupID]placement.Claim
+	changes uint64 // to taken
+
+	saving sync.Mutex // held while claimsFile changes
+	saved  uint64     // the changes that it holds
+}
+
+type claimCall struct {
+	placement.Claim
+	Index     uint64   // the most that any replica had applied
+	Abandoned []uint64 // the nonces of the claims that this one may replace
+}
+
+type recoverCall struct {
+	claimCall
+	Holders []cluster.NodeID // all of which must take the claim
+	Time    int64            // at which the group starts again, in Unix milliseconds
+}
+
+// recoverReplica makes this node's replica its group's only voter. The controller
+// then grows the group again. It goes on if its caller hangs up.
+func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error) {
+	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
+		return none{}, err
+	} else if c.Source != s.self {
+		return none{}, errors.New("the plan is for another node")
+	}
+	if err := s.claims.begin(c.claimCall, s.node.Replica(c.Group)); err != nil {
+		return none{}, err
+	}
+	defer s.claims.end(c.Group)
+	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", c.Group, "index", c.Index)
+
+	others := slices.DeleteFunc(c.Holders, func(n cluster.NodeID) bool { return n == s.self })
+	_, errs := each(others, func(node cluster.NodeID) (none, error) {
+		n, _ := s.cached().Node(node)
+		if _, err := call[none](context.WithoutCancel(ctx), s, workTimeout, n.Peer, "claim", c.claimCall); err != nil {
+			return none{}, fmt.Errorf("nothing was changed, because %s did not agree: %w", n.Name, err)
+		}
+		return none{}, nil
+	})
+	err := cmp.Or(errs...)
+	if err == nil {
+		err = s.node.Recover(c.Group, c.Index, c.Time)
+	}
+	if err != nil {
+		s.log.Warn("the recovery has failed", "group", c.Group, "err", err)
+	}
+	return none{}, err
+}
+
+// takeClaim answers once the claim is durable. A node whose disk has failed or stalled
+// does not hold up the recovery for that, and may forget the claim when it restarts.
+func (s *server) takeClaim(_ context.Context, c claimCall) (none, error) {
+	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
+		return none{}, err
+	}
+	if err := s.claims.take(c, s.node.Replica(c.Group)); err != nil {
+		return none{}, err
+	}
+	if err := s.node.Trouble(); err != nil && !errors.Is(err, store.ErrFull) {
+		go s.saveClaims()
+		return none{}, nil
+	}
+	return none{}, s.saveClaims()
+}
+
+// saveClaims makes all claims durable. Those of many groups share one write.
+func (s *server) saveClaims() error {
+	cs := &s.claims
+	cs.saving.Lock()
+	defer cs.saving.Unlock()
+	cs.mu.Lock()
+	text, err := json.Marshal(cs.taken)
+	changes := cs.changes
+	cs.mu.Unlock()
+	if err != nil || changes == cs.saved {
+		return err
+	}
+	if err := s.store.WriteFile(claimsFile, text); err != nil {
+		return err
+	}
+	cs.saved = changes
+	return nil
+}
+
+// loadClaims takes a file that is damaged for an empty one, as part of a lost disk.
+func (s *server) loadClaims() error {
+	s.claims.running, s.claims.taken = map[cluster.GroupID]bool{}, map[cluster.GroupID]placement.Claim{}
+	text, err := s.store.ReadFile(claimsFile)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, store.ErrDamaged):
+		return nil
+	case err != nil:
+		return err
+	}
+	return json.Unmarshal(text, &s.claims.taken)
+}
+
+// begin notes that this node is the source of c, unless the group is taken.
+func (cs *claims) begin(c claimCall, own replica.Report) error {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	err := cs.check(c, own)
+	if err == nil {
+		cs.running[c.Group] = true
+	}
+	return err
+}
+
+func (cs *claims) end(g cluster.GroupID) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	delete(cs.running, g)
+}
+
+// take notes another node's claim, unless the group is taken.
+func (cs *claims) take(c claimCall, own replica.Report) error {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	err := cs.check(c, own)
+	if err == nil {
+		cs.taken[c.Group] = c.Claim
+		cs.changes++
+	}
+	return err
+}
+
+func (cs *claims) check(c claimCall, own replica.Report) error {
+	earlier, claimed := cs.taken[c.Group]
+	switch {
+	case cs.running[c.Group], claimed && binds(earlier, own) && !slices.Contains(c.Abandoned, earlier.Nonce):
+		return errors.New("another recovery of the group has begun; see 'verdict status'")
+	case own.Applied > c.Index:
+		return fmt.Errorf("its replica has gone beyond the plan's index, to %d; see 'verdict status', and try again", own.Applied)
+	}
+	return nil
+}
+
+// binds reports whether own is still a replica from which the history before c could go on.
+func binds(c placement.Claim, own replica.Report) bool {
+	return own.Applied > 0 && own.LastTerm <= c.Term
+}
+
+// on returns the claim that binds own, if there is one.
+func (cs *claims) on(own replica.Report) (placement.Claim, bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c, ok := cs.taken[own.Group]
+	return c, ok && binds(c, own)
+}
+
+func (cs *claims) recovering() []cluster.GroupID {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return slices.Sorted(maps.Keys(cs.running))
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// survivors returns a cluster of five, of which only the first two nodes run.
+func survivors(t *testing.T) *rig {
+	r := newRig(t, 5)
+	r.must(r.init(0))
+	for i := range r.cfgs {
+		r.until(func() bool { return len(ask[report](r, i, "report", nil).Replicas) > 0 })
+	}
+	for _, stop := range r.stops {
+		stop()
+	}
+	r.start(0)
+	r.start(1)
+	for i := range 2 {
+		r.until(func() bool { _, err := r.peer.Call(r.ctx, r.cfgs[i].Peer, "report", nil); return err == nil })
+	}
+	return r
+}
+
+// planFrom returns a call that recovers group 0 from a survivor, as if none had applied more.
+func (r *rig) planFrom(i int, nonce uint64) (c recoverCall) {
+	for j := range 2 {
+		seen := ask[report](r, j, "report", nil)
+		c.Holders, c.Term = append(c.Holders, seen.Node), max(c.Term, seen.Replicas[0].Term)
+		if j == i {
+			c.Source, c.Index = seen.Node, seen.Replicas[0].Applied
+		}
+	}
+	c.Nonce, c.Time = nonce, ask[description](r, i, "describe", nil).Clock
+	return c
+}
+
+func (r *rig) tell(i int, verb string, arg any) error {
+	text, err := json.Marshal(arg)
+	r.must(err)
+	_, err = r.peer.Call(r.ctx, r.cfgs[i].Peer, verb, text)
+	return err
+}
+
+// A call that has waited in a queue, or a second operator's, comes after the first recovery.
+func TestARecoveryWhosePlanIsOutOfDateIsRefused(t *testing.T) {
+	r := survivors(t)
+	plans := []recoverCall{r.planFrom(0, 1), r.planFrom(1, 2)}
+	best := 0
+	if plans[1].Index > plans[0].Index {
+		best = 1
+	}
+	r.must(r.tell(best, "recover", plans[best]))
+	for i, plan := range plans {
+		if r.tell(i, "recover", plan) == nil {
+			t.Errorf("the group was recovered a second time, from node %d", i)
+		}
+	}
+}
+
+func TestOfTwoRecoveriesAtOnceAtMostOneRuns(t *testing.T) {
+	r := survivors(t)
+	plans := []recoverCall{r.planFrom(0, 1), r.planFrom(1, 2)}
+	_, errs := each([]int{0, 1}, func(i int) (none, error) { return none{}, r.tell(i, "recover", plans[i]) })
+	if errs[0] == nil && errs[1] == nil {
+		t.Error("both ran")
+	}
+}
+
+func TestAClaimOutlastsARestartAndYieldsOnlyToAPlanThatNamesIt(t *testing.T) {
+	r := survivors(t)
+	plan := r.planFrom(1, 2)
+	plan.Holders = []cluster.NodeID{plan.Source}
+	r.must(r.tell(1, "claim", claimCall{Claim: placement.Claim{Source: r.planFrom(0, 1).Source, Nonce: 1, Term: plan.Term}, Index: plan.Index}))
+	r.stops[1]()
+	r.start(1)
+	r.until(func() bool { return r.tell(1, "report", nil) == nil })
+
+	plan.Index = r.planFrom(1, 2).Index
+	if r.tell(1, "recover", plan) == nil {
+		t.Fatal("a claimed replica was recovered")
+	}
+	plan.Abandoned = []uint64{1}
+	r.must(r.tell(1, "recover", plan))
+}

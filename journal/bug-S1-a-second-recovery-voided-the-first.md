@@ -1,0 +1,26 @@
+# S1. A second `recover --accept-data-loss` voided the first, and lost writes that were acknowledged after it
+
+**How it showed.** A recovery that accepts loss writes the whole group to disk. If that took over 30 s, the command said `failed`, but the node went on.
+`status` called that node's disk empty, and advised another recovery, which picked another survivor. The first recovery ended and served writes.
+Then the second ended, with a higher term, and those writes vanished.
+
+**Cause.** A node reported nothing of a group that it was recovering. It also carried out any call to recover, whatever had happened since the plan was made.
+
+**Fix.** Three rules.
+
+1. A node reports the groups that it is recovering. Their remedy is to wait.
+2. A recovery is refused unless its source has applied just the plan's index, and no other survivor has applied more. A group that serves again, or has been recovered, fails that.
+3. Before it begins, the source leaves a *claim* with every other survivor in the plan, which stores it in the file `claims`. A survivor with a claim takes no other, and is no source itself.
+   So of two runs at once at most one begins, and none begins while the source is silent or restarts. Both of two runs at once may be refused; the next one works.
+
+A later plan may replace a claim once its source has left the map, or has answered both of the plan's surveys and is not recovering. If the source is gone, an empty node under its name gives that answer.
+A claim also ends when its replica is gone, or gets an entry of a later term.
+
+Two runs that see no survivor in common cannot know of each other. Each then names the other's survivors as nodes that must be stopped and emptied, and the operator vouches for that.
+A survivor whose disk has failed or stalled keeps a claim only in memory, since waiting for it would stop the recovery.
+
+**Cost.** A new call between nodes, so the peer protocol is raised to 11, and a new small file, which older releases ignore. A recovery waits for one more write at the other survivors.
+If its source dies while it writes, the group waits until that node is started again or replaced. Speed was not measured.
+
+**Tests.** TestASecondLossyRecoveryDoesNotUndoTheFirst, TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent, TestARecoveryWhosePlanIsOutOfDateIsRefused,
+TestOfTwoRecoveriesAtOnceAtMostOneRuns, TestAClaimOutlastsARestartAndYieldsOnlyToAPlanThatNamesIt and TestARecoveryThatMayBeUnderWayBarsAnother.
