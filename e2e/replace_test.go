@@ -176,3 +176,29 @@ func TestPeersRefuseAReplacedProcessByTheMapAlone(t *testing.T) {
 	}
 	expectNoUnknownOnWaking(t, old, atOld)
 }
+
+// Two machines have gone silent, as dead ones do. The empty node does not know the cluster's election timeout.
+func TestASilentNodeCanBeReplacedUnderALongElectionTimeout(t *testing.T) {
+	heavy(t)
+	o := operate(t, local.Config{Nodes: 5, Groups: 1})
+	o.run("config", "set", "election-timeout", "3s")
+	s := o.awaitSettled()
+	var silent []*local.Node
+	for _, n := range o.Nodes()[1:] {
+		if n.Name != s.Placement.Leader && n.Name != s.Groups[0].Leader && len(silent) < 2 {
+			silent = append(silent, n)
+			n.Pause()
+		}
+	}
+	replacement := o.replace(silent[0].Name)
+	began := time.Now()
+	eventually(t, "the empty node is admitted", func() bool {
+		if time.Since(began) > 40*time.Second {
+			t.Fatal("after 40 s the empty node has not been admitted")
+		}
+		m, err := o.Nodes()[0].Map(t.Context())
+		must(t, err)
+		listed, _ := m.Named(silent[0].Name)
+		return listed.Peer == replacement.peer
+	})
+}

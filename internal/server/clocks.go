@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // A clockReading is what another machine's clock showed at one instant of this one's monotonic clock.
@@ -26,8 +27,7 @@ func operatorClock(wall int64) clockReading {
 // readClocks asks each of nodes for its time. A node that does not answer gets no reading.
 func (s *server) readClocks(ctx context.Context, nodes []cluster.Node) []clockReading {
 	readings, _ := each(nodes, func(n cluster.Node) (clockReading, error) {
-		asked := time.Now()
-		d, err := call[description](ctx, s, askTimeout, n.Peer, "describe", nil)
+		d, asked, err := timedCall[description](ctx, s, askTimeout, transport.Callee{Addr: n.Peer}, "describe", nil)
 		return clockReading{n.Name, d.Clock, asked.Add(time.Since(asked) / 2)}, err
 	})
 	return readings

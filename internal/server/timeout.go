@@ -30,6 +30,7 @@ func (s *server) electionTimeout() time.Duration {
 // checkRoundTrips returns an error if some link within a group is too slow for timeout.
 func (s *server) checkRoundTrips(ctx context.Context, timeout time.Duration) error {
 	meter := tripMeter{}
+	meter.observe(s.survey(ctx)) // only later pings count, and on slow links a survey takes seconds
 	for began := time.Now(); time.Since(began) < measureFor; {
 		meter.observe(s.survey(ctx))
 		if _, trip := meter.slowest(); meter.complete() && timeoutTrips*trip <= timeout {

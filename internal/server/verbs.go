@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 )
 
 // adminVerbs are what operators ask with `VERDICT verb [json]`, at any node.
@@ -122,32 +121,6 @@ func memberVerb[Arg, Reply any](s *server, f func(context.Context, Arg) (Reply, 
 		}
 		return h(ctx, text)
 	}
-}
-
-// How long a peer gets to answer: from its memory, and with work to do.
-const (
-	askTimeout  = time.Second
-	workTimeout = 30 * time.Second
-)
-
-// call asks the node at addr. This node answers itself directly, even if the
-// address that it advertises leads nowhere.
-func call[Reply any](ctx context.Context, s *server, timeout time.Duration, addr, verb string, arg any) (reply Reply, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	text, err := json.Marshal(arg)
-	if err != nil {
-		return reply, err
-	}
-	if addr == s.listing().Peer {
-		text, err = s.peerVerbs()[verb](ctx, text)
-	} else {
-		text, err = s.peers.Call(ctx, addr, verb, text)
-	}
-	if err == nil {
-		err = json.Unmarshal(text, &reply)
-	}
-	return reply, err
 }
 
 // each runs f on all items at once, and returns the results in their order.

@@ -10,22 +10,38 @@ import (
 // maxRequest bounds a call's body, which may come from a stranger.
 const maxRequest = 2 << 20
 
+// A Callee is the receiver of a call.
+type Callee struct {
+	Addr string
+
+	// Connected, if set, is called between the handshake and the request, by the caller's goroutine.
+	Connected func()
+}
+
 // Call asks the Serve function of the node at addr, over a connection of its
 // own. An error of Serve comes back with its text unchanged.
 func (t *Transport) Call(ctx context.Context, addr, verb string, body []byte) ([]byte, error) {
-	c, err := t.dial(ctx, addr, 0, Calls)
+	return t.CallTo(ctx, Callee{Addr: addr}, verb, body)
+}
+
+// CallTo is Call with more said about the receiver.
+func (t *Transport) CallTo(ctx context.Context, to Callee, verb string, body []byte) ([]byte, error) {
+	c, err := t.dial(ctx, to.Addr, 0, Calls)
 	if err != nil {
 		return nil, err
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
+	if to.Connected != nil {
+		to.Connected()
+	}
 
 	failure, reply, err := c.exchange(verb, body)
 	if err != nil {
 		if ctx.Err() != nil {
 			err = ctx.Err()
 		}
-		return nil, fmt.Errorf("no answer from %s: %w", addr, err)
+		return nil, fmt.Errorf("no answer from %s: %w", to.Addr, err)
 	}
 	if len(failure) > 0 {
 		return nil, errors.New(string(failure))

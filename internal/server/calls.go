@@ -1,0 +1,121 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/health"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+)
+
+// This file makes calls to other nodes. A call gets time for the link on top of its own
+// timeout, so a distant node is not taken for a dead one, and a near one that is silent delays little.
+
+// How long a peer gets to answer: from its memory, and with work to do.
+const (
+	askTimeout  = time.Second
+	workTimeout = 30 * time.Second
+)
+
+const (
+	connectTrips = 3           // for TCP, the preamble and TLS
+	longestTrip  = time.Second // that a call allows for
+
+	// replyFactor is the time for a request and its reply, in times that it took to
+	// connect. That makes six round trips or more, for a long reply on a new connection.
+	replyFactor = 3
+
+	tripsMaxAge = 20 * time.Millisecond
+)
+
+// call asks the node at addr. This node answers itself directly, even if the
+// address that it advertises leads nowhere.
+func call[Reply any](ctx context.Context, s *server, timeout time.Duration, addr, verb string, arg any) (Reply, error) {
+	reply, _, err := timedCall[Reply](ctx, s, timeout, transport.Callee{Addr: addr}, verb, arg)
+	return reply, err
+}
+
+// timedCall also returns when the request was sent, which is after the connection was made.
+func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration, to transport.Callee, verb string, arg any) (reply Reply, sent time.Time, err error) {
+	text, err := json.Marshal(arg)
+	if err != nil {
+		return reply, sent, err
+	}
+	if to.Addr == s.listing().Peer {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		sent = time.Now()
+		text, err = s.peerVerbs()[verb](ctx, text)
+	} else {
+		text, sent, err = s.callPeer(ctx, timeout, to, verb, text)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &reply)
+	}
+	return reply, sent, err
+}
+
+func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transport.Callee, verb string, body []byte) (reply []byte, sent time.Time, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	limit := time.AfterFunc(timeout+connectTrips*s.tripTo(to.Addr), func() { cancel(context.DeadlineExceeded) })
+	defer limit.Stop()
+	began := time.Now()
+	to.Connected = func() {
+		sent = time.Now()
+		limit.Reset(timeout + replyFactor*min(sent.Sub(began), connectTrips*longestTrip))
+	}
+	reply, err = s.peers.CallTo(ctx, to, verb, body)
+	if errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("no answer from %s: %w", to.Addr, context.Cause(ctx))
+	}
+	return reply, sent, err
+}
+
+// tripTo returns the round trip to addr, as the pings have measured it. A link that has not been
+// timed may be as slow as the slowest that has, and one that is never pinged as slow as the election timeout allows.
+func (s *server) tripTo(addr string) time.Duration {
+	if !s.isMember() {
+		return longestTrip
+	}
+	nodes := s.cached().Nodes
+	var id cluster.NodeID
+	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Peer == addr }); i >= 0 {
+		id = nodes[i].ID
+	}
+	links := s.neighbours.get(s.node.Neighbours)
+	i := slices.IndexFunc(links, func(link health.Report) bool { return link.Node == id })
+	if i >= 0 && links[i].Trips > 0 {
+		return min(links[i].Trip, longestTrip)
+	}
+	var slowest time.Duration
+	if i < 0 {
+		slowest = s.electionTimeout() / timeoutTrips
+	}
+	for _, link := range links {
+		slowest = max(slowest, link.Trip)
+	}
+	return min(slowest, longestTrip)
+}
+
+// A neighbourCache lets all the calls of a survey interrupt the loop once.
+type neighbourCache struct {
+	mu      sync.Mutex
+	reports []health.Report
+	at      time.Time
+}
+
+func (c *neighbourCache) get(load func() []health.Report) []health.Report {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.at) > tripsMaxAge {
+		c.reports, c.at = load(), time.Now()
+	}
+	return c.reports
+}
