@@ -16,6 +16,8 @@ func appendCommand(dst []byte, words ...string) []byte {
 	return dst
 }
 
+func appendPing(dst []byte) []byte { return appendCommand(dst, "PING") }
+
 func appendRequest(dst []byte, r *request, fence uint64) []byte {
 	switch {
 	case r.Kind != settle.Write:

@@ -128,3 +128,24 @@ func TestWhoseWordMakesANodeAvoided(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeTransferAddsLittleToTheSilenceThatIsAllowed(t *testing.T) {
+	const ms = time.Millisecond
+	for bulk, want := range map[int]time.Duration{44_000: 29 * ms, 500_000: 120 * ms, 64 << 20: electionTimeout} {
+		w := newWatch()
+		w.links[0].Bulk = bulk
+		for range 1000 {
+			w.links[0].Uploaded = w.now
+			if w.poll(PollInterval)[1].Silent {
+				t.Fatalf("%d bytes: silent while the command is leaving", bulk)
+			}
+		}
+		if took := w.untilSilent(); took < want || took > want+PollInterval {
+			t.Errorf("%d bytes: silent after %v, want %v", bulk, took, want)
+		}
+		w.links[0].Uploaded = w.now
+		if !w.poll(PollInterval)[1].Silent {
+			t.Errorf("%d bytes: a node whose machine takes bytes is no longer silent", bulk)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# G2. A large value on a narrow link set off a retry storm in the Go client
+
+**How it showed.** At 100 Mbit/s, with no fault, twenty values of 1 MiB put up to 59 MiB on the link. Of 60 such writes at once, 27 ended as `Unknown`.
+
+**Cause.** Only a whole reply counted as hearing from a node, and the ping waited behind the large message. So a healthy node looked silent after 20 ms. Its requests went to another node over the same link, which then looked silent too.
+
+**Fix.** A part of a reply counts as hearing. A command of over 32 KiB is followed by a ping. Until that is answered, the node is not silent while the command's bytes are leaving; on Linux, while the other machine acknowledges them. For what buffers hide, a large transfer adds 200 ns a byte to the silence that is allowed, up to one election timeout.
+
+A flat 2 s while a large command is out was not taken: a silent node would keep every request for so long.
+
+With that simpler rule the test had failed once in eleven runs. We repeated it on overloaded cores, under both rules. Every silence came before the first byte of a reply: the node needed over 20 ms to make twenty replies of 1 MiB. A client cannot tell that from a frozen node, so it sends the reads to another, once. That doubles them, and goes no further. The test now starts the other nineteen once the first value is on the link.
+
+**Cost.** A node that goes silent during or just after a large transfer is left later: by 9 ms for a `FATE` of 1,000 IDs, and after one election timeout at most. A new leader or a broken connection still moves requests at once. One more ping for each large command. Speed was not measured.
+
+**Tests.** TestANodeThatIsBusyWithALargeValueIsNotTakenForSilent, TestALargeValueKeepsNoRequestAtASilentNode, TestALargeTransferAddsLittleToTheSilenceThatIsAllowed, TestUnacknowledgedCountsWhatTheOtherMachineHasNotTaken.
