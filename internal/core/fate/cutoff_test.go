@@ -50,14 +50,14 @@ func TestOnlyASearchThatAskedSomebodyShortensTheWaitForUnknown(t *testing.T) {
 	for _, c := range []struct {
 		story   string
 		members []cluster.NodeID
-		atOnce  bool
+		next    time.Duration // for which the second request waits
 	}{
-		{"the other members do not answer", []cluster.NodeID{2, 3}, true},
-		{"there is no other node", []cluster.NodeID{1}, false},
+		{"the other members do not answer", []cluster.NodeID{2, 3}, 2 * unheardTimeout},
+		{"there is no other node", []cluster.NodeID{1}, 5 * unheardTimeout / 2},
 	} {
 		u := newUnheard(c.members...)
 		first, second := u.untilUnknown(), u.untilUnknown()
-		if first < 2*unheardTimeout || first > 3*unheardTimeout || second > 3*unheardTimeout || c.atOnce != (second == 0) {
+		if first < 2*unheardTimeout || first > 3*unheardTimeout || second != c.next {
 			t.Errorf("%s: the first request waited %v, and the second %v", c.story, first, second)
 		}
 	}

@@ -112,7 +112,7 @@ func TestAStartDoesNotDependOnAnyOneZone(t *testing.T) {
 // The first request pays for the search, which then goes on for the next.
 func TestARequestWakesADormantGroup(t *testing.T) {
 	s := newStranger(fleet(), 7, false)
-	for _, wait := range []time.Duration{3 * timeout, time.Millisecond} {
+	for _, wait := range []time.Duration{3 * timeout, 2*timeout + timeout/10} {
 		s.run(time.Second)
 		req := &request.Request{Kind: request.Fate, Group: 30, Term: 2, ID: outcome.NewID(1, 2, 3), Owner: s}
 		s.Submit(req)

@@ -45,13 +45,16 @@ func (s *slot) note(ops []*history.Op) {
 }
 
 // cutOffOnly checks who said unknown. The promise has a node wait two election
-// timeouts; it counts from when it last heard, so one since the fault will do.
-func (j *judge) cutOffOnly(r *reach) {
+// timeouts; it counts from when it last heard, so one since the fault will do. A node
+// may be slow to notice the end of a fault, but not at the cost of a call that came after it.
+func (j *judge) cutOffOnly(r, exact *reach) {
 	j.saw(CutOffOnly, len(j.unknowns))
 	for _, n := range j.unknowns {
 		if d := r.cutOff(n.node, n.group, n.span); d < j.facts.ElectionTimeout {
 			j.fail(CutOffOnly, "unknown from a node that had been cut off from group %d for %v at most:\n%s%s",
 				n.group, d, n.text, j.faultsDuring(n.span))
+		} else if exact.cutOff(n.node, n.group, n.span) == 0 {
+			j.fail(CutOffOnly, "unknown from a node that was in touch with group %d throughout the call:\n%s%s", n.group, n.text, j.faultsDuring(n.span))
 		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
-// refusalLimit is how soon a node that has long been cut off must say so.
+// refusalLimit is how soon a node that has long been cut off must refuse a read. A write
+// waits two election timeouts and a tick more, since the cut may have healed just before it came.
 const refusalLimit = 10 * time.Millisecond
 
 // measureCutOff cuts a node off from its peers and, from three election timeouts
@@ -44,7 +45,8 @@ func measureCutOff(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error
 		}
 		row.Slowest = impact.Pair{Write: max(row.Slowest.Write, write), Read: max(row.Slowest.Read, read)}
 	}
-	row.Require("slowest", max(row.Slowest.Write, row.Slowest.Read) <= impact.MillisOf(refusalLimit+3*t.ZoneDelay))
+	limit, wait := refusalLimit+3*t.ZoneDelay, max(2*cfg.Cluster.ElectionTimeout, 400*time.Millisecond)+cfg.Cluster.ElectionTimeout/10
+	row.Require("slowest", row.Slowest.Read <= impact.MillisOf(limit) && row.Slowest.Write <= impact.MillisOf(wait+limit))
 	return row, nil
 }
 

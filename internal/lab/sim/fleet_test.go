@@ -63,8 +63,7 @@ func TestACutOffNodeSearchesOnlyForAGroupInUse(t *testing.T) {
 		s.within(3*timeout, "the first write is answered", func() bool { return write.returned != 0 })
 		s.must(write.Outcome.Status == outcome.Unknown, "it is unknown")
 		write = s.req(s.a, s.incr(0))
-		s.moment()
-		s.must(write.Outcome.Status == outcome.Unknown, "the next is unknown at once")
+		s.unknownAfterTwoTimeouts(write)
 
 		mend()
 		s.pass(timeout)

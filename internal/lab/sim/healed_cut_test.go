@@ -53,3 +53,16 @@ func TestAShortCutThatHasHealedCausesNoRefusal(t *testing.T) {
 		s.must(!read.Refused, "it is served")
 	})
 }
+
+// The links have mended before the write is sent, so at no time in its life is its node cut off.
+func TestAWriteThatIsSentAfterACutHasHealedIsNotUnknown(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.commit(s.outsider)
+		mend := s.isolate(s.outsider)
+		s.req(s.outsider, s.incr(0))
+		s.pass(s.between(5*timeout, 6*timeout))
+		mend()
+		s.pass(timeout / 100)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+	})
+}

@@ -133,14 +133,24 @@ func TestALeadersSlowDiskDelaysNoWrite(t *testing.T) {
 	})
 }
 
+// unknownAfterTwoTimeouts checks that a write which has just been sent is told unknown within a tick of that time.
+// The simulator's audit sees to it that this is no sooner.
+func (s *stage) unknownAfterTwoTimeouts(write *call) {
+	s.within(2*timeout+timeout/10+time.Millisecond, "the write is answered", write.answered)
+	s.expect(write, outcome.Unknown)
+}
+
+// It cannot say unknown at once, because the cut may have healed just before the write came.
 func TestANodeThatHasBeenCutOffSaysSoAtOnce(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		s.keepBusy(timeout / 2)
 		mend := s.isolate(s.a)
 		s.pass(3 * timeout)
-		write, read := s.req(s.a, s.incr(0)), s.plain(s.a, readAll(0))
+		failFast, read := s.once(s.a, s.incr(0)), s.plain(s.a, readAll(0))
 		s.moment()
-		s.must(write.Outcome.Status == outcome.Unknown && read.Refused, "it says unknown, and refuses the read")
+		s.must(failFast.Outcome.Status == outcome.NotApplied && read.Refused, "it refuses a FAILFAST write and a read")
+		write := s.req(s.a, s.incr(0))
+		s.unknownAfterTwoTimeouts(write)
 
 		mend()
 		s.pass(timeout / 2)

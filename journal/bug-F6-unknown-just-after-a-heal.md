@@ -1,0 +1,15 @@
+# F6. A node said `unknown` to new writes for up to 200 ms after its cut had healed
+
+**How it showed.** A partition healed, a gateway sent a write, and it got `UNKNOWN` at once. The node was connected for the write's whole life, and never sent it. On real processes this followed 12 of 12 heals.
+
+**Cause.** Since 5294ec5, a node that had been cut off answered every new write at once. It learns of a heal only from its next dial and probe. The checkers had been eased to match.
+
+**Fix.** A write is told `unknown` only once it has itself waited for two election timeouts, with the node probing meanwhile. The wait is at least 400 ms, since the transport dials every 200 ms whatever the timeout is.
+Reads and `FAILFAST` writes are still refused at once, which is always true.
+
+The simulator's audit again wants two timeouts of each request. `verdict check` and the audit no longer excuse a call that was sent after its node's cut had healed.
+
+**Cost.** A node that is cut off takes two timeouts to answer a write without `FAILFAST`, a `FATE` or a `CANCEL`, where it took under 10 ms. It holds them for that long.
+
+**Tests.** TestAWriteThatIsSentAfterACutHasHealedIsNotUnknown. Four tests and `bench faults cut-off` demanded `unknown` at once, which no node can give without this bug. They now demand it within a tick of the two timeouts:
+TestANodeThatHasBeenCutOffSaysSoAtOnce, TestACutOffNodeSearchesOnlyForAGroupInUse, TestOnlyASearchThatAskedSomebodyShortensTheWaitForUnknown and TestARequestWakesADormantGroup.
