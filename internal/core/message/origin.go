@@ -27,7 +27,6 @@ type Status struct {
 	Term    uint64
 	Leader  cluster.NodeID // of Term; 0 if the sender has none
 	Silence time.Duration  // since the sender last heard from Leader
-	Stalled time.Duration  // for how long a majority that the sender leads, or could lead, has been waiting for its disks
 
 	Time  int64 // group time; 0 if the sender cannot tell
 	Floor int64 // the ID floor
@@ -47,7 +46,6 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.Term)
 	number(c, &s.Leader)
 	number(c, &s.Silence)
-	number(c, &s.Stalled)
 	number(c, &s.Time)
 	number(c, &s.Floor)
 	flag(c, &s.Live)

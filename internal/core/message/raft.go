@@ -1,8 +1,6 @@
 package message
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -24,9 +22,6 @@ type Raft struct {
 
 	// From a leader: the reading of its stopwatch, once it has resumed that. On a vote: the voter's report.
 	Stopwatch Stopwatch
-
-	// On replies to heartbeats only: for how long the sender has been waiting for its disk.
-	Writing time.Duration
 
 	// On heartbeats only:
 	Time  int64        // group time
@@ -69,7 +64,6 @@ func (r *Raft) fields(c *codec) {
 	number(c, &r.Run)
 	number(c, &r.Barrier)
 	r.Stopwatch.fields(c)
-	number(c, &r.Writing)
 	number(c, &r.Time)
 	acks(c, &r.Acked)
 	flag(c, &r.Hears)

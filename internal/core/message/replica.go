@@ -1,8 +1,6 @@
 package message
 
 import (
-	"time"
-
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -27,9 +25,9 @@ type Standing struct {
 	Term         uint64
 	Last, Commit EntryID
 	Doubt        Doubt
-	Acked        cluster.Acks  // how far the sender knows each member to have acknowledged the committed log
-	Writing      time.Duration // for how long the sender has been waiting for its disk
-	Wall         int64         // the sender's clock, in Unix milliseconds
+	Acked        cluster.Acks // how far the sender knows each member to have acknowledged the committed log
+	Mute         bool         // the sender has waited so long for its disk that it may never vote
+	Wall         int64        // the sender's clock, in Unix milliseconds
 	Stopwatch    Stopwatch
 	Preference   uint8 // its place among the successors that the controller has chosen, from 1; or 0
 	Aside        bool  // the sender does not mean to run; do not wait for it
@@ -66,7 +64,7 @@ func (s *Standing) fields(c *codec) {
 	s.Commit.fields(c)
 	s.Doubt.fields(c)
 	acks(c, &s.Acked)
-	number(c, &s.Writing)
+	flag(c, &s.Mute)
 	number(c, &s.Wall)
 	s.Stopwatch.fields(c)
 	number(c, &s.Preference)

@@ -71,9 +71,9 @@ func (r reach) cutOff(n *node) bool {
 }
 
 // canLead reports whether m is the leader or, if that does not work, a voter. Either
-// way it must be able to write, and be linked to a majority of some membership that can.
+// way it must be linked to a majority of some membership. A stalled disk cuts nobody off.
 func (r reach) canLead(m cluster.Member) bool {
 	n := r.s.node(m.Node)
-	writers := r.majorities(func(peer *node) bool { return r.linked(n, peer) && !peer.diskStalled })
-	return writers > 0 && (n == r.leader() || !r.working() && !m.Learner && !n.diskStalled)
+	linked := r.majorities(func(peer *node) bool { return r.linked(n, peer) })
+	return linked > 0 && (n == r.leader() || !r.working() && !m.Learner)
 }

@@ -9,13 +9,9 @@ func (p *process) noteReceived(m *message.Message) {
 	if !is || !status.Live || !status.Reply {
 		return
 	}
-	answered, now := &p.answered[m.Group], p.world.Now.Running
 	leads := status.Leader == m.From && status.Term == p.n.s.groups[m.Group].term
-	switch {
-	case m.Via == 0:
-		*answered = now
-	case leads && m.To == p.n.id:
-		*answered = max(*answered, now-status.Stalled)
+	if m.Via == 0 || leads && m.To == p.n.id {
+		p.answered[m.Group] = p.world.Now.Running
 	}
 }
 

@@ -102,7 +102,25 @@ func (s *stage) behindAPeer() *node {
 	return s.outsider
 }
 
-func TestANodeBehindAPeerIsCutOffFromAMajorityThatCannotWrite(t *testing.T) {
+// No link is cut, and every node answers every other.
+func TestStalledDisksCutNobodyOff(t *testing.T) {
+	for name, strike := range map[string]func(*stage){
+		"three followers": func(*stage) {},
+		"all five":        func(s *stage) { s.leader.diskStalled, s.d.diskStalled = true, true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				s.a.diskStalled, s.b.diskStalled, s.c.diskStalled = true, true, true
+				strike(s)
+				write := s.req(s.d, s.incr(0))
+				s.pass(40 * timeout)
+				s.must(!write.answered(), write.String()+" still waits")
+			})
+		})
+	}
+}
+
+func TestANodeBehindAPeerWaitsForAMajorityThatCannotWrite(t *testing.T) {
 	for name, stall := range map[string]func(*stage){
 		"with a leader": func(s *stage) { s.a.diskStalled, s.b.diskStalled = true, true },
 		"without one":   func(s *stage) { s.a.diskStalled = true; s.leader.crash(false) },
@@ -113,21 +131,31 @@ func TestANodeBehindAPeerIsCutOffFromAMajorityThatCannotWrite(t *testing.T) {
 				s.commit(n)
 				stall(s)
 				c := s.req(n, s.incr(0))
-				s.within(4*timeout, "the write is answered", c.answered)
-				s.expect(c, outcome.Unknown)
+				s.pass(40 * timeout)
+				s.must(!c.answered(), c.String()+" still waits")
+
+				s.a.diskStalled, s.b.diskStalled = false, false
+				s.within(20*timeout, "the write is answered", c.answered)
+				s.expect(c, outcome.Committed)
 			})
 		})
 	}
 }
 
 // b hears a, and has a sound disk, but a cannot hear its requests for votes.
+// So nothing commits. Yet a reaches the two others through a peer, and is not cut off.
 func TestAVoterThatCannotBeAskedDoesNotMakeUpForAStalledDisk(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.lasting(s.net.cut(s.leader, s.a, false))
 		s.lasting(s.net.cut(s.b, s.a, false))
 		s.leader.diskStalled = true
 		c := s.req(s.a, s.incr(0))
-		s.within(4*timeout, "the write is answered", c.answered)
+		s.pass(40 * timeout)
+		s.must(!c.answered(), c.String()+" still waits")
+
+		s.leader.diskStalled = false
+		s.within(20*timeout, "the write is answered", c.answered)
+		s.expect(c, outcome.Committed)
 	})
 }
 
