@@ -19,6 +19,7 @@ import (
 type doors struct {
 	clients, peers, web *tls.Config
 	users               auth.Users
+	hosts               []string // that an open HTTP port answers to
 }
 
 // renewalNotice is how long before its certificate expires a node warns at its start.
@@ -29,6 +30,7 @@ func (c Config) doors() (d doors, err error) {
 	if err := c.checkDoors(); err != nil {
 		return d, err
 	}
+	d.hosts = c.hosts()
 	if c.Users != "" {
 		if d.users, err = auth.LoadUsers(c.Users); err != nil {
 			return d, fmt.Errorf("--users: %w", err)
@@ -78,6 +80,10 @@ func checkLoopback(flag, addr string) error {
 // guardWeb returns the listener that web must serve.
 func (d doors) guardWeb(web *http.Server, l net.Listener) net.Listener {
 	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = auth.Patience, time.Minute, 16<<10
+	web.Handler = refuseOtherSites(web.Handler)
+	if d.users == nil && d.web == nil {
+		web.Handler = refuseOtherHosts(web.Handler, d.hosts)
+	}
 	l = lobby.Bound(l.(*net.TCPListener), lobby.Share(lobby.FileLimit()).Web)
 	if d.users != nil {
 		d.users.Guard(web, roleForPage)

@@ -12,13 +12,22 @@ const maxInline = 64 << 10
 const blanks = " \t\r"
 
 // inline reads a line of words. It removes quotes and escapes in place.
+//
+// A web page can make a browser speak TLS, STUN or HTTP to a port on loopback, with text that
+// the page has chosen. So the first line of each of those must end the connection.
 func (p *Parser) inline(args [][]byte, buf []byte) ([][]byte, int, error) {
+	if first := buf[0]; first < ' ' && first != '\n' && !isBlank(first) {
+		return args, 0, ProtocolError("a command cannot start with a control character; this port does not speak TLS")
+	}
 	end := bytes.IndexByte(buf[:min(len(buf), maxInline)], '\n')
 	if end < 0 && len(buf) >= maxInline {
 		return args, 0, ProtocolError("an inline command is limited to 64 KiB; send an array of bulk strings")
 	}
 	if end < 0 {
 		return args, 0, nil
+	}
+	if err := foreign(buf[:end]); err != nil {
+		return args, 0, err
 	}
 	total := 0
 	for line := bytes.TrimLeft(buf[:end], blanks); len(line) > 0; {
@@ -32,6 +41,19 @@ func (p *Parser) inline(args [][]byte, buf []byte) ([][]byte, int, error) {
 		args, line = append(args, word), bytes.TrimLeft(rest, blanks)
 	}
 	return args, end + 1, nil
+}
+
+// foreign returns an error for a line of another protocol. In HTTP a page can choose the
+// method, and so the command. The messages of STUN have a zero byte in their first line.
+func foreign(line []byte) error {
+	line = bytes.TrimRight(line, blanks)
+	if bytes.HasSuffix(line, []byte(" HTTP/1.1")) || bytes.HasSuffix(line, []byte(" HTTP/1.0")) {
+		return ProtocolError("this port does not speak HTTP; that is on the node's --admin port")
+	}
+	if bytes.IndexByte(line, 0) >= 0 {
+		return ProtocolError(`an inline command cannot hold a zero byte; write it as "\x00"`)
+	}
+	return nil
 }
 
 // cutWord takes the first word off line. A quoted part must end its word.

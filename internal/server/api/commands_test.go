@@ -151,7 +151,8 @@ func TestEarlierCommandsAreAnsweredBeforeTheEnd(t *testing.T) {
 	for input, last := range map[string]string{
 		"QUIT\r\n":            "OK",
 		"*1\r\n$x\r\n":        "-ERR protocol error: …",
-		"POST / HTTP/1.1\r\n": "-ERR unknown command…",
+		"POST / HTTP/1.1\r\n": "-ERR protocol error: …",
+		"Host: a\r\n":         "-ERR unknown command…",
 	} {
 		r := start(t)
 		c := r.dial()

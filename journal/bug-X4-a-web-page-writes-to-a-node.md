@@ -1,0 +1,16 @@
+# X4. A web page could write to a node on loopback
+
+**How it showed.** A site gave its visitor a TLS session ticket that held a line with `SET`, and then let its name resolve to 127.0.0.1.
+The browser's next hello carried the ticket to a node without TLS, which answered the first line with an error, and executed the next.
+Such a page can also choose a request's method, and `SET /seat HTTP/1.1` was executed. And it could read the status and the profiles on the HTTP port.
+
+**Cause.** The client port took any bytes for an inline command, and closed only for the words `POST` and `Host:`. The HTTP port did not look at `Host`.
+
+**Fix.** A line is a protocol error, which closes the connection, if it starts with a control character (TLS), holds a zero byte (STUN, in WebRTC) or ends as an HTTP request does.
+An HTTP port without TLS and users answers only to addresses, to names that no site can own, and to its own names.
+Every HTTP port refuses what a browser marks as coming from another site, unless it follows a link to a page other than the profiles.
+
+**Cost.** Those lines can no longer be sent inline, unless quoted. Arrays, which libraries send, are not affected.
+An `--insecure` node refuses HTTP under a name with dots that is in none of its flags. No cost in speed is expected; it was not measured.
+
+**Tests.** TestATLSHelloIsNotTakenForCommands, TestAnHTTPMethodIsNotTakenForACommand, TestAnOpenNodeShowsNoPageToAnotherSite, and three cases of the parser's. None uses a real browser.
