@@ -112,7 +112,7 @@ func (s *server) canStop(ctx context.Context, req StopRequest) (StopAnswer, erro
 }
 
 func (s *server) canStopNow(ctx context.Context, name string) (StopAnswer, error) {
-	reports := s.survey(ctx)
+	reports := s.sharedSurvey(ctx)
 	m := s.cached()
 	n, err := placement.Find(m, name)
 	if err != nil {

@@ -122,6 +122,10 @@ type Proposal struct {
 }
 
 func (s *server) pending(ctx context.Context, _ none) (Pending, error) {
+	return s.pendings.ask(ctx, len(s.cached().Nodes), s.gatherPending), nil
+}
+
+func (s *server) gatherPending(ctx context.Context) Pending {
 	nodes := s.cached().Nodes
 	lists, errs := each(nodes, func(n cluster.Node) (Pending, error) {
 		return call[Pending](ctx, s, askTimeout, s.addrOf(n), "pending", nil)
@@ -134,7 +138,7 @@ func (s *server) pending(ctx context.Context, _ none) (Pending, error) {
 		all.Proposals, all.Total = append(all.Proposals, list.Proposals...), all.Total+list.Total
 	}
 	all.keepOldest()
-	return all, nil
+	return all
 }
 
 func (s *server) ownPending(context.Context, none) (own Pending, _ error) {
