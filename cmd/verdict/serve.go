@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -42,18 +44,25 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg.Version, cfg.Settings = release(), chosenSettings(cmd.Flags())
 			var err error
-			if cfg.Logger, err = logging.New(cmd.ErrOrStderr(), logFormat); err != nil {
+			signal.Ignore(syscall.SIGPIPE) // or the node would end with the reader of its log
+			lines := logging.NewQueue(cmd.ErrOrStderr())
+			defer lines.Flush()
+			if cfg.Logger, err = logging.New(lines, logFormat); err != nil {
 				return fmt.Errorf("--log-format: %w", err)
 			}
+			lines.ReportTo(cfg.Logger)
 			if _, err := undertaker.Hire(); err != nil && runtime.GOOS == "linux" {
 				cfg.Logger.Info("should this node be killed, its peers will notice only once its memory is freed", "err", err)
 			}
 			err = server.Run(cmd.Context(), cfg)
+			if err == nil {
+				return nil
+			}
+			fmt.Fprintln(lines, "verdict:", err) // through the queue, so that the node can exit though nobody reads
 			if errors.Is(err, server.ErrRemoved) || errors.Is(err, server.ErrReplaced) {
-				cmd.PrintErrln("verdict:", err)
 				return exitCode(local.ExitRemoved)
 			}
-			return err
+			return exitCode(1)
 		},
 	}
 	f := cmd.Flags()
