@@ -33,6 +33,8 @@ import (
 //  5. A reading that was long on the way makes a low report, which would hide an outage.
 //     So each message echoes its receiver's clock, which bounds the delay. A low report
 //     cannot lower the result if its delay may be the cause.
+//  6. A voter that has stayed up needs no wall clock for its report. The new leader adds
+//     no more than any such report allows, however many voters say that they were down for longer.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
@@ -52,6 +54,8 @@ type report struct {
 	epoch, term uint64 // of the last leader that it has heard
 	Estimate
 	most time.Duration // what the estimate's offset would be at most, had no message been delayed
+
+	stayedUp bool // the replica has heard a leader since it started
 }
 
 // slack returns the most, in milliseconds, by which r is behind.
@@ -112,6 +116,14 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 	r.Observe(m.Reading, s.w.Now, 25*s.w.ElectionTimeout)
 }
 
+// HearVoter is Hear for a standing or a vote. A sender that has rejoined has heard a leader since it started.
+func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt message.Doubt) {
+	s.Hear(from, m)
+	if r := s.reports[from]; r != nil {
+		r.stayedUp = doubt.Trusted()
+	}
+}
+
 // unbounded is the slack of a reading that may be of any age: a year, in milliseconds.
 const unbounded = 365 * 24 * 3600 * 1000
 
@@ -142,7 +154,7 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 // Resumed reports whether Resume has been called for term.
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
-// Resume applies rules 3 to 5, before the leader of term stamps its first entry at groupTime.
+// Resume applies rules 3 to 6, before the leader of term stamps its first entry at groupTime.
 func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
 	var (
 		reports []*report
@@ -154,7 +166,13 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 		}
 	}
 	byGroupTime := s.last.Reading() + groupTime - s.last.Time
-	if reached := s.reached(reports, epoch, members.Majority(), byGroupTime); reached > s.Now() {
+	limit := byGroupTime
+	for _, r := range reports {
+		if r.stayedUp {
+			limit = min(limit, s.allowedBy(r))
+		}
+	}
+	if reached := s.reached(reports, epoch, members.Majority(), limit); reached > s.Now() {
 		s.set(reached)
 	}
 
@@ -171,7 +189,15 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 		epoch++
 	}
 	s.led, s.skew = term, s.w.Now.Wall-s.Now()
-	s.reports[s.self] = &report{epoch, term, Estimate{offset: s.offset}, s.offset}
+	s.reports[s.self] = &report{epoch: epoch, term: term, Estimate: Estimate{offset: s.offset}, most: s.offset}
+}
+
+// allowedBy returns the limit that rule 6 takes from r. A small slack is left out, so that holds end a little late and not a little early.
+func (s *Stopwatch) allowedBy(r *report) int64 {
+	if r.slack() <= 3*s.tolerance() {
+		return r.At(s.w.Now)
+	}
+	return r.At(s.w.Now) + r.slack()
 }
 
 // reached returns the reading, up to limit, that the reports support. One counts for nothing

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Stories in which some clocks say that more time has passed than the holds have had.
+
+// Two voters restart at once, with clocks that are ahead. The third stays up and hears them, so it knows that there was no outage.
+func TestAVoterThatStayedUpOverrulesTwoWhoseClocksJumped(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.wildClocks = true
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 5*time.Second)), outcome.Committed)
+		s.moment()
+		for _, n := range []*node{s.leader, s.a} {
+			n.crash(false)
+			n.skew = 6 * time.Second
+		}
+		s.group.stamp = stamp{} // judge by what a client sees
+		s.heal()
+		s.expectValue(s.b, 0, "mine")
+	})
+}
+
+// Whichever of five voters stays up, and though its own wall clock jumps too.
+func TestAVoterThatStayedUpOverrulesFourWhoseClocksJumped(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.wildClocks = true
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 5*time.Second)), outcome.Committed)
+		s.moment()
+		stays := pick(s.rand, s.leader, s.a)
+		for _, n := range s.nodes {
+			n.skew = 6 * time.Second
+			if n != stays {
+				n.crash(false)
+			}
+		}
+		s.heal()
+		s.expectValue(s.b, 0, "mine")
+		s.pass(5 * time.Second)
+		s.expectValue(s.b, 0, "")
+	})
+}
