@@ -20,7 +20,7 @@ type Clock struct {
 //
 // A recovery that accepts loss, like a restore, takes this time for the end of the
 // old history. If it is too early, a lost request can be executed again. If it is
-// too late, every hold expires. Too few machines may be left to outvote a wrong clock.
+// too late, fresh IDs expire. Too few machines may be left to outvote a wrong clock.
 func AgreedTime(clocks []Clock) (int64, error) {
 	byTime := func(a, b Clock) int { return cmp.Compare(a.Time, b.Time) }
 	earliest, latest := slices.MinFunc(clocks, byTime), slices.MaxFunc(clocks, byTime)

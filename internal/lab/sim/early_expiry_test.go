@@ -44,3 +44,46 @@ func TestAVoterThatStayedUpOverrulesFourWhoseClocksJumped(t *testing.T) {
 		s.expectValue(s.b, 0, "")
 	})
 }
+
+// Most clocks are slow, so group time lags. The survivor stays up, and knows that only seconds pass.
+func TestALossyRecoveryEndsNoHoldBecauseGroupTimeLagged(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.settings.Retention = 5 * time.Minute
+		s.leader.skew, s.leader.wasSlow = -time.Minute, true
+		s.b.skew, s.b.wasSlow = -time.Minute, true
+		s.blackout(nil)
+		s.pass(40 * time.Second)
+		s.heal()
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 30*time.Second)), outcome.Committed)
+		s.pass(timeout)
+
+		s.recoverToOne()
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// Every clock is slow. The operator sets the survivor's right while it is down, as the recovery demands.
+func TestALossyRecoveryEndsNoHoldBecauseTheSurvivorsClockWasSetRight(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.settings.Retention = 5 * time.Minute
+		s.blackout(nil)
+		for _, n := range s.nodes {
+			n.skew, n.wasSlow = -time.Minute, true
+		}
+		s.pass(40 * time.Second)
+		s.heal()
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 30*time.Second)), outcome.Committed)
+		s.pass(timeout)
+
+		s.blackout(nil)
+		for _, n := range s.nodes {
+			n.skew = 0
+		}
+		s.start(s.a, s.outsider)
+		s.moment()
+		s.recoverToOne()
+		s.expectValue(s.a, 0, "mine")
+		s.pass(30 * time.Second)
+		s.expectValue(s.a, 0, "")
+	})
+}
