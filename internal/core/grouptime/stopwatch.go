@@ -35,6 +35,8 @@ import (
 //     cannot lower the result if its delay may be the cause.
 //  6. A voter that has stayed up needs no wall clock for its report. The new leader adds
 //     no more than any such report allows, however many voters say that they were down for longer.
+//  7. A leader's clocks may have stood still, and its entries then have deadlines without that
+//     time. So a voter takes an entry only once its own report lacks that time too.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
@@ -46,7 +48,8 @@ type Stopwatch struct {
 	led  uint64 // the latest term that this replica has resumed the stopwatch in
 	skew int64  // our wall clock less the reading, when it last led
 
-	reports map[cluster.ReplicaID]*report // this replica's too
+	reports  map[cluster.ReplicaID]*report // this replica's too
+	followed message.Stopwatch             // the leader's latest reading that this replica's report has gone on from
 }
 
 // A report follows the stopwatch as one replica sees it.
@@ -121,7 +124,37 @@ func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt
 	s.Hear(from, m)
 	if r := s.reports[from]; r != nil {
 		r.stayedUp = doubt.Trusted()
+		s.goOnFrom(r, m) // rule 7 may have lowered it
 	}
+}
+
+// Follow is Hear for a leader's reading. It reports whether rule 7 allows the entries that came with it.
+//
+// A reading that is behind the report was long on the way, or its leader's clocks have stood
+// still. The echo cannot tell which, since it has stood still too. If the gap is small, the report
+// gives it up, and a timely reading brings it back. A large one could make holds that much late.
+// So the entries must come again, with a fresh echo, which lets Hear decide.
+func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
+	s.Hear(s.self, m)
+	own := s.reports[s.self]
+	overtaken := m.Term == s.followed.Term && m.Reading < s.followed.Reading
+	if m.Reading <= 0 || m.Epoch != own.epoch || m.Term < own.term || overtaken {
+		return true
+	}
+	if !s.goOnFrom(own, m) {
+		return false
+	}
+	s.followed = m
+	return true
+}
+
+// goOnFrom makes m the reading of r, unless m is from an earlier leader or over two election timeouts behind.
+func (s *Stopwatch) goOnFrom(r *report, m message.Stopwatch) bool {
+	if m.Epoch != r.epoch || m.Term < r.term || r.At(s.w.Now)-m.Reading > 2*s.tolerance() {
+		return false
+	}
+	r.term, r.Estimate = m.Term, Estimate{offset: time.Duration(m.Reading)*time.Millisecond - s.w.Now.Elapsed}
+	return true
 }
 
 // unbounded is the slack of a reading that may be of any age: a year, in milliseconds.

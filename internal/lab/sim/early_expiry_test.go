@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -86,4 +87,122 @@ func TestALossyRecoveryEndsNoHoldBecauseTheSurvivorsClockWasSetRight(t *testing.
 		s.pass(30 * time.Second)
 		s.expectValue(s.a, 0, "")
 	})
+}
+
+// One voter is down, so nobody can replace the leader while its virtual machine is paused.
+// It wakes, commits a hold, and crashes.
+func TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		const pause = 4 * time.Second
+		s.b.crash(false)
+		s.commit(s.leader)
+		resume, mend := s.leader.pause(), s.isolate(s.leader)
+		s.pass(pause)
+		hold := s.req(s.leader, s.hold(0, key(0, 0), "mine", 3*time.Second))
+		s.moment()
+
+		s.leader.process.started += pause
+		s.leader.skew, s.leader.wasSlow = -pause, true
+		mend()
+		resume()
+		s.within(2*timeout, "the hold is answered", func() bool {
+			s.group.stamp = stamp{} // judge by what a client sees
+			return hold.answered()
+		})
+		s.must(hold.committed(), "the hold commits")
+		s.leader.crash(false)
+		s.group.stamp = stamp{}
+		s.heal()
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// As TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, with a pause of under two timeouts.
+func TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		const pause, ttl = 19 * timeout / 10, 3 * time.Second
+		s.b.crash(false)
+		s.commit(s.leader)
+		resume, mend := s.leader.pause(), s.isolate(s.leader)
+		s.pass(pause - timeout/20)
+		hold := s.req(s.leader, s.hold(0, key(0, 0), "mine", ttl))
+		s.moment()
+
+		s.leader.process.started += pause
+		s.leader.skew, s.leader.wasSlow = -pause, true
+		woke := s.now
+		mend()
+		resume()
+		s.within(2*timeout, "the hold is answered", func() bool {
+			s.group.stamp = stamp{} // judge by what a client sees
+			return hold.answered()
+		})
+		s.must(hold.committed(), "the hold commits")
+		s.leader.crash(false)
+		s.group.stamp = stamp{}
+		s.heal()
+		s.pass(woke + ttl - 3*timeout/2 - s.now)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// stopClocks pauses the leader's machine, with its monotonic clock and perhaps its wall clock.
+// It returns a hold that reaches the leader just as it wakes.
+func (s *stage) stopClocks(pause time.Duration, wall bool, name any) (hold *call) {
+	resume, mend := s.leader.pause(), s.isolate(s.leader)
+	s.pass(pause - timeout/20)
+	hold = s.req(s.leader, s.hold(0, key(0, name), "mine", 3*time.Second))
+	s.moment()
+	s.leader.process.started += pause
+	if wall {
+		s.leader.skew, s.leader.wasSlow = s.leader.skew-pause, true
+	}
+	s.group.stamp = stamp{} // the stopwatch loses time here; the next entry that commits is the measure
+	mend()
+	resume()
+	return hold
+}
+
+// The simulator's check of the stopwatch judges these, and allows 12 ms. In a power cut no voter stays up.
+func TestNoPauseOfALeadersClocksEndsAHoldEarly(t *testing.T) {
+	for _, tenths := range []time.Duration{3, 9, 15, 21, 35, 60} {
+		for _, powerCut := range []bool{false, true} {
+			t.Run(fmt.Sprint(tenths*timeout/10, " power cut ", powerCut), func(t *testing.T) {
+				tellTimes(t, 5, 3, func(s *stage) {
+					s.b.crash(false)
+					s.commit(s.leader)
+					s.moment()
+					s.expect(s.stopClocks(tenths*timeout/10, true, 0), outcome.Committed)
+					s.leader.crash(false)
+					if powerCut {
+						s.blackout(nil)
+					}
+					s.heal()
+					s.expectValue(s.a, 0, "mine")
+				})
+			})
+		}
+	}
+}
+
+// Each suspension is too short for the leader to notice, and step down.
+func TestShortSuspensionsOfALeaderEndNoHoldEarly(t *testing.T) {
+	for _, powerCut := range []bool{false, true} {
+		t.Run(fmt.Sprint("power cut ", powerCut), func(t *testing.T) {
+			tell(t, 3, func(s *stage) {
+				s.b.crash(false)
+				s.commit(s.leader)
+				for i := range 3 {
+					s.moment()
+					s.expect(s.stopClocks(timeout*45/100, false, i), outcome.Committed)
+				}
+				s.leader.crash(false)
+				if powerCut {
+					s.blackout(nil)
+				}
+				s.heal()
+				s.expectValue(s.a, 2, "mine")
+			})
+		})
+	}
 }

@@ -1,0 +1,21 @@
+# C7. A leader whose clocks had stopped ended holds early
+
+**How it showed.** One of three voters was down, and the leader's virtual machine was paused for 4 s. It woke, committed a hold of 3 s, and crashed. The hold was gone at once.
+A shorter pause ended holds early by its length. So did suspensions that were each too short for the leader to notice; those had only been suspected.
+
+**Cause.** The leader's [stopwatch](04-group-time.md#keys-expire-by-a-stopwatch) lost the pause, and the hold got its deadline without that time. The followers' reports still had it.
+The leader's echo had stopped too, so its reading looked merely late, and a follower took the entry and kept its higher report. The next leader added the difference.
+
+**Fix.** A voter takes an entry only once its own report has given up that time. If the leader's latest reading is up to two election timeouts behind, the report simply
+goes on from it; were the message only late, the next timely one brings the time back. If it is further behind, the entries are dropped. The leader sends them again
+with a fresh echo, which shows that its stopwatch really is behind, and lowers the report. A message that a later reading has overtaken needs neither, so a slow data lane drops nothing.
+Every majority then has a voter whose report lacks the pause. A candidate likewise takes a voter's latest report, and not its highest.
+
+Dropping alone would let short pauses pass, or drop entries at every small delay. Lowering alone would make holds late by any time that an append had waited in a socket.
+
+**What is left.** If the leader restarts before a majority has the hold, and it commits later, no voter that stayed up knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
+
+**Cost.** If a leader's last messages were late, the next election can lose that delay, up to two timeouts, and holds end so much later.
+A follower that was itself paused drops the appends that have waited for over two timeouts, and gets them again. No format changes. Speed was not measured.
+
+**Tests.** TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly, TestNoPauseOfALeadersClocksEndsAHoldEarly and TestShortSuspensionsOfALeaderEndNoHoldEarly.
