@@ -1,0 +1,16 @@
+# C3. Group time that had once been ahead stayed ahead
+
+**How it showed.** Most clocks were ahead for a moment, and were then set right. If the jump exceeded the retention period, every client's ID got `EXPIRED`.
+After a jump of 30 s, a busy group was still 29 s ahead two minutes later. An error of an hour would have lasted for days.
+
+**Cause.** The leader fed its own last result to its estimate of [group time](04-group-time.md), and then took the estimate. That was meant to ride out late readings for five election timeouts.
+But the estimate then fell only by the shortest gap between two stamps, which in a busy group is almost nothing.
+
+**Fix.** Once a majority of the clocks has been over a timeout behind for five timeouts, the leader moves time on at half speed, and leaves the estimate out.
+Standing still would catch up twice as soon. But then no outcome is forgotten, so memory grows, and time never passes the fence of a lossy recovery, so the group takes no write at all.
+
+**Cost.** IDs still get `EXPIRED` for twice the amount by which the jump exceeded the retention period. Some such time cannot be avoided: the floor has passed those dates,
+and if it fell, a forgotten write could be executed again. Meanwhile outcomes are kept for twice as long. Each new leader runs at full speed for its first five timeouts. No format changes.
+
+**Tests.** TestGroupTimeThatWasAheadComesBackWhileTheGroupIsBusy and TestGroupTimeThatWasAheadComesBackWhileLeadersChange.
+TestAGroupWhoseTimeIsAheadTakesWritesAfterALossyRecovery and TestAGroupWhoseTimeIsAheadStillForgetsOutcomes keep time from standing still.
