@@ -93,6 +93,9 @@ func (s *Stopwatch) Hold(term uint64, stamp kv.Stamp) {
 	}
 }
 
+// HasStamp reports whether any leader has stamped the log that this replica holds.
+func (s *Stopwatch) HasStamp() bool { return s.last.Time != 0 }
+
 // Hear takes in a replica's report. This replica's own are the readings that its leaders send.
 //
 // An election may lose a message's delay, so a later term's reading replaces one that

@@ -28,7 +28,8 @@ func (j *judge) timed(op *history.Op) bool {
 
 func (s *slot) note(ops []*history.Op) {
 	for _, op := range ops {
-		unknown := op.Answer == history.Unknown
+		// EXPIRED for an ID that was young when it was sent tells its client no more than unknown does.
+		unknown := op.Answer == history.Unknown || op.Answer == history.Expired && isAttempt(op) && age(op) < s.facts.Retention/2
 		slow := s.timed(op) && op.Return-op.Call > 2*int64(s.facts.ElectionTimeout)
 		if s.facts.ElectionTimeout == 0 || !unknown && !slow {
 			continue

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -37,8 +38,20 @@ func (s *sim) audit(c *call) {
 		if !s.timeLagged && c.ID.Time() <= dawn.Add(c.submitted+maxSkew).UnixMilli() {
 			s.fail("id-rules", "%v, for an ID that is not ahead at all", c)
 		}
+	case outcome.Expired:
+		s.auditExpired(c)
 	case outcome.Unknown:
 		s.auditUnknown(c)
+	}
+}
+
+// auditExpired checks that no outage has cost a write its verdict. It leaves out an ID that was old when
+// it came, a node that was paused, and a group whose floor a recovery or wrong clocks may have raised.
+func (s *sim) auditExpired(c *call) {
+	young := dawn.Add(c.submitted).UnixMilli()-c.ID.Time() < cluster.MinRetention.Milliseconds()/2
+	ran := c.finished-c.submitted-c.running < timeout
+	if c.Kind == request.Write && young && ran && !s.wildClocks && s.marks["operator.recover"] == 0 {
+		s.fail("three-answers", "%v, for an ID that was young when the node got it", c)
 	}
 }
 

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/world"
+)
+
+// longestFloorHold is the service that writes get, after an outage, in which to learn their
+// outcomes. It allows for a backlog and for a client's backoff, and adds little to the outcome table.
+const longestFloorHold = 10 * time.Second
+
+// A floorHold keeps the ID floor from passing over an outage before the writes that have waited
+// through it are decided. A floor that lags makes no answer wrong. Every replica keeps one, so
+// that further elections neither end the hold nor begin it again.
+//
+//  1. The floor is held for twice as long as the group has lately not served, up to a limit. Only service counts towards that.
+//  2. A replica that has just started assumes the longest outage.
+//  3. If outages keep coming, the floor moves to where it was due one whole hold earlier. That bounds the table.
+type floorHold struct {
+	left        time.Duration // of service, until the floor is free
+	served      time.Duration // since next was set
+	limit, next int64         // the floor may rise to limit, and after one more hold to next
+
+	looked    world.Now     // at the last call of watchService
+	commit    uint64        // the commit index then
+	committed time.Duration // when the log was last seen not to be stuck
+}
+
+func newFloorHold(w *world.World) floorHold {
+	return floorHold{left: -world.Never, looked: w.Now, committed: w.Now.Running}
+}
+
+// watchService accounts for the time since its last call.
+func (r *Replica) watchService() {
+	h, now := &r.floor, r.w.Now
+	var served time.Duration
+	if r.state.Commit != h.commit || r.state.Commit == r.log.last().Index {
+		h.commit, h.committed = r.state.Commit, now.Running
+	}
+	led := r.leader.id != 0 && r.applied.Term == r.state.Term && r.doubt.Trusted()
+	if led && r.w.Since(h.committed) < r.w.ElectionTimeout {
+		served = now.Running - h.looked.Running
+	}
+	lost := max(now.Elapsed-h.looked.Elapsed-served, 0)
+	longest := min(max(longestFloorHold, 10*r.w.ElectionTimeout), r.w.Retention)
+	h.looked, h.left, h.served = now, min(h.left+2*lost-served, longest), h.served+served
+
+	switch {
+	case h.left <= 0:
+		h.left, h.served, h.limit, h.next = 0, 0, 0, 0
+	case h.served >= longest:
+		h.served, h.limit, h.next = 0, h.next, r.kv.Time()-r.w.Retention.Milliseconds()
+	}
+}
+
+// floorAt returns the floor to stamp on an entry at the given group time, and whether it is held.
+func (r *Replica) floorAt(now int64) (floor int64, held bool) {
+	r.watchService() // the process may have just woken
+	floor = now - r.w.Retention.Milliseconds()
+	if r.floor.left > 0 && r.stopwatch.HasStamp() { // a group's first stamp gives it a floor
+		return min(floor, r.floor.limit), true
+	}
+	return floor, false
+}

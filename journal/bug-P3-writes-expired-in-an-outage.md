@@ -1,0 +1,25 @@
+# P3. Writes that waited through a long outage got `EXPIRED` or `UNKNOWN`
+
+Also found as A4.
+
+**How it showed.** A group stopped for longer than the retention period, while a node that reached a majority held writes for it. When a leader was elected,
+they got `EXPIRED`, or `UNKNOWN` if they had no ID of the client's. The Go client said `Unknown`. Nobody could ever learn their outcomes.
+
+**Cause.** The new leader's first stamp moved the ID floor over the whole outage. That threw the outcomes away just before the origins asked for them.
+
+**Fix.** A stamp can say that the floor is held. A floor that lags makes no answer wrong. Each replica counts the time in which its group has not served: it had no leader, its log was stuck,
+or the process did not run. A leader holds the floor during that time, and then for twice as much service, up to ten seconds, or the retention period if that is shorter. A replica that has just started assumes the longest outage.
+
+Holding it for the first timeouts of each term would have been simpler. But that misses stalled disks under one leader, and an origin or a client that comes a little later.
+And a run of short terms would stop the floor for good. Here followers count too, so an election neither ends the hold nor renews it. If outages keep coming, the floor moves on one whole hold behind, which bounds the table.
+
+A node that is frozen while its group serves for the retention period still gets `EXPIRED`. It counts as cut off.
+The proof of outcomes already lets an entry carry any floor, so it covers this unchanged.
+
+**Cost.** Entries have a new flag, which an older release would ignore, and so forget other outcomes than its peers. Version 5 of the log and version 11 of the peer protocol cover it:
+old and new nodes do not talk, so an upgrade stops the whole cluster. Snapshots and backups are unchanged. After an outage, or under a leader that has just started,
+the table holds up to twenty more seconds of outcomes. Speed was not measured.
+
+**Tests.** TestAWriteHeldThroughALongOutageGetsItsVerdict, TestAPlainWriteOutlivesAnOutageThatIsLongerThanTheRetention, TestAnOriginThatIsLateAfterALongOutageGetsItsVerdict,
+TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage and TestAGroupThatKeepsStoppingStillForgetsOutcomes bound the hold.
+The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.
