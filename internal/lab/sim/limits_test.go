@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Stories from outside the fault model, which are expected to fail. In each, the nodes see
+// exactly what they see in a harmless history, which another test demands that they serve.
+
+// The harmless twin is TestAHoldAgesThroughAPowerCut.
+func TestNoHoldEndsWhenEveryClockJumpsInAPowerCut(t *testing.T) {
+	tell(mark.OpenBug(t, "L1", `stopwatch, .* gains [56]\.\d+s on the true time`), 3, func(s *stage) {
+		s.wildClocks = true
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 5*time.Second)), outcome.Committed)
+		s.blackout(nil)
+		for _, n := range s.nodes {
+			n.skew = 6 * time.Second
+		}
+		s.heal()
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// The hold is on the leader's disk alone, and its clock is set right while it restarts.
+// In the harmless twin it wrote the hold before the pause, and was down for that time.
+func TestNoHoldEndsThatOnlyAPausedLeaderHadWhenItRestarted(t *testing.T) {
+	tell(mark.OpenBug(t, "L1", `stopwatch, .* gains [34]\.\d+s on the true time`), 3, func(s *stage) {
+		s.b.crash(false)
+		s.commit(s.leader)
+		s.moment()
+		mend := s.isolate(s.a)
+		hold := s.stopClocks(4*time.Second, true, 0)
+		s.moment()
+		s.leader.crash(false)
+		s.leader.skew, s.a.unfit, s.b.unfit = 0, true, true // so that it runs
+		mend()
+		s.heal()
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// loseTwoDisksWhileTheThirdIsAway leaves the only copy of a write on the leader, which stays down.
+// In the harmless twin the write was never made, and so a's disk is current.
+func (s *stage) loseTwoDisksWhileTheThirdIsAway() {
+	s.a.copyDisk()
+	rejoin := s.isolate(s.c, s.d)
+	s.commit(s.leader)
+	s.blackout(nil)
+	rejoin()
+	s.a.restartFromCopy()
+	s.loseDisks(s.b)
+	s.start(s.c, s.d)
+	s.pass(grace + 10*timeout)
+}
+
+func TestAnEmptyNodeBesideAnOldCopyLosesNoWrite(t *testing.T) {
+	tell(mark.OpenBug(t, "L2", `(complete-leader|leader_completeness), .* is committed`), 5, func(s *stage) {
+		s.loseTwoDisksWhileTheThirdIsAway()
+		s.heal()
+		s.expectValue(s.a, "count", "1")
+	})
+}
+
+func TestWithALongGraceAnEmptyNodeBesideAnOldCopyLosesNoWrite(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.settings.Grace = 8760 * time.Hour
+		s.loseTwoDisksWhileTheThirdIsAway()
+		s.expectRefusal(s.a)
+		s.heal()
+		s.expectValue(s.a, "count", "1")
+	})
+}
+
+// The harmless twin is TestAfterAPowerCutFourWaitForTheGracePeriodAndThreeForEver.
+func TestOldMembersThatReturnUnseenAfterALossyRecoveryElectNobody(t *testing.T) {
+	tell(mark.OpenBug(t, "L3", `expected that no old member leads`), 5, func(s *stage) {
+		s.commit(s.leader)
+		s.pass(timeout)
+		old := []*node{s.leader, s.b, s.c, s.d}
+		for _, n := range append(old, s.outsider) {
+			n.crash(true)
+		}
+		s.recover(s.group, s.a)
+		s.pass(5 * timeout)
+		s.a.crash(true)
+
+		elections := len(s.group.elections)
+		s.start(old...)
+		s.must(!s.passUntil(grace+10*timeout, func() bool { return len(s.group.elections) > elections }), "no old member leads")
+	})
+}
+
+// The harmless twin is any restart.
+func TestTheOnlyReplicaServesNothingFromAnOldCopy(t *testing.T) {
+	tell(mark.OpenBug(t, "L4", `(complete-leader|leader_completeness), .* is committed`), 1, func(s *stage) {
+		s.leader.copyDisk()
+		s.commit(s.leader)
+		s.leader.restartFromCopy()
+		s.pass(grace + 5*timeout)
+		s.expectRefusal(s.leader)
+	})
+}

@@ -1,0 +1,20 @@
+# L1. Holds end early if the voters' clocks jump ahead while they are down
+
+Open, and outside [the fault model](../docs/fault-model.md#outside-the-model).
+
+**How it showed.** Every voter loses power, and starts again at once with a clock that is 6 s ahead. A hold of 5 s is gone. It is the same if only most clocks jump, and no voter that stayed up is heard.
+There is a second way in. A leader's clocks stand still, it wakes and writes a hold, and it restarts before a majority has that. If the hold commits later, it ends early by the pause.
+
+**Cause.** After a power cut only wall clocks can say how long it lasted, and [the stopwatch](04-group-time.md#keys-expire-by-a-stopwatch) adds what most of them say.
+
+**Why it cannot be mended.** Take a real outage of 6 s with right clocks. Every disk and every clock then shows just what it shows here, so any rule acts alike in both.
+There the hold must be gone, since an outage counts (TestAHoldAgesThroughAPowerCut). Here it must stay. The second way has such a twin too: the leader wrote the hold before the pause, and was down for that time.
+
+So one of two promises must give way. Never counting an outage would end no hold early. But then every hold would outlast every power cut by what was left of it, with every clock right.
+That would break a promise in a common fault to keep one in a rare fault. A machine's own time since boot would help where only processes restart, but not in a power cut, and was not built.
+
+The cases in which some evidence is left are mended: [C5](bug-C5-a-voter-that-stayed-up.md), [C6](bug-C6-recovery-ended-holds-early.md) and [C7](bug-C7-a-leader-whose-clocks-stopped.md).
+
+**What to do.** Start a node only once its machine's clock has been set, and confirm a sale with a condition on the hold.
+
+**Tests.** TestNoHoldEndsWhenEveryClockJumpsInAPowerCut and TestNoHoldEndsThatOnlyAPausedLeaderHadWhenItRestarted are expected to fail.
