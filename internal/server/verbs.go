@@ -118,6 +118,8 @@ func memberVerb[Arg, Reply any](s *server, f func(context.Context, Arg) (Reply, 
 	return func(ctx context.Context, text []byte) ([]byte, error) {
 		if !s.isMember() {
 			return nil, s.notMember()
+		} else if err := s.peers.Vet(ctx); err != nil {
+			return nil, err
 		}
 		return h(ctx, text)
 	}

@@ -67,6 +67,17 @@ func (c *conn) readPair(limit int) (text, body []byte, err error) {
 	return text, body, err
 }
 
+type callerKey struct{}
+
+// Vet judges the caller again, if ctx is that of a call. Before [Transport.Join] every
+// caller is welcome, so a Serve function that finds the node joined must ask before it acts.
+func (t *Transport) Vet(ctx context.Context) error {
+	if p, ok := ctx.Value(callerKey{}).(Preamble); ok {
+		return t.vet(p)
+	}
+	return nil
+}
+
 // answer serves one call.
 func (t *Transport) answer(c *conn) error {
 	verb, body, err := c.readPair(maxRequest)
@@ -81,8 +92,11 @@ func (t *Transport) answer(c *conn) error {
 		cancel()
 	})
 
-	var failure []byte
-	reply, err := t.cfg.Serve(ctx, string(verb), body)
+	ctx = context.WithValue(ctx, callerKey{}, c.preamble)
+	var failure, reply []byte
+	if err = t.Vet(ctx); err == nil {
+		reply, err = t.cfg.Serve(ctx, string(verb), body)
+	}
 	if err != nil {
 		failure, reply = []byte(err.Error()), nil
 	}
