@@ -2,16 +2,21 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/api"
 )
 
 // A loneNode is a process started by hand, as a user would.
@@ -184,4 +189,19 @@ func TestStatusAndPendingNameTheSilent(t *testing.T) {
 	if must(t, json.Unmarshal(o.run("pending", "--json"), &pending)); !slices.Equal(pending.Silent, []string{"n3"}) {
 		t.Errorf("pending: %+v", pending)
 	}
+}
+
+func TestACommandGoesOnFromANodeThatIsStarting(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 1})
+	starting, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	node := api.New(api.Config{
+		Logger: slog.New(slog.DiscardHandler), ElectionTimeout: time.Second,
+		Admin: func(context.Context, string, []byte) ([]byte, error) { return nil, api.ErrNotReady },
+	})
+	go node.Serve(starting)
+	defer node.Shutdown(bounded(t))
+
+	exitsWith(t, "NOTREADY", "status", "--addr", starting.Addr().String())
+	mustRun(t, "status", "--addr", starting.Addr().String()+","+c.Addrs()[0])
 }

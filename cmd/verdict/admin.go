@@ -39,15 +39,22 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
+	var notReady error
 	for _, addr := range r.addrs {
 		var answer []byte
 		if answer, err = client.Admin(ctx, addr, o, verb, text); err == nil {
 			return server.Decode(answer, reply)
 		} else if refusal, ok := errors.AsType[client.ServerError](err); ok {
-			return errors.New(strings.TrimPrefix(string(refusal), "ERR "))
+			if refusal.Code() != "NOTREADY" {
+				return errors.New(strings.TrimPrefix(string(refusal), "ERR "))
+			}
+			notReady = fmt.Errorf("%s: %w", addr, err)
 		} else if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
 			return fmt.Errorf("no answer from %s, which may have acted all the same: %w", addr, err)
 		}
+	}
+	if notReady != nil {
+		return notReady
 	}
 	return fmt.Errorf("%w; is a node running there? --addr is its client port", err)
 }

@@ -93,7 +93,9 @@ func (s *server) askToJoin(ctx context.Context, addr string) (admission, error) 
 
 // notMember says why the node is not a member yet.
 func (s *server) notMember() error {
-	if why := s.waiting.Load(); why != nil {
+	if s.cached() != nil {
+		return errStarting
+	} else if why := s.waiting.Load(); why != nil {
 		return fmt.Errorf("this node belongs to no cluster yet: %s", *why)
 	}
 	return errNoCluster

@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/server/api"
 )
 
 // adminVerbs are what operators ask with `VERDICT verb [json]`, at any node.
@@ -73,6 +76,25 @@ func (vs verbs) serve(wired <-chan struct{}) func(context.Context, string, []byt
 		}
 		return nil, fmt.Errorf("unknown verb %.40q; try one of %s", name, strings.Join(slices.Sorted(maps.Keys(vs)), ", "))
 	}
+}
+
+// startWait is how long an operator's verb waits for a member that is starting, as other commands do.
+const startWait = 2 * time.Second
+
+// serveAdmin answers an operator.
+func (s *server) serveAdmin(ctx context.Context, name string, arg []byte) ([]byte, error) {
+	serve := s.adminVerbs().serve(s.wired)
+	reply, err := serve(ctx, name, arg)
+	if err != errStarting { // if it is wrapped, it is some other step's, and the verb may have acted
+		return reply, err
+	}
+	select {
+	case <-s.admitted:
+		return serve(ctx, name, arg)
+	case <-time.After(startWait):
+	case <-ctx.Done():
+	}
+	return nil, api.ErrNotReady
 }
 
 // Encode returns a verb's argument or reply as it travels: in JSON, except that

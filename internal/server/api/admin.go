@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
@@ -9,6 +10,9 @@ import (
 // adminReserve is set aside for a verb's answer. It also bounds how many
 // goroutines one connection can keep busy.
 const adminReserve = 1 << 20
+
+// ErrNotReady is the error for a verb that was not executed because the node is still starting.
+var ErrNotReady error = errNotReady
 
 // admin is VERDICT verb [json]. A verb may take long, and on a tagged
 // connection other commands go on meanwhile.
@@ -25,7 +29,9 @@ func admin(c *conn, args [][]byte) error {
 	c.barrier()
 	c.admit(k)
 	go func() {
-		if answer, err := c.server.cfg.Admin(c.server.ctx, verb, arg); err != nil {
+		if answer, err := c.server.cfg.Admin(c.server.ctx, verb, arg); errors.Is(err, ErrNotReady) {
+			k.buf = resp.AppendError(k.buf, err.Error())
+		} else if err != nil {
 			k.buf = resp.AppendError(k.buf, "ERR "+err.Error())
 		} else {
 			k.buf = resp.AppendBulk(k.buf, answer)

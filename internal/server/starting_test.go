@@ -1,0 +1,40 @@
+package server
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/sys/arena"
+)
+
+// The node has read its record and opened its ports, and gets no further.
+func TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster(t *testing.T) {
+	r := newRig(t, 1)
+	r.must(r.init(0))
+	r.stops[0]()
+
+	cfg := r.cfgs[0]
+	r.must(cfg.check())
+	doors, err := cfg.doors()
+	r.must(err)
+	s := &server{cfg: cfg, log: slog.New(slog.DiscardHandler), wired: make(chan struct{}), admitted: make(chan struct{}), fail: func(error) {}}
+	s.store, _, err = store.Open(cfg.Data, store.Options{Memory: arena.New(), Logger: s.log})
+	r.must(err)
+	defer s.store.Close()
+	closePorts, err := s.open(doors)
+	r.must(err)
+	defer closePorts()
+	defer s.stop(0)
+
+	err = r.admin(0, "status", nil)
+	if refusal, _ := errors.AsType[client.ServerError](err); refusal.Code() != "NOTREADY" {
+		t.Errorf("status got %v", err)
+	}
+	if _, why := r.readyz(0); !strings.Contains(why, "is starting") {
+		t.Errorf("/readyz says %q", why)
+	}
+}
