@@ -182,15 +182,30 @@ func (s *server) hasTwin(ctx context.Context, listed, applicant cluster.Node) bo
 	return err == nil && d.Node.Name == applicant.Name && d.Node.Peer != applicant.Peer
 }
 
-// checkHints stops a node that was told to join one cluster with the data of another.
-func (s *server) checkHints(ctx context.Context) {
+// checkHints looks for nodes of another cluster at the addresses in --join. Usually such an address
+// has been reused, and stopping for that would keep the whole cluster down after a power cut. So the
+// node stops only if its folder, too, is not where the map lists it: then --data is likely to be wrong.
+func (s *server) checkHints(ctx context.Context, listed cluster.Node) {
 	hints := slices.DeleteFunc(slices.Clone(s.cfg.Join), func(addr string) bool { return addr == s.listing().Peer })
 	_, errs := each(hints, func(addr string) (description, error) {
 		return call[description](ctx, s, joinTimeout, addr, "describe", nil)
 	})
-	if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, transport.ErrOtherCluster) }); i >= 0 && !slices.Contains(errs, nil) {
-		s.fail(fmt.Errorf("%s belongs to cluster %s, and %s to another; correct --join or --data", s.cfg.Data, s.cached().Cluster, hints[i]))
+	var foreign []string
+	for i, err := range errs {
+		if errors.Is(err, transport.ErrOtherCluster) {
+			foreign = append(foreign, hints[i])
+		}
 	}
+	if len(foreign) == 0 {
+		return
+	}
+	moved := listed.Peer != s.listing().Peer
+	believed := s.cfg.TLSCert == "" // a refusal comes before TLS, so anyone could have sent it
+	if moved && believed && len(foreign) == len(hints) {
+		s.fail(fmt.Errorf("%s belongs to cluster %s, and %s to another; correct --join or --data", s.cfg.Data, s.cached().Cluster, foreign[0]))
+		return
+	}
+	s.log.Warn("some of --join belong to another cluster than this data folder; correct --join or --data", "join", foreign, "cluster", s.cached().Cluster)
 }
 
 // stayCurrent asks some peer for news whenever no controller is in touch: when
