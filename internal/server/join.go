@@ -114,7 +114,8 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, old.Peer)}, nil
 	}
 	newcomer := app.Node.ID == 0 && !listed
-	relocated := listed && app.Node.ID == old.ID && !otherFolder && !sameListing(old, app.Node) && app.Version >= r.Map.Version
+	// However old the applicant's map is, it knows its own addresses. If a late application lists earlier ones, it applies again.
+	relocated := listed && app.Node.ID == old.ID && !otherFolder && !sameListing(old, app.Node)
 	added := false // by this application, so no folder had the name before
 	if newcomer || relocated {
 		before, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return enrol(m, app.Node) })
