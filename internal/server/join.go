@@ -215,7 +215,11 @@ func (s *server) stayCurrent(ctx context.Context) {
 	for {
 		m := s.cached()
 		listed, _ := m.Node(s.self)
-		if !s.polled.Swap(false) || !sameListing(listed, s.listing()) {
+		moved := !sameListing(listed, s.listing())
+		if known, _ := s.node.Map(); moved && known.Placement.Leader == s.self {
+			s.askForNews(ctx, s.listing().Peer) // no peer could reach this node to have it listed
+		}
+		if !s.polled.Swap(false) || moved {
 			s.askForNews(ctx, s.anyPeer(m))
 		}
 		if !sleep.For(ctx, idleInterval(m)*3/2) {
