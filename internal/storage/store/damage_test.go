@@ -164,6 +164,9 @@ func TestDamageKeepsWhatIsIntact(t *testing.T) {
 				s, replicas, err := Open(testDir, Options{FS: mem, Logger: slog.New(slog.NewTextHandler(&logged, nil))})
 				must(t, err)
 				mem = mem.PowerLoss(rand.New(rand.NewPCG(1, 1)), 0)
+				if c.name == "an unreadable snapshot" {
+					c.harm(mem) // or it would come back
+				}
 				must(t, s.Close())
 				expect(t, replicas, c.state, c.log)
 				if strings.Contains(logged.String(), "level=ERROR") != first {

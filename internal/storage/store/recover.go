@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
 
@@ -22,11 +23,12 @@ type recovery struct {
 	owners    []owner                     // of all snapshot files
 	snapshots map[cluster.GroupID]*loaded // of each group's newest replica
 	found     *wal.Recovery
+	aside     map[uint64]*asideLog // by their last segments
 }
 
 func (s *Store) recover() ([]Replica, error) {
 	start := time.Now()
-	r := &recovery{Store: s, snapshots: map[cluster.GroupID]*loaded{}}
+	r := &recovery{Store: s, snapshots: map[cluster.GroupID]*loaded{}, aside: map[uint64]*asideLog{}}
 	replicas, err := r.run()
 	if err != nil {
 		for _, l := range r.snapshots {
@@ -44,10 +46,12 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		return nil, err
 	}
 	damage := r.found.Damage
-	if r.found.Empty && len(r.owners) > 0 {
+	if damage == nil && r.found.Empty && len(r.owners) > 0 {
 		damage = fmt.Errorf("%s holds no log", r.logDir())
 	}
-	if damage != nil {
+	if r.found.Unreadable {
+		r.opts.Logger.Error("the log cannot be read; every replica here will be mended from its peers. "+asideAdvice, "err", damage)
+	} else if damage != nil {
 		r.opts.Logger.Error("the log is damaged; every replica here keeps what is intact, and will be mended from its peers", "err", damage)
 	}
 	groups := r.found.Groups()
@@ -61,11 +65,19 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		replicas = append(replicas, r.reconcile(id, &f, damage != nil))
 		groups[id] = f
 	}
+	returns, err := r.retryAside(replicas, groups)
+	if err != nil {
+		return nil, err
+	}
 	r.log, err = r.found.Start(groups, wal.Options{Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed})
 	if err != nil {
 		return nil, err
 	}
-	if err := r.removeUnused(); err != nil {
+	err = r.removeUnused()
+	if err == nil {
+		err = r.bringBack(replicas, returns)
+	}
+	if err != nil {
 		return nil, errors.Join(err, r.log.Close())
 	}
 	return replicas, nil
@@ -114,18 +126,47 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	if f.Head.Supersedes(l.replica) {
 		l.discard()
 		l = &loaded{}
-	} else if l.replica > f.Head.State.Replica {
+	}
+	// An earlier start may have found the snapshot unreadable too, and nothing has been built on it since.
+	known := f.Head.Aside != 0 && f.Head.Snapshot == 0 && len(f.Run.Entries) == 0 && !logDamaged
+	replica, loss := combine(id, f, l, logDamaged)
+	unreadable := vfs.Unreadable(l.damage)
+	if l.state != nil {
+		r.shelf.note(l.owner, shelved{l.meta.Index, l.size})
+	} else if unreadable {
+		r.shelf.note(l.owner, shelved{}) // it stays until a peer's snapshot takes its place
+	}
+
+	log := r.opts.Logger.With("group", id, "replica", f.Head.State.Replica, "err", loss)
+	switch {
+	case f.Head.State.Removed:
+	case unreadable && known && f.Head.Aside != 0:
+		log.Warn("a replica's snapshot still cannot be read")
+	case unreadable:
+		log.Error("a replica's snapshot cannot be read; it will be mended from its peers. " + asideAdvice)
+		f.Head.Aside = r.found.Last()
+	case r.found.Unreadable: // without all of the log, even a loss is not certain
+		f.Head.Aside = r.found.Last()
+	case loss != nil || logDamaged:
+		f.Head.Aside = 0 // what the replica has promised since then may be lost
+		if !logDamaged || l.damage != nil {
+			log.Error("a replica has lost data, and will be mended from its peers")
+		}
+	}
+	return replica
+}
+
+// combine returns the replica that f and l make, which is blank if either has lost something.
+// It changes f to match. The snapshot must not be of a replica that f supersedes.
+func combine(id cluster.GroupID, f *wal.Found, l *loaded, logDamaged bool) (_ Replica, loss error) {
+	if l.replica > f.Head.State.Replica {
 		*f = wal.Found{Head: wal.Head{State: disk.State{Replica: l.replica}}}
 	}
 	replica := Replica{Saved: disk.Saved{Group: id}, KV: l.state}
 	if l.state != nil {
 		replica.Snapshot = l.meta
-		r.shelf.note(l.owner, shelved{l.meta.Index, l.size})
 	}
-	loss := cmp.Or(l.damage, connect(f, replica.Snapshot))
-	if loss != nil && (!logDamaged || l.damage != nil) {
-		r.opts.Logger.Error("a replica has lost data, and will be mended from its peers", "group", id, "replica", f.Head.State.Replica, "err", loss)
-	}
+	loss = cmp.Or(l.damage, connect(f, replica.Snapshot))
 	if state := &f.Head.State; (loss != nil || logDamaged) && !state.Removed {
 		state.Blank = true
 		state.Commit = min(state.Commit, replica.Snapshot.Index+uint64(len(f.Run.Entries)))
@@ -134,7 +175,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 		}
 	}
 	replica.State, replica.Entries = f.Head.State, f.Run.Entries
-	return replica
+	return replica, loss
 }
 
 // connect leaves in f only the entries that follow snap, which may be zero. It

@@ -77,7 +77,8 @@ var _ disk.Disk = (*Store)(nil)
 // that it holds, in order of group.
 //
 // Damage is logged, not returned: a replica that may have lost something comes
-// back durably Blank, with only what is certainly intact.
+// back durably Blank, with only what is certainly intact. If a file could
+// not be read, what that costs is set aside, and each later Open tries to bring it back.
 func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.FS = vfs.Gentle(cmp.Or[vfs.FS](o.FS, vfs.OS{Logger: o.Logger}))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))

@@ -55,9 +55,12 @@ type File interface {
 // ErrLocked means that another process holds a lock.
 var ErrLocked = errors.New("locked by another process")
 
-// Unreadable reports whether err says that the medium has lost the data, as
-// opposed to something that an operator can put right, such as a permission.
-func Unreadable(err error) bool { return errors.Is(err, syscall.EIO) }
+// Unreadable reports whether err says that the medium would not give the data, perhaps
+// for good, as opposed to something that an operator can put right, such as a permission.
+// Linux reports a bad sector as ENODATA when a read bypasses the page cache.
+func Unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA)
+}
 
 // Block is the unit of reading and writing.
 const Block = 4096

@@ -18,6 +18,11 @@ type Head struct {
 	// up to it are not needed, and a start that finds no such snapshot knows
 	// that one has gone missing.
 	Snapshot uint64
+
+	// Aside is zero, or says that the replica is blank because a file could not be read. The
+	// segments up to this number are the log as it was then. They are kept until no Head names
+	// them, and the first record in which the replica is not blank sets this to zero.
+	Aside uint64
 }
 
 // Supersedes reports whether replica id has been removed or replaced.
@@ -40,12 +45,13 @@ const (
 	flagStale
 	flagStopwatch
 	flagSlack // of the stopwatch; the first records of version 4 have none
+	flagAside
 )
 
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
 	s := &r.head.State
-	return (16+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
+	return (17+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -69,6 +75,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if s.Stopwatch.Slack != 0 {
 		flags |= flagSlack
 	}
+	if r.head.Aside != 0 {
+		flags |= flagAside
+	}
 	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
 		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
 	for _, e := range r.run.Entries {
@@ -83,6 +92,9 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if flags&flagSlack != 0 {
 		b = binary.AppendVarint(b, s.Stopwatch.Slack)
+	}
+	if flags&flagAside != 0 {
+		b = appendUvarints(b, r.head.Aside)
 	}
 	return b
 }
@@ -154,6 +166,9 @@ func (d *decoder) record(covered Covered) (r record) {
 	}
 	if flags&flagSlack != 0 {
 		r.head.State.Stopwatch.Slack = d.varint()
+	}
+	if flags&flagAside != 0 {
+		r.head.Aside = d.uvarint()
 	}
 	return r
 }

@@ -19,12 +19,16 @@ type Recovery struct {
 	// index may speak of entries that had replaced these.
 	Damage error
 
+	// Unreadable says that the disk would not give some segment, which may yet be intact. Damage is then set too.
+	Unreadable bool
+
 	folder
-	salt   uint64
-	groups groups
-	scans  []scan
-	oldest uint64
-	end    position // where the next intact batch should be
+	covered Covered
+	salt    uint64
+	groups  groups
+	scans   []scan
+	oldest  uint64
+	end     position // where the next intact batch should be
 }
 
 type position struct {
@@ -40,11 +44,16 @@ type Found struct {
 
 // Recover reads the log in dir. Damage is not an error.
 func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
-	r := &Recovery{folder: folder{fs, dir}, groups: groups{}}
-	numbers, err := r.list()
+	f := folder{fs, dir}
+	numbers, err := f.list()
 	if err != nil {
 		return nil, err
 	}
+	return f.recover(numbers, covered)
+}
+
+func (f folder) recover(numbers []uint64, covered Covered) (*Recovery, error) {
+	r := &Recovery{folder: f, covered: covered}
 	s, err := r.survey(numbers)
 	if err != nil {
 		return nil, err
@@ -54,6 +63,10 @@ func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
 	}
 	r.salt = s.salt
 	r.replay()
+	for r.dropUnfinished() {
+		r.replay()
+	}
+	r.noteUnreadable()
 	return r, nil
 }
 
@@ -69,7 +82,7 @@ func (r *Recovery) Groups() map[cluster.GroupID]Found {
 }
 
 func (r *Recovery) replay() {
-	r.Empty = true
+	r.Empty, r.Damage, r.groups, r.oldest = true, nil, groups{}, 0
 	for _, s := range r.scans {
 		if n := len(s.batches); n > 0 {
 			r.Empty, r.oldest = false, s.batches[n-1].oldest

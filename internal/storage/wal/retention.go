@@ -79,7 +79,7 @@ func (w *writer) oldestNeeded() uint64 {
 func (w *writer) dropUnneeded() {
 	for len(w.sealed) > 0 && w.sealed[0].number < w.oldest {
 		w.log.size.Add(-w.sealed[0].size)
-		w.supply.giveBack(w.sealed[0])
-		w.sealed = w.sealed[1:]
+		w.aside, w.sealed = append(w.aside, w.sealed[0]), w.sealed[1:]
 	}
+	w.releaseAside()
 }

@@ -15,10 +15,11 @@ const readers = 8
 
 // A scan is every intact batch in one segment file, whatever lies between them.
 type scan struct {
-	number   uint64
-	fileSize int64
-	batches  []batch
-	tooNew   error // a later release has added to the segment
+	number     uint64
+	fileSize   int64
+	batches    []batch
+	unreadable error
+	tooNew     error // a later release has added to the segment
 }
 
 type batch struct {
@@ -33,14 +34,20 @@ func (b *batch) end() int64 { return b.offset + int64(vfs.RoundUp(headerSize+b.l
 type survey struct {
 	salt   uint64 // zero if unknown
 	oldest uint64 // no segment before this is needed
+
+	unreadable map[uint64]error
 }
 
 func (f folder) survey(numbers []uint64) (s survey, err error) {
 	block := vfs.Buffer(vfs.Block)
+	s.unreadable = map[uint64]error{}
 	var claimed uint64
 	for _, number := range numbers {
 		h, err := f.firstHeader(number, block)
-		if err == errNoHeader || vfs.Unreadable(err) {
+		if err == errNoHeader {
+			continue
+		} else if vfs.Unreadable(err) {
+			s.unreadable[number] = err
 			continue
 		} else if err != nil {
 			return s, fmt.Errorf("%s: %w", f.path(number), err)
@@ -68,7 +75,7 @@ func (f folder) firstHeader(number uint64, block []byte) (header, error) {
 }
 
 // scanAll reads the segments that may be needed. One that cannot be read
-// looks empty.
+// looks empty, and is marked.
 func (f folder) scanAll(numbers []uint64, s survey, covered Covered) ([]scan, error) {
 	scans := make([]scan, len(numbers))
 	buffers := make(chan []byte, readers)
@@ -78,14 +85,18 @@ func (f folder) scanAll(numbers []uint64, s survey, covered Covered) ([]scan, er
 	var all errgroup.Group
 	for i, number := range numbers {
 		scans[i].number = number
-		if number < s.oldest {
+		scans[i].unreadable = s.unreadable[number]
+		if number < s.oldest || scans[i].unreadable != nil {
 			continue
 		}
 		buf := <-buffers
 		all.Go(func() error {
 			data, err := vfs.ReadFile(f.fs, f.path(number), buf)
 			defer func() { buffers <- data }()
-			if err != nil && !vfs.Unreadable(err) {
+			if vfs.Unreadable(err) {
+				scans[i].unreadable = err
+				return nil
+			} else if err != nil {
 				return err
 			}
 			scans[i] = scanSegment(data, number, s.salt, covered)

@@ -9,6 +9,8 @@ import (
 // Start opens the log for writing, and uses r up. Groups is what the caller made
 // of [Recovery.Groups]: it may change a Head, add a group, trim a Run or empty
 // it. All that is durable when Start returns, and damage is gone from the log.
+//
+// If it gives a Head the Aside [Recovery.Last], the log is written afresh, and the old one is kept as it is.
 func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, error) {
 	l := &Log{opts: o, kick: make(chan struct{}, 1), done: make(chan struct{})}
 	l.progress.L = &l.mu
@@ -18,7 +20,7 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 		w.salt = rand.Uint64()
 	}
 	open, restate := r.resume, w.amend
-	if r.Empty || r.Damage != nil {
+	if r.Empty || r.Damage != nil || r.setsAside(groups) {
 		open, restate = r.startAfresh, w.rewrite
 	}
 	if err := open(w); err != nil {
@@ -52,7 +54,7 @@ func (r *Recovery) resume(w *writer) (err error) {
 	for _, s := range r.scans {
 		switch {
 		case s.number < r.oldest:
-			w.supply.giveBack(segment{s.number, s.fileSize})
+			w.aside = append(w.aside, segment{s.number, s.fileSize})
 		case s.number < r.end.segment:
 			w.sealed = append(w.sealed, segment{s.number, s.batches[len(s.batches)-1].end()})
 		case s.number > r.end.segment:
@@ -65,6 +67,7 @@ func (r *Recovery) resume(w *writer) (err error) {
 			return err
 		}
 	}
+	w.releaseAside()
 	tail := r.scan(r.end.segment)
 	w.current = openSegment{segment: segment{tail.number, r.end.offset}, capacity: tail.fileSize}
 	if len(tail.batches) > 0 {

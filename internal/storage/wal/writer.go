@@ -24,6 +24,7 @@ type writer struct {
 	groups groups
 
 	sealed  []segment // oldest first
+	aside   []segment // no longer part of the log, but kept for a [Head.Aside]
 	current openSegment
 	oldest  uint64
 	keepAll bool // the log is being rewritten, and the old one must outlast that
@@ -109,6 +110,9 @@ func (w *writer) addStep(s *step) {
 		r.head.Snapshot, w.changed = s.snapshot, true
 	} else {
 		r.head.State = s.State
+	}
+	if r.head.Aside != 0 && !r.head.State.Blank {
+		r.head.Aside, w.changed = 0, true
 	}
 	if len(s.Entries) > 0 && !s.State.Removed {
 		r.run = Run{First: s.Entries[0].GetIndex(), PrevTerm: s.PrevTerm, Entries: s.Entries}

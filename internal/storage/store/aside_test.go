@@ -1,0 +1,203 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
+)
+
+// A disk fails one read during a start, and is well from then on. That start may
+// fail, but what is on the disk is intact, and the next start must find it.
+func TestOneFailedReadDestroysNothing(t *testing.T) {
+	for _, file := range []string{"7-1.snap", "000000000001.wal"} {
+		t.Run(file, func(t *testing.T) {
+			mem, s, state := planted(t)
+			must(t, s.Close())
+			var reads atomic.Int32
+			mem.SetHook(func(op crashfs.Op, name string) error {
+				if op == crashfs.Read && strings.HasSuffix(name, file) && reads.Add(1) == 2 { // the first is of its header
+					return syscall.EIO
+				}
+				return nil
+			})
+			if s, _, err := Open(testDir, Options{FS: mem}); err == nil {
+				must(t, s.Close())
+			}
+			_, replicas := open(t, mem)
+			expect(t, replicas, state, "1/9 1 1 1")
+		})
+	}
+}
+
+// failReads makes every read fail of the files whose names end in suffix.
+func failReads(mem *crashfs.FS, suffix string, err error) {
+	mem.SetHook(func(op crashfs.Op, name string) error {
+		if op == crashfs.Read && strings.HasSuffix(name, suffix) {
+			return err
+		}
+		return nil
+	})
+}
+
+// startBlank opens a copy of mem, on which some files cannot be read during the start.
+func startBlank(t *testing.T, mem *crashfs.FS, suffix string) (*crashfs.FS, *Store) {
+	t.Helper()
+	mem = mem.Kill()
+	failReads(mem, suffix, syscall.EIO)
+	s, replicas := open(t, mem)
+	failReads(mem, suffix, nil)
+	if !replicas[0].State.Blank || !slices.Equal(s.SetAside(), []cluster.GroupID{7}) {
+		t.Fatalf("got %+v, with %v set aside", replicas[0].State, s.SetAside())
+	}
+	return mem, s
+}
+
+// eachUnreadable runs test for each kind of file. Group 7 has voted for replica 2, and has the log "1/9 1 1 1".
+func eachUnreadable(t *testing.T, test func(t *testing.T, mem *crashfs.FS, suffix string, state disk.State)) {
+	for name, suffix := range map[string]string{"snapshot": ".snap", "log": ".wal", "both": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mem, s, state := planted(t)
+			state.Term, state.Vote, state.Commit = 2, 2, 11
+			write(t, s, disk.Record{Group: 7, State: state})
+			must(t, s.Close())
+			test(t, mem, suffix, state)
+		})
+	}
+}
+
+func TestWhatCouldNotBeReadComesBackAtALaterStart(t *testing.T) {
+	eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, state disk.State) {
+		for _, failing := range []string{suffix, suffix, ".wal", ".snap"} {
+			var s *Store
+			mem, s = startBlank(t, mem, failing)
+			for index := uint64(1); index < 200; index++ { // another group makes the log reuse its segments
+				write(t, s, disk.Record{Group: 8, State: disk.State{Replica: 1, Term: index}})
+			}
+			must(t, s.Close())
+			expect(t, reopen(t, mem)[:1], state, "1/9 1 1 1")
+		}
+	})
+}
+
+func TestABadSectorMayBeReportedAsNoData(t *testing.T) {
+	eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, _ disk.State) {
+		failReads(mem, suffix, syscall.ENODATA)
+		if _, replicas := open(t, mem); !replicas[0].State.Blank {
+			t.Errorf("got %+v", replicas[0].State)
+		}
+	})
+}
+
+func TestAReplicaThatComesBackKeepsWhatItPromisedMeanwhile(t *testing.T) {
+	eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, state disk.State) {
+		mem, s := startBlank(t, mem, suffix)
+		blank := disk.State{Replica: 1, Term: 2, Vote: 3, Blank: true}
+		write(t, s, disk.Record{Group: 7, State: blank})
+		state.Term, state.Vote = 3, 0 // it has voted twice in term 2
+		expect(t, reopen(t, mem), state, "1/9 1 1 1")
+
+		blank.Term, blank.Incarnations, blank.Acked = 5, cluster.Incarnations{{Replica: 2, Node: 2, Number: 9}}, cluster.Acks{{Replica: 3, Index: 10}}
+		write(t, s, disk.Record{Group: 7, State: blank})
+		state.Term, state.Vote, state.Incarnations, state.Acked = 5, 3, blank.Incarnations, blank.Acked
+		expect(t, reopen(t, mem), state, "1/9 1 1 1")
+
+		// It has acknowledged an entry of a later leader, so the old log must not return.
+		must(t, save(t, s, metaAt(7, 1, 1, 10)))
+		write(t, s, disk.Record{Group: 7, State: blank, PrevTerm: 1, Entries: entries(7, 5, 11, 1)})
+		expect(t, reopen(t, mem), blank, "1/10 5")
+
+		// Nor may it when that entry cannot be read, or is lost.
+		must(t, s.Close())
+		again, s := startBlank(t, mem, ".wal")
+		must(t, s.Close())
+		expect(t, reopen(t, again), blank, "1/10 5")
+		for _, path := range files(mem, "log", ".wal") {
+			mem.Edit(path, func(b []byte) []byte {
+				return []byte(strings.Replace(string(b), "7/5/11 ", "7/5/12 ", 1))
+			})
+		}
+		for range 2 {
+			s, replicas := open(t, mem)
+			if must(t, s.Close()); !replicas[0].State.Blank {
+				t.Fatalf("after damage, got %+v", replicas[0].State)
+			}
+		}
+	})
+}
+
+func TestWhatWasSetAsideIsGivenUpOnceTheReplicaHasRejoined(t *testing.T) {
+	eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, state disk.State) {
+		old := files(mem, "log", ".wal")
+		mem, s := startBlank(t, mem, suffix)
+		must(t, save(t, s, metaAt(7, 1, 1, 9)))
+		write(t, s, disk.Record{Group: 7, State: state})
+		must(t, s.log.Sync())
+		if aside := s.SetAside(); len(aside) > 0 {
+			t.Errorf("%v are still set aside", aside)
+		}
+		expect(t, reopen(t, mem), state, "1/9")
+		await(t, "the old segments to go", func() bool {
+			write(t, s, disk.Record{Group: 7, State: state})
+			return !slices.ContainsFunc(files(mem, "log", ".wal"), func(path string) bool { return slices.Contains(old, path) })
+		})
+	})
+}
+
+// One file cannot be read during a start. That start, or the next, crashes at any point.
+func TestACrashWhileSettingAsideOrBringingBackLosesNothing(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
+		mem := crashfs.New()
+		s, _ := open(t, mem)
+		d := newDriver(t, rng, nil, s)
+		d.run(400)
+		d.settle()
+		must(t, s.Close())
+
+		before := reopen(t, mem)
+		paths := append(files(mem, "log", ".wal"), files(mem, "snapshots", ".snap")...)
+		for _, i := range rng.Perm(len(paths))[:min(len(paths), 4)] {
+			image := mem.Kill()
+			c := crashEverywhere(image, rng.Uint64(), d.promise)
+			s, _, err := Open(testDir, Options{FS: unreadableFile{image, paths[i]}, LogBudget: testBudget})
+			must(t, err)
+			must(t, s.Close())
+			s, _ = open(t, image)
+			must(t, s.Close())
+			for _, crash := range c.cut(d.promise) {
+				replicas := reopen(t, crash.image)
+				for g := range modelGroups {
+					// A replica without a snapshot has nothing to get back, and starts blank anyway.
+					if err := d.kept(d.promise(), g, replicaOf(replicas, g)); err != nil && replicaOf(before, g).KV != nil {
+						t.Fatalf("%s is unreadable, crash before %s: %v", paths[i], crash.at, err)
+					}
+				}
+			}
+		}
+	})
+}
+
+type unreadableFile struct {
+	vfs.FS
+	path string
+}
+
+func (u unreadableFile) Open(name string) (vfs.File, error) {
+	file, err := u.FS.Open(name)
+	if err == nil && name == u.path {
+		file = failingReads{file}
+	}
+	return file, err
+}
+
+type failingReads struct{ vfs.File }
+
+func (failingReads) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }

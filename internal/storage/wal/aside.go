@@ -1,0 +1,90 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file sets a log aside, so that a later start can read it again. Its segments
+// stay where they are, and the next log begins after them. See [Head.Aside].
+
+// Last returns the number of the last segment file, or zero if there is none.
+func (r *Recovery) Last() uint64 {
+	if len(r.scans) == 0 {
+		return 0
+	}
+	return r.scans[len(r.scans)-1].number
+}
+
+// Aside reads the log that was set aside with the given last segment. Call it before [Recovery.Start].
+func (r *Recovery) Aside(last uint64) (*Recovery, error) {
+	var numbers []uint64
+	for _, s := range r.scans {
+		if s.number <= last {
+			numbers = append(numbers, s.number)
+		}
+	}
+	return r.recover(numbers, r.covered)
+}
+
+// setsAside reports whether groups set aside the very log that r has found.
+func (r *Recovery) setsAside(groups map[cluster.GroupID]Found) bool {
+	for _, f := range groups {
+		if f.Head.Aside != 0 && f.Head.Aside == r.Last() {
+			return true
+		}
+	}
+	return false
+}
+
+// dropUnfinished empties the scans of a log that was to follow one set aside, but was not
+// written to its end. No node has run on that, so the earlier one is still the log.
+func (r *Recovery) dropUnfinished() (dropped bool) {
+	last := r.groups.aside()
+	first := slices.IndexFunc(r.scans, func(s scan) bool { return s.number > last })
+	if last == 0 || last < r.oldest || first < 0 {
+		return false
+	}
+	later := r.scans[first:]
+	if slices.ContainsFunc(later, func(s scan) bool { return s.unreadable != nil }) {
+		return false // its end may be there
+	}
+	for i := range later {
+		dropped, later[i].batches = dropped || len(later[i].batches) > 0, nil
+	}
+	return dropped
+}
+
+// noteUnreadable counts every segment that could hold a batch. That includes any
+// beyond the spare one, though all before it look whole: a later log may begin there.
+func (r *Recovery) noteUnreadable() {
+	whole := !r.Empty && r.Damage == nil
+	for _, s := range r.scans {
+		spare := whole && s.number == r.end.segment+1
+		if s.unreadable != nil && s.number >= r.oldest && !spare {
+			r.Unreadable, r.Damage = true, fmt.Errorf("%s: %w", r.path(s.number), s.unreadable)
+			return
+		}
+	}
+}
+
+// aside returns the last segment that is set aside, or zero.
+func (gs groups) aside() (last uint64) {
+	for _, g := range gs {
+		last = max(last, g.head.Aside)
+	}
+	return last
+}
+
+// releaseAside gives up the old segments that no head names. The heads must be durable.
+func (w *writer) releaseAside() {
+	last := w.groups.aside()
+	w.aside = slices.DeleteFunc(w.aside, func(s segment) bool {
+		if s.number > last {
+			w.supply.giveBack(s)
+		}
+		return s.number > last
+	})
+}
