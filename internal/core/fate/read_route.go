@@ -48,8 +48,8 @@ func (rs *reads) staysHere() bool {
 	return !away && rs.crowded() && rs.w.Since(rs.moved) < rs.w.ElectionTimeout/4
 }
 
-// resendAfter is how long the oldest batch may go unanswered. Every copy is
-// answered, so it allows for the time that reads have lately needed.
+// resendAfter is how long the oldest batch may go unanswered. A copy may be
+// answered too, so it allows for the time that reads have lately needed.
 func (rs *reads) resendAfter() time.Duration {
 	timeout := rs.w.ElectionTimeout
 	if rs.route.To != rs.w.Self && rs.crowded() {
