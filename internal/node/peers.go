@@ -44,6 +44,16 @@ func (fs *frames) to(dest destination) *frame {
 	return f
 }
 
+// size returns the bytes of the messages for dest.
+func (fs *frames) size(dest destination) (bytes int) {
+	for _, f := range fs.filled {
+		if f.destination == dest {
+			bytes += len(f.Frame())
+		}
+	}
+	return bytes
+}
+
 func (fs *frames) reset() {
 	for _, f := range fs.filled {
 		if f.Reset(); len(fs.spare) < 16 {

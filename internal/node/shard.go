@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // slice is how long a shard goes on with work that can wait, such as a
@@ -20,6 +21,7 @@ type shard struct {
 	world *world.World
 	host  *host.Host
 	atlas *atlas
+	peers *transport.Transport
 
 	mail   mail
 	downs  []cluster.NodeID
@@ -35,11 +37,11 @@ type mail struct {
 }
 
 func newShard(n *Node, now world.Now, groups []cluster.GroupID) *shard {
-	s := &shard{atlas: &n.atlas}
+	s := &shard{atlas: &n.atlas, peers: n.peers}
 	s.world = &world.World{
 		Settings: n.settings, Now: now,
 		Health: n.loop.neighbours.monitor, Disk: n.store, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, Go: n.startTask,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	s.host = host.New(s.world, s, groups)
 	return s
@@ -48,6 +50,16 @@ func newShard(n *Node, now world.Now, groups []cluster.GroupID) *shard {
 // Transmit implements [host.Outside].
 func (s *shard) Transmit(to cluster.NodeID, m message.Message) {
 	s.frames.to(destination{to, m.Lane()}).Add(&m)
+}
+
+// backlog is [world.Lanes]. It does not know what the other shards have sent in this turn.
+func (s *shard) backlog(to cluster.NodeID, lane message.Lane) world.Backlog {
+	taken, waiting := s.peers.Backlog(to, transport.Lane(lane))
+	unsent := s.frames.size(destination{to, lane})
+	if waiting == 0 && unsent < 64<<10 { // so little leaves with this turn
+		unsent = 0
+	}
+	return world.Backlog{Taken: taken + uint64(unsent), Waiting: waiting + unsent}
 }
 
 // Changed implements [host.Outside].

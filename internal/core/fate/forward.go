@@ -26,6 +26,7 @@ func (ws *writes) flush() {
 	}
 
 	size := 0
+	ws.clogged = false
 	for ; ws.next < ws.first+uint64(len(ws.queue)) && ws.inFlight < window; ws.next++ {
 		p := ws.at(ws.next)
 		if p == nil {
@@ -38,6 +39,11 @@ func (ws *writes) flush() {
 		if p.req.Kind == request.Fate || p.withheld || p.term != ws.term || ws.next <= ws.receipted {
 			ws.ask(p)
 			continue
+		}
+		becomesLarge := size < largeForward && size+p.size() >= largeForward
+		if ws.clogged = becomesLarge && ws.w.Backlog(ws.route, message.Data).Waiting >= maxBacklog; ws.clogged {
+			ws.w.Mark("write.lane-clogged")
+			break // until the next tick
 		}
 		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room})
 		p.sent = true
@@ -62,7 +68,8 @@ func (ws *writes) rewind() {
 	for i := range ws.queue {
 		ws.queue[i].sent, ws.queue[i].load = false, 0
 	}
-	ws.next, ws.prev, ws.inFlight, ws.sent = ws.first, 0, 0, ws.w.Now.Running
+	ws.next, ws.prev, ws.inFlight = ws.first, 0, 0
+	ws.restartWait()
 }
 
 // fence gives p its ID and its term, and reports whether it could.

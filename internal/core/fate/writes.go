@@ -18,6 +18,11 @@ const (
 	// The rest are bounded by their connections, which stop reading.
 	maxUndecided = 16 << 20
 
+	// While so many bytes wait in the lane to the leader, a forward of largeForward bytes stays here.
+	// The lane also carries this node's entries, which it would drop once it is full.
+	maxBacklog   = 16 << 20
+	largeForward = 64 << 10
+
 	overhead = 64 // bytes charged for a proposal besides its write
 )
 
@@ -45,9 +50,13 @@ type writes struct {
 	receipted uint64 // the last serial that the leader of term has in its log
 	inFlight  int    // bytes
 	undated   bool   // the next write is waiting for group time, to date its ID
+	clogged   bool   // or for the lane to the leader
 
 	sent    time.Duration // when queue[0] came to the front, or the leader was last reminded of it
 	retries int           // since the last answer
+
+	departure world.Departure // of all that had been sent when queue[0] became overdue
+	departed  time.Duration   // when some of that was last seen in the lane
 
 	consult      consultation
 	forward      message.Forward
@@ -88,7 +97,7 @@ func (ws *writes) idle() bool { return len(ws.queue) == 0 && ws.waiting.Len() ==
 
 func (ws *writes) ready() bool {
 	unsent := ws.next < ws.first+uint64(len(ws.queue))
-	return ws.waiting.Ready() || unsent && ws.inFlight < window && !ws.undated
+	return ws.waiting.Ready() || unsent && ws.inFlight < window && !ws.undated && !ws.clogged
 }
 
 func (ws *writes) waited() time.Duration {
@@ -119,7 +128,7 @@ func (ws *writes) trim() {
 		ws.queue = ws.queue[n:]
 	}
 	if n > 0 { // a queue that moves is only long, and sending it again would make it longer
-		ws.sent = ws.w.Now.Running
+		ws.restartWait()
 	}
 	ws.first += uint64(n)
 	ws.next = max(ws.next, ws.first)
@@ -129,19 +138,35 @@ func (ws *writes) tick() {
 	if ws.idle() {
 		return
 	}
-	timeout := ws.w.ElectionTimeout
 	// With nobody to ask, no search can show that the node is cut off. Each request must wait that long itself.
 	if cutoff := ws.w.Now.Running - ws.view.cutOffAfter(); !ws.view.asking() && ws.view.alive <= cutoff {
 		ws.abandon(cutoff)
 	}
 	ws.refuseOverdue()
 	ws.endConsultation()
-	// A forward or its answer can be lost without any change of term.
-	if wait := timeout / 2 << min(ws.retries, 1); min(ws.waited(), ws.w.Since(ws.sent)) >= wait {
+	if ws.overdue() {
 		ws.w.Mark("write.overdue")
 		ws.retries++
 		ws.rewind()
 	}
+}
+
+// overdue reports whether a forward or its answer may be lost, as it can be without
+// any change of term. The wait for that starts again once a forward has left a busy lane.
+func (ws *writes) overdue() bool {
+	wait := ws.w.ElectionTimeout / 2 << min(ws.retries, 1)
+	if min(ws.waited(), ws.w.Since(ws.sent)) < wait {
+		return false
+	}
+	if ws.w.Waits(&ws.departure, ws.route, message.Data) {
+		ws.w.Mark("write.still-in-lane")
+		ws.departed = ws.w.Now.Running
+	}
+	return ws.w.Since(ws.departed) >= wait
+}
+
+func (ws *writes) restartWait() {
+	ws.sent, ws.departure, ws.departed = ws.w.Now.Running, world.Departure{}, world.Never
 }
 
 // abandon answers unknown to the requests that had arrived by t.

@@ -130,6 +130,10 @@ func (m *Message) Lane() Lane {
 		if body.isAppend() {
 			return Data
 		}
+	case *Receipt:
+		if body.Urgent {
+			return Control
+		}
 	case *Ping:
 		return body.Lane
 	case *Pong:

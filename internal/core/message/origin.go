@@ -123,7 +123,13 @@ func (f *Forward) fields(c *codec) {
 
 // A Receipt says that the stream's proposals up to Serial are in the leader's
 // log, the last of them at Index. It promises nothing about their fate.
-type Receipt struct{ Stream, Term, Serial, Index uint64 }
+type Receipt struct {
+	Stream, Term, Serial, Index uint64
+
+	// Urgent sends it in the control lane. Behind the leader's entries it could
+	// come so late that the origin would send much again.
+	Urgent bool
+}
 
 func (*Receipt) kind() kind { return kindReceipt }
 
@@ -132,6 +138,7 @@ func (r *Receipt) fields(c *codec) {
 	number(c, &r.Term)
 	number(c, &r.Serial)
 	number(c, &r.Index)
+	flag(c, &r.Urgent)
 }
 
 // A Question asks what became of attempts that were fenced to Term.

@@ -38,6 +38,8 @@ type link struct {
 	held  [][]byte // behind the dam
 	clear [message.Lanes]time.Duration
 
+	queues [message.Lanes]laneQueue
+
 	drag      drag
 	busyUntil time.Duration // with the frames that drag holds up
 }
@@ -65,18 +67,20 @@ func (net *network) send(from, to *node, lane message.Lane, frame []byte) {
 	case l.cuts > 0 && l.dam:
 		l.held = append(l.held, bytes.Clone(frame))
 	case l.cuts > 0 || s.chance(max(net.loss, l.drag.loss)):
+	case l.full(s.now, lane):
+		s.mark("lane.full")
 	case s.chance(net.duplication):
 		net.carry(to, s.upTo(10*timeout), frame)
 		fallthrough
 	default:
-		delay := net.latency() + l.dragged(s.now, len(frame))
+		delay := net.latency() + net.enqueue(l, lane, len(frame))
 		if s.chance(net.reordering) {
 			delay += s.upTo(4 * timeout)
 		} else {
 			l.clear[lane] = max(l.clear[lane], s.now+delay)
 			delay = l.clear[lane] - s.now
 			if lane == message.Bulk {
-				l.clear[lane] += time.Duration(len(frame)) * time.Second / time.Duration(s.bulkRate)
+				l.clear[lane] += net.bulkTime(len(frame))
 			}
 		}
 		net.carry(to, delay, frame)

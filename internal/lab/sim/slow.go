@@ -9,6 +9,8 @@ type drag struct {
 	delay   time.Duration // for every frame
 	perByte time.Duration // for which a frame occupies the link, on whichever lane
 	loss    float64
+
+	perLaneByte time.Duration // for which a frame occupies the data or the bulk lane alone
 }
 
 // slowLinks gives every link from n one kind of drag.

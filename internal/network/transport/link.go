@@ -13,6 +13,17 @@ import (
 // queueLimit is how many bytes may wait on each lane before frames are dropped.
 var queueLimit = [Calls]int{Control: 4 << 20, Data: 64 << 20, Bulk: 32 << 20}
 
+// QueueLimit returns how many bytes may wait on a lane before frames are dropped.
+func QueueLimit(lane Lane) int { return queueLimit[lane] }
+
+const (
+	// A queue is written in steps of this size, so that its backlog can be seen to fall.
+	writeStep = 256 << 10
+
+	// So few bytes in a socket are no backlog. They may only wait for a delayed acknowledgement.
+	leastBacklog = 64 << 10
+)
+
 // keptBuffer is the largest queue whose memory is used again.
 const keptBuffer = 2 << 20
 
@@ -36,6 +47,7 @@ type link struct {
 	mu           sync.Mutex
 	out          *outbound
 	queue, spare []byte
+	taken        uint64             // bytes of all the frames that were not dropped at once
 	header       [headerSize]byte   // here so that it is not allocated for each frame
 	stopDialling context.CancelFunc // nil unless dialling
 	retryAfter   time.Duration      // the last wait after a failed dial
@@ -45,8 +57,9 @@ type link struct {
 type outbound struct {
 	*conn
 	flushing     bool
-	last         []byte // what ends the stream, once the link has released it
-	sent, resent uint32 // TCP's counts of segments, when they were last read
+	unwritten    atomic.Int64 // bytes that flush has taken from the queue, and has yet to write
+	last         []byte       // what ends the stream, once the link has released it
+	sent, resent uint32       // TCP's counts of segments, when they were last read
 }
 
 func (l *link) toNeighbour() bool { return slices.Contains(*l.t.neighbours.Load(), l.to) }
@@ -78,6 +91,7 @@ func (l *link) send(parts [][]byte) {
 	l.silence.CompareAndSwap(0, 1)
 	l.header = h
 	pieces := append(append(make([][]byte, 0, 16), l.header[:]), parts...)
+	l.taken += uint64(sizeOf(pieces))
 	sent := 0
 	if l.out != nil && !l.out.preamble.TLS && !l.out.flushing {
 		if sent = l.out.tcp.Offer(pieces...); sent == sizeOf(pieces) {
@@ -112,8 +126,9 @@ func (l *link) flush(out *outbound) {
 	for l.out == out && len(l.queue) > 0 {
 		batch := l.queue
 		l.queue, l.spare = l.spare, nil
+		out.unwritten.Store(int64(len(batch)))
 		l.mu.Unlock()
-		_, err := out.Write(batch)
+		err := out.writeInSteps(batch)
 		l.mu.Lock()
 		if err != nil {
 			l.drop(out)
@@ -123,6 +138,30 @@ func (l *link) flush(out *outbound) {
 	}
 	out.flushing = false
 	l.sayGoodbye(out)
+}
+
+func (out *outbound) writeInSteps(batch []byte) error {
+	for step := range slices.Chunk(batch, writeStep) {
+		if _, err := out.Write(step); err != nil {
+			return err
+		}
+		out.unwritten.Add(-int64(len(step)))
+	}
+	return nil
+}
+
+// backlog is [Transport.Backlog].
+func (l *link) backlog() (taken uint64, waiting int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiting = len(l.queue)
+	if l.out != nil {
+		waiting += int(l.out.unwritten.Load()) + l.out.tcp.Undelivered()
+	}
+	if waiting < leastBacklog || l.stalled() {
+		waiting = 0
+	}
+	return l.taken, waiting
 }
 
 // listen takes out's beats, and notices its end.

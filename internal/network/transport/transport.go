@@ -209,6 +209,16 @@ func (t *Transport) Send(to cluster.NodeID, lane Lane, parts ...[]byte) {
 	}
 }
 
+// Backlog returns how many bytes a lane to a node has ever taken, and how many of
+// them still wait here: in its queue or in its socket. None count
+// as waiting while the node does not read, since they may never arrive.
+func (t *Transport) Backlog(to cluster.NodeID, lane Lane) (taken uint64, waiting int) {
+	if p := (*t.peers.Load())[to]; p != nil {
+		return p.links[lane].backlog()
+	}
+	return 0, 0
+}
+
 // NewSegments returns how many segments TCP has sent to a node on the control and
 // data lanes since the last call, and how many of those it sent again.
 func (t *Transport) NewSegments(to cluster.NodeID) (sent, resent int) {

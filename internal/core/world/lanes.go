@@ -1,0 +1,48 @@
+package world
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file tells a message that may be lost from one that has not left the node yet.
+// A copy of the second would only wait behind it, and crowd out other messages.
+
+// A Backlog describes this node's end of one lane to another node.
+type Backlog struct {
+	Taken   uint64 // bytes that the lane has ever taken
+	Waiting int    // the last so many of them have not left yet; 0 if the other node does not read
+}
+
+// Lanes gives the backlog of a lane, with the messages of the present turn.
+type Lanes func(to cluster.NodeID, lane message.Lane) Backlog
+
+// Backlog returns that of the lane in which route begins.
+func (w *World) Backlog(route message.Route, lane message.Lane) Backlog {
+	if w.Lanes == nil || route.To == w.Self {
+		return Backlog{}
+	}
+	m := message.Message{Route: route}
+	return w.Lanes(m.NextHop(w.Self), lane)
+}
+
+// A Departure follows messages until they have left the node. The zero value
+// stands for all that is in a lane when [World.Waits] is first called with it.
+type Departure struct {
+	end  uint64 // the lane's count of bytes, after them
+	left bool
+}
+
+// Waits reports whether some of d's messages are still in their lane.
+func (w *World) Waits(d *Departure, route message.Route, lane message.Lane) bool {
+	if d.left {
+		return false
+	}
+	b := w.Backlog(route, lane)
+	if d.end == 0 {
+		d.end = b.Taken
+	}
+	dropped := d.end > b.Taken
+	d.left = dropped || b.Taken-d.end >= uint64(b.Waiting)
+	return !d.left
+}

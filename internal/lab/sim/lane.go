@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+)
+
+// A laneQueue is the sending end of a lane, as package transport has it. Frames
+// wait there while the link is busy, and are dropped while too many do.
+type laneQueue struct {
+	world.Backlog
+	frames []queuedFrame // oldest first
+}
+
+type queuedFrame struct {
+	leaves time.Duration
+	size   int
+}
+
+// at returns the backlog at the given time, which never falls.
+func (q *laneQueue) at(now time.Duration) world.Backlog {
+	for len(q.frames) > 0 && q.frames[0].leaves <= now {
+		q.Waiting -= q.frames[0].size
+		q.frames = q.frames[1:]
+	}
+	return q.Backlog
+}
+
+// add queues a frame that occupies the lane for so long, and leaves no sooner than earliest.
+func (q *laneQueue) add(size int, earliest, occupies time.Duration) (leaves time.Duration) {
+	leaves = earliest
+	if n := len(q.frames); n > 0 {
+		leaves = max(leaves, q.frames[n-1].leaves)
+	}
+	leaves += occupies
+	q.frames = append(q.frames, queuedFrame{leaves, size})
+	q.Taken, q.Waiting = q.Taken+uint64(size), q.Waiting+size
+	return leaves
+}
+
+func (l *link) full(now time.Duration, lane message.Lane) bool {
+	return l.queues[lane].at(now).Waiting >= transport.QueueLimit(transport.Lane(lane))
+}
+
+// enqueue puts a frame in its lane, and returns how much longer it takes for that.
+func (net *network) enqueue(l *link, lane message.Lane, size int) (delay time.Duration) {
+	now, q := net.s.now, &l.queues[lane]
+	delay = l.dragged(now, size)
+	earliest := max(now, l.busyUntil)
+	switch {
+	case lane != message.Control && l.drag.perLaneByte > 0:
+		return q.add(size, earliest, time.Duration(size)*l.drag.perLaneByte) - now
+	case lane == message.Bulk:
+		q.add(size, earliest, net.bulkTime(size))
+	default:
+		q.add(size, earliest, 0)
+	}
+	return delay
+}
+
+func (net *network) bulkTime(size int) time.Duration {
+	return time.Duration(size) * time.Second / time.Duration(net.s.bulkRate)
+}
+
+// backlog is [world.Lanes].
+func (p *process) backlog(to cluster.NodeID, lane message.Lane) world.Backlog {
+	s := p.n.s
+	b := s.net.links[p.n.id][to].queues[lane].at(s.now)
+	unsent := len(p.outbox[to][lane].Frame())
+	if b.Waiting == 0 && unsent < 64<<10 { // so little leaves with this turn
+		return b
+	}
+	return world.Backlog{Taken: b.Taken + uint64(unsent), Waiting: b.Waiting + unsent}
+}

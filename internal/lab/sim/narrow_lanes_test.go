@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// narrowLanes has each byte occupy its data or bulk lane for so long.
+func (s *stage) narrowLanes(perByte time.Duration) {
+	for _, n := range s.nodes {
+		s.lasting(s.dragFrom(n, drag{perLaneByte: perByte}))
+	}
+}
+
+// countBytes returns a count of the bytes that are sent from now on in the messages that match.
+func (s *stage) countBytes(match func(message.Body) bool) *int {
+	bytes := new(int)
+	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		if match(m.Body) {
+			var e message.Encoder
+			e.Add(m)
+			*bytes += len(e.Frame())
+		}
+		return false
+	}
+	return bytes
+}
+
+// Each of two writes of 1 MB needs two election timeouts to cross a lane.
+func TestAWriteThatWaitsInItsLaneIsNotForwardedAgain(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		s.withoutSuspicion()
+		s.narrowLanes(400 * time.Nanosecond)
+		forwarded := s.countBytes(func(b message.Body) bool { _, is := b.(*message.Forward); return is })
+		var last *call
+		for i := range 2 {
+			last = s.req(s.outsider, s.set(0, key(0, i), strings.Repeat("x", 1_000_000)))
+		}
+		s.within(50*timeout, "the writes are answered", last.answered)
+		s.expect(last, outcome.Committed)
+		s.must(*forwarded < 2_100_000, fmt.Sprintf("2 MB are forwarded, and not %d bytes", *forwarded))
+	})
+}
+
+// Each of three nodes is sent one value of 1 MB for each of 64 groups, once. The links can carry all that in 14 s.
+func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
+	mark.Large(t)
+	const nodes, groups = 3, 64
+	s := &stage{sim: newSim(shape{
+		nodeCount: nodes, groupCount: groups, replicas: nodes,
+		settings: world.Settings{
+			ElectionTimeout: timeout, Grace: 5 * time.Second, Retention: 5 * time.Minute,
+			LogTail: 4 << 20, ChunkSize: kv.ChunkSize, Cores: 4,
+		},
+		bulkRate: 1 << 30, snapshotEvery: 100_000, latency: time.Millisecond, pace: 100 * time.Microsecond,
+	}, rand.New(rand.NewPCG(1, 0)), openTrace(t))}
+	defer debug.SetGCPercent(debug.SetGCPercent(50)) // this run is not small
+
+	var report string
+	failure := s.attempt(func() {
+		s.heal()
+		s.pass(timeout)
+		for g := range cluster.GroupID(groups) {
+			s.groups[g].leader().process.host.Transfer(g, s.nodes[g%nodes].id)
+		}
+		s.pass(5 * timeout)
+		s.narrowLanes(160 * time.Nanosecond) // 50 Mbit/s, so a node takes in 100 from its two peers
+		forwarded := s.countBytes(func(b message.Body) bool { _, is := b.(*message.Forward); return is })
+
+		var writes []*call
+		value := strings.Repeat("x", 1_000_000)
+		for _, n := range s.nodes {
+			for g := range cluster.GroupID(groups) {
+				writes = append(writes, s.req(n, s.set(g, key(g, "plan"), value)))
+			}
+		}
+		waiting := func() (n int) {
+			for _, w := range writes {
+				if w.returned == 0 {
+					n++
+				}
+			}
+			return n
+		}
+		for i := 0; i < 120 && waiting() > 0; i++ {
+			s.pass(time.Second)
+		}
+		if waiting() > 0 {
+			report = fmt.Sprintf("after two minutes, %d writes of %d have no answer; %d MiB have been forwarded, and leaders have given up %d times",
+				waiting(), len(writes), *forwarded>>20, s.marks["leader.abdicated"])
+		}
+	})
+	if failure != nil {
+		t.Fatal(failure)
+	} else if report != "" {
+		t.Fatal(report)
+	}
+}

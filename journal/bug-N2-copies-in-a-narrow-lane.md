@@ -1,0 +1,24 @@
+# N2. One burst of large values stopped writes for good on narrow links
+
+**How it showed.** Three nodes had 100 Mbit/s each, and each was sent one value of 1 MiB for each of 64 groups. That is 14 s of work for the links.
+After 200 s most had no answer, the links had carried 7 GiB, and small writes hung too.
+
+**Cause.** An origin forwarded every write without a receipt again each election timeout, although the first copy still waited in its own lane.
+The copies kept the lane full, so it dropped the node's own appends. Leaders gave up, the forwards in the lane were fenced out, and all began again.
+The simulator's lanes had no limit, so it could not see this.
+
+**Fix.** The transport tells how many bytes a lane has taken, and how many of them still wait in its queue or its socket (`world.Backlog`).
+
+- An origin repeats nothing until all that it had sent has left the lane, and has had the usual time to be answered.
+- It holds a forward of 64 KiB or more back while 16 MiB wait in the lane, which leaves room for appends.
+- The receipt for a large entry, or for a repeated forward, goes in the control lane, and so does not wait behind the leader's appends.
+
+The simulator's lanes now have the transport's limits, and tell their backlog.
+
+A write that waits in the leader's ledger has no receipt yet, and is still repeated when the origin's lane is idle. A follower that falls behind on a narrow link may fetch entries that are on their way to it.
+So the links carried 501 MiB in the test on real processes, where 288 would do.
+
+**Cost.** One more field in a receipt, in the peer protocol's version 11. A system call for each large forward. While other traffic keeps 16 MiB in a lane, a large write waits,
+and so do its group's later writes at that node. Peak throughput was not measured.
+
+**Tests.** TestAWriteThatWaitsInItsLaneIsNotForwardedAgain, TestOneBurstOfLargeValuesEndsOnNarrowLinks (16 s for 14 s of work), and TestABurstOfLargeValuesDoesNotClogNarrowLinksWithCopies on real processes.
