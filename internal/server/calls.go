@@ -41,6 +41,12 @@ func call[Reply any](ctx context.Context, s *server, timeout time.Duration, addr
 	return reply, err
 }
 
+// callNode asks n, and no other node that may have taken its address. Only a member can use it.
+func callNode[Reply any](ctx context.Context, s *server, timeout time.Duration, n cluster.Node, verb string, arg any) (Reply, error) {
+	reply, _, err := timedCall[Reply](ctx, s, timeout, transport.Callee{Addr: s.addrOf(n), Node: n.ID}, verb, arg)
+	return reply, err
+}
+
 // timedCall also returns when the request was sent, which is after the connection was made.
 func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration, to transport.Callee, verb string, arg any) (reply Reply, sent time.Time, err error) {
 	text, err := json.Marshal(arg)
@@ -48,6 +54,9 @@ func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration,
 		return reply, sent, err
 	}
 	if to.Addr == s.listing().Peer {
+		if to.Node != 0 && s.isMember() && to.Node != s.self {
+			return reply, sent, fmt.Errorf("node %d is no longer at %s, which is this node's address", to.Node, to.Addr)
+		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		sent = time.Now()

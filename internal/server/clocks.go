@@ -27,7 +27,7 @@ func operatorClock(wall int64) clockReading {
 // readClocks asks each of nodes for its time. A node that does not answer gets no reading.
 func (s *server) readClocks(ctx context.Context, nodes []cluster.Node) []clockReading {
 	readings, _ := each(nodes, func(n cluster.Node) (clockReading, error) {
-		d, asked, err := timedCall[description](ctx, s, askTimeout, transport.Callee{Addr: n.Peer}, "describe", nil)
+		d, asked, err := timedCall[description](ctx, s, askTimeout, transport.Callee{Addr: n.Peer, Node: n.ID}, "describe", nil)
 		return clockReading{n.Name, d.Clock, asked.Add(time.Since(asked) / 2)}, err
 	})
 	return readings

@@ -115,7 +115,7 @@ func (c *controller) round(ctx context.Context) error {
 	}
 	for _, step := range steps {
 		if leader, ok := m.Node(v.Group(step.Group).Leader); ok && step.Op == 0 {
-			go call[none](ctx, c.server, askTimeout, c.addrOf(leader), "transfer", step) // the next round will tell
+			go callNode[none](ctx, c.server, askTimeout, leader, "transfer", step) // the next round will tell
 		}
 	}
 	if err := c.mover.advance(ctx, a, v, steps); err != nil {

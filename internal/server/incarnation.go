@@ -55,11 +55,7 @@ func (s *server) chooseIncarnation(ctx context.Context, m *cluster.Map, old clus
 // reserveOn sends r to nodes, and returns those that took it and the highest number that they know.
 func (s *server) reserveOn(ctx context.Context, nodes []cluster.Node, r reservation) (answered []cluster.Node, highest uint64) {
 	numbers, errs := each(nodes, func(n cluster.Node) (uint64, error) {
-		addr := n.Peer
-		if n.Name == s.cfg.Name {
-			addr = s.listing().Peer
-		}
-		return call[uint64](ctx, s, askTimeout, addr, "reserve", r)
+		return callNode[uint64](ctx, s, askTimeout, n, "reserve", r)
 	})
 	for i, n := range nodes {
 		if errs[i] == nil {

@@ -86,7 +86,7 @@ func (s *server) lookAround(ctx context.Context, m *cluster.Map) overview {
 		o.Bounds = append(o.Bounds, tally.Bound(i).Seconds()*1000)
 	}
 	replies, errs := each(m.Nodes, func(n cluster.Node) (vitalsReply, error) {
-		return call[vitalsReply](ctx, s, askTimeout, s.addrOf(n), "vitals", nil)
+		return callNode[vitalsReply](ctx, s, askTimeout, n, "vitals", nil)
 	})
 	var reports []placement.Report
 	for i, n := range m.Nodes {

@@ -193,7 +193,7 @@ func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
 // tell sends node a verb that has work to do, and no reply.
 func (s *server) tell(ctx context.Context, node cluster.NodeID, verb string, arg any) error {
 	n, _ := s.cached().Node(node)
-	if _, err := call[none](ctx, s, workTimeout, s.addrOf(n), verb, arg); err != nil {
+	if _, err := callNode[none](ctx, s, workTimeout, n, verb, arg); err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
 	return nil

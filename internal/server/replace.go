@@ -88,7 +88,7 @@ func (s *server) announceOnce(ctx context.Context) {
 	self := s.listing()
 	self.ID = s.self
 	each(s.cached().Nodes, func(n cluster.Node) (none, error) {
-		listings, err := call[[]cluster.Node](ctx, s, askTimeout, s.addrOf(n), "replacement", self)
+		listings, err := callNode[[]cluster.Node](ctx, s, askTimeout, n, "replacement", self)
 		s.noteListings(listings)
 		return none{}, err
 	})

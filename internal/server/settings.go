@@ -70,7 +70,7 @@ func (s *server) adoptSettings(ctx context.Context) error {
 		return nil
 	}
 	nodes, errs := each(s.cached().Nodes, func(n cluster.Node) (description, error) {
-		return call[description](ctx, s, askTimeout, s.addrOf(n), "describe", nil)
+		return callNode[description](ctx, s, askTimeout, n, "describe", nil)
 	})
 	flags := []cluster.Choices{s.cfg.Settings}
 	for i, d := range nodes {

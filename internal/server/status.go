@@ -128,7 +128,7 @@ func (s *server) pending(ctx context.Context, _ none) (Pending, error) {
 func (s *server) gatherPending(ctx context.Context) Pending {
 	nodes := s.cached().Nodes
 	lists, errs := each(nodes, func(n cluster.Node) (Pending, error) {
-		return call[Pending](ctx, s, askTimeout, s.addrOf(n), "pending", nil)
+		return callNode[Pending](ctx, s, askTimeout, n, "pending", nil)
 	})
 	all := Pending{Proposals: []Proposal{}}
 	for i, list := range lists {

@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
@@ -28,5 +31,37 @@ func TestAVerbIsNotServedForAnotherClusterHoweverLateTheNodeJoins(t *testing.T) 
 	r.peer.Join("theirs", 1, 0, nil)
 	if _, err := r.peer.Call(r.ctx, s.peers.Addr(), "join", nil); err == nil || !strings.Contains(err.Error(), "different clusters") {
 		t.Errorf("the call ended with %v", err)
+	}
+}
+
+// Three nodes of five are down. The map lists two of them at the addresses of the two that are up.
+func TestANodeAtAnothersAddressDoesNotAnswerForIt(t *testing.T) {
+	r := newRig(t, 5)
+	req := r.initRequest()
+	req.Replicas = 1 // so that the last node is a spare, which a minority may admit
+	r.must(r.admin(0, "init", req))
+	m := ask[*cluster.Map](r, 0, "map", nil)
+	for i := 2; i < 5; i++ {
+		r.stops[i]()
+	}
+	for i := range 2 {
+		gone := m.Nodes[2+i]
+		gone.Peer, gone.Incarnation = m.Nodes[i].Peer, 1
+		ask[[]cluster.Node](r, 0, "replacement", gone)
+	}
+
+	text, err := client.Admin(r.ctx, r.cfgs[0].Addr, client.Options{}, "pending", nil)
+	r.must(err)
+	var pending Pending
+	r.must(Decode(text, &pending))
+	for _, name := range []string{"n2", "n3", "n4"} {
+		if !slices.Contains(pending.Silent, name) {
+			t.Errorf("%s has answered pending; only %v have not", name, pending.Silent)
+		}
+	}
+	app := application{Node: m.Nodes[4], Folder: "empty"}
+	app.Node.ID = 0
+	if number := ask[admission](r, 0, "join", app).Incarnation; number == 0 || number >= majorityStep {
+		t.Errorf("two nodes of four have chosen number %d", number)
 	}
 }

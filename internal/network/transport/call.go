@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // maxRequest bounds a call's body, which may come from a stranger.
@@ -13,6 +15,7 @@ const maxRequest = 2 << 20
 // A Callee is the receiver of a call.
 type Callee struct {
 	Addr string
+	Node cluster.NodeID // if not zero, any other member of the cluster refuses the call
 
 	// Connected, if set, is called between the handshake and the request, by the caller's goroutine.
 	Connected func()
@@ -26,7 +29,7 @@ func (t *Transport) Call(ctx context.Context, addr, verb string, body []byte) ([
 
 // CallTo is Call with more said about the receiver.
 func (t *Transport) CallTo(ctx context.Context, to Callee, verb string, body []byte) ([]byte, error) {
-	c, err := t.dial(ctx, to.Addr, 0, Calls)
+	c, err := t.dial(ctx, to.Addr, to.Node, Calls)
 	if err != nil {
 		return nil, err
 	}

@@ -140,7 +140,7 @@ func (t *Transport) vet(p Preamble) error {
 		return errNotJoined
 	case p.Cluster != self.cluster:
 		return ErrOtherCluster
-	case p.Lane != Calls && p.To != self.node:
+	case (p.Lane != Calls || p.To != 0) && p.To != self.node:
 		return fmt.Errorf("the caller wants node %d and this is node %d; check the peer addresses", p.To, self.node)
 	case p.From == 0:
 		return errStranger

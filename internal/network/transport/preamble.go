@@ -23,8 +23,8 @@ const (
 
 var errStranger = errors.New("this is the peer port of a Verdict node, for other nodes only; clients connect to its --addr")
 
-// A Preamble opens every connection. In a call, To is zero, and so are From and
-// Cluster if the caller has not joined a cluster.
+// A Preamble opens every connection. In a call, To may be zero, for any node. From and
+// Cluster are zero if the caller has not joined a cluster.
 type Preamble struct {
 	Lane     Lane
 	TLS      bool
