@@ -174,13 +174,13 @@ func sameListing(a, b cluster.Node) bool {
 	return a == b
 }
 
-// hasTwin reports whether another process than the applicant answers to its name.
+// hasTwin reports whether another process than the applicant is this cluster's node of that name.
 func (s *server) hasTwin(ctx context.Context, listed, applicant cluster.Node) bool {
 	if listed.Peer == applicant.Peer {
 		return false
 	}
 	d, err := call[description](ctx, s, askTimeout, listed.Peer, "describe", nil)
-	return err == nil && d.Node.Name == applicant.Name && d.Node.Peer != applicant.Peer
+	return err == nil && d.Cluster == s.cached().Cluster && d.Node.Name == applicant.Name && d.Node.Peer != applicant.Peer
 }
 
 // checkHints looks for nodes of another cluster at the addresses in --join. Usually such an address

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -63,5 +64,24 @@ func TestANodeAtAnothersAddressDoesNotAnswerForIt(t *testing.T) {
 	app.Node.ID = 0
 	if number := ask[admission](r, 0, "join", app).Incarnation; number == 0 || number >= majorityStep {
 		t.Errorf("two nodes of four have chosen number %d", number)
+	}
+}
+
+// A node has moved with its folder, and an empty one of the same name has started at its old address.
+func TestAnEmptyNamesakeIsNoTwin(t *testing.T) {
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	moved := ask[*cluster.Map](r, 0, "map", nil).Nodes[2]
+	r.until(func() bool { code, _ := r.readyz(2); return code == http.StatusOK })
+	r.stops[2]()
+	r.cfgs[2].Data = t.TempDir()
+	r.start(2)
+
+	moved.Peer = "127.0.0.1:1"
+	arg, err := Encode(application{Node: moved})
+	r.must(err)
+	text, _ := r.peer.Call(r.ctx, r.cfgs[0].Peer, "join", arg) // it may fail for want of a placement leader
+	if strings.Contains(string(text), "refusal") {
+		t.Errorf("got %s", text)
 	}
 }
