@@ -49,8 +49,10 @@ func (s *server) enter(ctx context.Context) error {
 	s.mu.Unlock()
 
 	s.log.Info("waiting for 'verdict init', or for one of --join to admit this node", "join", s.cfg.Join)
-	for _, addr := range s.cfg.Join {
-		go s.apply(ctx, addr)
+	addrs := slices.Compact(slices.Sorted(slices.Values(s.cfg.Join)))
+	hints := newHintClusters(addrs)
+	for _, addr := range addrs {
+		go s.apply(ctx, addr, hints)
 	}
 	select {
 	case <-s.admitted:
@@ -61,12 +63,12 @@ func (s *server) enter(ctx context.Context) error {
 }
 
 // apply asks the node at addr for admission, until it comes from anywhere.
-func (s *server) apply(ctx context.Context, addr string) {
+func (s *server) apply(ctx context.Context, addr string, hints *hintClusters) {
 	complaints := rate.Sometimes{Interval: 30 * time.Second}
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for !s.isMember() {
 		pause := joinInterval
-		a, err := s.askToJoin(ctx, addr)
+		a, err := s.askIfOurs(ctx, addr, hints)
 		if a.Refusal != "" && !s.isMember() {
 			s.fail(fmt.Errorf("cannot join through %s: %s", addr, a.Refusal))
 			return

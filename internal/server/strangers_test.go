@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 )
@@ -83,5 +84,53 @@ func TestAnEmptyNamesakeIsNoTwin(t *testing.T) {
 	text, _ := r.peer.Call(r.ctx, r.cfgs[0].Peer, "join", arg) // it may fail for want of a placement leader
 	if strings.Contains(string(text), "refusal") {
 		t.Errorf("got %s", text)
+	}
+}
+
+// emptyBesideAStranger founds two clusters whose nodes have the same names. In both n2 stops, and ours is emptied.
+func emptyBesideAStranger(t *testing.T) (ours, theirs *rig) {
+	ours, theirs = newRig(t, 3), newRig(t, 3)
+	for _, r := range []*rig{ours, theirs} {
+		r.must(r.init(0))
+		r.stops[2]()
+	}
+	ours.cfgs[2].Data = t.TempDir()
+	return ours, theirs
+}
+
+// joinThrough starts the empty n2, and returns the cluster that it joins, or nothing if it says that it cannot choose.
+func (r *rig) joinThrough(hints ...string) (joined string) {
+	r.cfgs[2].Join = hints
+	r.start(2)
+	defer r.stops[2]()
+	r.until(func() bool {
+		_, why := r.readyz(2)
+		joined = ask[description](r, 2, "describe", nil).Cluster
+		return joined != "" || strings.Contains(why, "different clusters")
+	})
+	return joined
+}
+
+func TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn(t *testing.T) {
+	ours, theirs := emptyBesideAStranger(t)
+	if joined := ours.joinThrough(theirs.cfgs[0].Peer, ours.cfgs[0].Peer); joined != "" {
+		t.Fatalf("with one address in each cluster, it has joined %s", joined)
+	}
+
+	ours.cfgs[2].Join = append(ours.cfgs[2].Join, ours.cfgs[1].Peer)
+	ours.start(2)
+	ours.awaitMember(2)
+	if ask[description](ours, 2, "describe", nil).Cluster != ask[description](ours, 0, "describe", nil).Cluster {
+		t.Error("it has joined the stranger's cluster")
+	}
+}
+
+func TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown(t *testing.T) {
+	open := mark.OpenBug(t, "X12", "joined the stranger")
+	ours, theirs := emptyBesideAStranger(t)
+	ours.stops[0]()
+	ours.stops[1]()
+	if ours.joinThrough(theirs.cfgs[0].Peer, ours.cfgs[0].Peer) != "" {
+		open.Error("it has joined the stranger's cluster")
 	}
 }

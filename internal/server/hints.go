@@ -1,0 +1,74 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+)
+
+var errHintsDisagree = errors.New("the addresses in --join belong to different clusters; correct --join")
+
+// hintClusters is the cluster that each address in --join has last named. An empty node has
+// no other way to tell its own from a stranger that has taken over one of those addresses.
+type hintClusters struct {
+	mu      sync.Mutex
+	named   map[string]string // by address; empty if it has no cluster, or has never answered
+	unasked int               // addresses whose first question has not ended
+}
+
+func newHintClusters(addrs []string) *hintClusters {
+	return &hintClusters{named: map[string]string{}, unasked: len(addrs)}
+}
+
+// note records the end of a question. An address that falls silent keeps its last answer.
+func (h *hintClusters) note(addr, cluster string, answered bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	_, asked := h.named[addr]
+	if !asked {
+		h.unasked--
+	}
+	if answered || !asked {
+		h.named[addr] = cluster
+	}
+}
+
+// check returns an error unless more addresses name cluster than any other, whatever the rest will say.
+func (h *hintClusters) check(cluster string) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	counts := map[string]int{}
+	for _, named := range h.named {
+		counts[named]++
+	}
+	rival := 0
+	for other, count := range counts {
+		if other != cluster && other != "" {
+			rival = max(rival, count)
+		}
+	}
+	switch {
+	case counts[cluster] > rival+h.unasked:
+		return nil
+	case h.unasked > 0:
+		return errors.New("other addresses in --join have yet to answer")
+	}
+	return errHintsDisagree
+}
+
+// askIfOurs applies at addr, if that is in the cluster that most of --join are in.
+func (s *server) askIfOurs(ctx context.Context, addr string, hints *hintClusters) (admission, error) {
+	d, err := call[description](ctx, s, askTimeout, addr, "describe", nil)
+	hints.note(addr, d.Cluster, err == nil)
+	if err != nil {
+		return admission{}, err
+	} else if d.Cluster == "" {
+		return admission{}, errNoCluster
+	}
+	if err := hints.check(d.Cluster); errors.Is(err, errHintsDisagree) {
+		return admission{Wait: err.Error()}, nil
+	} else if err != nil {
+		return admission{}, err
+	}
+	return s.askToJoin(ctx, addr)
+}
