@@ -172,6 +172,22 @@ func (q *Queue) delays(source int64) bool {
 // RemoveAll removes and returns the waiting requests that had arrived by t.
 func (q *Queue) RemoveAll(t time.Duration) []Entry { return q.removeOld(t, nil) }
 
+// RemoveSources removes and returns the waiting requests of the given sources.
+func (q *Queue) RemoveSources(sources map[int64]bool) (removed []Entry) {
+	q.turns = slices.DeleteFunc(q.turns, func(f *flow) bool {
+		if !sources[f.source] {
+			return false
+		}
+		for i := range f.entries {
+			if f.entries[i].Request != nil {
+				removed = append(removed, q.remove(f, i))
+			}
+		}
+		return q.trim(f)
+	})
+	return removed
+}
+
 // RemoveFailFast removes and returns the waiting FAILFAST writes that had arrived by t
 // and are refusable. One that is not keeps its place, and is not looked at again.
 func (q *Queue) RemoveFailFast(t time.Duration, refusable func(*request.Request) bool) []Entry {

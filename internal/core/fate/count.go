@@ -12,6 +12,8 @@ import (
 func (ws *writes) count(req *request.Request, o outcome.Outcome, arrived time.Duration) {
 	counts := &ws.w.Tally
 	switch {
+	case ws.withdrawn[req.Source]:
+		return // no client is told
 	case req.Kind == request.Write:
 		counts.Writes.Count(o)
 		counts.WriteLatency.Observe(ws.w.Since(arrived))

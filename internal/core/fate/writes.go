@@ -58,6 +58,8 @@ type writes struct {
 	departure world.Departure // of all that had been sent when queue[0] became overdue
 	departed  time.Duration   // when some of that was last seen in the lane
 
+	withdrawn map[int64]bool // the sources whose requests the next tick ends; mostly nil
+
 	consult      consultation
 	forward      message.Forward
 	question     *message.Question
@@ -116,6 +118,13 @@ func (ws *writes) at(serial uint64) *proposal {
 }
 
 func (ws *writes) trim() {
+	if ws.dropDecided() { // a queue that moves is only long, and sending it again would make it longer
+		ws.restartWait()
+	}
+}
+
+// dropDecided removes the decided proposals at the front, and reports whether there were any.
+func (ws *writes) dropDecided() bool {
 	n := 0
 	for n < len(ws.queue) && ws.queue[n].req == nil {
 		n++
@@ -127,14 +136,13 @@ func (ws *writes) trim() {
 	} else {
 		ws.queue = ws.queue[n:]
 	}
-	if n > 0 { // a queue that moves is only long, and sending it again would make it longer
-		ws.restartWait()
-	}
 	ws.first += uint64(n)
 	ws.next = max(ws.next, ws.first)
+	return n > 0
 }
 
 func (ws *writes) tick() {
+	ws.endWithdrawn()
 	if ws.idle() {
 		return
 	}
@@ -144,7 +152,7 @@ func (ws *writes) tick() {
 	}
 	ws.refuseOverdue()
 	ws.endConsultation()
-	if ws.overdue() {
+	if ws.overdue(ws.waited()) {
 		ws.w.Mark("write.overdue")
 		ws.retries++
 		ws.rewind()
@@ -153,9 +161,9 @@ func (ws *writes) tick() {
 
 // overdue reports whether a forward or its answer may be lost, as it can be without
 // any change of term. The wait for that starts again once a forward has left a busy lane.
-func (ws *writes) overdue() bool {
+func (ws *writes) overdue(waited time.Duration) bool {
 	wait := ws.w.ElectionTimeout / 2 << min(ws.retries, 1)
-	if min(ws.waited(), ws.w.Since(ws.sent)) < wait {
+	if min(waited, ws.w.Since(ws.sent)) < wait {
 		return false
 	}
 	if ws.w.Waits(&ws.departure, ws.route, message.Data) {

@@ -56,10 +56,20 @@ func (r *Request) LacksResponse() bool {
 // starts with r's outcome, by which any replica can find that response.
 func Fetch(r *Request, owner Owner) *Request {
 	return &Request{
-		Kind: Fate, Group: r.Group, Owner: owner, ID: r.ID, Term: EndlessTerm,
+		Kind: Fate, Group: r.Group, Owner: owner, Source: r.Source, ID: r.ID, Term: EndlessTerm,
 		Outcome: r.Outcome, ResponseRoom: int32(r.Outcome.Result.N),
 	}
 }
+
+// Withdrawal returns the request that has the node finish the writes and questions that source has
+// submitted for g, soon and as unknown. The source must submit no more, and tell nobody of those outcomes.
+func Withdrawal(g cluster.GroupID, source int64) *Request {
+	return &Request{Kind: Withdraw, Group: g, Source: source, Owner: nobody{}}
+}
+
+type nobody struct{}
+
+func (nobody) Finished(*Request) {}
 
 // MarkDelayed sets Delayed, for r's parts too.
 func (r *Request) MarkDelayed() {
@@ -107,6 +117,7 @@ const (
 	Write Kind = iota + 1
 	Read
 	Fate
+	Withdraw // see [Withdrawal]
 )
 
 // An Owner waits for requests.

@@ -88,8 +88,12 @@ func (a *adversary) Map() (*cluster.Map, <-chan struct{}) {
 func (a *adversary) Submit(reqs []*request.Request) (room <-chan struct{}) {
 	a.with(func() {
 		a.submits++
-		a.submitted += len(reqs)
 		for _, r := range reqs {
+			if r.Kind == request.Withdraw {
+				a.withdraw(r)
+				continue
+			}
+			a.submitted++
 			if a.stallsFetches && r.Term == request.EndlessTerm {
 				a.fetches = append(a.fetches, r)
 				continue
@@ -103,6 +107,26 @@ func (a *adversary) Submit(reqs []*request.Request) (room <-chan struct{}) {
 		room = a.room
 	})
 	return room
+}
+
+// withdraw ends the writes and questions of w's source that have yet to be executed.
+func (a *adversary) withdraw(w *request.Request) {
+	for lane := 2 * w.Group; lane < 2*w.Group+2; lane++ {
+		a.lanes[lane] = slices.DeleteFunc(a.lanes[lane], func(r *request.Request) bool {
+			if r.Source != w.Source || r.Kind == request.Read {
+				return false
+			}
+			parts := r.Parts
+			if parts == nil {
+				parts = []*request.Request{r}
+			}
+			for _, part := range parts {
+				part.Outcome, part.Refused = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, true
+			}
+			a.untold = append(a.untold, parts...)
+			return true
+		})
+	}
 }
 
 // with runs f under the adversary's lock.

@@ -92,6 +92,7 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
 		r.Source, r.Delayed = k.conn.id, false
+		k.conn.usedGroups.add(r.Group)
 		batch = append(batch, r)
 	}
 	return batch

@@ -85,6 +85,13 @@ type conn struct {
 	quit     bool      // execute nothing more
 	readDone bool
 	broken   bool // replies can no longer be sent
+
+	// See ended.go.
+	givenUp    atomic.Bool
+	withdrawn  bool
+	usedGroups groupSet
+	moved      int64 // its movement, as last seen at movedAt
+	movedAt    time.Time
 }
 
 func newConn(s *Server, sock net.Conn) *conn {
@@ -145,7 +152,7 @@ func (c *conn) start(k *call) {
 // run adds a leg to the next batch.
 func (c *conn) run(l leg) {
 	switch {
-	case c.server.hurrying.Load():
+	case c.server.hurrying.Load() || c.withdrawn:
 		for k := range l.calls {
 			k.dismiss()
 		}
@@ -173,6 +180,9 @@ func (c *conn) answer(k *call) {
 
 // advance does all that can be done without waiting.
 func (c *conn) advance() {
+	if !c.withdrawn && c.givenUp.Load() {
+		c.withdraw()
+	}
 	c.collected = c.finished.swap(c.collected)
 	c.noteDelays(c.collected)
 	for i, k := range c.collected {
@@ -283,10 +293,12 @@ func (c *conn) await(done func() bool) {
 	// Room that other connections give back raises no signal here.
 	recheck := time.NewTicker(100 * time.Millisecond)
 	defer recheck.Stop()
+	long := false
 	wait := func() {
 		select {
 		case <-c.wakeReader:
 		case <-recheck.C:
+			long = true
 		}
 	}
 	for c.flush(); !done(); c.flush() {
@@ -299,6 +311,10 @@ func (c *conn) await(done func() bool) {
 		}
 		c.mu.Lock()
 		c.inputWaits = c.lookahead.full()
+		if long {
+			long = false
+			c.noteHangUp()
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/list"
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
@@ -18,11 +19,15 @@ type places struct {
 	mu     sync.Mutex
 	shares lobby.Shares
 	taken  int
+
+	ended    list.List // of the connections with a place, those that have ended; oldest first
+	sweeping bool
 }
 
 // A place is what [places] knows of one connection. Its mutex guards it.
 type place struct {
 	held, closed bool
+	ended        *list.Element
 }
 
 // shareFiles sets the server's bounds by the given limit on open files.
@@ -32,6 +37,7 @@ func (s *Server) shareFiles(limit int) {
 	s.places.mu.Lock()
 	defer s.places.mu.Unlock()
 	s.places.shares = shares
+	s.places.makeRoom(shares.Clients)
 }
 
 // take gives c a place, if there is one. An operator may have one beyond the clients' share.
@@ -39,6 +45,7 @@ func (p *places) take(c *conn, operator bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	limit := p.shares.Clients
+	p.makeRoom(limit - 1)
 	if operator {
 		limit += p.shares.Operators
 	}
@@ -54,8 +61,15 @@ func (p *places) take(c *conn, operator bool) bool {
 func (p *places) release(c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.free(c)
+}
+
+func (p *places) free(c *conn) {
 	if c.place.held {
 		p.taken--
+	}
+	if c.place.ended != nil {
+		p.ended.Remove(c.place.ended)
 	}
 	c.place = place{closed: true}
 }

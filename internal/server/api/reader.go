@@ -49,6 +49,7 @@ func (c *conn) readLoop() {
 	}
 	c.mu.Lock()
 	c.readDone = true
+	c.noteEnd()
 	c.dropUpcoming()
 	c.endTransaction()
 	c.mu.Unlock()

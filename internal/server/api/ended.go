@@ -1,0 +1,134 @@
+package api
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+// A connection has ended when its client will send no more, and is still owed replies. Most such
+// clients have hung up, and their calls wait for as long as their group does. But one that has
+// only closed its own half looks the same, and still reads. So the server keeps ended connections
+// until places or memory run short, and then gives up those that ended first.
+
+const (
+	// endedCost is about what a connection takes besides its account: stacks, buffers and a socket.
+	endedCost = 16 << 10
+
+	// For memory, a connection is given up only once its replies have not moved for stalledAfter.
+	// One that is being answered frees its own.
+	stalledAfter = time.Second
+	sweepEvery   = 100 * time.Millisecond
+)
+
+// noteEnd puts c among the ended connections, if it is owed anything. The caller holds c's mutex.
+func (c *conn) noteEnd() {
+	s := c.server
+	if c.calls == 0 && c.out.unsent() == 0 || s.stopping.Load() {
+		return
+	}
+	p := &s.places
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !c.place.held || c.place.ended != nil {
+		return
+	}
+	c.place.ended = p.ended.PushBack(c)
+	c.moved, c.movedAt = c.movement(), time.Now()
+	p.makeRoom(p.shares.Clients + p.shares.Operators)
+	if !p.sweeping {
+		p.sweeping = true
+		go s.sweep()
+	}
+}
+
+// noteHangUp is for a reader that waits, and so cannot come to the end of its input.
+func (c *conn) noteHangUp() {
+	if tcp, ok := c.rawSock.(*socket.Conn); ok && tcp.InputEnded() {
+		c.noteEnd()
+	}
+}
+
+func (c *conn) movement() int64 { return c.out.appended + c.out.sent }
+
+// makeRoom gives up ended connections until at most limit places are taken, or none is left.
+func (p *places) makeRoom(limit int) {
+	for p.taken > limit && p.ended.Len() > 0 {
+		p.giveUp(p.ended.Front().Value.(*conn))
+	}
+}
+
+// giveUp closes c's socket, and has its goroutines withdraw its calls. It needs only p's mutex.
+func (p *places) giveUp(c *conn) {
+	p.free(c)
+	c.rawSock.Close() // first, for no client may hear what a withdrawn request is answered
+	c.givenUp.Store(true)
+	c.wakeWriter.raise()
+}
+
+// sweep gives up ended connections whenever memory is short, for as long as there are any.
+func (s *Server) sweep() {
+	p := &s.places
+	for ; ; time.Sleep(sweepEvery) {
+		p.mu.Lock()
+		if p.ended.Len() == 0 {
+			p.sweeping = false
+			p.mu.Unlock()
+			return
+		}
+		excess := s.budget.held.Load() + int64(p.ended.Len())*endedCost - s.budget.total
+		var oldest []*conn
+		for e := p.ended.Front(); e != nil && excess > 0; e = e.Next() {
+			oldest = append(oldest, e.Value.(*conn))
+		}
+		p.mu.Unlock()
+
+		for _, c := range oldest {
+			if excess > 0 && !s.stopping.Load() {
+				excess -= c.giveUpIfStalled()
+			}
+		}
+	}
+}
+
+// giveUpIfStalled returns how much memory that will free.
+func (c *conn) giveUpIfStalled() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.moved != c.movement() {
+		c.moved, c.movedAt = c.movement(), time.Now()
+	}
+	if time.Since(c.movedAt) < stalledAfter {
+		return 0
+	}
+	p := &c.server.places
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.giveUp(c)
+	return endedCost + c.account.held
+}
+
+// withdraw takes back the requests of a connection that has been given up. It begins no
+// call after this, so no write takes effect in place of an earlier one that was withdrawn.
+func (c *conn) withdraw() {
+	c.withdrawn, c.broken, c.quit = true, true, true
+	for g := range cluster.GroupID(64 * len(c.usedGroups)) {
+		if c.usedGroups.has(g) {
+			c.batch = append(c.batch, request.Withdrawal(g, c.id))
+		}
+	}
+}
+
+// A groupSet has a bit for each group.
+type groupSet []uint64
+
+func (s *groupSet) add(g cluster.GroupID) {
+	for len(*s) <= int(g/64) {
+		*s = append(*s, 0)
+	}
+	(*s)[g/64] |= 1 << (g % 64)
+}
+
+func (s groupSet) has(g cluster.GroupID) bool { return s[g/64]&(1<<(g%64)) != 0 }
