@@ -48,6 +48,9 @@ func (c Config) doors() (d doors, err error) {
 	if time.Until(n.Expires()) < renewalNotice {
 		c.Logger.Warn("the node's certificate expires soon; make another with 'verdict certs'", "expires", n.Expires())
 	}
+	if time.Now().Before(n.Begins()) {
+		c.Logger.Warn("the node's certificate is dated after now; check the clocks of this machine and of the one that made it", "begins", n.Begins())
+	}
 	d.clients, d.peers, d.web = n.Clients(), n.Peer(), n.Web()
 	return d, nil
 }

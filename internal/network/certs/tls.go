@@ -41,14 +41,14 @@ func Load(caPath, certPath, keyPath string, hosts ...string) (*Node, error) {
 		return nil, fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
 	}
 	if err := vet(pair, base.RootCAs, hosts); err != nil {
-		return nil, fmt.Errorf("%s would be refused: %w; make another with 'verdict certs'", certPath, err)
+		return nil, fmt.Errorf("%s would be refused: %w; check this machine's clock, or make another with 'verdict certs'", certPath, err)
 	}
 	base.Certificates = []tls.Certificate{pair}
 	return &Node{base}, nil
 }
 
 func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) error {
-	o := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+	o := x509.VerifyOptions{CurrentTime: timeFor(pair.Leaf), Roots: roots, Intermediates: x509.NewCertPool()}
 	for _, der := range pair.Certificate[1:] {
 		c, err := x509.ParseCertificate(der)
 		if err != nil {
@@ -70,12 +70,24 @@ func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) error {
 	return requireNode(pair.Leaf)
 }
 
+// timeFor returns the time by which the holder of own judges certificates. A clock from before own
+// was made is wrong, as after a power cut with a flat battery, so the time of that making takes its place.
+func timeFor(own *x509.Certificate) time.Time {
+	if now := time.Now(); !now.Before(own.NotBefore) {
+		return now
+	}
+	return own.NotBefore.Add(min(backdate, own.NotAfter.Sub(own.NotBefore)/2))
+}
+
 func requireNode(c *x509.Certificate) error {
 	if !slices.Contains(c.Subject.OrganizationalUnit, nodeUnit) {
 		return errors.New("the certificate is not a node's: it lacks OU=" + nodeUnit)
 	}
 	return nil
 }
+
+// Begins returns when n's certificate does.
+func (n *Node) Begins() time.Time { return n.base.Certificates[0].Leaf.NotBefore }
 
 // Expires returns when n's certificate does.
 func (n *Node) Expires() time.Time { return n.base.Certificates[0].Leaf.NotAfter }
@@ -84,6 +96,7 @@ func (n *Node) Expires() time.Time { return n.base.Certificates[0].Leaf.NotAfter
 func (n *Node) Peer() *tls.Config {
 	c := n.base.Clone()
 	c.ClientCAs, c.ClientAuth, c.SessionTicketsDisabled = c.RootCAs, tls.RequireAndVerifyClientCert, true
+	c.Time = func() time.Time { return timeFor(n.base.Certificates[0].Leaf) }
 	c.VerifyConnection = func(s tls.ConnectionState) error { return requireNode(s.PeerCertificates[0]) }
 	return c
 }

@@ -1,0 +1,17 @@
+# X13. With TLS, a wrong wall clock kept a node from starting
+
+**How it showed.** A machine that comes back from a power cut with its clock in the past found its own certificate "not yet valid", and the node refused to start.
+The fault model allowed wall clocks to show any time, and did not mention certificates.
+
+**Cause.** Certificates are judged by the wall clock.
+
+**Fix.** In part. A clock from before the node's own certificate is certainly wrong. The node then warns, and judges certificates by the time at which its own was made.
+That accepts no expired certificate which the wrong clock would have refused as expired.
+
+**What is left.** Such a node still refuses a peer whose certificate was made over a day after its own. To ignore only the start of a certificate, the node would have to
+verify chains and names itself, in place of crypto/tls; that was not tried. And a clock that is past a certificate's end cannot be told from a certificate that has expired, so that stays refused.
+The fault model now says both. In both the node counts as down, and no answer is wrong.
+
+**Cost.** A certificate that really is dated in the future gets a warning at the start, where it got an error. Peers still refuse it.
+
+**Tests.** TestANodeWhoseClockIsBehindStartsAndConnects, TestAnExpiredCertificateIsRefused. TestANodeWhoseClockIsBehindAcceptsANewerCertificate is expected to fail.
