@@ -45,12 +45,14 @@ type description struct {
 	Cluster string       `json:"cluster"`
 	Clock   int64        `json:"clock"` // Unix milliseconds
 
+	Restoring bool `json:"restoring,omitempty"` // see [record.Restoring]
+
 	Flags cluster.Choices `json:"flags,omitempty"` // that it was given for the cluster's settings
 }
 
 func (s *server) describe(context.Context, none) (description, error) {
 	r := s.record.Load()
-	d := description{Node: s.listing(), Folder: r.Folder, Clock: time.Now().UnixMilli(), Flags: s.cfg.Settings}
+	d := description{Node: s.listing(), Folder: r.Folder, Clock: time.Now().UnixMilli(), Flags: s.cfg.Settings, Restoring: r.Restoring}
 	if r.Map != nil {
 		d.Cluster = r.Map.Cluster
 	}
@@ -107,13 +109,17 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 	}
 	found := func(d description) (none, error) { return call[none](ctx, s, timeout, d.Node.Peer, "found", c) }
 
+	begun := slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster != "" })
+
 	// Of two inits at once, only one gets past the first node. Emptied nodes come last, because they need the founders.
 	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b description) int { return strings.Compare(a.Folder, b.Folder) })
 	founders := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return c.Folders[d.Node.Name] != d.Folder })
 	emptied := slices.DeleteFunc(nodes, func(d description) bool { return c.Folders[d.Node.Name] == d.Folder })
-	for _, stage := range [][]description{founders[:min(1, len(founders))], founders, emptied} {
+	for i, stage := range [][]description{founders[:min(1, len(founders))], founders, emptied} {
 		_, errs := each(stage, found)
-		if err := cmp.Or(errs...); err != nil {
+		if err := cmp.Or(errs...); err != nil && i == 0 && c.Restored != 0 && !begun {
+			return nil, fmt.Errorf("%s may not have written the backup, so empty its folder, start it, and run restore again: %w", stage[0].Node.Name, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes: %w", err)
 		}
 	}
@@ -160,6 +166,9 @@ func (s *server) meet(ctx context.Context, addrs []string) ([]description, error
 func (s *server) charterFor(ctx context.Context, nodes []description, req InitRequest) (*Charter, error) {
 	members := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return d.Cluster == "" })
 	if len(members) == 0 {
+		if i := slices.IndexFunc(nodes, func(d description) bool { return d.Restoring }); i >= 0 {
+			return nil, fmt.Errorf("a restore onto %s has failed, and no node has the backup: run restore again, or empty the nodes' folders if you want an empty cluster", nodes[i].Node.Name)
+		}
 		return drawUp(nodes, req)
 	}
 	first := members[0]

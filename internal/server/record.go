@@ -27,6 +27,10 @@ type record struct {
 	// its founders by it, so a node that was wiped is a founder no longer.
 	Folder string `json:"folder"`
 
+	// Restoring says that the node has had all its part of a backup, and was about to write it.
+	// The mark outlasts a restart, which the backup does not.
+	Restoring bool `json:"restoring,omitempty"`
+
 	// The rest is zero until the node is admitted to a cluster.
 	Name     string         `json:"name,omitempty"`
 	Self     cluster.NodeID `json:"self,omitempty"`
@@ -136,7 +140,7 @@ func (s *server) admit(a admission) error {
 	case s.stopping.Load():
 		return fmt.Errorf("%s is stopping", s.cfg.Name)
 	}
-	r.Name, r.Self = self.Name, self.ID
+	r.Name, r.Self, r.Restoring = self.Name, self.ID, false
 	r.setMap(m, a.Replacements)
 	if c != nil && c.Folders[self.Name] == r.Folder {
 		r.Charter, r.Planting = c, true

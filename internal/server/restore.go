@@ -141,6 +141,7 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 	return none{}, err
 }
 
+// checkLoaded is the last step before the nodes write. From then on, init founds no empty cluster on this one.
 func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -149,6 +150,10 @@ func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
 		if _, member := group.Members.On(self.ID); member && s.intake.whole(&m, cluster.GroupID(g)) == nil {
 			return none{}, fmt.Errorf("%s lacks group %d: it has restarted, or another restore has begun", s.cfg.Name, g)
 		}
+	}
+	if r := *s.record.Load(); r.Map == nil && !r.Restoring && s.intake.groups != nil {
+		r.Restoring = true
+		return none{}, s.setRecord(r)
 	}
 	return none{}, nil
 }
