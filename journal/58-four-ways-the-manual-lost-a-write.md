@@ -36,7 +36,7 @@ their disks can tell them, so the plan and the result of `recover` name them, an
 **Guessed wrong.** We expected a node that knows of the recovery to stop them already. It did not, for two reasons. Nobody asked it before the election, unless a client's request was waiting. And a replica that hears of its
 removal stays to vote until the group has had a leader for a while, because other members may need that vote.
 
-Now a restarted replica without a leader asks one node outside the group on each tick. If the members that it hears of all have IDs half a billion entries past its log,
+Now a restarted replica without a leader asks one node outside the group on each tick. If the members that it hears of all have IDs half a million entries past its log,
 they come from a recovery, and it is destroyed at once. A field in the membership would say so more plainly, but would change the snapshot's format. A node knows once it has the next map,
 not as soon as `recover` returns. Our first test killed the survivor before that, and the old group revived. So this narrows the case, and emptying the folders closes it.
 

@@ -42,7 +42,8 @@ type claimCall struct {
 type recoverCall struct {
 	claimCall
 	Holders []cluster.NodeID // all of which must take the claim
-	Time    int64            // at which the group starts again, in Unix milliseconds
+	Time    int64            // that the clocks have agreed on, in Unix milliseconds
+	Latest  int64            // the latest group time that any replica has seen
 }
 
 // recoverReplica makes this node's replica its group's only voter. The controller
@@ -69,7 +70,7 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	})
 	err := cmp.Or(errs...)
 	if err == nil {
-		err = s.node.Recover(c.Group, c.Index, c.Time)
+		err = s.node.Recover(c.Group, c.Index, c.Time, c.Latest)
 	}
 	if err != nil {
 		s.log.Warn("the recovery has failed", "group", c.Group, "err", err)

@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -86,4 +89,20 @@ func TestAClaimOutlastsARestartAndYieldsOnlyToAPlanThatNamesIt(t *testing.T) {
 	}
 	plan.Abandoned = []uint64{1}
 	r.must(r.tell(1, "recover", plan))
+}
+
+// A later restore knows only the clock.
+func TestPositionsAfterARecoveryDoNotFollowAGroupTimeThatIsAhead(t *testing.T) {
+	const day = 24 * 60 * 60 * 1000
+	r := survivors(t)
+	plan := r.planFrom(0, 1)
+	plan.Holders, plan.Latest = nil, plan.Time+day
+	r.must(r.tell(0, "recover", plan))
+
+	state := kv.New(0, kv.Heap, 1)
+	defer state.Close()
+	restored := replica.Reopen(state, message.EntryID{}, plan.Time+day/2, 0)
+	if got := ask[report](r, 0, "report", nil).Replicas[0]; got.Term >= restored.Term || got.Last >= restored.Index || got.LatestTime < plan.Latest {
+		t.Errorf("the recovery gives %+v, and a restore half a day later %+v", got, restored)
+	}
 }

@@ -169,7 +169,7 @@ func (s *server) plantRestored(c *Charter, self cluster.NodeID) error {
 			continue
 		}
 		a.state.ClearRetention()
-		at := replica.Reopen(a.state, a.last, c.Restored)
+		at := replica.Reopen(a.state, a.last, c.Restored, 0)
 		r, err := s.store.Plant(disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, a.state)
 		if err != nil {
 			return err
