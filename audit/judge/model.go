@@ -84,6 +84,9 @@ func (s state) execute(name string, args []string) string {
 		}
 		s.set(args[0], args[1])
 		return "OK"
+	case "MSET":
+		s.setIf(true, args...)
+		return "OK"
 	case "DELIFEQ":
 		return s.setIf(s.get(args[0]) == args[1], args[0], "")
 	case "MSETEX": // 2 a token b token NX PX ms

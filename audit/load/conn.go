@@ -2,6 +2,7 @@ package load
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -27,8 +28,16 @@ func (r *Recorder) dial(node string, tagged bool, timeout time.Duration) (*conn,
 	if err != nil {
 		return nil, err
 	}
+	if r.mix.TLS != nil {
+		socket = tls.Client(socket, r.mix.TLS)
+	}
 	c := &conn{Conn: socket, in: bufio.NewReader(socket), node: node, number: int(r.serial.Add(1)), tagged: tagged, timeout: timeout}
-	if tagged {
+	if r.mix.TLS != nil {
+		_, err = c.ask("AUTH", r.mix.User, r.mix.Secret)
+	} else if r.mix.Greet {
+		_, err = c.ask("PING")
+	}
+	if tagged && err == nil {
 		if _, err = c.ask("HELLO", "3"); err == nil {
 			_, err = c.ask("CLIENT", "TAGGED")
 		}

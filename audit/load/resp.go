@@ -22,6 +22,7 @@ type reply struct {
 func appendCommand(b []byte, words []string) []byte {
 	b = append(strconv.AppendInt(append(b, '*'), int64(len(words)), 10), "\r\n"...)
 	for _, word := range words {
+		word = expand(word)
 		b = append(strconv.AppendInt(append(b, '$'), int64(len(word)), 10), "\r\n"...)
 		b = append(append(b, word...), "\r\n"...)
 	}
@@ -46,7 +47,7 @@ func readReply(in *bufio.Reader) (reply, error) {
 	case r.kind == '$':
 		body := make([]byte, n+2)
 		_, err = io.ReadFull(in, body)
-		return reply{kind: '$', text: string(body[:n])}, err
+		return reply{kind: '$', text: shorten(body[:n])}, err
 	case r.kind == '%':
 		n *= 2
 	}

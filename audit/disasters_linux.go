@@ -1,0 +1,234 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhoe/verdict/audit/load"
+	"github.com/tallyhoe/verdict/audit/record"
+)
+
+// fill takes up the node's disk, but for so many MiB.
+func (c *cluster) fill(n *node, free int64) {
+	var fs unix.Statfs_t
+	must(unix.Statfs(n.disk, &fs))
+	file, err := os.Create(filepath.Join(n.disk, "filler"))
+	must(err)
+	defer file.Close()
+	if free == 0 {
+		unix.Fallocate(int(file.Fd()), 0, 0, int64(fs.Blocks)*fs.Bsize) // fails once it has taken all
+		return
+	}
+	must(unix.Fallocate(int(file.Fd()), 0, 0, int64(fs.Bavail)*fs.Bsize-free<<20))
+}
+
+func (c *cluster) makeRoom(nodes ...*node) {
+	for _, n := range nodes {
+		must(os.RemoveAll(filepath.Join(n.disk, "filler")))
+	}
+}
+
+// failDisk shuts the node's file system down. Every write then fails, and what was not synced is gone.
+func (c *cluster) failDisk(n *node) {
+	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and its flag
+	root, err := os.Open(n.disk)
+	must(err)
+	defer root.Close()
+	c.mark(record.Stalled, n)
+	must(unix.IoctlSetPointerInt(int(root.Fd()), shutdown, noLogFlush))
+}
+
+// failedDisk fills every disk but for 400 MiB, and then a leader's fails. It is mended only after the others have had to serve without it.
+func failedDisk(c *cluster) {
+	for _, n := range c.members {
+		c.fill(n, 400)
+	}
+	wait(3)
+	for range 2 {
+		nodes := c.leaderFirst()
+		c.failDisk(nodes[0])
+		wait(0.5)
+		must(c.load.Probe(nodes[1].addr(), servesWithin))
+		must(c.load.Probe(nodes[0].addr(), servesWithin))
+		c.kill(nodes[0])
+		wait(0.5) // for its second process to end
+		_, err := command("sh", "-c", `umount "$0" && mount -o loop "$0.img" "$0"`, nodes[0].disk)
+		must(err)
+		c.restart(nodes[0])
+		wait(2)
+	}
+}
+
+// endSale settles the sale's writes, and lets every replica learn of them. No loss can then excuse a wrong answer about them.
+// It returns the sale, to be finished again after the loss.
+func (c *cluster) endSale() *load.Recorder {
+	sale := c.load
+	c.load = nil
+	must(sale.Finish())
+	wait(2)
+	return sale
+}
+
+// sellAfterLoss starts a sale that needs no request IDs, since new ones get EXPIRED for a minute.
+func (c *cluster) sellAfterLoss() {
+	mix := c.mix
+	mix.LogsOnly = true
+	var err error
+	c.load, err = load.Start(c.record, func() []string { return *c.addrs.Load() }, mix)
+	must(err)
+}
+
+// beginLoss notes that writes may be lost from now on. The function that it returns notes the end of the recovery.
+func (c *cluster) beginLoss() (end func()) {
+	i := len(c.record.Losses)
+	c.record.Losses = append(c.record.Losses, record.Span{Start: record.Now(), End: record.Now() + time.Hour})
+	return func() { c.record.Losses[i].End = record.Now() }
+}
+
+// askAgain ends the sale after a loss, and asks about the writes from before it: those that were kept, and those that were lost.
+func (c *cluster) askAgain(before *load.Recorder, aboutLost func() error) {
+	c.endSale()
+	must(errors.Join(aboutLost(), before.Finish()))
+}
+
+// recoverTwice loses a majority, with some writes. The survivors' disks are so slow that the first
+// lossy recovery times out, and the operator runs another. The first then ends, and the sale goes on.
+func recoverTwice(c *cluster) {
+	wait(2)
+	before, nodes := c.endSale(), c.leaderFirst()
+	gone, survivors := nodes[:3], nodes[3:]
+	c.partition(record.Cut, survivors, gone)
+	aboutLost, err := before.WriteToLose(gone[0].addr())
+	must(err)
+	recovered := c.beginLoss()
+	c.kill(gone...)
+	c.heal(survivors...)
+	wait(2)
+
+	for _, n := range survivors {
+		_, err := command("fsfreeze", "--freeze", n.disk)
+		must(err)
+	}
+	recoverGroup := func(timeout string) {
+		command(c.binary, "recover", "--yes", "--accept-data-loss", "--group", "0", "--timeout", timeout, "--addr", survivors[0].addr())
+	}
+	recoverGroup("2s")
+	if log, _ := os.ReadFile(c.logFile(survivors[1])); strings.Contains(string(log), "recovering a group") {
+		slices.Reverse(survivors)
+	}
+	awaitSecond := beside(func(context.Context) { recoverGroup("20s") })
+	defer awaitSecond()
+	wait(1.5)
+	c.resumeDisks(survivors[0])
+	c.sendTo(survivors...)
+	c.sellAfterLoss()
+	wait(3)
+	c.resumeDisks(survivors[1])
+	awaitSecond()
+	wait(2)
+
+	c.mustRun("recover", "--yes", "--accept-data-loss") // the placement group
+	recovered()
+	for _, n := range gone {
+		c.wipe(n)
+		c.restart(n)
+	}
+	wait(2)
+	c.askAgain(before, aboutLost)
+}
+
+// restore takes a backup, and loses the cluster with some later writes. The first restore meets full disks.
+// The operator makes room, gives a node that has ended a new disk, tries init, and restores again if that refuses.
+func restore(c *cluster) {
+	wait(2)
+	before, backup := c.endSale(), filepath.Join(c.dir, "data", "backup")
+	c.mustRun("backup", backup)
+	aboutLost, err := before.WriteToLose(c.members[0].addr())
+	must(err)
+	restored := c.beginLoss()
+	c.kill(c.members...)
+	for _, n := range c.members {
+		c.wipe(n)
+	}
+	c.start(c.members...)
+	for _, n := range c.members {
+		n.doomed.Store(true)
+		c.fill(n, 0)
+	}
+	peers := strings.Join(each(c.members, (*node).peer), ",")
+	if _, err := c.run("restore", backup, "--nodes", peers, "--timeout", "20s"); err == nil {
+		must(errors.New("restore succeeded on full disks"))
+	}
+	wait(1)
+	c.makeRoom(c.members...)
+	for _, n := range c.members {
+		if n.endsWithin(10 * time.Millisecond) {
+			c.wipe(n)
+			c.start(n)
+		}
+		n.doomed.Store(false)
+	}
+	if _, err := c.run("init", "--groups", "16", "--nodes", peers); err != nil {
+		c.mustRun("restore", backup, "--nodes", peers, "--timeout", "20s")
+	}
+	restored()
+	c.ready(c.members...)
+	c.sellAfterLoss()
+	wait(2)
+	c.kill(c.members...)
+	c.restart(c.members...)
+	wait(2)
+	c.askAgain(before, aboutLost)
+}
+
+// emptyFolders cuts the power while only three nodes have the latest writes. Those three start on empty folders by mistake,
+// and then on their own. The operator empties a folder if its node says so, but not the last.
+func emptyFolders(c *cluster) {
+	nodes := c.pick()
+	missed, holders := nodes[:2], nodes[2:]
+	c.kill(missed...)
+	wait(2)
+	c.kill(holders...)
+	for _, n := range holders {
+		must(os.Rename(c.folder(n), c.folder(n)+".own"))
+	}
+	c.start(missed...)
+	c.launchUnsure(holders...)
+	wait(5)
+	c.kill(holders...)
+	for _, n := range holders {
+		c.wipe(n)
+		must(os.Rename(c.folder(n)+".own", c.folder(n)))
+	}
+	c.launchUnsure(holders...)
+	wait(3)
+	refused := slices.DeleteFunc(slices.Clone(holders), func(n *node) bool { return !n.endsWithin(10 * time.Millisecond) })
+	c.observe("disks-kept", len(refused) < len(holders), "every folder that has the latest writes was refused, though no disk had been touched")
+	if len(refused) == len(holders) {
+		must(errors.New("only a lossy recovery is left"))
+	}
+	for _, n := range holders {
+		n.doomed.Store(false)
+	}
+	for _, n := range refused {
+		c.wipe(n)
+	}
+	c.start(refused...)
+	c.ready(nodes...)
+	must(c.load.Probe(missed[0].addr(), servesWithin))
+}
+
+// launchUnsure starts nodes that may be refused, or kept waiting. They count as down until they are ready.
+func (c *cluster) launchUnsure(nodes ...*node) {
+	c.launch(nodes...)
+	for _, n := range nodes {
+		n.doomed.Store(true)
+	}
+}
