@@ -1,15 +1,19 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 func TestExamples(t *testing.T) {
@@ -82,4 +86,56 @@ func TestTheExampleGatewayTellsABuyerWhoRetriesThatHerSeatsAreHers(t *testing.T)
 	same(t, ask("POST", "/gig/A2/release?buyer=ann")[:3], 200)
 	same(t, ask("POST", "/gig/A2/release?buyer=ann"), "200 done already")
 	same(t, ask("POST", "/gig/A1/release?buyer=ann")[:3], 409)
+}
+
+// stopOneGroup kills one of a group's three nodes and restarts another, so that the group waits. It
+// returns a key of that group, and one of a group that goes on serving.
+func stopOneGroup(o operator) (waiting, serving string) {
+	m, err := o.Status(bounded(o.t))
+	must(o.t, err)
+	var struck []cluster.NodeID
+	for voter := range m.Groups[0].Members.Voters() {
+		struck = append(struck, voter.Node)
+	}
+	node := func(id cluster.NodeID) *local.Node { n, _ := m.Node(id); return o.Node(n.Name) }
+	for g, group := range m.Groups {
+		_, first := group.Members.On(struck[0])
+		_, second := group.Members.On(struck[1])
+		if !first && !second {
+			serving = keyIn(o.Cluster, cluster.GroupID(g))
+		}
+	}
+	if serving == "" {
+		o.t.Fatal("every group is on the two nodes")
+	}
+	local.Kill(node(struck[0]), node(struck[1]))
+	must(o.t, node(struck[1]).Start())
+	o.awaitListening(node(struck[1]))
+	return keyIn(o.Cluster, 0), serving
+}
+
+// A hold in a group that waits for a node must not stop the holds in all the other groups.
+func TestTheNodeExampleOutlivesOneWaitingGroup(t *testing.T) {
+	mark.Large(t)
+	t.Parallel()
+	needNodeModules(t, "examples/node")
+	o := operate(t, local.Config{Nodes: 6, Groups: 16, Replicas: 3})
+	waiting, serving := stopOneGroup(o)
+
+	text, err := os.ReadFile("../examples/node/seats.mjs")
+	must(t, err)
+	class, _, _ := strings.Cut(string(text), "const seats = new Seats(")
+	addrs, _ := json.Marshal(o.Addrs())
+	cmd := exec.CommandContext(bounded(t), "node", "--input-type=module")
+	cmd.Dir = "../examples/node"
+	cmd.Stdin = strings.NewReader(class + fmt.Sprintf(`
+const seats = new Seats(%s), waiting = %q, serving = %q;
+const hold = (seat) => seats.hold([seat], "ann").then(String, (e) => e.constructor.name);
+console.log(await hold("{" + serving + "}1"), await hold(waiting), await hold("{" + serving + "}2"));
+process.exit(0);
+`, addrs, waiting, serving))
+	out, err := cmd.CombinedOutput()
+	if got, want := strings.TrimSpace(string(out)), "true Unknown true"; got != want || err != nil {
+		t.Errorf("holds in a sound group, in the waiting one and in the sound one again: %s (%v); want %s", got, err, want)
+	}
 }

@@ -23,9 +23,23 @@ class Unknown extends Error {
 
 class Seats {
   constructor(addrs) {
-    const options = { commandTimeout: 1000, maxRetriesPerRequest: 0, lazyConnect: true };
-    this.nodes = addrs.map((addr) => new Redis(`redis://${addr}`, options).on("error", () => {}));
+    this.nodes = addrs.map((addr) => ({ addr, idle: [] }));
     this.turn = Math.floor(Math.random() * addrs.length);
+  }
+
+  // Replies on a connection come in order. So each command has one to itself, and one that
+  // has failed is closed: a write that waits for its group would hold up all behind it.
+  async call({ addr, idle }, command) {
+    const options = { commandTimeout: 1000, maxRetriesPerRequest: 0, lazyConnect: true };
+    const conn = idle.pop() ?? new Redis(`redis://${addr}`, options).on("error", () => {});
+    try {
+      const reply = await conn.call(...command);
+      idle.push(conn);
+      return reply;
+    } catch (e) {
+      conn.disconnect();
+      throw e;
+    }
   }
 
   // Tries one node after another until one knows. Returns null if time runs out.
@@ -33,7 +47,7 @@ class Seats {
     for (const deadline = Date.now() + 10_000; Date.now() < deadline; await sleep(Math.random() * 100)) {
       const turn = this.turn;
       try {
-        const reply = await this.nodes[turn % this.nodes.length].call(...command);
+        const reply = await this.call(this.nodes[turn % this.nodes.length], command);
         if (command[0] !== "REQ" || reply[0] !== "unknown") return reply;
       } catch (e) {
         if (e.name === "ReplyError" && !/^(REFUSED|NOTREADY)/.test(e.message)) throw e;
@@ -73,7 +87,7 @@ class Seats {
   }
 
   close() {
-    for (const node of this.nodes) node.disconnect();
+    for (const conn of this.nodes.flatMap((node) => node.idle)) conn.disconnect();
   }
 }
 
