@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -281,4 +282,30 @@ func TestTheLongestTimeoutIsNotTheShortest(t *testing.T) {
 		next.Owner.Finished(next)
 	})
 	expect(t, <-r.incr(), client.Committed, true, nil)
+}
+
+func TestAWriteThatANodeRefusesSaysOverloaded(t *testing.T) {
+	for name, opts := range map[string][]client.WriteOption{"once": {client.Once()}, "settled": nil} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, client.Options{Timeout: time.Second})
+			queue := make(chan *request.Request)
+			r.overloaded.Store(&queue)
+			go func() {
+				for {
+					select {
+					case next := <-queue:
+						next.Outcome, next.Delayed = outcome.Refusal(outcome.Overloaded), true
+						next.Owner.Finished(next)
+					case <-time.After(2 * time.Second):
+						return
+					}
+				}
+			}()
+			o := <-r.incr(opts...)
+			expect(t, o, client.NotApplied, false, client.ErrOverloaded)
+			if o.Reason != client.Overloaded || o.Refusals == 0 || errors.Is(o.Err, client.ErrMaxPending) {
+				t.Errorf("got %+v", o)
+			}
+		})
+	}
 }

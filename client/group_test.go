@@ -41,3 +41,14 @@ func TestAClientsGroupsShareTheirRefusals(t *testing.T) {
 		t.Error("a group kept its one held write just after another's surge")
 	}
 }
+
+func TestAReadThatFailsGetsNoItems(t *testing.T) {
+	g := newGroup(&Client{groups: make([]*group, 1)}, 0, cluster.Founders([]cluster.NodeID{1}))
+	g.lock(time.Hour, nil)
+	g.finished = append(g.finished, finished{outcome: Outcome{Status: Unknown, Err: ErrOverloaded}, read: func(items []Item, err error) {
+		if items != nil || err != ErrOverloaded {
+			t.Errorf("got %+v, %v", items, err)
+		}
+	}})
+	g.unlock([]Item{{Found: true, Value: []byte("another's")}})
+}

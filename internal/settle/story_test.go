@@ -168,3 +168,11 @@ func (s *story) hasEnded(name string) bool {
 func (s *story) withoutLocates() []string {
 	return slices.DeleteFunc(slices.Clone(s.lines), func(l string) bool { return strings.HasSuffix(l, "LOCATE") })
 }
+
+// byDefault returns a write as a client without a Timeout makes it.
+func (s *story) byDefault() Request[byte] {
+	s.cfg.Impatient = true
+	r := settled
+	r.Deadline = s.now + 10*time.Second
+	return r
+}

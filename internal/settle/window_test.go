@@ -314,3 +314,38 @@ func TestMaxPendingBoundsResumedWritesToo(t *testing.T) {
 		t.Errorf("MaxPending is %d, and %d requests are pending", s.cfg.MaxPending, s.pending.len)
 	}
 }
+
+func TestNothingIsRefusedWhileTheWindowIsOpen(t *testing.T) {
+	s := newStory(t)
+	a := settled
+	a.Deadline = s.now + time.Second
+	s.submit('a', a)
+	s.wait(800 * time.Millisecond)
+	s.Leader(s.now, 2, 4, 2)
+	s.answer("n2 FATE a", termClosed)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", "n2 REQ a FAILFAST TERM 4")
+}
+
+func TestAnOpenWriteIsSentAgainThoughTheWindowStaysClosed(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', settled)
+	s.Failed(s.now, s.ticket("n1 REQ a"))
+	for began := s.now; !slices.Contains(s.lines, "n2 REQ a"); s.wait(resolution) {
+		s.Delayed(s.now, 0)
+		s.answer("n2 FATE a", open)
+		if waited := s.now - began; waited > 5*electionTimeout {
+			t.Fatalf("it has not been sent again after %v", waited)
+		}
+	}
+}
+
+func TestTheRefusalAfterAnElectionComesAtHalfATimeout(t *testing.T) {
+	s := narrowed(t)
+	s.submit('b', s.byDefault())
+	s.wait(resolution)
+	s.Leader(s.now, 1, 4, 1)
+	s.wait(electionTimeout / 2)
+	s.expect()
+	s.wait(electionTimeout / 8) // one tick
+	s.expect("b is not-applied overloaded")
+}
