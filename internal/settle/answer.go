@@ -36,7 +36,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		// can refuse that one, so in an overload the first is given its time.
 		switch {
 		case r.state != fenced || t.serial != r.latest:
-		case g.window.Closed(now) && now-r.Started < 2*g.cfg.ElectionTimeout:
+		case g.window.Closed(now) && now-r.tried < 2*g.cfg.ElectionTimeout:
 			g.park(now, r, g.tickEvery())
 		default:
 			r.state = loose

@@ -38,6 +38,7 @@ type Request[T any] struct {
 
 	state   state
 	fence   uint64         // the term of the latest fenced attempt
+	tried   Time           // when that attempt was sent
 	refusal outcome.Reason // why the latest attempt came to nothing
 
 	// Serials of the submission, the latest attempt, and the latest attempt or question.

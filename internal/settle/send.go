@@ -65,7 +65,7 @@ func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 	case r.state == fenced:
 		g.enquire(t, r.ID, r.fence)
 	case r.Kind == Write && r.state == unopened:
-		r.state, r.fence = fenced, g.route.term
+		r.state, r.fence, r.tried = fenced, g.route.term, now
 		g.attempt(t, r, r.fence)
 	default:
 		g.attempt(t, r, 0)
