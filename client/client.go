@@ -10,7 +10,7 @@
 //
 // By default a write is settled: the client follows changes of leader, finds out
 // what became of attempts whose answers were lost, and tries again under the same
-// request ID until the write commits. With [Once] it stops at the first verdict.
+// request ID until the write commits, or its verdict is due: see Options.Timeout. With [Once] it stops at the first verdict.
 //
 // Methods that take a context block. Those named Start… return at once and call
 // back; they allocate nothing, and are for callers with very many requests.

@@ -59,7 +59,10 @@ const keptBody = 16 << 10
 func (d *driver) Finish(r *request) {
 	cause := d.cause
 	inDoubt := r.Kind != settle.Read && r.Outcome.Status == outcome.Unknown
-	if r.Shed || (cause == nil || cause == ErrTimeout) && r.Outcome.Reason == outcome.Overloaded && !inDoubt {
+	if r.Shed {
+		cause = nil // the event was about something else
+	}
+	if (cause == nil || cause == ErrTimeout) && r.Outcome.Reason == outcome.Overloaded && !inDoubt {
 		cause = ErrOverloaded // it spent its time waiting for a turn
 	}
 	o := publish(r.ID, r.Outcome, cause)

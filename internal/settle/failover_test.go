@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -27,5 +28,41 @@ func TestInAnOverloadAnOldWriteIsNotSentTwiceAtOnceEither(t *testing.T) {
 	s.wait(3 * electionTimeout / 2) // no node may refuse an attempt without FAILFAST, so it would wait
 	if !s.hasEnded("a") {
 		t.Errorf("no verdict two timeouts after the new leader: %q", s.withoutLocates())
+	}
+}
+
+// A node that has served nothing while a write waited refuses it as no-leader, and marks
+// nothing: see fate.refuseWaiting. Every answer here comes within the node's own limits.
+func TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', s.byDefault())
+	s.wait(resolution)
+	s.Leader(s.now, 2, 4, 2)
+	elected := s.now
+	s.answer("n2 FATE a", termClosed)
+	for !s.hasEnded("a") && s.now-elected < 5*electionTimeout {
+		s.wait(electionTimeout / 2)
+		s.Answer(s.now, s.latestAttempt("a"), noLeader, 0)
+	}
+	if late := s.now - elected; !s.hasEnded("a") || late > 2*electionTimeout {
+		t.Errorf("no verdict %v after the new leader: %q", late, s.withoutLocates())
+	}
+}
+
+// Every node refuses the write at once, so it waits in the client, and the window is open.
+func TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection(t *testing.T) {
+	for _, impatient := range []bool{true, false} {
+		s := newStory(t)
+		s.submit('a', s.byDefault())
+		s.cfg.Impatient = impatient
+		s.wait(resolution)
+		s.Leader(s.now, 2, 4, 2)
+		s.answer("n2 FATE a", termClosed)
+		for elected := s.now; s.now-elected < electionTimeout; s.wait(resolution) {
+			s.Answer(s.now, s.latestAttempt("a"), noLeader, 0)
+		}
+		if ended := slices.Contains(s.lines, "a is not-applied no-leader"); ended != impatient {
+			t.Errorf("impatient %v: %q", impatient, s.withoutLocates())
+		}
 	}
 }

@@ -138,6 +138,20 @@ func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	return g.cfg.Impatient && r.Started < g.elected && now-g.elected > max(g.cfg.ElectionTimeout, shortestTimeout)/2
 }
 
+// endFailover ends the writes that need their verdict after an election, and are parked or
+// blocked. A node that serves nothing sends no marks, so the window may well be open.
+func (g *Group[T]) endFailover(now Time) {
+	for r := range g.pending.all() {
+		if !g.failoverIsDue(now, r) {
+			return // nor for any younger one
+		}
+		if r.Kind == Write && r.state == unopened && !r.held {
+			r.Shed = true
+			g.giveUp(now, r)
+		}
+	}
+}
+
 // expired reports whether r is to be refused, and not sent.
 func (g *Group[T]) expired(now Time, r *Request[T]) bool {
 	return g.waitedTooLong(now, r) || g.failoverIsDue(now, r)

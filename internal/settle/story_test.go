@@ -176,3 +176,13 @@ func (s *story) byDefault() Request[byte] {
 	r.Deadline = s.now + 10*time.Second
 	return r
 }
+
+// latestAttempt returns the ticket of the named write's latest attempt.
+func (s *story) latestAttempt(name string) (latest Ticket) {
+	for line, t := range s.tickets {
+		if strings.HasSuffix(line, "REQ "+name) && t.serial > latest.serial {
+			latest = t
+		}
+	}
+	return latest
+}

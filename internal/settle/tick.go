@@ -32,6 +32,7 @@ func (g *Group[T]) Tick(now Time) {
 	for r := g.pending.first; r != nil && r.Deadline != 0 && now >= r.Deadline; r = g.pending.first {
 		g.giveUp(now, r)
 	}
+	g.endFailover(now)
 	if now >= g.alarm {
 		g.review(now)
 	}

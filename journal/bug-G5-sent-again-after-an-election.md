@@ -1,0 +1,11 @@
+# G5. After an election, the default client sent a refused write again and again
+
+**How it showed.** In a surge with a killed leader, one write was refused 381, 1,226, 1,560 and 2,050 ms after the news of the new leader, and sent again each time. Its caller heard nothing until 2,344 ms.
+
+**Cause.** The client gave a write its verdict after an election only while its window was closed. A node that has served nothing refuses a write as `no-leader`, and marks nothing, so the window stayed open.
+
+**Fix.** Half an election timeout after the news of a leader, an older write that has no attempt open ends as `NotApplied`, whatever the window is. So does one whose attempt is refused later. It has the reason that the node gave, and `ErrOverloaded` only if that is `overloaded`.
+
+**Cost.** A write whose `term-closed` comes over half a timeout after the news is no longer sent again, even without overload. Its caller must start again.
+
+**Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.
