@@ -10,7 +10,8 @@
 //
 // By default a write is settled: the client follows changes of leader, finds out
 // what became of attempts whose answers were lost, and tries again under the same
-// request ID until the write commits, or its verdict is due: see Options.Timeout. With [Once] it stops at the first verdict.
+// request ID until the write commits, or its verdict is due: see Options.Patient.
+// With [Once] it stops at the first verdict.
 //
 // Methods that take a context block. Those named Start… return at once and call
 // back; they allocate nothing, and are for callers with very many requests.
@@ -34,12 +35,16 @@ import (
 // Options configures a Client. The zero value is good for most uses.
 type Options struct {
 	// Timeout bounds every request, retries included. The default is 10 s.
-	//
-	// It also says how long a request may wait for an overloaded group before it
-	// finishes as [Overloaded]: for nearly half of the Timeout.
-	// If none is given, it waits for much less once the overload is plain, and after
-	// a change of leader it has its verdict within two election timeouts.
 	Timeout time.Duration
+
+	// Patient lets a request wait for an overloaded group for nearly half of the Timeout,
+	// and go on trying after a change of leader. It gives up the promise of a verdict
+	// within two election timeouts, so it is for batch jobs, and not for buyers.
+	//
+	// Without it, a request that no node takes finishes as [Overloaded] within two
+	// election timeouts, and sooner once the overload is plain. A write that is still
+	// not applied half a timeout after a change of leader finishes as [NotApplied].
+	Patient bool
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish
 	// at once, as [Overloaded]. The default is 65,536.
@@ -77,7 +82,6 @@ const defaultTimeout = 10 * time.Second
 // requests share nothing else but a record of refusals.
 type Client struct {
 	opts        Options
-	impatient   bool         // no Timeout was given
 	refused     atomic.Int64 // see [settle.Config.Refused]
 	nested      atomic.Int32 // callbacks that are running inside a Start
 	seeds       []string
@@ -101,7 +105,6 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	if o.Timeout < 0 || o.MaxPending < 0 || o.Connections < 0 {
 		return nil, errors.New("the options Timeout, MaxPending and Connections must not be negative")
 	}
-	impatient := o.Timeout == 0
 	o.Timeout = min(cmp.Or(o.Timeout, defaultTimeout), math.MaxInt64/2) // a deadline must not overflow
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
 	o.Connections = cmp.Or(o.Connections, 1)
@@ -112,7 +115,6 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	}
 	c := &Client{
 		opts:        o,
-		impatient:   impatient,
 		seeds:       append([]string(nil), addrs...),
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago

@@ -230,7 +230,7 @@ func (r *rig) overload(open *sync.WaitGroup, send func()) {
 }
 
 func TestARefusedReadIsNotGivenAnothersValue(t *testing.T) {
-	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond})
+	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond, Patient: true})
 	<-r.incr()
 	var (
 		open    sync.WaitGroup
@@ -255,7 +255,7 @@ func TestARefusedReadIsNotGivenAnothersValue(t *testing.T) {
 }
 
 func TestARefusedRequestIsNotGivenAnothersError(t *testing.T) {
-	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond})
+	r := newRig(t, client.Options{Timeout: 400 * time.Millisecond, Patient: true})
 	r.Set(ctx, "n", "text", 0)
 	var open sync.WaitGroup
 	check := func(what string, err error) {
@@ -308,4 +308,21 @@ func TestAWriteThatANodeRefusesSaysOverloaded(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The node refuses every attempt. Half of the Timeout is longer than the test may take.
+func TestATimeoutDoesNotChooseToWaitOutAnOverload(t *testing.T) {
+	r := newRig(t, client.Options{Timeout: time.Hour})
+	queue := make(chan *request.Request, 1000)
+	r.overloaded.Store(&queue)
+	done := r.incr()
+	eventually(t, "the write has its verdict", func() bool {
+		if len(queue) > 0 {
+			next := <-queue
+			next.Outcome, next.Delayed = outcome.Refusal(outcome.Overloaded), true
+			next.Owner.Finished(next)
+		}
+		return len(done) > 0
+	})
+	expect(t, <-done, client.NotApplied, false, client.ErrOverloaded)
 }

@@ -28,7 +28,7 @@ func refusals(c *Client, id cluster.GroupID, now settle.Time, held int, wait tim
 
 func TestAClientsGroupsShareTheirRefusals(t *testing.T) {
 	const start, short, surge = time.Hour, 100 * time.Millisecond, 200 * time.Millisecond
-	c := &Client{opts: Options{MaxPending: 1 << 16}, impatient: true, groups: make([]*group, 3)}
+	c := &Client{opts: Options{MaxPending: 1 << 16}, groups: make([]*group, 3)}
 	c.directory.Store(new(directory))
 
 	if refusals(c, 0, start, 1, short) != 0 {

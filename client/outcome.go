@@ -107,7 +107,7 @@ func ParseID(text string) (ID, error) { return outcome.ParseID([]byte(text)) }
 var (
 	ErrTimeout    = errors.New("no answer within the client's timeout; a majority of the key's group may be out of reach")
 	ErrClosed     = errors.New("the client is closed")
-	ErrOverloaded = errors.New("the key's group is being sent more than it can serve; slow down, or set a Timeout to wait longer")
+	ErrOverloaded = errors.New("the key's group is being sent more than it can serve; slow down, or set Patient to wait longer")
 	ErrMaxPending = maxPendingError{}
 	ErrCrossSlot  = errors.New("the keys of one command must share a slot; give them a common {tag}")
 	ErrLimit      = errors.New("a command takes 1 to 1,024 keys of up to 1 KiB, values of up to 1 MiB, and 4 MiB in all")

@@ -105,7 +105,7 @@ func (a Assignment) connect(ctx context.Context) (load.Target, error) {
 	if a.Etcd {
 		return newEtcdTarget(ctx, a.Addrs, a.Access, a.Sale.HoldTime)
 	}
-	o := client.Options{Timeout: a.Access.Deadline, SpreadReads: a.Access.SpreadReads, MaxPending: max(a.Sale.InFlight, 1<<16)}
+	o := client.Options{Timeout: a.Access.Deadline, Patient: a.Access.Deadline != 0, SpreadReads: a.Access.SpreadReads, MaxPending: max(a.Sale.InFlight, 1<<16)}
 	if a.Access.Plain > 0 {
 		return load.NewCrowd(ctx, load.CrowdConfig{
 			Addrs: a.Addrs, Groups: groups, Connections: a.Access.Plain, Resends: a.Access.Resends, Options: o,

@@ -136,7 +136,7 @@ func TestClientThroughARoughProxy(t *testing.T) {
 		}
 		panic("no node answers")
 	}
-	kinds := []client.Options{{}, {}, {SpreadReads: true}, {Connections: 3}, {Timeout: 3 * time.Second}, {MaxPending: 200}}
+	kinds := []client.Options{{}, {}, {SpreadReads: true}, {Connections: 3}, {Timeout: 3 * time.Second, Patient: true}, {MaxPending: 200}}
 	clients := make([]atomic.Pointer[client.Client], len(kinds))
 	for i, o := range kinds {
 		clients[i].Store(open(o))

@@ -43,9 +43,7 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 		o.Connections = 1 + (b.connections-1)/(clients*leaders)
 	}
 	o.MaxPending, o.SpreadReads = max(b.InFlight, 1<<16), b.spreadReads
-	if !b.patient {
-		o.Timeout = 0 // the same 10 s, but overload is refused early
-	}
+	o.Patient = b.patient
 	var gateways load.Gateways
 	for range clients {
 		c, err := client.Dial(ctx, b.addrs, o)

@@ -46,6 +46,7 @@ func (r *remote) options() (o client.Options, err error) {
 		return o, fmt.Errorf("--timeout is %v; give a positive duration such as 10s", r.timeout)
 	}
 	o.Timeout, o.Username = r.timeout, r.user
+	o.Patient = true // a write is tried until it commits, unless --once is given
 	if r.tlsCA != "" {
 		if o.TLS, err = certs.Trust(r.tlsCA); err != nil {
 			return o, fmt.Errorf("--tls-ca: %w", err)

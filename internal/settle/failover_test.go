@@ -66,3 +66,21 @@ func TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection(t *testi
 		}
 	}
 }
+
+// The client knows all along that the write is not applied. It began just after the
+// election, so neither that nor a surge ends its wait.
+func TestByDefaultNoHeldWriteIsSilentForSeconds(t *testing.T) {
+	s := narrowed(t)
+	s.wait(resolution)
+	s.Leader(s.now, 1, 4, 1)
+	s.wait(resolution)
+	s.submit('b', s.byDefault())
+	began := s.now
+	for !s.hasEnded("b") {
+		s.wait(electionTimeout / 8)
+		s.Leader(s.now, 1, 4, 1)
+	}
+	if waited := s.now - began; waited > 2*electionTimeout {
+		t.Errorf("a write that was never sent had its verdict after %v", waited)
+	}
+}

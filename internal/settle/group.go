@@ -52,7 +52,7 @@ type Driver[T any] interface {
 type Config struct {
 	ElectionTimeout time.Duration // the cluster's
 	MaxPending      int           // a request beyond so many finishes at once, as overloaded; but see FullOfSettling
-	Impatient       bool          // in a surge or after an election, refuse at once what no node takes
+	Impatient       bool          // refuse what no node takes within two election timeouts, and sooner in a surge
 	Seed            uint64        // for jitter, and the choice among replicas
 
 	// Refused is when any of the client's groups last refused a request for overload, or nil.

@@ -7,8 +7,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// A request may wait for half of its time, which outlasts the backlog of a failover or of a
-// stalled machine. By default it waits only for surgeWait in a surge. A leader that is
+// A patient client's request may wait for half of its time. By default it waits for one and
+// a half election timeouts at most, and only for surgeWait in a surge. A leader that is
 // younger than newLeader has other groups' backlogs too, so its queue shows no surge.
 //
 // For overloadMemory after a refusal, the overload counts as lasting. A request then
@@ -126,6 +126,9 @@ func (g *Group[T]) serve(now Time, l *line) {
 func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	waited := now - r.Started
 	if g.lastingOverload(now) && waited > lastingWait || g.cfg.Impatient && waited > surgeWait && g.surging(now) {
+		return true
+	}
+	if g.cfg.Impatient && waited > max(g.cfg.ElectionTimeout, shortestTimeout)*3/2 {
 		return true
 	}
 	// A node may need an election timeout to take a request and serve it.

@@ -95,9 +95,9 @@ func TestARefusedWriteWithLittleTimeLeftIsNotSentAgain(t *testing.T) {
 func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.T) {
 	s := narrowed(t)
 	s.cfg.Impatient = true
-	const wait = time.Second
+	const wait = electionTimeout * 3 / 2
 	b, c := settled, once
-	b.Deadline = s.now + 2*wait + electionTimeout
+	b.Deadline = s.now + 10*time.Second
 	c.Deadline = b.Deadline
 	s.submit('b', b)
 	s.submit('c', c)
@@ -150,12 +150,12 @@ func TestAQueueThatGrowsBehindANewLeaderIsNoSurge(t *testing.T) {
 	for name := byte('b'); name <= 'z'; name++ {
 		s.submit(name, settled)
 	}
-	for began := s.now; s.now-began < newLeader/2; {
+	for began := s.now; s.now-began < electionTimeout*3/2; {
 		s.wait(electionTimeout / 8)
 		s.Leader(s.now, 2, 4, 2)
 	}
 	if slices.Contains(s.lines, "z is not-applied overloaded") {
-		t.Errorf("a write was refused within %v of the election: %q", newLeader/2, s.lines)
+		t.Errorf("a write was refused within %v of the election: %q", electionTimeout*3/2, s.lines)
 	}
 }
 
@@ -263,9 +263,8 @@ func TestAHeldWriteThatMayHaveTakenEffectIsNotGivenUp(t *testing.T) {
 	s.expect("a is committed", "n1 REQ b", "b is committed")
 }
 
-func TestByDefaultAHeldWriteWaitsForHalfOfItsTimeWithoutASurgeOrAnElection(t *testing.T) {
+func TestAPatientClientsHeldWriteWaitsForHalfOfItsTime(t *testing.T) {
 	s := narrowed(t)
-	s.cfg.Impatient = true
 	b := settled
 	b.Deadline = s.now + 10*time.Second // the client's default
 	s.submit('b', b)
