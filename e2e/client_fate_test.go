@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
@@ -27,4 +31,45 @@ func TestFateWithoutATermSeesEveryAcknowledgedWrite(t *testing.T) {
 		must(t, leader.Start())
 		must(t, c.WaitReady(bounded(t)))
 	}
+}
+
+// One group waits for a node, and a gateway resumes more writes for it than a connection may hold.
+func TestTheClientKeepsResumedWritesForAWaitingGroupToItself(t *testing.T) {
+	heavy(t)
+	const writes = 5000
+	o := operate(t, local.Config{Nodes: 6, Groups: 16, Replicas: 3})
+	var attempts atomic.Int64
+	c := dialClient(t, o.Cluster, client.Options{Observe: func(e client.Event) {
+		if e.Kind == client.Attempted {
+			attempts.Add(1)
+		}
+	}})
+	waiting, serving := stopOneGroup(o)
+
+	var ended sync.WaitGroup
+	cmd := new(client.Command).Set([]byte(waiting), make([]byte, 16<<10), 0)
+	for i := range writes {
+		if i == 1 {
+			time.Sleep(2 * time.Second) // ten timeouts, in which the first write makes the client look for a leader
+		}
+		ended.Add(1)
+		c.Start(cmd, func(o client.Outcome) {
+			defer ended.Done()
+			if !o.Won() {
+				t.Errorf("a resumed write is %v", o)
+			}
+		}, client.WithID(client.NewID()))
+	}
+	if got := c.Set(bounded(t), serving, "v", 0); !got.Won() {
+		t.Errorf("a write for a sound group is %v", got)
+	}
+	if attempts.Load() > writes/2 {
+		t.Errorf("%d attempts were made while the group had no leader", attempts.Load())
+	}
+	for _, n := range o.Nodes() {
+		if !slices.Contains(o.Running(), n) {
+			must(t, n.Start())
+		}
+	}
+	ended.Wait()
 }

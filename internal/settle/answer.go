@@ -21,7 +21,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	case r == nil:
 		g.bury(now, t.Node)
 	case o.Status == outcome.Committed:
-		g.succeed(now, r, o)
+		g.succeed(now, t.Node, r, o)
 		if o.Position.Term > g.route.term {
 			g.catchUp(now, t.Node)
 		}
@@ -92,13 +92,16 @@ func (g *Group[T]) catchUp(now Time, node cluster.NodeID) {
 func (g *Group[T]) Served(now Time, t Ticket) {
 	g.served(now, t.Node)
 	if r := g.pending.find(t); r != nil {
-		g.succeed(now, r, outcome.Outcome{Status: outcome.Committed})
+		g.succeed(now, t.Node, r, outcome.Outcome{Status: outcome.Committed})
 	} else {
 		g.bury(now, t.Node)
 	}
 }
 
-func (g *Group[T]) succeed(now Time, r *Request[T], o outcome.Outcome) {
+func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outcome.Outcome) {
+	if p := g.route.peer(node); p != nil {
+		p.leaderless = false
+	}
 	g.progress = now
 	g.finish(now, r, o)
 	g.makeRoom(now)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 // A patient client's request may wait for half of its time. By default it waits for one and
@@ -24,7 +25,7 @@ const (
 	shortestTimeout = 200 * time.Millisecond
 )
 
-// held is the requests that wait for room in the window. They go out in turn.
+// held is the requests that wait for room in the window, or for a leader. They go out in turn.
 type held struct {
 	loose   line // what may have taken effect, and so cannot be refused; it goes first
 	resent  line // what has been sent before
@@ -87,6 +88,10 @@ func (g *Group[T]) offer(now Time, r *Request[T]) {
 		g.dispatch(now, r)
 		return
 	}
+	g.hold(r)
+}
+
+func (g *Group[T]) hold(r *Request[T]) {
 	g.recall(r)
 	l := &g.held.unsent
 	if r.state == loose {
@@ -109,7 +114,7 @@ func (g *Group[T]) stillHeld(t Ticket) *Request[T] {
 
 // release sends held requests while there is room.
 func (g *Group[T]) release(now Time) {
-	g.serve(now, &g.held.loose)
+	g.serveLoose(now)
 	g.serve(now, &g.held.resent)
 	g.serve(now, &g.held.unsent)
 	g.ask()
@@ -119,6 +124,21 @@ func (g *Group[T]) serve(now Time, l *line) {
 	for r := g.oldest(l); r != nil && !g.full(now, 0); r = g.oldest(l) {
 		g.dispatch(now, r)
 	}
+}
+
+func (g *Group[T]) serveLoose(now Time) {
+	l := &g.held.loose
+	for r := g.oldest(l); r != nil && !g.full(now, 0) && !g.awaitsLeader(g.route.best()); r = g.oldest(l) {
+		g.dispatch(now, r)
+	}
+}
+
+// awaitsLeader reports whether loose requests are to be held, and not sent to p. No node may
+// refuse them, so without a leader they would fill a connection that other groups need too.
+// A few go all the same: their answers tell whether p is cut off, or has found a leader.
+func (g *Group[T]) awaitsLeader(p *peer) bool {
+	noLeader := g.route.leader == 0 || p.leaderless
+	return noLeader && p.usable() && p.out+p.orphans >= window.Least
 }
 
 // waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,

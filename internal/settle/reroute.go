@@ -59,6 +59,9 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 		g.route.follow(term, leader)
 	}
 	sender := g.route.peer(from)
+	if sender != nil {
+		sender.leaderless = leader == 0
+	}
 	if sender != nil && current {
 		// A node that is cut off still names its old leader, so that alone does not end an outage.
 		sender.term, sender.failed = term, sender.failed && !news && !g.route.best().usable()
@@ -68,6 +71,10 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 	} else if sender != nil && g.wouldRelieve(sender) {
 		g.route.turn = slices.IndexFunc(g.route.peers, func(p peer) bool { return p.node == from })
 		g.reclaim(now, func(p *peer) bool { return p != nil && g.misplaced(p, sender) })
+	}
+	if current {
+		g.serveLoose(now)
+		g.ask()
 	}
 }
 

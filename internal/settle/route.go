@@ -36,6 +36,8 @@ type peer struct {
 	out      int    // pending requests that it holds
 	orphans  int    // requests that it holds, though they have finished here
 	fallback bool
+
+	leaderless bool // its latest word is that it knows of no leader
 }
 
 func (p *peer) usable() bool { return !p.failed && !p.Silent }
@@ -86,6 +88,7 @@ func (r *route) follow(term uint64, leader cluster.NodeID) {
 	r.include(leader)
 	r.peer(leader).failed = false
 	for i := range r.peers {
+		r.peers[i].leaderless = false
 		if p := &r.peers[i]; p.node != leader {
 			p.orphans = 0
 		}

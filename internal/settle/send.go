@@ -43,6 +43,10 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	} else {
 		p = g.route.best()
 	}
+	if r.state == loose && g.awaitsLeader(p) {
+		g.hold(r)
+		return
+	}
 	wantsVerdict := r.Once && r.Attempts == 0 && !p.Silent // and a refusal is one
 	if p.usable() || wantsVerdict {
 		g.send(now, r, p)

@@ -1,0 +1,54 @@
+package settle
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/window"
+)
+
+// waitingGroup returns a story whose leader is gone, and whose other nodes say that there is none.
+func waitingGroup(t *testing.T) *story {
+	s := newStory(t)
+	s.frozen[1] = true
+	s.submit('a', read)
+	s.wait(electionTimeout / 4)
+	s.Leader(s.now, 2, 3, 0)
+	s.Leader(s.now, 3, 3, 0)
+	s.Served(s.now, s.ticket("n1 GET a"))
+	s.lines = nil
+	for range 1000 {
+		s.submit('b', resumed)
+	}
+	return s
+}
+
+// No node may refuse them, so they would fill a connection that other groups need too.
+func TestResumedWritesStayInTheClientWhileNoLeaderIsKnown(t *testing.T) {
+	s := waitingGroup(t)
+	s.wait(10 * electionTimeout)
+	if sent := s.count("REQ b"); sent == 0 || sent > window.Least {
+		t.Fatalf("%d were sent; want only a few, which find out whether the node can serve", sent)
+	}
+	s.Leader(s.now, 3, 4, 3)
+	if sent := s.count("n3 REQ b"); sent < 1000-window.Least {
+		t.Errorf("%d were sent at the news of a leader", sent)
+	}
+}
+
+func TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes(t *testing.T) {
+	s := waitingGroup(t)
+	s.Leader(s.now, 3, 3, 1) // only the client and n2 are cut off from n1
+	s.answer("n2 REQ b", unknown)
+	s.wait(electionTimeout / 8)
+	if sent := s.count("n3 REQ b"); sent != 1000 {
+		t.Errorf("%d were sent to the node that knows the leader", sent)
+	}
+}
+
+func TestACommitShowsThatANodeKnowsOfALeader(t *testing.T) {
+	s := waitingGroup(t)
+	s.answer("n2 REQ b", committed)
+	if sent := s.count("n2 REQ b"); sent != 1000 {
+		t.Errorf("%d were sent", sent)
+	}
+}
