@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -79,6 +80,57 @@ func (ns *narrowing) relay(in net.Conn, target string, limit *rate.Limiter) {
 			ns.passed[p.Lane].Add(int64(n))
 		}
 		out.Write(buf[:n]) // a failure ends the copy above, and so this loop
+	}
+}
+
+// One node of three has missed many writes when another dies. Every group then needs it at once.
+func TestGroupsThatAllNeedALaggingNodeServeAgainOverANarrowLink(t *testing.T) {
+	mark.Large(t)
+	t.Parallel()
+	const groups, groupSize, valueSize = 32, 6 << 20, 64 << 10
+	c, narrows := startNarrows(t, groups)
+	survivor, laggard, victim := c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]
+
+	laggard.Pause()
+	conn, value := dial(t, survivor.Addr), floodValue()[:valueSize]
+	for g := range cluster.GroupID(groups) {
+		for i := 0; i < groupSize/valueSize; i += 8 {
+			write := []any{"MSET"}
+			for j := range 8 {
+				write = append(write, fmt.Sprintf("{%s}%d", keyIn(c, g), i+j), value)
+			}
+			conn.commit(newID(), write...)
+		}
+	}
+	time.Sleep(time.Second) // until those entries are old
+	narrows.narrow.Store(true)
+	victim.Kill()
+	laggard.Resume()
+
+	var serving atomic.Int64
+	for g := range cluster.GroupID(groups) {
+		conn := dial(t, survivor.Addr)
+		go func() {
+			for {
+				conn.send("REQ", newID(), "SET", keyIn(c, g), "ann")
+				conn.flush()
+				if reply, err := conn.receive(); err != nil {
+					return
+				} else if verdictOf(reply) == "committed" {
+					serving.Add(1)
+					return
+				}
+			}
+		}()
+	}
+	began, passed := time.Now(), &narrows.passed[transport.Bulk]
+	eventually(t, "all groups serve, or the link has carried their data three times over", func() bool {
+		return serving.Load() == groups || passed.Load() > 3*groups*groupSize
+	})
+	t.Logf("%d groups of %d serve after %v; the node lacked %d MiB, and has been sent %d",
+		serving.Load(), groups, time.Since(began).Round(time.Second), groups*groupSize>>20, passed.Load()>>20)
+	if serving.Load() < groups {
+		t.Fail()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 //	leader   ── Behind ──►  receiver
 //	source   ◄── Fetch ───  receiver
 //	source   ── Chunk… ──►  receiver
+//	source   ─ ChunksWait ► receiver
 //	source   ◄─ ChunkAck…   receiver
 
 // Behind tells replica To that its leader sends it no entries for now, and that it is to fetch them.
@@ -104,6 +105,12 @@ func (k *Chunk) fields(c *codec) {
 	blob(c, &k.Data)
 	entries(c, &k.Entries, k.Meta.Index)
 }
+
+// ChunksWait says that the answer to a Fetch is held up by the source's bulk lane, so the receiver is not to give up.
+type ChunksWait struct{ Request uint64 }
+
+func (*ChunksWait) kind() kind        { return kindChunksWait }
+func (w *ChunksWait) fields(c *codec) { number(c, &w.Request) }
 
 // A ChunkAck says how far a transfer has come.
 type ChunkAck struct {

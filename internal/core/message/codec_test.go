@@ -39,6 +39,7 @@ func samples() (messages []Message) {
 		&Fetch{1, 2, 3, 4, 5, 6, 7, true},
 		&Chunk{1, 2, Entries, disk.SnapshotMeta{Group: 4, Replica: 5, Term: 6, Index: 7, Members: members}, 8, true, []byte("d"),
 			[]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(6), Index: n(8), Data: []byte("e")}}},
+		&ChunksWait{1},
 		&ChunkAck{1, 2, 3, true, true},
 		&Probe{},
 		&Ping{Data, 2, []cluster.NodeID{3}, 4},

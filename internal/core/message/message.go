@@ -76,6 +76,7 @@ const (
 	kindPong
 	kindBehind
 	kindFetch
+	kindChunksWait
 	kinds
 )
 
@@ -104,6 +105,7 @@ var table = [kinds]struct {
 	kindIndexReply:      {Control, func() Body { return new(IndexReply) }},
 	kindChunk:           {Bulk, func() Body { return new(Chunk) }},
 	kindChunkAck:        {Control, func() Body { return new(ChunkAck) }},
+	kindChunksWait:      {Control, func() Body { return new(ChunksWait) }},
 	kindBehind:          {Control, func() Body { return new(Behind) }},
 	kindFetch:           {Control, func() Body { return new(Fetch) }},
 	kindProbe:           {Control, func() Body { return new(Probe) }},

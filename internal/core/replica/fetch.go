@@ -126,6 +126,12 @@ func (r *Replica) receiveChunk(from cluster.NodeID, chunk *message.Chunk) {
 	}
 }
 
+func (r *Replica) receiveChunksWait(wait *message.ChunksWait) {
+	if f := r.catchUp.fetch; f != nil && f.request.Request == wait.Request {
+		f.heard = r.w.Now.Running
+	}
+}
+
 // advanceFetch begins a fetch, or takes its next chunk.
 func (r *Replica) advanceFetch() (more bool) {
 	if r.canFetch() {

@@ -6,11 +6,19 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// maxChunkGrowth is how many times the usual size a chunk of entries may have.
-const maxChunkGrowth = 16
+const (
+	// maxChunkGrowth is how many times the usual size a chunk of entries may have.
+	maxChunkGrowth = 16
+
+	// While so many bytes wait in the bulk lane, a transfer holds its next chunk. The windows
+	// of many transfers together would overflow the lane. One that has nothing on its way
+	// may fill the lane twice as far, so that a short transfer need not wait for the long ones.
+	maxBulkBacklog = 8 << 20
+)
 
 // A transfer is this replica's answer to a Fetch: the entries that the receiver
 // lacks if the log has them, and otherwise a snapshot. Any member can be the source.
@@ -33,6 +41,10 @@ type transfer struct {
 	received uint64      // the chunks from here on may have to be sent again
 	heard    time.Duration
 	advanced time.Duration // when received last rose, or the wait for that began
+
+	cursor    uint64          // the chunk to send next; below next.Seq if it is to be sent again
+	held      bool            // that chunk waits for room in the lane
+	departure world.Departure // of the chunk that was sent last
 }
 
 type sentChunk struct {
@@ -97,19 +109,33 @@ func (r *Replica) sendChunks() (more bool) {
 		return lost
 	})
 	for _, t := range r.transfers {
-		if t.next.Last || len(t.inFlight) >= r.windowOf(t) {
+		again := t.cursor < t.next.Seq
+		due := again || !t.next.Last && len(t.inFlight) < r.windowOf(t)
+		if t.held = due && !r.laneHasRoom(t); t.held || !due {
 			continue
 		}
-		if t.received == t.next.Seq {
+		if t.received == t.cursor {
 			t.advanced = r.w.Now.Running
 		}
-		chunk := r.nextChunk(t)
-		t.next.Seq, t.next.Last = chunk.Seq+1, chunk.Last
-		t.inFlight = append(t.inFlight, sentChunk{chunk, r.w.Now.Running})
-		r.send(t.to, &chunk)
+		if !again {
+			chunk := r.nextChunk(t)
+			t.next.Seq, t.next.Last = chunk.Seq+1, chunk.Last
+			t.inFlight = append(t.inFlight, sentChunk{chunk, r.w.Now.Running})
+		}
+		r.send(t.to, &t.inFlight[t.cursor-t.inFlight[0].Seq].Chunk)
+		t.cursor, t.departure = t.cursor+1, world.Departure{}
 		more = true
 	}
 	return more
+}
+
+func (r *Replica) laneHasRoom(t *transfer) bool {
+	waiting := r.w.Backlog(message.Direct(t.to), message.Bulk).Waiting
+	return waiting < maxBulkBacklog || waiting < 2*maxBulkBacklog && t.received == t.cursor
+}
+
+func (r *Replica) anyTransferHeld() bool {
+	return slices.ContainsFunc(r.transfers, func(t *transfer) bool { return t.held })
 }
 
 // hasContent reports whether the state that t copies is still there, or the log is
@@ -152,12 +178,12 @@ func (r *Replica) nextChunk(t *transfer) message.Chunk {
 func (r *Replica) receiveChunkAck(ack *message.ChunkAck) {
 	r.endTransfers(func(t *transfer) bool { return t.next.Transfer == ack.Transfer && ack.Done })
 	for _, t := range r.transfers {
-		if t.next.Transfer != ack.Transfer {
+		if t.next.Transfer != ack.Transfer || ack.Received > t.next.Seq || ack.Taken > ack.Received {
 			continue
 		}
 		t.heard, t.urgent = r.w.Now.Running, ack.Urgent
 		if ack.Received > t.received {
-			t.received, t.advanced = ack.Received, r.w.Now.Running
+			t.received, t.advanced, t.cursor = ack.Received, r.w.Now.Running, max(t.cursor, ack.Received)
 		}
 		for len(t.inFlight) > 0 && t.inFlight[0].Seq < ack.Taken {
 			t.window.observe(r.w.Since(t.inFlight[0].sent))
@@ -169,14 +195,16 @@ func (r *Replica) receiveChunkAck(ack *message.ChunkAck) {
 func (r *Replica) tickTransfers() {
 	r.endTransfers(func(t *transfer) bool { return r.w.Since(t.heard) >= 5*r.w.ElectionTimeout })
 	for _, t := range r.transfers {
-		if t.received >= t.next.Seq || r.w.Since(t.advanced) < 2*r.w.ElectionTimeout {
-			continue
+		inLane := t.received < t.cursor && r.w.Waits(&t.departure, message.Direct(t.to), message.Bulk)
+		if inLane {
+			t.advanced = r.w.Now.Running // nothing is lost that has yet to leave
 		}
-		t.advanced = r.w.Now.Running
-		for i := range t.inFlight {
-			if chunk := &t.inFlight[i].Chunk; chunk.Seq >= t.received {
-				r.send(t.to, chunk)
-			}
+		if (inLane || t.held) && r.ticks%heartbeatTicks == 0 {
+			r.w.Mark("catch-up.waits-for-lane")
+			r.send(t.to, &message.ChunksWait{Request: t.next.Request})
+		}
+		if r.w.Since(t.advanced) >= 2*r.w.ElectionTimeout {
+			t.cursor = t.received
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,11 +54,9 @@ func TestAWriteThatWaitsInItsLaneIsNotForwardedAgain(t *testing.T) {
 	})
 }
 
-// Each of three nodes is sent one value of 1 MB for each of 64 groups, once. The links can carry all that in 14 s.
-func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
-	mark.Large(t)
-	const nodes, groups = 3, 64
-	s := &stage{sim: newSim(shape{
+// fullSizeStage has the sizes and the periods of a real node. Every node holds every group.
+func fullSizeStage(t *testing.T, nodes, groups int) *stage {
+	return &stage{sim: newSim(shape{
 		nodeCount: nodes, groupCount: groups, replicas: nodes,
 		settings: world.Settings{
 			ElectionTimeout: timeout, Grace: 5 * time.Second, Retention: 5 * time.Minute,
@@ -65,6 +64,13 @@ func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
 		},
 		bulkRate: 1 << 30, snapshotEvery: 100_000, latency: time.Millisecond, pace: 100 * time.Microsecond,
 	}, rand.New(rand.NewPCG(1, 0)), openTrace(t))}
+}
+
+// Each of three nodes is sent one value of 1 MB for each of 64 groups, once. The links can carry all that in 14 s.
+func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
+	mark.Large(t)
+	const nodes, groups = 3, 64
+	s := fullSizeStage(t, nodes, groups)
 	defer debug.SetGCPercent(debug.SetGCPercent(50)) // this run is not small
 
 	var report string
@@ -105,5 +111,54 @@ func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
 		t.Fatal(failure)
 	} else if report != "" {
 		t.Fatal(report)
+	}
+}
+
+// One node of three has missed 3 MB in each of 32 groups when another dies.
+func TestGroupsThatAllNeedALaggingNodeCatchUpAtTheSpeedOfTheLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too heavy for -short")
+	}
+	t.Run("100 Mbit/s", func(t *testing.T) { catchUpInEveryGroup(t, 80*time.Nanosecond) })
+	t.Run("8 Gbit/s", func(t *testing.T) { catchUpInEveryGroup(t, time.Nanosecond) })
+}
+
+func catchUpInEveryGroup(t *testing.T, perByte time.Duration) {
+	const groups, values, valueSize = 32, 48, 64 << 10
+	const lacked = groups * values * valueSize
+	s := fullSizeStage(t, 3, groups)
+	s.settings.LogTail = 1 << 10 // so that it needs snapshots
+	failure := s.attempt(func() {
+		s.heal()
+		survivor, laggard, victim := s.nodes[0], s.nodes[1], s.nodes[2]
+		rejoin := s.isolate(laggard)
+		s.pass(5 * timeout)
+		value := strings.Repeat("x", valueSize)
+		for i := range values {
+			var last *call
+			for g := range cluster.GroupID(groups) {
+				last = s.req(survivor, s.set(g, key(g, i), value))
+			}
+			s.expect(last, outcome.Committed)
+		}
+		s.pass(5 * timeout)
+
+		s.narrowLanes(perByte)
+		sent := s.countBytes(func(b message.Body) bool { _, is := b.(*message.Chunk); return is })
+		victim.crash(false)
+		rejoin()
+		var writes []*call
+		for g := range cluster.GroupID(groups) {
+			writes = append(writes, s.req(survivor, s.incr(g)))
+		}
+		served := s.passUntil(lacked*perByte*5/4+4*timeout, func() bool {
+			return !slices.ContainsFunc(writes, func(c *call) bool { return !c.committed() })
+		})
+		if !served || *sent > lacked*11/10 || *sent < lacked {
+			s.fail("story", "the node lacked %d MiB, and has been sent %d; all groups serve: %v", lacked>>20, *sent>>20, served)
+		}
+	})
+	if failure != nil {
+		t.Fatal(failure)
 	}
 }
