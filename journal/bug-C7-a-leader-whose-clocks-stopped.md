@@ -13,7 +13,7 @@ Every majority then has a voter whose report lacks the pause. A candidate likewi
 
 Dropping alone would let short pauses pass, or drop entries at every small delay. Lowering alone would make holds late by any time that an append had waited in a socket.
 
-**What is left.** If the leader restarts before a majority has the hold, and it commits later, no voter that stayed up knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
+**What is left.** If the voters that have the hold restart before a majority does, and it commits later, no voter that stayed up knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
 
 **Cost.** If a leader's last messages were late, the next election can lose that delay, up to two timeouts, and holds end so much later.
 A follower that was itself paused drops the appends that have waited for over two timeouts, and gets them again. No format changes. Speed was not measured.

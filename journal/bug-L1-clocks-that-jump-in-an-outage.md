@@ -3,7 +3,7 @@
 Open, and outside [the fault model](../docs/fault-model.md#outside-the-model).
 
 **How it showed.** Every voter loses power, and starts again at once with a clock that is 6 s ahead. A hold of 5 s is gone. It is the same if only most clocks jump, and no voter that stayed up is heard.
-There is a second way in. A leader's clocks stand still, it wakes and writes a hold, and it restarts before a majority has that. If the hold commits later, it ends early by the pause.
+There is a second way in. A leader's clocks stand still, it wakes and writes a hold, and the voters that have the hold restart before a majority does. If the hold commits later, it ends early by the pause.
 
 **Cause.** After a power cut only wall clocks can say how long it lasted, and [the stopwatch](04-group-time.md#keys-expire-by-a-stopwatch) adds what most of them say.
 

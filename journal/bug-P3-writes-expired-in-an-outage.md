@@ -13,6 +13,10 @@ or the process did not run. A leader holds the floor during that time, and then 
 Holding it for the first timeouts of each term would have been simpler. But that misses stalled disks under one leader, and an origin or a client that comes a little later.
 And a run of short terms would stop the floor for good. Here followers count too, so an election neither ends the hold nor renews it. If outages keep coming, the floor moves on one whole hold behind, which bounds the table.
 
+A new group has no floor to hold, and the simulator's new check found writes that expired while one waited for its first leader. So founders tell each other in their standings for how long they have waited,
+and the first floor is the one that was due then. **One case is open:** if every running founder restarts at once during that wait, it is forgotten. Nothing on disk dates a founding.
+Having no floor at first would mend it, but a new cluster would then execute IDs of any age, or call them `not-applied`.
+
 A node that is frozen while its group serves for the retention period still gets `EXPIRED`. It counts as cut off.
 The proof of outcomes already lets an entry carry any floor, so it covers this unchanged.
 
@@ -22,4 +26,5 @@ the table holds up to twenty more seconds of outcomes. Speed was not measured.
 
 **Tests.** TestAWriteHeldThroughALongOutageGetsItsVerdict, TestAPlainWriteOutlivesAnOutageThatIsLongerThanTheRetention, TestAnOriginThatIsLateAfterALongOutageGetsItsVerdict,
 TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage and TestAGroupThatKeepsStoppingStillForgetsOutcomes bound the hold.
+TestAWriteOutlivesALongWaitForAGroupsFirstLeader covers a founding, and TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder is expected to fail.
 The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -29,9 +31,10 @@ type Standing struct {
 	Mute         bool         // the sender has waited so long for its disk that it may never vote
 	Wall         int64        // the sender's clock, in Unix milliseconds
 	Stopwatch    Stopwatch
-	Preference   uint8 // its place among the successors that the controller has chosen, from 1; or 0
-	Aside        bool  // the sender does not mean to run; do not wait for it
-	Hears        bool  // the sender has lately heard the receiver's standing
+	NewFor       time.Duration // for how long, as far as the sender knows, the group has waited for its first stamp; 0 if it has had one
+	Preference   uint8         // its place among the successors that the controller has chosen, from 1; or 0
+	Aside        bool          // the sender does not mean to run; do not wait for it
+	Hears        bool          // the sender has lately heard the receiver's standing
 }
 
 // A Stopwatch is where the group's stopwatch stands, in milliseconds; see package
@@ -67,6 +70,7 @@ func (s *Standing) fields(c *codec) {
 	flag(c, &s.Mute)
 	number(c, &s.Wall)
 	s.Stopwatch.fields(c)
+	number(c, &s.NewFor)
 	number(c, &s.Preference)
 	flag(c, &s.Aside)
 	flag(c, &s.Hears)

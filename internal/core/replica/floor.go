@@ -17,10 +17,13 @@ const longestFloorHold = 10 * time.Second
 //  1. The floor is held for twice as long as the group has lately not served, up to a limit. Only service counts towards that.
 //  2. A replica that has just started assumes the longest outage.
 //  3. If outages keep coming, the floor moves to where it was due one whole hold earlier. That bounds the table.
+//  4. A new group has no floor to hold. Its first is the one that was due when it began to wait for a leader.
 type floorHold struct {
 	left        time.Duration // of service, until the floor is free
 	served      time.Duration // since next was set
 	limit, next int64         // the floor may rise to limit, and after one more hold to next
+
+	founded time.Duration // the monotonic time since which this replica, or one that it has heard, has known the group
 
 	looked    world.Now     // at the last call of watchService
 	commit    uint64        // the commit index then
@@ -28,7 +31,7 @@ type floorHold struct {
 }
 
 func newFloorHold(w *world.World) floorHold {
-	return floorHold{left: -world.Never, looked: w.Now, committed: w.Now.Running}
+	return floorHold{left: -world.Never, founded: w.Now.Elapsed, looked: w.Now, committed: w.Now.Running}
 }
 
 // watchService accounts for the time since its last call.
@@ -58,8 +61,19 @@ func (r *Replica) watchService() {
 func (r *Replica) floorAt(now int64) (floor int64, held bool) {
 	r.watchService() // the process may have just woken
 	floor = now - r.w.Retention.Milliseconds()
-	if r.floor.left > 0 && r.stopwatch.HasStamp() { // a group's first stamp gives it a floor
+	switch {
+	case !r.stopwatch.HasStamp():
+		return floor - r.newFor().Milliseconds(), true
+	case r.floor.left > 0:
 		return min(floor, r.floor.limit), true
 	}
 	return floor, false
+}
+
+// newFor returns for how long the group is known to have waited for its first stamp, or 0 if it has had one.
+func (r *Replica) newFor() time.Duration {
+	if r.stopwatch.HasStamp() {
+		return 0
+	}
+	return r.w.Now.Elapsed - r.floor.founded
 }

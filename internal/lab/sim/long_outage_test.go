@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/settle"
@@ -205,5 +206,38 @@ func TestAGroupThatKeepsStoppingStillForgetsOutcomes(t *testing.T) {
 			s.pass(s.settings.Retention / 2)
 		}
 		s.expect(s.req(s.a, old), outcome.Expired)
+	})
+}
+
+// waitForAFirstLeader has the fourth node hold a write while two of three founders wait for the third.
+func (s *stage) waitForAFirstLeader() (write *call) {
+	s.group = s.groups[0]
+	s.start(s.nodes[1:]...)
+	write = s.req(s.nodes[3], s.incr(0))
+	s.pass(3 * s.settings.Retention)
+	s.must(!write.answered(), write.String()+" waits")
+	return write
+}
+
+// The founder that has waited least leads.
+func TestAWriteOutlivesALongWaitForAGroupsFirstLeader(t *testing.T) {
+	tellFromFounding(t, 10, 3, 4, func(s *stage) {
+		write := s.waitForAFirstLeader()
+		s.nodes[1].unfit, s.nodes[2].unfit = true, true
+		s.nodes[0].start()
+		s.must(s.successor() == s.nodes[0], "the newcomer leads")
+		s.nodes[1].unfit, s.nodes[2].unfit = false, false
+		s.expect(write, outcome.Committed)
+	})
+}
+
+func TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder(t *testing.T) {
+	tellFromFounding(mark.OpenBug(t, "P3", `three-answers, .* EXPIRED`), 1, 3, 4, func(s *stage) {
+		write := s.waitForAFirstLeader()
+		s.nodes[1].crash(false)
+		s.nodes[2].crash(false)
+		s.start(s.nodes...)
+		s.successor()
+		s.expect(write, outcome.Committed)
 	})
 }

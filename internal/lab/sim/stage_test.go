@@ -49,6 +49,15 @@ func tellAmong(t mark.Test, replicas, nodes int, story func(*stage)) {
 
 func tellOn(t mark.Test, timings uint64, replicas, nodes int, story func(*stage)) {
 	t.Helper()
+	tellFromFounding(t, timings, replicas, nodes, func(s *stage) {
+		s.raiseCurtain()
+		story(s)
+	})
+}
+
+// tellFromFounding is tellOn for a story that begins before any node has started. It has no cast.
+func tellFromFounding(t mark.Test, timings uint64, replicas, nodes int, story func(*stage)) {
+	t.Helper()
 	t.Parallel()
 	trace := openTrace(t)
 	for seed := range timings {
@@ -61,7 +70,6 @@ func tellOn(t mark.Test, timings uint64, replicas, nodes int, story func(*stage)
 			bulkRate: 1 << 20, snapshotEvery: 20, latency: time.Millisecond, pace: 100 * time.Microsecond,
 		}, rand.New(rand.NewPCG(seed, 0)), trace)}
 		failure := s.attempt(func() {
-			s.raiseCurtain()
 			story(s)
 			s.heal()
 			s.conclude()
