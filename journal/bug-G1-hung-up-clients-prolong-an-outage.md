@@ -15,9 +15,11 @@ They end as `unknown`, which nobody hears and no metric counts. One that was alr
 
 A withdrawal moves the tracker's queue, which used to mean that the leader answers. It must not put off the resending of a lost forward, or a stream of hang-ups would keep a node from a group that serves.
 
+The status page's lookup left its questions behind in the same way. The node withdraws those as soon as their asker has gone.
+
 **Cost.** In a shortage, a client that has half closed or sent `QUIT` can lose its replies, and its writes may not be executed. `pending` no longer lists a withdrawn write.
 Except on Linux, a hang-up behind input that the node is not reading is not noticed. Each request sets one bit more; that was not measured.
 
 **Tests.** TestClientsThatHangUpDuringAnOutageDoNotMakeItPermanent, TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory, TestClientsThatHaveHungUpKeepNoOperatorOut,
 TestAWriteAtTheEndOfTheInputIsAnsweredAfterAWait, TestTheOldestEndedConnectionGivesUpItsPlaceAndRunsNothingMore, TestEndedConnectionsAreGivenUpWhenMemoryIsShort,
-TestAWithdrawalEndsAllOfOneSourcesWritesAndNoOthers, TestWithdrawalsDoNotPutOffTheResendingOfALostForward.
+TestAWithdrawalEndsAllOfOneSourcesWritesAndNoOthers, TestWithdrawalsDoNotPutOffTheResendingOfALostForward, TestAQuestionThatNobodyWaitsForIsWithdrawn.

@@ -69,6 +69,8 @@ type Node struct {
 	retiring atomic.Bool
 	fetches  atomic.Int32 // see [world.World.Fetches]
 	running  sync.WaitGroup
+
+	questions atomic.Int64 // asked through Do
 }
 
 // Found plants self's replicas of new, empty groups. Only a founding may: a node
@@ -155,10 +157,13 @@ func (n *Node) Submit(reqs []*request.Request) (room <-chan struct{}) {
 }
 
 // Do submits one request and waits for its answer. If ctx ends first, the
-// request may still take effect.
+// request may still take effect. A question is then withdrawn, or a group that waits would gather them.
 func (n *Node) Do(ctx context.Context, r *request.Request) error {
 	own, done := *r, make(waiter)
 	own.Owner, own.Items = done, nil
+	if r.Kind == request.Fate {
+		own.Source = -n.questions.Add(1) // connections have positive ones
+	}
 	n.Submit([]*request.Request{&own})
 	select {
 	case <-done:
@@ -166,6 +171,9 @@ func (n *Node) Do(ctx context.Context, r *request.Request) error {
 		*r = own
 		return nil
 	case <-ctx.Done():
+		if r.Kind == request.Fate {
+			n.Submit([]*request.Request{request.Withdrawal(r.Group, own.Source)})
+		}
 		return ctx.Err()
 	}
 }

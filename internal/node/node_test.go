@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"slices"
@@ -109,5 +110,18 @@ func TestALoneNodeServesUntilClosed(t *testing.T) {
 	req := request.Request{Kind: request.Read}
 	if err := nodes[0].Do(t.Context(), &req); err != nil || !req.Refused {
 		t.Errorf("a closed node gave refused = %v, %v", req.Refused, err)
+	}
+}
+
+// The status page's lookup asks every group, and a reader may hang up at once, again and again.
+func TestAQuestionThatNobodyWaitsForIsWithdrawn(t *testing.T) {
+	n := &Node{loop: loop{inbox: newInbox(1)}} // whose loop does not run
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	n.Do(gone, &request.Request{Kind: request.Fate, Term: request.EndlessTerm})
+	n.Do(gone, &request.Request{Kind: request.Write})
+	got := n.loop.inbox.mail[0].requests
+	if len(got) != 3 || got[1].Kind != request.Withdraw || got[1].Source != got[0].Source || got[2].Source == got[0].Source {
+		t.Errorf("of the %d requests submitted, none withdraws the question alone", len(got))
 	}
 }
