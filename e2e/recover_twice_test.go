@@ -87,7 +87,7 @@ func TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent(t *testing.T) {
 		t.Skip("this machine cannot slow disks")
 	}
 	t.Parallel()
-	for _, fate := range []string{"wakes", "is replaced"} {
+	for _, fate := range []string{"wakes", "is abandoned"} {
 		t.Run(fate, func(t *testing.T) {
 			t.Parallel()
 			o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second, SlowDisks: true})
@@ -103,8 +103,8 @@ func TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent(t *testing.T) {
 			if source == other {
 				other = o.Node("n2")
 			}
-			recoverAt := func(n *local.Node) ([]byte, error) {
-				return o.Run(bounded(t), "recover", "--yes", "--accept-data-loss", "--group", "0", "--addr", n.Addr)
+			recoverAt := func(n *local.Node, more ...string) ([]byte, error) {
+				return o.Run(bounded(t), "recover", append(more, "--yes", "--accept-data-loss", "--group", "0", "--addr", n.Addr)...)
 			}
 
 			release := source.SlowDisk(2 * time.Second)
@@ -128,10 +128,7 @@ func TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent(t *testing.T) {
 			} else {
 				source.Kill()
 				<-first
-				must(t, source.Wipe())
-				must(t, source.Start())
-				o.awaitListening(source)
-				_, err := recoverAt(other)
+				_, err := recoverAt(other, "--abandon", source.Name)
 				must(t, err)
 			}
 			same(t, dial(t, other.Addr).served("GET", "before"), "kept")

@@ -13,14 +13,15 @@ Then the second ended, with a higher term, and those writes vanished.
 3. Before it begins, the source leaves a *claim* with every other survivor in the plan, which stores it in the file `claims`. A survivor with a claim takes no other, and is no source itself.
    So of two runs at once at most one begins, and none begins while the source is silent or restarts. Both of two runs at once may be refused; the next one works.
 
-A later plan may replace a claim once its source has left the map, or has answered both of the plan's surveys and is not recovering. If the source is gone, an empty node under its name gives that answer.
+A later plan may replace a claim once its source has left the map, or has answered both of the plan's surveys and is not recovering. If the source is gone, the operator says so with `--abandon NODE`.
+We first had an empty node under its name give that answer. But [no empty node is admitted](bug-M2-empty-folders-ended-intact-disks.md) to a group without a majority, and its folder may only be unmounted.
 A claim also ends when its replica is gone, or gets an entry of a later term.
 
 Two runs that see no survivor in common cannot know of each other. Each then names the other's survivors as nodes that must be stopped and emptied, and the operator vouches for that.
 A survivor whose disk has failed or stalled keeps a claim only in memory, since waiting for it would stop the recovery.
 
 **Cost.** A new call between nodes, so the peer protocol is raised to 11, and a new small file, which older releases ignore. A recovery waits for one more write at the other survivors.
-If its source dies while it writes, the group waits until that node is started again or replaced. Speed was not measured.
+If its source dies while it writes, the group waits until that node is started again or abandoned, which takes a new flag. Speed was not measured.
 
 **Tests.** TestASecondLossyRecoveryDoesNotUndoTheFirst, TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent, TestARecoveryWhosePlanIsOutOfDateIsRefused,
 TestOfTwoRecoveriesAtOnceAtMostOneRuns, TestAClaimOutlastsARestartAndYieldsOnlyToAPlanThatNamesIt and TestARecoveryThatMayBeUnderWayBarsAnother.

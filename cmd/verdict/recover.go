@@ -56,6 +56,7 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 	groups := cmd.Flags().StringSlice("group", nil, "only these `groups`: numbers, or 'placement'")
 	cmd.Flags().BoolVar(&req.Yes, "yes", false, "vouch for the disks, and go ahead; without this, only show the plan")
 	cmd.Flags().BoolVar(&req.AcceptDataLoss, "accept-data-loss", false, "also recover the groups that can lose acknowledged writes by it")
+	cmd.Flags().StringSliceVar(&req.Abandon, "abandon", nil, "give up the recoveries that were begun at these `nodes`, which must never start again from their folders")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if req.Groups, err = parseGroups(*groups); err != nil {

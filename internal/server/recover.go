@@ -21,7 +21,8 @@ type RecoverRequest struct {
 	Groups         []cluster.GroupID `json:"groups"` // by default, all that have no leader
 	Yes            bool              `json:"yes"`    // otherwise nothing is done
 	AcceptDataLoss bool              `json:"accept_data_loss"`
-	Clock          int64             `json:"clock"` // the sender's, in Unix milliseconds
+	Abandon        []string          `json:"abandon,omitempty"` // nodes that are gone for good, and whose unfinished recoveries are given up
+	Clock          int64             `json:"clock"`             // the sender's, in Unix milliseconds
 }
 
 // A Recovery says how a group gets a leader again.
@@ -48,7 +49,7 @@ var errLossNotAccepted = errors.New("too few voters have their logs, so this can
 // recoverGroups ends the outage of each group, without loss wherever it can.
 func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
 	operator := operatorClock(req.Clock)
-	outages, err := s.lastingOutages(ctx, req.Groups)
+	outages, err := s.lastingOutages(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -90,9 +91,9 @@ func (s *server) recoveryTime(ctx context.Context, operator clockReading, outage
 
 // lastingOutages returns the outages that two surveys agree on. One survey is not
 // of one instant, and can make an ordinary election look like a lost majority.
-func (s *server) lastingOutages(ctx context.Context, groups []cluster.GroupID) ([]placement.Outage, error) {
+func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]placement.Outage, error) {
 	// A leader that has only just lost its majority still claims to have one.
-	first, err := s.outagesAfter(ctx, 3*s.electionTimeout(), groups)
+	first, err := s.outagesAfter(ctx, 3*s.electionTimeout(), req)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (s *server) lastingOutages(ctx context.Context, groups []cluster.GroupID) (
 	if slices.ContainsFunc(first, placement.Outage.Electing) {
 		wait = s.settings().Grace + 10*s.electionTimeout()
 	}
-	second, err := s.outagesAfter(ctx, wait, groups)
+	second, err := s.outagesAfter(ctx, wait, req)
 	if err != nil {
 		return nil, err
 	}
@@ -119,13 +120,21 @@ func (s *server) lastingOutages(ctx context.Context, groups []cluster.GroupID) (
 	return lasting, nil
 }
 
-func (s *server) outagesAfter(ctx context.Context, wait time.Duration, groups []cluster.GroupID) ([]placement.Outage, error) {
+func (s *server) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) ([]placement.Outage, error) {
 	if !sleep.For(ctx, wait) {
 		return nil, ctx.Err()
 	}
 	reports := s.survey(ctx)
 	m := s.cached()
-	return placement.OutagesToRecover(m, placement.See(m, reports), groups)
+	v := placement.See(m, reports)
+	for _, name := range req.Abandon {
+		n, err := placement.Find(m, name)
+		if err != nil {
+			return nil, err
+		}
+		v.Abandon(n.ID)
+	}
+	return placement.OutagesToRecover(m, v, req.Groups)
 }
 
 func planRecovery(m *cluster.Map, o placement.Outage) Recovery {

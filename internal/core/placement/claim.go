@@ -35,6 +35,13 @@ func (v View) addRecoveries(report Report) {
 	}
 }
 
+// Abandon takes an operator's word that node is stopped for good, so that its claims bar nothing.
+func (v View) Abandon(node cluster.NodeID) {
+	for _, g := range v.groups {
+		g.abandoned = append(g.abandoned, node)
+	}
+}
+
 // weighClaims changes o's remedy if a recovery is under way, or may be.
 func (o *Outage) weighClaims(m *cluster.Map, v View) {
 	seen := v.Group(o.Group)
@@ -44,7 +51,7 @@ func (o *Outage) weighClaims(m *cluster.Map, v View) {
 	}
 	for _, c := range seen.claims {
 		_, listed := m.Node(c.Source)
-		if _, answered := v.Report(c.Source); answered || !listed {
+		if _, answered := v.Report(c.Source); answered || !listed || slices.Contains(seen.abandoned, c.Source) {
 			o.Abandoned = append(o.Abandoned, c.Nonce)
 		} else if !o.Electing() {
 			o.Remedy, o.Claimant, o.Replaceable = Claimed, c.Source, false
