@@ -233,3 +233,27 @@ type deaf struct{}
 
 func (deaf) Deliver(cluster.NodeID, Lane, []byte) error { return nil }
 func (deaf) Down(cluster.NodeID)                        {}
+
+func TestALongRoundTripIsNotTakenForSilence(t *testing.T) {
+	const trip = 600 * time.Millisecond
+	a, _ := pair(t, Config{})
+	a.SetRoundTrip(2, trip)
+	l := &link{lane: Control, out: &outbound{conn: new(conn), flushing: true}, stopDialling: func() {}}
+	l.tripTicks.Store((*a.peers.Load())[2].links[Control].tripTicks.Load())
+	taken := func() bool {
+		queued := len(l.queue)
+		l.send([][]byte{[]byte("frame")})
+		return len(l.queue) > queued
+	}
+
+	// The first tick can come at once, and the peer beats up to a tick after a frame has come.
+	taken()
+	for passed := time.Duration(0); passed < trip+tick; passed += tick {
+		if l.checkPulse(); !taken() {
+			t.Fatalf("a frame was dropped after %v", passed)
+		}
+	}
+	if l.checkPulse(); taken() {
+		t.Error("frames are still taken when the beat is overdue")
+	}
+}

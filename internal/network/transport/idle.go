@@ -27,7 +27,7 @@ func (l *link) checkIdle() {
 
 func (l *link) unused() bool {
 	idle := time.Duration(l.idle.Load()) * tick
-	return idle >= idleLimit || idle >= dialTimeout && l.silence.Load() >= silenceLimit
+	return idle >= idleLimit || idle >= dialTimeout && l.silent()
 }
 
 // release parts the link from its connection, which is still sent all that was queued.

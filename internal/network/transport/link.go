@@ -41,8 +41,9 @@ type link struct {
 
 	// silence counts the ticks, from one, since the first frame that no beat
 	// has followed. Ticks, unlike the clock, stand still while this node is paused.
-	silence atomic.Int32
-	idle    atomic.Int32 // the ticks since the last frame or beat
+	silence   atomic.Int32
+	tripTicks atomic.Int32 // see setTrip
+	idle      atomic.Int32 // the ticks since the last frame or beat
 
 	mu           sync.Mutex
 	out          *outbound
@@ -51,6 +52,7 @@ type link struct {
 	header       [headerSize]byte   // here so that it is not allocated for each frame
 	stopDialling context.CancelFunc // nil unless dialling
 	retryAfter   time.Duration      // the last wait after a failed dial
+	timedDial    time.Time          // when the dial began that gave tripTicks
 	closed       bool
 }
 
@@ -111,7 +113,7 @@ func (l *link) send(parts [][]byte) {
 
 // stalled reports whether the peer has stopped reading a connection that is still
 // open. Further frames would only be stale work for it when it wakes.
-func (l *link) stalled() bool { return l.out != nil && l.silence.Load() >= silenceLimit }
+func (l *link) stalled() bool { return l.out != nil && l.silent() }
 
 func (l *link) startFlushing() {
 	if out := l.out; !out.flushing && len(l.queue) > 0 {

@@ -18,8 +18,25 @@ const (
 	linger       = 5 * time.Second       // for the peer to close a replaced connection first
 )
 
+// A beat takes a round trip to come. One that is shorter than leastTrip gets no extra time.
+const (
+	leastTrip   = tick / 4
+	longestTrip = time.Second
+)
+
+// setTrip gives beats time for a round trip on top of silenceLimit.
+func (l *link) setTrip(trip time.Duration) {
+	if trip < leastTrip {
+		trip = 0
+	}
+	l.tripTicks.Store(int32((min(trip, longestTrip) + tick - 1) / tick))
+}
+
+// silent reports whether a beat is overdue.
+func (l *link) silent() bool { return l.silence.Load() >= silenceLimit+l.tripTicks.Load() }
+
 func (l *link) checkPulse() {
-	if ticks := l.silence.Load(); ticks > 0 && ticks < silenceLimit {
+	if ticks := l.silence.Load(); ticks > 0 && !l.silent() {
 		l.silence.CompareAndSwap(ticks, ticks+1)
 	} else if ticks > 0 {
 		l.mu.Lock()
@@ -34,7 +51,7 @@ func (l *link) needsConn() bool {
 	if l.out == nil {
 		return !l.closed && len(l.queue) > 0
 	}
-	return l.silence.Load() >= silenceLimit
+	return l.silent()
 }
 
 func (l *link) startDialling() {
@@ -86,6 +103,7 @@ func (l *link) keepDialling() bool {
 func (l *link) dialOnce(ctx context.Context) (ok bool) {
 	attempt, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	began := time.Now()
 	c, err := l.t.dial(attempt, l.addr, l.to, l.lane)
 	if errors.Is(err, errRefused) {
 		l.t.warn("cannot connect to a peer", "node", l.to, "err", err)
@@ -96,6 +114,11 @@ func (l *link) dialOnce(ctx context.Context) (ok bool) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// Only neighbours are pinged. Of the dials that waited for a paused peer, the last has waited least.
+	if err == nil && !l.toNeighbour() && began.After(l.timedDial) {
+		l.timedDial = began
+		l.setTrip(time.Since(began) / 2)
+	}
 	switch {
 	case err != nil:
 		if l.out == nil && ctx.Err() == nil {

@@ -219,6 +219,15 @@ func (t *Transport) Backlog(to cluster.NodeID, lane Lane) (taken uint64, waiting
 	return 0, 0
 }
 
+// SetRoundTrip says how long a round trip to a neighbour takes, so that its lanes do not take that for silence.
+func (t *Transport) SetRoundTrip(to cluster.NodeID, trip time.Duration) {
+	if p := (*t.peers.Load())[to]; p != nil {
+		for lane := range Calls {
+			p.links[lane].setTrip(trip)
+		}
+	}
+}
+
 // NewSegments returns how many segments TCP has sent to a node on the control and
 // data lanes since the last call, and how many of those it sent again.
 func (t *Transport) NewSegments(to cluster.NodeID) (sent, resent int) {
