@@ -80,7 +80,9 @@ func TestErrorsKeepTheOutcomeTrue(t *testing.T) {
 	first := c.Set(ctx, "k", "word", 0)
 	expect(t, c.Del(ctx, "k", client.WithID(first.ID)), client.Unknown, false, client.ErrIDReused)
 	expect(t, c.Del(ctx, "k", dated(-time.Hour)), client.Unknown, false, client.ErrExpired)
-	expect(t, c.Del(ctx, "k", dated(time.Hour)), client.Unknown, false, client.ErrIDAhead)
+	expect(t, c.Del(ctx, "k", dated(time.Hour)), client.NotApplied, false, client.ErrIDAhead)
+	ahead := outcome.NewID(time.Now().Add(time.Hour).UnixMilli(), 3, 4)
+	expect(t, c.Del(ctx, "k", client.WithID(ahead)), client.Unknown, false, client.ErrIDAhead)
 	expect(t, c.HoldAll(ctx, []string{"a", "b"}, "ann", 0), client.NotApplied, false, client.ErrCrossSlot)
 	expect(t, c.HoldAll(ctx, nil, "ann", 0), client.NotApplied, false, client.ErrLimit)
 

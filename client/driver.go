@@ -66,6 +66,9 @@ func (d *driver) Finish(r *request) {
 		cause = ErrOverloaded // it spent its time waiting for a turn
 	}
 	o := publish(r.ID, r.Outcome, cause)
+	if r.Outcome.Status == outcome.Ahead && r.Unapplied() {
+		o.Status = NotApplied
+	}
 	o.Attempts, o.Refusals, o.sum = r.Attempts, r.Refusals, r.Data.sum
 	if r.FirstVerdict != 0 {
 		o.FirstVerdict = r.FirstVerdict - r.Started

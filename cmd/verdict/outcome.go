@@ -14,7 +14,7 @@ const (
 	exitNotApplied exitCode = 3
 	exitUnknown    exitCode = 4
 
-	exitHelp = "The exit status is 0 for committed (even if a condition failed), 3 for not-applied\nand 4 for unknown, which includes an ID that is expired, reused or dated ahead."
+	exitHelp = "The exit status is 0 for committed (even if a condition failed), 3 for not-applied\nand 4 for unknown, which includes a given ID that is expired, reused or dated ahead."
 )
 
 // A writer holds the flags of the commands that write a key.

@@ -45,6 +45,9 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	case o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled:
 		g.notApplied(now, t, r, o.Reason, retryAfter)
 	default: // the ID is void, expired, reused or ahead, and no other attempt can do better
+		if o.Status == outcome.Ahead && r.state == fenced && t.serial == r.attempt {
+			r.state = unopened // its only attempt was not executed
+		}
 		g.finish(now, r, o)
 	}
 	g.ask()

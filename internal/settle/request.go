@@ -70,6 +70,10 @@ func (r *Request[T]) Settles() bool {
 	return r.Kind == Cancel || r.Kind == Fate || r.Kind == Write && !r.Fresh
 }
 
+// Unapplied reports whether r is a write of which no attempt is open. It is for an
+// Outcome that does not say so itself, as Ahead does not.
+func (r *Request[T]) Unapplied() bool { return r.Kind == Write && r.state == unopened }
+
 // OpenTerm returns the term to ask FATE about, if a write finishes as Unknown.
 // It is zero if no term bounds the write's attempts.
 func (r *Request[T]) OpenTerm() uint64 {

@@ -347,3 +347,17 @@ func TestQuestionsAreBatched(t *testing.T) {
 		t.Fatalf("%d commands ask about %d writes, want 3", len(s.lines), 2*maxQuestion+1)
 	}
 }
+
+// The attempt may reach the leader later, when the ID's date has come.
+func TestOnlyTheAnswerToAnAttemptShowsThatAnIDThatIsAheadWasNotApplied(t *testing.T) {
+	for answered, want := range map[string]bool{"n1 REQ a": true, "n2 FATE a": false} {
+		s := newStory(t)
+		s.submit('a', settled)
+		r := s.pending.first
+		s.Failed(s.now, s.ticket("n1 REQ a"))
+		s.answer(answered, outcome.Outcome{Status: outcome.Ahead})
+		if r.Unapplied() != want {
+			t.Errorf("after the answer to %s, Unapplied is %v", answered, !want)
+		}
+	}
+}
