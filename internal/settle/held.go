@@ -206,6 +206,22 @@ func (g *Group[T]) shed(now Time, l *line) {
 	}
 }
 
+// shedResent is shed in order of age, which is not the order of that line.
+func (g *Group[T]) shedResent(now Time) {
+	g.shed(now, &g.held.resent)
+	if len(g.held.resent) == 0 {
+		return
+	}
+	for r := range g.pending.all() {
+		if !g.expired(now, r) {
+			return
+		}
+		if r.held && r.state == unopened {
+			g.refuse(now, r)
+		}
+	}
+}
+
 // refuse ends r, which has expired.
 func (g *Group[T]) refuse(now Time, r *Request[T]) {
 	if g.waitedTooLong(now, r) {

@@ -41,7 +41,7 @@ func (g *Group[T]) Tick(now Time) {
 	}
 	g.continueSearch(now)
 	g.endRedirectGrace(now)
-	g.shed(now, &g.held.resent)
+	g.shedResent(now)
 	g.shed(now, &g.held.unsent)
 	g.release(now)
 

@@ -348,3 +348,23 @@ func TestTheRefusalAfterAnElectionComesAtHalfATimeout(t *testing.T) {
 	s.wait(electionTimeout / 8) // one tick
 	s.expect("b is not-applied overloaded")
 }
+
+func TestAYoungWriteInTheLineHidesNoOverdueOne(t *testing.T) {
+	s := newStory(t)
+	s.submit('b', s.byDefault())
+	s.now += electionTimeout
+	s.submit('c', s.byDefault())
+	for range window.Least {
+		s.submit('a', settled)
+	}
+	s.Delayed(s.now, s.pending.len)
+	for _, name := range []string{"c", "b"} { // each is refused, and then waits for room
+		s.answer("n1 REQ "+name, overloaded)
+		s.wait(electionTimeout / 8)
+	}
+	s.lines = nil
+	s.waitBehindOthers(electionTimeout / 2)
+	if !s.hasEnded("b") {
+		t.Errorf("no verdict after seven quarters of a timeout: %q", s.withoutLocates())
+	}
+}
