@@ -144,6 +144,7 @@ func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	tooMany := g.AtMaxPending(r)
 	t := g.admit(now, r)
 	g.wakeBy(now + min(g.tickEvery(), g.stallTime()))
+	g.wakeBy(cmp.Or(r.Deadline, never))
 	r.refusal = outcome.Overloaded // should it never be sent
 	if tooMany || g.turnAway(now, r) {
 		g.giveUp(now, r)

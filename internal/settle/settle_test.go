@@ -361,3 +361,18 @@ func TestOnlyTheAnswerToAnAttemptShowsThatAnIDThatIsAheadWasNotApplied(t *testin
 		}
 	}
 }
+
+func TestAShortTimeoutIsKeptUnderALongElectionTimeout(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	s := newStory(t)
+	s.SetElectionTimeout(10 * time.Second)
+	for _, name := range []byte("ab") {
+		r := settled
+		r.Deadline = s.now + timeout
+		s.submit(name, r)
+		s.wait(timeout / 2)
+	}
+	s.expect("n1 REQ a FAILFAST TERM 3", "n1 REQ b FAILFAST TERM 3", "a is unknown")
+	s.wait(timeout / 2)
+	s.expect("b is unknown")
+}

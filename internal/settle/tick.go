@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -50,7 +51,7 @@ func (g *Group[T]) Tick(now Time) {
 		g.pending.shrink()
 		return
 	}
-	g.wakeBy(min(g.alarm, now+g.tickEvery()))
+	g.wakeBy(min(g.alarm, now+g.tickEvery(), cmp.Or(g.pending.first.Deadline, never)))
 	g.due = max(g.due, now+resolution)
 }
 
