@@ -1,28 +1,46 @@
 package client
 
-import "iter"
+import (
+	"iter"
+	"maps"
+	"slices"
+)
 
 // A tagTable finds an exchange by its tag. Tags count from one and are answered
 // roughly in order, so it is a ring from the oldest unanswered tag to the newest.
+// A few that are far older than the rest are kept aside, so that the ring stays small.
 //
 // Invariants:
 //  1. len(ring) is zero or a power of two, and at least added-cleared.
 //  2. Tag t is at ring[t%len(ring)] for cleared < t <= added. Its group is nil once answered.
+//  3. An unanswered tag up to cleared is in late. Those in the ring number unanswered.
 type tagTable struct {
 	ring           []exchange
 	cleared, added int64
+	unanswered     int
+	late           map[int64]*exchange
 }
 
-// maxAwaited is how far a connection may run past a command that is never
-// answered before it is replaced.
-const maxAwaited = 4 << 20
+const (
+	// maxAwaited is how many commands a connection may await before it is replaced.
+	maxAwaited = 4 << 20
 
-func (t *tagTable) len() int { return int(t.added - t.cleared) }
+	// keptRing is the size beyond which a ring grows only if a quarter of it is in use.
+	keptRing = 16 << 10
+)
+
+func (t *tagTable) span() int { return int(t.added - t.cleared) }
+
+func (t *tagTable) len() int { return t.span() + len(t.late) }
 
 func (t *tagTable) at(tag int64) *exchange { return &t.ring[tag&int64(len(t.ring)-1)] }
 
 func (t *tagTable) add(xs []exchange) {
-	for t.len()+len(xs) > len(t.ring) {
+	for t.span()+len(xs) > len(t.ring) {
+		if len(t.ring) >= keptRing && t.unanswered+len(xs) < len(t.ring)/4 {
+			t.setOldestAside()
+			continue
+		}
 		old := *t
 		t.ring = make([]exchange, max(2*len(old.ring), 2))
 		for tag := t.cleared + 1; tag <= t.added; tag++ {
@@ -33,6 +51,16 @@ func (t *tagTable) add(xs []exchange) {
 		t.added++
 		*t.at(t.added) = xs[i]
 	}
+	t.unanswered += len(xs)
+}
+
+func (t *tagTable) setOldestAside() {
+	if t.late == nil {
+		t.late = map[int64]*exchange{}
+	}
+	tag := t.cleared + 1
+	t.late[tag] = new(*t.at(tag))
+	t.remove(tag)
 }
 
 // beyond reports whether tag has yet to be added.
@@ -40,14 +68,24 @@ func (t *tagTable) beyond(tag int64) bool { return tag > t.added }
 
 // find returns the exchange that awaits tag, or nil.
 func (t *tagTable) find(tag int64) *exchange {
-	if tag <= t.cleared || tag > t.added || t.at(tag).group == nil {
+	if tag <= t.cleared {
+		return t.late[tag]
+	}
+	if tag > t.added || t.at(tag).group == nil {
 		return nil
 	}
 	return t.at(tag)
 }
 
-func (t *tagTable) remove(x *exchange) {
+// remove forgets an exchange that find has returned.
+func (t *tagTable) remove(tag int64) {
+	if tag <= t.cleared {
+		delete(t.late, tag)
+		return
+	}
+	x := t.at(tag)
 	x.group, x.question = nil, nil
+	t.unanswered--
 	for t.cleared < t.added && t.at(t.cleared+1).group == nil {
 		t.cleared++
 	}
@@ -56,6 +94,11 @@ func (t *tagTable) remove(x *exchange) {
 // all yields the unanswered exchanges, oldest first.
 func (t *tagTable) all() iter.Seq[*exchange] {
 	return func(yield func(*exchange) bool) {
+		for _, tag := range slices.Sorted(maps.Keys(t.late)) {
+			if !yield(t.late[tag]) {
+				return
+			}
+		}
 		for tag := t.cleared + 1; tag <= t.added; tag++ {
 			if x := t.at(tag); x.group != nil && !yield(x) {
 				return
