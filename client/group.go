@@ -2,7 +2,6 @@ package client
 
 import (
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -200,7 +199,7 @@ func (c *Client) callBackInStart(ready []finished) {
 	const maxNested = 100
 	defer c.nested.Add(-1)
 	if c.nested.Add(1) > maxNested {
-		go callBack(slices.Clone(ready), nil)
+		go callBack(append([]finished(nil), ready...), nil) // slices.Clone would move ready to the heap
 	} else {
 		callBack(ready, nil)
 	}
