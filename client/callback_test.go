@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -125,4 +126,19 @@ func TestACallbackThatResumesWritesDoesNotWaitForRoom(t *testing.T) {
 		expect(t, <-o, client.Committed, true, nil)
 	}
 	expect(t, <-s.outcomes[2*maxPending], client.Unknown, false, client.ErrMaxPending)
+}
+
+func TestNoWriteThatACallbackResumesIsRefused(t *testing.T) {
+	open := mark.OpenBug(t, "G10", "is unknown: this client has MaxPending")
+	r := newRig(t, client.Options{MaxPending: 1})
+	third := make(chan (<-chan client.Outcome), 1)
+	r.StartGet([]byte("n"), func([]client.Item, error) {
+		defer r.stall()()
+		r.incr(client.WithID(client.NewID()))
+		r.incr(client.WithID(client.NewID()))
+		third <- r.incr(client.WithID(client.NewID()))
+	})
+	if o := <-<-third; !o.Won() {
+		open.Errorf("the third write is %v", o)
+	}
 }

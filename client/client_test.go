@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -211,5 +212,16 @@ func TestOnlyAConditionCanLose(t *testing.T) {
 	expect(t, raw("SETNX", "text", "other"), client.Committed, false, nil)
 	if o := raw("INCRBY", "text", "1"); o.Won() {
 		t.Errorf("adding to a word has won: %v", o)
+	}
+}
+
+func TestCancelKnowsThatAnIncrementToZeroHasWon(t *testing.T) {
+	_, c := setUp(t, 3, 1, client.Options{})
+	c.Set(ctx, "left", "1", 0)
+	sale := c.Incr(ctx, "left", -1)
+	expect(t, c.Incr(ctx, "left", -1, client.WithID(sale.ID)), client.Committed, true, nil)
+	open := mark.OpenBug(t, "G8", "is committed .*Won is false")
+	if o := c.Cancel(ctx, "left", sale.ID); !o.Won() {
+		open.Errorf("the sale is %v, but Won is false", o)
 	}
 }

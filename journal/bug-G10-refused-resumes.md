@@ -10,4 +10,4 @@ A callback must not wait: it may run on the goroutine that reads the replies tha
 
 **Cost.** `Start` with `WithID` can now block. A group can have three times `MaxPending` requests. Speed was not measured.
 
-**Tests.** TestWhatSettlesAWriteIsNeverRefused, TestMaxPendingBoundsResumedWritesToo, TestResumedWritesDoNotKeepFreshOnesOut, TestResumedWritesBeyondMaxPendingWaitForRoom, TestAResumedWriteWaitsForRoomOnlyUntilItsTimeoutOrClose, TestACallbackThatResumesWritesDoesNotWaitForRoom. TestFullQueue demanded the refusal, and now demands that the write is sent.
+**Tests.** TestWhatSettlesAWriteIsNeverRefused, TestMaxPendingBoundsResumedWritesToo, TestResumedWritesDoNotKeepFreshOnesOut, TestResumedWritesBeyondMaxPendingWaitForRoom, TestAResumedWriteWaitsForRoomOnlyUntilItsTimeoutOrClose, TestACallbackThatResumesWritesDoesNotWaitForRoom. TestNoWriteThatACallbackResumesIsRefused is expected to fail. TestFullQueue demanded the refusal, and now demands that the write is sent.
