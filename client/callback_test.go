@@ -129,7 +129,7 @@ func TestACallbackThatResumesWritesDoesNotWaitForRoom(t *testing.T) {
 }
 
 func TestNoWriteThatACallbackResumesIsRefused(t *testing.T) {
-	open := mark.OpenBug(t, "G10", "is unknown: this client has MaxPending")
+	open := mark.OpenBug(t, "G10", "is unknown .*this client has MaxPending")
 	r := newRig(t, client.Options{MaxPending: 1})
 	third := make(chan (<-chan client.Outcome), 1)
 	r.StartGet([]byte("n"), func([]client.Item, error) {

@@ -67,7 +67,7 @@ func (g gateway) write(w http.ResponseWriter, r *http.Request) {
 	}
 	var tests []client.Condition
 	var effects []client.Effect
-	var isDone func(value string) bool // whether a seat is as this request would leave it
+	var isDone func(value string) bool         // whether a seat is as this request would leave it
 	held, sold := "held:"+buyer, "sold:"+buyer // of one length, so that a sale needs no more memory
 	for _, seat := range seatsOf(r) {
 		switch r.PathValue("action") {
