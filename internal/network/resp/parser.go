@@ -9,7 +9,10 @@
 //	GET seat\r\n
 package resp
 
-import "errors"
+import (
+	"bytes"
+	"errors"
+)
 
 // A ProtocolError says how the input breaks the protocol. There is no telling
 // where the next command starts, so the connection is of no further use.
@@ -34,9 +37,11 @@ type Parser struct {
 	MaxArgs  int // in one command
 	MaxBytes int // in one command's arguments together
 
-	need      int // the command at the front has at least this many bytes
-	skipArgs  int // what is still to come of a command that was too large:
-	skipBytes int // so many whole arguments, after so many bytes
+	need      int  // the command at the front has at least this many bytes,
+	later     int  // and after those, this many more arguments
+	skipArgs  int  // what is still to come of a command that was too large:
+	skipBytes int  // so many whole arguments, after so many bytes
+	skipLine  bool // or the rest of a line
 }
 
 // Next appends to args[:0] the arguments of the command at the front of buf,
@@ -48,8 +53,13 @@ func (p *Parser) Next(args [][]byte, buf []byte) (_ [][]byte, n int, err error) 
 	if len(buf) == 0 || len(buf) < p.need {
 		return args, 0, nil
 	}
-	p.need = 0
+	p.need, p.later = 0, 0
 	switch {
+	case p.skipLine:
+		n = bytes.IndexByte(buf, '\n') + 1
+		if p.skipLine = n == 0; p.skipLine {
+			n = len(buf)
+		}
 	case p.skipArgs > 0 || p.skipBytes > 0:
 		n, err = p.skip(buf)
 	case buf[0] == '*':
@@ -75,6 +85,7 @@ func (p *Parser) array(args [][]byte, buf []byte) ([][]byte, int, error) {
 		}
 		size, n, err := header(buf[at:], '$')
 		if n == 0 {
+			p.later = count
 			return args, 0, err
 		}
 		at += n
@@ -84,7 +95,7 @@ func (p *Parser) array(args [][]byte, buf []byte) ([][]byte, int, error) {
 		}
 		end := at + size
 		if end+2 > len(buf) {
-			p.need = end + 2
+			p.need, p.later = end+2, count-1
 			return args, 0, nil
 		}
 		if buf[end] != '\r' || buf[end+1] != '\n' {
@@ -93,6 +104,37 @@ func (p *Parser) array(args [][]byte, buf []byte) ([][]byte, int, error) {
 		args, at = append(args, buf[at:end:end]), end+2
 	}
 	return args, at, nil
+}
+
+// Longest returns how long the command in buf may become, for which [Parser.Next] has just
+// asked for more input, if each argument that has not begun takes at most perArg bytes.
+// Of an inline command it knows only what has come.
+func (p *Parser) Longest(buf []byte, perArg int) int { return max(p.need, len(buf)) + p.later*perArg }
+
+// Abandon gives up the command in buf, for which [Parser.Next] has just asked for more input. It returns
+// the arguments that are complete, and the rest is passed over as if the command were too large.
+// buf must be longer than the line that counts the arguments.
+func (p *Parser) Abandon(args [][]byte, buf []byte) (_ [][]byte, n int) {
+	args, p.need = args[:0], 0
+	if buf[0] != '*' {
+		p.skipLine = true
+		for word, rest, ok := cutWord(bytes.TrimLeft(buf, blanks)); ok && len(rest) > 0; {
+			args = append(args, word)
+			word, rest, ok = cutWord(bytes.TrimLeft(rest, blanks))
+		}
+		return args, len(buf)
+	}
+	p.skipArgs, n, _ = header(buf, '*')
+	for p.skipArgs > 0 {
+		size, length, _ := header(buf[n:], '$')
+		end := n + length + size
+		if length == 0 || end+2 > len(buf) {
+			break
+		}
+		args, n = append(args, buf[n+length:end:end]), end+2
+		p.skipArgs--
+	}
+	return args, n
 }
 
 // skip passes over the next piece of a command that was too large.

@@ -120,3 +120,28 @@ func BenchmarkParser(b *testing.B) {
 		args, _, _ = p.Next(args, buf)
 	}
 }
+
+func TestAnAbandonedCommandIsPassedOverWhereverItWasCut(t *testing.T) {
+	for _, command := range []string{"*3\r\n$3\r\nSET\r\n$4\r\nseat\r\n$6\r\nPING\r\n\r\n", "SET seat 'a b'\r\n"} {
+		for cut := 4; cut < len(command); cut++ {
+			p, input := Parser{MaxArgs: 10, MaxBytes: 100}, []byte(command+"GET seat\r\n")
+			if _, n, err := p.Next(nil, input[:cut]); n != 0 || err != nil {
+				t.Fatalf("%q was taken for a whole command (%v)", input[:cut], err)
+			}
+			if longest := p.Longest(input[:cut], 16); command[0] == '*' && longest < len(command) {
+				t.Errorf("%q was said to end after %d bytes", input[:cut], longest)
+			}
+			args, n := p.Abandon(nil, input[:cut])
+			if cut >= 13 && string(args[0]) != "SET" {
+				t.Errorf("%q begins with %q", input[:cut], args)
+			}
+			for args = nil; len(args) == 0 && n > 0; {
+				input = input[n:]
+				args, n, _ = p.Next(nil, input)
+			}
+			if len(args) != 2 || string(args[0]) != "GET" {
+				t.Errorf("after %q came %q", command[:cut], args)
+			}
+		}
+	}
+}

@@ -23,6 +23,9 @@ func admin(c *conn, args [][]byte) error {
 	if c.server.cfg.Admin == nil {
 		return failure("ERR this server has no VERDICT verbs")
 	}
+	if err := c.claim(adminReserve, forAnswers); err != nil {
+		return err
+	}
 	verb, arg := string(bytes.ToLower(args[1])), bytes.Join(args[2:], nil)
 	k := c.newCall(0, bufferForm)
 	k.reserve, k.state = sizeOf(args)+adminReserve, running

@@ -1,6 +1,9 @@
 package api
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	connBudget   = 64 << 20
@@ -8,6 +11,8 @@ const (
 
 	// callCost is charged for a call itself, which bounds their number too.
 	callCost = 512
+	// tableCost is what a call leaves in its connection's tables and lists, which do not shrink by themselves.
+	tableCost = 128
 	// minGuess and maxGuess bound the room that a read reserves for each value.
 	minGuess = 1 << 10
 	maxGuess = 64 << 10
@@ -19,19 +24,54 @@ const (
 //
 // Once the total is spent, each connection may still fill an equal share of
 // it, and always has room for one command. So those that hog it, perhaps by
-// never reading, stop only themselves.
+// never reading, stop only themselves. For the hard limit, see room.go.
 type budget struct {
 	perConn, total int64
+	stallAfter     time.Duration
 	held           atomic.Int64
+	all            atomic.Int64 // that, and every buffer of the connections
+	lent           atomic.Int64 // to reads, beyond that
 	conns          atomic.Int64
+	short          atomic.Bool // a connection has lately been denied room
 }
+
+func (b *budget) bytes(limit ceiling) int64 { return b.total * int64(limit) / 4 }
+
+func (b *budget) within(limit ceiling) bool { return b.all.Load() <= b.bytes(limit) }
 
 // An account is one connection's part of a budget. It is posted once a batch,
 // so that connections rarely touch the shared counter.
 type account struct {
 	budget *budget
-	held   int64
-	posted int64
+	held   int64 // calls and unsent replies, which is nothing when no reply is owed
+	aside  int64 // the transaction and the upcoming calls; they count for the server's budget only
+
+	// These count for the hard limit only.
+	input     int64 // the reader's buffers
+	lookahead int64
+	claimed   int64 // for the command that is being executed
+	spare     int64 // unused parts of the output, the transaction and the tables
+
+	posted, postedAll int64
+}
+
+func (a *account) all() int64 { return a.held + a.aside + a.input + a.lookahead + a.claimed + a.spare }
+
+// fits reports whether n more bytes stay below limit. If they are many, it posts
+// them, so that no other connection is promised the same room.
+func (a *account) fits(n int, limit ceiling) bool {
+	b, unposted := a.budget, a.all()+int64(n)-a.postedAll
+	for {
+		switch all := b.all.Load(); {
+		case all+unposted > b.bytes(limit):
+			return false
+		case unposted <= smallRoom:
+			return true
+		case b.all.CompareAndSwap(all, all+unposted):
+			a.postedAll += unposted
+			return true
+		}
+	}
 }
 
 func (a *account) add(n int) { a.held += int64(n) }
@@ -43,9 +83,13 @@ func (a *account) overspends() bool {
 }
 
 func (a *account) post() {
-	if a.held != a.posted {
-		a.budget.held.Add(a.held - a.posted)
-		a.posted = a.held
+	if held := a.held + a.aside; held != a.posted {
+		a.budget.held.Add(held - a.posted)
+		a.posted = held
+	}
+	if all := a.all(); all != a.postedAll {
+		a.budget.all.Add(all - a.postedAll)
+		a.postedAll = all
 	}
 }
 
@@ -54,7 +98,7 @@ func (a *account) hasRoom() bool { return a.allows(a.held) }
 // allows reports whether n of the bytes that are held are below the connection's limit.
 func (a *account) allows(n int64) bool {
 	b := a.budget
-	return n < b.perConn && (n*b.conns.Load() < b.total || b.held.Load()+a.held-a.posted < b.total)
+	return n < b.perConn && (n*b.conns.Load() < b.total || b.held.Load()+a.held+a.aside-a.posted < b.total)
 }
 
 // A guess is how much room a connection's reads reserve for each value. It

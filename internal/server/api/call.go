@@ -30,7 +30,8 @@ type call struct {
 	reserve int   // bytes set aside for the answer
 	cost    int   // as charged to the connection
 	weight  int   // in its connection's backlog
-	extra   int   // bytes added to its cost since it was cramped
+	kept    int   // bytes that its form keeps
+	loan    int64 // see lend
 	fetched int64 // bytes of responses that it has asked for, which are part of its cost
 	class   int   // of the pool that it came from
 
@@ -121,6 +122,8 @@ func (c *conn) newCall(size int, f form) *call {
 	k := pooled(class)
 	if class == 0 {
 		k = c.exchange(k)
+	} else if !c.account.budget.within(forSpeed) {
+		k.buf, k.one[0].Items = nil, nil
 	}
 	k.conn, k.class, k.form, k.slot, k.reqs = c, class, f, noSlot, k.one[:]
 	return k
@@ -146,7 +149,7 @@ func (c *conn) exchange(k *call) *call {
 	u := &c.upcoming
 	if u[0] == nil {
 		*u = upcoming{pooled(0), pooled(0)}
-		c.server.budget.held.Add(upcomingCost)
+		c.account.aside += upcomingCost
 	}
 	first := u[0]
 	u[0], u[1] = u[1], k
@@ -158,7 +161,7 @@ func (c *conn) exchange(k *call) *call {
 func (c *conn) dropUpcoming() {
 	if c.upcoming[0] != nil {
 		c.upcoming = upcoming{}
-		c.server.budget.held.Add(-upcomingCost)
+		c.account.aside -= upcomingCost
 	}
 }
 

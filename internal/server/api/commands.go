@@ -189,15 +189,15 @@ func (c *conn) execute(args [][]byte) {
 	}
 }
 
-// refuseTooLarge answers a command that is over the parser's limits, given its first words, if any.
-func (c *conn) refuseTooLarge(args [][]byte) {
+// refuseUnread answers a command that is over the parser's limits or has no room, given its first words, if any.
+func (c *conn) refuseUnread(args [][]byte, why error) {
 	switch {
 	case len(args) == 0:
-		c.refuse(errTooLarge)
+		c.refuse(why)
 	case c.inMulti():
-		c.executeInMulti(nil, args, errTooLarge)
+		c.executeInMulti(nil, args, why)
 	default:
-		c.refuseOutsideMulti(args, errTooLarge)
+		c.refuseOutsideMulti(args, why)
 	}
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,9 +21,8 @@ import (
 //
 // Invariants:
 //  1. Every call gets one reply, and the connection ends only when none is left.
-//  2. The account holds the cost of every call and every unsent byte.
-//  3. A read's answer or a response fits what was reserved for it. The exceptions, which are
-//     not large, are a read that found the account empty, and the head of the queue.
+//  2. The account holds the cost of every call, every unsent byte and every buffer.
+//  3. A read's answer or a response fits what was reserved for it, or lent.
 //  4. Requests reach the Backend under the mutex, so in the order they were run.
 //  5. Whatever the reader waits for holds once no call is left. While it waits with a full
 //     lookahead, no call waits for the client, unless the unsent replies alone fill the account.
@@ -38,6 +38,7 @@ type conn struct {
 	wakeWriter signal
 	wantsNews  atomic.Bool
 	hasNews    atomic.Bool
+	traffic    atomic.Int64 // bytes that the socket has given and taken
 	lookahead  lookahead
 
 	mu sync.Mutex
@@ -66,6 +67,7 @@ type conn struct {
 	cluster                          string // as the client named it
 
 	calls     int
+	mostCalls int // since its tables were new
 	upcoming  upcoming
 	collected []*call   // the last that were taken from finished
 	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped and incomplete
@@ -80,6 +82,10 @@ type conn struct {
 	headAt      int64 // the replies before the head of the queue are sent when out.sent has come to this
 	readerWaits bool  // in await
 	inputWaits  bool  // in await with a full lookahead, so the client may be blocked in a write
+	awaitsInput bool  // the reader has executed all that it can
+
+	shortage    shortage
+	willRecheck bool
 
 	patience time.Time // how long the commands just read may wait for Attach
 	quit     bool      // execute nothing more
@@ -98,7 +104,8 @@ func newConn(s *Server, sock net.Conn) *conn {
 	return &conn{
 		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1),
 		wakeReader: make(signal, 1), wakeWriter: make(signal, 1),
-		version: resp.V2, slots: newSlotOrder(), account: account{budget: &s.budget}, guess: minGuess,
+		version: resp.V2, slots: newSlotOrder(), guess: minGuess,
+		account: account{budget: &s.budget}, out: output{budget: &s.budget},
 	}
 }
 
@@ -115,9 +122,10 @@ func (s signal) raise() {
 // admit makes k the connection's next call.
 func (c *conn) admit(k *call) {
 	k.version = c.version
-	k.cost = len(k.reqs)*callCost + cap(k.buf) + max(cap(k.request().Items), k.reserve)
-	c.account.add(k.cost)
+	c.recount(k)
+	c.account.claimed = 0
 	c.calls++
+	c.mostCalls = max(c.mostCalls, c.calls)
 	if c.tagged {
 		c.lastTag++
 		k.tag = c.lastTag
@@ -131,10 +139,11 @@ func (c *conn) start(k *call) {
 	if c.tagged {
 		k.slot = noSlot
 	}
-	if k.values > 0 && c.account.held > 0 {
+	if k.values > 0 {
 		k.request().Query.SetLimit(k.reserve)
-	} else if k.values > 0 {
-		k.request().Query.SetLimit(largeReply)
+		if c.account.held == 0 {
+			c.lend(k)
+		}
 	}
 	failFast := k.request().FailFast
 	c.admit(k)
@@ -209,7 +218,26 @@ func (c *conn) advance() {
 		clear(c.batch)
 		c.batch = c.batch[:0]
 	}
+	if c.calls == 0 && (c.readDone || c.mostCalls*tableCost > idleInput && !c.account.budget.within(forKeeping)) {
+		c.dropTables()
+	}
+	c.post()
+}
+
+// post charges what the connection holds and does not use, and posts the account.
+func (c *conn) post() {
+	spare := c.out.spare() + (c.mostCalls-c.calls)*tableCost
+	if c.tx != nil {
+		spare += cap(c.tx.queue) - len(c.tx.queue)
+	}
+	c.account.spare = int64(spare)
 	c.account.post()
+}
+
+// dropTables gives back what has grown with the number of calls. There must be none.
+func (c *conn) dropTables() {
+	c.finished.swap(nil)
+	c.batch, c.collected, c.slots, c.mostCalls = nil, nil, newSlotOrder(), 0
 }
 
 // headMayGrow reports whether the head of the queue may take all the room it needs.
@@ -229,6 +257,10 @@ func (c *conn) collect(k *call) {
 	if k.state == fetching {
 		k.state, k.incomplete = ready, false
 		return
+	}
+	c.recount(k)
+	if k.loan > 0 {
+		c.repay(k)
 	}
 	k.state, k.incomplete = answered, k.canComplete()
 	if r := k.request(); r.Skipped {
@@ -264,12 +296,15 @@ func (c *conn) settle(k *call) {
 // That is safe because a read has no effect, and takes place at any instant
 // before its reply.
 func (c *conn) repeat(k *call) {
+	if k.slot != noSlot && !c.slots.isStill(k.slot) {
+		return
+	}
+	if !c.broken && !c.widen(k) {
+		return
+	}
 	l := leg{head: k, n: 1}
 	if k.slot != noSlot {
 		l = c.slots.repeat(k)
-	}
-	if l.n > 0 && !c.broken {
-		c.widen(k)
 	}
 	c.run(l)
 }
@@ -277,6 +312,13 @@ func (c *conn) repeat(k *call) {
 // emit encodes k's reply, and ends k.
 func (c *conn) emit(k *call) {
 	dst := c.out.buffer()
+	size := len(k.request().Items) + k.values*argHeader
+	if len(k.reqs) > 1 || k.request().Response != nil {
+		size = c.roomToShow(k)
+	}
+	if size > smallRoom {
+		dst = slices.Grow(dst, size+len(k.reqs)*callCost/4) // at once, since growing by steps would leave a quarter unused
+	}
 	if k.tag != 0 {
 		dst = resp.AppendInt(resp.AppendArray(dst, 2), k.tag)
 	}
@@ -290,8 +332,7 @@ func (c *conn) emit(k *call) {
 func (c *conn) await(done func() bool) {
 	c.readerWaits, c.inputWaits = true, c.lookahead.full()
 	defer func() { c.readerWaits, c.inputWaits = false, false }()
-	// Room that other connections give back raises no signal here.
-	recheck := time.NewTicker(100 * time.Millisecond)
+	recheck := time.NewTicker(recheckEvery)
 	defer recheck.Stop()
 	long := false
 	wait := func() {
@@ -303,13 +344,21 @@ func (c *conn) await(done func() bool) {
 	}
 	for c.flush(); !done(); c.flush() {
 		needsInput := !c.inputWaits && c.headIsCramped() && !c.headMayGrow()
+		if needsInput && !c.account.fits(lookaheadCost-c.lookahead.size(), forInput) {
+			c.inputWaits = true // for all that we can know
+			continue
+		}
+		if needsInput {
+			c.account.lookahead = lookaheadCost
+		}
 		c.mu.Unlock()
 		if needsInput {
-			c.lookahead.fillDuring(wait, c.sock, c.wakeReader)
+			c.traffic.Add(c.lookahead.fillDuring(wait, c.sock, c.wakeReader))
 		} else {
 			wait()
 		}
 		c.mu.Lock()
+		c.account.lookahead = int64(c.lookahead.size())
 		c.inputWaits = c.lookahead.full()
 		if long {
 			long = false

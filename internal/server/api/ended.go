@@ -51,7 +51,8 @@ func (c *conn) noteHangUp() {
 	}
 }
 
-func (c *conn) movement() int64 { return c.out.appended + c.out.sent }
+// movement rises with each reply, and with each part of one that the client takes.
+func (c *conn) movement() int64 { return c.out.appended + c.traffic.Load() - int64(c.undelivered()) }
 
 // makeRoom gives up ended connections until at most limit places are taken, or none is left.
 func (p *places) makeRoom(limit int) {
@@ -78,7 +79,7 @@ func (s *Server) sweep() {
 			p.mu.Unlock()
 			return
 		}
-		excess := s.budget.held.Load() + int64(p.ended.Len())*endedCost - s.budget.total
+		excess := s.budget.all.Load() + int64(p.ended.Len())*endedCost - s.budget.total
 		var oldest []*conn
 		for e := p.ended.Front(); e != nil && excess > 0; e = e.Next() {
 			oldest = append(oldest, e.Value.(*conn))
@@ -107,7 +108,7 @@ func (c *conn) giveUpIfStalled() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.giveUp(c)
-	return endedCost + c.account.held
+	return endedCost + c.account.all()
 }
 
 // withdraw takes back the requests of a connection that has been given up. It begins no

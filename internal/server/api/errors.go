@@ -24,7 +24,7 @@ const (
 	errOutOfMemory   failure = "OOM the group is at its memory limit and nothing was changed; delete keys or raise the limit"
 
 	errResponseTooLarge failure = "EXECABORT Transaction discarded because its reply could exceed 4 MiB; read fewer or smaller values in it"
-	errNoRoom           failure = "OOM this node has no room now for a reply of over 4 MiB; ask for less at a time, or try again later"
+	errNoRoom           failure = "OOM this node has no room now for so large a reply; ask for less at a time, or try again later"
 	errResponsesFull    failure = "OOM the group has no room to remember another large reply, so the transaction was discarded; read less in it, or try again later"
 
 	errWrongDatabase failure = "ERR this connection asked for a database that Verdict does not have, so the command was not executed; send SELECT 0"
@@ -32,6 +32,7 @@ const (
 
 	errNotReady     failure = "NOTREADY this node is starting, or waiting for 'verdict init', and did not execute the command; try another node"
 	errStopping     failure = "NOTREADY this node is stopping, and did not execute the command; try another node"
+	errNoRoomToRun  failure = "NOTREADY this node has no room now for so large a command, and did not execute it; try another node"
 	errRefused      failure = "REFUSED this node cannot confirm that it is current; try another node"
 	errResultGone   failure = "COMMITTED the command was executed, so do not send it again; its reply has expired, or this node is cut off from the replicas that have it"
 	errResponseGone failure = "COMMITTED the transaction took effect, so do not send it again; its reply has expired, or this node is cut off from the replicas that have it"

@@ -26,6 +26,10 @@ func exec(c *conn, _ [][]byte) error {
 // startExec starts the call that runs the connection's transaction.
 func (c *conn) startExec(a attempt, f form) error {
 	tx := c.tx
+	// It is copied into the call, and if it runs as a read, its keys twice.
+	if err := c.claim(2*tx.bytes+tx.steps*command.ItemOverhead, forCommands); err != nil {
+		return err
+	}
 	guards, watched := c.guards()
 	switch {
 	case tx.aborted:
@@ -52,7 +56,7 @@ func (c *conn) startExec(a attempt, f form) error {
 	}
 	k := c.newCall(len(guards)+len(tx.queue), f)
 	k.slot, k.buf = tx.slot, command.NewMulti(k.buf, guards, tx.queue)
-	k.reserve = min(c.responseGuess(), command.MaxResponse)
+	k.reserve = c.claimAnswer(min(c.responseGuess(), command.MaxResponse))
 	k.request().ResponseRoom = int32(k.reserve)
 	c.startWrite(k, a)
 	return nil
@@ -90,7 +94,7 @@ func (c *conn) startExecAsRead(values, facts [][]byte) {
 		return appendQueueReplies(dst, k.version, queue, valueItems, factItems)
 	}
 	k := c.newRead(c.tx.slot, values, facts, f)
-	k.reserve += len(queue) // which f keeps
+	k.kept = cap(queue)
 	c.start(k)
 }
 

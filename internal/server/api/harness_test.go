@@ -49,6 +49,9 @@ func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 		if held := r.budget.held.Load(); held != 0 {
 			t.Errorf("%d bytes are still charged after the last connection", held)
 		}
+		if all, lent := r.budget.all.Load(), r.budget.lent.Load(); all != 0 || lent != 0 {
+			t.Errorf("%d bytes are still counted after the last connection, and %d lent", all, lent)
+		}
 	})
 	return r
 }
@@ -184,12 +187,12 @@ func eventually(t testing.TB, what string, happened func() bool) {
 	}
 }
 
-// full counts the connections that are over their budgets.
+// full counts the connections that are over their budgets, or wait at the hard limit.
 func (r *rig) full() (n int) {
 	r.eachConn(func(c *conn) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if !c.account.hasRoom() {
+		if !c.account.hasRoom() || c.readerWaits && c.shortage.latest > 0 && !r.budget.within(forInput) {
 			n++
 		}
 	})

@@ -21,7 +21,7 @@ func info(c *conn, args [][]byte) error {
 			"verdict_version", s.cfg.Version,
 			"process_id", os.Getpid(),
 			"uptime_in_seconds", int(time.Since(s.started).Seconds()))},
-		{"Clients", fields("connected_clients", s.budget.conns.Load(), "held_bytes", s.budget.held.Load())},
+		{"Clients", fields("connected_clients", s.budget.conns.Load(), "held_bytes", s.budget.all.Load())},
 		{"Persistence", fields("loading", 0)},
 		{"Replication", fields("role", "master")},
 		{"Cluster", fields("cluster_enabled", 1)},
@@ -53,7 +53,16 @@ func commandInfo(c *conn, args [][]byte) error {
 			specs = append(specs, named(name))
 		}
 	}
-	c.reply(func(dst []byte) []byte { return appendSpecs(dst, c.version, specs) })
+	size := argHeader
+	var scratch []byte
+	for i := range specs {
+		scratch = appendSpecs(scratch[:0], c.version, specs[i:i+1])
+		size += len(scratch)
+	}
+	if err := c.claim(size, forCommands); err != nil {
+		return err
+	}
+	c.reply(func(dst []byte) []byte { return appendSpecs(slices.Grow(dst, size), c.version, specs) })
 	return nil
 }
 

@@ -41,6 +41,9 @@ func dbSize(c *conn, _ [][]byte) error {
 	if err := c.needNode(); err != nil {
 		return err
 	}
+	if err := c.claim(c.server.groups*callCost, forAnswers); err != nil {
+		return err
+	}
 	var reqs []request.Request
 	for _, g := range c.covered() {
 		reqs = append(reqs, request.Request{Kind: request.Read, Group: g, Query: command.NewQuery(nil, command.Size)})
@@ -81,6 +84,9 @@ func scan(c *conn, args [][]byte) error {
 	s, err := parseScan(args)
 	if err == nil {
 		err = c.needNode()
+	}
+	if err == nil {
+		err = c.claim(int(s.count)*command.MaxKey, forCommands)
 	}
 	if err != nil {
 		return err

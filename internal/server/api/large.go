@@ -1,44 +1,132 @@
 package api
 
-import "github.com/tallyhoe/verdict/internal/model/command"
+import (
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
 
-// A command of a few hundred bytes can have a reply of 64 MiB, and every connection
-// has room for one command. So a large reply must also fit in the server's budget, or
-// a few connections could exhaust the node. It is refused and does not wait, because
-// the connections that hold the budget may never read.
+// A command of a few hundred bytes can have a reply of 64 MiB. So a large reply must
+// also fit in the server's budget, or a few connections could take all the room that
+// there is. It is refused and does not wait, because those that hold the budget may never read.
 
 // largeReply is the size above which a reply is large. That of a write, or of one key, never is.
 const largeReply = command.MaxResponse
 
-// charge adds size bytes of reply to k's cost. If they make a large reply for which
-// the server has no room, it makes k's reply an error instead, and returns false.
-func (c *conn) charge(k *call, size int) bool {
-	c.account.add(size)
-	if size > largeReply && c.account.overspends() {
-		c.account.add(-size)
+// seekLarge asks for n more bytes for a large reply, which the caller must add to the account at once.
+func (c *conn) seekLarge(n int) grant {
+	c.account.add(n)
+	overspends := c.account.overspends()
+	c.account.add(-n)
+	if overspends || c.seek(n, forCommands) != granted {
 		c.account.post()
-		k.form = noRoomForm
-		return false
+		return refused
 	}
-	k.cost += size
-	return true
+	return granted
 }
 
 func noRoomForm(dst []byte, _ *call) []byte { return appendFailure(dst, errNoRoom) }
 
-// widen gives more room to a read whose answer did not fit. The answer's size is not
-// known, so the room doubles each time, and a large read holds at most twice its need.
-func (c *conn) widen(k *call) {
-	query := k.request().Query
-	limit := min(max(2*query.Limit(), largeReply), command.MaxReply)
-	query.SetLimit(limit)
-	if limit == largeReply {
-		return // charged once it is known, since most need far less
+// recount brings k's cost up to date with what it holds and has reserved.
+func (c *conn) recount(k *call) {
+	cost := len(k.reqs)*callCost + cap(k.buf) + max(cap(k.request().Items), k.reserve) + k.kept + int(k.fetched)
+	c.account.add(cost - k.cost)
+	k.cost = cost
+}
+
+// mostBelowLarge is the most that the answer to a read takes, if it is not large.
+func (k *call) mostBelowLarge() int { return min(k.reserve+k.values*command.MaxValue, largeReply) }
+
+// lend lets a read have an answer that is larger than its reserve, which saves a client
+// that sends one command at a time a second round. Few reads use their loans, so
+// these are not charged. They have a limit of their own, and are made only while there is room for all.
+func (c *conn) lend(k *call) {
+	b, loan := c.account.budget, int64(k.mostBelowLarge())
+	if !b.within(forSpeed) {
+		return
 	}
-	c.charge(k, -k.extra)
-	k.extra = limit
-	if !c.charge(k, limit) {
-		k.values, k.extra = 0, 0 // it runs once more to keep its slot's order, and is not cramped again
-		query.SetLimit(0)
+	if b.lent.Add(loan) > b.total/2 {
+		b.lent.Add(-loan)
+		return
 	}
+	k.loan = loan
+	k.request().Query.SetLimit(largeReply)
+}
+
+// repay ends k's loan. What it has used must have been counted.
+func (c *conn) repay(k *call) {
+	if k.cost > smallRoom {
+		c.account.post()
+	}
+	c.account.budget.lent.Add(-k.loan)
+	k.loan = 0
+}
+
+// widen gives more room to a read whose answer did not fit, and reports whether it may run again yet.
+// The answer's size is not known, so the room doubles each time, and a large read holds at most twice its need.
+func (c *conn) widen(k *call) bool {
+	r := k.request()
+	limit := min(max(2*r.Query.Limit(), largeReply), command.MaxReply)
+	reserve, got := limit, notYet
+	if limit > largeReply {
+		got = c.seekLarge(reserve - k.reserve)
+	} else {
+		reserve = k.mostBelowLarge()
+		got = c.seek(reserve-k.reserve, forCommands)
+	}
+	switch {
+	case got == granted:
+	case r.Query.Limit() < smallAnswer:
+		limit, reserve = smallAnswer, smallAnswer
+	case got == notYet:
+		c.recheckSoon()
+		return false
+	default: // it runs once more to keep its slot's order, and is not cramped again
+		limit, reserve = 0, 0
+		k.form, k.values, r.Items = noRoomForm, 0, nil
+	}
+	r.Query.SetLimit(limit)
+	k.reserve = reserve
+	c.recount(k)
+	return true
+}
+
+// roomToShow returns about how large k's reply is, or 0 if it is small. A response can be much smaller than
+// its reply, since an error is stored as a code. If there is no room for the difference, k goes without its responses.
+func (c *conn) roomToShow(k *call) int {
+	size := 0
+	for i := range k.reqs {
+		if r := &k.reqs[i]; len(r.Response) > 0 && !r.LacksResponse() && size < command.MaxReply {
+			size += shownSize(r.Response)
+		}
+	}
+	size = min(size, command.MaxReply)
+	switch more := size - k.cost; {
+	case more <= smallAnswer:
+		return size
+	case size > largeReply && k.kind() == request.Fate:
+		if c.seekLarge(more) == granted {
+			return size
+		}
+	case c.seek(more, forAnswers) == granted:
+		return size
+	}
+	for i := range k.reqs {
+		k.reqs[i].Response = nil
+	}
+	if k.kind() == request.Fate {
+		k.form = noRoomForm
+	}
+	return 0
+}
+
+// shownSize returns the most that a response takes in a reply.
+func shownSize(response command.Response) (size int) {
+	for e := range response.All() {
+		size += argHeader + len(e.Reply) + len(e.Items) + count(e.Items.All())*argHeader
+		if e.Result.Kind != 0 {
+			var scratch [256]byte
+			size += len(appendResult(scratch[:0], 0, e.Result))
+		}
+	}
+	return size
 }

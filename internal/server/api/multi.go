@@ -49,19 +49,27 @@ func (c *conn) inMulti() bool { return c.tx != nil && c.tx.open }
 // endTransaction drops the queued commands and the watches.
 func (c *conn) endTransaction() {
 	if c.tx != nil {
-		c.server.budget.held.Add(-int64(c.tx.bytes))
+		c.account.aside -= int64(c.tx.bytes)
 		c.tx = nil
 	}
 }
 
-// growTransaction charges n more bytes, if they are within the limit. They count against the
+// smallTransaction is what a transaction may take without asking for room.
+const smallTransaction = smallRoom / 4
+
+// growTransaction charges n more bytes, if they are within the limit and have room. They count against the
 // server's budget but not the connection's account, which only replies may be needed to empty.
 func (c *conn) growTransaction(n int) error {
 	if c.tx.bytes+n > command.MaxBytes {
 		return errMultiTooLong
 	}
+	if c.tx.bytes+n > smallTransaction {
+		if err := c.awaitRoom(n, forInput); err != nil {
+			return err
+		}
+	}
 	c.tx.bytes += n
-	c.server.budget.held.Add(int64(n))
+	c.account.aside += int64(n)
 	return nil
 }
 
@@ -139,7 +147,9 @@ func errAbortedBy(err error) error {
 // refuse answers a command with an error, and aborts the transaction that it was to be a part of.
 func (c *conn) refuse(err error) {
 	if c.inMulti() {
-		c.tx.aborted = true
+		size := len(c.tx.queue)
+		c.tx.aborted, c.tx.queue, c.tx.bytes = true, nil, c.tx.bytes-size
+		c.account.aside -= int64(size)
 	}
 	c.fail(err)
 }
@@ -171,12 +181,14 @@ func (c *conn) enqueue(s *spec, args [][]byte) error {
 		return err
 	}
 	if !tx.aborted {
-		longer := tx.queue.With(q)
 		tx.steps += q.Steps()
-		if tx.steps > command.MaxSteps || c.growTransaction(len(longer)-len(tx.queue)) != nil {
+		if tx.steps > command.MaxSteps {
 			return errMultiTooLong
 		}
-		tx.queue = longer
+		if err := c.growTransaction(len(command.Queue(nil).With(q))); err != nil {
+			return err
+		}
+		tx.queue = tx.queue.With(q)
 	}
 	c.reply(func(dst []byte) []byte { return resp.AppendSimple(dst, "QUEUED") })
 	return nil

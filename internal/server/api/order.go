@@ -107,14 +107,15 @@ func (o *slotOrder) leave(k *call) (next leg) {
 	return next
 }
 
-// repeat returns the cramped head of a line, once the line is still. The reads
+func (o *slotOrder) isStill(slot int) bool { return o.lines[slot].running == 0 }
+
+// repeat returns the cramped head of a line that is still. The reads
 // behind it run again too, lest they show an older state than it does.
-func (o *slotOrder) repeat(k *call) (next leg) {
-	if l := o.lines[k.slot]; l.running == 0 {
-		k.state = held
-		next = l.releaseAlike()
-		o.lines[k.slot] = l
-	}
+func (o *slotOrder) repeat(k *call) leg {
+	l := o.lines[k.slot]
+	k.state = held
+	next := l.releaseAlike()
+	o.lines[k.slot] = l
 	return next
 }
 

@@ -14,8 +14,8 @@ const (
 	// maxArgs leaves room for a TXN that tests and sets the most keys allowed.
 	maxArgs = 10 * command.MaxKeys
 
-	// The input buffer doubles whenever a read fills it: up to busyInput, or
-	// as far as one command needs.
+	// The input buffer doubles whenever a read fills it: up to busyInput if
+	// memory is plentiful, or as far as one command needs.
 	idleInput = 4 << 10
 	busyInput = 256 << 10
 
@@ -43,12 +43,17 @@ func (c *conn) readLoop() {
 		parser: resp.Parser{MaxArgs: maxArgs, MaxBytes: command.MaxBytes},
 		input:  make([]byte, 0, idleInput),
 	}
+	c.mu.Lock()
+	r.noteInput()
+	c.post()
+	c.mu.Unlock()
 	if c.handshake() {
 		for !c.server.stopping.Load() && r.read() {
 		}
 	}
 	c.mu.Lock()
-	c.readDone = true
+	c.readDone, c.awaitsInput = true, false
+	c.lookahead, c.account.input, c.account.lookahead = lookahead{}, 0, 0
 	c.noteEnd()
 	c.dropUpcoming()
 	c.endTransaction()
@@ -74,15 +79,12 @@ func (r *reader) read() bool {
 			r.guestInput += n
 		}
 		r.input = r.input[:len(r.input)+n]
-		filled := len(r.input) == cap(r.input)
+		r.traffic.Add(int64(n))
 		if !r.executeAll() {
 			return false
 		}
 		if r.role == auth.Guest {
 			return r.guestInput < maxGuestInput && len(r.input) < cap(r.input)
-		}
-		if filled && (cap(r.input) < busyInput || len(r.input) == cap(r.input)) {
-			r.resize(2 * cap(r.input))
 		}
 		if r.active = true; !r.timed {
 			r.watchForRest()
@@ -100,39 +102,57 @@ func (r *reader) read() bool {
 func (r *reader) executeAll() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.patience = time.Time{}
-	rest := r.input
+	r.patience, r.awaitsInput = time.Time{}, false
+	r.account.lookahead = int64(r.lookahead.size())
+	rest, filled := r.input, len(r.input) == cap(r.input)
 	for !r.quit {
 		if len(r.batch) >= maxBatch {
 			r.submit()
 		}
-		if !r.account.hasRoom() {
-			r.await(r.account.hasRoom)
+		if !r.hasRoom() {
+			r.await(r.hasRoom)
 		}
-		args, n, err := r.parser.Next(r.args, rest)
-		switch r.args, rest = args, rest[n:]; {
-		case errors.Is(err, resp.ErrTooLarge):
-			r.refuseTooLarge(args)
-		case err != nil:
-			r.fail(failure("ERR " + err.Error()))
-			r.quit = true
-		case len(args) > 0:
-			r.execute(args)
-		}
+		n := r.executeNext(rest)
 		if n == 0 {
 			break
 		}
+		rest = rest[n:]
+		r.dropArgs()
 	}
 	if len(rest) < len(r.input) {
 		r.input = r.input[:copy(r.input, rest)]
 	}
+	if r.role != auth.Guest {
+		r.fitInput(filled)
+	}
 	r.submit()
+	r.awaitsInput = true
 	return !r.quit
 }
 
-func (r *reader) resize(size int) {
-	r.input = append(make([]byte, 0, size), r.input...)
-	r.args = nil // they point into the old buffer
+// executeNext executes the command at the front of rest, and returns how many bytes are done with.
+func (r *reader) executeNext(rest []byte) (n int) {
+	var err error
+	r.args, n, err = r.parser.Next(r.args, rest)
+	switch {
+	case errors.Is(err, resp.ErrTooLarge):
+		r.refuseUnread(r.args, errTooLarge)
+	case err != nil:
+		r.fail(failure("ERR " + err.Error()))
+		r.quit = true
+	case len(r.args) > 0:
+		if err := r.claimCommand(r.args); err != nil {
+			r.refuseUnread(r.args, err)
+		} else {
+			r.execute(r.args)
+		}
+	case n == 0 && len(rest) == cap(r.input) && r.role != auth.Guest:
+		if err := r.growForCommand(); err != nil {
+			r.args, n = r.parser.Abandon(r.args, rest)
+			r.refuseUnread(r.args, err)
+		}
+	}
+	return n
 }
 
 func (r *reader) watchForRest() {
@@ -144,16 +164,18 @@ func (r *reader) watchForRest() {
 func (r *reader) tryRest() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	defer r.post()
+	if !r.active {
+		r.args = nil
+		r.shrink()
+		r.noteInput()
+	}
 	if r.active || r.calls > 0 {
 		r.watchForRest()
 		return
 	}
-	if cap(r.input) > idleInput && len(r.input) < idleInput {
-		r.resize(idleInput)
-	}
-	r.args, r.batch, r.slots, r.timed = nil, nil, newSlotOrder(), false
-	r.finished.swap(nil) // which is empty, with no calls
-	r.collected = nil
+	r.timed = false
+	r.dropTables()
 	r.dropUpcoming()
 	r.sock.SetReadDeadline(time.Time{})
 }

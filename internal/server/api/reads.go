@@ -72,7 +72,7 @@ func readFailure(r *request.Request) failure {
 
 // newRead returns a call that reads the values of some keys of one slot, and then the facts of others.
 func (c *conn) newRead(slot int, values, facts [][]byte, f form) *call {
-	reserve := min(len(values)*int(c.guess)+len(facts)*command.ItemOverhead, largeReply)
+	reserve := min(c.claimAnswer(min(len(values)*int(c.guess), largeReply))+len(facts)*command.ItemOverhead, largeReply)
 	k := c.newCall(sizeOf(values)+sizeOf(facts)+reserve, f)
 	var q command.Query
 	switch {

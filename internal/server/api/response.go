@@ -50,19 +50,51 @@ func (c *conn) fetchResponses(headMayGrow bool) {
 			if !excused && !c.account.allows(c.account.held+size) {
 				return
 			}
-			c.fetch(k, size)
+			if !c.fetch(k, size) {
+				return
+			}
 		}
 		q.passed = k
 	}
 }
 
-// fetch asks for the size bytes of responses that k lacks. It does so even if the server
-// is stopping, for the writes have taken effect, and k cannot be dismissed.
-func (c *conn) fetch(k *call, size int64) {
-	k.state, k.fetched = fetching, size
+// roomToFetch asks for the room for k's responses. Only the head of the queue gives up
+// waiting for it, since the others lose nothing by waiting until they are the head.
+func (c *conn) roomToFetch(k *call, size int) grant {
+	isHead := k == c.queue.head
+	switch {
+	case c.broken:
+		return refused
+	case size > largeReply:
+		return c.seekLarge(size)
+	case isHead && size <= smallAnswer:
+		return granted
+	}
+	got := c.seek(size, forAnswers)
+	if got == refused && !isHead {
+		return notYet
+	}
+	return got
+}
+
+// fetch asks for the size bytes of responses that k lacks, unless it must wait for their room. It does
+// so even if the server is stopping, for the writes have taken effect, and k cannot be dismissed.
+func (c *conn) fetch(k *call, size int64) (started bool) {
+	got := c.roomToFetch(k, int(size))
+	if got == notYet {
+		c.recheckSoon()
+		return false
+	}
+	wanted := got == granted
+	if wanted {
+		k.fetched = size
+		c.queue.fetched += size
+		c.recount(k)
+	} else if k.kind() == request.Fate {
+		k.form = noRoomForm
+	}
+	k.state = fetching
 	k.request().Delayed = false // that has been noted
-	wanted := !c.broken && c.charge(k, int(size))
-	c.queue.fetched += size
 
 	all := &countdown{call: k}
 	all.left.Store(1) // for this function, so that k also finishes if nothing is asked
@@ -74,6 +106,7 @@ func (c *conn) fetch(k *call, size int64) {
 		}
 	}
 	all.Finished(nil)
+	return true
 }
 
 // A fetcher owns the fetch of one request's response.

@@ -73,6 +73,7 @@ type Server struct {
 	ctx      context.Context // ends with Shutdown
 	cancel   context.CancelFunc
 	running  sync.WaitGroup // connections
+	watching sync.Once      // for stalls
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -85,9 +86,9 @@ func New(cfg Config) *Server {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
-	s.budget.perConn, s.budget.total = connBudget, serverBudget
 	s.lobby.Patience = auth.Patience
 	s.shareFiles(lobby.FileLimit())
+	s.budget.perConn, s.budget.total, s.budget.stallAfter = connBudget, serverBudget, stallAfter
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -105,6 +106,7 @@ func (s *Server) Serve(l net.Listener) error {
 	if !s.unlessStopping(func() { s.listeners = append(s.listeners, l) }) {
 		return l.Close()
 	}
+	s.watching.Do(func() { go s.watchStalls() })
 	for {
 		sock, err := l.Accept()
 		switch {

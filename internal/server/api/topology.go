@@ -20,9 +20,7 @@ func mapReply(f func(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte)
 		if err := c.needNode(); err != nil {
 			return err
 		}
-		m := c.clusterMap()
-		c.reply(func(dst []byte) []byte { return f(dst, c, m, args) })
-		return nil
+		return c.replyIfRoom(func(dst []byte) []byte { return f(dst, c, c.clusterMap(), args) })
 	}
 }
 

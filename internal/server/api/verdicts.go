@@ -123,6 +123,9 @@ func fate(c *conn, args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if err := c.claim(len(args[4:])*callCost, forCommands); err != nil {
+		return err
+	}
 	reqs := make([]request.Request, len(args[4:]))
 	for i, word := range args[4:] {
 		reqs[i] = request.Request{Kind: request.Fate, Group: c.groupOf(slot), Term: term, ResponseRoom: questionRoom}

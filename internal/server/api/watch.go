@@ -37,8 +37,11 @@ func watchKeys(c *conn, args [][]byte) error {
 		if tx.watches[string(key)] != nil {
 			continue // the earlier watch covers more
 		}
-		if len(tx.watches) == command.MaxKeys || c.growTransaction(watchCost+len(key)) != nil {
+		if len(tx.watches) == command.MaxKeys {
 			return errMultiTooLong
+		}
+		if err := c.growTransaction(watchCost + len(key)); err != nil {
+			return err
 		}
 		if tx.watches == nil {
 			tx.watches = map[string]*watch{}

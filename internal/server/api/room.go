@@ -1,0 +1,160 @@
+package api
+
+import "time"
+
+// The budget slows connections down, but lets each have one command, and a command
+// or its reply can take megabytes. So there is also a hard limit, on every byte that
+// connections hold. Whatever would grow a connection first asks for room below it.
+// If there is none it waits, while connections that have stalled are closed (stall.go).
+// In the end it is refused, because those that hold the room may be waiting for more too.
+//
+// What is small needs no room. So all connections together hold at most twice the
+// budget, and smallShare more for each.
+
+// A ceiling is how much all connections may hold after one has grown, in quarters of
+// the budget. Each step of a command has a higher one than the step before, so
+// commands that have only begun cannot take the room that others need to end.
+type ceiling int64
+
+const (
+	forSpeed    ceiling = 3 // buffers that are larger than they need be
+	forKeeping  ceiling = 4 // above this, such buffers are given back
+	forInput    ceiling = 6 // commands that are not complete, and transactions before EXEC
+	forCommands ceiling = 7 // commands, and the answers to reads
+	forAnswers  ceiling = 8 // the responses to writes, and what clients and operators ask about the cluster
+)
+
+const (
+	// smallRoom is what a connection's commands and replies may take without asking.
+	smallRoom = 16 << 10
+	// smallAnswer is the room that the answer to one command gets without asking.
+	smallAnswer = 5 << 10
+	// smallShare is the most that a connection holds if it is given no room.
+	smallShare = idleInput + upcomingCost + 2*smallRoom
+
+	// recheckEvery is how often a connection looks for room, since what others give back raises no signal.
+	recheckEvery = 100 * time.Millisecond
+)
+
+// A grant is the answer to a request for room.
+type grant uint8
+
+const (
+	granted grant = iota
+	notYet
+	refused
+)
+
+// A shortage is a time in which a connection keeps asking for room, and gets none.
+type shortage struct{ began, latest time.Duration }
+
+// seek asks for n bytes of room, which the caller must add to the account at once.
+// A shortage outlasts a refusal, so that the commands of a pipeline do not each wait anew.
+func (c *conn) seek(n int, limit ceiling) grant {
+	if c.account.fits(n, limit) {
+		if n > smallRoom {
+			c.shortage = shortage{}
+		}
+		return granted
+	}
+	b, now := c.account.budget, c.server.uptime()
+	b.noteShortage()
+	if c.shortage.latest == 0 || now-c.shortage.latest > 10*recheckEvery {
+		c.shortage.began = now
+	}
+	c.shortage.latest = now
+	if now-c.shortage.began >= b.patience() || c.broken || c.server.hurrying.Load() {
+		return refused
+	}
+	return notYet
+}
+
+// recheckSoon has the writer advance again, for a call that waits for room.
+func (c *conn) recheckSoon() {
+	if c.willRecheck {
+		return
+	}
+	c.willRecheck = true
+	time.AfterFunc(recheckEvery, func() {
+		c.mu.Lock()
+		c.willRecheck = false
+		c.mu.Unlock()
+		c.wakeWriter.raise()
+	})
+}
+
+// isSmall reports whether the command that is being executed may take n more bytes without asking.
+func (c *conn) isSmall(n int) bool { return c.account.held+c.account.claimed+int64(n) <= smallRoom }
+
+// tryClaim sets n bytes aside for the command that is being executed, if it need
+// not wait for them. They are the command's until its call is admitted.
+func (c *conn) tryClaim(n int, limit ceiling) bool {
+	ok := c.isSmall(n) || c.account.fits(n, limit)
+	if ok {
+		c.account.claimed += int64(n)
+	}
+	return ok
+}
+
+// claim is tryClaim that waits. A small command is never refused: it
+// has its room at the latest when the replies before it have been sent.
+func (c *conn) claim(n int, limit ceiling) error {
+	if c.tryClaim(n, limit) {
+		return nil
+	}
+	got, large := notYet, c.account.claimed+int64(n) > smallRoom
+	c.await(func() bool {
+		if got = granted; !c.isSmall(n) {
+			got = c.seek(n, limit)
+		}
+		return got == granted || got == refused && large
+	})
+	if got == refused {
+		return errNoRoomToRun
+	}
+	c.account.claimed += int64(n)
+	return nil
+}
+
+// awaitRoom makes the reader wait for n bytes of room, which it must add to the account at once.
+func (c *conn) awaitRoom(n int, limit ceiling) error {
+	got := c.seek(n, limit)
+	if got == notYet {
+		c.await(func() bool {
+			got = c.seek(n, limit)
+			return got != notYet || c.server.stopping.Load() // the command has not begun
+		})
+	}
+	if got != granted {
+		return errNoRoomToRun
+	}
+	return nil
+}
+
+// claimAnswer returns the room that a command gets for its answer, if it would like to have want.
+// With too little, a read runs again and a transaction fetches its response.
+func (c *conn) claimAnswer(want int) int {
+	if want <= smallAnswer || c.tryClaim(want, forCommands) {
+		return want
+	}
+	return smallAnswer
+}
+
+// hasRoom reports whether the reader may go on to the next command.
+func (c *conn) hasRoom() bool {
+	return c.account.hasRoom() && (c.isSmall(callCost) || c.seek(callCost, forAnswers) == granted)
+}
+
+// replyIfRoom is reply for one that may be large though its command is small.
+func (c *conn) replyIfRoom(encode func(dst []byte) []byte) error {
+	reply := encode(nil)
+	if size := cap(reply); !c.tryClaim(size, forAnswers) {
+		reply = nil // which must not be held during the wait
+		if err := c.claim(size, forAnswers); err != nil {
+			return err
+		}
+		reply = encode(nil)
+	}
+	c.reply(func(dst []byte) []byte { return append(dst, reply...) })
+	return nil
+}

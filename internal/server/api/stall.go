@@ -1,0 +1,118 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// stallAfter is how long a client must neither send nor take a byte, while
+// the node waits for it, to have stalled.
+const stallAfter = 5 * time.Second
+
+// patience is how long a command waits for room: until those that had stalled when it came have been closed.
+func (b *budget) patience() time.Duration { return b.stallAfter * 3 / 2 }
+
+func (b *budget) noteShortage() {
+	if !b.short.Load() {
+		b.short.Store(true)
+	}
+}
+
+// A standstill is what was last seen of a connection that waits for its client.
+type standstill struct {
+	traffic     int64
+	undelivered int
+	since       time.Time
+	holds       int64
+}
+
+// watchStalls closes connections if the hard limit leaves no other way: some
+// command lacks room, and they have stalled with more than their share.
+func (s *Server) watchStalls() {
+	b := &s.budget
+	every := time.NewTicker(b.stallAfter / 10)
+	defer every.Stop()
+	var still map[*conn]standstill
+	for {
+		select {
+		case <-every.C:
+		case <-s.ctx.Done():
+			return
+		}
+		short := b.short.Swap(false)
+		if b.within(forKeeping) {
+			still = nil
+			continue
+		}
+		still = s.findStandstills(still)
+		if short {
+			s.closeStalled(still)
+		}
+	}
+}
+
+// findStandstills returns the connections that hold more than their share and wait for their clients.
+func (s *Server) findStandstills(earlier map[*conn]standstill) map[*conn]standstill {
+	var conns []*conn
+	s.eachConn(func(c *conn) { conns = append(conns, c) })
+	still := map[*conn]standstill{}
+	for _, c := range conns {
+		c.mu.Lock()
+		if now, ok := c.standstill(earlier[c]); ok {
+			still[c] = now
+		}
+		c.mu.Unlock()
+	}
+	return still
+}
+
+// standstill reports whether c holds more than its share and waits for its client, and since when nothing has moved.
+// A client that is owed a reply may rightly wait for that before it sends more.
+func (c *conn) standstill(earlier standstill) (now standstill, ok bool) {
+	b := c.account.budget
+	share := max(b.total/max(b.conns.Load(), 1), smallShare)
+	waitsForClient := c.out.sending > 0 || c.awaitsInput && c.calls == 0
+	if c.broken || !waitsForClient || c.account.all() <= share {
+		return now, false
+	}
+	now = standstill{traffic: c.traffic.Load(), undelivered: c.undelivered(), since: time.Now(), holds: c.account.all()}
+	if !earlier.since.IsZero() && now.traffic == earlier.traffic && now.undelivered == earlier.undelivered {
+		now.since = earlier.since
+	}
+	return now, true
+}
+
+// closeStalled closes those that hold most, until the rest are within the budget.
+func (s *Server) closeStalled(still map[*conn]standstill) {
+	b := &s.budget
+	var stalled []*conn
+	for c, seen := range still {
+		if time.Since(seen.since) >= b.stallAfter {
+			stalled = append(stalled, c)
+		}
+	}
+	slices.SortFunc(stalled, func(x, y *conn) int { return cmp.Compare(still[y].holds, still[x].holds) })
+	excess, closed, freed := b.all.Load()-b.total, 0, int64(0)
+	for _, c := range stalled {
+		if freed < excess && c.closeIfStill(still[c]) {
+			closed, freed = closed+1, freed+still[c].holds
+		}
+	}
+	if closed > 0 {
+		s.cfg.Logger.Warn("memory for clients has run out, so connections that held much of it and had stalled were closed",
+			"connections", closed, "bytes", freed)
+	}
+}
+
+// closeIfStill closes c unless something has moved since it was seen.
+func (c *conn) closeIfStill(seen standstill) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now, ok := c.standstill(seen); !ok || !now.since.Equal(seen.since) {
+		return false
+	}
+	c.broken, c.quit = true, true
+	c.rawSock.Close()
+	return true
+}

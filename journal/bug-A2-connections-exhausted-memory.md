@@ -1,0 +1,32 @@
+# A2. Connections could exhaust a node's memory
+
+**How it showed.** Connections sent one thing, and then stalled. The `reader` role was enough. 300 of them took a node to between 1.5 and 3 GiB, and more would have taken more.
+There were five ways: two `MGET`s of 4 MB, in 84 bytes; `COMMAND INFO` with 10,000 names; `FATE` for a transaction whose reply is mostly errors; `MULTI` without `EXEC`; and a command without its end.
+
+**Cause.** The budget only slowed connections down, and let each have one command, which can take megabytes. The input buffer was not counted at all. A transaction was counted but never refused.
+A reply of up to 4 MiB needed no room. `FATE` and `COMMAND INFO` were encoded before any test of their size.
+
+**Fix.** The budget stays as it was. Beside it there is a count of everything: also input, arguments, lookahead, and the unused parts of buffers and tables.
+Whatever would grow a connection first asks for room below a hard limit of twice the budget (`api/room.go`). What is small need not ask, so the bound is 1 GiB and 41 KiB for each connection.
+
+- Each step of a command has a higher ceiling than the one before: input, then the command, then a write's response. So commands that have only begun cannot take the room that others need to end.
+  When memory is short, a command asks at once for all the input that it may need. `TOPOLOGY` and `VERDICT` have the highest ceiling.
+- A read that is alone on its connection could always have an answer of 4 MiB that nobody had counted. That is now a loan, out of 256 MiB. Without one, a read that does not fit runs again.
+- While a command lacks room, connections that hold more than their share, and on which nothing has moved for five seconds, are closed (`api/stall.go`).
+- Those that hold the room may be moving slowly, or waiting for more themselves. So a wait ends after 7.5 s, with a refusal that is true.
+
+To refuse without ever closing would let a stalled client deny large commands to all others for ever. To close without ever refusing would need the closing of clients that make progress.
+
+**Cost.**
+
+- A node now closes authenticated connections, which it had promised never to do: only those that have stalled with more than their share, and only at the hard limit. Their unread replies are lost.
+- At the hard limit, large commands wait, and may get `NOTREADY`, `OOM`, or `COMMITTED` in place of a transaction's reply. Clients that hold the room and keep moving can make that last.
+- With over 256 lone reads in flight, or over 384 MiB held, a value that is larger than its connection expected takes a second round.
+- Replies are written 64 KiB at a time. BenchmarkPipeline took 837 and 924 ns for a command where it had taken 778, on a busy machine. A whole cluster's speed was not measured for this change alone.
+- `held_bytes` in `INFO` counts more than it did. No format changed.
+
+The count leaves out a connection's two goroutines, its TLS buffers and the kernel's socket buffers, none of which grows with what it sends. The process's size is up to twice what is live, because of the garbage collector.
+On a real node, the five ways peaked at 1.3 to 1.9 GiB with 300 connections, and at 1.4 to 2.3 GiB with 900. With 30,000 connections inside a test, 1.6 GiB were live, of which 1.1 were counted, and the process reached 3.3 GiB.
+
+**Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
+TestAClientThatMakesProgressIsNotClosedAtTheHardLimit and TestManyLargeCommandsTakeTurnsAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
