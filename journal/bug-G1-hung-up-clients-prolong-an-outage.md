@@ -22,4 +22,5 @@ Except on Linux, a hang-up behind input that the node is not reading is not noti
 
 **Tests.** TestClientsThatHangUpDuringAnOutageDoNotMakeItPermanent, TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory, TestClientsThatHaveHungUpKeepNoOperatorOut,
 TestAWriteAtTheEndOfTheInputIsAnsweredAfterAWait, TestTheOldestEndedConnectionGivesUpItsPlaceAndRunsNothingMore, TestEndedConnectionsAreGivenUpWhenMemoryIsShort,
-TestAWithdrawalEndsAllOfOneSourcesWritesAndNoOthers, TestWithdrawalsDoNotPutOffTheResendingOfALostForward, TestAQuestionThatNobodyWaitsForIsWithdrawn.
+TestAWithdrawalEndsAllOfOneSourcesWritesAndNoOthers, TestWithdrawalsDoNotPutOffTheResendingOfALostForward, TestAQuestionThatNobodyWaitsForIsWithdrawn,
+TestConnectionsThatAreGivenUpLeaveNothingBehindAndKeepTheirOrder.
