@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -199,8 +200,18 @@ func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
 	}
 }
 
-// tell sends node a verb that has work to do, and no reply.
+// maxTelling keeps a recovery's calls, one for each group, well within the lobby and the open
+// files of a peer that has this node's limit. Each call to recover makes one more to each survivor.
+func maxTelling() int { return max(lobby.Share(lobby.FileLimit()).PeerGuests/4, 1) }
+
+// tell sends node a verb that has work to do, and no reply. It waits for its turn.
 func (s *server) tell(ctx context.Context, node cluster.NodeID, verb string, arg any) error {
+	select {
+	case s.telling <- none{}:
+		defer func() { <-s.telling }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	n, _ := s.cached().Node(node)
 	if _, err := callNode[none](ctx, s, workTimeout, n, verb, arg); err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)

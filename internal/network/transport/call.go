@@ -81,12 +81,13 @@ func (t *Transport) Vet(ctx context.Context) error {
 	return nil
 }
 
-// answer serves one call.
-func (t *Transport) answer(c *conn) error {
+// answer serves one call, which leaves the lobby once its request has come.
+func (t *Transport) answer(c *conn, leave func()) error {
 	verb, body, err := c.readPair(maxRequest)
 	if err != nil {
 		return err
 	}
+	leave()
 	c.SetDeadline(time.Time{})
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()

@@ -42,7 +42,7 @@ func (t *Transport) serve(tcp *net.TCPConn) {
 	switch {
 	case err != nil:
 	case c.preamble.Lane == Calls:
-		err = t.answer(c)
+		err = t.answer(c, leave)
 	default:
 		leave()
 		err = t.receive(c)

@@ -90,7 +90,7 @@ type Transport struct {
 	self       atomic.Pointer[identity]
 	peers      atomic.Pointer[map[cluster.NodeID]*peer] // replaced under mu, never modified
 	neighbours atomic.Pointer[[]cluster.NodeID]
-	lobby      lobby.Lobby // handshakes and calls
+	lobby      lobby.Lobby // handshakes, and calls until their requests have come
 	outbound   sync.Map    // each link's connection, to the link; most peers have none
 	warnings   rate.Sometimes
 
