@@ -40,3 +40,15 @@ func TestRecoverAcceptsNoLossInAGroupThatNeedOnlyWait(t *testing.T) {
 	release()
 	same(t, dial(t, n1.Addr).served("GET", "seat"), "ann")
 }
+
+// With a node fewer, the same command returns within seconds.
+func TestRecoverDoesNotSitOutALongGrace(t *testing.T) {
+	mark.Large(t)
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Hour})
+	dial(t, o.Node("n1").Addr).expect("OK", "SET", "seat", "ann")
+	o.cutPower(o.Nodes()[:4]...)
+
+	o.run("recover", "--yes", "--timeout", "1m")
+	same(t, dial(t, o.Node("n1").Addr).served("GET", "seat"), "ann")
+}

@@ -90,6 +90,9 @@ func (s *server) recoveryTime(ctx context.Context, operator clockReading, outage
 	return s.agreedTime(ctx, operator, nodes, sources...)
 }
 
+// longestGrace is how much of the grace period a recovery sits out. The operator may vouch for the disks instead.
+const longestGrace = 15 * time.Second
+
 // lastingOutages returns the outages that two surveys agree on. One survey is not
 // of one instant, and can make an ordinary election look like a lost majority.
 func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]placement.Outage, error) {
@@ -100,7 +103,7 @@ func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]plac
 	}
 	wait := s.electionTimeout()
 	if slices.ContainsFunc(first, placement.Outage.Electing) {
-		wait = s.settings().Grace + 10*s.electionTimeout()
+		wait = min(s.settings().Grace, longestGrace) + 10*s.electionTimeout()
 	}
 	second, err := s.outagesAfter(ctx, wait, req)
 	if err != nil {
