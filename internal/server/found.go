@@ -123,6 +123,11 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes: %w", err)
 		}
 	}
+	if c.Restored != 0 {
+		if err := s.checkRestored(ctx, c.Map, slices.Concat(founders, emptied)); err != nil {
+			return nil, err
+		}
+	}
 	return c.Map, nil
 }
 

@@ -58,6 +58,27 @@ func (s *server) finishRestore(ctx context.Context, c Charter) (*cluster.Map, er
 	return s.handOut(ctx, &c, nodes)
 }
 
+// checkRestored fails if some group can never serve, because a majority of its nodes have restarted before they wrote it.
+func (s *server) checkRestored(ctx context.Context, m *cluster.Map, nodes []description) error {
+	reports, errs := each(nodes, func(d description) (placement.Report, error) {
+		r, err := call[report](ctx, s, workTimeout, d.Node.Peer, "report", reportRequest{})
+		return r.Report, err
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return fmt.Errorf("the cluster is founded, but may lack some of the backup; see 'verdict status': %w", err)
+	}
+	var lost []cluster.GroupID
+	for _, o := range placement.Outages(m, placement.See(m, reports)) {
+		if len(o.With(placement.Empty)) > len(o.Voters)/2 {
+			lost = append(lost, o.Group)
+		}
+	}
+	if len(lost) > 0 {
+		return fmt.Errorf("too few nodes have written %s of the backup, so stop every node, empty its folder, start it, and run restore again", placement.GroupNames(lost))
+	}
+	return nil
+}
+
 // isFounding reports whether m is just what a founding on its nodes makes.
 func isFounding(m *cluster.Map) bool {
 	want, err := placement.Found(m.Cluster, m.Nodes, len(m.Groups), m.Replicas)

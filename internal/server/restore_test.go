@@ -53,3 +53,20 @@ func TestInitRefusesNodesThatHaveLostTheirBackupToARestart(t *testing.T) {
 	}
 	r.must(r.admin(0, "restore-found", r.sendBackup()))
 }
+
+// One node has written the backup when the power fails. The others have lost it, so the group can never serve.
+func TestInitDoesNotCallARestoreFinishedThatTooFewNodesHaveWritten(t *testing.T) {
+	r := newRig(t, 3)
+	ask[none](r, 0, "found", r.sendBackup())
+	r.restart(1, 2)
+	if err := r.init(0); err == nil || !strings.Contains(err.Error(), "run restore again") {
+		t.Fatalf("init says %v", err)
+	}
+}
+
+func TestInitFinishesARestoreThatOneNodeHasLost(t *testing.T) {
+	r := newRig(t, 3)
+	ask[none](r, 0, "found", r.sendBackup())
+	r.restart(2)
+	r.must(r.init(0))
+}
