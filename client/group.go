@@ -87,19 +87,22 @@ func (g *group) lock(now settle.Time, cause error) {
 
 // unlock ends an event. Any read that it served is given the items.
 func (g *group) unlock(items []Item) {
+	g.endEvent()
 	var one [1]finished // the usual case, kept off the heap
-	callBack(g.endEvent(one[:0]), items)
+	callBack(g.release(one[:0]), items)
 }
 
-// endEvent releases the lock, and appends the callbacks that are to run to ready.
-func (g *group) endEvent(ready []finished) []finished {
+func (g *group) endEvent() {
 	for i := 0; i < len(g.unsent); i++ {
 		g.logic.Unsent(g.now, g.unsent[i])
 	}
 	g.unsent = g.unsent[:0]
 	g.arm()
 	g.wakeWaiter()
+}
 
+// release releases the lock, and appends the callbacks that are to run to ready.
+func (g *group) release(ready []finished) []finished {
 	ready = append(ready, g.finished...)
 	clear(g.finished)
 	g.finished = g.finished[:0]
@@ -186,8 +189,9 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*request
 		}
 		h.ticket = g.logic.Submit(g.now, r)
 	}
+	g.endEvent()
 	var one [1]finished
-	if ready := g.endEvent(one[:0]); len(ready) > 0 {
+	if ready := g.release(one[:0]); len(ready) > 0 {
 		g.client.callBackInStart(ready)
 	}
 	return h
@@ -199,7 +203,7 @@ func (c *Client) callBackInStart(ready []finished) {
 	const maxNested = 100
 	defer c.nested.Add(-1)
 	if c.nested.Add(1) > maxNested {
-		go callBack(append([]finished(nil), ready...), nil) // slices.Clone would move ready to the heap
+		go callBack(append([]finished(nil), ready...), nil)
 	} else {
 		callBack(ready, nil)
 	}
