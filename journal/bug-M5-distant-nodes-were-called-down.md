@@ -4,7 +4,7 @@
 
 **Cause.** Every call between nodes had one second. A call takes three round trips, or four with TLS.
 
-**Fix.** A call has its timeout and three round trips to connect. The round trip is the pings' latest. For a link that no ping has timed yet, it is the slowest that has been.
+**Fix.** A call has its timeout and three round trips to connect. The round trip is the longer of the pings' two measures, the latest and the least recent; the latest alone can be seconds old. For a link that no ping has timed yet, it is the slowest that has been.
 For nodes that share no group, and so never ping each other, it is at least a quarter of the election timeout. It counts as one second at most. Once connected, the call has its timeout again, and three times as long as connecting took.
 
 Stretching every call with the election timeout was rejected: `pending` then waits for seconds for a frozen node on a fast link.

@@ -100,15 +100,17 @@ func (s *server) tripTo(addr string) time.Duration {
 	}
 	links := s.neighbours.get(s.node.Neighbours)
 	i := slices.IndexFunc(links, func(link health.Report) bool { return link.Node == id })
-	if i >= 0 && links[i].Trips > 0 {
-		return min(links[i].Trip, longestTrip)
+	// When a link has just become slow, either measure may be the first to show it.
+	trip := func(link health.Report) time.Duration { return max(link.Trip, link.Lag) }
+	if i >= 0 && trip(links[i]) > 0 {
+		return min(trip(links[i]), longestTrip)
 	}
 	var slowest time.Duration
 	if i < 0 {
 		slowest = s.electionTimeout() / timeoutTrips
 	}
 	for _, link := range links {
-		slowest = max(slowest, link.Trip)
+		slowest = max(slowest, trip(link))
 	}
 	return min(slowest, longestTrip)
 }
