@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/list"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,7 @@ type call struct {
 	queued      bool
 	nextInQueue *call
 	nextInSlot  *call
+	lacking     *list.Element // its place in the connection's list of that name
 }
 
 const noSlot = -1
@@ -167,7 +169,7 @@ func (c *conn) dropUpcoming() {
 
 // recycle gives k to the pool, from which any connection may take it.
 func (k *call) recycle() {
-	if k.queued {
+	if k.queued || k.lacking != nil {
 		panic("api: a call that is still queued was recycled")
 	}
 	buf, items, class := k.buf[:0], k.one[0].Items[:0], k.class

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/list"
 	"net"
 	"slices"
 	"sync"
@@ -71,6 +72,7 @@ type conn struct {
 	upcoming  upcoming
 	collected []*call   // the last that were taken from finished
 	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped and incomplete
+	lacking   list.List // the incomplete calls that have yet to start their fetches
 	slots     slotOrder
 	batch     []*request.Request // run, but not yet submitted
 	room      <-chan struct{}    // if the Backend was busy at the last submission
@@ -213,6 +215,7 @@ func (c *conn) advance() {
 		}
 	}
 	c.fetchResponses(false)
+	c.fetchAhead()
 	if len(c.batch) > 0 {
 		c.room = c.server.backend.Submit(c.batch)
 		clear(c.batch)
@@ -263,6 +266,9 @@ func (c *conn) collect(k *call) {
 		c.repay(k)
 	}
 	k.state, k.incomplete = answered, k.canComplete()
+	if k.incomplete && k.lacking == nil {
+		k.lacking = c.lacking.PushBack(k)
+	}
 	if r := k.request(); r.Skipped {
 		k.state = held
 	} else if k.values > 0 && !r.Refused {

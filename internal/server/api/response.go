@@ -58,6 +58,27 @@ func (c *conn) fetchResponses(headMayGrow bool) {
 	}
 }
 
+// fetchAhead starts the fetches of calls that are ready behind one that is not. That one may wait for
+// another group until their responses have expired. Commands do not count against their room, since
+// those that fill the account may not be able to end first.
+func (c *conn) fetchAhead() {
+	if k := c.queue.nextToFetch(); k == nil || k.state == ready {
+		return
+	}
+	for e := c.lacking.Front(); e != nil; {
+		k := e.Value.(*call)
+		e = e.Next()
+		if k.state != ready {
+			continue
+		}
+		_, size := k.responseBytes()
+		if !c.account.allows(c.out.unsent()+c.queue.fetched+size) || !c.fetch(k, size) {
+			c.recheckSoon()
+			return
+		}
+	}
+}
+
 // roomToFetch asks for the room for k's responses. Only the head of the queue gives up
 // waiting for it, since the others lose nothing by waiting until they are the head.
 func (c *conn) roomToFetch(k *call, size int) grant {
@@ -93,7 +114,8 @@ func (c *conn) fetch(k *call, size int64) (started bool) {
 	} else if k.kind() == request.Fate {
 		k.form = noRoomForm
 	}
-	k.state = fetching
+	c.lacking.Remove(k.lacking)
+	k.state, k.lacking = fetching, nil
 	k.request().Delayed = false // that has been noted
 
 	all := &countdown{call: k}
