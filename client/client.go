@@ -42,8 +42,8 @@ type Options struct {
 	// within two election timeouts, so it is for batch jobs, and not for buyers.
 	//
 	// Without it, a request that no node takes finishes as [Overloaded] within two
-	// election timeouts, and sooner once the overload is plain. A write that is still
-	// not applied half a timeout after a change of leader finishes as [NotApplied].
+	// election timeouts, and sooner once the overload is plain. A write that a slow
+	// change of leader leaves no time to send again finishes as [NotApplied].
 	Patient bool
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish

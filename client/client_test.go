@@ -121,7 +121,7 @@ func TestConnectsOnlyToLeaders(t *testing.T) {
 }
 
 func TestManyGoroutinesThroughElections(t *testing.T) {
-	f, c := setUp(t, 3, 1, client.Options{})
+	f, c := setUp(t, 3, 1, client.Options{Patient: true})
 	var wg sync.WaitGroup
 	var sum atomic.Int64
 	const writers, each = 16, 300

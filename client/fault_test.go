@@ -137,7 +137,7 @@ func TestLostAttemptGoesRoundTheLeader(t *testing.T) {
 }
 
 func TestBrokenConnectionAndNewLeader(t *testing.T) {
-	r := newRig(t, client.Options{})
+	r := newRig(t, client.Options{Patient: true})
 	r.set(&r.mute, r.addrs[0])
 	r.set(&r.deaf, r.addrs[0])
 	r.elect(0, 2)

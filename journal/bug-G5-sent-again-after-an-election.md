@@ -4,8 +4,8 @@
 
 **Cause.** The client gave a write its verdict after an election only while its window was closed. A node that has served nothing refuses a write as `no-leader`, and marks nothing, so the window stayed open.
 
-**Fix.** Half an election timeout after the news of a leader, an older write that has no attempt open ends as `NotApplied`, whatever the window is. So does one whose attempt is refused later. It has the reason that the node gave, and `ErrOverloaded` only if that is `overloaded`.
+**Fix.** Half an election timeout after the news of a leader, an older write that has no attempt open ends as `NotApplied`, whatever the window is. So does one whose attempt is refused later, but a `term-closed` with no sign of overload has a whole timeout. With only half, `bench faults forwarded` on two busy cores refused 9,133 holds whose slowest first verdict took 146 ms. It has the reason that the node gave, and `ErrOverloaded` only if that is `overloaded`.
 
-**Cost.** A write whose `term-closed` comes over half a timeout after the news is no longer sent again, even without overload. Its caller must start again.
+**Cost.** A write whose `term-closed` comes over one timeout after the news is no longer sent again, even without overload. Its caller must start again.
 
-**Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.
+**Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection, TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.

@@ -73,7 +73,7 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 		g.catchUp(now, t.Node)
 	}
 	switch {
-	case r.Once || g.failoverIsDue(now, r) || why == outcome.Overloaded && g.expired(now, r):
+	case r.Once || g.tooLateToResend(now, r, why) || why == outcome.Overloaded && g.expired(now, r):
 		g.finish(now, r, outcome.Refusal(why))
 	case why == outcome.NoLeader || newTerm && why != outcome.Overloaded:
 		g.dispatch(now, r)

@@ -84,3 +84,19 @@ func TestByDefaultNoHeldWriteIsSilentForSeconds(t *testing.T) {
 		t.Errorf("a write that was never sent had its verdict after %v", waited)
 	}
 }
+
+// Nothing is overloaded, so the next answer takes about as long as this one did.
+func TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout(t *testing.T) {
+	for took, want := range map[time.Duration]string{
+		electionTimeout:              "n2 REQ a FAILFAST TERM 4",
+		electionTimeout + resolution: "a is not-applied term-closed",
+	} {
+		s := newStory(t)
+		s.submit('a', s.byDefault())
+		s.wait(resolution)
+		s.Leader(s.now, 2, 4, 2)
+		s.wait(took)
+		s.answer("n2 FATE a", termClosed)
+		s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", want)
+	}
+}

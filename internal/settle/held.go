@@ -161,6 +161,17 @@ func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	return g.cfg.Impatient && r.Started < g.elected && now-g.elected > max(g.cfg.ElectionTimeout, shortestTimeout)/2
 }
 
+// tooLateToResend reports whether r, which a node has just refused, needs that verdict because
+// of an election. If only its term has closed, and nothing is overloaded, the next answer
+// takes about as long as this one did. So the first may take half of the two timeouts.
+func (g *Group[T]) tooLateToResend(now Time, r *Request[T], why outcome.Reason) bool {
+	if !g.failoverIsDue(now, r) {
+		return false
+	}
+	calm := why == outcome.TermClosed && !g.window.Closed(now) && !g.lastingOverload(now)
+	return !calm || now-g.elected > max(g.cfg.ElectionTimeout, shortestTimeout)
+}
+
 // endFailover ends the writes that need their verdict after an election, and are parked or
 // blocked. A node that serves nothing sends no marks, so the window may well be open.
 func (g *Group[T]) endFailover(now Time) {
