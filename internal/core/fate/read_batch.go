@@ -35,6 +35,9 @@ type batch struct {
 	sends  int
 	sent   time.Duration // the last time
 
+	pieces    message.Pack // of a large reply, as far as they have come
+	piecesFor uint64       // names that reply
+
 	served, queryBytes, replyBytes int // of the replies so far
 }
 

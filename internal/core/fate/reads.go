@@ -87,18 +87,48 @@ func (rs *reads) send(b *batch) {
 	rs.w.Send(rs.view.group, rs.route, &b.Read)
 }
 
-func (rs *reads) reply(r *message.ReadReply) {
-	if r.Stream != rs.stream || len(rs.batches) == 0 || r.Serial != rs.batches[0].Serial {
+// oldest returns the batch with the given name, if it is the one whose reply is to be accepted next.
+func (rs *reads) oldest(stream, serial uint64) *batch {
+	if stream != rs.stream || len(rs.batches) == 0 || serial != rs.batches[0].Serial {
+		return nil
+	}
+	return &rs.batches[0]
+}
+
+// piece adds to a large reply, unless an earlier piece is missing.
+func (rs *reads) piece(p *message.ReadPiece) {
+	b := rs.oldest(p.Stream, p.Serial)
+	if b == nil {
 		return
 	}
-	b := &rs.batches[0]
+	if p.Offset == 0 && p.Reply != b.piecesFor {
+		b.pieces, b.piecesFor = make(message.Pack, 0, p.Size), p.Reply
+	}
+	if p.Reply == b.piecesFor && int(p.Offset) == len(b.pieces) {
+		b.pieces = append(b.pieces, p.Data...)
+	}
+}
+
+func (rs *reads) reply(r *message.ReadReply) {
+	b := rs.oldest(r.Stream, r.Serial)
+	if b == nil {
+		return
+	}
+	items, given := r.Items, r.Given
+	if r.Pieces != 0 {
+		if r.Pieces != b.piecesFor || len(b.pieces) < cap(b.pieces) {
+			rs.w.Mark("read.piece-lost")
+			return
+		}
+		items, given = b.pieces, true
+	}
 	if b.overlaps && r.Index < rs.index {
 		rs.w.Mark("read.out-of-order")
 		rs.unpack()
 		return
 	}
 	rs.index = r.Index
-	rs.deliver(b, r.Items)
+	rs.deliver(b, items, given)
 	if r.More {
 		return
 	}
@@ -110,8 +140,8 @@ func (rs *reads) reply(r *message.ReadReply) {
 	rs.endBatch()
 }
 
-// deliver answers the next of b's reads.
-func (rs *reads) deliver(b *batch, replies message.Pack) {
+// deliver answers the next of b's reads. If replies is given, an answer that is most of it is not copied.
+func (rs *reads) deliver(b *batch, replies message.Pack, given bool) {
 	counts := &rs.w.Tally
 	for items := range replies.All() {
 		if b.passed > 0 {
@@ -127,7 +157,12 @@ func (rs *reads) deliver(b *batch, replies message.Pack) {
 		b.served++
 		b.queryBytes += len(rd.req.Query)
 		b.replyBytes += len(items)
-		rd.req.Items, rd.req.Refused = append(rd.req.Items[:0], items...), false
+		if given && len(items) > len(replies)/2 {
+			rd.req.Items = slices.Clip(items)
+		} else {
+			rd.req.Items = append(rd.req.Items[:0], items...)
+		}
+		rd.req.Refused = false
 		counts.Reads++
 		counts.ReadLatency.Observe(rs.w.Since(rd.taken))
 		rs.waiting.Done(rd.req, true)

@@ -54,7 +54,8 @@ func samples() (messages []Message) {
 			Status: 1, Reason: 2, Position: outcome.Position{Group: 3, Term: 4, Index: 5, Offset: 6}, Result: outcome.Result{Kind: 3, N: -7},
 		}, []byte("t"), true}}},
 		&Read{1, 2, queries},
-		&ReadReply{Stream: 1, Serial: 2, Items: queries},
+		&ReadReply{Stream: 1, Serial: 2, Items: queries, Pieces: 3},
+		&ReadPiece{1, 2, 3, 4, 9, []byte("items")},
 		&Tail{&raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), To: n(1), From: n(2), Term: n(3), LogTerm: n(4), Index: n(5), Commit: n(6),
 			RejectHint: n(7), Reject: new(true), Context: []byte("c"),

@@ -77,6 +77,7 @@ const (
 	kindBehind
 	kindFetch
 	kindChunksWait
+	kindReadPiece
 	kinds
 )
 
@@ -116,6 +117,7 @@ var table = [kinds]struct {
 	kindAnswers:         {Data, func() Body { return new(Answers) }},
 	kindRead:            {Data, func() Body { return new(Read) }},
 	kindReadReply:       {Data, func() Body { return new(ReadReply) }},
+	kindReadPiece:       {Data, func() Body { return new(ReadPiece) }},
 	kindTail:            {Data, func() Body { return new(Tail) }},
 	kindRecount:         {Control, func() Body { return new(Recount) }},
 	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},

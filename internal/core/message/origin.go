@@ -235,6 +235,12 @@ type ReadReply struct {
 	// More says that the items for the next queries follow, before anything else
 	// can happen. Only within a node can that be so.
 	More bool
+
+	// Given says that the receiver may keep Items. That too is only so within a node.
+	Given bool
+
+	// Pieces, if not 0, names the pieces in which the items have been sent instead.
+	Pieces uint64
 }
 
 func (*ReadReply) kind() kind { return kindReadReply }
@@ -244,6 +250,30 @@ func (r *ReadReply) fields(c *codec) {
 	number(c, &r.Serial)
 	number(c, &r.Index)
 	blob(c, &r.Items)
+	number(c, &r.Pieces)
+}
+
+// maxReplySize is more than any reply has: one query's items, and those of the queries before it.
+const maxReplySize = 2 * command.MaxReply
+
+// A ReadPiece is some of the items of a reply that is too large for one turn. The ReadReply follows the last.
+type ReadPiece struct {
+	Stream, Serial uint64
+	Reply          uint64 // names the reply; a batch that is repeated may get two
+	Offset, Size   uint32 // of Data in the items, and of all of them
+	Data           []byte
+}
+
+func (*ReadPiece) kind() kind { return kindReadPiece }
+
+func (p *ReadPiece) fields(c *codec) {
+	number(c, &p.Stream)
+	number(c, &p.Serial)
+	number(c, &p.Reply)
+	number(c, &p.Offset)
+	number(c, &p.Size)
+	blob(c, &p.Data)
+	c.require(p.Size <= maxReplySize && int(p.Offset)+len(p.Data) <= int(p.Size))
 }
 
 // A Pack is a list of byte strings in one buffer, each after its uint32 length.

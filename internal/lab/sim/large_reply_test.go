@@ -68,3 +68,67 @@ func TestABacklogOfReadsIsAnsweredInSeveralTurns(t *testing.T) {
 		s.must(most < 8<<20, fmt.Sprintf("no turn answers 8 MiB, but one answered %d", most>>20))
 	})
 }
+
+// The reply to one MGET of 20 MB needs an election timeout to reach the outsider.
+func TestALargeReadIsAnsweredOnceThoughItsReplyIsSlow(t *testing.T) {
+	tellTimes(t, 1, 3, func(s *stage) {
+		plan := key(0, "plan")
+		s.expect(s.req(s.a, s.set(0, plan, strings.Repeat("p", 1_000_000))), outcome.Committed)
+		copies := 0
+		deliver := intercept[*message.ReadReply](s, s.leader, s.outsider)
+		keep := s.net.censor
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			kept := keep(from, to, m)
+			if kept {
+				copies++
+			}
+			return kept
+		}
+		c := s.plain(s.outsider, read(0, slices.Repeat([]string{plan}, 20)...))
+		s.pass(timeout * 9 / 10)
+		deliver()
+		s.expect(c, 0)
+		s.must(!c.Refused && copies == 1, fmt.Sprint("the leader encoded the reply once, not ", copies, " times"))
+	})
+}
+
+// No turn encodes much of a reply of 30 MB, and a write's answer need not wait for all of it.
+func TestALargeReplyLeavesInPiecesAndHoldsUpNoVerdict(t *testing.T) {
+	tellTimes(t, 1, 3, func(s *stage) {
+		readPlan := s.storePlan()
+		s.narrowLanes(8 * time.Nanosecond) // 1 Gbit/s
+		sent, most, total := map[time.Duration]int{}, 0, 0
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			if to == s.outsider.id {
+				var e message.Encoder
+				e.Add(m)
+				sent[s.now] += len(e.Frame())
+				most, total = max(most, sent[s.now]), total+len(e.Frame())
+			}
+			return false
+		}
+		c := s.plain(s.outsider, readPlan(30))
+		s.moment()
+		write := s.req(s.outsider, s.incr(0))
+		s.within(timeout/2, "the write is answered", write.answered)
+		s.within(4*timeout, "the read is answered", c.answered)
+		s.must(!c.Refused && most < 4<<20 && total < 31e6, fmt.Sprintf("the reply is sent once, in pieces, but %d MB were, and %d in one turn", total/1e6, most/1e6))
+	})
+}
+
+// A piece of the first reply is lost.
+func TestALargeReplyThatLostAPieceIsMadeAgain(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		readPlan, pieces := s.storePlan(), 0
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			_, is := m.Body.(*message.ReadPiece)
+			if is {
+				pieces++
+			}
+			return is && pieces == 3
+		}
+		c := s.plain(s.outsider, readPlan(6))
+		s.within(4*timeout, "the read is answered", c.answered)
+		s.must(!c.Refused, "the read is served")
+	})
+}

@@ -125,6 +125,8 @@ func describe(m *message.Message) string {
 		text = fmt.Sprintf("Chunk %d form %d seq %d last %v of %+v", body.Transfer, body.Form, body.Seq, body.Last, body.Meta)
 	case *message.Read:
 		text = fmt.Sprint("Read ", body.Serial)
+	case *message.ReadPiece:
+		text = fmt.Sprint("ReadPiece ", body.Serial, " at ", body.Offset)
 	case *message.ReadReply:
 		text = fmt.Sprint("ReadReply ", body.Serial)
 	default:
