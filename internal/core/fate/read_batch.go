@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -20,6 +21,9 @@ const (
 	// next is sent. Each batch costs a round of confirmation.
 	batchInterval = 5 * time.Millisecond
 	maxBatches    = 64
+
+	// A batch waits for so many large replies. Otherwise it could wait for ever if each were lost.
+	maxAwaited = 3
 )
 
 // A batch is reads that travel in one message.
@@ -35,8 +39,13 @@ type batch struct {
 	sends  int
 	sent   time.Duration // the last time
 
+	departure world.Departure // of that copy
+
 	pieces    message.Pack // of a large reply, as far as they have come
 	piecesFor uint64       // names that reply
+
+	awaited      uint64 // the large reply that it was last told to wait for
+	timesAwaited int    // how many different ones there have been
 
 	served, queryBytes, replyBytes int // of the replies so far
 }

@@ -25,7 +25,7 @@ type readRoute struct {
 // chooseRoute sets the route, and reports whether the batches in flight must be sent again.
 func (rs *reads) chooseRoute(locally bool) (resend bool) {
 	stays := locally && rs.staysHere()
-	overdue := len(rs.batches) > 0 && !stays && rs.w.Since(rs.batches[0].sent) >= rs.resendAfter()
+	overdue := len(rs.batches) > 0 && !stays && rs.overdue(&rs.batches[0])
 	if overdue && rs.route.To == rs.w.Self && rs.view.Leader != rs.w.Self && rs.term == rs.view.Term {
 		rs.w.Mark("read.local-replica-shunned")
 		rs.shunned = rs.w.Now.Running
@@ -37,6 +37,11 @@ func (rs *reads) chooseRoute(locally bool) (resend bool) {
 	resend = overdue || route != rs.route || rs.term != rs.view.Term
 	rs.route, rs.term = route, rs.view.Term
 	return resend
+}
+
+// overdue reports whether b or its reply may be lost. A batch that is still in this node's lane is not.
+func (rs *reads) overdue(b *batch) bool {
+	return rs.w.Since(b.sent) >= rs.resendAfter() && !rs.w.Waits(&b.departure, rs.route, message.Data)
 }
 
 func (rs *reads) crowded() bool { return len(rs.queue)+rs.waiting.Len() >= crowd }

@@ -34,7 +34,7 @@ type reads struct {
 	index     uint64        // of the state that gave the last reply
 	expansion int           // bytes of reply for each byte of query, in the last reply
 	answered  time.Duration // when a batch was last answered
-	advanced  time.Duration // the same, for one that had no room for all the reads
+	advanced  time.Duration // the same, for one that had no room for all the reads; or when a large reply was last on its way
 
 	readRoute
 }
@@ -82,7 +82,7 @@ func (rs *reads) flush(locally bool) {
 }
 
 func (rs *reads) send(b *batch) {
-	b.sent = rs.w.Now.Running
+	b.sent, b.departure = rs.w.Now.Running, world.Departure{}
 	b.sends++
 	rs.w.Send(rs.view.group, rs.route, &b.Read)
 }
@@ -106,6 +106,24 @@ func (rs *reads) piece(p *message.ReadPiece) {
 	}
 	if p.Reply == b.piecesFor && int(p.Offset) == len(b.pieces) {
 		b.pieces = append(b.pieces, p.Data...)
+		rs.await(b, p.Reply)
+	}
+}
+
+func (rs *reads) replyWaits(w *message.ReplyWaits) {
+	if b := rs.oldest(w.Stream, w.Serial); b != nil {
+		rs.await(b, w.Reply)
+	}
+}
+
+// await puts off the refusal of b's reads, and of those behind them, since a large reply is on its way.
+func (rs *reads) await(b *batch, reply uint64) {
+	if reply != b.awaited {
+		b.awaited = reply
+		b.timesAwaited++
+	}
+	if b.timesAwaited <= maxAwaited {
+		rs.advanced = rs.w.Now.Running
 	}
 }
 
@@ -133,7 +151,7 @@ func (rs *reads) reply(r *message.ReadReply) {
 		return
 	}
 	rs.answered, rs.roundTrip = rs.w.Now.Running, rs.w.Since(b.packed)
-	if b.partial || b.served < b.size {
+	if b.partial || b.served < b.size || b.awaited != 0 {
 		rs.advanced = rs.answered
 	}
 	rs.expansion = b.replyBytes / max(b.queryBytes, 1)
@@ -171,7 +189,7 @@ func (rs *reads) deliver(b *batch, replies message.Pack, given bool) {
 }
 
 // tick refuses the reads whose time is up. It counts from a read's arrival,
-// except in a backlog that is being worked off.
+// except in a backlog that is being worked off, and behind a large reply.
 func (rs *reads) tick() {
 	// Refuse a little before two election timeouts, to be sure of meeting them.
 	limit := 7 * rs.w.ElectionTimeout / 4

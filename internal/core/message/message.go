@@ -78,6 +78,7 @@ const (
 	kindFetch
 	kindChunksWait
 	kindReadPiece
+	kindReplyWaits
 	kinds
 )
 
@@ -118,6 +119,7 @@ var table = [kinds]struct {
 	kindRead:            {Data, func() Body { return new(Read) }},
 	kindReadReply:       {Data, func() Body { return new(ReadReply) }},
 	kindReadPiece:       {Data, func() Body { return new(ReadPiece) }},
+	kindReplyWaits:      {Control, func() Body { return new(ReplyWaits) }},
 	kindTail:            {Data, func() Body { return new(Tail) }},
 	kindRecount:         {Control, func() Body { return new(Recount) }},
 	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},

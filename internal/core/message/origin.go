@@ -276,6 +276,20 @@ func (p *ReadPiece) fields(c *codec) {
 	c.require(p.Size <= maxReplySize && int(p.Offset)+len(p.Data) <= int(p.Size))
 }
 
+// ReplyWaits answers a Read that is held up by a large reply: its own, or one that must leave first.
+type ReplyWaits struct {
+	Stream, Serial uint64
+	Reply          uint64 // names the large reply
+}
+
+func (*ReplyWaits) kind() kind { return kindReplyWaits }
+
+func (w *ReplyWaits) fields(c *codec) {
+	number(c, &w.Stream)
+	number(c, &w.Serial)
+	number(c, &w.Reply)
+}
+
 // A Pack is a list of byte strings in one buffer, each after its uint32 length.
 type Pack []byte
 

@@ -11,7 +11,7 @@ import (
 )
 
 // This file sends large replies to reads. Such a reply is long on its way, so its origin
-// asks again. Those copies are not answered. And the largest leave in pieces, as the lane
+// asks again. It is only told to wait. And the largest leave in pieces, as the lane
 // has room, so that they make no turn long and hold up no other message for long.
 
 const (

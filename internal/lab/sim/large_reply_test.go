@@ -132,3 +132,60 @@ func TestALargeReplyThatLostAPieceIsMadeAgain(t *testing.T) {
 		s.must(!c.Refused, "the read is served")
 	})
 }
+
+// A reply may have 64 MiB, at any node. This one has 50 MB, and its lane carries 1 Gbit/s. Nothing fails.
+func TestAReplyWithinTheLimitArrivesOverAGigabitLink(t *testing.T) {
+	tellTimes(t, 1, 3, func(s *stage) { s.expectServedOverLanes(8*time.Nanosecond, 50) })
+}
+
+// The same for one reply that goes whole and one that goes in pieces, with a second reply behind each.
+func TestLargeRepliesArriveOverANarrowLink(t *testing.T) {
+	tellTimes(t, 1, 3, func(s *stage) {
+		s.withoutSuspicion()
+		s.expectServedOverLanes(800*time.Nanosecond, 3, 1) // 10 Mbit/s
+		s.expectServedOverLanes(800*time.Nanosecond, 9, 1)
+	})
+}
+
+// expectServedOverLanes sends reads of so many MB each, and gives them little more time than the lane needs.
+func (s *stage) expectServedOverLanes(perByte time.Duration, sizes ...int) {
+	readPlan := s.storePlan()
+	defer s.dragFrom(s.leader, drag{perLaneByte: perByte})()
+	var reads []*call
+	for _, size := range sizes {
+		reads = append(reads, s.plain(s.outsider, readPlan(size)))
+		s.moment()
+	}
+	for i, c := range reads {
+		s.within(time.Duration(sizes[i])*1e6*perByte*11/10+timeout, "the read is answered", c.answered)
+		s.must(!c.Refused, fmt.Sprintf("the read of %d MB is served", sizes[i]))
+	}
+}
+
+// Every large reply is lost, though the leader says that it is on its way.
+func TestAReadWhoseRepliesNeverArriveIsRefused(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		readPlan := s.storePlan()
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			_, is := m.Body.(*message.ReadReply)
+			return is
+		}
+		c := s.plain(s.outsider, readPlan(1))
+		s.within(8*timeout, "the read is answered", c.answered)
+		s.must(c.Refused, "the read is refused")
+	})
+}
+
+// The outsider is cut off while a large reply is on its way.
+func TestACutEndsTheWaitForALargeReply(t *testing.T) {
+	tellTimes(t, 1, 3, func(s *stage) {
+		readPlan := s.storePlan()
+		s.narrowLanes(80 * time.Nanosecond)
+		c := s.plain(s.outsider, readPlan(20))
+		s.pass(3 * timeout)
+		s.must(!c.answered(), "the read still waits")
+		s.isolate(s.outsider)
+		s.within(3*timeout, "the read is answered", c.answered) // what has left the leader still arrives
+		s.must(c.Refused, "the read is refused")
+	})
+}

@@ -1,0 +1,15 @@
+# N3. A reply within the limit was always refused over a gigabit link
+
+**How it showed.** In the simulator, an `MGET` of 50 MB at a node without a replica got `REFUSED` every time, though the leader had confirmed and answered it. At 100 Mbit/s, 4 MB were enough.
+
+**Cause.** An origin refuses a read 1.75 election timeouts after it came. The reply needed longer than that to cross the link.
+
+**Fix.** That time now counts from the last sign that a large reply is on its way. One sign is a piece of it ([A5](bug-A5-one-large-read-answered-many-times.md)).
+The other is a short message in the control lane, with which the replica answers a copy of the read. It also covers a read that waits behind a large reply.
+A batch waits for at most three different replies, so it is still refused if each is lost. And an origin does not repeat a batch that is still in its own lane.
+
+A reply of under 64 KiB gets no such sign. If other groups' messages keep it in the lane for 1.75 timeouts, the read is still refused.
+
+**Cost.** One more kind of message, in the peer protocol's version 11. A read behind a large reply of its group can wait for as long as that reply travels, where it was refused.
+
+**Tests.** TestAReplyWithinTheLimitArrivesOverAGigabitLink, TestLargeRepliesArriveOverANarrowLink. TestAReadWhoseRepliesNeverArriveIsRefused and TestACutEndsTheWaitForALargeReply show that the wait ends.
