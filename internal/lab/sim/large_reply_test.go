@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -187,5 +188,38 @@ func TestACutEndsTheWaitForALargeReply(t *testing.T) {
 		s.isolate(s.outsider)
 		s.within(3*timeout, "the read is answered", c.answered) // what has left the leader still arrives
 		s.must(c.Refused, "the read is refused")
+	})
+}
+
+func (s *stage) saleThatReadsThePlan() *job {
+	queue := command.Queue(nil).
+		With(command.Queued{Write: command.NewTxn(nil, command.ReplySum).With(step(command.Add, soldKey, "", 1))}).
+		With(command.Queued{Query: s.storePlan()(1).query})
+	return &job{id: s.newID(0), write: command.NewMulti(nil, nil, queue), args: []string{"EXEC"}}
+}
+
+// A transaction's response of 1 MB needs four election timeouts to reach the outsider, which asks about it meanwhile.
+func TestALargeResponseIsSentOnceThoughItsLaneIsSlow(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		s.withoutSuspicion()
+		sale := s.saleThatReadsThePlan()
+		s.narrowLanes(800 * time.Nanosecond)
+		sent := s.countBytes(func(b message.Body) bool { _, is := b.(*message.Answers); return is })
+		c := s.exec(s.outsider, sale)
+		s.within(6*timeout, "the transaction is answered", c.answered)
+		s.must(len(c.Response) > 1e6 && *sent < 11e5, fmt.Sprintf("the response of %d bytes is sent once, but %d bytes were", len(c.Response), *sent))
+	})
+}
+
+// The same response is lost. It is sent again.
+func TestALargeResponseThatWasLostIsSentAgain(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		sale := s.saleThatReadsThePlan()
+		intercept[*message.Answers](s, s.leader, s.outsider)
+		c := s.exec(s.outsider, sale)
+		s.moment()
+		s.net.censor = nil
+		s.expect(c, outcome.Committed)
+		s.must(len(c.Response) > 1e6, "the transaction has its response")
 	})
 }
