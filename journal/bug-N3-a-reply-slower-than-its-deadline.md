@@ -6,7 +6,7 @@
 
 **Fix.** That time now counts from the last sign that a large reply is on its way. One sign is a piece of it ([A5](bug-A5-one-large-read-answered-many-times.md)).
 The other is a short message in the control lane, with which the replica answers a copy of the read. It also covers a read that waits behind a large reply.
-A batch waits for at most three different replies, so it is still refused if each is lost. And an origin does not repeat a batch that is still in its own lane.
+A batch waits for at most four different replies, so it is still refused if each is lost. And an origin does not repeat a batch that is still in its own lane.
 
 A reply of under 64 KiB gets no such sign. If other groups' messages keep it in the lane for 1.75 timeouts, the read is still refused.
 

@@ -22,8 +22,8 @@ const (
 	batchInterval = 5 * time.Millisecond
 	maxBatches    = 64
 
-	// A batch waits for so many large replies. Otherwise it could wait for ever if each were lost.
-	maxAwaited = 3
+	// A batch waits for so many large replies, or buffers for them. Otherwise it could wait for ever if each were lost.
+	maxAwaited = 4
 )
 
 // A batch is reads that travel in one message.
@@ -41,8 +41,7 @@ type batch struct {
 
 	departure world.Departure // of that copy
 
-	pieces    message.Pack // of a large reply, as far as they have come
-	piecesFor uint64       // names that reply
+	pieces *pieces // of a large reply, as far as they have come
 
 	awaited      uint64 // the large reply that it was last told to wait for
 	timesAwaited int    // how many different ones there have been

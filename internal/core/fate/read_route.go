@@ -41,7 +41,7 @@ func (rs *reads) chooseRoute(locally bool) (resend bool) {
 
 // overdue reports whether b or its reply may be lost. A batch that is still in this node's lane is not.
 func (rs *reads) overdue(b *batch) bool {
-	return rs.w.Since(b.sent) >= rs.resendAfter() && !rs.w.Waits(&b.departure, rs.route, message.Data)
+	return !b.joining() && rs.w.Since(b.sent) >= rs.resendAfter() && !rs.w.Waits(&b.departure, rs.route, message.Data)
 }
 
 func (rs *reads) crowded() bool { return len(rs.queue)+rs.waiting.Len() >= crowd }

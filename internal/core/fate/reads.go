@@ -65,6 +65,7 @@ func (rs *reads) add(req *request.Request) {
 // flush sends what it can, to this node's replica if that is fit to answer and
 // otherwise to the leader.
 func (rs *reads) flush(locally bool) {
+	rs.takeJoined()
 	for e, ok := rs.waiting.Next(); ok; e, ok = rs.waiting.Next() {
 		rs.queue = append(rs.queue, read{e.Request, e.Arrived, rs.w.Now.Running})
 	}
@@ -95,50 +96,14 @@ func (rs *reads) oldest(stream, serial uint64) *batch {
 	return &rs.batches[0]
 }
 
-// piece adds to a large reply, unless an earlier piece is missing.
-func (rs *reads) piece(p *message.ReadPiece) {
-	b := rs.oldest(p.Stream, p.Serial)
-	if b == nil {
-		return
-	}
-	if p.Offset == 0 && p.Reply != b.piecesFor {
-		b.pieces, b.piecesFor = make(message.Pack, 0, p.Size), p.Reply
-	}
-	if p.Reply == b.piecesFor && int(p.Offset) == len(b.pieces) {
-		b.pieces = append(b.pieces, p.Data...)
-		rs.await(b, p.Reply)
-	}
-}
-
-func (rs *reads) replyWaits(w *message.ReplyWaits) {
-	if b := rs.oldest(w.Stream, w.Serial); b != nil {
-		rs.await(b, w.Reply)
-	}
-}
-
-// await puts off the refusal of b's reads, and of those behind them, since a large reply is on its way.
-func (rs *reads) await(b *batch, reply uint64) {
-	if reply != b.awaited {
-		b.awaited = reply
-		b.timesAwaited++
-	}
-	if b.timesAwaited <= maxAwaited {
-		rs.advanced = rs.w.Now.Running
-	}
-}
-
 func (rs *reads) reply(r *message.ReadReply) {
 	b := rs.oldest(r.Stream, r.Serial)
 	if b == nil {
 		return
 	}
-	items, given := r.Items, r.Given
 	if r.Pieces != 0 {
-		if r.Pieces != b.piecesFor || len(b.pieces) < cap(b.pieces) {
-			rs.w.Mark("read.piece-lost")
-			return
-		}
-		items, given = b.pieces, true
+		rs.join(b, r)
+		return
 	}
 	if b.overlaps && r.Index < rs.index {
 		rs.w.Mark("read.out-of-order")
@@ -146,7 +111,7 @@ func (rs *reads) reply(r *message.ReadReply) {
 		return
 	}
 	rs.index = r.Index
-	rs.deliver(b, items, given)
+	rs.deliver(b, r.Items, r.Given)
 	if r.More {
 		return
 	}

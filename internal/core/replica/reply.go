@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -40,6 +41,13 @@ type largeReply struct {
 	inLane    time.Duration   // when that was last seen in its lane
 }
 
+// anyRoute returns the key of id's large reply. An origin may change its route for a
+// moment, and a second reply along that route would only compete with the first.
+func (id batchID) anyRoute() batchID {
+	id.back.Via = 0
+	return id
+}
+
 // sendReply sends reply to another node. It may take the items away.
 func (r *Replica) sendReply(back message.Route, reply *message.ReadReply) {
 	if len(reply.Items) < largeReplySize {
@@ -47,7 +55,7 @@ func (r *Replica) sendReply(back message.Route, reply *message.ReadReply) {
 		return
 	}
 	l := &largeReply{batchID: batchID{back, reply.Stream, reply.Serial}, name: r.w.Nonce(), index: reply.Index, inLane: r.w.Now.Running}
-	r.reads.large[l.batchID] = l
+	r.reads.large[l.anyRoute()] = l
 	if len(reply.Items) <= maxWholeReply {
 		r.w.Send(r.group, back, reply)
 		return
@@ -84,7 +92,7 @@ func (r *Replica) sendPieces() (more bool) {
 func (r *Replica) replyAhead(back message.Route, read *message.Read) *largeReply {
 	bytes := 0
 	for _, l := range r.reads.unsent {
-		if l.back == back && l.stream == read.Stream {
+		if l.back.To == back.To && l.stream == read.Stream {
 			return l
 		}
 		bytes += len(l.items)
@@ -93,11 +101,23 @@ func (r *Replica) replyAhead(back message.Route, read *message.Read) *largeReply
 		return nil
 	}
 	for query := range read.Queries.All() {
-		if q := command.Query(query); q.HasKeys() && q.Limit() > maxWholeReply {
+		if mayBeHuge(query) {
 			return r.reads.unsent[0]
 		}
 	}
 	return nil
+}
+
+// awaitedBy returns the name of the large reply, or of the buffer for one, that holds up a batch. It is 0 if none does.
+func (r *Replica) awaitedBy(back message.Route, read *message.Read) uint64 {
+	id := batchID{back, read.Stream, read.Serial}
+	if l := cmp.Or(r.reads.large[id.anyRoute()], r.replyAhead(back, read)); l != nil {
+		return l.name
+	}
+	if b := r.reads.buffer; b != nil && b.batchID == id {
+		return b.name
+	}
+	return 0
 }
 
 // tickReplies forgets a reply one election timeout after it has left. If it is asked for after that, it was lost.

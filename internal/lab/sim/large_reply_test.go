@@ -141,7 +141,7 @@ func TestAReplyWithinTheLimitArrivesOverAGigabitLink(t *testing.T) {
 
 // The same for one reply that goes whole and one that goes in pieces, with a second reply behind each.
 func TestLargeRepliesArriveOverANarrowLink(t *testing.T) {
-	tellTimes(t, 1, 3, func(s *stage) {
+	tell(t, 3, func(s *stage) {
 		s.withoutSuspicion()
 		s.expectServedOverLanes(800*time.Nanosecond, 3, 1) // 10 Mbit/s
 		s.expectServedOverLanes(800*time.Nanosecond, 9, 1)
@@ -221,5 +221,18 @@ func TestALargeResponseThatWasLostIsSentAgain(t *testing.T) {
 		s.net.censor = nil
 		s.expect(c, outcome.Committed)
 		s.must(len(c.Response) > 1e6, "the transaction has its response")
+	})
+}
+
+// The link between the leader and the outsider breaks in the middle of a large reply. A peer can relay.
+func TestALargeReplyIsMadeAgainThroughARelay(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		readPlan := s.storePlan()
+		s.narrowLanes(8 * time.Nanosecond)
+		c := s.plain(s.outsider, readPlan(12))
+		s.pass(timeout / 5)
+		s.unlink(s.leader, s.outsider)
+		s.within(6*timeout, "the read is answered", c.answered)
+		s.must(!c.Refused, "the read is served")
 	})
 }

@@ -257,3 +257,23 @@ func TestALongRoundTripIsNotTakenForSilence(t *testing.T) {
 		t.Error("frames are still taken when the beat is overdue")
 	}
 }
+
+// A sender that believed in such a backlog would wait for it for ever.
+func TestAPeerThatHasStoppedReadingHasNoBacklog(t *testing.T) {
+	a, b := pair(t, Config{})
+	a.Send(2, Control, nil)
+	b.next(t)
+	used := a.linkTo(Control)
+	used.mu.Lock()
+	c := used.out.conn
+	used.mu.Unlock()
+	l := &link{lane: Data, out: &outbound{conn: c, flushing: true}}
+	l.send([][]byte{make([]byte, 1<<20)})
+	if taken, waiting := l.backlog(); taken != headerSize+1<<20 || waiting < int(taken) {
+		t.Errorf("the lane has taken %d bytes, and %d wait", taken, waiting)
+	}
+	l.silence.Store(silenceLimit)
+	if _, waiting := l.backlog(); waiting != 0 {
+		t.Errorf("%d bytes wait for a peer that does not read", waiting)
+	}
+}

@@ -1,0 +1,77 @@
+package fate
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+)
+
+// This file is an origin's part in a large reply: it waits for it, and puts its pieces together.
+
+// pieces are the first few of one reply, with none missing.
+type pieces struct {
+	name       uint64
+	list       [][]byte
+	have, size int // bytes
+
+	// Joining them takes too long for a turn. The task has list and whole until it is done.
+	joining world.Task
+	whole   message.ReadReply
+}
+
+func (rs *reads) piece(p *message.ReadPiece) {
+	b := rs.oldest(p.Stream, p.Serial)
+	if b == nil || b.joining() {
+		return
+	}
+	if p.Offset == 0 && (b.pieces == nil || b.pieces.name != p.Reply) {
+		b.pieces = &pieces{name: p.Reply, size: int(p.Size)}
+	}
+	if ps := b.pieces; ps != nil && ps.name == p.Reply && ps.have == int(p.Offset) {
+		ps.list, ps.have = append(ps.list, p.Data), ps.have+len(p.Data)
+		rs.await(b, p.Reply)
+	}
+}
+
+func (b *batch) joining() bool { return b.pieces != nil && b.pieces.joining != nil }
+
+// join takes the reply that follows the last piece. If one is missing, the batch is sent again in time.
+func (rs *reads) join(b *batch, r *message.ReadReply) {
+	ps := b.pieces
+	if ps == nil || ps.name != r.Pieces || ps.have != ps.size || b.joining() {
+		rs.w.Mark("read.piece-lost")
+		return
+	}
+	ps.whole = message.ReadReply{Stream: r.Stream, Serial: r.Serial, Index: r.Index, Given: true}
+	ps.joining = rs.w.Go(func() { ps.whole.Items, ps.list = slices.Concat(ps.list...), nil })
+}
+
+// takeJoined accepts the oldest batch's reply once its pieces are joined.
+func (rs *reads) takeJoined() {
+	if len(rs.batches) == 0 || !rs.batches[0].joining() {
+		return
+	}
+	if ps := rs.batches[0].pieces; ps.joining.Done() {
+		rs.reply(&ps.whole)
+	} else {
+		rs.advanced = rs.w.Now.Running
+	}
+}
+
+func (rs *reads) replyWaits(w *message.ReplyWaits) {
+	if b := rs.oldest(w.Stream, w.Serial); b != nil {
+		rs.await(b, w.Reply)
+	}
+}
+
+// await puts off the refusal of b's reads, and of those behind them, since a large reply is on its way.
+func (rs *reads) await(b *batch, reply uint64) {
+	if reply != b.awaited {
+		b.awaited = reply
+		b.timesAwaited++
+	}
+	if b.timesAwaited <= maxAwaited {
+		rs.advanced = rs.w.Now.Running
+	}
+}
