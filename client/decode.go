@@ -16,6 +16,7 @@ type answer struct {
 	outcome.Outcome // no Status if the command was rejected
 	retryAfter      time.Duration
 	err             error // the error reply, or a committed command's
+	crowded         bool  // the connection is full of commands that wait for the group
 }
 
 // decodeAnswer reads a reply to REQ or CANCEL, or one element of a reply to FATE.
@@ -62,7 +63,7 @@ func errorAnswer(e ServerError) answer {
 		a.Status = outcome.Ahead
 	case "ERR", "CROSSSLOT", "NOAUTH", "NOPERM":
 	default:
-		a.Status = Unknown
+		a.Status, a.crowded = Unknown, strings.HasPrefix(string(e), "NOTREADY this connection is full")
 	}
 	return a
 }

@@ -103,7 +103,7 @@ func (g *Group[T]) Served(now Time, t Ticket) {
 
 func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outcome.Outcome) {
 	if p := g.route.peer(node); p != nil {
-		p.leaderless = false
+		p.leaderless, p.crowded = false, 0
 	}
 	g.progress = now
 	g.finish(now, r, o)
@@ -118,6 +118,20 @@ func (g *Group[T]) Failed(now Time, t Ticket) {
 	} else if t.serial == r.latest && r.at != 0 {
 		g.leave(now, t.Node, r)
 		g.ask()
+	}
+}
+
+// Crowded reports that a node did not take an attempt or a question, because the connection is full of
+// others that wait for the group. That says nothing of earlier attempts. Nor has the node failed:
+// to move what it holds to another would only fill that one's connection too.
+func (g *Group[T]) Crowded(now Time, t Ticket) {
+	if p := g.route.peer(t.Node); p != nil {
+		p.crowded = now
+	}
+	if r := g.pending.find(t); r == nil {
+		g.bury(now, t.Node)
+	} else if t.serial == r.latest && r.at != 0 {
+		g.park(now, r, g.cfg.ElectionTimeout)
 	}
 }
 

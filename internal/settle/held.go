@@ -128,7 +128,7 @@ func (g *Group[T]) serve(now Time, l *line) {
 
 func (g *Group[T]) serveLoose(now Time) {
 	l := &g.held.loose
-	for r := g.oldest(l); r != nil && !g.full(now, 0) && !g.awaitsLeader(g.route.best()); r = g.oldest(l) {
+	for r := g.oldest(l); r != nil && !g.full(now, 0) && !g.awaitsLeader(now, g.route.best()); r = g.oldest(l) {
 		g.dispatch(now, r)
 	}
 }
@@ -136,8 +136,12 @@ func (g *Group[T]) serveLoose(now Time) {
 // awaitsLeader reports whether loose requests are to be held, and not sent to p. No node may
 // refuse them, so without a leader they would fill a connection that other groups need too.
 // A few go all the same: their answers tell whether p is cut off, or has found a leader.
-func (g *Group[T]) awaitsLeader(p *peer) bool {
-	noLeader := g.route.leader == 0 || p.leaderless
+// A node that is crowded gets those few only once in an election timeout.
+func (g *Group[T]) awaitsLeader(now Time, p *peer) bool {
+	if p.crowded != 0 && p.usable() && now-p.crowded < g.cfg.ElectionTimeout {
+		return true
+	}
+	noLeader := g.route.leader == 0 || p.leaderless || p.crowded != 0
 	return noLeader && p.usable() && p.out+p.orphans >= window.Least
 }
 

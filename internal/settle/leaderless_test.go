@@ -52,3 +52,27 @@ func TestACommitShowsThatANodeKnowsOfALeader(t *testing.T) {
 		t.Errorf("%d were sent", sent)
 	}
 }
+
+// The node has a leader, but its connection is full of what waits for the group.
+func TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore(t *testing.T) {
+	s := newStory(t)
+	s.wait(electionTimeout)
+	s.submit('a', resumed)
+	s.submit('b', resumed)
+	s.Crowded(s.now, s.latestAttempt("b"))
+	s.lines = nil
+	for range 1000 {
+		s.submit('c', resumed)
+	}
+	s.wait(10 * electionTimeout)
+	if sent := s.count("REQ"); sent == 0 || sent > window.Least || s.count("REQ a") > 0 {
+		t.Fatalf("%d were sent, %d of them what the node held", sent, s.count("REQ a"))
+	}
+	if s.hasEnded("b") {
+		t.Fatal("the write that was turned away has ended")
+	}
+	s.Leader(s.now, 3, 4, 3)
+	if sent := s.count("n3 REQ c"); sent < 1000-window.Least {
+		t.Errorf("%d were sent at the news of a leader", sent)
+	}
+}

@@ -38,6 +38,7 @@ type peer struct {
 	fallback bool
 
 	leaderless bool // its latest word is that it knows of no leader
+	crowded    Time // when it last turned a request away because too many wait for the group; zero once it serves
 }
 
 func (p *peer) usable() bool { return !p.failed && !p.Silent }
@@ -88,7 +89,7 @@ func (r *route) follow(term uint64, leader cluster.NodeID) {
 	r.include(leader)
 	r.peer(leader).failed = false
 	for i := range r.peers {
-		r.peers[i].leaderless = false
+		r.peers[i].leaderless, r.peers[i].crowded = false, 0
 		if p := &r.peers[i]; p.node != leader {
 			p.orphans = 0
 		}

@@ -43,7 +43,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	} else {
 		p = g.route.best()
 	}
-	if r.state == loose && g.awaitsLeader(p) {
+	if r.state == loose && g.awaitsLeader(now, p) {
 		g.hold(r)
 		return
 	}

@@ -31,6 +31,7 @@ type call struct {
 	reserve int   // bytes set aside for the answer
 	cost    int   // as charged to the connection
 	weight  int   // in its connection's backlog
+	load    int32 // in its group's, on a tagged connection
 	kept    int   // bytes that its form keeps
 	loan    int64 // see lend
 	fetched int64 // bytes of responses that it has asked for, which are part of its cost

@@ -76,6 +76,8 @@ type conn struct {
 	slots     slotOrder
 	batch     []*request.Request // run, but not yet submitted
 	room      <-chan struct{}    // if the Backend was busy at the last submission
+	loads     []groupLoad        // if tagged
+	overfull  bool               // the command that is being executed found the account full
 	throttle  throttle
 	account   account
 	guess     guess
@@ -149,6 +151,9 @@ func (c *conn) start(k *call) {
 	}
 	failFast := k.request().FailFast
 	c.admit(k)
+	if c.tagged {
+		c.noteStart(k)
+	}
 	if k.slot == noSlot || c.slots.enter(k) {
 		c.run(leg{head: k, n: 1})
 	} else if !c.slots.hasRoom() {
@@ -229,7 +234,7 @@ func (c *conn) advance() {
 
 // post charges what the connection holds and does not use, and posts the account.
 func (c *conn) post() {
-	spare := c.out.spare() + (c.mostCalls-c.calls)*tableCost
+	spare := c.out.spare() + (c.mostCalls-c.calls)*tableCost + len(c.loads)*groupLoadCost
 	if c.tx != nil {
 		spare += cap(c.tx.queue) - len(c.tx.queue)
 	}
@@ -240,7 +245,7 @@ func (c *conn) post() {
 // dropTables gives back what has grown with the number of calls. There must be none.
 func (c *conn) dropTables() {
 	c.finished.swap(nil)
-	c.batch, c.collected, c.slots, c.mostCalls = nil, nil, newSlotOrder(), 0
+	c.batch, c.collected, c.loads, c.slots, c.mostCalls = nil, nil, nil, newSlotOrder(), 0
 }
 
 // headMayGrow reports whether the head of the queue may take all the room it needs.
@@ -260,6 +265,9 @@ func (c *conn) collect(k *call) {
 	if k.state == fetching {
 		k.state, k.incomplete = ready, false
 		return
+	}
+	if k.load > 0 {
+		c.noteAnswer(k)
 	}
 	c.recount(k)
 	if k.loan > 0 {

@@ -54,6 +54,9 @@ func (c *conn) startExec(a attempt, f form) error {
 			return nil
 		}
 	}
+	if err := c.refuseIfWaiting(c.groupOf(tx.slot), a); err != nil {
+		return err
+	}
 	k := c.newCall(len(guards)+len(tx.queue), f)
 	k.slot, k.buf = tx.slot, command.NewMulti(k.buf, guards, tx.queue)
 	k.reserve = c.claimAnswer(min(c.responseGuess(), command.MaxResponse))

@@ -142,7 +142,11 @@ func (c *conn) claimAnswer(want int) int {
 
 // hasRoom reports whether the reader may go on to the next command.
 func (c *conn) hasRoom() bool {
-	return c.account.hasRoom() && (c.isSmall(callCost) || c.seek(callCost, forAnswers) == granted)
+	c.overfull = !c.account.hasRoom()
+	if c.overfull && !c.hasRoomBesideWaiting() {
+		return false
+	}
+	return c.isSmall(callCost) || c.seek(callCost, forAnswers) == granted
 }
 
 // replyIfRoom is reply for one that may be large though its command is small.

@@ -17,6 +17,7 @@ import (
 
 // Each connection sends one thing that the limits allow, and then neither writes nor reads.
 func TestManyStalledConnectionsStayNearTheServersBudget(t *testing.T) {
+	mark.Large(t)
 	const total, conns, slack = 16 << 20, 64, 1 << 20
 	id, value := testID(1), strings.Repeat("v", 1_000_000)
 	mset := encode("MSET" + strings.Repeat(" a "+value, 4))

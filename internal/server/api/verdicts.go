@@ -66,6 +66,9 @@ func (c *conn) startTxn(s *spec, args [][]byte, a attempt, f form) error {
 	if err == nil {
 		err = c.needNode()
 	}
+	if err == nil {
+		err = c.refuseIfWaiting(c.groupOf(k.slot), a)
+	}
 	if err != nil {
 		k.recycle()
 		return err
@@ -100,6 +103,9 @@ func cancel(c *conn, args [][]byte) error {
 		return err
 	}
 	slot, err := c.route(args[1:2])
+	if err == nil {
+		err = c.refuseIfWaiting(c.groupOf(slot), attempt{})
+	}
 	if err != nil {
 		return err
 	}
@@ -120,6 +126,9 @@ func fate(c *conn, args [][]byte) error {
 		return err
 	}
 	slot, err := c.route(args[1:2])
+	if err == nil {
+		err = c.refuseIfWaiting(c.groupOf(slot), attempt{})
+	}
 	if err != nil {
 		return err
 	}

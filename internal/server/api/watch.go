@@ -26,6 +26,9 @@ type watch struct {
 func watchKeys(c *conn, args [][]byte) error {
 	tx, keys := c.transaction(), args[1:]
 	slot, err := c.route(keys)
+	if err == nil {
+		err = c.refuseIfWaiting(c.groupOf(slot), attempt{})
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// Writes and questions for a group that cannot serve keep their room for as long as it waits. If they
+// fill a tagged connection, it is still read: the other groups get a little room besides, and
+// further commands for the waiting ones are refused. Reads and FAILFAST writes need no refusal
+// here, since the node ends them in time.
+
+// errGroupWaits begins with the words that the Go client knows it by.
+const errGroupWaits failure = "NOTREADY this connection is full of commands for groups that wait, and the key's is one; this command was not executed, so send it again later"
+
+// A groupLoad is a tagged connection's unanswered writes and questions for one group.
+type groupLoad struct {
+	cost  int32
+	moved bool          // it was empty or has had an answer, after since was set
+	waits bool          // as last judged
+	since time.Duration // of the server's uptime
+}
+
+const groupLoadCost = 16
+
+// noteStart adds a tagged call to its group's load.
+func (c *conn) noteStart(k *call) {
+	if k.kind() == request.Read {
+		return
+	}
+	if c.loads == nil {
+		c.loads = make([]groupLoad, c.server.groups)
+	}
+	load := &c.loads[k.request().Group]
+	load.moved = load.moved || load.cost == 0
+	k.load = int32(k.cost)
+	load.cost += k.load
+}
+
+// noteAnswer takes it off again. An answer that a node can give without the group does not show that the group serves.
+func (c *conn) noteAnswer(k *call) {
+	r := k.request()
+	load := &c.loads[r.Group]
+	load.cost -= k.load
+	k.load = 0
+	refused := r.FailFast && r.Outcome.Status == outcome.NotApplied
+	load.moved = load.moved || !refused && r.Outcome.Status != outcome.Unknown
+}
+
+// waitingCost judges which groups wait, and returns their load. A group waits
+// if it has no leader, or has answered nothing of its load for an election timeout.
+func (c *conn) waitingCost() (sum int64) {
+	now, timeout := c.server.uptime(), cmp.Or(c.told.Settings.ElectionTimeout, c.server.cfg.ElectionTimeout)
+	for g := range c.loads {
+		load := &c.loads[g]
+		if load.moved {
+			load.moved, load.since = false, now
+		}
+		load.waits = load.cost > 0 && (c.told.Groups[g].Leader == 0 || now-load.since >= timeout)
+		if load.waits {
+			sum += int64(load.cost)
+		}
+	}
+	return sum
+}
+
+// hasRoomBesideWaiting reports whether a full connection may go on for the groups that do not wait.
+// Their room is small, since any of them may turn out to wait too, and then keeps what it has.
+func (c *conn) hasRoomBesideWaiting() bool {
+	if c.loads == nil {
+		return false
+	}
+	a := &c.account
+	rest := a.held - c.waitingCost()
+	return a.allows(rest) && rest < a.budget.perConn/16 && a.held < 2*a.budget.perConn
+}
+
+// refuseIfWaiting fails if the connection is full, and g is one of the groups that fill it.
+func (c *conn) refuseIfWaiting(g cluster.GroupID, a attempt) error {
+	if c.overfull && !a.failFast && c.loads != nil && c.loads[g].waits {
+		return errGroupWaits
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// The group of a waits. The commands for it are twice what the connection, or the server, has room for.
+func TestCommandsForAWaitingGroupLeaveRoomForOthers(t *testing.T) {
+	const room, flood = 1 << 20, 2 * (1 << 20) / callCost
+	for name, test := range map[string]struct {
+		command string
+		narrow  func(*Server)
+	}{
+		"writes":        {"INCR a", func(s *Server) { s.budget.perConn = room }},
+		"questions":     {"FATE a TERM 1 " + testID(1), func(s *Server) { s.budget.perConn = room }},
+		"cancels":       {"CANCEL a " + testID(1), func(s *Server) { s.budget.perConn = room }},
+		"a full server": {"INCR a", func(s *Server) { s.budget.total = room }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, test.narrow)
+			c := r.dialTagged()
+			r.stall("a", true)
+			c.flood(append(times(flood, test.command), "SET b 1")...)
+			refused := 0
+			for reply := c.receive(); reply != fmt.Sprintf("[%d OK]", flood+1); reply = c.receive() {
+				if refused++; !fits(reply, "[… -NOTREADY this connection is full…]") {
+					t.Fatalf("got %q", reply)
+				}
+			}
+			r.stall("a", false)
+			for range flood - refused {
+				if reply := c.receive(); strings.Contains(reply, "NOTREADY") {
+					t.Fatalf("got %q", reply)
+				}
+			}
+			if executed := r.get(&r.executed) - 1; executed != flood-refused || refused == 0 {
+				t.Errorf("of %d commands, %d were refused and %d executed", flood, refused, executed)
+			}
+			c.expect("INCR a", "[… …]")
+			if executed := r.get(&r.executed) - 2; executed != flood-refused {
+				t.Error("a command was refused when the group served again")
+			}
+		})
+	}
+}
+
+// The group has a leader and is only slow, so the connection is slowed and nothing is refused.
+func TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes(t *testing.T) {
+	const writes = 5000
+	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, patience })
+	c := r.dialTagged()
+	r.stall("a", true)
+	c.flood(times(writes, "SET a 1")...)
+	r.waitFull(1)
+	r.stall("a", false)
+	c.want(times(writes, "[… OK]")...)
+}
+
+func TestAGroupWithoutALeaderWaitsAtOnce(t *testing.T) {
+	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, 2*patience })
+	r.editMap(func(m *cluster.Map) { m.Groups[cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)].Leader = 0 })
+	c := r.dialTagged()
+	r.stall("a", true)
+	c.flood(append(times(200, "SET a 1"), "MULTI", "INCR a", "EXEC", "GET b")...)
+	var replies string
+	for !strings.Contains(replies, "[204 nil]") {
+		replies += c.receive()
+	}
+	if !strings.Contains(replies, "[203 -NOTREADY") {
+		t.Errorf("the transaction was not refused: %q", replies[len(replies)-300:])
+	}
+}

@@ -1,0 +1,20 @@
+# W4. Writes for a group that waited filled a tagged connection, and held up all other groups
+
+**How it showed.** A gateway resumed thousands of writes for a group that waited for a node. They filled the node's budget for the connection, and a write for a sound group waited behind them. It took some 70,000 holds, or 4,000 values of 16 KiB, from any tagged client.
+
+**Cause.** All groups share a connection's 64 MiB, and the node read no more once that was full. No node could refuse a write without `FAILFAST`, and a group that serves nothing sends no marks. So the window stayed open.
+
+**Fix.** The node goes on reading a tagged connection that is full of commands for groups that wait. A group waits if it has no leader, or has answered none of them for an election timeout.
+Further writes and questions for such a group get `NOTREADY`, which is true of that attempt. The other groups get 4 MiB besides. Nothing is refused before the connection is full, or for a group that is only slow.
+
+The Go client does not take that answer for a failure of the node, since moving all that the node holds would fill the next connection too. It keeps the request, and tries four in each election timeout.
+
+The client also notes which nodes say that they know of no leader. It lets such a node hold four requests, whose answers tell whether it is cut off or has found a leader. The other resumed writes, `Cancel` and `Fate` wait in the client, until a leader is named or a request succeeds. What was sent before the client heard that there is no leader stays at the node.
+
+**Cost.** After an election those requests go out at the news of the leader, where they used to wait at a follower. A write without `FAILFAST` can now get `NOTREADY` from a running node.
+If a group serves again under the same leader, a write that was turned away can wait for two more election timeouts. Speed was not measured.
+
+The other groups can still be held up: for an election timeout if the waiting group has a leader; at the node's hard limit on memory; behind an `EXEC` whose `WATCH` waits; and if so many
+groups begin to wait, one after another, that the connection holds 128 MiB.
+
+**Tests.** TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
