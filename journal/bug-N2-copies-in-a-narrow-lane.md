@@ -16,7 +16,7 @@ The simulator's lanes had no limit, so it could not see this.
 The simulator's lanes now have the transport's limits, and tell their backlog.
 
 A write that waits in the leader's ledger has no receipt yet, and is still repeated when the origin's lane is idle. A follower that falls behind on a narrow link may fetch entries that are on their way to it.
-So the links carried 501 MiB in the test on real processes, where 288 would do.
+In three runs of the test on real processes, the links carried 260 to 501 MiB, where about 256 would do. Which copies made up the rest was not traced.
 
 **Cost.** One more field in a receipt, in the peer protocol's version 11. A system call for each large forward. While other traffic keeps 16 MiB in a lane, a large write waits,
 and so do its group's later writes at that node. Peak throughput was not measured.

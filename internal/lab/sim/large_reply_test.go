@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,18 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
+
+// collectOften undoes TestMain's setting, with which a run that holds much would take gigabytes. t must not be parallel.
+func collectOften(t *testing.T) {
+	was := debug.SetGCPercent(50)
+	t.Cleanup(func() { debug.SetGCPercent(was) })
+}
+
+// tellAlone is tellOn for a story with large values. As a subtest, it runs beside no other test.
+func tellAlone(t *testing.T, timings uint64, replicas, nodes int, story func(*stage)) {
+	collectOften(t)
+	t.Run("alone", func(t *testing.T) { tellOn(t, timings, replicas, nodes, story) })
+}
 
 // storePlan stores a value of 1 MB, and returns a job that reads it so many times over.
 func (s *stage) storePlan() (readPlan func(times int) *job) {
@@ -45,7 +58,7 @@ func TestCopiesOfAQueuedReadAreAnsweredOnce(t *testing.T) {
 
 // Twelve nodes each have a read of 2 MB confirmed at the same moment.
 func TestABacklogOfReadsIsAnsweredInSeveralTurns(t *testing.T) {
-	tellOn(t, 1, 3, 15, func(s *stage) {
+	tellAlone(t, 1, 3, 15, func(s *stage) {
 		readPlan := s.storePlan()
 		stuck, answered, most := true, map[time.Duration]int{}, 0
 		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
@@ -72,7 +85,7 @@ func TestABacklogOfReadsIsAnsweredInSeveralTurns(t *testing.T) {
 
 // The reply to one MGET of 20 MB needs an election timeout to reach the outsider.
 func TestALargeReadIsAnsweredOnceThoughItsReplyIsSlow(t *testing.T) {
-	tellTimes(t, 1, 3, func(s *stage) {
+	tellAlone(t, 1, 3, 4, func(s *stage) {
 		plan := key(0, "plan")
 		s.expect(s.req(s.a, s.set(0, plan, strings.Repeat("p", 1_000_000))), outcome.Committed)
 		copies := 0
@@ -95,7 +108,7 @@ func TestALargeReadIsAnsweredOnceThoughItsReplyIsSlow(t *testing.T) {
 
 // No turn encodes much of a reply of 30 MB, and a write's answer need not wait for all of it.
 func TestALargeReplyLeavesInPiecesAndHoldsUpNoVerdict(t *testing.T) {
-	tellTimes(t, 1, 3, func(s *stage) {
+	tellAlone(t, 1, 3, 4, func(s *stage) {
 		readPlan := s.storePlan()
 		s.narrowLanes(8 * time.Nanosecond) // 1 Gbit/s
 		sent, most, total := map[time.Duration]int{}, 0, 0
@@ -119,7 +132,7 @@ func TestALargeReplyLeavesInPiecesAndHoldsUpNoVerdict(t *testing.T) {
 
 // A piece of the first reply is lost.
 func TestALargeReplyThatLostAPieceIsMadeAgain(t *testing.T) {
-	tellTimes(t, 2, 3, func(s *stage) {
+	tellAlone(t, 2, 3, 4, func(s *stage) {
 		readPlan, pieces := s.storePlan(), 0
 		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.ReadPiece)
@@ -136,12 +149,12 @@ func TestALargeReplyThatLostAPieceIsMadeAgain(t *testing.T) {
 
 // A reply may have 64 MiB, at any node. This one has 50 MB, and its lane carries 1 Gbit/s. Nothing fails.
 func TestAReplyWithinTheLimitArrivesOverAGigabitLink(t *testing.T) {
-	tellTimes(t, 1, 3, func(s *stage) { s.expectServedOverLanes(8*time.Nanosecond, 50) })
+	tellAlone(t, 1, 3, 4, func(s *stage) { s.expectServedOverLanes(8*time.Nanosecond, 50) })
 }
 
 // The same for one reply that goes whole and one that goes in pieces, with a second reply behind each.
 func TestLargeRepliesArriveOverANarrowLink(t *testing.T) {
-	tell(t, 3, func(s *stage) {
+	tellAlone(t, 10, 3, 4, func(s *stage) {
 		s.withoutSuspicion()
 		s.expectServedOverLanes(800*time.Nanosecond, 3, 1) // 10 Mbit/s
 		s.expectServedOverLanes(800*time.Nanosecond, 9, 1)
@@ -165,7 +178,7 @@ func (s *stage) expectServedOverLanes(perByte time.Duration, sizes ...int) {
 
 // Every large reply is lost, though the leader says that it is on its way.
 func TestAReadWhoseRepliesNeverArriveIsRefused(t *testing.T) {
-	tellTimes(t, 2, 3, func(s *stage) {
+	tellAlone(t, 2, 3, 4, func(s *stage) {
 		readPlan := s.storePlan()
 		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.ReadReply)
@@ -179,7 +192,7 @@ func TestAReadWhoseRepliesNeverArriveIsRefused(t *testing.T) {
 
 // The outsider is cut off while a large reply is on its way.
 func TestACutEndsTheWaitForALargeReply(t *testing.T) {
-	tellTimes(t, 1, 3, func(s *stage) {
+	tellAlone(t, 1, 3, 4, func(s *stage) {
 		readPlan := s.storePlan()
 		s.narrowLanes(80 * time.Nanosecond)
 		c := s.plain(s.outsider, readPlan(20))
@@ -200,7 +213,7 @@ func (s *stage) saleThatReadsThePlan() *job {
 
 // A transaction's response of 1 MB needs four election timeouts to reach the outsider, which asks about it meanwhile.
 func TestALargeResponseIsSentOnceThoughItsLaneIsSlow(t *testing.T) {
-	tellTimes(t, 2, 3, func(s *stage) {
+	tellAlone(t, 2, 3, 4, func(s *stage) {
 		s.withoutSuspicion()
 		sale := s.saleThatReadsThePlan()
 		s.narrowLanes(800 * time.Nanosecond)
@@ -213,7 +226,7 @@ func TestALargeResponseIsSentOnceThoughItsLaneIsSlow(t *testing.T) {
 
 // The same response is lost. It is sent again.
 func TestALargeResponseThatWasLostIsSentAgain(t *testing.T) {
-	tellTimes(t, 2, 3, func(s *stage) {
+	tellAlone(t, 2, 3, 4, func(s *stage) {
 		sale := s.saleThatReadsThePlan()
 		intercept[*message.Answers](s, s.leader, s.outsider)
 		c := s.exec(s.outsider, sale)
@@ -226,7 +239,7 @@ func TestALargeResponseThatWasLostIsSentAgain(t *testing.T) {
 
 // The link between the leader and the outsider breaks in the middle of a large reply. A peer can relay.
 func TestALargeReplyIsMadeAgainThroughARelay(t *testing.T) {
-	tellTimes(t, 3, 3, func(s *stage) {
+	tellAlone(t, 3, 3, 4, func(s *stage) {
 		readPlan := s.storePlan()
 		s.narrowLanes(8 * time.Nanosecond)
 		c := s.plain(s.outsider, readPlan(12))

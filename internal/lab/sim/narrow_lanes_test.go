@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -71,7 +70,7 @@ func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
 	mark.Large(t)
 	const nodes, groups = 3, 64
 	s := fullSizeStage(t, nodes, groups)
-	defer debug.SetGCPercent(debug.SetGCPercent(50)) // this run is not small
+	collectOften(t)
 
 	var report string
 	failure := s.attempt(func() {
@@ -116,9 +115,8 @@ func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
 
 // One node of three has missed 3 MB in each of 32 groups when another dies.
 func TestGroupsThatAllNeedALaggingNodeCatchUpAtTheSpeedOfTheLink(t *testing.T) {
-	if testing.Short() {
-		t.Skip("too heavy for -short")
-	}
+	mark.Large(t)
+	collectOften(t)
 	t.Run("100 Mbit/s", func(t *testing.T) { catchUpInEveryGroup(t, 80*time.Nanosecond) })
 	t.Run("8 Gbit/s", func(t *testing.T) { catchUpInEveryGroup(t, time.Nanosecond) })
 }
