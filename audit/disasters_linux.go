@@ -15,18 +15,19 @@ import (
 	"github.com/tallyhoe/verdict/audit/record"
 )
 
-// fill takes up the node's disk, but for so many MiB.
+// fill takes up the node's disk, but for so many bytes.
 func (c *cluster) fill(n *node, free int64) {
-	var fs unix.Statfs_t
-	must(unix.Statfs(n.disk, &fs))
-	file, err := os.Create(filepath.Join(n.disk, "filler"))
-	must(err)
-	defer file.Close()
-	if free == 0 {
-		unix.Fallocate(int(file.Fd()), 0, 0, int64(fs.Blocks)*fs.Bsize) // fails once it has taken all
-		return
+	take := func(name string, size int64) error {
+		file, err := os.Create(filepath.Join(n.disk, name))
+		must(err)
+		defer file.Close()
+		return unix.Fallocate(int(file.Fd()), 0, 0, size)
 	}
-	must(unix.Fallocate(int(file.Fd()), 0, 0, int64(fs.Bavail)*fs.Bsize-free<<20))
+	must(take("room", free))
+	take("filler", 8<<30) // fails once it has taken all
+	must(os.Remove(filepath.Join(n.disk, "room")))
+	_, err := command("sync", "--file-system", n.disk)
+	must(err)
 }
 
 func (c *cluster) makeRoom(nodes ...*node) {
@@ -48,7 +49,7 @@ func (c *cluster) failDisk(n *node) {
 // failedDisk fills every disk but for 400 MiB, and then a leader's fails. It is mended only after the others have had to serve without it.
 func failedDisk(c *cluster) {
 	for _, n := range c.members {
-		c.fill(n, 400)
+		c.fill(n, 400<<20)
 	}
 	wait(3)
 	for range 2 {
@@ -145,7 +146,7 @@ func recoverTwice(c *cluster) {
 }
 
 // restore takes a backup, and loses the cluster with some later writes. The first restore meets full disks.
-// The operator makes room, gives a node that has ended a new disk, tries init, and restores again if that refuses.
+// The operator makes room, gives the first node that has ended a new disk, tries init, and restores again if that refuses.
 func restore(c *cluster) {
 	wait(2)
 	before, backup := c.endSale(), filepath.Join(c.dir, "data", "backup")
@@ -160,17 +161,21 @@ func restore(c *cluster) {
 	c.start(c.members...)
 	for _, n := range c.members {
 		n.doomed.Store(true)
-		c.fill(n, 0)
+		c.fill(n, 128<<10) // enough to begin, but not for the backup
 	}
 	peers := strings.Join(each(c.members, (*node).peer), ",")
 	if _, err := c.run("restore", backup, "--nodes", peers, "--timeout", "20s"); err == nil {
 		must(errors.New("restore succeeded on full disks"))
 	}
-	wait(1)
+	wait(4) // for a node that has failed to end
 	c.makeRoom(c.members...)
+	wiped := false
 	for _, n := range c.members {
 		if n.endsWithin(10 * time.Millisecond) {
-			c.wipe(n)
+			if !wiped {
+				c.wipe(n)
+			}
+			wiped = true
 			c.start(n)
 		}
 		n.doomed.Store(false)
