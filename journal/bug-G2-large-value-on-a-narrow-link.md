@@ -6,6 +6,8 @@
 
 **Fix.** A part of a reply counts as hearing. A command of over 32 KiB is followed by a ping. Until that is answered, the node is not silent while the command's bytes are leaving; on Linux, while the other machine acknowledges them. For what buffers hide, a large transfer adds 200 ns a byte to the silence that is allowed, up to one election timeout.
 
+On a loopback link that `tc` held to 100 and to 25 Mbit/s, fifteen writes of 1 MiB took 27 and 30 attempts before, and fifteen now; one run each, with the tests' fake cluster.
+
 A flat 2 s while a large command is out was not taken: a silent node would keep every request for so long.
 
 With that simpler rule the test had failed once in eleven runs. We repeated it on overloaded cores, under both rules. Every silence came before the first byte of a reply: the node needed over 20 ms to make twenty replies of 1 MiB. A client cannot tell that from a frozen node, so it sends the reads to another, once. That doubles them, and goes no further. The test now starts the other nineteen once the first value is on the link.
