@@ -201,3 +201,21 @@ func (u unreadableFile) Open(name string) (vfs.File, error) {
 type failingReads struct{ vfs.File }
 
 func (failingReads) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+// The snapshots are on a volume of their own, which is not mounted for two starts.
+func TestASnapshotThatWasNotThereComesBackWithItsLog(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	snap := files(mem, "snapshots", ".snap")[0]
+	unmounted := testDir + "/unmounted"
+	must(t, mem.Rename(snap, unmounted))
+	for range 2 {
+		s, replicas := open(t, mem)
+		if !replicas[0].State.Blank {
+			t.Fatalf("got %+v", replicas[0].State)
+		}
+		must(t, s.Close())
+	}
+	must(t, mem.Rename(unmounted, snap))
+	expect(t, reopen(t, mem), state, "1/9 1 1 1")
+}

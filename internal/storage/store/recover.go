@@ -145,6 +145,9 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	case unreadable:
 		log.Error("a replica's snapshot cannot be read; it will be mended from its peers. " + asideAdvice)
 		f.Head.Aside = r.found.Last()
+	case loss != nil && l.damage == nil && l.state == nil && !logDamaged: // its volume may only be unmounted
+		log.Error("a replica's snapshot is not there; it will be mended from its peers. " + asideAdvice)
+		f.Head.Aside = r.found.Last()
 	case r.found.Unreadable: // without all of the log, even a loss is not certain
 		f.Head.Aside = r.found.Last()
 	case loss != nil || logDamaged:
