@@ -11,11 +11,20 @@ Those hold every acknowledged write. Otherwise the applicant waits and says why,
 We count the logs that are there, not the nodes that are empty. A count of empty nodes misses a dead voter, and applicants that ask different members at once; it would need an agreement
 among members that have no leader. A flag such as `--replace` would need an operator for every lost disk, or would end up in every unit file.
 
+Three faults of the first fix were mended later.
+
+- A member that had been down while the groups moved took their new nodes for spares, and admitted them. So if the placement group lacks such a majority, every data group must have one.
+- Two lost disks of four replicas had mended themselves, and now waited for `--accept-data-loss`. Half of an even number of voters hold every write, so they are enough again, except during a move.
+  There `status` no longer advises an empty node, which would only wait.
+- Each application took a survey of its own, every second. Applications now share them, as readers do.
+
 **Cost.** An admission takes a survey, so a second more if a node is silent. A node waits as a whole: while one of its groups lacks such a majority, it helps none of its other groups.
+While the placement group and any data group both lack one, no empty node is admitted.
 If a group has no replica left, its nodes are never admitted again, and the way on is a restore. `status` shows a waiting node as down. The answer to `join` has a new field.
 
-**Not covered.** An empty node beside an old copy that nobody can prove old is still two lost disks. The survey believes the newest members that it hears of, and the map's intent.
+**Not covered.** An empty node beside an old copy that nobody can prove old is still two lost disks. If only the placement group lacks its logs, the node is admitted unless the known map gives it a replica of that group.
 
 **Tests.** TestStartingAMajorityOnEmptyFoldersByMistakeLosesNothing, TestNoOrderOfEmptyNodesEndsTheLastCopies and TestInitDoesNotEndTheLastCopies.
 TestWaitingEmptyNodesAreAdmittedOnceTheLossIsAccepted and TestAnEmptyNodeBesideItsOnlyPeerMendsItself show that real losses are still mended.
+TestAMemberWithAnOldMapDoesNotEndTheLastCopies, TestTwoEmptyNodesOfFourMendThemselves, TestAFolderIsNeededUnlessTheOtherLogsHoldEveryWrite and TestEmptyNodesThatWaitShareTheirSurveys are for the later faults.
 Two tests relied on an admission by a minority. TestRecoverCountsNoEmptyOrStaleDisk now empties a folder but for its identity, and TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys replaces a spare.

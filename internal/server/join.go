@@ -148,7 +148,7 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 // whyNotReplace says why an empty folder may not take old's place now, if it may not. A
 // replacement ends the earlier folder for good, and that may only be unmounted or misnamed.
 func (s *server) whyNotReplace(ctx context.Context, old cluster.Node) string {
-	reports := s.survey(ctx)
+	reports := s.sharedSurvey(ctx)
 	m := s.cached()
 	groups := placement.GroupsThatNeedFolder(m, placement.See(m, reports), old.ID)
 	if len(groups) == 0 {

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 func TestAMapThatLacksAReplacementDoesNotUndoIt(t *testing.T) {
@@ -54,7 +58,7 @@ func TestAnAbandonedReplacementDoesNotDisplaceALaterOne(t *testing.T) {
 func TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys(t *testing.T) {
 	r := newRig(t, 5)
 	req := r.initRequest()
-	req.Replicas = 1 // so that the last node is a spare, which a minority may admit
+	req.Groups, req.Replicas = 1, 1 // so that the last node is a spare, which a minority may admit
 	r.must(r.admin(0, "init", req))
 	app := application{Node: ask[description](r, 4, "describe", nil).Node, Folder: "empty"}
 	for i := 1; i < 5; i++ {
@@ -77,4 +81,30 @@ func TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys(t *testing.T) {
 
 func (r *rig) awaitMember(i int) {
 	r.until(func() bool { _, err := r.peer.Call(r.ctx, r.cfgs[i].Peer, "map", nil); return err == nil })
+}
+
+// After a power cut, hundreds of nodes may wait on empty folders, and each asks every second.
+func TestEmptyNodesThatWaitShareTheirSurveys(t *testing.T) {
+	const applications = 100
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	app, err := Encode(application{Node: ask[description](r, 2, "describe", nil).Node, Folder: "empty"})
+	r.must(err)
+	r.stops[1]()
+	r.stops[2]()
+	var asked atomic.Int64
+	slow, err := transport.Listen(transport.Config{Listen: r.cfgs[1].Peer, Serve: func(ctx context.Context, verb string, _ []byte) ([]byte, error) {
+		if verb == "report" {
+			asked.Add(1)
+			sleep.For(ctx, askTimeout/2)
+		}
+		return nil, errNoCluster
+	}})
+	r.must(err)
+	defer slow.Close()
+
+	each(make([]none, applications), func(none) ([]byte, error) { return r.peer.Call(r.ctx, r.cfgs[0].Peer, "join", app) })
+	if n := asked.Load(); n > applications/2 {
+		t.Errorf("%d applications took %d surveys", applications, n)
+	}
 }
