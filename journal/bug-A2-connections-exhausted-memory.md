@@ -29,4 +29,4 @@ The count leaves out a connection's two goroutines, its TLS buffers and the kern
 On a real node, the five ways peaked at 1.3 to 1.9 GiB with 300 connections, and at 1.4 to 2.3 GiB with 900. With 30,000 connections inside a test, 1.6 GiB were live, of which 1.1 were counted, and the process reached 3.3 GiB.
 
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
-TestAClientThatMakesProgressIsNotClosedAtTheHardLimit and TestManyLargeCommandsTakeTurnsAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
+TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.

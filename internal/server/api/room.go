@@ -63,7 +63,7 @@ func (c *conn) seek(n int, limit ceiling) grant {
 		c.shortage.began = now
 	}
 	c.shortage.latest = now
-	if now-c.shortage.began >= b.patience() || c.broken || c.server.hurrying.Load() {
+	if now-c.shortage.began >= b.patience || c.broken || c.server.hurrying.Load() {
 		return refused
 	}
 	return notYet

@@ -115,7 +115,7 @@ func TestThirtyThousandStalledConnectionsStayBelowTheHardLimit(t *testing.T) {
 		go r.dialUnbuffered().Write(wires[i%len(wires)])
 	}
 	var most, counted int64
-	for began := time.Now(); time.Since(began) < 2*r.budget.patience(); time.Sleep(time.Second) {
+	for began := time.Now(); time.Since(began) < 2*r.budget.patience; time.Sleep(time.Second) {
 		other.expectSmallCommandsToGoOn()
 		most, counted = max(most, liveMemory()-before), max(counted, r.budget.all.Load())
 	}
@@ -129,13 +129,17 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 	const total, conns = 16 << 20, 32
 	for name := range hoards(start(t).dial()) {
 		t.Run(name, func(t *testing.T) {
-			r := start(t, func(s *Server) { s.budget.total, s.budget.stallAfter = total, 100*time.Millisecond })
+			r := start(t, func(s *Server) {
+				s.budget.total, s.budget.stallAfter, s.budget.patience = total, 100*time.Millisecond, 150*time.Millisecond
+			})
 			other := r.dial()
 			wire := hoards(other)[name]
 			other.Close()
 			idle := r.dial()
 			idle.expect("WATCH b", "OK")
+			dialled := int64(1)
 			stall := func() {
+				dialled++
 				c := r.dialUnbuffered()
 				go c.Write(wire)
 			}
@@ -150,10 +154,12 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 				stall()
 			}
 			eventually(t, "a stalled connection is closed", func() bool {
-				if all := r.budget.all.Load(); all > 2*total+(conns+2)*smallShare {
+				stall() // so that one always lacks room
+				time.Sleep(20 * time.Millisecond)
+				if all := r.budget.all.Load(); all > 2*total+dialled*smallShare {
 					t.Fatalf("%d MiB are held", all>>20)
 				}
-				return r.budget.conns.Load() < conns+2
+				return r.budget.conns.Load() < dialled
 			})
 			idle.expectExec("[1]", "EXEC", "INCR b")
 			eventually(t, "a large command has room", func() bool {
@@ -171,7 +177,9 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 // Two clients take all the room. One sends its command a byte at a time, and the other reads its reply slowly.
 func TestAClientThatMakesProgressIsNotClosedAtTheHardLimit(t *testing.T) {
 	t.Parallel()
-	r := start(t, func(s *Server) { s.budget.total, s.budget.stallAfter = 5<<20, 2*time.Second })
+	r := start(t, func(s *Server) {
+		s.budget.total, s.budget.stallAfter, s.budget.patience = 5<<20, 2*time.Second, 3*time.Second
+	})
 	other := r.dial()
 	other.expect("SET a "+millionBytes, "OK")
 	eventually(t, "its buffer is given back", func() bool { return r.budget.all.Load() < 1<<20 })
@@ -210,7 +218,7 @@ func TestAClientThatMakesProgressIsNotClosedAtTheHardLimit(t *testing.T) {
 // Together they need ten times the budget, and none stalls.
 func TestManyLargeCommandsTakeTurnsAtTheHardLimit(t *testing.T) {
 	const total, conns = 32 << 20, 40
-	r := start(t, func(s *Server) { s.budget.total, s.budget.stallAfter = total, patience })
+	r := start(t, func(s *Server) { s.budget.total, s.budget.stallAfter, s.budget.patience = total, patience, patience })
 	var clients []*client
 	for range conns {
 		c := r.dial()

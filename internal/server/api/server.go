@@ -88,7 +88,8 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.lobby.Patience = auth.Patience
 	s.shareFiles(lobby.FileLimit())
-	s.budget.perConn, s.budget.total, s.budget.stallAfter = connBudget, serverBudget, stallAfter
+	s.budget.perConn, s.budget.total = connBudget, serverBudget
+	s.budget.stallAfter, s.budget.patience = stallAfter, roomPatience
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

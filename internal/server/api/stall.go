@@ -6,12 +6,13 @@ import (
 	"time"
 )
 
-// stallAfter is how long a client must neither send nor take a byte, while
-// the node waits for it, to have stalled.
-const stallAfter = 5 * time.Second
-
-// patience is how long a command waits for room: until those that had stalled when it came have been closed.
-func (b *budget) patience() time.Duration { return b.stallAfter * 3 / 2 }
+const (
+	// stallAfter is how long a client must neither send nor take a byte, while
+	// the node waits for it, to have stalled.
+	stallAfter = 5 * time.Second
+	// roomPatience is how long a command waits for room: until those that had stalled when it came have been closed.
+	roomPatience = stallAfter * 3 / 2
+)
 
 func (b *budget) noteShortage() {
 	if !b.short.Load() {
