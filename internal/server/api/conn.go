@@ -71,7 +71,7 @@ type conn struct {
 	mostCalls int // since its tables were new
 	upcoming  upcoming
 	collected []*call   // the last that were taken from finished
-	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped and incomplete
+	queue     callQueue // calls whose replies go in order: all, or if tagged only the cramped, and the incomplete until they fetch
 	lacking   list.List // the incomplete calls that have yet to start their fetches
 	slots     slotOrder
 	batch     []*request.Request // run, but not yet submitted
@@ -83,10 +83,11 @@ type conn struct {
 	guess     guess
 	out       output
 
-	headAt      int64 // the replies before the head of the queue are sent when out.sent has come to this
-	readerWaits bool  // in await
-	inputWaits  bool  // in await with a full lookahead, so the client may be blocked in a write
-	awaitsInput bool  // the reader has executed all that it can
+	headAt        int64 // the replies before the head of the queue are sent when out.sent has come to this
+	fetchingAside int64 // bytes that tagged calls are fetching, which have left the queue
+	readerWaits   bool  // in await
+	inputWaits    bool  // in await with a full lookahead, so the client may be blocked in a write
+	awaitsInput   bool  // the reader has executed all that it can
 
 	shortage    shortage
 	willRecheck bool
@@ -207,6 +208,25 @@ func (c *conn) advance() {
 		prefetch.Bytes(c.collected[min(i+3, last)].request().Items)
 		c.collect(k)
 	}
+	c.advanceQueue()
+	// A fetch waits for as long as its group does, and no tagged reply need wait for it.
+	for c.tagged && c.queue.head != nil && c.queue.head.state == fetching {
+		c.fetchingAside += c.queue.pop().fetched
+		c.advanceQueue()
+	}
+	if len(c.batch) > 0 {
+		c.room = c.server.backend.Submit(c.batch)
+		clear(c.batch)
+		c.batch = c.batch[:0]
+	}
+	if c.calls == 0 && (c.readDone || c.mostCalls*tableCost > idleInput && !c.account.budget.within(forKeeping)) {
+		c.dropTables()
+	}
+	c.post()
+}
+
+// advanceQueue ends the calls at the head of the queue, and starts what the others need.
+func (c *conn) advanceQueue() {
 	for c.queue.head != nil && c.queue.head.state == ready && !c.queue.head.incomplete {
 		c.emit(c.queue.pop())
 		c.headAt = c.out.appended
@@ -221,15 +241,6 @@ func (c *conn) advance() {
 	}
 	c.fetchResponses(false)
 	c.fetchAhead()
-	if len(c.batch) > 0 {
-		c.room = c.server.backend.Submit(c.batch)
-		clear(c.batch)
-		c.batch = c.batch[:0]
-	}
-	if c.calls == 0 && (c.readDone || c.mostCalls*tableCost > idleInput && !c.account.budget.within(forKeeping)) {
-		c.dropTables()
-	}
-	c.post()
 }
 
 // post charges what the connection holds and does not use, and posts the account.
@@ -264,6 +275,11 @@ func (c *conn) headIsCramped() bool { return c.queue.head != nil && c.queue.head
 func (c *conn) collect(k *call) {
 	if k.state == fetching {
 		k.state, k.incomplete = ready, false
+		if !k.queued {
+			c.fetchingAside -= k.fetched
+			c.emit(k)
+			c.headAt = c.out.appended
+		}
 		return
 	}
 	if k.load > 0 {

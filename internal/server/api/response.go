@@ -46,8 +46,11 @@ func (c *conn) fetchResponses(headMayGrow bool) {
 	for k := q.nextToFetch(); k != nil && k.state == ready; k = q.nextToFetch() {
 		if k.incomplete {
 			_, size := k.responseBytes()
-			excused := headMayGrow && (k == q.head || q.fetched+size <= largeReply)
+			excused := headMayGrow && (k == q.head && c.fetchingAside == 0 || c.fetchingAside+q.fetched+size <= largeReply)
 			if !excused && !c.account.allows(c.account.held+size) {
+				if c.fetchingAside > 0 { // which may not end soon
+					c.recheckSoon()
+				}
 				return
 			}
 			if !c.fetch(k, size) {
@@ -72,7 +75,7 @@ func (c *conn) fetchAhead() {
 			continue
 		}
 		_, size := k.responseBytes()
-		if !c.account.allows(c.out.unsent()+c.queue.fetched+size) || !c.fetch(k, size) {
+		if !c.account.allows(c.out.unsent()+c.fetchingAside+c.queue.fetched+size) || !c.fetch(k, size) {
 			c.recheckSoon()
 			return
 		}
@@ -88,7 +91,7 @@ func (c *conn) roomToFetch(k *call, size int) grant {
 		return refused
 	case size > largeReply:
 		return c.seekLarge(size)
-	case isHead && size <= smallAnswer:
+	case isHead && c.fetchingAside+int64(size) <= smallAnswer:
 		return granted
 	}
 	got := c.seek(size, forAnswers)

@@ -74,3 +74,22 @@ func TestAGroupWithoutALeaderWaitsAtOnce(t *testing.T) {
 		t.Errorf("the transaction was not refused: %q", replies[len(replies)-300:])
 	}
 }
+
+// The response's group stops just after its transaction has committed. The other group's read must run twice.
+func TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection(t *testing.T) {
+	r, id, value := start(t), testID(1), strings.Repeat("v", 2*maxGuess)
+	other := r.dial()
+	other.expectExec("[committed …]", "REQ "+id+" EXEC", "SET a "+value, "GET a")
+	other.expect("SET b "+value, "OK")
+	c := r.dialTagged()
+	r.with(func() { r.stallsFetches = true })
+	t.Cleanup(r.resumeFetches)
+	c.send("CANCEL a " + id)
+	eventually(t, "the response is asked for", func() (asked bool) {
+		r.with(func() { asked = len(r.fetches) > 0 })
+		return asked
+	})
+	c.expect("GET b", "[2 "+value+"]")
+	r.resumeFetches()
+	c.want("[1 [committed 3 7 1 0 [OK " + value + "]]]")
+}

@@ -1,0 +1,13 @@
+# A11. On a tagged connection, one group's fetch held up another group's reply
+
+**How it showed.** It was suspected from reading, and then shown by a test. A transaction commits, its response is too large to come with the outcome, and its group stops before the
+node has fetched it. On that connection, every later read of a large value then waited for that group, and so did every later reply that had to be fetched.
+
+**Cause.** A tagged connection takes such calls one after another, so that a client that does not read costs little memory. A call stayed at the head of that queue while it fetched, though it had its room by then.
+
+**Fix.** A call leaves the queue when it is the head and its fetch has begun, and is answered when that ends. Its bytes still count against the room for other fetches.
+A read that runs again does keep the head, but a node refuses it in time if its group cannot answer.
+
+**Cost.** None known. Speed was not measured.
+
+**Tests.** TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection in `internal/server/api`.
