@@ -26,7 +26,7 @@ To refuse without ever closing would let a stalled client deny large commands to
 - `held_bytes` in `INFO` counts more than it did. No format changed.
 
 The count leaves out a connection's two goroutines, its TLS buffers and the kernel's socket buffers, none of which grows with what it sends. The process's size is up to twice what is live, because of the garbage collector.
-On a real node, the five ways peaked at 1.3 to 1.9 GiB with 300 connections, and at 1.4 to 2.3 GiB with 900. With 30,000 connections inside a test, 1.6 GiB were live, of which 1.1 were counted, and the process reached 3.3 GiB.
+On a real node, the five ways peaked at 1.3 to 1.9 GiB with 300 connections, and at 1.4 to 2.3 GiB with 900. With 30,000 connections inside a test, up to 1.7 GiB were live, of which 1.0 to 1.1 were counted, and the process reached 3.3 GiB.
 
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
