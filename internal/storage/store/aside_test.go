@@ -219,3 +219,34 @@ func TestASnapshotThatWasNotThereComesBackWithItsLog(t *testing.T) {
 	must(t, mem.Rename(unmounted, snap))
 	expect(t, reopen(t, mem), state, "1/9 1 1 1")
 }
+
+// A start that can read none of the log cannot learn its salt, and the new log gets another.
+// The old segments are then reused, and each keeps its old header until it is written.
+func TestALogOutlastsTheReuseOfOneThatCouldNotBeRead(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	mem, s = startBlank(t, mem, ".wal")
+	for index := uint64(10); index < 100; index++ {
+		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, index, 1)})
+		expect(t, reopen(t, mem), state, "1/9"+strings.Repeat(" 1", int(index-9)))
+	}
+}
+
+// The power fails while that start writes its first batch, of which the header survives.
+func TestATornStartOfTheNewLogDoesNotHideTheOld(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	old := files(mem, "log", ".wal")
+	mem, _ = startBlank(t, mem, ".wal")
+	mem = mem.Kill()
+	mem.Edit(files(mem, "log", ".wal")[len(old)], func(b []byte) []byte {
+		const header = 72
+		clear(b[header:])
+		return b
+	})
+	for range 2 {
+		s, replicas := open(t, mem)
+		must(t, s.Close())
+		expect(t, replicas, state, "1/9 1 1 1")
+	}
+}

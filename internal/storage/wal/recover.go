@@ -61,11 +61,11 @@ func (f folder) recover(numbers []uint64, covered Covered) (*Recovery, error) {
 	if r.scans, err = r.scanAll(numbers, s, covered); err != nil {
 		return nil, err
 	}
-	r.salt = s.salt
 	r.replay()
 	for r.dropUnfinished() {
 		r.replay()
 	}
+	r.salt = s.saltOf(r.end.segment)
 	r.noteUnreadable()
 	return r, nil
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,15 +33,16 @@ func (b *batch) end() int64 { return b.offset + int64(vfs.RoundUp(headerSize+b.l
 // A survey is what the first blocks of the segment files say about the log.
 // A first block never holds a client's bytes, so it needs no salt to be believed.
 type survey struct {
-	salt   uint64 // zero if unknown
-	oldest uint64 // no segment before this is needed
+	salt   uint64            // in the last file that has one; zero if unknown
+	salts  map[uint64]uint64 // by segment, where its own log has shown one
+	oldest uint64            // no segment before this is needed
 
 	unreadable map[uint64]error
 }
 
 func (f folder) survey(numbers []uint64) (s survey, err error) {
 	block := vfs.Buffer(vfs.Block)
-	s.unreadable = map[uint64]error{}
+	s.salts, s.unreadable = map[uint64]uint64{}, map[uint64]error{}
 	var claimed uint64
 	for _, number := range numbers {
 		h, err := f.firstHeader(number, block)
@@ -56,10 +58,30 @@ func (f folder) survey(numbers []uint64) (s survey, err error) {
 		// The newest header may be of a torn batch, so take the word of the one before.
 		if h.segment == number {
 			s.oldest, claimed = claimed, h.oldest
+			s.salts[number] = h.salt
 		}
 	}
+	s.shareSalts(numbers)
 	return s, nil
 }
+
+// shareSalts gives all segments with consecutive numbers the salt of the last that has its own header.
+// A log that is begun afresh skips a number, and has a new salt if the old one could not be read.
+func (s *survey) shareSalts(numbers []uint64) {
+	for len(numbers) > 0 {
+		n, salt := 0, uint64(0)
+		for ; n < len(numbers) && numbers[n] == numbers[0]+uint64(n); n++ {
+			salt = cmp.Or(s.salts[numbers[n]], salt)
+		}
+		for _, number := range numbers[:n] {
+			s.salts[number] = salt
+		}
+		numbers = numbers[n:]
+	}
+}
+
+// saltOf returns the salt of a segment's batches, or zero if it is unknown.
+func (s *survey) saltOf(number uint64) uint64 { return cmp.Or(s.salts[number], s.salt) }
 
 func (f folder) firstHeader(number uint64, block []byte) (header, error) {
 	file, err := f.fs.Open(f.path(number))
@@ -99,7 +121,7 @@ func (f folder) scanAll(numbers []uint64, s survey, covered Covered) ([]scan, er
 			} else if err != nil {
 				return err
 			}
-			scans[i] = scanSegment(data, number, s.salt, covered)
+			scans[i] = scanSegment(data, number, s.saltOf(number), covered)
 			if err := scans[i].tooNew; err != nil {
 				return fmt.Errorf("%s: %w", f.path(number), err)
 			}
