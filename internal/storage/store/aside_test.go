@@ -250,3 +250,30 @@ func TestATornStartOfTheNewLogDoesNotHideTheOld(t *testing.T) {
 		expect(t, replicas, state, "1/9 1 1 1")
 	}
 }
+
+// A start cannot read the log, but can read the one that was set aside before it. It crashes while it writes a third.
+func TestACrashWhileSettingAsideASecondLogKeepsItsEntries(t *testing.T) {
+	mem, s, state := planted(t)
+	other := metaAt(8, 1, 1, 9)
+	r, err := s.Plant(other, stateAt(other))
+	must(t, err)
+	write(t, s, disk.Record{Group: 8, State: r.State, PrevTerm: 1, Entries: entries(8, 1, 10, 200)}) // more than one batch holds
+	must(t, s.Close())
+	old := files(mem, "log", ".wal")
+	mem, s = startBlank(t, mem, "7-1.snap")
+	write(t, s, disk.Record{Group: 8, State: r.State, PrevTerm: 1, Entries: entries(8, 1, 210, 1)})
+	must(t, s.Close())
+
+	var fs vfs.FS = mem
+	for _, path := range files(mem, "log", ".wal")[len(old):] {
+		fs = unreadableFile{fs, path}
+	}
+	c := crashEverywhere(mem, 1, func() promise { return promise{} })
+	s, _ = open(t, fs)
+	must(t, s.Close())
+	for _, crash := range c.cut(c.promised) {
+		replicas := reopen(t, crash.image)
+		expect(t, replicas[:1], state, "1/9 1 1 1")
+		expect(t, replicas[1:], r.State, "1/9"+strings.Repeat(" 1", 201))
+	}
+}

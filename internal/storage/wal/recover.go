@@ -107,8 +107,8 @@ func (r *Recovery) replaySegment(s scan) {
 		if r.end != (position{s.number, b.offset}) {
 			r.damaged(fmt.Sprintf("is missing, or unreadable from byte %d", r.end.offset), r.end.segment)
 		}
-		for i := range b.records {
-			r.replayRecord(&b.records[i], s.number)
+		for _, rec := range b.records {
+			r.replayRecord(rec, s.number)
 		}
 		if r.end = (position{s.number, b.end()}); b.last {
 			r.end = position{segment: s.number + 1}
@@ -119,7 +119,8 @@ func (r *Recovery) replaySegment(s scan) {
 	}
 }
 
-func (r *Recovery) replayRecord(rec *record, segment uint64) {
+// replayRecord takes a copy, since a second replay may find no damage before the record.
+func (r *Recovery) replayRecord(rec record, segment uint64) {
 	g := r.groups.get(rec.group)
 	if r.Damage != nil {
 		rec.run, rec.head.State.Commit = Run{}, 0
@@ -127,7 +128,7 @@ func (r *Recovery) replayRecord(rec *record, segment uint64) {
 			rec.head.State.Commit = g.head.State.Commit
 		}
 	}
-	g.apply(rec, segment)
+	g.apply(&rec, segment)
 }
 
 func (r *Recovery) damaged(how string, segment uint64) {
