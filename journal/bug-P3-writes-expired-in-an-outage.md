@@ -12,6 +12,7 @@ or the process did not run. A leader holds the floor during that time, and then 
 
 Holding it for the first timeouts of each term would have been simpler. But that misses stalled disks under one leader, and an origin or a client that comes a little later.
 And a run of short terms would stop the floor for good. Here followers count too, so an election neither ends the hold nor renews it. If outages keep coming, the floor moves on one whole hold behind, which bounds the table.
+The count towards that is part of each replica's record in the log. At first it was not, and a group whose leaders kept restarting then never forgot an outcome.
 
 A new group has no floor to hold, and the simulator's new check found writes that expired while one waited for its first leader. So founders tell each other in their standings for how long they have waited,
 and the first floor is the one that was due then. **One case is open:** if every running founder restarts at once during that wait, it is forgotten. Nothing on disk dates a founding.
@@ -21,10 +22,10 @@ A node that is frozen while its group serves for the retention period still gets
 The proof of outcomes already lets an entry carry any floor, so it covers this unchanged.
 
 **Cost.** Entries have a new flag, which an older release would ignore, and so forget other outcomes than its peers. Version 5 of the log and version 11 of the peer protocol cover it:
-old and new nodes do not talk, so an upgrade stops the whole cluster. Snapshots and backups are unchanged. After an outage, or under a leader that has just started,
+old and new nodes do not talk, so an upgrade stops the whole cluster. While the floor is held, a record of the log is up to 18 bytes longer. Snapshots and backups are unchanged. After an outage, or under a leader that has just started,
 the table holds up to twenty more seconds of outcomes. Speed was not measured.
 
 **Tests.** TestAWriteHeldThroughALongOutageGetsItsVerdict, TestAPlainWriteOutlivesAnOutageThatIsLongerThanTheRetention, TestAnOriginThatIsLateAfterALongOutageGetsItsVerdict,
-TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage and TestAGroupThatKeepsStoppingStillForgetsOutcomes bound the hold.
+TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage, TestAGroupThatKeepsStoppingStillForgetsOutcomes and TestAGroupWhoseLeadersKeepRestartingStillForgetsOutcomes bound the hold.
 TestAWriteOutlivesALongWaitForAGroupsFirstLeader covers a founding, and TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder is expected to fail.
 The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.

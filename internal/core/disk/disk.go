@@ -4,6 +4,8 @@
 package disk
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -69,6 +71,13 @@ type State struct {
 	Acked cluster.Acks
 
 	Stopwatch Stopwatch
+	FloorHold FloorHold
+}
+
+// A FloorHold says how far the ID floor may move while outages keep it held. It is zero while the floor is free.
+type FloorHold struct {
+	Served      time.Duration // for which the group has served since Next was set
+	Limit, Next int64         // the floor may rise to Limit, and after one more hold to Next
 }
 
 // A Stopwatch says when the group's stopwatch read zero, by this node's wall clock.

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/world"
 )
 
@@ -17,11 +18,11 @@ const longestFloorHold = 10 * time.Second
 //  1. The floor is held for twice as long as the group has lately not served, up to a limit. Only service counts towards that.
 //  2. A replica that has just started assumes the longest outage.
 //  3. If outages keep coming, the floor moves to where it was due one whole hold earlier. That bounds the table.
+//     A restart is one more outage, so the count towards that is kept on disk.
 //  4. A new group has no floor to hold. Its first is the one that was due when it began to wait for a leader.
 type floorHold struct {
-	left        time.Duration // of service, until the floor is free
-	served      time.Duration // since next was set
-	limit, next int64         // the floor may rise to limit, and after one more hold to next
+	left time.Duration // of service, until the floor is free
+	disk.FloorHold
 
 	founded time.Duration // the monotonic time since which this replica, or one that it has heard, has known the group
 
@@ -30,8 +31,8 @@ type floorHold struct {
 	committed time.Duration // when the log was last seen not to be stuck
 }
 
-func newFloorHold(w *world.World) floorHold {
-	return floorHold{left: -world.Never, founded: w.Now.Elapsed, looked: w.Now, committed: w.Now.Running}
+func newFloorHold(w *world.World, saved disk.FloorHold) floorHold {
+	return floorHold{left: -world.Never, FloorHold: saved, founded: w.Now.Elapsed, looked: w.Now, committed: w.Now.Running}
 }
 
 // watchService accounts for the time since its last call.
@@ -47,13 +48,13 @@ func (r *Replica) watchService() {
 	}
 	lost := max(now.Elapsed-h.looked.Elapsed-served, 0)
 	longest := min(max(longestFloorHold, 10*r.w.ElectionTimeout), r.w.Retention)
-	h.looked, h.left, h.served = now, min(h.left+2*lost-served, longest), h.served+served
+	h.looked, h.left, h.Served = now, min(h.left+2*lost-served, longest), h.Served+served
 
 	switch {
 	case h.left <= 0:
-		h.left, h.served, h.limit, h.next = 0, 0, 0, 0
-	case h.served >= longest:
-		h.served, h.limit, h.next = 0, h.next, r.kv.Time()-r.w.Retention.Milliseconds()
+		h.left, h.FloorHold = 0, disk.FloorHold{}
+	case h.Served >= longest:
+		h.FloorHold = disk.FloorHold{Limit: h.Next, Next: r.kv.Time() - r.w.Retention.Milliseconds()}
 	}
 }
 
@@ -65,7 +66,7 @@ func (r *Replica) floorAt(now int64) (floor int64, held bool) {
 	case !r.stopwatch.HasStamp():
 		return floor - r.newFor().Milliseconds(), true
 	case r.floor.left > 0:
-		return min(floor, r.floor.limit), true
+		return min(floor, r.floor.Limit), true
 	}
 	return floor, false
 }

@@ -209,6 +209,27 @@ func TestAGroupThatKeepsStoppingStillForgetsOutcomes(t *testing.T) {
 	})
 }
 
+// No leader has been running for as long as one hold, so none could free the floor by what it has seen itself.
+func TestAGroupWhoseLeadersKeepRestartingStillForgetsOutcomes(t *testing.T) {
+	for name, restart := range map[string]func(*stage){
+		"the leader":  func(s *stage) { s.group.leader().crash(false) },
+		"every voter": func(s *stage) { s.stopFor(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellTimes(t, 3, 3, func(s *stage) {
+				old := s.incr(0)
+				s.expect(s.req(s.a, old), outcome.Committed)
+				for range 20 {
+					restart(s)
+					s.heal()
+					s.pass(s.settings.Retention / 4)
+				}
+				s.expect(s.req(s.a, old), outcome.Expired)
+			})
+		})
+	}
+}
+
 // waitForAFirstLeader has the fourth node hold a write while two of three founders wait for the third.
 func (s *stage) waitForAFirstLeader() (write *call) {
 	s.group = s.groups[0]

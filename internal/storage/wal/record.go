@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -46,12 +47,13 @@ const (
 	flagStopwatch
 	flagSlack // of the stopwatch; the first records of version 4 have none
 	flagAside
+	flagFloorHold
 )
 
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
 	s := &r.head.State
-	return (17+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
+	return (20+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -78,6 +80,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if r.head.Aside != 0 {
 		flags |= flagAside
 	}
+	if s.FloorHold != (disk.FloorHold{}) {
+		flags |= flagFloorHold
+	}
 	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
 		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
 	for _, e := range r.run.Entries {
@@ -95,6 +100,9 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if flags&flagAside != 0 {
 		b = appendUvarints(b, r.head.Aside)
+	}
+	if flags&flagFloorHold != 0 {
+		b = appendUvarints(b, uint64(s.FloorHold.Served), uint64(s.FloorHold.Limit), uint64(s.FloorHold.Next))
 	}
 	return b
 }
@@ -169,6 +177,9 @@ func (d *decoder) record(covered Covered) (r record) {
 	}
 	if flags&flagAside != 0 {
 		r.head.Aside = d.uvarint()
+	}
+	if flags&flagFloorHold != 0 {
+		r.head.State.FloorHold = disk.FloorHold{Served: time.Duration(d.uvarint()), Limit: int64(d.uvarint()), Next: int64(d.uvarint())}
 	}
 	return r
 }
