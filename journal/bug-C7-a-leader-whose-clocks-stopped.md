@@ -13,9 +13,14 @@ Every majority then has a voter whose report lacks the pause. A candidate likewi
 
 Dropping alone would let short pauses pass, or drop entries at every small delay. Lowering alone would make holds late by any time that an append had waited in a socket.
 
-**What is left.** If the voters that have the hold restart before a majority does, and it commits later, no voter that stayed up knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
+That was not enough after a power cut. The voters that had been down still counted the pause, and so did the leader if its clock was set right meanwhile. Together they were a majority.
+So a voter's report, and its record on disk, now also say how much it has given up, until every member's log has caught up. The new leader believes a lower report by up to that much, against any majority.
+The amount rests on no wall clock, so a voter whose clock is set back can make holds late by no more than that.
+
+**What is left.** If only the leader has the hold, and restarts, and the hold commits later, no voter knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
 
 **Cost.** If a leader's last messages were late, the next election can lose that delay, up to two timeouts, and holds end so much later.
-A follower that was itself paused drops the appends that have waited for over two timeouts, and gets them again. No format changes. Speed was not measured.
+A follower that was itself paused drops the appends that have waited for over two timeouts, and gets them again. Reports and records of the log have one more number, under version 11 of the peer protocol and version 5 of the log. Speed was not measured.
 
-**Tests.** TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly, TestNoPauseOfALeadersClocksEndsAHoldEarly and TestShortSuspensionsOfALeaderEndNoHoldEarly.
+**Tests.** TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly, TestNoPauseOfALeadersClocksEndsAHoldEarly, TestShortSuspensionsOfALeaderEndNoHoldEarly,
+TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly and TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly. TestAPauseThatAllHaveHeardOfDelaysNoExpiry shows that the amount is forgotten.

@@ -86,6 +86,7 @@ type Stopwatch struct {
 	Epoch, Term uint64 // of the leader that it was last heard from
 	Started     int64  // in Unix milliseconds
 	Slack       int64  // the most by which it started earlier
+	Lost        int64  // how much later it has been put, which a member that is behind may not know
 }
 
 // SnapshotMeta says which state a snapshot holds.

@@ -37,6 +37,9 @@ import (
 //     no more than any such report allows, however many voters say that they were down for longer.
 //  7. A leader's clocks may have stood still, and its entries then have deadlines without that
 //     time. So a voter takes an entry only once its own report lacks that time too.
+//  8. The report of a voter that was away still has that time, and so has the leader's if its
+//     clock is set right while it is down. So a voter says how much it has given up, until every
+//     member has caught up. By that much its report may lower the result, however many are higher.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
@@ -50,6 +53,18 @@ type Stopwatch struct {
 
 	reports  map[cluster.ReplicaID]*report // this replica's too
 	followed message.Stopwatch             // the leader's latest reading that this replica's report has gone on from
+	loss     loss
+}
+
+// A loss measures what rule 8 reports. It rests on no wall clock.
+type loss struct {
+	saved         int64         // before this start, in milliseconds
+	highest, next time.Duration // of the offsets that leaders' readings have had; next is only of those since index was set
+	index         uint64        // once every log reaches it, every member has heard a reading from after that
+}
+
+func (l *loss) observe(offset time.Duration) {
+	l.highest, l.next = max(l.highest, offset), max(l.next, offset)
 }
 
 // A report follows the stopwatch as one replica sees it.
@@ -58,7 +73,8 @@ type report struct {
 	Estimate
 	most time.Duration // what the estimate's offset would be at most, had no message been delayed
 
-	stayedUp bool // the replica has heard a leader since it started
+	stayedUp bool  // the replica has heard a leader since it started
+	lost     int64 // see rule 8
 }
 
 // slack returns the most, in milliseconds, by which r is behind.
@@ -66,7 +82,7 @@ func (r *report) slack() int64 { return max(r.most-r.offset, 0).Milliseconds() }
 
 // NewStopwatch returns the stopwatch of replica self, given what its disk holds.
 func NewStopwatch(w *world.World, self cluster.ReplicaID, saved disk.Stopwatch) *Stopwatch {
-	s := &Stopwatch{w: w, self: self, reports: map[cluster.ReplicaID]*report{self: {}}}
+	s := &Stopwatch{w: w, self: self, reports: map[cluster.ReplicaID]*report{self: {}}, loss: loss{saved: saved.Lost}}
 	if saved.Epoch != 0 {
 		const rounding = 1 // of the wall clock to whole milliseconds
 		reading := w.Now.Wall - saved.Started - rounding
@@ -126,7 +142,7 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt message.Doubt) {
 	s.Hear(from, m)
 	if r := s.reports[from]; r != nil {
-		r.stayedUp = doubt.Trusted()
+		r.stayedUp, r.lost = doubt.Trusted(), m.Lost
 		s.goOnFrom(r, m) // rule 7 may have lowered it
 	}
 }
@@ -148,7 +164,19 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 		return false
 	}
 	s.followed = m
+	s.loss.observe(own.offset)
 	return true
+}
+
+// Settle says that every member's log reaches settled, and that this replica's ends at last.
+func (s *Stopwatch) Settle(settled, last uint64) {
+	l := &s.loss
+	switch {
+	case l.index == 0:
+		l.index = last + 1
+	case settled >= l.index:
+		*l = loss{highest: l.next, index: last + 1}
+	}
 }
 
 // goOnFrom makes m the reading of r, unless m is from an earlier leader or over two election timeouts behind.
@@ -175,7 +203,8 @@ func (s *Stopwatch) age(m message.Stopwatch) int64 {
 // Report returns this replica's report.
 func (s *Stopwatch) Report() message.Stopwatch {
 	own := s.reports[s.self]
-	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: own.At(s.w.Now), Slack: own.slack()}
+	lost := s.loss.saved + max(s.loss.highest-own.offset, 0).Milliseconds()
+	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: own.At(s.w.Now), Slack: own.slack(), Lost: lost}
 }
 
 // Save returns the report in the form that outlasts a restart.
@@ -184,13 +213,13 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 	if own.Reading <= 0 {
 		return disk.Stopwatch{}
 	}
-	return disk.Stopwatch{Epoch: own.Epoch, Term: own.Term, Started: s.w.Now.Wall - own.Reading, Slack: own.Slack}
+	return disk.Stopwatch{Epoch: own.Epoch, Term: own.Term, Started: s.w.Now.Wall - own.Reading, Slack: own.Slack, Lost: own.Lost}
 }
 
 // Resumed reports whether Resume has been called for term.
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
-// Resume applies rules 3 to 6, before the leader of term stamps its first entry at groupTime.
+// Resume applies rules 3 to 6 and 8, before the leader of term stamps its first entry at groupTime.
 func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
 	var (
 		reports []*report
@@ -208,7 +237,7 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 			limit = min(limit, s.allowedBy(r))
 		}
 	}
-	if reached := s.reached(reports, epoch, members.Majority(), limit); reached > s.Now() {
+	if reached := s.lessLost(s.reached(reports, epoch, members.Majority(), limit), reports); reached > s.Now() {
 		s.set(reached)
 	}
 
@@ -226,6 +255,16 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	}
 	s.led, s.skew = term, s.w.Now.Wall-s.Now()
 	s.reports[s.self] = &report{epoch: epoch, term: term, Estimate: Estimate{offset: s.offset}, most: s.offset}
+	s.loss.observe(s.offset)
+}
+
+// lessLost returns reached, less what rule 8 takes off.
+func (s *Stopwatch) lessLost(reached int64, reports []*report) int64 {
+	least := reached
+	for _, r := range reports {
+		least = min(least, max(r.At(s.w.Now), reached-r.lost))
+	}
+	return least
 }
 
 // allowedBy returns the limit that rule 6 takes from r. A small slack is left out, so that holds end a little late and not a little early.

@@ -185,6 +185,70 @@ func TestNoPauseOfALeadersClocksEndsAHoldEarly(t *testing.T) {
 	}
 }
 
+// The voters that were down still count the pause, and so does the leader, whose clock is set right in the power cut.
+// They are a majority. Only the others that have the hold know better.
+func TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly(t *testing.T) {
+	for _, tenths := range []time.Duration{3, 15, 21, 60, 200} {
+		for _, voters := range []int{3, 5} {
+			t.Run(fmt.Sprint(tenths*timeout/10, " with ", voters), func(t *testing.T) {
+				tellTimes(t, 3, voters, func(s *stage) {
+					for _, n := range []*node{s.b, s.c}[:voters/2] {
+						n.crash(false)
+					}
+					s.commit(s.leader)
+					s.moment()
+					s.expect(s.stopClocks(tenths*timeout/10, true, 0), outcome.Committed)
+					s.blackout(nil)
+					s.leader.skew = 0
+					s.pass(time.Second)
+					s.heal()
+					s.expectValue(s.a, 0, "mine")
+					s.pass(2 * time.Second) // the outage counts all the same
+					s.expectValue(s.a, 0, "")
+				})
+			})
+		}
+	}
+}
+
+// Two of five voters have the hold when they restart. It commits later, with the help of voters that count the pause.
+func TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.b.crash(false)
+		s.c.crash(false)
+		s.commit(s.leader)
+		s.moment()
+		s.isolate(s.d)
+		hold := s.stopClocks(6*timeout, true, 0)
+		s.pass(timeout / 2)
+		s.leader.crash(false)
+		s.a.crash(false)
+		s.leader.skew = 0
+		s.heal()
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// Once every voter has heard of a pause, it no longer lets one wrong clock hide an outage.
+func TestAPauseThatAllHaveHeardOfDelaysNoExpiry(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.b.crash(false)
+		s.commit(s.leader)
+		s.moment()
+		s.expect(s.stopClocks(4*time.Second, true, 0), outcome.Committed)
+		s.leader.skew = 0
+		s.heal()
+		s.pass(4 * time.Second)
+		s.expect(s.req(s.a, s.hold(0, key(0, 1), "mine", 3*time.Second)), outcome.Committed)
+		s.blackout(nil)
+		s.pass(4 * time.Second)
+		s.a.skew, s.a.wasSlow = -4*time.Second, true
+		s.heal()
+		s.expectValue(s.a, 1, "")
+	})
+}
+
 // Each suspension is too short for the leader to notice, and step down.
 func TestShortSuspensionsOfALeaderEndNoHoldEarly(t *testing.T) {
 	for _, powerCut := range []bool{false, true} {

@@ -48,12 +48,13 @@ const (
 	flagSlack // of the stopwatch; the first records of version 4 have none
 	flagAside
 	flagFloorHold
+	flagLost // of the stopwatch
 )
 
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
 	s := &r.head.State
-	return (20+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
+	return (21+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -83,6 +84,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if s.FloorHold != (disk.FloorHold{}) {
 		flags |= flagFloorHold
 	}
+	if s.Stopwatch.Lost != 0 {
+		flags |= flagLost
+	}
 	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
 		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
 	for _, e := range r.run.Entries {
@@ -103,6 +107,9 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if flags&flagFloorHold != 0 {
 		b = appendUvarints(b, uint64(s.FloorHold.Served), uint64(s.FloorHold.Limit), uint64(s.FloorHold.Next))
+	}
+	if flags&flagLost != 0 {
+		b = binary.AppendVarint(b, s.Stopwatch.Lost)
 	}
 	return b
 }
@@ -180,6 +187,9 @@ func (d *decoder) record(covered Covered) (r record) {
 	}
 	if flags&flagFloorHold != 0 {
 		r.head.State.FloorHold = disk.FloorHold{Served: time.Duration(d.uvarint()), Limit: int64(d.uvarint()), Next: int64(d.uvarint())}
+	}
+	if flags&flagLost != 0 {
+		r.head.State.Stopwatch.Lost = d.varint()
 	}
 	return r
 }
