@@ -29,3 +29,4 @@ the table holds up to twenty more seconds of outcomes. Speed was not measured.
 TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage, TestAGroupThatKeepsStoppingStillForgetsOutcomes and TestAGroupWhoseLeadersKeepRestartingStillForgetsOutcomes bound the hold.
 TestAWriteOutlivesALongWaitForAGroupsFirstLeader covers a founding, and TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder is expected to fail.
 The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.
+`id-rules` took the true answer to a resend after a long outage for a fault. It now leaves out the time in which the group had no majority, and nothing else (TestOnlyAnOutageKeepsAnOldIDAboveTheFloor).

@@ -164,8 +164,21 @@ func age(op *history.Op) time.Duration {
 
 // untimely reports whether op's ID was surely below the floor, or too far ahead.
 func (s *slot) untimely(op *history.Op) bool {
-	retention := s.facts.Retention
-	return retention > 0 && (age(op) > retention+idMargin+s.Behind || age(op)+time.Duration(op.Return-op.Call) < -time.Minute-idMargin)
+	return s.facts.Retention > 0 && (s.belowFloor(op) || age(op)+time.Duration(op.Return-op.Call) < -time.Minute-idMargin)
+}
+
+// belowFloor reports whether the group had served for idMargin since op's ID was due to expire.
+// The floor waits during an outage, and moves on within the margin afterwards.
+func (s *slot) belowFloor(op *history.Op) bool {
+	overdue := age(op) - s.facts.Retention - s.Behind
+	if overdue <= idMargin {
+		return false
+	}
+	due := op.Call - int64(overdue)
+	for _, outage := range s.outagesOf(s.group) {
+		overdue -= time.Duration(max(min(outage.ret, op.Call)-max(outage.call, due), 0))
+	}
+	return overdue > idMargin
 }
 
 func (s *slot) idRules(r *request, op *history.Op) {
