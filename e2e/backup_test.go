@@ -114,6 +114,24 @@ func TestBackupAndRestore(t *testing.T) {
 	}
 }
 
+func TestARestoredHoldHasTheTimeThatItHadInTheBackup(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	const ttl, age = time.Hour, 3 * time.Second
+	old, path := operate(t, local.Config{Nodes: 1, Replicas: 1, Groups: 1}), filepath.Join(t.TempDir(), "sale.backup")
+	began := time.Now()
+	dial(t, old.Node("n1").Addr).expect("OK", "SET", "held", "ann", "PX", ttl.Milliseconds())
+	old.run("backup", path)
+	old.Close()
+	time.Sleep(age)
+
+	o := operate(t, local.Config{Nodes: 1, Replicas: 1, Backup: path})
+	left := time.Duration(dial(t, o.Node("n1").Addr).served("PTTL", "held").(int64)) * time.Millisecond
+	if passed := time.Since(began); left > ttl || ttl-left > passed-age/2 {
+		t.Errorf("the hold has aged by %v in %v, for %v of which it was only in the backup", ttl-left, passed, age)
+	}
+}
+
 func TestBackupOfAGroupIsCurrentAndOfOneInstant(t *testing.T) {
 	t.Parallel()
 	o := operate(t, local.Config{Groups: 1})

@@ -12,4 +12,4 @@ It does not use the survivor's own timing of an outage: that is one wall clock, 
 No key gets more than the time that it had left. No format changes.
 
 **Tests.** TestALossyRecoveryEndsNoHoldBecauseGroupTimeLagged, TestALossyRecoveryEndsNoHoldBecauseTheSurvivorsClockWasSetRight and
-TestARestoreEndsNoHoldBecauseGroupTimeLagged. TestAHoldAgesUntilALossyRecovery shows that a survivor that stays up still counts the time.
+TestARestoreEndsNoHoldBecauseGroupTimeLagged. TestARestoredHoldHasTheTimeThatItHadInTheBackup runs real processes. TestAHoldAgesUntilALossyRecovery shows that a survivor that stays up still counts the time.

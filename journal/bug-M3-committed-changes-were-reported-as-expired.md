@@ -13,4 +13,5 @@ If that was the very same change, its position is reported for the controller's.
 
 **Cost.** The ledger and a node's report each have one more field, which older releases ignore.
 
-**Tests.** TestChangesHaveTrueOutcomesAfterAnOutageLongerThanRetention, TestAnExpiredChangeGetsOnlyAnOutcomeThatTheMembersProve.
+**Tests.** TestChangesHaveTrueOutcomesAfterALongOutageOfThePlacementGroup and TestAnExpiredChangeGetsOnlyAnOutcomeThatTheMembersProve.
+TestChangesHaveTrueOutcomesAfterAnOutageLongerThanRetention is the case that first showed it. Since [P3](bug-P3-writes-expired-in-an-outage.md) no ID expires in that case, so it passes without this fix too.
