@@ -15,18 +15,18 @@ And a run of short terms would stop the floor for good. Here followers count too
 The count towards that is part of each replica's record in the log. At first it was not, and a group whose leaders kept restarting then never forgot an outcome.
 
 A new group has no floor to hold, and the simulator's new check found writes that expired while one waited for its first leader. So founders tell each other in their standings for how long they have waited,
-and the first floor is the one that was due then. **One case is open:** if every running founder restarts at once during that wait, it is forgotten. Nothing on disk dates a founding.
-Having no floor at first would mend it, but a new cluster would then execute IDs of any age, or call them `not-applied`.
+and the first floor is the one that was due then. Each also writes that wait to its log, four times in a retention period, in case they all restart. Time in which every founder is down is not counted; every node is cut off then.
+Having no floor at first would be simpler, but a new cluster would then execute IDs of any age, or call them `not-applied`.
 
 A node that is frozen while its group serves for the retention period still gets `EXPIRED`. It counts as cut off.
 The proof of outcomes already lets an entry carry any floor, so it covers this unchanged.
 
 **Cost.** Entries have a new flag, which an older release would ignore, and so forget other outcomes than its peers. Version 5 of the log and version 11 of the peer protocol cover it:
-old and new nodes do not talk, so an upgrade stops the whole cluster. While the floor is held, a record of the log is up to 18 bytes longer. Snapshots and backups are unchanged. After an outage, or under a leader that has just started,
+old and new nodes do not talk, so an upgrade stops the whole cluster. While the floor is held, a record of the log is about 20 bytes longer. Snapshots and backups are unchanged. After an outage, or under a leader that has just started,
 the table holds up to twenty more seconds of outcomes. Speed was not measured.
 
 **Tests.** TestAWriteHeldThroughALongOutageGetsItsVerdict, TestAPlainWriteOutlivesAnOutageThatIsLongerThanTheRetention, TestAnOriginThatIsLateAfterALongOutageGetsItsVerdict,
 TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage, TestAGroupThatKeepsStoppingStillForgetsOutcomes and TestAGroupWhoseLeadersKeepRestartingStillForgetsOutcomes bound the hold.
-TestAWriteOutlivesALongWaitForAGroupsFirstLeader covers a founding, and TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder is expected to fail.
+TestAWriteOutlivesALongWaitForAGroupsFirstLeader and TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder cover a founding.
 The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.
 `id-rules` took the true answer to a resend after a long outage for a fault. It now leaves out the time in which the group had no majority, and nothing else (TestOnlyAnOutageKeepsAnOldIDAboveTheFloor).

@@ -78,6 +78,7 @@ type State struct {
 type FloorHold struct {
 	Served      time.Duration // for which the group has served since Next was set
 	Limit, Next int64         // the floor may rise to Limit, and after one more hold to Next
+	Waited      time.Duration // for which a new group has had no leader yet
 }
 
 // A Stopwatch says when the group's stopwatch read zero, by this node's wall clock.

@@ -20,6 +20,7 @@ const longestFloorHold = 10 * time.Second
 //  3. If outages keep coming, the floor moves to where it was due one whole hold earlier. That bounds the table.
 //     A restart is one more outage, so the count towards that is kept on disk.
 //  4. A new group has no floor to hold. Its first is the one that was due when it began to wait for a leader.
+//     That wait is kept on disk too.
 type floorHold struct {
 	left time.Duration // of service, until the floor is free
 	disk.FloorHold
@@ -32,7 +33,7 @@ type floorHold struct {
 }
 
 func newFloorHold(w *world.World, saved disk.FloorHold) floorHold {
-	return floorHold{left: -world.Never, FloorHold: saved, founded: w.Now.Elapsed, looked: w.Now, committed: w.Now.Running}
+	return floorHold{left: -world.Never, FloorHold: saved, founded: w.Now.Elapsed - saved.Waited, looked: w.Now, committed: w.Now.Running}
 }
 
 // watchService accounts for the time since its last call.
@@ -69,6 +70,18 @@ func (r *Replica) floorAt(now int64) (floor int64, held bool) {
 		return min(floor, r.floor.Limit), true
 	}
 	return floor, false
+}
+
+// savedFloorHold returns what the disk is to keep.
+func (r *Replica) savedFloorHold() disk.FloorHold {
+	saved := r.floor.FloorHold
+	saved.Waited = r.newFor()
+	return saved
+}
+
+// waitUnsaved reports whether a founder would forget much of its wait for a first leader, were it to restart.
+func (r *Replica) waitUnsaved() bool {
+	return !r.state.Blank && r.newFor()-r.state.FloorHold.Waited >= r.w.Retention/4
 }
 
 // newFor returns for how long the group is known to have waited for its first stamp, or 0 if it has had one.

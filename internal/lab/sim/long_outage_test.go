@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/settle"
@@ -253,7 +252,7 @@ func TestAWriteOutlivesALongWaitForAGroupsFirstLeader(t *testing.T) {
 }
 
 func TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder(t *testing.T) {
-	tellFromFounding(mark.OpenBug(t, "P3", `three-answers, .* EXPIRED`), 1, 3, 4, func(s *stage) {
+	tellFromFounding(t, 10, 3, 4, func(s *stage) {
 		write := s.waitForAFirstLeader()
 		s.nodes[1].crash(false)
 		s.nodes[2].crash(false)

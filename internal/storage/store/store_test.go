@@ -163,7 +163,7 @@ func TestWhatAReplicaKnowsOfItsPeersIsKept(t *testing.T) {
 		Replica: 1, Term: 2, Commit: 9,
 		Incarnations: cluster.Incarnations{{Replica: 2, Node: 7, Number: 1_800_000_000}},
 		Stopwatch:    disk.Stopwatch{Epoch: 3, Term: 5, Started: -7, Slack: 9, Lost: 10},
-		FloorHold:    disk.FloorHold{Served: 11, Limit: 13, Next: 15},
+		FloorHold:    disk.FloorHold{Served: 11, Limit: 13, Next: 15, Waited: 17},
 		Acked:        cluster.Acks{{Replica: 1, Index: 8}, {Replica: 2, Index: 0}, {Replica: 3, Index: 12}},
 	}
 	write(t, s, disk.Record{Group: 7, State: state})

@@ -54,7 +54,7 @@ const (
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
 	s := &r.head.State
-	return (21+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
+	return (22+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -106,7 +106,7 @@ func (r *record) appendTo(b []byte) []byte {
 		b = appendUvarints(b, r.head.Aside)
 	}
 	if flags&flagFloorHold != 0 {
-		b = appendUvarints(b, uint64(s.FloorHold.Served), uint64(s.FloorHold.Limit), uint64(s.FloorHold.Next))
+		b = appendUvarints(b, uint64(s.FloorHold.Served), uint64(s.FloorHold.Limit), uint64(s.FloorHold.Next), uint64(s.FloorHold.Waited))
 	}
 	if flags&flagLost != 0 {
 		b = binary.AppendVarint(b, s.Stopwatch.Lost)
@@ -186,7 +186,9 @@ func (d *decoder) record(covered Covered) (r record) {
 		r.head.Aside = d.uvarint()
 	}
 	if flags&flagFloorHold != 0 {
-		r.head.State.FloorHold = disk.FloorHold{Served: time.Duration(d.uvarint()), Limit: int64(d.uvarint()), Next: int64(d.uvarint())}
+		r.head.State.FloorHold = disk.FloorHold{
+			Served: time.Duration(d.uvarint()), Limit: int64(d.uvarint()), Next: int64(d.uvarint()), Waited: time.Duration(d.uvarint()),
+		}
 	}
 	if flags&flagLost != 0 {
 		r.head.State.Stopwatch.Lost = d.varint()
