@@ -8,9 +8,11 @@ But the estimate then fell only by the shortest gap between two stamps, which in
 
 **Fix.** Once a majority of the clocks has been over a timeout behind for five timeouts, the leader moves time on at half speed, and leaves the estimate out.
 Standing still would catch up twice as soon. But then no outcome is forgotten, so memory grows, and time never passes the fence of a lossy recovery, so the group takes no write at all.
+A node without a replica goes on estimating at full speed while it is idle. After two minutes it dated its IDs too far ahead, and writes without IDs failed. It now dates none while the readings are far behind its estimate.
 
 **Cost.** IDs still get `EXPIRED` for twice the amount by which the jump exceeded the retention period. Some such time cannot be avoided: the floor has passed those dates,
-and if it fell, a forgotten write could be executed again. Meanwhile outcomes are kept for twice as long. Each new leader runs at full speed for its first five timeouts. No format changes.
+and if it fell, a forgotten write could be executed again. Meanwhile outcomes are kept for twice as long. Each new leader runs at full speed for its first five timeouts. The first write at such an idle node waits for five timeouts. No format changes.
 
 **Tests.** TestGroupTimeThatWasAheadComesBackWhileTheGroupIsBusy and TestGroupTimeThatWasAheadComesBackWhileLeadersChange.
 TestAGroupWhoseTimeIsAheadTakesWritesAfterALossyRecovery and TestAGroupWhoseTimeIsAheadStillForgetsOutcomes keep time from standing still.
+TestAnIdleNodeDatesNoIDAheadOfAGroupWhoseTimeRunsSlow covers the idle node.

@@ -28,6 +28,7 @@ type view struct {
 	floor     int64
 	floorTerm uint64        // the latest in which a floor was heard of
 	dated     time.Duration // when group time was last heard of
+	excess    int64         // by how many milliseconds the estimate was ahead of that reading
 
 	bound kv.FloorBound // the one that reaches furthest
 }
@@ -56,7 +57,7 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 
 	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
 	if s.Time != 0 && s.Live && s.Leader != 0 && s.Term == v.Term && (s.Reply || own) {
-		v.dated = v.w.Now.Running
+		v.dated, v.excess = v.w.Now.Running, v.time.At(v.w.Now)-s.Time
 	}
 	if s.Floor != 0 {
 		v.floor, v.floorTerm = max(v.floor, s.Floor), max(v.floorTerm, s.Term)
@@ -84,11 +85,13 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 func (v *view) mint() (outcome.ID, bool) {
 	now, age := v.time.At(v.w.Now), v.w.Since(v.dated)
 	maxAge := v.maxTimeAge(now)
-	if age >= maxAge/2 {
+	// While group time runs at half speed, an estimate that has had no readings gets far ahead of it.
+	tooHigh := v.excess > outcome.MaxLead.Milliseconds()/2
+	if age >= maxAge/2 || tooHigh {
 		v.refresh() // a node without a replica hears nothing unasked
 	}
 	date := max(now, v.floor+1)
-	if now == 0 || age >= maxAge || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
+	if now == 0 || tooHigh || age >= maxAge || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
 		return outcome.ID{}, false
 	}
 	return outcome.NewID(date, v.w.Rand.Uint64(), v.w.Rand.Uint64()), true

@@ -88,3 +88,17 @@ func TestGroupTimeThatWasAheadComesBackWhileLeadersChange(t *testing.T) {
 		s.commit(s.a)
 	})
 }
+
+// A node without a replica hears nothing while it is idle, and its estimate goes on at full speed.
+func TestAnIdleNodeDatesNoIDAheadOfAGroupWhoseTimeRunsSlow(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		const jump = 100 * time.Second
+		s.jumpAndReturn(jump)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.pass(150 * time.Second) // the estimate gains half of that
+		write := s.plain(s.outsider, s.incr(0))
+		s.within(7*timeout, "the write is answered", write.answered)
+		s.expect(write, outcome.Committed)
+		s.pass(jump) // the clocks catch up, so that the final checks' IDs are good
+	})
+}
