@@ -37,6 +37,8 @@ type claimCall struct {
 	placement.Claim
 	Index     uint64   // the most that any replica had applied
 	Abandoned []uint64 // the nonces of the claims that this one may replace
+
+	SetAside []cluster.NodeID // whose replicas the plan found blank, with their files kept
 }
 
 type recoverCall struct {
@@ -60,10 +62,11 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	defer s.claims.end(c.Group)
 	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", c.Group, "index", c.Index)
 
-	others := slices.DeleteFunc(c.Holders, func(n cluster.NodeID) bool { return n == s.self })
+	others := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Holders, c.SetAside))))
+	others = slices.DeleteFunc(others, func(n cluster.NodeID) bool { return n == s.self })
 	_, errs := each(others, func(node cluster.NodeID) (none, error) {
 		n, _ := s.cached().Node(node)
-		if _, err := call[none](context.WithoutCancel(ctx), s, workTimeout, n.Peer, "claim", c.claimCall); err != nil {
+		if _, err := callNode[none](context.WithoutCancel(ctx), s, workTimeout, n, "claim", c.claimCall); err != nil {
 			return none{}, fmt.Errorf("nothing was changed, because %s did not agree: %w", n.Name, err)
 		}
 		return none{}, nil
@@ -84,8 +87,16 @@ func (s *server) takeClaim(_ context.Context, c claimCall) (none, error) {
 	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
 		return none{}, err
 	}
-	if err := s.claims.take(c, s.node.Replica(c.Group)); err != nil {
+	own := s.node.Replica(c.Group)
+	if slices.Contains(c.SetAside, s.self) && own.Applied > 0 && !own.Doubt.Blank {
+		return none{}, errors.New("its replica has got its files back; see 'verdict status'")
+	}
+	if err := s.claims.take(c, own); err != nil {
 		return none{}, err
+	}
+	// The plan counts on this replica staying blank. With its log back it could revive the old group.
+	if err := s.store.GiveUpAside(c.Group); err != nil {
+		return none{}, fmt.Errorf("it cannot give up the files that it has set aside, so restart it, or stop it: %w", err)
 	}
 	if err := s.node.Trouble(); err != nil && !errors.Is(err, store.ErrFull) {
 		go s.saveClaims()

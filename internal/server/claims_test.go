@@ -106,3 +106,16 @@ func TestPositionsAfterARecoveryDoNotFollowAGroupTimeThatIsAhead(t *testing.T) {
 		t.Errorf("the recovery gives %+v, and a restore half a day later %+v", got, restored)
 	}
 }
+
+// The node has restarted since the plan was made, and could read its files.
+func TestAClaimIsRefusedByAReplicaThatIsNoLongerSetAside(t *testing.T) {
+	r := survivors(t)
+	plan := r.planFrom(0, 1)
+	plan.Index = max(plan.Index, r.planFrom(1, 2).Index)
+	plan.SetAside = plan.Holders[1:]
+	if r.tell(1, "claim", plan.claimCall) == nil {
+		t.Error("the claim was taken")
+	}
+	plan.SetAside = nil
+	r.must(r.tell(1, "claim", plan.claimCall))
+}

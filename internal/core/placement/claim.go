@@ -28,6 +28,11 @@ func (v View) addRecoveries(report Report) {
 			g.recovering = report.Node
 		}
 	}
+	for _, id := range report.SetAside {
+		if g := v.groups[id]; g != nil {
+			g.setAside = append(g.setAside, report.Node)
+		}
+	}
 	for _, c := range report.Claims {
 		if g := v.groups[c.Group]; g != nil && !slices.Contains(g.claims, c) {
 			g.claims = append(g.claims, c)

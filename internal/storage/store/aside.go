@@ -35,6 +35,15 @@ func (s *Store) SetAside() (groups []cluster.GroupID) {
 	return groups
 }
 
+// GiveUpAside sees to it that no later start brings back what g's replica has set aside. It waits for the disk, if there is any such thing.
+func (s *Store) GiveUpAside(g cluster.GroupID) error {
+	if (*s.shelf.heads.Load())[g].Aside == 0 {
+		return nil
+	}
+	s.log.DropAside(g)
+	return s.log.Sync()
+}
+
 // retryAside returns, by their places in replicas, what those become that get something back.
 func (r *recovery) retryAside(replicas []Replica, groups map[cluster.GroupID]wal.Found) (map[int]Replica, error) {
 	returns := map[int]Replica{}

@@ -100,6 +100,10 @@ func (w *writer) room() int64 { return w.current.capacity - w.current.size - int
 func (w *writer) addStep(s *step) {
 	r := record{group: s.Group, head: w.groups.get(s.Group).head}
 	switch {
+	case s.dropAside:
+		r.head.Aside, w.changed = 0, true
+		w.add(&r)
+		return
 	case r.head.Supersedes(s.State.Replica):
 		w.changed = w.changed || s.snapshot > 0 // its file is litter
 		return
