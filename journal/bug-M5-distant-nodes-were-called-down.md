@@ -4,8 +4,8 @@
 
 **Cause.** Every call between nodes had one second. A call takes three round trips, or four with TLS.
 
-**Fix.** A call has its timeout and three round trips to connect. The round trip is the longer of the pings' two measures, the latest and the least recent; the latest alone can be seconds old. For a link that no ping has timed yet, it is the slowest that has been.
-For nodes that share no group, and so never ping each other, it is at least a quarter of the election timeout. It counts as one second at most. Once connected, the call has its timeout again, and three times as long as connecting took.
+**Fix.** A call has its timeout and three round trips to connect. The round trip is the longer of the pings' two measures, the latest and the least recent; the latest alone can be seconds old. For a link that no ping has timed, it is the slowest that has been, and at least a quarter of the election timeout.
+That is so between nodes that share no group, and at a node that has just started. The first fix missed the latter, whose `status` still advised `--accept-data-loss`. It counts as one second at most. Once connected, the call has its timeout again, and three times as long as connecting took.
 
 Stretching every call with the election timeout was rejected: `pending` then waits for seconds for a frozen node on a fast link.
 
@@ -13,7 +13,7 @@ Two measurements assumed quick calls too. A clock's reading is now dated from th
 
 The fault model now states a longest round trip of 600 ms. That comes from the lanes, which have two seconds for the three round trips of a dial with TLS.
 
-**Cost.** A silent node that shares no group with the asker delays a survey by three quarters of an election timeout more, and by three seconds at most. No format changes.
+**Cost.** A silent node that shares no group with the asker, or has been silent since the asker started, delays a survey by three quarters of an election timeout more, and by three seconds at most. No format changes.
 
 **Tests.** TestNodesThatAreFarApartAreNotCalledDown and TestCallsAllowForConnectingOverTheLongestRoundTrip. TestASilentNodeCanBeReplacedUnderALongElectionTimeout and
 TestPendingHoldsAtFollowersGetVerdicts keep the waits short. The links are relays on loopback, without TLS. The dating of clocks has no test.

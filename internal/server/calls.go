@@ -87,8 +87,8 @@ func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transpo
 	return reply, sent, err
 }
 
-// tripTo returns the round trip to addr, as the pings have measured it. A link that has not been
-// timed may be as slow as the slowest that has, and one that is never pinged as slow as the election timeout allows.
+// tripTo returns the round trip to addr, as the pings have measured it. A link that has
+// not been timed may be as slow as the slowest that has, or as the election timeout allows.
 func (s *server) tripTo(addr string) time.Duration {
 	if !s.isMember() {
 		return longestTrip
@@ -105,10 +105,7 @@ func (s *server) tripTo(addr string) time.Duration {
 	if i >= 0 && trip(links[i]) > 0 {
 		return min(trip(links[i]), longestTrip)
 	}
-	var slowest time.Duration
-	if i < 0 {
-		slowest = s.electionTimeout() / timeoutTrips
-	}
+	slowest := s.electionTimeout() / timeoutTrips
 	for _, link := range links {
 		slowest = max(slowest, trip(link))
 	}
