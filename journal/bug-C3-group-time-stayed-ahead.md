@@ -16,3 +16,5 @@ and if it fell, a forgotten write could be executed again. Meanwhile outcomes ar
 **Tests.** TestGroupTimeThatWasAheadComesBackWhileTheGroupIsBusy and TestGroupTimeThatWasAheadComesBackWhileLeadersChange.
 TestAGroupWhoseTimeIsAheadTakesWritesAfterALossyRecovery and TestAGroupWhoseTimeIsAheadStillForgetsOutcomes keep time from standing still.
 TestAnIdleNodeDatesNoIDAheadOfAGroupWhoseTimeRunsSlow covers the idle node.
+
+**Checked** by someone who did not write the fix: the tests fail without it. An idle node without a replica dated IDs too far ahead, which is mended above. Real clocks were not set wrong.

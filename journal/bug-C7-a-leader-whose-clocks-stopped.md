@@ -19,8 +19,12 @@ The amount rests on no wall clock, so a voter whose clock is set back can make h
 
 **What is left.** If only the leader has the hold, and restarts, and the hold commits later, no voter knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
 
-**Cost.** If a leader's last messages were late, the next election can lose that delay, up to two timeouts, and holds end so much later.
+**Cost.** If a leader's last messages were late, the next election can lose that delay, and holds end so much later. That is up to two timeouts, or more if the delay grew by steps.
 A follower that was itself paused drops the appends that have waited for over two timeouts, and gets them again. Reports and records of the log have one more number, under version 11 of the peer protocol and version 5 of the log. Speed was not measured.
 
 **Tests.** TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly, TestNoPauseOfALeadersClocksEndsAHoldEarly, TestShortSuspensionsOfALeaderEndNoHoldEarly,
 TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly and TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly. TestAPauseThatAllHaveHeardOfDelaysNoExpiry shows that the amount is forgotten.
+
+**Checked** by someone who did not write the fix: the tests fail without it. A power cut in which the leader's clock was set right still ended an acknowledged hold early, which is mended above; random runs of that kind then found none.
+A paused follower dropped some appends and caught up; the group did not stall. Links that slowed by steps to 2 s dropped none, and made holds late by less than that delay.
+Entries that arrive by a tail or a fetch were only read, and narrow links were not run. Neither were real clocks.

@@ -15,3 +15,5 @@ Where a voter's record proves the copy old, the group already refuses (TestRepla
 A cold start then waits for every voter, or for `recover`.
 
 **Tests.** TestAnEmptyNodeBesideAnOldCopyLosesNoWrite is expected to fail. TestWithALongGraceAnEmptyNodeBesideAnOldCopyLosesNoWrite shows the refusal.
+
+**Checked** by someone who did not write the argument: it holds, and the test fails because the new leader lacks a committed entry.

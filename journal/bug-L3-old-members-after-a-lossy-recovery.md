@@ -14,3 +14,5 @@ A recovery that needed their consent would be of no use, since it is for when th
 **What to do.** [Empty their folders](../docs/operations.md#a-lost-majority) before they ever start again.
 
 **Tests.** TestOldMembersThatReturnUnseenAfterALossyRecoveryElectNobody is expected to fail.
+
+**Checked** by someone who did not write the argument: it holds, and the test fails because an old member is elected.

@@ -13,3 +13,5 @@ That breaks the promise that a group whose voters are all back serves again, for
 **What to do.** Found a cluster with three replicas or five. To go back on purpose, use `backup` and `restore`, which deny no lost write.
 
 **Tests.** TestTheOnlyReplicaServesNothingFromAnOldCopy is expected to fail.
+
+**Checked** by someone who did not write the argument: it holds, and the test fails because the only replica leads without a committed entry.

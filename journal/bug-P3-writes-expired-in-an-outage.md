@@ -30,3 +30,8 @@ TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTh
 TestAWriteOutlivesALongWaitForAGroupsFirstLeader and TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder cover a founding.
 The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.
 `id-rules` took the true answer to a resend after a long outage for a fault. It now leaves out the time in which the group had no majority, and nothing else (TestOnlyAnOutageKeepsAnOldIDAboveTheFloor).
+
+**Checked** by someone who did not write the fix: the tests fail without the hold. Leaders that kept restarting stopped the floor for good, and a restart of every founder still expired writes. Both are mended above, and so is `id-rules`.
+Repeated outages under a retention of five timeouts gave every write its outcome. On real processes, a folder of 2cad112 kept its outcomes and its floor through an upgrade, and the floor moved on though all nodes kept restarting.
+`tellFromFounding` only moves code, and `three-answers` and `cut-off-only` only gained cases. The proof needs no change, since it lets a stamp carry any floor.
+The audit's judge has a minute of slack like that of the old `id-rules`, and was not changed. It would raise the same false alarm after an outage of over a minute.
