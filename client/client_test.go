@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -220,8 +219,7 @@ func TestCancelKnowsThatAnIncrementToZeroHasWon(t *testing.T) {
 	c.Set(ctx, "left", "1", 0)
 	sale := c.Incr(ctx, "left", -1)
 	expect(t, c.Incr(ctx, "left", -1, client.WithID(sale.ID)), client.Committed, true, nil)
-	open := mark.OpenBug(t, "G8", "is committed .*Won is false")
 	if o := c.Cancel(ctx, "left", sale.ID); !o.Won() {
-		open.Errorf("the sale is %v, but Won is false", o)
+		t.Errorf("the sale is %v, but Won is false", o)
 	}
 }

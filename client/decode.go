@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"strings"
 	"time"
 
@@ -34,8 +35,11 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 			Index:  uint64(r.Next().N),
 			Offset: uint16(r.Next().N),
 		}
+		zeroSum := bytes.HasPrefix(*r, []byte(resp.MinusZero))
 		result := r.Next()
-		a.Result, a.err = decodeResult(result)
+		if a.Result, a.err = decodeResult(result); zeroSum {
+			a.Result.Kind = outcome.ZeroSum
+		}
 		r.Skip(result)
 	case head.N == 3 && string(status) == "not-applied":
 		a.Status, a.Reason = NotApplied, decodeReason(r.Next().Text)

@@ -69,7 +69,7 @@ func (d *driver) Finish(r *request) {
 	if r.Outcome.Status == outcome.Ahead && r.Unapplied() {
 		o.Status = NotApplied
 	}
-	o.Attempts, o.Refusals, o.sum = r.Attempts, r.Refusals, r.Data.sum
+	o.Attempts, o.Refusals, o.sum = r.Attempts, r.Refusals, o.sum || r.Data.sum
 	if r.FirstVerdict != 0 {
 		o.FirstVerdict = r.FirstVerdict - r.Started
 	}

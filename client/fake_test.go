@@ -125,7 +125,7 @@ func (g *fakeGroup) execute(r *request.Request, now int64) {
 	g.Lock()
 	defer g.Unlock()
 	g.index++
-	g.state.Begin(g.term, g.index, kv.Stamp{Time: now, Floor: now - time.Minute.Milliseconds()})
+	g.state.Begin(g.term, g.index, kv.Stamp{Time: now, Floor: now - time.Minute.Milliseconds(), MarksSums: true})
 	over := r.Term != 0 && r.Term < g.term
 	switch {
 	case r.Kind == request.Read:

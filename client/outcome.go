@@ -39,9 +39,6 @@ type Outcome struct {
 // was held, confirmed or released. A hold on a taken seat is Committed, but lost.
 // A transaction that another client sent with MULTI has won if it was executed.
 // An Incr wins whatever its sum, and a Del if it removed a key.
-//
-// Cancel and Fate are not told the command, and take a result of 0 for a loss. After
-// them, judge an Incr by its Status and Err, or resume it [WithID] instead.
 func (o Outcome) Won() bool {
 	kind := o.Result.Kind
 	counted := kind == outcome.Integer && (o.sum || o.Result.N != 0)
@@ -150,7 +147,11 @@ func publish(id ID, o outcome.Outcome, err error) Outcome {
 	case outcome.Ahead:
 		o.Status, err = Unknown, ErrIDAhead
 	}
-	return Outcome{Status: o.Status, ID: id, Position: o.Position, Result: o.Result, Reason: o.Reason, Err: err}
+	sum := o.Result.Kind == outcome.ZeroSum
+	if sum {
+		o.Result.Kind = outcome.Integer
+	}
+	return Outcome{Status: o.Status, ID: id, Position: o.Position, Result: o.Result, Reason: o.Reason, Err: err, sum: sum}
 }
 
 // An Event is one step in the life of a request ID, for [Options.Observe].

@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"context"
+	"errors"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,4 +75,33 @@ func TestTheClientKeepsResumedWritesForAWaitingGroupToItself(t *testing.T) {
 		}
 	}
 	ended.Wait()
+}
+
+// The asker has only the ID. It reaches the group through a node that does not lead it, after every node has restarted.
+func TestCancelAndFateTellTheLastTicketFromALoss(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3, Groups: 1})
+	writer := dialClient(t, c, client.Options{})
+	writer.Set(bounded(t), "left", "1", 0)
+	sale := writer.Incr(bounded(t), "left", -1)
+	loss := writer.Release(bounded(t), "left", "nobody")
+	local.Kill(c.Nodes()...)
+	for _, n := range c.Nodes() {
+		must(t, n.Start())
+	}
+	must(t, c.WaitReady(bounded(t)))
+
+	leader, _ := roles(t, c, "left")
+	asker := dialClient(t, c, client.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == leader.Addr {
+			return nil, errors.New("the leader is hidden from this client")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}})
+	for id, won := range map[client.ID]bool{sale.ID: true, loss.ID: false} {
+		for _, o := range []client.Outcome{asker.Cancel(bounded(t), "left", id), asker.Fate(bounded(t), "left", id, 0)} {
+			if o.Status != client.Committed || o.Result != sale.Result || o.Won() != won {
+				t.Errorf("it is %v with %+v, and Won is %v, not %v", o, o.Result, o.Won(), won)
+			}
+		}
+	}
 }

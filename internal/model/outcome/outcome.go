@@ -105,6 +105,7 @@ const (
 	ResponseTooLarge // the transaction's reply might exceed its limit
 	ResponsesFull    // the group has no room to store the transaction's reply
 	Stored           // the write was executed, and its reply is stored beside its outcome
+	ZeroSum          // an increment or an append gave 0, which is not the 0 of a write that lost
 
 	ResultKinds // one more than the last
 )

@@ -61,6 +61,9 @@ func ReplySize(buf []byte) (int, error) {
 	return size, nil
 }
 
+// MinusZero is the integer 0, written so that it can be told from the usual one.
+const MinusZero = ":-0\r\n"
+
 const errReply = ProtocolError("the peer's reply is not RESP; check that the address is a node's RESP port")
 
 // cut reads the token that buf starts with, and returns its length, or zero if

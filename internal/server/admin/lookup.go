@@ -61,7 +61,7 @@ func describe(r outcome.Result) string {
 		return "OK"
 	case outcome.Nil:
 		return "nil, because its condition did not hold"
-	case outcome.Integer:
+	case outcome.Integer, outcome.ZeroSum:
 		return fmt.Sprint(r.N)
 	case outcome.WatchFailed:
 		return "nil, because a watched key had changed"

@@ -153,7 +153,7 @@ func fatesForm(dst []byte, k *call) []byte {
 	responses, _ := k.responseBytes()
 	dst = resp.AppendArray(dst, len(k.reqs))
 	for i := range k.reqs {
-		dst = appendVerdict(dst, k.version, &k.reqs[i])
+		dst = appendVerdict(dst, k, &k.reqs[i])
 		if responses > command.MaxReply || len(dst)-start > command.MaxReply {
 			return appendFailure(dst[:start], "ERR reply too large: the limit is 64 MiB; ask about fewer IDs")
 		}
@@ -161,16 +161,19 @@ func fatesForm(dst []byte, k *call) []byte {
 	return dst
 }
 
-func verdictForm(dst []byte, k *call) []byte { return appendVerdict(dst, k.version, k.request()) }
+func verdictForm(dst []byte, k *call) []byte { return appendVerdict(dst, k, k.request()) }
 
-func appendVerdict(dst []byte, v resp.Version, r *request.Request) []byte {
+func appendVerdict(dst []byte, k *call, r *request.Request) []byte {
 	start := func(fields int) []byte {
 		return resp.AppendBulk(resp.AppendArray(dst, 1+fields), r.Outcome.Status.String())
 	}
 	switch o, p := r.Outcome, r.Outcome.Position; o.Status {
 	case outcome.Committed:
 		dst = appendInts(start(5), int64(p.Group), int64(p.Term), int64(p.Index), int64(p.Offset))
-		return appendOutcomeResult(dst, v, r)
+		if o.Result.Kind == outcome.ZeroSum && k.tag != 0 && (r.Kind == request.Fate || r.Write.Kind() == command.Void) {
+			return append(dst, resp.MinusZero...) // the asker has not named the command, and may not know it
+		}
+		return appendOutcomeResult(dst, k.version, r)
 	case outcome.NotApplied:
 		return resp.AppendInt(resp.AppendBulk(start(2), o.Reason.String()), r.RetryAfter.Milliseconds())
 	case outcome.Unknown:
@@ -202,7 +205,7 @@ func appendResult(dst []byte, v resp.Version, r outcome.Result) []byte {
 		return appendOK(dst)
 	case outcome.Nil:
 		return v.AppendNull(dst)
-	case outcome.Integer:
+	case outcome.Integer, outcome.ZeroSum:
 		return resp.AppendInt(dst, r.N)
 	case outcome.NotInteger:
 		return appendFailure(dst, errNotInteger)
