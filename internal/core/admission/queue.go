@@ -31,22 +31,28 @@ const (
 
 	// writeCost is the work in a write, counted in reads.
 	writeCost = 4
+
+	// maxRoom bounds the bytes that the taken requests name for their responses. It is what
+	// an origin may have at the leader, so more would wait a round and delay all behind them.
+	maxRoom = 12 << 20
 )
 
 // A Queue holds one group's reads, or its writes, until the node takes them.
 //
 // Invariants:
 //  1. The requests of one source are taken in the order of their arrival.
-//  2. Each flow is in flows and in turns, and its first entry holds a request.
+//  2. Each flow is in flows, and in either turns or parked, and its first entry holds a request.
 type Queue struct {
 	w        *world.World
 	rate     rate
 	inFlight int           // the cost of the requests that are taken and not done
+	room     int           // the bytes that they name for their responses
 	marked   time.Duration // when a request was last marked
 
-	flows map[int64]*flow
-	turns []*flow // the first is being served
-	len   int
+	flows  map[int64]*flow
+	turns  []*flow // the first is being served
+	parked []*flow // they wait until room is below maxRoom, and the others pass them
+	len    int
 }
 
 // An Entry is a request and the time of its arrival.
@@ -78,8 +84,12 @@ func cost(r *request.Request) int {
 // Len returns the number of waiting requests.
 func (q *Queue) Len() int { return q.len }
 
-// Ready reports whether Next would return a request.
-func (q *Queue) Ready() bool { return q.len > 0 && q.hasRoom() }
+// Ready reports whether Next has work to do. It is false once Next has returned nothing.
+func (q *Queue) Ready() bool { return (len(q.turns) > 0 || q.mayUnpark()) && q.hasRoom() }
+
+func (q *Queue) mayUnpark() bool { return len(q.parked) > 0 && q.room < maxRoom }
+
+func (q *Queue) fits(r *request.Request) bool { return r.ResponseRoom == 0 || q.room < maxRoom }
 
 // LastServed returns when a request was last served.
 func (q *Queue) LastServed() time.Duration { return q.rate.servedAt }
@@ -99,7 +109,7 @@ func (q *Queue) hasRoom() bool {
 
 // Offer reports whether r is taken at once. If not, r waits.
 func (q *Queue) Offer(r *request.Request) (taken bool) {
-	if q.len == 0 && q.hasRoom() {
+	if q.len == 0 && q.hasRoom() && q.fits(r) {
 		q.Take(r)
 		return true
 	}
@@ -118,6 +128,7 @@ func (q *Queue) Offer(r *request.Request) (taken bool) {
 // Take counts r as taken, whatever the limit is.
 func (q *Queue) Take(r *request.Request) {
 	q.w.Load.Taken++
+	q.room += int(r.ResponseRoom)
 	q.charge(cost(r))
 }
 
@@ -128,13 +139,9 @@ func (q *Queue) charge(cost int) {
 
 // Next takes a waiting request, if there is room for one.
 func (q *Queue) Next() (e Entry, ok bool) {
-	if !q.Ready() {
+	f := q.nextFlow()
+	if f == nil {
 		return e, false
-	}
-	f := q.turns[0]
-	for ; f.credit <= 0; f = q.turns[0] {
-		f.credit += quantum
-		q.turns = append(q.turns[1:], f)
 	}
 	e = q.remove(f, 0)
 	f.credit -= cost(e.Request)
@@ -143,6 +150,30 @@ func (q *Queue) Next() (e Entry, ok bool) {
 	}
 	q.Take(e.Request)
 	return e, true
+}
+
+// nextFlow returns the flow that is to be served, which is then the first in turns, or nil.
+func (q *Queue) nextFlow() *flow {
+	if !q.Ready() {
+		return nil
+	}
+	if q.mayUnpark() { // the one that has been parked longest has the first right to the room
+		last := len(q.turns)
+		q.turns, q.parked = append(q.turns, q.parked[0]), q.parked[1:]
+		q.turns[0], q.turns[last] = q.turns[last], q.turns[0]
+	}
+	for len(q.turns) > 0 {
+		switch f := q.turns[0]; {
+		case f.credit <= 0:
+			f.credit += quantum
+			q.turns = append(q.turns[1:], f)
+		case !q.fits(f.entries[0].Request):
+			q.turns, q.parked = q.turns[1:], append(q.parked, f)
+		default:
+			return f
+		}
+	}
+	return nil
 }
 
 // Done ends a request that was taken. It counts as served if the group did
@@ -158,6 +189,7 @@ func (q *Queue) Done(r *request.Request, served bool) {
 		r.MarkDelayed()
 	}
 	q.w.Load.Taken--
+	q.room -= int(r.ResponseRoom)
 	q.charge(-c)
 }
 
@@ -174,7 +206,7 @@ func (q *Queue) RemoveAll(t time.Duration) []Entry { return q.removeOld(t, nil) 
 
 // RemoveSources removes and returns the waiting requests of the given sources.
 func (q *Queue) RemoveSources(sources map[int64]bool) (removed []Entry) {
-	q.turns = slices.DeleteFunc(q.turns, func(f *flow) bool {
+	q.dropFlows(func(f *flow) bool {
 		if !sources[f.source] {
 			return false
 		}
@@ -197,7 +229,7 @@ func (q *Queue) RemoveFailFast(t time.Duration, refusable func(*request.Request)
 // removeOld removes the requests that had arrived by t and pass filter, if there is one.
 func (q *Queue) removeOld(t time.Duration, filter func(*request.Request) bool) []Entry {
 	var removed []Entry
-	q.turns = slices.DeleteFunc(q.turns, func(f *flow) bool {
+	q.dropFlows(func(f *flow) bool {
 		i := 0
 		if filter != nil {
 			i = f.checked
@@ -213,6 +245,11 @@ func (q *Queue) removeOld(t time.Duration, filter func(*request.Request) bool) [
 	return removed
 }
 
+// dropFlows calls visit with each flow, and takes those out of line for which it returns true.
+func (q *Queue) dropFlows(visit func(*flow) bool) {
+	q.turns, q.parked = slices.DeleteFunc(q.turns, visit), slices.DeleteFunc(q.parked, visit)
+}
+
 // remove ends the wait of f's i-th entry, and returns it.
 func (q *Queue) remove(f *flow, i int) Entry {
 	e := f.entries[i]
@@ -224,7 +261,7 @@ func (q *Queue) remove(f *flow, i int) Entry {
 }
 
 // trim drops the removed entries at the front of f. If that empties f, it forgets
-// f and returns true; the caller must then take f out of turns.
+// f and returns true; the caller must then take f out of line.
 func (q *Queue) trim(f *flow) (empty bool) {
 	for len(f.entries) > 0 && f.entries[0].Request == nil {
 		f.entries = f.entries[1:]

@@ -42,7 +42,7 @@ func (ws *writes) takeNow(req *request.Request, arrived time.Duration) {
 }
 
 func (ws *writes) enqueue(req *request.Request, arrived time.Duration) {
-	ws.queue = append(ws.queue, proposal{req: req, arrived: arrived, room: req.ResponseRoom + transcriptRoom(req.Parts)})
+	ws.queue = append(ws.queue, proposal{req: req, arrived: arrived, room: req.ResponseRoom})
 }
 
 // refuseOverdue refuses the FAILFAST writes that have waited for half an election

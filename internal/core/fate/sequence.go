@@ -12,17 +12,6 @@ import (
 // proposed again in each new term, and takes effect at most once. This file then
 // answers its parts.
 
-// transcriptRoom returns a size that the transcript of parts cannot exceed.
-func transcriptRoom(parts []*request.Request) int32 {
-	items := 0
-	for _, part := range parts {
-		if part.Kind == request.Read {
-			items = min(items+part.Query.Limit(), command.MaxItems)
-		}
-	}
-	return int32(items + len(parts)*command.PartOverhead)
-}
-
 // partID returns the ID of the write that is a sequence's i-th part, if it has one yet.
 func partID(sequence *request.Request, i int) outcome.ID {
 	if own := sequence.Parts[i].ID; !own.IsZero() || sequence.ID.IsZero() {

@@ -91,7 +91,18 @@ func Sequence(parts []*Request) *Request {
 	for _, p := range parts {
 		w = w.WithPart(command.Part{ID: p.ID, Write: p.Write, Query: p.Query})
 	}
-	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts}
+	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts, ResponseRoom: transcriptRoom(parts)}
+}
+
+// transcriptRoom returns a size that the transcript of parts cannot exceed.
+func transcriptRoom(parts []*Request) int32 {
+	items := 0
+	for _, part := range parts {
+		if part.Kind == Read {
+			items = min(items+part.Query.Limit(), command.MaxItems)
+		}
+	}
+	return int32(items + len(parts)*command.PartOverhead)
 }
 
 // Expect prefetches what a loop over requests will need, given two of those that
