@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+)
+
+// Nothing is busy here: the simulator's nodes take no time to work. The writes wait only for
+// admission. With the limit lifted, as in TestTwentyThousandPendingWritesAreSettledByOneEntry, they take under 80 ms.
+func TestTwentyThousandPlainWritesAreDecidedWithinTwoTimeoutsOfANewLeader(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "F7", "expected that no write is still open two timeouts after the election"), 1, 5, func(s *stage) {
+		nearby := setFor(&s.latency, 16*time.Millisecond) // a round trip takes 24 ms, an eighth of the timeout
+		s.pass(10 * timeout)
+		s.commit(s.a)
+		s.group.leader().crash(true)
+		var writes []*call
+		for range 20_000 {
+			writes = append(writes, s.plain(s.a, s.hold(0, key(0, seats+len(writes)), "mine", 50*timeout)))
+		}
+		s.successor()
+		elected := s.now
+		s.pass(2 * timeout)
+		late := 0
+		for _, write := range writes {
+			if write.submitted < elected && !write.definite() {
+				late++
+			}
+		}
+		s.must(late == 0, fmt.Sprint("no write is still open two timeouts after the election, but ", late, " are"))
+		nearby()
+	})
+}

@@ -1,0 +1,14 @@
+# P6. On an ordinary connection, a verdict waits for the commands before it
+
+**Open.**
+
+**How it showed.** In the audit, writes on ordinary connections had their verdicts up to 500 ms after their group's election in `partitions`, and 5 s in `cold-losses`. A command ahead of them waited for another group.
+In a surge, a pipeline that alternates reads with `FAILFAST` writes was up to 1.1 s late, since it takes a round at each change, and rounds are then long.
+
+**Cause.** The Redis protocol has no tags, so a client matches replies to commands by their order.
+
+**What was tried.** No code. Only two things could free the later reply, and both are worse. Sending it first gives the client a wrong answer to both commands.
+Answering the earlier write at once is possible only with `unknown`, which a connected node may not say. So the first kind cannot be mended on such a connection. A tagged connection, as the Go client's, or one command at a time on a connection avoids it.
+The second kind should shrink with [P1](bug-P1-late-verdicts-in-a-surge.md).
+
+**Tests.** TestAVerdictDoesNotWaitForAnEarlierCommandOfAnotherGroup is expected to fail. The audit counts the two kinds as `two-timeouts-in-line` and `two-timeouts-ordinary`.
