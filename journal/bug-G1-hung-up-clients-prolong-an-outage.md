@@ -7,7 +7,7 @@ Each node kept those sockets until its files ran out. It then accepted no peer a
 
 **Fix.** A node cannot tell a hang-up from a client that has closed its half and still reads. So it lists the connections whose input has ended, and gives them up, oldest first, only when it is short:
 when a new client needs [a place](bug-X1-out-of-open-files.md), or when they and the budget's bytes together exceed the budget. For memory, it spares those whose replies have moved within a second.
-A reader that waits cannot come to the end of its input, so it asks the kernel whether the client has hung up.
+A reader that waits cannot come to the end of its input, so it asks the kernel whether the client has hung up. A connection whose socket the node has closed, as after a failed write, has ended too.
 
 To give a connection up, the node closes the socket, begins no further call, and submits a `request.Withdrawal` for each group that it has used.
 That follows the connection's requests through the node, and the tracker then ends all of them in one tick. So no later write takes effect in place of an earlier one on its slot.
@@ -23,4 +23,4 @@ Except on Linux, a hang-up behind input that the node is not reading is not noti
 **Tests.** TestClientsThatHangUpDuringAnOutageDoNotMakeItPermanent, TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory, TestClientsThatHaveHungUpKeepNoOperatorOut,
 TestAWriteAtTheEndOfTheInputIsAnsweredAfterAWait, TestTheOldestEndedConnectionGivesUpItsPlaceAndRunsNothingMore, TestEndedConnectionsAreGivenUpWhenMemoryIsShort,
 TestAWithdrawalEndsAllOfOneSourcesWritesAndNoOthers, TestWithdrawalsDoNotPutOffTheResendingOfALostForward, TestAQuestionThatNobodyWaitsForIsWithdrawn,
-TestConnectionsThatAreGivenUpLeaveNothingBehindAndKeepTheirOrder.
+TestConnectionsThatAreGivenUpLeaveNothingBehindAndKeepTheirOrder, TestEndedConnectionsAreGivenUpWhenTheirInputFillsMemory, TestAConnectionThatBreaksWhileItsReaderWaitsHasEnded.

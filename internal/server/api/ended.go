@@ -45,8 +45,9 @@ func (c *conn) noteEnd() {
 }
 
 // noteHangUp is for a reader that waits, and so cannot come to the end of its input.
+// The socket of a broken connection is closed, and the kernel can no longer be asked about it.
 func (c *conn) noteHangUp() {
-	if tcp, ok := c.rawSock.(*socket.Conn); ok && tcp.InputEnded() {
+	if tcp, ok := c.rawSock.(*socket.Conn); c.broken || ok && tcp.InputEnded() {
 		c.noteEnd()
 	}
 }

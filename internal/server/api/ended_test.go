@@ -3,6 +3,7 @@ package api
 import (
 	"net"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -118,4 +119,34 @@ func TestEndedConnectionsAreGivenUpWhenMemoryIsShort(t *testing.T) {
 	if reply := clients[hangUps-1].receive(); reply == hungUp || reply[0] == '-' {
 		t.Errorf("the newest got %s", reply)
 	}
+}
+
+// Each reader waits for its write, and so keeps the buffer in which that came.
+// The buffers reach the hard limit while the writes alone are still within the budget.
+func TestEndedConnectionsAreGivenUpWhenTheirInputFillsMemory(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells of a hang-up behind unread input")
+	}
+	const hangUps, room = 12, 4 << 20
+	r := start(t, func(s *Server) { s.budget.total = room })
+	r.stall("a", true)
+	for i := range hangUps {
+		r.halfClose("SET a "+strings.Repeat("x", 200<<10), "DBSIZE")
+		r.waitSubmitted(i + 1)
+	}
+	eventually(t, "their memory is freed", func() bool { return r.budget.all.Load() <= room })
+}
+
+// The server closes the socket when a reply cannot be sent. The reader waits, and can no longer ask the kernel.
+func TestAConnectionThatBreaksWhileItsReaderWaitsHasEnded(t *testing.T) {
+	r := start(t)
+	r.stall("a", true)
+	r.stall("b", true)
+	c := r.dial()
+	c.send("SET b 1", "SET a 1", "DBSIZE")
+	r.waitSubmitted(2)
+	must(t, c.Conn.(*net.TCPConn).SetLinger(0))
+	c.Close()
+	r.stall("b", false)
+	r.waitEnded(1)
 }
