@@ -6,9 +6,9 @@ If the reader went away, the next line killed the node with SIGPIPE.
 **Cause.** The loop wrote its lines to standard error itself.
 
 **Fix.** `serve` ignores SIGPIPE. Lines go through a queue of 4,096, which drops them when it is full, and later logs how many. The error with which a node exits goes the same way, and is waited for one second.
-An ordinary file is still written at once, so that a crash loses none of its lines.
+An ordinary file goes through the queue too, since its disk can stall. So that a crash does not lose the last lines, the node waits for each line while the queue is otherwise empty: for 1 ms, or 50 ms if it is such a file.
 
-**Cost.** Lines are lost while the reader stalls. With a pipe or a socket, a crash can lose the last lines before its trace.
-A log that is an ordinary file on a stalled disk can still block the node, and so can a crash's own trace if nobody reads it.
+**Cost.** Lines are lost while the reader stalls. A crash loses those that are still queued. When a stall begins, the node pauses once for that wait.
+A crash's own trace can still block if nobody reads it.
 
-**Tests.** TestANodeOutlivesTheReaderOfItsLog, TestAStalledReaderCostsLinesAndIsToldHowMany.
+**Tests.** TestANodeOutlivesTheReaderOfItsLog, TestAStalledReaderCostsLinesAndIsToldHowMany, TestAFileOnAStalledDiskBlocksNobody, TestALineIsWrittenBeforeLoggingReturns.
