@@ -74,6 +74,8 @@ func TestAnOpenNodeShowsNoPageToAnotherSite(t *testing.T) {
 		{"/overview", "LocalHost:7600", "same-origin", "empty", http.StatusOK},
 		{"/debug/pprof/heap", "[::1]:7600", "none", "document", http.StatusOK},
 		{"/metrics", "n1:7600", "", "", http.StatusOK},
+		{"/healthz", "balancer.site.example", "", "", http.StatusOK},
+		{"/healthz/../overview", "site.example", "", "", http.StatusForbidden},
 	} {
 		req, err := http.NewRequest(http.MethodGet, node.URL(c.path), nil)
 		must(t, err)

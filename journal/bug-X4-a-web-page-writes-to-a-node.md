@@ -8,9 +8,10 @@ Such a page can also choose a request's method, and `SET /seat HTTP/1.1` was exe
 
 **Fix.** A line is a protocol error, which closes the connection, if it starts with a control character (TLS), holds a zero byte (STUN, in WebRTC) or ends as an HTTP request does.
 An HTTP port without TLS and users answers only to addresses, to names that no site can own, and to its own names.
+The two health checks are exempt, or a balancer that asks under its own name would take every node out of service.
 Every HTTP port refuses what a browser marks as coming from another site, unless it follows a link to a page other than the profiles.
 
 **Cost.** Those lines can no longer be sent inline, unless quoted. Arrays, which libraries send, are not affected.
-An `--insecure` node refuses HTTP under a name with dots that is in none of its flags. No cost in speed is expected; it was not measured.
+An `--insecure` node refuses its other pages, `/metrics` among them, under a name with dots that is in none of its flags. No cost in speed is expected; it was not measured.
 
 **Tests.** TestATLSHelloIsNotTakenForCommands, TestAnHTTPMethodIsNotTakenForACommand, TestAnOpenNodeShowsNoPageToAnotherSite, and three cases of the parser's. None uses a real browser.

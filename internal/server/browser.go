@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
 // A web page can make its visitor's browser send requests to a node that the visitor can reach.
@@ -28,12 +30,14 @@ func refuseOtherSites(pages http.Handler) http.Handler {
 
 // refuseOtherHosts is for a port without TLS or users. A site can let its own name resolve to
 // the node's address, and its page could then read the answers. The name still shows in Host.
+// The health checks are exempt: they show only what any guest may see, and balancers send names of their own.
 func refuseOtherHosts(pages http.Handler, own []string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		host := hostOf(r.Host)
 		_, err := netip.ParseAddr(host)
 		private := !strings.Contains(host, ".") || strings.HasSuffix(host, ".localhost") // no site can own these
-		if err != nil && !private && !slices.Contains(own, host) {
+		known := err == nil || private || slices.Contains(own, host)
+		if !known && roleForPage(r) != auth.Guest {
 			http.Error(w, fmt.Sprintf("this node is not known as %q; use its IP address, or give that name in --admin or --advertise-addr", host), http.StatusForbidden)
 			return
 		}
