@@ -12,8 +12,13 @@ The log's next `open` failed, and the node stored nothing more. On a majority of
 From the lobby it may authenticate and send `VERDICT`, for which an admin gets one of a few more places. So an operator gets in when clients hold all of theirs.
 If `accept` finds no file, the client port reads the limit again, since it may have been lowered.
 
+At first the lobby held only an eighth of a low limit. With TLS, a larger crowd of gateways then never got in: a full lobby closes its oldest, which is the one whose turn for a handshake is next.
+So the lobby also uses the files of the free places, and those who wait for their turn may fill only half of it.
+
 **Cost.** A node takes fewer clients than before: 368 under a limit of 1,024, and 53,184 under 65,536. The rest get `NOTREADY`. Lobbies are smaller under a low limit.
+A crowd that is larger than the limit allows still gets in slowly: twice as many as there were places, retrying every 50 ms, took 9 s to over 15 s to fill them on a busy machine.
 The HTTP port closes its oldest connection beyond 512. Each command tests one more flag; that was not measured.
 
 **Tests.** TestIdleStrangersDoNotFailTheDisk, TestAClusterServesAgainAfterItHasRunOutOfOpenFiles, TestClientsCannotUseUpANodesFiles,
-TestClientsLeaveFilesAndAnOperatorStillGetsIn, TestALackOfFilesIsWaitedOutAndLogged, TestSharesLeaveFilesForTheDiskAndThePeers.
+TestClientsLeaveFilesAndAnOperatorStillGetsIn, TestALackOfFilesIsWaitedOutAndLogged, TestSharesLeaveFilesForTheDiskAndThePeers,
+TestACrowdGetsInUnderALowLimitOnFiles, TestHandshakesThatWaitLeaveHalfOfTheLobbyFree.

@@ -16,11 +16,19 @@ type Shares struct {
 	PeerGuests int // on the peer port, that have yet to authenticate
 }
 
+// maxGuests bounds the memory that the client port's lobby can take.
+const maxGuests = 8192
+
+// Lobby returns the size of the client port's lobby while so many clients have places.
+// It may use the files of the free places too. Otherwise a crowd for which there are places
+// could overfill it, and each client would be pushed out before its turn for a handshake.
+func (s Shares) Lobby(clients int) int { return min(s.Guests+max(s.Clients-clients, 0), maxGuests) }
+
 // Share divides a limit on open files.
 func Share(files int) Shares {
 	part := func(n, most int) int { return max(min(files/n, most), 2) }
 	s := Shares{
-		Operators: part(64, 64), Guests: part(8, 8192),
+		Operators: part(64, 64), Guests: part(8, maxGuests),
 		Web: part(16, 512), WebGuests: part(32, 256), PeerGuests: part(8, 512),
 	}
 	s.Clients = max(files-part(2, 4096)-s.Guests-s.Operators, 1)

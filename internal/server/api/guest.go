@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/lobby"
@@ -31,11 +32,32 @@ func (c *conn) guard() {
 		c.role = auth.Guest
 	}
 	if c.server.cfg.TLS != nil || !c.takePlace(false) {
+		c.server.fitLobby()
 		c.leaveLobby = c.server.lobby.Enter(c.sock)
 	}
 	if c.server.cfg.TLS != nil {
 		c.sock = tls.Server(lobby.NewRation(c.sock), c.server.cfg.TLS)
 	}
+}
+
+var errCrowd = errors.New("too many clients wait for their turn for a handshake")
+
+// limitWaiting returns cfg, changed so that those who wait for their turn for a handshake fill at most
+// half of the lobby. A full lobby closes its oldest, whose turn is next, and a crowd would then never get in.
+func (s *Server) limitWaiting(cfg *tls.Config) *tls.Config {
+	if cfg == nil || cfg.GetConfigForClient == nil {
+		return cfg
+	}
+	var waiting atomic.Int64
+	limited := cfg.Clone()
+	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		defer waiting.Add(-1)
+		if int(waiting.Add(1)) > s.places.lobbySize()/2 {
+			return nil, errCrowd
+		}
+		return cfg.GetConfigForClient(hello)
+	}
+	return limited
 }
 
 // handshake reports whether the connection can be read.

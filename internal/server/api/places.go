@@ -32,12 +32,20 @@ type place struct {
 
 // shareFiles sets the server's bounds by the given limit on open files.
 func (s *Server) shareFiles(limit int) {
-	shares := lobby.Share(limit)
-	s.lobby.Resize(shares.Guests)
 	s.places.mu.Lock()
-	defer s.places.mu.Unlock()
-	s.places.shares = shares
-	s.places.makeRoom(shares.Clients)
+	s.places.shares = lobby.Share(limit)
+	s.places.makeRoom(s.places.shares.Clients)
+	s.places.mu.Unlock()
+	s.fitLobby()
+}
+
+// fitLobby suits the lobby's size to the places that are free.
+func (s *Server) fitLobby() { s.lobby.Resize(s.places.lobbySize()) }
+
+func (p *places) lobbySize() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shares.Lobby(p.taken)
 }
 
 // take gives c a place, if there is one. An operator may have one beyond the clients' share.

@@ -2,7 +2,10 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tallyhoe/verdict/internal/network/lobby"
 )
@@ -55,4 +58,33 @@ func TestClientsLeaveFilesAndAnOperatorStillGetsIn(t *testing.T) {
 	clients[0].Close()
 	eventually(t, "a place is free", func() bool { return r.placesTaken() < shares.Clients })
 	r.dial().expect("SET a 1", "OK")
+}
+
+func TestHandshakesThatWaitLeaveHalfOfTheLobbyFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turn := make(chan struct{})
+		s := New(Config{TLS: &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			<-turn
+			return nil, nil
+		}}})
+		s.shareFiles(1024)
+		size := s.places.lobbySize()
+		if shares := lobby.Share(1024); size != shares.Guests+shares.Clients {
+			t.Errorf("with every place free, the lobby holds %d of %+v", size, shares)
+		}
+		var refused atomic.Int64
+		for range size {
+			go func() {
+				if _, err := s.cfg.TLS.GetConfigForClient(nil); err != nil {
+					refused.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		close(turn)
+		synctest.Wait()
+		if _, err := s.cfg.TLS.GetConfigForClient(nil); err != nil || int(refused.Load()) != size/2 {
+			t.Errorf("%d of %d were refused, and a later one got %v", refused.Load(), size, err)
+		}
+	})
 }

@@ -90,6 +90,7 @@ func New(cfg Config) *Server {
 	s.shareFiles(lobby.FileLimit())
 	s.budget.perConn, s.budget.total = connBudget, serverBudget
 	s.budget.stallAfter, s.budget.patience = stallAfter, roomPatience
+	s.cfg.TLS = s.limitWaiting(cfg.TLS)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
