@@ -7,7 +7,9 @@
 **Fix.** The origin keeps the position of each plain write that the sequence has performed. If it cannot get the result, the client gets the error `COMMITTED`, as for a transaction.
 A part with a request ID of its own may have been a duplicate or cancelled, so it stays `unknown`, which a node that is cut off may say.
 The ID of a plain part can be cancelled too, since `verdict pending` shows it. So a replica that answers without a transcript says whether any such ID had been used before.
+At first a leader left that out for an entry that it had just applied. But such an entry may repeat one from before an outage of 10 s,
+whose transcript is gone. A cancelled part was then told `COMMITTED`, by a node that was not even cut off. Now every answer is made in one way.
 
 **Cost.** One more field in an answer, so the peer protocol's version rises. A plain write can now get the error `COMMITTED`, and the audit and the simulator accept that from a node that is cut off.
 
-**Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown, TestACancelledPartOfASequenceIsNotCalledCommitted, TestAWriteThatCommittedWithoutItsResultSaysSo.
+**Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown, TestACancelledPartOfASequenceIsNotCalledCommitted, TestACancelledPartIsNotCalledCommittedWhenItsSequenceIsRepeated, TestAWriteThatCommittedWithoutItsResultSaysSo.

@@ -39,14 +39,14 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
 		}
-		answers.List[i] = answerAgain(s.Serial, s.Room, s.ID, o, state)
+		answers.List[i] = answer(s.Serial, s.Room, s.ID, o, state)
 	}
 	return answers
 }
 
 // answer returns o with its response or transcript, unless that is larger than the
 // origin's room. So a small request cannot cause a large answer that nobody has counted.
-func answer(serial uint64, room int32, o outcome.Outcome, state *kv.State) message.Answer {
+func answer(serial uint64, room int32, id outcome.ID, o outcome.Outcome, state *kv.State) message.Answer {
 	a := message.Answer{Serial: serial, Outcome: o}
 	if o.Result.Kind == outcome.Stored {
 		a.Transcript = command.Transcript(state.Response(o))
@@ -56,20 +56,18 @@ func answer(serial uint64, room int32, o outcome.Outcome, state *kv.State) messa
 	if len(a.Transcript) > int(room) {
 		a.Transcript = nil
 	}
+	mayBeSequence := room > 0 && o.Result.Kind == outcome.Integer && o.Result.N <= command.MaxParts
+	a.Preempted = mayBeSequence && a.Transcript == nil && preempted(id, o, state)
 	return a
 }
 
-// answerAgain is answer for an outcome from the table. If that is a sequence's, the transcript may be gone.
-func answerAgain(serial uint64, room int32, id outcome.ID, o outcome.Outcome, state *kv.State) message.Answer {
-	a := answer(serial, room, o, state)
-	mayBeSequence := room > 0 && o.Result.Kind == outcome.Integer && o.Result.N <= command.MaxParts
-	if !mayBeSequence || a.Transcript != nil {
-		return a
-	}
+// preempted reports whether an ID that a sequence gives its parts had been used before. Even an
+// entry that has just been applied may lack the transcript, since it may repeat an earlier one.
+func preempted(id outcome.ID, o outcome.Outcome, state *kv.State) bool {
 	for i := range int(o.Result.N) {
 		if part, known := state.Lookup(command.PartID(id, i), 0); known && part.Position != partPosition(o, i) {
-			a.Preempted = true
+			return true
 		}
 	}
-	return a
+	return false
 }

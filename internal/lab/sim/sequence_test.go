@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -106,5 +107,32 @@ func TestNoWriteOvertakesAReadThatHasNoRoom(t *testing.T) {
 		calls[3].Query.SetLimit(1)
 		s.expectTally(s.sendSequence(s.a, calls...), 0)
 		s.must(s.marks["sequence.part-skipped"] == 3, "it and all after it are skipped")
+	})
+}
+
+// An operator cancels a part, and the sequence then enters the log twice: before a long outage, and
+// after it. By the second entry the transcript of the first has been forgotten.
+func TestACancelledPartIsNotCalledCommittedWhenItsSequenceIsRepeated(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := intercept[*message.Forward](s, s.outsider, s.leader)
+		calls := s.sendSequence(s.outsider, s.tally()...)
+		s.moment()
+		cancelled := *calls[0].job
+		cancelled.id = s.outsider.process.host.Pending(nil)[0].ID
+		s.expect(s.cancel(s.leader, &cancelled), outcome.NotApplied, outcome.Cancelled)
+
+		s.loseRaft(raftpb.MsgAppResp)
+		deliver()
+		s.moment()
+		s.leader.crash(false)
+		s.loseRaft(raftpb.MsgPreVote)
+		s.pass(11 * time.Second)
+		s.loseRaft(raftpb.MsgAppResp)
+		s.successor()
+		s.pass(timeout / 2)
+		s.net.censor = nil
+
+		s.expect(calls[0], outcome.NotApplied, outcome.Cancelled)
+		s.reached("sequence.write-salvaged")
 	})
 }
