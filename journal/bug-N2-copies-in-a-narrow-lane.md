@@ -11,6 +11,8 @@ The simulator's lanes had no limit, so it could not see this.
 
 - An origin repeats nothing until all that it had sent has left the lane, and has had the usual time to be answered.
 - It holds a forward of 64 KiB or more back while 16 MiB wait in the lane, which leaves room for appends.
+  That limit rises by an eighth of the bytes that overtake the forward. With a fixed limit, the groups that come first in a turn took all the room:
+  under steady load some of 48 groups had no write answered in 15 s, while others had 18. Now each has 6 to 15.
 - The receipt for a large entry, or for a repeated forward, goes in the control lane, and so does not wait behind the leader's appends.
 
 The simulator's lanes now have the transport's limits, and tell their backlog.
@@ -18,7 +20,7 @@ The simulator's lanes now have the transport's limits, and tell their backlog.
 A write that waits in the leader's ledger has no receipt yet, and is still repeated when the origin's lane is idle. A follower that falls behind on a narrow link may fetch entries that are on their way to it.
 In three runs of the test on real processes, the links carried 260 to 501 MiB, where about 256 would do. Which copies made up the rest was not traced.
 
-**Cost.** One more field in a receipt, in the peer protocol's version 11. A system call for each large forward. While other traffic keeps 16 MiB in a lane, a large write waits,
+**Cost.** One more field in a receipt, in the peer protocol's version 11. A system call for each large forward. While other traffic keeps 16 MiB in a lane, a large write waits its turn,
 and so do its group's later writes at that node. Peak throughput was not measured.
 
-**Tests.** TestAWriteThatWaitsInItsLaneIsNotForwardedAgain, TestOneBurstOfLargeValuesEndsOnNarrowLinks (16 s for 14 s of work), and TestABurstOfLargeValuesDoesNotClogNarrowLinksWithCopies on real processes.
+**Tests.** TestAWriteThatWaitsInItsLaneIsNotForwardedAgain, TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane, TestOneBurstOfLargeValuesEndsOnNarrowLinks (16 s for 14 s of work), and TestABurstOfLargeValuesDoesNotClogNarrowLinksWithCopies on real processes.

@@ -21,7 +21,7 @@ func (ws *writes) flush() {
 		if ws.term != ws.view.Term {
 			ws.term, ws.receipted, ws.retries = ws.view.Term, 0, 0
 		}
-		ws.route = ws.view.route()
+		ws.route, ws.heldSince = ws.view.route(), 0
 		ws.rewind()
 	}
 
@@ -41,7 +41,7 @@ func (ws *writes) flush() {
 			continue
 		}
 		becomesLarge := size < largeForward && size+p.size() >= largeForward
-		if ws.clogged = becomesLarge && ws.w.Backlog(ws.route, message.Data).Waiting >= maxBacklog; ws.clogged {
+		if ws.clogged = becomesLarge && ws.laneIsFull(); ws.clogged {
 			ws.w.Mark("write.lane-clogged")
 			break // until the next tick
 		}
@@ -55,6 +55,20 @@ func (ws *writes) flush() {
 	}
 	ws.sendQuestion()
 	ws.sendForward()
+}
+
+// laneIsFull reports whether a large forward must wait. Its limit rises with the bytes that
+// have overtaken it, so that other groups cannot keep it out of the lane for ever.
+func (ws *writes) laneIsFull() bool {
+	b := ws.w.Backlog(ws.route, message.Data)
+	if ws.heldSince == 0 || ws.heldSince > b.Taken {
+		ws.heldSince = b.Taken
+	}
+	full := uint64(b.Waiting) >= maxBacklog+(b.Taken-ws.heldSince)/overtakenPerByte
+	if !full {
+		ws.heldSince = 0
+	}
+	return full
 }
 
 // charge counts p in the window: the bytes that go out, and its room for those that come back.

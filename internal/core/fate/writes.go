@@ -23,6 +23,8 @@ const (
 	maxBacklog   = 16 << 20
 	largeForward = 64 << 10
 
+	overtakenPerByte = 8 // so many bytes that enter the lane before a held forward raise its limit by one
+
 	overhead = 64 // bytes charged for a proposal besides its write
 )
 
@@ -51,6 +53,7 @@ type writes struct {
 	inFlight  int    // bytes
 	undated   bool   // the next write is waiting for group time, to date its ID
 	clogged   bool   // or for the lane to the leader
+	heldSince uint64 // that lane's count of bytes when the wait began, or 0
 
 	sent    time.Duration // when queue[0] came to the front, or the leader was last reminded of it
 	retries int           // since the last answer

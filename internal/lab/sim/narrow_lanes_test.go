@@ -113,6 +113,39 @@ func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
 	}
 }
 
+// One node always has a value of 500 KB for each of 48 groups, and one lane to their leader. It carries them all in 2 s.
+func TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane(t *testing.T) {
+	mark.Large(t)
+	const groups = 48
+	s := fullSizeStage(t, 3, groups)
+	collectOften(t)
+	failure := s.attempt(func() {
+		s.heal()
+		s.pass(timeout)
+		leader, origin := s.nodes[0], s.nodes[1]
+		for g := range cluster.GroupID(groups) {
+			s.groups[g].leader().process.host.Transfer(g, leader.id)
+		}
+		s.pass(5 * timeout)
+		s.lasting(s.dragFrom(origin, drag{perLaneByte: 80 * time.Nanosecond}))
+
+		value := strings.Repeat("x", 500_000)
+		var writes [groups]*call
+		for end := s.now + 8*time.Second; s.now < end; s.moment() {
+			for g := range cluster.GroupID(groups) {
+				if w := writes[g]; w == nil || w.answered() {
+					writes[g] = s.req(origin, s.set(g, key(g, "plan"), value))
+				} else if s.now-w.sent > 5*time.Second {
+					s.fail("story", "a write to group %d has waited for 5 s", g)
+				}
+			}
+		}
+	})
+	if failure != nil {
+		t.Fatal(failure)
+	}
+}
+
 // One node of three has missed 3 MB in each of 32 groups when another dies.
 func TestGroupsThatAllNeedALaggingNodeCatchUpAtTheSpeedOfTheLink(t *testing.T) {
 	mark.Large(t)
