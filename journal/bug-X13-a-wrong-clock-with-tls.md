@@ -15,3 +15,6 @@ The fault model now says both. In both the node counts as down, and no answer is
 **Cost.** A certificate that really is dated in the future gets a warning at the start, where it got an error. Peers still refuse it.
 
 **Tests.** TestANodeWhoseClockIsBehindStartsAndConnects, TestAnExpiredCertificateIsRefused. TestANodeWhoseClockIsBehindAcceptsANewerCertificate is expected to fail.
+
+**Checked** by someone who did not write the fix: the first test fails without the fix, and the tests passed when repeated. By reading, the time is only ever moved forward, so no expired certificate is newly accepted.
+The rest was left open: it gives no wrong answer, and its mending would change how peers are authenticated.

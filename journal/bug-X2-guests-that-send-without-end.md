@@ -12,3 +12,6 @@ The client port has nine tenths of the rate of handshakes, and HTTP one tenth. W
 **Cost.** The client port begins a tenth fewer handshakes a second, and HTTP at most 400. Handshakes on the peer port are still not paced, since strangers could then keep peers waiting.
 
 **Tests.** TestGuestsCannotSendWithoutEnd, TestEachPortTakesLittleFromAStranger, TestThePortsTogetherKeepToTheRateOfHandshakes.
+
+**Checked** by someone who did not write the fix: 2 MB of commands right behind `AUTH`, and behind `HELLO`, were all executed over TLS. TestEachPortTakesLittleFromAStranger fails with the limits lifted.
+The given test differs only in its mark and helpers' names. TestHandshakeThatWouldWaitTooLongIsRefused only gained an argument, and still fails without the pacing.

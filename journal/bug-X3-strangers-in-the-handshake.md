@@ -10,3 +10,6 @@ The ration is lifted when the client has authenticated, or the peer has shown it
 **Cost.** A peer whose chain of certificates takes over about 20 KiB cannot connect. Each read under TLS loads one more word; that was not measured.
 
 **Tests.** TestStrangersInTheTLSHandshakeDoNotExhaustMemory, TestEachPortTakesLittleFromAStranger.
+
+**Checked** by someone who did not write the fix: the test of memory passes, also with the lobby as [X1](bug-X1-out-of-open-files.md) now sizes it, and differs from the given one only in its mark and a helper's name.
+TestEachPortTakesLittleFromAStranger fails with the limits lifted. A large chain of certificates was not tried.

@@ -10,3 +10,5 @@ or the others would be told that every node is down. After a burst of four, surv
 **Cost.** While others ask too, an answer can take two surveys, and so twice as long if a node is silent. Among 320 nodes, one node makes a survey every 0.64 s at most, after the burst.
 
 **Tests.** TestReadersCannotMakeTheStatusCallHealthyNodesDown, TestAskersShareRunsThatBeganAfterTheyAsked.
+
+**Checked** by someone who did not write the fix: both tests fail without the sharing, and passed when repeated. The given one differs only in its mark and a helper's name. Reading the code found no way round the sharing; no other attack was run.

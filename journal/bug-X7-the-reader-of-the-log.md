@@ -12,3 +12,6 @@ An ordinary file goes through the queue too, since its disk can stall. So that a
 A crash's own trace can still block if nobody reads it.
 
 **Tests.** TestANodeOutlivesTheReaderOfItsLog, TestAStalledReaderCostsLinesAndIsToldHowMany, TestAFileOnAStalledDiskBlocksNobody, TestALineIsWrittenBeforeLoggingReturns.
+
+**Checked** by someone who did not write the fix: the given test is unchanged, and fails without the fix. A log file whose writes block still stopped whoever logged, which is now mended.
+That was shown by holding the file's lock, and not on a real disk that stalls.
