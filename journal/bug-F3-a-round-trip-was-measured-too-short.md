@@ -11,3 +11,5 @@ A ping's wait in the inbox was also measured to a later moment than the turn's. 
 **Cost.** Only pings on the control lane give a reading now. If a link gives none, the command takes its full 3 s.
 
 **Tests.** TestAReportedTripIsNoShorterThanTheLinksThoughTheNodeWasHeldUp always fails without the fix. TestAnElectionTimeoutMustSuitEveryLink is unchanged.
+
+**Checked** by someone who did not write the fix: the new test fails with the monitor's own clock put back. TestAnElectionTimeoutMustSuitEveryLink passed nine runs of nine on a loaded machine.

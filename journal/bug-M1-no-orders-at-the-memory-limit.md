@@ -9,3 +9,5 @@
 **Cost.** A node may pass its limit by the map, the ledger and an hour's membership changes.
 
 **Tests.** TestAClusterAtItsMemoryLimitStillTakesOrders.
+
+**Checked** by someone who did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** TestALargeRebalanceIsPlannedInTime.
+
+**Checked** by someone who did not write the fix: the test fails with the fix taken out. For 1,500 random clusters with zones, the plans were the same as before the fix.

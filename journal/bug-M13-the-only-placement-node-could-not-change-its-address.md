@@ -9,3 +9,5 @@
 **Cost.** None that was measured. No format changes.
 
 **Tests.** TestThePlacementGroupsOnlyNodeCanChangeItsAddress.
+
+**Checked** by someone who did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.

@@ -11,3 +11,5 @@ so on a long link the frames in between were dropped, pings among them.
 **Cost.** On such a link, a frozen or cut-off peer is given up, and dialled again, later by that much. If the link to a node that shares no group becomes slow, its lane may learn that only when it next connects.
 
 **Tests.** TestALongRoundTripIsNotTakenForSilence, and TestNodesThatAreFarApartAreNotCalledDown on real processes. The measuring by a dial has no test.
+
+**Checked** by someone who did not write the fix: the test fails with the fix taken out. With TLS, over relays with a round trip of 600 ms, nodes restarted, rejoined and moved replicas. By the code, a link under 50 ms keeps its old limit; failovers were not timed. The measuring by a dial still has no test.

@@ -28,3 +28,7 @@ If a group has no replica left, its nodes are never admitted again, and the way 
 TestWaitingEmptyNodesAreAdmittedOnceTheLossIsAccepted and TestAnEmptyNodeBesideItsOnlyPeerMendsItself show that real losses are still mended.
 TestAMemberWithAnOldMapDoesNotEndTheLastCopies, TestTwoEmptyNodesOfFourMendThemselves, TestAFolderIsNeededUnlessTheOtherLogsHoldEveryWrite and TestEmptyNodesThatWaitShareTheirSurveys are for the later faults.
 Two tests relied on an admission by a minority. TestRecoverCountsNoEmptyOrStaleDisk now empties a folder but for its identity, and TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys replaces a spare.
+
+**Checked** by someone who did not write the fix: the tests fail with the rule taken out. One lost disk mends itself after a power cut with two, three, four and five replicas, and among nine nodes. So do one lost beside one down, and two lost, among five.
+Found and mended: the three later faults above, and [M17](bug-M17-a-missing-snapshot-voided-its-log.md). Memberships that are stale in the middle of a move, and the claims of a recovery, were reasoned about and not run.
+Both changed tests still catch a planted break. The second now has one group, so that no data group lacks its logs.

@@ -10,3 +10,5 @@ If the order named no target and the controller has found another, that is a suc
 **Cost.** One more field in the verb's request and reply.
 
 **Tests.** TestAMoveThatIsCalledOffDoesNotSucceed.
+
+**Checked** by someone who did not write the fix: the test fails with the fix taken out. Twenty-five random orders of `move`, `drain` and `rebalance`, some on top of moves under way, gave no false failure.

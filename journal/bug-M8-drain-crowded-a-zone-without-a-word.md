@@ -9,3 +9,5 @@
 **Cost.** A script that drains the last node of a zone now needs the flag.
 
 **Tests.** TestDrainDoesNotPutAMajorityInOneZone, TestAZoneThatIsGoneCanBeDrainedOnRequest. TestMovesAlwaysFinishSafely drains with the flag, so its orders are the same as before.
+
+**Checked** by someone who did not write the fix: TestDrainDoesNotPutAMajorityInOneZone fails with the refusal taken out. TestMovesAlwaysFinishSafely is as strict as before, since the flag gives the earlier behaviour.

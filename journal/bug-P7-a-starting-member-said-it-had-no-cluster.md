@@ -10,3 +10,5 @@ A peer's call is refused at once, so that surveys do not wait.
 **Cost.** Such a verb takes up to two seconds longer. `VERDICT` can now answer `NOTREADY`.
 
 **Tests.** TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster and TestACommandGoesOnFromANodeThatIsStarting.
+
+**Checked** by someone who did not write the fix: TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster fails with the fix taken out. Reading the code found nothing more.

@@ -10,3 +10,5 @@ By the code, a `recover` or a `transfer` could have gone to the wrong replica to
 **Cost.** The preamble's field for the receiver is no longer always zero in a call. Its layout is the same.
 
 **Tests.** TestANodeAtAnothersAddressDoesNotAnswerForIt.
+
+**Checked** by someone who did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** TestAnEmptyNamesakeIsNoTwin.
+
+**Checked** by someone who did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.

@@ -14,3 +14,5 @@ TLS with an authority for each cluster prevents it. The other cluster loses no w
 **Cost.** One more call for each application. If silent addresses could change the choice, the first application waits up to four seconds for them.
 
 **Tests.** TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn. TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown is expected to fail.
+
+**Checked** by someone who did not write the fix: the first test fails with the count taken out. No sound fix was found for what stays open: the stranger too sees only addresses that it does not list. By the code, a node also joins strangers that hold more of its answering addresses than its own cluster does.

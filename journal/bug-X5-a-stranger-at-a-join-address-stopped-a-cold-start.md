@@ -10,3 +10,5 @@ That cannot prevent a cold start, because a node that has moved is of no use unt
 **Cost.** A node that is given the folder of a namesake from another cluster, which once ran at the same address, now runs as that cluster's node, with a warning. Its new neighbours refuse it.
 
 **Tests.** TestAStrangerAtOneJoinAddressDoesNotPreventAColdStart and TestAStrangerAtTheOnlyJoinAddressDoesNotPreventAColdStart. TestDataFolderKnowsItsOwner has the case that still stops.
+
+**Checked** by someone who did not write the fix: TestAStrangerAtTheOnlyJoinAddressDoesNotPreventAColdStart fails if the node stops again. Reading the code found nothing more.

@@ -11,3 +11,5 @@ A node never changes its cluster, so no gap is left. This also covers an empty n
 **Cost.** None that was measured. No format changes.
 
 **Tests.** TestACallOfAnotherClusterIsNotServedOnceTheNodeHasJoined and TestAVerbIsNotServedForAnotherClusterHoweverLateTheNodeJoins.
+
+**Checked** by someone who did not write the fix: each test fails with its own check taken out. Reading the code found nothing more.
