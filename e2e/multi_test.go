@@ -47,7 +47,7 @@ func TestTransactionsReplyAsInRedis(t *testing.T) {
 	seed := rand.Uint64()
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	redis := dial(t, startRedis(t))
-	verdict := dial(t, startCluster(t, local.Config{}).Addrs()[0])
+	verdict := dial(t, startCluster(t, withoutElections).Addrs()[0])
 
 	for _, protocol := range []int{2, 3} {
 		redis.do("HELLO", protocol)

@@ -147,7 +147,7 @@ func TestRepliesAreThoseOfRedis(t *testing.T) {
 	seed := rand.Uint64()
 	rnd := rand.New(rand.NewPCG(seed, 0))
 	redis := dial(t, startRedis(t))
-	verdict := dial(t, startCluster(t, local.Config{}).Addrs()[0])
+	verdict := dial(t, startCluster(t, withoutElections).Addrs()[0])
 
 	for _, protocol := range []int{2, 3} {
 		redis.do("HELLO", protocol)
@@ -171,3 +171,6 @@ func TestRepliesAreThoseOfRedis(t *testing.T) {
 		}
 	}
 }
+
+// withoutElections is for tests of replies. A starved machine would otherwise cause an election, and a read be refused.
+var withoutElections = local.Config{ElectionTimeout: 2 * time.Second, ServeFlags: withoutSuspicion}

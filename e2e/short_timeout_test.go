@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // answerWithin returns the reply to a write at n, or nil if none comes in time.
@@ -72,7 +73,7 @@ func TestAnElectionTimeoutThatIsTooShortCanBeTakenBack(t *testing.T) {
 
 // The slow link is between the two nodes that are not asked.
 func TestAnElectionTimeoutMustSuitEveryLink(t *testing.T) {
-	t.Parallel()
+	mark.Large(t) // and alone, since it measures round trips
 	c, network := startRelayed(t, 0)
 	separate(network, 20*time.Millisecond, c.Nodes()[1:]...)
 	set := []string{"config", "--addr", c.Nodes()[0].Addr, "set", "election-timeout"}
@@ -100,7 +101,7 @@ func TestANodeThatIsDownDoesNotBlockAShorterElectionTimeout(t *testing.T) {
 }
 
 func TestAClusterWhoseLinksHaveOutgrownItsElectionTimeoutCanBeBroughtBack(t *testing.T) {
-	t.Parallel()
+	mark.Large(t) // and alone, since it measures round trips
 	c, network := startRelayed(t, 0)
 	first := c.Nodes()[0]
 	dial(t, first.Addr).commit(newID(), "SET", "sold", "ann")
