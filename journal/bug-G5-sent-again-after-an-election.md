@@ -4,8 +4,8 @@
 
 **Cause.** The client gave a write its verdict after an election only while its window was closed. A node that has served nothing refuses a write as `no-leader`, and marks nothing, so the window stayed open.
 
-**Fix.** Half an election timeout after the news of a leader, an older write that has no attempt open ends as `NotApplied`, whatever the window is. So does one whose attempt is refused later, but a `term-closed` with no sign of overload has a whole timeout. With only half, `bench faults forwarded` on two busy cores refused 9,133 holds whose slowest first verdict took 146 ms; that was one run, and their reasons were not recorded. It has the reason that the node gave, and `ErrOverloaded` only if that is `overloaded`.
+**Fix.** Half an election timeout after the news of a leader, an older write that has no attempt open ends as `NotApplied`, whatever the window is. So does one whose attempt is refused later, but a `term-closed` with no sign of overload has a whole timeout. With only half, `bench faults forwarded` on two busy cores refused 9,133 holds whose slowest first verdict took 146 ms; that was one run, and their reasons were not recorded. A `no-leader` for an attempt of the old term has a whole timeout too: a follower says that of the writes that it held for the old leader. At first it had half, and `bench faults forwarded` on four busy cores refused such holds in 4 of 21 kills; then in none of 21. The verdict has the reason that the node gave, and `ErrOverloaded` only if that is `overloaded`.
 
 **Cost.** A write whose `term-closed` comes over one timeout after the news is no longer sent again, even without overload. Its caller must start again.
 
-**Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection, TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.
+**Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection, TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout, TestByDefaultAWriteThatWaitedForTheOldLeaderIsSentAgainWithinOneTimeout. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.

@@ -100,3 +100,20 @@ func TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout(t *testing.T)
 		s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", want)
 	}
 }
+
+// A follower that held the write for the old leader refuses it as no-leader. That is no more a sign of overload than term-closed.
+func TestByDefaultAWriteThatWaitedForTheOldLeaderIsSentAgainWithinOneTimeout(t *testing.T) {
+	for took, want := range map[time.Duration]string{
+		electionTimeout:              "n2 REQ a FAILFAST TERM 4",
+		electionTimeout + resolution: "a is not-applied no-leader",
+	} {
+		s := newStory(t)
+		s.submit('a', s.byDefault())
+		attempt := s.ticket("n1 REQ a")
+		s.wait(resolution)
+		s.Leader(s.now, 2, 4, 2)
+		s.wait(took)
+		s.Answer(s.now, attempt, noLeader, 0)
+		s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", want)
+	}
+}

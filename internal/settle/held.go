@@ -172,7 +172,9 @@ func (g *Group[T]) tooLateToResend(now Time, r *Request[T], why outcome.Reason) 
 	if !g.failoverIsDue(now, r) {
 		return false
 	}
-	calm := why == outcome.TermClosed && !g.window.Closed(now) && !g.lastingOverload(now)
+	// A node says no-leader of an attempt that it still held for the old leader.
+	termClosed := why == outcome.TermClosed || why == outcome.NoLeader && r.fence < g.route.term
+	calm := termClosed && !g.window.Closed(now) && !g.lastingOverload(now)
 	return !calm || now-g.elected > max(g.cfg.ElectionTimeout, shortestTimeout)
 }
 
