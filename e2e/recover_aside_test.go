@@ -38,6 +38,7 @@ func TestReplicasThatWereSetAsideDoNotReviveAGroupThatIsRecovered(t *testing.T) 
 	source, others := o.Nodes()[0], o.Nodes()[1:]
 	dial(t, source.Addr).expect("OK", "SET", "seat", "free")
 	o.awaitSettled()
+	dial(t, source.Addr).expect("free", "GET", "seat")
 	local.Kill(others...)
 	for _, n := range others {
 		o.startUnableToRead(n)

@@ -135,3 +135,27 @@ func TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent(t *testing.T) {
 		})
 	}
 }
+
+// A survivor has a new address, which no map can list while the placement group is down. The operator's
+// command goes to that node, and the other survivor is the source.
+func TestARecoveryReachesASurvivorThatHasMoved(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second})
+	moved, source := o.Node("n1"), dial(t, o.Node("n2").Addr)
+	o.awaitSettled()
+	moved.Kill()
+	source.commit(newID(), "SET", "seat", "ann")
+	o.awaitLeaders()
+	source.served("GET", "seat")
+	local.Kill(o.Nodes()[2:]...)
+
+	addrs, claim, err := local.ClaimPorts()
+	must(t, err)
+	t.Cleanup(func() { claim.Close() })
+	moved.Peer, moved.AdvertisedPeer = addrs[1], addrs[1]
+	must(t, moved.Start())
+	o.awaitListening(moved)
+	o.run("recover", "--yes", "--accept-data-loss", "--group", "0")
+	source.served("GET", "seat")
+}

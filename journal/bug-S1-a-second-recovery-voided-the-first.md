@@ -18,10 +18,11 @@ We first had an empty node under its name give that answer. But [no empty node i
 A claim also ends when its replica is gone, or gets an entry of a later term.
 
 Two runs that see no survivor in common cannot know of each other. Each then names the other's survivors as nodes that must be stopped and emptied, and the operator vouches for that.
+The plan tells the source where the node that made it is. That node may have a new address which no map lists yet, and at first its claim could then not be delivered.
 A survivor whose disk has failed or stalled keeps a claim only in memory, since waiting for it would stop the recovery.
 
 **Cost.** A new call between nodes, so the peer protocol is raised to 11, and a new small file, which older releases ignore. A recovery waits for one more write at the other survivors.
 If its source dies while it writes, the group waits until that node is started again or abandoned, which takes a new flag. Speed was not measured.
 
-**Tests.** TestASecondLossyRecoveryDoesNotUndoTheFirst, TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent, TestARecoveryWhosePlanIsOutOfDateIsRefused,
+**Tests.** TestARecoveryReachesASurvivorThatHasMoved, TestAClaimIsRefusedByAReplicaThatHasAppliedMore, TestASecondLossyRecoveryDoesNotUndoTheFirst, TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent, TestARecoveryWhosePlanIsOutOfDateIsRefused,
 TestOfTwoRecoveriesAtOnceAtMostOneRuns, TestAClaimOutlastsARestartAndYieldsOnlyToAPlanThatNamesIt and TestARecoveryThatMayBeUnderWayBarsAnother.

@@ -44,6 +44,7 @@ type claimCall struct {
 type recoverCall struct {
 	claimCall
 	Holders []cluster.NodeID // all of which must take the claim
+	Planner cluster.Node     // which may be at another address than the map says
 	Time    int64            // that the clocks have agreed on, in Unix milliseconds
 	Latest  int64            // the latest group time that any replica has seen
 }
@@ -66,6 +67,9 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	others = slices.DeleteFunc(others, func(n cluster.NodeID) bool { return n == s.self })
 	_, errs := each(others, func(node cluster.NodeID) (none, error) {
 		n, _ := s.cached().Node(node)
+		if node == c.Planner.ID {
+			n.Peer = c.Planner.Peer
+		}
 		if _, err := callNode[none](context.WithoutCancel(ctx), s, workTimeout, n, "claim", c.claimCall); err != nil {
 			return none{}, fmt.Errorf("nothing was changed, because %s did not agree: %w", n.Name, err)
 		}

@@ -119,3 +119,13 @@ func TestAClaimIsRefusedByAReplicaThatIsNoLongerSetAside(t *testing.T) {
 	plan.SetAside = nil
 	r.must(r.tell(1, "claim", plan.claimCall))
 }
+
+// The group has served again since the plan was made, though the source has not heard of it.
+func TestAClaimIsRefusedByAReplicaThatHasAppliedMore(t *testing.T) {
+	r := survivors(t)
+	plan := r.planFrom(0, 1)
+	plan.Index = r.planFrom(1, 2).Index - 1
+	if r.tell(1, "claim", plan.claimCall) == nil {
+		t.Error("the claim was taken")
+	}
+}
