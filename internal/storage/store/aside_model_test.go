@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -15,46 +17,53 @@ import (
 // In each life of a node other files cannot be read. Blank replicas vote, rejoin or are removed, and
 // the others carry on. Some starts crash. A start that can read everything must then find everything.
 func TestStartsThatEachMissOtherFilesLoseNothing(t *testing.T) {
-	t.Parallel()
-	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
-		mem := crashfs.New()
-		s, _ := open(t, mem)
-		d := newDriver(t, rng, nil, s)
-		d.run(300)
-		d.settle()
-		must(t, s.Close())
-		want := reopen(t, mem)
-
-		for life := range 6 {
-			mem = mem.Kill()
-			paths := append(files(mem, "log", ".wal"), files(mem, "snapshots", ".snap")...)
-			share := []float64{0.1, 0.3, 1}[rng.IntN(3)]
-			paths = slices.DeleteFunc(paths, func(string) bool { return rng.Float64() >= share })
-			c := crashEverywhere(mem, rng.Uint64(), d.promise)
-			fs := Options{FS: mem, LogBudget: testBudget}
-			for _, path := range paths {
-				fs.FS = unreadableFile{fs.FS, path}
-			}
-			s, replicas, err := Open(testDir, fs)
-			must(t, err)
-			if crashes := c.cut(d.promise); rng.IntN(3) == 0 {
-				must(t, s.Close())
-				mem = crashes[rng.IntN(len(crashes))].image
-			} else {
-				mem.SetHook(nil)
-				want = carryOn(t, rng, s, replicas, want)
-			}
-
-			got := reopen(t, mem)
-			for g := range modelGroups {
-				w, r := replicaOf(want, g), replicaOf(got, g)
-				if w.KV != nil && summary(w) != summary(r) || r.KV != nil && !r.State.Blank && !reflect.DeepEqual(w.State, r.State) {
-					t.Fatalf("life %d without %v: got %s, want %s", life, paths, summary(r), summary(w))
-				}
-			}
-		}
+	eachSeed(t, 200, func(t *testing.T, rng *rand.Rand) {
+		synctest.Test(t, func(t *testing.T) { missFiles(t, rng) }) // so the waits between failed reads take no time
 	})
 }
+
+func missFiles(t *testing.T, rng *rand.Rand) {
+	mem := crashfs.New()
+	s, _ := open(t, mem)
+	earnSnapshots()
+	d := newDriver(t, rng, nil, s)
+	d.run(300)
+	d.settle()
+	must(t, s.Close())
+	want := reopen(t, mem)
+
+	for life := range 6 {
+		mem = mem.Kill()
+		paths := append(files(mem, "log", ".wal"), files(mem, "snapshots", ".snap")...)
+		share := []float64{0.1, 0.3, 1}[rng.IntN(3)]
+		paths = slices.DeleteFunc(paths, func(string) bool { return rng.Float64() >= share })
+		c := crashEverywhere(mem, rng.Uint64(), d.promise)
+		fs := Options{FS: mem, LogBudget: testBudget}
+		for _, path := range paths {
+			fs.FS = unreadableFile{fs.FS, path}
+		}
+		s, replicas, err := Open(testDir, fs)
+		must(t, err)
+		if crashes := c.cut(d.promise); rng.IntN(3) == 0 {
+			must(t, s.Close())
+			mem = crashes[rng.IntN(len(crashes))].image
+		} else {
+			mem.SetHook(nil)
+			want = carryOn(t, rng, s, replicas, want)
+		}
+
+		got := reopen(t, mem)
+		for g := range modelGroups {
+			w, r := replicaOf(want, g), replicaOf(got, g)
+			if w.KV != nil && summary(w) != summary(r) || r.KV != nil && !r.State.Blank && !reflect.DeepEqual(w.State, r.State) {
+				t.Fatalf("life %d without %v: got %s, want %s", life, paths, summary(r), summary(w))
+			}
+		}
+	}
+}
+
+// earnSnapshots gives the pacer enough for all of a life's snapshots. The test's clock stands still while it waits for one.
+func earnSnapshots() { time.Sleep(time.Second) }
 
 func summary(r Replica) string {
 	log, err := describe(r)
@@ -63,6 +72,7 @@ func summary(r Replica) string {
 
 // carryOn uses s and closes it. It returns what the replicas should then be, given what they should have been.
 func carryOn(t *testing.T, rng *rand.Rand, s *Store, replicas, before []Replica) (after []Replica) {
+	earnSnapshots()
 	d := newDriver(t, rng, replicas, s)
 	for g := range modelGroups {
 		r, whole := replicaOf(replicas, g), replicaOf(before, g)
