@@ -10,3 +10,5 @@
 **Cost.** With a longer `grace`, `recover --yes` vouches for disks of a group that would in the end have served without that.
 
 **Tests.** TestRecoverDoesNotSitOutALongGrace.
+
+**Checked** by someone who did not write the fix: the test fails without the fix, held when repeated, and differs from the given one only in its marks.

@@ -11,3 +11,5 @@
 **Cost.** A new field in the node's record, which older releases ignore, and one more write of that record in a restore. To found an empty cluster on such nodes, empty their folders.
 
 **Tests.** TestInitAfterAFailedRestoreFoundsNoEmptyCluster and TestInitRefusesNodesThatHaveLostTheirBackupToARestart.
+
+**Checked** by someone who did not write the fix: the test of a restart fails without the refusal, and the tests held when repeated. Other orders of failure and wiping were only read, and nothing was found.

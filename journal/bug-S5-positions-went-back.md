@@ -15,3 +15,6 @@ As before, the clocks need agree only within a second. So a restore within a few
 the oldest member's start is now destroyed at once, as if the group had been recovered without it; the bound was 2^29. No format changes. Speed was not measured.
 
 **Tests.** TestPositionsRiseThroughARestoreThatFollowsARecovery and TestPositionsAfterARecoveryDoNotFollowAGroupTimeThatIsAhead.
+
+**Checked** by someone who did not write the fix: a cluster that a real build of 2cad112 had restored and recovered was upgraded, recovered again, and restored from a backup of 2cad112. Terms and indexes rose each time.
+The test fails with the old gap. The margin of `Superseded` and the rates were only argued: a group would need a million entries a second to outrun the clock.

@@ -12,3 +12,5 @@ A call that has waited for its turn cannot recover a group twice: see [S1](bug-S
 **Cost.** The lobby no longer bounds the calls that are being served. With TLS only nodes can make those. A node that freezes during a recovery of over 128 groups holds up the others' calls for 30 s at a time. Speed was not measured.
 
 **Tests.** TestStrangersCannotCutOffACallThatIsBeingServed, TestRecoverOfManyGroupsIsNotCutOffByTheLobby, TestRecoverReachesEveryGroupOfTheLargestCluster and TestRecoverAcceptsLossInEveryGroupOfTheLargestCluster.
+
+**Checked** by someone who did not write the fix: the test of the lobby fails without the fix. The three tests of many groups pass, and the two given ones differ only in their marks.
