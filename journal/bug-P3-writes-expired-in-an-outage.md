@@ -14,6 +14,9 @@ Holding it for the first timeouts of each term would have been simpler. But that
 And a run of short terms would stop the floor for good. Here followers count too, so an election neither ends the hold nor renews it. If outages keep coming, the floor moves on one whole hold behind, which bounds the table.
 The count towards that is part of each replica's record in the log. At first it was not, and a group whose leaders kept restarting then never forgot an outcome.
 
+That still let the floor lag by twenty seconds of service, which can span many outages. With a fault every 5 to 10 s, the audit's `id-window` saw IDs executed 75 s after their time.
+So while the floor lags by under half the retention period, a whole hold is two seconds. Only IDs that were old before the outage are at stake then. Two seconds always would fail an origin that is late after a long outage.
+
 A new group has no floor to hold, and the simulator's new check found writes that expired while one waited for its first leader. So founders tell each other in their standings for how long they have waited,
 and the first floor is the one that was due then. Each also writes that wait to its log, four times in a retention period, in case they all restart. Time in which every founder is down is not counted; every node is cut off then.
 Having no floor at first would be simpler, but a new cluster would then execute IDs of any age, or call them `not-applied`.
@@ -23,10 +26,10 @@ The proof of outcomes already lets an entry carry any floor, so it covers this u
 
 **Cost.** Entries have a new flag, which an older release would ignore, and so forget other outcomes than its peers. Version 5 of the log and version 11 of the peer protocol cover it:
 old and new nodes do not talk, so an upgrade stops the whole cluster. While the floor is held, a record of the log is about 20 bytes longer. Snapshots and backups are unchanged. After an outage, or under a leader that has just started,
-the table holds up to twenty more seconds of outcomes. Speed was not measured.
+the table holds up to twenty more seconds of outcomes. A write whose ID is over half the retention period old may get only two seconds after an outage, and then `EXPIRED`. Speed was not measured.
 
 **Tests.** TestAWriteHeldThroughALongOutageGetsItsVerdict, TestAPlainWriteOutlivesAnOutageThatIsLongerThanTheRetention, TestAnOriginThatIsLateAfterALongOutageGetsItsVerdict,
-TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage, TestAGroupThatKeepsStoppingStillForgetsOutcomes and TestAGroupWhoseLeadersKeepRestartingStillForgetsOutcomes bound the hold.
+TestAWriteThatWaitsForStalledDisksOutlivesTheRetention and TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage. TestTheFloorCatchesUpAfterAnOutage, TestAGroupThatKeepsStoppingStillForgetsOutcomes and TestAGroupWhoseLeadersKeepRestartingStillForgetsOutcomes bound the hold, and so does TestTheFloorKeepsUpThroughARunOfShortOutages.
 TestAWriteOutlivesALongWaitForAGroupsFirstLeader and TestAWriteOutlivesALongWaitForAFirstLeaderAndARestartOfEveryFounder cover a founding.
 The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.
 `id-rules` took the true answer to a resend after a long outage for a fault. It now leaves out the time in which the group had no majority, and nothing else (TestOnlyAnOutageKeepsAnOldIDAboveTheFloor).

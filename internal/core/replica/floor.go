@@ -11,6 +11,11 @@ import (
 // outcomes. It allows for a backlog and for a client's backoff, and adds little to the outcome table.
 const longestFloorHold = 10 * time.Second
 
+// shortFloorHold is what they get while the floor lags by under half the retention period. Only IDs
+// that were old already are at stake then. A run of outages may leave little service between them,
+// and the floor would fall far behind if it waited for the longest hold.
+const shortFloorHold = 2 * time.Second
+
 // A floorHold keeps the ID floor from passing over an outage before the writes that have waited
 // through it are decided. A floor that lags makes no answer wrong. Every replica keeps one, so
 // that further elections neither end the hold nor begin it again.
@@ -48,15 +53,29 @@ func (r *Replica) watchService() {
 		served = now.Running - h.looked.Running
 	}
 	lost := max(now.Elapsed-h.looked.Elapsed-served, 0)
-	longest := min(max(longestFloorHold, 10*r.w.ElectionTimeout), r.w.Retention)
-	h.looked, h.left, h.Served = now, min(h.left+2*lost-served, longest), h.Served+served
+	h.looked, h.left, h.Served = now, min(h.left+2*lost-served, r.fitHold(longestFloorHold)), h.Served+served
 
 	switch {
 	case h.left <= 0:
 		h.left, h.FloorHold = 0, disk.FloorHold{}
-	case h.Served >= longest:
+	case h.Served >= r.wholeHold():
 		h.FloorHold = disk.FloorHold{Limit: h.Next, Next: r.kv.Time() - r.w.Retention.Milliseconds()}
 	}
+}
+
+// wholeHold returns the service after which rule 3 moves the floor.
+func (r *Replica) wholeHold() time.Duration {
+	retention := r.w.Retention.Milliseconds()
+	lag := r.kv.Time() - retention - r.kv.Floor()
+	if lag < retention/2 {
+		return r.fitHold(shortFloorHold)
+	}
+	return r.fitHold(longestFloorHold)
+}
+
+// fitHold makes a hold at least ten election timeouts, and at most the retention period.
+func (r *Replica) fitHold(hold time.Duration) time.Duration {
+	return min(max(hold, 10*r.w.ElectionTimeout), r.w.Retention)
 }
 
 // floorAt returns the floor to stamp on an entry at the given group time, and whether it is held.

@@ -229,6 +229,36 @@ func TestAGroupWhoseLeadersKeepRestartingStillForgetsOutcomes(t *testing.T) {
 	}
 }
 
+// The group serves for a sixth of the time. The ID is new each time, and a minute older than the retention period.
+func TestTheFloorKeepsUpThroughARunOfShortOutages(t *testing.T) {
+	for name, stop := range map[string]func(*stage, time.Duration){
+		"power cuts": (*stage).stopFor,
+		"stalled disks": func(s *stage, d time.Duration) {
+			for _, n := range s.nodes {
+				n.diskStalled = true
+			}
+			s.plain(s.outsider, s.incr(0))
+			s.pass(d)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellTimes(t, 2, 3, func(s *stage) {
+				s.settings.Retention = 5 * time.Minute
+				s.setRetention(2, s.settings.Retention, s.nodes...)
+				s.pass(s.settings.Retention) // until the floor moves again
+				for range 16 {
+					stop(s, 8*time.Second)
+					s.heal()
+					s.pass(1500 * time.Millisecond)
+					old := s.incr(0)
+					old.id = s.newID(s.settings.Retention + time.Minute)
+					s.expect(s.req(s.a, old), outcome.Expired)
+				}
+			})
+		})
+	}
+}
+
 // waitForAFirstLeader has the fourth node hold a write while two of three founders wait for the third.
 func (s *stage) waitForAFirstLeader() (write *call) {
 	s.group = s.groups[0]
