@@ -17,13 +17,17 @@ That was not enough after a power cut. The voters that had been down still count
 So a voter's report, and its record on disk, now also say how much it has given up, until every member's log has caught up. The new leader believes a lower report by up to that much, against any majority.
 The amount rests on no wall clock, so a voter whose clock is set back can make holds late by no more than that.
 
+At first two kinds of voter said nothing of the pause, and a hold ended early all the same. A former leader had forgotten its own reading by the time it heard its successor's; the latest reading is now always kept.
+And a voter whose log was behind took the entries that it caught up on as proof that all had heard of the pause. Now only an entry that was stamped after the pause proves that.
+
 **What is left.** If only the leader has the hold, and restarts, and the hold commits later, no voter knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
 
 **Cost.** If a leader's last messages were late, the next election can lose that delay, and holds end so much later. That is up to two timeouts, or more if the delay grew by steps.
+After a power cut, one follower's slow link is enough for that: in the simulator, a link of 10 kB/s under load made a hold end up to 1.5 s late.
 A follower that was itself paused drops the appends that have waited for over two timeouts, and gets them again. Reports and records of the log have one more number, under version 11 of the peer protocol and version 5 of the log. Speed was not measured.
 
 **Tests.** TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly, TestNoPauseOfALeadersClocksEndsAHoldEarly, TestShortSuspensionsOfALeaderEndNoHoldEarly,
-TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly and TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly. TestAPauseThatAllHaveHeardOfDelaysNoExpiry shows that the amount is forgotten.
+TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly, TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly, TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly and TestAVoterThatCatchesUpAfterAPauseEndsNoHoldEarly. TestAPauseThatAllHaveHeardOfDelaysNoExpiry shows that the amount is forgotten.
 
 **Checked** by someone who did not write the fix: the tests fail without it. A power cut in which the leader's clock was set right still ended an acknowledged hold early, which is mended above; random runs of that kind then found none.
 A paused follower dropped some appends and caught up; the group did not stall. Links that slowed by steps to 2 s dropped none, and made holds late by less than that delay.

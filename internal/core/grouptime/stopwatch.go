@@ -59,12 +59,16 @@ type Stopwatch struct {
 // A loss measures what rule 8 reports. It rests on no wall clock.
 type loss struct {
 	saved         int64         // before this start, in milliseconds
-	highest, next time.Duration // of the offsets that leaders' readings have had; next is only of those since index was set
-	index         uint64        // once every log reaches it, every member has heard a reading from after that
+	highest, next time.Duration // of the offsets that leaders' readings have had; next is only of those from since on
+	latest        time.Duration // the offset of the latest reading
+	reading       int64         // that reading
+	since         int64         // the reading that was the latest when Settle last forgot any
+	index         uint64        // of an entry that was stamped after since, or 0 until the log has one
 }
 
-func (l *loss) observe(offset time.Duration) {
+func (l *loss) observe(reading int64, offset time.Duration) {
 	l.highest, l.next = max(l.highest, offset), max(l.next, offset)
+	l.latest, l.reading = offset, reading
 }
 
 // A report follows the stopwatch as one replica sees it.
@@ -164,18 +168,23 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 		return false
 	}
 	s.followed = m
-	s.loss.observe(own.offset)
+	s.loss.observe(m.Reading, own.offset)
 	return true
 }
 
 // Settle says that every member's log reaches settled, and that this replica's ends at last.
+// Only an entry's stamp shows which readings its holders have heard, since this replica's log may be far behind.
 func (s *Stopwatch) Settle(settled, last uint64) {
 	l := &s.loss
 	switch {
-	case l.index == 0:
-		l.index = last + 1
-	case settled >= l.index:
-		*l = loss{highest: l.next, index: last + 1}
+	case l.reading == 0: // it has heard no leader since it started
+	case l.since == 0:
+		l.since = l.reading
+	case l.index == 0 && s.last.Reading() > l.since:
+		l.index = last
+	case l.index != 0 && settled >= l.index:
+		l.saved, l.highest, l.next = 0, l.next, l.latest
+		l.since, l.index = l.reading, 0
 	}
 }
 
@@ -255,7 +264,7 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	}
 	s.led, s.skew = term, s.w.Now.Wall-s.Now()
 	s.reports[s.self] = &report{epoch: epoch, term: term, Estimate: Estimate{offset: s.offset}, most: s.offset}
-	s.loss.observe(s.offset)
+	s.loss.observe(s.Now(), s.offset)
 }
 
 // lessLost returns reached, less what rule 8 takes off.

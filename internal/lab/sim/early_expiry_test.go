@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -227,6 +231,70 @@ func TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly(t *testing.T) {
 		s.heal()
 		s.expect(s.req(s.a, hold.job), outcome.Committed)
 		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// expectHoldAfterPowerCut sets the paused leader's clock right while every node is down.
+func (s *stage) expectHoldAfterPowerCut(hold *call) {
+	s.within(10*timeout, "the hold commits", hold.committed)
+	s.blackout(nil)
+	s.leader.skew = 0
+	s.pass(time.Second)
+	s.heal()
+	s.expectValue(s.a, 0, "mine")
+}
+
+// The only follower that takes the hold was the leader before, and first hears its successor after the pause.
+func TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		for range 4 {
+			s.commit(s.leader)
+			s.pass(timeout)
+		}
+		s.b.crash(false)
+		next := s.a
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			raft, ok := m.Body.(*message.Raft)
+			return ok && from == next.id && (raft.Msg.GetType() == raftpb.MsgApp || raft.Msg.GetType() == raftpb.MsgHeartbeat)
+		}
+		s.leader.process.host.Transfer(0, next.id)
+		s.must(s.successor() == next, "the follower takes over")
+		s.leader, s.a = next, s.leader
+		s.moment()
+		const pause = 4 * time.Second
+		for id, p := range s.group.proposed { // the term's first entry commits after the pause, which the stopwatch loses
+			p.at += pause
+			s.group.proposed[id] = p
+		}
+		hold := s.stopClocks(pause, true, 0)
+		s.net.censor = nil
+		s.expectHoldAfterPowerCut(hold)
+	})
+}
+
+// The follower hears of the pause. Only then does it get, one at a time, the entries that the absent voter had before.
+func TestAVoterThatCatchesUpAfterAPauseEndsNoHoldEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.leader.process.world.LogTail = 1 << 20 // so that it sends entries, and no snapshot
+		free := s.now + 4*time.Second + timeout // when the follower may have its next entry
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			raft, ok := m.Body.(*message.Raft)
+			if !ok || to != s.a.id || len(raft.Msg.Entries) == 0 {
+				return false
+			}
+			if s.now < free {
+				return true
+			}
+			raft.Msg.Entries, free = raft.Msg.Entries[:1], s.now+timeout/2
+			return false
+		}
+		for range 4 {
+			s.commit(s.leader)
+		}
+		s.pass(timeout / 2)
+		s.b.crash(false)
+		hold := s.stopClocks(4*time.Second, true, 0)
+		s.expectHoldAfterPowerCut(hold)
 	})
 }
 
