@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -31,6 +32,9 @@ func firstVersions(t *testing.T, mem *crashfs.FS) (highest uint32) {
 	must(t, err)
 	for _, n := range numbers {
 		b, err := vfs.ReadFile(mem, f.path(n), nil)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // an open log has just given up an old segment
+		}
 		must(t, err)
 		if len(b) >= headerSize && string(b[:4]) == magic {
 			highest = max(highest, le.Uint32(b[4:]))
