@@ -32,3 +32,6 @@ TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly, TestAPausedLeaderWho
 **Checked** by someone who did not write the fix: the tests fail without it. A power cut in which the leader's clock was set right still ended an acknowledged hold early, which is mended above; random runs of that kind then found none.
 A paused follower dropped some appends and caught up; the group did not stall. Links that slowed by steps to 2 s dropped none, and made holds late by less than that delay.
 Entries that arrive by a tail or a fetch were only read, and narrow links were not run. Neither were real clocks.
+
+**Checked** again, by someone who did not write rule 8: a former leader and a follower that was catching up still let a hold end early, which is mended above.
+With a narrow link, a growing delay or a stuttering follower before a power cut, no hold ended early, and none over 1.5 s late. Overloaded lanes behaved the same whether or not entries were dropped. All this was in the simulator.
