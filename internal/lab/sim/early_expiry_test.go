@@ -276,7 +276,7 @@ func TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly(t *testing.T) {
 func TestAVoterThatCatchesUpAfterAPauseEndsNoHoldEarly(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.leader.process.world.LogTail = 1 << 20 // so that it sends entries, and no snapshot
-		free := s.now + 4*time.Second + timeout // when the follower may have its next entry
+		free := s.now + 4*time.Second + timeout  // when the follower may have its next entry
 		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
 			raft, ok := m.Body.(*message.Raft)
 			if !ok || to != s.a.id || len(raft.Msg.Entries) == 0 {
