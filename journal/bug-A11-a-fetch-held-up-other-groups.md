@@ -7,7 +7,9 @@ node has fetched it. On that connection, every later read of a large value then 
 
 **Fix.** A call leaves the queue when it is the head and its fetch has begun, and is answered when that ends. Its bytes still count against the room for other fetches.
 A read that runs again does keep the head, but a node refuses it in time if its group cannot answer.
+At first, that made a small response lose its claim to go on at the hard limit on memory: while another was being fetched, it could get `COMMITTED`. It now waits for that fetch.
 
 **Cost.** None known. Speed was not measured.
 
-**Tests.** TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection in `internal/server/api`.
+**Tests.** TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection, TestASmallResponseIsNotGivenUpWhileAnotherIsFetched and
+TestMixedConnectionsGetTrueRepliesWhileMemoryAndGroupsFail in `internal/server/api`.

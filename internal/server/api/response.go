@@ -83,7 +83,8 @@ func (c *conn) fetchAhead() {
 }
 
 // roomToFetch asks for the room for k's responses. Only the head of the queue gives up
-// waiting for it, since the others lose nothing by waiting until they are the head.
+// waiting for it, since the others lose nothing by waiting until they are the head. A small
+// response is never given up: it has its room at the latest when the fetches before it have ended.
 func (c *conn) roomToFetch(k *call, size int) grant {
 	isHead := k == c.queue.head
 	switch {
@@ -95,7 +96,7 @@ func (c *conn) roomToFetch(k *call, size int) grant {
 		return granted
 	}
 	got := c.seek(size, forAnswers)
-	if got == refused && !isHead {
+	if got == refused && (!isHead || size <= smallAnswer) {
 		return notYet
 	}
 	return got

@@ -93,3 +93,31 @@ func TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection(t *testing.T) {
 	r.resumeFetches()
 	c.want("[1 [committed 3 7 1 0 [OK " + value + "]]]")
 }
+
+// Each response is small, but the two together are not. There is no room, and no patience to wait for any.
+func TestASmallResponseIsNotGivenUpWhileAnotherIsFetched(t *testing.T) {
+	roomy, id, value := start(t), testID(1), strings.Repeat("v", 3000)
+	roomy.dial().expectExec("[committed …]", "REQ "+id+" EXEC", "SET a "+value, "GET a")
+	r := roomy.startBeside(t, func(s *Server) { s.budget.total, s.budget.patience = 8<<10, 0 })
+	r.budget.all.Add(1 << 20) // as if others held it
+	defer r.budget.all.Add(-1 << 20)
+	c := r.dialTagged()
+	r.with(func() { r.stallsFetches = true })
+	t.Cleanup(r.resumeFetches)
+	c.send("CANCEL a " + id)
+	eventually(t, "the first response is asked for", func() (asked bool) {
+		r.with(func() { asked = len(r.fetches) > 0 })
+		return asked
+	})
+	c.send("CANCEL a " + id)
+	eventually(t, "the second has found no room", func() (denied bool) {
+		r.eachConn(func(c *conn) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			denied = c.lastTag == 2 && (c.calls == 1 || c.lacking.Len() == 1)
+		})
+		return denied
+	})
+	r.resumeFetches()
+	c.want(times(2, "[… [committed … [OK "+value+"]]]")...)
+}
