@@ -13,6 +13,7 @@ Whatever would grow a connection first asks for room below a hard limit of twice
   When memory is short, a command asks at once for all the input that it may need. `TOPOLOGY` and `VERDICT` have the highest ceiling.
 - A read that is alone on its connection could always have an answer of 4 MiB that nobody had counted. That is now a loan, out of 256 MiB. Without one, a read that does not fit runs again.
 - While a command lacks room, connections that hold more than their share, and on which nothing has moved for five seconds, are closed (`api/stall.go`).
+  Input is counted below TLS too. At first it was not, and a client that took five seconds to send one record was closed.
 - Those that hold the room may be moving slowly, or waiting for more themselves. So a wait ends after 7.5 s, with a refusal that is true.
 
 To refuse without ever closing would let a stalled client deny large commands to all others for ever. To close without ever refusing would need the closing of clients that make progress.
@@ -29,4 +30,4 @@ The count leaves out a connection's two goroutines, its TLS buffers and the kern
 On a real node, the five ways peaked at 1.3 to 1.9 GiB with 300 connections, and at 1.4 to 2.3 GiB with 900. With 30,000 connections inside a test, up to 1.7 GiB were live, of which 1.0 to 1.1 were counted, and the process reached 3.3 GiB.
 
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
-TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
+TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.

@@ -39,7 +39,7 @@ type conn struct {
 	wakeWriter signal
 	wantsNews  atomic.Bool
 	hasNews    atomic.Bool
-	traffic    atomic.Int64 // bytes that the socket has given and taken
+	traffic    atomic.Int64 // rises whenever the socket gives or takes bytes
 	lookahead  lookahead
 
 	mu sync.Mutex

@@ -36,7 +36,7 @@ func (c *conn) guard() {
 		c.leaveLobby = c.server.lobby.Enter(c.sock)
 	}
 	if c.server.cfg.TLS != nil {
-		c.sock = tls.Server(lobby.NewRation(c.sock), c.server.cfg.TLS)
+		c.sock = tls.Server(lobby.NewRation(countedInput{c.sock, &c.traffic}), c.server.cfg.TLS)
 	}
 }
 

@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +20,19 @@ func (b *budget) noteShortage() {
 	if !b.short.Load() {
 		b.short.Store(true)
 	}
+}
+
+// A countedInput adds what it reads to a connection's traffic. It belongs below
+// TLS, which yields nothing of a record until all of it has come.
+type countedInput struct {
+	net.Conn
+	traffic *atomic.Int64
+}
+
+func (c countedInput) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.traffic.Add(int64(n))
+	return n, err
 }
 
 // A standstill is what was last seen of a connection that waits for its client.
