@@ -7,6 +7,9 @@
 **Fix.** The node goes on reading a tagged connection that is full of commands for groups that wait. A group waits if it has no leader, or has answered none of them for an election timeout.
 Further writes and questions for such a group get `NOTREADY`, which is true of that attempt. The other groups get 4 MiB besides. Nothing is refused before the connection is full, or for a group that is only slow.
 
+One command is refused sooner. An `EXEC` needs the answers to its `WATCH`es, and its connection is not read until they come. On a tagged connection it now gets `NOTREADY` if their group waits.
+A client that awaits the reply to `WATCH`, as it must to read the keys, never meets this.
+
 The Go client does not take that answer for a failure of the node, since moving all that the node holds would fill the next connection too. It keeps the request, and tries four in each election timeout.
 
 The client also notes which nodes say that they know of no leader. It lets such a node hold four requests, whose answers tell whether it is cut off or has found a leader. The other resumed writes, `Cancel` and `Fate` wait in the client, until a leader is named or a request succeeds. What was sent before the client heard that there is no leader stays at the node.
@@ -14,7 +17,7 @@ The client also notes which nodes say that they know of no leader. It lets such 
 **Cost.** After an election those requests go out at the news of the leader, where they used to wait at a follower. A write without `FAILFAST` can now get `NOTREADY` from a running node.
 If a group serves again under the same leader, a write that was turned away can wait for two more election timeouts. Speed was not measured.
 
-The other groups can still be held up: for an election timeout if the waiting group has a leader; at the node's hard limit on memory; behind an `EXEC` whose `WATCH` waits; and if so many
+The other groups can still be held up: for an election timeout if the waiting group has a leader; at the node's hard limit on memory; and if so many
 groups begin to wait, one after another, that the connection holds 128 MiB.
 
-**Tests.** TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
+**Tests.** TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.

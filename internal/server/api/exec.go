@@ -30,12 +30,12 @@ func (c *conn) startExec(a attempt, f form) error {
 	if err := c.claim(2*tx.bytes+tx.steps*command.ItemOverhead, forCommands); err != nil {
 		return err
 	}
-	guards, watched := c.guards()
+	guards, err := c.guards()
 	switch {
 	case tx.aborted:
 		return errAborted
-	case !watched:
-		return errWatchRefused
+	case err != nil:
+		return err
 	case tx.crossSlot:
 		return errCrossSlot
 	case tx.slot == noSlot && !a.id.IsZero():

@@ -68,6 +68,11 @@ func (c *conn) waitingCost() (sum int64) {
 	return sum
 }
 
+// groupWaits reports whether the connection is tagged, and has a load for g that waits.
+func (c *conn) groupWaits(g cluster.GroupID) bool {
+	return c.loads != nil && c.waitingCost() > 0 && c.loads[g].waits
+}
+
 // hasRoomBesideWaiting reports whether a full connection may go on for the groups that do not wait.
 // Their room is small, since any of them may turn out to wait too, and then keeps what it has.
 func (c *conn) hasRoomBesideWaiting() bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -120,4 +121,34 @@ func TestASmallResponseIsNotGivenUpWhileAnotherIsFetched(t *testing.T) {
 	})
 	r.resumeFetches()
 	c.want(times(2, "[… [committed … [OK "+value+"]]]")...)
+}
+
+func TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup(t *testing.T) {
+	for _, exec := range []string{"EXEC", "REQ " + testID(1) + " EXEC"} {
+		r := start(t)
+		c := r.dialTagged()
+		r.stall("a", true)
+		c.send("WATCH a", "MULTI", "INCR a", exec, "SET b 1")
+		c.want("[2 OK]", "[3 QUEUED]", "[4 -NOTREADY a WATCH …]", "[5 OK]")
+		r.stall("a", false)
+		c.want("[1 OK]")
+		c.expect("INCR a", "[6 1]")
+	}
+}
+
+// An ordinary connection's replies are in order, so a refusal would free nothing.
+func TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary(t *testing.T) {
+	for tagged, timeout := range map[bool]time.Duration{true: 2 * patience, false: time.Nanosecond} {
+		r := start(t, func(s *Server) { s.cfg.ElectionTimeout = timeout })
+		c, want := r.dial(), "[1]"
+		if tagged {
+			c, want = r.dialTagged(), "[4 [1]]"
+		}
+		r.stall("a", true)
+		c.send("WATCH a", "MULTI", "INCR a", "EXEC")
+		r.waitSubmitted(1)
+		time.Sleep(3 * recheckEvery)
+		r.stall("a", false)
+		c.want("…", "…", "…", want)
+	}
 }

@@ -11,6 +11,7 @@ import (
 const (
 	errWatchInMulti failure = "ERR WATCH inside MULTI is not allowed"
 	errWatchUnknown failure = "REFUSED this node cannot watch the keys, most likely because it is cut off; try another node"
+	errWatchWaits   failure = "NOTREADY a WATCH before this transaction waits for its group, so the transaction was discarded; send it again later"
 
 	watchCost = 64 // bytes charged for a watched key besides itself
 )
@@ -76,21 +77,28 @@ func unwatch(c *conn, _ [][]byte) error {
 	return nil
 }
 
-// guards returns the transaction's watches, once each is answered, and reports
-// whether every WATCH succeeded.
-func (c *conn) guards() (guards command.Guards, ok bool) {
+// guards returns the transaction's watches, once each is answered, and fails unless every WATCH
+// succeeded. The connection is not read meanwhile, so a tagged one does not outlast a group that waits.
+func (c *conn) guards() (guards command.Guards, err error) {
 	if c.tx.watchRefused {
-		return nil, false
+		return nil, errWatchRefused
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.tx.watches)) {
 		w := c.tx.watches[key]
 		if !w.answered {
-			c.await(func() bool { return w.answered || c.calls == 0 }) // a call that is dismissed is not answered by its form
+			waits := false
+			c.await(func() bool {
+				waits = !w.answered && c.groupWaits(c.groupOf(c.tx.slot))
+				return w.answered || waits || c.calls == 0 // a call that is dismissed is not answered by its form
+			})
+			if waits {
+				return nil, errWatchWaits
+			}
 		}
 		if w.token == 0 {
-			return nil, false
+			return nil, errWatchRefused
 		}
 		guards = guards.With([]byte(key), w.token)
 	}
-	return guards, true
+	return guards, nil
 }
