@@ -29,5 +29,9 @@ To refuse without ever closing would let a stalled client deny large commands to
 The count leaves out a connection's two goroutines, its TLS buffers and the kernel's socket buffers, none of which grows with what it sends. The process's size is up to twice what is live, because of the garbage collector.
 On a real node, the five ways peaked at 1.3 to 1.9 GiB with 300 connections, and at 1.4 to 2.3 GiB with 900. With 30,000 connections inside a test, up to 1.7 GiB were live, of which 1.0 to 1.1 were counted, and the process reached 3.3 GiB.
 
+**What is left.** A client that reads slowly can be closed as stalled. Its kernel keeps the TCP window shut until a good part of its buffer is free, and until then the node gets exactly what
+a stalled client would send it. On loopback, readers of 2 to 10 KB a second were closed, and readers of 30 and 100 KB a second whose buffers had grown. None was at 300.
+A longer wait would only lower those rates, and let stalled clients deny large commands for longer. TestASlowReaderOfASocketIsNotClosedAtTheHardLimit shows it, and is expected to fail.
+
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.

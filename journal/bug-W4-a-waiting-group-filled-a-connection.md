@@ -17,7 +17,10 @@ The client also notes which nodes say that they know of no leader. It lets such 
 **Cost.** After an election those requests go out at the news of the leader, where they used to wait at a follower. A write without `FAILFAST` can now get `NOTREADY` from a running node.
 If a group serves again under the same leader, a write that was turned away can wait for two more election timeouts. Speed was not measured.
 
-The other groups can still be held up: for an election timeout if the waiting group has a leader; at the node's hard limit on memory; and if so many
-groups begin to wait, one after another, that the connection holds 128 MiB.
+**What is left.** The other groups can still be held up in three cases. TestGroupsThatWaitNeverHoldUpAnother shows each, and is expected to fail.
+
+- For an election timeout, if the waiting group has a leader. To refuse sooner would refuse writes for a group that is only slow.
+- If so many groups begin to wait, one after another, that the connection holds 128 MiB. A command that has been begun cannot be given back, and nobody knows beforehand that its group will wait.
+- At the node's hard limit on memory, where a connection that holds over 16 KiB is not read. To read on would give each group that much, and break the bound.
 
 **Tests.** TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.

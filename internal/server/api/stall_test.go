@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // A trickle writes a byte at a time while it is slow.
@@ -55,5 +57,25 @@ func TestASlowSenderWithTLSIsNotClosedAtTheHardLimit(t *testing.T) {
 	other.flood("SET b " + millionBytes)
 	if reply := other.receive(); !lacksRoom(reply) {
 		t.Errorf("the sender was closed, and the other client got %q", reply)
+	}
+}
+
+// The client reads all the time, but TCP tells the node nothing until a good part of the client's buffer is free.
+func TestASlowReaderOfASocketIsNotClosedAtTheHardLimit(t *testing.T) {
+	marked := mark.OpenBug(t, "A2", "was closed while it read")
+	roomy := start(t)
+	roomy.dial().expect("SET a "+millionBytes, "OK")
+	r := roomy.startBeside(t, func(s *Server) {
+		s.budget.total, s.budget.stallAfter, s.budget.patience = 900_000, 300*time.Millisecond, recheckEvery
+	})
+	reader := r.dial()
+	defer reader.Close()
+	reader.send(times(100, "GET a")...)
+	eventually(t, "it is served", func() bool { return r.get(&r.itemBytes) > 0 })
+	for began := time.Now(); time.Since(began) < patience/2; time.Sleep(10 * time.Millisecond) {
+		r.budget.noteShortage() // as another client's large command does
+		if _, err := reader.Read(make([]byte, 100)); err != nil || r.budget.conns.Load() == 0 {
+			marked.Fatal("the client was closed while it read")
+		}
 	}
 }

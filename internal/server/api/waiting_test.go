@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -150,5 +151,51 @@ func TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary(t *te
 		time.Sleep(3 * recheckEvery)
 		r.stall("a", false)
 		c.want("…", "…", "…", want)
+	}
+}
+
+// keyOf returns a key of the given group.
+func keyOf(g cluster.GroupID) string {
+	for key := "k"; ; key += "k" {
+		if cluster.GroupOf(cluster.Slot([]byte(key)), testGroups) == g {
+			return key
+		}
+	}
+}
+
+// Groups 0 and 1 wait, and group 2 serves. These are the cases in which its write is still held up.
+func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
+	const room = 64 << 10
+	fill := times(2*room/callCost, "INCR "+keyOf(0))
+	for name, test := range map[string]struct {
+		timeout time.Duration
+		prepare func(*testing.T, *rig, *client)
+	}{
+		"before an election timeout has passed": {patience, func(_ *testing.T, _ *rig, c *client) { c.send(fill...) }},
+		// With the real limits, this takes seventeen groups.
+		"when they hold twice the connection's room": {time.Millisecond, func(_ *testing.T, _ *rig, c *client) {
+			c.send(append(fill, "SET "+keyOf(1)+" "+strings.Repeat("v", room))...)
+		}},
+		"at the hard limit on memory": {time.Millisecond, func(t *testing.T, r *rig, c *client) {
+			c.send(fill[:len(fill)/4]...)
+			r.waitSubmitted(len(fill) / 4)
+			r.budget.all.Add(2 * serverBudget) // as if others held it
+			t.Cleanup(func() { r.budget.all.Add(-2 * serverBudget) })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			marked := mark.OpenBug(t, "W4", "was held up")
+			r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, test.timeout })
+			c := r.dialTagged()
+			r.with(func() { r.stalled[0], r.stalled[1] = true, true })
+			test.prepare(t, r, c)
+			c.send("SET " + keyOf(2) + " 1")
+			for began := time.Now(); r.get(&r.executed) == 0; time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > time.Second {
+					marked.Fatal("the write for a group that serves was held up")
+				}
+			}
+		})
 	}
 }
