@@ -118,6 +118,7 @@ func (r *rig) waitsForClient() (waits bool) {
 
 // The small values first make the connection guess low.
 func TestAClientThatDoesNotReadCannotPileUpLargeValues(t *testing.T) {
+	heavy(t)
 	for _, dial := range []func(*rig) *client{(*rig).dial, (*rig).dialTagged} {
 		const gets = 2000
 		r, value := start(t), strings.Repeat("x", command.MaxValue)
@@ -147,6 +148,7 @@ func TestAClientThatDoesNotReadCannotPileUpLargeValues(t *testing.T) {
 // The first GET makes the connection guess high, so that 40 kB of commands make its reader wait.
 // The client has written them all, and so needs no reply to be made before it reads.
 func TestAClientThatHasWrittenEverythingCannotPileUpLargeValuesWhileTheReaderWaits(t *testing.T) {
+	heavy(t)
 	const gets, inSockets = 2000, 32 << 20
 	for name, test := range map[string]struct {
 		dial     func(*rig) *client
@@ -184,6 +186,7 @@ func liveMemory() int64 {
 }
 
 func TestIdleConnectionsShrink(t *testing.T) {
+	heavy(t)
 	const conns = 200
 	r := start(t)
 	r.dial().expect("SET a "+strings.Repeat("x", 1000), "OK")

@@ -18,6 +18,14 @@ import (
 // patience ends a test that hangs.
 const patience = time.Minute
 
+// heavy marks a test that moves or encodes tens of megabytes or more, which is slow under the race detector.
+func heavy(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("too heavy for -short")
+	}
+}
+
 // A rig is a Server on loopback.
 type rig struct {
 	*Server

@@ -129,6 +129,9 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 	const total, conns = 16 << 20, 32
 	for name := range hoards(start(t).dial()) {
 		t.Run(name, func(t *testing.T) {
+			if name == "COMMAND INFO" {
+				heavy(t)
+			}
 			r := start(t, func(s *Server) {
 				s.budget.total, s.budget.stallAfter, s.budget.patience = total, 100*time.Millisecond, 150*time.Millisecond
 			})
