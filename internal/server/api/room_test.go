@@ -187,11 +187,12 @@ func TestAClientThatMakesProgressIsNotClosedAtTheHardLimit(t *testing.T) {
 	other.expect("SET a "+millionBytes, "OK")
 	eventually(t, "its buffer is given back", func() bool { return r.budget.all.Load() < 1<<20 })
 	reader, sender := r.dialUnbuffered(), r.dialUnbuffered()
-	reader.send("MGET a a a")
-	eventually(t, "the reply is encoded", func() bool { return r.budget.held.Load() > 3_000_000 && r.calls() == 0 })
+	// The sender comes first. With room to spare, the reader could get a larger buffer that another test left in the pool.
 	unsent := largeMSet[len(largeMSet)-5000:]
 	_, err := sender.Write(largeMSet[:len(largeMSet)-len(unsent)])
 	must(t, err)
+	reader.send("MGET a a a")
+	eventually(t, "the reply is encoded", func() bool { return r.budget.held.Load() > 3_000_000 && r.calls() == 0 })
 
 	var hurry atomic.Bool
 	var slow sync.WaitGroup
