@@ -12,3 +12,5 @@ for five seconds. A stop still ends after five seconds in all. The kernel is ask
 **Cost.** A client that does not read can make a stop take its full five seconds, where it took half of one.
 
 **Tests.** TestAStopLosesNoReplyOfAClientThatIsASecondLate in `internal/server/api`.
+
+**Checked** by someone who did not write the fix: the given test is unchanged, fails without the fix, and also passes over TLS.

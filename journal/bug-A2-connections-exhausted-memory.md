@@ -35,3 +35,9 @@ A longer wait would only lower those rates, and let stalled clients deny large c
 
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
+
+**Checked** by someone who did not write the fix: the given test is unchanged but for its mark, and fails without the limit. The harness's cleanup catches a planted leak, and its `full` counts only one more way of not being read.
+The random rounds of A1 found no refused write that took effect, and nothing left in the count, also with stalled connections being closed. They found the fault that A11 now tells of.
+Slow clients on real sockets showed the fault with TLS, and what is left. A real node under 45 s of changing, stalled connections peaked at 2.0 GiB with 1,000 and 2.1 GiB with 5,000, and small writes took 0.3 s at most.
+Of 100 transactions that together wanted twelve times the budget, 38 committed, and the others were refused after waits of 7.5 s.
+TestAClientThatMakesProgressIsNotClosedAtTheHardLimit failed by chance, for a buffer that another test had left in the pool. Its two clients now come in the other order. Not tried: 30,000 real sockets.

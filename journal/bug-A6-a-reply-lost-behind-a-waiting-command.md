@@ -14,3 +14,5 @@ The run left no trace that could prove it, and has not failed so again.
 **Cost.** A connection can hold that much while one of its commands waits. Speed was not measured.
 
 **Tests.** TestATransactionBehindAWaitingCommandKeepsItsReply and TestAResponseIsFetchedBehindAWaitingCommandThoughTheAccountIsFull in `internal/server/api`.
+
+**Checked** by someone who did not write the fix: the given test is unchanged, and fails without the fix. The random rounds of A1, in which groups and fetches stop and go on, found no wrong reply and no hang.

@@ -24,3 +24,6 @@ If a group serves again under the same leader, a write that was turned away can 
 - At the node's hard limit on memory, where a connection that holds over 16 KiB is not read. To read on would give each group that much, and break the bound.
 
 **Tests.** TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
+
+**Checked** by someone who did not write the fix: the given test is unchanged, and a test in `api` hangs without the node's half. In the random rounds of A1, no write that got `NOTREADY` took effect.
+The case of `EXEC` was mended then, and the three that are left got their test. The client's handling of that answer was only read, and its tests repeated under the race detector.
