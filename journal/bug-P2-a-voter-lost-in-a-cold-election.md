@@ -1,11 +1,25 @@
-# P2. A voter that is lost in a cold election silences its group for the grace period
+# P2. A voter that was lost in a cold election silenced its group for the grace period
 
-Open.
+Mended for a power cut. Two narrower cases are open.
 
-**How it shows.** After a power cut all five voters start and elect a leader. One crashes or freezes before it has answered that leader. Four are up, yet nothing commits for the grace period, 5 s by default.
+**How it showed.** After a power cut all five voters started and elected a leader. One crashed or froze before it had answered that leader. Four were up, yet nothing committed for the grace period, 5 s by default.
 
-**Cause.** Replicas in doubt [rejoin](02-rejoining.md) once all five back their barrier, or four and the grace period has passed. The election did not have to wait, so the wait begins after it.
+**Cause.** Replicas in doubt [rejoin](02-rejoining.md) once all five back their barrier, or four and the grace period has passed. The election did not have to wait, so the wait began after it.
 
-**What was tried.** A unanimous election could count as having waited. That changes a rule on which the safety of two lost disks rests, and it has no proof.
+**What is not safe.** It was proposed to count a unanimous election as having waited. But the winner may be paused, three of its voters may elect another and commit, and two of those may lose their disks.
+The first leader would then wake, find four backers, and not wait for the one voter that remembers. [The proof](../proof/two_disks/examples.py) plays that run.
 
-**Tests.** TestVerdictsDoNotWaitForAVoterThatIsLostInAColdElection and TestVerdictsArePromptThoughAVoterDiesJustAfterAColdElection are expected to fail.
+**Fix.** The grace period is as it was. A voter in doubt now becomes a [witness](02-rejoining.md#witnesses) when it reaffirms its vote: it promises to stay in doubt until it holds an entry of that term, and says so.
+The winner counts it as a backer of its first barrier. So all five have backed that one as soon as a majority holds it, even if the other two are gone.
+
+The rule is in the models `rejoin` and `replacement`. A new model, `two_disks`, proves that two lost disks are safe with it if all five answer.
+Each condition has a run that loses a write without it, but for two that mirror those of any witness: the voter is still in the term, and has stored the incarnations.
+
+**What is open.** Verdicts still wait for the grace period if the lost voter had not restarted. A trusted voter can be no witness, since it could still help a forgotten vote to win: the proof has that run too.
+They also wait if the leader hears of a new start, a learner's too, before a majority holds the first barrier. That moves the barrier, and the lost voter cannot back the new one.
+
+**Cost.** A flag in the reply to a recount, within version 11 of the peer protocol. A voter that has reaffirmed ignores a late admission from the last leader. No message or write is added.
+
+**Tests.** TestVerdictsDoNotWaitForAVoterThatIsLostInAColdElection, TestVerdictsArePromptThoughAVoterDiesJustAfterAColdElection, TestTwoLostDisksAndVotersThatAreLostAfterTheElectionLoseNoWrite,
+TestAVoterThatHasReaffirmedIsNotTrustedOnALateAdmission, TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier. The simulator's `safe_barrier_has_a_majority` now counts such a witness.
+TestVerdictsDoNotWaitForATrustedVoterThatIsLostInAColdElection and TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart are expected to fail.

@@ -15,6 +15,7 @@ class Group(runs.Run):
         self.configs = configs
         self.s.node = Table(lambda r: r)
         self.s.is_voter = Table(lambda k, r: number(r) in configs[number(k)])
+        self.s.would_witness = Table(lambda c, r: False)
 
     def found(self, leader):
         """Elects the first leader, has every voter trusted, and returns that leader."""
@@ -47,6 +48,23 @@ class Group(runs.Run):
         c = self.run_for(candidate, term, *voters, **members)
         self.win_cold(c)
         return c
+
+    def elect_witnessed(self, candidate, term, *voters):
+        """Elects a leader after a recount, in which each voter that may witnesses its first barrier. Returns that leader."""
+        c = self.run_for(candidate, term, *voters)
+        self.s.would_witness.assign_where(lambda leader, r: leader == c, True)
+        self.win_cold(c)
+        return c
+
+    def rejoin_at_first_barrier(self, c, *holders):
+        """Has holders rejoin by the barrier that c chose when it won, and returns the index that they hold."""
+        seekers = [r for r in holders if not self.is_trusted(r)]
+        index = self.replicate(c, *holders)
+        self.pass_cold_barrier(c, self.s.won_at[c])
+        for r in seekers:
+            self.admit(r, c)
+            self.become_trusted(r)
+        return index
 
     def replicate(self, c, *replicas):
         """Has replicas take and acknowledge a new entry of the leader c, and returns its index."""

@@ -60,6 +60,7 @@ class State(logic.State):
     voted = Variable(False, keys=2)
     voted_trusted = Variable(False, keys=2)
     elector = Variable(False, keys=2)  # ghost: the win rests on this vote
+    would_witness = Variable(False, keys=2)  # its Reaffirm would arrive, and say Witness; fixed in advance and arbitrary
 
     # By leader.
     config = Variable(0, keys=1)  # how many changes of members it has applied
@@ -102,7 +103,7 @@ class State(logic.State):
 
     def initial(self):
         s, anything = super().initial(), self.arbitrary()
-        s.is_voter, s.node = anything.is_voter, anything.node
+        s.is_voter, s.node, s.would_witness = anything.is_voter, anything.node, anything.would_witness
         s.won[FOUNDER] = s.exists[FOUNDER] = True
         s.elector.assign_where(lambda c, r: c == FOUNDER, True)
         return s
@@ -122,6 +123,10 @@ class State(logic.State):
         ayes = [And(self.is_voter[config, r], agrees(r)) for r in self.replicas]
         not_noes = [Or(Not(self.is_voter[config, r]), agrees(r)) for r in self.replicas]
         return at_least(len(self.replicas) + by, ayes + not_noes)
+
+    def may_seek(self, leader, r):
+        """Says that the leader would take r's present start for a seeker."""
+        return Not(self.destroyed[r])
 
     def is_leader(self, c):
         return And(self.won[c], c != FOUNDER)

@@ -11,7 +11,7 @@ from rejoin.state import NONE
 from replacement.state import FROM_THE_START, NEW, OLD
 
 action = Registry([
-    base.restart, base.write_tombstone, base.vouch, base.become_trusted, base.enter_term, base.win_warm, base.win_cold,
+    base.restart, base.write_tombstone, base.vouch, base.become_trusted, base.enter_term,
     base.hear_leader, base.append, base.truncate, base.install_snapshot, base.take_tail, base.knock_late, base.admit,
     base.receive_entries, base.confirm_round,
 ])
@@ -51,6 +51,24 @@ def grant_vote(s, r, c):
     if s.has_rule("votes carry incarnations"):
         s.require(Implies(s.informed[r], s.informed_at[c] > 0))
     base.grant_vote(s, r, c)
+
+
+@action
+def win_warm(s, c):
+    base.win_warm(s, c)
+    _inform_witnesses(s, c)
+
+
+@action
+def win_cold(s, c):
+    base.win_cold(s, c)
+    _inform_witnesses(s, c)
+
+
+def _inform_witnesses(s, c):
+    """Replica.reaffirm witnesses only if the list that came with the recount is durable."""
+    for r in s.replicas:
+        s.informed[r] = Or(s.informed[r], s.was_informed_by(c, s.seeker_witnessed[c, r]))
 
 
 @action

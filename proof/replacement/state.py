@@ -41,6 +41,10 @@ class State(rejoin.state.State):
             return And(may_vote, Not(self.began_informed(b)))
         return And(may_vote, super().may_vote_for(b, OLD)) if r == NEW else may_vote
 
+    def may_seek(self, leader, r):
+        is_current = {OLD: self.informed_at[leader] == 0, NEW: self.informed_at[leader] > 0}.get(r, True)
+        return And(super().may_seek(leader, r), is_current)
+
     def began_informed(self, c):
         return self.informed_at[c] == FROM_THE_START
 

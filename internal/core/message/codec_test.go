@@ -29,7 +29,7 @@ func samples() (messages []Message) {
 		}},
 		&Standing{1, 2, 3, EntryID{4, 5}, EntryID{6, 7}, Doubt{8, true, true}, cluster.Acks{{Replica: 2, Index: 7}}, true, 77, Stopwatch{3, 4, 1234, 5, 7, 6}, 77, 2, true, true},
 		&Recount{1, 2, 3, 4, 5, Doubt{6, true, true}},
-		&Reaffirm{Recount{1, 2, 3, 4, 5, Doubt{6, true, true}}},
+		&Reaffirm{Recount{1, 2, 3, 4, 5, Doubt{6, true, true}}, true},
 		&Admit{1},
 		&LeaderCheck{1, 2, 3},
 		&LeaderCheckResp{LeaderCheck{1, 2, 3}},

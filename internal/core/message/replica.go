@@ -99,9 +99,17 @@ func (r *Recount) fields(c *codec) {
 }
 
 // Reaffirm says yes to a Recount.
-type Reaffirm struct{ Recount }
+type Reaffirm struct {
+	Recount
+	Witness bool // the voter is in doubt, and stays so until it holds an entry of Term or a later one
+}
 
 func (*Reaffirm) kind() kind { return kindReaffirm }
+
+func (r *Reaffirm) fields(c *codec) {
+	r.Recount.fields(c)
+	flag(c, &r.Witness)
+}
 
 // Admit tells the replica that started with Nonce that it has rejoined.
 type Admit struct{ Nonce uint64 }

@@ -25,6 +25,7 @@ type Ballot struct {
 type vote struct {
 	doubt      message.Doubt
 	reaffirmed uint64 // in this round
+	witness    bool   // it then witnessed the term's first entry
 	stale      bool   // the voter is proved to have forgotten, though it did not say so
 }
 
@@ -70,11 +71,11 @@ func (b *Ballot) Recount(term uint64, members cluster.Members, waited bool) (que
 	return questions
 }
 
-// Reaffirm records that a voter has said yes to q.
-func (b *Ballot) Reaffirm(q message.Recount) {
-	if v, ok := b.votes[q.To]; ok && q.Term == b.term && q.Round == b.round {
-		v.reaffirmed = q.Round
-		b.votes[q.To] = v
+// Reaffirm records that a voter has said yes to a recount.
+func (b *Ballot) Reaffirm(yes *message.Reaffirm) {
+	if v, ok := b.votes[yes.To]; ok && yes.Term == b.term && yes.Round == b.round {
+		v.reaffirmed, v.witness = yes.Round, yes.Witness
+		b.votes[yes.To] = v
 	}
 }
 

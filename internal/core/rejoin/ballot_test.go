@@ -32,17 +32,17 @@ func TestOnlyAnswersFromAfterTheLastVoteCount(t *testing.T) {
 	}
 	early := b.Recount(7, members, true)
 	for _, q := range early[:3] {
-		b.Reaffirm(q)
+		b.Reaffirm(&message.Reaffirm{Recount: q})
 	}
 
 	b.Cast(7, 5, message.Doubt{Nonce: 1}, true)
-	b.Reaffirm(early[3])
+	b.Reaffirm(&message.Reaffirm{Recount: early[3]})
 	late := b.Recount(7, members, true)
 	for _, q := range late[1:] {
 		if b.Won(7, members, true) != nil {
 			t.Fatalf("won before %d was asked again", q.To)
 		}
-		b.Reaffirm(q)
+		b.Reaffirm(&message.Reaffirm{Recount: q})
 	}
 	if b.Won(7, members, true) == nil || b.Won(7, members, false) != nil {
 		t.Error("four that reaffirm must be enough after the grace period, and only then")

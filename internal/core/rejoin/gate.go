@@ -34,11 +34,19 @@ type Seeker struct {
 
 // NewGate returns the gate of the leader that b has elected. It has heard of the
 // voters' starts, so they share a barrier, ahead of all the writes that have been waiting.
+//
+// Those that witnessed the term's first entry in the last recount back that barrier, so
+// nobody waits for one that is lost now. For safety, the first entry is then the barrier.
 func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 	g := &Gate{w: w, latest: barrier}
 	for _, id := range b.voters() {
-		if doubt := b.votes[id].counted(); !doubt.Trusted() {
-			g.add(id, doubt)
+		v := b.votes[id]
+		if v.doubt.Trusted() {
+			continue
+		}
+		s := g.add(id, v.counted())
+		if v.witness && v.reaffirmed == b.round {
+			s.Witnessed = barrier
 		}
 	}
 	return g

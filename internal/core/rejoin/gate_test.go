@@ -61,3 +61,21 @@ func TestANewStartGetsABarrierThatNobodyHasHeardOf(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier(t *testing.T) {
+	const barrier = 10
+	var b Ballot
+	for id := range cluster.ReplicaID(4) {
+		b.Cast(7, id+1, message.Doubt{Nonce: 1}, true)
+	}
+	b.Reaffirm(&message.Reaffirm{Recount: b.Recount(7, fiveVoters(), true)[0], Witness: true})
+	b.Cast(7, 5, message.Doubt{Nonce: 1}, true)
+	for _, q := range b.Recount(7, fiveVoters(), true)[1:] {
+		b.Reaffirm(&message.Reaffirm{Recount: q, Witness: q.To != 2})
+	}
+	for _, s := range NewGate(new(world.World), &b, barrier).seekers {
+		if got, want := s.Witnessed == barrier, s.Replica > 2; got != want {
+			t.Errorf("replica %d is a witness: %v", s.Replica, got)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (r *Replica) countVote(in *message.Raft) {
 func (r *Replica) recount() {
 	for _, q := range r.ballot.Recount(r.state.Term, r.electorate(), r.field.Waited()) {
 		if q.From, q.Run = r.id, r.nonce; q.To == r.id {
-			r.ballot.Reaffirm(q)
+			r.ballot.Reaffirm(r.reaffirm(q))
 		} else {
 			r.send(r.nodeOf(q.To), &q)
 		}
@@ -65,14 +65,25 @@ func (r *Replica) recount() {
 
 // receiveRecount goes by memory, not by the disk: a later start may have voted alike, having forgotten in between.
 func (r *Replica) receiveRecount(from cluster.NodeID, q *message.Recount) {
+	r.drain()
 	if r.grant == (grant{q.Term, q.From, q.Run, q.Doubt}) {
-		r.send(from, &message.Reaffirm{Recount: *q})
+		r.send(from, r.reaffirm(*q))
 	}
+}
+
+// reaffirm returns the yes to q. A replica in doubt also witnesses the first entry of
+// q's term, whatever its index will be, since the winner may never hear from it again.
+func (r *Replica) reaffirm(q message.Recount) *message.Reaffirm {
+	witness := !r.doubt.Trusted() && r.state.Term == q.Term && r.incarnationsDurable()
+	if witness {
+		r.witness(message.EntryID{Term: q.Term})
+	}
+	return &message.Reaffirm{Recount: q, Witness: witness}
 }
 
 func (r *Replica) receiveReaffirm(yes *message.Reaffirm) {
 	if r.drain(); r.field != nil && yes.Run == r.nonce {
-		r.ballot.Reaffirm(yes.Recount)
+		r.ballot.Reaffirm(yes)
 		r.closeBallot()
 		r.drain()
 	}

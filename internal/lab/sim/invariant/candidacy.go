@@ -171,7 +171,11 @@ func (g *Group) passBarrier(leader *candidacy, s *start) {
 
 	a := admission{replica: s.id, barrier: barrier, configs: leader.configs}
 	for _, h := range g.histories {
-		if !barrier.After(h.backed) {
+		backed := h.backed
+		if backed == (message.EntryID{Term: leader.term}) {
+			backed.Index = leader.last.Index + 1 // a recount names the term's first entry without an index
+		}
+		if !barrier.After(backed) {
 			a.backers = append(a.backers, h.id)
 		}
 	}

@@ -1,0 +1,98 @@
+"""For each condition under which two lost disks are safe, a run that breaks a promise without it."""
+
+import runs
+from rejoin.group import Group
+from rejoin.lemmas import leader_completeness
+from two_disks.model import TwoDisks
+
+examples = runs.Examples("two_disks")
+
+A, B, C, D, E = FIVE = range(5)
+
+
+class Five(Group):
+    """A run of five voters that are all trusted, and are led by A."""
+
+    def __init__(self, without):
+        super().__init__(TwoDisks(without), FIVE)
+        self.leader = self.found(A)
+
+    def begin_campaign(self, candidate, term, parent):
+        self.campaign(candidate, term, parent)
+
+    def cut_power(self):
+        for r in FIVE:
+            self.restart(r)
+
+    def forget_a_write(self, *forgetful):
+        """A, B and C commit a write, and some of them start from disks that lack it."""
+        before = self.s
+        self.write(self.leader, A, B, C)
+        for r in forgetful:
+            self.roll_back(r, before)
+
+
+@examples.counterexample("two lost disks")
+def three_old_disks(without):
+    g = Five(without)
+    g.forget_a_write(A, B, C)
+    rival = g.elect_cold(D, 2, *FIVE)
+    return g, leader_completeness(g.s, g.leader, rival)
+
+
+@examples.counterexample("an election waits for all five")
+def last_copy_is_not_heard(without):
+    g = Five(without)
+    g.forget_a_write(B, C)
+    rival = g.elect_cold(D, 2, B, C, D, E)
+    return g, leader_completeness(g.s, g.leader, rival)
+
+
+@examples.counterexample("a unanimous election does not end the wait for backers")
+def paused_after_a_unanimous_election(without):
+    """All five elect A, which is paused. A late admission lets B, D and E go on. B and D forget that, and back A with C."""
+    g = Five(without)
+    g.restart(B)
+    g.knock(B, g.leader)
+    g.write(g.leader, *FIVE)
+    g.admit(B, g.leader)
+    for r in A, C:
+        g.restart(r)
+    paused = g.elect_cold(A, 2, *FIVE)
+    before = g.s
+    g.become_trusted(B)
+    leader = g.elect(E, 3, B, D, E)
+    g.write(leader, B, D, E)
+    for r in B, D:
+        g.roll_back(r, before)
+    g.commit(paused, g.rejoin_cold(paused, holders=(A, B, C, D)))
+    return g, leader_completeness(g.s, paused, leader)
+
+
+@examples.tour
+def tour(without):
+    """After a power cut two disks are lost. All five elect A, and only three are heard of again until they commit."""
+    g = Five(without)
+    g.forget_a_write(B, C)
+    g.cut_power()
+    leader = g.elect_witnessed(A, 2, *FIVE)
+    g.commit(leader, g.rejoin_at_first_barrier(leader, A, B, C))
+    g.knock_late(leader)
+    g.vouch(D)
+    g.knock(D, leader)
+    g.witness(leader, D)
+    last = g.s.last[A]
+    g.receive_entries(D, last.term, last.index)
+    g.install_snapshot(D, last.term, last.index)
+    g.replicate(leader, A)
+    last = g.s.last[A]
+    g.take_tail(B, last.term, last.index)
+    g.replicate(leader, D)
+    began = g.now() - 1
+    for r in A, B, C:
+        g.answer_round(r, leader, began)
+    g.confirm_round(leader, began)
+    g.elect(A, 3, A, B, C)
+    g.enter_term(D, 3)
+    g.truncate(D, last.term, last.index)
+    return g
