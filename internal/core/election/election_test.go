@@ -43,3 +43,27 @@ func TestTheWaitAfterAVoteShortensWithTheElectionTimeout(t *testing.T) {
 		t.Error("it still waits by the old timeout")
 	}
 }
+
+func TestTwoNewStartsBeginTheGracePeriodAgain(t *testing.T) {
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Hour, Grace: time.Second}}
+	members, f := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5}), Open(w, 0, 0, 0)
+	for id := cluster.ReplicaID(2); id <= 4; id++ {
+		f.Hear(cluster.NodeID(id), &message.Standing{From: id, Doubt: message.Doubt{Nonce: 1}})
+	}
+	f.Due(&message.Standing{From: 1, Doubt: message.Doubt{Nonce: 1}}, members)
+	w.Now.Running += w.Grace
+
+	f.HearDoubt(5, message.Doubt{Nonce: 1})
+	f.HearDoubt(5, message.Doubt{Nonce: 2})
+	if !f.Waited() {
+		t.Error("one voter in a crash loop holds up the others")
+	}
+	f.HearDoubt(2, message.Doubt{Nonce: 2})
+	if f.Waited() {
+		t.Error("the old wait counts for two new starts")
+	}
+	w.Now.Running += w.Grace
+	if !f.Waited() {
+		t.Error("the new wait does not end")
+	}
+}

@@ -18,6 +18,8 @@ type Gate struct {
 	w       *world.World
 	seekers []*Seeker
 	latest  uint64 // of all barriers so far
+
+	electors []cluster.ReplicaID // those that voted for this leader, and are not known to have started again
 }
 
 // A Seeker is one start of one replica.
@@ -38,7 +40,7 @@ type Seeker struct {
 // Those that witnessed the term's first entry in the last recount back that barrier, so
 // nobody waits for one that is lost now. For safety, the first entry is then the barrier.
 func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
-	g := &Gate{w: w, latest: barrier}
+	g := &Gate{w: w, latest: barrier, electors: b.voters()}
 	for _, id := range b.voters() {
 		v := b.votes[id]
 		if v.doubt.Trusted() {
@@ -63,6 +65,7 @@ func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Se
 	if g.Forget(id); doubt.Trusted() {
 		return nil
 	}
+	g.electors = slices.DeleteFunc(g.electors, func(elector cluster.ReplicaID) bool { return elector == id })
 	g.latest = max(g.latest+1, next)
 	return g.add(id, doubt)
 }
@@ -135,7 +138,8 @@ func (g *Gate) safe(s *Seeker, p Progress) bool {
 	// A paused leader could gather backers from before one lost disk and after the next. Those of
 	// the latest barrier had all started when it was chosen, so they were in this term at one instant.
 	backers, held = g.backers(g.latest, p)
-	if !held || !backers.Enough(p.Waited || g.w.Since(s.ripe) >= g.w.Grace) {
+	waited := p.Waited && g.backedByElectors(p) || g.w.Since(s.ripe) >= g.w.Grace
+	if !held || !backers.Enough(waited) {
 		return false
 	}
 	g.w.Mark("rejoin.cold")
@@ -149,17 +153,29 @@ func (g *Gate) backers(barrier uint64, p Progress) (_ Count, held bool) {
 		s := g.find(m.Replica)
 		return p.Match(m.Replica) >= barrier || s != nil && s.Held >= barrier
 	})
-	backers := Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
-		switch s := g.find(id); {
-		case p.Match(id) >= barrier:
-			return message.Doubt{}, true
-		case s == nil:
-			return message.Doubt{}, false
-		case s.Held >= barrier:
-			return s.Doubt, true
-		default:
-			return s.Doubt, s.Witnessed >= barrier
-		}
-	})
+	backers := Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) { return g.backs(id, barrier, p) })
 	return backers, holders >= p.Members.Majority()
+}
+
+// backedByElectors reports whether the starts that elected the leader are enough by themselves to back
+// the latest barrier. The election's wait speaks for no others: those may have lost their disks since.
+func (g *Gate) backedByElectors(p Progress) bool {
+	return Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		doubt, backs := g.backs(id, g.latest, p)
+		return doubt, backs && slices.Contains(g.electors, id)
+	}).Enough(true)
+}
+
+// backs reports whether id holds barrier or has witnessed it, and with what doubt.
+func (g *Gate) backs(id cluster.ReplicaID, barrier uint64, p Progress) (message.Doubt, bool) {
+	switch s := g.find(id); {
+	case p.Match(id) >= barrier:
+		return message.Doubt{}, true
+	case s == nil:
+		return message.Doubt{}, false
+	case s.Held >= barrier:
+		return s.Doubt, true
+	default:
+		return s.Doubt, s.Witnessed >= barrier
+	}
 }

@@ -43,6 +43,9 @@ func (r *Replica) countVote(in *message.Raft) {
 			r.ballot.CountAsBlank(voter)
 		}
 	}
+	if r.field != nil && voter != r.id {
+		r.field.HearDoubt(voter, in.Doubt) // its vote may come before its standing
+	}
 	if m.GetReject() {
 		r.step(m)
 	}
