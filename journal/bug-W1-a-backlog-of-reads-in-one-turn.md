@@ -7,8 +7,11 @@ Any pause in a group's reads did the same, such as an election on slow disks.
 Besides, an origin sends a waiting batch again every 50 to 100 ms, and the replica queued and answered every copy.
 
 **Fix.** A copy of a batch that is still queued is dropped. That is safe, because the first copy also arrived after all of its reads had begun.
-After 4 MiB of answers the other batches wait for the next `Flush`, so the turn can end. That bound is for one group.
+After 4 MiB of answers the other batches wait for the next `Flush`, so the turn can end. That bound is for all groups of a shard, which take turns.
+At first each group had its own, so a node with many groups could still answer hundreds of megabytes in one turn. Five nodes with 64 groups were sent 320 reads of 3 MB at once, on a very busy machine.
+With a bound for each group, leaders were deposed in three runs of seven. With one for each shard none was, in six runs.
 
-**Cost.** A map entry for each batch. The effect on peak throughput was not measured.
+**Cost.** A map entry for each batch. A read that waits too long for its turn is refused: 33 to 311 of 960 in those runs, where it had been 0 to 171.
+The effect on peak throughput was not measured.
 
-**Tests.** TestCopiesOfAQueuedReadAreAnsweredOnce, TestABacklogOfReadsIsAnsweredInSeveralTurns, and TestALeaderIsNotDeposedForAnsweringSeatMaps on real processes.
+**Tests.** TestCopiesOfAQueuedReadAreAnsweredOnce, TestABacklogOfReadsIsAnsweredInSeveralTurns, TestGroupsTakeTurnsToAnswerABacklogOfReads, and TestALeaderIsNotDeposedForAnsweringSeatMaps on real processes.

@@ -83,6 +83,49 @@ func TestABacklogOfReadsIsAnsweredInSeveralTurns(t *testing.T) {
 	})
 }
 
+// A node has a read of 3 MB confirmed in each of eight groups at the same moment. The first group has many more.
+func TestGroupsTakeTurnsToAnswerABacklogOfReads(t *testing.T) {
+	const groups = 8
+	collectOften(t)
+	s := fullSizeStage(t, 3, groups)
+	failure := s.attempt(func() {
+		s.heal()
+		n := s.nodes[0]
+		for g := range cluster.GroupID(groups) {
+			s.expect(s.req(n, s.set(g, key(g, "plan"), strings.Repeat("p", 1_000_000))), outcome.Committed)
+			s.groups[g].leader().process.host.Transfer(g, n.id)
+		}
+		s.pass(timeout)
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			_, check := m.Body.(*message.LeaderCheck)
+			return check
+		}
+		readPlan := func(g cluster.GroupID) *call {
+			return s.plain(n, read(g, slices.Repeat([]string{key(g, "plan")}, 3)...))
+		}
+		var reads []*call
+		for g := range cluster.GroupID(groups) {
+			reads = append(reads, readPlan(g))
+		}
+		for range groups {
+			reads = append(reads, readPlan(0))
+			s.moment() // so that they go in several batches
+		}
+		s.net.censor = nil
+
+		served := map[time.Duration]int{}
+		for _, c := range reads {
+			s.expect(c, 0)
+			served[c.finished]++
+			s.must(!c.Refused && served[c.finished] <= 4, "every read is served, and no turn serves more than four")
+		}
+		s.must(reads[groups-1].finished < reads[len(reads)-2].finished, "the last group does not wait for all reads of the first")
+	})
+	if failure != nil {
+		t.Fatal(failure)
+	}
+}
+
 // The reply to one MGET of 20 MB needs an election timeout to reach the outsider.
 func TestALargeReadIsAnsweredOnceThoughItsReplyIsSlow(t *testing.T) {
 	tellAlone(t, 1, 3, 4, func(s *stage) {
