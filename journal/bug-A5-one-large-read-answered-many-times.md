@@ -19,4 +19,4 @@ With one such reader for 6 s, the old code lost 15 leaders. Pieces alone still l
 The origin holds a reply twice while it joins the pieces. The one copy still makes a turn longer; it was not timed.
 
 **Tests.** TestALargeReadIsAnsweredOnceThoughItsReplyIsSlow, TestALargeReplyLeavesInPiecesAndHoldsUpNoVerdict, TestALargeReplyThatLostAPieceIsMadeAgain, TestALargeReplyIsMadeAgainThroughARelay.
-No test shows that the memory is fetched beside the loop, since only time would tell.
+TestTheMemoryForALargeReplyIsFetchedBesideTheLoop holds the task back at each end.

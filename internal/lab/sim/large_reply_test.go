@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -289,6 +290,44 @@ func TestALargeReplyIsMadeAgainThroughARelay(t *testing.T) {
 		s.pass(timeout / 5)
 		s.unlink(s.leader, s.outsider)
 		s.within(6*timeout, "the read is answered", c.answered)
+		s.must(!c.Refused, "the read is served")
+	})
+}
+
+// A slowTask is done when the story says so.
+type slowTask struct {
+	world.Task
+	held *bool
+}
+
+func (t slowTask) Done() bool { return !*t.held && t.Task.Done() }
+
+// holdTasks keeps the tasks that n begins from ending, until the function that it returns is called.
+func holdTasks(n *node) (release func()) {
+	w, held := n.process.world, true
+	start := w.Go
+	w.Go = func(work func()) world.Task { return slowTask{start(work), &held} }
+	return func() { held = false }
+}
+
+// Each end needs an election timeout to get the memory for a reply of 6 MB.
+func TestTheMemoryForALargeReplyIsFetchedBesideTheLoop(t *testing.T) {
+	tellAlone(t, 2, 3, 4, func(s *stage) {
+		readPlan := s.storePlan()
+		sent := s.countBytes(func(b message.Body) bool { _, is := b.(*message.ReadPiece); return is })
+		releaseLeader, releaseOrigin := holdTasks(s.leader), holdTasks(s.outsider)
+		c := s.plain(s.outsider, readPlan(6))
+		s.pass(timeout)
+		s.commit(s.outsider)
+		s.must(*sent == 0, "the leader waits for its task")
+
+		releaseLeader()
+		s.pass(2 * timeout)
+		s.commit(s.outsider)
+		s.must(*sent > 6e6 && *sent < 7e6 && !c.answered(), "the reply is sent once, and the origin waits for its task")
+
+		releaseOrigin()
+		s.expect(c, 0)
 		s.must(!c.Refused, "the read is served")
 	})
 }
