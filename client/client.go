@@ -41,9 +41,10 @@ type Options struct {
 	// and go on trying after a change of leader. It gives up the promise of a verdict
 	// within two election timeouts, so it is for batch jobs, and not for buyers.
 	//
-	// Without it, a request that no node takes finishes as [Overloaded] within two
-	// election timeouts, and sooner once the overload is plain. A write that a slow
+	// Without it, a request that an overloaded group does not take finishes as [Overloaded]
+	// within two election timeouts, and sooner once the overload is plain. A write that a slow
 	// change of leader leaves no time to send again finishes as [NotApplied].
+	// Either way, a request waits for a group that serves nothing until the Timeout.
 	Patient bool
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish

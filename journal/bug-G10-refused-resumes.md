@@ -11,3 +11,5 @@ A callback must not wait: it may run on the goroutine that reads the replies tha
 **Cost.** `Start` with `WithID` can now block. A group can have three times `MaxPending` requests. Speed was not measured.
 
 **Tests.** TestWhatSettlesAWriteIsNeverRefused, TestMaxPendingBoundsResumedWritesToo, TestResumedWritesDoNotKeepFreshOnesOut, TestResumedWritesBeyondMaxPendingWaitForRoom, TestAResumedWriteWaitsForRoomOnlyUntilItsTimeoutOrClose, TestACallbackThatResumesWritesDoesNotWaitForRoom. TestNoWriteThatACallbackResumesIsRefused is expected to fail. TestFullQueue demanded the refusal, and now demands that the write is sent.
+
+**Checked** by someone who did not write the fix: its tests in `internal/settle` fail without the fix, and the change to TestFullQueue is what the promise asks. Sixty goroutines resumed, abandoned and cancelled writes through elections at a `MaxPending` of 1 and of 3, under the race detector: nothing hung, and the counter matched the outcomes. Callbacks are also found with more inlining, and with none. A lock that is held across `Start` was no safer before, since a refusal ran the callback inside it. The only rule seen that needs no look at the stack, that `Start` never waits, would refuse more callers.

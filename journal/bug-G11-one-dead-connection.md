@@ -9,3 +9,5 @@
 **Cost.** A connection that an overloaded node leaves unread for one and a half timeouts, while it answers on another, is closed too. Its writes are then asked about. Not measured.
 
 **Tests.** TestWritesLeaveOneDeadConnectionOfSeveral, TestAConnectionThatIsBusyWithALargeValueIsNotClosed.
+
+**Checked** by someone who did not write the fix: its test fails without it. The client's tests passed 30 times on loaded cores, half of them with `-race -short`.

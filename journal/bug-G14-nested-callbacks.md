@@ -9,3 +9,5 @@
 **Cost.** Two atomic additions for a request that is refused at once. Not measured.
 
 **Tests.** TestCallbacksThatStartTheNextWriteDoNotOverflowTheStack.
+
+**Checked** by someone who did not write the fix: its test fails without it.

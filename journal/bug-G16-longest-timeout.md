@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** TestTheLongestTimeoutIsNotTheShortest.
+
+**Checked** by someone who did not write the fix: its test fails without it.

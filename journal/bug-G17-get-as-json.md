@@ -9,3 +9,5 @@
 **Cost.** Such a value can be read only without `--json`.
 
 **Tests.** TestGetAsJSONDoesNotAlterAValue.
+
+**Checked** by someone who did not write the fix: its test fails without it.

@@ -9,3 +9,5 @@
 **Cost.** A caller that passed a zero ID to get a new one must leave the option out.
 
 **Tests.** TestAZeroIDIsRefusedAndNotReplaced.
+
+**Checked** by someone who did not write the fix: its test fails without it. The data commands refuse an empty `--id`, by reading.

@@ -9,3 +9,5 @@
 **Cost.** One read for each write that loses, in the example only.
 
 **Tests.** TestTheExampleGatewayTellsABuyerWhoRetriesThatHerSeatsAreHers.
+
+**Checked** by someone who did not write the fix: its test fails without it. A release of a seat that somebody else holds now says `done already`, since the buyer does not have it.

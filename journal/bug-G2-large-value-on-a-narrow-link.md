@@ -15,3 +15,5 @@ With that simpler rule the test had failed once in eleven runs. We repeated it o
 **Cost.** A node that goes silent during or just after a large transfer is left later: by 9 ms for a `FATE` of 1,000 IDs, and after one election timeout at most. A new leader or a broken connection still moves requests at once. One more ping for each large command. Speed was not measured.
 
 **Tests.** TestANodeThatIsBusyWithALargeValueIsNotTakenForSilent, TestALargeValueKeepsNoRequestAtASilentNode, TestALargeTransferAddsLittleToTheSilenceThatIsAllowed, TestUnacknowledgedCountsWhatTheOtherMachineHasNotTaken.
+
+**Checked** by someone who did not write the fix: the changed test fails without the fix, and the client's tests passed 30 times on loaded cores, half of them with `-race -short`. The change to it is right: a node that sends no byte for `suspect-after` is silent by design. But the test no longer covers twenty large reads that begin at once, which can be sent twice.

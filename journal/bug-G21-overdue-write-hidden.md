@@ -9,3 +9,5 @@
 **Cost.** Not measured.
 
 **Tests.** TestAYoungWriteInTheLineHidesNoOverdueOne.
+
+**Checked** by someone who did not write the fix: its test fails without it.

@@ -9,3 +9,5 @@
 **Cost.** More ticks while requests time out, at most one every 2 ms. Not measured.
 
 **Tests.** TestAShortTimeoutIsKeptUnderALongElectionTimeout.
+
+**Checked** by someone who did not write the fix: its test fails without it.

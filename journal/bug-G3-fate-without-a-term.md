@@ -9,3 +9,5 @@
 **Cost.** Such a question always takes a round of confirmation, and waits for a leader. Not measured.
 
 **Tests.** TestFateWithoutATermSeesEveryAcknowledgedWrite. TestFateWithoutATermIsNeverNotApplied now expects the new term in the question.
+
+**Checked** by someone who did not write the fix: both tests fail without the fix. The changed one differs only in the term that it expects.

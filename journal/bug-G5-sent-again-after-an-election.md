@@ -9,3 +9,5 @@
 **Cost.** A write whose `term-closed` comes over one timeout after the news is no longer sent again, even without overload. Its caller must start again.
 
 **Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection, TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout, TestByDefaultAWriteThatWaitedForTheOldLeaderIsSentAgainWithinOneTimeout. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.
+
+**Checked** by someone who did not write the fix: its tests fail without the fix. The changed model still checks that every refusal is true. The check found the refusals of `no-leader` above, and mended them. On four busy cores `bench faults forwarded` still misses "commits" at times: in 2 of 4 runs of three kills, and in 2 of 16 kills beside 1 of 16 for 2cad112. On the slowest kills the cause is the limit of one timeout. Two misses of a few hundred holds, with first verdicts within 100 ms, were not explained.

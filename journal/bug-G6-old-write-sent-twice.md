@@ -9,3 +9,5 @@
 **Cost.** In an overload, an attempt that really is lost is sent again up to two timeouts later. Not measured.
 
 **Tests.** TestInAnOverloadAnOldWriteIsNotSentTwiceAtOnceEither.
+
+**Checked** by someone who did not write the fix: its test fails without it.

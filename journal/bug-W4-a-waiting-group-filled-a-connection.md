@@ -27,3 +27,5 @@ If a group serves again under the same leader, a write that was turned away can 
 
 **Checked** by someone who did not write the fix: the given test is unchanged, and a test in `api` hangs without the node's half. In the random rounds of A1, no write that got `NOTREADY` took effect.
 The case of `EXEC` was mended then, and the three that are left got their test. The client's handling of that answer was only read, and its tests repeated under the race detector.
+
+**Checked** by someone who did not write the fix, for the Go client's half: TestResumedWritesStayInTheClientWhileNoLeaderIsKnown fails without it. Reading found no way for a held request to be forgotten.
