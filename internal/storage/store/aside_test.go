@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
@@ -276,4 +277,20 @@ func TestACrashWhileSettingAsideASecondLogKeepsItsEntries(t *testing.T) {
 		expect(t, replicas[:1], state, "1/9 1 1 1")
 		expect(t, replicas[1:], r.State, "1/9"+strings.Repeat(" 1", 201))
 	}
+}
+
+// Such a start knows of no replica, so none could keep the log from being reused.
+func TestAStartWithoutSnapshotsKeepsALogThatItCannotRead(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	snap := files(mem, "snapshots", ".snap")[0]
+	unmounted := testDir + "/unmounted"
+	must(t, mem.Rename(snap, unmounted))
+	failReads(mem, ".wal", syscall.EIO)
+	if s, _, err := Open(testDir, Options{FS: mem}); err == nil {
+		must(t, s.Close())
+	}
+	failReads(mem, ".wal", nil)
+	must(t, mem.Rename(unmounted, snap))
+	expect(mark.OpenBug(t, "M19", `"1/9", want`), reopen(t, mem), state, "1/9 1 1 1")
 }
