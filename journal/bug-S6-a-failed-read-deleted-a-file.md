@@ -14,7 +14,7 @@ When that was done to three nodes of three, as shared storage might after a powe
 - Each later start reads them again. The replica may have voted and acknowledged while it was blank. So it takes the old log back only if that is no less up to date than its
   present one, by Raft's rule, and it keeps the later term and vote. If it has voted differently in one term, it moves to the next. It is then no longer blank, and in doubt as after any start.
 - If the new log, or a snapshot, is really damaged meanwhile, the replica may have forgotten a promise. It takes nothing back, and stays blank. If they are only unreadable, they are set aside in turn.
-  Damage that leaves no trace of a log's end is not noticed, as when its only written segment is removed. The log before it then counts, so the disk is an old copy, and must not be vouched for.
+  [A mark](bug-S12-an-old-log-passed-for-a-lost-one.md) keeps the old log from passing for the new one, should that be lost altogether.
 
 `status` names the nodes that have set files aside, and advises a restart first. Linux can report a bad sector as `ENODATA`, which stopped the start; it now counts like `EIO`.
 
@@ -28,5 +28,5 @@ TestWhatWasSetAsideIsGivenUpOnceTheReplicaHasRejoined, TestACrashWhileSettingAsi
 TestAdviceBeginsWithTheRestartOfANodeThatHasSetFilesAside. In TestDamageKeepsWhatIsIntact the unreadable snapshot now stays unreadable at the second start; it had expected an intact file to be gone.
 
 **Checked** by someone who did not write the fix: starts that each missed other files, with votes, removals, rejoining and crashes between them, against a model. That found [S9](bug-S9-a-new-salt-hid-the-log.md) and [S10](bug-S10-a-second-replay-lost-entries.md).
-Real nodes with failing reads and a lossy recovery showed [S11](bug-S11-set-aside-replicas-revived-a-group.md). Random damage on top showed the limit about a log's end, above.
+Real nodes with failing reads and a lossy recovery showed [S11](bug-S11-set-aside-replicas-revived-a-group.md). Random damage on top showed [S12](bug-S12-an-old-log-passed-for-a-lost-one.md).
 Forgotten tombstones and incarnations were only read against the proof's assumptions, and a full disk was not tried. The tests fail with planted breaks, the changed TestDamageKeepsWhatIsIntact too.

@@ -10,7 +10,7 @@ The old segments are later reused, and the spare one keeps its old header until 
 **Fix.** A log that is begun afresh skips a segment number. So each run of consecutive numbers has its own salt, taken from a header that names its own file.
 The writer goes on with the salt of the segment that it continues. If a run has no such header, the last salt in the folder is used, as before.
 
-If the new log has one segment, and exactly its first block is destroyed, it is not seen. While the old log is still whole, the disk then counts as an old copy, and not as a damaged one.
+If the new log has one segment, and exactly its first block is destroyed, it is not seen. [The mark](bug-S12-an-old-log-passed-for-a-lost-one.md) then shows the damage.
 
 **Cost.** None. The format is the same.
 

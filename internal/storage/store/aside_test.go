@@ -240,6 +240,7 @@ func TestATornStartOfTheNewLogDoesNotHideTheOld(t *testing.T) {
 	old := files(mem, "log", ".wal")
 	mem, _ = startBlank(t, mem, ".wal")
 	mem = mem.Kill()
+	must(t, mem.Remove(files(mem, "log", ".aside")[0])) // that is made after the batch
 	mem.Edit(files(mem, "log", ".wal")[len(old)], func(b []byte) []byte {
 		const header = 72
 		clear(b[header:])

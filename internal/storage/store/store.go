@@ -2,6 +2,7 @@
 //
 //	LOCK                             held by the process that uses the directory
 //	log/<number>.wal                 the log of all groups (package wal)
+//	log/<number>.aside               says that a newer log follows one that was set aside
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
 //	<name>                           small files, such as the node's identity
 //

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,12 +11,47 @@ import (
 // This file sets a log aside, so that a later start can read it again. Its segments
 // stay where they are, and the next log begins after them. See [Head.Aside].
 
-// Last returns the number of the last segment file, or zero if there is none.
+// markSuffix names an empty file, which says that the log that ends with its number has been
+// followed by another. Without it, the old log would pass for the present one if that were lost.
+const markSuffix = ".aside"
+
+// Last returns a number that no segment exceeds and that is above every mark, or zero if there are neither.
 func (r *Recovery) Last() uint64 {
 	if len(r.scans) == 0 {
+		return r.afterMarks()
+	}
+	return max(r.scans[len(r.scans)-1].number, r.afterMarks())
+}
+
+// afterMarks returns the least number with which the log can begin.
+func (r *Recovery) afterMarks() uint64 {
+	if len(r.marks) == 0 {
 		return 0
 	}
-	return r.scans[len(r.scans)-1].number
+	return r.marks[len(r.marks)-1] + 1
+}
+
+// mark durably notes that a whole log follows segment last, unless that is zero or
+// known. It removes the marks of logs that are gone.
+func (r *Recovery) mark(last uint64) error {
+	for _, m := range r.marks {
+		if len(r.scans) == 0 || m < r.scans[0].number {
+			if err := r.fs.Remove(r.numbered(m, markSuffix)); err != nil {
+				return err
+			}
+		}
+	}
+	if last == 0 || last < r.afterMarks() {
+		return nil
+	}
+	file, err := r.fs.Create(r.numbered(last, markSuffix))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return r.fs.SyncDir(r.dir)
 }
 
 // Aside reads the log that was set aside with the given last segment. Call it before [Recovery.Start].
@@ -26,7 +62,8 @@ func (r *Recovery) Aside(last uint64) (*Recovery, error) {
 			numbers = append(numbers, s.number)
 		}
 	}
-	return r.recover(numbers, r.covered)
+	earlier, _ := slices.BinarySearch(r.marks, last)
+	return r.recover(numbers, r.marks[:earlier], r.covered)
 }
 
 // setsAside reports whether groups set aside the very log that r has found.

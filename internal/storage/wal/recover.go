@@ -27,6 +27,7 @@ type Recovery struct {
 	salt    uint64
 	groups  groups
 	scans   []scan
+	marks   []uint64 // the last segments of logs that others have followed, in order
 	oldest  uint64
 	end     position // where the next intact batch should be
 }
@@ -49,11 +50,15 @@ func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.recover(numbers, covered)
+	marks, err := f.listNumbered(markSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return f.recover(numbers, marks, covered)
 }
 
-func (f folder) recover(numbers []uint64, covered Covered) (*Recovery, error) {
-	r := &Recovery{folder: f, covered: covered}
+func (f folder) recover(numbers, marks []uint64, covered Covered) (*Recovery, error) {
+	r := &Recovery{folder: f, covered: covered, marks: marks}
 	s, err := r.survey(numbers)
 	if err != nil {
 		return nil, err
@@ -64,6 +69,9 @@ func (f folder) recover(numbers []uint64, covered Covered) (*Recovery, error) {
 	r.replay()
 	for r.dropUnfinished() {
 		r.replay()
+	}
+	if !r.Empty && r.oldest < r.afterMarks() {
+		r.damaged("was followed by another log, which is missing", r.afterMarks()-1)
 	}
 	r.salt = s.saltOf(r.end.segment)
 	r.noteUnreadable()

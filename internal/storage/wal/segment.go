@@ -41,18 +41,22 @@ type folder struct {
 	dir string
 }
 
-const suffix = ".wal"
+const segmentSuffix = ".wal"
 
-func (f folder) path(number uint64) string {
+func (f folder) path(number uint64) string { return f.numbered(number, segmentSuffix) }
+
+func (f folder) numbered(number uint64, suffix string) string {
 	return filepath.Join(f.dir, fmt.Sprintf("%012d%s", number, suffix))
 }
 
 // list returns the numbers of the segment files, in order.
-func (f folder) list() (numbers []uint64, err error) {
+func (f folder) list() ([]uint64, error) { return f.listNumbered(segmentSuffix) }
+
+func (f folder) listNumbered(suffix string) (numbers []uint64, err error) {
 	names, err := f.fs.List(f.dir)
 	for _, name := range names {
 		n, bad := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-		if bad == nil && filepath.Base(f.path(n)) == name {
+		if bad == nil && filepath.Base(f.numbered(n, suffix)) == name {
 			numbers = append(numbers, n)
 		}
 	}

@@ -19,6 +19,7 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	for w.salt == 0 {
 		w.salt = rand.Uint64()
 	}
+	setAside := r.groups.aside() // an earlier start may have died before it made its mark
 	open, restate := r.resume, w.amend
 	if r.Empty || r.Damage != nil || r.setsAside(groups) {
 		open, restate = r.startAfresh, w.rewrite
@@ -34,6 +35,9 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	err := r.endOlderSegment(w)
 	if err == nil {
 		err = restate(groups)
+	}
+	if err == nil {
+		err = r.mark(max(setAside, w.groups.aside()))
 	}
 	if err != nil {
 		w.current.file.Close()
@@ -122,10 +126,12 @@ func (w *writer) amend(groups map[cluster.GroupID]Found) error {
 // startAfresh points w at a new segment. It skips a number, so that the log goes
 // on looking damaged until it has been rewritten.
 func (r *Recovery) startAfresh(w *writer) (err error) {
-	number := uint64(1)
 	for _, s := range r.scans {
 		w.sealed = append(w.sealed, segment{s.number, s.fileSize})
-		number = s.number + 2
+	}
+	number := uint64(1)
+	if last := r.Last(); last > 0 {
+		number = last + 2
 	}
 	if r.Empty {
 		w.oldest = number
