@@ -94,6 +94,20 @@ func TestADiskThatAnotherGroupHasProvedOldCountsAsEmpty(t *testing.T) {
 	})
 }
 
+// It may be blank only because its log is set aside, and get that back at the next start.
+func TestABlankReplicaRemembersThatItsDiskWasProvedOld(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.blackout(nil)
+		s.a.image[0].state.Blank = true
+		s.a.start()
+		s.a.process.world.StaleDisk = true
+		s.pass(timeout)
+		s.must(s.a.image[0].state.Stale, "the mark is on a's disk")
+		s.heal()
+		s.must(!s.a.replica(0).Stale, "the mark ends when a has rejoined")
+	})
+}
+
 // The write is on the leader's disk alone, and an operator has wrongly vouched for a's.
 // Another group proves that disk old after a has voted, and before b's recount reaches it.
 func TestAVoterWhoseDiskIsThenProvedOldDoesNotReaffirm(t *testing.T) {

@@ -131,6 +131,9 @@ func joinStates(past, now disk.State) disk.State {
 	case now.Term == past.Term && now.Vote != 0 && now.Vote != past.Vote:
 		past.Term, past.Vote = past.Term+1, 0 // it had forgotten its vote, and must not repeat either
 	}
+	if now.Stale {
+		past.Blank, past.Stale = true, true // it is on the same old copy of the disk
+	}
 	for _, x := range now.Incarnations {
 		past.Incarnations, _ = past.Incarnations.With(x)
 	}

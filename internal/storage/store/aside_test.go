@@ -135,6 +135,21 @@ func TestAReplicaThatComesBackKeepsWhatItPromisedMeanwhile(t *testing.T) {
 	})
 }
 
+// Another group has proved meanwhile that the disk is an old copy. So is the log that was set aside.
+func TestAReplicaThatComesBackOnAnOldCopyStaysBlank(t *testing.T) {
+	eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, state disk.State) {
+		mem, s := startBlank(t, mem, suffix)
+		write(t, s, disk.Record{Group: 7, State: disk.State{Replica: 1, Term: 1, Blank: true, Stale: true}})
+		state.Blank, state.Stale = true, true
+		for range 2 {
+			must(t, s.Close())
+			var replicas []Replica
+			s, replicas = open(t, mem)
+			expect(t, replicas, state, "1/9 1 1 1")
+		}
+	})
+}
+
 func TestWhatWasSetAsideIsGivenUpOnceTheReplicaHasRejoined(t *testing.T) {
 	eachUnreadable(t, func(t *testing.T, mem *crashfs.FS, suffix string, state disk.State) {
 		old := files(mem, "log", ".wal")
