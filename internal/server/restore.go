@@ -16,10 +16,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // restoreTimeout is how long a node gets to write out all of its groups.
 const restoreTimeout = 30 * time.Minute
+
+// restoreWait lets the clock pass the old cluster's last position. A recovery can have put that
+// a little over a second ahead of its own clocks, and those may have been ahead of these.
+const restoreWait = 2*time.Second + kv.MaxClockError
 
 // planRestore draws up a charter, and changes nothing.
 func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, error) {
@@ -39,8 +44,15 @@ func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, er
 	if err != nil {
 		return nil, err
 	}
-	c.Restored, err = s.agreedTime(ctx, operator, c.Map.Nodes, names...)
-	return c, err
+	now, err := s.agreedTime(ctx, operator, c.Map.Nodes, names...)
+	if err != nil {
+		return nil, err
+	}
+	if !sleep.For(ctx, restoreWait) {
+		return nil, ctx.Err()
+	}
+	c.Restored = now + restoreWait.Milliseconds()
+	return c, nil
 }
 
 // finishRestore founds the cluster, if every node still has what it was sent.

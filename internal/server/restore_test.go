@@ -7,6 +7,8 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/replica"
 )
 
 // sendBackup takes a restore of one group to the point where the nodes would write it.
@@ -34,6 +36,19 @@ func (r *rig) sendBackup() (c Charter) {
 		ask[none](r, i, "loaded", c.Map)
 	}
 	return c
+}
+
+// The old cluster was restored and at once recovered, by a clock that was as far ahead as is allowed.
+func TestARestoreJustAfterARecoveryStartsAboveIt(t *testing.T) {
+	r := newRig(t, 1)
+	state := kv.New(0, kv.Heap, 1)
+	defer state.Close()
+	ahead := time.Now().Add(kv.MaxClockError).UnixMilli()
+	recovered := replica.Reopen(state, replica.Reopen(state, message.EntryID{}, ahead, 0), ahead, 0)
+	restored := replica.Reopen(state, message.EntryID{}, r.sendBackup().Restored, 0)
+	if restored.Term <= recovered.Term || restored.Index <= recovered.Index {
+		t.Errorf("the recovery gives %+v, and the restore %+v", recovered, restored)
+	}
 }
 
 func (r *rig) restart(nodes ...int) {
