@@ -10,3 +10,5 @@ TestAClusterWhoseLinksHaveOutgrownItsElectionTimeoutCanBeBroughtBack had its 50 
 **Cost.** Those two no longer run in `go test ./...`, nor under the race detector.
 
 **Tests.** The four above. Their commands, limits and assertions are the same.
+
+**Checked** by someone who did not write the change: the diff touches no command, limit or assertion, `.ci/large` finds the two that moved, and all four pass on a loaded machine. No break was planted.

@@ -29,3 +29,5 @@ TestConnectionsThatAreGivenUpLeaveNothingBehindAndKeepTheirOrder, TestEndedConne
 Beside them, some 19,000 pipelines hung up, and none left its writes out of order. (That check holds only while a majority runs: with three nodes paused there were gaps, as `unknown` allows.) A run under the race detector showed no race.
 A temporary change had the simulator withdraw connections at random. In 3,000 seeds, with 76,000 requests withdrawn, every check held, and so did a new one of order, which caught a planted partial withdrawal.
 One gap was found and mended: a connection that broke while its reader waited was never given up. The first test and the test of lookups fail without the fix. The given tests differ only in parallel subtests, and the test backend only gained withdrawals.
+
+**Checked** again, for the broken connection, by someone who did not write that: its test fails without the fix, and passes with the race detector.

@@ -20,3 +20,6 @@ TestPendingHoldsAtFollowersGetVerdicts keep the waits short. The links are relay
 
 **Checked** by someone who did not write the fix: TestCallsAllowForConnectingOverTheLongestRoundTrip fails without the time to connect. With TLS, over relays with a round trip of 600 ms, `status`, `can-stop`, `move`, a replacement and a lossy recovery with its reading of clocks all worked.
 `status` at a node that had just restarted did not; that is mended, and is now part of that test. No real long link was tried.
+
+**Checked** again, for the node that has just started, by someone who did not write that: TestCallsAllowForConnectingOverTheLongestRoundTrip only gained a case, which fails without the fix.
+TestPendingHoldsAtFollowersGetVerdicts needs its links timed before it pauses nodes. In 60 runs of that beginning on a loaded machine, they always were.
