@@ -9,7 +9,8 @@ The simulator's lanes had no limit, so it could not see this.
 
 **Fix.** The transport tells how many bytes a lane has taken, and how many of them still wait in its queue or its socket (`world.Backlog`).
 
-- An origin repeats nothing until all that it had sent has left the lane, and has had the usual time to be answered.
+- An origin repeats nothing until all that it had sent has left the lane. If that is 64 KiB or more, it then has the usual time to be answered.
+  At first small writes had that time too. But it doubled every wait on a lane that was only a little busy, so two lost forwards took three timeouts.
 - It holds a forward of 64 KiB or more back while 16 MiB wait in the lane, which leaves room for appends.
   That limit rises by an eighth of the bytes that overtake the forward. With a fixed limit, the groups that come first in a turn took all the room:
   under steady load some of 48 groups had no write answered in 15 s, while others had 18. Now each has 6 to 15.
@@ -21,6 +22,6 @@ A write that waits in the leader's ledger has no receipt yet, and is still repea
 In three runs of the test on real processes, the links carried 260 to 501 MiB, where about 256 would do. Which copies made up the rest was not traced.
 
 **Cost.** One more field in a receipt, in the peer protocol's version 11. A system call for each large forward. While other traffic keeps 16 MiB in a lane, a large write waits its turn,
-and so do its group's later writes at that node. Peak throughput was not measured.
+and so do its group's later writes at that node. On a busy lane, the repeat of 64 KiB or more comes up to a timeout later than before. Peak throughput was not measured.
 
-**Tests.** TestAWriteThatWaitsInItsLaneIsNotForwardedAgain, TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane, TestOneBurstOfLargeValuesEndsOnNarrowLinks (16 s for 14 s of work), and TestABurstOfLargeValuesDoesNotClogNarrowLinksWithCopies on real processes.
+**Tests.** TestALostForwardIsRepeatedInTimeThoughItsLaneIsBusy, TestAWriteThatWaitsInItsLaneIsNotForwardedAgain, TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane, TestOneBurstOfLargeValuesEndsOnNarrowLinks (16 s for 14 s of work), and TestABurstOfLargeValuesDoesNotClogNarrowLinksWithCopies on real processes.

@@ -163,7 +163,8 @@ func (ws *writes) tick() {
 }
 
 // overdue reports whether a forward or its answer may be lost, as it can be without
-// any change of term. The wait for that starts again once a forward has left a busy lane.
+// any change of term. Nothing is repeated before it has left the lane. If it is large, and
+// so a needless copy would cost much, the wait starts again from then.
 func (ws *writes) overdue(waited time.Duration) bool {
 	wait := ws.w.ElectionTimeout / 2 << min(ws.retries, 1)
 	if min(waited, ws.w.Since(ws.sent)) < wait {
@@ -172,8 +173,9 @@ func (ws *writes) overdue(waited time.Duration) bool {
 	if ws.w.Waits(&ws.departure, ws.route, message.Data) {
 		ws.w.Mark("write.still-in-lane")
 		ws.departed = ws.w.Now.Running
+		return false
 	}
-	return ws.w.Since(ws.departed) >= wait
+	return ws.inFlight < largeForward || ws.w.Since(ws.departed) >= wait
 }
 
 func (ws *writes) restartWait() {

@@ -113,6 +113,42 @@ func TestOneBurstOfLargeValuesEndsOnNarrowLinks(t *testing.T) {
 	}
 }
 
+// Another group keeps the lane to the leader a little busy, while a small forward is lost twice.
+func TestALostForwardIsRepeatedInTimeThoughItsLaneIsBusy(t *testing.T) {
+	s := fullSizeStage(t, 3, 2)
+	failure := s.attempt(func() {
+		s.heal()
+		leader, origin := s.nodes[0], s.nodes[1]
+		for g := range cluster.GroupID(2) {
+			s.groups[g].leader().process.host.Transfer(g, leader.id)
+		}
+		s.pass(5 * timeout)
+		s.lasting(s.dragFrom(origin, drag{perLaneByte: 80 * time.Nanosecond}))
+		lost := 0
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			if _, is := m.Body.(*message.Forward); !is || m.Group != 0 || lost == 2 {
+				return false
+			}
+			lost++
+			return true
+		}
+
+		write := s.req(origin, s.incr(0))
+		var others [2]*call
+		for end := s.now + 2*timeout; s.now < end; s.pass(time.Millisecond) {
+			for i, c := range others {
+				if c == nil || c.answered() {
+					others[i] = s.req(origin, s.set(1, key(1, "plan"), strings.Repeat("x", 100_000)))
+				}
+			}
+		}
+		s.must(write.committed() && lost == 2, "the third copy has committed within two timeouts")
+	})
+	if failure != nil {
+		t.Fatal(failure)
+	}
+}
+
 // One node always has a value of 500 KB for each of 48 groups, and one lane to their leader. It carries them all in 2 s.
 func TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane(t *testing.T) {
 	mark.Large(t)
