@@ -13,3 +13,6 @@ whose transcript is gone. A cancelled part was then told `COMMITTED`, by a node 
 **Cost.** One more field in an answer, so the peer protocol's version rises. A plain write can now get the error `COMMITTED`, and the audit and the simulator accept that from a node that is cut off.
 
 **Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown, TestACancelledPartOfASequenceIsNotCalledCommitted, TestACancelledPartIsNotCalledCommittedWhenItsSequenceIsRepeated, TestAWriteThatCommittedWithoutItsResultSaysSo.
+
+**Checked** by someone who did not write the fix: one untrue `COMMITTED` was found and mended, as told above. The simulator's changed check caught it. That check still compares the position with the log, and the audit's judge, which was only read, still demands
+one effect and a node that is cut off or stopping. So both are as strict as for the `UNKNOWN` that this answer replaces.

@@ -14,3 +14,6 @@ Asking for followers that are quick would not do either: it keeps a dead disk in
 
 **Tests.** TestALeaderWithADeadDiskGivesWayToUnfitFollowers, TestALeaderWithADeadDiskGivesWayToSlowUnfitFollowers, and
 TestALeaderWhoseDiskRunsOutGivesWayToNearlyFullFollowers with the real store. TestABusyGroupCommitsThoughEveryDiskIsVerySlow guards the second condition.
+
+**Checked** by someone who did not write the fix: the simulator's tests fail without the rule, and without its second condition. When every voter is unfit, none runs first, and they run two ticks apart. That is less than a slow write, so votes split until the waits have doubled enough.
+With writes of a quarter of a timeout to six timeouts, all 72 runs ended with the write answered, after 11 to 153 timeouts. That was left as it is.

@@ -17,3 +17,5 @@ Giving urgent fetches three turns of their own would also do on a narrow link. B
 **Cost.** One more kind of message, in the peer protocol's version 11, and a system call for each chunk. All urgent transfers between two nodes now have 8 to 16 MiB in flight together.
 
 **Tests.** TestGroupsThatAllNeedALaggingNodeCatchUpAtTheSpeedOfTheLink, at 100 Mbit/s and at 8 Gbit/s. On real processes, TestGroupsThatAllNeedALaggingNodeServeAgainOverANarrowLink: all groups serve after 16 s, and 192 MiB are sent.
+
+**Checked** by someone who did not write the fix: both tests fail without the backlog. On real processes no group served after 576 MiB. With it, the simulator's test also passes at 20 and at 4 Mbit/s, and 1,200 seeds pass with the lane's limit cut to 1,500 bytes.

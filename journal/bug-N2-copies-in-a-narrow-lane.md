@@ -25,3 +25,6 @@ In three runs of the test on real processes, the links carried 260 to 501 MiB, w
 and so do its group's later writes at that node. On a busy lane, the repeat of 64 KiB or more comes up to a timeout later than before. Peak throughput was not measured.
 
 **Tests.** TestALostForwardIsRepeatedInTimeThoughItsLaneIsBusy, TestAWriteThatWaitsInItsLaneIsNotForwardedAgain, TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane, TestOneBurstOfLargeValuesEndsOnNarrowLinks (16 s for 14 s of work), and TestABurstOfLargeValuesDoesNotClogNarrowLinksWithCopies on real processes.
+
+**Checked** by someone who did not write the fix: groups that starved and a repeat that came late were found and mended, as told above. The test on real processes fails without the backlog: 44 of 96 writes had an answer when the links had carried 1,152 MiB.
+With it they carried 268 to 350. The changed given test has the same load and limit, and fails without the backlog too. The remaining copies were not traced.

@@ -13,3 +13,6 @@ A reply of under 64 KiB gets no such sign. If other groups' messages keep it in 
 **Cost.** One more kind of message, in the peer protocol's version 11. A read behind a large reply of its group can wait for as long as that reply travels, where it was refused.
 
 **Tests.** TestAReplyWithinTheLimitArrivesOverAGigabitLink, TestLargeRepliesArriveOverANarrowLink. TestAReadWhoseRepliesNeverArriveIsRefused and TestACutEndsTheWaitForALargeReply show that the wait ends.
+
+**Checked** by someone who did not write the fix: its tests fail if the signs are ignored. The changed given test is stricter, since it has one try and a nearer deadline. Twelve readers of 45 MB each were all served at 100 Mbit/s, and no read was found to wait for ever.
+A read can also pass two timeouts when its large reply is lost: with the size limits cut, 7 of 1,500 seeds did so. The protocol's description now says that.

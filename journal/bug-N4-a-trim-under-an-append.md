@@ -10,3 +10,5 @@ That needs a tick whose drain stops at its limit of four `Ready`s, just after Ra
 **Cost.** One small allocation each time that Raft reads entries. It was not measured.
 
 **Tests.** TestTrimmingTheLogLeavesAnAppendInsideRaftWhole.
+
+**Checked** by someone who did not write the fix: its test fails without the copy. Nothing else was tried.

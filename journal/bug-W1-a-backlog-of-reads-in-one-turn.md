@@ -15,3 +15,5 @@ With a bound for each group, leaders were deposed in three runs of seven. With o
 The effect on peak throughput was not measured.
 
 **Tests.** TestCopiesOfAQueuedReadAreAnsweredOnce, TestABacklogOfReadsIsAnsweredInSeveralTurns, TestGroupsTakeTurnsToAnswerABacklogOfReads, and TestALeaderIsNotDeposedForAnsweringSeatMaps on real processes.
+
+**Checked** by someone who did not write the fix: each of its two rules has a test that fails without it. The bound for each group was too weak, and was mended as told above. With the new bound cut to 20 bytes, 1,200 seeds passed. Bursts of writes were not tried.
