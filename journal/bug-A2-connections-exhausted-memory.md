@@ -7,7 +7,7 @@ There were five ways: two `MGET`s of 4 MB, in 84 bytes; `COMMAND INFO` with 10,0
 A reply of up to 4 MiB needed no room. `FATE` and `COMMAND INFO` were encoded before any test of their size.
 
 **Fix.** The budget stays as it was. Beside it there is a count of everything: also input, arguments, lookahead, and the unused parts of buffers and tables.
-Whatever would grow a connection first asks for room below a hard limit of twice the budget (`api/room.go`). What is small need not ask, so the bound is 1 GiB and 41 KiB for each connection.
+Whatever would grow a connection first asks for room below a hard limit (`api/room.go`). What is small need not ask, so the bound is 768 MiB and 41 KiB for each connection.
 
 - Each step of a command has a higher ceiling than the one before: input, then the command, then a write's response. So commands that have only begun cannot take the room that others need to end.
   When memory is short, a command asks at once for all the input that it may need. `TOPOLOGY` and `VERDICT` have the highest ceiling.
@@ -15,6 +15,10 @@ Whatever would grow a connection first asks for room below a hard limit of twice
 - While a command lacks room, connections that hold more than their share, and on which nothing has moved for five seconds, are closed (`api/stall.go`).
   Input is counted below TLS too. At first it was not, and a client that took five seconds to send one record was closed.
 - Those that hold the room may be moving slowly, or waiting for more themselves. So a wait ends after 7.5 s, with a refusal that is true.
+
+At first the limit was 1 GiB, and the garbage collector let the process grow to twice what was live. The audit's 400 stalled connections grew a node by up to 1,523 MiB, where the manual asks for 1 GiB.
+So the ceilings are now 640, 704 and 768 MiB, and a node sets the Go runtime's memory limit after each collection (`sys/heap/limit.go`). That limit is 896 MiB, or more if more is live:
+garbage then gets as much room as the collector has to scan, and at least an eighth of what is live. Buffers have no pointers, so collecting them more often costs little.
 
 To refuse without ever closing would let a stalled client deny large commands to all others for ever. To close without ever refusing would need the closing of clients that make progress.
 
@@ -24,10 +28,11 @@ To refuse without ever closing would let a stalled client deny large commands to
 - At the hard limit, large commands wait, and may get `NOTREADY`, `OOM`, or `COMMITTED` in place of a transaction's reply. Clients that hold the room and keep moving can make that last.
 - With over 256 lone reads in flight, or over 384 MiB held, a value that is larger than its connection expected takes a second round.
 - Replies are written 64 KiB at a time. BenchmarkPipeline took 837 and 924 ns for a command where it had taken 778, on a busy machine. A whole cluster's speed was not measured for this change alone.
+- A heap of over about 450 MiB is collected more often, whatever fills it, and gives its free pages back sooner. What that costs in a surge or a long replay was not measured.
 - `held_bytes` in `INFO` counts more than it did. No format changed.
 
-The count leaves out a connection's two goroutines, its TLS buffers and the kernel's socket buffers, none of which grows with what it sends. The process's size is up to twice what is live, because of the garbage collector.
-On a real node, the five ways peaked at 1.3 to 1.9 GiB with 300 connections, and at 1.4 to 2.3 GiB with 900. With 30,000 connections inside a test, up to 1.7 GiB were live, of which 1.0 to 1.1 were counted, and the process reached 3.3 GiB.
+The count leaves out a connection's two goroutines, its TLS buffers and the kernel's socket buffers, none of which grows with what it sends.
+In the audit's plan, a node now grew by 756 to 861 MiB. Under 40 s of changing, stalled connections, 400 to 5,000 at a time, it grew by 924 MiB at most. 30,000 real sockets were not tried.
 
 **What is left.** A client that reads slowly can be closed as stalled. Its kernel keeps the TCP window shut until a good part of its buffer is free, and until then the node gets exactly what
 a stalled client would send it. On loopback, readers of 2 to 10 KB a second were closed, and readers of 30 and 100 KB a second whose buffers had grown. None was at 300.
@@ -35,9 +40,10 @@ A longer wait would only lower those rates, and let stalled clients deny large c
 
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
+In `internal/sys/heap`: TestTheLimitFollowsWhatIsLive. In `e2e`: TestStalledClientsGrowANodeByLessThanTheManualAsksFor.
 
 **Checked** by someone who did not write the fix: the given test is unchanged but for its mark, and fails without the limit. The harness's cleanup catches a planted leak, and its `full` counts only one more way of not being read.
 The random rounds of A1 found no refused write that took effect, and nothing left in the count, also with stalled connections being closed. They found the fault that A11 now tells of.
-Slow clients on real sockets showed the fault with TLS, and what is left. A real node under 45 s of changing, stalled connections peaked at 2.0 GiB with 1,000 and 2.1 GiB with 5,000, and small writes took 0.3 s at most.
+Slow clients on real sockets showed the fault with TLS, and what is left. With the first limit, a real node under 45 s of changing, stalled connections peaked at 2.0 GiB with 1,000 and 2.1 GiB with 5,000, and small writes took 0.3 s at most.
 Of 100 transactions that together wanted twelve times the budget, 38 committed, and the others were refused after waits of 7.5 s.
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit failed by chance, for a buffer that another test had left in the pool. Its two clients now come in the other order. Not tried: 30,000 real sockets.

@@ -36,7 +36,13 @@ type budget struct {
 	short          atomic.Bool // a connection has lately been denied room
 }
 
-func (b *budget) bytes(limit ceiling) int64 { return b.total * int64(limit) / 4 }
+func (b *budget) bytes(limit ceiling) int64 {
+	quarters := b.total * int64(limit) / 4
+	if limit <= forKeeping {
+		return quarters
+	}
+	return min(quarters, b.total+int64(limit-forKeeping)*maxStep)
+}
 
 func (b *budget) within(limit ceiling) bool { return b.all.Load() <= b.bytes(limit) }
 

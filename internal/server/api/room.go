@@ -8,11 +8,12 @@ import "time"
 // If there is none it waits, while connections that have stalled are closed (stall.go).
 // In the end it is refused, because those that hold the room may be waiting for more too.
 //
-// What is small needs no room. So all connections together hold at most twice the
-// budget, and smallShare more for each.
+// What is small needs no room. So all connections together hold at most hardLimit,
+// and smallShare more for each.
 
 // A ceiling is how much all connections may hold after one has grown, in quarters of
-// the budget. Each step of a command has a higher one than the step before, so
+// the budget. Above the budget, a quarter counts as maxStep at most.
+// Each step of a command has a higher ceiling than the step before, so
 // commands that have only begun cannot take the room that others need to end.
 type ceiling int64
 
@@ -25,6 +26,11 @@ const (
 )
 
 const (
+	// maxStep is the most between two ceilings above the budget: room for the largest reply.
+	maxStep = 64 << 20
+	// hardLimit is the highest ceiling. With the collector's room (package heap) it must stay below 1 GiB.
+	hardLimit = serverBudget + int64(forAnswers-forKeeping)*maxStep
+
 	// smallRoom is what a connection's commands and replies may take without asking.
 	smallRoom = 16 << 10
 	// smallAnswer is the room that the answer to one command gets without asking.

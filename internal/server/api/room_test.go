@@ -93,7 +93,7 @@ func TestThirtyThousandStalledConnectionsStayBelowTheHardLimit(t *testing.T) {
 	mark.Large(t)
 	const conns = 30_000
 	// Besides what is counted, a connection has two goroutines here, and its client a third.
-	const bound = 2*serverBudget + conns*(smallShare+32<<10)
+	const bound = hardLimit + conns*(smallShare+32<<10)
 	r := start(t)
 	other := r.dial()
 	var wires [][]byte
@@ -120,7 +120,7 @@ func TestThirtyThousandStalledConnectionsStayBelowTheHardLimit(t *testing.T) {
 		most, counted = max(most, liveMemory()-before), max(counted, r.budget.all.Load())
 	}
 	t.Logf("the connections held %d MiB at most, of which %d were counted", most>>20, counted>>20)
-	if most > bound || counted > 2*serverBudget+conns*smallShare {
+	if most > bound || counted > hardLimit+conns*smallShare {
 		t.Errorf("the bound is %d MiB", bound>>20)
 	}
 }

@@ -25,6 +25,7 @@ const (
 
 // Tend looks after the heap until ctx ends.
 func Tend(ctx context.Context) {
+	go limitGarbage(ctx)
 	t := tender{percent: 100, rest: time.Second}
 	every := time.NewTicker(2 * gcPeriod)
 	defer every.Stop()

@@ -1,0 +1,39 @@
+package heap
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"testing"
+	"time"
+)
+
+// A limit below what is live would make the collector run all the time.
+func TestTheLimitFollowsWhatIsLive(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	expect := func(least, most uint64) {
+		t.Helper()
+		for began := time.Now(); ; time.Sleep(time.Millisecond) {
+			runtime.GC()
+			if _, limit := limits(); least <= limit && limit <= most {
+				return
+			} else if time.Since(began) > time.Minute {
+				t.Fatalf("the limit is %d MiB, not %d to %d", limit>>20, least>>20, most>>20)
+			}
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go limitGarbage(ctx)
+	expect(limitFloor, limitFloor)
+
+	const size = 1 << 30
+	buffer := make([]byte, size) // never touched, so it takes no real memory
+	expect(size+size/10, size+size/4)
+	runtime.KeepAlive(buffer)
+	expect(limitFloor, limitFloor)
+
+	cancel()
+	expect(math.MaxInt64, math.MaxInt64)
+}
