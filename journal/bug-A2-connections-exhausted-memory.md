@@ -14,6 +14,7 @@ Whatever would grow a connection first asks for room below a hard limit (`api/ro
 - A read that is alone on its connection could always have an answer of 4 MiB that nobody had counted. That is now a loan, out of 256 MiB. Without one, a read that does not fit runs again.
 - While a command lacks room, connections that hold more than their share, and on which nothing has moved for five seconds, are closed (`api/stall.go`).
   Input is counted below TLS too. At first it was not, and a client that took five seconds to send one record was closed.
+  The node must also have looked ten times in those seconds. At first it need not, and on waking from a pause it closed senders whose bytes it had yet to read.
 - Those that hold the room may be moving slowly, or waiting for more themselves. So a wait ends after 7.5 s, with a refusal that is true.
 
 At first the limit was 1 GiB, and the garbage collector let the process grow to twice what was live. The audit's 400 stalled connections grew a node by up to 1,523 MiB, where the manual asks for 1 GiB.
@@ -39,7 +40,7 @@ a stalled client would send it. On loopback, readers of 2 to 10 KB a second were
 A longer wait would only lower those rates, and let stalled clients deny large commands for longer. TestASlowReaderOfASocketIsNotClosedAtTheHardLimit shows it, and is expected to fail.
 
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
-TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
+TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestAPauseOfTheNodeIsNotAStallOfItsClient, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
 In `internal/sys/heap`: TestTheLimitFollowsWhatIsLive. In `e2e`: TestStalledClientsGrowANodeByLessThanTheManualAsksFor.
 
 **Checked** by someone who did not write the fix: the given test is unchanged but for its mark, and fails without the limit. The harness's cleanup catches a planted leak, and its `full` counts only one more way of not being read.

@@ -12,6 +12,9 @@ const (
 	// stallAfter is how long a client must neither send nor take a byte, while
 	// the node waits for it, to have stalled.
 	stallAfter = 5 * time.Second
+	// stallLooks is how often the node looks at a connection in that time. It must have done so, since
+	// a node that wakes from a pause has yet to read what came meanwhile.
+	stallLooks = 10
 	// roomPatience is how long a command waits for room: until those that had stalled when it came have been closed.
 	roomPatience = stallAfter * 3 / 2
 )
@@ -40,6 +43,7 @@ type standstill struct {
 	traffic     int64
 	undelivered int
 	since       time.Time
+	looks       int // after the first
 	holds       int64
 }
 
@@ -47,7 +51,7 @@ type standstill struct {
 // command lacks room, and they have stalled with more than their share.
 func (s *Server) watchStalls() {
 	b := &s.budget
-	every := time.NewTicker(b.stallAfter / 10)
+	every := time.NewTicker(b.stallAfter / stallLooks)
 	defer every.Stop()
 	var still map[*conn]standstill
 	for {
@@ -94,7 +98,7 @@ func (c *conn) standstill(earlier standstill) (now standstill, ok bool) {
 	}
 	now = standstill{traffic: c.traffic.Load(), undelivered: c.undelivered(), since: time.Now(), holds: c.account.all()}
 	if !earlier.since.IsZero() && now.traffic == earlier.traffic && now.undelivered == earlier.undelivered {
-		now.since = earlier.since
+		now.since, now.looks = earlier.since, earlier.looks+1
 	}
 	return now, true
 }
@@ -104,7 +108,7 @@ func (s *Server) closeStalled(still map[*conn]standstill) {
 	b := &s.budget
 	var stalled []*conn
 	for c, seen := range still {
-		if time.Since(seen.since) >= b.stallAfter {
+		if seen.looks >= stallLooks && time.Since(seen.since) >= b.stallAfter {
 			stalled = append(stalled, c)
 		}
 	}

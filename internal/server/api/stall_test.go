@@ -79,3 +79,22 @@ func TestASlowReaderOfASocketIsNotClosedAtTheHardLimit(t *testing.T) {
 		}
 	}
 }
+
+// A node that wakes from a pause may look for stalls before it reads what has come meanwhile.
+func TestAPauseOfTheNodeIsNotAStallOfItsClient(t *testing.T) {
+	r := start(t, func(s *Server) { s.budget.total, s.budget.stallAfter = 3<<20, 100*time.Millisecond })
+	sender := r.dialUnbuffered()
+	_, err := sender.Write(largeMSet[:len(largeMSet)-1])
+	must(t, err)
+	var still map[*conn]standstill
+	eventually(t, "the node waits for the last byte", func() bool {
+		still = r.findStandstills(nil)
+		return len(still) == 1 && r.budget.all.Load() > r.budget.total
+	})
+	time.Sleep(2 * r.budget.stallAfter) // in which the node does not look
+	r.closeStalled(r.findStandstills(still))
+	if _, err := sender.Write(largeMSet[len(largeMSet)-1:]); err != nil {
+		t.Fatalf("the sender was closed: %v", err)
+	}
+	sender.receive()
+}
