@@ -9,3 +9,6 @@
 **Cost.** In a cluster of up to 16 nodes, a node that has begun to search for a dead group probes it three times a timeout for as long as it is dead.
 
 **Tests.** TestAShortCutThatHasHealedCausesNoUnknown, TestAShortCutThatHasHealedCausesNoRefusal.
+
+**Checked** by someone who did not write the fix: without it TestAShortCutThatHasHealedCausesNoRefusal fails; F6's wait now hides the other test's `unknown`.
+On real processes, among them nodes without a replica, no write that was sent after a heal got `unknown`: see [F6](bug-F6-unknown-just-after-a-heal.md).

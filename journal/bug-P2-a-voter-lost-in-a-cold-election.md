@@ -18,6 +18,8 @@ Each condition has a run that loses a write without it, but for two that mirror 
 **What is open.** Verdicts still wait for the grace period if the lost voter had not restarted. A trusted voter can be no witness, since it could still help a forgotten vote to win: the proof has that run too.
 They also wait if the leader hears of a new start, a learner's too, before a majority holds the first barrier. That moves the barrier, and the lost voter cannot back the new one.
 
+With the fix, the audit's `cold-losses` passed with seeds 2 and 3, and its slowest verdict came 289 ms after an election. A voter that is lost *before* the recount still puts off the election for the grace period, and replies wait behind that on an ordinary connection.
+
 **Cost.** A flag in the reply to a recount, within version 11 of the peer protocol. A voter that has reaffirmed ignores a late admission from the last leader. No message or write is added.
 
 **Tests.** TestVerdictsDoNotWaitForAVoterThatIsLostInAColdElection, TestVerdictsArePromptThoughAVoterDiesJustAfterAColdElection, TestTwoLostDisksAndVotersThatAreLostAfterTheElectionLoseNoWrite,

@@ -73,3 +73,12 @@ func TestAnAnswerThroughARelayDoesNotPutOffUnknown(t *testing.T) {
 		t.Errorf("the request waited %v", waited)
 	}
 }
+
+func TestWithAShortTimeoutUnknownWaitsUntilTheTransportHasDialled(t *testing.T) {
+	u := newUnheard(2, 3)
+	u.w.ElectionTimeout = 50 * time.Millisecond
+	u.untilUnknown()
+	if waited := u.untilUnknown(); waited != 400*time.Millisecond {
+		t.Errorf("a node that was already cut off said unknown after %v", waited)
+	}
+}
