@@ -1,0 +1,153 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhoe/verdict/audit/load"
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+)
+
+// onTwoCores is a PrepareThread that has all nodes share two cores, so that a test can overload them.
+func onTwoCores(*local.Node) error {
+	var all, two unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		return err
+	}
+	for core := 0; two.Count() < min(2, all.Count()); core++ {
+		if all.IsSet(core) {
+			two.Set(core)
+		}
+	}
+	return unix.SchedSetaffinity(0, &two)
+}
+
+// Default Go clients offer 300,000 writes a second with five reads each, or as many as they can, and a node is killed.
+func TestVerdictsArePromptInASurge(t *testing.T) {
+	mark.Large(t)
+	bug := mark.OpenBugAtTimes(t, "P1", "had their verdicts more than two timeouts after the election")
+	c := startCluster(t, local.Config{Nodes: 5, Groups: 64, PrepareThread: onTwoCores})
+	defer killAbove(c, 1<<30)()
+	type write struct {
+		key        string
+		sent, done time.Time
+	}
+	var mu sync.Mutex
+	var slow []write
+	var clients []*client.Client
+	for range 4 {
+		gateway, err := client.Dial(bounded(t), c.Addrs(), client.Options{})
+		must(t, err)
+		defer gateway.Close()
+		clients = append(clients, gateway)
+	}
+	surge, stop := context.WithTimeout(t.Context(), 3*time.Second)
+	defer stop()
+	var senders sync.WaitGroup
+	for _, gateway := range clients {
+		senders.Go(func() {
+			var cmd client.Command
+			for ; surge.Err() == nil; time.Sleep(time.Millisecond) {
+				for range 75 {
+					w := write{key: fmt.Sprint("count", rand.N(1024)), sent: time.Now()}
+					gateway.Start(cmd.Incr([]byte(w.key), 1), func(client.Outcome) {
+						if w.done = time.Now(); w.done.Sub(w.sent) > 2*local.DefaultElectionTimeout {
+							mu.Lock()
+							defer mu.Unlock()
+							slow = append(slow, w)
+						}
+					})
+					for range 5 {
+						gateway.StartGet([]byte(w.key), func([]client.Item, error) {})
+					}
+				}
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	killed := time.Now()
+	c.Nodes()[0].Kill()
+	senders.Wait()
+	time.Sleep(2 * time.Second)
+
+	elected, late, worst := electionsSince(t, c, killed), 0, time.Duration(0)
+	mu.Lock()
+	defer mu.Unlock()
+	for _, w := range slow {
+		at, ok := elected[int(c.GroupOf(w.key))]
+		if took := w.done.Sub(at); ok && w.sent.Before(at) && took > 2*local.DefaultElectionTimeout {
+			late, worst = late+1, max(worst, took)
+		}
+	}
+	t.Logf("%d groups elected a leader, and %d writes took over two timeouts", len(elected), len(slow))
+	if late > 0 {
+		bug.Errorf("%d writes had their verdicts more than two timeouts after the election, and the last after %v", late, worst)
+	}
+}
+
+var electionLine = regexp.MustCompile(`(?m)^time=(\S+) .*"elected leader" group=(\d+) `)
+
+// electionsSince returns when each group first elected a leader after since.
+func electionsSince(t *testing.T, c *local.Cluster, since time.Time) map[int]time.Time {
+	first := map[int]time.Time{}
+	for _, n := range c.Nodes() {
+		text, err := os.ReadFile(n.Log)
+		must(t, err)
+		for _, line := range electionLine.FindAllStringSubmatch(string(text), -1) {
+			at, err := time.Parse(time.RFC3339Nano, line[1])
+			must(t, err)
+			group, _ := strconv.Atoi(line[2])
+			if earlier, ok := first[group]; at.After(since) && (!ok || at.Before(earlier)) {
+				first[group] = at
+			}
+		}
+	}
+	return first
+}
+
+// This is the audit's plan "storm".
+func TestAHotGroupRecoversFromAFailoverWhileItsClientsResend(t *testing.T) {
+	mark.Large(t)
+	bug := mark.OpenBugAtTimes(t, "Storm", "of the calls needed no resend")
+	c := startCluster(t, local.Config{Nodes: 5, Groups: 1, PrepareThread: onTwoCores})
+	defer killAbove(c, 1<<30)()
+	leader, others := roles(t, c, "{storm}")
+	var addrs []string
+	for _, n := range others {
+		addrs = append(addrs, n.Addr)
+	}
+	storm, err := load.StartStorm(addrs)
+	must(t, err)
+	defer storm.Stop()
+	rate := storm.NearLimit()
+	before := storm.PromptShare(2 * time.Second)
+	if before < 90 {
+		t.Skipf("the machine is too busy: only %d%% of %d calls a second were prompt before any fault", before, rate)
+	}
+
+	for _, n := range others { // a slow failover
+		n.Pause()
+	}
+	leader.Kill()
+	time.Sleep(time.Second)
+	for _, n := range others {
+		n.Resume()
+	}
+	time.Sleep(10 * time.Second)
+	after := storm.PromptShare(3 * time.Second)
+	t.Logf("of %d calls a second, %d%% were prompt before and %d%% after", rate, before, after)
+	if after < 50 {
+		bug.Errorf("10 s after the failover, %d%% of the calls needed no resend", after)
+	}
+}
