@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -65,6 +66,9 @@ func TestDamageWhileALogIsSetAsideIsHarmlessOrMakesBlank(t *testing.T) {
 			for range 30 {
 				image := mem.Kill()
 				what := harm(image, rng)
+				if strings.HasPrefix(what, "zero") {
+					continue // that may end the last two batches, which no log can tell from a torn tail
+				}
 				for range 2 {
 					s, replicas := open(t, image)
 					must(t, s.Close())
