@@ -30,3 +30,6 @@ TestOfTwoRecoveriesAtOnceAtMostOneRuns, TestAClaimOutlastsARestartAndYieldsOnlyT
 **Checked** by someone who did not write the fix: three runs at once on 16 groups, under load and with three emptied nodes waiting to be admitted. One ran, the others were refused, and the groups grew back.
 A survivor at a new address made the recovery fail, and nothing tested that a survivor which has applied more refuses; both are mended. See also [S11](bug-S11-set-aside-replicas-revived-a-group.md).
 The tests fail with planted breaks of the claims. The given test differs only in its marks, and the simulator only passes the new arguments. A survivor with a failed disk was not tried.
+
+A second check tried a survivor with a failed disk on real nodes. It does not hold up the recovery, unless it is chosen as the source: that run fails, and the next takes the other survivor.
+TestARecoveryReachesASurvivorThatHasMoved fails without its fix.

@@ -12,3 +12,6 @@ The plan now names the nodes whose files a restart may bring back, as only `stat
 **Cost.** A recovery waits for one more write at those nodes. If it then fails, the files stay given up, and the group needs another such recovery. A new field in a call, within version 11. Speed was not measured.
 
 **Tests.** TestReplicasThatWereSetAsideDoNotReviveAGroupThatIsRecovered and TestAClaimIsRefusedByAReplicaThatIsNoLongerSetAside.
+
+**Checked** by someone who did not write the fix: its test on real nodes fails if the files are not given up. A restart before and after the claim was only read.
+Not tried: nodes whose `log` folder is unmounted during the recovery and mounted later. They set nothing aside, and should be like those of L3.

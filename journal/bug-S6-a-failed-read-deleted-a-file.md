@@ -30,3 +30,6 @@ TestAdviceBeginsWithTheRestartOfANodeThatHasSetFilesAside. In TestDamageKeepsWha
 **Checked** by someone who did not write the fix: starts that each missed other files, with votes, removals, rejoining and crashes between them, against a model. That found [S9](bug-S9-a-new-salt-hid-the-log.md) and [S10](bug-S10-a-second-replay-lost-entries.md).
 Real nodes with failing reads and a lossy recovery showed [S11](bug-S11-set-aside-replicas-revived-a-group.md). Random damage on top showed [S12](bug-S12-an-old-log-passed-for-a-lost-one.md).
 Forgotten tombstones and incarnations were only read against the proof's assumptions, and a full disk was not tried. The tests fail with planted breaks, the changed TestDamageKeepsWhatIsIntact too.
+
+A second check tried a full disk, which loses nothing (TestAFullDiskLosesNothingThatIsSetAside), though a start that must set the log aside then fails.
+Real clusters were killed under load 36 times, started with files missing or unreadable at random, and started again whole. No write was lost. Reading found [S13](bug-S13-a-returning-log-escaped-the-stale-mark.md).
