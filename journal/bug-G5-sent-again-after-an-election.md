@@ -10,4 +10,4 @@
 
 **Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection, TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout, TestByDefaultAWriteThatWaitedForTheOldLeaderIsSentAgainWithinOneTimeout. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.
 
-**Checked** by someone who did not write the fix: its tests fail without the fix. The changed model still checks that every refusal is true. The check found the refusals of `no-leader` above, and mended them. On four busy cores `bench faults forwarded` still misses "commits" at times: in 2 of 4 runs of three kills, and in 2 of 16 kills beside 1 of 16 for 2cad112. On the slowest kills the cause is the limit of one timeout. Two misses of a few hundred holds, with first verdicts within 100 ms, were not explained.
+**Checked** by someone who did not write the fix: its tests fail without the fix. The changed model still checks that every refusal is true. The check found the refusals of `no-leader` above, and mended them. On four busy cores `bench faults forwarded` still misses "commits" at times: in 2 of 4 runs of three kills, and in 2 of 16 kills beside 1 of 16 for 2cad112. On the slowest kills the cause is the limit of one timeout. On eight cores of a busy machine, 2 of 18 kills had refusals, and 1 of 16 at 2cad112. Those two were `term-closed` 100 to 150 ms after the election. By reading, the window was closed, and the older rule refuses such a write too.
