@@ -29,11 +29,11 @@ To refuse without ever closing would let a stalled client deny large commands to
 - At the hard limit, large commands wait, and may get `NOTREADY`, `OOM`, or `COMMITTED` in place of a transaction's reply. Clients that hold the room and keep moving can make that last.
 - With over 256 lone reads in flight, or over 384 MiB held, a value that is larger than its connection expected takes a second round.
 - Replies are written 64 KiB at a time. BenchmarkPipeline took 837 and 924 ns for a command where it had taken 778, on a busy machine. A whole cluster's speed was not measured for this change alone.
-- A heap of over about 450 MiB is collected more often, whatever fills it, and gives its free pages back sooner. What that costs in a surge or a long replay was not measured.
+- A heap of over about 450 MiB is collected more often, whatever fills it, and gives its free pages back sooner. Starts with 2 GB of data took 2.3 to 3.3 s with that limit and 2.5 to 4.0 s without, on a busy machine. Its cost in a surge was not measured.
 - `held_bytes` in `INFO` counts more than it did. No format changed.
 
 The count leaves out a connection's two goroutines, its TLS buffers and the kernel's socket buffers, none of which grows with what it sends.
-In the audit's plan, a node now grew by 756 to 861 MiB. Under 40 s of changing, stalled connections, 400 to 5,000 at a time, it grew by 924 MiB at most. 30,000 real sockets were not tried.
+In three runs of the audit's plan, a node now grew by 867 MiB at most. Under 40 s of changing, stalled connections, 400 to 5,000 at a time, it grew by 924 MiB at most. 30,000 real sockets were not tried.
 
 **What is left.** A client that reads slowly can be closed as stalled. Its kernel keeps the TCP window shut until a good part of its buffer is free, and until then the node gets exactly what
 a stalled client would send it. On loopback, readers of 2 to 10 KB a second were closed, and readers of 30 and 100 KB a second whose buffers had grown. None was at 300.
@@ -48,3 +48,7 @@ The random rounds of A1 found no refused write that took effect, and nothing lef
 Slow clients on real sockets showed the fault with TLS, and what is left. With the first limit, a real node under 45 s of changing, stalled connections peaked at 2.0 GiB with 1,000 and 2.1 GiB with 5,000, and small writes took 0.3 s at most.
 Of 100 transactions that together wanted twelve times the budget, 38 committed, and the others were refused after waits of 7.5 s.
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit failed by chance, for a buffer that another test had left in the pool. Its two clients now come in the other order. Not tried: 30,000 real sockets.
+
+**Checked** again, by someone who wrote neither the fix for TLS nor the changed tests: the test with TLS fails without the count below it. The reordered test fails if either input or output is not counted as progress.
+Nine tests and one case are skipped under `-short`, with their assertions unchanged. They run in `go test ./...`, but no longer under the race detector in CI. The nine passed under it once.
+A real node that was frozen for 6 s at the hard limit closed 3 of 300 healthy senders, in one run of two. With the ten looks it closed none in five runs. The same person wrote that change and the lower limit.

@@ -29,3 +29,6 @@ If a group serves again under the same leader, a write that was turned away can 
 The case of `EXEC` was mended then, and the three that are left got their test. The client's handling of that answer was only read, and its tests repeated under the race detector.
 
 **Checked** by someone who did not write the fix, for the Go client's half: TestResumedWritesStayInTheClientWhileNoLeaderIsKnown fails without it. Reading found no way for a held request to be forgotten.
+
+**Checked** by someone who did not write the refusal of `EXEC`: one of its tests fails if it never refuses, and the other if it always does. Of 3,900 watched transactions on a tagged connection whose group served, none was refused.
+Of 1,035 whose group kept stalling, 16 were. None ran after its watched key had changed, and no refused one took effect.
