@@ -62,6 +62,7 @@ func ReplySize(buf []byte) (int, error) {
 }
 
 // MinusZero is the integer 0, written so that it can be told from the usual one.
+// Some parsers refuse it, such as hiredis, so only a client that asks for it gets it.
 const MinusZero = ":-0\r\n"
 
 const errReply = ProtocolError("the peer's reply is not RESP; check that the address is a node's RESP port")

@@ -62,6 +62,8 @@ type conn struct {
 	ownShare bool         // SCAN and DBSIZE cover only what this node is master of
 	tx       *transaction // nil unless there has been a WATCH or a MULTI
 
+	minusZero bool // the client reads [resp.MinusZero]
+
 	// The client has asked for another database or cluster. It may not wait for the
 	// error, so commands that use data are refused until it asks for the right one.
 	wrongDatabase, mayBeWrongCluster bool
@@ -126,7 +128,7 @@ func (s signal) raise() {
 
 // admit makes k the connection's next call.
 func (c *conn) admit(k *call) {
-	k.version = c.version
+	k.version, k.minusZero = c.version, c.tagged && c.minusZero
 	c.recount(k)
 	c.account.claimed = 0
 	c.calls++

@@ -96,6 +96,7 @@ func reset(c *conn, _ [][]byte) error {
 		return failure("ERR a tagged connection cannot be reset; open another")
 	}
 	c.version, c.name, c.ownShare, c.wrongDatabase, c.mayBeWrongCluster = resp.V2, "", false, false, false
+	c.minusZero = false
 	if c.server.cfg.Users != nil {
 		c.role, c.leaveLobby = auth.Guest, c.server.lobby.Enter(c.rawSock)
 	}
@@ -160,8 +161,11 @@ func checkName(name []byte) error {
 	return nil
 }
 
-// clientSetInfo accepts what a library says about itself; nothing reads it.
-func clientSetInfo(c *conn, _ [][]byte) error {
+// clientSetInfo accepts whatever a library says about itself, and keeps only whether it reads [resp.MinusZero].
+func clientSetInfo(c *conn, args [][]byte) error {
+	if is(args[2], "minus-zero") {
+		c.minusZero = is(args[3], "yes")
+	}
 	c.reply(appendOK)
 	return nil
 }

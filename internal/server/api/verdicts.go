@@ -170,7 +170,7 @@ func appendVerdict(dst []byte, k *call, r *request.Request) []byte {
 	switch o, p := r.Outcome, r.Outcome.Position; o.Status {
 	case outcome.Committed:
 		dst = appendInts(start(5), int64(p.Group), int64(p.Term), int64(p.Index), int64(p.Offset))
-		if o.Result.Kind == outcome.ZeroSum && k.tag != 0 && (r.Kind == request.Fate || r.Write.Kind() == command.Void) {
+		if o.Result.Kind == outcome.ZeroSum && k.minusZero && (r.Kind == request.Fate || r.Write.Kind() == command.Void) {
 			return append(dst, resp.MinusZero...) // the asker has not named the command, and may not know it
 		}
 		return appendOutcomeResult(dst, k.version, r)
