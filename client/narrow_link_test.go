@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -19,6 +20,8 @@ type narrowLink struct {
 	mu      sync.Mutex
 	free    time.Time
 	carried atomic.Int64
+
+	slowUntil int64 // it is forty times slower until it has carried so many bytes
 }
 
 func (l *narrowLink) dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -30,11 +33,15 @@ func (l *narrowLink) dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func (l *narrowLink) carry(bytes int) {
+	takes := time.Duration(bytes) * time.Second / 12_500_000
+	if l.carried.Load() < l.slowUntil {
+		takes *= 40
+	}
 	l.mu.Lock()
 	if idle := time.Now().Add(-2 * time.Millisecond); l.free.Before(idle) {
 		l.free = idle
 	}
-	l.free = l.free.Add(time.Duration(bytes) * time.Second / 12_500_000)
+	l.free = l.free.Add(takes)
 	done := l.free
 	l.mu.Unlock()
 	time.Sleep(time.Until(done))
@@ -101,6 +108,46 @@ func TestANodeThatIsBusyWithALargeValueIsNotTakenForSilent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// readAtOnce starts twenty reads of 1 MiB together, and reports to doubled if they are sent again.
+func readAtOnce(t *testing.T, doubled testing.TB, link *narrowLink, settings cluster.Settings) {
+	const reads = 20
+	value := strings.Repeat("x", 1<<20)
+	f, near := setUp(t, 3, 1, client.Options{})
+	expect(t, near.Set(ctx, "map", value, 0), client.Committed, true, nil)
+	f.editMap(func(m *cluster.Map) { m.Settings = settings })
+	c, err := client.Dial(ctx, f.addrs, client.Options{Dial: link.dial, Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+
+	var wg sync.WaitGroup
+	for range reads {
+		wg.Go(func() {
+			if _, err := c.Get(ctx, "map"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	if carried := link.carried.Load() >> 20; carried > reads {
+		doubled.Errorf("%d MiB put %d MiB on the link", reads, carried)
+	}
+}
+
+// The first value takes over 3 s to cross the link. That is twice suspect-after, which in
+// turn is far more than a busy machine needs to make the replies.
+func TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesArrive(t *testing.T) {
+	settings := cluster.DefaultSettings()
+	settings.SuspectAfter, settings.ElectionTimeout = 1500*time.Millisecond, 10*time.Second
+	readAtOnce(t, t, &narrowLink{slowUntil: 1 << 20}, settings)
+}
+
+// A node sends nothing until it has made the replies, and that can take longer than the default suspect-after.
+func TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesAreMade(t *testing.T) {
+	readAtOnce(t, mark.OpenBugAtTimes(t, "G2", "MiB on the link"), new(narrowLink), cluster.DefaultSettings())
 }
 
 // The client gives up a connection by itself after 2 s at the soonest, and makes a new one.

@@ -10,10 +10,12 @@ On a loopback link that `tc` held to 100 and to 25 Mbit/s, fifteen writes of 1 M
 
 A flat 2 s while a large command is out was not taken: a silent node would keep every request for so long.
 
-With that simpler rule the test had failed once in eleven runs. We repeated it on overloaded cores, under both rules. Every silence came before the first byte of a reply: the node needed over 20 ms to make twenty replies of 1 MiB. A client cannot tell that from a frozen node, so it sends the reads to another, once. That doubles them, and goes no further. The test now starts the other nineteen once the first value is on the link.
+With that simpler rule the test had failed once in eleven runs. We repeated it on overloaded cores, under both rules. Every silence came before the first byte of a reply: the node needed over 20 ms to make twenty replies of 1 MiB. A client cannot tell that from a frozen node, so it sends the reads to another. The test now starts the other nineteen once the first value is on the link.
+
+**Still open.** Twenty reads that start at once were sent again in 15 of 288 runs on overloaded cores with the fake cluster, and in two of those they crossed the link three times. Every read had its answer. Three real nodes on a busy machine, with no narrow link, showed it in none of 30 runs. The client cannot mend it without leaving a frozen node later. A node would have to send something while it makes large replies, which was not tried.
 
 **Cost.** A node that goes silent during or just after a large transfer is left later: by 9 ms for a `FATE` of 1,000 IDs, and after one election timeout at most. A new leader or a broken connection still moves requests at once. One more ping for each large command. Speed was not measured.
 
-**Tests.** TestANodeThatIsBusyWithALargeValueIsNotTakenForSilent, TestALargeValueKeepsNoRequestAtASilentNode, TestALargeTransferAddsLittleToTheSilenceThatIsAllowed, TestUnacknowledgedCountsWhatTheOtherMachineHasNotTaken.
+**Tests.** TestANodeThatIsBusyWithALargeValueIsNotTakenForSilent, TestALargeValueKeepsNoRequestAtASilentNode, TestALargeTransferAddsLittleToTheSilenceThatIsAllowed, TestUnacknowledgedCountsWhatTheOtherMachineHasNotTaken, TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesArrive. TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesAreMade is expected to fail at times.
 
-**Checked** by someone who did not write the fix: the changed test fails without the fix, and the client's tests passed 30 times on loaded cores, half of them with `-race -short`. The change to it is right: a node that sends no byte for `suspect-after` is silent by design. But the test no longer covers twenty large reads that begin at once, which can be sent twice.
+**Checked** by someone who did not write the fix: the changed test fails without the fix, and the client's tests passed 30 times on loaded cores, half of them with `-race -short`. The change to it is right: a node that sends no byte for `suspect-after` is silent by design. But the test no longer covered twenty large reads that begin at once. The last two tests above do, and the first of them fails without the fix.
