@@ -117,3 +117,17 @@ func TestByDefaultAWriteThatWaitedForTheOldLeaderIsSentAgainWithinOneTimeout(t *
 		s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", want)
 	}
 }
+
+// A no-leader for an attempt of the new term shows a node that serves nothing.
+func TestByDefaultAWriteThatTheNewLeaderDoesNotTakeHasOnlyHalfATimeout(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', s.byDefault())
+	first := s.ticket("n1 REQ a")
+	s.wait(resolution)
+	s.Leader(s.now, 2, 4, 2)
+	s.Answer(s.now, first, noLeader, 0)
+	second := s.ticket("n2 REQ a")
+	s.wait(electionTimeout/2 + resolution)
+	s.Answer(s.now, second, noLeader, 0)
+	s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", "n2 REQ a FAILFAST TERM 4", "a is not-applied no-leader")
+}
