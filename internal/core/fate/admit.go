@@ -18,7 +18,9 @@ func (ws *writes) add(req *request.Request) {
 	}
 	ws.undecided += sizeOf(req)
 	if req.Kind == request.Fate || ws.waiting.Offer(req) {
-		ws.enqueue(req, ws.w.Now.Running)
+		ws.propose(req)
+	} else {
+		ws.noteWaiting(req)
 	}
 }
 
@@ -31,7 +33,8 @@ func (ws *writes) admit() {
 		ws.refuseWaiting(ws.view.elected - 1)
 	}
 	for e, ok := ws.waiting.Next(); ok; e, ok = ws.waiting.Next() {
-		ws.enqueue(e.Request, ws.w.Now.Running)
+		ws.endWait(e.Request)
+		ws.propose(e.Request)
 	}
 }
 

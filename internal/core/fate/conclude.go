@@ -70,6 +70,10 @@ func (ws *writes) decide(p *proposal, o outcome.Outcome, t command.Transcript, p
 	if req.Kind == request.Write {
 		ws.waiting.Done(req, o.Status == outcome.Committed)
 	}
+	if p.copies != nil {
+		ws.share(p.copies, o)
+		p.copies = nil
+	}
 	if req.Parts != nil {
 		ws.disband(req, o, t, preempted, p.arrived)
 		return

@@ -1,6 +1,10 @@
 package fate
 
-import "github.com/tallyhoe/verdict/internal/model/outcome"
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
 
 // A group that waits keeps its writes for as long as it takes. A source whose client has gone
 // can withdraw its own, to free their memory. They end as unknown, which is true of any write:
@@ -22,14 +26,7 @@ func (ws *writes) endWithdrawn() {
 	if ws.withdrawn == nil {
 		return
 	}
-	for _, e := range ws.waiting.RemoveSources(ws.withdrawn) {
-		ws.takeNow(e.Request, e.Arrived)
-	}
-	for i := range ws.queue {
-		if p := &ws.queue[i]; p.req != nil && ws.withdrawn[p.req.Source] {
-			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil, false)
-		}
-	}
+	ws.giveUp(ws.waiting.RemoveSources(ws.withdrawn), func(req *request.Request, _ time.Duration) bool { return ws.withdrawn[req.Source] })
 	ws.withdrawn = nil
 
 	// The queue moves, but not because the leader answers. So a lost forward must still

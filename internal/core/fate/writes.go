@@ -41,7 +41,9 @@ type writes struct {
 	view   *view
 	stream uint64
 
-	waiting     admission.Queue // writes that have not been taken yet
+	waiting     admission.Queue    // writes that have not been taken yet
+	waitingIDs  map[digest]int32   // how many of those have each ID; mostly nil
+	copies      map[digest]*copies // mostly nil
 	queue       []proposal
 	first, next uint64
 	undecided   int // bytes, in both
@@ -84,6 +86,8 @@ type proposal struct {
 
 	// performed is where a sequence is known to have performed this write. Only its result is missing.
 	performed *outcome.Position
+
+	copies *copies // nil unless a resend has waited
 }
 
 // once reports whether p may not be tried again in a later term.
@@ -184,14 +188,11 @@ func (ws *writes) restartWait() {
 
 // abandon answers unknown to the requests that had arrived by t.
 func (ws *writes) abandon(t time.Duration) {
-	for _, e := range ws.waiting.RemoveAll(t) {
-		ws.takeNow(e.Request, e.Arrived)
-	}
-	for i := range ws.queue {
-		if p := &ws.queue[i]; p.req != nil && p.arrived <= t {
+	ws.giveUp(ws.waiting.RemoveAll(t), func(_ *request.Request, taken time.Duration) bool {
+		if taken <= t {
 			ws.w.Mark("write.unknown")
-			ws.decide(p, outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}, nil, false)
 		}
-	}
+		return taken <= t
+	})
 	ws.trim()
 }

@@ -20,16 +20,21 @@ func TestTwentyThousandPlainWritesAreDecidedWithinTwoTimeoutsOfANewLeader(t *tes
 		for range 20_000 {
 			writes = append(writes, s.plain(s.a, s.hold(0, key(0, seats+len(writes)), "mine", 50*timeout)))
 		}
-		s.successor()
-		elected := s.now
-		s.pass(2 * timeout)
-		late := 0
-		for _, write := range writes {
-			if write.submitted < elected && !write.definite() {
-				late++
-			}
-		}
-		s.must(late == 0, fmt.Sprint("no write is still open two timeouts after the election, but ", late, " are"))
+		s.expectVerdictsInTime(writes)
 		nearby()
 	})
+}
+
+// expectVerdictsInTime waits for an election. The writes that came before it must be decided two timeouts later.
+func (s *stage) expectVerdictsInTime(writes []*call) {
+	s.successor()
+	elected := s.now
+	s.pass(2 * timeout)
+	late := 0
+	for _, write := range writes {
+		if write.submitted < elected && !write.definite() {
+			late++
+		}
+	}
+	s.must(late == 0, fmt.Sprint("no write is still open two timeouts after the election, but ", late, " are"))
 }

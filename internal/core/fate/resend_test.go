@@ -1,0 +1,139 @@
+package fate
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// A busy origin has taken all that it may. It notes what it forwards from then on.
+type busy struct {
+	*unheard
+	forwarded []message.Proposal
+}
+
+func newBusy() *busy {
+	b := &busy{unheard: newUnheard(2, 3)}
+	for b.writes.waiting.Len() == 0 {
+		b.writeFrom(100)
+	}
+	b.Flush()
+	b.w.Network = b
+	return b
+}
+
+func (b *busy) Send(m message.Message) {
+	if f, ok := m.Body.(*message.Forward); ok {
+		b.forwarded = append(b.forwarded, f.Proposals...)
+	}
+}
+
+func (b *busy) resend(source int64, id outcome.ID, write command.Write) *request.Request {
+	req := &request.Request{Kind: request.Write, Write: write, ID: id, Source: source, Owner: b.unheard}
+	b.Submit(req)
+	return req
+}
+
+// commit answers the proposals before serial end, each with its serial as its index.
+func (b *busy) commit(end uint64) {
+	as := &message.Answers{Stream: b.writes.stream, Term: 2}
+	for serial := b.writes.first; serial < end; serial++ {
+		as.List = append(as.List, message.Answer{Serial: serial, Outcome: outcome.Outcome{Status: outcome.Committed, Position: outcome.Position{Index: serial}}})
+	}
+	b.writes.answers(as)
+	b.Flush()
+}
+
+func (b *busy) commitAll() { b.commit(b.writes.next) }
+
+func (b *busy) timesForwarded(id outcome.ID) (n int) {
+	for _, p := range b.forwarded {
+		if p.ID == id {
+			n++
+		}
+	}
+	return n
+}
+
+func (b *busy) expectEmpty(t *testing.T) {
+	t.Helper()
+	if load := b.w.Load; !b.writes.idle() || b.writes.undecided != 0 || b.writes.copies != nil || b.writes.waitingIDs != nil || load.Taken+load.Waiting+load.InFlight != 0 {
+		t.Errorf("still held: %d bytes, %d records, and %+v", b.writes.undecided, len(b.writes.copies), load)
+	}
+}
+
+func TestOnlyTheSameWriteSharesAnAnswer(t *testing.T) {
+	b := newBusy()
+	first := b.writeFrom(1)
+	same := b.resend(2, first.ID, slices.Clone(first.Write))
+	other := b.resend(2, first.ID, command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("k"), N: 2}))
+	b.commitAll()
+	b.commitAll()
+	if same.Outcome != first.Outcome || other.Outcome == first.Outcome || b.timesForwarded(first.ID) != 2 {
+		t.Errorf("after %d forwards, the first got %v, its resend %v, and another write under its ID %v", b.timesForwarded(first.ID), first.Outcome, same.Outcome, other.Outcome)
+	}
+	b.expectEmpty(t)
+}
+
+// The first attempt is at the end of a long line. The write behind its resend must not overtake both.
+func TestAResendKeepsItsConnectionsOrder(t *testing.T) {
+	b := newBusy()
+	for range 20_000 {
+		b.writeFrom(1)
+	}
+	first := b.writeFrom(1)
+	again, next := b.resend(2, first.ID, first.Write), b.writeFrom(2)
+	for !b.writes.idle() {
+		b.commitAll()
+	}
+	if again.Outcome != first.Outcome || again.Outcome.Position.Index >= next.Outcome.Position.Index || b.timesForwarded(first.ID) != 1 {
+		t.Errorf("the first got %v, its resend %v, and the write after that %v", first.Outcome, again.Outcome, next.Outcome)
+	}
+	b.expectEmpty(t)
+}
+
+func TestAResendOutlivesTheAttemptWhoseAnswerItShares(t *testing.T) {
+	for story, end := range map[string]func(*busy){
+		"withdrawn": func(b *busy) { b.writes.withdraw(1); b.writes.withdraw(3); b.writes.endWithdrawn() },
+		"cut off":   func(b *busy) { b.writes.abandon(b.w.Now.Running - 1) },
+	} {
+		b := newBusy()
+		first := b.writeFrom(1)
+		second := b.resend(3, first.ID, first.Write)
+		b.commitAll()
+		b.w.Now.Running++
+		third := b.resend(2, first.ID, first.Write)
+		b.Flush()
+		end(b)
+		if first.Outcome.Status != outcome.Unknown || second.Outcome.Status != outcome.Unknown || third.Outcome.Status != 0 {
+			t.Errorf("%s: they got %v, %v and %v", story, first.Outcome, second.Outcome, third.Outcome)
+		}
+		b.commitAll()
+		if third.Outcome.Status != outcome.Committed || b.timesForwarded(first.ID) != 1 {
+			t.Errorf("%s: after %d forwards, the last got %v", story, b.timesForwarded(first.ID), third.Outcome)
+		}
+		b.expectEmpty(t)
+	}
+}
+
+func TestANodeThatStopsAnswersEveryResend(t *testing.T) {
+	b := newBusy()
+	first := b.writeFrom(1)
+	all := []*request.Request{first, b.resend(2, first.ID, first.Write)}
+	b.commitAll()
+	for b.writes.waiting.Len() == 0 {
+		b.writeFrom(1)
+	}
+	all = append(all, b.resend(3, first.ID, first.Write))
+	b.Abandon()
+	for i, req := range all {
+		if req.Outcome.Status != outcome.Unknown {
+			t.Errorf("attempt %d got %v", i, req.Outcome)
+		}
+	}
+	b.expectEmpty(t)
+}

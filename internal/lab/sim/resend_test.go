@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// The leader dies, and each of 8,000 holds is sent six times to one node, as by clients that time out.
+func TestResendsDoNotDelayTheVerdictsOfABacklog(t *testing.T) {
+	tellTimes(t, 1, 5, func(s *stage) {
+		nearby := setFor(&s.latency, 16*time.Millisecond)
+		s.pass(10 * timeout)
+		s.commit(s.a)
+		s.group.leader().crash(true)
+		var holds []*job
+		for i := range 8000 {
+			holds = append(holds, s.hold(0, key(0, seats+i), "mine", 50*timeout))
+		}
+		var attempts []*call
+		for range 6 {
+			for _, hold := range holds {
+				attempts = append(attempts, s.req(s.a, hold))
+			}
+		}
+		s.expectVerdictsInTime(attempts)
+		nearby()
+	})
+}
+
+// The node's own replica knows the outcome, so the resend need not wait behind new writes.
+func TestAResendOfACommittedWriteDoesNotWaitInABacklog(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "W3", "expected that the resend is answered within"), 1, 5, func(s *stage) {
+		nearby := setFor(&s.latency, 16*time.Millisecond)
+		s.pass(10 * timeout)
+		hold := s.hold(0, key(0, 1), "ann", 50*timeout)
+		s.expect(s.req(s.b, hold), outcome.Committed)
+		s.pass(timeout)
+		for i := range 30_000 {
+			s.req(s.a, s.hold(0, key(0, seats+i), "mine", 50*timeout))
+		}
+		s.pass(timeout / 5)
+		again := s.req(s.a, hold)
+		s.within(timeout, "the resend is answered", again.definite)
+		nearby()
+	})
+}

@@ -1,0 +1,22 @@
+# W3. A resend added to the backlog
+
+**Partly mended.** The backlog itself is [F7](bug-F7-writes-that-wait-for-admission.md).
+
+**How it showed.** 8,000 holds waited at a node through an election, and each was sent six times. Two timeouts after the election, 19,710 of the 48,000 attempts were still open.
+
+**Cause.** Each resend was taken and forwarded apart from the earlier attempts. So a backlog grew with every timeout of the clients.
+
+**Fix.** A resend still waits for its turn, which keeps its connection's order. If the node has by then taken a write with the same ID and body, the resend shares that one's answer.
+It uses none of the admission limit, and is not forwarded. Another body under the ID goes to the leader, and gets `IDREUSED`.
+If the first attempt is withdrawn or told `unknown`, a resend takes over its proposal, and waits its own two timeouts.
+A write is remembered only if a resend is waiting when it is taken. One that was taken earlier is forwarded once more.
+
+**What is left.** A resend to another node joins that node's backlog, even if its replica knows the outcome. So does one that comes after every earlier attempt was answered.
+Transactions, sequences, `CANCEL` and `FAILFAST` writes share nothing. A resend holds its memory until it is answered. A look into the node's own outcome table has not been tried.
+
+**Cost.** A small map entry for each write with an ID and without `FAILFAST` that has to wait. Nothing below capacity.
+A first version made a record for each such write. On a busy machine `bench faults backlog --strict` then failed in 8 runs of 12, against 2 of 11 without it, perhaps because of garbage collection.
+With the present version it failed in 5 runs of 19, against 7 of 17 without it.
+
+**Tests.** TestResendsDoNotDelayTheVerdictsOfABacklog fails without the fix. `internal/core/fate/resend_test.go` guards order, other bodies, withdrawals and `unknown`.
+TestAResendOfACommittedWriteDoesNotWaitInABacklog is expected to fail.
