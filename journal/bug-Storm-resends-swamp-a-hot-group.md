@@ -14,6 +14,7 @@ A node must read and answer each copy, and it cannot tell that the client has gi
 These clients ignore the push `delayed`, and send no `FAILFAST`, so the node may neither slow them down nor refuse their writes.
 
 **What was tried.** [W3](bug-W3-a-resend-adds-to-the-backlog.md): resends at one node now share an answer. That does not reach resends to the next node, nor reads, which have no ID.
+With it, the plan again served no call within 120 ms (one run, in which only 80% were prompt before the fault).
 Refusing old reads early, or serving the newest calls first, has not been tried.
 
 **Tests.** TestAHotGroupRecoversFromAFailoverWhileItsClientsResend is the plan as a test, and fails at times. It is skipped if the group is slow before the fault.

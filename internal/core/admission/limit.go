@@ -20,6 +20,10 @@ const (
 	// A queue that has shown what it can serve may borrow only this part of the burst.
 	overloadedPart = 8
 
+	// failoverBurst is the least that a node takes for a new leader: enough to decide 20,000
+	// writes in the few rounds that two timeouts allow. It is what two cores take anyway.
+	failoverBurst = 6000 * writeCost
+
 	// Each queue may have this part of the burst besides what it has served. It is the
 	// same for all, so groups and nodes that share a bottleneck converge on equal shares of it.
 	allowancePart = 256

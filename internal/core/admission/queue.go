@@ -48,6 +48,7 @@ type Queue struct {
 	inFlight int           // the cost of the requests that are taken and not done
 	room     int           // the bytes that they name for their responses
 	marked   time.Duration // when a request was last marked
+	extra    int           // what the burst is raised by; 0 outside of AfterElection
 
 	flows  map[int64]*flow
 	turns  []*flow // the first is being served
@@ -98,7 +99,7 @@ func (q *Queue) hasRoom() bool {
 	burst, load := Burst(&q.w.Settings), &q.w.Load
 	shown, allowance := int(q.rate.peak), burst/allowancePart
 	if q.w.Since(q.marked) >= overloadMemory {
-		return q.inFlight < shown+allowance || load.InFlight+load.Reserved < burst
+		return q.inFlight < shown+allowance || load.InFlight+load.Reserved < burst+q.extra
 	}
 	total := load.InFlight + load.Elsewhere
 	if total >= burst {
@@ -150,6 +151,14 @@ func (q *Queue) Next() (e Entry, ok bool) {
 	}
 	q.Take(e.Request)
 	return e, true
+}
+
+// AfterElection calls admit with a larger burst, for the writes that have waited for a leader. They are
+// due within two timeouts, which is too few rounds for a small burst. It changes nothing in an overload.
+func (q *Queue) AfterElection(admit func()) {
+	q.extra = max(failoverBurst-Burst(&q.w.Settings), 0)
+	admit()
+	q.extra = 0
 }
 
 // nextFlow returns the flow that is to be served, which is then the first in turns, or nil.

@@ -31,7 +31,14 @@ func (ws *writes) admit() {
 		ws.refuseWaiting(ws.w.Now.Running)
 	} else if ws.term != ws.view.Term {
 		ws.refuseWaiting(ws.view.elected - 1)
+		if len(ws.queue) > 0 && ws.queue[0].arrived < ws.view.elected {
+			ws.waiting.AfterElection(ws.takeWaiting)
+		}
 	}
+	ws.takeWaiting()
+}
+
+func (ws *writes) takeWaiting() {
 	for e, ok := ws.waiting.Next(); ok; e, ok = ws.waiting.Next() {
 		ws.endWait(e.Request)
 		ws.propose(e.Request)

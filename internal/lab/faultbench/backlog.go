@@ -34,8 +34,8 @@ type commit struct {
 
 // measureBacklog kills every node, starts all but one, and gives them writes while
 // the groups wait for the last. It then starts that, and times each answer from
-// its group's election. The promise is for the writes that nodes had taken by then,
-// which they list as pending. The wait of the others is reported beside it.
+// its group's election. The writes that nodes had taken by then, which they list as
+// pending, must be in time. The others are promised too, but that is the known issue F7.
 func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	t, err := startTrial(ctx, cfg, k)
 	if err != nil {
@@ -98,7 +98,7 @@ func (t *trial) backlogRow(commits []commit, taken func(client.ID) bool, killed 
 		return nil, err
 	}
 	row := &impact.Row{Count: 1, Elections: count}
-	var held, late int
+	var held, late, lateUntaken int
 	var slowest time.Duration
 	for _, c := range commits {
 		if elected[c.group].IsZero() {
@@ -107,6 +107,9 @@ func (t *trial) backlogRow(commits []commit, taken func(client.ID) bool, killed 
 		took := c.at.Sub(elected[c.group])
 		slowest = max(slowest, took)
 		if !taken(c.id) {
+			if took > 2*t.Cluster.ElectionTimeout {
+				lateUntaken++
+			}
 			continue
 		}
 		held++
@@ -115,7 +118,11 @@ func (t *trial) backlogRow(commits []commit, taken func(client.ID) bool, killed 
 			late++
 		}
 	}
-	row.Note = fmt.Sprintf("%d of %d taken were late; all %d took %v", late, held, len(commits), impact.MillisOf(slowest))
+	row.Note = fmt.Sprintf("%d of %d taken were late, and %d of %d others; all took %v",
+		late, held, lateUntaken, len(commits)-held, impact.MillisOf(slowest))
+	if lateUntaken > 0 {
+		row.KnownIssue = "F7"
+	}
 	row.Require("slowest", held > 0 && late == 0)
 	return row, nil
 }

@@ -11,7 +11,7 @@ import (
 // Nothing is busy here: the simulator's nodes take no time to work. The writes wait only for
 // admission. With the limit lifted, as in TestTwentyThousandPendingWritesAreSettledByOneEntry, they take under 80 ms.
 func TestTwentyThousandPlainWritesAreDecidedWithinTwoTimeoutsOfANewLeader(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "F7", "expected that no write is still open two timeouts after the election"), 1, 5, func(s *stage) {
+	tellTimes(t, 1, 5, func(s *stage) {
 		nearby := setFor(&s.latency, 16*time.Millisecond) // a round trip takes 24 ms, an eighth of the timeout
 		s.pass(10 * timeout)
 		s.commit(s.a)
@@ -37,4 +37,38 @@ func (s *stage) expectVerdictsInTime(writes []*call) {
 		}
 	}
 	s.must(late == 0, fmt.Sprint("no write is still open two timeouts after the election, but ", late, " are"))
+}
+
+func TestTwentyThousandWritesOfEachFormAreDecidedInTimeOnFewCores(t *testing.T) {
+	for form, send := range map[string]func(*stage, *node, *job) *call{"REQ": (*stage).req, "FAILFAST": (*stage).once} {
+		for _, cores := range []int{1, 2, 4} {
+			t.Run(fmt.Sprint(form, " on ", cores), func(t *testing.T) {
+				tellTimes(t, 1, 5, func(s *stage) {
+					s.backlogOf(20_000, cores, send)
+				})
+			})
+		}
+	}
+}
+
+// No node can decide a backlog of any size in two timeouts.
+func TestAFarLargerBacklogIsDecidedWithinTwoTimeoutsOfANewLeader(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "F7", "expected that no write is still open two timeouts after the election"), 1, 5, func(s *stage) {
+		s.backlogOf(80_000, 1, (*stage).req)
+	})
+}
+
+// backlogOf sends so many holds to one follower as the leader dies, and expects their verdicts in time.
+func (s *stage) backlogOf(count, cores int, send func(*stage, *node, *job) *call) {
+	nearby := setFor(&s.latency, 16*time.Millisecond)
+	s.pass(10 * timeout)
+	s.commit(s.a)
+	s.a.process.world.Cores = cores
+	s.group.leader().crash(true)
+	var writes []*call
+	for i := range count {
+		writes = append(writes, send(s, s.a, s.hold(0, key(0, seats+i), "mine", 50*timeout)))
+	}
+	s.expectVerdictsInTime(writes)
+	nearby()
 }
