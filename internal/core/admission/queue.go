@@ -69,6 +69,7 @@ type flow struct {
 	checked int     // so many at the front are known to stay when FAILFAST writes are removed
 	marks   int     // so many of the entries have been made up for by a mark
 	credit  int     // the cost that is left of its turn
+	parked  bool    // it is in parked, and not in turns
 }
 
 // New returns an empty queue.
@@ -168,6 +169,7 @@ func (q *Queue) nextFlow() *flow {
 	}
 	if q.mayUnpark() { // the one that has been parked longest has the first right to the room
 		last := len(q.turns)
+		q.parked[0].parked = false
 		q.turns, q.parked = append(q.turns, q.parked[0]), q.parked[1:]
 		q.turns[0], q.turns[last] = q.turns[last], q.turns[0]
 	}
@@ -177,6 +179,7 @@ func (q *Queue) nextFlow() *flow {
 			f.credit += quantum
 			q.turns = append(q.turns[1:], f)
 		case !q.fits(f.entries[0].Request):
+			f.parked = true
 			q.turns, q.parked = q.turns[1:], append(q.parked, f)
 		default:
 			return f
@@ -193,8 +196,11 @@ func (q *Queue) Done(r *request.Request, served bool) {
 		q.rate.serve(q.w, c)
 	}
 	if served && q.len > 0 && q.delays(r.Source) {
-		q.flows[r.Source].marks++
-		q.marked = q.w.Now.Running
+		f := q.flows[r.Source]
+		f.marks++
+		if !f.parked { // a wait for room shows no overload
+			q.marked = q.w.Now.Running
+		}
 		r.MarkDelayed()
 	}
 	q.w.Load.Taken--
@@ -255,8 +261,16 @@ func (q *Queue) removeOld(t time.Duration, filter func(*request.Request) bool) [
 }
 
 // dropFlows calls visit with each flow, and takes those out of line for which it returns true.
+// A parked flow that no longer begins with a request for room has its turns again.
 func (q *Queue) dropFlows(visit func(*flow) bool) {
 	q.turns, q.parked = slices.DeleteFunc(q.turns, visit), slices.DeleteFunc(q.parked, visit)
+	q.parked = slices.DeleteFunc(q.parked, func(f *flow) bool {
+		f.parked = f.entries[0].Request.ResponseRoom != 0
+		if !f.parked {
+			q.turns = append(q.turns, f)
+		}
+		return !f.parked
+	})
 }
 
 // remove ends the wait of f's i-th entry, and returns it.
