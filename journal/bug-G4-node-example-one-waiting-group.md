@@ -9,3 +9,5 @@
 **Cost.** The example opens as many connections as it has commands at once.
 
 **Tests.** TestTheNodeExampleOutlivesOneWaitingGroup.
+
+**Checked** by someone who did not write the fix: its test passes, and fails with the example of 2cad112. The other libraries were not tried.

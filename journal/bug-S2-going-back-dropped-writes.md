@@ -19,5 +19,6 @@ whose marks are all damaged; that is a lost disk. A backup carries the versions 
 By hand, with real builds of 218c404, eabb6bc, 72af253 and 2cad112: each refused the upgraded folders and changed no byte of them, also just after the first start and after the log had been cut.
 
 **Checked** by someone who did not write the fix: with a real build of 2cad112. Its folders were upgraded after a kill, with plain, conditional and expiring writes, transactions, request IDs and snapshots, and nothing differed.
-It then refused them and changed no byte. Each release restored the other's backup. The tests fail with planted breaks.
-`backup --verify` reads no state, so it would call a backup with a newer state format whole. No release writes one, and a restore would refuse it before any node writes.
+It then refused them and changed no byte. This release restored its backup. The tests fail with planted breaks.
+This was repeated after G8 had raised the state's format to 4. 2cad112 now refuses to restore a backup of this release, before any node writes.
+Its `backup --verify` reads no state, so it calls that backup whole.
