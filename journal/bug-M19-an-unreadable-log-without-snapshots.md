@@ -1,13 +1,17 @@
-# M19. A start without the snapshots gives up a log that it cannot read
+# M19. A start without the snapshots gave up a log that it could not read
 
 **How it showed.** In a test of the store, one start met two faults: the log gave `EIO`, and the snapshots were missing, as if their volume were not mounted.
 With both back, the replica had its snapshot, but not the entries after it, nor its vote. That is a lost disk, though no byte was lost. Either fault alone does no harm.
 
 **Cause.** A log stays [set aside](bug-S6-a-failed-read-deleted-a-file.md) only while some replica's head in the new log names it. Such a start knows of no replica.
 
-**Fix.** None yet. We tried to refuse a start that has an unreadable log and no snapshot. That keeps the log, but also stops a node that really has no snapshot,
-which must mend itself: TestStartsThatEachMissOtherFilesLoseNothing failed. A mark on the whole log, or a file that shows the snapshots' folder to be mounted, should do. Neither was tried.
+**Fix.** Such a start is refused, and changes nothing in the log. To refuse every start with an unreadable log and no snapshot would also stop a node that rightly has none, and would miss one that lacks only some.
+So each snapshot has an empty file beside the log, `needs-<group>-<replica>`, whose name can be listed when no file can be read. It is made before the log hears of the snapshot, and removed before the snapshot is.
+`needs-0-0` says that the list is whole. Without it, as in an older release's folder, an unreadable log is refused if there is no snapshot at all.
 
-**Cost.** None.
+**Cost.** A node that has really lost a snapshot, and cannot read its log either, no longer mends itself: an operator must empty its folder.
+A replica's first snapshot and its removal each take one more sync. Speed was not measured. Older releases ignore the files.
+An older release's folder has no list until a start has seen its snapshots, so until then the lack of only some is not noticed.
 
-**Tests.** TestAStartWithoutSnapshotsKeepsALogThatItCannotRead is expected to fail.
+**Tests.** TestAStartWithoutSnapshotsKeepsALogThatItCannotRead, TestAStartWithSomeSnapshotsKeepsAllOfALogThatItCannotRead,
+TestALogThatIsSetAsideForItsSnapshotsOutlastsAStartThatCannotRead and TestANodeThatRightlyHasNoSnapshotStartsWithoutItsLog.

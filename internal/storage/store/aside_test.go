@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
@@ -308,5 +308,92 @@ func TestAStartWithoutSnapshotsKeepsALogThatItCannotRead(t *testing.T) {
 	}
 	failReads(mem, ".wal", nil)
 	must(t, mem.Rename(unmounted, snap))
-	expect(mark.OpenBug(t, "M19", `"1/9", want`), reopen(t, mem), state, "1/9 1 1 1")
+	expect(t, reopen(t, mem), state, "1/9 1 1 1")
+}
+
+// Such a start knows of the other replicas only.
+func TestAStartWithSomeSnapshotsKeepsAllOfALogThatItCannotRead(t *testing.T) {
+	mem, s, state := planted(t)
+	other := metaAt(8, 1, 1, 9)
+	_, err := s.Plant(other, stateAt(other))
+	must(t, err)
+	must(t, s.Close())
+	snap := files(mem, "snapshots", "7-1.snap")[0]
+	away := testDir + "/away"
+	must(t, mem.Rename(snap, away))
+	failReads(mem, ".wal", syscall.EIO)
+	if s, _, err := Open(testDir, Options{FS: mem}); err == nil {
+		must(t, s.Close())
+	}
+	failReads(mem, ".wal", nil)
+	must(t, mem.Rename(away, snap))
+	expect(t, reopen(t, mem)[:1], state, "1/9 1 1 1")
+}
+
+// A start that only lacks the snapshots must not conclude that there are none, even if an older release has listed none.
+func TestALogThatIsSetAsideForItsSnapshotsOutlastsAStartThatCannotRead(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			mem, s, state := planted(t)
+			must(t, s.Close())
+			if !listed {
+				must(t, mem.Remove(s.shelf.needs.path(allListed)))
+				must(t, mem.Remove(s.shelf.needs.path(owner{7, 1})))
+			}
+			snap := files(mem, "snapshots", ".snap")[0]
+			unmounted := testDir + "/unmounted"
+			must(t, mem.Rename(snap, unmounted))
+			for _, readErr := range []error{syscall.EIO, nil, nil, syscall.EIO, nil} {
+				failReads(mem, ".wal", readErr)
+				if s, _, err := Open(testDir, Options{FS: mem}); err == nil {
+					must(t, s.Close())
+				} else if readErr == nil {
+					t.Fatal(err)
+				}
+			}
+			must(t, mem.Rename(unmounted, snap))
+			expect(t, reopen(t, mem), state, "1/9 1 1 1")
+		})
+	}
+}
+
+// The node's only replica is removed, and the node crashes at any point of that.
+func TestANodeThatRightlyHasNoSnapshotStartsWithoutItsLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem, s, _ := planted(t)
+		c := crashEverywhere(mem, 1, func() promise { return promise{} })
+		write(t, s, disk.Record{Group: 7, State: disk.State{Replica: 1, Removed: true}})
+		await(t, "the snapshot to go", func() bool { return len(files(mem, "snapshots", ".snap")) == 0 })
+		must(t, s.Close())
+		unused := crashfs.New()
+		s, _ = open(t, unused)
+		must(t, s.Close())
+		for _, crash := range append(c.cut(c.promised), crash{image: unused}) {
+			failReads(crash.image, ".wal", syscall.EIO)
+			s, _ := open(t, crash.image)
+			must(t, s.Close())
+		}
+	})
+}
+
+func TestTheMarkOfALogIsRemovedAfterTheLog(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	old := files(mem, "log", ".wal")
+	mem, s = startBlank(t, mem, ".wal")
+	must(t, s.Close())
+	s, _ = open(t, mem)
+	if len(files(mem, "log", ".aside")) != 1 {
+		t.Fatal("the mark did not last as long as its log")
+	}
+	await(t, "the old segments to go", func() bool {
+		write(t, s, disk.Record{Group: 7, State: state})
+		return !slices.ContainsFunc(files(mem, "log", ".wal"), func(path string) bool { return slices.Contains(old, path) })
+	})
+	must(t, s.Close())
+	_, replicas := open(t, mem)
+	expect(t, replicas, state, "1/9 1 1 1")
+	if marks := files(mem, "log", ".aside"); len(marks) > 0 {
+		t.Errorf("%v are left", marks)
+	}
 }

@@ -45,6 +45,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err := r.readAll(); err != nil {
 		return nil, err
 	}
+	if err := r.checkNeeds(); err != nil {
+		return nil, err
+	}
 	damage := r.found.Damage
 	if damage == nil && r.found.Empty && len(r.owners) > 0 {
 		damage = fmt.Errorf("%s holds no log", r.logDir())
@@ -64,6 +67,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		f := groups[id]
 		replicas = append(replicas, r.reconcile(id, &f, damage != nil))
 		groups[id] = f
+	}
+	if err := r.listNeeds(groups); err != nil {
+		return nil, err
 	}
 	returns, err := r.retryAside(replicas, groups)
 	if err != nil {

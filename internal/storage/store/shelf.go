@@ -32,6 +32,7 @@ type shelf struct {
 
 	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
 	files map[owner]shelved
+	needs needs
 }
 
 // An owner is the replica that a snapshot belongs to.
@@ -94,6 +95,9 @@ func (s *shelf) put(draft string, meta disk.SnapshotMeta, size int64, then func(
 		return err
 	}
 	s.note(o, shelved{meta.Index, size})
+	if err := s.needs.add(o); err != nil {
+		return err
+	}
 	then()
 	return nil
 }
@@ -125,6 +129,9 @@ func (s *shelf) sweep() error {
 	defer s.mu.Unlock()
 	for o, f := range s.files {
 		if s.superseded(o) {
+			if err := s.needs.remove(o); err != nil {
+				return err
+			}
 			if err := s.unlink(s.path(o), s.fs.Remove); err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@
 //	LOCK                             held by the process that uses the directory
 //	log/<number>.wal                 the log of all groups (package wal)
 //	log/<number>.aside               says that a newer log follows one that was set aside
+//	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
 //	<name>                           small files, such as the node's identity
 //
@@ -80,6 +81,7 @@ var _ disk.Disk = (*Store)(nil)
 // Damage is logged, not returned: a replica that may have lost something comes
 // back durably Blank, with only what is certainly intact. If a file could
 // not be read, what that costs is set aside, and each later Open tries to bring it back.
+// Open fails if it can neither read the log nor find all the snapshots that it needs.
 func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.FS = vfs.Gentle(cmp.Or[vfs.FS](o.FS, vfs.OS{Logger: o.Logger}))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
@@ -87,6 +89,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
 	s := &Store{opts: o, dir: dir, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
 	s.shelf = newShelf(o.FS, filepath.Join(dir, "snapshots"), s.erode)
+	s.shelf.needs = needs{fs: o.FS, dir: s.logDir()}
 	s.pacer = s.newPacer()
 	s.planner.init(s.budget)
 	if err := s.claim(); err != nil {
