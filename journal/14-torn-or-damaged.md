@@ -12,14 +12,14 @@ block by block, to find out. What a checksum cannot see is stated in the batch h
 | the newest segment | a segment's last batch says that the next exists |
 | the end of a file | each batch gives the file's least size |
 | a snapshot | the log notes each snapshot's index before dropping anything for it |
-| the last batch before a clean stop | `Close` writes an empty batch after it |
+| the last batch before a clean stop | `Close` writes two empty batches after it |
 
 After damage to the log every replica is marked blank. It keeps its snapshot and the entries before the damage, and takes its ID, term and vote from
 the last readable record. Its commit index comes from *before* the damage: a later one may refer to entries that overwrote those kept.
 What is left is written to new segments before the old ones go, so a crash meanwhile loses no more. A bad snapshot blanks only its own replica.
 
 **Limit.** Damage that takes out exactly the last batches before a crash, and leaves the file's size alone, looks like a torn tail.
-That is an old disk, which every start already allows for.
+That is an old disk, which every start already allows for. See [S14](bug-S14-zeros-passed-for-a-torn-tail.md).
 
 ## How it is tested
 

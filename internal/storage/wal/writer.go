@@ -54,10 +54,13 @@ func (w *writer) serve() error {
 		}
 	}
 	// An empty batch proves that the one before it was whole, so that damage
-	// to it will not be taken for a torn tail.
-	w.begin()
-	if err := w.commit(0); err != nil {
-		return err
+	// to it will not be taken for a torn tail. The first is so close that one
+	// short run of damage can reach both, so there are two.
+	for range 2 {
+		w.begin()
+		if err := w.commit(0); err != nil {
+			return err
+		}
 	}
 	return ErrClosed
 }
