@@ -17,4 +17,4 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 The proposals are to bound a turn by time, to give `FATE` a connection of its own, and to age waiting requests by elapsed time.
 
 **Tests.** TestALongTurnCountsAsRunningTime shows the third cause, and is expected to fail.
-TestVerdictsArePromptInASurge has five processes share two cores, and fails at times: in one run 16,825 writes were late, and the last came after 1.5 s.
+TestVerdictsArePromptInASurge has five processes share two cores, and fails at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
