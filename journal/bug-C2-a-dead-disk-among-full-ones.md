@@ -12,6 +12,14 @@ Asking for followers that are quick would not do either: it keeps a dead disk in
 
 **Cost.** Writes still wait for those twelve timeouts, and for an election.
 
+**What is left.** Two delays are open. One is that wait: the audit's `failed-disk` saw 2.2 s of silence. The leader cannot tell a dead disk from a slow one, and no shorter wait was tried.
+The other is the election. When every voter is unfit, none runs first, and votes split. With writes of one timeout, a write was answered 7 to 28 timeouts after the leader's death; among fit voters it took 3.3.
+With every node unfit throughout, 12 of 600 seeds of the simulator had no leader for too long.
+
+Two fixes of the election were tried, and dropped. Letting unfit voters keep their usual order brought that write to 3.5 timeouts. But 40 of those seeds then failed, one at least because two voters ran together round after round.
+Spacing the voters by the time of a write brought it to 7 or 8. But some runs still needed five rounds, and 14 of the seeds failed.
+TestWritesDoNotWaitLongForALeaderWithADeadDiskAmongUnfitFollowers and TestVotesDoNotSplitWhenEveryVoterIsUnfitAndSlow are expected to fail.
+
 **Tests.** TestALeaderWithADeadDiskGivesWayToUnfitFollowers, TestALeaderWithADeadDiskGivesWayToSlowUnfitFollowers, and
 TestALeaderWhoseDiskRunsOutGivesWayToNearlyFullFollowers with the real store. TestABusyGroupCommitsThoughEveryDiskIsVerySlow guards the second condition.
 

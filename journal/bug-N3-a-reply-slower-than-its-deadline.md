@@ -12,6 +12,9 @@ A reply of under 64 KiB gets no such sign. If other groups' messages keep it in 
 
 **Cost.** One more kind of message, in the peer protocol's version 11. A read behind a large reply of its group can wait for as long as that reply travels, where it was refused.
 
+**What is left.** A lost reply of 64 KiB or more costs a timeout and a half each time, because the replica says that it is on its way. Two losses kept a read for 2.8 timeouts, and the loss of all for 7.1.
+The origin cannot tell a lost reply from a slow one, and a shorter wait would bring the bug back. No fix was tried. TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts is expected to fail.
+
 **Tests.** TestAReplyWithinTheLimitArrivesOverAGigabitLink, TestLargeRepliesArriveOverANarrowLink. TestAReadWhoseRepliesNeverArriveIsRefused and TestACutEndsTheWaitForALargeReply show that the wait ends.
 
 **Checked** by someone who did not write the fix: its tests fail if the signs are ignored. The changed given test is stricter, since it has one try and a nearer deadline. Twelve readers of 45 MB each were all served at 100 Mbit/s, and no read was found to wait for ever.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -231,6 +232,23 @@ func TestAReadWhoseRepliesNeverArriveIsRefused(t *testing.T) {
 		c := s.plain(s.outsider, readPlan(1))
 		s.within(8*timeout, "the read is answered", c.answered)
 		s.must(c.Refused, "the read is refused")
+	})
+}
+
+// A reply of 70 kB is lost twice. A smaller one would be served or refused in time.
+func TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts(t *testing.T) {
+	tell(mark.OpenBug(t, "N3", "the read is answered within"), 3, func(s *stage) {
+		plan, lost := key(0, "plan"), 0
+		s.expect(s.req(s.leader, s.set(0, plan, strings.Repeat("p", 70_000))), outcome.Committed)
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			if _, is := m.Body.(*message.ReadReply); !is || lost == 2 {
+				return false
+			}
+			lost++
+			return true
+		}
+		c := s.plain(s.outsider, read(0, plan))
+		s.within(2*timeout, "the read is answered", c.answered)
 	})
 }
 

@@ -229,3 +229,56 @@ func catchUpInEveryGroup(t *testing.T, perByte time.Duration) {
 		t.Fatal(failure)
 	}
 }
+
+// overfillLanes sends writes for ten seconds, at 60 kB a second. The lanes carry 50.
+func (s *stage) overfillLanes() {
+	s.narrowLanes(20 * time.Microsecond)
+	var writes []*call
+	for i := range 200 {
+		writes = append(writes, s.req(s.outsider, s.set(0, key(0, i%5), strings.Repeat("x", 3000))))
+		s.pass(50 * time.Millisecond)
+	}
+	for _, w := range writes {
+		s.within(time.Minute, "the write is answered", w.answered)
+	}
+}
+
+// Nothing fails, and all links are alike.
+func TestALeaderIsNotDeposedForTheBacklogInItsLanes(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N6", "the leader stays in office"), 1, 3, func(s *stage) {
+		term := s.group.term
+		s.overfillLanes()
+		s.must(s.group.term == term, fmt.Sprint("the leader stays in office, but the term has risen by ", s.group.term-term))
+	})
+}
+
+// The retention period is ten seconds. Under one leader, no write would wait for much over three.
+func TestNoWriteExpiresBehindNarrowLanes(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 5, (*stage).overfillLanes)
+}
+
+// The same load does no harm if no leader is suspected.
+func TestABacklogInNarrowLanesEndsUnderOneLeader(t *testing.T) {
+	tellTimes(t, 2, 5, func(s *stage) {
+		s.withoutSuspicion()
+		term := s.group.term
+		s.overfillLanes()
+		s.must(s.group.term == term, "the leader stays in office")
+	})
+}
+
+// A follower takes 150 kB at once. Its lane needs three seconds for that, and the leader is deposed meanwhile.
+func TestVerdictsArePromptThoughLanesAreFull(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N6", "each write has its verdict"), 1, 3, func(s *stage) {
+		s.narrowLanes(20 * time.Microsecond)
+		var writes []*call
+		for i := range 50 {
+			writes = append(writes, s.req(s.a, s.set(0, key(0, i%5), strings.Repeat("x", 3000))))
+			s.pass(time.Millisecond)
+		}
+		s.successor()
+		s.within(2*timeout, "each write has its verdict", func() bool {
+			return !slices.ContainsFunc(writes, func(w *call) bool { return !w.answered() })
+		})
+	})
+}
