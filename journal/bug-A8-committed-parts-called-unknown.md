@@ -16,3 +16,5 @@ whose transcript is gone. A cancelled part was then told `COMMITTED`, by a node 
 
 **Checked** by someone who did not write the fix: one untrue `COMMITTED` was found and mended, as told above. The simulator's changed check caught it. That check still compares the position with the log, and the audit's judge, which was only read, still demands
 one effect and a node that is cut off or stopping. So both are as strict as for the `UNKNOWN` that this answer replaces.
+
+**Checked** again, by someone who did not write the later fix: the test of the repeated sequence fails without it. The change was otherwise only read, and nothing was found.

@@ -35,3 +35,6 @@ Entries that arrive by a tail or a fetch were only read, and narrow links were n
 
 **Checked** again, by someone who did not write rule 8: a former leader and a follower that was catching up still let a hold end early, which is mended above.
 With a narrow link, a growing delay or a stuttering follower before a power cut, no hold ended early, and none over 1.5 s late. Overloaded lanes behaved the same whether or not entries were dropped. All this was in the simulator.
+
+**Checked** again, by someone who did not write the later fix: its two tests fail without it. If the entry that `Settle` waits for is replaced, only a later leader can report its index as settled, and every member has then heard that leader.
+In 216 runs of the simulator, a leader and a follower were cut off with up to twelve entries that the others lacked. A pause and a power cut followed, and no hold ended early.
