@@ -10,3 +10,5 @@ Another group proves that the disk is old. After a restart the first group has i
 **Cost.** `status` says `disk out of date` of such a replica, and no longer advises a restart for it. The format is the same.
 
 **Tests.** TestABlankReplicaRemembersThatItsDiskWasProvedOld and TestAReplicaThatComesBackOnAnOldCopyStaysBlank show the two halves. The whole case was not run on real processes.
+
+**Checked** by someone who did not write the fix: each test fails without its half. A chain of logs that were set aside, and what the plan of a recovery makes of an empty replica with the mark, were only read.
