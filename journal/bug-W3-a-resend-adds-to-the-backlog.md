@@ -9,6 +9,7 @@
 **Fix.** A resend still waits for its turn, which keeps its connection's order. If the node has by then taken a write with the same ID and body, the resend shares that one's answer.
 It uses none of the admission limit, and is not forwarded. Another body under the ID goes to the leader, and gets `IDREUSED`.
 If the first attempt is withdrawn or told `unknown`, a resend takes over its proposal, and waits its own two timeouts.
+A withdrawal spares the proposals before a shared one until that is decided or withdrawn too. At first it did not: a client that sent two writes again on a new connection could have the second take effect before the first.
 A write is remembered only if a resend is waiting when it is taken. One that was taken earlier is forwarded once more.
 
 **What is left.** A resend to another node joins that node's backlog, even if its replica knows the outcome. So does one that comes after every earlier attempt was answered.
@@ -19,4 +20,5 @@ A first version made a record for each such write. On a busy machine `bench faul
 With the present version it failed in 5 runs of 19, against 7 of 17 without it.
 
 **Tests.** TestResendsDoNotDelayTheVerdictsOfABacklog fails without the fix. `internal/core/fate/resend_test.go` guards order, other bodies, withdrawals and `unknown`.
+TestAWithdrawalDoesNotLetASharedWriteOvertakeAResend and TestRandomResendsAndWithdrawalsKeepOrderAndLeakNothing fail if a withdrawal spares nothing.
 TestAResendOfACommittedWriteDoesNotWaitInABacklog is expected to fail.

@@ -142,7 +142,8 @@ func (ws *writes) forgetIfUnused(c *copies) {
 
 // giveUp answers unknown to some waiting writes, which have been removed, and to the
 // taken requests for which ends is true. A proposal goes on for as long as any request waits for it.
-func (ws *writes) giveUp(removed []admission.Entry, ends func(req *request.Request, taken time.Duration) bool) {
+// So do the first spared proposals, and their requests wait with them.
+func (ws *writes) giveUp(removed []admission.Entry, spared int, ends func(req *request.Request, taken time.Duration) bool) {
 	unknown := outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
 	for _, e := range removed {
 		ws.endWait(e.Request)
@@ -173,7 +174,7 @@ func (ws *writes) giveUp(removed []admission.Entry, ends func(req *request.Reque
 			old := sharer{p.req, taken}
 			p.req, c.taken, c.sharers = c.sharers[0].req, c.sharers[0].taken, c.sharers[1:]
 			ws.answerSharer(old, unknown)
-		default:
+		case i >= spared:
 			ws.decide(p, unknown, nil, false)
 		}
 	}

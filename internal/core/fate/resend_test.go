@@ -1,6 +1,7 @@
 package fate
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -136,4 +137,98 @@ func TestANodeThatStopsAnswersEveryResend(t *testing.T) {
 		}
 	}
 	b.expectEmpty(t)
+}
+
+// A client loses its connection, and sends its two writes again on another. Only the second had to wait, so only
+// that one is shared. The leader has had neither, and the second must not overtake the first when the old ones are withdrawn.
+func TestAWithdrawalDoesNotLetASharedWriteOvertakeAResend(t *testing.T) {
+	b := &busy{unheard: newUnheard(2, 3)}
+	for range 100 {
+		b.writeFrom(100)
+	}
+	first := b.writeFrom(1)
+	for b.writes.waiting.Len() == 0 {
+		b.writeFrom(100)
+	}
+	second := b.writeFrom(1)
+	firstAgain, secondAgain := b.resend(2, first.ID, first.Write), b.resend(2, second.ID, second.Write)
+	b.Flush()
+	b.commit(b.writes.first + 100)
+	for range 2 {
+		b.writes.withdraw(1)
+		b.writes.endWithdrawn()
+	}
+
+	b.w.Network = b
+	b.writes.rewind()
+	b.Flush()
+	place := func(id outcome.ID) int {
+		return slices.IndexFunc(b.forwarded, func(p message.Proposal) bool { return p.ID == id })
+	}
+	if i, j := place(first.ID), place(second.ID); i < 0 || j < i {
+		t.Errorf("the first write is forwarded in place %d, and the second in place %d", i, j)
+	}
+	b.commitAll()
+	if firstAgain.Outcome.Status != outcome.Committed || secondAgain.Outcome.Status != outcome.Committed {
+		t.Errorf("the resends got %v and %v", firstAgain.Outcome, secondAgain.Outcome)
+	}
+	b.expectEmpty(t)
+}
+
+// Sources send and resend the same few lines of writes, and are withdrawn. The leader has had none of it.
+// What is left for it must keep each line's order, and once all are withdrawn, nothing may be held.
+func TestRandomResendsAndWithdrawalsKeepOrderAndLeakNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		b := newBusy()
+		for b.writes.waiting.Len() < 500 {
+			b.writeFrom(100)
+		}
+		write, others := b.writes.queue[0].req.Write, b.writes.next
+		var lines [3][]outcome.ID
+		for i := range 120 {
+			lines[i%3] = append(lines[i%3], outcome.NewID(1, 2, random.Uint64()))
+		}
+		var sent [12]int // by each source
+		var gone [12]bool
+		var all []*request.Request
+		for range 150 {
+			source := random.IntN(len(sent))
+			switch line := lines[source%3]; random.IntN(12) {
+			case 0:
+				gone[source] = true
+				b.writes.withdraw(int64(source))
+			case 1:
+				b.writes.endWithdrawn()
+			case 2, 3, 4:
+				b.commit(min(b.writes.first+random.Uint64N(60), others))
+			default:
+				for n := random.IntN(8); n > 0 && !gone[source] && sent[source] < len(line); n-- {
+					all = append(all, b.resend(int64(source), line[sent[source]], write))
+					sent[source]++
+				}
+			}
+			for _, line := range lines {
+				next := 0
+				for _, p := range b.writes.queue[min(others-b.writes.first, uint64(len(b.writes.queue))):] {
+					if p.req == nil || p.req.Source == 100 {
+						continue
+					}
+					if i := slices.Index(line, p.req.ID); i > next {
+						t.Fatalf("seed %d: write %d of a line comes before write %d", seed, i, next)
+					} else if i == next {
+						next++
+					}
+				}
+			}
+		}
+		for source := range int64(101) {
+			b.writes.withdraw(source)
+		}
+		b.writes.endWithdrawn()
+		b.expectEmpty(t)
+		if slices.ContainsFunc(all, func(r *request.Request) bool { return r.Outcome.Status != outcome.Unknown }) || b.writes.withdrawn != nil {
+			t.Fatalf("seed %d: a withdrawn write is not ended", seed)
+		}
+	}
 }

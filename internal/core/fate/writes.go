@@ -188,7 +188,7 @@ func (ws *writes) restartWait() {
 
 // abandon answers unknown to the requests that had arrived by t.
 func (ws *writes) abandon(t time.Duration) {
-	ws.giveUp(ws.waiting.RemoveAll(t), func(_ *request.Request, taken time.Duration) bool {
+	ws.giveUp(ws.waiting.RemoveAll(t), 0, func(_ *request.Request, taken time.Duration) bool {
 		if taken <= t {
 			ws.w.Mark("write.unknown")
 		}
