@@ -55,15 +55,15 @@ func TestTwoNewStartsBeginTheGracePeriodAgain(t *testing.T) {
 
 	f.HearDoubt(5, message.Doubt{Nonce: 1})
 	f.HearDoubt(5, message.Doubt{Nonce: 2})
-	if !f.Waited() {
+	if !f.Waited(members.IsVoter) {
 		t.Error("one voter in a crash loop holds up the others")
 	}
 	f.HearDoubt(2, message.Doubt{Nonce: 2})
-	if f.Waited() {
+	if f.Waited(members.IsVoter) {
 		t.Error("the old wait counts for two new starts")
 	}
 	w.Now.Running += w.Grace
-	if !f.Waited() {
+	if !f.Waited(members.IsVoter) {
 		t.Error("the new wait does not end")
 	}
 }

@@ -50,6 +50,12 @@ func (b *Ballot) Cast(term uint64, voter cluster.ReplicaID, doubt message.Doubt,
 	}
 }
 
+// Has reports whether voter has granted its vote.
+func (b *Ballot) Has(voter cluster.ReplicaID) bool {
+	_, ok := b.votes[voter]
+	return ok
+}
+
 // Discard drops voter's vote, which came from a process that has since been replaced.
 func (b *Ballot) Discard(voter cluster.ReplicaID) { delete(b.votes, voter) }
 

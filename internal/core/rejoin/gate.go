@@ -31,7 +31,8 @@ type Seeker struct {
 	Witnessed uint64 // it has heard of this barrier, and stays in doubt until it holds it
 	Admitted  bool
 
-	ripe time.Duration // since when only the grace period has stood in the way, or Never
+	heard time.Duration // when the leader first heard of this start
+	ripe  time.Duration // since when only the grace period has stood in the way, or Never
 }
 
 // NewGate returns the gate of the leader that b has elected. It has heard of the
@@ -71,7 +72,7 @@ func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Se
 }
 
 func (g *Gate) add(id cluster.ReplicaID, doubt message.Doubt) *Seeker {
-	s := &Seeker{Replica: id, Doubt: doubt, Barrier: g.latest, ripe: world.Never}
+	s := &Seeker{Replica: id, Doubt: doubt, Barrier: g.latest, heard: g.w.Now.Running, ripe: world.Never}
 	g.seekers = append(g.seekers, s)
 	return s
 }
@@ -138,7 +139,7 @@ func (g *Gate) safe(s *Seeker, p Progress) bool {
 	// A paused leader could gather backers from before one lost disk and after the next. Those of
 	// the latest barrier had all started when it was chosen, so they were in this term at one instant.
 	backers, held = g.backers(g.latest, p)
-	waited := p.Waited && g.backedByElectors(p) || g.w.Since(s.ripe) >= g.w.Grace
+	waited := p.Waited && g.backedByElectors(p) || g.w.Since(s.ripe) >= g.w.Grace && g.backedByOldStarts(p)
 	if !held || !backers.Enough(waited) {
 		return false
 	}
@@ -163,6 +164,20 @@ func (g *Gate) backedByElectors(p Progress) bool {
 	return Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
 		doubt, backs := g.backs(id, g.latest, p)
 		return doubt, backs && slices.Contains(g.electors, id)
+	}).Enough(true)
+}
+
+// backedByOldStarts reports whether enough back the latest barrier with no more than one start that is
+// younger than the grace period. Two such may both have lost their disks since the wait began.
+func (g *Gate) backedByOldStarts(p Progress) bool {
+	recent := 0
+	return Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+		doubt, backs := g.backs(id, g.latest, p)
+		if backs && !doubt.Trusted() && g.w.Since(g.find(id).heard) < g.w.Grace {
+			recent++
+			return doubt, recent < 2
+		}
+		return doubt, backs
 	}).Enough(true)
 }
 
