@@ -21,3 +21,6 @@ Large values, and transactions that name much room ([A3](bug-A3-transactions-tha
 
 **Tests.** TestTwentyThousandPlainWritesAreDecidedWithinTwoTimeoutsOfANewLeader fails without the fix. TestTwentyThousandWritesOfEachFormAreDecidedInTimeOnFewCores has the other forms.
 TestAFarLargerBacklogIsDecidedWithinTwoTimeoutsOfANewLeader is expected to fail.
+
+**Checked** by someone who did not write the fix: its two stories fail without the larger burst. The benchmark gives each node at least two cores, so the fix does not change its times.
+On a busy machine `bench faults backlog --strict` missed its target in 2 runs of 13. Real nodes with one core were not run again.

@@ -18,3 +18,5 @@ The proposals are to bound a turn by time, to give `FATE` a connection of its ow
 
 **Tests.** TestALongTurnCountsAsRunningTime shows the third cause, and is expected to fail.
 TestVerdictsArePromptInASurge has five processes share two cores, and fails at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
+
+**Checked** by someone who did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.

@@ -18,3 +18,5 @@ With it, the plan again served no call within 120 ms (one run, in which only 80%
 Refusing old reads early, or serving the newest calls first, has not been tried.
 
 **Tests.** TestAHotGroupRecoversFromAFailoverWhileItsClientsResend is the plan as a test, and fails at times. It is skipped if the group is slow before the fault.
+
+**Checked** by someone who did not write the test: it failed for no other reason in nine runs on a busy machine, also on two cores and with a watchdog that killed nodes early. The storm showed in all five ordinary runs.

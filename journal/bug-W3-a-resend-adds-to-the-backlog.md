@@ -22,3 +22,7 @@ With the present version it failed in 5 runs of 19, against 7 of 17 without it.
 **Tests.** TestResendsDoNotDelayTheVerdictsOfABacklog fails without the fix. `internal/core/fate/resend_test.go` guards order, other bodies, withdrawals and `unknown`.
 TestAWithdrawalDoesNotLetASharedWriteOvertakeAResend and TestRandomResendsAndWithdrawalsKeepOrderAndLeakNothing fail if a withdrawal spares nothing.
 TestAResendOfACommittedWriteDoesNotWaitInABacklog is expected to fail.
+
+**Checked** by someone who did not write the fix: found and mended the fault in withdrawals above. Since F7, the story of 8,000 holds passed without this fix, so it now has 16,000, and fails without it.
+With admission cut to one or two writes, 2,000 seeds of the simulator gave no wrong answer. In 13 of them `unknown` came late, as it does with that limit when nothing is shared.
+`unknown` spares nothing, so a write that was told so can still be overtaken by a later one that a resend shares. [No order is promised](../docs/guarantees.md) for such a write.

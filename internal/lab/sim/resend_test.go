@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// The leader dies, and each of 8,000 holds is sent six times to one node, as by clients that time out.
+// The leader dies, and each of 16,000 holds is sent six times to one node, as by clients that time out.
 func TestResendsDoNotDelayTheVerdictsOfABacklog(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) {
 		nearby := setFor(&s.latency, 16*time.Millisecond)
@@ -16,7 +16,7 @@ func TestResendsDoNotDelayTheVerdictsOfABacklog(t *testing.T) {
 		s.commit(s.a)
 		s.group.leader().crash(true)
 		var holds []*job
-		for i := range 8000 {
+		for i := range 16_000 {
 			holds = append(holds, s.hold(0, key(0, seats+i), "mine", 50*timeout))
 		}
 		var attempts []*call
