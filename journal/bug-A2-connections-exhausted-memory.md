@@ -18,8 +18,10 @@ Whatever would grow a connection first asks for room below a hard limit (`api/ro
 - Those that hold the room may be moving slowly, or waiting for more themselves. So a wait ends after 7.5 s, with a refusal that is true.
 
 At first the limit was 1 GiB, and the garbage collector let the process grow to twice what was live. The audit's 400 stalled connections grew a node by up to 1,523 MiB, where the manual asks for 1 GiB.
-So the ceilings are now 640, 704 and 768 MiB, and a node sets the Go runtime's memory limit after each collection (`sys/heap/limit.go`). That limit is 896 MiB, or more if more is live:
+So the ceilings are now 640, 704 and 768 MiB, and a node sets the Go runtime's memory limit after each collection (`sys/heap/limit.go`). That limit is 832 MiB, or more if more is live:
 garbage then gets as much room as the collector has to scan, and at least an eighth of what is live. Buffers have no pointers, so collecting them more often costs little.
+That limit falls only as pages are given back. At first it fell at once when a large heap became garbage, and the next goroutine to allocate had to give back the difference.
+In a small program with 3 GB of buffers, one allocation then took 180 to 300 ms of CPU time. In a node, it could have been the loop's.
 
 To refuse without ever closing would let a stalled client deny large commands to all others for ever. To close without ever refusing would need the closing of clients that make progress.
 
@@ -29,7 +31,9 @@ To refuse without ever closing would let a stalled client deny large commands to
 - At the hard limit, large commands wait, and may get `NOTREADY`, `OOM`, or `COMMITTED` in place of a transaction's reply. Clients that hold the room and keep moving can make that last.
 - With over 256 lone reads in flight, or over 384 MiB held, a value that is larger than its connection expected takes a second round.
 - Replies are written 64 KiB at a time. BenchmarkPipeline took 837 and 924 ns for a command where it had taken 778, on a busy machine. A whole cluster's speed was not measured for this change alone.
-- A heap of over about 450 MiB is collected more often, whatever fills it, and gives its free pages back sooner. Starts with 2 GB of data took 2.3 to 3.3 s with that limit and 2.5 to 4.0 s without, on a busy machine. Its cost in a surge was not measured.
+- A heap of over about 420 MiB is collected more often, whatever fills it, and gives its free pages back sooner. Starts with 2 GB of data took 2.3 to 3.3 s with that limit and 2.5 to 4.0 s without, on a busy machine.
+  A start that replayed 2.2 GB had 23 collections with it and 12 without, and took about 6 s of CPU time either way. In one surge of 16 KB values, a node had 181 and 127, which took 7.7 and 7.1 s, and it peaked at 1.0 and 2.1 GiB.
+  The load generator has the same limit. With 2 GB live in that surge, its collections took 6.9 s and 0.9 s.
 - `held_bytes` in `INFO` counts more than it did. No format changed.
 
 The count leaves out a connection's two goroutines, its TLS buffers and the kernel's socket buffers, none of which grows with what it sends.

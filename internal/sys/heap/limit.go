@@ -16,7 +16,7 @@ import (
 
 // limitFloor is the runtime's memory limit while little is live. It is above the hard
 // limit on what connections hold, and below the 1 GiB that the manual asks for them.
-const limitFloor = 896 << 20
+const limitFloor = 832 << 20
 
 // limitGarbage keeps the runtime's memory limit a little above what is live, until ctx ends.
 // It acts after each collection, since clients can fill the heap between two ticks of a timer.
@@ -29,7 +29,7 @@ func limitGarbage(ctx context.Context) {
 		collected := make(chan struct{})
 		runtime.AddCleanup(new(*byte), func(c chan struct{}) { close(c) }, collected)
 		// Setting it stops the world, so small differences are let be.
-		if want, have := limits(); want > have+have/64 || want < have-have/64 {
+		if want, have := limits(); want > have+have/64 || want < have-have/64 || want == limitFloor && have > want {
 			debug.SetMemoryLimit(int64(want))
 		}
 		select {
@@ -51,5 +51,8 @@ func limits() (want, have uint64) {
 	value := func(i int) uint64 { return s[i].Value.Uint64() }
 	live, scanned := value(1), value(2)
 	overhead := value(3) - value(4) - value(5) - value(6) // stacks, tables and the gaps between objects
-	return max(limitFloor, overhead+live+max(scanned, live/8)), value(0)
+	// The limit falls only as pages are given back. Otherwise the next goroutine
+	// to allocate, which may be the node's loop, would give back gigabytes at once.
+	have, held := value(0), value(3)-value(6)
+	return max(limitFloor, overhead+live+max(scanned, live/8), min(have, held)), have
 }

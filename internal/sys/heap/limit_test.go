@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -32,6 +33,13 @@ func TestTheLimitFollowsWhatIsLive(t *testing.T) {
 	buffer := make([]byte, size) // never touched, so it takes no real memory
 	expect(size+size/10, size+size/4)
 	runtime.KeepAlive(buffer)
+
+	// Under a limit that is below what the process holds, whoever allocates next must give the difference back.
+	runtime.GC()
+	if want, _ := limits(); want+size/64 < measure().held {
+		t.Errorf("the limit falls to %d MiB while more is held", want>>20)
+	}
+	debug.FreeOSMemory()
 	expect(limitFloor, limitFloor)
 
 	cancel()
