@@ -25,3 +25,7 @@ With the fix, the audit's `cold-losses` passed with seeds 2 and 3, and its slowe
 **Tests.** TestVerdictsDoNotWaitForAVoterThatIsLostInAColdElection, TestVerdictsArePromptThoughAVoterDiesJustAfterAColdElection, TestTwoLostDisksAndVotersThatAreLostAfterTheElectionLoseNoWrite,
 TestAVoterThatHasReaffirmedIsNotTrustedOnALateAdmission, TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier. The simulator's `safe_barrier_has_a_majority` now counts such a witness.
 TestVerdictsDoNotWaitForATrustedVoterThatIsLostInAColdElection and TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart are expected to fail.
+
+**Checked** by someone who did not write the fix: the code was read against the changed steps of `rejoin`, and `two_disks` was run, with its checks that no obligation is empty. One use of an old wait broke what that model assumes, and is mended under [C8](bug-C8-a-grace-period-from-before-the-loss.md).
+No way was found to lose a write, or to keep a witness in doubt: it follows no leader of an earlier term, and any other's entry ends its promise. About 8,000 fresh seeds and 28,000 of the script `long-pause` broke no invariant of the proof.
+`safe_barrier_has_a_majority` counts a recount's witness only for the term's first entry, and only if its disk is intact. It still catches a cold start without witnesses, and a leader that counts that witness for later barriers.
