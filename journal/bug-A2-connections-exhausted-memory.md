@@ -56,3 +56,8 @@ TestAClientThatMakesProgressIsNotClosedAtTheHardLimit failed by chance, for a bu
 **Checked** again, by someone who wrote neither the fix for TLS nor the changed tests: the test with TLS fails without the count below it. The reordered test fails if either input or output is not counted as progress.
 Nine tests and one case are skipped under `-short`, with their assertions unchanged. They run in `go test ./...`, but no longer under the race detector in CI. The nine passed under it once.
 A real node that was frozen for 6 s at the hard limit closed 3 of 300 healthy senders, in one run of two. With the ten looks it closed none in five runs. The same person wrote that change and the lower limit.
+
+**Checked** a third time, by someone who wrote neither the lower limit nor the ten looks. That found the fault of a limit that fell at once, and the same person mended it. No collector that runs all the time was seen, in a start, two surges, or a heap of 2 GB with many pointers.
+The bound in the test with 30,000 connections is only tighter than it was, and they held 1.4 GiB of its 2.8. TestStalledClientsGrowANodeByLessThanTheManualAsksFor fails in all four ways without the collector's limit.
+With a least limit of 896 MiB, its nodes grew by up to 958 MiB of the 1,024 allowed. With 832, they grew by 848 MiB at most in 66 cases.
+TestAPauseOfTheNodeIsNotAStallOfItsClient once passed without its fix. It now waits until all input has been counted, and failed 20 times of 20 without the fix. Not tried: a snapshot or restore of a large group.

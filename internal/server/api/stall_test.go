@@ -89,7 +89,10 @@ func TestAPauseOfTheNodeIsNotAStallOfItsClient(t *testing.T) {
 	var still map[*conn]standstill
 	eventually(t, "the node waits for the last byte", func() bool {
 		still = r.findStandstills(nil)
-		return len(still) == 1 && r.budget.all.Load() > r.budget.total
+		for _, seen := range still {
+			return seen.traffic == int64(len(largeMSet)-1) && r.budget.all.Load() > r.budget.total
+		}
+		return false
 	})
 	time.Sleep(2 * r.budget.stallAfter) // in which the node does not look
 	r.closeStalled(r.findStandstills(still))
