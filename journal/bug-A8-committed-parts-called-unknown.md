@@ -12,6 +12,9 @@ whose transcript is gone. A cancelled part was then told `COMMITTED`, by a node 
 
 **Cost.** One more field in an answer, so the peer protocol's version rises. A plain write can now get the error `COMMITTED`, and the audit and the simulator accept that from a node that is cut off.
 
+Seed 7305905 of the simulator then failed: after a lossy recovery such a write's ID had expired, and a connected node said `COMMITTED`, with the true position. Before this fix it said `UNKNOWN` there.
+The check was wrong to allow the answer only in place of `unknown`. If the ID is below the floor, it now judges the answer as it does `expired`.
+
 **Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown, TestACancelledPartOfASequenceIsNotCalledCommitted, TestACancelledPartIsNotCalledCommittedWhenItsSequenceIsRepeated, TestAWriteThatCommittedWithoutItsResultSaysSo.
 
 **Checked** by someone who did not write the fix: one untrue `COMMITTED` was found and mended, as told above. The simulator's changed check caught it. That check still compares the position with the log, and the audit's judge, which was only read, still demands

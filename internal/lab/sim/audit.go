@@ -25,7 +25,7 @@ func (s *sim) audit(c *call) {
 	case outcome.Committed:
 		if c.lacksResult() {
 			o.Result = truth.Result
-			s.auditUnknown(c) // only a node that may say unknown may leave it out
+			s.auditLostResult(c)
 		}
 		if o != truth {
 			s.fail("true-outcome", "%v, but the log says %+v", c, truth)
@@ -43,6 +43,18 @@ func (s *sim) audit(c *call) {
 	case outcome.Unknown:
 		s.auditUnknown(c)
 	}
+}
+
+// auditLostResult judges a write that was told committed without its result. That stands in for the answer
+// that its node would otherwise have given: expired if its ID is below the floor, and else unknown.
+func (s *sim) auditLostResult(c *call) {
+	for _, n := range s.nodes {
+		if n.replica(c.Group).Floor > c.ID.Time() {
+			s.auditExpired(c)
+			return
+		}
+	}
+	s.auditUnknown(c)
 }
 
 // auditExpired checks that no outage has cost a write its verdict. It leaves out an ID that was old when
