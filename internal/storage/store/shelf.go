@@ -139,6 +139,13 @@ func (s *shelf) sweep() error {
 			delete(s.files, o)
 		}
 	}
+	for o := range s.needs.owners { // of snapshots that were lost
+		if o != allListed && s.superseded(o) {
+			if err := s.needs.remove(o); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

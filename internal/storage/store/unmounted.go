@@ -73,7 +73,7 @@ func (r *recovery) checkNeeds() error {
 	if err := n.load(); err != nil || !r.found.Unreadable {
 		return err
 	}
-	missing := !n.owners[allListed] && len(r.owners) == 0
+	missing := false
 	for o := range n.owners {
 		l := r.snapshots[o.group]
 		missing = missing || o != allListed && (l == nil || l.replica < o.replica)
@@ -81,6 +81,10 @@ func (r *recovery) checkNeeds() error {
 	if missing {
 		return fmt.Errorf("the log cannot be read (%w), and snapshots are missing from %s. Mend either, and start again. "+
 			"If both are lost for good, empty the whole data directory", r.found.Damage, r.shelf.dir)
+	}
+	if !n.owners[allListed] {
+		return fmt.Errorf("the log cannot be read (%w), and an older release kept no list of its snapshots. Mend the disk, and start again. "+
+			"If you cannot, check that %s is mounted and complete, and create the empty file %s", r.found.Damage, r.shelf.dir, n.path(allListed))
 	}
 	return nil
 }
