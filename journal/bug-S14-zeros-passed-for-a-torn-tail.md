@@ -16,3 +16,5 @@ Such a disk is an old copy. Its replicas start in doubt, so alone it loses no ac
 **Cost.** One more sync in a clean stop. The format is the same.
 
 **Tests.** TestOneBlocksLengthOfZerosIsNoticedAfterACleanStop. TestZerosOverTheLastBatchAreNoticedAfterACrash is expected to fail.
+
+**Checked** by someone who did not write the fix: the first test fails with one empty batch. TestDamageIsHarmlessOrMakesBlank passes with 300 seeds, and both tests pass repeatedly under the race detector.
