@@ -61,3 +61,7 @@ A real node that was frozen for 6 s at the hard limit closed 3 of 300 healthy se
 The bound in the test with 30,000 connections is only tighter than it was, and they held 1.4 GiB of its 2.8. TestStalledClientsGrowANodeByLessThanTheManualAsksFor fails in all four ways without the collector's limit.
 With a least limit of 896 MiB, its nodes grew by up to 958 MiB of the 1,024 allowed. With 832, they grew by 848 MiB at most in 66 cases.
 TestAPauseOfTheNodeIsNotAStallOfItsClient once passed without its fix. It now waits until all input has been counted, and failed 20 times of 20 without the fix. Not tried: a snapshot or restore of a large group.
+
+**Checked** a fourth time, by someone who did not write the limit that falls slowly. TestTheLimitFollowsWhatIsLive failed 8 times of 10 with a limit that falls at once, and fails with one that never falls. It passed 50 times, 20 of them under the race detector.
+It now gives the pages back itself, as a node does, so it no longer shows that the limit falls unaided. Without that step it passed 20 times of 20.
+TestAPauseOfTheNodeIsNotAStallOfItsClient has the same checks. It failed 10 times of 10 without its fix, and passed 20 times with it, half under the race detector. No real node was run.

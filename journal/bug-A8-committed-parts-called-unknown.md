@@ -21,3 +21,6 @@ The check was wrong to allow the answer only in place of `unknown`. If the ID is
 one effect and a node that is cut off or stopping. So both are as strict as for the `UNKNOWN` that this answer replaces.
 
 **Checked** again, by someone who did not write the later fix: the test of the repeated sequence fails without it. The change was otherwise only read, and nothing was found.
+
+**Checked** for seed 7305905, by someone who did not change the check. The answer that `COMMITTED` replaced there was `expired`, and its position is the log's. A position that is off by one fails that seed.
+A connected node that drops results still fails six of the first 40 seeds. The check accepts one case more: an ID that is below some replica's floor, where `expired` would be accepted too. 1,500 seeds pass.

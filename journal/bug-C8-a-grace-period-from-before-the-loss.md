@@ -11,13 +11,21 @@ A leader's own wait for backers has the same rule. So if two disks are lost one 
 
 The rules only forbid more. [The model `two_disks`](../proof/README.md#what-is-proved) assumes what they are meant to achieve, and has no timers. That no other use of an old wait remains is not proved.
 
+**What is left.** A candidate has not waited if two of its voters are new starts, even if it needs only one of them, or neither. With five voters that does no harm, since three old starts and two new ones are all five.
+With seven or nine, one of them down, two that restart together more often than the grace period keep the group without a leader for as long as they do. This fix brought that. It stays, since the old bug lost a write.
+A remedy would leave such votes out of the count, and out of the leader's electors. It was not tried.
+
 **Cost.** Four voters wait for the grace period again if two of them start during their wait, or if one of the four restarts or is lost between the election and the first commit, and the rest are too few. No format changes.
 
 **Tests.** TestALeaderWaitsAgainForVotersThatHaveRestartedSinceItsElection, TestACandidateWaitsAgainForVotersThatHaveRestartedSinceItsWait, TestTwoNewStartsBeginTheGracePeriodAgain,
 TestACandidateWaitsAgainForVotersWhoseVotesComeBeforeTheirStandings, TestALeaderWaitsAgainForBackersThatHaveRestartedDuringItsWait,
 TestLearnersThatKeepRestartingDoNotPutOffAColdElection, TestTwoVotersThatRestartInTurnDoNotPutOffAColdElection.
+TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine is expected to fail.
 
 **Checked** by someone who did not write the fix: its two stories fail without it. Two faults were found in the simulator, and mended.
 The fix first counted the starts of all replicas, so two learners in crash loops, or two voters that were up in turn, kept four voters from ever electing.
 And a leader that was paused near the end of its own wait admitted voters on the word of two disks that were lost meanwhile. That broke what `two_disks` assumes, though no run lost a write by it.
-With those changes, twenty patterns of crash loops served wherever they did without the fix. Nobody else has yet tried to break the changes.
+With those changes, twenty patterns of crash loops served wherever they did without the fix.
+
+**Checked** again, by someone who wrote neither change. Five breaks were planted, and each failed a story. The two first stories gained a short wait, and still fail without their rules.
+Of 27 patterns of crash loops among five to nine voters, two served only without the fix. They are told under "What is left". Four served neither with it nor without: there the voters that were needed were up for 10 ms at most.

@@ -175,6 +175,23 @@ func TestAWithdrawalDoesNotLetASharedWriteOvertakeAResend(t *testing.T) {
 	b.expectEmpty(t)
 }
 
+// A source is withdrawn only once. What was spared then must end when the shared write is no longer wanted.
+func TestASparedWriteEndsOnceTheSharedOneIsWithdrawn(t *testing.T) {
+	b := newBusy()
+	first := b.writeFrom(1)
+	b.resend(2, first.ID, first.Write)
+	b.commit(b.writes.first + 100)
+	b.writes.withdraw(100)
+	b.writes.endWithdrawn()
+	if b.writes.queue[0].req.Source != 100 {
+		t.Fatal("nothing was spared")
+	}
+	b.writes.withdraw(1)
+	b.writes.withdraw(2)
+	b.writes.endWithdrawn()
+	b.expectEmpty(t)
+}
+
 // Sources send and resend the same few lines of writes, and are withdrawn. The leader has had none of it.
 // What is left for it must keep each line's order, and once all are withdrawn, nothing may be held.
 func TestRandomResendsAndWithdrawalsKeepOrderAndLeakNothing(t *testing.T) {

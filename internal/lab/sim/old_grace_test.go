@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -133,5 +134,19 @@ func TestTwoVotersThatRestartInTurnDoNotPutOffAColdElection(t *testing.T) {
 		}
 		s.must(s.group.term > term, "four voters elect a leader")
 		s.commit(s.a)
+	})
+}
+
+// Six voters of nine stay up, which is enough by itself. One is down, and two keep restarting together.
+func TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "C8", "expected that six voters elect a leader"), 3, 9, func(s *stage) {
+		s.blackout(nil)
+		s.start(s.nodes[:8]...)
+		term := s.group.term
+		for range 10 {
+			s.restartTogether(s.nodes[6:8]...)
+			s.pass(grace / 2)
+		}
+		s.must(s.group.term > term, "six voters elect a leader")
 	})
 }
