@@ -22,3 +22,5 @@ No crash leads to a refusal while replicas are made, saved and removed (TestNoCr
 - An older folder that lacked only some snapshots was not refused, and those replicas lost their entries and votes without being blank
   (TestTheFirstStartAfterAnUpgradeKeepsALogThatItCannotRead, TestAnOlderFolderStartsWithoutItsLogOnceTheOperatorDoesAsTold).
 - A lost snapshot stayed on the list after its replica was removed, so the next start could be refused for nothing (TestALostSnapshotIsNotNeededOnceItsReplicaIsRemoved).
+
+**Checked** again, by someone who did not write the last change, which refuses an unreadable log in a folder without a list: it was only read, and nothing was found.

@@ -1,0 +1,187 @@
+# The journal
+
+One file for each bug found since 2cad112, and one for each decision of design. The bugs marked **open** are wholly or partly so, and are in [the known issues](../README.md#known-issues).
+Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W5 is P2.
+
+## Bugs
+
+- [A1. A large MGET brought other clients' replies, or crashed the node](bug-A1-a-call-queued-twice.md)
+- [A2. Connections could exhaust a node's memory](bug-A2-connections-exhausted-memory.md) **open**
+- [A3. Transactions that read many keys delayed every verdict of their group](bug-A3-transactions-that-name-much-room.md)
+- [A5. One large `MGET` was answered several times, and deposed leaders](bug-A5-one-large-read-answered-many-times.md)
+- [A6. A transaction got COMMITTED in place of its reply, though nothing that it needed had failed](bug-A6-a-reply-lost-behind-a-waiting-command.md)
+- [A7. One dead leader makes current nodes refuse reads between pipelined writes](bug-A7-a-lost-transcript-refuses-reads.md) **open**
+- [A8. Writes that a node knew to have committed were told `UNKNOWN`](bug-A8-committed-parts-called-unknown.md)
+- [A9. A cluster's name was forgotten if the node was not ready](bug-A9-a-forgotten-cluster-name.md)
+- [A10. A clean stop destroyed the replies to writes that it had executed](bug-A10-a-stop-destroyed-replies.md)
+- [A11. On a tagged connection, one group's fetch held up another group's reply](bug-A11-a-fetch-held-up-other-groups.md)
+- [C1. After a power cut, one large write kept a group down with every node up](bug-C1-a-large-write-before-the-barrier.md)
+- [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](bug-C2-a-dead-disk-among-full-ones.md) **open**
+- [C3. Group time that had once been ahead stayed ahead](bug-C3-group-time-stayed-ahead.md)
+- [C4. A node whose disk had failed leaked about 7 GB an hour](bug-C4-replies-behind-a-dead-disk.md)
+- [C5. Holds ended early, although a voter had stayed up and knew better](bug-C5-a-voter-that-stayed-up.md)
+- [C6. A lossy recovery or a restore ended holds early if group time had lagged](bug-C6-recovery-ended-holds-early.md)
+- [C7. A leader whose clocks had stopped ended holds early](bug-C7-a-leader-whose-clocks-stopped.md)
+- [C8. A grace period that had run out before two disks were lost still counted](bug-C8-a-grace-period-from-before-the-loss.md) **open**
+- [F1. A test allowed too little for the socket](bug-F1-a-test-allowed-too-little-for-the-socket.md)
+- [F2. A test waited for commands that are rightly not read](bug-F2-a-test-waited-for-commands-that-were-rightly-not-read.md)
+- [F3 (also M14). `config set` accepted an election timeout that the links cannot keep](bug-F3-a-round-trip-was-measured-too-short.md)
+- [F4. The tests of `recover` raced with the balancer](bug-F4-tests-of-recover-raced-with-the-balancer.md)
+- [F5. A test took a refused read for a lost write](bug-F5-a-refused-read-was-taken-for-a-lost-write.md)
+- [F6. A node said `unknown` to new writes for up to 200 ms after its cut had healed](bug-F6-unknown-just-after-a-heal.md)
+- [F7. Writes that wait for admission miss the two election timeouts](bug-F7-writes-that-wait-for-admission.md) **open**
+- [F8. Four tests failed on a starved machine](bug-F8-tests-that-failed-on-a-starved-machine.md)
+- [G1. Clients that hung up made a group's wait permanent](bug-G1-hung-up-clients-prolong-an-outage.md)
+- [G2. A large value on a narrow link set off a retry storm in the Go client](bug-G2-large-value-on-a-narrow-link.md) **open**
+- [G3. `Fate` without a term said `Open` of an acknowledged write](bug-G3-fate-without-a-term.md)
+- [G4. In the Node example, one waiting group stopped the writes of all groups](bug-G4-node-example-one-waiting-group.md)
+- [G5. After an election, the default client sent a refused write again and again](bug-G5-sent-again-after-an-election.md)
+- [G6. An old write was sent without `FAILFAST` beside its young attempt](bug-G6-old-write-sent-twice.md)
+- [G7. The `verdict cancel` line that the tool advised could say `not-applied` of a committed write](bug-G7-advised-cancel.md)
+- [G8. `Won` was false for an `Incr` whose sum is zero](bug-G8-won-for-a-sum-of-zero.md)
+- [G9. An executed transaction was reported as having changed nothing](bug-G9-executed-transaction-reported-as-lost.md)
+- [G10. Resumed writes, `Cancel` and `Fate` were refused, as `Unknown`, with time left](bug-G10-refused-resumes.md) **open**
+- [G11. Writes stayed on a dead connection for up to 4 s, while the node answered on another](bug-G11-one-dead-connection.md)
+- [G12. A client whose nodes had all moved never asked its seeds](bug-G12-moved-nodes.md)
+- [G13. The default client kept an unsent write silent for 4.9 s](bug-G13-held-write-silent-for-seconds.md)
+- [G14. Callbacks that start the next write could overflow the stack](bug-G14-nested-callbacks.md)
+- [G15. One malformed ID made other callers' writes `Unknown`](bug-G15-one-malformed-id.md)
+- [G16. `Timeout: math.MaxInt64` ended writes as `Unknown` after 25 ms](bug-G16-longest-timeout.md)
+- [G17. `verdict get --json` altered a value that is not UTF-8](bug-G17-get-as-json.md)
+- [G18. `WithID` of a zero ID wrote twice](bug-G18-zero-id.md)
+- [G19. The example gateway told a buyer that her own seat was taken](bug-G19-example-gateway-lost-id.md)
+- [G20. A fresh write whose ID was dated ahead ended as `Unknown`](bug-G20-id-ahead.md)
+- [G21. A young write hid an overdue one in the client](bug-G21-overdue-write-hidden.md)
+- [G22. A short `Timeout` was overrun under a long election timeout](bug-G22-timeout-overrun.md)
+- [G23. One unanswered command made a busy connection's tag ring grow to hundreds of MB](bug-G23-tag-ring.md)
+- [L1. Holds end early if the voters' clocks jump ahead while they are down](bug-L1-clocks-that-jump-in-an-outage.md) **open**
+- [L2. An empty node beside an old copy can lose a write while a third voter is away](bug-L2-an-empty-node-beside-an-old-copy.md) **open**
+- [L3. Old members that return after a lossy recovery can revive the old group](bug-L3-old-members-after-a-lossy-recovery.md) **open**
+- [L4. A cluster that was founded with one replica serves from an old copy of its disk](bug-L4-one-replica-on-an-old-copy.md) **open**
+- [M1. At the memory limit no node could join, and no replica could move](bug-M1-no-orders-at-the-memory-limit.md)
+- [M2. Nodes that started on empty folders by mistake ended their intact disks](bug-M2-empty-folders-ended-intact-disks.md)
+- [M3. Membership changes that committed were reported as `expired`](bug-M3-committed-changes-were-reported-as-expired.md)
+- [M4. A connected node said `unknown` after a cut of under two election timeouts](bug-M4-unknown-after-a-short-cut.md)
+- [M5. On slow links `status` called a healthy cluster dead](bug-M5-distant-nodes-were-called-down.md)
+- [M6. `move` said "have moved" when the move was called off](bug-M6-a-move-that-was-called-off-succeeded.md)
+- [M7. A node at a new address stayed cut off for as long as replicas moved](bug-M7-a-new-address-waited-for-moves-to-end.md)
+- [M8. `drain` put a majority into one zone without a word](bug-M8-drain-crowded-a-zone-without-a-word.md)
+- [M9. With a long `grace`, `recover` hung](bug-M9-recover-sat-out-a-long-grace.md)
+- [M10. `rebalance` planned for minutes in a large cluster with a small zone](bug-M10-rebalance-planned-for-minutes.md)
+- [M12. `/readyz` said that a healthy group had no leader, after every move](bug-M12-readyz-failed-after-every-move.md)
+- [M13. With one replica, the placement group's node could not change its address](bug-M13-the-only-placement-node-could-not-change-its-address.md)
+- [M15. `local` never started again after Ctrl-C in its first start](bug-M15-local-did-not-start-after-an-interrupted-first-start.md)
+- [M16. Lanes took a long round trip for silence, and dropped frames](bug-M16-lanes-took-a-long-round-trip-for-silence.md)
+- [M17. A start without the snapshots voided the intact log](bug-M17-a-missing-snapshot-voided-its-log.md)
+- [M18. A group waited for ever for an empty voter that the map did not list yet](bug-M18-an-empty-voter-that-the-map-did-not-list.md)
+- [M19. A start without the snapshots gave up a log that it could not read](bug-M19-an-unreadable-log-without-snapshots.md)
+- [N1. Groups that all needed one lagging node never served again](bug-N1-every-group-needs-one-laggard.md)
+- [N2. One burst of large values stopped writes for good on narrow links](bug-N2-copies-in-a-narrow-lane.md)
+- [N3. A reply within the limit was always refused over a gigabit link](bug-N3-a-reply-slower-than-its-deadline.md) **open**
+- [N4. Trimming the log could clear the entries of an append that Raft still held](bug-N4-a-trim-under-an-append.md)
+- [N5. A large response was sent once more for every question about it](bug-N5-a-large-response-for-every-question.md)
+- [N6. A leader is deposed for the backlog in its own lanes](bug-N6-a-leader-deposed-for-its-backlog.md) **open**
+- [P1. In a surge, verdicts come up to 1.4 s after the election](bug-P1-late-verdicts-in-a-surge.md) **open**
+- [P2. A voter that was lost in a cold election silenced its group for the grace period](bug-P2-a-voter-lost-in-a-cold-election.md) **open**
+- [P3. Writes that waited through a long outage got `EXPIRED` or `UNKNOWN`](bug-P3-writes-expired-in-an-outage.md)
+- [P4. When a majority's disks stalled, connected nodes said `unknown`](bug-P4-unknown-beside-stalled-disks.md)
+- [P5. If the majority needs a voter that is far behind, verdicts wait for its whole catch-up](bug-P5-verdicts-wait-for-a-laggard.md) **open**
+- [P6. On an ordinary connection, a verdict waits for the commands before it](bug-P6-a-verdict-waits-in-line.md) **open**
+- [P7. A member that was starting said that it belonged to no cluster](bug-P7-a-starting-member-said-it-had-no-cluster.md)
+- [S1. A second `recover --accept-data-loss` voided the first, and lost writes that were acknowledged after it](bug-S1-a-second-recovery-voided-the-first.md)
+- [S2. Going back to an older release silently dropped every write since the upgrade](bug-S2-going-back-dropped-writes.md)
+- [S4. After a failed restore, the `init` that it asked for founded an empty cluster](bug-S4-init-after-a-failed-restore.md)
+- [S5. Terms and indexes went back in a restore that followed a recovery](bug-S5-positions-went-back.md)
+- [S6. One failed read during a start deleted an intact snapshot or log](bug-S6-a-failed-read-deleted-a-file.md)
+- [S7. `recover --accept-data-loss` started a group again from one replica, though it had only to wait](bug-S7-a-lossy-recovery-of-a-group-that-waits.md)
+- [S8. `init` said `founded` of a restore that had lost some groups](bug-S8-init-founded-a-partial-restore.md)
+- [S9. After a start that could read none of the log, an ordinary restart lost the new log](bug-S9-a-new-salt-hid-the-log.md)
+- [S10. A crash while a second log was set aside dropped its entries unnoticed](bug-S10-a-second-replay-lost-entries.md)
+- [S11. Replicas that had set their files aside revived a group that was being recovered](bug-S11-set-aside-replicas-revived-a-group.md)
+- [S12. A log that was set aside passed for the newer one, once that was lost](bug-S12-an-old-log-passed-for-a-lost-one.md)
+- [S13. A log that came back could be vouched for, though its disk was proved to be an old copy](bug-S13-a-returning-log-escaped-the-stale-mark.md)
+- [S14. Zeros over the end of the log pass for a torn tail](bug-S14-zeros-passed-for-a-torn-tail.md) **open**
+- [Storm. A hot group does not recover from a failover while its clients resend](bug-Storm-resends-swamp-a-hot-group.md) **open**
+- [W1. A leader that answered many large reads fell silent and was deposed, and so was its successor](bug-W1-a-backlog-of-reads-in-one-turn.md)
+- [W3. A resend added to the backlog](bug-W3-a-resend-adds-to-the-backlog.md) **open**
+- [W4. Writes for a group that waited filled a tagged connection, and held up all other groups](bug-W4-a-waiting-group-filled-a-connection.md) **open**
+- [X1. Running out of open files failed the disk until a restart](bug-X1-out-of-open-files.md)
+- [X2. Guests could send without end, and that stopped replication](bug-X2-guests-that-send-without-end.md)
+- [X3. Strangers in the TLS handshake took an empty node to over 4 GiB](bug-X3-strangers-in-the-handshake.md)
+- [X4. A web page could write to a node on loopback](bug-X4-a-web-page-writes-to-a-node.md)
+- [X5. A stranger at one `--join` address stopped every node at a cold start](bug-X5-a-stranger-at-a-join-address-stopped-a-cold-start.md)
+- [X6. Readers made `status` call healthy nodes down, and stopped writes](bug-X6-readers-flood-the-peers-with-status.md)
+- [X7. A node hung or died with the reader of its log](bug-X7-the-reader-of-the-log.md)
+- [X8. The peer port closed calls that it was serving, so `recover` failed with many groups](bug-X8-the-lobby-closed-calls.md)
+- [X9. A starting node could serve a call from another cluster](bug-X9-a-starting-node-served-another-cluster.md)
+- [X10. A node at another's address answered calls for it](bug-X10-a-call-did-not-name-its-receiver.md)
+- [X11. An empty node of the same name was taken for a twin](bug-X11-an-empty-namesake-was-taken-for-a-twin.md)
+- [X12. An empty node joined another cluster](bug-X12-an-empty-node-joined-another-cluster.md) **open**
+- [X13. With TLS, a wrong wall clock kept a node from starting](bug-X13-a-wrong-clock-with-tls.md) **open**
+
+## Decisions
+
+- [01. How a proposal's fate is inferred after a term change](01-fate-after-a-term-change.md)
+- [02. Every start may be from an old disk](02-rejoining.md)
+- [03. Who campaigns, and when](03-succession.md)
+- [04. Group time](04-group-time.md)
+- [05. One loop a node, and what a wake-up costs](05-one-loop.md)
+- [06. Where to wait in a surge](06-overload.md)
+- [07. The baseline](07-baseline.md)
+- [08. A killed process is slow to hang up](08-a-killed-process-lingers.md)
+- [09. A request ID is scoped to its group](09-the-scope-of-an-id.md)
+- [10. Keys and outcomes in dense, pointer-free arrays](10-state-in-dense-arrays.md)
+- [11. Snapshots while writes go on](11-snapshots-while-writes-go-on.md)
+- [12. Huge pages, and waiting for memory](12-huge-pages-and-prefetching.md)
+- [13. 13. The shared log: direct I/O, reused segments, and a file interface of our own](13-the-shared-log.md)
+- [14. 14. Telling a torn tail from damage](14-torn-or-damaged.md)
+- [15. 15. When to snapshot](15-when-to-snapshot.md)
+- [16. 16. Bounding replies whose size is not known](16-replies-of-unknown-size.md)
+- [17. 17. Two goroutines a connection, and what SCAN covers](17-connections.md)
+- [18. What the client does when its leader goes](18-client-after-a-lost-leader.md)
+- [19. What an operation costs in the client](19-client-cost.md)
+- [20. 20. Peer connections: silence, death, and the cost of idling](20-peer-connections.md)
+- [21. 21. A replica is founded once](21-founding-once.md)
+- [22. 22. Moves without state, and a ledger of changes](22-placement.md)
+- [23. A sale that never sells out](23-a-sale-that-never-sells-out.md)
+- [24. Judging a history from outside](24-judging-histories.md)
+- [25. 25. The backlog after an election](25-the-backlog-after-an-election.md)
+- [26. 26. What a slow node was sent twice](26-sent-twice.md)
+- [27. 27. Reads between writes](27-reads-between-writes.md)
+- [28. When every disk is slow](28-when-every-disk-is-slow.md)
+- [30. Bugs found](30-bugs-found.md)
+- [31. The simulator](31-the-simulator.md)
+- [32. A fair comparison with etcd](32-a-fair-shot-for-etcd.md)
+- [33. 33. State in memory, or in Pebble](33-state-in-memory-or-pebble.md)
+- [34. 34. Our own log, or Pebble as the log store](34-our-log-or-pebble.md)
+- [35. 35. Reads at the leader, or at followers](35-reads-at-leader-or-followers.md)
+- [36. 36. Fault tests that were changed after they failed](36-changed-fault-tests.md)
+- [37. 37. What the disk really does](37-the-disk-has-one-queue.md)
+- [38. Cache misses, idle threads, and waits that bought nothing](38-cache-misses-and-threads.md)
+- [40. 40. Shutting the doors](40-shutting-the-doors.md)
+- [41. 41. Backup and restore](41-backup-and-restore.md)
+- [50. 50. What the fleet showed](50-what-the-fleet-showed.md)
+- [51. 51. Transactions](51-transactions.md)
+- [52. 52. Commands that Verdict lacks](52-commands-that-verdict-lacks.md)
+- [53. 53. Settings belong to the cluster](53-settings-belong-to-the-cluster.md)
+- [54. Proving the rules, and holding the code to the proof](54-the-proof.md)
+- [55. A simulator that finds holes in rejoining](55-a-simulator-that-finds-holes-in-rejoining.md)
+- [56. A bare majority, a replaced node, and a lost tombstone](56-vouching-incarnations-and-tombstones.md)
+- [57. 57. What an operator sees and does after a power cut](57-the-operator-after-a-power-cut.md)
+- [58. 58. Four ways in which following the manual lost a write](58-four-ways-the-manual-lost-a-write.md)
+- [60. 60. Faults below TCP](60-faults-below-tcp.md)
+- [61. One view of each neighbour's health](61-one-view-of-health.md)
+- [62. 62. One overload control](62-one-overload-control.md)
+- [63. 63. Read batches that overlap](63-overlapping-read-batches.md)
+- [64. 64. Catching up in the background](64-catching-up-in-the-background.md)
+- [65. 65. Snapshots as differences](65-snapshots-as-differences.md)
+- [66. 66. How the Go client goes round a bad node](66-going-round-a-bad-node.md)
+- [67. 67. Room for answers](67-room-for-answers.md)
+- [68. 68. A pipeline that is written before it is read](68-a-pipeline-that-is-written-first.md)
+- [69. 69. A quiet fleet](69-a-quiet-fleet.md)
+- [70. 70. Admission as a safety net](70-admission-as-a-safety-net.md)
+- [71. 71. Busy is not sick](71-busy-is-not-sick.md)
+- [72. 72. Where a lost node's groups go, and how they come back](72-successors-by-load.md)
+- [73. 73. Two settings of TCP](73-tcp-settings.md)
+- [74. A replaced process that wakes](74-a-replaced-process-that-wakes.md)
+- [75. 75. The promise in a surge](75-the-promise-in-a-surge.md)
