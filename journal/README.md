@@ -15,6 +15,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A9. A cluster's name was forgotten if the node was not ready](bug-A9-a-forgotten-cluster-name.md)
 - [A10. A clean stop destroyed the replies to writes that it had executed](bug-A10-a-stop-destroyed-replies.md)
 - [A11. On a tagged connection, one group's fetch held up another group's reply](bug-A11-a-fetch-held-up-other-groups.md)
+- [A12. After the fix of A8, a failover in a surge ended in a storm of elections](bug-A12-a-sum-was-taken-for-a-sequence.md)
 - [C1. After a power cut, one large write kept a group down with every node up](bug-C1-a-large-write-before-the-barrier.md)
 - [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](bug-C2-a-dead-disk-among-full-ones.md) **open**
 - [C3. Group time that had once been ahead stayed ahead](bug-C3-group-time-stayed-ahead.md)

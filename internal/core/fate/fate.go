@@ -39,25 +39,25 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
 		}
-		answers.List[i] = answer(s.Serial, s.Room, s.ID, o, state)
+		answers.List[i] = answer(s, o, state)
 	}
 	return answers
 }
 
 // answer returns o with its response or transcript, unless that is larger than the
 // origin's room. So a small request cannot cause a large answer that nobody has counted.
-func answer(serial uint64, room int32, id outcome.ID, o outcome.Outcome, state *kv.State) message.Answer {
-	a := message.Answer{Serial: serial, Outcome: o}
+func answer(s message.Subject, o outcome.Outcome, state *kv.State) message.Answer {
+	a := message.Answer{Serial: s.Serial, Outcome: o}
 	if o.Result.Kind == outcome.Stored {
 		a.Transcript = command.Transcript(state.Response(o))
 	} else {
 		a.Transcript = state.Transcript(o)
 	}
-	if len(a.Transcript) > int(room) {
+	if len(a.Transcript) > int(s.Room) {
 		a.Transcript = nil
 	}
-	mayBeSequence := room > 0 && o.Result.Kind == outcome.Integer && o.Result.N <= command.MaxParts
-	a.Preempted = mayBeSequence && a.Transcript == nil && preempted(id, o, state)
+	hasParts := s.Sequence && o.Result.Kind == outcome.Integer && o.Result.N <= command.MaxParts
+	a.Preempted = hasParts && a.Transcript == nil && preempted(s.ID, o, state)
 	return a
 }
 

@@ -114,7 +114,7 @@ func (ws *writes) ask(p *proposal) {
 	if ws.question == nil {
 		ws.question, ws.questionRoom = &message.Question{Stream: ws.stream, Term: p.term}, 0
 	}
-	s := message.Subject{Serial: ws.next, ID: p.req.ID, Room: p.room}
+	s := message.Subject{Serial: ws.next, ID: p.req.ID, Room: p.room, Sequence: p.req.Parts != nil}
 	if p.req.Kind == request.Write {
 		s.Hash = p.req.Write.Hash()
 	}

@@ -49,7 +49,7 @@ func samples() (messages []Message) {
 		&Status{members, 1, 2, 3, 4, 5, true, true, 6, 7},
 		&Forward{1, 2, 3, []Proposal{{4, id, write, 5}}},
 		&Receipt{1, 2, 3, 4, true},
-		&Question{1, 2, []Subject{{3, id, 4, 5}}},
+		&Question{1, 2, []Subject{{3, id, 4, 5, true}}},
 		&Answers{1, 2, []Answer{{3, outcome.Outcome{
 			Status: 1, Reason: 2, Position: outcome.Position{Group: 3, Term: 4, Index: 5, Offset: 6}, Result: outcome.Result{Kind: 3, N: -7},
 		}, []byte("t"), true}}},

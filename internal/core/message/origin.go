@@ -154,6 +154,8 @@ type Subject struct {
 	ID     outcome.ID
 	Hash   command.Hash
 	Room   int32 // as in a Proposal
+
+	Sequence bool // it is the origin's own sequence; see [Answer.Preempted]
 }
 
 func (*Question) kind() kind { return kindQuestion }
@@ -166,6 +168,7 @@ func (q *Question) fields(c *codec) {
 		fixed(c, s.ID[:])
 		number(c, &s.Hash)
 		number(c, &s.Room)
+		flag(c, &s.Sequence)
 	})
 }
 
