@@ -23,7 +23,8 @@ func (t *Transport) accept() {
 	for t.ctx.Err() == nil {
 		c, err := t.listener.Accept()
 		if err == nil {
-			t.wg.Go(func() { t.serve(c.(*net.TCPConn)) })
+			leave := t.lobby.Enter(c) // here, or a flood is accepted faster than it is counted
+			t.wg.Go(func() { t.serve(c.(*net.TCPConn), leave) })
 		} else if t.ctx.Err() == nil {
 			t.warn("cannot accept on the peer port", "err", err)
 			time.Sleep(tick)
@@ -31,10 +32,9 @@ func (t *Transport) accept() {
 	}
 }
 
-func (t *Transport) serve(tcp *net.TCPConn) {
+func (t *Transport) serve(tcp *net.TCPConn, leave func()) {
 	defer tcp.Close()
 	defer context.AfterFunc(t.ctx, func() { tcp.Close() })()
-	leave := t.lobby.Enter(tcp)
 	defer leave()
 
 	tcp.SetDeadline(time.Now().Add(greetTimeout))
