@@ -9,6 +9,8 @@ No code can keep a promise about time while it is not run.
 Forty minutes after the first of them began, they wait no longer, and run anyway.
 No command, limit, load or seed has changed. Nothing is skipped, and nothing runs twice.
 
+Afterwards, `e2e` took seven of the ten minutes that Go gives a package, on a busy host. So CI now gives a package 25. No test's own limit changed; nobody else has checked this part.
+
 **What is left.** A host that becomes busy during a step still fails it.
 
 **Cost.** CI takes twelve seconds longer on a quiet machine, and up to 40 minutes on a busy host.
