@@ -100,6 +100,26 @@ func (s *Store) watch() {
 	}
 }
 
+// noteEvery is how often the log's end is noted. After a crash, damage to what was synced since can pass for a torn write.
+const noteEvery = time.Second
+
+func (s *Store) noteEnds() {
+	tick := time.NewTicker(noteEvery)
+	defer tick.Stop()
+	for failing := false; ; {
+		select {
+		case <-tick.C:
+			err := s.log.NoteEnd()
+			if err != nil && !failing {
+				s.opts.Logger.Warn("cannot note where the log ends, so damage to its end may go unnoticed", "err", err)
+			}
+			failing = err != nil
+		case <-s.closed:
+			return
+		}
+	}
+}
+
 // measureFree takes a file system that will not tell to have just enough room.
 func (s *Store) measureFree() {
 	free, err := s.opts.FS.Free(s.dir)

@@ -2,17 +2,26 @@ package store
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
+	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
 
-// logBytes returns the segments that hold anything, one after another.
-func logBytes(mem *crashfs.FS) (all []byte) {
-	for _, path := range files(mem, "log", ".wal") {
+// diskBytes returns the files that hold anything, one after another.
+func diskBytes(mem *crashfs.FS) (all []byte) {
+	for _, path := range slices.Concat(files(mem, "", ""), files(mem, "log", ""), files(mem, "snapshots", "")) {
 		mem.Edit(path, func(b []byte) []byte {
 			all = append(all, bytes.TrimRight(b, "\x00")...)
 			return b
@@ -59,12 +68,165 @@ func TestOneBlocksLengthOfZerosIsNoticedAfterACleanStop(t *testing.T) {
 	}
 }
 
+// passANote lets the store note the log's end. It must be called in a synctest bubble.
+func passANote() {
+	time.Sleep(noteEvery)
+	synctest.Wait()
+}
+
+// zeroWhatChanged clears every block of the log that has been written since before.
+func zeroWhatChanged(mem, before *crashfs.FS) {
+	for _, path := range files(mem, "log", ".wal") {
+		old, _ := vfs.ReadFile(before, path, nil)
+		mem.Edit(path, func(b []byte) []byte {
+			for at := 0; at < len(b); at += vfs.Block {
+				if block := b[at:][:vfs.Block]; at >= len(old) || !bytes.HasPrefix(old[at:], block) {
+					clear(block)
+				}
+			}
+			return b
+		})
+	}
+}
+
+func TestZerosOfAnyLengthAreNoticedAfterACleanStop(t *testing.T) {
+	s, before, mem := withEntry13(t)
+	must(t, s.Close())
+	mem = mem.PowerLoss(rand.New(rand.NewPCG(1, 1)), 0)
+	zeroWhatChanged(mem, before)
+	c := crashEverywhere(mem, 1, func() promise { return promise{} })
+	s, replicas := open(t, mem)
+	must(t, s.Close())
+	expectBlankOrWhole(t, replicas[0])
+	for _, crash := range c.cut(c.promised) {
+		expectBlankOrWhole(t, reopen(t, crash.image)[0])
+	}
+}
+
+func TestZerosOverWhatWasSyncedASecondBeforeAPowerCutAreNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem, s, state := planted(t)
+		for index := uint64(13); index < 30; index++ { // over several segments
+			before := mem.Kill()
+			write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, index, 1)})
+			passANote()
+			image := mem.PowerLoss(rand.New(rand.NewPCG(1, 1)), 0)
+			zeroWhatChanged(image, before)
+			if r := reopen(t, image)[0]; !r.State.Blank {
+				t.Fatalf("lost entry %d, yet is %s", index, summary(r))
+			}
+		}
+	})
+}
+
+// A sector that could not be read often holds zeros once it can. Either start may crash.
+func TestZerosOverTheEndOfALogThatIsSetAsideAreNoticed(t *testing.T) {
+	for _, unreadable := range []string{".wal", ".snap"} {
+		synctest.Test(t, func(t *testing.T) {
+			s, before, mem := withEntry13(t)
+			must(t, s.Close())
+			zeroWhatChanged(mem, before)
+			var fs vfs.FS = mem
+			for _, path := range append(files(mem, "log", unreadable), files(mem, "snapshots", unreadable)...) {
+				fs = unreadableFile{fs, path}
+			}
+			c := crashEverywhere(mem, 1, func() promise { return promise{} })
+			for _, fs := range []vfs.FS{fs, mem} {
+				s, _ = open(t, fs)
+				must(t, s.Close())
+			}
+			for _, crash := range c.cut(c.promised) {
+				expectBlankOrWhole(t, reopen(t, crash.image)[0])
+			}
+		})
+	}
+}
+
+// As TestCrashAtEveryPointLosesNothingDurable, but the log's end is noted all the time, and no start may report damage.
+func TestNoCrashMakesTheNoteOfTheEndFalse(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
+		mem := crashfs.New()
+		for range 4 {
+			c := crashEverywhere(mem, rng.Uint64(), func() promise { return promise{} })
+			s, replicas := open(t, mem)
+			d := newDriver(t, rng, replicas, s)
+			var noting sync.WaitGroup
+			for range 20 {
+				noting.Go(func() { s.log.NoteEnd() })
+				d.run(5)
+			}
+			noting.Wait()
+			d.settle()
+			must(t, s.Close())
+			crashes := c.cut(c.promised)
+			for _, crash := range crashes {
+				found, err := wal.Recover(crash.image, s.logDir(), func(cluster.GroupID, cluster.ReplicaID) uint64 { return 0 })
+				must(t, err)
+				if found.Damage != nil {
+					t.Fatalf("crash before %s: %v", crash.at, found.Damage)
+				}
+			}
+			mem = crashes[rng.IntN(len(crashes))].image
+		}
+	})
+}
+
+// An older release neither reads nor changes the note. It goes on with the log, or finds it harmed and begins another.
+func TestANoteThatAnOlderReleaseHasLeftDoesNoHarm(t *testing.T) {
+	const note = testDir + "/log/end"
+	mem, s, state := planted(t)
+	for index := uint64(13); index < 40; index++ {
+		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, index, 1)})
+	}
+	must(t, s.Close())
+	stale, err := vfs.ReadFile(mem, note, nil)
+	must(t, err)
+	segments := files(mem, "log", ".wal")
+	for kept := range len(segments) + 1 {
+		image := mem.Kill()
+		for _, path := range append(slices.Clone(segments[kept:]), note) {
+			must(t, image.Remove(path))
+		}
+		s, _ := open(t, image)
+		write(t, s, disk.Record{Group: 7, State: state}) // it has rejoined
+		must(t, s.Close())
+		for _, text := range [][]byte{stale, stale[:20], bytes.Repeat([]byte{1}, vfs.Block), nil} {
+			image.Edit(note, func([]byte) []byte { return text })
+			if r := reopen(t, image)[0]; r.State.Blank {
+				t.Errorf("with %d of %d segments kept, and a note of %d bytes, it is blank", kept, len(segments), len(text))
+			}
+		}
+	}
+}
+
+func TestTheLogGoesOnIfItsEndCannotBeNoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem, s, state := planted(t)
+		mem.SetHook(func(_ crashfs.Op, name string) error {
+			if filepath.Base(name) == "end" {
+				return syscall.EIO
+			}
+			return nil
+		})
+		passANote()
+		must(t, s.Trouble(time.Hour))
+		write(t, s, disk.Record{Group: 7, State: state})
+	})
+}
+
+// Nothing but the log is written before an entry is acknowledged, so the whole disk is as it was before.
 func TestZerosOverTheLastBatchAreNoticedAfterACrash(t *testing.T) {
-	_, before, mem := withEntry13(t)
-	mem = mem.Kill()
+	var before, mem *crashfs.FS
+	synctest.Test(t, func(t *testing.T) {
+		live, s, state := planted(t)
+		passANote()
+		before = live.Kill()
+		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})
+		mem = live.Kill()
+	})
 	zeroFromEntry13(mem, 0, vfs.Block)
-	if !bytes.Equal(logBytes(mem), logBytes(before)) {
-		t.Fatal("the log differs from one that never got the entry, so a start could tell")
+	if !bytes.Equal(diskBytes(mem), diskBytes(before)) {
+		t.Fatal("the disk differs from one that never got the entry, so a start could tell")
 	}
 	expectBlankOrWhole(mark.OpenBug(t, "S14", "lost an entry"), reopen(t, mem)[0])
 }

@@ -11,8 +11,9 @@ import (
 // This file sets a log aside, so that a later start can read it again. Its segments
 // stay where they are, and the next log begins after them. See [Head.Aside].
 
-// markSuffix names an empty file, which says that the log that ends with its number has been
+// markSuffix names a file which says that the log that ends with its number has been
 // followed by another. Without it, the old log would pass for the present one if that were lost.
+// It holds the old log's [endNote], or is empty.
 const markSuffix = ".aside"
 
 // Last returns a number that no segment exceeds and that is above every mark, or zero if there are neither.
@@ -44,6 +45,12 @@ func (r *Recovery) mark(last uint64) error {
 	if last == 0 || last < r.afterMarks() {
 		return nil
 	}
+	if r.noted.segment != 0 {
+		if err := r.fs.Rename(r.endPath(), r.numbered(last, markSuffix)); err != nil {
+			return err
+		}
+		return r.fs.SyncDir(r.dir)
+	}
 	file, err := r.fs.Create(r.numbered(last, markSuffix))
 	if err != nil {
 		return err
@@ -62,8 +69,18 @@ func (r *Recovery) Aside(last uint64) (*Recovery, error) {
 			numbers = append(numbers, s.number)
 		}
 	}
-	earlier, _ := slices.BinarySearch(r.marks, last)
-	return r.recover(numbers, r.marks[:earlier], r.covered)
+	noted := r.noted // if the start that set the log aside died before it made its mark
+	earlier, marked := slices.BinarySearch(r.marks, last)
+	if marked {
+		var err error
+		if noted, err = r.readEnd(r.numbered(last, markSuffix)); err != nil {
+			return nil, err
+		}
+	}
+	if noted.oldest > last {
+		noted = endNote{} // it is of a later log
+	}
+	return r.recover(numbers, r.marks[:earlier], noted, r.covered)
 }
 
 // setsAside reports whether groups set aside the very log that r has found.

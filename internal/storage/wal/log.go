@@ -36,7 +36,8 @@ var ErrClosed = errors.New("log is closed")
 
 // A Log takes records from any goroutine, and leaves all work on them to its writer.
 type Log struct {
-	opts Options
+	opts   Options
+	folder folder
 
 	mu       sync.Mutex
 	progress sync.Cond // durable has risen, or err is set
@@ -44,6 +45,10 @@ type Log struct {
 	issued   disk.Ticket
 	dropping bool // a record was dropped, so all later ones must be
 	closing  bool
+	end      endNote // of the last durable batch that has records
+
+	noting sync.Mutex // held while the note of the end is written
+	noted  endNote
 
 	durable   atomic.Uint64
 	err       atomic.Pointer[error] // set once
@@ -162,7 +167,7 @@ func (l *Log) Close() error {
 	if err := l.Err(); err != ErrClosed {
 		return err
 	}
-	return nil
+	return l.noteEnd()
 }
 
 // take empties the queue, and gives it the memory of spent.
@@ -174,11 +179,12 @@ func (l *Log) take(spent []step) (steps []step, closing bool) {
 	return steps, l.closing
 }
 
-// advance makes n more tickets durable, unless the log has failed meanwhile.
-func (l *Log) advance(n int) error {
+// advance makes n more tickets durable, unless the log has failed meanwhile. The log now reaches end.
+func (l *Log) advance(n int, end endNote) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.Err() == nil {
+		l.end = end
 		l.durable.Add(uint64(n))
 		l.progress.Broadcast()
 	}

@@ -30,6 +30,7 @@ type Recovery struct {
 	marks   []uint64 // the last segments of logs that others have followed, in order
 	oldest  uint64
 	end     position // where the next intact batch should be
+	noted   endNote
 }
 
 type position struct {
@@ -54,11 +55,15 @@ func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.recover(numbers, marks, covered)
+	noted, err := f.readEnd(f.endPath())
+	if err != nil {
+		return nil, err
+	}
+	return f.recover(numbers, marks, noted, covered)
 }
 
-func (f folder) recover(numbers, marks []uint64, covered Covered) (*Recovery, error) {
-	r := &Recovery{folder: f, covered: covered, marks: marks}
+func (f folder) recover(numbers, marks []uint64, noted endNote, covered Covered) (*Recovery, error) {
+	r := &Recovery{folder: f, covered: covered, marks: marks, noted: noted}
 	s, err := r.survey(numbers)
 	if err != nil {
 		return nil, err
@@ -74,6 +79,7 @@ func (f folder) recover(numbers, marks []uint64, covered Covered) (*Recovery, er
 		r.damaged("was followed by another log, which is missing", r.afterMarks()-1)
 	}
 	r.salt = s.saltOf(r.end.segment)
+	r.checkEnd()
 	r.noteUnreadable()
 	return r, nil
 }

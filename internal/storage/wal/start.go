@@ -12,7 +12,7 @@ import (
 //
 // If it gives a Head the Aside [Recovery.Last], the log is written afresh, and the old one is kept as it is.
 func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, error) {
-	l := &Log{opts: o, kick: make(chan struct{}, 1), done: make(chan struct{})}
+	l := &Log{opts: o, folder: r.folder, kick: make(chan struct{}, 1), done: make(chan struct{})}
 	l.progress.L = &l.mu
 	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest}
 	w.supply = &supply{folder: r.folder, budget: o.Budget, ready: make(chan delivery, 1)}
@@ -130,7 +130,7 @@ func (r *Recovery) startAfresh(w *writer) (err error) {
 		w.sealed = append(w.sealed, segment{s.number, s.fileSize})
 	}
 	number := uint64(1)
-	if last := r.Last(); last > 0 {
+	if last := max(r.Last(), r.noted.segment); last > 0 {
 		number = last + 2
 	}
 	if r.Empty {

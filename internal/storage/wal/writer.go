@@ -27,6 +27,7 @@ type writer struct {
 	aside   []segment // no longer part of the log, but kept for a [Head.Aside]
 	current openSegment
 	oldest  uint64
+	end     endNote
 	keepAll bool // the log is being rewritten, and the old one must outlast that
 
 	batch   []byte // the start of a vfs.Buffer
@@ -170,7 +171,10 @@ func (w *writer) commit(tickets int) error {
 		w.dropUnneeded()
 		w.log.opts.Changed(w.view())
 	}
-	if err := w.log.advance(tickets); err != nil {
+	if len(w.batch) > headerSize { // nothing is lost with an empty batch
+		w.end = endNote{w.salt, w.oldest, position{w.current.number, w.current.size}}
+	}
+	if err := w.log.advance(tickets, w.end); err != nil {
 		return err
 	}
 	w.log.opts.Synced(size, time.Since(start))
