@@ -14,4 +14,4 @@ The plan now names the nodes whose files a restart may bring back, as only `stat
 **Tests.** TestReplicasThatWereSetAsideDoNotReviveAGroupThatIsRecovered and TestAClaimIsRefusedByAReplicaThatIsNoLongerSetAside.
 
 **Checked** by someone who did not write the fix: its test on real nodes fails if the files are not given up. A restart before and after the claim was only read.
-Not tried: nodes whose `log` folder is unmounted during the recovery and mounted later. They set nothing aside, and should be like those of L3.
+Nodes whose `log` folder is unmounted during the recovery set nothing aside. That was [S15](bug-S15-unmounted-logs-revived-a-group.md).

@@ -38,7 +38,7 @@ type claimCall struct {
 	Index     uint64   // the most that any replica had applied
 	Abandoned []uint64 // the nonces of the claims that this one may replace
 
-	SetAside []cluster.NodeID // whose replicas the plan found blank, with their files kept
+	SetAside []cluster.NodeID // whose replicas the plan found blank or absent
 }
 
 type recoverCall struct {
@@ -47,6 +47,12 @@ type recoverCall struct {
 	Planner cluster.Node     // which may be at another address than the map says
 	Time    int64            // that the clocks have agreed on, in Unix milliseconds
 	Latest  int64            // the latest group time that any replica has seen
+}
+
+// others returns the nodes, other than the source, that must take the claim.
+func (c recoverCall) others() []cluster.NodeID {
+	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Holders, c.SetAside))))
+	return slices.DeleteFunc(nodes, func(n cluster.NodeID) bool { return n == c.Source })
 }
 
 // recoverReplica makes this node's replica its group's only voter. The controller
@@ -63,9 +69,7 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	defer s.claims.end(c.Group)
 	s.log.Warn("recovering a group from this replica alone; writes that it lacks are lost", "group", c.Group, "index", c.Index)
 
-	others := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Holders, c.SetAside))))
-	others = slices.DeleteFunc(others, func(n cluster.NodeID) bool { return n == s.self })
-	_, errs := each(others, func(node cluster.NodeID) (none, error) {
+	_, errs := each(c.others(), func(node cluster.NodeID) (none, error) {
 		n, _ := s.cached().Node(node)
 		if node == c.Planner.ID {
 			n.Peer = c.Planner.Peer
@@ -92,7 +96,8 @@ func (s *server) takeClaim(_ context.Context, c claimCall) (none, error) {
 		return none{}, err
 	}
 	own := s.node.Replica(c.Group)
-	if slices.Contains(c.SetAside, s.self) && own.Applied > 0 && !own.Doubt.Blank {
+	blank := own.Applied == 0 || own.Doubt.Blank
+	if slices.Contains(c.SetAside, s.self) && !blank {
 		return none{}, errors.New("its replica has got its files back; see 'verdict status'")
 	}
 	if err := s.claims.take(c, own); err != nil {
@@ -101,6 +106,11 @@ func (s *server) takeClaim(_ context.Context, c claimCall) (none, error) {
 	// The plan counts on this replica staying blank. With its log back it could revive the old group.
 	if err := s.store.GiveUpAside(c.Group); err != nil {
 		return none{}, fmt.Errorf("it cannot give up the files that it has set aside, so restart it, or stop it: %w", err)
+	}
+	if blank {
+		if err := s.store.GiveUpOtherLogs(c.Group); err != nil {
+			return none{}, fmt.Errorf("it cannot note that its replica is given up, so restart it, or stop it: %w", err)
+		}
 	}
 	if err := s.node.Trouble(); err != nil && !errors.Is(err, store.ErrFull) {
 		go s.saveClaims()

@@ -40,6 +40,20 @@ func (v View) addRecoveries(report Report) {
 	}
 }
 
+// blankNodes returns the nodes that have answered with a blank replica of g, or with none though they are members.
+// Their logs may be intact, and only set aside or not mounted.
+func (v View) blankNodes(g cluster.GroupID) []cluster.NodeID {
+	seen := v.Group(g)
+	nodes := slices.Concat(seen.setAside, seen.blank)
+	for _, member := range seen.Members.List {
+		if report, up := v.Report(member.Node); up && report.replica(g).ID == 0 {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
 // Abandon takes an operator's word that node is stopped for good, so that its claims bar nothing.
 func (v View) Abandon(node cluster.NodeID) {
 	for _, g := range v.groups {

@@ -23,7 +23,8 @@ type recovery struct {
 	owners    []owner                     // of all snapshot files
 	snapshots map[cluster.GroupID]*loaded // of each group's newest replica
 	found     *wal.Recovery
-	aside     map[uint64]*asideLog // by their last segments
+	aside     map[uint64]*asideLog       // by their last segments
+	unheard   map[cluster.GroupID]string // the part of givenUpFile that this log does not know of
 }
 
 func (s *Store) recover() ([]Replica, error) {
@@ -48,6 +49,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err := r.checkNeeds(); err != nil {
 		return nil, err
 	}
+	if err := r.loadGivenUp(); err != nil {
+		return nil, err
+	}
 	damage := r.found.Damage
 	if damage == nil && r.found.Empty && len(r.owners) > 0 {
 		damage = fmt.Errorf("%s holds no log", r.logDir())
@@ -65,7 +69,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		f := groups[id]
-		replicas = append(replicas, r.reconcile(id, &f, damage != nil))
+		replica := r.reconcile(id, &f, damage != nil)
+		r.applyGivenUp(&replica, &f)
+		replicas = append(replicas, replica)
 		groups[id] = f
 	}
 	if err := r.listNeeds(groups); err != nil {
@@ -79,7 +85,10 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = r.removeUnused()
+	err = r.addUnheardTokens()
+	if err == nil {
+		err = r.removeUnused()
+	}
 	if err == nil {
 		err = r.bringBack(replicas, returns)
 	}

@@ -4,8 +4,10 @@
 //	log/<number>.wal                 the log of all groups (package wal)
 //	log/<number>.aside               says that a newer log follows one that was set aside
 //	log/end                          says how far the log has been durable
+//	log/knows-<token>                says that this log knows of those lines of given-up
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
+//	given-up                         the groups whose replicas are blank in any other log
 //	<name>                           small files, such as the node's identity
 //
 // A snapshot takes effect in three durable steps. The records that were queued
@@ -63,6 +65,7 @@ type Store struct {
 	shelf   *shelf
 	planner planner
 	pacer   *pacer
+	givenUp givenUp
 	wake    atomic.Pointer[func()]
 
 	meters

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// restartAfter stops node i, has change work on its folder, and starts it again.
+func (r *rig) restartAfter(i int, change func(data string)) {
+	r.stops[i]()
+	change(r.cfgs[i].Data)
+	r.start(i)
+	r.until(func() bool { return r.tell(i, "report", nil) == nil })
+}
+
+// Two of three nodes run without some of their volumes while the operator accepts the loss. No node is missing,
+// so none is to be emptied. The volumes are back before the two have heard of the new history.
+func TestLogsThatWereNotMountedDoNotReviveAGroupThatIsRecovered(t *testing.T) {
+	for name, folders := range map[string][]string{"log": {"log"}, "log and snapshots": {"log", "snapshots"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3)
+			r.must(r.init(0))
+			reportsOf := func(nodes ...int) (reports []placement.Report) {
+				for _, i := range nodes {
+					reports = append(reports, ask[report](r, i, "report", nil).Report)
+				}
+				return reports
+			}
+			for i := range r.cfgs {
+				r.until(func() bool { return len(reportsOf(i)[0].Replicas) == 3 })
+			}
+			for _, stop := range r.stops {
+				stop()
+			}
+			for _, i := range []int{1, 2} {
+				r.restartAfter(i, func(data string) {
+					for _, folder := range folders {
+						r.must(os.Rename(filepath.Join(data, folder), filepath.Join(data, folder+".away")))
+					}
+				})
+			}
+			r.restartAfter(0, func(string) {})
+
+			m := ask[*cluster.Map](r, 0, "map", nil)
+			o := placement.Outages(m, placement.See(m, reportsOf(0, 1, 2)))[0]
+			if o.Remedy != placement.AcceptLoss {
+				t.Fatalf("group %d needs %s", o.Group, o.Remedy)
+			}
+			claim := claimCall{placement.Claim{Group: o.Group, Source: m.Nodes[0].ID, Nonce: 1, Term: o.Term}, o.Index, nil, o.SetAside}
+			for _, id := range (recoverCall{claimCall: claim, Holders: o.Holders}).others() {
+				r.must(r.tell(int(id-m.Nodes[0].ID), "claim", claim))
+			}
+			r.stops[0]() // the source may now recover the group, and take writes
+
+			for _, i := range []int{1, 2} {
+				r.stops[i]()
+			}
+			for _, i := range []int{1, 2} {
+				r.restartAfter(i, func(data string) {
+					for _, folder := range folders {
+						r.must(os.RemoveAll(filepath.Join(data, folder)))
+						r.must(os.Rename(filepath.Join(data, folder+".away"), filepath.Join(data, folder)))
+					}
+				})
+			}
+			for _, later := range placement.Outages(m, placement.See(m, reportsOf(1, 2))) {
+				if recovered := later.Group == o.Group; later.Lossless() == recovered {
+					t.Errorf("group %d, of which %d was recovered, needs %s", later.Group, o.Group, later.Remedy)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/wal"
+)
+
+// This file keeps a replica blank if a log comes back that was not mounted while the replica was given up.
+//
+// A small file beside the log's folder names a random token for each such group. The log that was
+// in use has an empty file named for that token. A start on a log without it makes the group's
+// replica blank, and only then adds the file. So each log is affected once, and the one in use never.
+
+const (
+	givenUpFile = "given-up"
+	tokenPrefix = "knows-"
+)
+
+type givenUp struct {
+	mu      sync.Mutex
+	token   string // of this run, once the log has its file
+	tokens  map[cluster.GroupID]string
+	changes uint64 // to tokens
+
+	saving sync.Mutex // held while givenUpFile changes
+	saved  uint64     // the changes that it holds
+}
+
+// GiveUpOtherLogs sees to it that g's replica is blank in any log but the present one,
+// such as one whose volume is not mounted. It waits for the disk. Many groups share one write.
+func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
+	u := &s.givenUp
+	if err := s.addGivenUp(g); err != nil {
+		return err
+	}
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	u.mu.Lock()
+	text, err := json.Marshal(u.tokens)
+	changes := u.changes
+	u.mu.Unlock()
+	if err != nil || changes == u.saved {
+		return err
+	}
+	if err := s.WriteFile(givenUpFile, text); err != nil {
+		return err
+	}
+	u.saved = changes
+	return nil
+}
+
+func (s *Store) addGivenUp(g cluster.GroupID) error {
+	u := &s.givenUp
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.token == "" {
+		token := rand.Text()
+		if err := s.addToken(token); err != nil {
+			return err
+		}
+		u.token = token
+	}
+	u.tokens[g] = u.token
+	u.changes++
+	return nil
+}
+
+func (s *Store) addToken(token string) error {
+	file, err := s.opts.FS.Create(filepath.Join(s.logDir(), tokenPrefix+token))
+	if err != nil {
+		return err
+	}
+	if err := file.Close(); err != nil {
+		return err
+	}
+	return s.opts.FS.SyncDir(s.logDir())
+}
+
+// loadGivenUp finds the groups that were given up while another log was in use.
+// It takes a file that is damaged for an empty one, as part of a lost disk.
+func (r *recovery) loadGivenUp() error {
+	r.givenUp.tokens, r.unheard = map[cluster.GroupID]string{}, map[cluster.GroupID]string{}
+	text, err := r.ReadFile(givenUpFile)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, &r.givenUp.tokens); err != nil {
+		return err
+	}
+	names, err := r.opts.FS.List(r.logDir())
+	for g, token := range r.givenUp.tokens {
+		if !slices.Contains(names, tokenPrefix+token) {
+			r.unheard[g] = token
+		}
+	}
+	return err
+}
+
+// applyGivenUp makes replica and f blank, if their group was given up while another log was in use.
+func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
+	if r.unheard[replica.Group] == "" || f.Head.State.Removed {
+		return
+	}
+	r.opts.Logger.Warn("this log was away during a recovery that accepted loss, so its replica counts as empty", "group", replica.Group)
+	f.Head.State.Blank, f.Head.Aside = true, 0
+	replica.State = f.Head.State
+}
+
+// addUnheardTokens must wait until the log durably holds what applyGivenUp has done.
+func (r *recovery) addUnheardTokens() error {
+	added := map[string]bool{}
+	for _, token := range r.unheard {
+		if !added[token] {
+			if err := r.addToken(token); err != nil {
+				return err
+			}
+		}
+		added[token] = true
+	}
+	return nil
+}
