@@ -29,7 +29,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		if r.Term == 0 && o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled {
 			o = outcome.Outcome{Status: outcome.Open} // a later term may yet take it
 		}
-		g.finish(now, r, o)
+		g.conclude(now, t.Node, r, o)
 	case o.Status == outcome.Open:
 		// The attempt may be lost or only late, so it can be neither awaited nor
 		// called dead. Under one ID, a second attempt is safe beside it. But no node
@@ -48,7 +48,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		if o.Status == outcome.Ahead && r.state == fenced && t.serial == r.attempt {
 			r.state = unopened // its only attempt was not executed
 		}
-		g.finish(now, r, o)
+		g.conclude(now, t.Node, r, o)
 	}
 	g.ask()
 }
@@ -103,9 +103,18 @@ func (g *Group[T]) Served(now Time, t Ticket) {
 
 func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outcome.Outcome) {
 	if p := g.route.peer(node); p != nil {
-		p.leaderless, p.crowded = false, 0
+		p.leaderless = false
 	}
 	g.progress = now
+	g.conclude(now, node, r, o)
+}
+
+// conclude finishes r with node's last word on it, and gives its place to another. A node
+// may know such an answer without a leader, so only [Group.succeed] takes it for progress.
+func (g *Group[T]) conclude(now Time, node cluster.NodeID, r *Request[T], o outcome.Outcome) {
+	if p := g.route.peer(node); p != nil {
+		p.crowded = 0
+	}
 	g.finish(now, r, o)
 	g.makeRoom(now)
 }
@@ -166,6 +175,7 @@ func (g *Group[T]) Rejected(now Time, t Ticket) {
 	}
 	g.recall(r)
 	g.giveUp(now, r)
+	g.makeRoom(now)
 }
 
 // Replicas reports which nodes have the group's replicas.
