@@ -87,7 +87,7 @@ type Group[T any] struct {
 	held      held
 
 	due      Time // of the next Tick
-	alarm    Time // no parking, or hasty request's deadline, ends before this
+	alarm    Time // no parking, blocking, or hasty request's deadline, ends before this
 	horizon  Time // no pending request's deadline is later
 	progress Time // when the group last committed a write or served a read
 	elected  Time // when it last heard of a new leader

@@ -145,6 +145,11 @@ func (g *Group[T]) awaitsLeader(now Time, p *peer) bool {
 	return noLeader && p.usable() && p.out+p.orphans >= window.Least
 }
 
+// longestHold is how long an impatient client keeps a request that no node takes.
+func (g *Group[T]) longestHold() time.Duration {
+	return max(g.cfg.ElectionTimeout, shortestTimeout) * 3 / 2
+}
+
 // waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,
 // a write is known not to have been applied, where a timeout would leave it in doubt.
 func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
@@ -152,7 +157,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	if g.lastingOverload(now) && waited > lastingWait || g.cfg.Impatient && waited > surgeWait && g.surging(now) {
 		return true
 	}
-	if g.cfg.Impatient && waited > max(g.cfg.ElectionTimeout, shortestTimeout)*3/2 {
+	if g.cfg.Impatient && waited > g.longestHold() {
 		return true
 	}
 	// A node may need an election timeout to take a request and serve it.

@@ -30,7 +30,17 @@ func (g *Group[T]) block(now Time, r *Request[T]) {
 		r.refusal = outcome.NoLeader // should it end here
 	}
 	g.blocked++
+	g.alarm = min(g.alarm, g.blockEnds(r))
 	g.wakeBy(max(g.search.due, now+resolution))
+}
+
+// blockEnds returns when r, if it is still blocked, has its verdict from the client itself.
+// Only one request a round is sent, so most would otherwise wait until their deadlines.
+func (g *Group[T]) blockEnds(r *Request[T]) Time {
+	if g.cfg.Impatient && r.Once && r.Unapplied() {
+		return r.Started + g.longestHold()
+	}
+	return never
 }
 
 // stallTime returns for how long the group may serve nothing before a search begins.

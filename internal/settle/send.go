@@ -47,8 +47,11 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 		g.hold(r)
 		return
 	}
-	wantsVerdict := r.Once && r.Attempts == 0 && !p.Silent // and a refusal is one
-	if p.usable() || wantsVerdict {
+	wantsVerdict := r.Once && r.Attempts == 0 // and a refusal is one
+	if wantsVerdict && p.Silent {
+		p = cmp.Or(g.route.nth(0, func(p *peer) bool { return !p.Silent }), p)
+	}
+	if p.usable() || wantsVerdict && !p.Silent {
 		g.send(now, r, p)
 	} else {
 		g.block(now, r)

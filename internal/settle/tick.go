@@ -66,7 +66,12 @@ func (g *Group[T]) review(now Time) {
 			g.alarm = min(g.alarm, r.Deadline)
 		}
 		switch {
-		case r.held || r.blocked:
+		case r.held:
+		case r.blocked && now >= g.blockEnds(r):
+			r.Shed = true
+			g.giveUp(now, r)
+		case r.blocked:
+			g.alarm = min(g.alarm, g.blockEnds(r))
 		case r.at == 0 && r.state == unopened && r.refusal == outcome.Overloaded && g.expired(now, r):
 			g.giveUp(now, r)
 		case r.at == 0 && now >= r.until:

@@ -1,0 +1,56 @@
+package settle
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// withoutMajority returns a story in which n1 is dead, and n2 and n3 have refused a write for want of a leader.
+func withoutMajority(t *testing.T) *story {
+	s := newStory(t)
+	s.frozen[1] = true
+	reading := s.submit('a', read)
+	s.wait(electionTimeout / 4)
+	s.Abandon(s.now, reading)
+	s.wait(10 * electionTimeout)
+	for range 2 {
+		s.submit('b', once)
+		s.Answer(s.now, s.latestAttempt("b"), noLeader, 0)
+	}
+	s.lines = nil
+	return s
+}
+
+func TestAWriteWithOnceAsksANodeThatAnswersThoughAllHaveFailed(t *testing.T) {
+	s := withoutMajority(t)
+	for range 100 {
+		s.submit('c', once)
+	}
+	toDead := slices.ContainsFunc(s.lines, func(l string) bool { return strings.HasPrefix(l, "n1 REQ") })
+	if sent := s.count("REQ c"); sent != 100 || toDead {
+		t.Errorf("%d of 100 were sent; any to the dead node: %v", sent, toDead)
+	}
+}
+
+func TestByDefaultAWriteWithOnceThatNoNodeCanBeSentEndsWithinTwoTimeouts(t *testing.T) {
+	for _, impatient := range []bool{true, false} {
+		s := newStory(t)
+		s.cfg.Impatient = impatient
+		s.frozen = [4]bool{true, true, true, true}
+		for node := range s.links {
+			s.links[node].Broken = true
+		}
+		s.wait(electionTimeout)
+		s.submit('a', settled)
+		s.submit('b', once)
+		s.submit('c', Request[byte]{Kind: Write, Once: true})
+		s.wait(electionTimeout)
+		s.expect()
+		if s.wait(electionTimeout); impatient {
+			s.expect("b is not-applied no-leader")
+		} else {
+			s.expect()
+		}
+	}
+}

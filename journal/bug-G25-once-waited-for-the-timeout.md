@@ -1,0 +1,13 @@
+# G25. While a group had no leader, writes with `Once` were silent until their `Timeout`
+
+**How it showed.** Three of five nodes were killed. Of 1,000 writes with `Once`, started a millisecond apart, 839 heard nothing for their whole `Timeout` of 4 s, though the client had never sent them. The guide says that `Once` does not wait for a group that serves nothing.
+
+**Cause.** If every node has failed, such a write is still sent, to get its refusal. But the client looked at one node only, and if that one was dead it blocked the write. So it did with a write whose attempt could not be sent. Only one blocked request is tried in 25 ms.
+
+**Fix.** The write goes to any node that is not silent. If it is blocked all the same, it ends as `NotApplied` after one and a half election timeouts, like a write that waits for room (G13). With `Patient` it goes on waiting. In two more runs, all 2,000 such writes of each had their verdicts within half a second.
+
+A write without `Once` is still tried until its `Timeout` while there is no leader: all 1,000 ended as `NotApplied` after 4 s. `Options.Patient` and the guide say so, and the promise of two timeouts counts from a new leader.
+
+**Cost.** If the client reaches no node for 300 ms, its writes with `Once` end, where some would have committed later.
+
+**Tests.** TestAWriteWithOnceAsksANodeThatAnswersThoughAllHaveFailed, TestByDefaultAWriteWithOnceThatNoNodeCanBeSentEndsWithinTwoTimeouts.
