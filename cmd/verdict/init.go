@@ -53,4 +53,5 @@ func addFoundingFlags(cmd *cobra.Command, req *server.InitRequest) {
 func printFounded(w io.Writer, m *cluster.Map) {
 	fmt.Fprintf(w, "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
 	fmt.Fprintln(w, "settings:", settingsLine(m.Settings))
+	fmt.Fprintf(w, "From now on, give '--cluster %s' to every node that has --join, so that it joins no other cluster.\n", m.Cluster)
 }

@@ -27,6 +27,7 @@ A node with an empty data folder waits for 'verdict init', or joins the cluster
 of the nodes in --join. If that cluster lists a node of the same name, it takes
 that node's place, at any address, and gets its data back from the others. A node
 that has been removed or replaced exits with status 5, and need not be started again.
+Give --cluster with --join, since an address may have gone to another cluster.
 
 The flags marked "for a founding" give 'verdict init' the cluster's first settings.
 After that a node ignores them, and warns if they differ; see 'verdict config'.
@@ -38,7 +39,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
   verdict init
 
   verdict serve --name n6 --data d6 --addr 127.0.0.1:7406 --peer 127.0.0.1:7506 \
-      --admin 127.0.0.1:7606 --join 127.0.0.1:7500`,
+      --admin 127.0.0.1:7606 --join 127.0.0.1:7500 --cluster raj3syl6h22b`,
 		Args:    cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return fromEnvAndFile(cmd.Flags()) },
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -76,6 +77,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 	f.StringVar(&cfg.AdvertiseAddr, "advertise-addr", "", "`address` at which clients reach this node, if not --addr")
 	f.StringVar(&cfg.AdvertisePeer, "advertise-peer", "", "`address` at which other nodes reach this one, if not --peer")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some nodes of the cluster")
+	f.StringVar(&cfg.Cluster, "cluster", "", "the cluster's `name`, as init and status print it; an empty node then joins no other")
 	f.StringVar(&cfg.Zone, "zone", "", "the node's rack or zone; a group's replicas are spread over these")
 	addSettingFlags(f, "for a founding: ")
 	f.DurationVar(&cfg.MinElectionTimeout, "min-election-timeout", 0, "lengthen this node's election timeout to this, if the cluster's is too short to elect a leader")

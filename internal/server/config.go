@@ -20,6 +20,7 @@ type Config struct {
 	Addr, Peer, Admin            string
 	AdvertiseAddr, AdvertisePeer string
 	Join                         []string
+	Cluster                      string // the only one that the node joins; empty for any
 
 	// Settings holds the flags that were given for the cluster's settings. They
 	// count only towards a founding.
@@ -47,6 +48,8 @@ func (c Config) check() error {
 		return fmt.Errorf("--name %q: %s", c.Name, nameRule)
 	case c.Zone != "" && !validName.MatchString(c.Zone):
 		return fmt.Errorf("--zone %q: %s", c.Zone, nameRule)
+	case c.Cluster != "" && !validName.MatchString(c.Cluster):
+		return fmt.Errorf("--cluster %q: give the name that 'verdict status' prints", c.Cluster)
 	case c.Data == "":
 		return errors.New("--data must name a folder")
 	case c.MemoryLimit != 0 && c.MemoryLimit < minMemoryLimit:

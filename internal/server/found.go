@@ -177,7 +177,7 @@ func (s *server) charterFor(ctx context.Context, nodes []description, req InitRe
 		return drawUp(nodes, req)
 	}
 	first := members[0]
-	errTaken := fmt.Errorf("%s already belongs to cluster %s, and a cluster is founded only once; to add or bring back a node, start it with --join", first.Node.Name, first.Cluster)
+	errTaken := fmt.Errorf("%s already belongs to cluster %s, and a cluster is founded only once; to add or bring back a node, start it with --join and --cluster", first.Node.Name, first.Cluster)
 	if len(members) == len(nodes) {
 		return nil, errTaken
 	}

@@ -3,13 +3,14 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 )
 
 var errHintsDisagree = errors.New("the addresses in --join belong to different clusters; correct --join")
 
-// hintClusters is the cluster that each address in --join has last named. An empty node has
-// no other way to tell its own from a stranger that has taken over one of those addresses.
+// hintClusters is the cluster that each address in --join has last named. Without --cluster, an empty
+// node has no other way to tell its own from a stranger that has taken over one of those addresses.
 type hintClusters struct {
 	mu      sync.Mutex
 	named   map[string]string // by address; empty if it has no cluster, or has never answered
@@ -56,7 +57,7 @@ func (h *hintClusters) check(cluster string) error {
 	return errHintsDisagree
 }
 
-// askIfOurs applies at addr, if that is in the cluster that most of --join are in.
+// askIfOurs applies at addr, if that is in --cluster, or else in the cluster that most of --join are in.
 func (s *server) askIfOurs(ctx context.Context, addr string, hints *hintClusters) (admission, error) {
 	d, err := call[description](ctx, s, askTimeout, addr, "describe", nil)
 	hints.note(addr, d.Cluster, err == nil)
@@ -65,10 +66,19 @@ func (s *server) askIfOurs(ctx context.Context, addr string, hints *hintClusters
 	} else if d.Cluster == "" {
 		return admission{}, errNoCluster
 	}
-	if err := hints.check(d.Cluster); errors.Is(err, errHintsDisagree) {
+	if s.cfg.Cluster == "" {
+		err = hints.check(d.Cluster)
+	} else if d.Cluster != s.cfg.Cluster {
+		return admission{Wait: fmt.Sprintf("%s and --cluster name different clusters, %s and %s; correct --join or --cluster", addr, d.Cluster, s.cfg.Cluster)}, nil
+	}
+	if errors.Is(err, errHintsDisagree) {
 		return admission{Wait: err.Error()}, nil
 	} else if err != nil {
 		return admission{}, err
 	}
-	return s.askToJoin(ctx, addr)
+	a, err := s.askToJoin(ctx, addr)
+	if a.Map != nil && a.Map.Cluster != d.Cluster {
+		return admission{}, errors.New("the address has just gone to another cluster")
+	}
+	return a, err
 }

@@ -58,14 +58,14 @@ func (s *server) loadRecord() error {
 	case errors.Is(err, fs.ErrNotExist) && errors.Is(spareErr, fs.ErrNotExist):
 		r = record{Folder: rand.Text()}
 	case err != nil && spareErr != nil:
-		return fmt.Errorf("%s does not say whose it is (%w); move it aside, and start the node with --join", s.cfg.Data, err)
+		return fmt.Errorf("%s does not say whose it is (%w); move it aside, and start the node with --join and --cluster", s.cfg.Data, err)
 	case err != nil:
 		s.log.Warn("starting from an older map", "err", err)
 		r = spare
 	}
 	switch {
 	case r.Map == nil && len(s.saved) > 0:
-		return fmt.Errorf("%s holds replicas but does not say whose; move it aside, and start the node with --join", s.cfg.Data)
+		return fmt.Errorf("%s holds replicas but does not say whose; move it aside, and start the node with --join and --cluster", s.cfg.Data)
 	case r.Map != nil && r.Name != s.cfg.Name:
 		return fmt.Errorf("%s belongs to node %s of cluster %s, not to %s; correct --name or --data", s.cfg.Data, r.Name, r.Map.Cluster, s.cfg.Name)
 	case r.Map != nil && r.removed():
@@ -118,7 +118,7 @@ func (r *record) removed() bool {
 var ErrRemoved = errors.New("has been removed from its cluster")
 
 func (s *server) errRemoved() error {
-	return fmt.Errorf("%s %w; to add it again, empty %s and start it with --join", s.cfg.Name, ErrRemoved, s.cfg.Data)
+	return fmt.Errorf("%s %w; to add it again, empty %s and start it with --join and --cluster", s.cfg.Name, ErrRemoved, s.cfg.Data)
 }
 
 // admit makes an empty node the member that the map lists under its name. If the
@@ -136,7 +136,7 @@ func (s *server) admit(a admission) error {
 	case r.Map != nil:
 		return fmt.Errorf("%s already belongs to cluster %s", r.Name, r.Map.Cluster)
 	case !listed:
-		return fmt.Errorf("%s is not a founder of this cluster; start it with --join instead", s.cfg.Name)
+		return fmt.Errorf("%s is not a founder of this cluster; start it with --join and --cluster instead", s.cfg.Name)
 	case s.stopping.Load():
 		return fmt.Errorf("%s is stopping", s.cfg.Name)
 	}

@@ -125,6 +125,23 @@ func TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn(t *testing.T) {
 	}
 }
 
+func TestAnEmptyNodeJoinsOnlyTheClusterThatItIsGiven(t *testing.T) {
+	ours, theirs := emptyBesideAStranger(t)
+	name := ask[description](ours, 0, "describe", nil).Cluster
+	ours.cfgs[2].Cluster = name
+	if joined := ours.joinThrough(theirs.cfgs[0].Peer, theirs.cfgs[1].Peer); joined != "" {
+		t.Fatalf("with only strangers to ask, it has joined %s", joined)
+	}
+
+	ours.cfgs[2].Join = append(ours.cfgs[2].Join, ours.cfgs[0].Peer)
+	ours.start(2)
+	ours.awaitMember(2)
+	if ask[description](ours, 2, "describe", nil).Cluster != name {
+		t.Error("it has joined the stranger's cluster")
+	}
+}
+
+// The node has no --cluster.
 func TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown(t *testing.T) {
 	open := mark.OpenBug(t, "X12", "joined the stranger")
 	ours, theirs := emptyBesideAStranger(t)
