@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
@@ -51,7 +52,7 @@ type File struct {
 	starts []int64 // of each group
 }
 
-// Open reads a backup from end to end, and fails if any byte is wrong, missing or extra.
+// Open reads a backup from end to end, and fails if any byte is wrong, missing or extra, or if its format is too new.
 func Open(path string) (*File, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -75,12 +76,19 @@ func (f *File) verify() error {
 	}
 	for g := range f.Groups {
 		f.starts = append(f.starts, f.Bytes)
-		if err := f.verifyNext(cluster.GroupID(g), func([]byte) error { return nil }); err != nil {
+		if err := f.verifyNext(cluster.GroupID(g), checkFormat); err != nil {
 			return fmt.Errorf("group %d: %w", g, err)
 		}
 	}
 	if n, _ := f.from(f.Bytes).Read(make([]byte, 1)); n > 0 {
 		return errors.New("it goes on after its last group")
+	}
+	return nil
+}
+
+func checkFormat(chunk []byte) error {
+	if err := kv.CheckFormat(chunk); err != nil {
+		return fmt.Errorf("%w; use a newer release", err)
 	}
 	return nil
 }

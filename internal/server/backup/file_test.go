@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
@@ -94,6 +95,39 @@ func TestEveryDamageIsRefused(t *testing.T) {
 	} {
 		if _, err := open(data); err == nil {
 			t.Errorf("a %s backup was accepted", what)
+		}
+	}
+}
+
+func TestABackupOfANewerDataFormatIsRefused(t *testing.T) {
+	state := kv.New(0, kv.Heap, 1)
+	defer state.Close()
+	source := state.Snapshot()
+	defer source.Close()
+	chunk, _ := source.Next(nil)
+	for _, newer := range []bool{false, true} {
+		if newer {
+			chunk[5]++ // the format follows the chunk's number and the header's tag
+		}
+		path, err := take(t, func(ctx context.Context, addr, verb string, arg, reply any) error {
+			if p, ok := reply.(*server.Piece); ok {
+				*p = server.Piece{Chunks: [][]byte{chunk}, Last: true}
+				return nil
+			}
+			return twoGroups("good")(ctx, addr, verb, arg, reply)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f, err := Open(path)
+		if err == nil {
+			f.Close()
+		}
+		loader := kv.NewLoader(0, kv.Heap, 1)
+		loadErr := loader.Load(chunk)
+		loader.Close()
+		if (err != nil) != newer || (loadErr != nil) != newer {
+			t.Errorf("newer is %v: verifying gives %v, and loading %v", newer, err, loadErr)
 		}
 	}
 }

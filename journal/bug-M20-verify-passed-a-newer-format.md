@@ -1,0 +1,11 @@
+# M20. `backup --verify` passed a backup that its release cannot restore
+
+**How it showed.** A backup whose data had a later format was called whole. The nodes of that release would refuse it, so an operator who checked it before going back to that release was misled.
+
+**Cause.** Verifying checked the sums and the version of the file's framing. The format of the data is inside the first chunk of each group, which only a node read.
+
+**Fix.** Verifying reads that format too, with the check that a node uses. It still does not load the data, which would take a group's size in memory. Earlier releases keep the bug.
+
+**Cost.** `backup` and `restore` verify too, so a command that is older than the nodes' format now fails with them. `backup` still leaves its file, which a newer command can verify.
+
+**Tests.** TestABackupOfANewerDataFormatIsRefused.
