@@ -1,0 +1,12 @@
+# M21. With a long election timeout, `status` gave no answer during an election
+
+**How it showed.** With an election timeout of 4 s, one of five nodes was frozen and the other four were restarted. `verdict status` gave up after its 10 s, with `no answer`.
+
+**Cause.** While a group is electing, a node surveys, waits for an election timeout and surveys again. A survey waits up to 4 s for a silent node whose link has not been timed.
+
+**Fix.** The pause is at most 4 s. If the second survey has not ended 8 s after the first began, the first is the answer. The case above now answers in 8 s.
+The first survey is never cut short, since that would call slow nodes down. On very slow links it can still need a longer `--timeout`, as the fault model says.
+
+**Cost.** In those cases `status` can show an election that has just ended, and a command that moves replicas can be refused for it.
+
+**Tests.** TestASecondSurveyDoesNotOutlastACommandsTimeout, on a simulated clock. It fails without the limit.
