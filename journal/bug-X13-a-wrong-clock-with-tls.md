@@ -12,6 +12,10 @@ That accepts no expired certificate which the wrong clock would have refused as 
 verify chains and names itself, in place of crypto/tls; that was not tried. And a clock that is past a certificate's end cannot be told from a certificate that has expired, so that stays refused.
 The fault model now says both. In both the node counts as down, and no answer is wrong.
 
+**Why that stays.** To such a node, a certificate that was made a month after its own looks just like one that begins a month from now: the files and its clock are the same in both cases.
+So any rule that passes the open test on those alone lets in a certificate before its time, which is refused today. It could be told the time by others, but only peers could do that, and they are what is being checked.
+The group time in its own folder would help only with certificates from before it went down. That was not tried.
+
 **Cost.** A certificate that really is dated in the future gets a warning at the start, where it got an error. Peers still refuse it.
 
 **Tests.** TestANodeWhoseClockIsBehindStartsAndConnects, TestAnExpiredCertificateIsRefused. TestANodeWhoseClockIsBehindAcceptsANewerCertificate is expected to fail.
