@@ -20,7 +20,7 @@ The amount rests on no wall clock, so a voter whose clock is set back can make h
 At first two kinds of voter said nothing of the pause, and a hold ended early all the same. A former leader had forgotten its own reading by the time it heard its successor's; the latest reading is now always kept.
 And a voter whose log was behind took the entries that it caught up on as proof that all had heard of the pause. Now only an entry that was stamped after the pause proves that.
 
-**What is left.** If only the leader has the hold, and restarts, and the hold commits later, no voter knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md).
+**What is left.** If only the leader has the hold, and restarts, and the hold commits later, no voter knows of the pause. That is a case of [L1](bug-L1-clocks-that-jump-in-an-outage.md), which mends it if a majority stayed up.
 
 **Cost.** If a leader's last messages were late, the next election can lose that delay, and holds end so much later. That is up to two timeouts, or more if the delay grew by steps.
 After a power cut, one follower's slow link is enough for that: in the simulator, a link of 10 kB/s under load made a hold end up to 1.5 s late.

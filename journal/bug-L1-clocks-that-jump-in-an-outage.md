@@ -1,15 +1,27 @@
 # L1. Holds end early if the voters' clocks jump ahead while they are down
 
-Open, and outside [the fault model](../docs/fault-model.md#outside-the-model).
+Mended where the other voters can show that the hold had not committed. The rest is open, and outside [the fault model](../docs/fault-model.md#outside-the-model).
 
 **How it showed.** Every voter loses power, and starts again at once with a clock that is 6 s ahead. A hold of 5 s is gone. It is the same if only most clocks jump, and no voter that stayed up is heard.
 There is a second way in. A leader's clocks stand still, it wakes and writes a hold, and restarts before any other voter has it. If the hold commits later, it ends early by the pause.
 
 **Cause.** After a power cut only wall clocks can say how long it lasted, and [the stopwatch](04-group-time.md#keys-expire-by-a-stopwatch) adds what most of them say.
 
-**Why it cannot be mended.** Take a real outage of 6 s with right clocks. Every disk and every clock then shows just what it shows here, so any rule acts alike in both.
+**Fix,** for the second way, if a majority of the voters stayed up and lack the hold. They are trusted, so the hold has not committed.
+A replica in doubt whose log ends in such writes now stands aside. Another voter wins, the writes are dropped, and their clients' nodes propose them again with a fresh stamp.
+If it wins all the same, as when the others hear it and not each other, it adds nothing for the outage, and sends no entry before its first reading.
+No rule of voting or winning has changed. [The proof](../proof/README.md#what-is-left-out) lets any voter run at any time.
+
+**Cost.** If that replica must lead, every hold of the group ends late by the time from its last entry to its restart, though no clock may be wrong. The alternative was to have no leader until the links are mended.
+That path was taken three times in 2,500 seeds of the simulator, and lost 377 to 785 ms. No seed failed, but a loss of over 2 s would fail the check for late expiry, which is unchanged. No format changes.
+
+**Why the rest cannot be mended.** Take a real outage of 6 s with right clocks. Every disk and every clock then shows just what it shows here, so any rule acts alike in both.
 There the hold must be gone, since an outage counts (TestAHoldAgesThroughAPowerCut). Here it must stay. The second way has such a twin too: the leader committed the hold before the pause with one other voter, and was down for that time, and that voter came back with an old copy of its disk.
-It has none if every other voter has stayed up, though cut off from the rest. They then know that the hold had not committed, and an election could drop it. That changes the rules of elections, and has not been tried.
+TestAHoldThatOnlyItsLeaderStillHasAgesThroughAnOutage plays that twin. It has one lost disk and no wrong clock, so the hold must be gone there, and must not be dropped either.
+Such a twin exists whenever the voters that stayed up and lack the hold are no majority. The leader and the rest, who are absent or in doubt, may then have committed it.
+
+One more rule was tried: count no outage whenever a restarted winner has writes that no other voter is known to have. No hold then ends early by the second way.
+But a leader is often alone with its last writes in a plain power cut. The twin failed, and so did 2 of 400 seeds, for late expiry. Sparing only the holds in those writes was not built: it would fail the twin too.
 
 So one of two promises must give way. Never counting an outage would end no hold early. But then every hold would outlast every power cut by what was left of it, with every clock right.
 That would break a promise in a common fault to keep one in a rare fault. A machine's own time since boot would help where only processes restart, but not in a power cut, and was not built.
@@ -18,6 +30,7 @@ The cases in which some evidence is left are mended: [C5](bug-C5-a-voter-that-st
 
 **What to do.** Start a node only once its machine's clock has been set, and confirm a sale with a condition on the hold.
 
-**Tests.** TestNoHoldEndsWhenEveryClockJumpsInAPowerCut and TestNoHoldEndsThatOnlyAPausedLeaderHadWhenItRestarted are expected to fail.
+**Tests.** TestAHoldThatOnlyAPausedLeaderHadIsDroppedIfTheOthersStayedUp and TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain fail without the fix.
+TestNoHoldEndsWhenEveryClockJumpsInAPowerCut and TestNoHoldEndsThatOnlyAPausedLeaderHadWhenItRestarted are expected to fail.
 
-**Checked** by someone who did not write the argument: both tests fail for their stated reasons, and the first argument holds. The second way was wider than it had to be: C7 now covers a hold that any other voter has. Its twin was corrected, and one narrow case is left to try, as said above.
+**Checked** by someone who did not write the argument: both tests fail for their stated reasons, and the first argument holds. The second way was wider than it had to be: C7 now covers a hold that any other voter has. Its twin was corrected, and one narrow case was left to try. The fix for that came later.

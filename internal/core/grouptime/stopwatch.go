@@ -40,6 +40,8 @@ import (
 //  8. The report of a voter that was away still has that time, and so has the leader's if its
 //     clock is set right while it is down. So a voter says how much it has given up, until every
 //     member has caught up. By that much its report may lower the result, however many are higher.
+//  9. If that leader restarts before anyone else has its entries, no report knows of the pause.
+//     So a leader that is known to have brought such writes into its term leaves out rule 3.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
@@ -229,7 +231,8 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
 
 // Resume applies rules 3 to 6 and 8, before the leader of term stamps its first entry at groupTime.
-func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64) {
+// undated says that rule 9 applies.
+func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64, undated bool) {
 	var (
 		reports []*report
 		epoch   uint64
@@ -241,6 +244,9 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	}
 	byGroupTime := s.last.Reading() + groupTime - s.last.Time
 	limit := byGroupTime
+	if undated {
+		limit = s.Now()
+	}
 	for _, r := range reports {
 		if r.stayedUp {
 			limit = min(limit, s.allowedBy(r))

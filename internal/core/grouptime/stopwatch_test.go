@@ -40,7 +40,7 @@ func TestWhatANewLeaderAddsToTheStopwatch(t *testing.T) {
 		for i, r := range c.reports {
 			s.Hear(members.List[i].Replica, message.Stopwatch{Epoch: r.epoch, Term: 7, Reading: last + r.added})
 		}
-		s.Resume(8, members, lastTime+c.groupTime)
+		s.Resume(8, members, lastTime+c.groupTime, false)
 		if got := s.Lead(); (report{got.Epoch, got.Reading - last}) != c.want {
 			t.Errorf("%s: added %d ms in epoch %d, want %+v", name, got.Reading-last, got.Epoch, c.want)
 		}
@@ -57,7 +57,7 @@ func TestVotersThatHaveNotHeardTheLastLeaderDoNotAddWhatItLost(t *testing.T) {
 	for _, m := range members.List[1:] {
 		s.Hear(m.Replica, message.Stopwatch{Epoch: 1, Term: 6, Reading: last + outage + lost})
 	}
-	s.Resume(8, members, last+outage+lost)
+	s.Resume(8, members, last+outage+lost, false)
 	if added := s.Now() - last; added > outage || added < outage-1000 {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
@@ -73,7 +73,7 @@ func TestTheReportOfAVoterThatHasLostItsDiskIsVoid(t *testing.T) {
 	s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + outage})
 	s.Hear(wiped, message.Stopwatch{Epoch: 1, Term: 7, Reading: last})
 	s.Hear(wiped, message.Stopwatch{})
-	s.Resume(8, members, last+outage)
+	s.Resume(8, members, last+outage, false)
 	if added := s.Now() - last; added != outage {
 		t.Errorf("added %d ms, of an outage of %d", added, outage)
 	}
@@ -95,7 +95,7 @@ func TestOneElectorAloneAddsNoTime(t *testing.T) {
 		for i, a := range added {
 			s.Hear(l[i].Replica, message.Stopwatch{Epoch: 1, Term: 7, Reading: last + a})
 		}
-		s.Resume(8, members, last+hour)
+		s.Resume(8, members, last+hour, false)
 		if got := s.Now() - last; got != 0 {
 			t.Errorf("%s: added %d ms", name, got)
 		}
@@ -127,7 +127,7 @@ func TestALowReportCountsUnlessItsDelayExplainsIt(t *testing.T) {
 		c.low.Epoch, c.low.Term = 1, cmp.Or(c.low.Term, 7)
 		s.Hear(l[1].Replica, c.low)
 		s.Hear(l[2].Replica, c.low)
-		s.Resume(8, members, last+minute)
+		s.Resume(8, members, last+minute, false)
 		if got := s.Now() - last; got != c.want {
 			t.Errorf("%s: added %d ms, want %d", name, got, c.want)
 		}
@@ -177,7 +177,7 @@ func TestOnlyARightClockConfirmsAReportFromTheLeaderBefore(t *testing.T) {
 		for _, m := range members.List[1:] {
 			s.Hear(m.Replica, message.Stopwatch{Epoch: 1, Term: 6, Reading: last + outage + lost, Echo: wall - 500})
 		}
-		s.Resume(8, members, last+outage+lost+10)
+		s.Resume(8, members, last+outage+lost+10, false)
 		if got := s.Now() - last; got != want {
 			t.Errorf("with its own report at %d, the leader added %d ms, want %d", own, got, want)
 		}

@@ -46,6 +46,21 @@ func (l *log) id(index uint64) message.EntryID {
 	return message.EntryID{Term: term, Index: index}
 }
 
+// lastWrite returns the name of the last entry after index that holds a write, or zero if none does.
+func (l *log) lastWrite(index uint64) message.EntryID {
+	for _, e := range slices.Backward(l.entries) {
+		if e.GetIndex() <= index {
+			break
+		}
+		if entry := Contents(e); len(entry) > 0 {
+			for range entry.Writes() {
+				return l.id(e.GetIndex())
+			}
+		}
+	}
+	return message.EntryID{}
+}
+
 // append replaces the log from the first of entries on.
 func (l *log) append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {

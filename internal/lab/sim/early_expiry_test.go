@@ -338,3 +338,54 @@ func TestShortSuspensionsOfALeaderEndNoHoldEarly(t *testing.T) {
 		})
 	}
 }
+
+// restartWithALoneHold has a leader wake from a pause, write a hold and restart, with its clock set right.
+// The other voters stay up, but are cut off from it and from each other until reconnect is called.
+func (s *stage) restartWithALoneHold() (hold *call, reconnect func()) {
+	s.expect(s.req(s.a, s.hold(0, key(0, 1), "older", 3*time.Second)), outcome.Committed)
+	s.moment()
+	var mends []func()
+	for _, n := range except(s.nodes[:s.replicas], s.leader) {
+		mends = append(mends, s.isolate(n))
+	}
+	hold = s.stopClocks(4*time.Second, true, 0)
+	s.moment()
+	s.leader.crash(false)
+	s.leader.skew = 0
+	s.leader.start()
+	return hold, all(mends...)
+}
+
+// The others elect one of their own, which drops the hold. So it is written again, and the outage counts for an older one.
+func TestAHoldThatOnlyAPausedLeaderHadIsDroppedIfTheOthersStayedUp(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			tell(t, voters, func(s *stage) {
+				hold, reconnect := s.restartWithALoneHold()
+				reconnect()
+				s.heal()
+				s.expect(s.req(s.a, hold.job), outcome.Committed)
+				s.expectValue(s.a, 0, "mine")
+				s.expectValue(s.a, 1, "")
+			})
+		})
+	}
+}
+
+// The other two hear only the restarted leader, so nobody else can win.
+func TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		hold, reconnect := s.restartWithALoneHold()
+		s.unlink(s.a, s.b)
+		reconnect()
+		s.must(s.successor() == s.leader, "the restarted leader is elected")
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+
+		s.leader.crash(false) // nor does its successor add the time
+		s.heal()
+		s.expectValue(s.a, 0, "mine")
+		s.pass(3 * time.Second)
+		s.expectValue(s.a, 0, "")
+	})
+}
