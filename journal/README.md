@@ -17,7 +17,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A11. On a tagged connection, one group's fetch held up another group's reply](bug-A11-a-fetch-held-up-other-groups.md)
 - [A12. After the fix of A8, a failover in a surge ended in a storm of elections](bug-A12-a-sum-was-taken-for-a-sequence.md)
 - [C1. After a power cut, one large write kept a group down with every node up](bug-C1-a-large-write-before-the-barrier.md)
-- [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](bug-C2-a-dead-disk-among-full-ones.md) **open**
+- [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](bug-C2-a-dead-disk-among-full-ones.md)
 - [C3. Group time that had once been ahead stayed ahead](bug-C3-group-time-stayed-ahead.md)
 - [C4. A node whose disk had failed leaked about 7 GB an hour](bug-C4-replies-behind-a-dead-disk.md)
 - [C5. Holds ended early, although a voter had stayed up and knew better](bug-C5-a-voter-that-stayed-up.md)
