@@ -1,6 +1,6 @@
 # N6. A leader is deposed for the backlog in its own lanes
 
-This bug is open.
+**Partly mended, and still open.**
 
 **How it showed.** In the simulator, a group was sent 60 kB of writes a second for ten seconds, over lanes that carry 50. Nothing failed, yet leaders kept changing.
 With a retention period of 10 s, writes then got `EXPIRED` at a node that was not cut off. After a burst of 150 kB at one node or at each, verdicts came 2 to 25 s after the election.
@@ -9,8 +9,33 @@ The audit's `narrow-burst` saw leaders fall on real processes too, and verdicts 
 **Cause.** A ping on the data lane waits behind the appends. Followers compare its delay with that of their idle links to each other, and so suspect whichever node leads.
 The waiting writes must then cross the lanes again, to the successor and from it, which fills its lanes in turn. The group commits a little all the while, so [the ID floor](bug-P3-writes-expired-in-an-outage.md) moves on.
 
-**What was tried.** With suspicion turned off, the steady load was all committed in about 13 s under one leader, in 18 runs of 18. So `suspect-after` may be set to the election timeout on such links, at the price of slower failovers.
-No fix was tried. The same measure is what replaces a leader whose link alone is narrow, and the two cases would have to be told apart first.
-That would not be all: after any election, a write that is sent again cannot commit sooner than its lanes carry it.
+And the new leader's first entry waited behind the writes of other groups, so even `FAILFAST` writes had their verdicts late.
 
-**Tests.** TestALeaderIsNotDeposedForTheBacklogInItsLanes, TestNoWriteExpiresBehindNarrowLanes and TestVerdictsArePromptThoughLanesAreFull are expected to fail. TestABacklogInNarrowLanesEndsUnderOneLeader passes.
+**Fix.** There are two parts.
+
+- A node samples each data lane every 25 ms. If bytes have waited since the sample before, and the lane moves, it is *full*, and a ping on the control lane says so.
+  For half an election timeout, neither end then counts the lane's delay. A lane that does not move is still stuck. One that moves too slowly is still narrow:
+  it carries under a quarter of the best that the node's lanes have carried, or another carries half as much again without a queue. That best halves in every two seconds of queueing.
+- If a data lane needs over a quarter of a timeout to empty, the messages that close a term go in the bulk lane, unless that has half as much waiting.
+  They are the new leader's first append to each follower, and the questions and small answers about earlier terms. No rule of Raft depends on the lane.
+
+Bounding the bytes in flight by each lane's rate was considered and not built. It would make no write without `FAILFAST` refusable, and every busy node would depend on the estimate.
+
+**Cost.** One more field in a ping, in the peer protocol's version 12. Up to 40 system calls a second for each neighbour, and as many pings while its lane is full. Speed was not measured.
+A full lane that then sticks is suspected up to half a timeout later. A leader whose data lanes alone are narrow stays in office if they never carried four times as much, unless its control lanes show it too.
+If all links become far narrower than they were, leaders can still fall until each node's best has come down.
+
+**What is left.**
+
+- A write without `FAILFAST` may have another attempt open, so it cannot be refused, and it cannot commit sooner than its lanes carry it. That is [F7](bug-F7-writes-that-wait-for-admission.md)'s limit, reached sooner.
+  An origin sends a group's writes and questions in order, so over 12 MiB of such writes also hold up the questions behind them. A follower that lacks over 1 MiB gets the rest in the data lane.
+- A backlog that is longer than the retention period still ends in `EXPIRED`.
+- If the network has one queue for all lanes, the control lane is slow too, and a full link can lose segments. Both still count. Excusing them would keep in office a leader whose link has just become narrow or lossy.
+  Setting `suspect-after` to the election timeout avoids that, at the price of slower failovers.
+
+On real processes, three nodes on three cores took in 100 Mbit/s each, and were sent 32 or 96 values of 1 MiB. There were elections in 4 of 6 runs before, and in 5 of 14 after.
+In the eight later runs that were traced, one suspicion was for the data lane, at the very start of a burst and by one node. The others were for silence or for resent segments. The audit's `narrow-burst` was not run again.
+
+**Tests.** TestALeaderIsNotDeposedForTheBacklogInItsLanes, TestALeaderIsNotDeposedForABurst, TestNoWriteExpiresBehindNarrowLanes and TestFailFastWritesHavePromptVerdictsThoughOtherGroupsFillTheLanes fail without the fix.
+TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced and TestAFollowerBehindTheOnlyNarrowLaneIsFoundSlow hold what must not change.
+TestVerdictsArePromptThoughLanesAreFull now kills the leader, which it used to see deposed. It is expected to fail, as are TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod and TestALeaderIsNotDeposedForAQueueThatItsLanesShare.

@@ -42,6 +42,6 @@ The audit's judge has a minute of slack like that of the old `id-rules`, and was
 **Checked** again, by someone who wrote none of those second fixes: their tests fail without them. Folders of 2cad112 were still read, on real processes. Logs that are set aside were only read, and their tests run.
 With the count on disk, `id-window` held in `cold-starts` and `stalls`, but IDs were executed up to 52 s late. The short hold brought that to 17 s; its author made these runs. `id-rules` judges as before where no majority was lost,
 and with a floor planted two hours behind it failed the same seeds as the old one. The audit's false alarm is now described in its README.
-One case is left open, as [N6](bug-N6-a-leader-deposed-for-its-backlog.md). In the simulator, with a retention of 10 s and more writes than lanes of 50 kB/s can carry, leaders kept changing and a write got `EXPIRED` after 37 s. It did so with either hold.
+One case is left open, as [N6](bug-N6-a-leader-deposed-for-its-backlog.md). In the simulator, with a retention of 10 s and more writes than lanes of 50 kB/s can carry, leaders kept changing and a write got `EXPIRED` after 37 s. It did so with either hold. Leaders now stay there; N6 says what is left.
 
 **Checked** again, by someone who did not write the later fix: the test of the short hold fails without it. The rule was otherwise only read, for outages just under and over half the retention period. The case of narrow lanes does not come from the hold.

@@ -124,9 +124,15 @@ func (ws *writes) ask(p *proposal) {
 }
 
 func (ws *writes) sendQuestion() {
-	if ws.question != nil {
-		ws.w.Send(ws.view.group, ws.judge(ws.question), ws.question)
-		ws.question = nil // a replica on this node keeps it
+	q := ws.question
+	if q == nil {
+		return
+	}
+	ws.question = nil // a replica on this node keeps it
+	if q.Term < ws.term {
+		ws.w.SendSoon(ws.view.group, ws.judge(q), q)
+	} else { // it must stay behind the forwards of its term
+		ws.w.Send(ws.view.group, ws.judge(q), q)
 	}
 }
 

@@ -56,6 +56,9 @@ func (l *Ledger) send(route message.Route, as *message.Answers) {
 		}
 		slices.Sort(sent.serials)
 		l.large = append(l.large, sent)
+	} else if as.Term < l.term {
+		l.w.SendSoon(l.group, route, as)
+		return
 	}
 	l.w.Send(l.group, route, as)
 }

@@ -34,6 +34,12 @@ const (
 	minResent     = 6 // fewer segments prove nothing
 	lossWindow    = 300 * time.Millisecond
 
+	// See narrow. A lane may have to share its link with three others, where it once had all of it.
+	narrowSince      = 4
+	narrowBeside     = 1.5
+	rateWindow       = 100 * time.Millisecond
+	bestRateHalfLife = 2 * time.Second
+
 	// Once a suspicion has ended, the neighbour is avoided for a while.
 	minProbation = time.Second
 	maxProbation = 8 * time.Second

@@ -15,6 +15,7 @@ type Ping struct {
 
 	Suspects     []cluster.NodeID // on the control lane: the nodes that the sender would not have as leaders
 	LossPermille uint16           // the share of its segments to the receiver that it has lately sent again
+	LaneFull     bool             // on the control lane: its data lane to the receiver has a queue, and carries what it can
 }
 
 func (*Ping) kind() kind { return kindPing }
@@ -23,6 +24,7 @@ func (p *Ping) fields(c *codec) {
 	pingedLane(c, &p.Lane)
 	number(c, &p.Stamp)
 	number(c, &p.LossPermille)
+	flag(c, &p.LaneFull)
 	if n := length(c, len(p.Suspects), 1); c.decoding && n > 0 {
 		p.Suspects = make([]cluster.NodeID, n)
 	}

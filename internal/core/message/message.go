@@ -19,6 +19,9 @@ type Message struct {
 
 	// Incarnations is set between replicas: those that the sender knows, its own included.
 	Incarnations cluster.Incarnations
+
+	// Bypass sends it in the bulk lane, past a long queue in the data lane. It is not encoded.
+	Bypass bool
 }
 
 // A Route leads to a node, directly or through one other.
@@ -90,7 +93,7 @@ type Lane uint8
 const (
 	Control Lane = iota // small messages that keep a group alive
 	Data                // entries, requests and answers
-	Bulk                // snapshots, and old entries
+	Bulk                // snapshots, old entries, and what bypasses the data lane
 	Lanes
 )
 
@@ -131,6 +134,9 @@ var table = [kinds]struct {
 
 // Lane returns the lane that m travels in.
 func (m *Message) Lane() Lane {
+	if m.Bypass {
+		return Bulk
+	}
 	switch body := m.Body.(type) {
 	case *Raft:
 		if body.isAppend() {

@@ -26,6 +26,21 @@ func (w *World) Backlog(route message.Route, lane message.Lane) Backlog {
 	return w.Lanes(m.NextHop(w.Self), lane)
 }
 
+// MayBypass reports whether a message would leave much sooner in the bulk lane than in the data lane.
+// That is for the few that verdicts wait for after an election. Other groups may have seconds of writes ahead of them.
+func (w *World) MayBypass(route message.Route) bool {
+	m := message.Message{Route: route}
+	if w.Lanes == nil || !w.Health.Congested(m.NextHop(w.Self)) {
+		return false
+	}
+	return 2*w.Backlog(route, message.Bulk).Waiting < w.Backlog(route, message.Data).Waiting
+}
+
+// SendSoon is Send for a message that may bypass the data lane.
+func (w *World) SendSoon(g cluster.GroupID, route message.Route, body message.Body) {
+	w.Network.Send(message.Message{Group: g, From: w.Self, Route: route, Body: body, Bypass: w.MayBypass(route)})
+}
+
 // A Departure follows messages until they have left the node. The zero value
 // stands for all that is in a lane when [World.Waits] is first called with it.
 type Departure struct {

@@ -17,8 +17,8 @@ type laneQueue struct {
 }
 
 type queuedFrame struct {
-	leaves time.Duration
-	size   int
+	leaves, occupies time.Duration
+	size             int
 }
 
 // at returns the backlog at the given time, which never falls.
@@ -37,7 +37,7 @@ func (q *laneQueue) add(size int, earliest, occupies time.Duration) (leaves time
 		leaves = max(leaves, q.frames[n-1].leaves)
 	}
 	leaves += occupies
-	q.frames = append(q.frames, queuedFrame{leaves, size})
+	q.frames = append(q.frames, queuedFrame{leaves, occupies, size})
 	q.Taken, q.Waiting = q.Taken+uint64(size), q.Waiting+size
 	return leaves
 }
@@ -75,4 +75,16 @@ func (p *process) backlog(to cluster.NodeID, lane message.Lane) world.Backlog {
 		return b
 	}
 	return world.Backlog{Taken: b.Taken + uint64(unsent), Waiting: b.Waiting + unsent}
+}
+
+// undelivered is [health.Lanes]. As in a socket, a frame leaves little by little.
+func (p *process) undelivered(to cluster.NodeID) (taken uint64, waiting int) {
+	now, q := p.n.s.now, &p.n.s.net.links[p.n.id][to].queues[message.Data]
+	b := q.at(now)
+	if len(q.frames) > 0 {
+		if f := q.frames[0]; f.leaves-now < f.occupies {
+			b.Waiting -= int(float64(f.size) * (1 - float64(f.leaves-now)/float64(f.occupies)))
+		}
+	}
+	return b.Taken, b.Waiting
 }

@@ -245,7 +245,7 @@ func (s *stage) overfillLanes() {
 
 // Nothing fails, and all links are alike.
 func TestALeaderIsNotDeposedForTheBacklogInItsLanes(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N6", "the leader stays in office"), 1, 3, func(s *stage) {
+	tellTimes(t, 3, 3, func(s *stage) {
 		term := s.group.term
 		s.overfillLanes()
 		s.must(s.group.term == term, fmt.Sprint("the leader stays in office, but the term has risen by ", s.group.term-term))
@@ -254,7 +254,7 @@ func TestALeaderIsNotDeposedForTheBacklogInItsLanes(t *testing.T) {
 
 // The retention period is ten seconds. Under one leader, no write would wait for much over three.
 func TestNoWriteExpiresBehindNarrowLanes(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 5, (*stage).overfillLanes)
+	tellTimes(t, 2, 5, (*stage).overfillLanes)
 }
 
 // The same load does no harm if no leader is suspected.
@@ -267,7 +267,8 @@ func TestABacklogInNarrowLanesEndsUnderOneLeader(t *testing.T) {
 	})
 }
 
-// A follower takes 150 kB at once. Its lane needs three seconds for that, and the leader is deposed meanwhile.
+// A follower takes 150 kB at once. Its lane needs three seconds for that, and the leader dies meanwhile.
+// The writes lack FAILFAST, so they cannot be refused, and must cross the lanes again.
 func TestVerdictsArePromptThoughLanesAreFull(t *testing.T) {
 	tellTimes(mark.OpenBug(t, "N6", "each write has its verdict"), 1, 3, func(s *stage) {
 		s.narrowLanes(20 * time.Microsecond)
@@ -276,9 +277,127 @@ func TestVerdictsArePromptThoughLanesAreFull(t *testing.T) {
 			writes = append(writes, s.req(s.a, s.set(0, key(0, i%5), strings.Repeat("x", 3000))))
 			s.pass(time.Millisecond)
 		}
+		s.leader.crash(false)
 		s.successor()
 		s.within(2*timeout, "each write has its verdict", func() bool {
 			return !slices.ContainsFunc(writes, func(w *call) bool { return !w.answered() })
 		})
+	})
+}
+
+// Every node takes a burst at once, of small writes or of large ones. Nothing fails.
+func TestALeaderIsNotDeposedForABurst(t *testing.T) {
+	tellTimes(t, 2, 5, func(s *stage) {
+		s.narrowLanes(4 * time.Microsecond)
+		term := s.group.term
+		for _, size := range []int{3000, 100_000} {
+			var writes []*call
+			for _, n := range s.nodes {
+				for i := range 100_000 / size {
+					writes = append(writes, s.req(n, s.set(0, key(0, i%5), strings.Repeat("x", size))))
+				}
+			}
+			for _, w := range writes {
+				s.within(time.Minute, "the write is answered", w.committed)
+			}
+			s.pass(5 * timeout)
+		}
+		s.must(s.group.term == term, fmt.Sprint("the leader stays in office, but the term has risen by ", s.group.term-term))
+	})
+}
+
+// writeSteadily sends 300 kB a second through n, until done holds or the time is up.
+func (s *stage) writeSteadily(n *node, limit time.Duration, done func() bool) {
+	for i, end := 0, s.now+limit; s.now < end && !done(); i++ {
+		s.req(n, s.set(0, key(0, i%5), strings.Repeat("x", 3000)))
+		s.pass(10 * time.Millisecond)
+	}
+}
+
+// The leader's data lanes fall to a sixth of the load. Its control lanes are as quick as ever.
+func TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced(t *testing.T) {
+	tellTimes(t, 3, 5, func(s *stage) {
+		term := s.group.term
+		replaced := func() bool { return s.group.term > term }
+		s.writeSteadily(s.outsider, 2*timeout, replaced)
+		s.lasting(s.dragFrom(s.leader, drag{perLaneByte: 20 * time.Microsecond}))
+		s.writeSteadily(s.outsider, 2*timeout, replaced)
+		s.must(replaced(), "the leader is replaced within two timeouts")
+	})
+}
+
+// One lane carries half of what the leader's others do.
+func TestAFollowerBehindTheOnlyNarrowLaneIsFoundSlow(t *testing.T) {
+	tellTimes(t, 3, 5, func(s *stage) {
+		s.lasting(setFor(&s.net.links[s.leader.id][s.a.id].drag, drag{perLaneByte: 7 * time.Microsecond}))
+		found := func() bool { return s.leader.process.world.Health.Suspects(s.a.id) }
+		s.writeSteadily(s.outsider, 3*timeout, found)
+		s.must(found(), "the leader finds it slow")
+	})
+}
+
+// Each of five nodes leads a group, and has seconds of writes in its lanes. Then one of them dies.
+// Two of its followers lack its last entries.
+func TestFailFastWritesHavePromptVerdictsThoughOtherGroupsFillTheLanes(t *testing.T) {
+	const nodes = 5
+	s := fullSizeStage(t, nodes, nodes)
+	failure := s.attempt(func() {
+		s.heal()
+		s.pass(timeout)
+		for g := range cluster.GroupID(nodes) {
+			s.groups[g].leader().process.host.Transfer(g, s.nodes[g].id)
+		}
+		s.pass(5 * timeout)
+		s.group = s.groups[0]
+		s.narrowLanes(2 * time.Microsecond)
+		var writes []*call
+		for i := range 30 {
+			if i == 25 {
+				s.lasting(all(s.net.cut(s.nodes[0], s.nodes[1], false), s.net.cut(s.nodes[0], s.nodes[2], false)))
+			}
+			for g := cluster.GroupID(1); g < nodes; g++ {
+				s.req(s.nodes[g], s.set(g, key(g, i%5), strings.Repeat("x", 30_000)))
+				writes = append(writes, s.once(s.nodes[g], s.set(0, key(0, i%5), strings.Repeat("x", 500))))
+			}
+			writes = append(writes, s.once(s.nodes[0], s.set(0, key(0, i%5), strings.Repeat("x", 500))))
+			s.pass(5 * time.Millisecond)
+		}
+		s.nodes[0].crash(false)
+		s.successor()
+		elected := s.now
+		for _, w := range writes {
+			if w.node != s.nodes[0] {
+				s.within(time.Minute, "the write has its verdict", w.definite)
+			}
+		}
+		s.must(s.now-elected <= 2*timeout, fmt.Sprint("each write has its verdict within two timeouts, and not after ", s.now-elected))
+	})
+	if failure != nil {
+		t.Fatal(failure)
+	}
+}
+
+// The lanes need twenty seconds for a burst, and the retention period is ten.
+func TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 3, func(s *stage) {
+		s.narrowLanes(20 * time.Microsecond)
+		var last *call
+		for i := range 100 {
+			last = s.req(s.outsider, s.set(0, key(0, i%5), strings.Repeat("x", 10_000)))
+			s.pass(time.Millisecond)
+		}
+		s.within(time.Minute, "the last write is answered", last.answered)
+	})
+}
+
+// All lanes of a link share one queue, so the leader's pings wait behind its entries. All links are alike.
+func TestALeaderIsNotDeposedForAQueueThatItsLanesShare(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N6", "the leader stays in office"), 1, 3, func(s *stage) {
+		for _, n := range s.nodes {
+			s.lasting(s.dragFrom(n, drag{perByte: 4 * time.Microsecond}))
+		}
+		term := s.group.term
+		s.writeSteadily(s.leader, 10*timeout, func() bool { return s.group.term > term })
+		s.must(s.group.term == term, "the leader stays in office")
 	})
 }

@@ -154,13 +154,21 @@ func (out *outbound) writeInSteps(batch []byte) error {
 
 // backlog is [Transport.Backlog].
 func (l *link) backlog() (taken uint64, waiting int) {
+	if taken, waiting = l.undelivered(); waiting < leastBacklog {
+		waiting = 0
+	}
+	return taken, waiting
+}
+
+// undelivered is [Transport.Undelivered].
+func (l *link) undelivered() (taken uint64, waiting int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	waiting = len(l.queue)
 	if l.out != nil {
 		waiting += int(l.out.unwritten.Load()) + l.out.tcp.Undelivered()
 	}
-	if waiting < leastBacklog || l.stalled() {
+	if l.stalled() {
 		waiting = 0
 	}
 	return l.taken, waiting

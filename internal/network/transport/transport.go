@@ -219,6 +219,14 @@ func (t *Transport) Backlog(to cluster.NodeID, lane Lane) (taken uint64, waiting
 	return 0, 0
 }
 
+// Undelivered is Backlog for the data lane, and counts even a few bytes as waiting.
+func (t *Transport) Undelivered(to cluster.NodeID) (taken uint64, waiting int) {
+	if p := (*t.peers.Load())[to]; p != nil {
+		return p.links[Data].undelivered()
+	}
+	return 0, 0
+}
+
 // SetRoundTrip says how long a round trip to a neighbour takes, so that its lanes do not take that for silence.
 func (t *Transport) SetRoundTrip(to cluster.NodeID, trip time.Duration) {
 	if p := (*t.peers.Load())[to]; p != nil {
