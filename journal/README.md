@@ -23,7 +23,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [C5. Holds ended early, although a voter had stayed up and knew better](bug-C5-a-voter-that-stayed-up.md)
 - [C6. A lossy recovery or a restore ended holds early if group time had lagged](bug-C6-recovery-ended-holds-early.md)
 - [C7. A leader whose clocks had stopped ended holds early](bug-C7-a-leader-whose-clocks-stopped.md)
-- [C8. A grace period that had run out before two disks were lost still counted](bug-C8-a-grace-period-from-before-the-loss.md) **open**
+- [C8. A grace period that had run out before two disks were lost still counted](bug-C8-a-grace-period-from-before-the-loss.md)
 - [F1. A test allowed too little for the socket](bug-F1-a-test-allowed-too-little-for-the-socket.md)
 - [F2. A test waited for commands that are rightly not read](bug-F2-a-test-waited-for-commands-that-were-rightly-not-read.md)
 - [F3 (also M14). `config set` accepted an election timeout that the links cannot keep](bug-F3-a-round-trip-was-measured-too-short.md)

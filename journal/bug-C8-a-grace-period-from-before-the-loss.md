@@ -6,21 +6,22 @@ Those two then restarted from old disks, and the paused one woke. It acted at on
 **Cause.** A candidate, and the leader that it became, remembered only that they had waited. They did not notice that the voters had started again since.
 
 **Fix.** A leader is spared a second wait only if the starts that elected it are enough by themselves to back its barrier.
-A candidate has not waited if two of its voters are starts that it first heard of within the last grace period. One does not count, or a voter in a crash loop could keep the others from electing.
+A candidate's wait speaks for only one start that it first heard of within the last grace period. One is allowed, or a voter in a crash loop could keep the others from electing.
+Further ones are left out of the count: before it runs, in its recount, and among the electors that back its barrier.
 A leader's own wait for backers has the same rule. So if two disks are lost one after the other, the fifth voter's grace period may run from the first.
 
-The rules only forbid more. [The model `two_disks`](../proof/README.md#what-is-proved) assumes what they are meant to achieve, and has no timers. That no other use of an old wait remains is not proved.
+At first two such starts voided the wait, even if the candidate needed neither. Among seven or nine voters, with one down, two that kept restarting together then kept the group without a leader. Leaving them out mends that.
 
-**What is left.** A candidate has not waited if two of its voters are new starts, even if it needs only one of them, or neither. With five voters that does no harm, since three old starts and two new ones are all five.
-With seven or nine, one of them down, two that restart together more often than the grace period keep the group without a leader for as long as they do. This fix brought that. It stays, since the old bug lost a write.
-A remedy would leave such votes out of the count, and out of the leader's electors. It was not tried.
+**Proof.** [The model `two_disks`](../proof/README.md#what-is-proved) used to assume that no quorum of four has both lost disks in it. It now derives that from the rule.
+Any start may be a grace period old, but for those of two disks that are lost at once, which is the fault model's condition. Four voters act only if three of them are trusted or old starts.
+Without the rule for candidates, or the one for leaders, a run like those above loses a write, and z3 finds the induction broken. The model has no clock: that the code measures a start's age rightly rests on the stories.
 
 **Cost.** Four voters wait for the grace period again if two of them start during their wait, or if one of the four restarts or is lost between the election and the first commit, and the rest are too few. No format changes.
 
 **Tests.** TestALeaderWaitsAgainForVotersThatHaveRestartedSinceItsElection, TestACandidateWaitsAgainForVotersThatHaveRestartedSinceItsWait, TestTwoNewStartsBeginTheGracePeriodAgain,
 TestACandidateWaitsAgainForVotersWhoseVotesComeBeforeTheirStandings, TestALeaderWaitsAgainForBackersThatHaveRestartedDuringItsWait,
 TestLearnersThatKeepRestartingDoNotPutOffAColdElection, TestTwoVotersThatRestartInTurnDoNotPutOffAColdElection.
-TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine is expected to fail.
+TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine and TestAWaitSpeaksForOneRecentStart are for the starts that are left out.
 
 **Checked** by someone who did not write the fix: its two stories fail without it. Two faults were found in the simulator, and mended.
 The fix first counted the starts of all replicas, so two learners in crash loops, or two voters that were up in turn, kept four voters from ever electing.
@@ -28,4 +29,4 @@ And a leader that was paused near the end of its own wait admitted voters on the
 With those changes, twenty patterns of crash loops served wherever they did without the fix.
 
 **Checked** again, by someone who wrote neither change. Five breaks were planted, and each failed a story. The two first stories gained a short wait, and still fail without their rules.
-Of 27 patterns of crash loops among five to nine voters, two served only without the fix. They are told under "What is left". Four served neither with it nor without: there the voters that were needed were up for 10 ms at most.
+Of 27 patterns of crash loops among five to nine voters, two served only without the fix. They were mended later, as told above. Four served neither with it nor without: there the voters that were needed were up for 10 ms at most.

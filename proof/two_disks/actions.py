@@ -6,10 +6,16 @@ from logic import Registry
 from rejoin import actions as base
 
 action = Registry([
-    base.restart, base.vouch, base.become_trusted, base.enter_term, base.grant_vote, base.hear_leader, base.receive_entries,
+    base.vouch, base.become_trusted, base.enter_term, base.grant_vote, base.hear_leader, base.receive_entries,
     base.append, base.truncate, base.install_snapshot, base.take_tail, base.acknowledge, base.acknowledge_in_doubt,
     base.report_witness, base.answer_round, base.commit, base.admit, base.confirm_round,
 ])
+
+
+@action
+def restart(s, r):
+    base.restart(s, r)
+    _all_five_answer_in_time(s)
 
 
 @action
@@ -17,6 +23,13 @@ def lose_disk(s, r, term, vote, last_term, last_index):
     base.start_from_lost_disk(s, r, term, vote, last_term, last_index)
     if s.has_rule("two lost disks"):
         s.require(Not(s.three(lambda x: s.lost[x])))
+    _all_five_answer_in_time(s)
+
+
+def _all_five_answer_in_time(s):
+    """The fault model's condition for two lost disks."""
+    if s.has_rule("all five answer within the grace period"):
+        s.require(*[Implies(And(s.two(lambda x: s.lost[x]), s.lost[r]), Not(s.overdue[s.start[r]])) for r in s.replicas])
 
 
 @action
@@ -32,30 +45,42 @@ def win_warm(s, c):
 
 @action
 def win_cold(s, c):
-    """Count.Enough takes every voter until the grace period has run out, which it does not for two lost disks."""
+    """Wait.Enough. Four voters need a wait that is over, and one of them at most may be a recent start."""
     reaffirms = lambda r: s.grant[r] == c
     believed = lambda r: And(reaffirms(r), Or(s.trusted[r], s.vouched[r]))
-    if s.has_rule("an election waits for all five"):
-        s.require(Implies(s.two(lambda r: And(reaffirms(r), s.lost[r])), _needs_no_grace(s, reaffirms, believed)))
+    recent = lambda r: And(Not(s.trusted[r]), Not(s.overdue[s.start[r]]))
+    if s.has_rule("a candidate's wait speaks for one recent start"):
+        s.require(Or(_needs_no_grace(s, reaffirms, believed), _four_with_one_recent(s, reaffirms, recent)))
     base.win_cold(s, c)
     _note_lost_disks(s, c)
 
 
 @action
 def pass_cold_barrier(s, c, index):
-    """So does Gate.safe. The rule that is marked is no line of code: it names a shortcut that was proposed, and is unsafe."""
+    """Gate.backedByElectors and Gate.backedByOldStarts. Each counts one recent start, by the election's wait or by the leader's.
+
+    The second rule that is marked is no line of code: it names a shortcut that was proposed, and is unsafe.
+    """
     matches = lambda r: s.match[c, r] >= index
     backs = lambda r: Or(matches(r), s.seeker_held[c, r] >= index, s.seeker_witnessed[c, r] >= index)
     believed = lambda r: Or(matches(r), And(backs(r), s.seeker_vouched[c, r]))
-    enough = _needs_no_grace(s, backs, believed)
+    recent = lambda r: And(Not(matches(r)), Not(s.overdue[s.seeker_start[c, r]]))
+    enough = Or(_needs_no_grace(s, backs, believed), _four_with_one_recent(s, backs, recent))
+    if not s.has_rule("a leader's wait speaks for one recent start"):
+        enough = True
     if not s.has_rule("a unanimous election does not end the wait for backers"):
         enough = Or(enough, And([s.voted[c, r] for r in s.replicas]))
-    s.require(Implies(s.two(lambda r: And(backs(r), s.lost_at_barrier[c, r])), enough))
+    s.require(enough)
     base.pass_cold_barrier(s, c, index)
 
 
 def _needs_no_grace(s, present, trusted_or_vouched):
     return Or(And([present(r) for r in s.replicas]), s.majority(0, trusted_or_vouched))
+
+
+def _four_with_one_recent(s, present, recent):
+    """Leaves out all recent starts but one. It does not ask that any wait is over, which only forbids more."""
+    return And(s.larger_quorum(0, present), s.three(lambda r: And(present(r), Not(recent(r)))))
 
 
 @action

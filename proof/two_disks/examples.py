@@ -1,6 +1,7 @@
 """For each condition under which two lost disks are safe, a run that breaks a promise without it."""
 
 import runs
+from logic import Table
 from rejoin.group import Group
 from rejoin.lemmas import leader_completeness
 from two_disks.model import TwoDisks
@@ -15,7 +16,13 @@ class Five(Group):
 
     def __init__(self, without):
         super().__init__(TwoDisks(without), FIVE)
+        self.s.overdue = Table(lambda start: False)
         self.leader = self.found(A)
+
+    def wait_out(self, *replicas):
+        """Has the grace period run out for the present starts of replicas, which must not be lost disks."""
+        for r in replicas:
+            self.s.overdue[self.s.start[r]] = True
 
     def begin_campaign(self, candidate, term, parent):
         self.campaign(candidate, term, parent)
@@ -40,12 +47,42 @@ def three_old_disks(without):
     return g, leader_completeness(g.s, g.leader, rival)
 
 
-@examples.counterexample("an election waits for all five")
+@examples.counterexample("all five answer within the grace period")
 def last_copy_is_not_heard(without):
     g = Five(without)
+    g.s.overdue = Table(lambda start: True)
     g.forget_a_write(B, C)
     rival = g.elect_cold(D, 2, B, C, D, E)
     return g, leader_completeness(g.s, g.leader, rival)
+
+
+@examples.counterexample("a candidate's wait speaks for one recent start")
+def candidate_waited_before_the_loss(without):
+    """D waits out the grace period, and is paused. Then a write commits, and two of its three disks forget it."""
+    g = Five(without)
+    for r in D, E:
+        g.restart(r)
+    g.wait_out(D, E)
+    g.forget_a_write(B, C)
+    rival = g.elect_cold(D, 2, B, C, D, E)
+    return g, leader_completeness(g.s, g.leader, rival)
+
+
+@examples.counterexample("a leader's wait speaks for one recent start")
+def leader_waited_before_the_loss(without):
+    """Four elect D after the grace period, and it is paused. A, B and C go on. B and C forget that, and back D with E."""
+    g = Five(without)
+    for r in D, E:
+        g.restart(r)
+    g.wait_out(D, E)
+    paused = g.elect_cold(D, 2, B, C, D, E)
+    before = g.s
+    leader = g.elect(A, 3, A, B, C)
+    g.write(leader, A, B, C)
+    for r in B, C:
+        g.roll_back(r, before)
+    g.commit(paused, g.rejoin_cold(paused, holders=(B, C, D, E)))
+    return g, leader_completeness(g.s, paused, leader)
 
 
 @examples.counterexample("a unanimous election does not end the wait for backers")

@@ -33,3 +33,16 @@ def backer_is_intact_unless_lost_at_barrier(s, a, r):
         Implies(And(s.is_current_seeker(a, r), s.lost[r]), was_lost),
         Implies(backs, Or(was_lost, s.backed_intact[a, r] >= latest)),
     )
+
+
+@invariant
+def two_lost_disks_are_recent(s, r):
+    return Implies(And(s.two(lambda x: s.lost[x]), s.lost[r]), Not(s.overdue[s.start[r]]))
+
+
+@invariant
+def two_lost_backers_are_recent(s, a, r):
+    latest = s.latest_barrier[a]
+    backs = And(latest > 0, Or(s.seeker_held[a, r] >= latest, s.seeker_witnessed[a, r] >= latest))
+    one_of_two = And(s.two(lambda x: s.lost_at_barrier[a, x]), s.lost_at_barrier[a, r])
+    return Implies(And(one_of_two, Or(backs, s.is_current_seeker(a, r))), Not(s.overdue[s.seeker_start[a, r]]))

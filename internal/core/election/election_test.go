@@ -53,17 +53,20 @@ func TestTwoNewStartsBeginTheGracePeriodAgain(t *testing.T) {
 	f.Due(&message.Standing{From: 1, Doubt: message.Doubt{Nonce: 1}}, members)
 	w.Now.Running += w.Grace
 
+	waited := func() bool {
+		return f.Wait().Enough(members, func(id cluster.ReplicaID) (message.Doubt, bool) { return message.Doubt{Nonce: 1}, id != 3 })
+	}
 	f.HearDoubt(5, message.Doubt{Nonce: 1})
 	f.HearDoubt(5, message.Doubt{Nonce: 2})
-	if !f.Waited(members.IsVoter) {
+	if !waited() {
 		t.Error("one voter in a crash loop holds up the others")
 	}
 	f.HearDoubt(2, message.Doubt{Nonce: 2})
-	if f.Waited(members.IsVoter) {
+	if waited() {
 		t.Error("the old wait counts for two new starts")
 	}
 	w.Now.Running += w.Grace
-	if !f.Waited(members.IsVoter) {
+	if !waited() {
 		t.Error("the new wait does not end")
 	}
 }

@@ -50,12 +50,6 @@ func (b *Ballot) Cast(term uint64, voter cluster.ReplicaID, doubt message.Doubt,
 	}
 }
 
-// Has reports whether voter has granted its vote.
-func (b *Ballot) Has(voter cluster.ReplicaID) bool {
-	_, ok := b.votes[voter]
-	return ok
-}
-
 // Discard drops voter's vote, which came from a process that has since been replaced.
 func (b *Ballot) Discard(voter cluster.ReplicaID) { delete(b.votes, voter) }
 
@@ -68,8 +62,8 @@ func (b *Ballot) CountAsBlank(voter cluster.ReplicaID) {
 }
 
 // Recount returns the question for each voter, if nothing else stands in the way of winning term.
-func (b *Ballot) Recount(term uint64, members cluster.Members, waited bool) (questions []message.Recount) {
-	if cast := b.count(members, 0); term == b.term && !cast.Warm() && b.enough(cast, waited) {
+func (b *Ballot) Recount(term uint64, members cluster.Members, wait Wait) (questions []message.Recount) {
+	if term == b.term && !b.warm(members) && b.enough(members, 0, wait) {
 		for _, id := range b.voters() {
 			questions = append(questions, message.Recount{To: id, Term: term, Round: b.round, Doubt: b.votes[id].doubt})
 		}
@@ -86,22 +80,27 @@ func (b *Ballot) Reaffirm(yes *message.Reaffirm) {
 }
 
 // Won returns the voters whose votes Raft may now count in term, if any.
-func (b *Ballot) Won(term uint64, members cluster.Members, waited bool) []cluster.ReplicaID {
-	if term == b.term && (b.count(members, 0).Warm() || b.enough(b.count(members, b.round), waited)) {
+func (b *Ballot) Won(term uint64, members cluster.Members, wait Wait) []cluster.ReplicaID {
+	if term == b.term && (b.warm(members) || b.enough(members, b.round, wait)) {
 		return b.voters()
 	}
 	return nil
 }
 
-// count counts the votes that were reaffirmed in round, or all if that is 0.
-func (b *Ballot) count(members cluster.Members, round uint64) Count {
-	return Tally(members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+// cast says who has voted, and with what doubt. Unless round is 0, only the votes that were reaffirmed in it count.
+func (b *Ballot) cast(round uint64) func(cluster.ReplicaID) (message.Doubt, bool) {
+	return func(id cluster.ReplicaID) (message.Doubt, bool) {
 		v, ok := b.votes[id]
 		return v.counted(), ok && v.reaffirmed >= round
-	})
+	}
 }
 
+func (b *Ballot) warm(members cluster.Members) bool { return Tally(members, b.cast(0)).Warm() }
+
 // A voter that refused may be the only one that remembers, so after a refusal no wait excuses it.
-func (b *Ballot) enough(c Count, waited bool) bool { return c.Enough(waited && !b.opposed) }
+func (b *Ballot) enough(members cluster.Members, round uint64, wait Wait) bool {
+	wait.Over = wait.Over && !b.opposed
+	return wait.Enough(members, b.cast(round))
+}
 
 func (b *Ballot) voters() []cluster.ReplicaID { return slices.Sorted(maps.Keys(b.votes)) }

@@ -19,7 +19,7 @@ func TestATrustedMajorityNeedsNoRecount(t *testing.T) {
 	for id := range cluster.ReplicaID(3) {
 		b.Cast(7, id+1, message.Doubt{}, true)
 	}
-	if asked, won := b.Recount(7, fiveVoters(), true), b.Won(7, fiveVoters(), false); asked != nil || len(won) != 3 {
+	if asked, won := b.Recount(7, fiveVoters(), Wait{Over: true}), b.Won(7, fiveVoters(), Wait{}); asked != nil || len(won) != 3 {
 		t.Errorf("asked %v, won by %v", asked, won)
 	}
 }
@@ -30,21 +30,21 @@ func TestOnlyAnswersFromAfterTheLastVoteCount(t *testing.T) {
 	for id := range cluster.ReplicaID(4) {
 		b.Cast(7, id+1, message.Doubt{Nonce: 1}, true)
 	}
-	early := b.Recount(7, members, true)
+	early := b.Recount(7, members, Wait{Over: true})
 	for _, q := range early[:3] {
 		b.Reaffirm(&message.Reaffirm{Recount: q})
 	}
 
 	b.Cast(7, 5, message.Doubt{Nonce: 1}, true)
 	b.Reaffirm(&message.Reaffirm{Recount: early[3]})
-	late := b.Recount(7, members, true)
+	late := b.Recount(7, members, Wait{Over: true})
 	for _, q := range late[1:] {
-		if b.Won(7, members, true) != nil {
+		if b.Won(7, members, Wait{Over: true}) != nil {
 			t.Fatalf("won before %d was asked again", q.To)
 		}
 		b.Reaffirm(&message.Reaffirm{Recount: q})
 	}
-	if b.Won(7, members, true) == nil || b.Won(7, members, false) != nil {
+	if b.Won(7, members, Wait{Over: true}) == nil || b.Won(7, members, Wait{}) != nil {
 		t.Error("four that reaffirm must be enough after the grace period, and only then")
 	}
 }
@@ -55,7 +55,7 @@ func TestTheVoteOfAReplacedProcessDoesNotCount(t *testing.T) {
 	b.Cast(7, 2, message.Doubt{}, true)
 	b.Discard(2)
 	b.Cast(7, 3, message.Doubt{}, true)
-	if won := b.Won(7, fiveVoters(), true); won != nil {
+	if won := b.Won(7, fiveVoters(), Wait{Over: true}); won != nil {
 		t.Errorf("won by %v", won)
 	}
 }

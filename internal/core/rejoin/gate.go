@@ -107,7 +107,7 @@ type Progress struct {
 	Members cluster.Members
 	Commit  uint64
 	Match   func(cluster.ReplicaID) uint64 // as far as Raft has been told
-	Waited  bool                           // the election that began the term already sat out the grace period
+	Wait    Wait                           // of the election that began the term
 }
 
 // Admit admits the seekers whose barriers have become safe, and returns them.
@@ -139,7 +139,7 @@ func (g *Gate) safe(s *Seeker, p Progress) bool {
 	// A paused leader could gather backers from before one lost disk and after the next. Those of
 	// the latest barrier had all started when it was chosen, so they were in this term at one instant.
 	backers, held = g.backers(g.latest, p)
-	waited := p.Waited && g.backedByElectors(p) || g.w.Since(s.ripe) >= g.w.Grace && g.backedByOldStarts(p)
+	waited := p.Wait.Over && g.backedByElectors(p) || g.w.Since(s.ripe) >= g.w.Grace && g.backedByOldStarts(p)
 	if !held || !backers.Enough(waited) {
 		return false
 	}
@@ -161,10 +161,10 @@ func (g *Gate) backers(barrier uint64, p Progress) (_ Count, held bool) {
 // backedByElectors reports whether the starts that elected the leader are enough by themselves to back
 // the latest barrier. The election's wait speaks for no others: those may have lost their disks since.
 func (g *Gate) backedByElectors(p Progress) bool {
-	return Tally(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
+	return p.Wait.Enough(p.Members, func(id cluster.ReplicaID) (message.Doubt, bool) {
 		doubt, backs := g.backs(id, g.latest, p)
 		return doubt, backs && slices.Contains(g.electors, id)
-	}).Enough(true)
+	})
 }
 
 // backedByOldStarts reports whether enough back the latest barrier with no more than one start that is

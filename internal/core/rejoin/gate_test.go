@@ -39,7 +39,7 @@ func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
 				v := c.voters[i]
 				s.Held, s.Witnessed, s.Admitted = v.Held, v.Witnessed, v.Admitted
 			}
-			admitted := gate.Admit(Progress{Members: members, Waited: waited, Match: func(cluster.ReplicaID) uint64 { return 0 }})
+			admitted := gate.Admit(Progress{Members: members, Wait: Wait{Over: waited}, Match: func(cluster.ReplicaID) uint64 { return 0 }})
 			if got := len(admitted) > 0; got != want {
 				t.Errorf("%s: safe = %v, when waited = %v", c.story, got, waited)
 			}
@@ -68,14 +68,45 @@ func TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier(t *testing.T) {
 	for id := range cluster.ReplicaID(4) {
 		b.Cast(7, id+1, message.Doubt{Nonce: 1}, true)
 	}
-	b.Reaffirm(&message.Reaffirm{Recount: b.Recount(7, fiveVoters(), true)[0], Witness: true})
+	b.Reaffirm(&message.Reaffirm{Recount: b.Recount(7, fiveVoters(), Wait{Over: true})[0], Witness: true})
 	b.Cast(7, 5, message.Doubt{Nonce: 1}, true)
-	for _, q := range b.Recount(7, fiveVoters(), true)[1:] {
+	for _, q := range b.Recount(7, fiveVoters(), Wait{Over: true})[1:] {
 		b.Reaffirm(&message.Reaffirm{Recount: q, Witness: q.To != 2})
 	}
 	for _, s := range NewGate(new(world.World), &b, barrier).seekers {
 		if got, want := s.Witnessed == barrier, s.Replica > 2; got != want {
 			t.Errorf("replica %d is a witness: %v", s.Replica, got)
+		}
+	}
+}
+
+// Four of five are enough after the election's wait, unless it takes two recent starts to make them four.
+func TestAWaitSpeaksForOneRecentStart(t *testing.T) {
+	const barrier = 10
+	wait := Wait{Over: true, Recent: []cluster.ReplicaID{4, 5}}
+	for silent, want := range map[cluster.ReplicaID]bool{1: false, 4: true, 5: true} {
+		var b Ballot
+		for id := range cluster.ReplicaID(5) {
+			b.Cast(7, id+1, message.Doubt{Nonce: 1}, true)
+		}
+		for _, q := range b.Recount(7, fiveVoters(), wait) {
+			if q.To != silent {
+				b.Reaffirm(&message.Reaffirm{Recount: q})
+			}
+		}
+		if won := b.Won(7, fiveVoters(), wait) != nil; won != want {
+			t.Errorf("without replica %d: won = %v", silent, won)
+		}
+
+		gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &b, barrier)
+		for _, s := range gate.seekers {
+			if s.Replica != silent {
+				s.Held = barrier
+			}
+		}
+		admitted := gate.Admit(Progress{Members: fiveVoters(), Wait: wait, Match: func(cluster.ReplicaID) uint64 { return 0 }})
+		if safe := len(admitted) > 0; safe != want {
+			t.Errorf("without replica %d: safe = %v", silent, safe)
 		}
 	}
 }

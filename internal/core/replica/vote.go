@@ -57,7 +57,7 @@ func (r *Replica) countVote(in *message.Raft) {
 }
 
 func (r *Replica) recount() {
-	for _, q := range r.ballot.Recount(r.state.Term, r.electorate(), r.field.Waited(r.ballot.Has)) {
+	for _, q := range r.ballot.Recount(r.state.Term, r.electorate(), r.field.Wait()) {
 		if q.From, q.Run = r.id, r.nonce; q.To == r.id {
 			r.ballot.Reaffirm(r.reaffirm(q))
 		} else {
@@ -93,7 +93,7 @@ func (r *Replica) receiveReaffirm(yes *message.Reaffirm) {
 }
 
 func (r *Replica) closeBallot() {
-	for _, id := range r.ballot.Won(r.state.Term, r.electorate(), r.field.Waited(r.ballot.Has)) {
+	for _, id := range r.ballot.Won(r.state.Term, r.electorate(), r.field.Wait()) {
 		r.stepAs(id, r.state.Term, raftpb.MsgVoteResp, new(raftpb.Message))
 	}
 }

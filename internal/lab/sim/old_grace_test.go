@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -139,7 +138,7 @@ func TestTwoVotersThatRestartInTurnDoNotPutOffAColdElection(t *testing.T) {
 
 // Six voters of nine stay up, which is enough by itself. One is down, and two keep restarting together.
 func TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "C8", "expected that six voters elect a leader"), 3, 9, func(s *stage) {
+	tellTimes(t, 3, 9, func(s *stage) {
 		s.blackout(nil)
 		s.start(s.nodes[:8]...)
 		term := s.group.term
@@ -148,5 +147,6 @@ func TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine(t *testing
 			s.pass(grace / 2)
 		}
 		s.must(s.group.term > term, "six voters elect a leader")
+		s.commit(s.nodes[0])
 	})
 }
