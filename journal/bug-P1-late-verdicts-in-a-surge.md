@@ -13,10 +13,14 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 4. An overloaded queue that has served nothing refuses with `no-leader`. The client then tries the next node at once, up to eight times in 0.9 s.
 5. Slow new leaders are deposed, and each election restarts the client's clock.
 
-**What was tried.** G5, G6, G13 and W1 are mended, and the surge is still late. Nothing has been tried yet for the causes above.
-The proposals are to bound a turn by time, to give `FATE` a connection of its own, and to age waiting requests by elapsed time.
+**Fix, so far.**
 
-**Tests.** TestALongTurnCountsAsRunningTime shows the third cause, and is expected to fail.
-TestVerdictsArePromptInASurge has five processes share two cores, and fails at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
+- A turn takes in a quota of requests that keeps it near 8 ms, and no longer twice what is in flight. A source that sends little passes those that send much, but never its own earlier requests.
+- A small quota had failed before ([journal 75](75-the-promise-in-a-surge.md)), because what waits unread was not marked. Now a tagged connection's replies are marked once its input has waited for 20 ms. So the backlog moves to the client, which can refuse it.
+- After a busy turn the loop lets the sockets be read. A Go program whose processors are all busy looks at them only every 10 to 20 ms.
+- A gap between readings of the clock counts as running time as far as the process worked in it, up to one election timeout.
+
+**Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestATaggedClientIsToldWhileItsInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime.
+TestVerdictsArePromptInASurge has five processes share two cores, and failed at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
 
 **Checked** by someone who did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -16,17 +17,18 @@ import (
 // connections that deliver it must wait too. It also bounds a turn.
 const maxInboxBytes = 16 << 20
 
-// leastQuota is how many requests may always gather for one turn.
-const leastQuota = 2048
+// smallSubmission is the cost up to which a submission may pass those of other sources.
+const smallSubmission = 256
 
 // An inbox is where other goroutines leave work for the loop.
 //
-// It takes only a quota of requests for each turn, and connections that have more
-// wait in line. Otherwise reading a surge could leave the loop no processor time.
-// The quota is well above what a turn serves: a request that is left unread cannot be
-// marked or refused, and it holds up the questions behind it.
+// It takes only a quota of requests for each turn, counted by [admission.Cost], and connections
+// that have more wait in line. A source that sends little need not wait for those that send
+// much: small submissions have a second quota.
 //
-// Invariant: there is a backlog only while the mail holds its quota of requests.
+// Invariants:
+//  1. There is a backlog only while the mail holds its quota of requests.
+//  2. The requests of one source enter the mail in the order of their submission.
 type inbox struct {
 	wake chan struct{} // holds one token
 
@@ -37,7 +39,8 @@ type inbox struct {
 	delivery
 
 	quota   int
-	backlog []submission // oldest first
+	backlog []submission  // oldest first
+	waiting map[int64]int // how many of those each source has
 }
 
 // A submission is requests that wait for a place in the mail.
@@ -49,6 +52,7 @@ type submission struct {
 // A delivery is what the loop gets from its inbox besides the shards' mail.
 type delivery struct {
 	messages, requests int
+	cost               int  // of the requests
 	heldBack           bool // there are requests, and they were left
 	downs              []cluster.NodeID
 	pings              []arrival        // and pongs
@@ -58,7 +62,7 @@ type delivery struct {
 }
 
 func newInbox(shards int) *inbox {
-	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards), quota: leastQuota}
+	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards), quota: leastQuota, waiting: map[int64]int{}}
 	in.room.L = &in.mu
 	return in
 }
@@ -86,9 +90,10 @@ func (in *inbox) submit(reqs []*request.Request) (placed chan struct{}) {
 		if in.requests == 0 { // otherwise the loop knows to come back
 			in.signal()
 		}
-		if in.requests < in.quota {
+		if in.cost < in.quota || in.mayPass(reqs) {
 			in.place(reqs)
 		} else {
+			in.waiting[reqs[0].Source]++
 			placed = make(chan struct{})
 			in.backlog = append(in.backlog, submission{slices.Clone(reqs), placed})
 		}
@@ -97,6 +102,17 @@ func (in *inbox) submit(reqs []*request.Request) (placed chan struct{}) {
 		turnAway(reqs)
 	}
 	return placed
+}
+
+// mayPass reports whether reqs may enter the mail before the backlog.
+func (in *inbox) mayPass(reqs []*request.Request) bool {
+	cost := 0
+	for _, r := range reqs {
+		if cost += admission.Cost(r); cost > smallSubmission {
+			return false
+		}
+	}
+	return len(reqs) == 0 || in.cost < 2*in.quota && in.waiting[reqs[0].Source] == 0
 }
 
 func turnAway(reqs []*request.Request) {
@@ -115,12 +131,17 @@ func (in *inbox) place(reqs []*request.Request) {
 		m := &in.mail[shardOf(r.Group, len(in.mail))]
 		m.requests = append(m.requests, r)
 		in.requests += 1 + len(r.Parts)
+		in.cost += admission.Cost(r)
 	}
 }
 
 // refill moves the backlog into the mail, as far as a new quota allows.
 func (in *inbox) refill(quota int) {
-	for in.quota = quota; len(in.backlog) > 0 && in.requests < quota; in.backlog = in.backlog[1:] {
+	for in.quota = quota; len(in.backlog) > 0 && in.cost < quota; in.backlog = in.backlog[1:] {
+		source := in.backlog[0].requests[0].Source
+		if in.waiting[source]--; in.waiting[source] == 0 {
+			delete(in.waiting, source)
+		}
 		in.place(in.backlog[0].requests)
 		close(in.backlog[0].placed)
 		in.backlog[0] = submission{}
@@ -186,6 +207,7 @@ func (in *inbox) take(shards []*shard, requestsToo bool, quota int) delivery {
 		in.refill(quota)
 	} else {
 		in.requests, got.requests = got.requests, 0
+		in.cost, got.cost = got.cost, 0
 	}
 	got.heldBack = in.requests > 0
 	in.room.Broadcast()

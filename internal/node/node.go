@@ -23,6 +23,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // Defaults for the Config fields of the same names.
@@ -119,7 +120,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	l := &n.loop
 	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{peers: tr, parts: map[destination][][]byte{}}, started: time.Now()}
-	l.neighbours = newNeighbours(n)
+	l.neighbours, l.quota, l.poller = newNeighbours(n), newQuota(cores), sleep.NewPoller()
 	l.readClocks()
 	for _, ids := range groups {
 		l.shards = append(l.shards, newShard(n, l.now, ids))
@@ -149,7 +150,7 @@ func (n *Node) hostOf(g cluster.GroupID) *host.Host {
 	return n.loop.shards[shardOf(g, len(n.loop.shards))].host
 }
 
-// Submit hands over requests, and never blocks. If the node has enough for its next
+// Submit hands over requests of one source, and never blocks. If the node has enough for its next
 // turn, it returns a channel; the caller should then submit nothing new
 // until that is closed. Callers that wait so take turns.
 func (n *Node) Submit(reqs []*request.Request) (room <-chan struct{}) {

@@ -75,8 +75,8 @@ type flow struct {
 // New returns an empty queue.
 func New(w *world.World) Queue { return Queue{w: w, flows: map[int64]*flow{}, marked: world.Never} }
 
-// cost is the work in r, counted in small reads.
-func cost(r *request.Request) int {
+// Cost is the work in r, counted in small reads.
+func Cost(r *request.Request) int {
 	if r.Kind == request.Read {
 		return 1 + len(r.Query)/128
 	}
@@ -131,7 +131,7 @@ func (q *Queue) Offer(r *request.Request) (taken bool) {
 func (q *Queue) Take(r *request.Request) {
 	q.w.Load.Taken++
 	q.room += int(r.ResponseRoom)
-	q.charge(cost(r))
+	q.charge(Cost(r))
 }
 
 func (q *Queue) charge(cost int) {
@@ -146,7 +146,7 @@ func (q *Queue) Next() (e Entry, ok bool) {
 		return e, false
 	}
 	e = q.remove(f, 0)
-	f.credit -= cost(e.Request)
+	f.credit -= Cost(e.Request)
 	if q.trim(f) {
 		q.turns = q.turns[1:]
 	}
@@ -191,7 +191,7 @@ func (q *Queue) nextFlow() *flow {
 // Done ends a request that was taken. It counts as served if the group did
 // its work, and not if it was refused or given up.
 func (q *Queue) Done(r *request.Request, served bool) {
-	c := cost(r)
+	c := Cost(r)
 	if served {
 		q.rate.serve(q.w, c)
 	}

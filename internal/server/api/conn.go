@@ -413,6 +413,7 @@ func (c *conn) submit() {
 	c.flush()
 	if room := c.room; room != nil {
 		c.room = nil
+		c.noteInputWaits()
 		c.mu.Unlock()
 		began := time.Now()
 		<-room

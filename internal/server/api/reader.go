@@ -126,6 +126,7 @@ func (r *reader) executeAll() bool {
 		r.fitInput(filled)
 	}
 	r.submit()
+	r.noteInputDone(filled)
 	r.awaitsInput = true
 	return !r.quit
 }

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/window"
+	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
 // A throttle slows a connection whose requests the node has marked as delayed.
@@ -16,6 +18,10 @@ import (
 type throttle struct {
 	window window.Window
 	delays []groupDelays // reused by pushDelays
+
+	// The input is a queue too. This is the server's uptime at which the
+	// node first left some of it waiting, or zero if it has since been emptied.
+	behindSince time.Duration
 }
 
 type groupDelays struct {
@@ -29,6 +35,28 @@ func (s *Server) Paused() time.Duration { return time.Duration(s.paused.Load()) 
 func (s *Server) notePause(began time.Time) { s.paused.Add(int64(time.Since(began))) }
 
 func (s *Server) uptime() time.Duration { return time.Since(s.started) }
+
+// noteInputWaits notes that the node takes no more requests for now.
+func (c *conn) noteInputWaits() {
+	if c.throttle.behindSince == 0 {
+		c.throttle.behindSince = max(c.server.uptime(), 1)
+	}
+}
+
+// noteInputDone notes that what one read brought has been submitted. filled is whether that read could have brought more.
+func (c *conn) noteInputDone(filled bool) {
+	if tcp, ok := c.rawSock.(*socket.Conn); ok {
+		filled = filled || tcp.Filled() // TLS gives one record at a time
+	}
+	if !filled {
+		c.throttle.behindSince = 0
+	}
+}
+
+// isBehind reports whether the connection's input has waited for so long that its sender should send less.
+func (c *conn) isBehind() bool {
+	return c.throttle.behindSince != 0 && c.server.uptime()-c.throttle.behindSince > admission.WaitTarget
+}
 
 // noteDelays takes in the marks on calls that have just finished.
 func (c *conn) noteDelays(finished []*call) {
@@ -53,12 +81,13 @@ func (c *conn) noteDelays(finished []*call) {
 	w.Answered(now, len(finished))
 }
 
-// pushDelays tells a tagged client how many of the replies that follow were delayed.
+// pushDelays tells a tagged client how many of the replies that follow were delayed. All are, while
+// its input waits: questions about its writes would wait there too, and nothing there can be refused.
 func (c *conn) pushDelays(finished []*call) {
-	delays := c.throttle.delays[:0]
+	delays, behind := c.throttle.delays[:0], c.isBehind()
 	for _, k := range finished {
 		r := k.request()
-		if !r.Delayed {
+		if !r.Delayed && !behind {
 			continue
 		}
 		i := slices.IndexFunc(delays, func(d groupDelays) bool { return d.group == r.Group })

@@ -3,8 +3,11 @@ package api
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -27,6 +30,26 @@ func TestATaggedClientIsToldOfDelays(t *testing.T) {
 	r.delayAll()
 	c.send("SET a 1")
 	c.want(fmt.Sprintf(">[delayed %d 1]", cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)), "[1 OK]")
+}
+
+func TestATaggedClientIsToldWhileItsInputWaits(t *testing.T) {
+	r := start(t)
+	c := r.dialTagged()
+	room := make(chan struct{})
+	free := sync.OnceFunc(func() { r.with(func() { r.room = nil }); close(room) })
+	defer free()
+	r.with(func() { r.room = room })
+	r.stall("a", true)
+	c.send("SET a 1")
+	r.waitSubmitted(1)
+	c.send("PING") // it waits unread
+	time.Sleep(2 * admission.WaitTarget)
+	r.stall("a", false)
+	c.want(fmt.Sprintf(">[delayed %d 1]", cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)), "[1 OK]")
+	free()
+	c.want("[2 PONG]")
+	c.send("SET a 2")
+	c.want("[3 OK]")
 }
 
 func TestAnOrdinaryConnectionIsSlowedByDelays(t *testing.T) {
