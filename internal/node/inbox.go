@@ -8,13 +8,15 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
 // maxInboxBytes is how much of one lane may wait for the loop before the
-// connections that deliver it must wait too. It also bounds a turn.
+// connections that deliver it must wait too. It also bounds a turn, so each write
+// that is forwarded or asked about counts for more than its size.
 const maxInboxBytes = 16 << 20
 
 // smallSubmission is the cost up to which a submission may pass those of other sources.
@@ -163,6 +165,7 @@ func (in *inbox) deliver(from cluster.NodeID, lane message.Lane, messages []mess
 			list := &in.mail[shardOf(m.Group, len(in.mail))].messages[lane]
 			*list = append(*list, m)
 			in.messages++
+			bytes += world.BytesPerWrite * writesIn(m.Body)
 		}
 		if lane == message.Data && in.messages > before {
 			in.dataFrom = append(in.dataFrom, from)
@@ -170,6 +173,16 @@ func (in *inbox) deliver(from cluster.NodeID, lane message.Lane, messages []mess
 		in.bytes[lane] += bytes
 		in.signal()
 	})
+}
+
+func writesIn(body message.Body) int {
+	switch body := body.(type) {
+	case *message.Forward:
+		return len(body.Proposals)
+	case *message.Question:
+		return len(body.Subjects)
+	}
+	return 0
 }
 
 func (in *inbox) down(node cluster.NodeID) {

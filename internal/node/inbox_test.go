@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/admission"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -66,6 +67,15 @@ func TestSmallSubmissionsHaveAQuotaToo(t *testing.T) {
 	}
 	if in.requests != 2*leastQuota {
 		t.Errorf("%d reads have gathered for one turn", in.requests)
+	}
+}
+
+func TestManySmallForwardsFillALane(t *testing.T) {
+	const writes = 50_000
+	in := newInbox(1)
+	forward := message.Message{Body: &message.Forward{Proposals: make([]message.Proposal, writes)}}
+	if in.deliver(2, message.Data, []message.Message{forward}, 40*writes); in.bytes[message.Data] <= maxInboxBytes {
+		t.Errorf("a turn that has %d forwarded writes may take more", writes)
 	}
 }
 

@@ -2,15 +2,41 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyhoe/verdict/internal/core/fate"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
+
+// applyCommitted executes the entries that Raft has handed over, until there are none or enough says so.
+func (r *Replica) applyCommitted(enough func() bool) {
+	for len(r.unapplied) > 0 {
+		if enough() {
+			r.w.Mark("apply.put-off")
+			return
+		}
+		m := r.unapplied[0]
+		for _, e := range m.Entries { // all of them, since the log may be trimmed only as far as Raft knows it to be applied
+			r.apply(e)
+		}
+		r.unapplied = slices.Delete(r.unapplied, 0, 1)
+		r.step(m.Responses[0])
+	}
+}
+
+// applyAll executes every entry that is known to be committed, however long that takes.
+func (r *Replica) applyAll() {
+	for r.stirred || len(r.unapplied) > 0 {
+		r.applyCommitted(func() bool { return false })
+		r.drain()
+	}
+}
 
 // apply executes a committed entry.
 func (r *Replica) apply(e *raftpb.Entry) {
@@ -40,6 +66,7 @@ func (r *Replica) apply(e *raftpb.Entry) {
 		r.outcomes, offset = append(r.outcomes, o), offset+write.Width()
 	}
 	r.traffic.Writes += uint64(offset)
+	r.w.Applied += int(offset) + len(entry)/world.BytesPerWrite
 	if r.lead != nil {
 		r.lead.ledger.Applied(r.applied.Term, r.applied.Index, r.outcomes, r.kv)
 	}
