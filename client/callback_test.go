@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -122,14 +121,12 @@ func TestACallbackThatResumesWritesDoesNotWaitForRoom(t *testing.T) {
 	eventually(t, "the callback returns", func() bool { return len(returned) > 0 })
 	s := <-returned
 	s.resume()
-	for _, o := range s.outcomes[:2*maxPending] {
+	for _, o := range s.outcomes {
 		expect(t, <-o, client.Committed, true, nil)
 	}
-	expect(t, <-s.outcomes[2*maxPending], client.Unknown, false, client.ErrMaxPending)
 }
 
 func TestNoWriteThatACallbackResumesIsRefused(t *testing.T) {
-	open := mark.OpenBug(t, "G10", "is unknown .*this client has MaxPending")
 	r := newRig(t, client.Options{MaxPending: 1})
 	third := make(chan (<-chan client.Outcome), 1)
 	r.StartGet([]byte("n"), func([]client.Item, error) {
@@ -139,6 +136,41 @@ func TestNoWriteThatACallbackResumesIsRefused(t *testing.T) {
 		third <- r.incr(client.WithID(client.NewID()))
 	})
 	if o := <-<-third; !o.Won() {
-		open.Errorf("the third write is %v", o)
+		t.Errorf("the third write is %v", o)
 	}
+}
+
+// In an outage, a gateway resumes every write that has not committed, and goes on selling.
+func TestCallbacksThatResumeEveryWriteSlowTheirSourceDown(t *testing.T) {
+	const maxPending, callers, each = 5, 150, 10 // more callers than callbacks may be nested
+	r := newRig(t, client.Options{MaxPending: maxPending, Timeout: time.Hour})
+	resume := r.stall()
+	var begun, returned atomic.Int64
+	outcomes := make(chan client.Outcome, callers*each)
+	cmd := new(client.Command).Incr([]byte("n"), 1)
+	for range callers {
+		go func() {
+			for range each {
+				r.Start(cmd, func(o client.Outcome) {
+					if o.Status == client.Committed {
+						outcomes <- o
+						return
+					}
+					begun.Add(1)
+					r.Start(cmd, func(o client.Outcome) { outcomes <- o }, client.WithID(o.ID))
+					returned.Add(1)
+				})
+			}
+		}()
+	}
+	eventually(t, "nearly every caller waits", func() bool { return begun.Load() >= callers })
+	time.Sleep(100 * time.Millisecond)
+	if returned.Load() > 2*maxPending || begun.Load() > callers+2*maxPending || len(outcomes) > 0 {
+		t.Fatalf("%d writes are being resumed, %d are pending, and %d have ended", begun.Load(), returned.Load(), len(outcomes))
+	}
+	resume()
+	for range callers * each {
+		expect(t, <-outcomes, client.Committed, true, nil)
+	}
+	r.expectCount(t, fmt.Sprint(callers*each))
 }

@@ -51,8 +51,9 @@ type Options struct {
 	// at once, as [Overloaded]. The default is 65,536.
 	//
 	// Writes [WithID], Cancel and Fate have a bound of their own, of the same size. At
-	// that bound their callers wait for room, within the Timeout. A callback cannot wait,
-	// so what it starts is taken up to twice the bound, and is Unknown beyond that.
+	// that bound their callers wait for room, within the Timeout. What a callback starts
+	// is taken without waiting. Beyond twice the bound, the group's other requests are then
+	// refused, and a callback waits too if it runs inside its caller's Start.
 	MaxPending int
 
 	// Connections is how many connections share the traffic to each node. The

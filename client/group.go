@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -199,10 +200,11 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*request
 
 // callBackInStart runs the callbacks of requests that have finished inside a Start. Each may
 // start a request that is refused too, so a long chain goes on with a new stack.
+// The count is of all goroutines. A short chain stays with its caller, who may have to wait for room.
 func (c *Client) callBackInStart(ready []finished) {
-	const maxNested = 100
+	const maxNested, maxFrames = 100, 400
 	defer c.nested.Add(-1)
-	if c.nested.Add(1) > maxNested {
+	if c.nested.Add(1) > maxNested && runtime.Callers(maxFrames, make([]uintptr, 1)) > 0 {
 		go callBack(append([]finished(nil), ready...), nil)
 	} else {
 		callBack(ready, nil)

@@ -16,11 +16,25 @@ import (
 func (g *group) submitSettling(ctx context.Context, now settle.Time, refuse error, fill func(*request)) handle {
 	g.lock(now, ErrOverloaded)
 	began := g.now
-	mustQueue := g.waiters > 0 || g.logic.FullOfSettling()
-	if mustQueue && refuse == nil && !g.closed && !inCallback() {
+	if refuse == nil && !g.closed && g.mustWait() {
 		refuse = g.awaitRoom(ctx)
 	}
 	return g.submitLocked(began, refuse, fill)
+}
+
+// mustWait reports whether this goroutine has to wait for room. The lock is held.
+//
+// One that runs the callbacks of an event never does, since it may be the one that reads the
+// replies that would make room. A callback inside a Start has its caller's goroutine. It waits
+// at twice the bound, or a caller who resumes each refused write could queue any number.
+func (g *group) mustWait() bool {
+	switch {
+	case g.logic.OverfullOfSettling():
+		return !isInside((*group).unlock)
+	case g.waiters > 0 || g.logic.FullOfSettling():
+		return !isInside(callBack)
+	}
+	return false
 }
 
 // awaitRoom returns nil once there is room, or else why it gave up. It releases the lock
@@ -56,11 +70,10 @@ func (g *group) wakeWaiter() {
 	}
 }
 
-// inCallback reports whether this goroutine is running a callback of any Client. It must
-// not wait then, since it may be the one that reads the replies that would make room.
+// isInside reports whether this goroutine is in a call of function, for any Client.
 // Go has no state for a goroutine but its stack, which is read only when a group is full.
-func inCallback() bool {
-	name := runtime.FuncForPC(reflect.ValueOf(callBack).Pointer()).Name()
+func isInside(function any) bool {
+	name := runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name()
 	var pcs [32]uintptr
 	for skip := 0; ; skip += len(pcs) {
 		n := runtime.Callers(skip, pcs[:])

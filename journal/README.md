@@ -42,7 +42,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G7. The `verdict cancel` line that the tool advised could say `not-applied` of a committed write](bug-G7-advised-cancel.md)
 - [G8. `Won` was false for an `Incr` whose sum is zero](bug-G8-won-for-a-sum-of-zero.md)
 - [G9. An executed transaction was reported as having changed nothing](bug-G9-executed-transaction-reported-as-lost.md)
-- [G10. Resumed writes, `Cancel` and `Fate` were refused, as `Unknown`, with time left](bug-G10-refused-resumes.md) **open**
+- [G10. Resumed writes, `Cancel` and `Fate` were refused, as `Unknown`, with time left](bug-G10-refused-resumes.md)
 - [G11. Writes stayed on a dead connection for up to 4 s, while the node answered on another](bug-G11-one-dead-connection.md)
 - [G12. A client whose nodes had all moved never asked its seeds](bug-G12-moved-nodes.md)
 - [G13. The default client kept an unsent write silent for 4.9 s](bug-G13-held-write-silent-for-seconds.md)

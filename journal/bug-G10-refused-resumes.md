@@ -6,10 +6,14 @@
 
 **Fix.** They have a bound of their own, so neither kind keeps the other out. At that bound the caller waits, in turn, until there is room, its time is up or the client is closed. Its request is not copied meanwhile, so memory stays bounded.
 
-A callback must not wait: it may run on the goroutine that reads the replies that would make room. The client tells a callback by its stack, which it reads only when the group is full. What callbacks start is taken up to twice the bound. Beyond that it is still `Unknown`, with `ErrMaxPending`: a caller that cannot wait, a bound and no refusal cannot all be had.
+A callback must not wait: it may run on the goroutine that reads the replies that would make room. The client tells a callback by its stack, which it reads only when the group is full. At first, what callbacks started was taken up to twice the bound, and was `Unknown` beyond that.
+
+Now it is always taken, and the client slows its sources down instead. Beyond twice the bound, the group's fresh writes and reads are refused, so no more of its writes come into doubt. A callback that runs inside a `Start` has its caller's goroutine, so there it waits, as the caller would. For that, only a deep chain of callbacks moves to a new goroutine (G14), and not any while a hundred wait.
 
 **Cost.** `Start` with `WithID` can now block. A group can have three times `MaxPending` requests. Speed was not measured.
 
-**Tests.** TestWhatSettlesAWriteIsNeverRefused, TestMaxPendingBoundsResumedWritesToo, TestResumedWritesDoNotKeepFreshOnesOut, TestResumedWritesBeyondMaxPendingWaitForRoom, TestAResumedWriteWaitsForRoomOnlyUntilItsTimeoutOrClose, TestACallbackThatResumesWritesDoesNotWaitForRoom. TestNoWriteThatACallbackResumesIsRefused is expected to fail. TestFullQueue demanded the refusal, and now demands that the write is sent.
+It can have more if one callback resumes many writes, or if the callbacks of a group that serves resume writes of one that does not. Only the `Timeout` bounds those, as it does the callers who wait. The other ways are to refuse them, or to stop the callbacks of groups that serve.
 
-**Checked** by someone who did not write the fix: its tests in `internal/settle` fail without the fix, and the change to TestFullQueue is what the promise asks. Sixty goroutines resumed, abandoned and cancelled writes through elections at a `MaxPending` of 1 and of 3, under the race detector: nothing hung, and the counter matched the outcomes. Callbacks are also found with more inlining, and with none. A lock that is held across `Start` was no safer before, since a refusal ran the callback inside it. The only rule seen that needs no look at the stack, that `Start` never waits, would refuse more callers.
+**Tests.** TestWhatSettlesAWriteIsNeverRefused, TestMaxPendingBoundsResumedWritesToo, TestResumedWritesDoNotKeepFreshOnesOut, TestResumedWritesBeyondMaxPendingWaitForRoom, TestAResumedWriteWaitsForRoomOnlyUntilItsTimeoutOrClose, TestACallbackThatResumesWritesDoesNotWaitForRoom. TestNoWriteThatACallbackResumesIsRefused, TestCallbacksThatResumeEveryWriteSlowTheirSourceDown. Two of these demanded the refusal beyond twice the bound: TestACallbackThatResumesWritesDoesNotWaitForRoom now demands a commit, and TestMaxPendingBoundsResumedWritesToo demands the bound of a gateway that resumes each write that times out. TestFullQueue demanded the refusal, and now demands that the write is sent.
+
+**Checked** by someone who did not write the fix, before what callbacks start was always taken: its tests in `internal/settle` fail without the fix, and the change to TestFullQueue is what the promise asks. Sixty goroutines resumed, abandoned and cancelled writes through elections at a `MaxPending` of 1 and of 3, under the race detector: nothing hung, and the counter matched the outcomes. Callbacks are also found with more inlining, and with none. A lock that is held across `Start` was no safer before, since a refusal ran the callback inside it. The only rule seen that needs no look at the stack, that `Start` never waits, would refuse more callers.

@@ -126,18 +126,22 @@ func (g *Group[T]) Upcoming() *T {
 	return nil
 }
 
-// AtMaxPending reports whether Submit would refuse r because too many of its kind are pending.
+// AtMaxPending reports whether Submit would refuse r because too many requests are pending.
+// One that settles a write is never refused. Beyond twice MaxPending of those, all others
+// are, since they are where writes in doubt come from.
 func (g *Group[T]) AtMaxPending(r *Request[T]) bool {
 	if r.Settles() {
-		return g.settling/2 >= g.cfg.MaxPending
+		return false
 	}
-	return g.pending.len-g.settling >= g.cfg.MaxPending
+	return g.pending.len-g.settling >= g.cfg.MaxPending || g.settling-g.cfg.MaxPending > g.cfg.MaxPending
 }
 
 // FullOfSettling reports whether MaxPending requests that settle a write are pending. To
-// refuse another would leave that write unknown, so its caller should wait. As many
-// again are taken, for callers that cannot.
+// refuse another would leave that write unknown, so its caller should wait.
 func (g *Group[T]) FullOfSettling() bool { return g.settling >= g.cfg.MaxPending }
+
+// OverfullOfSettling reports whether twice as many are pending. Then every caller that can wait must.
+func (g *Group[T]) OverfullOfSettling() bool { return g.settling/2 >= g.cfg.MaxPending }
 
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {

@@ -302,14 +302,22 @@ func TestResumedWritesDoNotKeepFreshOnesOut(t *testing.T) {
 	s.expect("n1 REQ a", "n1 REQ b FAILFAST TERM 3")
 }
 
-// A gateway that gives every write its own ID meets an outage.
+// In an outage, a gateway resumes each write as it times out, and goes on selling.
 func TestMaxPendingBoundsResumedWritesToo(t *testing.T) {
 	s := newStory(t)
 	s.cfg.MaxPending = 10
-	for range 10_000 {
-		s.submit('a', resumed)
+	for range 1000 {
+		s.lines = nil
+		ticket := s.submit('a', settled)
+		if !s.hasEnded("a") {
+			s.Abandon(s.now, ticket)
+			s.submit('b', resumed)
+		}
+		if s.hasEnded("b") {
+			t.Fatalf("a resumed write was refused while %d requests were pending", s.pending.len)
+		}
 	}
-	if s.pending.len > 10*s.cfg.MaxPending {
+	if s.pending.len > 3*s.cfg.MaxPending {
 		t.Errorf("MaxPending is %d, and %d requests are pending", s.cfg.MaxPending, s.pending.len)
 	}
 }
