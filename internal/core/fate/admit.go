@@ -31,6 +31,7 @@ func (ws *writes) admit() {
 		ws.refuseWaiting(ws.w.Now.Running)
 	} else if ws.term != ws.view.Term {
 		ws.refuseWaiting(ws.view.elected - 1)
+		ws.refuseUnsent(ws.view.elected - 1)
 		if len(ws.queue) > 0 && ws.queue[0].arrived < ws.view.elected {
 			ws.waiting.AfterElection(ws.takeWaiting)
 		}
@@ -78,6 +79,26 @@ func (ws *writes) refuseWaiting(t time.Duration) {
 		ws.undecided -= sizeOf(e.Request)
 		ws.refuse(e.Request, why)
 	}
+}
+
+// refuseUnsent refuses the FAILFAST writes that had been taken by t, and have never left this node. They
+// have waited for room at the leader or in its lane, or for the close of a term that was over when they came.
+func (ws *writes) refuseUnsent(t time.Duration) {
+	for i := 0; i < len(ws.queue) && ws.queue[i].arrived <= t; i++ {
+		p := &ws.queue[i]
+		unsent := p.req != nil && p.req.Kind == request.Write && p.req.FailFast && !p.everSent
+		if !unsent || p.req.Parts != nil || p.performed != nil || !ws.view.aboveFloor(p.req.ID) {
+			continue
+		}
+		why := outcome.Overloaded
+		if ws.view.Leader == 0 || p.arrived < ws.view.elected || p.req.Term != 0 && p.req.Term != ws.view.Term {
+			why = outcome.NoLeader
+		}
+		ws.w.Mark("write.never-sent")
+		p.req.Delayed = p.req.Delayed || why == outcome.Overloaded
+		ws.decide(p, outcome.Refusal(why), nil, false)
+	}
+	ws.dropDecided()
 }
 
 // obstacle returns the reason, if there is one, not to send a FAILFAST write at

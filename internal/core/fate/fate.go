@@ -44,6 +44,17 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 	return answers
 }
 
+// Committed answers those of q's subjects that have committed. That is true of any state, though q's term may not be closed.
+func Committed(q *message.Question, state *kv.State) *message.Answers {
+	answers := &message.Answers{Stream: q.Stream, Term: q.Term}
+	for _, s := range q.Subjects {
+		if o, known := state.Lookup(s.ID, s.Hash); known && o.Status == outcome.Committed {
+			answers.List = append(answers.List, answer(s, o, state))
+		}
+	}
+	return answers
+}
+
 // answer returns o with its response or transcript, unless that is larger than the
 // origin's room. So a small request cannot cause a large answer that nobody has counted.
 func answer(s message.Subject, o outcome.Outcome, state *kv.State) message.Answer {

@@ -46,7 +46,7 @@ func (ws *writes) flush() {
 			break // until the next tick
 		}
 		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room})
-		p.sent = true
+		p.sent, p.everSent = true, true
 		ws.charge(p, p.size())
 		if size += p.size(); size >= maxMessage {
 			ws.sendForward()

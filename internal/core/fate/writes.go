@@ -80,6 +80,8 @@ type proposal struct {
 	load    int32 // counted in inFlight
 	sent    bool  // forwarded, and not only asked about
 
+	everSent bool // in any term, and along any route
+
 	// withheld marks a write that was fenced to a term not yet begun. It is only
 	// ever asked about, so that an answer cannot cross with the write itself.
 	withheld bool
@@ -158,6 +160,7 @@ func (ws *writes) tick() {
 		ws.abandon(cutoff)
 	}
 	ws.refuseOverdue()
+	ws.refuseUnsent(ws.w.Now.Running - ws.w.ElectionTimeout/2)
 	ws.endConsultation()
 	if ws.overdue(ws.waited()) {
 		ws.w.Mark("write.overdue")

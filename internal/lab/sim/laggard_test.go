@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -52,5 +55,62 @@ func TestVerdictsArePromptThoughTheSuccessorNeedsAVoterThatIsBehind(t *testing.T
 		s.within(50*timeout, "the write is decided", write.definite)
 		took := write.finished - elected
 		s.must(took <= 2*timeout, "the verdict comes within two timeouts of the election, and not after "+took.String())
+	})
+}
+
+// leaveFarBehind isolates a until it needs a second to catch up.
+func (s *stage) leaveFarBehind() (rejoin func()) {
+	rejoin = s.isolate(s.a)
+	for i := range 100 {
+		s.expect(s.req(s.b, s.set(0, key(0, fmt.Sprint("ballast", i)), strings.Repeat("x", 10_000))), outcome.Committed)
+	}
+	s.pass(timeout)
+	return rejoin
+}
+
+// The old leader's answer is lost, but its followers have heard that the write committed.
+func TestAWriteThatIsKnownToHaveCommittedDoesNotWaitForALaggard(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		rejoin := s.leaveFarBehind()
+		intercept[*message.Answers](s, s.leader, s.outsider)
+		write := s.once(s.outsider, s.incr(0))
+		s.pass(timeout / 3)
+		s.leader.crash(false)
+		rejoin()
+		s.successor()
+		s.promisedVerdicts(s.latestElection(), write)
+		s.must(write.committed(), "the write has committed")
+	})
+}
+
+// The write names a term that is over, so it is never forwarded.
+func TestAWriteThatWasNeverSentDoesNotWaitForALaggard(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		rejoin, old := s.leaveFarBehind(), s.group.term
+		s.leader.crash(false)
+		rejoin()
+		s.successor()
+		s.moment()
+		write := s.send(s.b, newCall(s.incr(0), history.FailFast, old), nil)
+		s.expect(write, outcome.NotApplied, outcome.NoLeader)
+	})
+}
+
+// Writes of 14 MB overfill the origin's window at the leader, so that the last has not left when the leader dies.
+func TestAWriteThatWaitedAtItsOriginDoesNotWaitForALaggard(t *testing.T) {
+	tellAlone(t, 1, 3, 4, func(s *stage) {
+		s.outsider.process.world.Cores = 16 // so that it takes them all
+		rejoin := s.leaveFarBehind()
+		intercept[*message.Forward](s, s.outsider, s.leader)
+		var last *call
+		for range 14 {
+			last = s.send(s.outsider, newCall(s.set(0, key(0, "plan"), strings.Repeat("x", 1_000_000)), history.FailFast, 0), nil)
+			s.pass(time.Millisecond)
+		}
+		s.leader.crash(false)
+		rejoin()
+		s.successor()
+		s.promisedVerdicts(s.latestElection(), last)
+		s.reached("write.never-sent")
 	})
 }
