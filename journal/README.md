@@ -83,7 +83,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [M21. With a long election timeout, `status` gave no answer during an election](bug-M21-status-outlasted-its-timeout.md)
 - [N1. Groups that all needed one lagging node never served again](bug-N1-every-group-needs-one-laggard.md)
 - [N2. One burst of large values stopped writes for good on narrow links](bug-N2-copies-in-a-narrow-lane.md)
-- [N3. A reply within the limit was always refused over a gigabit link](bug-N3-a-reply-slower-than-its-deadline.md) **open**
+- [N3. A reply within the limit was always refused over a gigabit link](bug-N3-a-reply-slower-than-its-deadline.md)
 - [N4. Trimming the log could clear the entries of an append that Raft still held](bug-N4-a-trim-under-an-append.md)
 - [N5. A large response was sent once more for every question about it](bug-N5-a-large-response-for-every-question.md)
 - [N6. A leader is deposed for the backlog in its own lanes](bug-N6-a-leader-deposed-for-its-backlog.md) **open**

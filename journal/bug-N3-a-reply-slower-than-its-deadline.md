@@ -12,10 +12,13 @@ A reply of under 64 KiB gets no such sign. If other groups' messages keep it in 
 
 **Cost.** One more kind of message, in the peer protocol's version 11. A read behind a large reply of its group can wait for as long as that reply travels, where it was refused.
 
-**What is left.** A lost reply of 64 KiB or more costs a timeout and a half each time, because the replica says that it is on its way. Two losses kept a read for 2.8 timeouts, and the loss of all for 7.1.
-The origin cannot tell a lost reply from a slow one, and a shorter wait would bring the bug back. No fix was tried. TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts is expected to fail.
+**Lost replies.** At first a lost reply of 64 KiB or more cost a timeout and a half each time. The replica said that it was on its way for a timeout after it had left, and each new reply started the read's time again.
+Two losses kept a read for 2.8 timeouts, and the loss of all for 7.1. Now the replica says so only while the reply is in its lane; through a relay, for as long again, up to a timeout.
+And once a reply has been lost, the read's time only stands still while the next one travels. The origin knows of the loss from pieces under a new name, or from a copy that got no sign.
+The cost is that a read whose reply is lost is more often refused, and so is one whose reply needs over 1.25 timeouts after it has left the lane.
 
 **Tests.** TestAReplyWithinTheLimitArrivesOverAGigabitLink, TestLargeRepliesArriveOverANarrowLink. TestAReadWhoseRepliesNeverArriveIsRefused and TestACutEndsTheWaitForALargeReply show that the wait ends.
+TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts and TestAReadWaitsForLostRepliesOnlyWhileTheyTravel fail without the rules for lost replies.
 
 **Checked** by someone who did not write the fix: its tests fail if the signs are ignored. The changed given test is stricter, since it has one try and a nearer deadline. Twelve readers of 45 MB each were all served at 100 Mbit/s, and no read was found to wait for ever.
-A read can also pass two timeouts when its large reply is lost: with the size limits cut, 7 of 1,500 seeds did so. The protocol's description now says that.
+A read can also pass two timeouts when its large reply is lost: with the size limits cut, 7 of 1,500 seeds did so. That was before the rules for lost replies.

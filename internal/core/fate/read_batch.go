@@ -43,8 +43,11 @@ type batch struct {
 
 	pieces *pieces // of a large reply, as far as they have come
 
-	awaited      uint64 // the large reply that it was last told to wait for
-	timesAwaited int    // how many different ones there have been
+	awaited      uint64        // the large reply that it was last told to wait for
+	timesAwaited int           // how many different ones there have been
+	told         time.Duration // when that was
+	toldSends    int           // sends, at that time
+	remade       bool          // a reply to it has been lost
 
 	served, queryBytes, replyBytes int // of the replies so far
 }

@@ -26,6 +26,7 @@ func (rs *reads) piece(p *message.ReadPiece) {
 		return
 	}
 	if p.Offset == 0 && (b.pieces == nil || b.pieces.name != p.Reply) {
+		b.remade = b.remade || b.pieces != nil
 		b.pieces = &pieces{name: p.Reply, size: int(p.Size)}
 	}
 	if ps := b.pieces; ps != nil && ps.name == p.Reply && ps.have == int(p.Offset) {
@@ -66,12 +67,22 @@ func (rs *reads) replyWaits(w *message.ReplyWaits) {
 }
 
 // await puts off the refusal of b's reads, and of those behind them, since a large reply is on its way.
+// Their time starts again, unless a reply has been lost. Then it only stands still while the next one travels.
 func (rs *reads) await(b *batch, reply uint64) {
+	now := rs.w.Now.Running
 	if reply != b.awaited {
-		b.awaited = reply
+		untold := b.sends > b.toldSends+1 // a copy found nothing on its way
+		afterPieces := b.pieces != nil && b.pieces.name != reply
+		b.remade = b.remade || b.awaited != 0 && untold || afterPieces
+		b.awaited, b.told = reply, now
 		b.timesAwaited++
 	}
-	if b.timesAwaited <= maxAwaited {
-		rs.advanced = rs.w.Now.Running
+	switch {
+	case b.timesAwaited > maxAwaited:
+	case b.remade:
+		rs.advanced = min(rs.advanced+now-b.told, now)
+	default:
+		rs.advanced = now
 	}
+	b.told, b.toldSends = now, b.sends
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -39,6 +38,16 @@ type largeReply struct {
 
 	departure world.Departure // of the latest message
 	inLane    time.Duration   // when that was last seen in its lane
+	made      time.Duration
+}
+
+// travels reports whether l can be seen to be on its way. After that its origin either has it, or should not wait for it.
+// A relay's lane cannot be seen, and is taken to be as slow as this node's.
+func (r *Replica) travels(l *largeReply) bool {
+	if l.items != nil || r.w.Waits(&l.departure, l.back, message.Data) {
+		return true
+	}
+	return l.back.Via != 0 && r.w.Since(l.inLane) < l.inLane-l.made
 }
 
 // anyRoute returns the key of id's large reply. An origin may change its route for a
@@ -55,6 +64,7 @@ func (r *Replica) sendReply(back message.Route, reply *message.ReadReply) {
 		return
 	}
 	l := &largeReply{batchID: batchID{back, reply.Stream, reply.Serial}, name: r.w.Nonce(), index: reply.Index, inLane: r.w.Now.Running}
+	l.made = l.inLane
 	r.reads.large[l.anyRoute()] = l
 	if len(reply.Items) <= maxWholeReply {
 		r.w.Send(r.group, back, reply)
@@ -111,7 +121,10 @@ func (r *Replica) replyAhead(back message.Route, read *message.Read) *largeReply
 // awaitedBy returns the name of the large reply, or of the buffer for one, that holds up a batch. It is 0 if none does.
 func (r *Replica) awaitedBy(back message.Route, read *message.Read) uint64 {
 	id := batchID{back, read.Stream, read.Serial}
-	if l := cmp.Or(r.reads.large[id.anyRoute()], r.replyAhead(back, read)); l != nil {
+	if l := r.reads.large[id.anyRoute()]; l != nil && r.travels(l) {
+		return l.name
+	}
+	if l := r.replyAhead(back, read); l != nil {
 		return l.name
 	}
 	if b := r.reads.buffer; b != nil && b.batchID == id {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -237,7 +236,7 @@ func TestAReadWhoseRepliesNeverArriveIsRefused(t *testing.T) {
 
 // A reply of 70 kB is lost twice. A smaller one would be served or refused in time.
 func TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts(t *testing.T) {
-	tell(mark.OpenBug(t, "N3", "the read is answered within"), 3, func(s *stage) {
+	tell(t, 3, func(s *stage) {
 		plan, lost := key(0, "plan"), 0
 		s.expect(s.req(s.leader, s.set(0, plan, strings.Repeat("p", 70_000))), outcome.Committed)
 		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
@@ -249,6 +248,43 @@ func TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts(t *testing.T) {
 		}
 		c := s.plain(s.outsider, read(0, plan))
 		s.within(2*timeout, "the read is answered", c.answered)
+	})
+}
+
+// The end of every reply is lost. Only the time that the replies spend in the lane is added to the two timeouts.
+func TestAReadWaitsForLostRepliesOnlyWhileTheyTravel(t *testing.T) {
+	tellAlone(t, 2, 3, 4, func(s *stage) {
+		s.withoutSuspicion()
+		readPlan := s.storePlan()
+		for _, c := range []struct {
+			megabytes int
+			perByte   time.Duration
+		}{{1, 1}, {6, 1}, {1, 200}, {6, 30}} {
+			widen, replies := s.dragFrom(s.leader, drag{perLaneByte: c.perByte}), 0
+			var travelled, firstPiece time.Duration
+			s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+				switch body := m.Body.(type) {
+				case *message.ReadPiece:
+					if body.Offset == 0 {
+						firstPiece = s.now
+					}
+				case *message.ReadReply:
+					body.Serial = 0 // it takes its time in the lane, and answers no batch
+					replies++
+					travelled += time.Duration(s.leader.process.backlog(s.outsider.id, message.Data).Waiting+len(body.Items)) * c.perByte
+					if body.Pieces != 0 {
+						travelled += s.now - firstPiece
+					}
+				}
+				return false
+			}
+			read, began := s.plain(s.outsider, readPlan(c.megabytes)), s.now
+			s.within(20*timeout, "the read is answered", read.answered)
+			s.must(read.Refused && replies <= 3 && s.now-began <= 2*timeout+travelled,
+				fmt.Sprintf("the read of %d MB is refused in time, and not after %v and %d replies", c.megabytes, s.now-began, replies))
+			s.pass(2 * timeout)
+			widen()
+		}
 	})
 }
 
