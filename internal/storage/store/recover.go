@@ -160,7 +160,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	case unreadable:
 		log.Error("a replica's snapshot cannot be read; it will be mended from its peers. " + asideAdvice)
 		f.Head.Aside = r.found.Last()
-	case loss != nil && l.damage == nil && l.state == nil && !logDamaged: // its volume may only be unmounted
+	case loss != nil && l.damage == nil && !logDamaged: // its volume may only be unmounted, with an older snapshot beneath it
 		log.Error("a replica's snapshot is not there; it will be mended from its peers. " + asideAdvice)
 		f.Head.Aside = r.found.Last()
 	case r.found.Unreadable: // without all of the log, even a loss is not certain
