@@ -144,6 +144,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	}
 	// An earlier start may have found the snapshot unreadable too, and nothing has been built on it since.
 	known := f.Head.Aside != 0 && f.Head.Snapshot == 0 && len(f.Run.Entries) == 0 && !logDamaged
+	unrecorded := l.replica > f.Head.State.Replica
 	replica, loss := combine(id, f, l, logDamaged)
 	unreadable := vfs.Unreadable(l.damage)
 	if l.state != nil {
@@ -170,6 +171,8 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 		if !logDamaged || l.damage != nil {
 			log.Error("a replica has lost data, and will be mended from its peers")
 		}
+	case unrecorded:
+		log.Warn("the log has no record of a replica whose snapshot is here, so it counts as empty")
 	}
 	return replica
 }
@@ -178,7 +181,8 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 // It changes f to match. The snapshot must not be of a replica that f supersedes.
 func combine(id cluster.GroupID, f *wal.Found, l *loaded, logDamaged bool) (_ Replica, loss error) {
 	if l.replica > f.Head.State.Replica {
-		*f = wal.Found{Head: wal.Head{State: disk.State{Replica: l.replica}}}
+		// A crash may have come before its first record. But its records may as well be in a log that is gone.
+		*f = wal.Found{Head: wal.Head{State: disk.State{Replica: l.replica, Blank: true}}}
 	}
 	replica := Replica{Saved: disk.Saved{Group: id}, KV: l.state}
 	if l.state != nil {
