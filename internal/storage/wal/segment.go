@@ -12,7 +12,7 @@ import (
 // A segment is one file of the log.
 type segment struct {
 	number uint64
-	size   int64 // the bytes in use
+	size   int64 // the bytes in use; zero for a file that the start did not read
 }
 
 // An openSegment takes batches until one reaches its capacity, or overshoots it.
