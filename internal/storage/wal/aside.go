@@ -93,6 +93,17 @@ func (r *Recovery) setsAside(groups map[cluster.GroupID]Found) bool {
 	return false
 }
 
+// syncEnd makes the last batch that was read durable: its writer may have died before the sync.
+// If a power cut took it from the old log and left its copy in the new, the old would never be taken back.
+func (r *Recovery) syncEnd() error {
+	for _, s := range slices.Backward(r.scans) {
+		if len(s.batches) > 0 {
+			return r.sync(s.number)
+		}
+	}
+	return nil
+}
+
 // dropUnfinished empties the scans of a log that was to follow one set aside, but was not
 // written to its end. No node has run on that, so the earlier one is still the log.
 func (r *Recovery) dropUnfinished() (dropped bool) {

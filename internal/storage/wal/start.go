@@ -24,6 +24,11 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	if r.Empty || r.Damage != nil || r.setsAside(groups) {
 		open, restate = r.startAfresh, w.rewrite
 	}
+	if r.setsAside(groups) {
+		if err := r.syncEnd(); err != nil {
+			return nil, err
+		}
+	}
 	if err := open(w); err != nil {
 		return nil, err
 	}
