@@ -23,7 +23,6 @@ func TestALeaderIsNotDeposedForMakingManyLargeReplies(t *testing.T) {
 		"COMMAND INFO":  {400, wireOf(append([]string{"COMMAND", "INFO"}, slices.Repeat([]string{"client"}, 10_000)...)...)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			marked := mark.OpenBugAtTimes(t, "W6", "leaders were deposed")
 			c := startCluster(t, local.Config{Groups: 1, Env: []string{"GOMAXPROCS=2"}})
 			dial(t, c.Addrs()[0]).commit(newID(), "SET", "a", strings.Repeat("v", 1_000_000))
 			leader, _ := roles(t, c, "a")
@@ -39,7 +38,7 @@ func TestALeaderIsNotDeposedForMakingManyLargeReplies(t *testing.T) {
 			}
 			time.Sleep(3 * time.Second)
 			if deposed := countDepositions(t, c) - before; deposed > 0 {
-				marked.Errorf("%d leaders were deposed", deposed)
+				t.Errorf("%d leaders were deposed", deposed)
 			}
 		})
 	}

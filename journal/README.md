@@ -116,7 +116,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [W1. A leader that answered many large reads fell silent and was deposed, and so was its successor](bug-W1-a-backlog-of-reads-in-one-turn.md)
 - [W3. A resend added to the backlog](bug-W3-a-resend-adds-to-the-backlog.md) **open**
 - [W4. Writes for a group that waited filled a tagged connection, and held up all other groups](bug-W4-a-waiting-group-filled-a-connection.md) **open**
-- [W6. A node that makes many large replies at once falls silent, and loses its groups](bug-W6-large-replies-depose-a-leader.md) **open**
+- [W6. A node that makes many large replies at once falls silent, and loses its groups](bug-W6-large-replies-depose-a-leader.md)
 - [X1. Running out of open files failed the disk until a restart](bug-X1-out-of-open-files.md)
 - [X2. Guests could send without end, and that stopped replication](bug-X2-guests-that-send-without-end.md)
 - [X3. Strangers in the TLS handshake took an empty node to over 4 GiB](bug-X3-strangers-in-the-handshake.md)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/sys/heap"
 )
 
 // slice is how long a shard goes on with work that can wait, such as a
@@ -41,7 +42,8 @@ func newShard(n *Node, now world.Now, groups []cluster.GroupID) *shard {
 	s.world = &world.World{
 		Settings: n.settings, Now: now,
 		Health: n.loop.neighbours.monitor, Disk: n.store, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, Go: n.startTask,
-		Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Buffer: heap.Buffer,
+		Lanes:  s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	s.host = host.New(s.world, s, groups)
 	return s

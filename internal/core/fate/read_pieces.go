@@ -1,8 +1,6 @@
 package fate
 
 import (
-	"slices"
-
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 )
@@ -45,7 +43,13 @@ func (rs *reads) join(b *batch, r *message.ReadReply) {
 		return
 	}
 	ps.whole = message.ReadReply{Stream: r.Stream, Serial: r.Serial, Index: r.Index, Given: true}
-	ps.joining = rs.w.Go(func() { ps.whole.Items, ps.list = slices.Concat(ps.list...), nil })
+	ps.joining = rs.w.Go(func() {
+		items := rs.w.Buffer(ps.size)
+		for _, piece := range ps.list {
+			items = append(items, piece...)
+		}
+		ps.whole.Items, ps.list = items, nil
+	})
 }
 
 // takeJoined accepts the oldest batch's reply once its pieces are joined.

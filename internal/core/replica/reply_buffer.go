@@ -19,8 +19,6 @@ type replyBuffer struct {
 	busy    time.Duration // when the task was last seen at work
 }
 
-const pageSize = 4 << 10
-
 // hasBuffer reports whether there is memory for the reply to read. If not, it begins to get some.
 func (r *Replica) hasBuffer(back message.Route, read *message.Read) bool {
 	size := r.largestAnswer(read)
@@ -37,12 +35,7 @@ func (r *Replica) hasBuffer(back message.Route, read *message.Read) bool {
 		return true
 	}
 	b = &replyBuffer{batchID: batchID{back, read.Stream, read.Serial}, name: r.w.Nonce(), busy: r.w.Now.Running}
-	b.task = r.w.Go(func() {
-		b.items = make(message.Pack, size+size/8) // the values may grow meanwhile
-		for i := 0; i < size; i += pageSize {
-			b.items[i] = 1
-		}
-	})
+	b.task = r.w.Go(func() { b.items = r.w.Buffer(size + size/8) }) // the values may grow meanwhile
 	r.reads.buffer = b
 	return false
 }

@@ -232,7 +232,7 @@ func (c *conn) reply(encode func(dst []byte) []byte) {
 	c.answer(k)
 }
 
-func bufferForm(dst []byte, k *call) []byte { return append(dst, k.buf...) }
+func bufferForm(dst []byte, k *call) []byte { return appendInSteps(dst, k.buf) }
 
 func (c *conn) fail(err error) {
 	if c.role == auth.Guest {

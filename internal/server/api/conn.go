@@ -3,8 +3,6 @@ package api
 import (
 	"container/list"
 	"net"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +40,7 @@ type conn struct {
 	traffic    atomic.Int64 // rises whenever the socket gives or takes bytes
 	lookahead  lookahead
 
-	mu sync.Mutex
+	mu workMutex
 
 	// Who the client is. Only the reader changes these.
 	role        auth.Role
@@ -109,7 +107,7 @@ type conn struct {
 
 func newConn(s *Server, sock net.Conn) *conn {
 	return &conn{
-		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1),
+		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1), mu: workMutex{cores: &s.cores},
 		wakeReader: make(signal, 1), wakeWriter: make(signal, 1),
 		version: resp.V2, slots: newSlotOrder(), guess: minGuess,
 		account: account{budget: &s.budget}, out: output{budget: &s.budget},
@@ -348,9 +346,14 @@ func (c *conn) emit(k *call) {
 	if len(k.reqs) > 1 || k.request().Response != nil {
 		size = c.roomToShow(k)
 	}
-	if size > smallRoom {
-		dst = slices.Grow(dst, size+len(k.reqs)*callCost/4) // at once, since growing by steps would leave a quarter unused
+	if len(k.request().Query)+len(k.request().Write) == 0 {
+		size += len(k.buf) // which is the reply
 	}
+	c.mu.work(size)
+	if size > smallRoom || len(dst) > copyStep {
+		dst = grow(dst, size+len(k.reqs)*callCost/4) // at once, since growing by steps would leave a quarter unused
+	}
+	c.out.large = c.out.large || c.mu.hasCore
 	if k.tag != 0 {
 		dst = resp.AppendInt(resp.AppendArray(dst, 2), k.tag)
 	}

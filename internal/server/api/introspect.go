@@ -62,7 +62,8 @@ func commandInfo(c *conn, args [][]byte) error {
 	if err := c.claim(size, forCommands); err != nil {
 		return err
 	}
-	c.reply(func(dst []byte) []byte { return appendSpecs(slices.Grow(dst, size), c.version, specs) })
+	c.mu.work(size)
+	c.reply(func(dst []byte) []byte { return appendSpecs(grow(dst, size), c.version, specs) })
 	return nil
 }
 

@@ -80,7 +80,7 @@ func (r *reader) read() bool {
 		}
 		r.input = r.input[:len(r.input)+n]
 		r.traffic.Add(int64(n))
-		if !r.executeAll() {
+		if !r.executeAll(len(r.input) - n) {
 			return false
 		}
 		if r.role == auth.Guest {
@@ -98,12 +98,13 @@ func (r *reader) read() bool {
 }
 
 // executeAll executes the complete commands in the input, in as few batches as
-// it may. It reports whether to read on.
-func (r *reader) executeAll() bool {
+// it may. It reports whether to read on. An earlier read has brought begun bytes of the first.
+func (r *reader) executeAll(begun int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.patience, r.awaitsInput = time.Time{}, false
 	r.account.lookahead = int64(r.lookahead.size())
+	r.mu.work(begun) // it is parsed again
 	rest, filled := r.input, len(r.input) == cap(r.input)
 	for !r.quit {
 		if len(r.batch) >= maxBatch {
@@ -145,6 +146,7 @@ func (r *reader) executeNext(rest []byte) (n int) {
 		if err := r.claimCommand(r.args); err != nil {
 			r.refuseUnread(r.args, err)
 		} else {
+			r.mu.work(n)
 			r.execute(r.args)
 		}
 	case n == 0 && len(rest) == cap(r.input) && r.role != auth.Guest:

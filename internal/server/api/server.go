@@ -19,6 +19,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -58,6 +59,7 @@ type Server struct {
 	cfg     Config
 	started time.Time
 	budget  budget
+	cores   cores
 	lobby   lobby.Lobby
 	places  places
 	lastID  atomic.Int64 // of a connection
@@ -86,6 +88,7 @@ func New(cfg Config) *Server {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
+	s.cores.setUp(runtime.GOMAXPROCS(0))
 	s.lobby.Patience = auth.Patience
 	s.shareFiles(lobby.FileLimit())
 	s.budget.perConn, s.budget.total = connBudget, serverBudget
