@@ -10,7 +10,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A3. Transactions that read many keys delayed every verdict of their group](bug-A3-transactions-that-name-much-room.md)
 - [A5. One large `MGET` was answered several times, and deposed leaders](bug-A5-one-large-read-answered-many-times.md)
 - [A6. A transaction got COMMITTED in place of its reply, though nothing that it needed had failed](bug-A6-a-reply-lost-behind-a-waiting-command.md)
-- [A7. One dead leader makes current nodes refuse reads between pipelined writes](bug-A7-a-lost-transcript-refuses-reads.md) **open**
+- [A7. One dead leader makes current nodes refuse reads between pipelined writes](bug-A7-a-lost-transcript-refuses-reads.md)
 - [A8. Writes that a node knew to have committed were told `UNKNOWN`](bug-A8-committed-parts-called-unknown.md)
 - [A9. A cluster's name was forgotten if the node was not ready](bug-A9-a-forgotten-cluster-name.md)
 - [A10. A clean stop destroyed the replies to writes that it had executed](bug-A10-a-stop-destroyed-replies.md)

@@ -1,11 +1,25 @@
-# A7. One dead leader makes current nodes refuse reads between pipelined writes
+# A7. One dead leader made current nodes refuse reads between pipelined writes
 
-**Open.**
+**How it showed.** Connections alternated writes and large reads on a slot, and the leader died with its last answers. The reads were `REFUSED`, at nodes that were in the majority. No answer was wrong.
 
-**How it showed.** Connections alternate writes and large reads on a slot, and the leader dies with its last answers. The reads are `REFUSED`, at nodes that are in the majority. No answer is wrong.
+**Cause.** Such a read cannot be made again once a later write has taken effect, so every replica keeps its answer in a transcript. A replica kept 4 MiB of those. Each origin may have 12 MiB on its way.
 
-**Cause.** Such a read cannot be made again once a later write has taken effect, so every replica keeps its answer in a transcript. A replica keeps 4 MiB of those, and for 10 s. Each origin may have 12 MiB on its way.
+**Fix.** A replica holds every transcript for five election timeouts, whatever its size. That time begins anew with each term, until the transcript is 10 s old.
 
-**What was tried.** No code yet. The proposal is to keep every transcript for a few election timeouts, and to bound their memory by having the leader propose no further sequence meanwhile. That must not hold up the writes behind such a sequence.
+The leader bounds their memory. If a sequence could take the held transcripts beyond 16 MiB, it proposes the sequence's cancellation in its place. That goes through the log, so a copy that an earlier leader
+has committed keeps its outcome. The origin takes a cancelled sequence as one that performed no part, and the connection sends its commands again, in order. No other write waits for room.
 
-**Tests.** TestOneDeadLeaderRefusesNoReadBetweenWrites is expected to fail.
+**Cost.** A group answers about 16 MiB a second through sequences, with the default timeout. Beyond that, each change between reading and writing costs a round.
+Sixteen connections sent batches of `INCR`, `GET` and the `GET` of a value to one group for 5 s, in which its leader was killed. That was one run each, on three cores:
+
+| Value | Commands before | After | Slowest batch of 600 before | After |
+|--:|--:|--:|--:|--:|
+| 10 B | 1,414,200 | 1,387,200 | 153 ms | 170 ms |
+| 900 B | 773,400 | 233,400 | 4,157 ms | 1,532 ms |
+| 20 kB | 49,200 | 42,600 | 2,947 ms | 1,837 ms |
+
+All replies were in order, and none was refused, before or after. A busy group's replica holds 16 MiB of transcripts, where it kept 4. The log's format is the same.
+
+It still takes only one more fault to lose an answer: the next leader has skipped the entry by a snapshot, the group is down for 10 s, or the origin hears nothing for five timeouts while the group goes on.
+
+**Tests.** TestOneDeadLeaderRefusesNoReadBetweenWrites, TestASequenceWhoseAnswersCouldNotBeHeldIsNotPerformed, TestATranscriptIsHeldWhateverItsSizeAndThroughAnElection.

@@ -47,6 +47,8 @@ func (ws *writes) disband(sequence *request.Request, o outcome.Outcome, t comman
 	reached := len(sequence.Parts) // for all that is known
 	if o.Status == outcome.Committed {
 		reached = int(o.Result.N)
+	} else if o == outcome.Refusal(outcome.Cancelled) {
+		reached = 0
 	}
 	for i, part := range sequence.Parts {
 		if i >= reached {

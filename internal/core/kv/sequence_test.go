@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -90,6 +91,25 @@ func TestTranscriptsAreForgottenBySizeAndByAge(t *testing.T) {
 	d.begin(Stamp{Time: epoch + transcriptLife + 1})
 	equal(t, "the last is kept", kept(len(outcomes)-1), false)
 	equal(t, "bytes", d.transcripts.bytes, 0)
+}
+
+func TestATranscriptIsHeldWhateverItsSizeAndThroughAnElection(t *testing.T) {
+	d := newDriver(Heap)
+	d.HoldTranscripts(time.Second)
+	value := bytes.Repeat([]byte("x"), command.MaxItems/2)
+	d.do(set(seat(1), value, 0))
+	first, _ := d.Apply(d.newID(), sequenceOf(reading(seat(1))), 0)
+	for d.RoomForTranscripts() > 0 {
+		d.begin(Stamp{})
+		d.Apply(d.newID(), sequenceOf(reading(seat(1))), 0)
+	}
+	d.Begin(1, d.index+1, Stamp{Time: epoch + 999})
+	d.Begin(2, d.index+2, Stamp{Time: epoch + 5000})
+	d.Begin(2, d.index+3, Stamp{Time: epoch + 5999})
+	equal(t, "the first is held", d.Transcript(first) != nil, true)
+	d.Begin(2, d.index+4, Stamp{Time: epoch + 6000})
+	equal(t, "it is held for longer", d.Transcript(first) != nil, false)
+	equal(t, "room", d.RoomForTranscripts(), heldTranscripts)
 }
 
 func TestMalformedSequencesAreNotValid(t *testing.T) {

@@ -38,6 +38,10 @@ func (r *Replica) applyAll() {
 	}
 }
 
+// transcriptTimeouts is for how many election timeouts a transcript is held. An origin asks
+// again after one at most, and may first have to find a new leader, or another way to it.
+const transcriptTimeouts = 5
+
 // apply executes a committed entry.
 func (r *Replica) apply(e *raftpb.Entry) {
 	r.applied = message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
@@ -50,6 +54,7 @@ func (r *Replica) apply(e *raftpb.Entry) {
 		panic(fmt.Sprintf("group %d: entry %+v holds writes fenced to term %d", r.group, r.applied, entry.Term()))
 	}
 
+	r.kv.HoldTranscripts(transcriptTimeouts * r.w.ElectionTimeout)
 	r.kv.Begin(r.applied.Term, r.applied.Index, entry.Stamp())
 	for _, write := range entry.Writes() {
 		r.kv.ExpectWrite(write)
