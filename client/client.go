@@ -45,6 +45,10 @@ type Options struct {
 	// within two election timeouts, and sooner once the overload is plain. A write that a slow
 	// change of leader leaves no time to send again finishes as [NotApplied].
 	// Either way, a request waits for a group that serves nothing until the Timeout.
+	//
+	// It gains fewer refusals: in a model, a stall of 1 s refused 67,155 of 480,000 requests without it, and none
+	// with the long wait. It is off for the sake of that promise. See
+	// journal/bug-G13-held-write-silent-for-seconds.md.
 	Patient bool
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish
@@ -64,8 +68,13 @@ type Options struct {
 	// SpreadReads shares reads among a group's replicas instead of sending
 	// them to its leader. They stay linearizable. It helps when one group is hot.
 	// The leader takes a share only while it has fewer than three followers.
+	//
+	// One hot group served 1.3 to 1.7 times as many operations with it. It is off because a flash sale over all
+	// groups served only 0.79 times as many. See journal/35-reads-at-leader-or-followers.md.
 	SpreadReads bool
 
+	// TLS and a password protect the traffic (a gain in safety, not measured). They are off because a node on
+	// loopback has neither; set them if the nodes do. See journal/40-shutting-the-doors.md.
 	TLS                *tls.Config // nil for plain TCP
 	Username, Password string      // used if Password is set
 

@@ -17,6 +17,10 @@ type WriteOption struct {
 
 // Once finishes the write at its first verdict, so that the caller decides whether
 // to try again after NotApplied. If the answer is lost, the client still finds it.
+//
+// It is off because a retry after NotApplied is safe, and is what most callers want. Use it where a buyer
+// should hear at once, and may not want the write any more. What that gains in time was not measured by
+// itself. See journal/18-client-after-a-lost-leader.md.
 func Once() WriteOption { return WriteOption{once: true} }
 
 // WithID makes the write under an ID that may have been sent before, by anyone:

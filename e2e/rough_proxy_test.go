@@ -103,6 +103,9 @@ type roughWrite struct {
 
 // Every write adds one to a key of its own, so the key tells how often it took effect.
 // It runs for VERDICT_ROUGH_SECONDS, and not otherwise.
+//
+// It is off because it searches at random for as long as it is told. Turn it on after a change to the Go
+// client. Its gain was not measured, and it has no journal entry of its own.
 func TestClientThroughARoughProxy(t *testing.T) {
 	seconds, _ := strconv.Atoi(os.Getenv("VERDICT_ROUGH_SECONDS"))
 	if seconds == 0 {

@@ -87,9 +87,15 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.DurationVar(&b.Surge.For, "surge-for", 5*time.Second, "how long the surge lasts")
 
 	f.IntVar(&b.connections, "connections", 0, "connections in all, rounded up to as many for each leader (default: to suit the rate, or 1,000 if --plain)")
+	// --plain shows what many stock clients cost a node (a workload, with no gain to measure). It is off because a
+	// gateway is meant to use the Go client. See journal/17-connections.md.
 	f.BoolVar(&b.plain, "plain", false, "use ordinary connections to any node, with one request in flight on each, not the Go client")
 	f.IntVar(&b.resends, "resends", 0, "how often to send a request again after --timeout; a short one makes impatient clients (default 100 if --plain)")
+	// --until-served counts a fault's whole cost as waiting time (a workload, with no gain to measure). It is off
+	// because it hides refusals. Use it to time faults. See journal/36-changed-fault-tests.md.
 	f.BoolVar(&b.untilServed, "until-served", false, "send a request again after any refusal or timeout, until it is served (not with --plain)")
+	// --spread-reads served 1.3 to 1.7 times as much on one hot group. It is off because a flash sale served 0.79
+	// times as much. Use it for a hot group. See journal/35-reads-at-leader-or-followers.md.
 	f.BoolVar(&b.spreadReads, "spread-reads", false, "read from followers")
 	f.IntVar(&b.Workers, "workers", 0, "goroutines that generate load (default: to suit the rate)")
 

@@ -46,6 +46,9 @@ all-catch-up (return to moves) and all (everything but capacity) stand for sever
 	}
 	addFaultFlags(cmd.Flags(), &cfg)
 	cmd.Flags().StringVar(&out, "out", "", "write JSON, with every fault and a timeline, to this `file`")
+	// --strict makes a missed target fail a script (no gain to measure). It is off because a busy machine misses
+	// targets by itself. Use it on a quiet one, as CI does. See
+	// journal/bug-F9-timed-steps-on-a-machine-that-is-not-run.md.
 	strict := cmd.Flags().Bool("strict", false, "exit with status 1 if a target is missed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		kinds, err := faultbench.ParseKinds(args)
@@ -98,6 +101,8 @@ func addFaultFlags(f *pflag.FlagSet, cfg *faultbench.Config) {
 	f.IntVar(&cfg.BacklogWrites, "backlog-writes", 400_000, "writes that gather in the kind backlog")
 	f.IntVar(&cfg.BacklogSize, "backlog-size", 384, "bytes in each of their values")
 
+	// --record also checks that the answers were true (no gain to measure). It is off because recording takes CPU
+	// from what is being timed. Use it after a change to the core. See journal/24-judging-histories.md.
 	f.BoolVar(&cfg.Record, "record", false, "record each sale's history, and judge it as 'verdict check' does")
 	f.StringVar(&cfg.Cluster.Dir, "dir", "", "`folder` on the disk to use (default: the temporary one)")
 	f.StringVar(&cfg.Keep, "keep", "", "keep each trial's logs and history in this `folder`")

@@ -27,6 +27,9 @@ type writer struct {
 func newWriter(cmd *cobra.Command) *writer {
 	w := &writer{remote: newRemote(cmd)}
 	cmd.Flags().StringVar(&w.id, "id", "", "request `ID` of an earlier try; the write takes effect at most once")
+	// --once shows a not-applied instead of retrying it (no gain in time was measured). It is off because such a
+	// retry is safe, and is what most callers want. Give it in a script that decides for itself. See
+	// journal/18-client-after-a-lost-leader.md.
 	cmd.Flags().BoolVar(&w.once, "once", false, "stop at the first verdict instead of retrying after not-applied")
 	return w
 }

@@ -54,8 +54,17 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 	r := newSlowRemote(cmd, 2*time.Minute)
 	var req server.RecoverRequest
 	groups := cmd.Flags().StringSlice("group", nil, "only these `groups`: numbers, or 'placement'")
+	// --yes brings back a group that waits for missing voters, with no loss if its disks are current: none of the
+	// writes was lost in the journal's power cuts. It is off because only an operator knows that no disk is an old
+	// copy. Give it after reading the plan. See journal/57-the-operator-after-a-power-cut.md.
 	cmd.Flags().BoolVar(&req.Yes, "yes", false, "vouch for the disks, and go ahead; without this, only show the plan")
+	// --accept-data-loss brings back a group that has lost a majority of its logs (not measured). It is off
+	// because acknowledged writes can be lost. Give it only when those disks are gone for good. See
+	// journal/57-the-operator-after-a-power-cut.md.
 	cmd.Flags().BoolVar(&req.AcceptDataLoss, "accept-data-loss", false, "also recover the groups that can lose acknowledged writes by it")
+	// --abandon lets a recovery replace one whose node has gone (not measured). It is off because that node may
+	// hold acknowledged writes. Give it only for a node that will never start again from its folder. See
+	// journal/bug-S1-a-second-recovery-voided-the-first.md.
 	cmd.Flags().StringSliceVar(&req.Abandon, "abandon", nil, "give up the recoveries that were begun at these `nodes`, which must never start again from their folders")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

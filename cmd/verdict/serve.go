@@ -77,15 +77,32 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 	f.StringVar(&cfg.AdvertiseAddr, "advertise-addr", "", "`address` at which clients reach this node, if not --addr")
 	f.StringVar(&cfg.AdvertisePeer, "advertise-peer", "", "`address` at which other nodes reach this one, if not --peer")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some nodes of the cluster")
+	// --cluster keeps an empty node out of another cluster (a gain in safety, not measured). It is off because
+	// founders start before there is a name. Give it to every node once the cluster is founded, and change it
+	// after a restore. See journal/bug-X12-an-empty-node-joined-another-cluster.md.
 	f.StringVar(&cfg.Cluster, "cluster", "", "the cluster's `name`, as init and status print it; an empty node then joins no other")
 	f.StringVar(&cfg.Zone, "zone", "", "the node's rack or zone; a group's replicas are spread over these")
 	addSettingFlags(f, "for a founding: ")
+	// --min-election-timeout lets a cluster elect again when its links have become too slow for its timeout (not
+	// measured). It is off because the promises are in election timeouts, and stretch with it. Use it only until
+	// 'config set' has stored a longer one. See journal/53-settings-belong-to-the-cluster.md.
 	f.DurationVar(&cfg.MinElectionTimeout, "min-election-timeout", 0, "lengthen this node's election timeout to this, if the cluster's is too short to elect a leader")
+	// --memory-limit refuses growth with OOM before the machine runs out of memory (not measured). It is off
+	// because the right size depends on the machine. Set it in production, at about two thirds of the memory. See
+	// journal/53-settings-belong-to-the-cluster.md.
 	f.Var((*byteSize)(&cfg.MemoryLimit), "memory-limit", "keys, values and outcomes, such as 8GiB, at which the groups that this node leads stop growing (default: none)")
+	// TLS keeps strangers from reading the traffic and from passing for nodes (a gain in safety, not measured). It
+	// is off because it needs certificates; it also takes about 9% more server CPU an operation
+	// (results/speed.md). Turn it on to listen beyond loopback. See journal/40-shutting-the-doors.md.
 	f.StringVar(&cfg.TLSCA, "tls-ca", "", "`file` with the certificate of the authority that signs every node's")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "`file` with this node's certificate; turns on TLS for all three ports")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "`file` with that certificate's key")
+	// --users limits each client to its role (a gain in safety, not measured). It is off because it needs secrets
+	// and TLS. Turn it on to listen beyond loopback. See journal/40-shutting-the-doors.md.
 	f.StringVar(&cfg.Users, "users", "", "`file` of users, from 'verdict user'; clients must then authenticate")
+	// --insecure saves setting up certificates and users, and the 9% of CPU that TLS takes (results/speed.md). It
+	// is off because anyone who reaches a port can then read, write and administer. Use it only for trials on a
+	// closed network. See journal/40-shutting-the-doors.md.
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS or without users")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `format`, text or json")
 	root.AddCommand(cmd)

@@ -12,6 +12,10 @@ import (
 
 // Large skips the test unless VERDICT_LARGE is set. It must be the first
 // statement of the test, because .ci/large finds the tests by that line.
+//
+// The variable adds the tests that need much time, much memory or a quiet machine (no gain to measure). It is
+// off so that `go test ./...` passes on a laptop. .ci/large sets it. See
+// journal/bug-F8-tests-that-failed-on-a-starved-machine.md.
 func Large(t testing.TB) {
 	t.Helper()
 	if os.Getenv("VERDICT_LARGE") == "" {

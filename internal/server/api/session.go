@@ -162,6 +162,10 @@ func checkName(name []byte) error {
 }
 
 // clientSetInfo accepts whatever a library says about itself, and keeps only whether it reads [resp.MinusZero].
+//
+// MINUS-ZERO lets CANCEL and FATE tell a sum of zero from a write that did not win (a truer answer, not
+// measured). It is off because hiredis takes :-0 for a protocol error. A client that can read it should turn
+// it on, as the Go client does. See journal/bug-G8-won-for-a-sum-of-zero.md.
 func clientSetInfo(c *conn, args [][]byte) error {
 	if is(args[2], "minus-zero") {
 		c.minusZero = is(args[3], "yes")

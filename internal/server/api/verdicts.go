@@ -37,6 +37,10 @@ func parseReq(args [][]byte) (a attempt, s *spec, inner [][]byte, err error) {
 		return a, nil, nil, err
 	}
 	inner = args[2:]
+	// FAILFAST gains an earlier verdict: behind a paused leader, 215 to 245 ms with FATE and a fenced retry,
+	// against 241 to 479 ms for a resend without it. It is off because its not-applied is true only if no other
+	// attempt under the ID is open. Use it from a client that never resends by itself. See
+	// journal/18-client-after-a-lost-leader.md.
 	a.failFast = len(inner) > 1 && is(inner[0], "failfast")
 	if a.failFast {
 		inner = inner[1:]
