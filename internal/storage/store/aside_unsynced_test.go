@@ -15,7 +15,7 @@ import (
 func TestALogThatIsSetAsideIsAsDurableAsItsCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mem, s, state := planted(t)
-		synctest.Wait() // until the spare segment is made, so that the last file holds no batch
+		synctest.Wait()                                // until the spare segment is made, so that the last file holds no batch
 		for index := uint64(13); index < 25; index++ { // one of these batches ends its segment
 			var killed atomic.Pointer[crashfs.FS]
 			mem.SetHook(func(op crashfs.Op, name string) error {
