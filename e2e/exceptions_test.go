@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+)
+
+// These tests take the brief at its word, where the guarantees make an exception.
+// Their names, E2 and so on, are those of audit/PROMISES.md.
+
+func TestAWriteWithoutAnIDIsToldItsPosition(t *testing.T) {
+	t.Parallel()
+	marked := mark.OpenBug(t, "E2", "the answer is OK, with no position")
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1})
+	if reply := dial(t, c.Addrs()[0]).do("SET", "seat", "ann"); verdictOf(reply) != "committed" {
+		marked.Errorf("the answer is %v, with no position", reply)
+	}
+}
+
+func TestNotAppliedIsTrueThoughTheCallerVouchedWrongly(t *testing.T) {
+	t.Parallel()
+	marked := mark.OpenBug(t, "E3", "a committed ID is told not-applied")
+	c := startCluster(t, local.Config{Nodes: 4, Groups: 1, Replicas: 3})
+	id := newID()
+	term := dial(t, c.Addrs()[0]).commit(id, "INCR", "sold").([]any)[2].(int64)
+
+	// No node knows a leader for this term, and one of them has no outcome table to look in.
+	for _, addr := range c.Addrs() {
+		if verdictOf(dial(t, addr).do("REQ", id, "FAILFAST", "TERM", term+100, "INCR", "sold")) == "not-applied" {
+			marked.Fatal("a committed ID is told not-applied")
+		}
+	}
+}
+
+func TestAFrozenNodeGivesItsVerdictsWithinTwoTimeouts(t *testing.T) {
+	t.Parallel()
+	marked := mark.OpenBug(t, "E7", "no verdict two timeouts after the election")
+	c := startCluster(t, local.Config{Nodes: 3, Groups: 1, Replicas: 3})
+	leader, others := roles(t, c, "sold")
+	conn := dial(t, leader.Addr)
+	conn.commit(newID(), "INCR", "sold")
+	leader.Pause()
+	defer leader.Resume()
+	conn.send("REQ", newID(), "INCR", "sold")
+	must(t, conn.flush())
+	dial(t, others[0].Addr).commit(newID(), "INCR", "sold") // so there is a new leader
+
+	answered := make(chan error, 1)
+	go func() {
+		_, err := conn.receive()
+		answered <- err
+	}()
+	select {
+	case err := <-answered:
+		must(t, err)
+	case <-time.After(400 * time.Millisecond):
+		marked.Error("no verdict two timeouts after the election")
+	}
+}
+
+func TestOneIDIsAppliedOnceAcrossGroups(t *testing.T) {
+	t.Parallel()
+	marked := mark.OpenBug(t, "E9", "one ID was applied in two groups")
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 2, Replicas: 1})
+	conn := dial(t, c.Addrs()[0])
+	groupOf := func(key string) any { return conn.do("LOCATE", key).([]any)[0] }
+	other := "seat"
+	for i := 0; groupOf(other) == groupOf("sold"); i++ {
+		other = fmt.Sprint("seat", i)
+	}
+	id := newID()
+	conn.commit(id, "INCR", "sold")
+	conn.do("REQ", id, "INCR", other)
+	if conn.served("GET", other) != nil {
+		marked.Error("one ID was applied in two groups")
+	}
+}
