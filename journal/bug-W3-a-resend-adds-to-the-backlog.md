@@ -12,16 +12,21 @@ If the first attempt is withdrawn or told `unknown`, a resend takes over its pro
 A withdrawal spares the proposals before a shared one until that is decided or withdrawn too. At first it did not: a client that sent two writes again on a new connection could have the second take effect before the first.
 A write is remembered only if a resend is waiting when it is taken. One that was taken earlier is forwarded once more.
 
-**What is left.** A resend to another node joins that node's backlog, even if its replica knows the outcome. So does one that comes after every earlier attempt was answered.
-Transactions, sequences, `CANCEL` and `FAILFAST` writes share nothing. A resend holds its memory until it is answered. A look into the node's own outcome table has not been tried.
+A write that would have to wait is first looked up in the node's own replica, and again when it is taken. If it has committed with the same body, it is answered from there.
+It has no effect left to keep in order. The replica must have rejoined and follow the latest leader, and the ID must be above the floor. Every other answer is still the leader's.
 
-**Cost.** A small map entry for each write with an ID and without `FAILFAST` that has to wait. Nothing below capacity.
+**What is left.** A resend joins the backlog of a node without a replica, and of one that has not applied the write yet. Such a node cannot tell it from a new write.
+To ask the leader about every waiting write would add work just when there is too much. That has not been tried.
+Transactions, sequences, `CANCEL` and `FAILFAST` writes share nothing. A resend holds its memory until it is answered.
+
+**Cost.** A small map entry for each write with an ID and without `FAILFAST` that has to wait, and two lookups. Nothing below capacity.
 A first version made a record for each such write. On a busy machine `bench faults backlog --strict` then failed in 8 runs of 12, against 2 of 11 without it, perhaps because of garbage collection.
 With the present version it failed in 5 runs of 19, against 7 of 17 without it.
 
 **Tests.** TestResendsDoNotDelayTheVerdictsOfABacklog fails without the fix. `internal/core/fate/resend_test.go` guards order, other bodies, withdrawals and `unknown`.
 TestAWithdrawalDoesNotLetASharedWriteOvertakeAResend and TestRandomResendsAndWithdrawalsKeepOrderAndLeakNothing fail if a withdrawal spares nothing.
-TestAResendOfACommittedWriteDoesNotWaitInABacklog is expected to fail.
+TestAResendOfACommittedWriteDoesNotWaitInABacklog fails without the lookup. TestOnlyAReplicaInTouchAnswersAResend holds its conditions.
+TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica is expected to fail.
 
 **Checked** by someone who did not write the fix: found and mended the fault in withdrawals above. Since F7, the story of 8,000 holds passed without this fix, so it now has 16,000, and fails without it.
 With admission cut to one or two writes, 2,000 seeds of the simulator gave no wrong answer. In 13 of them `unknown` came late, as it does with that limit when nothing is shared.

@@ -109,9 +109,12 @@ func (q *Queue) hasRoom() bool {
 	return q.inFlight < shown+allowance || total < burst/overloadedPart
 }
 
+// TakesAtOnce reports whether Offer would take r.
+func (q *Queue) TakesAtOnce(r *request.Request) bool { return q.len == 0 && q.hasRoom() && q.fits(r) }
+
 // Offer reports whether r is taken at once. If not, r waits.
 func (q *Queue) Offer(r *request.Request) (taken bool) {
-	if q.len == 0 && q.hasRoom() && q.fits(r) {
+	if q.TakesAtOnce(r) {
 		q.Take(r)
 		return true
 	}

@@ -16,6 +16,12 @@ func (ws *writes) add(req *request.Request) {
 		ws.refuse(req, why)
 		return
 	}
+	if !ws.waiting.TakesAtOnce(req) {
+		if o, ok := ws.committed(req); ok {
+			ws.answer(req, o, ws.w.Now.Running)
+			return
+		}
+	}
 	ws.undecided += sizeOf(req)
 	if req.Kind == request.Fate || ws.waiting.Offer(req) {
 		ws.propose(req)
@@ -41,8 +47,15 @@ func (ws *writes) admit() {
 
 func (ws *writes) takeWaiting() {
 	for e, ok := ws.waiting.Next(); ok; e, ok = ws.waiting.Next() {
-		ws.endWait(e.Request)
-		ws.propose(e.Request)
+		o, ok := ws.committed(e.Request)
+		if !ok {
+			ws.endWait(e.Request)
+			ws.propose(e.Request)
+			continue
+		}
+		ws.dropWait(e.Request)
+		ws.waiting.Done(e.Request, false)
+		ws.answerSharer(sharer{e.Request, ws.w.Now.Running}, o)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhoe/verdict/internal/core/admission"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -15,7 +16,8 @@ import (
 // This file keeps resends from lengthening a backlog. A resend waits for its turn like any
 // write, which keeps its connection's order. Then, if this node has taken the same write
 // already, it shares that one's answer, and is neither counted as taken nor forwarded.
-// Only writes that had to wait are looked at, so below capacity this costs nothing.
+// One that this node's replica knows to have committed is answered from there, and does not wait.
+// Only writes that have to wait are looked at, so below capacity this costs nothing.
 
 // copies is the requests with one ID and one body. It is made when one is taken while another
 // waits, and is kept while any is waiting or proposed. A backlog without resends makes none.
@@ -45,6 +47,21 @@ func mayShare(req *request.Request) bool {
 		req.Parts == nil && req.ResponseRoom == 0 && req.Write.Kind() != command.Multi
 }
 
+// committed returns req's outcome, if this node's replica has applied an earlier attempt. Such a
+// resend has no effect left to keep in order. Any other answer is the leader's to give.
+func (ws *writes) committed(req *request.Request) (o outcome.Outcome, ok bool) {
+	state := ws.ownState()
+	if state == nil || !mayShare(req) || !ws.view.aboveFloor(req.ID) {
+		return o, false
+	}
+	o, known := recall(state, message.Proposal{ID: req.ID, Write: req.Write})
+	if !known || o.Status != outcome.Committed {
+		return o, false
+	}
+	ws.w.Mark("write.known-here")
+	return o, true
+}
+
 // noteWaiting must be called for each write that begins to wait, and endWait when that ends.
 func (ws *writes) noteWaiting(req *request.Request) {
 	if !mayShare(req) {
@@ -68,6 +85,14 @@ func (ws *writes) endWait(req *request.Request) {
 	delete(ws.waitingIDs, d)
 	if len(ws.waitingIDs) == 0 {
 		ws.waitingIDs = nil // a map does not shrink
+	}
+}
+
+// dropWait is endWait for a write that will not be proposed.
+func (ws *writes) dropWait(req *request.Request) {
+	ws.endWait(req)
+	if c := ws.copies[digestOf(req.ID)]; c != nil {
+		ws.forgetIfUnused(c)
 	}
 }
 
@@ -146,10 +171,7 @@ func (ws *writes) forgetIfUnused(c *copies) {
 func (ws *writes) giveUp(removed []admission.Entry, spared int, ends func(req *request.Request, taken time.Duration) bool) {
 	unknown := outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
 	for _, e := range removed {
-		ws.endWait(e.Request)
-		if c := ws.copies[digestOf(e.Request.ID)]; c != nil {
-			ws.forgetIfUnused(c)
-		}
+		ws.dropWait(e.Request)
 		ws.takeNow(e.Request, e.Arrived)
 	}
 	for i := range ws.queue {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/admission"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -40,6 +41,8 @@ type writes struct {
 	w      *world.World
 	view   *view
 	stream uint64
+
+	ownState func() *kv.State // of this node's replica, or nil if that is not to be asked
 
 	waiting     admission.Queue    // writes that have not been taken yet
 	waitingIDs  map[digest]int32   // how many of those have each ID; mostly nil

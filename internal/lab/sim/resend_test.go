@@ -32,18 +32,25 @@ func TestResendsDoNotDelayTheVerdictsOfABacklog(t *testing.T) {
 
 // The node's own replica knows the outcome, so the resend need not wait behind new writes.
 func TestAResendOfACommittedWriteDoesNotWaitInABacklog(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "W3", "expected that the resend is answered within"), 1, 5, func(s *stage) {
-		nearby := setFor(&s.latency, 16*time.Millisecond)
-		s.pass(10 * timeout)
-		hold := s.hold(0, key(0, 1), "ann", 50*timeout)
-		s.expect(s.req(s.b, hold), outcome.Committed)
-		s.pass(timeout)
-		for i := range 30_000 {
-			s.req(s.a, s.hold(0, key(0, seats+i), "mine", 50*timeout))
-		}
-		s.pass(timeout / 5)
-		again := s.req(s.a, hold)
-		s.within(timeout, "the resend is answered", again.definite)
-		nearby()
-	})
+	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.a) })
+}
+
+// A node without a replica cannot tell a resend from a new write.
+func TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "W3", "expected that the resend is answered within"), 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider) })
+}
+
+func (s *stage) resendBehindABacklog(n *node) {
+	nearby := setFor(&s.latency, 16*time.Millisecond)
+	s.pass(10 * timeout)
+	hold := s.hold(0, key(0, 1), "ann", 50*timeout)
+	s.expect(s.req(s.b, hold), outcome.Committed)
+	s.pass(timeout)
+	for i := range 30_000 {
+		s.req(n, s.hold(0, key(0, seats+i), "mine", 50*timeout))
+	}
+	s.pass(timeout / 5)
+	again := s.req(n, hold)
+	s.within(timeout, "the resend is answered", again.definite)
+	nearby()
 }
