@@ -1,6 +1,6 @@
 # Storm. A hot group does not recover from a failover while its clients resend
 
-**Open.**
+**Mended for reads and writes on tagged connections, as in the plan. Open for other clients, and at the very limit.**
 
 **How it showed.** Five nodes on three cores served one group near its limit. Most clients gave up after 120 ms and resent, up to five times.
 After one slow failover the group held 12 more elections, and had not recovered 23 s later.
@@ -13,10 +13,36 @@ At 70% of a lower estimate of capacity, with a failover of half a second, both r
 A node must read and answer each copy, and it cannot tell that the client has given up on the earlier ones.
 These clients ignore the push `delayed`, and send no `FAILFAST`, so the node may neither slow them down nor refuse their writes.
 
-**What was tried.** [W3](bug-W3-a-resend-adds-to-the-backlog.md): resends at one node now share an answer. That does not reach resends to the next node, nor reads, which have no ID.
-With it, the plan again served no call within 120 ms (one run, in which only 80% were prompt before the fault).
-Refusing old reads early, or serving the newest calls first, has not been tried.
+In a run of which no report was kept, four nodes on two cores served about 290,000 calls a second, and were offered 1.4 million attempts. Reading and answering one takes about a microsecond, even if nothing else is done.
+Three million attempts stood in the nodes and in the sockets. So a refusal would not be cheap enough, and no order within admission's queues reaches a new call.
 
-**Tests.** TestAHotGroupRecoversFromAFailoverWhileItsClientsResend is the plan as a test, and fails at times. It is skipped if the group is slow before the fault.
+**Fix.** A tagged connection that is far behind is read to its end (`internal/server/api/park.go`). For each group's reads, and its writes, new commands are executed as far as they can be answered in half a timeout.
+The rest is parked as raw bytes, at about a third of a microsecond each. A call that is answered so soon is not sent again, so the load falls to what the clients want.
+Parked commands are executed oldest first, in a window that opens only while calls are prompt and nothing new is parked. For two timeouts after an election, and when no input comes, it is large.
+Nothing is refused that was not before, and a tagged connection never had an order. Ordinary connections are as before, and so are those that have sent `FAILFAST`, such as the Go client's.
 
-**Checked** by someone who did not write the test: it failed for no other reason in nine runs on a busy machine, also on two cores and with a watchdog that killed nodes early. The storm showed in all five ordinary runs.
+**What was tried.** [W3](bug-W3-a-resend-adds-to-the-backlog.md)'s shared answers did not help: they reach neither resends to the next node nor reads. These forms of parking were given up after one or two runs each, of which no report was kept:
+
+| Form | Result |
+|---|---|
+| Begin only once the input has stood for two timeouts | The nodes held over a million calls by then, which took seconds to clear. |
+| One window for a connection, given up when a group is silent for a timeout | Old writes kept new reads out, and the overload itself ended the parking. |
+| No window for reads while they are refused | The reads starved the election. |
+| Parked commands fill half of the window | They kept the processors full, and about 20% of new calls were prompt. |
+
+**Measured.** In the plan `storm` (seed 3201, a quiet host), 99% of 339,000 calls a second needed no resend ten seconds after the failover. Before the fix none did.
+
+**What is left.**
+
+- An ordinary connection must be answered in order. A transaction ends the parking, and `FAILFAST` prevents it.
+- A group needs capacity to spare. Without it the parked commands stay, and after 150 timeouts or at 32 MiB they are all executed first. The storm then begins again.
+- A storm of very many connections was not tried. Each may have 32 calls open for a group, and their sum can be too much.
+- Verdicts at the failover itself can still be late, also for other clients: that is [F7](bug-F7-writes-that-wait-for-admission.md)'s backlog.
+
+**Cost.** A parked command waits longer than it would have in order: up to 150 timeouts, and then its turn. A connection can hold 32 MiB more, within the hard limit.
+For a group whose calls need over half a timeout, the window is too small for the first ten timeouts. A parked read is refused when its group has no leader, as it would have been.
+
+**Tests.** TestANewWriteIsAnsweredBeforeTheBacklogOfItsConnection fails without the fix. The others in `park_test.go` guard tags, other groups, commands that must not pass, outages and distant groups.
+TestAHotGroupRecoversFromAFailoverWhileItsClientsResend is the plan as a test. It keeps its mark, since it fails if the host slows down after the capacity was measured. It is skipped if the group is slow before the fault.
+
+**Checked**, before the fix, by someone who did not write that last test: it failed for no other reason in nine runs on a busy machine, also on two cores and with a watchdog that killed nodes early. The storm showed in all five ordinary runs.

@@ -56,13 +56,16 @@ type account struct {
 	// These count for the hard limit only.
 	input     int64 // the reader's buffers
 	lookahead int64
+	parked    int64
 	claimed   int64 // for the command that is being executed
 	spare     int64 // unused parts of the output, the transaction and the tables
 
 	posted, postedAll int64
 }
 
-func (a *account) all() int64 { return a.held + a.aside + a.input + a.lookahead + a.claimed + a.spare }
+func (a *account) all() int64 {
+	return a.held + a.aside + a.input + a.lookahead + a.parked + a.claimed + a.spare
+}
 
 // fits reports whether n more bytes stay below limit. If they are many, it posts
 // them, so that no other connection is promised the same room.

@@ -17,8 +17,9 @@ import (
 type call struct {
 	conn       *conn
 	state      callState
-	incomplete bool         // it has yet to fetch a response
-	minusZero  bool         // its connection was tagged and had asked for that, when the command came
+	incomplete bool // it has yet to fetch a response
+	minusZero  bool // its connection was tagged and had asked for that, when the command came
+	wasParked  bool
 	version    resp.Version // the connection's, when the command came
 	tag        int64        // its number on a tagged connection, or 0
 	slot       int          // on which it must keep its turn, or noSlot
@@ -33,6 +34,7 @@ type call struct {
 	cost    int   // as charged to the connection
 	weight  int   // in its connection's backlog
 	load    int32 // in its group's, on a tagged connection
+	lot     *lot  // if its connection was parking
 	kept    int   // bytes that its form keeps
 	loan    int64 // see lend
 	fetched int64 // bytes of responses that it has asked for, which are part of its cost
@@ -107,6 +109,13 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 func (k *call) dismiss() {
 	r := k.request()
 	k.state, k.form, r.Refused, r.Skipped = running, dismissedForm, true, false
+	k.Finished(r)
+}
+
+// refuse finishes a read without running it.
+func (k *call) refuse() {
+	r := k.request()
+	k.state, r.Refused = running, true
 	k.Finished(r)
 }
 

@@ -89,6 +89,13 @@ type conn struct {
 	inputWaits    bool  // in await with a full lookahead, so the client may be blocked in a write
 	awaitsInput   bool  // the reader has executed all that it can
 
+	// See park.go.
+	ended        int64 // calls, ever
+	postedCalls  int   // its part of the server's count
+	sentFailFast bool
+	lot          *lot  // of the command that is being executed, if any
+	parkedTag    int64 // that command's, if it was parked
+
 	shortage    shortage
 	willRecheck bool
 
@@ -131,10 +138,17 @@ func (c *conn) admit(k *call) {
 	c.account.claimed = 0
 	c.calls++
 	c.mostCalls = max(c.mostCalls, c.calls)
-	if c.tagged {
+	k.lot, k.wasParked = c.lot, c.parkedTag != 0
+	if k.lot != nil {
+		k.lot.begin(k)
+	}
+	switch {
+	case c.parkedTag != 0:
+		k.tag = c.parkedTag
+	case c.tagged:
 		c.lastTag++
 		k.tag = c.lastTag
-	} else {
+	default:
 		c.queue.push(k)
 	}
 }
@@ -151,6 +165,7 @@ func (c *conn) start(k *call) {
 		}
 	}
 	failFast := k.request().FailFast
+	c.sentFailFast = c.sentFailFast || failFast
 	c.admit(k)
 	if c.tagged {
 		c.noteStart(k)
@@ -173,6 +188,8 @@ func (c *conn) run(l leg) {
 		for k := range l.calls {
 			k.dismiss()
 		}
+	case l.head != nil && l.head.lot != nil && l.head.lot.refusing:
+		l.head.refuse()
 	case l.sequence:
 		parts := make([]*request.Request, 0, l.n)
 		for k := range l.calls {
@@ -251,6 +268,10 @@ func (c *conn) post() {
 	}
 	c.account.spare = int64(spare)
 	c.account.post()
+	if c.calls != c.postedCalls {
+		c.server.calls.Add(int64(c.calls - c.postedCalls))
+		c.postedCalls = c.calls
+	}
 }
 
 // dropTables gives back what has grown with the number of calls. There must be none.
@@ -360,6 +381,10 @@ func (c *conn) emit(k *call) {
 	c.account.add(c.out.extend(k.form(dst, k)) - k.cost)
 	prefetch.Room(c.out.buffer())
 	c.calls--
+	c.ended++
+	if k.lot != nil {
+		k.lot.end(k)
+	}
 	k.recycle()
 }
 

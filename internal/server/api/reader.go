@@ -33,6 +33,9 @@ type reader struct {
 	args   [][]byte
 	input  []byte // read and not yet parsed, at the start of its buffer
 
+	lag     lag
+	parking *parking // nil unless the connection is far behind
+
 	timed  bool // a read deadline is set, to look for rest
 	active bool // since it was set
 }
@@ -52,7 +55,9 @@ func (c *conn) readLoop() {
 		}
 	}
 	c.mu.Lock()
-	c.readDone, c.awaitsInput = true, false
+	c.awaitsInput = false
+	r.endParking()
+	c.readDone = true
 	c.lookahead, c.account.input, c.account.lookahead = lookahead{}, 0, 0
 	c.noteEnd()
 	c.dropUpcoming()
@@ -73,6 +78,9 @@ func (c *conn) interruptRead() {
 
 // read executes what one read brings, and reports whether to read on.
 func (r *reader) read() bool {
+	if r.hasParked() {
+		r.sock.SetReadDeadline(time.Now().Add(r.pollEvery()))
+	}
 	n, err := r.lookahead.read(r.sock, r.guestRoom(r.input[len(r.input):cap(r.input)]))
 	if n > 0 {
 		if r.role == auth.Guest {
@@ -91,6 +99,9 @@ func (r *reader) read() bool {
 		}
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
+		if r.hasParked() {
+			return r.pollParked()
+		}
 		r.tryRest()
 		return true
 	}
@@ -110,8 +121,8 @@ func (r *reader) executeAll(begun int) bool {
 		if len(r.batch) >= maxBatch {
 			r.submit()
 		}
-		if !r.hasRoom() {
-			r.await(r.hasRoom)
+		if r.parking == nil {
+			r.awaitRoomToGoOn()
 		}
 		n := r.executeNext(rest)
 		if n == 0 {
@@ -126,29 +137,40 @@ func (r *reader) executeAll(begun int) bool {
 	if r.role != auth.Guest {
 		r.fitInput(filled)
 	}
+	if r.parking != nil {
+		r.parking.quiet = 0
+	}
+	r.watchInput()
 	r.submit()
 	r.noteInputDone(filled)
 	r.awaitsInput = true
 	return !r.quit
 }
 
+func (r *reader) awaitRoomToGoOn() {
+	if !r.hasRoom() {
+		r.await(r.hasRoom)
+		r.lag.waited = true
+	}
+}
+
 // executeNext executes the command at the front of rest, and returns how many bytes are done with.
 func (r *reader) executeNext(rest []byte) (n int) {
 	var err error
 	r.args, n, err = r.parser.Next(r.args, rest)
+	if err != nil {
+		r.endParking()
+	}
 	switch {
 	case errors.Is(err, resp.ErrTooLarge):
 		r.refuseUnread(r.args, errTooLarge)
 	case err != nil:
 		r.fail(failure("ERR " + err.Error()))
 		r.quit = true
+	case len(r.args) > 0 && r.parking != nil:
+		r.executeOrPark(r.args, rest[:n])
 	case len(r.args) > 0:
-		if err := r.claimCommand(r.args); err != nil {
-			r.refuseUnread(r.args, err)
-		} else {
-			r.mu.work(n)
-			r.execute(r.args)
-		}
+		r.claimAndExecute(r.args, n)
 	case n == 0 && len(rest) == cap(r.input) && r.role != auth.Guest:
 		if err := r.growForCommand(); err != nil {
 			r.args, n = r.parser.Abandon(r.args, rest)
@@ -156,6 +178,15 @@ func (r *reader) executeNext(rest []byte) (n int) {
 		}
 	}
 	return n
+}
+
+func (r *reader) claimAndExecute(args [][]byte, size int) {
+	if err := r.claimCommand(args); err != nil {
+		r.refuseUnread(args, err)
+	} else {
+		r.mu.work(size)
+		r.execute(args)
+	}
 }
 
 func (r *reader) watchForRest() {
@@ -169,6 +200,7 @@ func (r *reader) tryRest() {
 	defer r.mu.Unlock()
 	defer r.post()
 	if !r.active {
+		r.endParking() // nothing is parked
 		r.args = nil
 		r.shrink()
 		r.noteInput()

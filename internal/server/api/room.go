@@ -20,6 +20,7 @@ type ceiling int64
 const (
 	forSpeed    ceiling = 3 // buffers that are larger than they need be
 	forKeeping  ceiling = 4 // above this, such buffers are given back
+	forParking  ceiling = 5 // see park.go
 	forInput    ceiling = 6 // commands that are not complete, and transactions before EXEC
 	forCommands ceiling = 7 // commands, and the answers to reads
 	forAnswers  ceiling = 8 // the responses to writes, and what clients and operators ask about the cluster

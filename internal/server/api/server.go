@@ -64,11 +64,15 @@ type Server struct {
 	places  places
 	lastID  atomic.Int64 // of a connection
 	paused  atomic.Int64 // see Paused
+	calls   atomic.Int64 // of all connections
+	backlog int          // so many calls are one
+	parkers atomic.Int64 // connections that are parking
 
-	attached chan struct{} // closed once the next three are set
-	self     cluster.NodeID
-	backend  Backend
-	groups   int
+	attached  chan struct{} // closed once the next four are set
+	self      cluster.NodeID
+	backend   Backend
+	groups    int
+	overflows []atomic.Int64 // for each group; see lot
 
 	stopping atomic.Bool
 	hurrying atomic.Bool     // half the time for stopping is gone
@@ -90,6 +94,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.cores.setUp(runtime.GOMAXPROCS(0))
 	s.lobby.Patience = auth.Patience
+	s.backlog = backlogPerCore * max(runtime.GOMAXPROCS(0), 2)
 	s.shareFiles(lobby.FileLimit())
 	s.budget.perConn, s.budget.total = connBudget, serverBudget
 	s.budget.stallAfter, s.budget.patience = stallAfter, roomPatience
@@ -102,6 +107,7 @@ func New(cfg Config) *Server {
 func (s *Server) Attach(self cluster.NodeID, b Backend) {
 	m, changed := b.Map()
 	s.self, s.backend, s.groups = self, b, len(m.Groups)
+	s.overflows = make([]atomic.Int64, s.groups)
 	close(s.attached)
 	go s.watchMap(changed)
 }

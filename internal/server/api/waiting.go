@@ -54,7 +54,7 @@ func (c *conn) noteAnswer(k *call) {
 // waitingCost judges which groups wait, and returns their load. A group waits
 // if it has no leader, or has answered nothing of its load for an election timeout.
 func (c *conn) waitingCost() (sum int64) {
-	now, timeout := c.server.uptime(), cmp.Or(c.told.Settings.ElectionTimeout, c.server.cfg.ElectionTimeout)
+	now, timeout := c.server.uptime(), c.electionTimeout()
 	for g := range c.loads {
 		load := &c.loads[g]
 		if load.moved {
@@ -66,6 +66,11 @@ func (c *conn) waitingCost() (sum int64) {
 		}
 	}
 	return sum
+}
+
+// electionTimeout is for a tagged connection only.
+func (c *conn) electionTimeout() time.Duration {
+	return cmp.Or(c.told.Settings.ElectionTimeout, c.server.cfg.ElectionTimeout)
 }
 
 // groupWaits reports whether the connection is tagged, and has a load for g that waits.
