@@ -15,13 +15,15 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 
 **Fix, so far.**
 
-- A turn takes in a quota of requests that keeps it near 8 ms, and no longer twice what is in flight. A source that sends little passes those that send much, but never its own earlier requests.
+- A turn takes in a quota of requests that keeps it near 3 ms, and no longer twice what is in flight. A source that sends little passes those that send much, but never its own earlier requests.
+- Quick turns raise the quota again, so an idle node takes a burst at once.
 - A small quota had failed before ([journal 75](75-the-promise-in-a-surge.md)), because what waits unread was not marked. Now a tagged connection's replies are marked once its input has waited for 20 ms. So the backlog moves to the client, which can refuse it.
+  Refusals and answers to `FATE` are not marked for that: they come in crowds at a failover, and would close the window of a client that overloads nothing.
 - After a busy turn the loop lets the sockets be read. A Go program whose processors are all busy looks at them only every 10 to 20 ms.
 - A shard applies about 4,096 writes in one `Flush`, and its groups take turns. Forwarded writes count towards the bound on a turn's messages, which admits about 32,000.
 - A gap between readings of the clock counts as running time as far as the process worked in it, up to one election timeout.
 
-**Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestATaggedClientIsToldWhileItsInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime, TestABurstOfWritesIsAppliedInSeveralTurns, TestManySmallForwardsFillALane.
+**Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestATaggedClientIsToldWhileItsInputWaits, TestARefusalIsNotMarkedBecauseTheInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime, TestABurstOfWritesIsAppliedInSeveralTurns, TestManySmallForwardsFillALane.
 TestVerdictsArePromptInASurge has five processes share two cores, and failed at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
 
 **Checked** by someone who did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.

@@ -19,8 +19,11 @@ import (
 // that is forwarded or asked about counts for more than its size.
 const maxInboxBytes = 16 << 20
 
-// smallSubmission is the cost up to which a submission may pass those of other sources.
-const smallSubmission = 256
+// A submission that costs up to smallSubmission may pass those of other sources, until a turn has passingQuota of such.
+const (
+	smallSubmission = 256
+	passingQuota    = 1024
+)
 
 // An inbox is where other goroutines leave work for the loop.
 //
@@ -41,6 +44,7 @@ type inbox struct {
 	delivery
 
 	quota   int
+	passed  int           // the cost in the mail that has passed the backlog
 	backlog []submission  // oldest first
 	waiting map[int64]int // how many of those each source has
 }
@@ -92,7 +96,7 @@ func (in *inbox) submit(reqs []*request.Request) (placed chan struct{}) {
 		if in.requests == 0 { // otherwise the loop knows to come back
 			in.signal()
 		}
-		if in.cost < in.quota || in.mayPass(reqs) {
+		if in.cost < in.quota || in.pass(reqs) {
 			in.place(reqs)
 		} else {
 			in.waiting[reqs[0].Source]++
@@ -106,15 +110,19 @@ func (in *inbox) submit(reqs []*request.Request) (placed chan struct{}) {
 	return placed
 }
 
-// mayPass reports whether reqs may enter the mail before the backlog.
-func (in *inbox) mayPass(reqs []*request.Request) bool {
+// pass reports whether reqs may enter the mail before the backlog, and if so counts them.
+func (in *inbox) pass(reqs []*request.Request) bool {
 	cost := 0
 	for _, r := range reqs {
 		if cost += admission.Cost(r); cost > smallSubmission {
 			return false
 		}
 	}
-	return len(reqs) == 0 || in.cost < 2*in.quota && in.waiting[reqs[0].Source] == 0
+	if len(reqs) > 0 && (in.passed >= passingQuota || in.waiting[reqs[0].Source] > 0) {
+		return false
+	}
+	in.passed += cost
+	return true
 }
 
 func turnAway(reqs []*request.Request) {
@@ -217,6 +225,7 @@ func (in *inbox) take(shards []*shard, requestsToo bool, quota int) delivery {
 		}
 	}
 	if requestsToo {
+		in.passed = 0
 		in.refill(quota)
 	} else {
 		in.requests, got.requests = got.requests, 0

@@ -65,7 +65,7 @@ func TestSmallSubmissionsHaveAQuotaToo(t *testing.T) {
 	for source := range int64(10 * leastQuota) {
 		in.submit([]*request.Request{{Kind: request.Read, Source: source}})
 	}
-	if in.requests != 2*leastQuota {
+	if in.requests != leastQuota+passingQuota {
 		t.Errorf("%d reads have gathered for one turn", in.requests)
 	}
 }

@@ -44,7 +44,7 @@ func TestTheQuotaFollowsTheTimeThatTurnsTake(t *testing.T) {
 	q := newQuota(4)
 	for _, perCost := range []time.Duration{time.Microsecond, 5 * time.Microsecond, 300 * time.Nanosecond} {
 		for range 30 {
-			q.adjust(q.size, time.Duration(q.size)*perCost)
+			q.adjust(time.Duration(q.size)*perCost, false)
 		}
 		if took := time.Duration(q.size) * perCost; took < turnTime*3/4 || took > turnTime*5/4 {
 			t.Errorf("at %v for a read, a turn takes %v", perCost, took)

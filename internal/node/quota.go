@@ -5,10 +5,10 @@ import "time"
 const (
 	// turnTime is how long a turn should take in an overload, with the reading and writing that
 	// follow it. A write needs about six turns on its way, and a pipeline may need many such rounds.
-	turnTime = 8 * time.Millisecond
+	turnTime = 3 * time.Millisecond
 
 	// The bounds of a quota. Below the least, a turn would do little but start rounds of Raft.
-	leastQuota   = 1024
+	leastQuota   = 256
 	quotaPerCore = 8192
 )
 
@@ -16,16 +16,17 @@ const (
 // however fast the machine is and whatever else the node has to do.
 type quota struct{ size, most int }
 
-func newQuota(cores int) quota { return quota{size: leastQuota * cores, most: quotaPerCore * cores} }
+func newQuota(cores int) quota {
+	return quota{size: quotaPerCore * cores, most: quotaPerCore * cores}
+}
 
-func (q *quota) isUsedUp(cost int) bool { return cost >= q.size }
-
-// adjust notes that a turn took in the given cost, and how long it took.
-func (q *quota) adjust(cost int, took time.Duration) {
+// adjust notes how long a turn took. A quick one raises the quota, so that an idle node is ready
+// for a burst, unless it was quick because it skipped the requests that were waiting.
+func (q *quota) adjust(took time.Duration, skipped bool) {
 	switch {
 	case took > turnTime:
 		q.size = max(int(int64(q.size)*int64(turnTime)/int64(took)), q.size/2, leastQuota)
-	case q.isUsedUp(cost):
+	case !skipped:
 		q.size = min(q.size+q.size/8, q.most)
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/admission"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/window"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
@@ -81,13 +83,13 @@ func (c *conn) noteDelays(finished []*call) {
 	w.Answered(now, len(finished))
 }
 
-// pushDelays tells a tagged client how many of the replies that follow were delayed. All are, while
+// pushDelays tells a tagged client how many of the replies that follow were delayed. All that were served are, while
 // its input waits: questions about its writes would wait there too, and nothing there can be refused.
 func (c *conn) pushDelays(finished []*call) {
 	delays, behind := c.throttle.delays[:0], c.isBehind()
 	for _, k := range finished {
 		r := k.request()
-		if !r.Delayed && !behind {
+		if !r.Delayed && !(behind && wasServed(r)) {
 			continue
 		}
 		i := slices.IndexFunc(delays, func(d groupDelays) bool { return d.group == r.Group })
@@ -101,6 +103,12 @@ func (c *conn) pushDelays(finished []*call) {
 		c.account.add(c.out.extend(appendPush(c.out.buffer(), "delayed", int64(d.group), d.count)))
 	}
 	c.throttle.delays = delays
+}
+
+// wasServed reports whether r's group did its work. Refusals and questions come in
+// crowds at a failover, and a window that they closed would refuse writes for no overload.
+func wasServed(r *request.Request) bool {
+	return r.Kind == request.Read && !r.Refused || r.Kind == request.Write && r.Outcome.Status == outcome.Committed
 }
 
 // pauseIfThrottled makes the reader wait while the connection's window is full.

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -50,6 +51,25 @@ func TestATaggedClientIsToldWhileItsInputWaits(t *testing.T) {
 	c.want("[2 PONG]")
 	c.send("SET a 2")
 	c.want("[3 OK]")
+}
+
+func TestARefusalIsNotMarkedBecauseTheInputWaits(t *testing.T) {
+	r := start(t)
+	c := r.dialTagged()
+	room := make(chan struct{})
+	defer close(room)
+	r.with(func() {
+		r.room = room
+		r.override = func(req *request.Request) { req.Outcome = outcome.Refusal(outcome.NoLeader) }
+	})
+	r.stall("a", true)
+	c.send("REQ " + testID(1) + " FAILFAST SET a 1")
+	r.waitSubmitted(1)
+	time.Sleep(2 * admission.WaitTarget)
+	r.stall("a", false)
+	if got := fmt.Sprint(c.receive()); !strings.Contains(got, "no-leader") {
+		t.Errorf("got %s", got)
+	}
 }
 
 func TestAnOrdinaryConnectionIsSlowedByDelays(t *testing.T) {
