@@ -44,7 +44,8 @@ type Options struct {
 	// Without it, a request that an overloaded group does not take finishes as [Overloaded]
 	// within two election timeouts, and sooner once the overload is plain. A write that a slow
 	// change of leader leaves no time to send again finishes as [NotApplied].
-	// Either way, a request waits for a group that serves nothing until the Timeout.
+	// Either way, a request waits for a group that serves nothing until the Timeout,
+	// unless it has [Once].
 	//
 	// It gains fewer refusals: in a model, a stall of 1 s refused 67,155 of 480,000 requests without it, and none
 	// with the long wait. It is off for the sake of that promise. See
@@ -57,7 +58,8 @@ type Options struct {
 	// Writes [WithID], Cancel and Fate have a bound of their own, of the same size. At
 	// that bound their callers wait for room, within the Timeout. What a callback starts
 	// is taken without waiting. Beyond twice the bound, the group's other requests are then
-	// refused, and a callback waits too if it runs inside its caller's Start.
+	// refused, and a callback waits too if it runs inside its caller's Start. The same goes
+	// for every group while the Client has more of them than twice the bound for each group.
 	MaxPending int
 
 	// Connections is how many connections share the traffic to each node. The
@@ -90,11 +92,13 @@ const defaultTimeout = 10 * time.Second
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough
 // for a process. Each consensus group and each connection has a lock of its own;
-// requests share nothing else but a record of refusals.
+// requests share nothing else but a record of refusals and a count.
 type Client struct {
 	opts        Options
 	refused     atomic.Int64 // see [settle.Config.Refused]
 	nested      atomic.Int32 // callbacks that are running inside a Start
+	settling    atomic.Int64 // pending requests that settle a write, in all groups
+	maxSettling int64        // twice MaxPending for each group
 	seeds       []string
 	epoch       time.Time
 	groups      []*group
@@ -126,6 +130,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	}
 	c := &Client{
 		opts:        o,
+		maxSettling: 2 * int64(min(o.MaxPending, math.MaxInt32)) * int64(len(t.Groups)),
 		seeds:       append([]string(nil), addrs...),
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago

@@ -45,8 +45,9 @@ type group struct {
 	timer  *time.Timer
 	armed  settle.Time // when the timer fires; zero if it is idle
 
-	waiters int           // callers in awaitRoom
-	room    chan struct{} // holds a token when one of them may go on
+	settling int           // as counted in the client's total
+	waiters  int           // callers in awaitRoom
+	room     chan struct{} // holds a token when one of them may go on
 
 	// These belong to the current event.
 	now      settle.Time
@@ -99,6 +100,7 @@ func (g *group) endEvent() {
 	}
 	g.unsent = g.unsent[:0]
 	g.arm()
+	g.countSettling()
 	g.wakeWaiter()
 }
 
@@ -181,10 +183,14 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*request
 		refuse = ErrClosed
 	}
 	h := handle{group: g}
-	if refuse != nil {
+	switch {
+	case refuse != nil:
 		g.cause = refuse
 		g.logic.Decline(g.now, r)
-	} else {
+	case !r.Settles() && g.client.overfull():
+		g.cause = ErrMaxPending
+		g.logic.DeclineAsOverloaded(g.now, r)
+	default:
 		if g.logic.AtMaxPending(r) {
 			g.cause = ErrMaxPending
 		}

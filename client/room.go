@@ -29,7 +29,7 @@ func (g *group) submitSettling(ctx context.Context, now settle.Time, refuse erro
 // at twice the bound, or a caller who resumes each refused write could queue any number.
 func (g *group) mustWait() bool {
 	switch {
-	case g.logic.OverfullOfSettling():
+	case g.logic.OverfullOfSettling() || g.client.overfull():
 		return !isInside((*group).unlock)
 	case g.waiters > 0 || g.logic.FullOfSettling():
 		return !isInside(callBack)
@@ -53,7 +53,7 @@ func (g *group) awaitRoom(ctx context.Context) (err error) {
 			err = ctx.Err()
 		}
 		g.lock(g.client.now(), ErrOverloaded)
-		if err != nil || !g.logic.FullOfSettling() { // as after Close
+		if err != nil || g.hasRoom() { // as after Close
 			g.waiters--
 			return err
 		}
@@ -62,10 +62,38 @@ func (g *group) awaitRoom(ctx context.Context) (err error) {
 
 // wakeWaiter ends every event, also that of a waiter, which so wakes the next. The lock is held.
 func (g *group) wakeWaiter() {
-	if g.waiters > 0 && !g.logic.FullOfSettling() {
-		select {
-		case g.room <- struct{}{}:
-		default:
+	if g.waiters > 0 && g.hasRoom() {
+		g.signalRoom()
+	}
+}
+
+// hasRoom reports whether a waiter may go on. The lock is held.
+func (g *group) hasRoom() bool { return !g.logic.FullOfSettling() && !g.client.overfull() }
+
+// signalRoom has one waiter look again. It needs no lock.
+func (g *group) signalRoom() {
+	select {
+	case g.room <- struct{}{}:
+	default:
+	}
+}
+
+// overfull reports whether all groups must take no more from their callers. The callbacks of
+// groups that serve can fill one that does not, and can be neither refused nor made to wait.
+// So that one may use the other groups' room too, but then the callbacks must stop coming.
+func (c *Client) overfull() bool { return c.settling.Load() > c.maxSettling }
+
+// countSettling brings the client's total up to date, at the end of every event. The lock is held.
+func (g *group) countSettling() {
+	c, change := g.client, int64(g.logic.Settling()-g.settling)
+	if change == 0 {
+		return
+	}
+	g.settling = g.logic.Settling()
+	total := c.settling.Add(change)
+	if wasOverfull := total-change > c.maxSettling; wasOverfull && total <= c.maxSettling {
+		for _, other := range c.groups {
+			other.signalRoom()
 		}
 	}
 }

@@ -87,7 +87,8 @@ func (c *Client) Do(ctx context.Context, cmd *Command, opts ...WriteOption) Outc
 // more of them, but must not block.
 //
 // Start returns at once, unless a write [WithID] must wait for room: see Options.MaxPending.
-// So do not start one while holding a lock that a callback needs.
+// That may be one that done starts before Start returns. So do not start one while holding
+// a lock that a callback needs, not even in a callback.
 func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
 	c.startWrite(context.Background(), cmd, nil, done, opts)
 }

@@ -143,6 +143,9 @@ func (g *Group[T]) FullOfSettling() bool { return g.settling >= g.cfg.MaxPending
 // OverfullOfSettling reports whether twice as many are pending. Then every caller that can wait must.
 func (g *Group[T]) OverfullOfSettling() bool { return g.settling/2 >= g.cfg.MaxPending }
 
+// Settling returns how many requests that settle a write are pending.
+func (g *Group[T]) Settling() int { return g.settling }
+
 // Submit starts r, which must come from NewRequest. The ticket is for Abandon.
 func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	tooMany := g.AtMaxPending(r)
@@ -163,6 +166,12 @@ func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 func (g *Group[T]) Decline(now Time, r *Request[T]) {
 	g.admit(now, r)
 	g.giveUp(now, r)
+}
+
+// DeclineAsOverloaded is Decline with the outcome that r would have at MaxPending.
+func (g *Group[T]) DeclineAsOverloaded(now Time, r *Request[T]) {
+	r.refusal = outcome.Overloaded
+	g.Decline(now, r)
 }
 
 func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
