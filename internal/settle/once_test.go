@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 // withoutMajority returns a story in which n1 is dead, and n2 and n3 have refused a write for want of a leader.
@@ -51,6 +53,29 @@ func TestByDefaultAWriteWithOnceThatNoNodeCanBeSentEndsWithinTwoTimeouts(t *test
 			s.expect("b is not-applied no-leader")
 		} else {
 			s.expect()
+		}
+	}
+}
+
+// No node may refuse a resumed write, so there is no verdict to fetch.
+func TestResumedWritesWithOnceStayInTheClientThoughAllHaveFailed(t *testing.T) {
+	for _, dead := range []bool{true, false} {
+		s := withoutMajority(t)
+		if !dead {
+			s.frozen[1] = false
+			s.wait(electionTimeout)
+			s.submit('b', once)
+			s.Answer(s.now, s.latestAttempt("b"), noLeader, 0)
+		}
+		for range 1000 {
+			s.submit('c', Request[byte]{Kind: Write, Once: true})
+		}
+		if sent := s.count("REQ c"); sent > window.Least {
+			t.Errorf("%d were sent; n1 is dead: %v", sent, dead)
+		}
+		s.Leader(s.now, 3, 4, 3)
+		if sent := s.count("n3 REQ c"); sent < 1000-window.Least {
+			t.Errorf("%d were sent at the news of a leader", sent)
 		}
 	}
 }

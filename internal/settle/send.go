@@ -47,7 +47,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 		g.hold(r)
 		return
 	}
-	wantsVerdict := r.Once && r.Attempts == 0 // and a refusal is one
+	wantsVerdict := r.Once && r.Attempts == 0 && r.Unapplied() // and a refusal is one
 	if wantsVerdict && p.Silent {
 		p = cmp.Or(g.route.nth(0, func(p *peer) bool { return !p.Silent }), p)
 	}
