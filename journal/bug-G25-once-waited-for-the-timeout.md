@@ -11,3 +11,5 @@ A write without `Once` is still tried until its `Timeout` while there is no lead
 **Cost.** If the client reaches no node for 300 ms, its writes with `Once` end, where some would have committed later.
 
 **Tests.** TestAWriteWithOnceAsksANodeThatAnswersThoughAllHaveFailed, TestByDefaultAWriteWithOnceThatNoNodeCanBeSentEndsWithinTwoTimeouts.
+
+**Checked** by someone who did not write the fix: its tests fail without it. The random model never ended a blocked write, so TestWritesThatEndWhileBlockedGetNoWrongAnswer now does so about 1,000 times, and none of them was or could be applied. Three of five real nodes, and then all five, were killed under writes with `Once`. After their return, none of the 2,600 writes that were `NotApplied` had taken effect. The fix also sent resumed writes with `Once` to a node without a leader (G27).

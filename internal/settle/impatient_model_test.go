@@ -17,6 +17,8 @@ type impatientModel struct {
 	*model
 	reads   []int // how often each has finished
 	refused int
+
+	endedBlocked int // writes with Once that the client ended because no node took them
 }
 
 func (m *impatientModel) Send(t Ticket, r *Request[int], fence uint64) {
@@ -48,6 +50,9 @@ func (m *impatientModel) Finish(r *Request[int]) {
 			m.wrong = fmt.Errorf("read %d has no deadline, and is %v, for which the driver has no error", r.Data, r.Outcome)
 		}
 		return
+	}
+	if r.Once && r.Shed && r.Outcome.Reason == outcome.NoLeader && !m.failoverIsDue(m.now, r) {
+		m.endedBlocked++
 	}
 	if r.Outcome.Status == outcome.NotApplied && r.Outcome.Reason == outcome.Overloaded {
 		m.refused++
@@ -96,5 +101,40 @@ func TestImpatientBurstsGetNoWrongAnswer(t *testing.T) {
 	}
 	if refused == 0 {
 		t.Error("no write was refused")
+	}
+}
+
+// The client reaches no node for longer than a write with Once waits, while answers still come.
+func TestWritesThatEndWhileBlockedGetNoWrongAnswer(t *testing.T) {
+	silence := View{1: {Silent: true}, 2: {Silent: true}, 3: {Silent: true}}
+	ended := 0
+	for seed := range uint64(200) {
+		m := &impatientModel{model: &model{rand: rand.New(rand.NewPCG(seed, 4)), now: time.Hour, term: 1}}
+		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 9999, Seed: seed, Impatient: true}, []cluster.NodeID{1, 2, 3}, Driver[int](m))
+		for end := m.now + time.Minute; !m.calm || m.pending.len > 0; m.calm = len(m.writes) >= 200 {
+			m.step()
+			switch {
+			case m.calm || m.fault(200):
+				m.SetView(m.now, nil)
+			case m.fault(50):
+				m.SetView(m.now, silence)
+			case m.fault(5):
+				m.Submit(m.now, m.draft())
+			}
+			if err := errors.Join(m.wrong, m.checkBooks()); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			} else if m.now > end {
+				t.Fatalf("seed %d: a request is still pending after a minute", seed)
+			}
+		}
+		for i, w := range m.writes {
+			if w.finished == 0 || w.finished == outcome.NotApplied && m.live(&w) {
+				t.Fatalf("seed %d: write %d is %+v", seed, i, w)
+			}
+		}
+		ended += m.endedBlocked
+	}
+	if ended == 0 {
+		t.Error("no write ended while it was blocked")
 	}
 }
