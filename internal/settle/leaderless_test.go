@@ -1,8 +1,11 @@
 package settle
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
@@ -74,5 +77,26 @@ func TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore(t *testing.T) {
 	s.Leader(s.now, 3, 4, 3)
 	if sent := s.count("n3 REQ c"); sent < 1000-window.Least {
 		t.Errorf("%d were sent at the news of a leader", sent)
+	}
+}
+
+// The leader restarted before the client connected to it, so it has no news to push.
+func TestALeaderThatHasRestartedIsAskedOnceAFollowerKnowsOfNone(t *testing.T) {
+	s := newStory(t)
+	s.submit('a', resumed)
+	for range 40 {
+		s.lines = nil
+		s.wait(electionTimeout / 8)
+		for node := cluster.NodeID(1); node <= 3; node++ {
+			if slices.Contains(s.lines, fmt.Sprintf("n%d LOCATE", node)) {
+				s.Leader(s.now, node, 3, 0)
+			}
+		}
+	}
+	for range 1000 {
+		s.submit('b', resumed)
+	}
+	if sent := s.count("REQ b"); sent > window.Least {
+		t.Errorf("%d were sent to a node that knows of no leader", sent)
 	}
 }

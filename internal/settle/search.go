@@ -101,6 +101,11 @@ func (g *Group[T]) askAround(now Time) {
 	if !p.Silent {
 		g.locate(now, p.node)
 	}
+	// If a follower knows of no leader, ours may have restarted. It then holds what it is sent, and says nothing.
+	leader := g.route.peer(g.route.leader)
+	if p.leaderless && leader != nil && leader.usable() && !leader.leaderless {
+		g.locate(now, leader.node)
+	}
 }
 
 // tryBlocked sends the newest blocked request to a node that answers.
