@@ -10,6 +10,9 @@ Further writes and questions for such a group get `NOTREADY`, which is true of t
 One command is refused sooner. An `EXEC` needs the answers to its `WATCH`es, and its connection is not read until they come. On a tagged connection it now gets `NOTREADY` if their group waits.
 A client that awaits the reply to `WATCH`, as it must to read the keys, never meets this.
 
+If so many groups begin to wait, one after another, that the connection holds 128 MiB, it used to be read no more. Now the other groups go on with 16 KiB, so that all of them together can add little.
+A larger write or question gets `NOTREADY` then, even for a group that serves. Reading stops at 192 MiB, which takes `FAILFAST` writes, or some hundreds of waiting groups.
+
 The Go client does not take that answer for a failure of the node, since moving all that the node holds would fill the next connection too. It keeps the request, and tries four in each election timeout.
 
 The client also notes which nodes say that they know of no leader. It lets such a node hold four requests, whose answers tell whether it is cut off or has found a leader. The other resumed writes, `Cancel` and `Fate` wait in the client, until a leader is named or a request succeeds. What was sent before the client heard that there is no leader stays at the node.
@@ -17,13 +20,12 @@ The client also notes which nodes say that they know of no leader. It lets such 
 **Cost.** After an election those requests go out at the news of the leader, where they used to wait at a follower. A write without `FAILFAST` can now get `NOTREADY` from a running node.
 If a group serves again under the same leader, a write that was turned away can wait for two more election timeouts. Speed was not measured.
 
-**What is left.** The other groups can still be held up in three cases. TestGroupsThatWaitNeverHoldUpAnother shows each, and is expected to fail.
+**What is left.** The other groups can still be held up in two cases. TestGroupsThatWaitNeverHoldUpAnother shows each, and is expected to fail.
 
 - For an election timeout, if the waiting group has a leader. To refuse sooner would refuse writes for a group that is only slow.
-- If so many groups begin to wait, one after another, that the connection holds 128 MiB. A command that has been begun cannot be given back, and nobody knows beforehand that its group will wait.
 - At the node's hard limit on memory, where a connection that holds over 16 KiB is not read. To read on would give each group that much, and break the bound.
 
-**Tests.** TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
+**Tests.** TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther, TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
 
 **Checked** by someone who did not write the fix: the given test is unchanged, and a test in `api` hangs without the node's half. In the random rounds of A1, no write that got `NOTREADY` took effect.
 The case of `EXEC` was mended then, and the three that are left got their test. The client's handling of that answer was only read, and its tests repeated under the race detector.

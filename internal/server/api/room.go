@@ -141,7 +141,7 @@ func (c *conn) awaitRoom(n int, limit ceiling) error {
 // claimAnswer returns the room that a command gets for its answer, if it would like to have want.
 // With too little, a read runs again and a transaction fetches its response.
 func (c *conn) claimAnswer(want int) int {
-	if want <= smallAnswer || c.tryClaim(want, forCommands) {
+	if want <= smallAnswer || !c.takesOnlySmall() && c.tryClaim(want, forCommands) {
 		return want
 	}
 	return smallAnswer

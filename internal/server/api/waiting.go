@@ -17,6 +17,9 @@ import (
 // errGroupWaits begins with the words that the Go client knows it by.
 const errGroupWaits failure = "NOTREADY this connection is full of commands for groups that wait, and the key's is one; this command was not executed, so send it again later"
 
+// errOthersWait does too.
+const errOthersWait failure = "NOTREADY this connection is full of commands for groups that wait, and has room only for small ones; this command was not executed, so send it again later"
+
 // A groupLoad is a tagged connection's unanswered writes and questions for one group.
 type groupLoad struct {
 	cost  int32
@@ -86,13 +89,27 @@ func (c *conn) hasRoomBesideWaiting() bool {
 	}
 	a := &c.account
 	rest := a.held - c.waitingCost()
-	return a.allows(rest) && rest < a.budget.perConn/16 && a.held < 2*a.budget.perConn
+	room := a.budget.perConn / 16
+	if c.takesOnlySmall() {
+		room = min(room, smallRoom)
+	}
+	return a.allows(rest) && rest < room && a.held < 3*a.budget.perConn
 }
 
-// refuseIfWaiting fails if the connection is full, and g is one of the groups that fill it.
+// takesOnlySmall reports whether so many groups have begun to wait, one after another, that
+// the rest must do with small commands. Then all groups together can add little more.
+func (c *conn) takesOnlySmall() bool {
+	return c.overfull && c.account.held >= 2*c.account.budget.perConn
+}
+
+// refuseIfWaiting fails if the connection is full, and g is one of the groups that fill it, or the command is too large for what is left.
 func (c *conn) refuseIfWaiting(g cluster.GroupID, a attempt) error {
-	if c.overfull && !a.failFast && c.loads != nil && c.loads[g].waits {
+	switch {
+	case !c.overfull || a.failFast || c.loads == nil:
+	case c.loads[g].waits:
 		return errGroupWaits
+	case c.takesOnlySmall() && c.account.claimed > smallRoom:
+		return errOthersWait
 	}
 	return nil
 }

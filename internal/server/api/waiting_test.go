@@ -163,6 +163,20 @@ func keyOf(g cluster.GroupID) string {
 	}
 }
 
+// Groups 0 and 1 wait, and group 2 serves. With the real limits, this takes seventeen groups.
+func TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther(t *testing.T) {
+	const room = 900_000 // one value fills it, whatever buffers its call has kept
+	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, 2*patience })
+	r.editMap(func(m *cluster.Map) { m.Groups[0].Leader, m.Groups[1].Leader = 0, 0 })
+	c, large := r.dialTagged(), " "+millionBytes
+	r.with(func() { r.stalled[0], r.stalled[1] = true, true })
+	c.flood("SET "+keyOf(0)+large, "SET "+keyOf(1)+large, "SET "+keyOf(2)+large, "INCR "+keyOf(1), "INCR "+keyOf(2))
+	c.want("[3 -NOTREADY this connection is full…small…]", "[4 -NOTREADY this connection is full…]", "[5 1]")
+	r.with(func() { r.stalled[0], r.stalled[1] = false, false })
+	c.want("[… OK]", "[… OK]")
+	c.expect("SET "+keyOf(2)+large, "[6 OK]")
+}
+
 // Groups 0 and 1 wait, and group 2 serves. These are the cases in which its write is still held up.
 func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 	const room = 64 << 10
@@ -172,10 +186,6 @@ func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 		prepare func(*testing.T, *rig, *client)
 	}{
 		"before an election timeout has passed": {patience, func(_ *testing.T, _ *rig, c *client) { c.send(fill...) }},
-		// With the real limits, this takes seventeen groups.
-		"when they hold twice the connection's room": {time.Millisecond, func(_ *testing.T, _ *rig, c *client) {
-			c.send(append(fill, "SET "+keyOf(1)+" "+strings.Repeat("v", room))...)
-		}},
 		"at the hard limit on memory": {time.Millisecond, func(t *testing.T, r *rig, c *client) {
 			c.send(fill[:len(fill)/4]...)
 			r.waitSubmitted(len(fill) / 4)
