@@ -12,7 +12,11 @@ A flat 2 s while a large command is out was not taken: a silent node would keep 
 
 With that simpler rule the test had failed once in eleven runs. We repeated it on overloaded cores, under both rules. Every silence came before the first byte of a reply: the node needed over 20 ms to make twenty replies of 1 MiB. A client cannot tell that from a frozen node, so it sends the reads to another. The test now starts the other nineteen once the first value is on the link.
 
-**Still open.** Twenty reads that start at once were sent again in 15 of 288 runs on overloaded cores with the fake cluster, and in two of those they crossed the link three times. Every read had its answer. Three real nodes on a busy machine, with no narrow link, showed it in none of 30 runs. The client cannot mend it without leaving a frozen node later. A node would have to send something while it makes large replies, which was not tried.
+**Still open.** Twenty reads that start at once were sent again in 15 of 288 runs on overloaded cores with the fake cluster, and in two of those they crossed the link three times. Every read had its answer. Three real nodes on a busy machine, with no narrow link, showed it in none of 30 runs. The client cannot mend it without leaving a frozen node later.
+
+The fix of W6 does not change it: with 48 copies of the test on three cores, 25 of 192 runs failed before it, and 29 after. Nor would it help to send each reply as it is made, since a connection does so already.
+In 33 further failures, all nodes together had made 2 to 7 values when the first arrived, not twenty. In 27 of those, a goroutine that slept for 1 ms in that time woke 20 ms late or more.
+So mostly the whole process was kept from the cores, and could have sent nothing.
 
 **Cost.** A node that goes silent during or just after a large transfer is left later: by 9 ms for a `FATE` of 1,000 IDs, and after one election timeout at most. A new leader or a broken connection still moves requests at once. One more ping for each large command. Speed was not measured.
 
