@@ -13,7 +13,8 @@ import (
 // to replace a leader: the load would follow the leadership, and all that waits would have
 // to be sent again. Only the sender can tell the two apart, so its pings say which it is.
 
-// Lanes returns how many bytes the data lane to a node has ever taken, and how many of them have yet to arrive.
+// Lanes returns how many bytes the data lane to a node has taken, and how many of them have yet to arrive.
+// A lane that drops what it holds must count from zero again, or it would seem to have carried that in an instant.
 type Lanes func(to cluster.NodeID) (taken uint64, waiting int)
 
 // SetLanes lets the monitor see this node's data lanes. Without that, no lane counts as full.
@@ -46,7 +47,7 @@ func (m *Monitor) sampleLane(p *peer) {
 	o.queued = left < o.taken
 	o.sampled, o.taken, o.left = m.elapsed, taken, left
 
-	if o.queued {
+	if o.queued && rate > 0 {
 		m.bestRate *= math.Exp2(-float64(min(passed, m.elapsed-m.bestRateAged)) / float64(bestRateHalfLife))
 		m.bestRateAged = m.elapsed
 	}

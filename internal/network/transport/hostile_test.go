@@ -277,3 +277,38 @@ func TestAPeerThatHasStoppedReadingHasNoBacklog(t *testing.T) {
 		t.Errorf("%d bytes wait for a peer that does not read", waiting)
 	}
 }
+
+// The monitor takes the bytes that stop waiting for the lane's speed.
+func TestBytesThatNeverArriveDoNotCountAsDelivered(t *testing.T) {
+	for name, lose := range map[string]func(*link){
+		"the peer stops reading": func(l *link) { l.silence.Store(silenceLimit) },
+		"the connection ends":    func(l *link) { l.drop(l.out) },
+	} {
+		a, b := pair(t, Config{})
+		a.Send(2, Control, nil)
+		b.next(t)
+		used := a.linkTo(Control)
+		used.mu.Lock()
+		c := used.out.conn
+		used.mu.Unlock()
+		l := &link{t: a.Transport, lane: Data, out: &outbound{conn: c, flushing: true}}
+		l.send([][]byte{make([]byte, 1<<20)})
+		lose(l)
+		if taken, waiting := l.undelivered(); int(taken) > waiting {
+			t.Errorf("%s: %d bytes count as delivered", name, int(taken)-waiting)
+		}
+	}
+
+	a, b := pair(t, Config{})
+	b.Close()
+	a.Send(2, Data, make([]byte, 1<<20))
+	for deadline := time.Now().Add(patience); ; time.Sleep(time.Millisecond) {
+		if taken, waiting := a.Undelivered(2); int(taken) > waiting {
+			t.Fatalf("the peer is down: %d bytes count as delivered", int(taken)-waiting)
+		} else if waiting == 0 {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal("the dial never failed")
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (l *link) release() {
 	out := l.out
 	l.t.outbound.Delete(out)
 	out.last = append(l.queue, goodbye[:]...)
-	l.out, l.queue = nil, nil
+	l.giveUp()
 	if !out.flushing {
 		l.sayGoodbye(out)
 	}

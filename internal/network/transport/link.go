@@ -49,6 +49,7 @@ type link struct {
 	out          *outbound
 	queue, spare []byte
 	taken        uint64             // bytes of all the frames that were not dropped at once
+	lost         uint64             // taken, when the link last gave up what it held
 	header       [headerSize]byte   // here so that it is not allocated for each frame
 	stopDialling context.CancelFunc // nil unless dialling
 	retryAfter   time.Duration      // the last wait after a failed dial
@@ -154,25 +155,30 @@ func (out *outbound) writeInSteps(batch []byte) error {
 
 // backlog is [Transport.Backlog].
 func (l *link) backlog() (taken uint64, waiting int) {
-	if taken, waiting = l.undelivered(); waiting < leastBacklog {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if waiting = l.waiting(); waiting < leastBacklog || l.stalled() {
 		waiting = 0
 	}
-	return taken, waiting
+	return l.taken, waiting
 }
 
 // undelivered is [Transport.Undelivered].
 func (l *link) undelivered() (taken uint64, waiting int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	waiting = len(l.queue)
-	if l.out != nil {
-		waiting += int(l.out.unwritten.Load()) + l.out.tcp.Undelivered()
-	}
-	if l.stalled() {
-		waiting = 0
-	}
-	return l.taken, waiting
+	return l.taken - l.lost, l.waiting()
 }
+
+func (l *link) waiting() int {
+	if l.out == nil {
+		return len(l.queue)
+	}
+	return len(l.queue) + int(l.out.unwritten.Load()) + l.out.tcp.Undelivered()
+}
+
+// giveUp forgets the connection, and all that has yet to arrive.
+func (l *link) giveUp() { l.out, l.queue, l.lost = nil, nil, l.taken }
 
 // listen takes out's beats, and notices its end.
 func (l *link) listen(out *outbound) {
@@ -194,7 +200,7 @@ func (l *link) drop(out *outbound) {
 	out.Close()
 	l.t.outbound.Delete(out)
 	if l.out == out {
-		l.out, l.queue = nil, nil
+		l.giveUp()
 	}
 }
 

@@ -122,7 +122,7 @@ func (l *link) dialOnce(ctx context.Context) (ok bool) {
 	switch {
 	case err != nil:
 		if l.out == nil && ctx.Err() == nil {
-			l.queue = nil
+			l.giveUp()
 		}
 		return false
 	case !l.needsConn() || c.confirm() != nil: // an empty socket takes so little at once
@@ -136,7 +136,7 @@ func (l *link) dialOnce(ctx context.Context) (ok bool) {
 func (l *link) adopt(c *conn) {
 	if old := l.out; old != nil {
 		l.t.outbound.Delete(old)
-		l.queue = nil
+		l.giveUp()
 		time.AfterFunc(linger, func() { old.Close() })
 	}
 	out := &outbound{conn: c}

@@ -219,7 +219,8 @@ func (t *Transport) Backlog(to cluster.NodeID, lane Lane) (taken uint64, waiting
 	return 0, 0
 }
 
-// Undelivered is Backlog for the data lane, and counts even a few bytes as waiting.
+// Undelivered is Backlog for the data lane, but bytes stop waiting only when they have arrived.
+// If they are dropped instead, taken starts again from zero.
 func (t *Transport) Undelivered(to cluster.NodeID) (taken uint64, waiting int) {
 	if p := (*t.peers.Load())[to]; p != nil {
 		return p.links[Data].undelivered()
