@@ -48,6 +48,7 @@ const unknownReach = math.MaxUint64
 // noteReach takes from a reply what it says of how far the peer has come.
 func (p *peer) noteReach(in *message.Raft) {
 	p.fetching = in.Fetching
+	before := p.reach
 	switch m := in.Msg; {
 	case m.GetType() != raftpb.MsgAppResp:
 	case m.GetReject() && !in.Doubt.Trusted():
@@ -58,6 +59,9 @@ func (p *peer) noteReach(in *message.Raft) {
 		p.reach = m.GetIndex()
 	default:
 		p.reach = max(p.reach, m.GetIndex())
+	}
+	if p.reach != before {
+		p.inData, p.inBulk = world.Departure{}, world.Departure{}
 	}
 }
 
