@@ -100,12 +100,31 @@ func (r *Replica) filterAppend(p *peer, m *raftpb.Message) bool {
 		return false // p has acknowledged them since Raft made the message
 	}
 	if !r.withholds(p) {
-		return p.thin(m, r.lead.first)
+		r.skipCarried(p, m)
+		send := p.thin(m, r.lead.first)
+		if n := uint64(len(m.Entries)); send && n > 0 {
+			p.carried = max(p.carried, m.GetIndex()+n)
+		}
+		return send
 	}
 	r.w.Mark("catch-up.withheld")
+	p.paused = p.carried
 	r.raft().ReportUnreachable(uint64(p.id)) // Raft goes back to probing
 	r.notifyBehind(p)
 	return p.probeOnly(m)
+}
+
+// skipCarried takes out of an append the entries that p has been sent, if they may still wait in the lane.
+// Raft forgets that it sent them when p falls behind. If they were lost after all, p rejects what is left.
+func (r *Replica) skipCarried(p *peer, m *raftpb.Message) {
+	from := m.GetIndex()
+	if from >= p.paused || len(m.Entries) == 0 || r.w.Backlog(message.Direct(r.nodeOf(p.id)), message.Data).Waiting == 0 {
+		return
+	}
+	r.w.Mark("catch-up.not-repeated")
+	n := min(p.carried-from, uint64(len(m.Entries)))
+	last := m.Entries[n-1]
+	m.Index, m.LogTerm, m.Entries = new(last.GetIndex()), new(last.GetTerm()), m.Entries[n:]
 }
 
 // logTooShort answers Raft's wish to send a snapshot. Raft goes on probing, and

@@ -62,3 +62,27 @@ func TestALeaderWhoseAppendsAreLostGivesUpThoughItsLanesAreBusy(t *testing.T) {
 		s.reached("leader.abdicated")
 	})
 }
+
+// Each entry needs about a timeout in the lanes. In some timings a follower therefore counts as behind, and then again does not.
+func TestEntriesInALaneAreNotSentAgainToAFollowerThatWasBehind(t *testing.T) {
+	tellTimes(t, 6, 3, func(s *stage) {
+		const writes, size = 100, 10_000
+		s.withoutSuspicion()
+		s.narrowLanes(20 * time.Microsecond)
+		sent := map[cluster.NodeID]int{}
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			if raft, ok := m.Body.(*message.Raft); ok {
+				for _, e := range raft.Msg.Entries {
+					sent[to] += len(e.Data)
+				}
+			}
+			return false
+		}
+		for i := range writes {
+			s.req(s.leader, s.set(0, key(0, i%5), strings.Repeat("x", size)))
+			s.pass(201 * time.Millisecond)
+		}
+		most := max(sent[s.a.id], sent[s.b.id])
+		s.must(most < writes*size*11/10, fmt.Sprint("no follower is sent much over ", writes*size, " bytes, but one was sent ", most))
+	})
+}
