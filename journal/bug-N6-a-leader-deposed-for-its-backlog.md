@@ -11,17 +11,20 @@ The waiting writes must then cross the lanes again, to the successor and from it
 
 And the new leader's first entry waited behind the writes of other groups, so even `FAILFAST` writes had their verdicts late.
 
-**Fix.** There are two parts.
+**Fix.** There are three parts.
 
 - A node samples each data lane every 25 ms. If bytes have waited since the sample before, and the lane moves, it is *full*, and a ping on the control lane says so.
   For half an election timeout, neither end then counts the lane's delay. A lane that does not move is still stuck. One that moves too slowly is still narrow:
   it carries under a quarter of the best that the node's lanes have carried, or another carries half as much again without a queue. That best halves in every two seconds of queueing.
 - If a data lane needs over a quarter of a timeout to empty, the messages that close a term go in the bulk lane, unless that has half as much waiting.
   They are the new leader's first append to each follower, and the questions and small answers about earlier terms. No rule of Raft depends on the lane.
+- When the ID of a waiting write or question is three quarters of the retention period old, its origin tells the group's replicas, twice a timeout, in the control lane. A leader then holds the floor at that ID, as after an outage.
+  An ID that is that old when it comes begins no hold, and a hold ends four timeouts after the last notice. A floor that lags makes no answer wrong, and the proof lets a stamp carry any floor.
 
 Bounding the bytes in flight by each lane's rate was considered and not built. It would make no write without `FAILFAST` refusable, and every busy node would depend on the estimate.
 
 **Cost.** One more field in a ping, in the peer protocol's version 12. Up to 40 system calls a second for each neighbour, and as many pings while its lane is full. Speed was not measured.
+One more kind of message, in the same version. A busy origin looks through its waiting writes eight times in a retention period, and every ten timeouts during a hold. A hold makes the outcome table larger.
 A full lane that then sticks is suspected up to half a timeout later. A leader whose data lanes alone are narrow stays in office if they never carried four times as much, unless its control lanes show it too.
 If all links become far narrower than they were, leaders can still fall until each node's best has come down.
 
@@ -29,7 +32,8 @@ If all links become far narrower than they were, leaders can still fall until ea
 
 - A write without `FAILFAST` may have another attempt open, so it cannot be refused, and it cannot commit sooner than its lanes carry it. That is [F7](bug-F7-writes-that-wait-for-admission.md)'s limit, reached sooner.
   An origin sends a group's writes and questions in order, so over 12 MiB of such writes also hold up the questions behind them. A follower that lacks over 1 MiB gets the rest in the data lane.
-- A backlog that is longer than the retention period still ends in `EXPIRED`.
+- One slow origin must not fill the memory of every replica. So the floor is not held at the leader's memory limit, nor for an ID that is two retention periods old while the table has 262,144 outcomes.
+  Such a backlog still ends in `EXPIRED`. The second limit has no test, and was tried once with the number cut to ten.
 - If the network has one queue for all lanes, the control lane is slow too, and a full link can lose segments. Both still count. Excusing them would keep in office a leader whose link has just become narrow or lossy.
   Setting `suspect-after` to the election timeout avoids that, at the price of slower failovers.
 
@@ -38,4 +42,5 @@ In the eight later runs that were traced, one suspicion was for the data lane, a
 
 **Tests.** TestALeaderIsNotDeposedForTheBacklogInItsLanes, TestALeaderIsNotDeposedForABurst, TestNoWriteExpiresBehindNarrowLanes and TestFailFastWritesHavePromptVerdictsThoughOtherGroupsFillTheLanes fail without the fix.
 TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced and TestAFollowerBehindTheOnlyNarrowLaneIsFoundSlow hold what must not change.
-TestVerdictsArePromptThoughLanesAreFull now kills the leader, which it used to see deposed. It is expected to fail, as are TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod and TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
+TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod and TestTheFloorWaitsForABacklogAndThenCatchesUp fail without the hold, and TestIDsThatComeOldDoNotHoldTheFloor bounds it. The hold was not run on real processes.
+TestVerdictsArePromptThoughLanesAreFull now kills the leader, which it used to see deposed. It is expected to fail, as are TestNoWriteExpiresInALongBacklogAtTheMemoryLimit and TestALeaderIsNotDeposedForAQueueThatItsLanesShare.

@@ -219,6 +219,17 @@ func (q *Queue) delays(source int64) bool {
 	return f != nil && len(f.entries)-f.marks > quantum/writeCost && q.w.Since(f.entries[0].Arrived) > WaitTarget
 }
 
+// All yields the waiting requests, in no particular order.
+func (q *Queue) All(yield func(*request.Request) bool) {
+	for _, f := range q.flows {
+		for _, e := range f.entries {
+			if e.Request != nil && !yield(e.Request) {
+				return
+			}
+		}
+	}
+}
+
 // RemoveAll removes and returns the waiting requests that had arrived by t.
 func (q *Queue) RemoveAll(t time.Duration) []Entry { return q.removeOld(t, nil) }
 

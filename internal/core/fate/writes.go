@@ -68,6 +68,7 @@ type writes struct {
 
 	withdrawn map[int64]bool // the sources whose requests the next tick ends; mostly nil
 
+	ageing       ageing
 	consult      consultation
 	forward      message.Forward
 	question     *message.Question
@@ -156,6 +157,7 @@ func (ws *writes) dropDecided() bool {
 func (ws *writes) tick() {
 	ws.endWithdrawn()
 	if ws.idle() {
+		ws.ageing.oldest = 0
 		return
 	}
 	// With nobody to ask, no search can show that the node is cut off. Each request must wait that long itself.
@@ -164,6 +166,7 @@ func (ws *writes) tick() {
 	}
 	ws.refuseOverdue()
 	ws.refuseUnsent(ws.w.Now.Running - ws.w.ElectionTimeout/2)
+	ws.keepFloorBack()
 	ws.endConsultation()
 	if ws.overdue(ws.waited()) {
 		ws.w.Mark("write.overdue")

@@ -56,6 +56,7 @@ func samples() (messages []Message) {
 		&Read{1, 2, queries},
 		&ReadReply{Stream: 1, Serial: 2, Items: queries, Pieces: 3},
 		&ReplyWaits{1, 2, 3},
+		&Undecided{1},
 		&ReadPiece{1, 2, 3, 4, 9, []byte("items")},
 		&Tail{&raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), To: n(1), From: n(2), Term: n(3), LogTerm: n(4), Index: n(5), Commit: n(6),

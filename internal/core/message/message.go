@@ -82,6 +82,7 @@ const (
 	kindChunksWait
 	kindReadPiece
 	kindReplyWaits
+	kindUndecided
 	kinds
 )
 
@@ -123,6 +124,7 @@ var table = [kinds]struct {
 	kindReadReply:       {Data, func() Body { return new(ReadReply) }},
 	kindReadPiece:       {Data, func() Body { return new(ReadPiece) }},
 	kindReplyWaits:      {Control, func() Body { return new(ReplyWaits) }},
+	kindUndecided:       {Control, func() Body { return new(Undecided) }},
 	kindTail:            {Data, func() Body { return new(Tail) }},
 	kindRecount:         {Control, func() Body { return new(Recount) }},
 	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},

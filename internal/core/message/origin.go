@@ -21,6 +21,14 @@ type Probe struct{}
 func (*Probe) kind() kind    { return kindProbe }
 func (*Probe) fields(*codec) {}
 
+// Undecided asks a replica to keep the ID floor from passing a write that still waits at its origin.
+type Undecided struct {
+	Oldest int64 // the date of its ID
+}
+
+func (*Undecided) kind() kind        { return kindUndecided }
+func (u *Undecided) fields(c *codec) { number(c, &u.Oldest) }
+
 // A Status is what a node knows of a group.
 type Status struct {
 	Members cluster.Members

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // longestFloorHold is the service that writes get, after an outage, in which to learn their
@@ -16,6 +17,9 @@ const longestFloorHold = 10 * time.Second
 // and the floor would fall far behind if it waited for the longest hold.
 const shortFloorHold = 2 * time.Second
 
+// smallTable is the number of outcomes up to which a backlog may hold the floor for any time.
+const smallTable = 1 << 18
+
 // A floorHold keeps the ID floor from passing over an outage before the writes that have waited
 // through it are decided. A floor that lags makes no answer wrong. Every replica keeps one, so
 // that further elections neither end the hold nor begin it again.
@@ -26,6 +30,8 @@ const shortFloorHold = 2 * time.Second
 //     A restart is one more outage, so the count towards that is kept on disk.
 //  4. A new group has no floor to hold. Its first is the one that was due when it began to wait for a leader.
 //     That wait is kept on disk too.
+//  5. It does not pass a write that an origin says is undecided. One origin must not fill the group's memory,
+//     so that ends at the memory limit, or once the floor lags by a retention period and the table is not small.
 type floorHold struct {
 	left time.Duration // of service, until the floor is free
 	disk.FloorHold
@@ -35,6 +41,13 @@ type floorHold struct {
 	looked    world.Now     // at the last call of watchService
 	commit    uint64        // the commit index then
 	committed time.Duration // when the log was last seen not to be stuck
+
+	undecided map[cluster.NodeID]undecided // by origin; mostly nil
+}
+
+type undecided struct {
+	oldest int64 // the date of the write's ID
+	heard  time.Duration
 }
 
 func newFloorHold(w *world.World, saved disk.FloorHold) floorHold {
@@ -86,9 +99,35 @@ func (r *Replica) floorAt(now int64) (floor int64, held bool) {
 	case !r.stopwatch.HasStamp():
 		return floor - r.newFor().Milliseconds(), true
 	case r.floor.left > 0:
-		return min(floor, r.floor.Limit), true
+		floor, held = min(floor, r.floor.Limit), true
 	}
-	return floor, false
+	if oldest := r.oldestUndecided(now); oldest < floor {
+		r.w.Mark("floor.held-for-backlog")
+		return oldest, true
+	}
+	return floor, held
+}
+
+func (r *Replica) noteUndecided(origin cluster.NodeID, oldest int64) {
+	if r.floor.undecided == nil {
+		r.floor.undecided = map[cluster.NodeID]undecided{}
+	}
+	r.floor.undecided[origin] = undecided{oldest, r.w.Now.Running}
+}
+
+// oldestUndecided returns the highest floor that rule 5 allows at the given group time.
+func (r *Replica) oldestUndecided(now int64) int64 {
+	oldest := now
+	for origin, u := range r.floor.undecided {
+		switch {
+		case r.w.Since(u.heard) >= 4*r.w.ElectionTimeout:
+			delete(r.floor.undecided, origin)
+		case u.oldest < r.kv.Floor() || r.w.Full:
+		case u.oldest >= now-2*r.w.Retention.Milliseconds() || r.kv.Stats().Outcomes < smallTable:
+			oldest = min(oldest, u.oldest)
+		}
+	}
+	return oldest
 }
 
 // savedFloorHold returns what the disk is to keep.

@@ -379,7 +379,7 @@ func TestFailFastWritesHavePromptVerdictsThoughOtherGroupsFillTheLanes(t *testin
 
 // The lanes need twenty seconds for a burst, and the retention period is ten.
 func TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 3, func(s *stage) {
+	tellTimes(t, 1, 3, func(s *stage) {
 		s.narrowLanes(20 * time.Microsecond)
 		var last *call
 		for i := range 100 {
@@ -387,6 +387,63 @@ func TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod(t *testing.T) {
 			s.pass(time.Millisecond)
 		}
 		s.within(time.Minute, "the last write is answered", last.answered)
+	})
+}
+
+// The same, while the leader's node is at its memory limit, and so must forget outcomes.
+func TestNoWriteExpiresInALongBacklogAtTheMemoryLimit(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 3, func(s *stage) {
+		s.narrowLanes(20 * time.Microsecond)
+		var last *call
+		for i := range 100 {
+			last = s.req(s.outsider, s.set(0, key(0, i%5), strings.Repeat("x", 10_000)))
+			s.pass(time.Millisecond)
+		}
+		s.pass(s.settings.Retention)
+		s.leader.process.world.Full = true
+		s.within(time.Minute, "the last write is answered", last.answered)
+	})
+}
+
+// A burst waits at a follower for several retention periods, and the leader dies meanwhile.
+func TestTheFloorWaitsForABacklogAndThenCatchesUp(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		old := s.incr(0)
+		s.expect(s.req(s.a, old), outcome.Committed)
+		s.withoutSuspicion()
+		s.narrowLanes(20 * time.Microsecond)
+		var writes []*call
+		for i := range 300 {
+			writes = append(writes, s.req(s.a, s.set(0, key(0, i%5), strings.Repeat("x", 5000))))
+			s.pass(time.Millisecond)
+		}
+		s.pass(3 * s.settings.Retention / 2)
+		s.leader.crash(false)
+		for _, w := range writes {
+			s.within(2*time.Minute, "the write commits", w.committed)
+		}
+		s.reached("floor.held-for-backlog")
+		s.pass(s.settings.Retention/2 + 10*timeout)
+		s.expect(s.req(s.a, old), outcome.Expired)
+	})
+}
+
+// The origin is never idle, and each ID is about to expire when it comes.
+func TestIDsThatComeOldDoNotHoldTheFloor(t *testing.T) {
+	tellTimes(t, 1, 3, func(s *stage) {
+		s.withoutSuspicion()
+		var jobs []*job
+		for range 200 {
+			jobs = append(jobs, s.incr(0))
+		}
+		s.pass(9 * s.settings.Retention / 10)
+		s.lasting(s.dragFrom(s.a, drag{delay: timeout / 4}))
+		var last *call
+		for _, j := range jobs {
+			last = s.req(s.a, j)
+			s.pass(timeout / 10)
+		}
+		s.expect(last, outcome.Expired)
 	})
 }
 
