@@ -22,6 +22,7 @@ func (ws *writes) add(req *request.Request) {
 			return
 		}
 	}
+	req.Came = ws.w.Now.Running
 	ws.undecided += sizeOf(req)
 	if req.Kind == request.Fate || ws.waiting.Offer(req) {
 		ws.propose(req)

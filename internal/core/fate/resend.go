@@ -168,7 +168,7 @@ func (ws *writes) forgetIfUnused(c *copies) {
 // giveUp answers unknown to some waiting writes, which have been removed, and to the
 // taken requests for which ends is true. A proposal goes on for as long as any request waits for it.
 // So do the first spared proposals, and their requests wait with them.
-func (ws *writes) giveUp(removed []admission.Entry, spared int, ends func(req *request.Request, taken time.Duration) bool) {
+func (ws *writes) giveUp(removed []admission.Entry, spared int, ends func(*request.Request) bool) {
 	unknown := outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
 	for _, e := range removed {
 		ws.dropWait(e.Request)
@@ -183,7 +183,7 @@ func (ws *writes) giveUp(removed []admission.Entry, spared int, ends func(req *r
 		if c != nil {
 			taken = c.taken
 			c.sharers = slices.DeleteFunc(c.sharers, func(s sharer) bool {
-				ended := ends(s.req, s.taken)
+				ended := ends(s.req)
 				if ended {
 					ws.answerSharer(s, unknown)
 				}
@@ -191,7 +191,7 @@ func (ws *writes) giveUp(removed []admission.Entry, spared int, ends func(req *r
 			})
 		}
 		switch {
-		case !ends(p.req, taken):
+		case !ends(p.req):
 		case c != nil && len(c.sharers) > 0:
 			old := sharer{p.req, taken}
 			p.req, c.taken, c.sharers = c.sharers[0].req, c.sharers[0].taken, c.sharers[1:]

@@ -57,6 +57,7 @@ func (ws *writes) disband(sequence *request.Request, o outcome.Outcome, t comman
 			finish(part)
 			continue
 		}
+		part.Came = sequence.Came
 		// A part with an ID of its own may have been a duplicate, or cancelled.
 		fresh := part.ID.IsZero() && o.Status == outcome.Committed && !preempted
 		if part.Kind == request.Write {

@@ -195,13 +195,13 @@ func (ws *writes) restartWait() {
 	ws.sent, ws.departure, ws.departed = ws.w.Now.Running, world.Departure{}, world.Never
 }
 
-// abandon answers unknown to the requests that had arrived by t.
+// abandon answers unknown to the requests that had come by t, whenever they were taken.
 func (ws *writes) abandon(t time.Duration) {
-	ws.giveUp(ws.waiting.RemoveAll(t), 0, func(_ *request.Request, taken time.Duration) bool {
-		if taken <= t {
+	ws.giveUp(ws.waiting.RemoveAll(t), 0, func(req *request.Request) bool {
+		if req.Came <= t {
 			ws.w.Mark("write.unknown")
 		}
-		return taken <= t
+		return req.Came <= t
 	})
 	ws.trim()
 }

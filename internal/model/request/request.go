@@ -34,6 +34,8 @@ type Request struct {
 	Query    command.Query // Read
 	Parts    []*Request    // Write, if it is a sequence
 
+	Came time.Duration // Write, Fate: the node notes here when it got the request, by its running time
+
 	Outcome    outcome.Outcome // Write, Fate
 	RetryAfter time.Duration   // a hint that goes with NotApplied
 	Items      command.Items   // Read; the memory that it already has is used again
