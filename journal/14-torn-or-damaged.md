@@ -13,13 +13,13 @@ block by block, to find out. What a checksum cannot see is stated in the batch h
 | the end of a file | each batch gives the file's least size |
 | a snapshot | the log notes each snapshot's index before dropping anything for it |
 | the last batch before a clean stop | `Close` writes two empty batches after it |
-| any end of the log, up to a clean stop or a second before a crash | `log/end` notes it, with a sync of its own that nothing waits for |
+| any end of the log | `log/end` notes it and has a copy of the last batch, at the cost of a second sync beside each batch's own |
 
 After damage to the log every replica is marked blank. It keeps its snapshot and the entries before the damage, and takes its ID, term and vote from
 the last readable record. Its commit index comes from *before* the damage: a later one may refer to entries that overwrote those kept.
 What is left is written to new segments before the old ones go, so a crash meanwhile loses no more. A bad snapshot blanks only its own replica.
 
-**Limit.** Damage that takes out exactly the batches of the last second before a crash, and leaves the file's size alone, looks like a torn tail.
+**Limit.** Damage that takes out both the last batches and what `log/end` has of them leaves the disk as it was before they were written.
 That is an old disk, which every start already allows for. See [S14](bug-S14-zeros-passed-for-a-torn-tail.md).
 
 ## How it is tested

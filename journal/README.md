@@ -117,7 +117,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [S11. Replicas that had set their files aside revived a group that was being recovered](bug-S11-set-aside-replicas-revived-a-group.md)
 - [S12. A log that was set aside passed for the newer one, once that was lost](bug-S12-an-old-log-passed-for-a-lost-one.md)
 - [S13. A log that came back could be vouched for, though its disk was proved to be an old copy](bug-S13-a-returning-log-escaped-the-stale-mark.md)
-- [S14. Zeros over the end of the log pass for a torn tail](bug-S14-zeros-passed-for-a-torn-tail.md) **open**
+- [S14. Zeros over the end of the log passed for a torn tail](bug-S14-zeros-passed-for-a-torn-tail.md)
 - [S15. Logs that were not mounted during a lossy recovery revived the old group](bug-S15-unmounted-logs-revived-a-group.md)
 - [S20. A start that found an older snapshot voided the intact log](bug-S20-an-older-snapshot-voided-its-log.md)
 - [S21. A replica of which only a snapshot was left passed for a whole one](bug-S21-a-snapshot-without-records-passed-for-whole.md)

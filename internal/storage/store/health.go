@@ -84,6 +84,10 @@ func (s *Store) failed(err error) {
 	s.notify()
 }
 
+func (s *Store) copyFailed(err error) {
+	s.opts.Logger.Warn("cannot keep a copy of the log's end, so damage to it may go unnoticed; check the disk, and restart the node", "err", err)
+}
+
 func (s *Store) watch() {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
@@ -94,26 +98,6 @@ func (s *Store) watch() {
 			before := written
 			written = s.logWritten.Load()
 			s.logRate.Store((7*s.logRate.Load() + written - before) / 8)
-		case <-s.closed:
-			return
-		}
-	}
-}
-
-// noteEvery is how often the log's end is noted. After a crash, damage to what was synced since can pass for a torn write.
-const noteEvery = time.Second
-
-func (s *Store) noteEnds() {
-	tick := time.NewTicker(noteEvery)
-	defer tick.Stop()
-	for failing := false; ; {
-		select {
-		case <-tick.C:
-			err := s.log.NoteEnd()
-			if err != nil && !failing {
-				s.opts.Logger.Warn("cannot note where the log ends, so damage to its end may go unnoticed", "err", err)
-			}
-			failing = err != nil
 		case <-s.closed:
 			return
 		}

@@ -81,7 +81,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.log, err = r.found.Start(groups, wal.Options{Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed})
+	r.log, err = r.found.Start(groups, wal.Options{Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed})
 	if err != nil {
 		return nil, err
 	}

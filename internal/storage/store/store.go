@@ -3,7 +3,7 @@
 //	LOCK                             held by the process that uses the directory
 //	log/<number>.wal                 the log of all groups (package wal)
 //	log/<number>.aside               says that a newer log follows one that was set aside
-//	log/end                          says how far the log has been durable
+//	log/end                          says how far the log has been durable, and has a copy of its last batch
 //	log/knows-<token>                says that this log knows of those lines of given-up
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
@@ -106,7 +106,6 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	}
 	s.measureFree()
 	s.spawn(s.watch)
-	s.spawn(s.noteEnds)
 	s.spawn(s.sweepSnapshots)
 	return s, replicas, nil
 }

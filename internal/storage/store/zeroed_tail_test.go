@@ -2,33 +2,21 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
-
-// diskBytes returns the files that hold anything, one after another.
-func diskBytes(mem *crashfs.FS) (all []byte) {
-	for _, path := range slices.Concat(files(mem, "", ""), files(mem, "log", ""), files(mem, "snapshots", "")) {
-		mem.Edit(path, func(b []byte) []byte {
-			all = append(all, bytes.TrimRight(b, "\x00")...)
-			return b
-		})
-	}
-	return all
-}
 
 // zeroFromEntry13 clears up to n bytes, from the start of the block that holds that entry plus skip.
 func zeroFromEntry13(mem *crashfs.FS, skip, n int) {
@@ -68,12 +56,6 @@ func TestOneBlocksLengthOfZerosIsNoticedAfterACleanStop(t *testing.T) {
 	}
 }
 
-// passANote lets the store note the log's end. It must be called in a synctest bubble.
-func passANote() {
-	time.Sleep(noteEvery)
-	synctest.Wait()
-}
-
 // zeroWhatChanged clears every block of the log that has been written since before.
 func zeroWhatChanged(mem, before *crashfs.FS) {
 	for _, path := range files(mem, "log", ".wal") {
@@ -103,46 +85,55 @@ func TestZerosOfAnyLengthAreNoticedAfterACleanStop(t *testing.T) {
 	}
 }
 
-func TestZerosOverWhatWasSyncedASecondBeforeAPowerCutAreNoticed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+// The power is cut at every point of each write. Zeros then cover all that was written since some earlier one.
+func TestZerosOverWhatWasSyncedBeforeAPowerCutAreNoticed(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
 		mem, s, state := planted(t)
+		c := crashEverywhere(mem, rng.Uint64(), func() promise { return promise{} })
+		earlier := []*crashfs.FS{mem.Kill()}
 		for index := uint64(13); index < 30; index++ { // over several segments
-			before := mem.Kill()
+			c.cut(c.promised)
 			write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, index, 1)})
-			passANote()
-			image := mem.PowerLoss(rand.New(rand.NewPCG(1, 1)), 0)
-			zeroWhatChanged(image, before)
-			if r := reopen(t, image)[0]; !r.State.Blank {
-				t.Fatalf("lost entry %d, yet is %s", index, summary(r))
+			for _, crash := range c.cut(c.promised) {
+				zeroWhatChanged(crash.image, earlier[max(len(earlier)-2-rng.IntN(2), 0)])
+				if r := reopen(t, crash.image)[0]; !r.State.Blank && len(r.Entries) < int(index-10) {
+					t.Fatalf("crash before %s: lost entry %d, yet is %s", crash.at, index-1, summary(r))
+				}
 			}
+			earlier = append(earlier, mem.Kill())
 		}
 	})
 }
 
 // A sector that could not be read often holds zeros once it can. Either start may crash.
 func TestZerosOverTheEndOfALogThatIsSetAsideAreNoticed(t *testing.T) {
-	for _, unreadable := range []string{".wal", ".snap"} {
-		synctest.Test(t, func(t *testing.T) {
-			s, before, mem := withEntry13(t)
-			must(t, s.Close())
-			zeroWhatChanged(mem, before)
-			var fs vfs.FS = mem
-			for _, path := range append(files(mem, "log", unreadable), files(mem, "snapshots", unreadable)...) {
-				fs = unreadableFile{fs, path}
-			}
-			c := crashEverywhere(mem, 1, func() promise { return promise{} })
-			for _, fs := range []vfs.FS{fs, mem} {
-				s, _ = open(t, fs)
-				must(t, s.Close())
-			}
-			for _, crash := range c.cut(c.promised) {
-				expectBlankOrWhole(t, reopen(t, crash.image)[0])
-			}
-		})
+	for _, unreadable := range []string{".wal", ".snap", ""} {
+		for _, cleanly := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				s, before, mem := withEntry13(t)
+				if cleanly {
+					must(t, s.Close())
+				}
+				mem = mem.Kill()
+				zeroWhatChanged(mem, before)
+				var fs vfs.FS = mem
+				for _, path := range append(files(mem, "log", unreadable), files(mem, "snapshots", unreadable)...) {
+					fs = unreadableFile{fs, path}
+				}
+				c := crashEverywhere(mem, 1, func() promise { return promise{} })
+				for _, fs := range []vfs.FS{fs, mem} {
+					s, _ = open(t, fs)
+					must(t, s.Close())
+				}
+				for _, crash := range c.cut(c.promised) {
+					expectBlankOrWhole(t, reopen(t, crash.image)[0])
+				}
+			})
+		}
 	}
 }
 
-// As TestCrashAtEveryPointLosesNothingDurable, but the log's end is noted all the time, and no start may report damage.
+// As TestCrashAtEveryPointLosesNothingDurable, but no start may report damage.
 func TestNoCrashMakesTheNoteOfTheEndFalse(t *testing.T) {
 	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
 		mem := crashfs.New()
@@ -150,12 +141,7 @@ func TestNoCrashMakesTheNoteOfTheEndFalse(t *testing.T) {
 			c := crashEverywhere(mem, rng.Uint64(), func() promise { return promise{} })
 			s, replicas := open(t, mem)
 			d := newDriver(t, rng, replicas, s)
-			var noting sync.WaitGroup
-			for range 20 {
-				noting.Go(func() { s.log.NoteEnd() })
-				d.run(5)
-			}
-			noting.Wait()
+			d.run(100)
 			d.settle()
 			must(t, s.Close())
 			crashes := c.cut(c.promised)
@@ -200,33 +186,75 @@ func TestANoteThatAnOlderReleaseHasLeftDoesNoHarm(t *testing.T) {
 }
 
 func TestTheLogGoesOnIfItsEndCannotBeNoted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
-		mem.SetHook(func(_ crashfs.Op, name string) error {
-			if filepath.Base(name) == "end" {
-				return syscall.EIO
-			}
-			return nil
-		})
-		passANote()
-		must(t, s.Trouble(time.Hour))
-		write(t, s, disk.Record{Group: 7, State: state})
+	mem, s, state := planted(t)
+	mem.SetHook(func(_ crashfs.Op, name string) error {
+		if filepath.Base(name) == "end" {
+			return syscall.EIO
+		}
+		return nil
 	})
+	for range 2 {
+		write(t, s, disk.Record{Group: 7, State: state})
+		must(t, s.Trouble(time.Hour))
+		must(t, s.Close())
+		var replicas []Replica
+		s, replicas = open(t, mem)
+		expect(t, replicas, state, "1/9 1 1 1")
+	}
 }
 
-// Nothing but the log is written before an entry is acknowledged, so the whole disk is as it was before.
+// The start that follows may crash too.
 func TestZerosOverTheLastBatchAreNoticedAfterACrash(t *testing.T) {
-	var before, mem *crashfs.FS
-	synctest.Test(t, func(t *testing.T) {
-		live, s, state := planted(t)
-		passANote()
-		before = live.Kill()
-		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})
-		mem = live.Kill()
-	})
+	_, _, mem := withEntry13(t)
+	mem = mem.PowerLoss(rand.New(rand.NewPCG(1, 1)), 0)
 	zeroFromEntry13(mem, 0, vfs.Block)
-	if !bytes.Equal(diskBytes(mem), diskBytes(before)) {
-		t.Fatal("the disk differs from one that never got the entry, so a start could tell")
+	c := crashEverywhere(mem, 1, func() promise { return promise{} })
+	s, _ := open(t, mem)
+	must(t, s.Close())
+	for _, crash := range append(c.cut(c.promised), crash{image: mem}) {
+		if r := reopen(t, crash.image)[0]; r.State.Blank || len(r.Entries) != 4 {
+			t.Errorf("crash before %s: lost an entry, and is %s", crash.at, summary(r))
+		}
 	}
-	expectBlankOrWhole(mark.OpenBug(t, "S14", "lost an entry"), reopen(t, mem)[0])
+}
+
+// A start leaves a note without a copy, and the first batch another for the same place.
+func TestZerosOverTheFirstBatchAfterAStartAreNoticed(t *testing.T) {
+	mem, s, state := planted(t)
+	for index := uint64(13); index < 20; index++ {
+		must(t, s.Close())
+		s, _ = open(t, mem)
+		before := mem.Kill()
+		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, index, 1)})
+		image := mem.Kill()
+		zeroWhatChanged(image, before)
+		if r := reopen(t, image)[0]; !r.State.Blank && len(r.Entries) < int(index-9) {
+			t.Errorf("lost entry %d, yet is %s", index, summary(r))
+		}
+	}
+}
+
+// A process dies with only the copy written, and not synced. The next start takes it, and sets the log aside. Then the power fails.
+func TestALogThatIsSetAsideKeepsTheBatchThatItsCopyGaveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem, s, state := planted(t)
+		synctest.Wait()
+		killed := mem.Kill()
+		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})
+		const end = testDir + "/log/end"
+		notes, err := vfs.ReadFile(mem, end, nil)
+		must(t, err)
+		unsynced, err := killed.Open(end)
+		must(t, err)
+		_, err = unsynced.WriteAt(notes, 0)
+		must(t, errors.Join(err, unsynced.Close()))
+
+		const later = testDir + "/log/000000000099.wal"
+		file, err := killed.Create(later)
+		must(t, err)
+		must(t, file.Close())
+		next, _ := open(t, unreadableFile{killed, later})
+		must(t, next.Close())
+		expect(t, reopen(t, killed.PowerLoss(rand.New(rand.NewPCG(1, 1)), 0)), state, "1/9 1 1 1 1")
+	})
 }

@@ -3,9 +3,11 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
 // This file sets a log aside, so that a later start can read it again. Its segments
@@ -13,7 +15,7 @@ import (
 
 // markSuffix names a file which says that the log that ends with its number has been
 // followed by another. Without it, the old log would pass for the present one if that were lost.
-// It holds the old log's [endNote], or is empty.
+// It is the old log's file of [endNote]s, or is empty.
 const markSuffix = ".aside"
 
 // Last returns a number that no segment exceeds and that is above every mark, or zero if there are neither.
@@ -45,11 +47,10 @@ func (r *Recovery) mark(last uint64) error {
 	if last == 0 || last < r.afterMarks() {
 		return nil
 	}
-	if r.noted.segment != 0 {
-		if err := r.fs.Rename(r.endPath(), r.numbered(last, markSuffix)); err != nil {
-			return err
-		}
+	if err := r.fs.Rename(r.endPath(), r.numbered(last, markSuffix)); err == nil { // even if it cannot be read now
 		return r.fs.SyncDir(r.dir)
+	} else if !errors.Is(err, fs.ErrNotExist) && !vfs.Unreadable(err) {
+		return err
 	}
 	file, err := r.fs.Create(r.numbered(last, markSuffix))
 	if err != nil {
@@ -69,18 +70,16 @@ func (r *Recovery) Aside(last uint64) (*Recovery, error) {
 			numbers = append(numbers, s.number)
 		}
 	}
-	noted := r.noted // if the start that set the log aside died before it made its mark
+	notes := slices.Clone(r.notes) // if the start that set the log aside died before it made its mark
 	earlier, marked := slices.BinarySearch(r.marks, last)
 	if marked {
 		var err error
-		if noted, err = r.readEnd(r.numbered(last, markSuffix)); err != nil {
+		if notes, err = r.readNotes(r.numbered(last, markSuffix)); err != nil {
 			return nil, err
 		}
 	}
-	if noted.oldest > last {
-		noted = endNote{} // it is of a later log
-	}
-	return r.recover(numbers, r.marks[:earlier], noted, r.covered)
+	notes = slices.DeleteFunc(notes, func(e endNote) bool { return e.oldest > last }) // those are of a later log
+	return r.recover(numbers, r.marks[:earlier], notes, r.covered)
 }
 
 // setsAside reports whether groups set aside the very log that r has found.
@@ -96,6 +95,9 @@ func (r *Recovery) setsAside(groups map[cluster.GroupID]Found) bool {
 // syncEnd makes the last batch that was read durable: its writer may have died before the sync.
 // If a power cut took it from the old log and left its copy in the new, the old would never be taken back.
 func (r *Recovery) syncEnd() error {
+	if err := r.putBackCopy(); err != nil {
+		return err
+	}
 	for _, s := range slices.Backward(r.scans) {
 		if len(s.batches) > 0 {
 			return r.sync(s.number)

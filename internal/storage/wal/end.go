@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,94 +12,172 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
-// This file notes how far the log has been durable, in a file of its own. Zeros over the
-// last batches can leave the very bytes of a shorter log, so the log alone cannot show them.
+// This file keeps the log's end in a second place. Zeros over the last batches can
+// leave the very bytes of a shorter log, so the log alone cannot show them.
 //
-//	note = salt:8  oldest:8  segment:8  offset:8  sum:8
+//	note = salt:8  oldest:8  segment:8  offset:8  before:8  sum:8  [batch]  padding
 //
-// A note is written only after the batches that it names are durable, so no crash can make it false.
-// One that is old, torn, missing or of another log says less, or nothing.
+// A note says that the log is durable up to a position. It is written only once that is so, and no crash can
+// make it false. With it goes a copy of the batch that is being written there, and that batch counts as durable only
+// once both are. A mere mention of the batch would not do, since a power cut could keep it and tear the batch.
+// A start completes the log from the copy, which is right whether the batch was torn or has been lost since.
+//
+// Notes start on blocks, and none is written over the one before it. The furthest counts, and of two for one place the one with a copy.
+// One that is torn, missing, unreadable or of another log says nothing.
 
 const (
-	endFile = "end"
-	endSize = 32 // without the sum
+	endFile  = "end"
+	noteSize = 48
 )
 
 // An endNote says that a log has been durable up to a position. The zero value says nothing.
 type endNote struct {
 	salt   uint64
-	oldest uint64 // as in the last batch's header
+	oldest uint64 // as in the header of the batch that ends there
 	position
+	before uint64 // the sum of that batch's records
+	next   []byte // as read: it may begin with a copy of the next batch
+}
+
+// copied returns the header of the batch that the note has a copy of, if it has any.
+func (e endNote) copied() (_ header, ok bool) {
+	h, err := parseHeader(e.next)
+	return h, err == nil && h.salt == e.salt && e.position == position{h.segment, h.offset}
+}
+
+func (p position) compare(q position) int {
+	return cmp.Or(cmp.Compare(p.segment, q.segment), cmp.Compare(p.offset, q.offset))
 }
 
 func (f folder) endPath() string { return filepath.Join(f.dir, endFile) }
 
-func (f folder) readEnd(path string) (endNote, error) {
-	b, err := vfs.ReadFile(f.fs, path, nil)
+// readNotes returns all that looks like a note. Only the salt tells one from a client's value in a copy.
+func (f folder) readNotes(path string) (notes []endNote, err error) {
+	data, err := vfs.ReadFile(f.fs, path, nil)
 	if errors.Is(err, fs.ErrNotExist) || vfs.Unreadable(err) {
-		return endNote{}, nil
-	} else if err != nil || len(b) < endSize+8 || xxh3.Hash(b[:endSize]) != le.Uint64(b[endSize:]) {
-		return endNote{}, err
+		return nil, nil
 	}
-	return endNote{le.Uint64(b), le.Uint64(b[8:]), position{le.Uint64(b[16:]), int64(le.Uint64(b[24:]))}}, nil
+	for at := 0; at+noteSize <= len(data); at += vfs.Block {
+		if b := data[at:]; xxh3.Hash(b[:noteSize-8]) == le.Uint64(b[noteSize-8:]) {
+			end := position{le.Uint64(b[16:]), int64(le.Uint64(b[24:]))}
+			notes = append(notes, endNote{le.Uint64(b), le.Uint64(b[8:]), end, le.Uint64(b[32:]), b[noteSize:]})
+		}
+	}
+	return notes, err
 }
 
-// writeEnd overwrites the note in place. It fits in one sector.
-func (f folder) writeEnd(e endNote) error {
-	file, err := f.fs.Open(f.endPath())
-	isNew := errors.Is(err, fs.ErrNotExist)
-	if isNew {
-		file, err = f.fs.Create(f.endPath())
+// checkEnd finds damage if the log ends before its note says, and completes a log that ends just there.
+// A release that keeps no notes may have begun another log since. That has another salt, or begins later than the noted one.
+func (r *Recovery) checkEnd() {
+	for _, e := range r.notes {
+		sameLog := e.salt == r.salt && r.oldest <= e.oldest
+		_, hasCopy := e.copied()
+		if order := e.compare(r.noted.position); sameLog && (order > 0 || order == 0 && hasCopy) {
+			r.noted = e
+		}
 	}
+	switch {
+	case r.Empty || r.Damage != nil:
+	case r.end.compare(r.noted.position) < 0:
+		r.damaged(fmt.Sprintf("has lost what was synced from byte %d on", r.end.offset), r.end.segment)
+	case r.end == r.noted.position && r.endSum == r.noted.before:
+		r.takeCopy()
+	}
+}
+
+// takeCopy adds the batch that the note has a copy of, if that is whole.
+func (r *Recovery) takeCopy() {
+	h, ok := r.noted.copied()
+	if !ok {
+		return
+	}
+	b, ok := parseBatch(h, r.noted.next, r.covered)
+	if !ok || b.last && r.scan(h.segment+1) == nil { // a start that did not see the copy has removed the spare segment
+		return
+	}
+	tail := r.scan(h.segment)
+	tail.batches = append(tail.batches, b)
+	r.replay()
+	r.copied = r.noted.next[:headerSize+h.length]
+}
+
+// putBackCopy writes the batch that takeCopy added where it belongs. The caller must sync it.
+func (r *Recovery) putBackCopy() error {
+	if r.copied == nil {
+		return nil
+	}
+	file, err := r.fs.Open(r.path(r.noted.segment))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	b := vfs.Buffer(vfs.Block)[:0]
-	for _, field := range []uint64{e.salt, e.oldest, e.segment, uint64(e.offset)} {
+	b := vfs.Buffer(len(r.copied))
+	copy(b, r.copied)
+	_, err = file.WriteAt(b, r.noted.offset)
+	return err
+}
+
+// A noter writes the notes. If it fails it says so, and the log goes on.
+type noter struct {
+	file     vfs.File // nil until the log has started
+	buf      []byte
+	from, to int64 // where the last note is
+	failed   func(error)
+	failing  bool
+}
+
+// start replaces all notes with e.
+func (n *noter) start(f folder, e endNote) {
+	file, err := f.fs.Open(f.endPath())
+	if err != nil {
+		if file, err = f.fs.Create(f.endPath()); err != nil {
+			n.report(err)
+			return
+		}
+		n.report(f.fs.SyncDir(f.dir))
+	}
+	n.file = file
+	if n.write(e, nil); !n.failing {
+		n.report(file.Truncate(n.to))
+	}
+}
+
+// write makes e durable, with a copy of batch.
+func (n *noter) write(e endNote, batch []byte) {
+	if n.file == nil {
+		return
+	}
+	size := vfs.RoundUp(noteSize + len(batch))
+	if cap(n.buf) < size || cap(n.buf) > 4*fullBatch {
+		n.buf = vfs.Buffer(2 * size)
+	}
+	b := n.buf[:0]
+	for _, field := range []uint64{e.salt, e.oldest, e.segment, uint64(e.offset), e.before} {
 		b = le.AppendUint64(b, field)
 	}
-	if _, err := file.WriteAt(vfs.Pad(le.AppendUint64(b, xxh3.Hash(b))), 0); err != nil {
-		return err
+	b = append(le.AppendUint64(b, xxh3.Hash(b)), batch...)
+	at := n.to
+	if int64(size) <= n.from {
+		at = 0
 	}
-	if err := file.Sync(); err != nil || !isNew {
-		return err
-	}
-	return f.fs.SyncDir(f.dir)
-}
-
-// checkEnd finds damage if the log ends before its note says. A release that keeps no note
-// may have begun another log since. That has another salt, or begins later than the noted one.
-func (r *Recovery) checkEnd() {
-	e := r.noted
-	sameLog := !r.Empty && e.salt == r.salt && r.oldest <= e.oldest
-	short := r.end.segment < e.segment || r.end.segment == e.segment && r.end.offset < e.offset
-	if sameLog && short {
-		r.damaged(fmt.Sprintf("has lost what was synced from byte %d on", r.end.offset), r.end.segment)
-	}
-}
-
-// NoteEnd durably notes how far the log is durable, so that a later start notices if any of that
-// is gone. It waits for the disk, but no record waits for it, and the log goes on if it fails.
-func (l *Log) NoteEnd() error {
-	if l.Err() != nil {
-		return nil
-	}
-	return l.noteEnd()
-}
-
-func (l *Log) noteEnd() error {
-	l.noting.Lock()
-	defer l.noting.Unlock()
-	l.mu.Lock()
-	end := l.end
-	l.mu.Unlock()
-	if end == l.noted {
-		return nil
-	}
-	err := l.folder.writeEnd(end)
+	_, err := n.file.WriteAt(vfs.Pad(b), at)
 	if err == nil {
-		l.noted = end
+		err = n.file.Sync()
 	}
-	return err
+	if n.report(err); err == nil {
+		n.from, n.to = at, at+int64(size)
+	}
+}
+
+func (n *noter) report(err error) {
+	if err != nil && !n.failing && n.failed != nil {
+		n.failed(err)
+	}
+	n.failing = err != nil
+}
+
+func (n *noter) close() {
+	if n.file != nil {
+		n.file.Close()
+	}
 }

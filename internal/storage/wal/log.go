@@ -25,6 +25,9 @@ type Options struct {
 
 	// Failed is told why the log has stopped for good. Anyone may be the caller.
 	Failed func(error)
+
+	// CopyFailed, if set, is told why the log's end is no longer kept in a second place. The log goes on.
+	CopyFailed func(error)
 }
 
 // maxQueue bounds the records that wait for the disk. Raft's flow control keeps
@@ -36,8 +39,7 @@ var ErrClosed = errors.New("log is closed")
 
 // A Log takes records from any goroutine, and leaves all work on them to its writer.
 type Log struct {
-	opts   Options
-	folder folder
+	opts Options
 
 	mu       sync.Mutex
 	progress sync.Cond // durable has risen, or err is set
@@ -45,10 +47,6 @@ type Log struct {
 	issued   disk.Ticket
 	dropping bool // a record was dropped, so all later ones must be
 	closing  bool
-	end      endNote // of the last durable batch that has records
-
-	noting sync.Mutex // held while the note of the end is written
-	noted  endNote
 
 	durable   atomic.Uint64
 	err       atomic.Pointer[error] // set once
@@ -167,7 +165,7 @@ func (l *Log) Close() error {
 	if err := l.Err(); err != ErrClosed {
 		return err
 	}
-	return l.noteEnd()
+	return nil
 }
 
 // take empties the queue, and gives it the memory of spent.
@@ -179,12 +177,11 @@ func (l *Log) take(spent []step) (steps []step, closing bool) {
 	return steps, l.closing
 }
 
-// advance makes n more tickets durable, unless the log has failed meanwhile. The log now reaches end.
-func (l *Log) advance(n int, end endNote) error {
+// advance makes n more tickets durable, unless the log has failed meanwhile.
+func (l *Log) advance(n int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.Err() == nil {
-		l.end = end
 		l.durable.Add(uint64(n))
 		l.progress.Broadcast()
 	}

@@ -30,7 +30,10 @@ type Recovery struct {
 	marks   []uint64 // the last segments of logs that others have followed, in order
 	oldest  uint64
 	end     position // where the next intact batch should be
-	noted   endNote
+	endSum  uint64   // of the records before end
+	notes   []endNote
+	noted   endNote // the furthest that is of this log
+	copied  []byte  // the last batch, if only that note has it
 }
 
 type position struct {
@@ -55,15 +58,15 @@ func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	noted, err := f.readEnd(f.endPath())
+	notes, err := f.readNotes(f.endPath())
 	if err != nil {
 		return nil, err
 	}
-	return f.recover(numbers, marks, noted, covered)
+	return f.recover(numbers, marks, notes, covered)
 }
 
-func (f folder) recover(numbers, marks []uint64, noted endNote, covered Covered) (*Recovery, error) {
-	r := &Recovery{folder: f, covered: covered, marks: marks, noted: noted}
+func (f folder) recover(numbers, marks []uint64, notes []endNote, covered Covered) (*Recovery, error) {
+	r := &Recovery{folder: f, covered: covered, marks: marks, notes: notes}
 	s, err := r.survey(numbers)
 	if err != nil {
 		return nil, err
@@ -124,6 +127,7 @@ func (r *Recovery) replaySegment(s scan) {
 		for _, rec := range b.records {
 			r.replayRecord(rec, s.number)
 		}
+		r.endSum = b.sum
 		if r.end = (position{s.number, b.end()}); b.last {
 			r.end = position{segment: s.number + 1}
 		}

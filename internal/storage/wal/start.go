@@ -12,9 +12,9 @@ import (
 //
 // If it gives a Head the Aside [Recovery.Last], the log is written afresh, and the old one is kept as it is.
 func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, error) {
-	l := &Log{opts: o, folder: r.folder, kick: make(chan struct{}, 1), done: make(chan struct{})}
+	l := &Log{opts: o, kick: make(chan struct{}, 1), done: make(chan struct{})}
 	l.progress.L = &l.mu
-	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest}
+	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest, noter: noter{failed: o.CopyFailed}}
 	w.supply = &supply{folder: r.folder, budget: o.Budget, ready: make(chan delivery, 1)}
 	for w.salt == 0 {
 		w.salt = rand.Uint64()
@@ -49,6 +49,7 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 		w.supply.close()
 		return nil, err
 	}
+	w.noter.start(r.folder, w.end) // not before the mark, which takes the notes of a log that is set aside
 	go w.run()
 	return l, nil
 }
@@ -58,6 +59,9 @@ func (r *Recovery) resume(w *writer) (err error) {
 	// The last process may have died before its syncs. What was read must be
 	// durable before anything is built on it.
 	if err := r.fs.SyncDir(r.dir); err != nil {
+		return err
+	}
+	if err := r.putBackCopy(); err != nil {
 		return err
 	}
 	for _, s := range r.scans {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -89,7 +90,11 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 		damaged bool
 		entries int
 	}{
-		{"last batch", flip(3, 10), false, 9},
+		{"last batch", flip(3, 10), false, 10},
+		{"last batch and its copy", func(mem *crashfs.FS) {
+			flip(3, 10)(mem)
+			mem.Edit(folder{dir: dir}.endPath(), func(b []byte) []byte { return bytes.Replace(b, text(10), text(11), 1) })
+		}, false, 9},
 		{"spare segment missing", remove(4), false, 10},
 		{"batch before the last", flip(3, 9), true, 8},
 		{"last batch of a full segment", flip(2, 7), true, 6},
@@ -114,6 +119,52 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 				must(t, start(t, mem).Close())
 			}
 		})
+	}
+}
+
+// A release that keeps no notes may have lost batches unawares, and written others up to the very place of the copy.
+func TestACopyIsNotAddedToAnotherBatchThanItFollowed(t *testing.T) {
+	path := folder{dir: dir}.endPath()
+	mem := crashfs.New()
+	l := start(t, mem)
+	fill(t, l, 1, 4)
+	other := mem.Kill()
+	fill(t, l, 5, 6)
+	notes, err := vfs.ReadFile(mem, path, nil)
+	must(t, err)
+
+	start(t, other) // its first batch takes the place of entry 5
+	other = other.Kill()
+	other.Edit(path, func([]byte) []byte { return notes })
+	if r := read(t, other); r.end != r.noted.position || r.Damage != nil || r.Groups()[0].Head.State.Commit != 4 {
+		t.Fatalf("ends at %v, is noted at %v, and has %+v, damage %v", r.end, r.noted.position, r.Groups()[0].Head, r.Damage)
+	}
+}
+
+// A batch is torn and its copy is whole. One start cannot read the copy, and crashes at every point.
+func TestACopyThatAStartDidNotSeeRaisesNoAlarm(t *testing.T) {
+	for last := uint64(1); last <= 8; last++ { // some end their segments
+		mem := crashfs.New()
+		fill(t, start(t, mem), 1, last)
+		mem = mem.Kill()
+		numbers, err := folder{mem, dir}.list()
+		must(t, err)
+		for _, n := range numbers {
+			mem.Edit(folder{dir: dir}.path(n), func(b []byte) []byte { return bytes.Replace(b, text(last), text(0), 1) })
+		}
+		mem.SetHook(func(op crashfs.Op, name string) error {
+			if op == crashfs.Read && name == (folder{dir: dir}).endPath() {
+				return syscall.EIO
+			}
+			r, err := Recover(mem.Kill(), dir, uncovered)
+			if err != nil {
+				t.Error(err)
+			} else if r.Damage != nil || len(r.Groups()[0].Run.Entries) < int(last-1) {
+				t.Errorf("entry %d, crash before %s %s: damage %v", last, op, name, r.Damage)
+			}
+			return nil
+		})
+		must(t, start(t, mem).Close())
 	}
 }
 

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
@@ -27,7 +28,8 @@ type writer struct {
 	aside   []segment // no longer part of the log, but kept for a [Head.Aside]
 	current openSegment
 	oldest  uint64
-	end     endNote
+	end     endNote // of the last batch
+	noter   noter
 	keepAll bool // the log is being rewritten, and the old one must outlast that
 
 	batch   []byte // the start of a vfs.Buffer
@@ -39,6 +41,7 @@ func (w *writer) run() {
 	err := w.serve()
 	w.log.Fail(err)
 	w.current.file.Close()
+	w.noter.close()
 	w.supply.close()
 }
 
@@ -54,6 +57,7 @@ func (w *writer) serve() error {
 			return err
 		}
 	}
+	w.noter.write(w.end, nil)
 	// An empty batch proves that the one before it was whole, so that damage
 	// to it will not be taken for a torn tail. The first is so close that one
 	// short run of damage can reach both, so there are two.
@@ -165,16 +169,14 @@ func (w *writer) commit(tickets int) error {
 	if err != nil {
 		return err
 	}
+	w.end = endNote{salt: w.salt, oldest: w.oldest, position: position{w.current.number, w.current.size}, before: recordsSum(w.batch)}
 	w.log.size.Add(int64(size))
 	if w.changed {
 		w.changed = false
 		w.dropUnneeded()
 		w.log.opts.Changed(w.view())
 	}
-	if len(w.batch) > headerSize { // nothing is lost with an empty batch
-		w.end = endNote{w.salt, w.oldest, position{w.current.number, w.current.size}}
-	}
-	if err := w.log.advance(tickets, w.end); err != nil {
+	if err := w.log.advance(tickets); err != nil {
 		return err
 	}
 	w.log.opts.Synced(size, time.Since(start))
@@ -184,6 +186,11 @@ func (w *writer) commit(tickets int) error {
 func (w *writer) flush(last bool) (size int, err error) {
 	c := &w.current
 	header{salt: w.salt, segment: c.number, offset: c.size, oldest: w.oldest, capacity: c.capacity, last: last}.seal(w.batch)
+	if len(w.batch) > headerSize { // nothing is lost with an empty batch
+		var copying sync.WaitGroup
+		copying.Go(func() { w.noter.write(w.end, w.batch) })
+		defer copying.Wait()
+	}
 	if size, err = c.file.WriteAt(vfs.Pad(w.batch), c.size); err != nil {
 		return 0, err
 	}
