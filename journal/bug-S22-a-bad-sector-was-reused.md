@@ -6,9 +6,9 @@ Nodes that had each mended such a fault could so lose their logs in one power cu
 
 **Cause.** Once no replica needs an [unreadable log](bug-S6-a-failed-read-deleted-a-file.md), its segments are reused like any others. They are not cleared, and a start reads the whole file.
 
-**Fix.** A free segment that the process has neither read nor written is read before it is reused. If that fails, it is removed, and a new file is made.
+**Fix.** A free segment that the process has neither read nor written is removed, and a new file is made. At first it was read, which caused [S24](bug-S24-a-write-waited-for-a-free-segment.md).
 That also covers a restart between the fault and the reuse, which forgets which file it was.
 
-**Cost.** After a start, each free segment that it had skipped is read once, in the background. Speed was not measured. No format changes.
+**Cost.** After a start, each free segment that it had skipped is made anew, in the background. Speed was not measured. No format changes.
 
 **Tests.** TestASegmentWithABadSectorIsNotReused. No real bad sector was tried.

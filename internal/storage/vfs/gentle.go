@@ -13,14 +13,6 @@ const (
 // of others who use the disk. It tries again what is [Unreadable], for less than half a second.
 func Gentle(fs FS) FS { return gentleFS{fs, make(chan struct{}, gentleReads)} }
 
-// Plain returns fs without what [Gentle] has added.
-func Plain(fs FS) FS {
-	if g, ok := fs.(gentleFS); ok {
-		return g.FS
-	}
-	return fs
-}
-
 type gentleFS struct {
 	FS
 	reading chan struct{}

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"io"
 	"path/filepath"
 	"sync"
 
@@ -90,9 +89,12 @@ func (s *supply) shed(keep int64) error {
 
 // prepare makes a segment. The file has its full size before it has its name, and
 // the name is durable before the file holds a batch.
+//
+// A free segment that this process has neither read nor written has no size, and is not reused.
+// A bad sector in it would cost the next start the log, and the writer cannot wait for it to be read.
 func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
 	name, open := filepath.Join(s.dir, "next.tmp"), s.fs.Create
-	if old, ok := s.pop(0); ok && s.readable(old) {
+	if old, ok := s.pop(0); ok && old.size > 0 {
 		name, open = s.path(old.number), s.fs.Open
 	} else if ok {
 		if err := s.fs.Remove(s.path(old.number)); err != nil {
@@ -112,25 +114,6 @@ func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
 		return openSegment{}, errors.Join(err, file.Close())
 	}
 	return openSegment{segment{number: number}, capacity, file}, nil
-}
-
-// readable reports whether all of a free segment can be read. A start reads whole files, so a bad
-// sector would cost it the log, even where no batch is. Only a segment that this process has
-// neither read nor written is tried. Such a one has no size.
-func (s *supply) readable(old segment) bool {
-	if old.size > 0 {
-		return true
-	}
-	file, err := vfs.Plain(s.fs).Open(s.path(old.number)) // the writer may be waiting, so there is no second try
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	buf := vfs.Buffer(256 << 10)
-	for at := int64(0); err == nil; at += int64(len(buf)) {
-		_, err = file.ReadAt(buf, at)
-	}
-	return errors.Is(err, io.EOF)
 }
 
 var zeros = sync.OnceValue(func() []byte { return vfs.Buffer(256 << 10) })
