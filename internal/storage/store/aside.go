@@ -44,6 +44,18 @@ func (s *Store) GiveUpAside(g cluster.GroupID) error {
 	return s.log.Sync()
 }
 
+// keepCommitted takes from replica and f the entries that are not known to be committed. The part of
+// the log that was not read may have replaced them by older ones, and would then never be taken back.
+func keepCommitted(replica *Replica, f *wal.Found) {
+	committed := max(replica.State.Commit, replica.Snapshot.Index) - replica.Snapshot.Index
+	if committed == 0 {
+		f.Run = wal.Run{}
+	} else {
+		f.Run.Entries = f.Run.Entries[:committed]
+	}
+	replica.Entries = f.Run.Entries
+}
+
 // retryAside returns, by their places in replicas, what those become that get something back.
 func (r *recovery) retryAside(replicas []Replica, groups map[cluster.GroupID]wal.Found) (map[int]Replica, error) {
 	returns := map[int]Replica{}

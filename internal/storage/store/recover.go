@@ -166,6 +166,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 		f.Head.Aside = r.found.Last()
 	case r.found.Unreadable: // without all of the log, even a loss is not certain
 		f.Head.Aside = r.found.Last()
+		keepCommitted(&replica, f)
 	case loss != nil || logDamaged:
 		f.Head.Aside = 0 // what the replica has promised since then may be lost
 		if !logDamaged || l.damage != nil {
