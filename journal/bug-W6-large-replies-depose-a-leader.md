@@ -6,7 +6,7 @@ In `stalled-clients`, the node that 400 connections asked for large replies was 
 **Cause.** Go's scheduler has no priorities, and looks at the network only when a processor is idle, or every 10 ms. Hundreds of busy connections kept the loop and the pings waiting.
 Traces showed that two goroutines are enough on two processors: one that encodes a reply of 24 MB, and the task that gets the pages for the next.
 
-**Fix.** A connection needs one of a few cores for large commands and replies (`api/cores.go`), so that a processor stays idle. Connections take turns, and the one with least to do goes first.
+**Fix.** A connection needs one of a few cores for large commands and replies (`api/cores.go`), so that a processor stays idle. Connections take turns, and the one with least to do has half of them (A13).
 Commands and replies of under 2 KiB are not counted, and no core is held while a connection waits for anything, such as its client.
 
 That alone left one deposition in 24 runs of the test. So buffers of many megabytes are now made one at a time, with pauses (`heap.Buffer`), and grow in steps that the collector can interrupt.

@@ -26,13 +26,16 @@ const (
 	restFor   = 200 * time.Microsecond
 )
 
-// cores are shared among connections by fair queuing. So one that has little
-// to do does not wait for all those that have much.
+// cores are shared among connections in two orders, each of which gets half of the bytes. Fair queuing
+// lets nobody starve, but would make little work wait for all of a burst of large work that has
+// begun. So the other half goes to the smallest work.
 type cores struct {
-	mu      sync.Mutex
-	free    int
-	waiting coreQueue
-	now     int64 // the rank that was served last
+	mu       sync.Mutex
+	free     int
+	waiting  coreQueue // by rank
+	smallest coreQueue // the same, by the size of the whole work
+	now      int64     // the rank that was served last
+	lead     int64     // bytes that the smallest have had beyond their half
 
 	// With one or two processors, none is sure to be idle. The one core then rests now and then.
 	rests         bool
@@ -46,7 +49,10 @@ func (cs *cores) setUp(processors int) {
 }
 
 // take waits for a core, for work on size bytes.
-func (cs *cores) take(size int) {
+func (cs *cores) take(size int) { cs.takeForPiece(size, size) }
+
+// takeForPiece is take for a piece of a larger whole, which must not pass for little work.
+func (cs *cores) takeForPiece(size, whole int) {
 	cs.mu.Lock()
 	if cs.free > 0 {
 		cs.free--
@@ -56,8 +62,11 @@ func (cs *cores) take(size int) {
 		cs.mu.Unlock()
 		return
 	}
-	w := coreWaiter{cs.now + int64(size), make(chan struct{})}
-	heap.Push(&cs.waiting, w)
+	w := &coreWaiter{size: int64(size), granted: make(chan struct{})}
+	w.byRank = corePlace{waiter: w, key: cs.now + w.size}
+	w.bySize = corePlace{waiter: w, key: int64(whole)}
+	heap.Push(&cs.waiting, &w.byRank)
+	heap.Push(&cs.smallest, &w.bySize)
 	cs.mu.Unlock()
 	<-w.granted
 }
@@ -84,31 +93,56 @@ func (cs *cores) endRest() {
 
 func (cs *cores) passOn() {
 	if len(cs.waiting) == 0 {
-		cs.free++
+		cs.free, cs.lead = cs.free+1, 0
 		return
 	}
-	w := heap.Pop(&cs.waiting).(coreWaiter)
-	cs.now = w.rank
+	w := cs.smallest[0].waiter
+	if cs.lead < 0 {
+		cs.lead += w.size
+	} else {
+		w = cs.waiting[0].waiter
+		cs.now, cs.lead = w.byRank.key, cs.lead-w.size
+	}
+	heap.Remove(&cs.waiting, w.byRank.index)
+	heap.Remove(&cs.smallest, w.bySize.index)
 	close(w.granted)
 }
 
 type coreWaiter struct {
-	rank    int64
-	granted chan struct{}
+	byRank, bySize corePlace
+	size           int64
+	granted        chan struct{}
 }
 
-// A coreQueue is a heap, with the lowest rank first.
-type coreQueue []coreWaiter
+// A corePlace is a waiter's place in one coreQueue.
+type corePlace struct {
+	waiter *coreWaiter
+	key    int64
+	index  int
+}
+
+// A coreQueue is a heap, with the lowest key first.
+type coreQueue []*corePlace
 
 func (q coreQueue) Len() int           { return len(q) }
-func (q coreQueue) Less(i, j int) bool { return q[i].rank < q[j].rank }
-func (q coreQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *coreQueue) Push(w any)        { *q = append(*q, w.(coreWaiter)) }
+func (q coreQueue) Less(i, j int) bool { return q[i].key < q[j].key }
+
+func (q coreQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *coreQueue) Push(place any) {
+	p := place.(*corePlace)
+	p.index = len(*q)
+	*q = append(*q, p)
+}
 
 func (q *coreQueue) Pop() any {
-	w := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return w
+	last := len(*q) - 1
+	p := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return p
 }
 
 // A workMutex is a connection's mutex. Its holder may also have a core, until

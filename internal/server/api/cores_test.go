@@ -58,3 +58,65 @@ func TestLittleWorkGetsACoreBeforeMuch(t *testing.T) {
 		}
 	}
 }
+
+// queueFor has work of the given size wait for a core. It tells served when it has one.
+func queueFor(t *testing.T, cs *cores, size int, served chan<- int) {
+	_, before := cs.count()
+	go func() {
+		cs.take(size)
+		served <- size
+	}()
+	eventually(t, "it waits", func() bool { _, waiting := cs.count(); return waiting == before+1 })
+}
+
+// The large pieces of work came together, so they all have one rank.
+func TestLittleWorkDoesNotWaitForAllOfABurstThatHasBegun(t *testing.T) {
+	const burst, large, little = 20, 4 << 20, 20 << 10
+	var cs cores
+	served := make(chan int)
+	for range burst {
+		queueFor(t, &cs, large, served)
+	}
+	cs.give()
+	<-served
+	queueFor(t, &cs, little, served)
+	for turn := range burst {
+		if cs.give(); <-served == little && turn > 2 {
+			t.Errorf("it waited for %d large pieces of work", turn)
+		}
+	}
+}
+
+func TestMuchWorkGetsACoreThoughLittleWorkNeverEnds(t *testing.T) {
+	const large, little = 1 << 20, 64 << 10
+	var cs cores
+	served := make(chan int, 2)
+	queueFor(t, &cs, large, served)
+	for range 3 * large / little {
+		queueFor(t, &cs, little, served)
+		if cs.give(); <-served == large {
+			cs.give()
+			return
+		}
+	}
+	t.Error("it is still waiting")
+}
+
+func TestThePiecesOfALargeReplyDoNotPassForLittleWork(t *testing.T) {
+	const senders, little = 20, 2 * maxSend
+	var cs cores
+	served := make(chan int)
+	for range senders {
+		go func() {
+			cs.takeForPiece(maxSend, 4<<20)
+			served <- maxSend
+		}()
+	}
+	eventually(t, "they wait", func() bool { _, waiting := cs.count(); return waiting == senders })
+	queueFor(t, &cs, little, served)
+	for turn := range senders + 1 {
+		if cs.give(); <-served == little && turn > 2 {
+			t.Errorf("it waited for %d pieces", turn)
+		}
+	}
+}

@@ -54,10 +54,14 @@ func commandInfo(c *conn, args [][]byte) error {
 		}
 	}
 	size := argHeader
+	sizes := map[*spec]int{} // each is measured once, since no core has been taken for a reply yet
 	var scratch []byte
-	for i := range specs {
-		scratch = appendSpecs(scratch[:0], c.version, specs[i:i+1])
-		size += len(scratch)
+	for i, s := range specs {
+		if sizes[s] == 0 {
+			scratch = appendSpecs(scratch[:0], c.version, specs[i:i+1])
+			sizes[s] = len(scratch)
+		}
+		size += sizes[s]
 	}
 	if err := c.claim(size, forCommands); err != nil {
 		return err
