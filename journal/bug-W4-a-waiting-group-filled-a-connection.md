@@ -13,6 +13,9 @@ A client that awaits the reply to `WATCH`, as it must to read the keys, never me
 If so many groups begin to wait, one after another, that the connection holds 128 MiB, it used to be read no more. Now the other groups go on with 16 KiB, so that all of them together can add little.
 A larger write or question gets `NOTREADY` then, even for a group that serves. Reading stops at 192 MiB, which takes `FAILFAST` writes, or some hundreds of waiting groups.
 
+At the node's hard limit on memory, a connection that held over 16 KiB was not read either. Now what it held for waiting groups when the room ran out is left out of those 16 KiB.
+So the other groups go on with small commands, and further ones for the waiting groups get `NOTREADY`. That raises the bound for such a connection from 41 to 57 KiB, and each of its commands then takes a pass over all groups.
+
 The Go client does not take that answer for a failure of the node, since moving all that the node holds would fill the next connection too. It keeps the request, and tries four in each election timeout.
 
 The client also notes which nodes say that they know of no leader. It lets such a node hold four requests, whose answers tell whether it is cut off or has found a leader. The other resumed writes, `Cancel` and `Fate` wait in the client, until a leader is named or a request succeeds. What was sent before the client heard that there is no leader stays at the node.
@@ -22,10 +25,11 @@ If a group serves again under the same leader, a write that was turned away can 
 
 **What is left.** The other groups can still be held up in two cases. TestGroupsThatWaitNeverHoldUpAnother shows each, and is expected to fail.
 
-- For an election timeout, if the waiting group has a leader. To refuse sooner would refuse writes for a group that is only slow.
-- At the node's hard limit on memory, where a connection that holds over 16 KiB is not read. To read on would give each group that much, and break the bound.
+- For an election timeout, if the waiting group has a leader. The commands come in one stream, so the node must keep, refuse or not read the next one for that group. To keep all has no bound. To refuse sooner would refuse writes for a group that is only slow.
+- At the node's hard limit on memory, if a further group takes those 16 KiB and then waits too. A command that has been begun cannot be given back, and nobody knows beforehand that its group will wait.
+  To give each group its own 16 KiB would let 30,000 connections to 64 groups hold 29 GiB.
 
-**Tests.** TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther, TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
+**Tests.** TestAGroupThatWaitsHoldsUpNoOtherAtTheHardLimit, TestGroupsThatBeginToWaitAtTheHardLimitShareOneSmallRoom, TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther, TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
 
 **Checked** by someone who did not write the fix: the given test is unchanged, and a test in `api` hangs without the node's half. In the random rounds of A1, no write that got `NOTREADY` took effect.
 The case of `EXEC` was mended then, and the three that are left got their test. The client's handling of that answer was only read, and its tests repeated under the race detector.
@@ -34,3 +38,6 @@ The case of `EXEC` was mended then, and the three that are left got their test. 
 
 **Checked** by someone who did not write the refusal of `EXEC`: one of its tests fails if it never refuses, and the other if it always does. Of 3,900 watched transactions on a tagged connection whose group served, none was refused.
 Of 1,035 whose group kept stalling, 16 were. None ran after its watched key had changed, and no refused one took effect.
+
+The case of 128 MiB and the first at the hard limit were mended later. Their tests hang without the fixes. Each has left TestGroupsThatWaitNeverHoldUpAnother for a test that must pass, and that test has gained the case of a further group.
+Someone who did not write the fix for 128 MiB read it, and repeated its test under the race detector. Nobody else has checked the fix at the hard limit. Neither was tried on real nodes.

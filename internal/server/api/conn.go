@@ -78,6 +78,7 @@ type conn struct {
 	room      <-chan struct{}    // if the Backend was busy at the last submission
 	loads     []groupLoad        // if tagged
 	overfull  bool               // the command that is being executed found the account full
+	exemption exemption
 	throttle  throttle
 	account   account
 	guess     guess

@@ -9,7 +9,7 @@ import "time"
 // In the end it is refused, because those that hold the room may be waiting for more too.
 //
 // What is small needs no room. So all connections together hold at most hardLimit,
-// and smallShare more for each.
+// and smallShare more for each. A tagged one may have smallRoom besides: see [exemption].
 
 // A ceiling is how much all connections may hold after one has grown, in quarters of
 // the budget. Above the budget, a quarter counts as maxStep at most.
@@ -91,7 +91,9 @@ func (c *conn) recheckSoon() {
 }
 
 // isSmall reports whether the command that is being executed may take n more bytes without asking.
-func (c *conn) isSmall(n int) bool { return c.account.held+c.account.claimed+int64(n) <= smallRoom }
+func (c *conn) isSmall(n int) bool {
+	return c.account.held-c.exemption.bytes+c.account.claimed+int64(n) <= smallRoom
+}
 
 // tryClaim sets n bytes aside for the command that is being executed, if it need
 // not wait for them. They are the command's until its call is admitted.
@@ -111,6 +113,7 @@ func (c *conn) claim(n int, limit ceiling) error {
 	}
 	got, large := notYet, c.account.claimed+int64(n) > smallRoom
 	c.await(func() bool {
+		c.exemptWaiting()
 		if got = granted; !c.isSmall(n) {
 			got = c.seek(n, limit)
 		}
@@ -153,6 +156,7 @@ func (c *conn) hasRoom() bool {
 	if c.overfull && !c.hasRoomBesideWaiting() {
 		return false
 	}
+	c.exemptWaiting()
 	return c.isSmall(callCost) || c.seek(callCost, forAnswers) == granted
 }
 

@@ -102,10 +102,33 @@ func (c *conn) takesOnlySmall() bool {
 	return c.overfull && c.account.held >= 2*c.account.budget.perConn
 }
 
+// An exemption leaves the load of groups that wait out of a connection's smallRoom, while the node has no room
+// for commands. It covers only what the connection held when that began, or each further group would add as much.
+type exemption struct {
+	short bool  // the node had no room at the last look
+	most  int64 // the least that the connection has held since then, or while that was small
+	bytes int64
+}
+
+// exemptWaiting brings the exemption up to date.
+func (c *conn) exemptWaiting() {
+	a, e := &c.account, &c.exemption
+	if c.loads == nil || a.budget.all.Load()+smallRoom <= a.budget.bytes(forCommands) {
+		*e = exemption{}
+		return
+	}
+	if !e.short || a.held <= smallRoom {
+		e.short, e.most = true, a.held
+	}
+	e.most = min(e.most, a.held)
+	e.bytes = min(e.most, c.waitingCost())
+}
+
 // refuseIfWaiting fails if the connection is full, and g is one of the groups that fill it, or the command is too large for what is left.
 func (c *conn) refuseIfWaiting(g cluster.GroupID, a attempt) error {
+	needsExemption := c.exemption.bytes > 0 && c.account.held+c.account.claimed > smallRoom
 	switch {
-	case !c.overfull || a.failFast || c.loads == nil:
+	case !c.overfull && !needsExemption || a.failFast || c.loads == nil:
 	case c.loads[g].waits:
 		return errGroupWaits
 	case c.takesOnlySmall() && c.account.claimed > smallRoom:

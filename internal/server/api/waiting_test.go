@@ -177,6 +177,69 @@ func TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther(t *testing.T) {
 	c.expect("SET "+keyOf(2)+large, "[6 OK]")
 }
 
+// holdForOthers counts n bytes as if other connections held them.
+func (r *rig) holdForOthers(t *testing.T, n int64) {
+	r.budget.all.Add(n)
+	t.Cleanup(func() { r.budget.all.Add(-n) })
+}
+
+// Group 0 waits, and group 2 serves. The node is above the ceiling for commands, or above the highest.
+func TestAGroupThatWaitsHoldsUpNoOtherAtTheHardLimit(t *testing.T) {
+	const waiting, later = 100, 500
+	for _, others := range []int64{hardLimit - maxStep/2, 2 * hardLimit} {
+		r := start(t, func(s *Server) { s.cfg.ElectionTimeout = 2 * patience })
+		r.editMap(func(m *cluster.Map) { m.Groups[0].Leader = 0 })
+		c := r.dialTagged()
+		r.with(func() { r.stalled[0] = true })
+		c.send(times(waiting, "INCR "+keyOf(0))...)
+		r.waitSubmitted(waiting)
+		r.holdForOthers(t, others)
+		for i := 1; i <= later; i++ {
+			c.expect("INCR "+keyOf(0), "[… -NOTREADY this connection is full…]")
+			c.expect("INCR "+keyOf(2), fmt.Sprintf("[… %d]", i))
+		}
+		r.with(func() { r.stalled[0] = false })
+		c.want(times(waiting, "[… …]")...)
+		c.expect("GET "+keyOf(0), fmt.Sprintf("[… %d]", waiting))
+	}
+}
+
+// waitInTurnAtTheHardLimit has group 0 wait, then the node run out of room, and then group 1 take
+// the room that is left, and wait too. It returns what c held when the room ran out.
+func (r *rig) waitInTurnAtTheHardLimit(t *testing.T, c *client) (held int64) {
+	const each = 100
+	r.editMap(func(m *cluster.Map) { m.Groups[0].Leader = 0 })
+	c.send(times(each/2, "INCR "+keyOf(0))...)
+	r.waitSubmitted(each / 2)
+	held = r.heldByCalls()
+	r.holdForOthers(t, 2*hardLimit)
+	c.send(times(each, "INCR "+keyOf(1))...)
+	eventually(t, "the second group has taken the room", func() bool { return r.heldByCalls() > held+smallRoom-2*callCost })
+	r.editMap(func(m *cluster.Map) { m.Groups[1].Leader = 0 })
+	return held
+}
+
+func (r *rig) heldByCalls() (sum int64) {
+	r.eachConn(func(c *conn) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		sum += c.account.held
+	})
+	return sum
+}
+
+func TestGroupsThatBeginToWaitAtTheHardLimitShareOneSmallRoom(t *testing.T) {
+	r := start(t, func(s *Server) { s.cfg.ElectionTimeout = 2 * patience })
+	c := r.dialTagged()
+	r.with(func() { r.stalled[0], r.stalled[1], r.stalled[2] = true, true, true })
+	before := r.waitInTurnAtTheHardLimit(t, c)
+	c.send(times(100, "INCR "+keyOf(2))...)
+	time.Sleep(3 * recheckEvery)
+	if grown := r.heldByCalls() - before; grown > smallRoom+maxPooled {
+		t.Errorf("the connection has grown by %d bytes", grown)
+	}
+}
+
 // Groups 0 and 1 wait, and group 2 serves. These are the cases in which its write is still held up.
 func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 	const room = 64 << 10
@@ -186,11 +249,8 @@ func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 		prepare func(*testing.T, *rig, *client)
 	}{
 		"before an election timeout has passed": {patience, func(_ *testing.T, _ *rig, c *client) { c.send(fill...) }},
-		"at the hard limit on memory": {time.Millisecond, func(t *testing.T, r *rig, c *client) {
-			c.send(fill[:len(fill)/4]...)
-			r.waitSubmitted(len(fill) / 4)
-			r.budget.all.Add(2 * serverBudget) // as if others held it
-			t.Cleanup(func() { r.budget.all.Add(-2 * serverBudget) })
+		"when a second group begins to wait at the hard limit on memory": {2 * patience, func(t *testing.T, r *rig, c *client) {
+			r.waitInTurnAtTheHardLimit(t, c)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
