@@ -46,6 +46,7 @@ A longer wait would only lower those rates, and let stalled clients deny large c
 We then tried to make that progress visible to a sender on loopback, which watched its own writes, the unacknowledged bytes, and TCP's count of acknowledged bytes and the peer's window.
 With a reader of 10 KB a second, none of them moved for 11.5 s. That stayed so with a send buffer of 8 KiB, with `TCP_NOTSENT_LOWAT` and with keepalives; with segments of 1,400 bytes it was 9.8 s.
 At 1 KB a second, nothing moved in the whole 20 s, with any of them. The client reads from its own kernel's buffer, and that kernel tells nobody. So a node can only close such a client, or never close a stalled one.
+The second lets any client that stalls deny large commands to all others for ever. Moving unsent replies to the disk would only bring the same choice at another limit, and put the log's space at risk. So no fix is possible.
 
 **Tests.** In `internal/server/api`: TestManyStalledConnectionsStayNearTheServersBudget, TestThirtyThousandStalledConnectionsStayBelowTheHardLimit, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded,
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestAPauseOfTheNodeIsNotAStallOfItsClient, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.

@@ -18,6 +18,9 @@ The fix of W6 does not change it: with 48 copies of the test on three cores, 25 
 In 33 further failures, all nodes together had made 2 to 7 values when the first arrived, not twenty. In 27 of those, a goroutine that slept for 1 ms in that time woke 20 ms late or more.
 So mostly the whole process was kept from the cores, and could have sent nothing.
 
+So no fix is possible in the client. Until its first byte, such a node and a frozen one look the same: the kernel of each acknowledges the commands. Nor does the client know beforehand that a value is large.
+Whatever silence it waits out, a starved node can exceed, and every read at a frozen node would wait that long. Raise `suspect-after` if that is the better trade.
+
 **Cost.** A node that goes silent during or just after a large transfer is left later: by 9 ms for a `FATE` of 1,000 IDs, and after one election timeout at most. A new leader or a broken connection still moves requests at once. One more ping for each large command. Speed was not measured.
 
 **Tests.** TestANodeThatIsBusyWithALargeValueIsNotTakenForSilent, TestALargeValueKeepsNoRequestAtASilentNode, TestALargeTransferAddsLittleToTheSilenceThatIsAllowed, TestUnacknowledgedCountsWhatTheOtherMachineHasNotTaken, TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesArrive. TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesAreMade is expected to fail at times.

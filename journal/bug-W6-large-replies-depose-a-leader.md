@@ -19,3 +19,7 @@ On three cores for all five nodes and the audit, `stalled-clients` had 131 late 
 A small read still waits behind the large reads that its node has taken for the same group, and later replies on an ordinary connection wait with it (P6). One run with only the first step had such waits of up to 2.8 s, which we did not trace.
 
 **Tests.** TestALeaderIsNotDeposedForMakingManyLargeReplies, TestLargeWorkWaitsForACoreAndSmallWorkDoesNot, TestAClientThatDoesNotReadKeepsNoCore, TestLittleWorkGetsACoreBeforeMuch.
+
+**Checked** by someone who did not write the fix. Its queue made a write of 20 KB wait for a whole burst of large replies, which is [A13](bug-A13-a-write-waited-for-a-burst-of-replies.md).
+No way to a deadlock was found by reading: whoever has a core waits for no lock whose holder may wait for a core. With every command and reply counted as large, and one core, the random pipelines of `api` passed under the race detector, and so did 40 s of TestSoak.
+The cores were not tried with TLS.
