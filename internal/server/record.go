@@ -72,6 +72,8 @@ func (s *server) loadRecord() error {
 		return s.errRemoved()
 	case r.Map != nil && r.replaced():
 		return s.errReplaced()
+	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, store.ErrDamaged):
+		// The next start may be able to read it. It stays until a newer map than the spare's comes.
 	case err != nil || spareErr != nil:
 		return s.setRecord(r)
 	}
