@@ -11,13 +11,25 @@ And `serve --cluster` takes the random name that every cluster already had. An e
 `init` and `restore` print the flag, and the manual, the example settings and the advice of `status` use it.
 It governs only joining. A founding ignores it and a member only warns, since a restore makes a new name, and a stale flag must not keep that cluster down.
 
-**What stays open.** Without `--cluster`, if only the stranger answers, the node joins it. It sees just what a node sees whose one live address is right and whose others are out of date, and the manual promises that one is enough.
-An empty folder knows nothing of its cluster, so nothing but the flag can tell the two apart. The flag cannot be required: founders are started with `--join` before there is a name.
-For the same reason it cannot protect a node that waits for `init`, nor one that another cluster's `init` lists. Requiring a majority of `--join` would not help a node with one address.
-TLS with an authority for each cluster prevents it. The other cluster loses no write, since it admits the node only beside a majority of logs.
+Without the flag, the node also shows its `--join` to the member that it applies at. That admits it only if most of those addresses have answered for the cluster or are in its map, or if the map lists the node's name at the node's address.
+Nodes that have no cluster are not counted. A stranger does not list the silent addresses of our cluster, so it no longer gets the node by being the only one to answer.
+
+**What stays open.** Without `--cluster`, the node joins a stranger that has most of its `--join`, such as its only address. So it does if the stranger has one of them, and lists the node's name and address too.
+
+**Why that cannot be mended.** In the first case, take an operator who wants this node to join the other cluster, and gives it those addresses. In the second, take that cluster's own node, emptied, whose other addresses are out of date.
+The folder is empty in both histories, the flags are the same, and so is every answer and every disk in reach. So any rule acts alike in both, and in the twin the manual promises that the node joins.
+
+One of the two promises must give way. The only other choice is to admit no empty node that lacks the flag. That could be built, since `init` and `restore` reach founders without `--join`.
+But a founder's command line is written before there is a name. Every cluster that has not changed it since would stop mending emptied nodes, and would learn that when a disk is lost.
+That would break a promise in a common fault to keep one in a rare fault, so it was not built. An operator who prefers the refusal has it with the flag.
+
+The flag cannot protect a node that waits for `init`, nor one that another cluster's `init` lists.
+TLS with an authority for each cluster prevents all of it. The other cluster loses no write, since it admits the node only beside a majority of logs.
 
 **Cost.** A flag, which must be changed after a restore. One more call for each application. If silent addresses could change the choice, the first application waits up to four seconds for them.
+A node at a new address needs the flag if half or more of its `--join` are silent and not in the map: removed nodes, or other names for nodes that are down. It says so. An application has one more field.
 
-**Tests.** TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn and TestAnEmptyNodeJoinsOnlyTheClusterThatItIsGiven. TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown is expected to fail.
+**Tests.** TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn, TestAnEmptyNodeJoinsOnlyTheClusterThatItIsGiven and TestAnEmptyNodeJoinsThroughTheOneAddressThatAnswers.
+TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown was expected to fail, and now passes with only its mark removed. TestAnEmptyNodeDoesNotJoinAStrangerThatHasItsOnlyAddress is expected to fail.
 
-**Checked** by someone who did not write the fix, before there was a flag: the first test fails with the count taken out. No sound fix was found for what stays open: the stranger too sees only addresses that it does not list. By the code, a node also joins strangers that hold more of its answering addresses than its own cluster does.
+**Checked** by someone who did not write the fix, before there was a flag: the first test fails with the count taken out. The check of `--join` against the map came of a later review, and was added by that reviewer.

@@ -78,7 +78,7 @@ func (s *server) joinFounders(ctx context.Context, m *cluster.Map) error {
 		if err != nil || d.Cluster != m.Cluster {
 			continue
 		}
-		a, err := s.askToJoin(ctx, n.Peer)
+		a, err := s.askToJoin(ctx, n.Peer, nil)
 		if err != nil {
 			continue
 		} else if a.Map == nil {

@@ -27,13 +27,15 @@ type application struct {
 	Node    cluster.Node `json:"node"` // its ID is zero if it has no map
 	Folder  string       `json:"folder"`
 	Version uint64       `json:"version"` // of the map that it has
+
+	Hints *hintEvidence `json:"hints,omitempty"` // unless it knows that this is its cluster
 }
 
 type admission struct {
 	Map     *cluster.Map `json:"map,omitempty"`     // if newer
 	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
 	Refusal string       `json:"refusal,omitempty"` // asking again will not help
-	Wait    string       `json:"wait,omitempty"`    // why an empty folder may not replace an earlier one yet
+	Wait    string       `json:"wait,omitempty"`    // why an empty folder is not admitted yet
 
 	Incarnation  uint64         `json:"incarnation,omitempty"`  // for an empty folder that replaces an earlier one
 	Replacements []cluster.Node `json:"replacements,omitempty"` // that the map does not list yet
@@ -89,8 +91,8 @@ func (s *server) apply(ctx context.Context, addr string, hints *hintClusters) {
 }
 
 // askToJoin applies once. The member may wait for silent nodes several times before it answers.
-func (s *server) askToJoin(ctx context.Context, addr string) (admission, error) {
-	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder})
+func (s *server) askToJoin(ctx context.Context, addr string, hints *hintEvidence) (admission, error) {
+	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder, Hints: hints})
 }
 
 // notMember says why the node is not a member yet.
@@ -112,6 +114,9 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 	otherFolder := app.Node.ID == old.ID && app.Node.Incarnation != old.Incarnation
 	if !validName.MatchString(app.Node.Name) {
 		return admission{Refusal: "that is not a valid name"}, nil
+	} else if !app.meantFor(r.current) {
+		return admission{Wait: fmt.Sprintf("cluster %s does not know most of the addresses in --join, so they may belong to different clusters; "+
+			"correct --join, or give --cluster", r.current.Cluster)}, nil
 	} else if listed && !otherFolder && s.hasTwin(ctx, old, app.Node) {
 		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, old.Peer)}, nil
 	}

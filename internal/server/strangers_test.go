@@ -143,11 +143,49 @@ func TestAnEmptyNodeJoinsOnlyTheClusterThatItIsGiven(t *testing.T) {
 
 // The node has no --cluster.
 func TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown(t *testing.T) {
-	open := mark.OpenBug(t, "X12", "joined the stranger")
 	ours, theirs := emptyBesideAStranger(t)
 	ours.stops[0]()
 	ours.stops[1]()
 	if ours.joinThrough(theirs.cfgs[0].Peer, ours.cfgs[0].Peer) != "" {
+		t.Error("it has joined the stranger's cluster")
+	}
+}
+
+// Without --cluster, one address that answers is enough if the cluster knows the silent ones, or the node's own.
+func TestAnEmptyNodeJoinsThroughTheOneAddressThatAnswers(t *testing.T) {
+	nowhere := []string{"127.0.0.1:1", "127.0.0.1:2"}
+	for name, c := range map[string]struct{ moved, outdated, named bool }{
+		"at its address, with hints that are out of date":       {outdated: true},
+		"elsewhere, with a hint that is down":                   {moved: true},
+		"elsewhere, with --cluster and hints that are outdated": {moved: true, outdated: true, named: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, spare := newRig(t, 3), newRig(t, 1)
+			r.must(r.init(0))
+			r.stops[2]()
+			spare.stops[0]()
+			n2 := &r.cfgs[2]
+			n2.Data, n2.Join = t.TempDir(), []string{r.cfgs[0].Peer, n2.Peer}
+			if c.moved {
+				n2.Peer = spare.cfgs[0].Peer
+			}
+			if c.outdated {
+				n2.Join = append(n2.Join, nowhere...)
+			}
+			if c.named {
+				n2.Cluster = ask[description](r, 0, "describe", nil).Cluster
+			}
+			r.start(2)
+			r.awaitMember(2)
+		})
+	}
+}
+
+// The node has no --cluster, and nothing that it is given differs from an order to join the stranger.
+func TestAnEmptyNodeDoesNotJoinAStrangerThatHasItsOnlyAddress(t *testing.T) {
+	open := mark.OpenBug(t, "X12", "joined the stranger")
+	ours, theirs := emptyBesideAStranger(t)
+	if ours.joinThrough(theirs.cfgs[0].Peer) != "" {
 		open.Error("it has joined the stranger's cluster")
 	}
 }
