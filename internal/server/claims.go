@@ -75,7 +75,7 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 			n.Peer = c.Planner.Peer
 		}
 		if _, err := callNode[none](context.WithoutCancel(ctx), s, workTimeout, n, "claim", c.claimCall); err != nil {
-			return none{}, fmt.Errorf("nothing was changed, because %s did not agree: %w", n.Name, err)
+			return none{}, fmt.Errorf("the group was not started again, because %s did not agree: %w", n.Name, err)
 		}
 		return none{}, nil
 	})

@@ -2,6 +2,9 @@ package server
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -127,5 +130,23 @@ func TestAClaimIsRefusedByAReplicaThatHasAppliedMore(t *testing.T) {
 	plan.Index = r.planFrom(1, 2).Index - 1
 	if r.tell(1, "claim", plan.claimCall) == nil {
 		t.Error("the claim was taken")
+	}
+}
+
+// One node takes the claim, which binds it from then on, and another is down.
+func TestARecoveryThatFailsHalfwayDoesNotSayThatNothingWasChanged(t *testing.T) {
+	r := survivors(t)
+	plans := []recoverCall{r.planFrom(0, 1), r.planFrom(1, 2)}
+	best := 0
+	if plans[1].Index > plans[0].Index {
+		best = 1
+	}
+	plan := plans[best]
+	plan.Holders = []cluster.NodeID{1, 2, 3, 4, 5}
+	if err := r.tell(best, "recover", plan); err == nil || strings.Contains(err.Error(), "nothing was changed") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(r.cfgs[1-best].Data, claimsFile)); err != nil {
+		t.Errorf("the other survivor has taken no claim: %v", err)
 	}
 }
