@@ -44,3 +44,11 @@ In the eight later runs that were traced, one suspicion was for the data lane, a
 TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced and TestAFollowerBehindTheOnlyNarrowLaneIsFoundSlow hold what must not change.
 TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod and TestTheFloorWaitsForABacklogAndThenCatchesUp fail without the hold, and TestIDsThatComeOldDoNotHoldTheFloor bounds it. The hold was not run on real processes.
 TestVerdictsArePromptThoughLanesAreFull now kills the leader, which it used to see deposed. It is expected to fail, as are TestNoWriteExpiresInALongBacklogAtTheMemoryLimit and TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
+
+**Checked** by someone who did not write the first two parts, and who finished the third. That found [N7](bug-N7-dropped-bytes-counted-as-carried.md), [N8](bug-N8-a-leader-gave-up-on-a-slow-append.md) and [N9](bug-N9-entries-sent-again-behind-themselves.md), and no wrong answer.
+A question that bypasses its writes is still judged only once its term is closed, so the order does not matter. The simulator's seeds never fill a lane enough for a bypass.
+So 2,000 fresh seeds were also run on a build that took it for half of the messages that may, 50,069 times for an append, and began a hold at a quarter of the retention period. All passed, and so did 2,000 on the real build.
+In 120 random bursts on narrow lanes, most with a dead leader, every write was decided within 2.5 times what one lane needs for the burst.
+
+TestVerdictsArePromptThoughLanesAreFull is as strict as before: its load, lanes, limit and expected failure are the same. It needs the kill, since the leader is no longer deposed,
+and the old leader can now no longer help to commit. On the code before the fix, both forms fail for the same reason.
