@@ -52,3 +52,7 @@ The first batch after a start was not protected, since the start's own note for 
 That person also checked the changed tests. With the note, TestZerosOverTheLastBatchAreNoticedAfterACrash stayed as strict: it had the same damage and the same demand, and compared more files.
 With the copy it is stricter, since the entry must be there and blank no longer passes. The test of zeros over what was synced a second before a power cut now allows no such second, and cuts at every point.
 It accepts a whole replica as well as a blank one, since the copy can now make it whole.
+
+After those two changes, 5,600 random histories of the store lost nothing and left no intact log blank. They had power cuts, failed reads and writes, and missing snapshots.
+In 2,500 of them a quarter of the writes and syncs of `log/end` failed, some halfway, and another 2,500 allowed zeros as damage. That model is not in the repository.
+On three real nodes, folders of 2cad112 and 480d76c were upgraded after a SIGKILL, and their backups restored. A write that was zeroed in all three logs was read back. No real power cut was tried.
