@@ -29,6 +29,7 @@ func (ws *writes) answers(as *message.Answers) {
 	}
 	for _, a := range as.List {
 		if p := ws.at(a.Serial); p != nil {
+			ws.noteAttempt(a.Serial, as.Term, a.Outcome)
 			if o, final := ws.conclude(p, as.Term, a.Outcome); final {
 				ws.decide(p, o, a.Transcript, a.Preempted)
 			}

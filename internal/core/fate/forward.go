@@ -1,6 +1,8 @@
 package fate
 
 import (
+	"slices"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -20,13 +22,21 @@ func (ws *writes) flush() {
 	if ws.term != ws.view.Term || ws.route != ws.view.route() {
 		if ws.term != ws.view.Term {
 			ws.term, ws.receipted, ws.retries = ws.view.Term, 0, 0
+			ws.inquiring = slices.ContainsFunc(ws.queue, proposal.mayHavePassed)
 		}
 		ws.route, ws.heldSince = ws.view.route(), 0
 		ws.rewind()
 	}
+	ws.clogged = false
+	if ws.inquiring {
+		ws.undated = false
+		ws.inquire()
+	}
+	if ws.inquiring {
+		return
+	}
 
 	size := 0
-	ws.clogged = false
 	for ; ws.next < ws.first+uint64(len(ws.queue)) && ws.inFlight < window; ws.next++ {
 		p := ws.at(ws.next)
 		if p == nil {
@@ -47,6 +57,7 @@ func (ws *writes) flush() {
 		}
 		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room})
 		p.sent, p.everSent = true, true
+		p.absent, p.mayBeAhead = false, p.mayBeAhead || ws.view.mayBeAhead(p.req.ID)
 		ws.charge(p, p.size())
 		if size += p.size(); size >= maxMessage {
 			ws.sendForward()

@@ -34,7 +34,7 @@ const (
 // Invariants:
 //  1. queue[i] has serial first+i, and queue[0] is undecided.
 //  2. Every undecided proposal before serial next has been sent, or asked about,
-//     in term and along route.
+//     in term and along route, unless the origin is inquiring.
 //  3. A FAILFAST write is forwarded in one term only.
 //  4. inFlight is the sum of the undecided proposals' loads, and no answer exceeds its proposal's room.
 type writes struct {
@@ -59,6 +59,9 @@ type writes struct {
 	undated   bool   // the next write is waiting for group time, to date its ID
 	clogged   bool   // or for the lane to the leader
 	heldSince uint64 // that lane's count of bytes when the wait began, or 0
+
+	inquiring     bool   // nothing is forwarded until earlier terms are accounted for; see inquire
+	lastCommitted uint64 // the last serial that has committed in a term in which it was sent
 
 	sent    time.Duration // when queue[0] came to the front, or the leader was last reminded of it
 	retries int           // since the last answer
@@ -85,6 +88,9 @@ type proposal struct {
 	sent    bool  // forwarded, and not only asked about
 
 	everSent bool // in any term, and along any route
+
+	mayBeAhead bool // its ID, when it was sent
+	absent     bool // an inquiry has found that its term closed without an outcome for it
 
 	// withheld marks a write that was fenced to a term not yet begun. It is only
 	// ever asked about, so that an answer cannot cross with the write itself.

@@ -1,0 +1,92 @@
+package fate
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// A successor leads term 3, and commits each forward at once.
+type successor struct {
+	world.Network
+	state   *kv.State
+	index   uint64
+	answers []*message.Answers
+}
+
+func (s *successor) Send(m message.Message) {
+	switch body := m.Body.(type) {
+	case *message.Question:
+		s.answers = append(s.answers, Judge(body, s.state, 3))
+	case *message.Forward:
+		as := &message.Answers{Stream: body.Stream, Term: body.Term}
+		for _, p := range body.Proposals {
+			s.index++
+			s.state.Begin(3, s.index, kv.Stamp{})
+			o, _ := s.state.Apply(p.ID, p.Write, 0)
+			as.List = append(as.List, message.Answer{Serial: p.Serial, Outcome: o})
+		}
+		s.answers = append(s.answers, as)
+	}
+}
+
+// Two writes are sent in term 2, whose leader is lost. By term 3, the first one's ID is no longer ahead.
+func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		lead           int64
+		logged         int  // so many writes have passed through the log in term 2
+		secondAnswered bool // in term 2
+		failFast       bool // the second
+		want           outcome.Status
+	}{
+		"both passed":               {lead: 60_020, logged: 2, want: outcome.Ahead},
+		"only one answer was lost":  {lead: 60_020, logged: 2, secondAnswered: true, want: outcome.Ahead},
+		"the second is FAILFAST":    {lead: 60_020, logged: 2, failFast: true, want: outcome.Ahead},
+		"only the first passed":     {lead: 60_020, logged: 1, want: outcome.Committed},
+		"nearly ahead, and lost":    {lead: 59_990, want: outcome.Committed},
+		"nearly ahead, and applied": {lead: 59_990, logged: 2, want: outcome.Committed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
+			defer state.Close()
+			var reqs []*request.Request
+			for _, lead := range []int64{c.lead, 0} {
+				set := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k")})
+				req := &request.Request{Kind: request.Write, ID: outcome.NewID(1+lead, 2, 3), Write: set, Owner: u, FailFast: c.failFast && lead == 0}
+				reqs = append(reqs, req)
+				u.Submit(req)
+			}
+			u.Flush()
+			state.Begin(2, 8, kv.Stamp{Time: 1})
+			for i, req := range reqs[:c.logged] {
+				o, _ := state.Apply(req.ID, req.Write, uint16(i))
+				if i == 1 && c.secondAnswered {
+					u.writes.answers(&message.Answers{Stream: u.writes.stream, Term: 2, List: []message.Answer{{Serial: 2, Outcome: o}}})
+				}
+			}
+
+			state.Begin(3, 9, kv.Stamp{Time: 1000})
+			leader := &successor{Network: u.w.Network, state: state, index: 9}
+			u.w.Network = leader
+			elect(u)
+			for u.Flush(); len(leader.answers) > 0; u.Flush() {
+				u.writes.answers(leader.answers[0])
+				leader.answers = leader.answers[1:]
+			}
+
+			first, second := reqs[0].Outcome, reqs[1].Outcome
+			_, executed := state.Lookup(reqs[0].ID, 0)
+			if first.Status != c.want || executed != (c.want == outcome.Committed) || second.Status != outcome.Committed || first.Position.Index > second.Position.Index {
+				t.Errorf("the first got %+v, and the second %+v", first, second)
+			}
+			if !u.writes.idle() || u.writes.inFlight != 0 {
+				t.Errorf("%d proposals and %d bytes are left", len(u.writes.queue), u.writes.inFlight)
+			}
+		})
+	}
+}

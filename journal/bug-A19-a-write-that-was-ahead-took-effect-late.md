@@ -1,0 +1,23 @@
+# A19. A write whose ID was dated ahead took effect after later writes of its connection
+
+**How it showed.** Two testers found it independently, on real processes. A connection pipelined `REQ a SET k first` and `SET k second`, with `a` dated 60.02 s ahead.
+The leader committed both and died before it had answered. Both were answered `committed`, the first at a later position, and `k` stayed `first`.
+
+**Cause.** An ID that is too far ahead passes through the log and leaves no outcome. The origin proposed both writes again in the next term.
+The outcome table absorbed the second. The first was no longer ahead, and was executed.
+
+**Fix.** The origin notes which writes it has sent with an ID more than 30 s ahead of its estimate of group time. If a term ends with such a write undecided,
+it first asks about everything that it has sent to that group. A leader takes a stream in order, so a write that is absent, though a later one has committed, was ahead, and gets `IDAHEAD`.
+The other absent writes are proposed again, in order.
+
+To answer `IDAHEAD` for every such write that is absent would be simpler, but untrue of one that was only lost. For half a minute after a recovery, every new ID is that far ahead.
+
+**Siblings.** A write also leaves no outcome if it gets `EXPIRED` or `IDREUSED`. Neither can turn into an execution: the floor and the fence never fall, and a record is forgotten only below the floor.
+A sequence stops at a part that is ahead. Within one term a leader takes each serial once. Refusals in the log are recorded. This was checked by reading.
+
+**Cost.** After an election, a node that holds such a write needs one more round trip before it forwards anything to that group. No format changes.
+
+**Limits.** The rule relies on the origin's estimate not being over 30 s too high, or on its wall clock if it has none.
+A write that is 30 to 60 s ahead and was lost gets `IDAHEAD` if a later write of the same node committed in that term through another node. It is then not executed, as that answer says.
+
+**Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
