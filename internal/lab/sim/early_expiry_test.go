@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -387,5 +388,27 @@ func TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain(t *testing.
 		s.expectValue(s.a, 0, "mine")
 		s.pass(3 * time.Second)
 		s.expectValue(s.a, 0, "")
+	})
+}
+
+// A learner has the hold too. It knows of the pause, but only the voters' reports count.
+func TestAHoldThatOnlyAPausedLeaderAndALearnerHadDoesNotEndEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		learner := s.outsider
+		s.expect(s.req(s.leader, s.change(0, command.AddLearner, learner)), outcome.Committed)
+		s.pass(3 * timeout)
+		reconnect := all(s.isolate(s.a), s.isolate(s.b))
+		before := learner.replica(0).Last
+		hold := s.stopClocks(4*time.Second, true, 0)
+		s.pass(timeout / 2)
+		s.must(learner.replica(0).Last > before && learner.replica(0).Last == s.leader.replica(0).Last, "the learner has the hold")
+		s.leader.crash(false)
+		s.leader.skew = 0
+		s.leader.start()
+		s.moment()
+		reconnect()
+		s.successor()
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
 	})
 }
