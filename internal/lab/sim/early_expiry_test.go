@@ -412,3 +412,28 @@ func TestAHoldThatOnlyAPausedLeaderAndALearnerHadDoesNotEndEarly(t *testing.T) {
 		s.expectValue(s.a, 0, "mine")
 	})
 }
+
+// The votes are so late that the winner no longer has the standings which showed that nobody else has the hold.
+func TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		hold, reconnect := s.restartWithALoneHold()
+		s.unlink(s.a, s.b)
+		var votes message.Encoder
+		late := 0
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			if to == s.leader.id && isRaft(m, raftpb.MsgVoteResp) {
+				votes.Add(m)
+				late++
+			}
+			return to == s.leader.id && late > 0
+		}
+		reconnect()
+		s.within(5*timeout, "both have voted", func() bool { return late == 2 })
+		s.pass(timeout * 3 / 2)
+		s.net.carry(s.leader, 0, votes.Frame())
+		s.must(s.successor() == s.leader, "the restarted leader is elected")
+		s.net.censor = nil
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
