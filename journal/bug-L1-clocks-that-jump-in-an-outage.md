@@ -9,7 +9,7 @@ There is a second way in. A leader's clocks stand still, it wakes and writes a h
 
 **Fix,** for the second way, if a majority of the voters stayed up and lack the hold. They are trusted, so the hold has not committed.
 A replica in doubt whose log ends in such writes now stands aside. Another voter wins, the writes are dropped, and their clients' nodes propose them again with a fresh stamp.
-If it wins all the same, as when the others hear it and not each other, it adds nothing for the outage, and sends no entry before its first reading.
+If it wins all the same, as when the others hear it and not each other, it adds nothing for the outage, and sends none of them before its first reading.
 No rule of voting or winning has changed. [The proof](../proof/README.md#what-is-left-out) lets any voter run at any time.
 
 **Cost.** If that replica must lead, every hold of the group ends late by the time from its last entry to its restart, though no clock may be wrong. The alternative was to have no leader until the links are mended.
@@ -34,3 +34,7 @@ The cases in which some evidence is left are mended: [C5](bug-C5-a-voter-that-st
 TestNoHoldEndsWhenEveryClockJumpsInAPowerCut and TestNoHoldEndsThatOnlyAPausedLeaderHadWhenItRestarted are expected to fail.
 
 **Checked** by someone who did not write the argument: both tests fail for their stated reasons, and the first argument holds. The second way was wider than it had to be: C7 now covers a hold that any other voter has. Its twin was corrected, and one narrow case was left to try. The fix for that came later.
+
+**Checked** again, by someone who did not write that fix. It changes who runs and what time is added, so it cannot lose a write. But a hold still ended early in four new stories, which are mended:
+[C9](bug-C9-a-hold-that-a-learner-had.md), [C10](bug-C10-late-votes-and-a-lone-hold.md) and [C11](bug-C11-a-hold-that-came-without-a-reading.md).
+The second way is also a little wider than was said. If a minority has the hold, and only the restarted leader among them is heard after a power cut, the hold ends early. It has the same twin.

@@ -37,6 +37,7 @@ import (
 //     no more than any such report allows, however many voters say that they were down for longer.
 //  7. A leader's clocks may have stood still, and its entries then have deadlines without that
 //     time. So a voter takes an entry only once its own report lacks that time too.
+//     It learns of that from the leader's reading or, for a tail, from the sender's report.
 //  8. The report of a voter that was away still has that time, and so has the leader's if its
 //     clock is set right while it is down. So a voter says how much it has given up, until every
 //     member has caught up. By that much its report may lower the result, however many are higher.
@@ -172,6 +173,19 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 	s.followed = m
 	s.loss.observe(m.Reading, own.offset)
 	return true
+}
+
+// FollowTail applies rule 7 to the entries that another voter passes on while there is no leader.
+// Both have stayed up, so this replica's report falls to what rule 6 takes from the sender's.
+func (s *Stopwatch) FollowTail(from cluster.ReplicaID) {
+	own, sender := s.reports[s.self], s.reports[from]
+	if sender == nil || !sender.stayedUp {
+		return
+	}
+	gap := time.Duration(own.At(s.w.Now)-s.allowedBy(sender)) * time.Millisecond
+	if gap > 0 {
+		own.Estimate, own.most = Estimate{offset: own.offset - gap}, own.most-gap
+	}
 }
 
 // Settle says that every member's log reaches settled, and that this replica's ends at last.

@@ -437,3 +437,55 @@ func TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate(t *testing.T) {
 		s.expectValue(s.a, 0, "mine")
 	})
 }
+
+// The paused leader loses its office, and gives the hold to a in a tail. Then the power fails.
+func TestAHoldThatCameInATailDoesNotEndEarly(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		var mends []func()
+		for _, n := range []*node{s.a, s.b, s.c, s.d} {
+			mends = append(mends, s.isolate(n))
+		}
+		hold := s.stopClocks(4*time.Second, true, 0)
+		s.pass(2 * timeout)
+		s.c.crash(false)
+		s.d.crash(false)
+		s.unlink(s.leader, s.b)
+		s.loseRaft(raftpb.MsgPreVote)
+		all(mends...)()
+		s.within(5*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
+		s.moment()
+		s.blackout(nil)
+		s.leader.skew = 0
+		s.heal()
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// Only a knows of the pause. It is elected, and has no reading yet, since its clock is a little slow.
+// After a power cut a stays down, and the paused leader's disk is empty.
+func TestAHoldThatCameBeforeTheLeadersFirstReadingDoesNotEndEarly(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.a.skew, s.a.wasSlow = -timeout/2, true
+		s.pass(6 * timeout)
+		reconnect := all(s.isolate(s.b), s.isolate(s.c), s.isolate(s.d))
+		hold := s.stopClocks(4*time.Second, true, 0)
+		s.pass(timeout / 2)
+		s.leader.skew = 0
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			return from != s.a.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		s.restartTogether(s.leader, s.a)
+		s.moment()
+		reconnect()
+		s.must(s.successor() == s.a, "a is elected")
+		s.pass(timeout / 5)
+		s.blackout(nil)
+		s.net.censor = nil
+		s.leader.wipe()
+		s.start(except(s.nodes, s.a)...)
+		s.successor()
+		s.expect(s.req(s.b, hold.job), outcome.Committed)
+		s.expectValue(s.b, 0, "mine")
+	})
+}
