@@ -15,7 +15,7 @@ Dropping alone would let short pauses pass, or drop entries at every small delay
 
 That was not enough after a power cut. The voters that had been down still counted the pause, and so did the leader if its clock was set right meanwhile. Together they were a majority.
 So a voter's report, and its record on disk, now also say how much it has given up, until every member's log has caught up. The new leader believes a lower report by up to that much, against any majority.
-The amount rests on no wall clock, so a voter whose clock is set back can make holds late by no more than that.
+A voter whose clock is set back can make holds late by no more than that amount. It rests on no wall clock, except [just after a start](bug-C12-a-pause-before-the-first-reading.md).
 
 At first two kinds of voter said nothing of the pause, and a hold ended early all the same. A former leader had forgotten its own reading by the time it heard its successor's; the latest reading is now always kept.
 And a voter whose log was behind took the entries that it caught up on as proof that all had heard of the pause. Now only an entry that was stamped after the pause proves that.

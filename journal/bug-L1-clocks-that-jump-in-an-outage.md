@@ -35,6 +35,6 @@ TestNoHoldEndsWhenEveryClockJumpsInAPowerCut and TestNoHoldEndsThatOnlyAPausedLe
 
 **Checked** by someone who did not write the argument: both tests fail for their stated reasons, and the first argument holds. The second way was wider than it had to be: C7 now covers a hold that any other voter has. Its twin was corrected, and one narrow case was left to try. The fix for that came later.
 
-**Checked** again, by someone who did not write that fix. It changes who runs and what time is added, so it cannot lose a write. But a hold still ended early in four new stories, which are mended:
-[C9](bug-C9-a-hold-that-a-learner-had.md), [C10](bug-C10-late-votes-and-a-lone-hold.md) and [C11](bug-C11-a-hold-that-came-without-a-reading.md).
+**Checked** again, by someone who did not write that fix. It changes who runs and what time is added, so it cannot lose a write. But a hold still ended early in five new stories, which are mended:
+[C9](bug-C9-a-hold-that-a-learner-had.md), [C10](bug-C10-late-votes-and-a-lone-hold.md), [C11](bug-C11-a-hold-that-came-without-a-reading.md) and [C12](bug-C12-a-pause-before-the-first-reading.md).
 The second way is also a little wider than was said. If a minority has the hold, and only the restarted leader among them is heard after a power cut, the hold ends early. It has the same twin.

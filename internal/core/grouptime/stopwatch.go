@@ -59,10 +59,10 @@ type Stopwatch struct {
 	loss     loss
 }
 
-// A loss measures what rule 8 reports. It rests on no wall clock.
+// A loss measures what rule 8 reports. It rests on the wall clock only for the time in which the replica was down.
 type loss struct {
 	saved         int64         // before this start, in milliseconds
-	highest, next time.Duration // of the offsets that leaders' readings have had; next is only of those from since on
+	highest, next time.Duration // of the offsets of leaders' readings, and of the report at the start; next is only of those from since on
 	latest        time.Duration // the offset of the latest reading
 	reading       int64         // that reading
 	since         int64         // the reading that was the latest when Settle last forgot any
@@ -94,6 +94,7 @@ func NewStopwatch(w *world.World, self cluster.ReplicaID, saved disk.Stopwatch) 
 		const rounding = 1 // of the wall clock to whole milliseconds
 		reading := w.Now.Wall - saved.Started - rounding
 		s.Hear(self, message.Stopwatch{Epoch: saved.Epoch, Term: saved.Term, Reading: reading, Slack: saved.Slack, Echo: w.Now.Wall})
+		s.loss.highest = s.reports[self].offset // the first reading that it hears may already lack a pause
 	}
 	return s
 }
@@ -287,13 +288,22 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	s.loss.observe(s.Now(), s.offset)
 }
 
-// lessLost returns reached, less what rule 8 takes off.
+// lessLost returns reached, less what rule 8 takes off. A report counts for nothing if its clock was
+// set back and it has given up more than has passed since the last entry. No pause explains either.
 func (s *Stopwatch) lessLost(reached int64, reports []*report) int64 {
 	least := reached
 	for _, r := range reports {
+		if s.setBack(r.At(s.w.Now), r) && r.lost > reached-s.last.Reading()+s.tolerance() {
+			continue
+		}
 		least = min(least, max(r.At(s.w.Now), reached-r.lost))
 	}
 	return least
+}
+
+// setBack reports whether rule 2 shows that the clock behind reading, which is from r, was set back.
+func (s *Stopwatch) setBack(reading int64, r *report) bool {
+	return reading+r.slack() < s.Now()-2*s.tolerance()
 }
 
 // allowedBy returns the limit that rule 6 takes from r. A small slack is left out, so that holds end a little late and not a little early.
@@ -314,7 +324,7 @@ func (s *Stopwatch) reached(reports []*report, epoch uint64, majority int, limit
 	var all, timely []int64
 	for _, r := range reports {
 		reading := s.countsFor(r, reports, epoch)
-		if reading+r.slack() < s.Now()-2*s.tolerance() {
+		if s.setBack(reading, r) {
 			continue
 		}
 		all = append(all, reading)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -488,4 +489,46 @@ func TestAHoldThatCameBeforeTheLeadersFirstReadingDoesNotEndEarly(t *testing.T) 
 		s.expect(s.req(s.b, hold.job), outcome.Committed)
 		s.expectValue(s.b, 0, "mine")
 	})
+}
+
+// The voter starts during the leader's pause, so the first reading that it hears lacks that time.
+// It alone takes the hold. Then the power fails, and the leader's clock is set right.
+func TestAHoldThatAVoterTookJustAfterItsStartDoesNotEndEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.isolate(s.b)
+		s.a.crash(false)
+		hold := s.stopClocks(4*time.Second, true, 0)
+		s.a.start()
+		s.pass(timeout / 2)
+		s.must(s.a.replica(0).Last == s.leader.replica(0).Last, "a has the hold")
+		s.blackout(nil)
+		s.leader.skew = 0
+		s.heal()
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// The voter sees what it sees in the story above, but no leader was paused: its own clock jumped ahead, and then back.
+func TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow(t *testing.T) {
+	tell(mark.OpenBug(t, "C13", `served .*\[mine `), 3, func(s *stage) { s.jumpAheadAndBack(4 * time.Second) })
+}
+
+// No pause explains jumps that are longer than the power cut.
+func TestAHoldAgesThoughOneClockJumpsFarInTwoOutagesInARow(t *testing.T) {
+	tell(t, 3, func(s *stage) { s.jumpAheadAndBack(time.Minute) })
+}
+
+// jumpAheadAndBack has a's clock jump ahead in a restart, and back in a power cut that outlasts a hold.
+func (s *stage) jumpAheadAndBack(jump time.Duration) {
+	s.a.crash(false)
+	s.a.skew = jump
+	s.a.start()
+	s.pass(timeout)
+	s.expect(s.req(s.b, s.hold(0, key(0, 0), "mine", 3*time.Second)), outcome.Committed)
+	s.blackout(nil)
+	s.a.skew = 0
+	s.pass(4 * time.Second)
+	s.heal()
+	s.expectValue(s.b, 0, "")
 }

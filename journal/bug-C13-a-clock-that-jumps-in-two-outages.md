@@ -1,0 +1,17 @@
+# C13. One clock that jumps in two outages in a row can make holds late
+
+This bug is open. The fix of [C12](bug-C12-a-pause-before-the-first-reading.md) brought it.
+
+**How it showed.** In the simulator, a voter restarts with a clock that has jumped 4 s ahead. Soon afterwards the power fails for 4 s, and that clock is set back. A hold of 3 s is then still there.
+
+**Who found it.** The author of that fix, while looking for its cost.
+
+**Cause.** The voter finds its leader's reading 4 s behind its own report, and says that it has given up that time. It cannot tell whether its clock jumped or the leader's machine was paused.
+After the power cut its report is 4 s low, and is believed by as much as it has given up.
+
+**Limits.** Holds end late, by no more than the outage or either jump. Jumps that are both longer than the outage do no harm. The voter forgets the amount once every member has caught up, which takes a few seconds if all are up.
+
+**Why it is open.** If only that voter and the leader have the last entries, the nodes see just what they see in C12, where the hold must stay.
+Where another follower has them too, as in the test, its report could overrule the low one. But then one clock that jumps ahead could end a hold early after a real pause. That was not built.
+
+**Test.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow is expected to fail.
