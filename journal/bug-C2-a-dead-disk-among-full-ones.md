@@ -40,3 +40,6 @@ The planted bug "a leader keeps its stalled disk" now takes this rule out too. W
 
 **Checked** by someone who did not write the first fix, before the later ones: the simulator's tests fail without the rule, and without its second condition. When every voter is unfit, none runs first, and they run two ticks apart. That is less than a slow write, so votes split until the waits have doubled enough.
 With writes of a quarter of a timeout to six timeouts, all 72 runs ended with the write answered, after 11 to 153 timeouts. That was left as it is.
+
+**Checked** again, by someone who did not write the later fixes. They change only when a voter runs or a leader steps down, which the proof leaves free. They were read for a voter whose patience never ends:
+that takes a rival that raises its term again and again without asking for votes. The random script of [C8](bug-C8-a-grace-period-from-before-the-loss.md)'s last check had slow, stalled and unfit disks too, and every run ended with a leader. The table was not measured again.

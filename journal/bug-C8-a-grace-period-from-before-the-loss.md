@@ -30,3 +30,8 @@ With those changes, twenty patterns of crash loops served wherever they did with
 
 **Checked** again, by someone who wrote neither change. Five breaks were planted, and each failed a story. The two first stories gained a short wait, and still fail without their rules.
 Of 27 patterns of crash loops among five to nine voters, two served only without the fix. They were mended later, as told above. Four served neither with it nor without: there the voters that were needed were up for 10 ms at most.
+
+**Checked** again, by someone who did not write the rule that leaves starts out. The code was read against `win_cold` and `pass_cold_barrier`, and allows no quorum that they forbid. `two_disks` was run.
+A random script paused a candidate or leader at each step of a cold election, let the others commit, and then took one disk or two, among three to seven voters and with moves.
+In over 2,000 runs no write was lost. With the limit of one recent start taken out, it broke an invariant in 5 of 190 runs.
+The model reads "all five answer within the grace period" as: nobody goes on without a voter after that time. A voter that answers in time, and is lost again before anyone is elected, is not covered.

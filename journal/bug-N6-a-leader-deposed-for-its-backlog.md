@@ -52,3 +52,6 @@ In 120 random bursts on narrow lanes, most with a dead leader, every write was d
 
 TestVerdictsArePromptThoughLanesAreFull is as strict as before: its load, lanes, limit and expected failure are the same. It needs the kill, since the leader is no longer deposed,
 and the old leader can now no longer help to commit. On the code before the fix, both forms fail for the same reason.
+
+**Checked** again, for safety alone, by someone who did not write the bypass. Of 4,000 seeds only one used it, so it was forced on for every message that may take it.
+Then 600 fresh seeds, and about 900 random stories of cold elections, lost disks and paused leaders, found no fault.
