@@ -59,7 +59,7 @@ def win_cold(s, c):
 def pass_cold_barrier(s, c, index):
     """Gate.backedByElectors and Gate.backedByOldStarts. Each counts one recent start, by the election's wait or by the leader's.
 
-    The second rule that is marked is no line of code: it names a shortcut that was proposed, and is unsafe.
+    The last two rules that are marked are no lines of code: they name shortcuts that were proposed, and are unsafe.
     """
     matches = lambda r: s.match[c, r] >= index
     backs = lambda r: Or(matches(r), s.seeker_held[c, r] >= index, s.seeker_witnessed[c, r] >= index)
@@ -70,6 +70,8 @@ def pass_cold_barrier(s, c, index):
         enough = True
     if not s.has_rule("a unanimous election does not end the wait for backers"):
         enough = Or(enough, And([s.voted[c, r] for r in s.replicas]))
+    if not s.has_rule("new starts do not inherit the backing of an election"):
+        enough = Or(enough, And([Or(backs(r), s.seeker_witnessed[c, r] == s.won_at[c]) for r in s.replicas]))
     s.require(enough)
     base.pass_cold_barrier(s, c, index)
 

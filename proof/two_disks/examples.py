@@ -106,6 +106,26 @@ def paused_after_a_unanimous_election(without):
     return g, leader_completeness(g.s, paused, leader)
 
 
+@examples.counterexample("new starts do not inherit the backing of an election")
+def two_electors_start_again(without):
+    """All five elect A and witness, and it is paused. An operator lets B, C and E go on. B and C forget that, and back A with D.
+
+    A sees just what it would see if E had crashed after the recount, and B and C had merely restarted.
+    """
+    g = Five(without)
+    g.cut_power()
+    paused = g.elect_witnessed(A, 2, *FIVE)
+    before = g.s
+    for r in B, C, E:
+        g.vouch(r)
+    leader = g.elect_cold(E, 3, B, C, E)
+    g.commit(leader, g.rejoin_cold(leader, holders=(B, C, E)))
+    for r in B, C:
+        g.roll_back(r, before)
+    g.commit(paused, g.rejoin_cold(paused, holders=(A, B, C, D)))
+    return g, leader_completeness(g.s, paused, leader)
+
+
 @examples.tour
 def tour(without):
     """After a power cut two disks are lost. All five elect A, and only three are heard of again until they commit."""

@@ -150,7 +150,7 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt message.Doubt) {
 	s.Hear(from, m)
 	if r := s.reports[from]; r != nil {
-		r.stayedUp, r.lost = doubt.Trusted(), m.Lost
+		r.stayedUp, r.lost = !doubt.Restarted(), m.Lost
 		s.goOnFrom(r, m) // rule 7 may have lowered it
 	}
 }

@@ -35,15 +35,22 @@ type Doubt struct {
 	Nonce   uint64 `json:"nonce,omitempty"`   // names this start
 	Blank   bool   `json:"blank,omitempty"`   // it is known to have lost its past
 	Vouched bool   `json:"vouched,omitempty"` // an operator has said that its disk is current
+
+	// StayedUp marks a replica that was trusted, and has given that up without restarting. It vouches for itself.
+	StayedUp bool `json:"stayed_up,omitempty"`
 }
 
 // Trusted reports whether there is no doubt.
 func (d Doubt) Trusted() bool { return d.Nonce == 0 }
 
+// Restarted reports whether the replica has yet to rejoin for the first time since its process started.
+func (d Doubt) Restarted() bool { return !d.Trusted() && !d.StayedUp }
+
 func (d *Doubt) fields(c *codec) {
 	number(c, &d.Nonce)
 	flag(c, &d.Blank)
 	flag(c, &d.Vouched)
+	flag(c, &d.StayedUp)
 }
 
 // Receiver returns the replica that the message is for.

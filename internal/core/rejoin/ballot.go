@@ -97,6 +97,11 @@ func (b *Ballot) cast(round uint64) func(cluster.ReplicaID) (message.Doubt, bool
 
 func (b *Ballot) warm(members cluster.Members) bool { return Tally(members, b.cast(0)).Warm() }
 
+// Unanimous reports whether every voter has reaffirmed its vote in the last recount.
+func (b *Ballot) Unanimous(members cluster.Members) bool {
+	return Tally(members, b.cast(b.round)).All()
+}
+
 // A voter that refused may be the only one that remembers, so after a refusal no wait excuses it.
 func (b *Ballot) enough(members cluster.Members, round uint64, wait Wait) bool {
 	wait.Over = wait.Over && !b.opposed

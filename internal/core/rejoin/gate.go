@@ -71,6 +71,12 @@ func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Se
 	return g.add(id, doubt)
 }
 
+// IsNew reports whether Knock would take the sender for a new start, and so move the latest barrier.
+func (g *Gate) IsNew(id cluster.ReplicaID, doubt message.Doubt) bool {
+	s := g.find(id)
+	return !doubt.Trusted() && (s == nil || s.Doubt.Nonce != doubt.Nonce)
+}
+
 func (g *Gate) add(id cluster.ReplicaID, doubt message.Doubt) *Seeker {
 	s := &Seeker{Replica: id, Doubt: doubt, Barrier: g.latest, heard: g.w.Now.Running, ripe: world.Never}
 	g.seekers = append(g.seekers, s)

@@ -34,6 +34,20 @@ func (r *Replica) trust(nonce uint64) {
 	}
 }
 
+// shouldGiveUpTrust reports whether this replica's next vote should be cast in doubt. With every voter
+// present and no trusted majority, its trust is of no use. And only a voter in doubt can be a witness.
+func (r *Replica) shouldGiveUpTrust() bool {
+	_, writing := r.writes.oldest()
+	return r.doubt.Trusted() && !writing && r.field != nil && r.field.AllCold(r.standing(), r.electorate())
+}
+
+// giveUpTrust does what a restart and an operator's word would do. The log must be durable, as after a restart.
+func (r *Replica) giveUpTrust() {
+	r.w.Mark("rejoin.trust-given-up")
+	r.nonce, r.witnessed = r.w.Nonce(), message.EntryID{}
+	r.doubt = message.Doubt{Nonce: r.nonce, Vouched: true, StayedUp: true}
+}
+
 // Vouch takes an operator's word that the disk from which the named start began
 // was current. The replica stays in doubt, because it may have witnessed a barrier
 // that it lacks, but a bare majority of such replicas may elect and rejoin.

@@ -26,8 +26,12 @@ func (r *Replica) vote(in *message.Raft) {
 		r.w.Mark("vote.not-repeated")
 		return
 	}
+	giveUp := r.shouldGiveUpTrust()
 	r.step(m)
 	if r.drain(); r.state.Term == m.GetTerm() && uint64(r.state.Vote) == m.GetFrom() {
+		if giveUp {
+			r.giveUpTrust()
+		}
 		r.grant = grant{m.GetTerm(), r.state.Vote, in.Run, r.doubt}
 	}
 }

@@ -23,7 +23,8 @@ func (n *node) noteWitness(g cluster.GroupID, m *message.Raft) {
 
 func (p *process) checkDoubt(r *replica.Report) {
 	n, last := p.n, message.EntryID{Term: r.LastTerm, Index: r.Last}
-	if r.Doubt.Vouched && (!p.vouched || r.Doubt.Blank) {
+	hasWord := p.vouched || r.Doubt.StayedUp // package invariant checks that such a one was trusted
+	if r.Doubt.Vouched && (!hasWord || r.Doubt.Blank) {
 		n.s.fail("vouch", "%v counts as vouched for in group %d, with %+v", n, r.Group, r.Doubt)
 	}
 	if barrier := n.witnessed[r.Group]; r.Trusted && !p.trusted[r.Group] && barrier.After(last) {

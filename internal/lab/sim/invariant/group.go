@@ -73,6 +73,9 @@ func (g *Group) Observe(p Process, r *replica.Report) {
 	last := message.EntryID{Term: r.LastTerm, Index: r.Last}
 	g.newest = newer(g.newest, last)
 	s := g.starts[startKey{p, r.Replica}]
+	if r.Doubt.StayedUp && g.byNonce[r.Doubt.Nonce] == nil {
+		s = g.giveUpTrust(s, r)
+	}
 	if s == nil {
 		s = g.begin(p, r)
 	}

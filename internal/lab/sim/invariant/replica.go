@@ -47,6 +47,14 @@ func (g *Group) begin(p Process, r *replica.Report) *start {
 	return s
 }
 
+// giveUpTrust follows old with a new start, which must be admitted like any other. Its disk is intact, since old was trusted.
+func (g *Group) giveUpTrust(old *start, r *replica.Report) *start {
+	g.require("lost_replica_is_in_doubt", old != nil && old.trusted, "replica %d vouches for itself, and was not trusted", r.Replica)
+	s := g.begin(old.process, r)
+	s.lost, s.beganLost = false, false
+	return s
+}
+
 func (g *Group) historyOf(id cluster.ReplicaID, incarnation uint64) *history {
 	for _, h := range g.histories {
 		if h.id == id && h.incarnation == incarnation {
