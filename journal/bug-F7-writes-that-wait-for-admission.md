@@ -11,6 +11,7 @@ And `bench faults backlog` called its target met, though it judged only the writ
 The benchmark counts the other late writes too, and then says `LATE (known issue F7)`. `--strict` still fails only for writes that were taken.
 
 **What was tried.** With 10,000 at once, real nodes with one core were slower: 80,000 writes took 456 to 537 ms in five runs, against 384 to 435 ms.
+Smaller rounds after an election, [tried for the storm](bug-Storm-resends-swamp-a-hot-group.md), left 7,572 of the 20,000 late in the simulator.
 
 **What is left.** No node can commit a backlog of any size in 400 ms, and a write without `FAILFAST` may have another attempt open, so it cannot be refused.
 In the simulator, with that round trip, one core decides about 21,000 in time. Five real nodes with one core each, on loopback and a busy machine,

@@ -1,6 +1,6 @@
 # P1. In a surge, verdicts come up to 1.4 s after the election
 
-**Open.** It is the brief's main case: a leader fails in mid-sale.
+**Mended for the three surges. Open for nodes that have less than a core each, or are flooded by clients that do not slow down.** It is the brief's main case: a leader fails in mid-sale.
 
 **How it showed.** The audit's plans `surge`, `surge-sale` and `surge-four-cores` offer three times the capacity, and kill or freeze a node.
 At 2cad112 the default Go client had late verdicts in five runs of nine, and tagged connections in three. Each node had its own core, or five shared four.
@@ -13,7 +13,7 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 4. An overloaded queue that has served nothing refuses with `no-leader`. The client then tries the next node at once, up to eight times in 0.9 s.
 5. Slow new leaders are deposed, and each election restarts the client's clock.
 
-**Fix, so far.**
+**Fix.**
 
 - A turn takes in a quota of requests that keeps it near 3 ms, and no longer twice what is in flight. A source that sends little passes those that send much, but never its own earlier requests.
 - Quick turns raise the quota again, so an idle node takes a burst at once.
@@ -23,7 +23,17 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 - A shard applies about 4,096 writes in one `Flush`, and its groups take turns. Forwarded writes count towards the bound on a turn's messages, which admits about 32,000.
 - A gap between readings of the clock counts as running time as far as the process worked in it, up to one election timeout.
 
+**Measured.** [The three plans passed with five seeds each](../results/audit.md), chosen beforehand. The slowest verdict took 193 ms on a tagged connection, 313 ms on an ordinary one, and 395 ms in the Go client.
+
+**What is left.**
+
+- The Go client has little margin: three of those runs had 352 to 395 ms. That was not traced. By its rules it may resend a write up to a timeout after it hears of the election, and a further change of leader still restarts that clock.
+- In the plan `storm`, four nodes share two cores, and are flooded. Other clients' verdicts then took up to 468 ms on tagged connections, and 866 ms on ordinary ones. See [what was tried](bug-Storm-resends-swamp-a-hot-group.md).
+
+**Cost.** A backlog waits in the client, which refuses it: 38 to 67% of the writes in those plans. What the short turns cost at peak throughput was not measured.
+
 **Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestATaggedClientIsToldWhileItsInputWaits, TestARefusalIsNotMarkedBecauseTheInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime, TestABurstOfWritesIsAppliedInSeveralTurns, TestManySmallForwardsFillALane.
 TestVerdictsArePromptInASurge has five processes share two cores, and failed at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
+With the fix it passed eight runs of eight. It keeps its mark: its nodes have under half a core each, and it has not been run on a busy machine since.
 
 **Checked** by someone who did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.

@@ -30,19 +30,34 @@ Nothing is refused that was not before, and a tagged connection never had an ord
 | No window for reads while they are refused | The reads starved the election. |
 | Parked commands fill half of the window | They kept the processors full, and about 20% of new calls were prompt. |
 
-**Measured.** In the plan `storm` (seed 3201, a quiet host), 99% of 339,000 calls a second needed no resend ten seconds after the failover. Before the fix none did.
+**Measured.** In [three runs of `storm`](../results/audit.md), with seeds chosen beforehand, 99, 100 and 61% of the calls needed no resend ten seconds after the failover. Before the fix none did. Three earlier runs had 99, 75 and 99%.
+
+**The plan still does not pass.** In all six runs some verdicts at the failover were late: up to 468 ms on tagged connections, and 866 ms on ordinary ones.
+Each node has half a core, and takes a burst that is meant for two. So the first round after the election has some 20,000 writes and takes 100 to 300 ms, and later ones about 100. An ordinary pipeline needs several ([P6](bug-P6-a-verdict-waits-in-line.md)).
+These were tried against that, and none was kept. [The report](../results/audit/270a9f8-surges.txt) has each run.
+
+| Trial | Slowest verdict of each run, tagged; ordinary | Besides |
+|---|---|---|
+| An overloaded queue always has only half of what it served in flight | 246, 402; 490, 671 ms | Small rounds cost capacity: once the storm did not end. |
+| That, and a quarter of the burst | 221, 399, 331; 313, 526, 538 ms | Once the storm did not end. |
+| Half in flight for two timeouts after an election only | 364, 485, 469; 639, 763, 747 ms | In the simulator, the brief's 20,000 writes were then late. |
+| A parking connection is not read for two timeouts after an election | 330, 303, 410; 904, 950, 1,055 ms | Two runs had further elections. |
+| That, and always half in flight | 226, 161, 248; 758, 500, 694 ms | It would hold up the connection's other groups. |
+| Parking needs one of [W6](bug-W6-large-replies-depose-a-leader.md)'s cores | 358, 483; 970, 955 ms | |
+| That, and always half in flight | 282, 306; 477, 506 ms | Once the storm did not end. |
 
 **What is left.**
 
 - An ordinary connection must be answered in order. A transaction ends the parking, and `FAILFAST` prevents it.
 - A group needs capacity to spare. Without it the parked commands stay, and after 150 timeouts or at 32 MiB they are all executed first. The storm then begins again.
 - A storm of very many connections was not tried. Each may have 32 calls open for a group, and their sum can be too much.
-- Verdicts at the failover itself can still be late, also for other clients: that is [F7](bug-F7-writes-that-wait-for-admission.md)'s backlog.
+- Verdicts at the failover itself are late, as above. The backlog is far beyond [F7](bug-F7-writes-that-wait-for-admission.md)'s limit.
 
 **Cost.** A parked command waits longer than it would have in order: up to 150 timeouts, and then its turn. A connection can hold 32 MiB more, within the hard limit.
 For a group whose calls need over half a timeout, the window is too small for the first ten timeouts. A parked read is refused when its group has no leader, as it would have been.
 
 **Tests.** TestANewWriteIsAnsweredBeforeTheBacklogOfItsConnection fails without the fix. The others in `park_test.go` guard tags, other groups, commands that must not pass, outages and distant groups.
+TestANewWriteIsAnsweredBeforeTheBacklogAlsoAfterFailFast is expected to fail.
 TestAHotGroupRecoversFromAFailoverWhileItsClientsResend is the plan as a test. It keeps its mark, since it fails if the host slows down after the capacity was measured. It is skipped if the group is slow before the fault.
 
 **Checked**, before the fix, by someone who did not write that last test: it failed for no other reason in nine runs on a busy machine, also on two cores and with a watchdog that killed nodes early. The storm showed in all five ordinary runs.

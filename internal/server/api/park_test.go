@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -97,6 +98,23 @@ func TestANewWriteIsAnsweredBeforeTheBacklogOfItsConnection(t *testing.T) {
 		}
 	}
 	c.expect("GET a", fmt.Sprintf("[%d %d]", sent+1, parkedFlood))
+}
+
+// One FAILFAST write ends the parking for good, so the connection is served in order again.
+func TestANewWriteIsAnsweredBeforeTheBacklogAlsoAfterFailFast(t *testing.T) {
+	bug := mark.OpenBug(t, "Storm", "the new write was answered after")
+	r, c := startBehind(t, "INCR a")
+	c.send("REQ "+testID(1)+" FAILFAST SET {a}other 1", "REQ "+testID(2)+" SET {a}new 1")
+	const fresh = parkedFlood + 2
+	r.waitRead(fresh)
+	replies := map[int]string{}
+	for replies[fresh] == "" {
+		c.receiveTagged(replies, r.serve(100))
+	}
+	if len(replies) > parkedFlood/2 {
+		bug.Errorf("the new write was answered after %d others", len(replies)-1)
+	}
+	r.stall("a", false)
 }
 
 func TestParkedCommandsDelayNoOtherGroupAndKeepTheirTags(t *testing.T) {
