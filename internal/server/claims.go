@@ -26,6 +26,7 @@ const claimsFile = "claims"
 type claims struct {
 	mu      sync.Mutex
 	running map[cluster.GroupID]bool // with this node as the source
+	failed  map[cluster.GroupID]bool // those that have ended the replica, and made no successor
 	taken   map[cluster.GroupID]placement.Claim
 	changes uint64 // to taken
 
@@ -63,7 +64,8 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	} else if c.Source != s.self {
 		return none{}, errors.New("the plan is for another node")
 	}
-	if err := s.claims.begin(c.claimCall, s.node.Replica(c.Group)); err != nil {
+	own := s.node.Replica(c.Group)
+	if err := s.claims.begin(c.claimCall, own); err != nil {
 		return none{}, err
 	}
 	defer s.claims.end(c.Group)
@@ -85,6 +87,10 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	}
 	if err != nil {
 		s.log.Warn("the recovery has failed", "group", c.Group, "err", err)
+	}
+	if err != nil && own.Replica != 0 && s.node.Replica(c.Group).Replica == 0 {
+		s.claims.fail(c.Group)
+		err = fmt.Errorf("%w; it still has the group's data, so make room on its disk or mend it, restart it, and try again", err)
 	}
 	return none{}, err
 }
@@ -141,6 +147,7 @@ func (s *server) saveClaims() error {
 // loadClaims takes a file that is damaged for an empty one, as part of a lost disk.
 func (s *server) loadClaims() error {
 	s.claims.running, s.claims.taken = map[cluster.GroupID]bool{}, map[cluster.GroupID]placement.Claim{}
+	s.claims.failed = map[cluster.GroupID]bool{}
 	text, err := s.store.ReadFile(claimsFile)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, store.ErrDamaged):
@@ -166,6 +173,13 @@ func (cs *claims) end(g cluster.GroupID) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	delete(cs.running, g)
+}
+
+// fail notes that the node's replica of g is on disk alone, until the node restarts.
+func (cs *claims) fail(g cluster.GroupID) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.failed[g] = true
 }
 
 // take notes another node's claim, unless the group is taken.
@@ -204,8 +218,8 @@ func (cs *claims) on(own replica.Report) (placement.Claim, bool) {
 	return c, ok && binds(c, own)
 }
 
-func (cs *claims) recovering() []cluster.GroupID {
+func (cs *claims) recoveries() (running, failed []cluster.GroupID) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	return slices.Sorted(maps.Keys(cs.running))
+	return slices.Sorted(maps.Keys(cs.running)), slices.Sorted(maps.Keys(cs.failed))
 }

@@ -150,3 +150,34 @@ func TestARecoveryThatFailsHalfwayDoesNotSayThatNothingWasChanged(t *testing.T) 
 		t.Errorf("the other survivor has taken no claim: %v", err)
 	}
 }
+
+// The source cannot write the new snapshot. Its old one, and its log, are whole.
+func TestAFailedRecoveryDoesNotHideItsSource(t *testing.T) {
+	r := survivors(t)
+	m := ask[*cluster.Map](r, 0, "map", nil)
+	outage := func(nodes ...int) placement.Outage {
+		var reports []placement.Report
+		for _, i := range nodes {
+			reports = append(reports, ask[report](r, i, "report", nil).Report)
+		}
+		return placement.Outages(m, placement.See(m, reports))[0]
+	}
+	plan := r.planFrom(0, 1)
+	plan.Holders = nil
+	snapshots := filepath.Join(r.cfgs[0].Data, "snapshots")
+	r.must(os.Rename(snapshots, snapshots+".away"))
+	if r.tell(0, "recover", plan) == nil {
+		t.Fatal("the recovery has succeeded")
+	}
+	r.must(os.Rename(snapshots+".away", snapshots))
+
+	for _, o := range []placement.Outage{outage(0), outage(0, 1)} {
+		if o.Claimant != plan.Source || len(o.With(placement.Empty)) > 0 || !strings.Contains(o.Advice(m), "restart it, and do not empty it") {
+			t.Errorf("%s. %s", o.Why(m), o.Advice(m))
+		}
+	}
+	r.restartAfter(0, func(string) {})
+	if o := outage(0); o.Remedy != placement.AcceptLoss || o.Source != plan.Source {
+		t.Errorf("after a restart: %s. %s", o.Why(m), o.Advice(m))
+	}
+}

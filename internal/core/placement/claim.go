@@ -28,6 +28,11 @@ func (v View) addRecoveries(report Report) {
 			g.recovering = report.Node
 		}
 	}
+	for _, id := range report.Unloaded {
+		if g := v.groups[id]; g != nil {
+			g.unloaded = report.Node
+		}
+	}
 	for _, id := range report.SetAside {
 		if g := v.groups[id]; g != nil {
 			g.setAside = append(g.setAside, report.Node)
@@ -61,11 +66,16 @@ func (v View) Abandon(node cluster.NodeID) {
 	}
 }
 
-// weighClaims changes o's remedy if a recovery is under way, or may be.
+// weighClaims changes o's remedy if a recovery is under way, or may be, or has failed.
 func (o *Outage) weighClaims(m *cluster.Map, v View) {
 	seen := v.Group(o.Group)
 	if seen.recovering != 0 {
 		o.Remedy, o.Claimant, o.Replaceable = Recovering, seen.recovering, false
+		return
+	}
+	// Its replica was the best, and no report shows how far it had got.
+	if seen.unloaded != 0 && !o.Electing() {
+		o.Remedy, o.Claimant, o.Replaceable = Restart, seen.unloaded, false
 		return
 	}
 	for _, c := range seen.claims {
