@@ -220,14 +220,10 @@ func (s *server) checkHints(ctx context.Context, listed cluster.Node) {
 // the placement group is down, or this node has moved, or has been removed or replaced.
 func (s *server) stayCurrent(ctx context.Context) {
 	for {
+		s.announceMove(ctx)
 		m := s.cached()
-		listed, _ := m.Node(s.self)
-		moved := !sameListing(listed, s.listing())
-		if known, _ := s.node.Map(); moved && known.Placement.Leader == s.self {
-			s.askForNews(ctx, s.listing().Peer) // no peer could reach this node to have it listed
-		}
-		if !s.polled.Swap(false) || moved {
-			s.askForNews(ctx, s.anyPeer(m))
+		if !s.polled.Swap(false) {
+			s.askForNews(ctx, s.somePeers(m, 1)[0])
 		}
 		if !sleep.For(ctx, idleInterval(m)*3/2) {
 			return
@@ -248,15 +244,19 @@ func (s *server) askForNews(ctx context.Context, addr string) {
 	}
 }
 
-func (s *server) anyPeer(m *cluster.Map) string {
+// somePeers returns up to count addresses of other nodes, at random. If it knows of none, it returns this node's.
+func (s *server) somePeers(m *cluster.Map, count int) []string {
 	addrs := slices.Clone(s.cfg.Join)
 	for _, n := range m.Nodes {
 		if n.ID != s.self {
 			addrs = append(addrs, n.Peer)
 		}
 	}
+	slices.Sort(addrs)
+	addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == s.listing().Peer })
 	if len(addrs) == 0 {
-		return s.listing().Peer
+		return []string{s.listing().Peer}
 	}
-	return addrs[rand.N(len(addrs))]
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(count, len(addrs))]
 }
