@@ -62,6 +62,11 @@ func Unreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA)
 }
 
+// NoRoom reports whether err says that the disk is full, or a quota is used up.
+func NoRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // Block is the unit of reading and writing.
 const Block = 4096
 

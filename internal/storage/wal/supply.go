@@ -27,8 +27,10 @@ type supply struct {
 }
 
 type delivery struct {
-	segment openSegment
-	err     error
+	number   uint64
+	capacity int64
+	segment  openSegment
+	err      error
 }
 
 // order starts to make the segment with the given number.
@@ -38,17 +40,20 @@ func (s *supply) order(number uint64, logSize int64) {
 		// Segments are dropped in bursts, so keep enough to grow back to the
 		// budget, and to go on while the snapshot is written that is then due.
 		err := s.shed(max(budget+budget/2-logSize, budget/8))
-		var next openSegment
+		d := delivery{number: number, capacity: capacityFor(logSize, budget), err: err}
 		if err == nil {
-			next, err = s.prepare(number, capacityFor(logSize, budget))
+			d.segment, d.err = s.prepare(number, d.capacity)
 		}
-		s.ready <- delivery{next, err}
+		s.ready <- d
 	})
 }
 
-// take waits for the segment on order.
+// take waits for the segment on order. If the disk had no room for it then, it may have now.
 func (s *supply) take() (openSegment, error) {
 	d := <-s.ready
+	if vfs.NoRoom(d.err) {
+		return s.prepare(d.number, d.capacity)
+	}
 	return d.segment, d.err
 }
 
@@ -93,7 +98,8 @@ func (s *supply) shed(keep int64) error {
 // A free segment that this process has neither read nor written has no size, and is not reused.
 // A bad sector in it would cost the next start the log, and the writer cannot wait for it to be read.
 func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
-	name, open := filepath.Join(s.dir, "next.tmp"), s.fs.Create
+	temporary := filepath.Join(s.dir, "next.tmp")
+	name, open := temporary, s.fs.Create
 	if old, ok := s.pop(0); ok && old.size > 0 {
 		name, open = s.path(old.number), s.fs.Open
 	} else if ok {
@@ -111,7 +117,11 @@ func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
 		}
 	}
 	if err != nil {
-		return openSegment{}, errors.Join(err, file.Close())
+		err = errors.Join(err, file.Close())
+		if name != temporary { // nothing lists it any more; if this fails, the next start finds it
+			s.fs.Remove(name)
+		}
+		return openSegment{}, err
 	}
 	return openSegment{segment{number: number}, capacity, file}, nil
 }
