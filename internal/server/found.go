@@ -99,7 +99,28 @@ func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map
 	if err != nil {
 		return nil, err
 	}
-	return s.handOut(ctx, c, nodes)
+	if slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster == "" }) {
+		return s.handOut(ctx, c, nodes)
+	}
+	return s.confirmFounding(ctx, c, nodes)
+}
+
+// confirmFounding answers an init whose nodes are all members under c. A node is a member before it has written
+// its replicas, so there may still be something to wait for, and to check. But the cluster may also be years old.
+func (s *server) confirmFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+	taken := fmt.Sprintf("%s already belongs to cluster %s, and a cluster is founded only once", nodes[0].Node.Name, c.Map.Cluster)
+	_, advised := s.unfinished.Load(c.Map.Cluster)
+	m, err := s.handOut(ctx, c, nodes)
+	if !advised {
+		s.unfinished.Delete(c.Map.Cluster)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s. If it has been in use, see 'verdict status', and empty no folder. If not: %w", taken, err)
+	case !advised:
+		return nil, fmt.Errorf("%s. That founding is finished, so nothing is left to do; give '--cluster %s' to every node that has --join", taken, m.Cluster)
+	}
+	return m, nil
 }
 
 func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
@@ -120,6 +141,7 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 		if err := cmp.Or(errs...); err != nil && i == 0 && c.Restored != 0 && !begun {
 			return nil, fmt.Errorf("%s may not have written the backup, so empty its folder, start it, and run restore again: %w", stage[0].Node.Name, err)
 		} else if err != nil {
+			s.unfinished.Store(c.Map.Cluster, none{})
 			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes: %w", err)
 		}
 	}
@@ -128,6 +150,7 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 			return nil, err
 		}
 	}
+	s.unfinished.Delete(c.Map.Cluster)
 	return c.Map, nil
 }
 
@@ -178,9 +201,6 @@ func (s *server) charterFor(ctx context.Context, nodes []description, req InitRe
 	}
 	first := members[0]
 	errTaken := fmt.Errorf("%s already belongs to cluster %s, and a cluster is founded only once; to add or bring back a node, start it with --join and --cluster", first.Node.Name, first.Cluster)
-	if len(members) == len(nodes) {
-		return nil, errTaken
-	}
 	c, err := call[*Charter](ctx, s, 5*askTimeout, first.Node.Peer, "charter", nil)
 	if err != nil {
 		return nil, err
@@ -189,6 +209,9 @@ func (s *server) charterFor(ctx context.Context, nodes []description, req InitRe
 		if c == nil || c.Folders[d.Node.Name] == "" || d.Cluster != "" && d.Cluster != first.Cluster {
 			return nil, errTaken
 		}
+	}
+	if len(members) == len(nodes) && len(nodes) != len(c.Folders) {
+		return nil, errTaken
 	}
 	return c, nil
 }

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
 // sendBackup takes a restore of one group to the point where the nodes would write it.
@@ -84,4 +88,47 @@ func TestInitFinishesARestoreThatOneNodeHasLost(t *testing.T) {
 	ask[none](r, 0, "found", r.sendBackup())
 	r.restart(2)
 	r.must(r.init(0))
+}
+
+// The nodes that have lost the backup get the charter through --join, before the operator runs init.
+func TestInitChecksARestoreWhoseNodesAreAllMembers(t *testing.T) {
+	r := newRig(t, 3)
+	c := r.sendBackup()
+	ask[none](r, 0, "found", c)
+	r.restart(1, 2)
+	ask[none](r, 1, "found", c)
+	ask[none](r, 2, "found", c)
+	if err := r.init(0); err == nil || !strings.Contains(err.Error(), "run restore again") || !strings.Contains(err.Error(), "in use") {
+		t.Fatalf("init says %v", err)
+	}
+}
+
+func TestTheInitThatARestoreAsksForSucceedsOnce(t *testing.T) {
+	r := newRig(t, 3)
+	c := r.sendBackup()
+	order := []int{0, 1, 2} // in which the charter is handed out
+	slices.SortFunc(order, func(i, j int) int { return strings.Compare(c.Folders[r.cfgs[i].Name], c.Folders[r.cfgs[j].Name]) })
+	first, last := order[0], order[2]
+
+	// In place of the last node, a stranger passes the check that all is loaded, and then refuses the charter.
+	r.stops[last]()
+	stranger, err := transport.Listen(transport.Config{Listen: r.cfgs[last].Peer, Serve: func(_ context.Context, verb string, _ []byte) ([]byte, error) {
+		if verb == "loaded" {
+			return []byte("{}"), nil
+		}
+		return nil, errors.New("killed")
+	}})
+	r.must(err)
+	err = r.admin(first, "restore-found", c)
+	stranger.Close()
+	if err == nil || !strings.Contains(err.Error(), "run init again") {
+		t.Fatalf("restore says %v", err)
+	}
+	r.start(last)
+	ask[none](r, last, "found", c)
+
+	r.must(r.init(first))
+	if err := r.init(first); err == nil || !strings.Contains(err.Error(), "founding is finished") {
+		t.Fatalf("a further init says %v", err)
+	}
 }

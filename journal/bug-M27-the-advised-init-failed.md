@@ -1,0 +1,15 @@
+# M27. After an interrupted founding, the `init` that was advised failed, and did not check a restore
+
+**How it showed.** Found by a tester, on real processes. A founder was killed during `init` or `restore`, and the command said to run `init` again.
+That said `already belongs to cluster`, whether the cluster was whole or most nodes had lost the backup.
+
+**Cause.** `init` refused at once if all nodes were members. But a node is a member before it has written its replicas, and one that was missed gets the charter through `--join` within 200 ms.
+
+**Fix.** If the nodes are all the founders of one charter, `init` hands that out again, which changes nothing, waits for them, and checks a restore.
+At the node that gave the advice, it then succeeds, once. At any other, or after that node's restart, it still exits with 1, as a second `init` must, but says that the founding is finished and nothing is left to do.
+The advice to restore again comes with a warning not to follow it if the cluster has been in use. The code cannot tell, and the same `init` may meet an old cluster that has lost disks.
+
+**Cost.** None in formats. As before, an `init` that finishes a restore does not say until when IDs get `EXPIRED`.
+
+**Tests.** TestInitChecksARestoreWhoseNodesAreAllMembers and TestTheInitThatARestoreAsksForSucceedsOnce fail without the fix.
+The tester's three cases gave success, "That founding is finished" (asked at another node), and the advice to restore again.
