@@ -9,3 +9,5 @@
 **Cost.** `backup` and `restore` verify too, so a command that is older than the nodes' format now fails with them. `backup` still leaves its file, which a newer command can verify.
 
 **Tests.** TestABackupOfANewerDataFormatIsRefused.
+
+**Tested** by someone who did not write the fix: a build with a higher data format made a backup on real nodes. This release refused it, in `--verify` and at the end of its own `backup`. The newer build verified the file that this left, and an older backup too.

@@ -10,3 +10,5 @@ The first survey is never cut short, since that would call slow nodes down. On v
 **Cost.** In those cases `status` can show an election that has just ended, and a command that moves replicas can be refused for it.
 
 **Tests.** TestASecondSurveyDoesNotOutlastACommandsTimeout, on a simulated clock. It fails without the limit.
+
+**Tested** by someone who did not write the fix: the first case was run twice on real nodes with an election timeout of 4 s, and twice with 10 s. `status` answered in 8.1 to 8.3 s each time.

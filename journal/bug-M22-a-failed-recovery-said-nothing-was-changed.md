@@ -10,3 +10,5 @@ If one node refused the claim of `recover --accept-data-loss`, the error began w
 **Cost.** None, unless a script looks for the old words.
 
 **Tests.** TestARecoveryThatFailsHalfwayDoesNotSayThatNothingWasChanged fails without the fix.
+
+**Tested** by someone who did not write the fix: one of five real nodes got EIO as it took the claim. The error said that the group was not started again, and named that node; three others had given up their logs by then. After that node's restart a second recovery succeeded.

@@ -56,3 +56,6 @@ It accepts a whole replica as well as a blank one, since the copy can now make i
 After those two changes, 5,600 random histories of the store lost nothing and left no intact log blank. They had power cuts, failed reads and writes, and missing snapshots.
 In 2,500 of them a quarter of the writes and syncs of `log/end` failed, some halfway, and another 2,500 allowed zeros as damage. That model is not in the repository.
 On three real nodes, folders of 2cad112 and 480d76c were upgraded after a SIGKILL, and their backups restored. A write that was zeroed in all three logs was read back. No real power cut was tried.
+
+**Tested** by someone who did not write the fix: three real nodes were killed under load 84 times. In 64 of those the last batch of every log was covered with zeros or random bytes, and every write was read back, with no alarm.
+In the other 20 one log lost three or more batches, and its node said so each time. No power cut was tried. The tests that the copy changed were read, and are as strict: the old case of a torn last batch remains, with its copy damaged too.

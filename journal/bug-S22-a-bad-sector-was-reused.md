@@ -12,3 +12,5 @@ That also covers a restart between the fault and the reuse, which forgets which 
 **Cost.** After a start, each free segment that it had skipped is made anew, in the background. Speed was not measured. No format changes.
 
 **Tests.** TestASegmentWithABadSectorIsNotReused. No real bad sector was tried.
+
+**Tested** by someone who did not write the fix: a real node got EIO for every read of one segment, and rejoined. Over the next 200 MB of writes that file was removed and not reused, and a restart of all nodes kept the data. No real bad sector was tried.

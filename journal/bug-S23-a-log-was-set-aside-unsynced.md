@@ -10,3 +10,5 @@ Then the power failed. The replicas stayed blank at every later start, though al
 **Cost.** One more sync in such a start. No format changes.
 
 **Tests.** TestALogThatIsSetAsideIsAsDurableAsItsCopy.
+
+**Tested** by someone who did not write the fix: the change was read, and no fault found. The 208 faulty starts of [S20](bug-S20-an-older-snapshot-voided-its-log.md) ran it after SIGKILLs, but without a power cut they cannot show this bug.

@@ -10,3 +10,5 @@ A log that had once been large restarted with large free segments, and now fille
 **Cost.** After a start, those segments are made anew, as when a log first grows. Speed was not measured. No format changes.
 
 **Tests.** TestNoWriteWaitsForAFreeSegmentToBeRead fails without the fix. S22's test is unchanged, and passes. No real slow disk was tried.
+
+**Tested** by someone who did not write the fix: the change was read, and [S22](bug-S22-a-bad-sector-was-reused.md)'s case passed on real nodes with it. No slow disk was tried, and no wait was measured.

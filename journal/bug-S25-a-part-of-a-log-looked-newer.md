@@ -11,3 +11,5 @@ The replica stayed blank at every later start, though all files could be read.
 **Cost.** If that log never becomes readable and the replica is the source of a lossy recovery, it also lacks the last entries before the unreadable part, whose commit it had not noted. No format changes.
 
 **Tests.** TestALogComesBackThoughItsReadablePartHadALaterTerm fails without the fix. It was not tried on real nodes.
+
+**Tested** by someone who did not write the fix: the change was read. In the 208 faulty starts of [S20](bug-S20-an-older-snapshot-voided-its-log.md), a segment at some node was made unreadable about 200 times, and every group came back whole. An entry that is replaced by one of a lower term was not arranged on real nodes.

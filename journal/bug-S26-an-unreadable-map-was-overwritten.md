@@ -11,3 +11,5 @@ What it saves then is what a live peer has told it, which can still be older tha
 **Cost.** If the file stays unreadable and nothing newer comes, the node has one copy of its record, and warns at each start. No format changes.
 
 **Tests.** TestAMapThatCannotBeReadIsKeptForTheNextStart fails without the fix. No real bad sector was tried.
+
+**Tested** by someone who did not write the fix: after a change of a setting, real nodes started with EIO for `map`, first one alone and then all three. The files were as before, and the next start had the new setting.

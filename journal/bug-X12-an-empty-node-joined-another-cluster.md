@@ -33,3 +33,6 @@ A node at a new address needs the flag if half or more of its `--join` are silen
 TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown was expected to fail, and now passes with only its mark removed. TestAnEmptyNodeDoesNotJoinAStrangerThatHasItsOnlyAddress is expected to fail.
 
 **Checked** by someone who did not write the fix, before there was a flag: the first test fails with the count taken out. The check of `--join` against the map came of a later review, and was added by that reviewer.
+
+**Tested** by someone who did not write the fix: on real nodes, with one of four addresses in `--join` gone to a stranger, an empty node waited if its peers were down, or if it had `--cluster`.
+But when all three started on empty folders without the flag, all joined the stranger, in 2 of 2 runs, since nodes that have no cluster were not counted. The one changed test lost only its mark, and is as strict.
