@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -100,5 +101,23 @@ func TestAnIdleNodeDatesNoIDAheadOfAGroupWhoseTimeRunsSlow(t *testing.T) {
 		s.within(7*timeout, "the write is answered", write.answered)
 		s.expect(write, outcome.Committed)
 		s.pass(jump) // the clocks catch up, so that the final checks' IDs are good
+	})
+}
+
+// The leader stays in office through the pause, so the group's last entry is over a minute old.
+func TestFateCallsNoIDAheadAfterTheWholeGroupWasPaused(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.commit(s.a)
+		var wakes []func()
+		for _, n := range s.nodes {
+			wakes = append(wakes, n.pause())
+		}
+		s.pass(62 * time.Second)
+		for _, wake := range wakes {
+			wake()
+		}
+		question := s.fate(s.a, newCall(s.incr(0), history.FailFast, s.group.term))
+		s.within(2*timeout, "the question is answered", question.answered)
+		s.must(question.Outcome.Status != outcome.Ahead, "an ID that is dated now is not ahead")
 	})
 }
