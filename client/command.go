@@ -165,7 +165,11 @@ func (c *Command) ttl(d time.Duration) *Command {
 	if d == 0 {
 		return c
 	}
-	return c.word("PX").number((d + time.Millisecond - 1).Milliseconds())
+	ms := d.Milliseconds()
+	if d%time.Millisecond > 0 {
+		ms++
+	}
+	return c.word("PX").number(ms)
 }
 
 // check returns why c cannot be sent. The node enforces the other limits.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"time"
 
@@ -114,7 +115,7 @@ func decodeItems(items []Item, head resp.Token, r *resp.Reply, versioned bool) [
 	case versioned:
 		it := decodeItem(r.Next())
 		it.Version = uint64(r.Next().N)
-		it.TTL = time.Duration(max(r.Next().N, 0)) * time.Millisecond
+		it.TTL = time.Duration(min(max(r.Next().N, 0), math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
 		return append(items, it)
 	}
 	for range head.N {

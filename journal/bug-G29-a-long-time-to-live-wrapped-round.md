@@ -1,0 +1,13 @@
+# G29. The Go client's time to live wrapped round above 292 years
+
+**How it showed.** After `SET k v EX 9999999999`, a common way to say "for ever", `GetV` and `verdict get --json` gave a negative time to live. `EX 18446744084` gave 10 s. And `Set` with the longest `Duration` was refused.
+
+**Who found it.** A tester, on real processes.
+
+**Cause.** Two sums overflowed: milliseconds to a `Duration`, and the rounding up of a `Duration`.
+
+**Fix.** A longer time is reported as the longest `Duration`. The rounding divides first.
+
+**Cost.** None.
+
+**Test.** TestTheLongestTimesToLiveDoNotWrapRound fails without the fix.
