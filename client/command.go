@@ -106,7 +106,8 @@ func Present(key string) Condition { return Condition{key, "PRESENT", ""} }
 // Equal holds if key has value.
 func Equal(key, value string) Condition { return Condition{key, "EQ", value} }
 
-// Version holds if key has not been written since [Client.GetV] gave v.
+// Version holds if key has not been written since [Client.GetV] gave v. An absent key has no
+// version of its own, so 0 means [Absent], and holds again once the key has been made and deleted.
 func Version(key string, v uint64) Condition {
 	return Condition{key, "VERSION", strconv.FormatUint(v, 10)}
 }

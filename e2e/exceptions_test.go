@@ -79,3 +79,15 @@ func TestOneIDIsAppliedOnceAcrossGroups(t *testing.T) {
 		marked.Error("one ID was applied in two groups")
 	}
 }
+
+func TestTheVersionOfAnAbsentKeyFailsOnceItHasBeenWritten(t *testing.T) {
+	t.Parallel()
+	marked := mark.OpenBug(t, "G30", "the test still holds")
+	conn := dial(t, startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1}).Addrs()[0])
+	version := conn.served("GETV", "seat").([]any)[1]
+	conn.commit(newID(), "SET", "seat", "ann")
+	conn.commit(newID(), "DEL", "seat")
+	if resultOf(conn.commit(newID(), "TXN", "IF", "seat", "VERSION", version, "THEN", "SET", "seat", "bob")) != int64(0) {
+		marked.Error("the test still holds")
+	}
+}
