@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -236,10 +237,31 @@ func TestScanAndSize(t *testing.T) {
 
 	c.expect("READONLY", "OK")
 	c.expect("DBSIZE", fmt.Sprint(len(own)))
-	check("", own)
+	check("", all)
 	r.editMap(func(m *cluster.Map) { m.Groups[0].Leader, m.Groups[2].Leader = 2, 2 })
 	c.expect("DBSIZE", "0")
-	check("", nil)
+	check("", all) // a client that was told of this master may know of no other
+}
+
+// A stock cluster client keeps the list of masters that it was first given, and adds up their answers.
+func TestTheSizesOfTheMastersThatAClientKnowsAddUp(t *testing.T) {
+	marked := mark.OpenBug(t, "A23", "counts 0 of its")
+	r := start(marked)
+	c := r.dial()
+	for i := range 20 {
+		c.expect(fmt.Sprintf("SET k%d v", i), "OK")
+	}
+	c.expect("READONLY", "OK")
+	c.send("DBSIZE")
+	before := c.receive()
+	r.editMap(func(m *cluster.Map) {
+		m.Nodes = append(slices.Clone(m.Nodes), cluster.Node{ID: 3, Addr: "127.0.0.1:7003", Peer: "127.0.0.1:8003"})
+		m.Groups[0].Leader, m.Groups[2].Leader = 3, 3
+	})
+	c.send("DBSIZE")
+	if after := c.receive(); after != before {
+		marked.Errorf("the node counts %s of its %s keys, once a node that led nothing leads their groups", after, before)
+	}
 }
 
 func TestMatch(t *testing.T) {

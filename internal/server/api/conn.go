@@ -57,7 +57,7 @@ type conn struct {
 	tagged   bool
 	lastTag  int64
 	told     *cluster.Map // as of the last push
-	ownShare bool         // SCAN and DBSIZE cover only what this node is master of
+	ownShare bool         // DBSIZE covers only what this node is master of
 	tx       *transaction // nil unless there has been a WATCH or a MULTI
 
 	minusZero bool // the client reads [resp.MinusZero]

@@ -13,12 +13,13 @@ import (
 
 // SCAN and DBSIZE cover the whole cluster, so that no client misses a key
 // unawares. A cluster client asks every master and would get each key that
-// many times, unless it says what it is: see clusterMode.
+// many times. SCAN allows that. A sum does not, so DBSIZE counts only the node's
+// share if the client says what it is: see clusterMode.
 
 // maxScanCount bounds one step of a scan, whatever COUNT asks for.
 const maxScanCount = 1000
 
-// covered lists the groups that the connection's SCAN and DBSIZE cover.
+// covered lists the groups that the connection's DBSIZE covers.
 func (c *conn) covered() (groups []cluster.GroupID) {
 	m := c.clusterMap()
 	for g := range m.Groups {
@@ -96,24 +97,11 @@ func scan(c *conn, args [][]byte) error {
 	if within >= 1<<48 {
 		return errCursor
 	}
-	left := c.covered()
-	for len(left) > 0 && left[0] < from {
-		left = left[1:]
-	}
-	if len(left) == 0 {
-		c.reply(func(dst []byte) []byte { return appendScan(dst, 0, nil) })
-		return nil
-	}
-	if left[0] != from {
-		within = 0
-	}
-	if len(left) > 1 {
-		s.after = uint64(left[1])
-	}
+	s.after = (uint64(from) + 1) % s.groups
 	k := c.newCall(int(s.count)*command.MaxKey, s.form)
 	k.buf, k.reserve = command.NewScan(k.buf, within, s.count), int(s.count)*command.MaxKey+len(s.pattern)
 	r := k.request()
-	r.Kind, r.Group, r.Query = request.Read, left[0], k.buf
+	r.Kind, r.Group, r.Query = request.Read, from, k.buf
 	c.startAlone(k)
 	return nil
 }
