@@ -2,6 +2,10 @@ package e2e
 
 import (
 	"errors"
+	"net"
+	"os"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,5 +55,25 @@ func goRedisTransactions(t *testing.T, addr string, clustered bool) {
 		same(t, errors.Is(err, redis.TxFailedErr), true)
 		must(t, sell(func() {}))
 		same(t, c.Get(ctx, key+"n").Val(), "2")
+	}
+}
+
+// A watch dies with its connection. A library that reconnects unnoticed then runs the transaction without it.
+func TestTheGuidesSettingsLoseNoWatchUnnoticed(t *testing.T) {
+	t.Parallel()
+	needNodeModules(t, "e2e/testdata/node")
+	guide, err := os.ReadFile("../docs/gateways.md")
+	must(t, err)
+	_, port, _ := net.SplitHostPort(startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1}).Addrs()[0])
+	for _, library := range []string{"ioredis", "node-redis"} {
+		row := regexp.MustCompile(`(?m)^\| ` + library + ` \|.*$`).FindString(string(guide))
+		var settings []string
+		for _, m := range regexp.MustCompile("`(\\w+: [^`]+)`").FindAllStringSubmatch(row, -1) {
+			settings = append(settings, m[1])
+		}
+		owner := output(t, "", "node", "testdata/node/lost-watch.mjs", library, strings.Join(settings, ","), port, newID().String())
+		if owner != "bob\n" {
+			t.Errorf("with %s and %q, bob's seat went to %s", library, settings, owner)
+		}
 	}
 }
