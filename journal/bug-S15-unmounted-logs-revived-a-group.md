@@ -22,3 +22,4 @@ TestAReplicaThatWasGivenUpIsBlankInALogThatComesBack and TestGivingUpOtherLogsNe
 
 **Tested** by someone who did not write the fix: on five real nodes the old group stayed down when four had lacked their logs, their snapshots or both, and when the logs were at first unreadable on their return.
 It was revived, in 3 of 3 runs, when the volumes were mounted while the four still ran, before the recovery: the token's file went into the real log. A read was then stale, and an acknowledged write was lost.
+That is [S36](bug-S36-a-log-that-was-mounted-late.md), and is mended.

@@ -4,9 +4,12 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -18,6 +21,8 @@ import (
 // A small file beside the log's folder names a random token for each such group. The log that was
 // in use has an empty file named for that token. A start on a log without it makes the group's
 // replica blank, and only then adds the file. So each log is affected once, and the one in use never.
+//
+// A run's token gets its file at the start. Later the folder may be another, if a volume is mounted over it.
 
 const (
 	givenUpFile = "given-up"
@@ -26,7 +31,7 @@ const (
 
 type givenUp struct {
 	mu      sync.Mutex
-	token   string // of this run, once the log has its file
+	token   string // of this run
 	tokens  map[cluster.GroupID]string
 	changes uint64 // to tokens
 
@@ -59,15 +64,14 @@ func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
 
 func (s *Store) addGivenUp(g cluster.GroupID) error {
 	u := &s.givenUp
+	names, err := s.opts.FS.List(s.logDir())
+	if err != nil {
+		return err
+	} else if !slices.Contains(names, tokenPrefix+u.token) {
+		return fmt.Errorf("%s has been mounted or replaced since the node started", s.logDir())
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.token == "" {
-		token := rand.Text()
-		if err := s.addToken(token); err != nil {
-			return err
-		}
-		u.token = token
-	}
 	u.tokens[g] = u.token
 	u.changes++
 	return nil
@@ -128,4 +132,22 @@ func (r *recovery) addUnheardTokens() error {
 		added[token] = true
 	}
 	return nil
+}
+
+// addOwnToken gives this run a token, and removes the files of those that no group has.
+func (r *recovery) addOwnToken() error {
+	names, err := r.opts.FS.List(r.logDir())
+	if err != nil {
+		return err
+	}
+	used := slices.Collect(maps.Values(r.givenUp.tokens))
+	for _, name := range names {
+		if token, ok := strings.CutPrefix(name, tokenPrefix); ok && !slices.Contains(used, token) {
+			if err := r.opts.FS.Remove(filepath.Join(r.logDir(), name)); err != nil {
+				return err
+			}
+		}
+	}
+	r.givenUp.token = rand.Text()
+	return r.addToken(r.givenUp.token)
 }

@@ -68,3 +68,24 @@ func TestGivingUpOtherLogsNeverHarmsThePresentOne(t *testing.T) {
 		expect(t, reopen(t, crash.image), state, "1/9 1 1 1")
 	}
 }
+
+// The volume is mounted while the store runs on the folder beneath it.
+func TestALogThatIsMountedLateDoesNotPassForThePresentOne(t *testing.T) {
+	volume, s, _ := planted(t)
+	must(t, s.Close())
+	mem := mountLog(t, volume, crashfs.New())
+	s, _ = open(t, mem)
+	for _, path := range files(mem, "log", "") {
+		must(t, mem.Remove(path))
+	}
+	if s.GiveUpOtherLogs(7) != nil {
+		return // the recovery is refused
+	}
+	for _, path := range files(mem, "log", "") {
+		_, err := volume.Create(path)
+		must(t, err)
+	}
+	if r := reopen(t, mountLog(t, mem, volume))[0]; !r.State.Blank {
+		t.Errorf("it was given up, yet is %s", summary(r))
+	}
+}

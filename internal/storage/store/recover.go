@@ -87,6 +87,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	}
 	err = r.addUnheardTokens()
 	if err == nil {
+		err = r.addOwnToken()
+	}
+	if err == nil {
 		err = r.removeUnused()
 	}
 	if err == nil {
