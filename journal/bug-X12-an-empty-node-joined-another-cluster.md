@@ -12,7 +12,7 @@ And `serve --cluster` takes the random name that every cluster already had. An e
 It governs only joining. A founding ignores it and a member only warns, since a restore makes a new name, and a stale flag must not keep that cluster down.
 
 Without the flag, the node also shows its `--join` to the member that it applies at. That admits it only if most of those addresses have answered for the cluster or are in its map, or if the map lists the node's name at the node's address.
-Nodes that have no cluster are not counted. A stranger does not list the silent addresses of our cluster, so it no longer gets the node by being the only one to answer.
+Only the node's own address is left out of that count. A stranger does not list the silent addresses of our cluster, so it no longer gets the node by being the only one to answer.
 
 **What stays open.** Without `--cluster`, the node joins a stranger that has most of its `--join`, such as its only address. So it does if the stranger has one of them, and lists the node's name and address too.
 
@@ -27,7 +27,7 @@ The flag cannot protect a node that waits for `init`, nor one that another clust
 TLS with an authority for each cluster prevents all of it. The other cluster loses no write, since it admits the node only beside a majority of logs.
 
 **Cost.** A flag, which must be changed after a restore. One more call for each application. If silent addresses could change the choice, the first application waits up to four seconds for them.
-A node at a new address needs the flag if half or more of its `--join` are silent and not in the map: removed nodes, or other names for nodes that are down. It says so. An application has one more field.
+A node at a new address needs the flag if half or more of its `--join` are silent and not in the map: removed nodes, or other names for nodes that are down. So do new nodes that list mostly each other. It says so. An application has one more field.
 
 **Tests.** TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn, TestAnEmptyNodeJoinsOnlyTheClusterThatItIsGiven and TestAnEmptyNodeJoinsThroughTheOneAddressThatAnswers.
 TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown was expected to fail, and now passes with only its mark removed. TestAnEmptyNodeDoesNotJoinAStrangerThatHasItsOnlyAddress is expected to fail.
@@ -36,3 +36,4 @@ TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown was expected to fail
 
 **Tested** by someone who did not write the fix: on real nodes, with one of four addresses in `--join` gone to a stranger, an empty node waited if its peers were down, or if it had `--cluster`.
 But when all three started on empty folders without the flag, all joined the stranger, in 2 of 2 runs, since nodes that have no cluster were not counted. The one changed test lost only its mark, and is as strict.
+That tester's fix is in: such nodes now count, and TestAnEmptyNodeDoesNotJoinAStrangerBesideOtherEmptyNodes fails without it.

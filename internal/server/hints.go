@@ -18,17 +18,17 @@ type hintClusters struct {
 	addrs []string
 
 	mu      sync.Mutex
-	empty   map[string]bool   // by address: its last answer was that it has no cluster
+	own     map[string]bool   // by address: it has led to this very node
 	named   map[string]string // by address; empty if it has no cluster, or has never answered
 	unasked int               // addresses whose first question has not ended
 }
 
 func newHintClusters(addrs []string) *hintClusters {
-	return &hintClusters{addrs: addrs, empty: map[string]bool{}, named: map[string]string{}, unasked: len(addrs)}
+	return &hintClusters{addrs: addrs, own: map[string]bool{}, named: map[string]string{}, unasked: len(addrs)}
 }
 
 // note records the end of a question. An address that falls silent keeps its last answer.
-func (h *hintClusters) note(addr, cluster string, answered bool) {
+func (h *hintClusters) note(addr, cluster string, answered, own bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	_, asked := h.named[addr]
@@ -36,7 +36,7 @@ func (h *hintClusters) note(addr, cluster string, answered bool) {
 		h.unasked--
 	}
 	if answered || !asked {
-		h.named[addr], h.empty[addr] = cluster, answered && cluster == ""
+		h.named[addr], h.own[addr] = cluster, own
 	}
 }
 
@@ -63,10 +63,11 @@ func (h *hintClusters) check(cluster string) error {
 	return errHintsDisagree
 }
 
-// hintEvidence is what an applicant without --cluster shows of its --join. It leaves out the nodes that have no cluster.
+// hintEvidence is what an applicant without --cluster shows of its --join. It leaves out its own address.
+// Other nodes that have no cluster count, since they may be of its own, and have started on empty folders too.
 type hintEvidence struct {
 	Members int      `json:"members"` // the addresses that have named the cluster
-	Others  []string `json:"others"`  // those that are silent, or have named another
+	Others  []string `json:"others"`  // those that are silent, or have named another or none
 }
 
 func (h *hintClusters) evidence(name string) *hintEvidence {
@@ -76,7 +77,7 @@ func (h *hintClusters) evidence(name string) *hintEvidence {
 	for _, addr := range h.addrs {
 		if h.named[addr] == name {
 			e.Members++
-		} else if !h.empty[addr] {
+		} else if !h.own[addr] {
 			e.Others = append(e.Others, addr)
 		}
 	}
@@ -101,7 +102,7 @@ func (app application) meantFor(m *cluster.Map) bool {
 // askIfOurs applies at addr, if that is in --cluster, or else in the cluster that most of --join are in.
 func (s *server) askIfOurs(ctx context.Context, addr string, hints *hintClusters) (admission, error) {
 	d, err := call[description](ctx, s, askTimeout, addr, "describe", nil)
-	hints.note(addr, d.Cluster, err == nil)
+	hints.note(addr, d.Cluster, err == nil, err == nil && d.Node.Peer == s.listing().Peer)
 	if err != nil {
 		return admission{}, err
 	} else if d.Cluster == "" {

@@ -189,3 +189,20 @@ func TestAnEmptyNodeDoesNotJoinAStrangerThatHasItsOnlyAddress(t *testing.T) {
 		open.Error("it has joined the stranger's cluster")
 	}
 }
+
+// The node has no --cluster, and the others of its cluster have started on empty folders too.
+func TestAnEmptyNodeDoesNotJoinAStrangerBesideOtherEmptyNodes(t *testing.T) {
+	ours, theirs := emptyBesideAStranger(t)
+	for i := range 2 {
+		ours.stops[i]()
+		ours.cfgs[i].Data, ours.cfgs[i].Join = t.TempDir(), nil
+		ours.start(i)
+		ours.until(func() bool {
+			_, why := ours.readyz(i)
+			return strings.Contains(why, "no cluster")
+		})
+	}
+	if ours.joinThrough(theirs.cfgs[0].Peer, ours.cfgs[0].Peer, ours.cfgs[1].Peer) != "" {
+		t.Error("it has joined the stranger's cluster")
+	}
+}
