@@ -11,6 +11,8 @@ const (
 
 	// callCost is charged for a call itself, which bounds their number too.
 	callCost = 512
+	// verdictRoom is what a reply's buffer has for each request's verdict, besides its response.
+	verdictRoom = callCost / 4
 	// tableCost is what a call leaves in its connection's tables and lists, which do not shrink by themselves.
 	tableCost = 128
 	// minGuess and maxGuess bound the room that a read reserves for each value.

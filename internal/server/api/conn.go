@@ -373,7 +373,7 @@ func (c *conn) emit(k *call) {
 	}
 	c.mu.work(size)
 	if size > smallRoom || len(dst) > copyStep {
-		dst = grow(dst, size+len(k.reqs)*callCost/4) // at once, since growing by steps would leave a quarter unused
+		dst = grow(dst, size+len(k.reqs)*verdictRoom) // at once, since growing by steps would leave a quarter unused
 	}
 	c.out.large = c.out.large || c.mu.hasCore
 	if k.tag != 0 {

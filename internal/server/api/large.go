@@ -100,7 +100,7 @@ func (c *conn) roomToShow(k *call) int {
 		}
 	}
 	size = min(size, command.MaxReply)
-	switch more := size - k.cost; {
+	switch more := size + len(k.reqs)*verdictRoom - k.cost; {
 	case more <= smallAnswer:
 		return size
 	case size > largeReply && k.kind() == request.Fate:

@@ -1,0 +1,13 @@
+# A24. A large reply to `FATE` took more room than it had asked for
+
+**How it showed.** On a busy machine, TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded failed in 9 of some 270 runs of its case `FATE`: connections held up to 34 MiB under a hard limit of 32.
+
+**Who found it.** A developer, in a run of the tests.
+
+**Cause.** A reply asked for room for its responses, but its buffer also had 128 bytes for each verdict. Connections that were granted room at the same moment each took that much more.
+
+**Fix.** It asks for both.
+
+**Cost.** None.
+
+**Test.** The same test, unchanged, passed 600 times of 600 under the same load. Without the fix it fails only now and then.
