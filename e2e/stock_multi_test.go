@@ -77,3 +77,12 @@ func TestTheGuidesSettingsLoseNoWatchUnnoticed(t *testing.T) {
 		}
 	}
 }
+
+// Any other error in a verdict of committed means that nothing was changed, and the guide says to try again.
+func TestTheGuideDoesNotAdviseRunningACommittedTransactionAgain(t *testing.T) {
+	guide, err := os.ReadFile("../docs/gateways.md")
+	must(t, err)
+	if !regexp.MustCompile("(?m)^\\| `committed`.*`COMMITTED`.*Do not run it again").Match(guide) {
+		t.Error("the guide's table of answers has no row for the error COMMITTED")
+	}
+}

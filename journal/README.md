@@ -78,6 +78,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G29. The Go client's time to live wrapped round above 292 years](bug-G29-a-long-time-to-live-wrapped-round.md)
 - [G30. `Version` holds for a key that was absent, was written, and is absent again](bug-G30-the-version-of-an-absent-key.md) **open**
 - [G31. With the guide's settings, a lost connection between `WATCH` and `EXEC` sold a seat twice](bug-G31-a-watch-lost-in-a-reconnect.md)
+- [G32. The guide advised running a transaction again whose reply was lost](bug-G32-the-guide-advised-a-second-run.md)
 - [L1. Holds end early if the voters' clocks jump ahead while they are down](bug-L1-clocks-that-jump-in-an-outage.md) **open**
 - [L2. An empty node beside an old copy can lose a write while a third voter is away](bug-L2-an-empty-node-beside-an-old-copy.md) **open**
 - [L3. Old members that return after a lossy recovery can revive the old group](bug-L3-old-members-after-a-lossy-recovery.md) **open**
