@@ -10,6 +10,10 @@ Open, and outside [the fault model](../docs/fault-model.md#outside-the-model).
 Another node or a client may remember a later position, but need not be there to say so. The node could only refuse after every restart, until an operator vouches for its disk.
 That breaks the promise that a group whose voters are all back serves again, for every restart of a single node, and still saves no write. A group that was *reduced* to one voter does wait like that, since its owner chose more.
 
+**Could the copy be noticed?** One that was made file by file could, by its inode numbers or birth times; a snapshot that is rolled back could not. See [L2](bug-L2-an-empty-node-beside-an-old-copy.md).
+But a folder that has been moved to another machine looks the same, and this node has no peer to say which it is. It would have to refuse after every move, until an operator vouched for it.
+That would warn of some old copies, and save no write. It was not built.
+
 **What to do.** Found a cluster with three replicas or five. To go back on purpose, use `backup` and `restore`, which deny no lost write.
 
 **Tests.** TestTheOnlyReplicaServesNothingFromAnOldCopy is expected to fail.

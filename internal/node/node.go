@@ -24,6 +24,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/store"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
 
 // Defaults for the Config fields of the same names.
@@ -121,6 +122,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	l := &n.loop
 	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{peers: tr, parts: map[destination][][]byte{}}, started: time.Now()}
 	l.neighbours, l.quota, l.poller = newNeighbours(n), newQuota(cores), sleep.NewPoller()
+	l.now.Boot, l.now.Uptime = uptime.Boot(), uptime.Millis()
 	l.readClocks()
 	for _, ids := range groups {
 		l.shards = append(l.shards, newShard(n, l.now, ids))

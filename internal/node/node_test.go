@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/store"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
+	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
 
 // startNodes runs a cluster in this process. The first `replicas` nodes hold its one data group.
@@ -123,5 +124,17 @@ func TestAQuestionThatNobodyWaitsForIsWithdrawn(t *testing.T) {
 	got := n.loop.inbox.mail[0].requests
 	if len(got) != 3 || got[1].Kind != request.Withdraw || got[1].Source != got[0].Source || got[2].Source == got[0].Source {
 		t.Errorf("of the %d requests submitted, none withdraws the question alone", len(got))
+	}
+}
+
+func TestEveryTurnKnowsTheMachinesBootAndTheTimeSince(t *testing.T) {
+	nodes, stop := startNodes(t, 1, 1)
+	increment(t, nodes[0])
+	before := uptime.Millis()
+	increment(t, nodes[0])
+	stop[0]()
+	now := nodes[0].loop.shards[0].world.Now
+	if now.Boot != uptime.Boot() || now.Uptime < before || now.Uptime > uptime.Millis() {
+		t.Errorf("the last turn had boot %d and uptime %d, want %d and at least %d", now.Boot, now.Uptime, uptime.Boot(), before)
 	}
 }

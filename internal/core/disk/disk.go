@@ -88,6 +88,9 @@ type Stopwatch struct {
 	Started     int64  // in Unix milliseconds
 	Slack       int64  // the most by which it started earlier
 	Lost        int64  // how much later it has been put, which a member that is behind may not know
+
+	Boot   uint64 // of the machine, or 0 if it is unknown
+	Uptime int64  // the same moment as Started, in milliseconds since that boot
 }
 
 // SnapshotMeta says which state a snapshot holds.

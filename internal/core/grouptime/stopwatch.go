@@ -43,6 +43,10 @@ import (
 //     member has caught up. By that much its report may lower the result, however many are higher.
 //  9. If that leader restarts before anyone else has its entries, no report knows of the pause.
 //     So a leader that is known to have brought such writes into its term leaves out rule 3.
+//  10. A wall clock may jump ahead while its voter is down. If the machine has stayed up,
+//     the voter counts that time by the machine's time since boot instead.
+//  11. That clock stands still with the others, so it lacks the pause of rule 9. So a restarted
+//     leader that has it, and brings writes that may not have committed, counts as having stayed up.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
@@ -57,6 +61,7 @@ type Stopwatch struct {
 	reports  map[cluster.ReplicaID]*report // this replica's too
 	followed message.Stopwatch             // the leader's latest reading that this replica's report has gone on from
 	loss     loss
+	measured bool // this replica's report rests on no wall clock
 }
 
 // A loss measures what rule 8 reports. It rests on the wall clock only for the time in which the replica was down.
@@ -91,8 +96,11 @@ func (r *report) slack() int64 { return max(r.most-r.offset, 0).Milliseconds() }
 func NewStopwatch(w *world.World, self cluster.ReplicaID, saved disk.Stopwatch) *Stopwatch {
 	s := &Stopwatch{w: w, self: self, reports: map[cluster.ReplicaID]*report{self: {}}, loss: loss{saved: saved.Lost}}
 	if saved.Epoch != 0 {
-		const rounding = 1 // of the wall clock to whole milliseconds
+		const rounding = 1 // of the clocks to whole milliseconds
 		reading := w.Now.Wall - saved.Started - rounding
+		if saved.Boot != 0 && saved.Boot == w.Now.Boot {
+			reading, s.measured = w.Now.Uptime-saved.Uptime-rounding, true
+		}
 		s.Hear(self, message.Stopwatch{Epoch: saved.Epoch, Term: saved.Term, Reading: reading, Slack: saved.Slack, Echo: w.Now.Wall})
 		s.loss.highest = s.reports[self].offset // the first reading that it hears may already lack a pause
 	}
@@ -171,7 +179,7 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 	if !s.goOnFrom(own, m) {
 		return false
 	}
-	s.followed = m
+	s.followed, s.measured = m, true
 	s.loss.observe(m.Reading, own.offset)
 	return true
 }
@@ -239,8 +247,19 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 	if own.Reading <= 0 {
 		return disk.Stopwatch{}
 	}
-	return disk.Stopwatch{Epoch: own.Epoch, Term: own.Term, Started: s.w.Now.Wall - own.Reading, Slack: own.Slack, Lost: own.Lost}
+	now := s.w.Now
+	saved := disk.Stopwatch{Epoch: own.Epoch, Term: own.Term, Started: now.Wall - own.Reading, Slack: own.Slack, Lost: own.Lost}
+	if now.Boot != 0 && s.measured {
+		saved.Boot, saved.Uptime = now.Boot, now.Uptime-own.Reading
+	}
+	return saved
 }
+
+// MeasuredOutage reports whether this replica has restarted, and its report is still the one that rule 10 gave it.
+func (s *Stopwatch) MeasuredOutage() bool { return s.measured && s.led == 0 && s.followed.Reading == 0 }
+
+// CountAsStayedUp applies rule 11 to the next call of Resume.
+func (s *Stopwatch) CountAsStayedUp() { s.reports[s.self].stayedUp = true }
 
 // Resumed reports whether Resume has been called for term.
 func (s *Stopwatch) Resumed(term uint64) bool { return s.led == term }
@@ -283,7 +302,7 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	if epoch == 0 || disputed && agreeing < members.Majority() {
 		epoch++
 	}
-	s.led, s.skew = term, s.w.Now.Wall-s.Now()
+	s.led, s.skew, s.measured = term, s.w.Now.Wall-s.Now(), true
 	s.reports[s.self] = &report{epoch: epoch, term: term, Estimate: Estimate{offset: s.offset}, most: s.offset}
 	s.loss.observe(s.Now(), s.offset)
 }

@@ -198,3 +198,44 @@ func TestAReadingFromAnEarlierTermIsIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTimeSinceBootMeasuresAnOutageOnlyOnTheSameBoot(t *testing.T) {
+	const reading = 1_000_000
+	for name, c := range map[string]struct {
+		before, after uint64 // the boots
+		wall, uptime  int64  // what each clock gains
+		want          int64
+	}{
+		"an ordinary restart":           {7, 7, 500, 500, 500},
+		"a wall clock that jumps ahead": {7, 7, 9000, 500, 500},
+		"a wall clock that is set back": {7, 7, -9000, 500, 500},
+		"another boot, or machine":      {7, 8, 9000, 500, 9000},
+		"a record without a boot":       {0, 7, 9000, 500, 9000},
+		"a system that cannot tell":     {0, 0, 9000, 0, 9000},
+	} {
+		w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
+		w.Now = world.Now{Wall: 5_000_000, Uptime: 3000, Boot: c.before}
+		s := NewStopwatch(w, 1, disk.Stopwatch{})
+		s.Follow(message.Stopwatch{Epoch: 4, Term: 7, Reading: reading, Echo: w.Now.Wall})
+		saved := s.Save()
+		w.Now = world.Now{Wall: w.Now.Wall + c.wall, Uptime: w.Now.Uptime + c.uptime, Boot: c.after}
+		const rounding = 1
+		if got := NewStopwatch(w, 1, saved).Report().Reading - reading + rounding; got != c.want {
+			t.Errorf("%s: counted %d ms, want %d", name, got, c.want)
+		}
+	}
+}
+
+// Otherwise one clock that was set back in a power cut could hide that outage, after a further restart.
+func TestAReportFromTheWallClockDoesNotPassForMeasuredAfterARestart(t *testing.T) {
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}}
+	w.Now = world.Now{Wall: 5_000_000, Uptime: 3000, Boot: 8}
+	s := NewStopwatch(w, 1, disk.Stopwatch{Epoch: 4, Term: 7, Started: 1000, Boot: 7})
+	if s.MeasuredOutage() || NewStopwatch(w, 1, s.Save()).MeasuredOutage() {
+		t.Error("an outage across two boots counts as measured")
+	}
+	s.Follow(message.Stopwatch{Epoch: 4, Term: 7, Reading: 5_000_000, Echo: w.Now.Wall})
+	if !NewStopwatch(w, 1, s.Save()).MeasuredOutage() {
+		t.Error("an outage does not count as measured, though a leader was heard on this boot")
+	}
+}

@@ -162,6 +162,7 @@ func (s *stage) stopClocks(pause time.Duration, wall bool, name any) (hold *call
 	s.leader.process.started += pause
 	if wall {
 		s.leader.skew, s.leader.wasSlow = s.leader.skew-pause, true
+		s.leader.booted += pause
 	}
 	s.group.stamp = stamp{} // the stopwatch loses time here; the next entry that commits is the measure
 	mend()

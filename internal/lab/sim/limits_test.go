@@ -25,7 +25,7 @@ func TestNoHoldEndsWhenEveryClockJumpsInAPowerCut(t *testing.T) {
 	})
 }
 
-// The hold is on the leader's disk alone, and its clock is set right while it restarts.
+// The hold is on the leader's disk alone, and its clock is set right while its machine restarts.
 // The harmless twin is TestAHoldThatOnlyItsLeaderStillHasAgesThroughAnOutage.
 func TestNoHoldEndsThatOnlyAPausedLeaderHadWhenItRestarted(t *testing.T) {
 	tell(mark.OpenBug(t, "L1", `stopwatch, .* gains [34]\.\d+s on the true time`), 3, func(s *stage) {

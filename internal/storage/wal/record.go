@@ -49,12 +49,13 @@ const (
 	flagAside
 	flagFloorHold
 	flagLost // of the stopwatch
+	flagBoot // likewise
 )
 
 // maxSize returns a size that r's encoding does not exceed.
 func (r *record) maxSize() int {
 	s := &r.head.State
-	return (22+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
+	return (24+3*len(r.run.Entries)+3*len(s.Incarnations)+2*len(s.Acked))*binary.MaxVarintLen64 + r.run.dataSize()
 }
 
 func (r *record) appendTo(b []byte) []byte {
@@ -87,6 +88,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if s.Stopwatch.Lost != 0 {
 		flags |= flagLost
 	}
+	if s.Stopwatch.Boot != 0 {
+		flags |= flagBoot
+	}
 	b = appendUvarints(b, uint64(r.group), flags, uint64(s.Replica), s.Term, uint64(s.Vote), s.Commit,
 		r.head.Snapshot, r.run.First, r.run.PrevTerm, uint64(len(r.run.Entries)))
 	for _, e := range r.run.Entries {
@@ -110,6 +114,9 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if flags&flagLost != 0 {
 		b = binary.AppendVarint(b, s.Stopwatch.Lost)
+	}
+	if flags&flagBoot != 0 {
+		b = binary.AppendVarint(appendUvarints(b, s.Stopwatch.Boot), s.Stopwatch.Uptime)
 	}
 	return b
 }
@@ -192,6 +199,9 @@ func (d *decoder) record(covered Covered) (r record) {
 	}
 	if flags&flagLost != 0 {
 		r.head.State.Stopwatch.Lost = d.varint()
+	}
+	if flags&flagBoot != 0 {
+		r.head.State.Stopwatch.Boot, r.head.State.Stopwatch.Uptime = d.uvarint(), d.varint()
 	}
 	return r
 }
