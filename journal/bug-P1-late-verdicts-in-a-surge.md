@@ -30,7 +30,9 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 - The Go client has little margin: three of those runs had 352 to 395 ms. That was not traced. By its rules it may resend a write up to a timeout after it hears of the election, and a further change of leader still restarts that clock.
 - In the plan `storm`, four nodes share two cores, and are flooded. Other clients' verdicts then took up to 468 ms on tagged connections, and 866 ms on ordinary ones. See [what was tried](bug-Storm-resends-swamp-a-hot-group.md).
 
-**Cost.** A backlog waits in the client, which refuses it: 38 to 67% of the writes in those plans. What the short turns cost at peak throughput was not measured.
+**Cost.** A backlog waits in the client, which refuses it: 38 to 67% of the writes in those plans.
+Five nodes on eight cores, in a closed loop of 20,000 calls, served 539, 703 and 601 thousand a second before a751d0d, and 598, 572 and 707 at aa68c4d, which has other fixes too.
+That is within the noise. But the tail was longer: a write's p99 was 48, 45 and 56 ms before, and 55, 69 and 99 after; the slowest took 84 ms before, and 406 after. That was not traced.
 
 **Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestATaggedClientIsToldWhileItsInputWaits, TestARefusalIsNotMarkedBecauseTheInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime, TestABurstOfWritesIsAppliedInSeveralTurns, TestManySmallForwardsFillALane.
 TestVerdictsArePromptInASurge has five processes share two cores, and failed at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
