@@ -28,7 +28,7 @@ A report that came from the wall clock is stored without the boot, until a leade
 A note in a file of its own was weighed first. It would have to be rewritten whenever the wall clock is set, and a crash or a copy could then pair it with records from the other side of that step.
 In the record, the two clocks are always of one moment. That holds for an old copy too, and for any number of restarts in a row.
 
-**Cost.** About 16 bytes in each record, under a new flag of version 5 of the log, and one system call in each turn. The effect on speed was not measured.
+**Cost.** About 16 bytes in each record, under a new flag, for which the log has version 6, and one system call in each turn. The effect on speed was not measured.
 If most machines are paused so that their time since boot stands still, and their processes restart, holds now end late by that pause, even once the wall clocks are set right. From inside, that is a jump.
 A pause of such a leader's machine alone does the same.
 
