@@ -12,12 +12,17 @@ The other absent writes are proposed again, in order.
 
 To answer `IDAHEAD` for every such write that is absent would be simpler, but untrue of one that was only lost. For half a minute after a recovery, every new ID is that far ahead.
 
+The first form of this fix used the node's wall clock while it had no estimate. The simulator (seed 1021) then found an ordinary ID answered `IDAHEAD` at a node whose clock was a minute slow.
+Now a write that was sent without an estimate is judged once group time is known, less the time that it has waited.
+
 **Siblings.** A write also leaves no outcome if it gets `EXPIRED` or `IDREUSED`. Neither can turn into an execution: the floor and the fence never fall, and a record is forgotten only below the floor.
 A sequence stops at a part that is ahead. Within one term a leader takes each serial once. Refusals in the log are recorded. This was checked by reading.
 
-**Cost.** After an election, a node that holds such a write needs one more round trip before it forwards anything to that group. No format changes.
+**Cost.** After an election, a node that holds such a write, or has yet to hear of group time, needs one more round trip before it forwards anything to that group. No format changes.
 
-**Limits.** The rule relies on the origin's estimate not being over 30 s too high, or on its wall clock if it has none.
+**Limits.** The rule relies on the origin's estimate not being over 30 s too high.
 A write that is 30 to 60 s ahead and was lost gets `IDAHEAD` if a later write of the same node committed in that term through another node. It is then not executed, as that answer says.
 
-**Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
+**Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix, and another with its first form. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
+
+**A changed test.** TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes now gives its origin an estimate of group time, so that it still forwards in a new term. Its checks are the same.

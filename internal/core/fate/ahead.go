@@ -1,8 +1,8 @@
 package fate
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -12,15 +12,30 @@ import (
 // So if a term ends with such a write undecided, the origin first asks about all that it has sent.
 // A leader takes a stream in order: a write that is absent, though a later one has committed, was ahead.
 
-// mayBeAhead reports whether a leader might find id too far ahead. It allows
-// for as large an error in the estimate of group time as mint does.
-func (v *view) mayBeAhead(id outcome.ID) bool {
-	now := cmp.Or(v.time.At(v.w.Now), v.w.Now.Wall) - max(v.excess, 0)
-	return id.Time() > now+outcome.MaxLead.Milliseconds()/2
+// mayBeAhead reports whether a leader might have found id too far ahead, so long ago. It needs an
+// estimate of group time, and allows for as large an error in that as mint does.
+func (v *view) mayBeAhead(id outcome.ID, ago time.Duration) bool {
+	then := v.time.At(v.w.Now) - max(v.excess, 0) - ago.Milliseconds()
+	return id.Time() > then+outcome.MaxLead.Milliseconds()/2
+}
+
+// noteSent must be called for each write that is forwarded. This node's own clock says nothing of group time.
+func (ws *writes) noteSent(p *proposal) {
+	p.absent = false
+	if ws.view.time.At(ws.w.Now) == 0 {
+		p.sentUndated = true
+	} else if ws.view.mayBeAhead(p.req.ID, 0) {
+		p.mayBeAhead = true
+	}
 }
 
 // mayHavePassed reports whether p is to be proposed again, though it may have passed through the log.
-func (p proposal) mayHavePassed() bool { return p.req != nil && p.mayBeAhead && !p.once() }
+func (ws *writes) mayHavePassed(p proposal) bool {
+	if p.req == nil || p.once() {
+		return false
+	}
+	return p.mayBeAhead || p.sentUndated && (ws.view.time.At(ws.w.Now) == 0 || ws.view.mayBeAhead(p.req.ID, ws.w.Since(p.arrived)))
+}
 
 // unaccounted reports whether p has been sent, and it is not known what became of that attempt.
 func (p proposal) unaccounted() bool { return p.req != nil && p.everSent && !p.absent }
@@ -48,8 +63,13 @@ func (ws *writes) inquire() {
 		ws.sendQuestion()
 		return
 	}
+	if ws.first < ws.lastCommitted && ws.view.time.At(ws.w.Now) == 0 {
+		ws.view.refresh()
+		return
+	}
+	// The later write may also have committed through another node, so only an ID that was far ahead counts.
 	for serial := ws.first; serial < ws.lastCommitted; serial++ {
-		if p := ws.at(serial); p != nil && p.mayHavePassed() {
+		if p := ws.at(serial); p != nil && ws.mayHavePassed(*p) {
 			ws.w.Mark("write.was-ahead")
 			ws.decide(p, outcome.Outcome{Status: outcome.Ahead}, nil, false)
 		}

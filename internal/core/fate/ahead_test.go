@@ -3,6 +3,7 @@ package fate
 import (
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/grouptime"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
@@ -42,11 +43,15 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 		logged         int  // so many writes have passed through the log in term 2
 		secondAnswered bool // in term 2
 		failFast       bool // the second
+		elsewhere      bool // the second has committed in term 2 through another node
+		undated        bool // the origin hears of group time only in term 3, and its own clock is a minute slow
 		want           outcome.Status
 	}{
 		"both passed":               {lead: 60_020, logged: 2, want: outcome.Ahead},
 		"only one answer was lost":  {lead: 60_020, logged: 2, secondAnswered: true, want: outcome.Ahead},
 		"the second is FAILFAST":    {lead: 60_020, logged: 2, failFast: true, want: outcome.Ahead},
+		"both passed, undated":      {lead: 60_020, logged: 2, undated: true, want: outcome.Ahead},
+		"lost, undated":             {lead: 10, elsewhere: true, undated: true, want: outcome.Committed},
 		"only the first passed":     {lead: 60_020, logged: 1, want: outcome.Committed},
 		"nearly ahead, and lost":    {lead: 59_990, want: outcome.Committed},
 		"nearly ahead, and applied": {lead: 59_990, logged: 2, want: outcome.Committed},
@@ -54,6 +59,11 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
 			defer state.Close()
+			u.view.time.Observe(1, u.w.Now, 0)
+			estimate := u.view.time
+			if c.undated {
+				u.view.time, u.w.Now.Wall = grouptime.Estimate{}, -60_000
+			}
 			var reqs []*request.Request
 			for _, lead := range []int64{c.lead, 0} {
 				set := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k")})
@@ -69,6 +79,9 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 					u.writes.answers(&message.Answers{Stream: u.writes.stream, Term: 2, List: []message.Answer{{Serial: 2, Outcome: o}}})
 				}
 			}
+			if c.elsewhere {
+				state.Apply(reqs[1].ID, reqs[1].Write, 0)
+			}
 
 			state.Begin(3, 9, kv.Stamp{Time: 1000})
 			leader := &successor{Network: u.w.Network, state: state, index: 9}
@@ -77,11 +90,15 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 			for u.Flush(); len(leader.answers) > 0; u.Flush() {
 				u.writes.answers(leader.answers[0])
 				leader.answers = leader.answers[1:]
+				if u.Flush(); len(leader.answers) == 0 {
+					u.view.time = estimate
+				}
 			}
 
 			first, second := reqs[0].Outcome, reqs[1].Outcome
+			overtaken := first.Position.Index > second.Position.Index
 			_, executed := state.Lookup(reqs[0].ID, 0)
-			if first.Status != c.want || executed != (c.want == outcome.Committed) || second.Status != outcome.Committed || first.Position.Index > second.Position.Index {
+			if first.Status != c.want || executed != (c.want == outcome.Committed) || second.Status != outcome.Committed || overtaken && !c.elsewhere {
 				t.Errorf("the first got %+v, and the second %+v", first, second)
 			}
 			if !u.writes.idle() || u.writes.inFlight != 0 {

@@ -22,7 +22,7 @@ func (ws *writes) flush() {
 	if ws.term != ws.view.Term || ws.route != ws.view.route() {
 		if ws.term != ws.view.Term {
 			ws.term, ws.receipted, ws.retries = ws.view.Term, 0, 0
-			ws.inquiring = slices.ContainsFunc(ws.queue, proposal.mayHavePassed)
+			ws.inquiring = slices.ContainsFunc(ws.queue, ws.mayHavePassed)
 		}
 		ws.route, ws.heldSince = ws.view.route(), 0
 		ws.rewind()
@@ -57,7 +57,7 @@ func (ws *writes) flush() {
 		}
 		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room})
 		p.sent, p.everSent = true, true
-		p.absent, p.mayBeAhead = false, p.mayBeAhead || ws.view.mayBeAhead(p.req.ID)
+		ws.noteSent(p)
 		ws.charge(p, p.size())
 		if size += p.size(); size >= maxMessage {
 			ws.sendForward()

@@ -31,6 +31,7 @@ func TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes(t *testing.T) {
 	} {
 		for _, isSequence := range []bool{true, false} {
 			u := newUnheard(2, 3)
+			u.view.time.Observe(1, u.w.Now, 0) // or it would ask before it forwards again
 			incr := command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("k"), N: 1})
 			req := &request.Request{Kind: request.Write, Write: incr, Owner: u, ResponseRoom: 256}
 			if isSequence {

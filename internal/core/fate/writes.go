@@ -89,8 +89,9 @@ type proposal struct {
 
 	everSent bool // in any term, and along any route
 
-	mayBeAhead bool // its ID, when it was sent
-	absent     bool // an inquiry has found that its term closed without an outcome for it
+	mayBeAhead  bool // its ID, when it was sent
+	sentUndated bool // it was sent before this node had heard of group time
+	absent      bool // an inquiry has found that its term closed without an outcome for it
 
 	// withheld marks a write that was fenced to a term not yet begun. It is only
 	// ever asked about, so that an answer cannot cross with the write itself.
