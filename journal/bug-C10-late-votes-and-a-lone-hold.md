@@ -11,4 +11,6 @@ Their votes were delayed for one and a half election timeouts. It won, and the h
 
 **Cost.** It also remembers if that majority then restarts. It then runs later than it would have, by at least half a timeout, and holds end late by the time for which it was down itself. No format changes.
 
-**Test.** TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate fails without the fix. Nobody else has checked the fix.
+**Test.** TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate fails without the fix.
+
+**Tested** by someone who did not write the fix: the change and its test were only read, and no way round it was found. Late votes were not played on real processes.

@@ -16,6 +16,9 @@ So a new leader now ignores a report that is behind its own last entry, if the v
 **Cost.** That report rests on its wall clock, so one wrong clock can now make holds late in a narrow case: [C13](bug-C13-a-clock-that-jumps-in-two-outages.md). The fix stays, since a hold that ends early is worse. No format changes.
 The report that is ignored could be the only one that knows of a real pause. That takes an earlier pause that some member has not yet caught up with, and that voter's clock set back too.
 
-**Test.** TestAHoldThatAVoterTookJustAfterItsStartDoesNotEndEarly fails without the fix, and TestAHoldAgesThoughOneClockJumpsFarInTwoOutagesInARow without its second part. Nobody else has checked the fix.
+**Test.** TestAHoldThatAVoterTookJustAfterItsStartDoesNotEndEarly fails without the fix, and TestAHoldAgesThoughOneClockJumpsFarInTwoOutagesInARow without its second part.
 
 **Not shown.** A voter that starts from an empty disk has no report to measure from, so the same may happen to it. In the one story that was tried, the leader lost its office before that voter had the hold.
+
+**Tested** by someone who did not write the fix: the story was played on real processes, built to read their clocks through an offset. The hold of 3 s ended after about 0.5 s in 4 of 4 runs before the fix, and lasted its full time in 4 of 4 after.
+The case of an empty disk is real, though: with this fix alone, the hold ended after 0.3 s in 3 of 3 runs, and the simulator shows it too.

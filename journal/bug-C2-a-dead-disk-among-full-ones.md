@@ -43,3 +43,6 @@ With writes of a quarter of a timeout to six timeouts, all 72 runs ended with th
 
 **Checked** again, by someone who did not write the later fixes. They change only when a voter runs or a leader steps down, which the proof leaves free. They were read for a voter whose patience never ends:
 that takes a rival that raises its term again and again without asking for votes. The random script of [C8](bug-C8-a-grace-period-from-before-the-loss.md)'s last check had slow, stalled and unfit disks too, and every run ended with a leader. The table was not measured again.
+
+**Tested** by someone who did not write the fix: on five real processes whose disks were all nearly full, the leader's was frozen six times, and the leader was killed three times. Each took one election, and no write waited over 0.4 s.
+Slow disks were not tried. The two tests only lost their marks as expected to fail; the planted bug now takes out two rules, so it no longer shows that the first alone is missed.

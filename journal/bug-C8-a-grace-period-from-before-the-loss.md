@@ -35,3 +35,6 @@ Of 27 patterns of crash loops among five to nine voters, two served only without
 A random script paused a candidate or leader at each step of a cold election, let the others commit, and then took one disk or two, among three to seven voters and with moves.
 In over 2,000 runs no write was lost. With the limit of one recent start taken out, it broke an invariant in 5 of 190 runs.
 The model reads "all five answer within the grace period" as: nobody goes on without a voter after that time. A voter that answers in time, and is lost again before anyone is elected, is not covered.
+
+**Tested** by someone who did not write the fix: on real processes, with one of nine voters down and two restarting together every 1.5 s, the group committed 5.1 s after a cold start in 3 of 3 runs.
+244 overlapping kills, crash loops, pauses, cuts and lost disks among five voters lost no write. The changed tests were read, and are as strict as before; the proof was not run.

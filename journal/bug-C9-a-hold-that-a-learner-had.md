@@ -11,4 +11,6 @@ The learner counted as such a holder, but a new leader uses only the voters' rep
 
 **Cost.** That of L1's fix, in one more case. No format changes.
 
-**Test.** TestAHoldThatOnlyAPausedLeaderAndALearnerHadDoesNotEndEarly fails without the fix. Nobody else has checked the fix.
+**Test.** TestAHoldThatOnlyAPausedLeaderAndALearnerHadDoesNotEndEarly fails without the fix.
+
+**Tested** by someone who did not write the fix: the story was played on real processes, built to read their clocks through an offset. The hold of 3 s ended within 0.8 s in 3 of 4 runs before the fix, and lasted its full time in 4 of 4 after.

@@ -62,3 +62,6 @@ The time since boot was checked only by its author. Three real processes ran a b
 Without the fix a hold of 60 s lost each shift, and was gone after the last. With it the hold stayed within 30 ms of its true time. In a time namespace it did too, and when the offset changed the wall clock decided.
 With a time since boot in the simulator, which some power cuts reset, 1,500 seeds passed. No seed failed among 700 of the variant with wrong clocks, or 500 of that with long storms.
 No real reboot, suspension or step of a machine's clock was tried.
+
+**Tested** by someone who did not write the fix: on real processes, built to read their clocks through an offset, a leader woke from a pause of 4 s, wrote a hold that nobody else got, and restarted. The hold was written again in the next term and lasted its full time, in 4 of 4 runs.
+That was before outages were timed by the time since boot. The case in which that leader must lead again was only read.

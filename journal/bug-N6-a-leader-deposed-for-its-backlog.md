@@ -55,3 +55,6 @@ and the old leader can now no longer help to commit. On the code before the fix,
 
 **Checked** again, for safety alone, by someone who did not write the bypass. Of 4,000 seeds only one used it, so it was forced on for every message that may take it.
 Then 600 fresh seeds, and about 900 random stories of cold elections, lost disks and paused leaders, found no fault.
+
+**Tested** by someone who did not write the fix: on real processes, 25 MB were written at once over lanes of 8 Mbit/s, with a retention period of 10 s. Without the hold on the floor 96 of 250 writes got `EXPIRED`, and with it none did, in one run each.
+Leaders were still suspected and replaced for their backlog: in 5 of 8 runs with lanes of 8 Mbit/s loaded to about their limit or beyond, and in 3 of 3 with one large write over 0.4 Mbit/s. The machine was busy, and the cause was not traced.

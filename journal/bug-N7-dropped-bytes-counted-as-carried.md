@@ -14,3 +14,5 @@ A lane that stands still now shows a queue, so it no longer lowers the best spee
 
 **Tests.** TestBytesThatNeverArriveDoNotCountAsDelivered and TestALaneThatStandsStillDoesNotLowerWhatIsExpectedOfLanes fail without the fix.
 The needless election itself was only argued, and not run on real processes.
+
+**Tested** by someone who did not write the fix: the change was only read, and no fault was found. A run on real processes with narrow links, kills and cuts lost no write, but did not single out the needless election.

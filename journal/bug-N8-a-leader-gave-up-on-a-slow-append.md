@@ -13,3 +13,6 @@ What enters a lane later counts only if that voter's log has come further meanwh
 
 **Tests.** TestALeaderWaitsForAnAppendThatIsStillInItsLanes and TestASuccessorWaitsForAnAppendThatIsStillInItsLane fail without the fix.
 TestALeaderWhoseAppendsAreLostGivesUpThoughItsLanesAreBusy shows that the wait ends. It was not run on real processes. A queue in a relay or in the network cannot be seen, and is not waited for.
+
+**Tested** by someone who did not write the fix: on real processes, one write of 800 kB had to cross lanes of 0.4 Mbit/s, which takes 17 s. Before the fix a leader gave up its stuck log, and the write had no answer in 70 s; with it no leader gave up, in three runs.
+But leaders were still [suspected and replaced](bug-N6-a-leader-deposed-for-its-backlog.md), so the answer took 51 s, 54 s, and once over 70 s.

@@ -12,3 +12,6 @@ What is left is an ordinary append for a later index. If the entries were lost a
 **Cost.** In that last case the follower gets its entries a round trip later, or after the next heartbeat. A system call for each append that would repeat such entries. No format changed.
 
 **Test.** TestEntriesInALaneAreNotSentAgainToAFollowerThatWasBehind fails without the fix. It was not run on real processes. A follower may still fetch from a peer entries that are on their way to it.
+
+**Tested** by someone who did not write the fix: on real processes, writes of 100 to 400 kB came about as fast as lanes of 8 Mbit/s carried them, and all committed. The copies did not show with the fix or without it, unless the leader changed, so this does not confirm the fix.
+After three elections a write at a follower still waited 15 s. The code was read for lost, refused and overtaken appends, and no way was found to leave a follower without its entries.

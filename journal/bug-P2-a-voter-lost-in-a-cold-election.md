@@ -47,3 +47,6 @@ No way was found to lose a write, or to keep a witness in doubt: it follows no l
 The random script of [C8](bug-C8-a-grace-period-from-before-the-loss.md)'s last check ran with these fixes. Voters gave up their trust over 3,000 times, and no write was lost. Nor was one in 4,000 fresh seeds.
 The simulator's wider rule for vouching still catches a replica in doubt that vouches for itself, which is now a planted bug. Nothing was run on real processes.
 One more cost was found by reading: until it has rejoined, such a voter confirms no read, and neither gives nor takes a tail.
+
+**Tested** by someone who did not write the fix: on real processes, three of five voters restarted, and one that had stayed up was frozen or killed at the election. The verdict took 5 s in 4 of 4 runs before the later fixes, and at most 0.04 s in 96 of 98 after.
+The other two took 5 s, as did 5 of 5 in which one start reached that voter late: that is the fall-back above, and needs no further restart. Ten runs with a lost voter and one more restart were prompt, but so were five before the fix.
