@@ -40,7 +40,7 @@ func (v *view) learn(g cluster.Group) {
 	}
 	if g.Term > v.Term && g.Leader != 0 {
 		v.Term, v.Leader, v.via = g.Term, g.Leader, 0
-		v.elected = v.w.Now.Running
+		v.elected, v.detourUntil = v.w.Now.Running, 0
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 
 	overtakenPerByte = 8 // so many bytes that enter the lane before a held forward raise its limit by one
 
+	retriesPerRelay = 4 // on a detour; the first two may have gone to the leader itself
+
 	overhead = 64 // bytes charged for a proposal besides its write
 )
 
@@ -177,7 +179,9 @@ func (ws *writes) tick() {
 	ws.endConsultation()
 	if ws.overdue(ws.waited()) {
 		ws.w.Mark("write.overdue")
-		ws.retries++
+		if ws.retries++; ws.retries%retriesPerRelay == 0 {
+			ws.view.spurnRelay()
+		}
 		ws.rewind()
 	}
 }

@@ -28,9 +28,12 @@ type outflow struct {
 
 	queued bool // some bytes have waited since the sample before
 	full   bool // and the lane carries as much as can be expected
+
+	still time.Duration // for so long it has carried none of them, while the neighbour was not silent
+	stuck bool          // that is too long
 }
 
-// sampleLane brings p's outflow up to date, if that is due. It has p told if the lane is full.
+// sampleLane brings p's outflow up to date, if that is due. It has p told if the lane is full or stuck.
 func (m *Monitor) sampleLane(p *peer) {
 	o := &p.outflow
 	passed := m.elapsed - o.sampled
@@ -54,6 +57,14 @@ func (m *Monitor) sampleLane(p *peer) {
 	m.bestRate = max(m.bestRate, o.rate)
 	if o.full = o.queued && rate > 0 && !m.narrow(o, rate); o.full {
 		p.data.excuse(m.now + m.ceiling/2)
+		p.pingNow = true
+	}
+
+	if o.still += passed; !o.queued || rate > 0 || p.silent {
+		o.still = 0
+	}
+	if o.stuck = o.still >= stuckAfter+stuckTrips*p.least.value(); o.stuck {
+		p.data.stuckUntil = m.now + m.ceiling/2
 		p.pingNow = true
 	}
 }

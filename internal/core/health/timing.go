@@ -40,6 +40,11 @@ const (
 	rateWindow       = 100 * time.Millisecond
 	bestRateHalfLife = 2 * time.Second
 
+	// A lane is stuck once it has stood still for so long, and so many round trips. That is more
+	// than TCP needs to resend a segment, and less than the transport needs to dial afresh.
+	stuckAfter = 300 * time.Millisecond
+	stuckTrips = 4
+
 	// Once a suspicion has ended, the neighbour is avoided for a while.
 	minProbation = time.Second
 	maxProbation = 8 * time.Second

@@ -42,7 +42,7 @@ func samples() (messages []Message) {
 		&ChunksWait{1},
 		&ChunkAck{1, 2, 3, true, true},
 		&Probe{},
-		&Ping{Data, 2, []cluster.NodeID{3}, 4, true},
+		&Ping{Data, 2, []cluster.NodeID{3}, 4, true, true},
 		&Pong{Data, 2, 3},
 		&MembersRequest{1, 7},
 		&MembersReply{MembersRequest{1, 7}, members, 7, 3},

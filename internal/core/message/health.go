@@ -16,6 +16,7 @@ type Ping struct {
 	Suspects     []cluster.NodeID // on the control lane: the nodes that the sender would not have as leaders
 	LossPermille uint16           // the share of its segments to the receiver that it has lately sent again
 	LaneFull     bool             // on the control lane: its data lane to the receiver has a queue, and carries what it can
+	LaneStuck    bool             // or has a queue, and has long carried nothing
 }
 
 func (*Ping) kind() kind { return kindPing }
@@ -25,6 +26,7 @@ func (p *Ping) fields(c *codec) {
 	number(c, &p.Stamp)
 	number(c, &p.LossPermille)
 	flag(c, &p.LaneFull)
+	flag(c, &p.LaneStuck)
 	if n := length(c, len(p.Suspects), 1); c.decoding && n > 0 {
 		p.Suspects = make([]cluster.NodeID, n)
 	}

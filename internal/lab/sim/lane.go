@@ -46,6 +46,21 @@ func (l *link) full(now time.Duration, lane message.Lane) bool {
 	return l.queues[lane].at(now).Waiting >= transport.QueueLimit(transport.Lane(lane))
 }
 
+// jams reports whether a frame in the data lane is lost to a path that drops large packets.
+// The first such frame holds up all behind it, until the transport dials afresh.
+func (net *network) jams(l *link, size int) bool {
+	if l.jammed == 0 {
+		if l.drag.largest == 0 || size <= l.drag.largest {
+			return false
+		}
+		net.s.after(net.s.between(400*time.Millisecond, 600*time.Millisecond), func() {
+			l.jammed, l.redialled = 0, l.queues[message.Data].Taken
+		})
+	}
+	l.jammed += size
+	return true
+}
+
 // enqueue puts a frame in its lane, and returns how much longer it takes for that.
 func (net *network) enqueue(l *link, lane message.Lane, size int) (delay time.Duration) {
 	now, q := net.s.now, &l.queues[lane]
@@ -79,12 +94,13 @@ func (p *process) backlog(to cluster.NodeID, lane message.Lane) world.Backlog {
 
 // undelivered is [health.Lanes]. As in a socket, a frame leaves little by little.
 func (p *process) undelivered(to cluster.NodeID) (taken uint64, waiting int) {
-	now, q := p.n.s.now, &p.n.s.net.links[p.n.id][to].queues[message.Data]
+	l := &p.n.s.net.links[p.n.id][to]
+	now, q := p.n.s.now, &l.queues[message.Data]
 	b := q.at(now)
 	if len(q.frames) > 0 {
 		if f := q.frames[0]; f.leaves-now < f.occupies {
 			b.Waiting -= int(float64(f.size) * (1 - float64(f.leaves-now)/float64(f.occupies)))
 		}
 	}
-	return b.Taken, b.Waiting
+	return b.Taken - l.redialled + uint64(l.jammed), b.Waiting + l.jammed
 }

@@ -42,6 +42,9 @@ type link struct {
 
 	drag      drag
 	busyUntil time.Duration // with the frames that drag holds up
+
+	jammed    int    // the bytes that wait in the data lane, and will never arrive
+	redialled uint64 // that lane's count of bytes when a jam last ended
 }
 
 func (net *network) open(from, to *node) bool { return net.links[from.id][to.id].cuts == 0 }
@@ -67,6 +70,7 @@ func (net *network) send(from, to *node, lane message.Lane, frame []byte) {
 	case l.cuts > 0 && l.dam:
 		l.held = append(l.held, bytes.Clone(frame))
 	case l.cuts > 0 || s.chance(max(net.loss, l.drag.loss)):
+	case lane == message.Data && net.jams(l, len(frame)):
 	case l.full(s.now, lane):
 		s.mark("lane.full")
 	case s.chance(net.duplication):

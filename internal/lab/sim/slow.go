@@ -11,6 +11,8 @@ type drag struct {
 	loss    float64
 
 	perLaneByte time.Duration // for which a frame occupies the data or the bulk lane alone
+
+	largest int // if not 0, a larger frame jams the data lane; see jams
 }
 
 // slowLinks gives every link from n one kind of drag.

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// dropLarge has the paths from one node to some others drop large packets, and pass small ones.
+func (s *stage) dropLarge(from *node, to ...*node) {
+	for _, n := range to {
+		s.lasting(setFor(&s.net.links[from.id][n.id].drag, drag{largest: 1400}))
+	}
+}
+
+func (s *stage) setLarge(n *node) *call {
+	return s.req(n, s.set(0, key(0, "large"), strings.Repeat("x", 2000)))
+}
+
+// commitLarge makes one large write after another at n, for so long. Each must commit within the limit.
+func (s *stage) commitLarge(n *node, lasts, limit time.Duration) {
+	for end := s.now + lasts; s.now < end; s.pass(timeout / 2) {
+		c := s.setLarge(n)
+		s.within(limit, "the write is answered", c.answered)
+		s.expect(c, outcome.Committed)
+	}
+}
+
+// The story outlasts a detour.
+func TestAWriteGoesRoundALaneThatIsStuck(t *testing.T) {
+	for name, strike := range map[string]func(*stage){
+		"to the leader":   func(s *stage) { s.dropLarge(s.a, s.leader) },
+		"from the leader": func(s *stage) { s.dropLarge(s.leader, s.a) },
+		"both":            func(s *stage) { s.dropLarge(s.a, s.leader); s.dropLarge(s.leader, s.a) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellTimes(t, 3, 3, func(s *stage) {
+				strike(s)
+				s.commitLarge(s.a, 35*timeout, 3*timeout)
+				s.reached("route.relayed")
+			})
+		})
+	}
+}
+
+func TestAWriteGoesRoundARelayThatIsStuckToo(t *testing.T) {
+	for name, strike := range map[string]func(*stage){
+		"before the relay": func(s *stage) { s.dropLarge(s.a, s.leader, s.b, s.c) },
+		"after the relay":  func(s *stage) { s.dropLarge(s.a, s.leader); s.dropLarge(s.b, s.leader) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				strike(s)
+				s.commitLarge(s.a, 5*timeout, 15*timeout)
+			})
+		})
+	}
+}
+
+func TestALaneThatIsNarrowIsNotStuck(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.writeSteadily(s.a, 2*timeout, func() bool { return false })
+		s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].drag, drag{perLaneByte: time.Millisecond}))
+		c := s.setLarge(s.a)
+		s.within(50*timeout, "the write is answered", func() bool {
+			s.must(!s.a.process.world.Health.Stuck(s.leader.id), "the lane does not count as stuck")
+			return c.answered()
+		})
+	})
+}
+
+func TestAWriteIsAnsweredThoughEveryLaneFromItsNodeIsStuck(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N13", "the write is answered"), 1, 3, func(s *stage) {
+		s.dropLarge(s.a, s.nodes...)
+		s.within(20*timeout, "the write is answered", s.setLarge(s.a).answered)
+	})
+}
+
+func TestAWriteGoesRoundAStuckLaneFromANodeThatIsNoNeighbour(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N13", "the write is answered"), 1, 3, func(s *stage) {
+		s.dropLarge(s.outsider, s.leader)
+		s.within(20*timeout, "the write is answered", s.setLarge(s.outsider).answered)
+	})
+}
