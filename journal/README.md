@@ -116,6 +116,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [N9. Entries were sent again while they still waited in the lane](bug-N9-entries-sent-again-behind-themselves.md)
 - [N10. A write that had waited for admission was told `unknown` late](bug-N10-a-late-unknown-after-admission.md)
 - [N11. A follower's writes were silent for ever behind a stuck lane](bug-N11-writes-silent-behind-a-stuck-lane.md)
+- [N12. A leader whose lanes were stuck could not be deposed](bug-N12-a-stuck-leader-kept-its-office.md)
 - [N13. Writes are silent behind a stuck lane that their node cannot go round](bug-N13-a-stuck-lane-with-no-way-round.md) **open**
 - [P1. In a surge, verdicts come up to 1.4 s after the election](bug-P1-late-verdicts-in-a-surge.md) **open**
 - [P2. A voter that was lost in a cold election silenced its group for the grace period](bug-P2-a-voter-lost-in-a-cold-election.md) **open**

@@ -19,5 +19,6 @@ A neighbour that answers pings and reads no data for 300 ms also causes a detour
 **Tests.** TestAWriteGoesRoundALaneThatIsStuck and TestAWriteGoesRoundARelayThatIsStuckToo fail without the fix. TestALaneThatIsNarrowIsNotStuck holds what must not change.
 The simulator has a new fault for them, which its seeds do not use. The codec's sample ping has the new field.
 
-In the tester's case, the write now commits within 0.4 s. The tests of narrow lanes pass, the large ones too. Only Linux was tried; a system that cannot say which bytes have arrived sees a stuck lane only once the socket's buffer is full.
+In the tester's case, the write now commits within 0.4 s. The tests of narrow lanes pass, the large ones too. So do 1,500 fresh seeds.
+Five real nodes on two cores were flooded for 8 s, three times with this fix and [N12](bug-N12-a-stuck-leader-kept-its-office.md)'s, and three times without. The fixes brought no election, and about as many relays were taken. Only Linux was tried; a system that cannot say which bytes have arrived sees a stuck lane only once the socket's buffer is full.
 What is left is [N13](bug-N13-a-stuck-lane-with-no-way-round.md).
