@@ -65,3 +65,7 @@ No real reboot, suspension or step of a machine's clock was tried.
 
 **Tested** by someone who did not write the fix: on real processes, built to read their clocks through an offset, a leader woke from a pause of 4 s, wrote a hold that nobody else got, and restarted. The hold was written again in the next term and lasted its full time, in 4 of 4 runs.
 That was before outages were timed by the time since boot. The case in which that leader must lead again was only read.
+
+**Tested** by someone who did not write the fix: the time since boot was tried on three and five real nodes, in crash loops, after pauses, in shifted time namespaces, with other or empty boot IDs, and on folders that were copied into place. No hold ended early, and after 217 starts none was over 0.22 s late.
+In a build whose `time.Now` gained 7 s at every restart, no hold ended early either; without the fix one lost 112 s. Folders and backups of 2cad112 and 480d76c upgraded to version 6, and both builds refused the new folders and changed no file. No real reboot or suspension was tried.
+Holds do end late if a follower is paused just before every node restarts, with this fix or without it. That is [C7](bug-C7-a-leader-whose-clocks-stopped.md)'s cost, but it adds up: 4.9 s in 25 such rounds, and 3.7 s in one with an election timeout of 2 s. 2cad112 lost nothing in the latter case.

@@ -14,3 +14,5 @@ That ends after 3 s, since the old address may still lead to the node. If it doe
 
 **Tests.** TestANodeAtANewAddressTakesNoWriteBeforeItsPeersCanAnswer gets `UNKNOWN` without the fix. TestANodeDoesNotAskItselfForNews covers the choice of peers.
 The tester's script saw no `unknown` in 24 restarts, half of them with a node down. Not checked: many nodes that move at once.
+
+**Tested** by someone who did not write the fix: on five real nodes, the first case gave no `unknown` in 12 moves with a node down. Nor did 12 rounds in which two nodes moved at once under load, some with silent old addresses or a stop during the wait; the first write took 1.1 s at most. A move while the placement group has no leader was not tried.

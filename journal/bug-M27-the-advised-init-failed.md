@@ -13,3 +13,5 @@ The advice to restore again comes with a warning not to follow it if the cluster
 
 **Tests.** TestInitChecksARestoreWhoseNodesAreAllMembers and TestTheInitThatARestoreAsksForSucceedsOnce fail without the fix.
 The tester's three cases gave success, "That founding is finished" (asked at another node), and the advice to restore again.
+
+**Tested** by someone who did not write the fix: on real nodes, `init` after a killed founder said that the founding is finished, and after a restore that most nodes had lost it said to restore again. In that second case `status` still suggests a lossy recovery. Fifteen more calls of `init` on a restored cluster in use, also after restarts and emptied nodes, were all refused, and the restored key stayed. The `init` that succeeds once was only read.

@@ -13,3 +13,5 @@ If the node is stopped instead, the claim that it has left with the other surviv
 
 **Tests.** TestAFailedRecoveryDoesNotHideItsSource fails without the fix. The tester's two cases now give that advice, and following it recovers 100 of 100 writes.
 Not checked on real processes: stopping the source instead.
+
+**Tested** by someone who did not write the fix: on real nodes with a full disk, with one survivor or two, and with one group or eight, the advice was to restart the source, and following it recovered every write. When the source was stopped instead, its claim barred a recovery from the worse survivor. `--abandon` was not tried.

@@ -11,3 +11,5 @@ A free segment whose reuse has failed is removed, since nothing lists it any mor
 **Cost.** That one batch waits while the segment is made. A disk that is still full then fails the log, as before, and its node needs a restart.
 
 **Tests.** TestADiskThatWasFullForAMomentDoesNotFailTheLogLater fails without the fix. The tester's script fails before it, and passes after it. A quota (`EDQUOT`) was not tried.
+
+**Tested** by someone who did not write the fix: the first case passes on real nodes. In eight more rounds a disk was filled, freed and its node killed under load: no write was lost, no log was damaged, and no disk failed after it had room. In two rounds a disk failed while it was still full, for a segment and for a snapshot. Errors after a segment's rename were only read.

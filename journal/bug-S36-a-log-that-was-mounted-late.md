@@ -11,3 +11,5 @@
 **Cost.** One more synced empty file at each start.
 
 **Test.** TestALogThatIsMountedLateDoesNotPassForThePresentOne fails without the fix.
+
+**Tested** by someone who did not write the fix: in the first case, on five real nodes, `recover` now fails, and the old group goes on with every acknowledged write. With the volumes mounted while the nodes were stopped, the old group stayed down. The removal of old tokens was only read.

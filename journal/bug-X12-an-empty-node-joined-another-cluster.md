@@ -37,3 +37,5 @@ TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown was expected to fail
 **Tested** by someone who did not write the fix: on real nodes, with one of four addresses in `--join` gone to a stranger, an empty node waited if its peers were down, or if it had `--cluster`.
 But when all three started on empty folders without the flag, all joined the stranger, in 2 of 2 runs, since nodes that have no cluster were not counted. The one changed test lost only its mark, and is as strict.
 That tester's fix is in: such nodes now count, and TestAnEmptyNodeDoesNotJoinAStrangerBesideOtherEmptyNodes fails without it.
+
+**Tested** by someone who did not write the fix: on real nodes, three that all started empty beside a stranger now wait. Without `--cluster`, and with every address in `--join`, one, two or three new nodes still joined a cluster of three, and so did two replacements at new addresses in one of five. Two new nodes beside a single member both waited, which is the stated cost.
