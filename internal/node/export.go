@@ -42,6 +42,26 @@ func (n *Node) Export(ctx context.Context, g cluster.GroupID) (*Export, error) {
 	}
 }
 
+// ExportApplied opens a copy of what this node's replica of g has applied, which may not be current. It returns nil if that is nothing.
+func (n *Node) ExportApplied(g cluster.GroupID) *Export {
+	x := &Export{node: n}
+	n.between(func() { x.source, x.At = n.hostOf(g).Snapshot(g, 1) })
+	if x.source == nil {
+		return nil
+	}
+	return x
+}
+
+// RecoverFrom is [Node.Recover] from a state that was exported, which it takes over.
+func (n *Node) RecoverFrom(g cluster.GroupID, state *kv.State, last message.EntryID, now, latest int64) error {
+	done := make(chan error, 1)
+	if !n.loop.inbox.post(func() { n.hostOf(g).RecoverFrom(g, state, last, now, latest, func(err error) { done <- err }) }) {
+		state.Close()
+		return errStopping
+	}
+	return <-done
+}
+
 // Next returns the next chunk, as [kv.Snapshot.Next] does.
 func (x *Export) Next() (chunk []byte, last bool, err error) {
 	buf := make([]byte, 0, kv.ChunkSize)

@@ -65,7 +65,7 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 		return none{}, errors.New("the plan is for another node")
 	}
 	own := s.node.Replica(c.Group)
-	if err := s.claims.begin(c.claimCall, own); err != nil {
+	if err := s.claims.begin(c.claimCall, s.orSpare(c.Group, own)); err != nil {
 		return none{}, err
 	}
 	defer s.claims.end(c.Group)
@@ -82,7 +82,9 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 		return none{}, nil
 	})
 	err := cmp.Or(errs...)
-	if err == nil {
+	if err == nil && own.Applied == 0 {
+		err = s.recoverFromSpare(c)
+	} else if err == nil {
 		err = s.node.Recover(c.Group, c.Index, c.Time, c.Latest)
 	}
 	if err != nil {
@@ -95,8 +97,8 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	return none{}, err
 }
 
-// takeClaim answers once the claim is durable. A node whose disk has failed or stalled
-// does not hold up the recovery for that, and may forget the claim when it restarts.
+// takeClaim answers once the claim and a spare are durable. A node whose disk has failed or
+// stalled does not hold up the recovery for that, and may forget the claim when it restarts.
 func (s *server) takeClaim(_ context.Context, c claimCall) (none, error) {
 	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
 		return none{}, err
@@ -106,7 +108,7 @@ func (s *server) takeClaim(_ context.Context, c claimCall) (none, error) {
 	if slices.Contains(c.SetAside, s.self) && !blank {
 		return none{}, errors.New("its replica has got its files back; see 'verdict status'")
 	}
-	if err := s.claims.take(c, own); err != nil {
+	if err := s.claims.take(c, s.orSpare(c.Group, own)); err != nil {
 		return none{}, err
 	}
 	// The plan counts on this replica staying blank. With its log back it could revive the old group.
@@ -118,11 +120,17 @@ func (s *server) takeClaim(_ context.Context, c claimCall) (none, error) {
 			return none{}, fmt.Errorf("it cannot note that its replica is given up, so restart it, or stop it: %w", err)
 		}
 	}
-	if err := s.node.Trouble(); err != nil && !errors.Is(err, store.ErrFull) {
+	if s.diskFailing() {
 		go s.saveClaims()
 		return none{}, nil
 	}
-	return none{}, s.saveClaims()
+	if err := s.saveClaims(); err != nil {
+		return none{}, err
+	}
+	if err := s.keepSpare(own); err != nil {
+		return none{}, fmt.Errorf("it cannot keep a spare copy of the group, so make room on its disk, or stop it: %w", err)
+	}
+	return none{}, nil
 }
 
 // saveClaims makes all claims durable. Those of many groups share one write.

@@ -170,7 +170,7 @@ func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRe
 		return errLossNotAccepted
 	}
 	planner := cluster.Node{ID: s.self, Peer: s.listing().Peer}
-	claim := placement.Claim{Group: o.Group, Source: o.Source, Nonce: rand.Uint64(), Term: o.Term}
+	claim := placement.Claim{Group: o.Group, Source: o.Source, Nonce: rand.Uint64(), Term: o.Term, LatestTime: o.LatestTime}
 	err := s.tell(ctx, o.Source, "recover", recoverCall{claimCall{claim, o.Index, o.Abandoned, o.SetAside}, o.Holders, planner, now, o.LatestTime})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w; the recovery may still be under way, so see 'verdict status'", err)

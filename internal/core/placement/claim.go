@@ -20,6 +20,16 @@ type Claim struct {
 	// Term is the latest that the plan saw. The claim ends at a replica that gets an entry
 	// of a later term, since the group has then had a leader again.
 	Term uint64 `json:"term"`
+
+	LatestTime int64 `json:"latest_time,omitempty"` // the latest group time that the plan saw
+}
+
+// A Spare is a survivor's copy of a group, kept from before it took a claim. It is
+// no member, and counts for nothing but as the source of a recovery that accepts loss.
+type Spare struct {
+	Group cluster.GroupID `json:"group"`
+	Term  uint64          `json:"term"`
+	Index uint64          `json:"index"`
 }
 
 func (v View) addRecoveries(report Report) {
@@ -40,7 +50,12 @@ func (v View) addRecoveries(report Report) {
 	}
 	for _, c := range report.Claims {
 		if g := v.groups[c.Group]; g != nil && !slices.Contains(g.claims, c) {
-			g.claims = append(g.claims, c)
+			g.claims, g.latestTime = append(g.claims, c), max(g.latestTime, c.LatestTime)
+		}
+	}
+	for _, spare := range report.Spares {
+		if g := v.groups[spare.Group]; g != nil {
+			g.add(report.Node, Replica{Term: spare.Term, Applied: spare.Index})
 		}
 	}
 }

@@ -52,6 +52,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err := r.loadGivenUp(); err != nil {
 		return nil, err
 	}
+	if err := r.findSpares(); err != nil {
+		return nil, err
+	}
 	damage := r.found.Damage
 	if damage == nil && r.found.Empty && len(r.owners) > 0 {
 		damage = fmt.Errorf("%s holds no log", r.logDir())

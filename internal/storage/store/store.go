@@ -7,6 +7,7 @@
 //	log/knows-<token>                says that this log knows of those lines of given-up
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
+//	snapshots/<group>.spare          a copy of a group that is kept through a recovery that accepts loss
 //	given-up                         the groups whose replicas are blank in any other log
 //	<name>                           small files, such as the node's identity
 //
@@ -66,6 +67,7 @@ type Store struct {
 	planner planner
 	pacer   *pacer
 	givenUp givenUp
+	spares  spares
 	wake    atomic.Pointer[func()]
 
 	meters

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// outageAt returns the outage of group 0 as node i alone shows it.
+func (r *rig) outageAt(i int, abandon ...cluster.NodeID) placement.Outage {
+	m := ask[*cluster.Map](r, i, "map", nil)
+	v := placement.See(m, []placement.Report{ask[report](r, i, "report", nil).Report})
+	for _, node := range abandon {
+		v.Abandon(node)
+	}
+	return placement.Outages(m, v)[0]
+}
+
+// The placement group is down, so the new history gets no second replica. Then its source is lost.
+func TestAnotherSurvivorsCopyOutlastsALossyRecovery(t *testing.T) {
+	r := survivors(t)
+	plans := []recoverCall{r.planFrom(0, 1), r.planFrom(1, 2)}
+	source, other := 0, 1
+	if plans[1].Index > plans[0].Index {
+		source, other = 1, 0
+	}
+	first := plans[source]
+	r.must(r.tell(source, "recover", first))
+	lost := ask[report](r, source, "report", nil).Replicas[0]
+	destroyed := func() bool { return ask[report](r, other, "report", nil).Replicas[0].Group != 0 }
+	r.until(destroyed)
+	r.stops[source]()
+	r.restartAfter(other, func(string) {})
+	if !destroyed() && ask[report](r, other, "report", nil).Replicas[0].Applied != 0 {
+		t.Fatal("the old replica is back")
+	}
+
+	if o := r.outageAt(other); o.Remedy != placement.Claimed {
+		t.Fatalf("while the source may only be silent, the group needs %s", o.Remedy)
+	}
+	second := plans[other]
+	second.Holders = nil
+	if r.tell(other, "recover", second) == nil {
+		t.Fatal("a second history was begun, though the first was not abandoned")
+	}
+	o := r.outageAt(other, first.Source)
+	if o.Remedy != placement.AcceptLoss || o.Source != second.Source || o.Index < second.Index {
+		t.Fatalf("the group needs %s, from index %d at node %d", o.Remedy, o.Index, o.Source)
+	}
+	second.Index, second.Abandoned, second.Time = o.Index, o.Abandoned, ask[description](r, other, "describe", nil).Clock
+	r.must(r.tell(other, "recover", second))
+	if got := ask[report](r, other, "report", nil).Replicas[0]; got.Group != 0 || got.ID <= lost.ID || got.Term <= lost.Term {
+		t.Errorf("the first history has %+v, and the second %+v", lost, got)
+	}
+	r.until(func() bool {
+		spares, _ := filepath.Glob(filepath.Join(r.cfgs[other].Data, "snapshots", "*.spare"))
+		return len(spares) == 0
+	})
+}
