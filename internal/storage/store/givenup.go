@@ -64,7 +64,7 @@ func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
 
 func (s *Store) addGivenUp(g cluster.GroupID) error {
 	u := &s.givenUp
-	names, err := s.opts.FS.List(s.logDir())
+	names, err := s.byPath.List(s.logDir())
 	if err != nil {
 		return err
 	} else if !slices.Contains(names, tokenPrefix+u.token) {

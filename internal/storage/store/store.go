@@ -61,7 +61,9 @@ type Replica struct {
 type Store struct {
 	opts    Options
 	dir     string
+	byPath  vfs.FS // sees what is mounted now; opts.FS keeps to the log's folder of the start
 	lock    io.Closer
+	pin     io.Closer
 	log     *wal.Log
 	shelf   *shelf
 	planner planner
@@ -89,21 +91,21 @@ var _ disk.Disk = (*Store)(nil)
 // not be read, what that costs is set aside, and each later Open tries to bring it back.
 // Open fails if it can neither read the log nor find all the snapshots that it needs.
 func Open(dir string, o Options) (*Store, []Replica, error) {
-	o.FS = vfs.Gentle(cmp.Or[vfs.FS](o.FS, vfs.OS{Logger: o.Logger}))
+	o.FS = cmp.Or[vfs.FS](o.FS, vfs.OS{Logger: o.Logger})
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
-	s := &Store{opts: o, dir: dir, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
-	s.shelf = newShelf(o.FS, filepath.Join(dir, "snapshots"), s.erode)
-	s.shelf.needs = needs{fs: o.FS, dir: s.logDir()}
-	s.pacer = s.newPacer()
-	s.planner.init(s.budget)
+	s := &Store{opts: o, dir: dir, byPath: o.FS, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
 	if err := s.claim(); err != nil {
 		return nil, nil, err
 	}
+	s.shelf = newShelf(s.opts.FS, s.snapshotDir(), s.erode)
+	s.shelf.needs = needs{fs: s.opts.FS, dir: s.logDir()}
+	s.pacer = s.newPacer()
+	s.planner.init(s.budget)
 	replicas, err := s.recover()
 	if err != nil {
-		s.lock.Close()
+		s.release()
 		return nil, nil, fmt.Errorf("cannot use data directory %s: %w", dir, err)
 	}
 	s.measureFree()
@@ -114,15 +116,26 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 
 func (s *Store) claim() (err error) {
 	fs := s.opts.FS
-	if err := cmp.Or(fs.MkdirAll(s.logDir()), fs.MkdirAll(s.shelf.dir)); err != nil {
+	if err := cmp.Or(fs.MkdirAll(s.logDir()), fs.MkdirAll(s.snapshotDir())); err != nil {
 		return fmt.Errorf("cannot make data directory: %w", err)
 	}
 	s.lock, err = fs.Lock(filepath.Join(s.dir, "LOCK"))
 	if errors.Is(err, vfs.ErrLocked) {
 		return fmt.Errorf("data directory %s is %w: stop that node, or give this one another directory", s.dir, vfs.ErrLocked)
+	} else if err != nil {
+		return err
 	}
-	return err
+	if fs, s.pin, err = vfs.Pin(fs, s.logDir()); err != nil {
+		s.lock.Close()
+		return fmt.Errorf("cannot use data directory %s: %w", s.dir, err)
+	}
+	s.opts.FS = vfs.Gentle(fs)
+	return nil
 }
+
+func (s *Store) release() error { return errors.Join(s.pin.Close(), s.lock.Close()) }
+
+func (s *Store) snapshotDir() string { return filepath.Join(s.dir, "snapshots") }
 
 func (s *Store) logDir() string { return filepath.Join(s.dir, "log") }
 
@@ -177,7 +190,7 @@ func (s *Store) Close() error {
 	done := make(chan error, 1)
 	go func() {
 		s.workers.Wait()
-		done <- errors.Join(s.log.Close(), s.lock.Close())
+		done <- errors.Join(s.log.Close(), s.release())
 	}()
 	select {
 	case err := <-done:

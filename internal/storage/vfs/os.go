@@ -18,6 +18,8 @@ import (
 // disk and leaves no write in doubt, so the disk counts as stalled meanwhile, and not as failed.
 type OS struct {
 	Logger *slog.Logger // is told of such waits; may be nil
+
+	pinned *os.File // see [Pin]
 }
 
 // fileWait is how often a lack of files is looked at again.
@@ -25,7 +27,7 @@ const fileWait = 10 * time.Millisecond
 
 func (o OS) openFile(name string, flags int) (*os.File, error) {
 	for told := false; ; time.Sleep(fileWait) {
-		f, err := os.OpenFile(name, flags, 0o600)
+		f, err := o.openOnce(name, flags)
 		if !errors.Is(err, unix.EMFILE) && !errors.Is(err, unix.ENFILE) {
 			return f, err
 		}
@@ -68,8 +70,6 @@ func (o OS) Lock(name string) (io.Closer, error) {
 
 func (o OS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
 func (o OS) Open(name string) (File, error)   { return o.open(name, 0) }
-func (OS) Rename(from, to string) error       { return os.Rename(from, to) }
-func (OS) Remove(name string) error           { return os.Remove(name) }
 
 func (o OS) List(dir string) ([]string, error) {
 	f, err := o.openFile(dir, os.O_RDONLY)
