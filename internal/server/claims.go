@@ -82,6 +82,9 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 		return none{}, nil
 	})
 	err := cmp.Or(errs...)
+	if err == nil && (own.Applied == 0 || own.Doubt.Blank) {
+		err = s.store.GiveUpOtherLogs(c.Group) // last, so that a refusal costs this node no log
+	}
 	if err == nil && own.Applied == 0 {
 		err = s.recoverFromSpare(c)
 	} else if err == nil {

@@ -76,3 +76,29 @@ func TestLogsThatWereNotMountedDoNotReviveAGroupThatIsRecovered(t *testing.T) {
 		})
 	}
 }
+
+// The source runs without its volumes, on an older snapshot that lay beneath one. The plan counts it as empty.
+func TestTheSourceOfARecoveryGivesUpALogThatWasNotMounted(t *testing.T) {
+	r := survivors(t)
+	folders := []string{"log", "snapshots"}
+	r.restartAfter(0, func(data string) {
+		for _, folder := range folders {
+			r.must(os.Rename(filepath.Join(data, folder), filepath.Join(data, folder+".away")))
+		}
+		r.must(os.CopyFS(filepath.Join(data, "snapshots"), os.DirFS(filepath.Join(data, "snapshots.away"))))
+	})
+	plan := r.planFrom(0, 1)
+	plan.Holders = nil
+	r.must(r.tell(0, "recover", plan))
+	r.restartAfter(0, func(data string) {
+		for _, folder := range folders {
+			r.must(os.RemoveAll(filepath.Join(data, folder)))
+			r.must(os.Rename(filepath.Join(data, folder+".away"), filepath.Join(data, folder)))
+		}
+	})
+	for _, own := range ask[report](r, 0, "report", nil).Replicas {
+		if recovered := own.Group == plan.Group; own.Doubt.Blank != recovered {
+			t.Errorf("group %d was recovered, and the replica of group %d has %+v", plan.Group, own.Group, own.Doubt)
+		}
+	}
+}
