@@ -112,12 +112,13 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 	old, listed := r.current.Named(app.Node.Name)
 	// Of two members under one name, the lower incarnation stops once it hears of the higher.
 	otherFolder := app.Node.ID == old.ID && app.Node.Incarnation != old.Incarnation
+	otherNode := app.Node.ID != 0 && app.Node.ID != old.ID // one of the two was removed, as the newer map says
 	if !validName.MatchString(app.Node.Name) {
 		return admission{Refusal: "that is not a valid name"}, nil
 	} else if !app.meantFor(r.current) {
 		return admission{Wait: fmt.Sprintf("cluster %s does not know most of the addresses in --join, so they may belong to different clusters; "+
 			"correct --join, or give --cluster", r.current.Cluster)}, nil
-	} else if listed && !otherFolder && s.hasTwin(ctx, old, app.Node) {
+	} else if listed && !otherFolder && !otherNode && s.hasTwin(ctx, old, app.Node) {
 		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, old.Peer)}, nil
 	}
 	newcomer := app.Node.ID == 0 && !listed
