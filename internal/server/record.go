@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
@@ -216,6 +217,22 @@ func (s *server) useRecord(r *record) {
 	s.node.SetMap(r.current)
 	offer(s.news, none{})
 	offer(s.unsaved, none{})
+	if err := s.whyStop(r); err != nil {
+		time.AfterFunc(lastSaveTimeout, func() { s.fail(err) })
+	}
+}
+
+// lastSaveTimeout is how long a node that must stop waits for its disk to store why.
+const lastSaveTimeout = 2 * time.Second
+
+// whyStop returns an error if r says that the node is a member no longer.
+func (s *server) whyStop(r *record) error {
+	if r.removed() {
+		return s.errRemoved()
+	} else if r.replaced() {
+		return s.errReplaced()
+	}
+	return nil
 }
 
 // keepMap saves each new map, apart from [server.adopt] so that a stalled disk
@@ -231,10 +248,8 @@ func (s *server) keepMap(ctx context.Context) {
 		if err := s.writeRecord(r, mapFile); err != nil {
 			s.log.Warn("cannot save the map", "err", err)
 		}
-		if r.removed() {
-			s.fail(s.errRemoved())
-		} else if r.replaced() {
-			s.fail(s.errReplaced())
+		if err := s.whyStop(r); err != nil {
+			s.fail(err)
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# M34. A removed node whose disk had stalled did not stop
+
+**How it showed.** A node's syncs stalled, and it was drained and removed. 75 s later it still ran and served clients. Its answers were true.
+
+**Who found it.** A tester, on real processes.
+
+**Cause.** The node stopped only after it had saved the map that removes it.
+
+**Fix.** It waits for that save for 2 s at most. If the kernel holds a thread in the sync, the process cannot end, but its ports are closed.
+
+**Cost.** A node that stopped without the save learns of its removal again from its peers, if it is started again.
+
+**Test.** TestARemovedNodeStopsThoughItsDiskHasStalled, on real nodes, fails without the fix.
