@@ -149,6 +149,7 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 		if err := s.checkRestored(ctx, c.Map, slices.Concat(founders, emptied)); err != nil {
 			return nil, err
 		}
+		awaitFence(ctx, max(c.Map.Settings.ElectionTimeout, s.electionTimeout()))
 	}
 	s.unfinished.Delete(c.Map.Cluster)
 	return c.Map, nil

@@ -68,6 +68,9 @@ func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recov
 		}
 		return r, nil
 	})
+	if slices.ContainsFunc(recoveries, func(r Recovery) bool { return r.Outcome == "recovered" && !r.Lossless }) {
+		awaitFence(ctx, s.electionTimeout())
+	}
 	return recoveries, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
@@ -25,6 +26,12 @@ const restoreTimeout = 30 * time.Minute
 // restoreWait lets the clock pass the old cluster's last position. A recovery can have put that
 // a little over a second ahead of its own clocks, and those may have been ahead of these.
 const restoreWait = 2*time.Second + kv.MaxClockError
+
+// awaitFence waits until a group that has just been reopened takes writes without IDs. A node dates
+// those above the group's fence, and at least an election timeout below the latest date that is allowed.
+func awaitFence(ctx context.Context, electionTimeout time.Duration) {
+	sleep.For(ctx, time.Duration(kv.Fence(0))*time.Millisecond-outcome.MaxLead+electionTimeout)
+}
 
 // planRestore draws up a charter, and changes nothing.
 func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, error) {
