@@ -15,3 +15,5 @@ In four runs the write of 20 KB then took 36 ms at most, and that of 100 KB 71 m
 
 **Tests.** TestLittleWorkDoesNotWaitForAllOfABurstThatHasBegun fails without the fix. TestThePiecesOfALargeReplyDoNotPassForLittleWork, TestMuchWorkGetsACoreThoughLittleWorkNeverEnds. The change to `COMMAND INFO` has no test of its own.
 TestALeaderIsNotDeposedForMakingManyLargeReplies still passes.
+
+**Tested** by someone who did not write the fix: forty connections asked a real leader with two processors for `COMMAND INFO` with 10,000 names, or for 24 MB by `MGET`. In six bursts, another connection's write of 20 KB took 48 ms at most, and one of 100 KB 52 ms. The code was not read.

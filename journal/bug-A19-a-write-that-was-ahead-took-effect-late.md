@@ -26,3 +26,5 @@ A write that is 30 to 60 s ahead and was lost gets `IDAHEAD` if a later write of
 **Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix, and another with its first form. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
 
 **A changed test.** TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes now gives its origin an estimate of group time, so that it still forwards in a new term. Its checks are the same.
+
+**Tested** by someone who did not write the fix: both first scripts now give the right order, with either form of the fix. So did 3.4 million pipelined commands, some with IDs on both sides of the limit, while 201 leaders were frozen, often two in a row or with their last answers lost. Plain writes in the first six seconds after seven restores, with the leader frozen about 50 times, also kept their order, and none got an error. Wrong clocks at the nodes were not tried.

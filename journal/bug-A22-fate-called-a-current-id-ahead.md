@@ -11,3 +11,5 @@
 **Cost.** None. A replica whose clock is fast says `open` of an ID that is ahead; the write itself still gets `IDAHEAD`.
 
 **Test.** TestFateCallsNoIDAheadAfterTheWholeGroupWasPaused fails without the fix.
+
+**Tested** by someone who did not write the fix: the first script, with all five nodes stopped for 62 s, now gets `open` 800 times of 800. By reading, a write that its origin asks about still gets `IDAHEAD`, since that is what the origin makes of `open`.

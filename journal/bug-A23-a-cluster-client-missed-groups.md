@@ -16,3 +16,5 @@ Mended for `SCAN`, and open for `DBSIZE`.
 Without shares the sum would always be too large, and `MOVED` would make stock clients resend writes. A single node, asked without `READONLY`, is right.
 
 **Tests.** TestScanAndSize demanded the node's share of `SCAN`, against the guarantees. It now demands every key, and fails without the fix. TestTheSizesOfTheMastersThatAClientKnowsAddUp is expected to fail.
+
+**Tested** by someone who did not write the fix: in both first cases the scans now return 4,000 keys, as they should if each of four masters gives all 1,000. TestScanAndSize is as strict as before, and fails without the fix. `DBSIZE` still gave 804 to the old client, and 750 to new ones for up to six seconds after a failover, since nodes without a replica listed the old leader. It is true that no share adds up for every list. But an error in place of the share would end the wrong answer, and that has not been tried.

@@ -11,3 +11,5 @@
 Callbacks that multiply by themselves still have no bound: one that starts a long list of writes `WithID`, or a chain in which each starts two. They have no caller to slow down. To refuse them is G10, and to make them wait stops the replies that would make room.
 
 **Tests.** TestCallbacksOfAGroupThatServesCannotFillOneThatDoesNot. Also, once, 130 goroutines fed four groups through elections at a `MaxPending` of 1 and of 3, under the race detector, with callbacks that started up to four more writes. With a `Timeout` of an hour nobody was left waiting, and the counters matched the outcomes.
+
+**Tested** by someone who did not write the fix: on real nodes, the callbacks of a serving group started writes in one without a majority, and resumed them for 3 s. With room for 1,600, at most 1,696 were pending in six runs. Each committed once when the group returned.

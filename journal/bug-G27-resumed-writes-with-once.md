@@ -9,3 +9,5 @@
 **Cost.** None known.
 
 **Tests.** TestResumedWritesWithOnceStayInTheClientThoughAllHaveFailed.
+
+**Tested** by someone who did not write the fix: on real nodes, 1,000 resumed writes, half of them with `Once`, were started while their group had no majority. In six runs each committed once when it returned. Where they waited was not measured; that was only read.

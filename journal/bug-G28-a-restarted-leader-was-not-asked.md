@@ -10,3 +10,5 @@ All of 1,000 resumed writes went to that node, where they can fill a connection 
 **Cost.** One more `LOCATE` in such a round, until the leader says the same or the group serves.
 
 **Tests.** TestALeaderThatHasRestartedIsAskedOnceAFollowerKnowsOfNone fails without the fix. It was not tried on real nodes.
+
+**Tested** by someone who did not write the fix: on real nodes, the last leader was restarted while its group had no majority, and 1,000 resumed writes were started. In two runs each committed once when the group returned. Where they waited was not measured; that was only read.

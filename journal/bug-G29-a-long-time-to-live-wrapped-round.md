@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** TestTheLongestTimesToLiveDoNotWrapRound fails without the fix.
+
+**Tested** by someone who did not write the fix: the first script now gives 292 years for each of its overlong times, `verdict get --json` does so for the last, and the write with the longest `Duration` commits.

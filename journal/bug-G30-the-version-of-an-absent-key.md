@@ -14,3 +14,5 @@ Refusing version 0 would fail the second, and with it every loop that reads a ke
 The seat is free in both cases, so none is sold twice. The client and the protocol now say what version 0 means. `WATCH` does notice the two writes, because it leaves a mark in the log.
 
 **Test.** TestTheVersionOfAnAbsentKeyFailsOnceItHasBeenWritten is expected to fail.
+
+**Tested** by someone who did not write the fix: the first script still shows it. The argument holds only while `GETV` must give 0 for an absent key. With a change of the protocol, it could give the group's position instead, and the test could fail if a key of that slot has been removed since. That would sometimes fail needlessly, but never hold wrongly. That was not tried, but the bug does not seem beyond mending.

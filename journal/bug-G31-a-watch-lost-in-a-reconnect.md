@@ -11,3 +11,5 @@
 **Cost.** The program must open a new connection after an error, as the guide's pool already does.
 
 **Test.** TestTheGuidesSettingsLoseNoWatchUnnoticed reads the settings from the guide, and fails with the old ones. What the guide says of redis-py and go-redis here was not tested, nor was rueidis.
+
+**Tested** by someone who did not write the fix: with the guide's new settings, the first script leaves the seat with Bob, three times of three. The same restart was tried with `pipeline` in redis-py 4.3.4, `Watch` in go-redis and a dedicated connection in rueidis. Each gave an error, and the seat stayed Bob's.

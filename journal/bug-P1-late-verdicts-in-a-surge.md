@@ -39,3 +39,5 @@ TestVerdictsArePromptInASurge has five processes share two cores, and failed at 
 With the fix it passed eight runs of eight. It keeps its mark: its nodes have under half a core each, and it has not been run on a busy machine since.
 
 **Checked** by someone who did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.
+
+**Tested** by someone who did not write the fix: only for wrong answers, hangs and order, and not for time. There were none in the overloads that tested [Storm](bug-Storm-resends-swamp-a-hot-group.md), nor in 593,000 recorded calls through 15 faults and 98 elections, which were replayed by position. The changes themselves were not read.

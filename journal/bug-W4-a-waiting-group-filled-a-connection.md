@@ -41,3 +41,5 @@ Of 1,035 whose group kept stalling, 16 were. None ran after its watched key had 
 
 The case of 128 MiB and the first at the hard limit were mended later. Their tests hang without the fixes. Each has left TestGroupsThatWaitNeverHoldUpAnother for a test that must pass, and that test has gained the case of a further group.
 Someone who did not write the fix for 128 MiB read it, and repeated its test under the race detector. Nobody else has checked the fix at the hard limit. Neither was tried on real nodes.
+
+**Tested** by someone who did not write the fix: on real nodes, 128 waiting groups filled a connection to 129 MiB; in another run, other clients held the node at 708 to 767 MiB. Small writes for a group that served were not held up. No write that got `NOTREADY` took effect, and the others did so once. TestGroupsThatWaitNeverHoldUpAnother is as strict as before: its two old cases, run unchanged, no longer show the bug, and the tests that replace them also check the replies.
