@@ -21,7 +21,7 @@ A sequence stops at a part that is ahead. Within one term a leader takes each se
 **Cost.** After an election, a node that holds such a write, or has yet to hear of group time, needs one more round trip before it forwards anything to that group. No format changes.
 
 **Limits.** The rule relies on the origin's estimate not being over 30 s too high.
-A write that is 30 to 60 s ahead and was lost gets `IDAHEAD` if a later write of the same node committed in that term through another node. It is then not executed, as that answer says.
+A resend could make a write that was only lost get `IDAHEAD`: see [A25](bug-A25-a-resend-made-a-valid-id-ahead.md).
 
 **Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix, and another with its first form. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
 

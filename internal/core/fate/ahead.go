@@ -20,12 +20,29 @@ func (v *view) mayBeAhead(id outcome.ID, ago time.Duration) bool {
 }
 
 // noteSent must be called for each write that is forwarded. This node's own clock says nothing of group time.
+// A write is applied after all that has committed by now, so at a later index, and at no earlier time.
 func (ws *writes) noteSent(p *proposal) {
-	p.absent = false
+	state := ws.ownState()
+	if state != nil {
+		ws.noteCommitted(state.Entry())
+	}
+	if !p.everSent && ws.latest.Term == p.term {
+		p.sentAfter = ws.latest.Index
+	}
+	p.sent, p.everSent, p.absent = true, true, false
+	if state != nil && p.req.ID.Time() <= state.Time()+outcome.MaxLead.Milliseconds() {
+		return
+	}
 	if ws.view.time.At(ws.w.Now) == 0 {
 		p.sentUndated = true
 	} else if ws.view.mayBeAhead(p.req.ID, 0) {
 		p.mayBeAhead = true
+	}
+}
+
+func (ws *writes) noteCommitted(at outcome.Position) {
+	if at.Term > ws.latest.Term || at.Term == ws.latest.Term && at.Index > ws.latest.Index {
+		ws.latest = at
 	}
 }
 
@@ -45,7 +62,10 @@ func (ws *writes) noteAttempt(serial, term uint64, o outcome.Outcome) {
 	switch p := ws.at(serial); {
 	case !p.everSent:
 	case o.Status == outcome.Committed && o.Position.Term == p.term:
-		ws.lastCommitted = max(ws.lastCommitted, serial)
+		ws.noteCommitted(o.Position)
+		if o.Position.Index > p.sentAfter { // else it is a resend, and shows nothing of this stream
+			ws.lastCommitted = max(ws.lastCommitted, serial)
+		}
 	case ws.inquiring && o.Reason == outcome.TermClosed && term == p.term:
 		ws.inFlight -= int(p.load)
 		p.absent, p.load = true, 0

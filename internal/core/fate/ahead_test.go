@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -105,5 +106,88 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 				t.Errorf("%d proposals and %d bytes are left", len(u.writes.queue), u.writes.inFlight)
 			}
 		})
+	}
+}
+
+// A lostWrite is sent in term 2 with a valid ID that is 40 s ahead, and a resend behind it.
+// The resend's first attempt commits in term 2, whose leader gets neither of the two.
+type lostWrite struct {
+	replica  bool  // the origin has one
+	time     int64 // of the last entry that the origin's replica has applied; the present is 100,000
+	answered bool  // the first attempt went through this origin
+	late     bool  // the first attempt commits only after the two are sent
+	passed   bool  // instead, the ID is too far ahead, and both pass through the log as new writes
+}
+
+func (c lostWrite) outcome() outcome.Status {
+	const now = 100_000
+	u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
+	defer state.Close()
+	u.view.time.Observe(now, u.w.Now, 0)
+	if c.replica {
+		u.writes.ownState = func() *kv.State { return state }
+	}
+	set := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k")})
+	send := func(id outcome.ID) *request.Request {
+		req := &request.Request{Kind: request.Write, ID: id, Write: set, Owner: u}
+		u.Submit(req)
+		u.Flush()
+		return req
+	}
+	first, second := outcome.NewID(now+40_000, 2, 3), outcome.NewID(c.time, 4, 5)
+	if c.passed {
+		first = outcome.NewID(now+60_020, 2, 3)
+	}
+
+	state.Begin(2, 7, kv.Stamp{Time: c.time})
+	if !c.late {
+		o, _ := state.Apply(second, set, 0)
+		if c.answered {
+			send(second)
+			u.writes.answers(&message.Answers{Stream: u.writes.stream, Term: 2, List: []message.Answer{{Serial: 1, Outcome: o}}})
+		}
+	}
+	req := send(first)
+	send(second)
+	state.Begin(2, 8, kv.Stamp{Time: now})
+	state.Apply(second, set, 0)
+
+	state.Begin(3, 9, kv.Stamp{Time: now + 1000})
+	leader := &successor{Network: u.w.Network, state: state, index: 9}
+	u.w.Network = leader
+	elect(u)
+	for u.Flush(); len(leader.answers) > 0; u.Flush() {
+		u.writes.answers(leader.answers[0])
+		leader.answers = leader.answers[1:]
+	}
+	return req.Outcome.Status
+}
+
+func TestAResendBehindALostWriteDoesNotShowThatItWasAhead(t *testing.T) {
+	for _, c := range []lostWrite{
+		{replica: true, time: 1},
+		{replica: true, time: 100_000, late: true},
+		{time: 1, answered: true},
+	} {
+		if got := c.outcome(); got != outcome.Committed {
+			t.Errorf("%+v: a valid ID got %v", c, got)
+		}
+	}
+	for _, time := range []int64{1, 100_000} {
+		c := lostWrite{replica: true, time: time, late: true, passed: true}
+		if got := c.outcome(); got != outcome.Ahead {
+			t.Errorf("%+v: an ID that was ahead got %v", c, got)
+		}
+	}
+}
+
+func TestALostWriteIsNotCalledAheadAtANodeWithoutAReplica(t *testing.T) {
+	open := mark.OpenBug(t, "A26", "a valid ID is called ahead")
+	switch got := (lostWrite{time: 1}).outcome(); got {
+	case outcome.Committed:
+	case outcome.Ahead:
+		open.Errorf("a valid ID is called ahead")
+	default:
+		t.Errorf("it got %v", got)
 	}
 }

@@ -56,7 +56,6 @@ func (ws *writes) flush() {
 			break // until the next tick
 		}
 		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room})
-		p.sent, p.everSent = true, true
 		ws.noteSent(p)
 		ws.charge(p, p.size())
 		if size += p.size(); size >= maxMessage {
@@ -113,7 +112,7 @@ func (ws *writes) fence(p *proposal) bool {
 	case p.term != ws.term && !p.once():
 		// The old attempt may have committed; if so, the outcome table absorbs this one.
 		ws.w.Mark("write.proposed-again")
-		p.term, p.index = ws.term, 0
+		p.term, p.index, p.sentAfter = ws.term, 0, 0
 	}
 	return true
 }

@@ -65,6 +65,8 @@ type writes struct {
 	inquiring     bool   // nothing is forwarded until earlier terms are accounted for; see inquire
 	lastCommitted uint64 // the last serial that has committed in a term in which it was sent
 
+	latest outcome.Position // that this node knows to have committed
+
 	sent    time.Duration // when queue[0] came to the front, or the leader was last reminded of it
 	retries int           // since the last answer
 
@@ -90,6 +92,8 @@ type proposal struct {
 	sent    bool  // forwarded, and not only asked about
 
 	everSent bool // in any term, and along any route
+
+	sentAfter uint64 // an index of term that had committed before it was first sent, or 0
 
 	mayBeAhead  bool // its ID, when it was sent
 	sentUndated bool // it was sent before this node had heard of group time
