@@ -32,6 +32,10 @@ const lossRisks = `A group that starts again from one replica risks this:
     whose writes are then lost. Empty those folders before they start again.
 If those nodes can be brought back, do that instead: nothing is then lost.`
 
+const unseenMoves = `A group may have moved without its survivors' knowledge, even to nodes that they never heard of.
+So KEEP EVERY NODE THAT IS DOWN FROM STARTING, named here or not, and empty its folder once every
+group has a leader. If another group needs such a node, bring that back before this recovery.`
+
 func init() {
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -108,11 +112,12 @@ func printRecoveries(w io.Writer, recoveries []server.Recovery, asJSON bool) {
 
 // printRisks says what the operator vouches for, and which groups can lose writes and why.
 func printRisks(w io.Writer, recoveries []server.Recovery) {
-	var vouched, missing, reasons []string
+	var vouched, missing, silent, reasons []string
 	lossy := map[string][]cluster.GroupID{}
 	for _, r := range recoveries {
 		vouched = append(vouched, r.Vouched...)
 		missing = append(missing, r.Missing...)
+		silent = append(silent, r.Silent...)
 		if r.Lossless {
 			continue
 		}
@@ -134,6 +139,14 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 	if len(missing) > 0 {
 		slices.Sort(missing)
 		fmt.Fprintf(w, "\nAfter such a recovery, EMPTY THE DATA FOLDERS OF %s before they ever start again.\n", strings.Join(slices.Compact(missing), ", "))
+	}
+	silent = slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(missing, name) })
+	if len(silent) > 0 {
+		slices.Sort(silent)
+		fmt.Fprintf(w, "\nThese nodes did not answer, and are not known as voters: %s.", strings.Join(slices.Compact(silent), ", "))
+	}
+	if len(reasons) > 0 {
+		fmt.Fprintf(w, "\n%s\n", unseenMoves)
 	}
 	fmt.Fprintln(w)
 }
