@@ -131,3 +131,20 @@ func TestABackupOfANewerDataFormatIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupFollowsAGroupThatHasMoved(t *testing.T) {
+	cluster := twoGroups("old")
+	path, err := take(t, func(ctx context.Context, addr, verb string, arg, reply any) error {
+		if addr == "old" {
+			cluster = twoGroups("new")
+			return errors.New("it has no replica")
+		}
+		return cluster(ctx, addr, verb, arg, reply)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if data, _ := os.ReadFile(path); bytes.Count(data, []byte("new")) != 4 {
+		t.Errorf("the backup is %q", data)
+	}
+}

@@ -44,7 +44,7 @@ func Take(ctx context.Context, ask Ask, path string, progress func(done, groups 
 	}
 	t := taker{ask, file, status, map[string]int{}}
 	for i, g := range status.Groups {
-		if err := t.group(ctx, g); err != nil {
+		if err := t.follow(ctx, i); err != nil {
 			return fmt.Errorf("no backup was made: group %d: %w", g.ID, err)
 		}
 		progress(i+1, len(status.Groups))
@@ -57,6 +57,28 @@ type taker struct {
 	file     *os.File
 	status   server.Status
 	failures map[string]int // by the node's name
+}
+
+// maxMoves is how often one group may move away while it is copied.
+const maxMoves = 3
+
+// follow copies the i-th group. If its voters all fail, it asks whether the group has others by now.
+func (t *taker) follow(ctx context.Context, i int) error {
+	for moves := 0; ; moves++ {
+		g := t.status.Groups[i]
+		err := t.group(ctx, g)
+		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || moves == maxMoves {
+			return err
+		}
+		var now server.Status
+		if t.ask(ctx, "", "status", nil, &now) != nil || now.Cluster != t.status.Cluster || len(now.Groups) != len(t.status.Groups) {
+			return err
+		}
+		if slices.Equal(now.Groups[i].Voters, g.Voters) {
+			return err
+		}
+		t.status = now
+	}
 }
 
 // group copies g from one of its voters, and starts over at the next if that one fails.
