@@ -164,7 +164,7 @@ func (s *server) loadClaims() error {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, store.ErrDamaged):
 		return nil
 	case err != nil:
-		return err
+		return store.RecoveriesUnreadable(err)
 	}
 	return json.Unmarshal(text, &s.claims.taken)
 }

@@ -96,7 +96,7 @@ func (r *recovery) loadGivenUp() error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
 		return nil
 	} else if err != nil {
-		return err
+		return RecoveriesUnreadable(err)
 	}
 	if err := json.Unmarshal(text, &r.givenUp.tokens); err != nil {
 		return err
@@ -108,6 +108,12 @@ func (r *recovery) loadGivenUp() error {
 		}
 	}
 	return err
+}
+
+// RecoveriesUnreadable explains why a node does not start without a file that records its part in recoveries.
+func RecoveriesUnreadable(err error) error {
+	return fmt.Errorf("a record of recoveries cannot be read, and without it this node could revive an old group; "+
+		"mend the disk, or else empty the whole folder, but do not remove that file alone: %w", err)
 }
 
 // applyGivenUp makes replica and f blank, if their group was given up while another log was in use.

@@ -1,0 +1,12 @@
+# M41. A node that could not read `claims` or `given-up` did not say what to do
+
+**How it showed.** Found by a tester, by reading, and shown by a unit test. A read error on either file stopped the start with a bare `input/output error`. The manual had no row for that.
+
+**Cause.** The error was passed on as it came.
+
+**Fix.** The node still does not start. Those files keep it from reviving a group that was recovered, and a node that is down is safe.
+The error and the manual now say to mend the disk or empty the whole folder, and not to remove the file alone.
+
+**Cost.** None. To start with every replica set aside would spare the operator that step, and was not tried.
+
+**Tests.** TestANodeThatCannotReadWhatItKnowsOfRecoveriesSaysWhatToDo fails without the fix.
