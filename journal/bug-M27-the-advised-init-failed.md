@@ -9,9 +9,11 @@ That said `already belongs to cluster`, whether the cluster was whole or most no
 At the node that gave the advice, it then succeeds, once. At any other, or after that node's restart, it still exits with 1, as a second `init` must, but says that the founding is finished and nothing is left to do.
 The advice to restore again comes with a warning not to follow it if the cluster has been in use. The code cannot tell, and the same `init` may meet an old cluster that has lost disks.
 
-**Cost.** None in formats. As before, an `init` that finishes a restore does not say until when IDs get `EXPIRED`.
+So the advice names that node, with `--addr`. After a restore, both answers say until when IDs get `EXPIRED`.
 
-**Tests.** TestInitChecksARestoreWhoseNodesAreAllMembers and TestTheInitThatARestoreAsksForSucceedsOnce fail without the fix.
+**Cost.** None in formats. The reply to `init` has one more field.
+
+**Tests.** TestInitChecksARestoreWhoseNodesAreAllMembers and TestTheInitThatARestoreAsksForSucceedsOnce fail without the fix. The second has since gained checks of the node's address and of that time.
 The tester's three cases gave success, "That founding is finished" (asked at another node), and the advice to restore again.
 
 **Tested** by someone who did not write the fix: on real nodes, `init` after a killed founder said that the founding is finished, and after a restore that most nodes had lost it said to restore again. In that second case `status` still suggests a lossy recovery. Fifteen more calls of `init` on a restored cluster in use, also after restarts and emptied nodes, were all refused, and the restored key stayed. The `init` that succeeds once was only read.

@@ -30,14 +30,17 @@ or else has its default. 'verdict config' changes it later.`,
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		req.Settings = chosenSettings(cmd.Flags())
-		var m cluster.Map
+		var m server.Founded
 		if err := r.admin(cmd.Context(), "init", req, &m); err != nil {
 			return err
 		}
 		if r.json {
 			return printJSON(cmd.OutOrStdout(), m)
 		}
-		printFounded(cmd.OutOrStdout(), &m)
+		printFounded(cmd.OutOrStdout(), m.Map)
+		if !m.IDsExpiredUntil.IsZero() {
+			printExpiredUntil(cmd.OutOrStdout(), m.IDsExpiredUntil)
+		}
 		return nil
 	}
 	root.AddCommand(cmd)
@@ -54,4 +57,8 @@ func printFounded(w io.Writer, m *cluster.Map) {
 	fmt.Fprintf(w, "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
 	fmt.Fprintln(w, "settings:", settingsLine(m.Settings))
 	fmt.Fprintf(w, "From now on, give '--cluster %s' to every node that has --join, so that it joins no other cluster.\n", m.Cluster)
+}
+
+func printExpiredUntil(w io.Writer, fence time.Time) {
+	fmt.Fprintf(w, "Writes with request IDs get EXPIRED until %s; start the gateways then.\n", fence.Format(time.RFC3339))
 }

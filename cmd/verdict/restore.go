@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
@@ -40,13 +39,13 @@ IDs get EXPIRED. So do new IDs for about a minute, since they look just the same
 		if err != nil {
 			return err
 		}
-		fence := time.UnixMilli(kv.Fence(c.Restored)).UTC().Add(time.Second).Truncate(time.Second)
+		fence := c.IDsExpiredUntil()
 		if r.json {
 			return printJSON(cmd.OutOrStdout(), map[string]any{"backup": f, "map": c.Map, "ids_expired_until": fence})
 		}
 		printFounded(cmd.OutOrStdout(), c.Map)
-		fmt.Fprintf(cmd.OutOrStdout(), "It has every write acknowledged before %s.\nWrites with request IDs get EXPIRED until %s; start the gateways then.\n",
-			f.Began.Format(time.RFC3339), fence.Format(time.RFC3339))
+		fmt.Fprintf(cmd.OutOrStdout(), "It has every write acknowledged before %s.\n", f.Began.Format(time.RFC3339))
+		printExpiredUntil(cmd.OutOrStdout(), fence)
 		return nil
 	}
 	root.AddCommand(cmd)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -37,6 +38,20 @@ type Charter struct {
 	// Restored is zero if the groups start empty. If they come from a backup, it
 	// is a time in Unix milliseconds by which the old cluster had stopped.
 	Restored int64 `json:"restored,omitempty"`
+}
+
+// IDsExpiredUntil returns when new request IDs are first taken after a restore. It is zero for other foundings.
+func (c *Charter) IDsExpiredUntil() time.Time {
+	if c.Restored == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(kv.Fence(c.Restored)).UTC().Add(time.Second).Truncate(time.Second)
+}
+
+// Founded is the reply to the verb init.
+type Founded struct {
+	*cluster.Map
+	IDsExpiredUntil time.Time `json:"ids_expired_until,omitzero"` // if it has finished a restore
 }
 
 type description struct {
@@ -90,7 +105,7 @@ func (s *server) joinFounders(ctx context.Context, m *cluster.Map) error {
 }
 
 // initCluster founds a cluster, or finishes a founding that failed part-way.
-func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map, error) {
+func (s *server) initCluster(ctx context.Context, req InitRequest) (*Founded, error) {
 	nodes, err := s.meet(ctx, req.Nodes)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was founded: %w", err)
@@ -99,10 +114,15 @@ func (s *server) initCluster(ctx context.Context, req InitRequest) (*cluster.Map
 	if err != nil {
 		return nil, err
 	}
+	finish := s.confirmFounding
 	if slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster == "" }) {
-		return s.handOut(ctx, c, nodes)
+		finish = s.handOut
 	}
-	return s.confirmFounding(ctx, c, nodes)
+	m, err := finish(ctx, c, nodes)
+	if err != nil {
+		return nil, err
+	}
+	return &Founded{m, c.IDsExpiredUntil()}, nil
 }
 
 // confirmFounding answers an init whose nodes are all members under c. A node is a member before it has written
@@ -118,6 +138,9 @@ func (s *server) confirmFounding(ctx context.Context, c *Charter, nodes []descri
 	case err != nil:
 		return nil, fmt.Errorf("%s. If it has been in use, see 'verdict status', and empty no folder. If not: %w", taken, err)
 	case !advised:
+		if until := c.IDsExpiredUntil(); time.Now().Before(until) {
+			taken += ". Writes with request IDs get EXPIRED until " + until.Format(time.RFC3339)
+		}
 		return nil, fmt.Errorf("%s. That founding is finished, so nothing is left to do; give '--cluster %s' to every node that has --join", taken, m.Cluster)
 	}
 	return m, nil
@@ -142,7 +165,7 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 			return nil, fmt.Errorf("%s may not have written the backup, so empty its folder, start it, and run restore again: %w", stage[0].Node.Name, err)
 		} else if err != nil {
 			s.unfinished.Store(c.Map.Cluster, none{})
-			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes: %w", err)
+			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes, and with --addr %s: %w", s.listing().Addr, err)
 		}
 	}
 	if c.Restored != 0 {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -124,10 +125,21 @@ func TestTheInitThatARestoreAsksForSucceedsOnce(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "run init again") {
 		t.Fatalf("restore says %v", err)
 	}
+	if !strings.Contains(err.Error(), "--addr "+r.cfgs[first].Addr) {
+		t.Errorf("the advice does not name the node to ask: %v", err)
+	}
 	r.start(last)
 	ask[none](r, last, "found", c)
 
-	r.must(r.init(first))
+	if err := r.init(last); err == nil || !strings.Contains(err.Error(), "EXPIRED until") {
+		t.Errorf("an init at another node says %v", err)
+	}
+	arg, _ := json.Marshal(r.initRequest())
+	reply, err := client.Admin(r.ctx, r.cfgs[first].Addr, client.Options{}, "init", arg)
+	r.must(err)
+	if !strings.Contains(string(reply), "ids_expired_until") {
+		t.Errorf("init does not say until when IDs are expired: %s", reply)
+	}
 	if err := r.init(first); err == nil || !strings.Contains(err.Error(), "founding is finished") {
 		t.Fatalf("a further init says %v", err)
 	}
