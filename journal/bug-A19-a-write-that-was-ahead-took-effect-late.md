@@ -25,6 +25,6 @@ A resend could make a write that was only lost get `IDAHEAD`: see [A25](bug-A25-
 
 **Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix, and another with its first form. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
 
-**A changed test.** TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes now gives its origin an estimate of group time, so that it still forwards in a new term. Its checks are the same.
+**A changed test.** TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes now gives its origin an estimate of group time, so that it still forwards in a new term. Its checks are the same. Someone who did not write the change broke the code in five ways, and the same cases failed before and after.
 
 **Tested** by someone who did not write the fix: both first scripts now give the right order, with either form of the fix. So did 3.4 million pipelined commands, some with IDs on both sides of the limit, while 201 leaders were frozen, often two in a row or with their last answers lost. Plain writes in the first six seconds after seven restores, with the leader frozen about 50 times, also kept their order, and none got an error. Wrong clocks at the nodes were not tried.
