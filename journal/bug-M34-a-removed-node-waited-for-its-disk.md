@@ -11,3 +11,4 @@
 **Cost.** A node that stopped without the save learns of its removal again from its peers, if it is started again.
 
 **Test.** TestARemovedNodeStopsThoughItsDiskHasStalled, on real nodes, fails without the fix.
+In the first case the ports are now closed within 10 s. The process stays, since the tracer that delays its syncs holds its threads.
