@@ -24,7 +24,7 @@ And a voter whose log was behind took the entries that it caught up on as proof 
 
 **Cost.** If a leader's last messages were late, the next election can lose that delay, and holds end so much later. That is up to two timeouts, or more if the delay grew by steps.
 After a power cut, one follower's slow link is enough for that: in the simulator, a link of 10 kB/s under load made a hold end up to 1.5 s late.
-A follower that was itself paused drops the appends that have waited for over two timeouts, and gets them again. Reports and records of the log have one more number, under version 11 of the peer protocol and version 5 of the log. Speed was not measured.
+These losses add up, which is [C23](bug-C23-delays-before-elections-add-up.md). A follower's own pause cost the same, until [C22](bug-C22-a-paused-follower-made-holds-late.md). Reports and records of the log have one more number, under version 11 of the peer protocol and version 5 of the log. Speed was not measured.
 
 **Tests.** TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly, TestNoPauseOfALeadersClocksEndsAHoldEarly, TestShortSuspensionsOfALeaderEndNoHoldEarly,
 TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly, TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly, TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly and TestAVoterThatCatchesUpAfterAPauseEndsNoHoldEarly. TestAPauseThatAllHaveHeardOfDelaysNoExpiry shows that the amount is forgotten.

@@ -60,6 +60,7 @@ type Stopwatch struct {
 
 	reports  map[cluster.ReplicaID]*report // this replica's too
 	followed message.Stopwatch             // the leader's latest reading that this replica's report has gone on from
+	heard    world.Now                     // when it came
 	loss     loss
 	measured bool // this replica's report rests on no wall clock
 }
@@ -179,9 +180,30 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 	if !s.goOnFrom(own, m) {
 		return false
 	}
-	s.followed, s.measured = m, true
+	s.followed, s.heard, s.measured = m, s.w.Now, true
 	s.loss.observe(m.Reading, own.offset)
 	return true
+}
+
+// slightDelay is the most, in milliseconds, that a report gives up at once for this replica's own pause.
+const slightDelay = 50
+
+// WaitedInPause reports whether m is probably behind only because this replica was paused.
+// If the report went on from m, and no later reading came, holds would end late by that pause.
+// So the caller neither follows m nor takes its entries yet. Once a later reading has overtaken m, they cost nothing.
+func (s *Stopwatch) WaitedInPause(m message.Stopwatch) bool {
+	if m.Reading <= 0 || !s.JustWoke() {
+		return false
+	}
+	gap := s.reports[s.self].At(s.w.Now) - m.Reading
+	return min(gap, s.age(m)) > slightDelay
+}
+
+// JustWoke reports whether this replica has been paused since it last followed a reading,
+// and has run for less than an election timeout since that reading.
+func (s *Stopwatch) JustWoke() bool {
+	ran := s.w.Since(s.heard.Running)
+	return s.followed.Reading != 0 && s.w.Now.Elapsed-s.heard.Elapsed > ran && ran < s.w.ElectionTimeout
 }
 
 // FollowTail applies rule 7 to the entries that another voter passes on while there is no leader.

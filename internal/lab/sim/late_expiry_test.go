@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Stories in which every clock is right, and a leader's readings reach its followers late.
+
+// expectPunctualHoldDespite plays round 24 times under one hold, which must then end within the 2 s that are allowed.
+func (s *stage) expectPunctualHoldDespite(round func(n int)) {
+	const ttl = 80 * time.Second
+	end := s.now + ttl
+	s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", ttl)), outcome.Committed)
+	for n := range 24 {
+		round(n)
+		s.blackout(nil)
+		s.heal()
+		s.leader = s.group.leader()
+		s.commit(s.leader)
+		s.pass(timeout)
+	}
+	s.must(s.now < end-timeout, "the rounds end before the hold")
+	s.pass(end - timeout - s.now)
+	s.expectValue(s.a, 0, "mine")
+	s.pass(end + 2*time.Second - s.now)
+	s.expectValue(s.a, 0, "")
+}
+
+// twoFollowers returns the two voters of three that do not lead.
+func (s *stage) twoFollowers() (followers []*node) {
+	for _, n := range s.nodes {
+		if n != s.leader && n != s.outsider {
+			followers = append(followers, n)
+		}
+	}
+	return followers
+}
+
+// An append waits for a paused follower. The power fails just after it has woken, before a timely reading comes.
+func TestPausesOfFollowersBeforePowerCutsDelayNoExpiry(t *testing.T) {
+	for _, paused := range []int{1, 2} {
+		t.Run(fmt.Sprint(paused, " paused"), func(t *testing.T) {
+			tellTimes(t, 3, 3, func(s *stage) {
+				s.expectPunctualHoldDespite(func(n int) {
+					var resumes []func()
+					for _, follower := range s.twoFollowers()[:paused] {
+						resumes = append(resumes, follower.pause())
+					}
+					s.req(s.leader, s.hold(0, key(0, n+1), "other", time.Second))
+					s.pass(timeout / 10)
+					s.leader.crash(false)
+					s.pass(3 * timeout / 2)
+					for _, resume := range resumes {
+						resume()
+					}
+					s.pass(timeout / 10)
+				})
+			})
+		})
+	}
+}
+
+// The leader's last append is long on the way to followers that are awake. To them, its clocks may have stood still.
+func TestSlowLinksBeforePowerCutsDelayNoExpiry(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "C23", `served .*\[mine `), 1, 3, func(s *stage) {
+		s.withoutSuspicion()
+		s.expectPunctualHoldDespite(func(n int) {
+			s.delayFrom(s.leader, 9*timeout/10)
+			s.req(s.leader, s.hold(0, key(0, n+1), "other", time.Second))
+			s.pass(timeout)
+		})
+	})
+}
+
+// The only follower was paused too, so it takes the leader's low readings for ones that have waited. The simulator's check of the stopwatch judges this.
+func TestAFollowerThatWasPausedWithItsLeaderEndsNoHoldEarly(t *testing.T) {
+	for _, tenths := range []time.Duration{4, 9, 18, 60} {
+		for _, longer := range []time.Duration{0, timeout / 2} {
+			t.Run(fmt.Sprint(tenths*timeout/10, " and ", longer), func(t *testing.T) {
+				tellTimes(t, 3, 3, func(s *stage) {
+					s.b.crash(false)
+					s.commit(s.leader)
+					s.moment()
+					resume := s.a.pause()
+					hold := s.stopClocks(tenths*timeout/10, true, 0)
+					s.pass(longer)
+					resume()
+					s.expectHoldAfterPowerCut(hold)
+				})
+			})
+		}
+	}
+}
