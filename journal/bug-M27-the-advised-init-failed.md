@@ -17,3 +17,6 @@ So the advice names that node, with `--addr`. After a restore, both answers say 
 The tester's three cases gave success, "That founding is finished" (asked at another node), and the advice to restore again.
 
 **Tested** by someone who did not write the fix: on real nodes, `init` after a killed founder said that the founding is finished, and after a restore that most nodes had lost it said to restore again. In that second case `status` still suggests a lossy recovery. Fifteen more calls of `init` on a restored cluster in use, also after restarts and emptied nodes, were all refused, and the restored key stayed. The `init` that succeeds once was only read.
+
+**Following the suggestion of `status`** was tried once on real nodes, after three of five had lost the backup. The lossy recovery started from the replicas that had been written, and all 2,000 keys were there.
+When all five had lost it, `status` said to restore, and `recover --accept-data-loss` recovered no group. A replica that has applied nothing is never the source of a recovery.
