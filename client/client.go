@@ -45,7 +45,7 @@ type Options struct {
 	// within two election timeouts, and sooner once the overload is plain. A write that a slow
 	// change of leader leaves no time to send again finishes as [NotApplied].
 	// Either way, a request waits for a group that serves nothing until the Timeout,
-	// unless it has [Once].
+	// unless it has [Once] and cannot have reached the old leader.
 	//
 	// It gains fewer refusals: in a model, a stall of 1 s refused 67,155 of 480,000 requests without it, and none
 	// with the long wait. It is off for the sake of that promise. See

@@ -105,7 +105,7 @@ func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outco
 	if p := g.route.peer(node); p != nil {
 		p.leaderless = false
 	}
-	g.progress = now
+	g.progress, g.route.server = now, node
 	g.conclude(now, node, r, o)
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
@@ -77,5 +78,65 @@ func TestResumedWritesWithOnceStayInTheClientThoughAllHaveFailed(t *testing.T) {
 		if sent := s.count("n3 REQ c"); sent < 1000-window.Least {
 			t.Errorf("%d were sent at the news of a leader", sent)
 		}
+	}
+}
+
+// withFallback returns a story without a majority, in which the client has just turned to n8 about one write.
+func withFallback(t *testing.T) *story {
+	s := withoutMajority(t)
+	s.SetFallbacks([]cluster.NodeID{8})
+	s.submit('d', once)
+	s.Answer(s.now, s.latestAttempt("d"), unknown, 0)
+	if s.count("n8 FATE") != 1 {
+		t.Fatal("the fallback was not asked")
+	}
+	return s
+}
+
+// A node without a replica would forward them to the old leader, and then nobody could refuse them.
+func TestWritesWithOnceGoToAReplicaWhileAFallbackHasServedNothing(t *testing.T) {
+	s := withFallback(t)
+	for range 100 {
+		s.submit('c', once)
+	}
+	if sent := s.route.peer(2).out + s.route.peer(3).out; sent != 100 {
+		t.Errorf("%d of 100 were sent to a replica that answers", sent)
+	}
+}
+
+// The replicas that the client reaches may be the ones that are cut off.
+func TestWritesWithOnceFindAFallbackThatServes(t *testing.T) {
+	s := withFallback(t)
+	s.answer("n8 FATE d", termClosed)
+	s.submit('e', once)
+	s.answer("n8 REQ e", committed)
+	for range 100 {
+		s.submit('c', once)
+	}
+	if sent := s.count("n8 REQ c"); sent != 100 {
+		t.Errorf("%d of 100 were sent to the fallback", sent)
+	}
+}
+
+// A follower may go on naming its old leader, and forwarding to it, after another has given that one up.
+func TestWritesWithOnceGoToTheFollowerThatKnowsOfNoLeader(t *testing.T) {
+	s := newStory(t)
+	s.frozen[1] = true
+	s.submit('a', read)
+	s.wait(electionTimeout / 4)
+	s.Leader(s.now, 2, 3, 1)
+	s.Leader(s.now, 3, 3, 0)
+	for range 100 {
+		s.submit('b', once)
+	}
+	if sent := s.count("n3 REQ b"); sent != 100 {
+		t.Fatalf("%d of 100 were sent to the node that would refuse them", sent)
+	}
+	s.Served(s.now, s.ticket("n2 GET a")) // only the client and n3 are cut off from n1
+	for range 100 {
+		s.submit('c', once)
+	}
+	if sent := s.count("n2 REQ c"); sent != 100 {
+		t.Errorf("%d of 100 were sent to the node that serves", sent)
 	}
 }

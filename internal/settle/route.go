@@ -24,6 +24,7 @@ type route struct {
 	spread int // the peer that took the latest spread read
 
 	fallbacks []cluster.NodeID // the next to try is first
+	server    cluster.NodeID   // the node that last committed a write or served a read
 }
 
 // A peer is a node with a replica of the group, or a fallback that is in use.
@@ -176,6 +177,18 @@ func (r *route) nth(n int, match func(*peer) bool) *peer {
 		return nil
 	}
 	return matches[n%len(matches)]
+}
+
+// refuser returns a replica that would refuse a write which p might forward to a leader that is gone, or nil.
+// Only a majority can decide a write once it has been forwarded. But that replica may be the one that is
+// cut off, so p is still given one request at a time, and all of them once it has served.
+func (r *route) refuser(p *peer) *peer {
+	if p.node == r.leader || p.node == r.server || p.leaderless || p.out == 0 {
+		return nil
+	}
+	return r.nth(0, func(other *peer) bool {
+		return !other.Silent && !other.fallback && (other.leaderless || other.failed && p.fallback)
+	})
 }
 
 // addFallback takes a fallback into use, if no peer is usable.

@@ -51,6 +51,9 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	if wantsVerdict && p.Silent {
 		p = cmp.Or(g.route.nth(0, func(p *peer) bool { return !p.Silent }), p)
 	}
+	if wantsVerdict {
+		p = cmp.Or(g.route.refuser(p), p)
+	}
 	if p.usable() || wantsVerdict && !p.Silent {
 		g.send(now, r, p)
 	} else {
