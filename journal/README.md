@@ -36,6 +36,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [C11. A voter could get a paused leader's hold without learning of the pause](bug-C11-a-hold-that-came-without-a-reading.md)
 - [C12. A voter that started during a leader's pause did not report that pause](bug-C12-a-pause-before-the-first-reading.md)
 - [C13. One clock that jumps in two outages in a row can make holds late](bug-C13-a-clock-that-jumps-in-two-outages.md) **open**
+- [C18. A voter that had no report yet did not report a leader's pause](bug-C18-a-voter-without-a-report.md)
 - [C22. A follower's short pause before a restart made holds late](bug-C22-a-paused-follower-made-holds-late.md)
 - [C23. Delayed messages before an election make holds late, and that adds up](bug-C23-delays-before-elections-add-up.md) **open**
 - [E2. A write without `REQ` is not told its position](bug-E2-a-plain-write-has-no-position.md) **open**

@@ -21,4 +21,4 @@ The report that is ignored could be the only one that knows of a real pause. Tha
 **Not shown.** A voter that starts from an empty disk has no report to measure from, so the same may happen to it. In the one story that was tried, the leader lost its office before that voter had the hold.
 
 **Tested** by someone who did not write the fix: the story was played on real processes, built to read their clocks through an offset. The hold of 3 s ended after about 0.5 s in 4 of 4 runs before the fix, and lasted its full time in 4 of 4 after.
-The case of an empty disk is real, though: with this fix alone, the hold ended after 0.3 s in 3 of 3 runs, and the simulator shows it too.
+The case of an empty disk is real, though: with this fix alone, the hold ended after 0.3 s in 3 of 3 runs, and the simulator shows it too. That is [C18](bug-C18-a-voter-without-a-report.md).

@@ -11,7 +11,10 @@ After the power cut its report is 4 s low, and is believed by as much as it has 
 
 **Limits.** Holds end late, by no more than the outage or either jump. Jumps that are both longer than the outage do no harm. The voter forgets the amount once every member has caught up, which takes a few seconds if all are up.
 
+Since the fix of [C18](bug-C18-a-voter-without-a-report.md), a voter that has just started empty needs no first jump. Nor does a founder of a restored group, whose stopwatch is behind the wall clock.
+Such a voter is also believed if its report is low because it was long on the way, and holds are then late by that delay. The last two cases were argued, not run.
+
 **Why it is open.** If only that voter and the leader have the last entries, the nodes see just what they see in C12, where the hold must stay.
 Where another follower has them too, as in the test, its report could overrule the low one. But then one clock that jumps ahead could end a hold early after a real pause. That was not built.
 
-**Test.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow is expected to fail.
+**Tests.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow and TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack are expected to fail.

@@ -65,7 +65,7 @@ type Stopwatch struct {
 	measured bool // this replica's report rests on no wall clock
 }
 
-// A loss measures what rule 8 reports. It rests on the wall clock only for the time in which the replica was down.
+// A loss measures what rule 8 reports. It rests on the wall clock only for the time before the replica started.
 type loss struct {
 	saved         int64         // before this start, in milliseconds
 	highest, next time.Duration // of the offsets of leaders' readings, and of the report at the start; next is only of those from since on
@@ -104,9 +104,16 @@ func NewStopwatch(w *world.World, self cluster.ReplicaID, saved disk.Stopwatch) 
 		}
 		s.Hear(self, message.Stopwatch{Epoch: saved.Epoch, Term: saved.Term, Reading: reading, Slack: saved.Slack, Echo: w.Now.Wall})
 		s.loss.highest = s.reports[self].offset // the first reading that it hears may already lack a pause
+	} else {
+		// The stopwatch began at group time, so all that it lacks of the wall clock may be a pause.
+		s.loss.highest = time.Duration(w.Now.Wall)*time.Millisecond - w.Now.Elapsed
 	}
 	return s
 }
+
+// BeganEmpty says that the replica has lost its past, or has none. Its machine may be
+// new, and its clock not yet set. So by rule 8 it may have given up any time.
+func (s *Stopwatch) BeganEmpty() { s.loss.saved = unbounded }
 
 // Now returns the reading by rules 1 and 2.
 func (s *Stopwatch) Now() int64 { return (s.offset + s.w.Now.Elapsed).Milliseconds() }
@@ -170,7 +177,12 @@ func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt
 // still. The echo cannot tell which, since it has stood still too. If the gap is small, the report
 // gives it up, and a timely reading brings it back. A large one could make holds that much late.
 // So the entries must come again, with a fresh echo, which lets Hear decide.
+// So they must if there is no report yet, and the echo is from well before this process started.
 func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
+	first := m.Reading > 0 && s.reports[s.self].epoch == 0
+	if first && s.age(m) > s.w.Now.Elapsed.Milliseconds()+2*s.tolerance() {
+		return false
+	}
 	s.Hear(s.self, m)
 	own := s.reports[s.self]
 	overtaken := m.Term == s.followed.Term && m.Reading < s.followed.Reading

@@ -192,7 +192,7 @@ func TestAReadingFromAnEarlierTermIsIgnored(t *testing.T) {
 		s := NewStopwatch(w, self, disk.Stopwatch{})
 		s.Hear(self, message.Stopwatch{Epoch: 1, Term: 7, Reading: reading, Echo: wall})
 		s.Hear(self, message.Stopwatch{Epoch: 1, Term: 6, Reading: reading + ahead, Echo: wall})
-		want := message.Stopwatch{Epoch: 1, Term: 7, Reading: reading}
+		want := message.Stopwatch{Epoch: 1, Term: 7, Reading: reading, Lost: wall - reading} // it began with no report
 		if got := s.Report(); got != want {
 			t.Errorf("after a reading that is %d ms ahead, the report is %+v, want %+v", ahead, got, want)
 		}
@@ -237,5 +237,23 @@ func TestAReportFromTheWallClockDoesNotPassForMeasuredAfterARestart(t *testing.T
 	s.Follow(message.Stopwatch{Epoch: 4, Term: 7, Reading: 5_000_000, Echo: w.Now.Wall})
 	if !NewStopwatch(w, 1, s.Save()).MeasuredOutage() {
 		t.Error("an outage does not count as measured, though a leader was heard on this boot")
+	}
+}
+
+// The reading would become the report, and be believed by rule 8. Holds would then be late by its delay.
+func TestAFirstReadingThatWasMeantForAnEarlierProcessIsNotFollowed(t *testing.T) {
+	const wall, delay = 50_000_000, 12_000
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall, Elapsed: time.Second}}
+	s := NewStopwatch(w, 1, disk.Stopwatch{})
+	s.BeganEmpty()
+	old := message.Stopwatch{Epoch: 1, Term: 7, Reading: wall - delay, Echo: wall - delay}
+	if s.Follow(old) || s.Report().Epoch != 0 {
+		t.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
+	}
+
+	// A link that is always so slow must not keep the entries out.
+	w.Now.Wall, w.Now.Elapsed = wall+delay, w.Now.Elapsed+delay*time.Millisecond
+	if !s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall, Echo: wall}) {
+		t.Error("the entries were refused, though their leader has heard this process")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -532,4 +533,55 @@ func (s *stage) jumpAheadAndBack(jump time.Duration) {
 	s.pass(4 * time.Second)
 	s.heal()
 	s.expectValue(s.b, 0, "")
+}
+
+// The voter has no report to measure the pause from. Its disk is empty, or it has never heard a leader.
+func TestAHoldThatAVoterTookWithItsFirstReadingDoesNotEndEarly(t *testing.T) {
+	for name, forget := range map[string]func(*node){
+		"empty disk": (*node).wipe,
+		"empty disk and slow clock": func(n *node) {
+			n.wipe()
+			n.skew, n.wasSlow = -time.Minute, true
+		},
+		"no report": func(n *node) { n.image[0].state.Stopwatch = disk.Stopwatch{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s *stage) {
+				s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+					return from == s.leader.id && to == s.a.id && isFromLeader(m)
+				}
+				s.a.crash(false)
+				forget(s.a)
+				s.a.start()
+				s.pass(5 * timeout)
+				s.b.crash(false)
+				hold := s.stopClocks(4*time.Second, true, 0)
+				s.net.censor = nil
+				s.pass(timeout / 4)
+				s.within(2*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
+				s.moment()
+				s.blackout(nil)
+				s.leader.skew = 0
+				s.heal()
+				s.expect(s.req(s.a, hold.job), outcome.Committed)
+				s.expectValue(s.a, 0, "mine")
+			})
+		})
+	}
+}
+
+// The voter sees what it sees in the story above, but no leader was paused: its clock was set back in the power cut.
+func TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack(t *testing.T) {
+	tell(mark.OpenBug(t, "C13", `served .*\[mine `), 3, func(s *stage) {
+		s.a.crash(false)
+		s.a.wipe()
+		s.a.start()
+		s.within(grace, "a has rejoined", func() bool { return s.a.replica(0).Trusted })
+		s.expect(s.req(s.b, s.hold(0, key(0, 0), "mine", 3*time.Second)), outcome.Committed)
+		s.blackout(nil)
+		s.a.skew, s.a.wasSlow = -4*time.Second, true
+		s.pass(4 * time.Second)
+		s.heal()
+		s.expectValue(s.b, 0, "")
+	})
 }
