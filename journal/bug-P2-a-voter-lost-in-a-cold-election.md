@@ -1,6 +1,6 @@
 # P2. A voter that was lost in a cold election silenced its group for the grace period
 
-Mended, but for a case in which the wait is needed.
+Partly mended. The wait is still needed in one case. It also remains in some where it may not be needed.
 
 **How it showed.** After a power cut all five voters started and elected a leader. One crashed or froze before it had answered that leader. Four were up, yet nothing committed for the grace period, 5 s by default.
 
@@ -27,6 +27,12 @@ Let E be lost and B and C restart. The leader sees the same if it was paused, an
 E alone remembers, and answers within the grace period, so the fault model promises that write. [`two_electors_start_again`](../proof/two_disks/examples.py) plays that run, and loses the write without the wait.
 
 Both later fixes also fall back on the wait if their moment is missed: if the trusted voter has a write under way or has not heard every voter when it votes, or if the first barrier takes over half a timeout to reach a majority.
+That needs no fault but the restarts and the lost voter. A candidate runs as soon as it has heard the last start, so its request can reach a voter before that start's standing does.
+Someone who did not write the fix found this on real processes, in 2 of 98 runs; see the end of this entry. The README and the guarantees had left the case out.
+
+A safe fix for that race is conceivable. The request for a vote could say that the candidate hears every voter, and that too few are trusted. The voter would give up its trust on that word.
+The proof allows `restart` and `vouch` at any time at which the log is durable, so a stale word should cost only a needless rejoining. It would not help a voter with a write under way, or a slow first barrier.
+That was argued only. It changes a message and a rule of rejoining, so it needs the random runs and the review that the other fixes had.
 
 With the fix, the audit's `cold-losses` passed with seeds 2 and 3, and its slowest verdict came 289 ms after an election. A voter that is lost *before* the recount still puts off the election for the grace period, and replies wait behind that on an ordinary connection.
 
@@ -37,7 +43,7 @@ The later fixes add a flag to a doubt, within version 12. A voter that stayed up
 TestAVoterThatHasReaffirmedIsNotTrustedOnALateAdmission, TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier. The simulator's `safe_barrier_has_a_majority` now counts such a witness.
 TestVerdictsDoNotWaitForATrustedVoterThatIsLostInAColdElection and TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOneRestarts are for the later fixes.
 The simulator used to allow a vouched replica only on an operator's word. It now also allows one that was trusted in the same process, and checks it as a new start.
-TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart is expected to fail.
+TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart and TestVerdictsDoNotWaitForALostVoterThatHadNotHeardEveryStart are expected to fail. The write under way and the slow first barrier have no test.
 
 **Checked** by someone who did not write the first fix, before the later ones: the code was read against the changed steps of `rejoin`, and `two_disks` was run, with its checks that no obligation is empty. One use of an old wait broke what that model assumes, and is mended under [C8](bug-C8-a-grace-period-from-before-the-loss.md).
 No way was found to lose a write, or to keep a witness in doubt: it follows no leader of an earlier term, and any other's entry ends its promise. About 8,000 fresh seeds and 28,000 of the script `long-pause` broke no invariant of the proof.
