@@ -37,6 +37,7 @@ Two earlier fixes of the election were dropped. Letting unfit voters keep their 
 TestALeaderWithADeadDiskGivesWayToUnfitFollowers, TestALeaderWithADeadDiskGivesWayToSlowUnfitFollowers, and
 TestALeaderWhoseDiskRunsOutGivesWayToNearlyFullFollowers with the real store. TestABusyGroupCommitsThoughEveryDiskIsVerySlow guards the comparison.
 The planted bug "a leader keeps its stalled disk" now takes this rule out too. With the shorter wait the rule mostly made up for that bug, and five catches took 4,110 seeds.
+The planted bug "a stalled disk counts as fit" takes out the older rule alone. TestALeaderWithTheOnlySlowDiskHandsOver catches it, and so do two other stories.
 
 **Checked** by someone who did not write the first fix, before the later ones: the simulator's tests fail without the rule, and without its second condition. When every voter is unfit, none runs first, and they run two ticks apart. That is less than a slow write, so votes split until the waits have doubled enough.
 With writes of a quarter of a timeout to six timeouts, all 72 runs ended with the write answered, after 11 to 153 timeouts. That was left as it is.
