@@ -11,6 +11,9 @@ After the power cut its report is 4 s low, and is believed by as much as it has 
 
 **Limits.** Holds end late, by no more than the outage or either jump. Jumps that are both longer than the outage do no harm. The voter forgets the amount once every member has caught up, which takes a few seconds if all are up.
 
+Since [L1](bug-L1-clocks-that-jump-in-an-outage.md)'s fix times an outage by the time since boot, the voter's machine must restart both times, or count as restarted. If it stays up through the first outage, the voter gives up nothing. If it stays up through the second, its report is right.
+TestAHoldAgesThoughOneClockJumpsTwiceIfItsMachineRestartsOnlyOnce holds that. Across two boots that clock says nothing of the outage, so it cannot mend the rest.
+
 Since the fix of [C18](bug-C18-a-voter-without-a-report.md), a voter that has just started empty needs no first jump. Nor does a founder of a restored group, whose stopwatch is behind the wall clock.
 Such a voter is also believed if its report is low because it was long on the way, and holds are then late by that delay. The last two cases were argued, not run.
 

@@ -171,3 +171,26 @@ func TestAHoldThatOnlyItsLeaderStillHasAgesWhileOnlyItsProcessIsDown(t *testing.
 		s.expectValue(s.a, 0, "")
 	})
 }
+
+// This is TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow, but that voter's machine stays up through one of the two.
+func TestAHoldAgesThoughOneClockJumpsTwiceIfItsMachineRestartsOnlyOnce(t *testing.T) {
+	for name, boots := range map[string][3]uint64{"never": {1, 1, 1}, "first": {1, 2, 2}, "second": {1, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s *stage) {
+				s.a.boot = boots[0]
+				s.commit(s.leader)
+				s.moment()
+				s.a.crash(false)
+				s.a.skew, s.a.boot = 4*time.Second, boots[1]
+				s.a.start()
+				s.pass(timeout)
+				s.expect(s.req(s.b, s.hold(0, key(0, 0), "mine", 3*time.Second)), outcome.Committed)
+				s.blackout(nil)
+				s.a.skew, s.a.boot = 0, boots[2]
+				s.pass(4 * time.Second)
+				s.heal()
+				s.expectValue(s.b, 0, "")
+			})
+		})
+	}
+}
