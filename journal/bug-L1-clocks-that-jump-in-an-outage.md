@@ -69,3 +69,6 @@ That was before outages were timed by the time since boot. The case in which tha
 **Tested** by someone who did not write the fix: the time since boot was tried on three and five real nodes, in crash loops, after pauses, in shifted time namespaces, with other or empty boot IDs, and on folders that were copied into place. No hold ended early, and after 217 starts none was over 0.22 s late.
 In a build whose `time.Now` gained 7 s at every restart, no hold ended early either; without the fix one lost 112 s. Folders and backups of 2cad112 and 480d76c upgraded to version 6, and both builds refused the new folders and changed no file. No real reboot or suspension was tried.
 Holds do end late if a follower is paused just before every node restarts, with this fix or without it. That is [C7](bug-C7-a-leader-whose-clocks-stopped.md)'s cost, but it adds up: 4.9 s in 25 such rounds, and 3.7 s in one with an election timeout of 2 s. 2cad112 lost nothing in the latter case.
+
+**Random runs.** The runs of TestSeeds have no time since boot. TestRandomRunsWithBootClocks plays 300 others of the script `spells` with it, in which a machine has restarted at three starts in ten.
+Only a minority of their clocks jump, so they show that rules 10 and 11 do no harm. That the rules help when most clocks jump is shown by the stories alone.

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+// The runs of TestSeeds time every outage by wall clocks. In these, most are timed by the time since boot.
+var bootScript = script{"boot-clocks", 3, func(dice *rand.Rand) shape {
+	sh := drawShape(dice)
+	sh.bootClocks = true
+	return sh
+}, (*sim).play}
+
+func TestRandomRunsWithBootClocks(t *testing.T) {
+	count := *seeds
+	if testing.Short() {
+		count = min(count, 20)
+	}
+	results, trace := make([]Result, count), openTrace(t)
+	t.Cleanup(func() {
+		total := Result{Marks: map[string]uint64{}}
+		for _, r := range results {
+			total.add(r)
+		}
+		for _, name := range []string{"clock.rebooted", "clock.jumped", "spell.outage", "stopwatch.own-outage"} {
+			t.Log(total.Marks[name], name)
+			if total.Marks[name] == 0 && count >= defaultSeeds {
+				t.Errorf("no seed reached %s", name)
+			}
+		}
+	})
+	for i := range count {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			results[i] = runScripts(seed, []script{bootScript}, trace)
+			if failure := results[i].Failure; failure != nil {
+				t.Errorf("%v\nfor a trace: go test ./internal/lab/sim -run TestRandomRunsWithBootClocks -seed %d -seeds 1 -trace-to $PWD/trace.txt", failure, seed)
+			}
+		})
+	}
+}
