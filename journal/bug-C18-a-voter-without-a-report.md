@@ -25,3 +25,4 @@ TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack shows the cost, and 
 One test was changed: TestAReadingFromAnEarlierTermIsIgnored starts without a report, so the report that it expects now has that amount. It still compares every field.
 
 **Checked.** On real processes with offset clocks and no boot ID, the hold lasted 0.3 s in 3 of 3 runs before the fix, and 3.0 s in 3 of 3 after. The founder's case ran only in the simulator, with the saved report erased.
+Of 1,500 fresh runs with a time since boot, one failed, as it does without this fix; see C13.

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -193,4 +196,24 @@ func TestAHoldAgesThoughOneClockJumpsTwiceIfItsMachineRestartsOnlyOnce(t *testin
 			})
 		})
 	}
+}
+
+// The voter's clock jumps only once. It gives that up for its first reading, which has waited through its own pause.
+func TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading(t *testing.T) {
+	tell(mark.OpenBug(t, "C13", `served .*\[mine `), 3, func(s *stage) {
+		s.a.crash(false)
+		s.a.skew = time.Minute
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
+		s.a.start()
+		s.pass(2 * timeout) // the leader hears its new clock
+		resume := s.a.pause()
+		s.net.censor = nil
+		s.expect(s.req(s.b, s.hold(0, key(0, 0), "mine", 3*time.Second)), outcome.Committed)
+		s.pass(timeout / 2)
+		s.leader.crash(true)
+		s.pass(4 * time.Second)
+		resume()
+		s.heal()
+		s.expectValue(s.b, 0, "")
+	})
 }
