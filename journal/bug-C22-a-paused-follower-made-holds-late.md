@@ -11,7 +11,7 @@ Holds then ended late by up to that pause, and the losses added up: 2 s after 10
 If no timely reading was saved before the restart, the next leader believed the low report.
 
 **Fix.** A follower knows when it has itself been paused. It then follows no reading that is over 50 ms behind, unless the echo shows that the message is fresh. It keeps such appends aside, as if they were still on the way.
-The first timely reading overtakes them, and they are then taken at no cost. After an election timeout it treats readings as before, and drops what it still keeps.
+The first timely reading overtakes them, and they are then taken at no cost. After an election timeout it treats readings as before, and takes what it still keeps. It drops that only if it has given up on the leader meanwhile.
 No entry is taken that C7's rule would refuse: to that rule, the appends were only delayed or lost.
 
 Dropping them at once would make a starved follower ask for its backlog again. Writing a record when the report comes back would not help if the leader has gone meanwhile. Neither was built.
@@ -31,3 +31,7 @@ The tester's script was run again on real processes, once for each figure:
 | 2 s | 2 of 5 | 6 | 7.78 s | 0.06 s |
 
 The simulator passed 1,500 fresh seeds. A pause of a leader's clocks was not played again on real processes.
+
+**A first version dropped the appends** if no timely reading came. Writes that a successor could have committed then got `not-applied`. That was true, but it failed TestPendingHoldsAtFollowersGetVerdicts in 2 of 4 runs.
+With the appends taken, that test passed 10 of 10, and TestAppendsThatWaitedForPausedFollowersCommitThoughTheLeaderIsGone shows the case. So a pause still counts against holds if the leader then stays silent for a whole timeout.
+The table and the seeds above are of the first version. With the second, on busy cores, rows one, three and four gave 0.47 s, 0.04 s and 0.05 s. Two of the 14 rounds lost 0.18 s each, and why was not found.

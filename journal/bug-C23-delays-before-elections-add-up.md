@@ -7,7 +7,7 @@ This bug is open. It is what the fix of [C22](bug-C22-a-paused-follower-made-hol
 **Who found it.** The author of C22's fix, while looking for its siblings.
 
 **Cause.** A follower cannot tell a delayed message from one whose leader's clocks stood still. So it gives up that time before it takes the entries. If no timely reading follows, the next leader does not count the time.
-A follower does not notice its own pause if that is under a fifth of a timeout, and C22's fix lets 50 ms pass in any case.
+A follower does not notice its own pause if that is under a fifth of a timeout, and C22's fix lets 50 ms pass in any case. A longer pause is lost too if the leader then stays silent for a whole timeout.
 
 **Limits.** Holds end late, and never early. Each election loses about the delay of the last messages before it: up to two timeouts, or more if the delay grew by steps.
 

@@ -65,6 +65,24 @@ func TestPausesOfFollowersBeforePowerCutsDelayNoExpiry(t *testing.T) {
 	}
 }
 
+// No timely reading ever comes. The appends that waited are taken all the same, and the election is not put off.
+func TestAppendsThatWaitedForPausedFollowersCommitThoughTheLeaderIsGone(t *testing.T) {
+	tellTimes(t, 3, 5, func(s *stage) {
+		s.withoutSuspicion()
+		resume := all(s.a.pause(), s.b.pause(), s.c.pause(), s.d.pause())
+		s.req(s.leader, s.hold(0, key(0, 0), "mine", time.Minute))
+		s.pass(timeout / 10)
+		s.lasting(s.leader.pause())
+		s.pass(timeout / 2)
+		resume()
+		woke := s.now
+		s.successor()
+		s.must(s.now-woke < 3*timeout/2, "the election follows one timeout of silence")
+		s.reached("stopwatch.entries-postponed")
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
 // The leader's last append is long on the way to followers that are awake. To them, its clocks may have stood still.
 func TestSlowLinksBeforePowerCutsDelayNoExpiry(t *testing.T) {
 	tellTimes(mark.OpenBug(t, "C23", `served .*\[mine `), 1, 3, func(s *stage) {
