@@ -23,7 +23,7 @@ In the tester's case, the write now commits within 0.4 s. The tests of narrow la
 Five real nodes on two cores were flooded for 8 s, three times with this fix and [N12](bug-N12-a-stuck-leader-kept-its-office.md)'s, and three times without. The fixes brought no election, and about as many relays were taken. Only Linux was tried; a system that cannot say which bytes have arrived sees a stuck lane only once the socket's buffer is full.
 What is left is [N13](bug-N13-a-stuck-lane-with-no-way-round.md).
 
-**Tested** by someone who did not write the fix: on real processes, the first case now commits within 0.4 s. In 1.9 million calls, while links dropped large packets or lost many and nodes were paused and killed, no write was lost, repeated or out of order, and no read was stale.
+**Tested** by someone who did not write the fix: on real processes, the first case now commits within 0.4 s. In 2.3 million calls, while links dropped large packets or lost many and nodes were paused and killed, no write was lost, repeated or out of order, and no read was stale.
 Three IDs that were 41 to 50 s ahead got `IDAHEAD`, which had been seen before this fix (A19). With loss of 3 to 20% on all links, with narrow links and with all nodes paused, elections were about as many as before.
 On overloaded links of 500 kbit/s with deep queues, some writes got `unknown` in 4 of 16 runs, and in 2 of 16 before: too few to tell apart.
 One thing got worse. If the direct link heals, and the links of two relays then stick, the detour keeps to those relays: a write was silent for up to 3.9 s, where it had been answered at once. The changes to existing tests were only read, and loosen nothing.
