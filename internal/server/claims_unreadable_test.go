@@ -2,11 +2,13 @@ package server
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/storage/store"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
@@ -32,5 +34,20 @@ func TestANodeThatCannotReadWhatItKnowsOfRecoveriesSaysWhatToDo(t *testing.T) {
 		if !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "empty the whole folder") {
 			t.Errorf("without %s, the start says %v", file, err)
 		}
+	}
+}
+
+func TestDamagedClaimsAreNotForgottenWhileASpareIsKept(t *testing.T) {
+	r, dir := newRig(t, 0), t.TempDir()
+	st, _, err := store.Open(dir, store.Options{})
+	r.must(err)
+	defer st.Close()
+	r.must(os.WriteFile(filepath.Join(dir, claimsFile), []byte("damaged"), 0o600))
+	if err := (&server{store: st}).loadClaims(); err != nil {
+		t.Errorf("without a spare, the start says %v", err)
+	}
+	r.must(st.KeepSpare(disk.SnapshotMeta{Index: 1}, 0, func() ([]byte, bool, error) { return []byte("x"), true, nil }))
+	if err := (&server{store: st}).loadClaims(); !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("with a spare, the start says %v", err)
 	}
 }

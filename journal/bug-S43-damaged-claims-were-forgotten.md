@@ -1,0 +1,16 @@
+# S43. A damaged `claims` file let a second lossy recovery void the first
+
+**How it showed.** A group was recovered with loss from one node, which took a write and was then paused. The other survivor restarted with one byte of `claims` changed. A second recovery went ahead without `--abandon`, and the write was lost.
+
+**Who found it.** A tester, on real processes, after the author of M41's fix had suspected it. The fix is the tester's.
+
+**Cause.** A damaged file was taken for an empty one, as part of a lost disk. But the node's replica and its spare copy stayed sources.
+
+**Fix.** A node with a damaged `claims` and a spare does not start, and says what to do. Since [S37](bug-S37-a-recovery-left-one-copy.md), a claim that matters has a spare. Any other node still mends itself.
+
+**Cost.** Such a node needs an operator.
+
+**Limits.** It does not cover a spare that is damaged too, or a claim that was taken by an older release or on a failing disk.
+A damaged `given-up` is still taken for empty. The old group then came back only if three nodes had that damage at once, which is outside the fault model.
+
+**Test.** TestDamagedClaimsAreNotForgottenWhileASpareIsKept fails without the fix. The tester's case passes with it.
