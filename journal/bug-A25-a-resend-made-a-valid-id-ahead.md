@@ -16,3 +16,5 @@ A smaller margin than 30 s was not chosen: with an estimate that is too high, A1
 
 **Tests.** The three valid IDs of TestAResendBehindALostWriteDoesNotShowThatItWasAhead fail without the fix. The finder's script gave `IDAHEAD` in 3 of 3 failovers before, and in 0 of 3 after.
 The two scripts that showed A19 found no wrong order, in 3 failovers and in 12.
+
+**Tested** by someone who did not write the fix: on real nodes, the first case committed in 3 of 3 failovers, and the first case of A19 kept its order in 3 of 3. Ordered pipelines with IDs round the limit showed no wrong order in 1.6 million replies, while 104 leaders were paused. A26 was only read.

@@ -20,3 +20,5 @@ The tester's three cases gave success, "That founding is finished" (asked at ano
 
 **Following the suggestion of `status`** was tried once on real nodes, after three of five had lost the backup. The lossy recovery started from the replicas that had been written, and all 2,000 keys were there.
 When all five had lost it, `status` said to restore, and `recover --accept-data-loss` recovered no group. A replica that has applied nothing is never the source of a recovery.
+
+**Tested** by someone who did not write the fix: after the advice came to name the node, five restores on real nodes had a node killed. Each later `init` either succeeded, twice, or said that the founding is finished, and all gave the time of `EXPIRED`. The changed test keeps its earlier checks.

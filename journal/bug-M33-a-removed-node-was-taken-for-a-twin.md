@@ -9,3 +9,5 @@
 **Fix.** The check is made only for an applicant with the listed ID, or with none. It costs nothing.
 
 **Test.** TestARemovedNodeIsSentTheMapThoughItsNameIsInUseAgain fails without the fix. The first case now exits with 5.
+
+**Tested** by someone who did not write the fix: the first case exited with 5 on real nodes. Four removals with the name added again, and two replaced processes that woke up, went as documented under load. An applicant that is newer than the asked node's map was not tried.

@@ -12,3 +12,5 @@
 
 **Test.** TestARemovedNodeStopsThoughItsDiskHasStalled, on real nodes, fails without the fix.
 In the first case the ports are now closed within 10 s. The process stays, since the tracer that delays its syncs holds its threads.
+
+**Tested** by someone who did not write the fix: in the first case, on real nodes, the ports were closed when looked at 10 s after the removal. The process could not end, since its sync was still held. A replaced node with a stalled disk was only read.

@@ -13,3 +13,5 @@
 **Tests.** TestARestoreReturnsOnceWritesWithoutIDsWork and TestALossyRecoveryReturnsOnceWritesWithoutIDsWork fail without the fix.
 
 **Not checked.** A recovery of a group whose time is ahead of the clocks. That time runs at half speed, so its first write may still wait as long again.
+
+**Tested** by someone who did not write the fix: on real nodes with an election timeout of 2 s, the first plain write took 2 ms at most, after one restore and after one lossy recovery. A group whose time is ahead was not tried.

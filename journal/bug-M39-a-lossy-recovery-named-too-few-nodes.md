@@ -11,3 +11,5 @@ Those nodes are listed apart, and are to be emptied only once every group has a 
 **Cost.** Some folders are emptied that held nothing of the group.
 
 **Tests.** TestALossyRecoveryNamesEveryNodeThatDidNotAnswer fails without the fix. The revival by such voters was not run on real processes.
+
+**Tested** by someone who did not write the fix: on real nodes, a group moved while its only survivor was down. The plan named the two old voters and the two later ones that the survivor knew of, and its general warning covered a node that was added meanwhile. No revival was tried.

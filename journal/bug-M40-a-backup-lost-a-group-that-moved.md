@@ -9,3 +9,5 @@
 **Cost.** One more `status` before a backup fails.
 
 **Tests.** TestABackupFollowsAGroupThatHasMoved fails without the fix. It was not run on real processes.
+
+**Tested** by someone who did not write the fix: on real nodes, a backup of eight groups was paused while all three of their voters were drained, and in a second run also removed. Both backups ended whole, 12 and 15 s after they went on, and each restored 1,000 of 1,000 values.

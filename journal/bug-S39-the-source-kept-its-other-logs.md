@@ -12,3 +12,5 @@ Beside two survivors that had not heard of the recovery, that would be a majorit
 **Cost.** One more synced file at such a source. If the recovery then fails, that log stays given up, as at the others.
 
 **Test.** TestTheSourceOfARecoveryGivesUpALogThatWasNotMounted fails without the fix.
+
+**Tested** by someone who did not write the fix: five real nodes ran without their logs through a lossy recovery, and restarted with them. All five, the source too, counted as empty, and the two that were asked refused to read. A snapshot beneath a volume was only read.
