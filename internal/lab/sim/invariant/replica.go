@@ -25,7 +25,8 @@ type start struct {
 	process   Process
 	position  message.EntryID // the newest entry that existed when it began
 	beganLost bool
-	earlier   int // how many candidacies had begun by then
+	stayedUp  bool // it began when a trusted replica gave up its trust
+	earlier   int  // how many candidacies had begun by then
 
 	admissions []admission // that it has made in this turn
 
@@ -51,7 +52,7 @@ func (g *Group) begin(p Process, r *replica.Report) *start {
 func (g *Group) giveUpTrust(old *start, r *replica.Report) *start {
 	g.require("lost_replica_is_in_doubt", old != nil && old.trusted, "replica %d vouches for itself, and was not trusted", r.Replica)
 	s := g.begin(old.process, r)
-	s.lost, s.beganLost = false, false
+	s.lost, s.beganLost, s.stayedUp = false, false, true
 	return s
 }
 
