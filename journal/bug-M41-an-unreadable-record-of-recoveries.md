@@ -12,3 +12,4 @@ The error and the manual now say to mend the disk or empty the whole folder, and
 **Tests.** TestANodeThatCannotReadWhatItKnowsOfRecoveriesSaysWhatToDo fails without the fix.
 
 **Tested** by someone who did not write the fix: on real nodes, a read error on either file stopped the start with the new advice, and the node with `claims` served again once it could read it. A file that is damaged is still taken for an empty one. For `claims`, that let a second lossy recovery void the first without `--abandon`, in 3 of 3 runs. For `given-up`, the old group revived with three of five nodes damaged at once, and not with one or two.
+The fault with a damaged `claims` is [S43](bug-S43-damaged-claims-were-forgotten.md), and is mended.

@@ -34,6 +34,9 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 Five nodes on eight cores, in a closed loop of 20,000 calls, served 539, 703 and 601 thousand a second before a751d0d, and 598, 572 and 707 at aa68c4d, which has other fixes too.
 That is within the noise. But the tail was longer: a write's p99 was 48, 45 and 56 ms before, and 55, 69 and 99 after; the slowest took 84 ms before, and 406 after. That was not traced.
 
+**With five nodes on four cores, a sale's capacity has halved:** from 143 and 124 thousand writes a second at 6a5d130 to 69 and 61 at ea2b43a, [in alternate runs](../results/audit/ea2b43a-capacity.txt). The likely cause is the short turns.
+The plans offer three times the capacity that they measure, so they passed with a smaller surge than the one that showed the bug.
+
 **Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestATaggedClientIsToldWhileItsInputWaits, TestARefusalIsNotMarkedBecauseTheInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime, TestABurstOfWritesIsAppliedInSeveralTurns, TestManySmallForwardsFillALane.
 TestVerdictsArePromptInASurge has five processes share two cores, and failed at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
 With the fix it passed eight runs of eight. It keeps its mark: its nodes have under half a core each, and it has not been run on a busy machine since.

@@ -28,3 +28,4 @@ With the source killed at a random moment of a slowed recovery under checked loa
 **Not checked.** The simulator does not run spares. The time of a recovery of many large groups was not measured.
 
 **Tested** by someone who did not write the fix: on real nodes under checked load, the source was lost in 28 recoveries, and `--abandon` always found the data, with no wrong answer. A spare also outlasted restarts, three kills during its recovery and a full disk, and kept a request's outcome and a hold. A damaged spare was refused. But with a damaged `claims` file, a spare began a second history without `--abandon`. After a full disk, a recovery from a spare repeats the old error until its node restarts, and does not say to restart it.
+The fault with a damaged `claims` is [S43](bug-S43-damaged-claims-were-forgotten.md), and is mended.
