@@ -26,3 +26,6 @@ One test was changed: TestAReadingFromAnEarlierTermIsIgnored starts without a re
 
 **Checked.** On real processes with offset clocks and no boot ID, the hold lasted 0.3 s in 3 of 3 runs before the fix, and 3.0 s in 3 of 3 after. The founder's case ran only in the simulator, with the saved report erased.
 Of 1,500 fresh runs with a time since boot, one failed, as it does without this fix; see C13.
+
+**Tested** by someone who did not write the fix: on real processes with offset clocks and no boot ID, the first case's hold lasted 3.0 s in 3 of 3 runs, and 0.3 s in 3 of 3 with the fix taken out. The founder's case was only read. The changed test is as strict as before, and fails if an earlier term's reading is taken.
+The fix brought a new bug, on the unchanged program with right clocks. A voter that had started empty was stopped for 6 s just before its first reading, the others were killed, and then all restarted. Holds were 6.1 s late in 11 of 24 runs, and in none of 18 without the fix.

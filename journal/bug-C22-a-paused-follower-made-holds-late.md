@@ -35,3 +35,6 @@ The simulator passed 1,500 fresh seeds. A pause of a leader's clocks was not pla
 **A first version dropped the appends** if no timely reading came. Writes that a successor could have committed then got `not-applied`. That was true, but it failed TestPendingHoldsAtFollowersGetVerdicts in 2 of 4 runs.
 With the appends taken, that test passed 10 of 10, and TestAppendsThatWaitedForPausedFollowersCommitThoughTheLeaderIsGone shows the case. So a pause still counts against holds if the leader then stays silent for a whole timeout.
 The table and the seeds above are of the first version. With the second, on busy cores, rows one, three and four gave 0.47 s, 0.04 s and 0.05 s. Two of the 14 rounds lost 0.18 s each, and why was not found.
+
+**Tested** by someone who did not write the fix: on real processes, the first cases left holds 0.01 s late after 4 rounds at a timeout of 2 s, and 0.47 s after 25 at the default. With three and five nodes under load that were paused, emptied and restarted, none of 92,000 reads found a hold early, or over 0.1 s late. A follower that is paused together with its leader's clocks was only read.
+What is left as C23 is real: if the other nodes are killed just before the follower goes on, holds were 3.4 s late after 9 rounds at a timeout of 1 s, and up to 1.3 s after 26 at the default.

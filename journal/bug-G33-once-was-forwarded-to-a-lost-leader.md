@@ -18,3 +18,5 @@ A node that was the last to serve the client is trusted until it fails, so more 
 
 **Tests.** TestWritesWithOnceGoToAReplicaWhileAFallbackHasServedNothing and TestWritesWithOnceGoToTheFollowerThatKnowsOfNoLeader fail without the fix. TestWritesWithOnceFindAFallbackThatServes guards the way back.
 The first case was run again: 309 of about 1,400 writes were `Unknown` without the fix, and 4 or 5 with it, in three runs. Among 8 nodes, 6 and 18 were, and among five, 5. The cost was not measured on real processes, nor was `SpreadReads` tried.
+
+**Tested** by someone who did not write the fix: the first case left 4 or 5 of about 1,400 writes `Unknown`, in three runs among 20 and 8 real nodes. With the client cut off from a working leader, and one follower cut off from its peers, 1 of about 3,000 was `NotApplied`. When the client could reach only two cut-off replicas and nodes without one, 176 of about 3,000 were, 164 of them in the first second. In six such runs and failovers, two with `SpreadReads` set but no reads under way, the counter agreed with every answer.

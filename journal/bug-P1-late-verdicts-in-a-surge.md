@@ -44,3 +44,5 @@ With the fix it passed eight runs of eight. It keeps its mark: its nodes have un
 **Checked** by someone who did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.
 
 **Tested** by someone who did not write the fix: only for wrong answers, hangs and order, and not for time. There were none in the overloads that tested [Storm](bug-Storm-resends-swamp-a-hot-group.md), nor in 593,000 recorded calls through 15 faults and 98 elections, which were replayed by position. The changes themselves were not read.
+
+**Tested** by someone who did not write the fix: only the changes to existing tests were checked. TestRequestsBeyondTheQuotaWaitTheirTurn, TestSmallSubmissionsHaveAQuotaToo and TestTheQuotaFollowsTheTimeThatTurnsTake are as strict as before, and the last two fail when their rule is broken. TestALongTurnCountsAsRunningTime keeps its limit and fails without the fix, but its turn must now use the processor for that long, so it no longer covers a process that is starved.

@@ -36,3 +36,5 @@ With admission cut to one or two writes, 2,000 seeds of the simulator gave no wr
 No test failed if spared writes were never ended, so TestASparedWriteEndsOnceTheSharedOneIsWithdrawn was added. By reading, only proposals that were taken are spared, so the admission limit bounds the writes that stay. No fault was found.
 
 **Tested** by someone who did not write the fix: tagged and ordinary connections overloaded five real nodes with new increments and resends, some with another body, through 38 kills, stops, pauses, resets and cuts. A build that counts coverage showed that resends were answered from the node's own replica. In 13 million replies, no ID had two answers, every counter matched its IDs, and ordinary connections kept their order. A replica that a recovery has left out was only read about, and the time that a resend takes was not measured.
+
+**Tested** by someone who did not write the fix: only the change to the existing test was checked, by reading. It has the same load and limit as before, and is no longer expected to fail.
