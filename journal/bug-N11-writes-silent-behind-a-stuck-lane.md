@@ -9,7 +9,7 @@ A write of 2 kB at that follower got no answer while the fault lasted, and nor d
 A lane that moves at all is not stuck, however full or narrow it is ([N6](bug-N6-a-leader-deposed-for-its-backlog.md)).
 
 While a lane to or from the leader is stuck, and for 25 election timeouts after, the leader's replies no longer keep an origin from taking a relay. It passes over a relay whose lane is stuck, or that has brought no answer in several tries.
-If it finds no other, it sends to the leader again. The replies still show that the origin is not cut off, so it says `unknown` no sooner than before.
+If it finds no other, it sends to the leader again, and so it does if [a forward is overdue](bug-N14-a-detour-kept-to-bad-relays.md). The replies still show that the origin is not cut off, so it says `unknown` no sooner than before.
 
 Counting the resends that get no receipt was considered. A busy leader gives none either, and all its origins would then add relays to its load.
 
@@ -26,4 +26,4 @@ What is left is [N13](bug-N13-a-stuck-lane-with-no-way-round.md).
 **Tested** by someone who did not write the fix: on real processes, the first case now commits within 0.4 s. In 2.3 million calls, while links dropped large packets or lost many and nodes were paused and killed, no write was lost, repeated or out of order, and no read was stale.
 Three IDs that were 41 to 50 s ahead got `IDAHEAD`, which had been seen before this fix (A19). With loss of 3 to 20% on all links, with narrow links and with all nodes paused, elections were about as many as before.
 On overloaded links of 500 kbit/s with deep queues, some writes got `unknown` in 4 of 16 runs, and in 2 of 16 before: too few to tell apart.
-One thing got worse. If the direct link heals, and the links of two relays then stick, the detour keeps to those relays: a write was silent for up to 3.9 s, where it had been answered at once. The changes to existing tests were only read, and loosen nothing.
+One thing got worse. If the direct link heals, and the links of two relays then stick, the detour keeps to those relays: a write was silent for up to 3.9 s, where it had been answered at once ([N14](bug-N14-a-detour-kept-to-bad-relays.md) mends that). The changes to existing tests were only read, and loosen nothing.

@@ -183,6 +183,7 @@ func (ws *writes) tick() {
 	ws.endConsultation()
 	if ws.overdue(ws.waited()) {
 		ws.w.Mark("write.overdue")
+		ws.view.shortenDetour()
 		if ws.retries++; ws.retries%retriesPerRelay == 0 {
 			ws.view.spurnRelay()
 		}

@@ -85,3 +85,25 @@ func TestAWriteGoesRoundAStuckLaneFromANodeThatIsNoNeighbour(t *testing.T) {
 		s.within(20*timeout, "the write is answered", s.setLarge(s.outsider).answered)
 	})
 }
+
+func TestADetourEndsIfItsRelaysFailAndTheLaneHasHealed(t *testing.T) {
+	for name, c := range map[string]struct{ healedFor, limit time.Duration }{
+		"just":       {0, 6 * timeout},
+		"some while": {8 * timeout, timeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				s.withoutSuspicion()
+				mend := s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].drag, drag{largest: 1400}))
+				s.commitLarge(s.a, timeout, 3*timeout)
+				s.reached("route.relayed")
+				mend()
+				s.pass(c.healedFor)
+				for _, relay := range []*node{s.b, s.c, s.d} {
+					s.dropLarge(relay, s.leader)
+				}
+				s.commitLarge(s.a, 5*timeout, c.limit)
+			})
+		})
+	}
+}
