@@ -22,5 +22,5 @@ A longer probation was considered and not built: the balancer waits for a node t
 The second also holds that a narrow lane demotes nobody in a hold-off. In the tester's case, no write of 75 s now waits for over 0.35 s. The tester's run of mixed faults was not repeated.
 
 **Tested** by someone who did not write the fix: on real processes, none of 55,000 writes in the first case waited for over 1 s. In the run of 17 mixed faults, no write at a healthy node was seen to wait for over 1.7 s; 14 reads there were refused while two nodes were faulty.
-If two nodes of five lose the large packets that they send, they can succeed each other as a group's leader. Writes then waited for over 1 s in five runs of six, and for up to 5.1 s; before the fix, for up to 29 s.
+If two nodes of five lose the large packets that they send, they can succeed each other as a group's leader. Writes then waited for over 1 s in five runs of six, and for up to 5.1 s; before the fix, for up to 29 s. [N15](bug-N15-two-stuck-nodes-succeeded-each-other.md) mends that.
 Lossy, narrow and paused clusters had about as many elections as before (see [N11](bug-N11-writes-silent-behind-a-stuck-lane.md)). A flooded leader in a hold-off was not tried.

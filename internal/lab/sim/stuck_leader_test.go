@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
 
 // It sends nothing large while it follows, so it seems well, and is handed the group again.
 func TestALeaderWhoseLanesAreStuckIsDeposedEachTime(t *testing.T) {
@@ -11,5 +17,34 @@ func TestALeaderWhoseLanesAreStuckIsDeposedEachTime(t *testing.T) {
 			s.group.leader().process.host.Transfer(0, s.leader.id)
 			s.within(timeout, "it leads again", func() bool { return s.group.leader() == s.leader })
 		}
+	})
+}
+
+func TestTwoNodesWhoseLanesAreStuckDoNotSucceedEachOther(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.prefer(s.leader, s.a)
+		s.dropLarge(s.leader, s.nodes...)
+		s.dropLarge(s.a, s.nodes...)
+		term := s.group.term
+		s.commitLarge(s.b, 10*timeout, 6*timeout)
+		s.must(s.group.term <= term+2, "each is deposed once")
+	})
+}
+
+func TestANodeThatWasStuckLeadsIfNoOtherCan(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.dropLarge(s.leader, s.nodes...)
+		s.commitLarge(s.a, timeout, 4*timeout)
+		s.heal()
+		second := s.group.leader()
+		s.must(s.leader.process.world.Health.LatelyStuck(s.group.members), "the first leader was lately stuck")
+
+		s.loseRaft(raftpb.MsgApp, s.leader)
+		c := s.req(s.leader, s.incr(0))
+		s.moment()
+		s.expect(c, outcome.Committed)
+		second.crash(false)
+		s.net.censor = nil
+		s.within(2*timeout, "it leads again", func() bool { return s.group.leader() == s.leader })
 	})
 }
