@@ -14,7 +14,7 @@ A voter that starts empty says that it may have given up any time, since a new m
 Saying "any time" for founders too was tried. One clock that was set back in a young group then made holds late, and TestOneClockThatIsSetBackALittleDelaysNoExpiry failed.
 
 With that alone, one of 1,500 fresh runs failed for late expiry, though no clock was wrong. A voter started empty, and its only reading had been 2.4 s on the way. Its low report was then believed.
-So a voter without a report now ignores a reading whose echo is from well before its process started. The entries must come again, as for any reading that is far behind. That run then passed.
+So a voter without a report now ignores a reading whose echo is from well before its first reading came. The entries must come again, as for any reading that is far behind. That run then passed.
 
 **Cost.** Those entries take one more round trip. Until the amount is forgotten, that voter's low report is believed. So [C13](bug-C13-a-clock-that-jumps-in-two-outages.md) has more cases. The fix stays, since a hold that ends early is worse. No format changes.
 
@@ -29,3 +29,4 @@ Of 1,500 fresh runs with a time since boot, one failed, as it does without this 
 
 **Tested** by someone who did not write the fix: on real processes with offset clocks and no boot ID, the first case's hold lasted 3.0 s in 3 of 3 runs, and 0.3 s in 3 of 3 with the fix taken out. The founder's case was only read. The changed test is as strict as before, and fails if an earlier term's reading is taken.
 The fix brought a new bug, on the unchanged program with right clocks. A voter that had started empty was stopped for 6 s just before its first reading, the others were killed, and then all restarted. Holds were 6.1 s late in 11 of 24 runs, and in none of 18 without the fix.
+That is [C24](bug-C24-a-first-reading-that-waited-in-a-pause.md), and is mended.

@@ -1,6 +1,7 @@
 package grouptime
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -63,6 +64,8 @@ type Stopwatch struct {
 	heard    world.Now                     // when it came
 	loss     loss
 	measured bool // this replica's report rests on no wall clock
+
+	firstCame time.Duration // when a reading first came while this replica had no report
 }
 
 // A loss measures what rule 8 reports. It rests on the wall clock only for the time before the replica started.
@@ -177,11 +180,13 @@ func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt
 // still. The echo cannot tell which, since it has stood still too. If the gap is small, the report
 // gives it up, and a timely reading brings it back. A large one could make holds that much late.
 // So the entries must come again, with a fresh echo, which lets Hear decide.
-// So they must if there is no report yet, and the echo is from well before this process started.
+// So they must if there is no report yet, and the echo is from well before the first reading came.
 func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
-	first := m.Reading > 0 && s.reports[s.self].epoch == 0
-	if first && s.age(m) > s.w.Now.Elapsed.Milliseconds()+2*s.tolerance() {
-		return false
+	if m.Reading > 0 && s.reports[s.self].epoch == 0 {
+		s.firstCame = cmp.Or(s.firstCame, s.w.Now.Elapsed)
+		if s.age(m) > (s.w.Now.Elapsed-s.firstCame).Milliseconds()+2*s.tolerance() {
+			return false
+		}
 	}
 	s.Hear(s.self, m)
 	own := s.reports[s.self]

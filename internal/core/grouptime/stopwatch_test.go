@@ -257,3 +257,15 @@ func TestAFirstReadingThatWasMeantForAnEarlierProcessIsNotFollowed(t *testing.T)
 		t.Error("the entries were refused, though their leader has heard this process")
 	}
 }
+
+// The reading was meant for this process, and has waited in a socket while that was paused.
+func TestAFirstReadingThatWaitedInAPauseIsNotFollowed(t *testing.T) {
+	const wall, pause = 50_000_000, 6000
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall, Elapsed: time.Second}}
+	s := NewStopwatch(w, 1, disk.Stopwatch{})
+	s.BeganEmpty()
+	w.Now.Wall, w.Now.Elapsed = wall+pause, w.Now.Elapsed+pause*time.Millisecond
+	if s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall, Echo: wall}) || s.Report().Epoch != 0 {
+		t.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
+	}
+}
