@@ -15,3 +15,7 @@ A write still waits for half a timeout at a bad relay, and for up to six if the 
 **Test.** TestADetourEndsIfItsRelaysFailAndTheLaneHasHealed fails without the fix.
 
 In the first case, no call now waits for over 0.3 s, in six rounds with five nodes and two with three. In N11's case, the write still commits within 0.4 s.
+
+**Tested** by someone who did not write the fix: on real processes, no call in three rounds of the first case waited for over 0.3 s. In runs of 190 mixed faults, most of them stuck lanes, with this fix and N15's, no write was lost and no answer was wrong.
+With a lane that stayed stuck, writes waited about as long as before when the leader was flooded or all nodes were paused again and again. The cost showed when the leader's links were overloaded.
+Where a write took 0.4 s anyway, the worst took 0.83 s, against 0.46 s before. Where it took 0.85 s, 14% of the writes at that follower took over 1 s, against 1% before, and the worst 1.4 s. The new test was only read.
