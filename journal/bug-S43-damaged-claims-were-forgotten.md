@@ -17,3 +17,4 @@ A damaged `given-up` is still taken for empty. The old group then came back only
 
 **Tested** by someone who did not write the fix: on real processes, the first case passes. The node also refused to start, twice in a row, with `claims` empty, cut in half, zeroed or damaged at its start.
 But at that commit, a `claims` that was missing altogether was still taken for empty: a second recovery then lost the write, in 3 of 3 runs. That a node without a spare still starts was checked only by the fix's own test.
+That tester's fix is in: a missing file now counts as a damaged one, since a spare is written only after `claims`. The same test holds that.

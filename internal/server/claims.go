@@ -155,14 +155,14 @@ func (s *server) saveClaims() error {
 	return nil
 }
 
-// loadClaims takes a damaged file for an empty one only if the node has no spare. A claim that
-// matters has one: it is written before the source goes on, and kept while the claim binds.
+// loadClaims takes a missing or damaged file for an empty one only if the node has no spare. A claim
+// that matters has one: it is written before the source goes on, and kept while the claim binds.
 func (s *server) loadClaims() error {
 	s.claims.running, s.claims.taken = map[cluster.GroupID]bool{}, map[cluster.GroupID]placement.Claim{}
 	s.claims.failed = map[cluster.GroupID]bool{}
 	text, err := s.store.ReadFile(claimsFile)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, store.ErrDamaged) && len(s.store.Spares()) == 0:
+	case (errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged)) && len(s.store.Spares()) == 0:
 		return nil
 	case err != nil:
 		return store.RecoveriesUnreadable(err)

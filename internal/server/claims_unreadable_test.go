@@ -50,4 +50,8 @@ func TestDamagedClaimsAreNotForgottenWhileASpareIsKept(t *testing.T) {
 	if err := (&server{store: st}).loadClaims(); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("with a spare, the start says %v", err)
 	}
+	r.must(os.Remove(filepath.Join(dir, claimsFile)))
+	if err := (&server{store: st}).loadClaims(); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("with a spare and no claims at all, the start says %v", err)
+	}
 }
