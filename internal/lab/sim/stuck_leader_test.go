@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -46,5 +47,21 @@ func TestANodeThatWasStuckLeadsIfNoOtherCan(t *testing.T) {
 		second.crash(false)
 		s.net.censor = nil
 		s.within(2*timeout, "it leads again", func() bool { return s.group.leader() == s.leader })
+	})
+}
+
+// One pair of nodes loses its large packets, and a little later another. A healthy majority is there throughout.
+func TestWritesGoOnWhileOnePairOfNodesAfterAnotherIsStuck(t *testing.T) {
+	tell(mark.OpenBug(t, "N16", "the write is answered"), 5, func(s *stage) {
+		for range 4 {
+			first := s.group.leader()
+			others := except(s.nodes, first, s.outsider)
+			s.prefer(first, others[0])
+			s.dropLarge(first, s.nodes...)
+			s.dropLarge(others[0], s.nodes...)
+			s.commitLarge(others[1], 20*timeout, 5*timeout)
+			s.heal()
+			s.pass(7 * timeout)
+		}
 	})
 }
