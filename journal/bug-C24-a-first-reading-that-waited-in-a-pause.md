@@ -15,3 +15,7 @@
 **Tested** by someone who did not write the fix: on real processes, the first case was late in none of 12 runs, and in 5 of 8 with the fix taken out. With offset clocks, C18's hold still lasted 3.0 s in 2 of 2.
 An empty voter soon took entries after a crash loop, repeated pauses, 5 s without a way to its leader, and a restore, and on links of 140 ms each way. So did founders, and new replicas in a move. Each was run once or twice, and no hold ended early. Narrow links, and round trips of over two election timeouts, were only read.
 The fix is not whole. A refused reading starts the count too, and a later pause is then part of it. When five nodes' leaders had never heard the empty voter, and it was paused just after refusing their first reading, holds were 6.1 s late in 7 of 19 runs. That happens without the fix too.
+
+That tester's fix is in: the time since the first reading is now running time, which leaves a pause out. None of 6 runs was then late, and TestAReadingThatWaitedInAPauseIsNotFollowedAfterARefusedOne fails without it.
+One test now advances running time too. Someone who did not write that has read it: its checks are the same.
+By argument, a voter that has refused readings for some time still takes one that waited in a pause no longer than that. That belongs to [C13](bug-C13-a-clock-that-jumps-in-two-outages.md).

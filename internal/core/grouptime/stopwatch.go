@@ -65,7 +65,7 @@ type Stopwatch struct {
 	loss     loss
 	measured bool // this replica's report rests on no wall clock
 
-	firstCame time.Duration // when a reading first came while this replica had no report
+	firstCame time.Duration // the running time when a reading first came while this replica had no report
 }
 
 // A loss measures what rule 8 reports. It rests on the wall clock only for the time before the replica started.
@@ -183,8 +183,8 @@ func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt
 // So they must if there is no report yet, and the echo is from well before the first reading came.
 func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 	if m.Reading > 0 && s.reports[s.self].epoch == 0 {
-		s.firstCame = cmp.Or(s.firstCame, s.w.Now.Elapsed)
-		if s.age(m) > (s.w.Now.Elapsed-s.firstCame).Milliseconds()+2*s.tolerance() {
+		s.firstCame = cmp.Or(s.firstCame, s.w.Now.Running)
+		if s.age(m) > s.w.Since(s.firstCame).Milliseconds()+2*s.tolerance() {
 			return false
 		}
 	}

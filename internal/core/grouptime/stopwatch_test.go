@@ -243,7 +243,7 @@ func TestAReportFromTheWallClockDoesNotPassForMeasuredAfterARestart(t *testing.T
 // The reading would become the report, and be believed by rule 8. Holds would then be late by its delay.
 func TestAFirstReadingThatWasMeantForAnEarlierProcessIsNotFollowed(t *testing.T) {
 	const wall, delay = 50_000_000, 12_000
-	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall, Elapsed: time.Second}}
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall, Elapsed: time.Second, Running: time.Second}}
 	s := NewStopwatch(w, 1, disk.Stopwatch{})
 	s.BeganEmpty()
 	old := message.Stopwatch{Epoch: 1, Term: 7, Reading: wall - delay, Echo: wall - delay}
@@ -253,6 +253,7 @@ func TestAFirstReadingThatWasMeantForAnEarlierProcessIsNotFollowed(t *testing.T)
 
 	// A link that is always so slow must not keep the entries out.
 	w.Now.Wall, w.Now.Elapsed = wall+delay, w.Now.Elapsed+delay*time.Millisecond
+	w.Now.Running += delay * time.Millisecond
 	if !s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall, Echo: wall}) {
 		t.Error("the entries were refused, though their leader has heard this process")
 	}
@@ -266,6 +267,19 @@ func TestAFirstReadingThatWaitedInAPauseIsNotFollowed(t *testing.T) {
 	s.BeganEmpty()
 	w.Now.Wall, w.Now.Elapsed = wall+pause, w.Now.Elapsed+pause*time.Millisecond
 	if s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall, Echo: wall}) || s.Report().Epoch != 0 {
+		t.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
+	}
+}
+
+// The leader had never heard this replica, so its first reading had no echo.
+func TestAReadingThatWaitedInAPauseIsNotFollowedAfterARefusedOne(t *testing.T) {
+	const wall, pause = 50_000_000, 6000
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall, Elapsed: time.Second, Running: time.Second}}
+	s := NewStopwatch(w, 1, disk.Stopwatch{})
+	s.BeganEmpty()
+	s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall})
+	w.Now.Wall, w.Now.Elapsed = wall+pause, w.Now.Elapsed+pause*time.Millisecond
+	if s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall + 1, Echo: wall}) || s.Report().Epoch != 0 {
 		t.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
 	}
 }
