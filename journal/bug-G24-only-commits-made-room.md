@@ -2,6 +2,8 @@
 
 **How it showed.** Three nodes were paused for 120 ms, and one write was given up meanwhile. Then 5,000 calls of `Cancel` took 30 s on a healthy cluster. Under the default `Timeout`, two thirds of them would have been `Unknown`.
 
+**Who found it.** A developer, while working on the Go client.
+
 **Cause.** The write that was given up narrowed the window to four. Only a commit or a read widened it, and gave its place to the next request. After `cancelled`, `open`, `term-closed`, `EXPIRED` or an error, the place stayed empty until the next tick, and the waiting requests kept the window from opening by itself. A node that had said that its connection was full (W4) was likewise held to four requests a tick until something committed.
 
 **Fix.** Every last word of a node on a request makes room. All but an error also show that its connection is no longer full. A refusal of a fenced attempt still does neither. The same 5,000 calls took 0.18 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** A backup whose data had a later format was called whole. The nodes of that release would refuse it, so an operator who checked it before going back to that release was misled.
 
+**Who found it.** A developer, while working on the disks' bugs.
+
 **Cause.** Verifying checked the sums and the version of the file's framing. The format of the data is inside the first chunk of each group, which only a node read.
 
 **Fix.** Verifying reads that format too, with the check that a node uses. It still does not load the data, which would take a group's size in memory. Earlier releases keep the bug.

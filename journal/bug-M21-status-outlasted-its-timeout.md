@@ -2,6 +2,8 @@
 
 **How it showed.** With an election timeout of 4 s, one of five nodes was frozen and the other four were restarted. `verdict status` gave up after its 10 s, with `no answer`.
 
+**Who found it.** A developer, while working on the disks' bugs.
+
 **Cause.** While a group is electing, a node surveys, waits for an election timeout and surveys again. A survey waits up to 4 s for a silent node whose link has not been timed.
 
 **Fix.** The pause is at most 4 s. If the second survey has not ended 8 s after the first began, the first is the answer. The case above now answers in 8 s.

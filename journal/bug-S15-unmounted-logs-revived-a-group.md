@@ -3,6 +3,8 @@
 **How it showed.** Four of five nodes ran with an empty `log` folder, as if its volume was not mounted, and the operator ran `recover --accept-data-loss`.
 No node was missing, so none was to be emptied. The four restarted with their logs before they had heard of the new history. They served an old value, and committed a write in the old history.
 
+**Who found it.** An earlier review suspected it, and the author of the fix showed it.
+
 **Cause.** As in [S11](bug-S11-set-aside-replicas-revived-a-group.md), a recovery counts on blank replicas staying blank. That they were blank was written only in the log that stood in for the real one.
 A node that lacked its snapshots too had no replica, and was not told of the recovery at all.
 
