@@ -18,3 +18,6 @@ A damaged `given-up` is still taken for empty. The old group then came back only
 **Tested** by someone who did not write the fix: on real processes, the first case passes. The node also refused to start, twice in a row, with `claims` empty, cut in half, zeroed or damaged at its start.
 But at that commit, a `claims` that was missing altogether was still taken for empty: a second recovery then lost the write, in 3 of 3 runs. That a node without a spare still starts was checked only by the fix's own test.
 That tester's fix is in: a missing file now counts as a damaged one, since a spare is written only after `claims`. The same test holds that.
+
+**Tested** by someone who did not write the fix: with `claims` missing, the node refused to start in 3 of 3 runs on real processes. A node without a spare started, and so did one whose folder was emptied.
+No ordinary fault left a spare without `claims`: not 17 kills and 8 disk errors while those are written, upgrades from three older builds before or after a recovery, or a restore. No power was cut, but a trace shows that `claims` and its folder are synced before the spare is.
