@@ -22,3 +22,4 @@ By argument, a voter that has refused readings for some time still takes one tha
 
 **Tested** by someone who did not write the fix: with running time, the second case was late in none of 12 runs on real processes, and in 4 of 6 without it. An empty voter still soon took entries after a crash loop, repeated pauses and a restore, and on links of 140 ms each way, once each.
 But at 7f03717, holds were still 6.2 s late in 9 of 10 runs if the network stalled for 6 s and the voter ran on, since that time counts as running. That happened before this change too.
+That is [C25](bug-C25-a-first-reading-that-waited-in-the-network.md), and is open.

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -281,5 +282,19 @@ func TestAReadingThatWaitedInAPauseIsNotFollowedAfterARefusedOne(t *testing.T) {
 	w.Now.Wall, w.Now.Elapsed = wall+pause, w.Now.Elapsed+pause*time.Millisecond
 	if s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall + 1, Echo: wall}) || s.Report().Epoch != 0 {
 		t.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
+	}
+}
+
+// This replica runs all the while, so running time does not show the delay.
+func TestAReadingThatWaitedInTheNetworkIsNotFollowedAfterARefusedOne(t *testing.T) {
+	marked := mark.OpenBug(t, "C25", "the entries were taken")
+	const wall, stall = 50_000_000, 6 * time.Second
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall, Elapsed: time.Second, Running: time.Second}}
+	s := NewStopwatch(w, 1, disk.Stopwatch{})
+	s.BeganEmpty()
+	s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall})
+	w.Now.Wall, w.Now.Elapsed, w.Now.Running = wall+stall.Milliseconds(), w.Now.Elapsed+stall, w.Now.Running+stall
+	if s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall + 1, Echo: wall}) || s.Report().Epoch != 0 {
+		marked.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
 	}
 }
