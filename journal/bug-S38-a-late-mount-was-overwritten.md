@@ -14,6 +14,6 @@ A check before each change would have left a gap between the two. [S36](bug-S36-
 
 **Test.** TestALogThatIsMountedOverARunningStoreIsLeftAlone fails without the fix. On real nodes with a bind mount, ten of the volume's segments were changed or gone before the fix, and none after it.
 
-**Not checked.** A late mount of `snapshots`, or of the whole data folder. Those files are still named by path.
+**Not checked.** A late mount of `snapshots`, or of the whole data folder. The second is [S50](bug-S50-a-late-mount-of-the-whole-folder.md).
 
 **Tested** by someone who did not write the fix: on real nodes, a log was mounted over a running node, which then took 300 MB of writes. The volume's files were unchanged, and the node rejoined from them. Late mounts of `snapshots`, at one node and at all five, lost nothing under load. After a late mount of a whole folder, that node stopped at its next start as replaced. Each ran once.

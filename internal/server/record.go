@@ -143,6 +143,11 @@ func (s *server) admit(a admission) error {
 	case s.stopping.Load():
 		return fmt.Errorf("%s is stopping", s.cfg.Name)
 	}
+	if err := s.store.CheckMounts(); err != nil { // the folder that is there now may not be empty
+		err = fmt.Errorf("%s has stopped, so start it again: %w", s.cfg.Name, err)
+		s.fail(err)
+		return err
+	}
 	r.Name, r.Self, r.Restoring = self.Name, self.ID, false
 	r.setMap(m, a.Replacements)
 	if c != nil && c.Folders[self.Name] == r.Folder {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -100,5 +101,32 @@ func TestTheSourceOfARecoveryGivesUpALogThatWasNotMounted(t *testing.T) {
 		if recovered := own.Group == plan.Group; own.Doubt.Blank != recovered {
 			t.Errorf("group %d was recovered, and the replica of group %d has %+v", plan.Group, own.Group, own.Doubt)
 		}
+	}
+}
+
+// The node starts before its volume is mounted, and advises init. Renaming stands in for the mount.
+func TestAnEmptyNodeWhoseVolumeIsMountedLateJoinsNoCluster(t *testing.T) {
+	r := newRig(t, 1)
+	r.must(r.init(0))
+	real := ask[description](r, 0, "describe", nil).Cluster
+	r.stops[0]()
+	data, volume := r.cfgs[0].Data, filepath.Join(t.TempDir(), "volume")
+	r.must(os.Rename(data, volume))
+
+	ctx, cancel := context.WithCancel(r.ctx)
+	done := make(chan error)
+	go func() { done <- Run(ctx, r.cfgs[0]) }()
+	r.until(func() bool { return r.tell(0, "describe", nil) == nil })
+	r.must(os.Rename(data, volume+".beneath"))
+	r.must(os.Rename(volume, data))
+	if r.init(0) == nil {
+		t.Error("a second cluster was founded")
+	}
+	cancel()
+	<-done
+
+	r.start(0)
+	if got := ask[description](r, 0, "describe", nil).Cluster; got != real {
+		t.Errorf("the volume was of cluster %s, and is now of %s", real, got)
 	}
 }

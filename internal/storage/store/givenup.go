@@ -62,13 +62,19 @@ func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
 	return nil
 }
 
+// CheckMounts returns an error if the next start would find another log than this one did.
+func (s *Store) CheckMounts() error {
+	names, err := s.byPath.List(s.logDir())
+	if err == nil && !slices.Contains(names, tokenPrefix+s.givenUp.token) {
+		return fmt.Errorf("%s or its log has been mounted or replaced since the node started", s.dir)
+	}
+	return err
+}
+
 func (s *Store) addGivenUp(g cluster.GroupID) error {
 	u := &s.givenUp
-	names, err := s.byPath.List(s.logDir())
-	if err != nil {
+	if err := s.CheckMounts(); err != nil {
 		return err
-	} else if !slices.Contains(names, tokenPrefix+u.token) {
-		return fmt.Errorf("%s has been mounted or replaced since the node started", s.logDir())
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()

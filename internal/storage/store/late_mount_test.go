@@ -47,3 +47,36 @@ func TestALogThatIsMountedOverARunningStoreIsLeftAlone(t *testing.T) {
 		t.Error("the volume's files have been changed")
 	}
 }
+
+// The same for the whole data folder. The store beneath it founds a group, as after an init.
+func TestAFolderThatIsMountedOverARunningStoreIsLeftAlone(t *testing.T) {
+	root := t.TempDir()
+	dir, volume, beneath := filepath.Join(root, "data"), filepath.Join(root, "volume"), filepath.Join(root, "beneath")
+	run := func(meta disk.SnapshotMeta, identity string, meanwhile func()) {
+		s, _, err := Open(dir, Options{LogBudget: testBudget})
+		must(t, err)
+		meanwhile()
+		must(t, s.WriteFile("identity", []byte(identity)))
+		_, err = s.Plant(meta, stateAt(meta))
+		must(t, err)
+		must(t, s.Close())
+	}
+	run(metaAt(7, 1, 3, 900), "real", func() {})
+	must(t, os.Rename(dir, volume))
+	run(metaAt(7, 1, 1, 1), "empty", func() {
+		must(t, os.Rename(dir, beneath))
+		must(t, os.Rename(volume, dir))
+	})
+	for _, want := range []struct {
+		folder, identity string
+		index            uint64
+	}{{dir, "real", 900}, {beneath, "empty", 1}} {
+		s, replicas, err := Open(want.folder, Options{LogBudget: testBudget})
+		must(t, err)
+		identity, _ := s.ReadFile("identity")
+		must(t, s.Close())
+		if r := replicas[0]; string(identity) != want.identity || r.State.Blank || r.Snapshot.Index != want.index {
+			t.Errorf("the %s folder says that it is %q, and has %s", want.identity, identity, summary(r))
+		}
+	}
+}

@@ -61,9 +61,8 @@ type Replica struct {
 type Store struct {
 	opts    Options
 	dir     string
-	byPath  vfs.FS // sees what is mounted now; opts.FS keeps to the log's folder of the start
-	lock    io.Closer
-	pin     io.Closer
+	byPath  vfs.FS      // sees what is mounted now; opts.FS keeps to the data folder and the log's folder of the start
+	held    []io.Closer // the pins of those two, and the lock
 	log     *wal.Log
 	shelf   *shelf
 	planner planner
@@ -97,6 +96,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
 	s := &Store{opts: o, dir: dir, byPath: o.FS, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
 	if err := s.claim(); err != nil {
+		s.release()
 		return nil, nil, err
 	}
 	s.shelf = newShelf(s.opts.FS, s.snapshotDir(), s.erode)
@@ -114,26 +114,36 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	return s, replicas, nil
 }
 
-func (s *Store) claim() (err error) {
+// claim pins and locks the directory. The snapshots are not pinned: one that
+// is written to a volume that was mounted late is where the next start looks for it.
+func (s *Store) claim() error {
 	fs := s.opts.FS
 	if err := cmp.Or(fs.MkdirAll(s.logDir()), fs.MkdirAll(s.snapshotDir())); err != nil {
 		return fmt.Errorf("cannot make data directory: %w", err)
 	}
-	s.lock, err = fs.Lock(filepath.Join(s.dir, "LOCK"))
+	for _, dir := range []string{s.dir, s.logDir()} {
+		pinned, pin, err := vfs.Pin(fs, dir)
+		if err != nil {
+			return fmt.Errorf("cannot use data directory %s: %w", s.dir, err)
+		}
+		fs, s.held = pinned, append(s.held, pin)
+	}
+	lock, err := fs.Lock(filepath.Join(s.dir, "LOCK"))
 	if errors.Is(err, vfs.ErrLocked) {
 		return fmt.Errorf("data directory %s is %w: stop that node, or give this one another directory", s.dir, vfs.ErrLocked)
 	} else if err != nil {
 		return err
 	}
-	if fs, s.pin, err = vfs.Pin(fs, s.logDir()); err != nil {
-		s.lock.Close()
-		return fmt.Errorf("cannot use data directory %s: %w", s.dir, err)
-	}
-	s.opts.FS = vfs.Gentle(fs)
+	s.opts.FS, s.held = vfs.Gentle(fs), append(s.held, lock)
 	return nil
 }
 
-func (s *Store) release() error { return errors.Join(s.pin.Close(), s.lock.Close()) }
+func (s *Store) release() (err error) {
+	for _, c := range s.held {
+		err = errors.Join(err, c.Close())
+	}
+	return err
+}
 
 func (s *Store) snapshotDir() string { return filepath.Join(s.dir, "snapshots") }
 

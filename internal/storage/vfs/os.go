@@ -19,7 +19,7 @@ import (
 type OS struct {
 	Logger *slog.Logger // is told of such waits; may be nil
 
-	pinned *os.File // see [Pin]
+	pinned *pin // see [Pin]
 }
 
 // fileWait is how often a lack of files is looked at again.

@@ -10,31 +10,39 @@ import (
 )
 
 // Pin returns a file system in which dir stays the folder that it is now, until release is
-// closed. A volume that is mounted over it meanwhile is not touched. Only an [OS] has mounts.
+// closed. A volume that is mounted over it meanwhile is not touched. One that is mounted over
+// a folder within dir is, unless that is pinned afterwards. Only an [OS] has mounts.
 func Pin(fs FS, dir string) (_ FS, release io.Closer, err error) {
 	o, ok := fs.(OS)
 	if !ok {
 		return fs, io.NopCloser(nil), nil
 	}
-	if o.pinned, err = o.openFile(filepath.Clean(dir), os.O_RDONLY); err != nil {
+	folder, err := o.openFile(filepath.Clean(dir), os.O_RDONLY)
+	if err != nil {
 		return nil, nil, err
 	}
-	return o, o.pinned, nil
+	o.pinned = &pin{folder, o.pinned}
+	return o, folder, nil
 }
 
-// inPinned returns name relative to the pinned folder, if it is that folder or one of its files.
-func (o OS) inPinned(name string) (relative string, ok bool) {
-	if o.pinned == nil {
-		return "", false
-	} else if filepath.Clean(name) == o.pinned.Name() {
-		return ".", true
+type pin struct {
+	folder  *os.File
+	earlier *pin
+}
+
+// find returns the latest pin whose folder is name or holds it, and name relative to that. It returns nil if there is none.
+func (p *pin) find(name string) (_ *pin, relative string) {
+	for ; p != nil; p = p.earlier {
+		if relative, err := filepath.Rel(p.folder.Name(), name); err == nil && filepath.IsLocal(relative) {
+			return p, relative
+		}
 	}
-	return filepath.Base(name), filepath.Dir(name) == o.pinned.Name()
+	return nil, ""
 }
 
-// atPinned makes a system call with the pinned folder's descriptor.
-func (o OS) atPinned(op, name string, call func(dir int) error) error {
-	raw, err := o.pinned.SyscallConn()
+// at makes a system call with the folder's descriptor.
+func (p *pin) at(op, name string, call func(dir int) error) error {
+	raw, err := p.folder.SyscallConn()
 	if err != nil {
 		return err
 	}
@@ -49,11 +57,11 @@ func (o OS) atPinned(op, name string, call func(dir int) error) error {
 }
 
 func (o OS) openOnce(name string, flags int) (f *os.File, err error) {
-	relative, ok := o.inPinned(name)
-	if !ok {
+	p, relative := o.pinned.find(name)
+	if p == nil {
 		return os.OpenFile(name, flags, 0o600)
 	}
-	err = o.atPinned("open", name, func(dir int) error {
+	err = p.at("open", name, func(dir int) error {
 		fd, err := unix.Openat(dir, relative, flags|unix.O_CLOEXEC, 0o600)
 		if err == nil {
 			f = os.NewFile(uintptr(fd), name)
@@ -64,18 +72,18 @@ func (o OS) openOnce(name string, flags int) (f *os.File, err error) {
 }
 
 func (o OS) Rename(from, to string) error {
-	oldName, fromPinned := o.inPinned(from)
-	newName, toPinned := o.inPinned(to)
-	if !fromPinned || !toPinned {
+	p, oldName := o.pinned.find(from)
+	other, newName := o.pinned.find(to)
+	if p == nil || p != other {
 		return os.Rename(from, to)
 	}
-	return o.atPinned("rename", from, func(dir int) error { return unix.Renameat(dir, oldName, dir, newName) })
+	return p.at("rename", from, func(dir int) error { return unix.Renameat(dir, oldName, dir, newName) })
 }
 
 func (o OS) Remove(name string) error {
-	relative, ok := o.inPinned(name)
-	if !ok {
+	p, relative := o.pinned.find(name)
+	if p == nil {
 		return os.Remove(name)
 	}
-	return o.atPinned("remove", name, func(dir int) error { return unix.Unlinkat(dir, relative, 0) })
+	return p.at("remove", name, func(dir int) error { return unix.Unlinkat(dir, relative, 0) })
 }
