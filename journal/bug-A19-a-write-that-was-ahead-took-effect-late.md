@@ -28,3 +28,5 @@ A resend could make a write that was only lost get `IDAHEAD`: see [A25](bug-A25-
 **A changed test.** TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes now gives its origin an estimate of group time, so that it still forwards in a new term. Its checks are the same. Someone who did not write the change broke the code in five ways, and the same cases failed before and after.
 
 **Tested** by someone who did not write the fix: both first scripts now give the right order, with either form of the fix. So did 3.4 million pipelined commands, some with IDs on both sides of the limit, while 201 leaders were frozen, often two in a row or with their last answers lost. Plain writes in the first six seconds after seven restores, with the leader frozen about 50 times, also kept their order, and none got an error. Wrong clocks at the nodes were not tried.
+
+**Since then,** [A26](bug-A26-a-valid-id-is-called-ahead-without-a-replica.md) has made the log remember such a passage. The rule above is left for IDs that are minutes ahead.

@@ -12,7 +12,7 @@ and a resend of a write that had committed in that term. The leader died without
 
 A smaller margin than 30 s was not chosen: with an estimate that is too high, A19 would be back.
 
-**Cost.** Eight bytes for each proposal. No format changes. [A26](bug-A26-a-valid-id-is-called-ahead-without-a-replica.md) is what remains.
+**Cost.** Eight bytes for each proposal. No format changes. [A26](bug-A26-a-valid-id-is-called-ahead-without-a-replica.md) is what remained.
 
 **Tests.** The three valid IDs of TestAResendBehindALostWriteDoesNotShowThatItWasAhead fail without the fix. The finder's script gave `IDAHEAD` in 3 of 3 failovers before, and in 0 of 3 after.
 The two scripts that showed A19 found no wrong order, in 3 failovers and in 12.

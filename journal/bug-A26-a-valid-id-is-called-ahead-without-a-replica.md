@@ -1,11 +1,29 @@
-# A26. At a node without a current replica, a valid ID can still get `IDAHEAD`
+# A26. At a node without a current replica, a valid ID could still get `IDAHEAD`
 
-Open. Found while mending [A25](bug-A25-a-resend-made-a-valid-id-ahead.md), and shown by a unit test.
+**How it showed.** A write whose ID is 30 to 60 s ahead is lost with its leader. A later write at the same node is a resend, which has committed in that term through another node, and this node had not heard of that.
+The node has no replica of the group, or one whose last entry is too old to clear the ID. The first write got `IDAHEAD`. It was not executed, as that answer says, but the reason was false.
 
-**How it shows.** A write whose ID is 30 to 60 s ahead is lost with its leader. A later write at the same node is a resend, which has committed in that term through another node, and this node had not heard of that.
-The node has no replica of the group, or one whose last entry is too old to clear the ID. The first write gets `IDAHEAD`. It is not executed, as that answer says, and can be sent again.
+**Who found it.** The developer who mended [A25](bug-A25-a-resend-made-a-valid-id-ahead.md), with a unit test.
 
-**Why it is open.** The origin cannot tell this from a write that passed through the log while it was ahead. To propose it again would bring back A19, which is worse.
-A fix needs the log to remember such a passage, or an outcome to say which stream it came from. Both change formats, and neither was tried.
+**Cause.** The origin could not tell this from a write that passed through the log while it was ahead. To propose that one again is [A19](bug-A19-a-write-that-was-ahead-took-effect-late.md).
 
-**Tests.** TestALostWriteIsNotCalledAheadAtANodeWithoutAReplica is expected to fail.
+**Fix.** The log remembers such a passage. If an ID is over a minute ahead of what the leader has applied, the leader puts the name of a *trace* behind the write. The name is made from the ID, the origin's stream and the serial.
+If the ID is ahead of that entry's time, every replica records the trace, as a row of the outcome table under an ID that no request can have.
+Asked about a closed term, a replica says `IDAHEAD` of a proposal that has a trace. That is the answer which the lost leader owed. A write without a trace is proposed again.
+A trace speaks for one proposal, so the same ID may still be sent again.
+
+A trace is kept until its ID expires, so an ID that is over three minutes ahead leaves none. For those the rule of A19 and A25 stays, now for IDs that the origin takes to be over 150 s ahead.
+
+Two rules without a new format were considered and not built. To send nothing behind a write that may be ahead would let one client's wrong clock slow all others. To cancel the write would void a valid ID.
+
+**Cost.** The log's version is 7, and the peer protocol's 13. Snapshots keep their format. A write that may be ahead takes 20 more bytes in its entry; just after an outage of over a minute, that is every write.
+One that is ahead takes a row, for up to three minutes longer than a valid ID does. A question about an absent write takes one more look in the table. Speed was not measured.
+A `FAILFAST` write that passed while it was ahead now gets `IDAHEAD` after an election too, where it got `not-applied`. Both are true.
+
+**Limits.** The origin's estimate of group time must still not be over 30 s too high. The wrong `IDAHEAD` now needs, besides all of the above, an estimate that is 90 s too low.
+
+**Tests.** TestALostWriteIsNotCalledAheadAtANodeWithoutAReplica and the simulator's TestAValidIDThatWasLostBeforeAResendCommits fail without the fix.
+TestAWriteThatPassedWhileItWasAheadIsNotProposedAgain fails if the leader names no traces. TestATraceSpeaksForOneProposalAndOutlivesASnapshot holds the rest. It was not run on real processes.
+
+**Changed tests.** The tests of A19 and A25 play the leader themselves, so they now leave its traces. In the case "only the first passed", the write now gets `IDAHEAD` and is not executed; it used to be proposed again.
+Four cases beyond three minutes, and A25's cases with an estimate that is far too low, hold the older rule. The simulator's own copy of the state records traces too.

@@ -1,22 +1,45 @@
 package fate
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A write whose ID is too far ahead passes through the log and leaves no outcome. Proposed again
 // in a later term, it may no longer be ahead, and would take effect after the writes behind it.
 // So if a term ends with such a write undecided, the origin first asks about all that it has sent.
-// A leader takes a stream in order: a write that is absent, though a later one has committed, was ahead.
+// An attempt that passed while it was ahead has left a trace, by which any replica can say so.
+//
+// An ID beyond [kv.MaxTracedLead] leaves no trace either. But a leader takes a stream
+// in order: such a write that is absent, though a later one has committed, was ahead.
 
-// mayBeAhead reports whether a leader might have found id too far ahead, so long ago. It needs an
-// estimate of group time, and allows for as large an error in that as mint does.
-func (v *view) mayBeAhead(id outcome.ID, ago time.Duration) bool {
+const maxLead = int64(outcome.MaxLead / time.Millisecond)
+
+// traceOf names the trace of one proposal. It has id's date, and is no UUIDv7.
+func traceOf(id outcome.ID, stream, serial uint64) (trace outcome.ID) {
+	var name [32]byte
+	copy(name[:], id[:])
+	binary.LittleEndian.PutUint64(name[16:], stream)
+	binary.LittleEndian.PutUint64(name[24:], serial)
+	copy(trace[:6], id[:])
+	binary.LittleEndian.PutUint64(trace[8:], xxh3.Hash(name[:]))
+	return trace
+}
+
+// mayLeaveTrace reports whether id could be too far ahead in an entry that comes after state.
+func mayLeaveTrace(id outcome.ID, state *kv.State) bool { return id.Time() > state.Time()+maxLead }
+
+// mayExceed reports whether a leader might have found id more than lead ahead, so long ago. It needs
+// an estimate of group time, and allows for as large an error in that as mint does.
+func (v *view) mayExceed(id outcome.ID, lead int64, ago time.Duration) bool {
 	then := v.time.At(v.w.Now) - max(v.excess, 0) - ago.Milliseconds()
-	return id.Time() > then+outcome.MaxLead.Milliseconds()/2
+	return id.Time() > then+lead-maxLead/2
 }
 
 // noteSent must be called for each write that is forwarded. This node's own clock says nothing of group time.
@@ -30,13 +53,14 @@ func (ws *writes) noteSent(p *proposal) {
 		p.sentAfter = ws.latest.Index
 	}
 	p.sent, p.everSent, p.absent = true, true, false
-	if state != nil && p.req.ID.Time() <= state.Time()+outcome.MaxLead.Milliseconds() {
+	if state != nil && !mayLeaveTrace(p.req.ID, state) {
 		return
 	}
 	if ws.view.time.At(ws.w.Now) == 0 {
 		p.sentUndated = true
-	} else if ws.view.mayBeAhead(p.req.ID, 0) {
+	} else if ws.view.mayExceed(p.req.ID, maxLead, 0) {
 		p.mayBeAhead = true
+		p.untraceable = p.untraceable || ws.view.mayExceed(p.req.ID, kv.MaxTracedLead, 0)
 	}
 }
 
@@ -51,7 +75,12 @@ func (ws *writes) mayHavePassed(p proposal) bool {
 	if p.req == nil || p.once() {
 		return false
 	}
-	return p.mayBeAhead || p.sentUndated && (ws.view.time.At(ws.w.Now) == 0 || ws.view.mayBeAhead(p.req.ID, ws.w.Since(p.arrived)))
+	return p.mayBeAhead || p.sentUndated && (ws.view.time.At(ws.w.Now) == 0 || ws.view.mayExceed(p.req.ID, maxLead, ws.w.Since(p.arrived)))
+}
+
+// mayHavePassedUntraced is mayHavePassed for a write that has left no trace. It needs an estimate of group time.
+func (ws *writes) mayHavePassedUntraced(p proposal) bool {
+	return !p.once() && (p.untraceable || p.sentUndated && ws.view.mayExceed(p.req.ID, kv.MaxTracedLead, ws.w.Since(p.arrived)))
 }
 
 // unaccounted reports whether p has been sent, and it is not known what became of that attempt.
@@ -89,7 +118,7 @@ func (ws *writes) inquire() {
 	}
 	// The later write may also have committed through another node, so only an ID that was far ahead counts.
 	for serial := ws.first; serial < ws.lastCommitted; serial++ {
-		if p := ws.at(serial); p != nil && ws.mayHavePassed(*p) {
+		if p := ws.at(serial); p != nil && ws.mayHavePassedUntraced(*p) {
 			ws.w.Mark("write.was-ahead")
 			ws.decide(p, outcome.Outcome{Status: outcome.Ahead}, nil, false)
 		}

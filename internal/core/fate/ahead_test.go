@@ -7,7 +7,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -48,14 +47,18 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 		undated        bool // the origin hears of group time only in term 3, and its own clock is a minute slow
 		want           outcome.Status
 	}{
-		"both passed":               {lead: 60_020, logged: 2, want: outcome.Ahead},
-		"only one answer was lost":  {lead: 60_020, logged: 2, secondAnswered: true, want: outcome.Ahead},
-		"the second is FAILFAST":    {lead: 60_020, logged: 2, failFast: true, want: outcome.Ahead},
-		"both passed, undated":      {lead: 60_020, logged: 2, undated: true, want: outcome.Ahead},
-		"lost, undated":             {lead: 10, elsewhere: true, undated: true, want: outcome.Committed},
-		"only the first passed":     {lead: 60_020, logged: 1, want: outcome.Committed},
-		"nearly ahead, and lost":    {lead: 59_990, want: outcome.Committed},
-		"nearly ahead, and applied": {lead: 59_990, logged: 2, want: outcome.Committed},
+		"both passed":                {lead: 60_020, logged: 2, want: outcome.Ahead},
+		"only one answer was lost":   {lead: 60_020, logged: 2, secondAnswered: true, want: outcome.Ahead},
+		"the second is FAILFAST":     {lead: 60_020, logged: 2, failFast: true, want: outcome.Ahead},
+		"both passed, undated":       {lead: 60_020, logged: 2, undated: true, want: outcome.Ahead},
+		"lost, undated":              {lead: 10, elsewhere: true, undated: true, want: outcome.Committed},
+		"only the first passed":      {lead: 60_020, logged: 1, want: outcome.Ahead},
+		"both passed, far ahead":     {lead: 180_020, logged: 2, want: outcome.Ahead},
+		"far ahead, one answer lost": {lead: 180_020, logged: 2, secondAnswered: true, want: outcome.Ahead},
+		"far ahead, undated":         {lead: 180_020, logged: 2, undated: true, want: outcome.Ahead},
+		"far ahead, only it passed":  {lead: 180_020, logged: 1, want: outcome.Committed},
+		"nearly ahead, and lost":     {lead: 59_990, want: outcome.Committed},
+		"nearly ahead, and applied":  {lead: 59_990, logged: 2, want: outcome.Committed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
@@ -75,6 +78,7 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 			u.Flush()
 			state.Begin(2, 8, kv.Stamp{Time: 1})
 			for i, req := range reqs[:c.logged] {
+				state.Trace(traceOf(req.ID, u.writes.stream, uint64(1+i)))
 				o, _ := state.Apply(req.ID, req.Write, uint16(i))
 				if i == 1 && c.secondAnswered {
 					u.writes.answers(&message.Answers{Stream: u.writes.stream, Term: 2, List: []message.Answer{{Serial: 2, Outcome: o}}})
@@ -84,7 +88,7 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 				state.Apply(reqs[1].ID, reqs[1].Write, 0)
 			}
 
-			state.Begin(3, 9, kv.Stamp{Time: 1000})
+			state.Begin(3, 9, kv.Stamp{Time: max(1000, c.lead-59_000)})
 			leader := &successor{Network: u.w.Network, state: state, index: 9}
 			u.w.Network = leader
 			elect(u)
@@ -113,17 +117,18 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 // The resend's first attempt commits in term 2, whose leader gets neither of the two.
 type lostWrite struct {
 	replica  bool  // the origin has one
-	time     int64 // of the last entry that the origin's replica has applied; the present is 100,000
+	time     int64 // of the last entry that the origin's replica has applied; the present is 200,000
 	answered bool  // the first attempt went through this origin
 	late     bool  // the first attempt commits only after the two are sent
 	passed   bool  // instead, the ID is too far ahead, and both pass through the log as new writes
+	low      int64 // the origin's estimate of group time is so much too low
 }
 
 func (c lostWrite) outcome() outcome.Status {
-	const now = 100_000
+	const now = 200_000
 	u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
 	defer state.Close()
-	u.view.time.Observe(now, u.w.Now, 0)
+	u.view.time.Observe(now-c.low, u.w.Now, 0)
 	if c.replica {
 		u.writes.ownState = func() *kv.State { return state }
 	}
@@ -150,6 +155,9 @@ func (c lostWrite) outcome() outcome.Status {
 	req := send(first)
 	send(second)
 	state.Begin(2, 8, kv.Stamp{Time: now})
+	if c.passed {
+		state.Trace(traceOf(first, u.writes.stream, 1))
+	}
 	state.Apply(second, set, 0)
 
 	state.Begin(3, 9, kv.Stamp{Time: now + 1000})
@@ -166,14 +174,16 @@ func (c lostWrite) outcome() outcome.Status {
 func TestAResendBehindALostWriteDoesNotShowThatItWasAhead(t *testing.T) {
 	for _, c := range []lostWrite{
 		{replica: true, time: 1},
-		{replica: true, time: 100_000, late: true},
+		{replica: true, time: 200_000, late: true},
 		{time: 1, answered: true},
 	} {
-		if got := c.outcome(); got != outcome.Committed {
-			t.Errorf("%+v: a valid ID got %v", c, got)
+		for _, c.low = range []int64{0, 150_000} {
+			if got := c.outcome(); got != outcome.Committed {
+				t.Errorf("%+v: a valid ID got %v", c, got)
+			}
 		}
 	}
-	for _, time := range []int64{1, 100_000} {
+	for _, time := range []int64{1, 200_000} {
 		c := lostWrite{replica: true, time: time, late: true, passed: true}
 		if got := c.outcome(); got != outcome.Ahead {
 			t.Errorf("%+v: an ID that was ahead got %v", c, got)
@@ -182,12 +192,38 @@ func TestAResendBehindALostWriteDoesNotShowThatItWasAhead(t *testing.T) {
 }
 
 func TestALostWriteIsNotCalledAheadAtANodeWithoutAReplica(t *testing.T) {
-	open := mark.OpenBug(t, "A26", "a valid ID is called ahead")
-	switch got := (lostWrite{time: 1}).outcome(); got {
-	case outcome.Committed:
-	case outcome.Ahead:
-		open.Errorf("a valid ID is called ahead")
-	default:
-		t.Errorf("it got %v", got)
+	if got := (lostWrite{time: 1}).outcome(); got != outcome.Committed {
+		t.Errorf("a valid ID got %v", got)
+	}
+}
+
+// The same ID may be sent again, and be valid by then.
+func TestATraceSpeaksForOneProposalAndOutlivesASnapshot(t *testing.T) {
+	state, id := kv.New(0, kv.Heap, 1), outcome.NewID(70_000, 2, 3)
+	defer state.Close()
+	state.Begin(2, 8, kv.Stamp{Time: 1})
+	for _, id := range []outcome.ID{id, id, outcome.NewID(60_001, 2, 3), outcome.NewID(kv.MaxTracedLead+2, 2, 3)} {
+		state.Trace(traceOf(id, 5, 1))
+	}
+	if rows := state.Stats().Outcomes; rows != 1 {
+		t.Errorf("%d traces were recorded, want 1", rows)
+	}
+	loader := kv.NewLoader(0, kv.Heap, 2)
+	chunk, _ := state.Snapshot().Next(make([]byte, 0, kv.ChunkSize))
+	loader.Load(chunk)
+	loaded, err := loader.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer loaded.Close()
+	loaded.Begin(3, 9, kv.Stamp{Time: 20_000})
+	for _, c := range []struct {
+		stream, serial uint64
+		want           outcome.Status
+	}{{5, 1, outcome.Ahead}, {5, 2, outcome.NotApplied}, {6, 1, outcome.NotApplied}} {
+		q := &message.Question{Stream: c.stream, Term: 2, Subjects: []message.Subject{{Serial: c.serial, ID: id}}}
+		if got := Judge(q, loaded, 3).List[0].Outcome.Status; got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
 	}
 }

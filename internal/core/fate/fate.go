@@ -38,6 +38,9 @@ func Judge(q *message.Question, state *kv.State, appliedTerm uint64) *message.An
 		// A state that is only known to be past the term may be far behind the time.
 		if !known || closed && o.Status == outcome.Ahead {
 			o = absent
+			if closed && state.Traced(traceOf(s.ID, q.Stream, s.Serial)) {
+				o = outcome.Outcome{Status: outcome.Ahead}
+			}
 		}
 		answers.List[i] = answer(s, o, state)
 	}

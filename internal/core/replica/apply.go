@@ -56,6 +56,7 @@ func (r *Replica) apply(e *raftpb.Entry) {
 
 	r.kv.HoldTranscripts(transcriptTimeouts * r.w.ElectionTimeout)
 	r.kv.Begin(r.applied.Term, r.applied.Index, entry.Stamp())
+	entry.LeaveTraces(r.kv)
 	for _, write := range entry.Writes() {
 		r.kv.ExpectWrite(write)
 	}

@@ -15,7 +15,7 @@ const (
 	maxName = 30
 
 	// Version is that of the peer protocol, which both ends must share.
-	Version = 12
+	Version = 13
 
 	// PreambleSize is the length of an encoded [Preamble].
 	PreambleSize = nameAt + maxName + 2
