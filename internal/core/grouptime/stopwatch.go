@@ -48,6 +48,8 @@ import (
 //     the voter counts that time by the machine's time since boot instead.
 //  11. That clock stands still with the others, so it lacks the pause of rule 9. So a restarted
 //     leader that has it, and brings writes that may not have committed, counts as having stayed up.
+//  12. A later leader may have counted such a pause, if it lacks those entries. They can still commit.
+//     So a voter with writes that may not have committed takes no higher reading from a later leader, until it has an entry of that term.
 type Stopwatch struct {
 	w    *world.World
 	self cluster.ReplicaID
@@ -200,6 +202,11 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 	s.followed, s.heard, s.measured = m, s.w.Now, true
 	s.loss.observe(m.Reading, own.offset)
 	return true
+}
+
+// Ahead reports whether following m would raise this replica's report.
+func (s *Stopwatch) Ahead(m message.Stopwatch) bool {
+	return m.Reading > s.reports[s.self].At(s.w.Now)
 }
 
 // slightDelay is the most, in milliseconds, that a report gives up at once for this replica's own pause.

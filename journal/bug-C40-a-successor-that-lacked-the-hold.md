@@ -1,0 +1,19 @@
+# C40. One heartbeat of a successor let a paused leader's hold end early
+
+**How it showed.** A leader's machine was paused for 2 s, and the others elected a successor. The old leader woke, wrote a hold, and heard one heartbeat.
+The successor died before anyone had its entries. The old leader was elected again, the hold committed, and it ended 2 s early. No other node restarted, and no clock was set.
+
+**Who found it.** Someone who did not write the change, in a review of the fixes. It is a case that [C7](bug-C7-a-leader-whose-clocks-stopped.md) had missed.
+
+**Cause.** The successor counted the pause, which was right for its own log. Its reading raised the old leader's report, while the hold was still in that one's log.
+No report lacked the pause after that. A follower that had taken the hold forgot the pause in the same way.
+
+**Fix.** A voter with writes that may not have committed takes no higher reading from a later leader, until it has an entry of that term. Its log is then part of that leader's.
+The append that brings the entry may raise the report, so both reach the disk in one record. To the other rules, a reading that is left out is a lost one.
+
+**Cost.** A report that is too low, as after a clock was set back, stays so until that append. No format changes, and no vote or acknowledgement depends on it.
+
+**Test.** TestAHoldLastsThoughItsLeaderHasHeardASuccessorThatLackedIt fails without the fix.
+
+**Checked** by its author, in the simulator only. Random runs paused leaders' clocks and lost messages by kind, and compared every committed entry with every earlier write.
+Without the fix, 10 of 12,000 gained over 30 ms. With it none did. That script is not kept.
