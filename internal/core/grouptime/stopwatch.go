@@ -145,19 +145,20 @@ func (s *Stopwatch) HasStamp() bool { return s.last.Time != 0 }
 //
 // An election may lose a message's delay, so a later term's reading replaces one that
 // is a little ahead. If no delay explains the gap between two readings, a clock has
-// jumped, and the one that came last replaces the other.
+// jumped, and the one that came last replaces the other. A later term may have an earlier
+// epoch, if its leader never heard of the other. Its readings count all the same.
 func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 	if m.Reading <= 0 && from != s.self {
 		delete(s.reports, from) // it has lost its disk, so its earlier report may be of any age
 	}
 	r := s.reports[from]
-	if m.Reading <= 0 || r != nil && (m.Epoch < r.epoch || m.Epoch == r.epoch && m.Term < r.term) {
+	if m.Reading <= 0 || r != nil && m.Term < r.term {
 		return
 	}
 	least := time.Duration(m.Reading)*time.Millisecond - s.w.Now.Elapsed
 	most := least + time.Duration(min(m.Slack+s.age(m), unbounded))*time.Millisecond
 	switch {
-	case r == nil || m.Epoch > r.epoch || most < r.offset-s.w.ElectionTimeout || least > r.most+s.w.ElectionTimeout:
+	case r == nil || m.Epoch != r.epoch || most < r.offset-s.w.ElectionTimeout || least > r.most+s.w.ElectionTimeout:
 		r = &report{epoch: m.Epoch, term: m.Term, most: most}
 		s.reports[from] = r
 	case m.Term > r.term && r.At(s.w.Now)-m.Reading <= s.tolerance():
@@ -193,7 +194,7 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 	s.Hear(s.self, m)
 	own := s.reports[s.self]
 	overtaken := m.Term == s.followed.Term && m.Reading < s.followed.Reading
-	if m.Reading <= 0 || m.Epoch != own.epoch || m.Term < own.term || overtaken {
+	if m.Reading <= 0 || m.Term < own.term || overtaken {
 		return true
 	}
 	if !s.goOnFrom(own, m) {

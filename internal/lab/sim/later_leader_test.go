@@ -34,3 +34,41 @@ func TestAHoldLastsThoughItsLeaderHasHeardASuccessorThatLackedIt(t *testing.T) {
 		s.expectValue(old, 0, "mine")
 	})
 }
+
+// The paused leader is elected again and begins a new epoch, of which only a hears. So its successor has
+// an earlier epoch than those two. It is paused in its turn, commits a hold with them, and dies.
+func TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		first := s.leader
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			campaigns := from != first.id && isRaft(m, raftpb.MsgPreVote)
+			return campaigns || isRaft(m, raftpb.MsgApp) || isFromLeader(m) && to != s.a.id
+		}
+		s.pass(timeout / 2)
+		resume := first.pause()
+		s.pass(3 * timeout)
+		first.process.started += 3 * timeout
+		resume()
+		s.must(s.successor() == first, "the paused leader is elected again")
+		s.pass(timeout / 4)
+
+		reconnect := s.isolate(first, s.a)
+		s.net.censor = nil
+		for s.leader = s.successor(); s.leader == first; {
+			s.leader = s.successor()
+		}
+		reconnect()
+		s.pass(timeout)
+		s.must(s.group.leader() == s.leader, "its successor stays in office")
+
+		rest := except(s.nodes[:5], first, s.a, s.leader)
+		reconnect = s.isolate(rest...)
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool { return isRaft(m, raftpb.MsgPreVote) }
+		s.expect(s.stopClocks(4*time.Second, true, 0), outcome.Committed)
+		s.leader.crash(false)
+		reconnect()
+		s.net.censor = nil
+		s.successor()
+		s.expectValue(s.a, 0, "mine")
+	})
+}
