@@ -43,6 +43,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [C25. A first reading that has waited in the network makes holds late](bug-C25-a-first-reading-that-waited-in-the-network.md) **open**
 - [C40. One heartbeat of a successor let a paused leader's hold end early](bug-C40-a-successor-that-lacked-the-hold.md)
 - [C41. Voters that had heard a later epoch ignored their leader's pause](bug-C41-a-leader-with-an-earlier-epoch.md)
+- [C42. A leader that was paused before it had rejoined ended its own hold early](bug-C42-a-leader-paused-before-it-had-rejoined.md)
 - [E2. A write without `REQ` is not told its position](bug-E2-a-plain-write-has-no-position.md) **open**
 - [E3. `not-applied` can be untrue if a caller of `FAILFAST` vouches wrongly](bug-E3-a-caller-that-vouches-wrongly.md) **open**
 - [E7. A node that its machine does not run gives no verdicts](bug-E7-a-frozen-node-gives-no-verdicts.md) **open**

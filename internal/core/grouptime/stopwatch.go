@@ -48,6 +48,7 @@ import (
 //     the voter counts that time by the machine's time since boot instead.
 //  11. That clock stands still with the others, so it lacks the pause of rule 9. So a restarted
 //     leader that has it, and brings writes that may not have committed, counts as having stayed up.
+//     So does one that has led or heard a leader since it started, though it has not rejoined.
 //  12. A later leader may have counted such a pause, if it lacks those entries. They can still commit.
 //     So a voter with writes that may not have committed takes no higher reading from a later leader, until it has an entry of that term.
 type Stopwatch struct {
@@ -302,8 +303,9 @@ func (s *Stopwatch) Save() disk.Stopwatch {
 	return saved
 }
 
-// MeasuredOutage reports whether this replica has restarted, and its report is still the one that rule 10 gave it.
-func (s *Stopwatch) MeasuredOutage() bool { return s.measured && s.led == 0 && s.followed.Reading == 0 }
+// MeasuredOutage reports whether this replica's report rests on no wall clock.
+// Either rule 10 gave it, or the replica has led or heard a leader since it started.
+func (s *Stopwatch) MeasuredOutage() bool { return s.measured }
 
 // CountAsStayedUp applies rule 11 to the next call of Resume.
 func (s *Stopwatch) CountAsStayedUp() { s.reports[s.self].stayedUp = true }

@@ -72,3 +72,28 @@ func TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders(t *testing.T
 		s.expectValue(s.a, 0, "mine")
 	})
 }
+
+// The leader of a cold election is paused before it has rejoined. It alone has the hold, stays up, and is elected again.
+func TestAHoldLastsThoughItsLeaderWasPausedBeforeItHadRejoined(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool { return isFromLeader(m) }
+		s.restartTogether(s.nodes...)
+		s.leader = s.successor()
+		s.moment()
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			return isFromLeader(m) || isRaft(m, raftpb.MsgPreVote)
+		}
+		const pause = 2 * time.Second
+		for id, p := range s.group.proposed { // the term's first entries commit after the pause, which the stopwatch loses
+			p.at += pause
+			s.group.proposed[id] = p
+		}
+		hold := s.stopClocks(pause, true, 0)
+		s.within(2*timeout, "the leader steps down", func() bool { return !s.leader.replica(0).Leading })
+		s.must(!s.leader.replica(0).Trusted, "it has not rejoined")
+		s.net.censor = nil
+		s.must(s.successor() == s.leader, "it is elected again")
+		s.expect(hold, outcome.Committed)
+		s.expectValue(s.leader, 0, "mine")
+	})
+}
