@@ -18,7 +18,7 @@ So a voter without a report now ignores a reading whose echo is from well before
 
 **Cost.** Those entries take one more round trip. Until the amount is forgotten, that voter's low report is believed. So [C13](bug-C13-a-clock-that-jumps-in-two-outages.md) has more cases. The fix stays, since a hold that ends early is worse. No format changes.
 
-**Limits.** A founder without a report, whose clock is also slow when it starts, measures too little by that much. C12's fix rests on the wall clock in the same way.
+**Limits.** A founder without a report, whose clock is also slow when it starts, measures too little by that much. C12's fix rests on the wall clock in the same way. Both can end a hold early, which is [C43](bug-C43-a-pause-that-no-follower-can-tell-of.md).
 
 **Tests.** TestAHoldThatAVoterTookWithItsFirstReadingDoesNotEndEarly fails without the fix, and TestAFirstReadingThatWasMeantForAnEarlierProcessIsNotFollowed without its second part.
 TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack shows the cost, and is expected to fail.

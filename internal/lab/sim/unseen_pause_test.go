@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Stories in which the only follower that takes a paused leader's hold cannot tell of the pause.
+// The power then fails, and the leader's clock is set right.
+
+const unseenPause = 4 * time.Second
+
+func TestAHoldLastsThoughItsOnlyFollowerCannotTellOfThePause(t *testing.T) {
+	for name, story := range map[string]func(*stage){
+		"a founder with a slow clock": func(s *stage) {
+			s.restartWithASlowClock(func() { s.a.image[0].state.Stopwatch = disk.Stopwatch{} })
+		},
+		"a clock that was set back in a restart": func(s *stage) { s.restartWithASlowClock(func() {}) },
+		"a machine that was paused too": func(s *stage) {
+			s.b.crash(false)
+			s.commit(s.leader)
+			s.moment()
+			resume := s.a.pause()
+			hold := s.stopClocks(unseenPause, true, 0)
+			s.a.process.started += unseenPause
+			s.a.skew, s.a.wasSlow = -unseenPause, true
+			resume()
+			s.expectHoldAfterPowerCut(hold)
+		},
+		"a disk that is lost": func(s *stage) {
+			s.b.crash(false)
+			s.commit(s.leader)
+			s.moment()
+			s.expect(s.stopClocks(unseenPause, true, 0), outcome.Committed)
+			s.blackout(nil)
+			s.a.wipe()
+			s.leader.skew = 0
+			s.heal()
+			s.expectValue(s.a, 0, "mine")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellTimes(mark.OpenBug(t, "C43", `stopwatch, .* gains [34]\.\d+s on the true time`), 1, 3, story)
+		})
+	}
+}
+
+// restartWithASlowClock has a start with a clock that is slow by the pause to come, and hear no reading before that.
+func (s *stage) restartWithASlowClock(whileDown func()) {
+	s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
+	s.a.crash(false)
+	whileDown()
+	s.a.skew, s.a.wasSlow = -unseenPause, true
+	s.a.start()
+	s.pass(5 * timeout)
+	s.b.crash(false)
+	hold := s.stopClocks(unseenPause, true, 0)
+	s.net.censor = nil
+	s.pass(timeout / 4)
+	s.within(2*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
+	s.moment()
+	s.blackout(nil)
+	s.leader.skew = 0
+	s.heal()
+	s.expect(s.req(s.a, hold.job), outcome.Committed)
+	s.expectValue(s.a, 0, "mine")
+}
+
+// The twin of "a machine that was paused too": every disk and clock shows the same afterwards.
+// But nobody was paused, and a's clock was set back in the power cut.
+func TestAHoldAgesThoughItsOnlyFollowersClockIsSetBackInAPowerCut(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.b.crash(false)
+		s.commit(s.leader)
+		s.moment()
+		s.expect(s.req(s.leader, s.hold(0, key(0, 0), "mine", 3*time.Second)), outcome.Committed)
+		s.blackout(nil)
+		s.pass(unseenPause + time.Second)
+		s.a.skew, s.a.wasSlow = -unseenPause, true
+		s.heal()
+		s.expectValue(s.a, 0, "")
+	})
+}
