@@ -43,7 +43,9 @@ The later fixes add a flag to a doubt, within version 12. A voter that stayed up
 TestAVoterThatHasReaffirmedIsNotTrustedOnALateAdmission, TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier. The simulator's `safe_barrier_has_a_majority` now counts such a witness.
 TestVerdictsDoNotWaitForATrustedVoterThatIsLostInAColdElection and TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOneRestarts are for the later fixes.
 The simulator used to allow a vouched replica only on an operator's word. It now also allows one that was trusted in the same process, and checks it as a new start.
-TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart and TestVerdictsDoNotWaitForALostVoterThatHadNotHeardEveryStart are expected to fail. The write under way and the slow first barrier have no test.
+TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart and TestVerdictsDoNotWaitForALostVoterThatHadNotHeardEveryStart are expected to fail.
+So are TestVerdictsDoNotWaitForALostVoterThatHadAWriteUnderWay and TestVerdictsDoNotWaitForALostVoterIfTheFirstBarrierIsSlow, which show the two fall-backs.
+TestAVoterWithAWriteUnderWayKeepsItsTrust and TestALeaderHearsNewStartsIfItsFirstBarrierNeedsThem hold the rules behind those, and each fails with its rule taken out.
 
 **Checked** by someone who did not write the first fix, before the later ones: the code was read against the changed steps of `rejoin`, and `two_disks` was run, with its checks that no obligation is empty. One use of an old wait broke what that model assumes, and is mended under [C8](bug-C8-a-grace-period-from-before-the-loss.md).
 No way was found to lose a write, or to keep a witness in doubt: it follows no leader of an earlier term, and any other's entry ends its promise. About 8,000 fresh seeds and 28,000 of the script `long-pause` broke no invariant of the proof.
@@ -56,3 +58,6 @@ One more cost was found by reading: until it has rejoined, such a voter confirms
 
 **Tested** by someone who did not write the fix: on real processes, three of five voters restarted, and one that had stayed up was frozen or killed at the election. The verdict took 5 s in 4 of 4 runs before the later fixes, and at most 0.04 s in 96 of 98 after.
 The other two took 5 s, as did 5 of 5 in which one start reached that voter late: that is the fall-back above, and needs no further restart. Ten runs with a lost voter and one more restart were prompt, but so were five before the fix.
+
+**Checked** by someone who did not write the fixes: the tests that they changed are as strict as before. TestOnlyAnswersFromAfterTheLastVoteCount only wraps each question in the new type of reply, and its checks are the same.
+The codec's samples set the new flags. TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart takes the same steps through a helper.
