@@ -33,7 +33,7 @@ If all links become far narrower than they were, leaders can still fall until ea
 - A write without `FAILFAST` may have another attempt open, so it cannot be refused, and it cannot commit sooner than its lanes carry it. That is [F7](bug-F7-writes-that-wait-for-admission.md)'s limit, reached sooner.
   An origin sends a group's writes and questions in order, so over 12 MiB of such writes also hold up the questions behind them. A follower that lacks over 1 MiB gets the rest in the data lane.
 - One slow origin must not fill the memory of every replica. So the floor is not held at the leader's memory limit, nor for an ID that is two retention periods old while the table has 262,144 outcomes.
-  Such a backlog still ends in `EXPIRED`. The second limit has no test, and was tried once with the number cut to ten.
+  Such a backlog still ends in `EXPIRED`. TestAVeryOldWriteHoldsTheFloorOnlyWhileTheTableIsSmall holds the second limit.
 - If the network has one queue for all lanes, the control lane is slow too, and a full link can lose segments. Both still count. Excusing them would keep in office a leader whose link has just become narrow or lossy.
   Setting `suspect-after` to the election timeout avoids that, at the price of slower failovers.
 

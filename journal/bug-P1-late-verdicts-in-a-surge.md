@@ -41,7 +41,7 @@ The plans offer three times the capacity that they measure, so they passed with 
 All six runs passed. The slowest verdict took 119 ms on a tagged connection, 244 ms on an ordinary one, and 398 ms in the Go client, which is 2 ms within the limit. That was not traced. In the other five runs the Go client took 208 ms at most.
 On four cores 70 to 71% of the writes were refused, against 44 to 46% at 6a5d130. `storm` was late again: up to 442 ms on tagged connections, and 850 ms on ordinary ones.
 
-**Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestATaggedClientIsToldWhileItsInputWaits, TestARefusalIsNotMarkedBecauseTheInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime, TestABurstOfWritesIsAppliedInSeveralTurns, TestManySmallForwardsFillALane.
+**Tests.** TestATurnTakesInNoMoreBecauseMuchIsInFlight, TestTheQuotaFollowsTheTimeThatTurnsTake, TestATurnThatSkipsWaitingRequestsDoesNotRaiseTheQuota, TestAQuestionPassesTheBacklogOfOtherSourcesOnly, TestEachIntakeLetsSmallSubmissionsPassAgain, TestATaggedClientIsToldWhileItsInputWaits, TestARefusalIsNotMarkedBecauseTheInputWaits, TestYieldLetsTheReaderOfAReadyFileRun, TestALongTurnCountsAsRunningTime, TestABurstOfWritesIsAppliedInSeveralTurns, TestManySmallForwardsFillALane.
 TestVerdictsArePromptInASurge has five processes share two cores, and failed at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
 With the fix it passed eight runs of eight. It keeps its mark: its nodes have under half a core each, and it has not been run on a busy machine since.
 

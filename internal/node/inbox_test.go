@@ -87,3 +87,25 @@ func isClosed(c chan struct{}) bool {
 		return false
 	}
 }
+
+func TestEachIntakeLetsSmallSubmissionsPassAgain(t *testing.T) {
+	in, s := newInbox(1), new(shard)
+	for source := range int64(5) {
+		in.submit([]*request.Request{large(-1-source, 0)})
+	}
+	var source int64
+	passing := func() (n int) {
+		for source++; in.submit([]*request.Request{{Kind: request.Read, Source: source}}) == nil; source++ {
+			n++
+		}
+		return n
+	}
+	passing()
+	for turn, requestsToo := range []bool{true, false, true} {
+		in.take([]*shard{s}, requestsToo, leastQuota)
+		s.mail.requests = nil
+		if got := passing(); requestsToo && got != passingQuota || !requestsToo && got != 0 {
+			t.Errorf("after turn %d, %d reads passed the backlog", turn, got)
+		}
+	}
+}

@@ -76,3 +76,21 @@ func TestATurnTakesInNoMoreBecauseMuchIsInFlight(t *testing.T) {
 		t.Errorf("the next turn may take in %d reads", quota)
 	}
 }
+
+// In an overload, the turns between two intakes are quick, however long those take.
+func TestATurnThatSkipsWaitingRequestsDoesNotRaiseTheQuota(t *testing.T) {
+	nodes, _ := startNodes(t, 1, 1)
+	n, l := nodes[0], &nodes[0].loop
+	n.between(func() {
+		l.nextIntake = l.now.Running + time.Hour
+		n.Submit([]*request.Request{{Kind: request.Read, Query: command.NewQuery(nil, command.Values).With([]byte("k")), Owner: ignoring{}}})
+	})
+	n.between(func() { l.quota.size = leastQuota })
+	size := leastQuota
+	for i := 0; i < 100 && size == leastQuota; i++ {
+		n.between(func() { size = l.quota.size })
+	}
+	if size != leastQuota {
+		t.Errorf("the quota rose from %d to %d while a request waited", leastQuota, size)
+	}
+}
