@@ -57,7 +57,9 @@ func (ws *writes) noteSent(p *proposal) {
 		return
 	}
 	if ws.view.time.At(ws.w.Now) == 0 {
-		p.sentUndated = true
+		if !p.sentUndated {
+			p.sentUndated, p.undatedAt = true, ws.w.Now.Elapsed
+		}
 	} else if ws.view.mayExceed(p.req.ID, maxLead, 0) {
 		p.mayBeAhead = true
 		p.untraceable = p.untraceable || ws.view.mayExceed(p.req.ID, kv.MaxTracedLead, 0)
@@ -75,12 +77,12 @@ func (ws *writes) mayHavePassed(p proposal) bool {
 	if p.req == nil || p.once() {
 		return false
 	}
-	return p.mayBeAhead || p.sentUndated && (ws.view.time.At(ws.w.Now) == 0 || ws.view.mayExceed(p.req.ID, maxLead, ws.w.Since(p.arrived)))
+	return p.mayBeAhead || p.sentUndated && (ws.view.time.At(ws.w.Now) == 0 || ws.view.mayExceed(p.req.ID, maxLead, ws.w.Now.Elapsed-p.undatedAt))
 }
 
 // mayHavePassedUntraced is mayHavePassed for a write that has left no trace. It needs an estimate of group time.
 func (ws *writes) mayHavePassedUntraced(p proposal) bool {
-	return !p.once() && (p.untraceable || p.sentUndated && ws.view.mayExceed(p.req.ID, kv.MaxTracedLead, ws.w.Since(p.arrived)))
+	return !p.once() && (p.untraceable || p.sentUndated && ws.view.mayExceed(p.req.ID, kv.MaxTracedLead, ws.w.Now.Elapsed-p.undatedAt))
 }
 
 // unaccounted reports whether p has been sent, and it is not known what became of that attempt.

@@ -2,6 +2,7 @@ package fate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/grouptime"
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -40,17 +41,21 @@ func (s *successor) Send(m message.Message) {
 func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		lead           int64
-		logged         int  // so many writes have passed through the log in term 2
-		secondAnswered bool // in term 2
-		failFast       bool // the second
-		elsewhere      bool // the second has committed in term 2 through another node
-		undated        bool // the origin hears of group time only in term 3, and its own clock is a minute slow
+		logged         int           // so many writes have passed through the log in term 2
+		secondAnswered bool          // in term 2
+		failFast       bool          // the second
+		elsewhere      bool          // the second has committed in term 2 through another node
+		undated        bool          // the origin hears of group time only in term 3, and its own clock is a minute slow
+		paused         time.Duration // the origin, after it has sent them
 		want           outcome.Status
 	}{
 		"both passed":                {lead: 60_020, logged: 2, want: outcome.Ahead},
 		"only one answer was lost":   {lead: 60_020, logged: 2, secondAnswered: true, want: outcome.Ahead},
 		"the second is FAILFAST":     {lead: 60_020, logged: 2, failFast: true, want: outcome.Ahead},
 		"both passed, undated":       {lead: 60_020, logged: 2, undated: true, want: outcome.Ahead},
+		"undated, and paused":        {lead: 60_020, logged: 2, undated: true, paused: time.Minute, want: outcome.Ahead},
+		"far ahead, undated, paused": {lead: 180_020, logged: 2, undated: true, paused: time.Minute, want: outcome.Ahead},
+		"lost, undated, and paused":  {lead: 50_000, elsewhere: true, undated: true, paused: time.Hour, want: outcome.Committed},
 		"lost, undated":              {lead: 10, elsewhere: true, undated: true, want: outcome.Committed},
 		"only the first passed":      {lead: 60_020, logged: 1, want: outcome.Ahead},
 		"both passed, far ahead":     {lead: 180_020, logged: 2, want: outcome.Ahead},
@@ -91,6 +96,10 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 			state.Begin(3, 9, kv.Stamp{Time: max(1000, c.lead-59_000)})
 			leader := &successor{Network: u.w.Network, state: state, index: 9}
 			u.w.Network = leader
+			if c.paused > 0 {
+				u.w.Now.Elapsed += c.paused
+				u.view.time = estimate // it comes with the news of the election
+			}
 			elect(u)
 			for u.Flush(); len(leader.answers) > 0; u.Flush() {
 				u.writes.answers(leader.answers[0])

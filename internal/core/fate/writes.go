@@ -95,6 +95,8 @@ type proposal struct {
 
 	sentAfter uint64 // an index of term that had committed before it was first sent, or 0
 
+	undatedAt time.Duration // the monotonic time at which sentUndated was set
+
 	mayBeAhead  bool // its ID, when it was sent
 	untraceable bool // it may have been too far ahead even for a trace
 	sentUndated bool // it was sent before this node had heard of group time
