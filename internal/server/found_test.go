@@ -130,6 +130,10 @@ func TestInitFinishesWhatItBeganButFoundsNothingTwice(t *testing.T) {
 					t.Errorf("node %d: founder is %v", i, founder)
 				}
 			}
+			r.until(func() bool { // it describes its cluster a moment before it runs as a member
+				_, err := r.peer.Call(r.ctx, r.cfgs[wiped].Peer, "report", nil)
+				return err == nil || err.Error() != errStarting.Error()
+			})
 			r.until(func() bool { // the wiped node has got the state from the others
 				own := ask[report](r, wiped, "report", nil).Replicas
 				return len(own) == 3 && own[0].Applied > 0
