@@ -11,7 +11,7 @@
 **Cost.** Such a node needs an operator.
 
 **Limits.** It does not cover a spare that is damaged too, or a claim that was taken by an older release or on a failing disk.
-A damaged `given-up` is still taken for empty. The old group then came back only if three nodes had that damage at once, which is outside the fault model.
+A damaged `given-up` is [S52](bug-S52-a-damaged-given-up-was-forgotten.md).
 
 **Test.** TestDamagedClaimsAreNotForgottenWhileASpareIsKept fails without the fix. The tester's case passes with it.
 

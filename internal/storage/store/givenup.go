@@ -29,6 +29,9 @@ const (
 	tokenPrefix = "knows-"
 )
 
+// everyGroup is no group's ID. Its token stands for all that a damaged file may have named.
+const everyGroup = cluster.PlacementGroup - 1
+
 type givenUp struct {
 	mu      sync.Mutex
 	token   string // of this run
@@ -42,10 +45,14 @@ type givenUp struct {
 // GiveUpOtherLogs sees to it that g's replica is blank in any log but the present one,
 // such as one whose volume is not mounted. It waits for the disk. Many groups share one write.
 func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
-	u := &s.givenUp
 	if err := s.addGivenUp(g); err != nil {
 		return err
 	}
+	return s.saveGivenUp()
+}
+
+func (s *Store) saveGivenUp() error {
+	u := &s.givenUp
 	u.saving.Lock()
 	defer u.saving.Unlock()
 	u.mu.Lock()
@@ -95,11 +102,17 @@ func (s *Store) addToken(token string) error {
 }
 
 // loadGivenUp finds the groups that were given up while another log was in use.
-// It takes a file that is damaged for an empty one, as part of a lost disk.
+// If the file is damaged, that may be any group in any log, so the whole disk counts as lost.
 func (r *recovery) loadGivenUp() error {
 	r.givenUp.tokens, r.unheard = map[cluster.GroupID]string{}, map[cluster.GroupID]string{}
 	text, err := r.ReadFile(givenUpFile)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if errors.Is(err, ErrDamaged) {
+		r.opts.Logger.Error("a record of recoveries is damaged; every replica here keeps its data, and will be mended from its peers", "err", err)
+		token := rand.Text()
+		r.givenUp.tokens[everyGroup], r.unheard[everyGroup] = token, token
+		r.givenUp.changes++
 		return nil
 	} else if err != nil {
 		return RecoveriesUnreadable(err)
@@ -124,10 +137,10 @@ func RecoveriesUnreadable(err error) error {
 
 // applyGivenUp makes replica and f blank, if their group was given up while another log was in use.
 func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
-	if r.unheard[replica.Group] == "" || f.Head.State.Removed {
+	if r.unheard[replica.Group] == "" && r.unheard[everyGroup] == "" || f.Head.State.Removed {
 		return
 	}
-	r.opts.Logger.Warn("this log was away during a recovery that accepted loss, so its replica counts as empty", "group", replica.Group)
+	r.opts.Logger.Warn("this log may have been away during a recovery that accepted loss, so its replica counts as empty", "group", replica.Group)
 	f.Head.State.Blank, f.Head.Aside = true, 0
 	replica.State = f.Head.State
 }
@@ -143,7 +156,7 @@ func (r *recovery) addUnheardTokens() error {
 		}
 		added[token] = true
 	}
-	return nil
+	return r.saveGivenUp() // if it was damaged
 }
 
 // addOwnToken gives this run a token, and removes the files of those that no group has.

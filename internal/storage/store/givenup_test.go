@@ -89,3 +89,33 @@ func TestALogThatIsMountedLateDoesNotPassForThePresentOne(t *testing.T) {
 		t.Errorf("it was given up, yet is %s", summary(r))
 	}
 }
+
+// Nothing says which groups were given up, or in which log. That start may crash at any point.
+func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {
+	volume, s, state := planted(t)
+	must(t, s.Close())
+	mem := mountLog(t, volume, crashfs.New())
+	s, _ = open(t, mem)
+	must(t, s.GiveUpOtherLogs(7))
+	must(t, s.Close())
+	mem.Edit(testDir+"/"+givenUpFile, func([]byte) []byte { return nil })
+
+	for name, mem := range map[string]*crashfs.FS{"the log is back at once": mountLog(t, mem, volume), "it is back later": mem.Kill()} {
+		c := crashEverywhere(mem, 1, func() promise { return promise{} })
+		s, _ = open(t, mem)
+		must(t, s.GiveUpOtherLogs(8))
+		must(t, s.Close())
+		for _, crash := range append(c.cut(c.promised), crash{image: mem}) {
+			for _, image := range []*crashfs.FS{crash.image, mountLog(t, crash.image, volume)} {
+				if r := reopen(t, image)[0]; !r.State.Blank || r.Snapshot.Index == 0 {
+					t.Fatalf("%s, crash before %s: got %s", name, crash.at, summary(r))
+				}
+			}
+		}
+		s, _ = open(t, mem)
+		write(t, s, disk.Record{Group: 7, State: state})
+		if reopen(t, mem)[0].State.Blank {
+			t.Errorf("%s: it is blank again after it has rejoined", name)
+		}
+	}
+}
