@@ -5,7 +5,7 @@
 **Cause.** The error was passed on as it came.
 
 **Fix.** The node still does not start. Those files keep it from reviving a group that was recovered, and a node that is down is safe.
-The error and the manual now say to mend the disk or empty the whole folder, and not to remove the file alone.
+The error and the manual now say to mend the disk or empty the whole folder, and not to remove the file alone. [S51](bug-S51-lost-claims-and-the-last-copy.md) has since changed that advice.
 
 **Cost.** None. To start with every replica set aside would spare the operator that step, and was not tried.
 

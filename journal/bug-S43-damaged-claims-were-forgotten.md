@@ -8,7 +8,7 @@
 
 **Fix.** A node with a damaged `claims` and a spare does not start, and says what to do. Since [S37](bug-S37-a-recovery-left-one-copy.md), a claim that matters has a spare. Any other node still mends itself.
 
-**Cost.** Such a node needs an operator.
+**Cost.** Such a node needs an operator. [S51](bug-S51-lost-claims-and-the-last-copy.md) has since replaced this fix and its test.
 
 **Limits.** It does not cover a spare that is damaged too, or a claim that was taken by an older release or on a failing disk.
 A damaged `given-up` is [S52](bug-S52-a-damaged-given-up-was-forgotten.md).

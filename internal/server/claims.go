@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -155,19 +156,39 @@ func (s *server) saveClaims() error {
 	return nil
 }
 
-// loadClaims takes a missing or damaged file for an empty one only if the node has no spare. A claim
-// that matters has one: it is written before the source goes on, and kept while the claim binds.
+// loadClaims reads the claims. One that matters has a spare: that is written before the source goes
+// on, and kept while the claim binds. So a spare without a claim gets one whose source is not known.
 func (s *server) loadClaims() error {
 	s.claims.running, s.claims.taken = map[cluster.GroupID]bool{}, map[cluster.GroupID]placement.Claim{}
 	s.claims.failed = map[cluster.GroupID]bool{}
 	text, err := s.store.ReadFile(claimsFile)
-	switch {
-	case (errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged)) && len(s.store.Spares()) == 0:
-		return nil
-	case err != nil:
+	if err == nil {
+		if err := json.Unmarshal(text, &s.claims.taken); err != nil {
+			return err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, store.ErrDamaged) {
 		return store.RecoveriesUnreadable(err)
 	}
-	return json.Unmarshal(text, &s.claims.taken)
+	for g, spare := range s.store.Spares() {
+		if _, ok := s.claims.taken[g]; !ok {
+			s.log.Warn("the record of a recovery is lost, so any node may have been its source", "group", g, "err", err)
+			s.claims.taken[g] = placement.Claim{Group: g, Nonce: rand.Uint64(), Term: max(spare.Term, s.savedTerm(g))}
+		}
+	}
+	return nil
+}
+
+// savedTerm returns the latest term of g that the node knew of when it started.
+func (s *server) savedTerm(g cluster.GroupID) (term uint64) {
+	if m := s.cached(); m.Has(g) {
+		term = m.Group(g).Term
+	}
+	for _, r := range s.saved {
+		if r.Group == g {
+			term = max(term, r.State.Term)
+		}
+	}
+	return term
 }
 
 // begin notes that this node is the source of c, unless the group is taken.

@@ -65,8 +65,8 @@ func (s *server) loadRecord() error {
 		r = spare
 	}
 	switch {
-	case r.Map == nil && len(s.saved) > 0:
-		return fmt.Errorf("%s holds replicas but does not say whose; move it aside, and start the node with --join and --cluster", s.cfg.Data)
+	case r.Map == nil && len(s.saved)+len(s.store.Spares()) > 0:
+		return fmt.Errorf("%s holds replicas but does not say whose; if all of it is mounted, move it aside, its snapshots too, and start the node with --join and --cluster", s.cfg.Data)
 	case r.Map != nil && r.Name != s.cfg.Name:
 		return fmt.Errorf("%s belongs to node %s of cluster %s, not to %s; correct --name or --data", s.cfg.Data, r.Name, r.Map.Cluster, s.cfg.Name)
 	case r.Map != nil && r.removed():

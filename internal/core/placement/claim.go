@@ -14,8 +14,8 @@ import (
 // plan has found that claim abandoned. That holds while the source is silent, or restarts.
 type Claim struct {
 	Group  cluster.GroupID `json:"group"`
-	Source cluster.NodeID  `json:"source"`
-	Nonce  uint64          `json:"nonce"` // names one attempt
+	Source cluster.NodeID  `json:"source"` // zero if the node has lost its record of that
+	Nonce  uint64          `json:"nonce"`  // names one attempt
 
 	// Term is the latest that the plan saw. The claim ends at a replica that gets an entry
 	// of a later term, since the group has then had a leader again.
@@ -94,11 +94,25 @@ func (o *Outage) weighClaims(m *cluster.Map, v View) {
 		return
 	}
 	for _, c := range seen.claims {
-		_, listed := m.Node(c.Source)
-		if _, answered := v.Report(c.Source); answered || !listed || slices.Contains(seen.abandoned, c.Source) {
+		silent := v.silentSources(m, c)
+		if len(silent) == 0 {
 			o.Abandoned = append(o.Abandoned, c.Nonce)
 		} else if !o.Electing() {
-			o.Remedy, o.Claimant, o.Replaceable = Claimed, c.Source, false
+			o.Remedy, o.Claimant, o.Replaceable = Claimed, silent[0], false
+			if c.Source == 0 {
+				o.Suspects = silent
+			}
 		}
 	}
+}
+
+// silentSources returns the nodes that may be the source of c, and have neither answered nor been abandoned.
+func (v View) silentSources(m *cluster.Map, c Claim) (nodes []cluster.NodeID) {
+	for _, n := range m.Nodes {
+		_, answered := v.Report(n.ID)
+		if (c.Source == n.ID || c.Source == 0) && !answered && !slices.Contains(v.Group(c.Group).abandoned, n.ID) {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
 }

@@ -132,7 +132,7 @@ func (r *recovery) loadGivenUp() error {
 // RecoveriesUnreadable explains why a node does not start without a file that records its part in recoveries.
 func RecoveriesUnreadable(err error) error {
 	return fmt.Errorf("a record of recoveries cannot be read, and without it this node could revive an old group; "+
-		"mend the disk, or else empty the whole folder, but do not remove that file alone: %w", err)
+		"mend the disk, or else put an empty file in its place; do not just remove it, and do not empty the folder, which may hold the last copy of a group: %w", err)
 }
 
 // applyGivenUp makes replica and f blank, if their group was given up while another log was in use.
