@@ -94,7 +94,8 @@ func (s *server) recoverReplica(ctx context.Context, c recoverCall) (none, error
 	if err != nil {
 		s.log.Warn("the recovery has failed", "group", c.Group, "err", err)
 	}
-	if err != nil && own.Replica != 0 && s.node.Replica(c.Group).Replica == 0 {
+	ended := own.Replica != 0 && s.node.Replica(c.Group).Replica == 0
+	if err != nil && (ended || errors.Is(s.store.Trouble(workTimeout), store.ErrFailed)) {
 		s.claims.fail(c.Group)
 		err = fmt.Errorf("%w; it still has the group's data, so make room on its disk or mend it, restart it, and try again", err)
 	}

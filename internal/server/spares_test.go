@@ -1,7 +1,10 @@
 package server
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
@@ -58,4 +61,36 @@ func TestAnotherSurvivorsCopyOutlastsALossyRecovery(t *testing.T) {
 		spares, _ := filepath.Glob(filepath.Join(r.cfgs[other].Data, "snapshots", "*.spare"))
 		return len(spares) == 0
 	})
+}
+
+// The node cannot write the new snapshot. Its store has then failed, until it restarts.
+func TestAFailedRecoveryFromASpareSaysToRestart(t *testing.T) {
+	r := survivors(t)
+	plans := []recoverCall{r.planFrom(0, 1), r.planFrom(1, 2)}
+	source, other := 0, 1
+	if plans[1].Index > plans[0].Index {
+		source, other = 1, 0
+	}
+	r.must(r.tell(source, "recover", plans[source]))
+	r.until(func() bool { return ask[report](r, other, "report", nil).Replicas[0].Group != 0 })
+	r.stops[source]()
+
+	drafts := func(change func(path string) error) {
+		for i := range 20 {
+			r.must(change(filepath.Join(r.cfgs[other].Data, "snapshots", fmt.Sprint(i, ".tmp"))))
+		}
+	}
+	drafts(func(path string) error { return os.Mkdir(path, 0o700) })
+	o, second := r.outageAt(other, plans[source].Source), plans[other]
+	second.Holders, second.Index, second.Abandoned = nil, o.Index, o.Abandoned
+	for range 2 {
+		if err := r.tell(other, "recover", second); err == nil || !strings.Contains(err.Error(), "restart it") {
+			t.Errorf("the recovery says %v", err)
+		}
+	}
+	if o := r.outageAt(other, plans[source].Source); o.Remedy != placement.Restart {
+		t.Errorf("the group needs %s", o.Remedy)
+	}
+	r.restartAfter(other, func(string) { drafts(os.RemoveAll) })
+	r.must(r.tell(other, "recover", second))
 }
