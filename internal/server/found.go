@@ -116,13 +116,22 @@ func (s *server) initCluster(ctx context.Context, req InitRequest) (*Founded, er
 	}
 	finish := s.confirmFounding
 	if slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster == "" }) {
-		finish = s.handOut
+		finish = s.finishFounding
 	}
 	m, err := finish(ctx, c, nodes)
 	if err != nil {
 		return nil, err
 	}
 	return &Founded{m, c.IDsExpiredUntil()}, nil
+}
+
+// finishFounding answers an init with some empty nodes. If others are members, the cluster may be years old.
+func (s *server) finishFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+	m, err := s.handOut(ctx, c, nodes)
+	if err != nil && slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster != "" }) {
+		return nil, fmt.Errorf("some of the nodes belong to cluster %s. If it has been in use, see 'verdict status', and empty no folder. If not: %w", c.Map.Cluster, err)
+	}
+	return m, err
 }
 
 // confirmFounding answers an init whose nodes are all members under c. A node is a member before it has written

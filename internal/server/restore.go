@@ -83,7 +83,16 @@ func (s *server) checkRestored(ctx context.Context, m *cluster.Map, nodes []desc
 		r, err := call[report](ctx, s, workTimeout, d.Node.Peer, "report", reportRequest{})
 		return r.Report, err
 	})
-	if err := cmp.Or(errs...); err != nil {
+	// The cluster may have been in use since, and its groups may have left these nodes.
+	maps, mapErrs := each(nodes, func(d description) (cluster.Map, error) {
+		return call[cluster.Map](ctx, s, workTimeout, d.Node.Peer, "map", nil)
+	})
+	for _, later := range maps {
+		if later.Cluster == m.Cluster && later.Version > m.Version {
+			m = &later
+		}
+	}
+	if err := cmp.Or(append(errs, mapErrs...)...); err != nil {
 		return fmt.Errorf("the cluster is founded, but may lack some of the backup; see 'verdict status': %w", err)
 	}
 	var lost []cluster.GroupID

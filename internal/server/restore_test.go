@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
@@ -79,7 +82,7 @@ func TestInitDoesNotCallARestoreFinishedThatTooFewNodesHaveWritten(t *testing.T)
 	r := newRig(t, 3)
 	ask[none](r, 0, "found", r.sendBackup())
 	r.restart(1, 2)
-	if err := r.init(0); err == nil || !strings.Contains(err.Error(), "run restore again") {
+	if err := r.init(0); err == nil || !strings.Contains(err.Error(), "run restore again") || !strings.Contains(err.Error(), "in use") {
 		t.Fatalf("init says %v", err)
 	}
 }
@@ -142,5 +145,38 @@ func TestTheInitThatARestoreAsksForSucceedsOnce(t *testing.T) {
 	}
 	if err := r.init(first); err == nil || !strings.Contains(err.Error(), "founding is finished") {
 		t.Fatalf("a further init says %v", err)
+	}
+}
+
+// The group has moved off the founders, so none of them reports it. Then one starts empty, and advises init.
+func TestInitDoesNotAdviseEmptyingARestoredClusterThatIsInUse(t *testing.T) {
+	mark.Large(t)
+	r := newRig(t, 4)
+	all := r.cfgs
+	r.cfgs = all[:2]
+	req := r.initRequest()
+	c := r.sendBackup()
+	r.must(r.admin(0, "restore-found", c))
+	r.cfgs = all
+	for i := 2; i < 4; i++ {
+		r.cfgs[i].Join, r.cfgs[i].Cluster = []string{all[0].Peer}, c.Map.Cluster
+		r.restart(i)
+		r.until(func() bool { return r.tell(i, "report", nil) == nil })
+	}
+	for i := range 2 {
+		r.until(func() bool {
+			return r.admin(0, "move", Order{Groups: []cluster.GroupID{0}, From: all[i].Name, To: all[i+2].Name}) == nil
+		})
+		r.until(func() bool { return ask[report](r, i, "report", nil).Replicas[0].Group != 0 })
+	}
+	r.until(func() bool {
+		members := ask[*cluster.Map](r, 0, "map", nil).Group(0).Members.List
+		return !slices.ContainsFunc(members, func(x cluster.Member) bool { return x.Node <= 2 })
+	})
+	r.stops[1]()
+	r.must(os.RemoveAll(all[1].Data))
+	r.start(1)
+	if err := r.admin(0, "init", req); err != nil && strings.Contains(err.Error(), "empty its folder") {
+		t.Errorf("init says %v", err)
 	}
 }
