@@ -148,6 +148,9 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 	if len(reasons) > 0 {
 		fmt.Fprintf(w, "\n%s\n", unseenMoves)
 	}
+	if slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Paused }) {
+		fmt.Fprint(w, "\nPLACEMENT IS PAUSED, so each such group keeps ONE COPY of its writes until you run 'verdict pause --undo'.\n")
+	}
 	fmt.Fprintln(w)
 }
 

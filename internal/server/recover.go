@@ -40,6 +40,7 @@ type Recovery struct {
 	Vouched  []string `json:"vouched,omitempty"` // the nodes whose disks the operator says are current
 	Missing  []string `json:"missing,omitempty"` // if not lossless: the nodes whose folders must be emptied before they start again
 	Silent   []string `json:"silent,omitempty"`  // if not lossless: the other nodes that did not answer, to which the group may have moved
+	Paused   bool     `json:"paused,omitempty"`  // if not lossless: placement is paused, so the group will not grow back
 	Why      string   `json:"why"`               // the group has no leader
 
 	Outcome string `json:"outcome"`          // planned, recovered or failed
@@ -156,7 +157,7 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 	} else if r.Lossless {
 		r.Vouched = placement.Names(m, o.With(placement.Restarted))
 	} else if o.Remedy == placement.AcceptLoss {
-		r.Missing = placement.Names(m, o.With(placement.Down))
+		r.Missing, r.Paused = placement.Names(m, o.With(placement.Down)), m.Paused
 		for _, node := range o.Silent {
 			r.Silent = append(r.Silent, placement.NodeName(m, node))
 		}

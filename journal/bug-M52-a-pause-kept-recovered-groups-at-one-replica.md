@@ -1,0 +1,14 @@
+# M52. A lossy recovery did not say that a pause keeps its groups at one replica
+
+**How it showed.** Placement was paused, as the manual has it for a rolling restart, when two of three nodes were lost. After `recover --accept-data-loss` and two empty nodes, the groups kept one voter.
+The manual said that they grow back by themselves, and the command said nothing of the pause. Only `status` did.
+
+**Who found it.** Someone who did not write the change, in a review of the fixes, on real processes. Another review had suspected it.
+
+**Cause.** Growing back is a move, and a pause stops all moves.
+
+**Fix.** The plan and the result of `recover` say so, and the manual does. The pause itself stands: it is an operator's order, and the controller cannot tell a recovered group from one that was cut by hand.
+
+**Cost.** The reply to `recover` has one more field.
+
+**Test.** TestALossyRecoverySaysThatAPauseKeepsItsGroupsAtOneReplica fails without the fix. In the first case the groups grew back within 4 s of `pause --undo`.
