@@ -29,3 +29,6 @@ With the source killed at a random moment of a slowed recovery under checked loa
 
 **Tested** by someone who did not write the fix: on real nodes under checked load, the source was lost in 28 recoveries, and `--abandon` always found the data, with no wrong answer. A spare also outlasted restarts, three kills during its recovery and a full disk, and kept a request's outcome and a hold. A damaged spare was refused. But with a damaged `claims` file, a spare began a second history without `--abandon`. After a full disk, a recovery from a spare repeats the old error until its node restarts, and does not say to restart it.
 The fault with a damaged `claims` is [S43](bug-S43-damaged-claims-were-forgotten.md), and is mended.
+
+**Reviewed** by someone who did not write the fix: four planted breaks of the rule that removes a spare passed the server's tests of recoveries. TestASpareIsKeptUntilTheNewHistoryHasOtherCopies now catches each.
+That a spare holds only applied entries is no fault, since a lossy recovery from a replica keeps no more. The repeated error is [M50](bug-M50-a-failed-recovery-from-a-spare.md).

@@ -19,5 +19,6 @@ The latest group time that the first plan saw is lost with the file. A claim wit
 **Tests.** TestANodeThatHasLostItsClaimsKeepsItsGroupsAndBeginsNoSecondHistory and TestAFolderWithASpareAndNoIdentityDoesNotStart fail without the fix.
 The first **replaces** TestDamagedClaimsAreNotForgottenWhileASpareIsKept, which asked for the refusal. It asks instead that no second history begins, and fails if the claim is not made.
 TestANodeThatCannotReadWhatItKnowsOfRecoveriesSaysWhatToDo was **changed** to look for the new advice.
+TestAClaimThatWasLostCoversEveryTermThatTheNodeKnows holds the claim's term. S43's first case was run once on five real nodes: the node started, the second recovery was refused, and the write stayed.
 
 **Not checked.** The limits of S43 stay: a spare that is damaged too, and a claim without a spare.

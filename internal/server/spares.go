@@ -109,14 +109,19 @@ func (s *server) dropSpare(g cluster.GroupID) error {
 	s.claims.mu.Lock()
 	term := max(s.claims.taken[g].Term, s.store.Spares()[g].Term)
 	s.claims.mu.Unlock()
-	own, group := s.node.Replica(g), m.Group(g)
-	voters := group.Members.Count(func(cluster.Member) bool { return true })
-	hasLater := own.Applied > 0 && own.LastTerm > term
-	regrown := own.Applied == 0 && group.Term > term && voters >= min(m.Replicas, 3)
-	if !hasLater && !regrown {
+	if needsSpare(m, g, s.node.Replica(g), term) {
 		return nil
 	}
 	return s.store.DropSpare(g)
+}
+
+// needsSpare reports whether g may still depend on a spare whose history ends with term. own is the node's replica.
+func needsSpare(m *cluster.Map, g cluster.GroupID, own replica.Report, term uint64) bool {
+	group := m.Group(g)
+	voters := group.Members.Count(func(cluster.Member) bool { return true })
+	hasLater := own.Applied > 0 && own.LastTerm > term
+	regrown := own.Applied == 0 && group.Term > term && voters >= min(m.Replicas, 3)
+	return !hasLater && !regrown
 }
 
 // diskFailing reports whether the disk has failed or stalled, and is not merely nearly full.

@@ -2,13 +2,17 @@ package server
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
 // outageAt returns the outage of group 0 as node i alone shows it.
@@ -93,4 +97,45 @@ func TestAFailedRecoveryFromASpareSaysToRestart(t *testing.T) {
 	}
 	r.restartAfter(other, func(string) { drafts(os.RemoveAll) })
 	r.must(r.tell(other, "recover", second))
+}
+
+// The spare's history ends with term 5.
+func TestASpareIsKeptUntilTheNewHistoryHasOtherCopies(t *testing.T) {
+	for name, c := range map[string]struct {
+		own              replica.Report
+		term             uint64 // in the map
+		voters, replicas int
+		needed           bool
+	}{
+		"the old replica is still here":   {replica.Report{Applied: 9, LastTerm: 5}, 5, 5, 5, true},
+		"it is gone, and the map is old":  {replica.Report{}, 5, 5, 5, true},
+		"the new history has two voters":  {replica.Report{}, 6, 2, 5, true},
+		"the new replica has no state":    {replica.Report{LastTerm: 6}, 6, 1, 5, true},
+		"the new replica has its state":   {replica.Report{Applied: 99, LastTerm: 6}, 5, 5, 5, false},
+		"it has three voters elsewhere":   {replica.Report{}, 6, 3, 5, false},
+		"it has all its voters elsewhere": {replica.Report{}, 6, 2, 2, false},
+	} {
+		members := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5}[:c.voters])
+		m := &cluster.Map{Replicas: c.replicas, Groups: []cluster.Group{{Term: c.term, Members: members}}}
+		if got := needsSpare(m, 0, c.own, 5); got != c.needed {
+			t.Errorf("%s: needed is %v", name, got)
+		}
+	}
+}
+
+// The old history may have gone on past the spare's last entry. With too low a term, that would end the claim and remove the spare.
+func TestAClaimThatWasLostCoversEveryTermThatTheNodeKnows(t *testing.T) {
+	r := newRig(t, 0)
+	st, _, err := store.Open(t.TempDir(), store.Options{})
+	r.must(err)
+	defer st.Close()
+	r.must(st.KeepSpare(disk.SnapshotMeta{Term: 5, Index: 1}, 0, func() ([]byte, bool, error) { return []byte("x"), true, nil }))
+	for _, c := range []struct{ inMap, inReplica, want uint64 }{{0, 0, 5}, {7, 6, 7}, {6, 7, 7}} {
+		s := &server{store: st, log: slog.New(slog.DiscardHandler), saved: []store.Replica{{Saved: disk.Saved{State: disk.State{Term: c.inReplica}}}}}
+		s.record.Store(&record{current: &cluster.Map{Groups: []cluster.Group{{Term: c.inMap}}}})
+		r.must(s.loadClaims())
+		if got := s.claims.taken[0].Term; got != c.want {
+			t.Errorf("%+v: the claim has term %d", c, got)
+		}
+	}
 }
