@@ -21,7 +21,7 @@ func (r *reader) noteInput() {
 func (r *reader) claimCommand(args [][]byte) error {
 	if more := cap(args)*argCost + cap(r.input) - int(r.account.input); more > 0 {
 		// They are in memory already, so the command cannot wait for their room.
-		if cap(args) > smallArgs && !r.account.fits(more, forAnswers) {
+		if len(args) > smallArgs && !r.account.fits(more, forAnswers) {
 			r.account.budget.noteShortage()
 			return errNoRoomToRun
 		}
