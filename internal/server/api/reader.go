@@ -174,6 +174,7 @@ func (r *reader) executeNext(rest []byte) (n int) {
 	case n == 0 && len(rest) == cap(r.input) && r.role != auth.Guest:
 		if err := r.growForCommand(); err != nil {
 			r.args, n = r.parser.Abandon(r.args, rest)
+			r.endParking() // a refused WATCH leaves a transaction
 			r.refuseUnread(r.args, err)
 		}
 	}
