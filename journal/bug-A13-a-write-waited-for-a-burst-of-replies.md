@@ -11,7 +11,7 @@ In four runs the write of 20 KB then took 36 ms at most, and that of 100 KB 71 m
 
 **Cost.** While smaller work keeps coming, large work can wait twice as long as before. Throughput was not measured.
 
-**What it leaves.** With 400 such connections the node is at its hard limit on memory. A write of over 16 KiB then waits for room, for up to 7.5 s (A2).
+**What it leaves.** With 400 such connections the node is at its hard limit on memory. A write of over 16 KiB then waits for room, for up to 7.5 s (A2). That is [A42](bug-A42-a-large-write-waits-for-room.md).
 
 **Tests.** TestLittleWorkDoesNotWaitForAllOfABurstThatHasBegun fails without the fix. TestThePiecesOfALargeReplyDoNotPassForLittleWork, TestMuchWorkGetsACoreThoughLittleWorkNeverEnds. The change to `COMMAND INFO` has no test of its own.
 TestALeaderIsNotDeposedForMakingManyLargeReplies still passes.

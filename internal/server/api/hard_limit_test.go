@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
 // takeAllRoom puts the server at its hard limit, as other connections would, until the result is called.
@@ -43,4 +47,23 @@ func TestParkedCommandsAreAnsweredThoughAWatchHasNoRoom(t *testing.T) {
 		t.Errorf("the WATCH got %q", got)
 	}
 	c.expect("GET a", fmt.Sprintf("[%d %d]", parkedFlood+2, parkedFlood))
+}
+
+// Other clients hold all the room, and the write's group elects a leader while the write waits for some.
+func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
+	marked := mark.OpenBug(t, "A42", "the write has no answer")
+	r := start(marked)
+	c := r.dial()
+	defer r.takeAllRoom()()
+	c.send("REQ " + testID(1) + " FAILFAST SET a " + strings.Repeat("v", 20_000))
+	r.waitFull(1)
+	r.editMap(func(m *cluster.Map) {
+		for g := range m.Groups {
+			m.Groups[g].Term++
+		}
+	})
+	must(t, c.SetReadDeadline(time.Now().Add(2*r.cfg.ElectionTimeout)))
+	if _, err := c.Read(make([]byte, 1)); err != nil {
+		marked.Errorf("the write has no answer after two election timeouts: %v", err)
+	}
 }
