@@ -12,7 +12,7 @@ Only a majority can decide a write that has been forwarded. With that case mende
 So the other node is still given one request at a time, and all of them once it has committed a write or served a read.
 
 **What still waits.** A write that may have reached the old leader: those sent before the client noticed its silence, and the one request that another node is given. The guide and `Options.Patient` now say so.
-A node that was the last to serve the client is trusted until it fails, so more can wait there, as with `SpreadReads`.
+A node that was the last to serve the client was trusted until it failed, so more could wait there. That is [G40](bug-G40-once-trusted-an-old-read.md).
 
 **Cost.** If the client and a replica are cut off from a leader that works, writes with `Once` are `NotApplied` until another node has served one request. Some would have committed.
 

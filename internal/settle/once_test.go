@@ -140,3 +140,32 @@ func TestWritesWithOnceGoToTheFollowerThatKnowsOfNoLeader(t *testing.T) {
 		t.Errorf("%d of 100 were sent to the node that serves", sent)
 	}
 }
+
+// With SpreadReads, a follower is nearly always the last to have served. That was before the leader was lost.
+func TestWritesWithOnceDoNotTrustAFollowerForWhatItServedBeforeTheOutage(t *testing.T) {
+	s := newStory(t)
+	for s.count("n2 GET a") == 0 {
+		s.submit('a', anywhere)
+	}
+	s.Served(s.now, s.ticket("n2 GET a"))
+	s.frozen[1] = true
+	s.submit('a', read)
+	s.wait(electionTimeout / 4)
+	s.Leader(s.now, 2, 3, 1)
+	s.Leader(s.now, 3, 3, 0)
+	for range 100 {
+		s.submit('b', once)
+	}
+	if sent := s.count("n3 REQ b"); sent < 99 {
+		t.Fatalf("%d of 100 were sent to the node that would refuse them", sent)
+	}
+	s.Served(s.now, s.ticket("n2 GET a")) // only the client and n3 are cut off from n1
+	s.Leader(s.now, 3, 3, 0)
+	s.submit('a', read)
+	for range 100 {
+		s.submit('c', once)
+	}
+	if sent := s.count("n2 REQ c"); sent != 100 {
+		t.Errorf("%d of 100 were sent to the node that serves", sent)
+	}
+}

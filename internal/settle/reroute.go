@@ -60,6 +60,9 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 	}
 	sender := g.route.peer(from)
 	if sender != nil {
+		if leader == 0 && !sender.leaderless {
+			g.route.server = 0
+		}
 		sender.leaderless = leader == 0
 	}
 	if sender != nil && current {

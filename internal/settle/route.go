@@ -24,7 +24,7 @@ type route struct {
 	spread int // the peer that took the latest spread read
 
 	fallbacks []cluster.NodeID // the next to try is first
-	server    cluster.NodeID   // the node that last committed a write or served a read
+	server    cluster.NodeID   // the node that last committed a write or served a read, unless a peer has lost its leader since
 }
 
 // A peer is a node with a replica of the group, or a fallback that is in use.
