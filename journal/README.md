@@ -94,7 +94,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G30. `Version` holds for a key that was absent, was written, and is absent again](bug-G30-the-version-of-an-absent-key.md) **open**
 - [G31. With the guide's settings, a lost connection between `WATCH` and `EXEC` sold a seat twice](bug-G31-a-watch-lost-in-a-reconnect.md)
 - [G32. The guide advised running a transaction again whose reply was lost](bug-G32-the-guide-advised-a-second-run.md)
-- [G33. Writes with `Once` were sent to nodes that forwarded them to a lost leader](bug-G33-once-was-forwarded-to-a-lost-leader.md)
+- [G33. Writes with `Once` were sent to nodes that forwarded them to a lost leader](bug-G33-once-was-forwarded-to-a-lost-leader.md) **open**
 - [G40. With `SpreadReads`, writes with `Once` went to a follower that had served before the outage](bug-G40-once-trusted-an-old-read.md)
 - [L1. Holds end early if the voters' clocks jump ahead while they are down](bug-L1-clocks-that-jump-in-an-outage.md) **open**
 - [L2. An empty node beside an old copy can lose a write while a third voter is away](bug-L2-an-empty-node-beside-an-old-copy.md) **open**

@@ -14,6 +14,10 @@ So the other node is still given one request at a time, and all of them once it 
 **What still waits.** A write that may have reached the old leader: those sent before the client noticed its silence, and the one request that another node is given. The guide and `Options.Patient` now say so.
 A node that was the last to serve the client was trusted until it failed, so more could wait there. That is [G40](bug-G40-once-trusted-an-old-read.md).
 
+**Why that stays open.** No true verdict exists until a majority is back. In G40's eight runs with its fix, 54 to 87 writes waited, and nearly all of them took effect when the frozen nodes woke.
+The client could say `Unknown` before the `Timeout`, but would then give up verdicts that a short outage still allows. A caller who wants that sets a shorter `Timeout`, or a deadline.
+TestAWriteWithOnceThatReachedALostLeaderEndsPromptly shows the wait, and is expected to fail.
+
 **Cost.** If the client and a replica are cut off from a leader that works, writes with `Once` are `NotApplied` until another node has served one request. Some would have committed.
 
 **Tests.** TestWritesWithOnceGoToAReplicaWhileAFallbackHasServedNothing and TestWritesWithOnceGoToTheFollowerThatKnowsOfNoLeader fail without the fix. TestWritesWithOnceFindAFallbackThatServes guards the way back.

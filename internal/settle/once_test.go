@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
@@ -167,5 +168,28 @@ func TestWritesWithOnceDoNotTrustAFollowerForWhatItServedBeforeTheOutage(t *test
 	}
 	if sent := s.count("n2 REQ c"); sent != 100 {
 		t.Errorf("%d of 100 were sent to the node that serves", sent)
+	}
+}
+
+// The write has gone to a leader that is frozen, and the others are too few to elect one.
+func TestAWriteWithOnceThatReachedALostLeaderEndsPromptly(t *testing.T) {
+	marked := mark.OpenBug(t, "G33", "the write has not ended")
+	s := newStory(marked)
+	write := s.byDefault()
+	write.Once, s.frozen[1] = true, true
+	s.submit('a', write)
+	s.wait(electionTimeout)
+	s.Leader(s.now, 2, 3, 0)
+	s.Leader(s.now, 3, 3, 0)
+	for range 10 {
+		s.wait(2 * electionTimeout)
+		for _, question := range []string{"n2 FATE a", "n3 FATE a"} {
+			if ticket, asked := s.tickets[question]; asked {
+				s.Answer(s.now, ticket, unknown, 0)
+			}
+		}
+	}
+	if !s.hasEnded("a") {
+		marked.Errorf("the write has not ended after twenty election timeouts")
 	}
 }
