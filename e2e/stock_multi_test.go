@@ -86,3 +86,12 @@ func TestTheGuideDoesNotAdviseRunningACommittedTransactionAgain(t *testing.T) {
 		t.Error("the guide's table of answers has no row for the error COMMITTED")
 	}
 }
+
+// For a write with a condition, 0 means that it lost, and the guide says that a later try needs a new ID.
+func TestTheGuideDoesNotCallACounterOfZeroALoss(t *testing.T) {
+	guide, err := os.ReadFile("../docs/gateways.md")
+	must(t, err)
+	if !regexp.MustCompile("(?m)^\\| `committed`.*`DECR`.*also if that is 0.*Do not run it again").Match(guide) {
+		t.Error("the guide's table of answers has no row for a counter")
+	}
+}
