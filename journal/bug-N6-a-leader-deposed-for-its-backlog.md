@@ -58,3 +58,6 @@ Then 600 fresh seeds, and about 900 random stories of cold elections, lost disks
 
 **Tested** by someone who did not write the fix: on real processes, 25 MB were written at once over lanes of 8 Mbit/s, with a retention period of 10 s. Without the hold on the floor 96 of 250 writes got `EXPIRED`, and with it none did, in one run each.
 Leaders were still suspected and replaced for their backlog: in 5 of 8 runs with lanes of 8 Mbit/s loaded to about their limit or beyond, and in 3 of 3 with one large write over 0.4 Mbit/s. The machine was busy, and the cause was not traced.
+
+**Checked** by someone who did not write the hold: ten minutes of the soak on real processes, with 456 faults and retention periods of 8 to 20 s, had 510 `EXPIRED` answers, six of them to new writes.
+Every one of those IDs was over 8 s old when its group's tracker got it. None expired while it waited there.
