@@ -107,3 +107,20 @@ func TestADetourEndsIfItsRelaysFailAndTheLaneHasHealed(t *testing.T) {
 		})
 	}
 }
+
+// The only relay that works is always the last to answer a probe.
+func TestAWriteFindsTheSlowestRelayIfTheOthersAreStuck(t *testing.T) {
+	for name, strike := range map[string]func(*stage){
+		"before the relays": func(s *stage) { s.dropLarge(s.a, s.leader, s.b, s.c) },
+		"after the relays":  func(s *stage) { s.dropLarge(s.a, s.leader); s.dropLarge(s.b, s.leader); s.dropLarge(s.c, s.leader) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				s.withoutSuspicion()
+				s.lasting(setFor(&s.net.links[s.d.id][s.a.id].drag, drag{delay: 3 * time.Millisecond}))
+				strike(s)
+				s.commitLarge(s.a, 5*timeout, 15*timeout)
+			})
+		})
+	}
+}
