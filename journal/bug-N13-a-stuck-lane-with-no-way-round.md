@@ -1,17 +1,38 @@
 # N13. Writes are silent behind a stuck lane that their node cannot go round
 
-**Open.** It is what [N11](bug-N11-writes-silent-behind-a-stuck-lane.md)'s fix leaves, and that fix's author showed it in the simulator.
+**Mended on Linux for any path that passes packets of 1,100 bytes, and open otherwise.**
 
-**How it shows.** A path drops large packets and passes small ones. A large write, and the writes behind it, get no answer for as long as that lasts, in two cases. No answer is wrong.
+**How it showed.** A path drops large packets and passes small ones. A large write, and the writes behind it, got no answer for as long as that lasted, in two cases. No answer was wrong.
 
-- Every way from the origin to the leader has such a link, as when the fault is at the origin's own interface. It ought to say `unknown`.
-- The origin shares no group with the leader. It ought to take a relay.
+- Every way from the origin to the leader has such a link, as when the fault is at the origin's own interface.
+- The origin shares no group with the leader.
 
-**Cause.** Probes are small, so the origin does not count as cut off. And a node watches only the lanes to its neighbours.
+**Who found it.** The author of [N11](bug-N11-writes-silent-behind-a-stuck-lane.md)'s fix, in the simulator.
 
-**Why it is open.** No fix was tried. A lane also stands still when its receiver is too busy to read, and `unknown` from a node that is connected would break a firmer promise.
-A fix must tell those two apart, perhaps by the receiver's word. The second case needs the lanes to other nodes sampled while they are in use.
+**Cause.** Each fresh connection stuck at its first large packet. Probes are small, so the origin does not count as cut off. And a node watches only the lanes to its neighbours.
+
+**Fix.** The write is got through, so nobody need say `unknown`.
+
+- When a link replaces a silent connection whose bytes were not acknowledged, all lanes to that peer change to packets of at most 1,000 bytes of data.
+  They change back once a call of 10 KiB has got through. That is tried within 200 ms, and then every 5 s, with a warning in the log.
+- A handshake always goes in such packets. With TLS, no connection could be dialled on such a path.
+- A lane that is idle, and still has bytes waiting for which the peer has room, expects a beat. The beat for an earlier frame used to satisfy it, and then nothing made it dial again for 30 s.
+
+The packets are ended with `MSG_EOR`. A smaller `TCP_MAXSEG` cannot be undone on an open connection, and `tcp_mtu_probing` is a setting of the whole machine.
+
+**Cost.** The first large write on such a path waits for about a second. Small packets take a system call for each 1,000 bytes; that speed was not measured.
+They are also used for a moment after an ordinary partition, which costs one more call for each peer. A call with an empty verb is new, and a peer that does not know it answers with an error. No format changed.
+
+**Test.** TestFramesCrossAPathThatDropsLargePackets has the kernel drop the packets, with and without TLS. It fails without any one of the three parts.
+The third at first left out the peer's room, and TestLargestFrame then lost its frame to a slow reader. TestAPeerThatIsSlowToReadOneLargeFrameIsNotSilent holds that.
+
+On real processes without TLS, each node that did not lead a group of three among four lost its packets of over 1,400 bytes. Writes of 2 and of 500 kB there had no answer in 5 s.
+Now the first commits within 1.5 s, and the next in about 40 ms or less. With 5% or 20% loss on all links, with narrow links and with all nodes paused, this fix alone made no clear difference in writes or elections.
+One of nine runs on overloaded shared links had a write of 17 s, against at most 7.3 s without it; [N20](bug-N20-routes-flapped.md)'s fix was in neither build.
+With 27% loss hardly anything is served, and nodes say `unknown`: 11 times a run before, and 17 with this fix and those of N16, N20 and N21, in 16 runs each. That was not explained.
+
+**What is left.** A lane still sticks if the path drops even those packets, if a proxy on it joins them, or if the sender does not run Linux. Calls between nodes, as for `verdict status`, still use large packets.
+The simulator's fault is of that kind, so TestAWriteIsAnsweredThoughEveryLaneFromItsNodeIsStuck and TestAWriteGoesRoundAStuckLaneFromANodeThatIsNoNeighbour are unchanged, and still expected to fail.
+Saying `unknown` there was not tried. A lane also stands still when its receiver is too busy to read, and `unknown` from a node that is connected would break a firmer promise.
 
 **What to do.** Ask another node under the same ID, and mend the path's MTU.
-
-**Tests.** TestAWriteIsAnsweredThoughEveryLaneFromItsNodeIsStuck and TestAWriteGoesRoundAStuckLaneFromANodeThatIsNoNeighbour are expected to fail.

@@ -98,7 +98,7 @@ func (t *Transport) answer(c *conn, leave func()) error {
 
 	ctx = context.WithValue(ctx, callerKey{}, c.preamble)
 	var failure, reply []byte
-	if err = t.Vet(ctx); err == nil {
+	if err = t.Vet(ctx); err == nil && len(verb) > 0 { // see passesLargePackets
 		reply, err = t.cfg.Serve(ctx, string(verb), body)
 	}
 	if err != nil {

@@ -29,7 +29,7 @@ var (
 // A conn is a connection that has been through the handshake.
 type conn struct {
 	net.Conn // tcp, or TLS over it
-	tcp      *socket.Conn
+	tcp      *wire
 	preamble Preamble
 }
 
@@ -46,7 +46,7 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 	if err != nil {
 		return nil, err
 	}
-	sock := socket.New(tcp.(*net.TCPConn))
+	sock := &wire{Conn: socket.New(tcp.(*net.TCPConn))}
 	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.cfg.TLS)
@@ -57,6 +57,7 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 		c.Close()
 		return nil, err
 	}
+	sock.path.Store(new(path))
 	return c, nil
 }
 
@@ -113,13 +114,14 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	if err := writeFrames(tcp, nil); err != nil {
 		return nil, err
 	}
-	sock := socket.New(tcp)
+	sock := &wire{Conn: socket.New(tcp)}
 	c := &conn{sock, sock, p}
 	if p.TLS {
 		c.Conn = tls.Server(lobby.NewRation(sock), t.cfg.TLS)
 	}
 	again, err := ReadPreamble(c)
 	lobby.Lift(c.Conn)
+	sock.path.Store(new(path))
 	if err == nil && again != p {
 		err = errors.New("the preamble was altered on its way")
 	}

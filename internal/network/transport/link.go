@@ -38,6 +38,7 @@ type link struct {
 	to   cluster.NodeID
 	addr string
 	lane Lane
+	path *path
 
 	// silence counts the ticks, from one, since the first frame that no beat
 	// has followed. Ticks, unlike the clock, stand still while this node is paused.
@@ -96,7 +97,7 @@ func (l *link) send(parts [][]byte) {
 	pieces := append(append(make([][]byte, 0, 16), l.header[:]), parts...)
 	l.taken += uint64(sizeOf(pieces))
 	sent := 0
-	if l.out != nil && !l.out.preamble.TLS && !l.out.flushing {
+	if l.out != nil && !l.out.preamble.TLS && !l.out.flushing && !l.out.tcp.small() {
 		if sent = l.out.tcp.Offer(pieces...); sent == sizeOf(pieces) {
 			return
 		}

@@ -44,6 +44,13 @@ func (l *link) checkPulse() {
 		if l.needsConn() {
 			l.startDialling()
 		}
+	} else if l.idle.Load() == silenceLimit {
+		// The last beat may have been for earlier bytes, and a sender that waits for the rest to leave sends no more.
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.out != nil && l.waiting() > 0 && l.out.tcp.PeerHasRoom() { // without room, the peer is only slow to read
+			l.silence.CompareAndSwap(0, 1)
+		}
 	}
 }
 
@@ -135,10 +142,14 @@ func (l *link) dialOnce(ctx context.Context) (ok bool) {
 
 func (l *link) adopt(c *conn) {
 	if old := l.out; old != nil {
+		if old.tcp.Undelivered() > 0 {
+			l.path.small.Store(true)
+		}
 		l.t.outbound.Delete(old)
 		l.giveUp()
 		time.AfterFunc(linger, func() { old.Close() })
 	}
+	c.tcp.path.Store(l.path)
 	out := &outbound{conn: c}
 	l.out, l.retryAfter = out, 0
 	l.idle.Store(0)

@@ -13,7 +13,7 @@
 //	                          <-       beat…        one byte a tick, while bytes arrive
 //	       goodbye            ->                    if the lane is idle; the listener then closes
 //	call:  verb, body frames  ->
-//	                          <-       error, reply frames
+//	                          <-       error, reply frames    both empty if the verb is
 //
 //	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | uint64 incarnation |
 //	           [30] cluster name | CR LF
@@ -109,6 +109,7 @@ type identity struct {
 
 type peer struct {
 	addr  string
+	path  path
 	links [Calls]link
 }
 
@@ -162,7 +163,7 @@ func (t *Transport) SetPeers(addrs map[cluster.NodeID]string) {
 		if p == nil || p.addr != addr {
 			p = &peer{addr: addr}
 			for lane := range Calls {
-				p.links[lane] = link{t: t, to: id, addr: addr, lane: lane}
+				p.links[lane] = link{t: t, to: id, addr: addr, lane: lane, path: &p.path}
 			}
 		}
 		peers[id] = p
@@ -279,6 +280,7 @@ func (t *Transport) watch() {
 		for _, l := range t.outbound.Range {
 			l.(*link).checkIdle()
 			l.(*link).checkPulse()
+			l.(*link).checkPath()
 		}
 	}
 }
