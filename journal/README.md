@@ -148,7 +148,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [N13. Writes are silent behind a stuck lane that their node cannot go round](bug-N13-a-stuck-lane-with-no-way-round.md) **open**
 - [N14. A detour kept to bad relays, though the direct lane had healed](bug-N14-a-detour-kept-to-bad-relays.md)
 - [N15. Two nodes with stuck lanes succeeded each other as leader](bug-N15-two-stuck-nodes-succeeded-each-other.md)
-- [N16. Two nodes that lose their large packets at once can silence a healthy majority](bug-N16-two-stuck-nodes-at-once.md) **open**
+- [N16. Two nodes that lost their large packets at once could silence a healthy majority](bug-N16-two-stuck-nodes-at-once.md)
 - [N20. Routes flapped, though the leader answered every probe](bug-N20-routes-flapped.md)
 - [N21. Two bad relays took all the turns](bug-N21-two-bad-relays-took-all-turns.md)
 - [P1. In a surge, verdicts come up to 1.4 s after the election](bug-P1-late-verdicts-in-a-surge.md) **open**

@@ -11,7 +11,7 @@ Only a long round trip on the control lane was exempt.
 - A slow node with a stuck lane is demoted in a hold-off too, and before one that is only slow. Its recovery begins no hold-off.
 - A stuck lane is pinged at once, and its ping is waited for less long. Under a light load the link seemed idle, and had a ping only every few seconds.
 
-A majority must still agree, and the lane must still stand out from the others.
+A majority must still agree, and until [N16](bug-N16-two-stuck-nodes-at-once.md) the lane had to stand out from the others.
 
 **Cost.** A leader that answers pings, and reads no data from most of its followers for 300 ms, can now be deposed in a hold-off. No format changed.
 

@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -52,7 +53,7 @@ func TestANodeThatWasStuckLeadsIfNoOtherCan(t *testing.T) {
 
 // One pair of nodes loses its large packets, and a little later another. A healthy majority is there throughout.
 func TestWritesGoOnWhileOnePairOfNodesAfterAnotherIsStuck(t *testing.T) {
-	tell(mark.OpenBug(t, "N16", "the write is answered"), 5, func(s *stage) {
+	tell(t, 5, func(s *stage) {
 		for range 4 {
 			first := s.group.leader()
 			others := except(s.nodes, first, s.outsider)
@@ -64,4 +65,34 @@ func TestWritesGoOnWhileOnePairOfNodesAfterAnotherIsStuck(t *testing.T) {
 			s.pass(7 * timeout)
 		}
 	})
+}
+
+// Each of five nodes leads a group, and two of them lose their large packets at the same moment.
+func TestTwoLeadersWhoseLanesStickAtOnceAreBothDeposed(t *testing.T) {
+	t.Parallel()
+	const nodes = 5
+	s := fullSizeStage(t, nodes, nodes)
+	failure := s.attempt(func() {
+		s.heal()
+		s.pass(timeout)
+		for g := range cluster.GroupID(nodes) {
+			s.groups[g].leader().process.host.Transfer(g, s.nodes[g].id)
+		}
+		s.pass(timeout)
+		s.dropLarge(s.nodes[0], s.nodes...)
+		s.dropLarge(s.nodes[1], s.nodes...)
+		var writes []*call
+		for g := range cluster.GroupID(nodes) {
+			for _, n := range s.nodes[2:] {
+				writes = append(writes, s.req(n, s.set(g, key(g, "large"), strings.Repeat("x", 2000))))
+			}
+		}
+		s.pass(5 * timeout / 2)
+		for _, w := range writes {
+			s.must(w.committed(), w.String()+" has committed")
+		}
+	})
+	if failure != nil {
+		t.Fatal(failure)
+	}
 }
