@@ -15,6 +15,7 @@ type Raft struct {
 	Fetching bool   // the sender is catching up by itself, and wants no entries
 	Wall     int64  // the sender's clock, in Unix milliseconds
 	Run      uint64 // on a vote and its reply: the candidate's nonce
+	AllCold  bool   // on a request for a vote: the candidate hears every voter, and too few are trusted for a majority
 
 	// From a leader: its latest barrier. On a reply to it: a sender that is
 	// in doubt will stay so until it holds this index.
@@ -69,6 +70,7 @@ func (r *Raft) fields(c *codec) {
 	flag(c, &r.Fetching)
 	number(c, &r.Wall)
 	number(c, &r.Run)
+	flag(c, &r.AllCold)
 	number(c, &r.Barrier)
 	r.Stopwatch.fields(c)
 	number(c, &r.Time)

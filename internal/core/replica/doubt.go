@@ -36,9 +36,14 @@ func (r *Replica) trust(nonce uint64) {
 
 // shouldGiveUpTrust reports whether this replica's next vote should be cast in doubt. With every voter
 // present and no trusted majority, its trust is of no use. And only a voter in doubt can be a witness.
-func (r *Replica) shouldGiveUpTrust() bool {
+// The candidate's word for that will do, since a wrong one only makes this replica rejoin.
+func (r *Replica) shouldGiveUpTrust(saidAllCold bool) bool {
 	_, writing := r.writes.oldest()
-	return r.doubt.Trusted() && !writing && r.field != nil && r.field.AllCold(r.standing(), r.electorate())
+	return r.doubt.Trusted() && !writing && r.field != nil && (saidAllCold || r.allCold())
+}
+
+func (r *Replica) allCold() bool {
+	return r.field != nil && r.field.AllCold(r.standing(), r.electorate())
 }
 
 // giveUpTrust does what a restart and an operator's word would do. The log must be durable, as after a restart.

@@ -26,7 +26,7 @@ func (r *Replica) vote(in *message.Raft) {
 		r.w.Mark("vote.not-repeated")
 		return
 	}
-	giveUp := r.shouldGiveUpTrust()
+	giveUp := r.shouldGiveUpTrust(in.AllCold)
 	r.step(m)
 	if r.drain(); r.state.Term == m.GetTerm() && uint64(r.state.Vote) == m.GetFrom() {
 		if giveUp {
