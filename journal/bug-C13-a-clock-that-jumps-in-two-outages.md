@@ -17,10 +17,12 @@ TestAHoldAgesThoughOneClockJumpsTwiceIfItsMachineRestartsOnlyOnce holds that. Ac
 Since the fix of [C18](bug-C18-a-voter-without-a-report.md), a voter that has just started empty needs no first jump. Nor does a founder of a restored group, whose stopwatch is behind the wall clock.
 Such a voter is also believed if its report is low because it was long on the way, and holds are then late by that delay. The last two cases were argued, not run.
 
+Since the fix of [C44](bug-C44-a-follower-whose-clock-jumped-ahead.md), the clock that is set back may be another voter's.
+
 One jump ahead can be enough, too. If the voter is then paused, its first reading waits, and replaces its report. It gives up the jump and the pause, and is believed if no later reading comes before an election.
 Random runs with a time since boot found that, in seed 700076, one of 1,500. It fails without C18's fix too. No fix was tried.
 
 **Why it is open.** If only that voter and the leader have the last entries, the nodes see just what they see in C12, where the hold must stay.
 Where another follower has them too, as in the test, its report could overrule the low one. But then one clock that jumps ahead could end a hold early after a real pause. That was not built.
 
-**Tests.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow, TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack and TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading are expected to fail.
+**Tests.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow, TestAHoldAgesThoughOneClockJumpsAheadAndThenAnotherBack, TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack and TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading are expected to fail.

@@ -9,6 +9,8 @@ This bug is open. It is what the fixes of [C7](bug-C7-a-leader-whose-clocks-stop
 3. was paused with its leader, and its clock is not set right; or
 4. loses its disk in the power cut.
 
+By argument, it also ends early if that follower has just started empty, and its own clock jumps ahead in place of the leader's. See [C44](bug-C44-a-follower-whose-clock-jumped-ahead.md).
+
 **Who found it.** Someone who did not write the change, in a review of the fixes. The author of C18's fix had argued the first case.
 
 **Cause.** Only a follower that saw the leader's reading fall behind its own report knows of the pause. Here none saw that, or it has forgotten. The leader and the voter that was down outvote it.

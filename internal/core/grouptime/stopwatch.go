@@ -42,6 +42,7 @@ import (
 //  8. The report of a voter that was away still has that time, and so has the leader's if its
 //     clock is set right while it is down. So a voter says how much it has given up, until every
 //     member has caught up. By that much its report may lower the result, however many are higher.
+//     So may any other, since its own clock may have jumped ahead and the paused leader knows of no pause.
 //  9. If that leader restarts before anyone else has its entries, no report knows of the pause.
 //     So a leader that is known to have brought such writes into its term leaves out rule 3.
 //  10. A wall clock may jump ahead while its voter is down. If the machine has stayed up,
@@ -356,17 +357,28 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	s.loss.observe(s.Now(), s.offset)
 }
 
-// lessLost returns reached, less what rule 8 takes off. A report counts for nothing if its clock was
-// set back and it has given up more than has passed since the last entry. No pause explains either.
+// lessLost returns reached, less what rule 8 takes off.
 func (s *Stopwatch) lessLost(reached int64, reports []*report) int64 {
+	var measured int64 // the most that any voter has given up, leaving out those that cannot tell
+	for _, r := range reports {
+		if r.lost < unbounded {
+			measured = max(measured, r.lost)
+		}
+	}
 	least := reached
 	for _, r := range reports {
-		if s.setBack(r.At(s.w.Now), r) && r.lost > reached-s.last.Reading()+s.tolerance() {
-			continue
-		}
-		least = min(least, max(r.At(s.w.Now), reached-r.lost))
+		least = min(least, s.lowerTo(reached, r, r.At(s.w.Now), r.lost), s.lowerTo(reached, r, s.allowedBy(r), measured))
 	}
 	return least
+}
+
+// lowerTo lowers reached towards reading, which is from r, by at most lost. It leaves it if r's clock
+// was set back and lost is more than has passed since the last entry. No pause explains either.
+func (s *Stopwatch) lowerTo(reached int64, r *report, reading, lost int64) int64 {
+	if s.setBack(r.At(s.w.Now), r) && lost > reached-s.last.Reading()+s.tolerance() {
+		return reached
+	}
+	return max(reading, reached-lost)
 }
 
 // setBack reports whether rule 2 shows that the clock behind reading, which is from r, was set back.

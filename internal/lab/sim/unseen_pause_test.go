@@ -12,7 +12,7 @@ import (
 )
 
 // Stories in which the only follower that takes a paused leader's hold cannot tell of the pause.
-// The power then fails, and the leader's clock is set right.
+// The power then fails, and one clock jumps ahead, as the leader's does if it is set right.
 
 const unseenPause = 4 * time.Second
 
@@ -85,5 +85,36 @@ func TestAHoldAgesThoughItsOnlyFollowersClockIsSetBackInAPowerCut(t *testing.T) 
 		s.a.skew, s.a.wasSlow = -unseenPause, true
 		s.heal()
 		s.expectValue(s.a, 0, "")
+	})
+}
+
+// The follower knows of the pause, but its clock jumps ahead in the power cut. The leader's report is right, and it knows of no pause.
+func TestAHoldLastsThoughTheClockOfItsOnlyFollowerJumpsAhead(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.wildClocks = true
+		s.b.crash(false)
+		s.commit(s.leader)
+		s.moment()
+		s.expect(s.stopClocks(unseenPause, true, 0), outcome.Committed)
+		s.blackout(nil)
+		s.a.skew = time.Minute
+		s.heal()
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// The cost of that: no leader was paused. a's clock has jumped ahead in a restart, and b's is set back in the power cut.
+func TestAHoldAgesThoughOneClockJumpsAheadAndThenAnotherBack(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "C13", `served .*\[mine `), 1, 5, func(s *stage) {
+		s.a.crash(false)
+		s.a.skew = 4 * time.Second
+		s.a.start()
+		s.pass(timeout)
+		s.expect(s.req(s.b, s.hold(0, key(0, 0), "mine", 3*time.Second)), outcome.Committed)
+		s.blackout(nil)
+		s.b.skew, s.b.wasSlow = -4*time.Second, true
+		s.pass(4 * time.Second)
+		s.heal()
+		s.expectValue(s.b, 0, "")
 	})
 }
