@@ -32,7 +32,7 @@ If all links become far narrower than they were, leaders can still fall until ea
 
 - A write without `FAILFAST` may have another attempt open, so it cannot be refused, and it cannot commit sooner than its lanes carry it. That is [F7](bug-F7-writes-that-wait-for-admission.md)'s limit, reached sooner.
   An origin sends a group's writes and questions in order, so over 12 MiB of such writes also hold up the questions behind them. A follower that lacks over 1 MiB gets the rest in the data lane.
-- One slow origin must not fill the memory of every replica. So the floor is not held at the leader's memory limit, nor for an ID that is two retention periods old while the table has 262,144 outcomes.
+- One slow origin must not fill the memory of every replica. So the floor is not held at the leader's memory limit while the table has 32,768 outcomes, nor for an ID that is two retention periods old while the table has 262,144 outcomes.
   Such a backlog still ends in `EXPIRED`. TestAVeryOldWriteHoldsTheFloorOnlyWhileTheTableIsSmall holds the second limit.
 - If the network has one queue for all lanes, the control lane is slow too, and a full link can lose segments. Both still count. Excusing them would keep in office a leader whose link has just become narrow or lossy.
   Setting `suspect-after` to the election timeout avoids that, at the price of slower failovers.
@@ -43,7 +43,7 @@ In the eight later runs that were traced, one suspicion was for the data lane, a
 **Tests.** TestALeaderIsNotDeposedForTheBacklogInItsLanes, TestALeaderIsNotDeposedForABurst, TestNoWriteExpiresBehindNarrowLanes and TestFailFastWritesHavePromptVerdictsThoughOtherGroupsFillTheLanes fail without the fix.
 TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced and TestAFollowerBehindTheOnlyNarrowLaneIsFoundSlow hold what must not change.
 TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod and TestTheFloorWaitsForABacklogAndThenCatchesUp fail without the hold, and TestIDsThatComeOldDoNotHoldTheFloor bounds it. The hold was not run on real processes.
-TestVerdictsArePromptThoughLanesAreFull now kills the leader, which it used to see deposed. It is expected to fail, as are TestNoWriteExpiresInALongBacklogAtTheMemoryLimit and TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
+TestVerdictsArePromptThoughLanesAreFull now kills the leader, which it used to see deposed. It is expected to fail, as are TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit and TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
 
 **Checked** by someone who did not write the first two parts, and who finished the third. That found [N7](bug-N7-dropped-bytes-counted-as-carried.md), [N8](bug-N8-a-leader-gave-up-on-a-slow-append.md) and [N9](bug-N9-entries-sent-again-behind-themselves.md), and no wrong answer.
 A question that bypasses its writes is still judged only once its term is closed, so the order does not matter. The simulator's seeds never fill a lane enough for a bypass.
@@ -61,3 +61,18 @@ Leaders were still suspected and replaced for their backlog: in 5 of 8 runs with
 
 **Checked** by someone who did not write the hold: ten minutes of the soak on real processes, with 456 faults and retention periods of 8 to 20 s, had 510 `EXPIRED` answers, six of them to new writes.
 Every one of those IDs was over 8 s old when its group's tracker got it. None expired while it waited there.
+
+**Later attempts**, by someone who did not write the fix, in a review of the fixes.
+
+- *`EXPIRED` at the memory limit* is mended for a group that remembers under 32,768 outcomes. The limit used to end every hold, however little that freed.
+  The cost is that such a group can pass the limit by so many outcomes and their responses, and refuses growing writes for longer. No format changed, and it was not run on real processes.
+  TestNoWriteExpiresInALongBacklogAtTheMemoryLimit fails without that. It has lost its mark, and now lifts the limit after the last answer, since the simulator's closing checks add a key.
+  The same story in a busy group is the new test that is expected to fail. One floor serves all IDs, so a hold keeps every later outcome, and must have some bound.
+  Keeping only the outcomes of the waiting IDs would need those IDs in the log. That was not built.
+- *One queue for all lanes.* The control lane's delay was excused too while the data lane was full. TestALeaderIsNotDeposedForAQueueThatItsLanesShare then passed.
+  But a busy lane on a long link always counts as full, so a leader whose links had gained 100 ms was no longer demoted. That is worse, and the change was dropped. TestABusyNodeWhoseLinksBecomeLongIsSlow now holds it.
+- *Late verdicts.* No fix can pass TestVerdictsArePromptThoughLanesAreFull by carrying the writes: 150 kB need 3 s on its lanes, and the limit is 0.4 s. Refusing them could be untrue of another attempt. Nothing was tried.
+- [N20](bug-N20-routes-flapped.md) was one reason why a backlog crossed the lanes more than once.
+
+The changes that this bug's first fixes made to existing tests were checked then too, and each is as strict as before. The codec's test gained a sample, and its sample ping a field; it fails if that field is not encoded.
+Two stories lost their marks and gained timings. TestVerdictsArePromptThoughLanesAreFull gained only the kill, and still fails for its stated reason. It no longer covers a leader that is deposed and stays up.

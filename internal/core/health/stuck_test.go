@@ -66,3 +66,19 @@ func TestANodeThatIsStuckIsDemotedBeforeOneThatIsOnlySlow(t *testing.T) {
 		t.Errorf("it is demoted after %v", took)
 	}
 }
+
+// A lane always has bytes on their way if its link is long, and so it counts as full.
+func TestABusyNodeWhoseLinksBecomeLongIsSlow(t *testing.T) {
+	m := newMesh()
+	m.echoing = true
+	const perMillisecond = 1000
+	onTheWay := 0
+	m.monitors[1].SetLanes(func(cluster.NodeID) (uint64, int) { return perMillisecond * uint64(m.now/ms), onTheWay })
+	m.run(time.Second)
+	m.queueAt(100*ms, 1)
+	onTheWay = 100 * perMillisecond
+	m.run(3 * time.Second)
+	if !m.agreed() {
+		t.Error("it is not demoted")
+	}
+}

@@ -20,6 +20,9 @@ const shortFloorHold = 2 * time.Second
 // smallTable is the number of outcomes up to which a backlog may hold the floor for any time.
 const smallTable = 1 << 18
 
+// smallTableWhenFull is the same at the memory limit, which a group may pass by so many outcomes.
+const smallTableWhenFull = 1 << 15
+
 // A floorHold keeps the ID floor from passing over an outage before the writes that have waited
 // through it are decided. A floor that lags makes no answer wrong. Every replica keeps one, so
 // that further elections neither end the hold nor begin it again.
@@ -31,7 +34,7 @@ const smallTable = 1 << 18
 //  4. A new group has no floor to hold. Its first is the one that was due when it began to wait for a leader.
 //     That wait is kept on disk too.
 //  5. It does not pass a write that an origin says is undecided. One origin must not fill the group's memory,
-//     so that ends at the memory limit, or once the floor lags by a retention period and the table is not small.
+//     so unless the table is small, that ends at the memory limit, or once the floor lags by a retention period.
 type floorHold struct {
 	left time.Duration // of service, until the floor is free
 	disk.FloorHold
@@ -122,7 +125,7 @@ func (r *Replica) oldestUndecided(now int64) int64 {
 		switch {
 		case r.w.Since(u.heard) >= 4*r.w.ElectionTimeout:
 			delete(r.floor.undecided, origin)
-		case u.oldest < r.kv.Floor() || r.w.Full:
+		case u.oldest < r.kv.Floor() || r.w.Full && r.kv.Stats().Outcomes >= smallTableWhenFull:
 		case u.oldest >= now-2*r.w.Retention.Milliseconds() || r.kv.Stats().Outcomes < smallTable:
 			oldest = min(oldest, u.oldest)
 		}

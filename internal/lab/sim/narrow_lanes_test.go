@@ -390,19 +390,36 @@ func TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod(t *testing.T) {
 	})
 }
 
-// The same, while the leader's node is at its memory limit, and so must forget outcomes.
+// The same, while the leader's node is at its memory limit.
 func TestNoWriteExpiresInALongBacklogAtTheMemoryLimit(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 3, func(s *stage) {
-		s.narrowLanes(20 * time.Microsecond)
-		var last *call
-		for i := range 100 {
-			last = s.req(s.outsider, s.set(0, key(0, i%5), strings.Repeat("x", 10_000)))
+	tellTimes(t, 1, 3, func(s *stage) { s.backlogAtTheMemoryLimit(0) })
+}
+
+// The group has served many other writes meanwhile, and so must forget outcomes.
+func TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 3, func(s *stage) { s.backlogAtTheMemoryLimit(33_000) })
+}
+
+func (s *stage) backlogAtTheMemoryLimit(otherWrites int) {
+	s.narrowLanes(20 * time.Microsecond)
+	var last *call
+	for i := range 100 {
+		last = s.req(s.outsider, s.set(0, key(0, i%5), strings.Repeat("x", 10_000)))
+		s.pass(time.Millisecond)
+	}
+	if otherWrites > 0 {
+		s.lasting(s.dragFrom(s.leader, drag{}))
+	}
+	for i := range otherWrites {
+		s.req(s.leader, s.set(0, key(0, 5+i), "x"))
+		if i%100 == 0 {
 			s.pass(time.Millisecond)
 		}
-		s.pass(s.settings.Retention)
-		s.leader.process.world.Full = true
-		s.within(time.Minute, "the last write is answered", last.answered)
-	})
+	}
+	s.pass(s.settings.Retention)
+	s.leader.process.world.Full = true
+	s.within(time.Minute, "the last write is answered", last.answered)
+	s.leader.process.world.Full = false // the checks at the end add a key
 }
 
 // A burst waits at a follower for several retention periods, and the leader dies meanwhile.
