@@ -44,7 +44,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [C22. A follower's short pause before a restart made holds late](bug-C22-a-paused-follower-made-holds-late.md)
 - [C23. Delayed messages before an election make holds late, and that adds up](bug-C23-delays-before-elections-add-up.md) **open**
 - [C24. A first reading that had waited in a pause made holds late](bug-C24-a-first-reading-that-waited-in-a-pause.md)
-- [C25. A first reading that has waited in the network makes holds late](bug-C25-a-first-reading-that-waited-in-the-network.md) **open**
+- [C25. A first reading that had waited in the network made holds late](bug-C25-a-first-reading-that-waited-in-the-network.md)
 - [C40. One heartbeat of a successor let a paused leader's hold end early](bug-C40-a-successor-that-lacked-the-hold.md)
 - [C41. Voters that had heard a later epoch ignored their leader's pause](bug-C41-a-leader-with-an-earlier-epoch.md)
 - [C42. A leader that was paused before it had rejoined ended its own hold early](bug-C42-a-leader-paused-before-it-had-rejoined.md)

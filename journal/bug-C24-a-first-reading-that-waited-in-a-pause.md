@@ -18,8 +18,8 @@ The fix is not whole. A refused reading starts the count too, and a later pause 
 
 That tester's fix is in: the time since the first reading is now running time, which leaves a pause out. None of 6 runs was then late, and TestAReadingThatWaitedInAPauseIsNotFollowedAfterARefusedOne fails without it.
 One test now advances running time too. Someone who did not write that has read it: its checks are the same.
-By argument, a voter that has refused readings for some time still takes one that waited in a pause no longer than that. That belongs to [C13](bug-C13-a-clock-that-jumps-in-two-outages.md).
+By argument, a voter that has refused readings for some time still takes one that waited in a pause no longer than that. [C25](bug-C25-a-first-reading-that-waited-in-the-network.md)'s fix covers that.
 
 **Tested** by someone who did not write the fix: with running time, the second case was late in none of 12 runs on real processes, and in 4 of 6 without it. An empty voter still soon took entries after a crash loop, repeated pauses and a restore, and on links of 140 ms each way, once each.
 But at 7f03717, holds were still 6.2 s late in 9 of 10 runs if the network stalled for 6 s and the voter ran on, since that time counts as running. That happened before this change too.
-That is [C25](bug-C25-a-first-reading-that-waited-in-the-network.md), and is open.
+That is [C25](bug-C25-a-first-reading-that-waited-in-the-network.md), and is mended.

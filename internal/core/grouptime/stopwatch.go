@@ -1,7 +1,6 @@
 package grouptime
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -69,7 +68,13 @@ type Stopwatch struct {
 	loss     loss
 	measured bool // this replica's report rests on no wall clock
 
-	firstCame time.Duration // the running time when a reading first came while this replica had no report
+	slow slowSpell
+}
+
+// A slowSpell is a time in which the readings that came were all about equally old.
+type slowSpell struct {
+	age   int64         // of the first of them, in milliseconds
+	since time.Duration // the running time when that came
 }
 
 // A loss measures what rule 8 reports. It rests on the wall clock only for the time before the replica started.
@@ -185,13 +190,10 @@ func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt
 // still. The echo cannot tell which, since it has stood still too. If the gap is small, the report
 // gives it up, and a timely reading brings it back. A large one could make holds that much late.
 // So the entries must come again, with a fresh echo, which lets Hear decide.
-// So they must if there is no report yet, and the echo is from well before the first reading came.
+// So they must if there is no report yet, and the reading may have been held up.
 func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
-	if m.Reading > 0 && s.reports[s.self].epoch == 0 {
-		s.firstCame = cmp.Or(s.firstCame, s.w.Now.Running)
-		if s.age(m) > s.w.Since(s.firstCame).Milliseconds()+2*s.tolerance() {
-			return false
-		}
+	if m.Reading > 0 && s.reports[s.self].epoch == 0 && s.heldUp(m) {
+		return false
 	}
 	s.Hear(s.self, m)
 	own := s.reports[s.self]
@@ -205,6 +207,19 @@ func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
 	s.followed, s.heard, s.measured = m, s.w.Now, true
 	s.loss.observe(m.Reading, own.offset)
 	return true
+}
+
+// heldUp reports whether m may have been over two election timeouts on the way. A link that is always
+// so slow must not keep entries out. So an age is excused once readings have had it for that long.
+func (s *Stopwatch) heldUp(m message.Stopwatch) bool {
+	age, allowed := s.age(m), 2*s.tolerance()
+	if age <= allowed {
+		return false
+	}
+	if age > s.slow.age+allowed || age < s.slow.age-allowed {
+		s.slow = slowSpell{age, s.w.Now.Running}
+	}
+	return age > s.w.Since(s.slow.since).Milliseconds()+allowed
 }
 
 // Ahead reports whether following m would raise this replica's report.

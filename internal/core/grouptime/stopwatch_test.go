@@ -9,7 +9,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -287,7 +286,6 @@ func TestAReadingThatWaitedInAPauseIsNotFollowedAfterARefusedOne(t *testing.T) {
 
 // This replica runs all the while, so running time does not show the delay.
 func TestAReadingThatWaitedInTheNetworkIsNotFollowedAfterARefusedOne(t *testing.T) {
-	marked := mark.OpenBug(t, "C25", "the entries were taken")
 	const wall, stall = 50_000_000, 6 * time.Second
 	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: wall, Elapsed: time.Second, Running: time.Second}}
 	s := NewStopwatch(w, 1, disk.Stopwatch{})
@@ -295,6 +293,22 @@ func TestAReadingThatWaitedInTheNetworkIsNotFollowedAfterARefusedOne(t *testing.
 	s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall})
 	w.Now.Wall, w.Now.Elapsed, w.Now.Running = wall+stall.Milliseconds(), w.Now.Elapsed+stall, w.Now.Running+stall
 	if s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: wall + 1, Echo: wall}) || s.Report().Epoch != 0 {
-		marked.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
+		t.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
+	}
+}
+
+// The leader does not hear this replica for a while, and so has only the echo of its predecessor's clock, which was an hour behind.
+func TestAReadingThatWaitedInTheNetworkIsNotFollowedAfterManyRefusedOnes(t *testing.T) {
+	const stall, hour = 6000, 3_600_000
+	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second}, Now: world.Now{Wall: 50_000_000, Running: time.Second}}
+	s := NewStopwatch(w, 1, disk.Stopwatch{})
+	s.BeganEmpty()
+	for range 20 {
+		s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: w.Now.Wall, Echo: w.Now.Wall - hour})
+		w.Now.Wall, w.Now.Elapsed, w.Now.Running = w.Now.Wall+1000, w.Now.Elapsed+time.Second, w.Now.Running+time.Second
+	}
+	sent := w.Now.Wall - stall
+	if s.Follow(message.Stopwatch{Epoch: 1, Term: 7, Reading: sent, Echo: sent}) || s.Report().Epoch != 0 {
+		t.Errorf("the entries were taken, or the reading was: the report is %+v", s.Report())
 	}
 }
