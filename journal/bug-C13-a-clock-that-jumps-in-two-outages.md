@@ -19,10 +19,12 @@ Such a voter is also believed if its report is low because it was long on the wa
 
 Since the fix of [C44](bug-C44-a-follower-whose-clock-jumped-ahead.md), the clock that is set back may be another voter's.
 
-One jump ahead can be enough, too. If the voter is then paused, its first reading waits, and replaces its report. It gives up the jump and the pause, and is believed if no later reading comes before an election.
-Random runs with a time since boot found that, in seed 700076, one of 1,500. It fails without C18's fix too. No fix was tried.
+**One case is mended.** One jump ahead used to be enough. If the voter was then paused, its first reading waited, and replaced its report. It gave up the jump and the pause, and was believed if no later reading came before an election.
+Random runs with a time since boot found that, in seed 700076, one of 1,500.
+Now every voter refuses an old first reading after a start, as one without a report already did ([C25](bug-C25-a-first-reading-that-waited-in-the-network.md)). Its entries are refused with it, so this can end no hold early.
+They take one more round trip if the leader has not heard that voter's present clock. TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading has lost its mark, and fails without the fix. Only its author checked it.
 
 **Why it is open.** If only that voter and the leader have the last entries, the nodes see just what they see in C12, where the hold must stay.
 Where another follower has them too, as in the test, its report could overrule the low one. But then one clock that jumps ahead could end a hold early after a real pause. That was not built.
 
-**Tests.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow, TestAHoldAgesThoughOneClockJumpsAheadAndThenAnotherBack, TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack and TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading are expected to fail.
+**Tests.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow, TestAHoldAgesThoughOneClockJumpsAheadAndThenAnotherBack and TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack are expected to fail.

@@ -190,9 +190,9 @@ func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt
 // still. The echo cannot tell which, since it has stood still too. If the gap is small, the report
 // gives it up, and a timely reading brings it back. A large one could make holds that much late.
 // So the entries must come again, with a fresh echo, which lets Hear decide.
-// So they must if there is no report yet, and the reading may have been held up.
+// So they must if the first reading since the start may have been held up, since there is no sure report to compare it with.
 func (s *Stopwatch) Follow(m message.Stopwatch) (takeEntries bool) {
-	if m.Reading > 0 && s.reports[s.self].epoch == 0 && s.heldUp(m) {
+	if m.Reading > 0 && s.followed.Reading == 0 && s.heldUp(m) {
 		return false
 	}
 	s.Hear(s.self, m)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -198,9 +197,9 @@ func TestAHoldAgesThoughOneClockJumpsTwiceIfItsMachineRestartsOnlyOnce(t *testin
 	}
 }
 
-// The voter's clock jumps only once. It gives that up for its first reading, which has waited through its own pause.
+// The voter's clock jumps only once. Its first reading has waited through its own pause, and must not replace its report.
 func TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading(t *testing.T) {
-	tell(mark.OpenBug(t, "C13", `served .*\[mine `), 3, func(s *stage) {
+	tell(t, 3, func(s *stage) {
 		s.a.crash(false)
 		s.a.skew = time.Minute
 		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
