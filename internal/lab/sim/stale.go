@@ -43,7 +43,9 @@ func (f *newsFilter) drops(from, to *node, m *message.Message) bool {
 	case to.stale:
 		return f.isNews(to, m, from.stale)
 	}
-	return from.stale && !f.heard[from.id][to.id] && !isQuestion(m.Body)
+	// A node that gets answers does not count as cut off, so it must be able to hold the floor for its writes.
+	_, holdsFloor := m.Body.(*message.Undecided)
+	return from.stale && !f.heard[from.id][to.id] && !isQuestion(m.Body) && !holdsFloor
 }
 
 // isNews reports whether m would correct n, which is stale.
