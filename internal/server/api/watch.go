@@ -25,6 +25,12 @@ type watch struct {
 
 // WATCH key…
 func watchKeys(c *conn, args [][]byte) error {
+	if c.hasFailedWatch() {
+		// EXEC will be refused, so the earlier keys no longer matter. Their slot must not bind
+		// this WATCH: a pool lends the connection on, and sends no UNWATCH after an error.
+		c.endTransaction()
+		c.transaction().watchRefused = true
+	}
 	tx, keys := c.transaction(), args[1:]
 	slot, err := c.route(keys)
 	if err == nil {
@@ -57,6 +63,19 @@ func watchKeys(c *conn, args [][]byte) error {
 	k.slot, k.buf = slot, command.NewWatch(k.buf, keys...)
 	c.startWrite(k, attempt{})
 	return nil
+}
+
+// hasFailedWatch reports whether a WATCH of the connection's transaction is known to have failed.
+func (c *conn) hasFailedWatch() bool {
+	if c.tx == nil {
+		return false
+	}
+	for _, w := range c.tx.watches {
+		if w.answered && w.token == 0 {
+			return true
+		}
+	}
+	return c.tx.watchRefused
 }
 
 // form is the reply to the WATCH. It keeps the token.
