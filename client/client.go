@@ -104,6 +104,7 @@ type Client struct {
 	groups      []*group
 	directory   atomic.Pointer[directory]
 	stale       chan struct{} // holds a token when the directory needs refreshing
+	newestMap   atomic.Uint64 // the highest version that a node has told of
 	busyGroups  atomic.Int32  // those whose timers are armed
 	wakeMonitor chan struct{} // holds a token when the first of them has become so
 

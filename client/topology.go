@@ -174,6 +174,20 @@ func (c *Client) refreshSoon() {
 	}
 }
 
+// hearOfMap notes that a node has that version of the map.
+func (c *Client) hearOfMap(version uint64) {
+	for newest := c.newestMap.Load(); version > newest; newest = c.newestMap.Load() {
+		c.newestMap.CompareAndSwap(newest, version)
+	}
+	c.refreshIfBehind()
+}
+
+func (c *Client) refreshIfBehind() {
+	if c.newestMap.Load() > c.directory.Load().version {
+		c.refreshSoon()
+	}
+}
+
 // keepFresh fetches the topology when it seems out of date. A large cluster's is
 // large, and no failover waits for it, so it rests between fetches.
 func (c *Client) keepFresh() {
@@ -189,6 +203,7 @@ func (c *Client) keepFresh() {
 		if t, err := fetchTopology(c.ctx, addrs, &c.opts, c.directory.Load().cluster, timeout); err == nil {
 			c.adopt(t)
 		}
+		c.refreshIfBehind() // the fetch may have failed, or asked a node that is behind
 		select {
 		case <-time.After(5 * c.electionTimeout()):
 		case <-c.ctx.Done():

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,5 +67,62 @@ func TestTheClientFindsNodesThatHaveMovedThroughItsSeed(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The client is idle while the map changes, so no connection of its own is told.
+func TestTheClientLearnsOfAChangeThatCameBeforeItsConnection(t *testing.T) {
+	f := startFake(3, 1)
+	defer f.stop()
+	c, err := client.Dial(ctx, f.addrs, client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	f.addNode("new")
+	if !c.Set(ctx, "k", "v", 0).Won() {
+		t.Fatal("the write failed")
+	}
+	awaitAddr(t, c, "new")
+}
+
+// A node tells of each version once, and the node that is asked for it may fail or be behind.
+func TestTheClientAsksUntilItHasTheMapThatItWasToldOf(t *testing.T) {
+	f, behind := startFake(3, 1), startFake(3, 1)
+	defer f.stop()
+	defer behind.stop()
+	behind.editMap(func(m *cluster.Map) { m.Nodes = f.layout.Nodes })
+	var misled atomic.Bool
+	c, err := client.Dial(ctx, f.addrs, client.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if misled.Swap(false) {
+			addr = behind.addrs[0]
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if err := c.Connect(ctx); err != nil {
+		t.Fatal(err)
+	}
+	misled.Store(true)
+	f.addNode("new")
+	awaitAddr(t, c, "new")
+}
+
+func (f *fakeCluster) addNode(addr string) {
+	f.editMap(func(m *cluster.Map) {
+		m.Version++
+		m.Nodes = append(slices.Clone(m.Nodes), cluster.Node{ID: cluster.NodeID(len(m.Nodes) + 1), Name: addr, Addr: addr})
+	})
+}
+
+func awaitAddr(t *testing.T, c *client.Client, addr string) {
+	t.Helper()
+	for began := time.Now(); !slices.Contains(c.Addrs(), addr); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatalf("after ten seconds the client still knows only %v", c.Addrs())
+		}
 	}
 }

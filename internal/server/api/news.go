@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -96,6 +97,7 @@ func clientTagged(c *conn, args [][]byte) error {
 		// TOPOLOGY does not say whom to avoid, so that is news from the start.
 		told := *c.clusterMap()
 		told.Avoided = nil
+		told.Version = cmp.Or(c.knownMap, told.Version) // so is a change since the client's own map
 		c.tagged, c.told = true, &told
 		c.clusterMap()
 	}

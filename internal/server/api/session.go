@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"strconv"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -96,7 +97,7 @@ func reset(c *conn, _ [][]byte) error {
 		return failure("ERR a tagged connection cannot be reset; open another")
 	}
 	c.version, c.name, c.ownShare, c.wrongDatabase, c.mayBeWrongCluster = resp.V2, "", false, false, false
-	c.minusZero = false
+	c.minusZero, c.knownMap = false, 0
 	if c.server.cfg.Users != nil {
 		c.role, c.leaveLobby = auth.Guest, c.server.lobby.Enter(c.rawSock)
 	}
@@ -161,7 +162,8 @@ func checkName(name []byte) error {
 	return nil
 }
 
-// clientSetInfo accepts whatever a library says about itself, and keeps only whether it reads [resp.MinusZero].
+// clientSetInfo accepts whatever a library says about itself, and keeps only whether it reads [resp.MinusZero],
+// and the version of its map.
 //
 // MINUS-ZERO lets CANCEL and FATE tell a sum of zero from a write that did not win (a truer answer, not
 // measured). It is off because hiredis takes :-0 for a protocol error. A client that can read it should turn
@@ -169,6 +171,9 @@ func checkName(name []byte) error {
 func clientSetInfo(c *conn, args [][]byte) error {
 	if is(args[2], "minus-zero") {
 		c.minusZero = is(args[3], "yes")
+	}
+	if is(args[2], "map-version") {
+		c.knownMap, _ = strconv.ParseUint(string(args[3]), 10, 64) // at worst, it is told of a map that it has
 	}
 	c.reply(appendOK)
 	return nil
