@@ -139,3 +139,35 @@ process.exit(0);
 		t.Errorf("holds in a sound group, in the waiting one and in the sound one again: %s (%v); want %s", got, err, want)
 	}
 }
+
+// As many threads as there are nodes are caught by one frozen node. They must not turn all the way round to it.
+func TestThreadsThatShareThePythonExampleLeaveAFrozenNodeTogether(t *testing.T) {
+	t.Parallel()
+	same(t, output(t, "", needRedisPy(t), "-B", "-c", `
+import sys, threading, time, redis
+sys.path.insert(0, "../examples/python")
+import seats
+
+caught, left = threading.Barrier(3), threading.Barrier(3)
+waits = []
+class Node:
+    def __init__(self, frozen): self.frozen = frozen
+    def execute_command(self, *command):
+        if not self.frozen:
+            return ["free"]
+        waits.append(1)
+        caught.wait(60)
+        if len(waits) > 3:
+            return ["again"]
+        raise redis.TimeoutError
+time.sleep = lambda _: left.wait(60)
+time.monotonic = lambda: 0
+
+s = seats.Seats(["127.0.0.1:1"] * 3)
+s.nodes, s.turn = [Node(True), Node(False), Node(False)], 0
+threads = [threading.Thread(target=s.look, args=(["seat"],)) for _ in range(3)]
+for t in threads: t.start()
+for t in threads: t.join()
+print(len(waits), "waits for the frozen node", end="")
+`), "3 waits for the frozen node")
+}

@@ -34,8 +34,9 @@ class Seats:
         """Tries one node after another until one knows. Returns None if time runs out."""
         deadline = time.monotonic() + 10
         while time.monotonic() < deadline:
+            turn = self.turn
             try:
-                reply = self.nodes[self.turn % len(self.nodes)].execute_command(*command)
+                reply = self.nodes[turn % len(self.nodes)].execute_command(*command)
                 if command[0] != "REQ" or reply[0] != "unknown":
                     return reply
             except (redis.ConnectionError, redis.TimeoutError):
@@ -43,7 +44,8 @@ class Seats:
             except redis.ResponseError as e:
                 if not str(e).startswith(("REFUSED", "NOTREADY")):
                     raise
-            self.turn += 1
+            if self.turn == turn:  # unless another thread has moved on already
+                self.turn = turn + 1
             time.sleep(random.uniform(0, 0.1))
         return None
 
