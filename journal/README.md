@@ -102,6 +102,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G41. The guide called a counter that reached zero a loss](bug-G41-the-guide-called-a-count-of-zero-a-loss.md)
 - [G50. A Go client without a connection missed a change of the settings for good](bug-G50-a-missed-change-of-the-settings.md)
 - [G52. Threads that shared the Python example kept returning to a frozen node](bug-G52-python-threads-turned-back.md)
+- [G53. With the guide's settings, three libraries waited many seconds for a lost node](bug-G53-the-guides-settings-did-not-bound-an-attempt.md)
 - [L1. Holds end early if the voters' clocks jump ahead while they are down](bug-L1-clocks-that-jump-in-an-outage.md) **open**
 - [L2. An empty node beside an old copy can lose a write while a third voter is away](bug-L2-an-empty-node-beside-an-old-copy.md) **open**
 - [L3. Old members that return after a lossy recovery can revive the old group](bug-L3-old-members-after-a-lossy-recovery.md) **open**
