@@ -101,6 +101,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G40. With `SpreadReads`, writes with `Once` went to a follower that had served before the outage](bug-G40-once-trusted-an-old-read.md)
 - [G41. The guide called a counter that reached zero a loss](bug-G41-the-guide-called-a-count-of-zero-a-loss.md)
 - [G50. A Go client without a connection missed a change of the settings for good](bug-G50-a-missed-change-of-the-settings.md)
+- [G51. If one caller gave up in an outage, the Go client refused later writes as overloaded](bug-G51-one-caller-left-in-an-outage.md) **open**
 - [G52. Threads that shared the Python example kept returning to a frozen node](bug-G52-python-threads-turned-back.md)
 - [G53. With the guide's settings, three libraries waited many seconds for a lost node](bug-G53-the-guides-settings-did-not-bound-an-attempt.md)
 - [L1. Holds end early if the voters' clocks jump ahead while they are down](bug-L1-clocks-that-jump-in-an-outage.md) **open**

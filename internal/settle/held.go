@@ -265,9 +265,11 @@ func (g *Group[T]) oldest(l *line) *Request[T] {
 
 // orphan notes that r is being given up while it is out. If it has been out for
 // long, the window closes as at a mark: a node that has stalled sends none.
+// But without a leader every request is out for long, and that is no overload.
 func (g *Group[T]) orphan(now Time, r *Request[T]) {
 	const long = 60 * time.Millisecond
-	if now-r.since > long {
+	led := g.route.direct() && !g.route.peer(g.route.leader).leaderless
+	if led && now-r.since > long {
 		g.Delayed(now, 0)
 	}
 	g.route.peer(r.at).orphans++

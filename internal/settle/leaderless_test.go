@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
@@ -99,4 +100,42 @@ func TestALeaderThatHasRestartedIsAskedOnceAFollowerKnowsOfNone(t *testing.T) {
 	if sent := s.count("REQ b"); sent > window.Least {
 		t.Errorf("%d were sent to a node that knows of no leader", sent)
 	}
+}
+
+// A write that waits for an election is no sign of overload, however long it has been out.
+func TestACallerWhoLeavesInAnOutageGetsNoOtherWriteRefused(t *testing.T) {
+	for name, outage := range map[string]func(*story){
+		"the leader is silent":    func(s *story) { s.frozen[1] = true },
+		"the leader has resigned": func(s *story) { s.Leader(s.now, 1, 3, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			leaver := s.submit('a', s.byDefault())
+			outage(s)
+			s.wait(electionTimeout * 3 / 2)
+			s.Abandon(s.now, leaver)
+			s.expectWritesToWait()
+		})
+	}
+}
+
+// expectWritesToWait starts writes for ten election timeouts, none of which may end.
+func (s *story) expectWritesToWait() {
+	for range 200 {
+		s.submit('b', s.byDefault())
+		s.wait(electionTimeout / 20)
+	}
+	if s.hasEnded("b") {
+		s.t.Error("a write ended before its timeout, though the group has no leader")
+	}
+}
+
+// Until the client knows of the outage, it looks just like a leader that has too much to do.
+func TestACallerWhoLeavesBeforeAnOutageIsKnownGetsNoOtherWriteRefused(t *testing.T) {
+	s := newStory(mark.OpenBug(t, "G51", "a write ended before its timeout"))
+	leaver := s.submit('a', s.byDefault())
+	s.wait(electionTimeout / 2)
+	s.Abandon(s.now, leaver)
+	s.Leader(s.now, 1, 3, 0)
+	s.expectWritesToWait()
 }
