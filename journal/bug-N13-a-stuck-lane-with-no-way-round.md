@@ -29,7 +29,8 @@ The third at first left out the peer's room, and TestLargestFrame then lost its 
 On real processes without TLS, each node that did not lead a group of three among four lost its packets of over 1,400 bytes. Writes of 2 and of 500 kB there had no answer in 5 s.
 Now the first commits within 1.5 s, and the next in about 40 ms or less. With 5% or 20% loss on all links, with narrow links and with all nodes paused, this fix alone made no clear difference in writes or elections.
 One of nine runs on overloaded shared links had a write of 17 s, against at most 7.3 s without it; [N20](bug-N20-routes-flapped.md)'s fix was in neither build.
-With 27% loss hardly anything is served, and nodes say `unknown`: 11 times a run before, and 17 with this fix and those of N16, N20 and N21, in 16 runs each. That was not explained.
+With 27% loss hardly anything is served, and nodes say `unknown`: 11 times a run before, and 17 with this fix and those of N16, N20 and N21, in 16 runs each. With 20% loss, one to two writes got `unknown` in 2 of 17 runs with this fix, and in none of 8 without. Neither was explained.
+With all four fixes, two runs of 136 mixed faults, 55 of them links that drop large packets, broke no check of the record of 740,000 operations. Nor did 1,000 fresh seeds of the simulator.
 
 **What is left.** A lane still sticks if the path drops even those packets, if a proxy on it joins them, or if the sender does not run Linux. Calls between nodes, as for `verdict status`, still use large packets.
 The simulator's fault is of that kind, so TestAWriteIsAnsweredThoughEveryLaneFromItsNodeIsStuck and TestAWriteGoesRoundAStuckLaneFromANodeThatIsNoNeighbour are unchanged, and still expected to fail.
