@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -108,6 +107,9 @@ func (s *server) notMember() error {
 // join answers an application. A node that is listed already gets its place
 // back from the cached map alone, since the placement group may be waiting for it.
 func (s *server) join(ctx context.Context, app application) (a admission, err error) {
+	if app.Node.ID != 0 && app.Version > s.published().Version {
+		s.fetchMap(ctx, app.Node) // this node may know no other that runs
+	}
 	r := s.record.Load()
 	old, listed := r.current.Named(app.Node.Name)
 	// Of two members under one name, the lower incarnation stops once it hears of the higher.
@@ -215,49 +217,4 @@ func (s *server) checkHints(ctx context.Context, listed cluster.Node) {
 		return
 	}
 	s.log.Warn("some of --join belong to another cluster than this data folder; correct --join or --data", "join", foreign, "cluster", s.cached().Cluster)
-}
-
-// stayCurrent asks some peer for news whenever no controller is in touch: when
-// the placement group is down, or this node has moved, or has been removed or replaced.
-func (s *server) stayCurrent(ctx context.Context) {
-	for {
-		s.announceMove(ctx)
-		m := s.cached()
-		if !s.polled.Swap(false) {
-			s.askForNews(ctx, s.somePeers(m, 1)[0])
-		}
-		if !sleep.For(ctx, idleInterval(m)*3/2) {
-			return
-		}
-	}
-}
-
-// askForNews takes in the map and the replacements that the node at addr knows.
-func (s *server) askForNews(ctx context.Context, addr string) {
-	self := s.listing()
-	self.ID = s.self
-	a, _ := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
-	s.noteListings(a.Replacements)
-	if a.Map != nil {
-		s.adopt(a.Map)
-	} else if a.Refusal != "" {
-		s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
-	}
-}
-
-// somePeers returns up to count addresses of other nodes, at random. If it knows of none, it returns this node's.
-func (s *server) somePeers(m *cluster.Map, count int) []string {
-	addrs := slices.Clone(s.cfg.Join)
-	for _, n := range m.Nodes {
-		if n.ID != s.self {
-			addrs = append(addrs, n.Peer)
-		}
-	}
-	slices.Sort(addrs)
-	addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == s.listing().Peer })
-	if len(addrs) == 0 {
-		return []string{s.listing().Peer}
-	}
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs[:min(count, len(addrs))]
 }

@@ -36,7 +36,7 @@ func (s *server) announceMove(ctx context.Context) {
 		for _, addr := range addrs {
 			calls.Go(func() { s.askForNews(ctx, addr) })
 		}
-		pause = min(pause, idleInterval(m)*3/2)
+		pause = min(pause, newsInterval(m))
 		if !sleep.For(ctx, pause) {
 			return
 		}

@@ -101,6 +101,7 @@ const longestGrace = 15 * time.Second
 // lastingOutages returns the outages that two surveys agree on. One survey is not
 // of one instant, and can make an ordinary election look like a lost majority.
 func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]placement.Outage, error) {
+	began := time.Now()
 	// A leader that has only just lost its majority still claims to have one.
 	first, err := s.outagesAfter(ctx, 3*s.electionTimeout(), req)
 	if err != nil {
@@ -109,6 +110,10 @@ func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]plac
 	wait := s.electionTimeout()
 	if slices.ContainsFunc(first, placement.Outage.Electing) {
 		wait = min(s.settings().Grace, longestGrace) + 10*s.electionTimeout()
+	}
+	if req.Yes && req.AcceptDataLoss && slices.ContainsFunc(first, losesWrites) {
+		// The groups may serve on nodes that this one has never heard of. Those need so long to call it.
+		wait = max(wait, 2*newsInterval(s.cached())-time.Since(began))
 	}
 	second, err := s.outagesAfter(ctx, wait, req)
 	if err != nil {
@@ -129,12 +134,19 @@ func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]plac
 	return lasting, nil
 }
 
+func losesWrites(o placement.Outage) bool { return o.Remedy == placement.AcceptLoss }
+
 func (s *server) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) ([]placement.Outage, error) {
 	if !sleep.For(ctx, wait) {
 		return nil, ctx.Err()
 	}
+	asked := s.cached().Nodes
 	reports := s.survey(ctx)
 	m := s.cached()
+	for !slices.Equal(m.Nodes, asked) { // a node that was not asked would count as down
+		asked, reports = m.Nodes, s.survey(ctx)
+		m = s.cached()
+	}
 	v := placement.See(m, reports)
 	for _, name := range req.Abandon {
 		n, err := placement.Find(m, name)

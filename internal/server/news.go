@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/health"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// This file spreads the map without a controller. When one member asks another for news, or for
+// its report, whichever has the older map gets the newer. [server.adopt] takes only this cluster's
+// maps, and a restored cluster has another name. Versions keep rising through a recovery.
+
+// newsPeers is how many peers a node asks at once.
+const newsPeers = 16
+
+// newsInterval is how often a node looks whether a controller has been in touch.
+func newsInterval(m *cluster.Map) time.Duration { return idleInterval(m) * 3 / 2 }
+
+// stayCurrent asks some peers for news whenever no controller is in touch: when the placement
+// group is down, or this node has moved, or has been removed or replaced. It waits for none of them.
+func (s *server) stayCurrent(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for {
+		s.announceMove(ctx)
+		m := s.cached()
+		if !s.polled.Swap(false) {
+			for _, addr := range s.somePeers(m, newsPeers) {
+				calls.Go(func() { s.askForNews(ctx, addr) })
+			}
+		}
+		if !sleep.For(ctx, newsInterval(m)) {
+			return
+		}
+	}
+}
+
+// greetLimit bounds a call of greetNeighbours, and so how many are under way. The peer may first ask a silent address.
+const greetLimit = 2 * askTimeout
+
+// greetNeighbours asks for news from the neighbours that have never answered this process's pings. A node
+// cannot answer one that its map lacks, so it cannot vote for it either, and an election cannot wait for [server.stayCurrent].
+func (s *server) greetNeighbours(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for sleep.For(ctx, max(s.electionTimeout(), joinInterval)) {
+		unheard := slices.DeleteFunc(s.node.Neighbours(), func(link health.Report) bool { return !link.Silent || link.Trips > 0 })
+		rand.Shuffle(len(unheard), func(i, j int) { unheard[i], unheard[j] = unheard[j], unheard[i] })
+		for _, link := range unheard[:min(len(unheard), announceTo)] {
+			if n, listed := s.cached().Node(link.Node); listed {
+				calls.Go(func() {
+					ctx, cancel := context.WithTimeout(ctx, greetLimit)
+					defer cancel()
+					s.askForNews(ctx, s.addrOf(n))
+				})
+			}
+		}
+	}
+}
+
+// fetchMap takes in the map of n, which has said that it has a newer one.
+func (s *server) fetchMap(ctx context.Context, n cluster.Node) {
+	if m, err := callNode[cluster.Map](ctx, s, askTimeout, n, "map", nil); err == nil {
+		s.adopt(&m)
+	}
+}
+
+// askForNews takes in the map and the replacements that the node at addr knows. If its map is older, it fetches this one.
+func (s *server) askForNews(ctx context.Context, addr string) {
+	self := s.listing()
+	self.ID = s.self
+	a, _ := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
+	s.noteListings(a.Replacements)
+	if a.Map != nil {
+		s.adopt(a.Map)
+	} else if a.Refusal != "" {
+		s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
+	}
+}
+
+// somePeers returns up to count addresses of other nodes, at random. If it knows of none, it returns this node's.
+func (s *server) somePeers(m *cluster.Map, count int) []string {
+	addrs := slices.Clone(s.cfg.Join)
+	for _, n := range m.Nodes {
+		if n.ID != s.self {
+			addrs = append(addrs, n.Peer)
+		}
+	}
+	slices.Sort(addrs)
+	addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == s.listing().Peer })
+	if len(addrs) == 0 {
+		return []string{s.listing().Peer}
+	}
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(count, len(addrs))]
+}
