@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -39,24 +38,33 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	var notReady error
-	for _, addr := range r.addrs {
-		var answer []byte
-		if answer, err = client.Admin(ctx, addr, o, verb, text); err == nil {
-			return server.Decode(answer, reply)
-		} else if refusal, ok := errors.AsType[client.ServerError](err); ok {
-			if refusal.Code() != "NOTREADY" {
-				return errors.New(strings.TrimPrefix(string(refusal), "ERR "))
-			}
-			notReady = fmt.Errorf("%s: %w", addr, err)
-		} else if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
-			return fmt.Errorf("no answer from %s, which may have acted all the same: %w", addr, err)
+	answer, err := client.AdminAny(ctx, r.addrs, o, verb, func() []byte { return redate(arg, text) })
+	refusal, refused := errors.AsType[client.ServerError](err)
+	switch {
+	case err == nil:
+		return server.Decode(answer, reply)
+	case refused && refusal.Code() != "NOTREADY":
+		return errors.New(strings.TrimPrefix(string(refusal), "ERR "))
+	case errors.Is(err, client.ErrNotSent):
+		return fmt.Errorf("%w; is a node running there? --addr is its client port", err)
+	}
+	return err
+}
+
+// redate returns text, which encodes arg, with the present time if arg says what time it is. Finding
+// a node that answers can take longer than the clocks may differ.
+func redate(arg any, text []byte) []byte {
+	switch req := arg.(type) {
+	case server.RecoverRequest:
+		req.Clock = time.Now().UnixMilli()
+		text, _ = server.Encode(req) // it was encoded once
+	case server.InitRequest:
+		if req.Clock != 0 {
+			req.Clock = time.Now().UnixMilli()
+			text, _ = server.Encode(req)
 		}
 	}
-	if notReady != nil {
-		return notReady
-	}
-	return fmt.Errorf("%w; is a node running there? --addr is its client port", err)
+	return text
 }
 
 // adminAt is admin for the one node at addr, unless that is empty.

@@ -75,7 +75,6 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		if req.Groups, err = parseGroups(*groups); err != nil {
 			return err
 		}
-		req.Clock = time.Now().UnixMilli()
 		var recoveries []server.Recovery
 		if err := r.admin(cmd.Context(), "recover", req, &recoveries); err != nil {
 			return err
