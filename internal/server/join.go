@@ -126,6 +126,9 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 	newcomer := app.Node.ID == 0 && !listed
 	// However old the applicant's map is, it knows its own addresses. If a late application lists earlier ones, it applies again.
 	relocated := listed && app.Node.ID == old.ID && !otherFolder && !sameListing(old, app.Node)
+	if listed && app.Node.ID == old.ID && !otherFolder && ctx.Err() == nil { // else hasTwin may have been cut short
+		s.noteAddress(old, app.Node.Peer)
+	}
 	added := false // by this application, so no folder had the name before
 	if newcomer || relocated {
 		before, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return enrol(m, app.Node) })

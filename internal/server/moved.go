@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -19,8 +21,8 @@ const (
 	listingWait = 3 * askTimeout
 )
 
-// announceMove returns once the map lists this node as it is. Until then its peers answer at the old
-// address, and it is as good as cut off. So it asks several at once, and waits for none of them.
+// announceMove returns once the map lists this node as it is. Until then the peers that it has not
+// asked answer at the old address. So it asks several at once, and waits for none of them.
 func (s *server) announceMove(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -61,4 +63,75 @@ func (s *server) attachOnceListed() {
 	if !s.stopping.Load() {
 		s.api.Attach(s.self, s.node)
 	}
+}
+
+// A move is a member's own word that it is not at the peer address that the map lists.
+type move struct {
+	from  cluster.Node
+	to    string
+	heard time.Time
+}
+
+// leaves reports whether n is the listing that x is about. A move ends with that.
+func (x move) leaves(n cluster.Node) bool {
+	return n.Peer == x.from.Peer && n.Incarnation == x.from.Incarnation
+}
+
+// noteAddress has this node reach a member where that says it is, until the map lists it anew. Only the placement
+// group can change the map, and it may be waiting for that very member. Addresses matter only to liveness.
+func (s *server) noteAddress(listed cluster.Node, peer string) {
+	if _, moved := s.record.Load().moves[listed.ID]; listed.ID == s.self || !moved && peer == listed.Peer {
+		return
+	}
+	s.changeMoves(func(moves map[cluster.NodeID]move) {
+		if peer == listed.Peer {
+			delete(moves, listed.ID)
+		} else {
+			moves[listed.ID] = move{listed, peer, time.Now()}
+		}
+	})
+}
+
+// forgetMoves is for when a controller is in touch. A move is then listed in time, unless its node has gone back.
+func (s *server) forgetMoves() {
+	if len(s.record.Load().moves) == 0 {
+		return
+	}
+	s.changeMoves(func(moves map[cluster.NodeID]move) {
+		maps.DeleteFunc(moves, func(_ cluster.NodeID, x move) bool { return time.Since(x.heard) > joinTimeout })
+	})
+}
+
+func (s *server) changeMoves(change func(map[cluster.NodeID]move)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.record.Load()
+	r := *old
+	r.moves = map[cluster.NodeID]move{}
+	maps.Copy(r.moves, old.moves)
+	change(r.moves)
+	s.record.Store(&r)
+	if m := r.withMoves(); !slices.Equal(m.Nodes, old.withMoves().Nodes) {
+		s.node.SetMap(m)
+	}
+}
+
+// peerOf returns the address at which the node that is listed as n can be reached.
+func (r *record) peerOf(n cluster.Node) string {
+	if x, moved := r.moves[n.ID]; moved && x.leaves(n) {
+		return x.to
+	}
+	return n.Peer
+}
+
+// withMoves returns the current map, with the peer addresses at which its nodes can be reached.
+func (r *record) withMoves() *cluster.Map {
+	if len(r.moves) == 0 {
+		return r.current
+	}
+	m := r.current.Clone()
+	for i, n := range m.Nodes {
+		m.Nodes[i].Peer = r.peerOf(n)
+	}
+	return m
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -51,5 +52,62 @@ func TestANodeDoesNotAskItselfForNews(t *testing.T) {
 	m := &cluster.Map{Nodes: []cluster.Node{{ID: 1, Peer: "old"}, {ID: 2, Peer: "b"}, {ID: 3, Peer: "c"}}}
 	if got := slices.Sorted(slices.Values(s.somePeers(m, announceTo))); !slices.Equal(got, []string{"b", "c"}) {
 		t.Errorf("it asks %v", got)
+	}
+}
+
+// moveNode gives a node a new peer address for its next start.
+func (r *rig) moveNode(i int) {
+	addrs, claim, err := local.ClaimPorts()
+	r.must(err)
+	r.t.Cleanup(func() { claim.Close() })
+	r.cfgs[i].Peer = addrs[1]
+}
+
+// The placement group cannot list the new addresses until its members reach each other there.
+func TestNodesThatChangeTheirAddressesInOneOutageFindEachOther(t *testing.T) {
+	for _, moved := range []int{2, 3} {
+		t.Run(fmt.Sprint(moved, " of 3"), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3)
+			r.must(r.init(0))
+			r.awaitReady(0, 1, 2)
+			for i, stop := range r.stops {
+				stop()
+				if i < moved {
+					r.moveNode(i)
+				}
+			}
+			for i := range r.cfgs {
+				r.cfgs[i].Join = r.initRequest().Nodes
+				r.start(i)
+			}
+
+			recoveries, _ := operate[[]Recovery](r, 2, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+			if slices.ContainsFunc(recoveries, func(r Recovery) bool { return !r.Lossless }) {
+				t.Fatalf("every node runs with its disk, but it has accepted loss: %+v", recoveries)
+			}
+			r.awaitReady(0, 1, 2)
+			r.until(func() bool {
+				m := ask[*cluster.Map](r, 2, "map", nil)
+				return !slices.ContainsFunc(r.cfgs, func(c Config) bool { n, _ := m.Named(c.Name); return n.Peer != c.Peer })
+			})
+		})
+	}
+}
+
+// The placement group is down throughout, so the map never changes.
+func TestANodeIsReachedAtANewAddressAndAtItsOldOneAgain(t *testing.T) {
+	t.Parallel()
+	r := survivors(t)
+	listed := r.cfgs[1].Peer
+	r.moveNode(1)
+	for _, peer := range []string{r.cfgs[1].Peer, listed} {
+		r.stops[1]()
+		r.cfgs[1].Peer = peer
+		r.start(1)
+		r.until(func() bool {
+			pending, err := operate[Pending](r, 0, "pending", nil)
+			return err == nil && !slices.Contains(pending.Silent, "n1")
+		})
 	}
 }

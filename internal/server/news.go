@@ -31,7 +31,9 @@ func (s *server) stayCurrent(ctx context.Context) {
 	for {
 		s.announceMove(ctx)
 		m := s.cached()
-		if !s.polled.Swap(false) {
+		if s.polled.Swap(false) {
+			s.forgetMoves()
+		} else {
 			for _, addr := range s.somePeers(m, newsPeers) {
 				calls.Go(func() { s.askForNews(ctx, addr) })
 			}
@@ -90,7 +92,7 @@ func (s *server) somePeers(m *cluster.Map, count int) []string {
 	addrs := slices.Clone(s.cfg.Join)
 	for _, n := range m.Nodes {
 		if n.ID != s.self {
-			addrs = append(addrs, n.Peer)
+			addrs = append(addrs, s.addrOf(n))
 		}
 	}
 	slices.Sort(addrs)

@@ -43,6 +43,8 @@ type record struct {
 	Replacements []cluster.Node `json:"replacements,omitempty"` // with higher incarnations than Map has for them
 
 	current *cluster.Map // Map with Replacements in it; see [record.setMap]
+
+	moves map[cluster.NodeID]move // never stored; see [server.noteAddress]
 }
 
 // published returns the newest of the placement group's maps that a member has
@@ -219,7 +221,7 @@ func (s *server) adopt(m *cluster.Map) {
 // useRecord makes r the record of a running node, and has it saved. The caller holds mu.
 func (s *server) useRecord(r *record) {
 	s.record.Store(r)
-	s.node.SetMap(r.current)
+	s.node.SetMap(r.withMoves())
 	offer(s.news, none{})
 	offer(s.unsaved, none{})
 	if err := s.whyStop(r); err != nil {

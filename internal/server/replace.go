@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
@@ -39,6 +40,11 @@ func (r *record) setMap(published *cluster.Map, listings []cluster.Node) {
 			r.current.Nodes[i], r.Replacements = n, append(r.Replacements, n)
 		}
 	}
+	r.moves = maps.Clone(r.moves)
+	maps.DeleteFunc(r.moves, func(id cluster.NodeID, x move) bool {
+		n, _ := r.current.Node(id)
+		return !x.leaves(n)
+	})
 }
 
 func (r *record) replaced() bool {

@@ -1,0 +1,15 @@
+# M63. Nodes at new addresses were taken for down, and `recover` then accepted loss
+
+**How it showed.** Suspected by a tester, and shown by a test while [M60](bug-M60-a-recovery-at-a-node-with-an-old-map.md) was mended. All nodes stop, and most start again with their folders at new peer addresses.
+They called each other, but no group got a leader. `status` said that they were down, and `recover --accept-data-loss` started every group again from one replica, though no disk was lost.
+
+**Cause.** A new address counted only once the placement group had listed it, and that group needed those very nodes.
+
+**Fix.** A node that is asked to list a member's new address uses it at once, for frames and for calls, after the same check for a twin. That is only that member's own word, is kept in memory, and is not passed on.
+It ends when the listing changes, when the member gives its listed address again, or when a controller is in touch and it has not been repeated for 5 s. As with a replacement, addresses matter only to liveness.
+
+**Cost.** None measured. No format has changed.
+
+**What is left.** If every node has moved, and `--join` has no present address, nothing can tell them where the others are. Clients are told of a new client address only once it is listed.
+
+**Tests.** TestNodesThatChangeTheirAddressesInOneOutageFindEachOther and TestANodeIsReachedAtANewAddressAndAtItsOldOneAgain fail without the fix. The end after 5 s has no test, and TLS was not run.
