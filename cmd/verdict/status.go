@@ -59,6 +59,8 @@ func printStatus(w io.Writer, s server.Status) {
 		if n.Up {
 			state = "up"
 			up++
+		} else if n.Unreachable {
+			state = "RUNS, BUT TAKES NO CALLS"
 		}
 		if n.Up && n.Suspected {
 			state += ", slow"

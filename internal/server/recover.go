@@ -116,6 +116,10 @@ func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]plac
 		wait = max(wait, 2*newsInterval(s.cached())-time.Since(began))
 	}
 	second, err := s.outagesAfter(ctx, wait, req)
+	unseen := placement.Outage.MayServeUnseen
+	if err == nil && slices.ContainsFunc(first, unseen) && !slices.ContainsFunc(second, unseen) { // a busy node can miss a ping
+		second, err = s.outagesAfter(ctx, s.electionTimeout(), req)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +168,7 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 		Reachable: len(o.Voters) - len(o.With(placement.Down)), Voters: len(o.Voters),
 		Lossless: o.Lossless(), Why: o.Why(m), Outcome: "planned",
 	}
-	if o.Claimant != 0 {
+	if o.Claimant != 0 || o.MayServeUnseen() {
 		r.Node, r.Index, r.Lossless = "", 0, false
 	} else if r.Lossless {
 		r.Vouched = placement.Names(m, o.With(placement.Restarted))
@@ -180,7 +184,7 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 // carryOut recovers one group if req says so, and otherwise only says whether it could.
 func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRequest, now int64) error {
 	switch {
-	case o.Remedy == placement.Repair || o.Remedy == placement.Restore || o.Claimant != 0:
+	case o.Remedy == placement.Repair || o.Remedy == placement.Restore || o.Claimant != 0 || o.MayServeUnseen():
 		return errors.New(o.Advice(s.cached()))
 	case !req.Yes:
 		return nil

@@ -34,6 +34,8 @@ type NodeStatus struct {
 
 	Suspected bool `json:"suspected,omitempty"` // most of its neighbours find it silent or slow
 	Avoided   bool `json:"avoided,omitempty"`   // it is suspected, or was lately, and gets no leaderships
+
+	Unreachable bool `json:"unreachable,omitempty"` // it is not up, but answers on connections that were open already
 }
 
 // A GroupStatus describes a group, naming nodes by name.
@@ -72,7 +74,7 @@ func statusOf(m *cluster.Map, reports []placement.Report) Status {
 	}
 	for _, n := range m.Nodes {
 		report, up := v.Report(n.ID)
-		status.Nodes = append(status.Nodes, NodeStatus{n, up, report.Trouble, replicas[n.ID], leaders[n.ID], v.Suspected(n.ID), v.Avoided(n.ID)})
+		status.Nodes = append(status.Nodes, NodeStatus{n, up, report.Trouble, replicas[n.ID], leaders[n.ID], v.Suspected(n.ID), v.Avoided(n.ID), v.Unreachable(n.ID)})
 	}
 	return status
 }

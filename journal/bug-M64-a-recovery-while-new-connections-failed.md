@@ -1,0 +1,15 @@
+# M64. `recover` accepted loss in groups that served, if only new connections failed
+
+**How it showed.** Suspected by a tester, and shown by a test while [M60](bug-M60-a-recovery-at-a-node-with-an-old-map.md) was mended. Two nodes of three take no new connections on their peer ports, as after a change to a firewall.
+The open connections work, so every group serves. `status` at the third said that both were down, and advised `recover --accept-data-loss`. That started the groups that they led again from one replica.
+
+**Cause.** A survey makes a new connection to each node, and one that failed meant that the node was down.
+
+**Fix.** The reports already say which neighbours answer pings. A node that gives no report but answers some other node's pings is *unreachable*, and `status` says that it runs.
+While there is such a node, a recovery that accepts loss is refused, and the advice says why, and not to recover or restore. If only the first of its two surveys shows one, `recover` makes a third, since a busy node can miss a ping.
+
+**Cost.** An operator must stop such a node, or mend its port, before he can accept loss in any group. A node that has just been cut off can be shown as running for about a second.
+
+**What is left.** `status` still shows no leader for a group that such a node leads, and exits with 1. A node that is wholly cut off from all that answer looks dead, as the manual says.
+
+**Tests.** TestNoLossIsAcceptedWhileNodesThatTakeNoCallsStillRun fails without the fix. The third survey has no test. It was not run with a real firewall.
