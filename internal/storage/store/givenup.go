@@ -16,11 +16,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
 
-// This file keeps a replica blank if a log comes back that was not mounted while the replica was given up.
+// This file lets the data folder say which log is the current one of each group. Any other has been given up:
+// a volume that was not mounted, the folder beneath one, or a copy from before the last start.
 //
-// A small file beside the log's folder names a random token for each such group. The log that was
-// in use has an empty file named for that token. A start on a log without it makes the group's
-// replica blank, and only then adds the file. So each log is affected once, and the one in use never.
+// A small file beside the log's folder names a random token for each group. The current log has
+// an empty file named for that token. A start on a log without it makes the group's replica
+// blank, and only then adds the file. So each log is affected once, and the current one never.
+//
+// A group gets this run's token before its replica counts in this run, which it does unless it is blank or removed.
+// Until then the other log is still good. A recovery that accepts loss gives the token to blank replicas too.
 //
 // A run's token gets its file at the start. Later the folder may be another, if a volume is mounted over it.
 
@@ -45,10 +49,34 @@ type givenUp struct {
 // GiveUpOtherLogs sees to it that g's replica is blank in any log but the present one,
 // such as one whose volume is not mounted. It waits for the disk. Many groups share one write.
 func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
-	if err := s.addGivenUp(g); err != nil {
+	if err := s.CheckMounts(); err != nil {
 		return err
 	}
+	return s.makeOwn([]cluster.GroupID{g})
+}
+
+// makeOwn durably makes the present log the current one of groups.
+func (s *Store) makeOwn(groups []cluster.GroupID) error {
+	u := &s.givenUp
+	u.mu.Lock()
+	for _, g := range groups {
+		if u.tokens[g] != u.token {
+			u.tokens[g] = u.token
+			u.changes++
+		}
+	}
+	u.mu.Unlock()
 	return s.saveGivenUp()
+}
+
+// counting returns the groups of the replicas that are neither blank nor removed.
+func counting(replicas []Replica) (groups []cluster.GroupID) {
+	for _, r := range replicas {
+		if !r.State.Blank && !r.State.Removed {
+			groups = append(groups, r.Group)
+		}
+	}
+	return groups
 }
 
 func (s *Store) saveGivenUp() error {
@@ -76,18 +104,6 @@ func (s *Store) CheckMounts() error {
 		return fmt.Errorf("%s or its log has been mounted or replaced since the node started", s.dir)
 	}
 	return err
-}
-
-func (s *Store) addGivenUp(g cluster.GroupID) error {
-	u := &s.givenUp
-	if err := s.CheckMounts(); err != nil {
-		return err
-	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.tokens[g] = u.token
-	u.changes++
-	return nil
 }
 
 func (s *Store) addToken(token string) error {
@@ -140,7 +156,10 @@ func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
 	if r.unheard[replica.Group] == "" && r.unheard[everyGroup] == "" || f.Head.State.Removed {
 		return
 	}
-	r.opts.Logger.Warn("this log may have been away during a recovery that accepted loss, so its replica counts as empty", "group", replica.Group)
+	if !f.Head.State.Blank {
+		r.opts.Logger.Warn("the node has used another log since this one, so this replica counts as empty. If its group does not mend it, "+
+			"stop the node and give it that log, which may be beneath this volume, or on one that is not mounted", "group", replica.Group, "log", r.logDir())
+	}
 	f.Head.State.Blank, f.Head.Aside = true, 0
 	replica.State = f.Head.State
 }
@@ -161,6 +180,9 @@ func (r *recovery) addUnheardTokens() error {
 
 // addOwnToken gives this run a token, and removes the files of those that no group has.
 func (r *recovery) addOwnToken() error {
+	if err := r.opts.FS.SyncDir(r.dir); err != nil { // or a power cut could bring back a givenUpFile that has them
+		return err
+	}
 	names, err := r.opts.FS.List(r.logDir())
 	if err != nil {
 		return err

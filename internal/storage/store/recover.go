@@ -84,13 +84,16 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.log, err = r.found.Start(groups, wal.Options{Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed})
+	r.log, err = r.found.Start(groups, wal.Options{Counts: r.makeOwn, Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed})
 	if err != nil {
 		return nil, err
 	}
 	err = r.addUnheardTokens()
 	if err == nil {
 		err = r.addOwnToken()
+	}
+	if err == nil {
+		err = r.makeOwn(counting(replicas))
 	}
 	if err == nil {
 		err = r.removeUnused()

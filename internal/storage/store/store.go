@@ -8,7 +8,7 @@
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
 //	snapshots/<group>.spare          a copy of a group that is kept through a recovery that accepts loss
-//	given-up                         the groups whose replicas are blank in any other log
+//	given-up                         says which log is each group's current one; its replica is blank in any other
 //	<name>                           small files, such as the node's identity
 //
 // A snapshot takes effect in three durable steps. The records that were queued

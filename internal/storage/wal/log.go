@@ -11,8 +11,12 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// Options configure a Log. Its writer calls the functions, which must not block.
+// Options configure a Log. Its writer calls the functions, of which only Counts may block.
 type Options struct {
+	// Counts, if set, is called before the first batch of this run that gives these groups
+	// a replica that is neither blank nor removed. An error stops the log.
+	Counts func([]cluster.GroupID) error
+
 	// Budget returns the size within which snapshots are meant to keep the log.
 	Budget func() int64
 

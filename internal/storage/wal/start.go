@@ -15,6 +15,7 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	l := &Log{opts: o, kick: make(chan struct{}, 1), done: make(chan struct{})}
 	l.progress.L = &l.mu
 	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest, noter: noter{failed: o.CopyFailed}}
+	w.counted = map[cluster.GroupID]bool{}
 	w.supply = &supply{folder: r.folder, budget: o.Budget, ready: make(chan delivery, 1)}
 	for w.salt == 0 {
 		w.salt = rand.Uint64()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
@@ -31,6 +32,9 @@ type writer struct {
 	end     endNote // of the last batch
 	noter   noter
 	keepAll bool // the log is being rewritten, and the old one must outlast that
+
+	counted  map[cluster.GroupID]bool // the groups that Options.Counts has been told of, or is about to be
+	counting []cluster.GroupID        // the latter
 
 	batch   []byte // the start of a vfs.Buffer
 	changed bool   // the batch is a reason to call Options.Changed
@@ -126,6 +130,9 @@ func (w *writer) addStep(s *step) {
 	if r.head.Aside != 0 && !r.head.State.Blank {
 		r.head.Aside, w.changed = 0, true
 	}
+	if !r.head.State.Blank && !r.head.State.Removed && !w.counted[s.Group] {
+		w.counted[s.Group], w.counting = true, append(w.counting, s.Group)
+	}
 	if len(s.Entries) > 0 && !s.State.Removed {
 		r.run = Run{First: s.Entries[0].GetIndex(), PrevTerm: s.PrevTerm, Entries: s.Entries}
 	}
@@ -150,6 +157,13 @@ func (w *writer) commit(tickets int) error {
 	start := time.Now()
 	w.log.busySince.Store(&start)
 	defer w.log.busySince.Store(nil)
+
+	if len(w.counting) > 0 && w.log.opts.Counts != nil {
+		if err := w.log.opts.Counts(w.counting); err != nil {
+			return err
+		}
+	}
+	w.counting = nil
 
 	var next openSegment
 	last := w.room() < vfs.Block

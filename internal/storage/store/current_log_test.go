@@ -1,0 +1,78 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
+)
+
+// The store runs beneath its log's volume, and one of two replicas rejoins. That may crash at any point.
+func TestALogThatComesBackIsBlankForTheReplicasThatHaveRejoinedWithoutIt(t *testing.T) {
+	volume, s, state := planted(t)
+	other := metaAt(8, 1, 1, 9)
+	_, err := s.Plant(other, stateAt(other))
+	must(t, err)
+	must(t, s.Close())
+
+	mem := mountLog(t, volume, crashfs.New())
+	s, replicas := open(t, mem)
+	write(t, s, disk.Record{Group: 7, State: replicas[0].State})
+	expect(t, reopen(t, mountLog(t, mem, volume))[:1], state, "1/9 1 1 1") // nothing is built on the other log yet
+
+	c := crashEverywhere(mem, 1, func() promise { return promise{} })
+	write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 10, 5)})
+	must(t, s.Close())
+	for _, crash := range append(c.cut(c.promised), crash{image: mem}) {
+		beneath, mounted := reopen(t, crash.image), reopen(t, mountLog(t, crash.image, volume))
+		if !beneath[0].State.Blank && !mounted[0].State.Blank || mounted[1].State.Blank {
+			t.Fatalf("crash before %s: got %s beneath, and %s and %s on the volume", crash.at, summary(beneath[0]), summary(mounted[0]), summary(mounted[1]))
+		}
+	}
+
+	mounted := mountLog(t, mem, volume)
+	s, _ = open(t, mounted)
+	must(t, s.Close())
+	expect(t, reopen(t, mountLog(t, mounted, mem))[:1], state, "1/9 1 1 1 1 1") // the way back is open
+}
+
+// The log was copied to a volume, which was mounted over it. At a later start the volume is not mounted.
+func TestALogFromBeforeTheLastStartIsBlank(t *testing.T) {
+	beneath, s, state := planted(t)
+	must(t, s.Close())
+	volume := beneath.Kill()
+	s, _ = open(t, volume)
+	write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})
+	must(t, s.Close())
+
+	mem := mountLog(t, volume, beneath)
+	s, replicas := open(t, mem)
+	if !replicas[0].State.Blank {
+		t.Errorf("the old log gives %s", summary(replicas[0]))
+	}
+	must(t, s.Close())
+	expect(t, reopen(t, mountLog(t, mem, volume)), state, "1/9 1 1 1 1")
+}
+
+// A start is killed before it syncs the data folder, and the next one loses power at any point.
+func TestNoCrashOfTwoStartsGivesUpTheCurrentLog(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	var killed []*crashfs.FS
+	mem.SetHook(func(op crashfs.Op, name string) error {
+		if op == crashfs.SyncDir && name == testDir {
+			killed = append(killed, mem.Kill())
+		}
+		return nil
+	})
+	s, _ = open(t, mem)
+	must(t, s.Close())
+	for _, mem := range killed {
+		c := crashEverywhere(mem, 1, func() promise { return promise{} })
+		s, _ = open(t, mem)
+		must(t, s.Close())
+		for _, crash := range c.cut(c.promised) {
+			expect(t, reopen(t, crash.image), state, "1/9 1 1 1")
+		}
+	}
+}
