@@ -43,7 +43,7 @@ func TestInitAfterAFailedRestoreFoundsNoEmptyCluster(t *testing.T) {
 		out, err := exec.CommandContext(bounded(t), binary(t), args...).CombinedOutput()
 		return string(out), err
 	}
-	must(t, os.Remove(filepath.Join(nodes[first].data, "snapshots"))) // so that it cannot write one
+	must(t, os.RemoveAll(filepath.Join(nodes[first].data, "snapshots"))) // so that it cannot write one
 	advice, err := verdict("restore", path)
 	if t.Logf("restore says: %s", advice); err == nil {
 		t.Fatal("the restore did not fail")

@@ -32,7 +32,7 @@ func TestANodeThatLacksBothLogAndSnapshotsRefusesToStartAndLosesNothing(t *testi
 		exitsWith(t, "snapshots are missing from "+snapshots, n.Argv()[1:]...)
 	}
 
-	must(t, os.Remove(snapshots))
+	must(t, os.RemoveAll(snapshots))
 	for _, path := range append(segments, snapshots) {
 		must(t, os.Rename(path+".kept", path))
 	}

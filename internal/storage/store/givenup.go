@@ -106,16 +106,7 @@ func (s *Store) CheckMounts() error {
 	return err
 }
 
-func (s *Store) addToken(token string) error {
-	file, err := s.opts.FS.Create(filepath.Join(s.logDir(), tokenPrefix+token))
-	if err != nil {
-		return err
-	}
-	if err := file.Close(); err != nil {
-		return err
-	}
-	return s.opts.FS.SyncDir(s.logDir())
-}
+func (s *Store) addToken(token string) error { return s.addEmptyFile(s.logDir(), tokenPrefix+token) }
 
 // loadGivenUp finds the groups that were given up while another log was in use.
 // If the file is damaged, that may be any group in any log, so the whole disk counts as lost.

@@ -43,6 +43,9 @@ func (s *Store) recover() ([]Replica, error) {
 }
 
 func (r *recovery) run() (replicas []Replica, err error) {
+	if err := r.checkLabels(); err != nil {
+		return nil, err
+	}
 	if err := r.readAll(); err != nil {
 		return nil, err
 	}

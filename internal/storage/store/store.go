@@ -9,6 +9,7 @@
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
 //	snapshots/<group>.spare          a copy of a group that is kept through a recovery that accepts loss
 //	given-up                         says which log is each group's current one; its replica is blank in any other
+//	folder-<label>                   also in log and snapshots; says that the three belong together
 //	<name>                           small files, such as the node's identity
 //
 // A snapshot takes effect in three durable steps. The records that were queued

@@ -96,7 +96,7 @@ func TestSnapshotOfAGoneReplicaNeverComesBack(t *testing.T) {
 			t.Fatalf("the late snapshot ended with %v", err)
 		}
 		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})
-		await(t, "the files to go", func() bool { return len(files(mem, "snapshots", "")) == 0 })
+		await(t, "the files to go", func() bool { return len(unlabelled(mem, "snapshots")) == 0 })
 		expect(t, afterPowerLoss(t, mem), next, "0/0")
 	}
 }
@@ -116,8 +116,8 @@ func TestAbortedSnapshotLeavesNothing(t *testing.T) {
 	mem, s, state := planted(t)
 	w := beginWith(s, metaAt(7, 1, 1, 11))
 	w.Abort()
-	if outcomeOf(t, w) == nil || len(files(mem, "snapshots", "")) != 1 || s.Trouble(never) != nil {
-		t.Fatalf("files %v, trouble %v", files(mem, "snapshots", ""), s.Trouble(never))
+	if outcomeOf(t, w) == nil || len(unlabelled(mem, "snapshots")) != 1 || s.Trouble(never) != nil {
+		t.Fatalf("files %v, trouble %v", unlabelled(mem, "snapshots"), s.Trouble(never))
 	}
 	expect(t, afterPowerLoss(t, mem), state, "1/9 1 1 1")
 }
