@@ -19,4 +19,8 @@ They take the place only of the same replica's, and come from a leader that has 
 **Tests.** TestAFolderThatIsMountedOverARunningStoreIsLeftAlone and TestAnEmptyNodeWhoseVolumeIsMountedLateJoinsNoCluster each fail without their half of the fix.
 On real nodes with bind mounts and 200 MB of writes, the first case lost the group before the fix. After it `init` fails, and a restart serves the old key. Each ran once.
 
+**Found again** by a tester, on real processes, in a build from before the fix. In a rolling restart each node started just before its volume was mounted. After the next restart 200 sold seats were free, and `status` was healthy.
+Someone who did not write the fix ran that case with it, once. Two of the three nodes exited as replaced, and reads were refused. With the volumes unmounted, every seat was sold.
+The advice did not lead there: that is [M70](bug-M70-a-replaced-volume-hid-its-successor.md).
+
 **Not checked.** Free space is still measured by path. A member that is already running does not notice the mount; its next start says that the volume has been replaced.

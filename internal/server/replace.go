@@ -21,7 +21,8 @@ import (
 var ErrReplaced = errors.New("has been replaced")
 
 func (s *server) errReplaced() error {
-	return fmt.Errorf("%s %w by a node that started with an empty folder, so %s is out of date for good; delete it", s.cfg.Name, ErrReplaced, s.cfg.Data)
+	return fmt.Errorf("%s %w by a node that started with an empty folder, so %s is out of date for good; delete it. "+
+		"If it is a volume that was mounted late, the node's data is beneath the mount: unmount it, and start the node", s.cfg.Name, ErrReplaced, s.cfg.Data)
 }
 
 // setMap gives r its published map, and lays over it those of listings that have

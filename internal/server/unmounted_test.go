@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
@@ -128,5 +129,13 @@ func TestAnEmptyNodeWhoseVolumeIsMountedLateJoinsNoCluster(t *testing.T) {
 	r.start(0)
 	if got := ask[description](r, 0, "describe", nil).Cluster; got != real {
 		t.Errorf("the volume was of cluster %s, and is now of %s", real, got)
+	}
+}
+
+// A node that started before its volume was mounted has replaced that volume from beneath.
+func TestAReplacedFolderSaysThatItsSuccessorMayLieBeneathIt(t *testing.T) {
+	s := &server{cfg: Config{Name: "n1", Data: "/data"}}
+	if err := s.errReplaced(); !strings.Contains(err.Error(), "beneath the mount") {
+		t.Errorf("it says: %v", err)
 	}
 }
