@@ -23,4 +23,4 @@ On real nodes with bind mounts and 200 MB of writes, the first case lost the gro
 Someone who did not write the fix ran that case with it, once. Two of the three nodes exited as replaced, and reads were refused. With the volumes unmounted, every seat was sold.
 The advice did not lead there: that is [M70](bug-M70-a-replaced-volume-hid-its-successor.md).
 
-**Not checked.** Free space is still measured by path. A member that is already running does not notice the mount; its next start says that the volume has been replaced.
+**Not checked.** A member that is already running does not notice the mount; its next start says that the volume has been replaced.

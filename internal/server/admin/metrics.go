@@ -114,7 +114,7 @@ func (s sheet) disk(m *Measures) {
 		s.gauge("disk_trouble", "Whether the disk cannot be relied on. Such a node leads nothing.", bit(errors.Is(m.Trouble, err)), "kind", kind)
 	}
 	s.histogram("fsync_duration_seconds", "Time to write and sync one batch of the log.", m.Syncs)
-	s.gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(m.Store.Free))
+	s.gauge("disk_free_bytes", "Room left on the fullest volume of the data folder.", float64(m.Store.Free))
 	const size, written = "Data on disk that is still needed.", "Data written to disk."
 	s.gauge("disk_used_bytes", size, float64(m.Store.LogSize), "kind", "log")
 	s.gauge("disk_used_bytes", size, float64(m.Store.SnapshotSize), "kind", "snapshot")

@@ -28,8 +28,8 @@ func (s *Store) Trouble(stall time.Duration) error {
 	if busy := s.log.Busy(); busy > stall {
 		return fmt.Errorf("%w: a sync in %s has been running for %v", ErrStalled, s.dir, busy.Round(time.Millisecond))
 	}
-	if free := s.free.Load(); free < minFree {
-		return fmt.Errorf("%w: %s has %d MiB left; make room for at least %d", ErrFull, s.dir, free>>20, minFree>>20)
+	if free := s.free.Load(); free.bytes < minFree {
+		return fmt.Errorf("%w: %s has %d MiB left; make room for at least %d", ErrFull, free.dir, free.bytes>>20, minFree>>20)
 	}
 	return nil
 }
@@ -45,13 +45,20 @@ type Stats struct {
 	LogSize      int64 // bytes of the log that are needed now
 	LogBudget    int64
 	SnapshotSize int64 // bytes in the current snapshots
-	Free         int64 // bytes left on the disk
+	Free         int64 // bytes left on the fullest of its volumes
 }
 
 type meters struct {
-	syncs, snapshots                            atomic.Uint64
-	syncTime, logWritten, snapshotWritten, free atomic.Int64
-	logRate                                     atomic.Int64 // bytes a second, of late
+	syncs, snapshots                      atomic.Uint64
+	syncTime, logWritten, snapshotWritten atomic.Int64
+	logRate                               atomic.Int64 // bytes a second, of late
+	free                                  atomic.Pointer[room]
+}
+
+// A room is the space that is left in a folder.
+type room struct {
+	dir   string
+	bytes int64
 }
 
 // Stats reads only memory.
@@ -65,7 +72,7 @@ func (s *Store) Stats() Stats {
 		LogSize:         s.log.Size(),
 		LogBudget:       s.budget(),
 		SnapshotSize:    s.shelf.bytes.Load(),
-		Free:            s.free.Load(),
+		Free:            s.free.Load().bytes,
 	}
 }
 
@@ -104,11 +111,18 @@ func (s *Store) watch() {
 	}
 }
 
-// measureFree takes a file system that will not tell to have just enough room.
+// measureFree finds the least room, since the log and the snapshots may have volumes
+// of their own. It takes a file system that will not tell to have just enough.
 func (s *Store) measureFree() {
-	free, err := s.opts.FS.Free(s.dir)
-	if err != nil {
-		free = minFree
+	var least *room
+	for _, dir := range []string{s.dir, s.logDir(), s.snapshotDir()} {
+		free, err := s.opts.FS.Free(dir)
+		if err != nil {
+			free = minFree
+		}
+		if least == nil || free < least.bytes {
+			least = &room{dir, free}
+		}
 	}
-	s.free.Store(free)
+	s.free.Store(least)
 }

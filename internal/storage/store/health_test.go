@@ -92,6 +92,28 @@ func TestNearlyFullDisk(t *testing.T) {
 	})
 }
 
+// smallVolume has little room in one folder.
+type smallVolume struct {
+	vfs.FS
+	dir string
+}
+
+func (v smallVolume) Free(dir string) (int64, error) {
+	if dir == v.dir {
+		return minFree / 2, nil
+	}
+	return 2 * minFree, nil
+}
+
+func TestEachVolumeMayBeTheOneThatIsNearlyFull(t *testing.T) {
+	for _, dir := range []string{testDir, testDir + "/log", testDir + "/snapshots"} {
+		s, _ := open(t, smallVolume{crashfs.New(), dir})
+		if err := s.Trouble(never); !errors.Is(err, ErrFull) || !strings.Contains(err.Error(), dir+" has") || s.Stats().Free != minFree/2 {
+			t.Errorf("%s: trouble is %v, with %d bytes free", dir, err, s.Stats().Free)
+		}
+	}
+}
+
 func TestSlowSnapshotPushesBackAndWakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mem, s, _ := planted(t)

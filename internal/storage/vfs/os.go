@@ -91,9 +91,13 @@ func (o OS) SyncDir(dir string) error {
 	return f.Sync()
 }
 
-func (OS) Free(dir string) (int64, error) {
+func (o OS) Free(dir string) (int64, error) {
 	var st unix.Statfs_t
-	if err := unix.Statfs(dir, &st); err != nil {
+	if p, relative := o.pinned.find(dir); relative == "." {
+		if err := p.at("statfs", dir, func(folder int) error { return unix.Fstatfs(folder, &st) }); err != nil {
+			return 0, err
+		}
+	} else if err := unix.Statfs(dir, &st); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: dir, Err: err}
 	}
 	return int64(st.Bavail) * int64(st.Bsize), nil
