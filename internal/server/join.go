@@ -100,6 +100,9 @@ func (s *server) notMember() error {
 		return errStarting
 	} else if why := s.waiting.Load(); why != nil {
 		return fmt.Errorf("this node belongs to no cluster yet: %s", *why)
+	} else if s.cfg.Cluster != "" {
+		return fmt.Errorf("this node belongs to no cluster yet: %s is empty, and no node of --join has admitted it to %s. "+
+			"If it has been a member, check --data and its volume, and restart it. Otherwise check that --join names a member that is running", s.cfg.Data, s.cfg.Cluster)
 	}
 	return errNoCluster
 }

@@ -38,3 +38,12 @@ func TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster(t *testing.T) {
 		t.Errorf("/readyz says %q", why)
 	}
 }
+
+// It may have started on an empty folder by mistake. An init would then found an empty cluster in place of the real one.
+func TestAnEmptyNodeThatNamesItsClusterDoesNotAdviseInit(t *testing.T) {
+	s := &server{cfg: Config{Data: "/data", Cluster: "h7o5jc72puhv"}}
+	s.record.Store(&record{})
+	if why := s.notMember().Error(); strings.Contains(why, "init") || !strings.Contains(why, "/data") {
+		t.Errorf("it says: %s", why)
+	}
+}
