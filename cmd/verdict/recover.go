@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +45,8 @@ func init() {
 
 Where a majority of a group's voters answer with their logs, you vouch for the disks of
 those that have restarted, and they elect a leader. Empty, damaged and provably old
-disks do not count. The command returns once the group serves.
+disks do not count. The command returns once the group serves. Unless --timeout is given,
+it waits for 30 election timeouts longer than that flag's default.
 
 ` + vouchMeaning + `
 
@@ -75,6 +77,9 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		if req.Groups, err = parseGroups(*groups); err != nil {
 			return err
 		}
+		if !cmd.Flags().Changed("timeout") {
+			r.timeout += recoveryTimeouts * r.electionTimeout(cmd.Context())
+		}
 		var recoveries []server.Recovery
 		if err := r.admin(cmd.Context(), "recover", req, &recoveries); err != nil {
 			return err
@@ -84,6 +89,17 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		return recoveryError(req, recoveries)
 	}
 	root.AddCommand(cmd)
+}
+
+// recoveryTimeouts is more election timeouts than a recovery waits for: 13 before it acts, and 11 afterwards.
+const recoveryTimeouts = 30
+
+// electionTimeout returns the cluster's, or zero if it is not told soon.
+func (r remote) electionTimeout(ctx context.Context) time.Duration {
+	r.timeout = 10 * time.Second
+	var settings cluster.Settings
+	_ = r.admin(ctx, "config", server.ConfigRequest{}, &settings) // the recovery itself will say what is wrong
+	return settings.ElectionTimeout
 }
 
 func printRecoveries(w io.Writer, recoveries []server.Recovery, asJSON bool) {
