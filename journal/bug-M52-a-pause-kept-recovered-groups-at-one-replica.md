@@ -9,6 +9,9 @@ The manual said that they grow back by themselves, and the command said nothing 
 
 **Fix.** The plan and the result of `recover` say so, and the manual does. The pause itself stands: it is an operator's order, and the controller cannot tell a recovered group from one that was cut by hand.
 
+A tester found the same on real processes, and someone who did not write the fix considered growing such groups in spite of a pause.
+That would undo an operator's `change`, for which a pause is the only protection. Nothing marks a group as recovered once it has its first learner, so a narrower rule needs a new durable record.
+
 **Cost.** The reply to `recover` has one more field.
 
 **Test.** TestALossyRecoverySaysThatAPauseKeepsItsGroupsAtOneReplica fails without the fix. In the first case the groups grew back within 4 s of `pause --undo`.
