@@ -44,8 +44,9 @@ func (v *view) learn(g cluster.Group) {
 	}
 }
 
-// hear takes in a node's status, which may be this node's own, or have come through a relay.
-func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
+// hear takes in a node's status, which may be this node's own, or have come through relays.
+func (v *view) hear(back message.Route, s *message.Status) {
+	from := back.To
 	own := from == v.w.Self
 	v.learn(cluster.Group{Members: s.Members, Term: s.Term, Leader: s.Leader})
 	switch {
@@ -65,8 +66,11 @@ func (v *view) hear(from, relay cluster.NodeID, s *message.Status) {
 	if s.RetainedUntil > v.bound.Until {
 		v.bound = kv.FloorBound{Period: s.Retention, Until: s.RetainedUntil}
 	}
-	if relay != 0 {
-		v.hearRelayed(from, relay, s)
+	if s.Reply && back.Then == 0 {
+		v.replied[from] = v.w.Now.Running
+	}
+	if back.Via != 0 {
+		v.hearRelayed(back, s)
 		return
 	}
 	if s.Live && (s.Reply || own) {

@@ -52,6 +52,7 @@ func (m *Message) fields(c *codec) {
 	number(c, &m.From)
 	number(c, &m.To)
 	number(c, &m.Via)
+	number(c, &m.Then)
 	list(c, (*[]cluster.Incarnation)(&m.Incarnations), func(x *cluster.Incarnation, c *codec) {
 		number(c, &x.Replica)
 		number(c, &x.Node)

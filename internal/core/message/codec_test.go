@@ -64,7 +64,7 @@ func samples() (messages []Message) {
 			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Term: n(3), Index: n(6), Data: []byte("d")}},
 		}},
 	} {
-		messages = append(messages, Message{Group: cluster.PlacementGroup, From: 1, Route: Route{2, 3}, Body: body, Incarnations: cluster.Incarnations{{Replica: 4, Node: 5, Number: 6}}})
+		messages = append(messages, Message{Group: cluster.PlacementGroup, From: 1, Route: Route{2, 3, 7}, Body: body, Incarnations: cluster.Incarnations{{Replica: 4, Node: 5, Number: 6}}})
 	}
 	return messages
 }

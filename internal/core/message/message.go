@@ -3,12 +3,16 @@
 //
 // A frame is a run of messages:
 //
-//	kind | group | from | to | via | incarnations | the body's fields, in order
+//	kind | group | from | to | via | then | incarnations | the body's fields, in order
 //
 // Numbers are varints, and lists and byte strings start with their length.
 package message
 
-import "github.com/tallyhoe/verdict/internal/model/cluster"
+import (
+	"cmp"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
 
 // A Message is a Body on its way from one node to another.
 type Message struct {
@@ -24,24 +28,33 @@ type Message struct {
 	Bypass bool
 }
 
-// A Route leads to a node, directly or through one other.
+// A Route leads to a node, directly or through one or two others.
 type Route struct {
-	To  cluster.NodeID
-	Via cluster.NodeID // 0 if direct
+	To   cluster.NodeID
+	Via  cluster.NodeID // 0 if direct
+	Then cluster.NodeID // the relay after Via, or 0
 }
 
 // Direct returns the route straight to node.
 func Direct(node cluster.NodeID) Route { return Route{To: node} }
 
 // Back returns the route for a reply to m.
-func (m *Message) Back() Route { return Route{To: m.From, Via: m.Via} }
+func (m *Message) Back() Route {
+	if m.Then != 0 {
+		return Route{To: m.From, Via: m.Then, Then: m.Via}
+	}
+	return Route{To: m.From, Via: m.Via}
+}
 
 // NextHop returns the node to which self must hand m.
 func (m *Message) NextHop(self cluster.NodeID) cluster.NodeID {
-	if m.Via != 0 && m.Via != self {
-		return m.Via
+	switch {
+	case m.Via == 0 || m.Then == self:
+		return m.To
+	case m.Via == self:
+		return cmp.Or(m.Then, m.To)
 	}
-	return m.To
+	return m.Via
 }
 
 // A Body is a pointer to one of this package's message types.

@@ -53,7 +53,7 @@ func (r *Replica) travels(l *largeReply) bool {
 // anyRoute returns the key of id's large reply. An origin may change its route for a
 // moment, and a second reply along that route would only compete with the first.
 func (id batchID) anyRoute() batchID {
-	id.back.Via = 0
+	id.back = message.Direct(id.back.To)
 	return id
 }
 

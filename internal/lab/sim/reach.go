@@ -50,9 +50,9 @@ func (r reach) electable() bool { return slices.ContainsFunc(r.voters(), r.comma
 
 func (r reach) working() bool { return r.leader() != nil && r.commands(r.leader()) }
 
-// inMajority reports whether n has a way to a working leader, directly or through another node.
+// inMajority reports whether n has a way to a working leader or to a majority, directly or through another node.
 func (r reach) inMajority(n *node) bool {
-	return r.working() && r.near(n, r.leader())
+	return r.working() && (r.near(n, r.leader()) || r.majorities(func(peer *node) bool { return r.near(n, peer) }) == 2)
 }
 
 func (r reach) near(a, b *node) bool {

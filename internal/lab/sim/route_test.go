@@ -25,3 +25,70 @@ func TestNoRelayIsTakenWhileTheLeaderAnswersEveryProbe(t *testing.T) {
 		s.must(s.marks["route.relayed"] == relayed, "no relay is taken")
 	})
 }
+
+// The origin has a link with one peer only. That peer reaches a majority, but not the leader, who keeps another majority.
+func TestANodeThatReachesAMajorityButNotItsLeaderIsServed(t *testing.T) {
+	casts := map[string]func(*stage) (origin, peer *node){
+		"between replicas":     func(s *stage) (_, _ *node) { return s.a, s.b },
+		"through an outsider":  func(s *stage) (_, _ *node) { return s.a, s.outsider },
+		"from an outsider too": func(s *stage) (_, _ *node) { return s.outsider, s.b },
+	}
+	for name, cast := range casts {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s *stage) {
+				origin, peer := cast(s)
+				s.commit(origin)
+				term := s.group.term
+				for _, n := range except(s.nodes, origin, peer) {
+					s.unlink(origin, n)
+				}
+				s.unlink(s.leader, peer)
+				s.commit(origin)
+				s.expectValue(origin, "count", "2")
+				s.pass(10 * timeout)
+				s.commit(origin)
+				s.must(s.group.term == term, "the leader stays")
+			})
+		})
+	}
+}
+
+// Each follower that can pass writes on to the leader loses its link with it, in turn.
+func TestASecondRelayIsReplaced(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		for _, n := range except(s.nodes, s.a, s.outsider) {
+			s.unlink(s.a, n)
+		}
+		s.unlink(s.leader, s.outsider)
+		s.commit(s.a)
+		for _, follower := range []*node{s.b, s.c, s.d} {
+			mend := s.unlink(s.leader, follower)
+			s.commit(s.a)
+			mend()
+			s.pass(2 * timeout)
+		}
+	})
+}
+
+// The same with cuts of one direction, where the leader's majority needs a slow node, which is also one of the two ways to it.
+func TestALeaderIsReachedThroughTwoRelaysBesideASlowNode(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		origin, peer, slow := s.outsider, s.a, s.b
+		s.commit(origin)
+		for _, n := range except(s.nodes, slow) {
+			s.lasting(setFor(&s.net.links[slow.id][n.id].drag, drag{delay: 2 * timeout / 5}))
+			s.lasting(setFor(&s.net.links[n.id][slow.id].drag, drag{delay: 2 * timeout / 5}))
+		}
+		s.pass(2 * timeout)
+		for _, n := range except(s.nodes, origin, peer) {
+			s.lasting(s.net.cut(origin, n, true))
+		}
+		s.lasting(s.net.cut(s.leader, peer, true))
+		s.lasting(s.net.cut(s.leader, s.c, true))
+		for range 5 {
+			c := s.req(origin, s.incr(0))
+			s.within(4*timeout, "an answer comes", func() bool { return c.returned != 0 })
+			s.expect(c, outcome.Committed)
+		}
+	})
+}
