@@ -42,6 +42,14 @@ func (v *view) mayExceed(id outcome.ID, lead int64, ago time.Duration) bool {
 	return id.Time() > then+lead-maxLead/2
 }
 
+// mayBeFarTooLow reports whether there is an estimate of group time by which a valid ID could seem too far ahead for a trace.
+func (v *view) mayBeFarTooLow() bool { return v.time.At(v.w.Now) != 0 && v.lag() > outcome.MaxLead }
+
+// awaitsTime reports whether p must not be forwarded before group time has been read again, since noteSent could misjudge it.
+func (ws *writes) awaitsTime(p *proposal) bool {
+	return ws.view.mayBeFarTooLow() && !p.once() && ws.view.mayExceed(p.req.ID, kv.MaxTracedLead, 0)
+}
+
 // noteSent must be called for each write that is forwarded. This node's own clock says nothing of group time.
 // A write is applied after all that has committed by now, so at a later index, and at no earlier time.
 func (ws *writes) noteSent(p *proposal) {
@@ -114,7 +122,7 @@ func (ws *writes) inquire() {
 		ws.sendQuestion()
 		return
 	}
-	if ws.first < ws.lastCommitted && ws.view.time.At(ws.w.Now) == 0 {
+	if ws.first < ws.lastCommitted && (ws.view.time.At(ws.w.Now) == 0 || ws.view.mayBeFarTooLow()) {
 		ws.view.refresh()
 		return
 	}

@@ -236,3 +236,43 @@ func TestATraceSpeaksForOneProposalAndOutlivesASnapshot(t *testing.T) {
 		}
 	}
 }
+
+// The origin's only news of group time is 155 s old. It has a valid write and a resend, which the leader of term 2 never gets.
+func TestOldNewsOfGroupTimeMakesNoValidIDAhead(t *testing.T) {
+	const now = 200_000
+	for _, undated := range []bool{false, true} { // whether the writes come before that news
+		u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
+		defer state.Close()
+		u.w.Now.Wall = now
+		hear := func(time int64) {
+			u.view.hear(u.view.Leader, 0, &message.Status{Term: u.view.Term, Leader: u.view.Leader, Live: true, Reply: true, Time: time})
+		}
+		if !undated {
+			hear(now - 155_000)
+		}
+		set := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k")})
+		first := &request.Request{Kind: request.Write, ID: outcome.NewID(now, 2, 3), Write: set, Owner: u}
+		resend := &request.Request{Kind: request.Write, ID: outcome.NewID(now, 4, 5), Write: set, Owner: u}
+		u.Submit(first)
+		u.Submit(resend)
+		u.Flush()
+		hear(now - 155_000)
+		state.Begin(2, 8, kv.Stamp{Time: now})
+		state.Apply(resend.ID, set, 0)
+
+		state.Begin(3, 9, kv.Stamp{Time: now})
+		leader := &successor{Network: u.w.Network, state: state, index: 9}
+		u.w.Network = leader
+		elect(u)
+		for range 2 {
+			for u.Flush(); len(leader.answers) > 0; u.Flush() {
+				u.writes.answers(leader.answers[0])
+				leader.answers = leader.answers[1:]
+			}
+			hear(now)
+		}
+		if first.Outcome.Status != outcome.Committed || resend.Outcome.Status != outcome.Committed {
+			t.Errorf("undated %v: the first got %v, and the resend %v", undated, first.Outcome.Status, resend.Outcome.Status)
+		}
+	}
+}

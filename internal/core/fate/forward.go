@@ -42,7 +42,7 @@ func (ws *writes) flush() {
 		if p == nil {
 			continue
 		}
-		if ws.undated = !ws.fence(p); ws.undated {
+		if ws.undated = ws.awaitsTime(p) || !ws.fence(p); ws.undated {
 			ws.view.refresh()
 			break
 		}

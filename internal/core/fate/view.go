@@ -30,6 +30,9 @@ type view struct {
 	dated     time.Duration // when group time was last heard of
 	excess    int64         // by how many milliseconds the estimate was ahead of that reading
 
+	fast    int64         // by how many milliseconds this node's clock is ahead of group time, at least; 0 until that is known
+	checked time.Duration // when checkTime last asked
+
 	bound kv.FloorBound // the one that reaches furthest
 }
 
@@ -60,6 +63,7 @@ func (v *view) hear(back message.Route, s *message.Status) {
 	if s.Time != 0 && s.Live && s.Leader != 0 && s.Term == v.Term && (s.Reply || own) {
 		v.dated, v.excess = v.w.Now.Running, v.time.At(v.w.Now)-s.Time
 	}
+	v.compareClocks(from, s)
 	if s.Floor != 0 {
 		v.floor, v.floorTerm = max(v.floor, s.Floor), max(v.floorTerm, s.Term)
 	}
@@ -84,6 +88,39 @@ func (v *view) hear(back message.Route, s *message.Status) {
 	}
 }
 
+// compareClocks learns how far this node's clock is from group time. A reading that answers a probe was taken
+// after that left, however long either was on the way. A follower's may itself rest on old news,
+// so only a leader, which has nobody else to ask, believes one.
+func (v *view) compareClocks(from cluster.NodeID, s *message.Status) {
+	current := s.Time != 0 && s.Live && s.Term == v.Term
+	switch {
+	case current && s.Echo != 0 && (s.Leader == from || s.Leader == v.w.Self):
+		v.fast = s.Echo - s.Time
+	case current && from == v.w.Self && s.Leader == from && s.Members.Majority() == 1:
+		v.fast = v.w.Now.Wall - s.Time
+	}
+	v.fast = min(v.fast, v.w.Now.Wall-v.time.At(v.w.Now))
+}
+
+// lag returns by how much the estimate of group time may be too low, going by this node's clock. The
+// news that it rests on may have waited through a pause, or the machine may have slept since.
+func (v *view) lag() time.Duration {
+	const most = int64(1000 * time.Hour / time.Millisecond) // any clock's error must fit in a Duration
+	return time.Duration(min(max(0, v.w.Now.Wall-v.fast-v.time.At(v.w.Now)), most)) * time.Millisecond
+}
+
+// lagsFar reports whether an ID that is dated by the estimate could lose much of its life.
+func (v *view) lagsFar() bool { return v.lag() > max(v.w.Retention/4, v.w.ElectionTimeout) }
+
+// checkTime asks for group time if the estimate lags. A node whose clock is fast must know that before an outage.
+func (v *view) checkTime() {
+	lags := v.time.At(v.w.Now) != 0 && v.lag() > v.w.ElectionTimeout/2
+	if lags && v.Leader != 0 && v.w.Since(v.checked) >= v.w.ElectionTimeout {
+		v.checked = v.w.Now.Running
+		v.refresh()
+	}
+}
+
 // mint returns a new request ID dated by group time, if that is known, and the
 // floor too: a new term may be a recovery's, which puts the floor in the future.
 func (v *view) mint() (outcome.ID, bool) {
@@ -91,11 +128,12 @@ func (v *view) mint() (outcome.ID, bool) {
 	maxAge := v.maxTimeAge(now)
 	// While group time runs at half speed, an estimate that has had no readings gets far ahead of it.
 	tooHigh := v.excess > outcome.MaxLead.Milliseconds()/2
-	if age >= maxAge/2 || tooHigh {
+	tooLow := v.lagsFar()
+	if age >= maxAge/2 || tooHigh || tooLow {
 		v.refresh() // a node without a replica hears nothing unasked
 	}
 	date := max(now, v.floor+1)
-	if now == 0 || tooHigh || age >= maxAge || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
+	if now == 0 || tooHigh || tooLow || age >= maxAge || v.floorTerm < v.Term || date > now+(outcome.MaxLead-v.w.ElectionTimeout).Milliseconds() {
 		return outcome.ID{}, false
 	}
 	return outcome.NewID(date, v.w.Rand.Uint64(), v.w.Rand.Uint64()), true
@@ -113,6 +151,6 @@ func (v *view) maxTimeAge(groupTime int64) time.Duration {
 // aboveFloor reports whether id is clearly young enough to be told not-applied.
 func (v *view) aboveFloor(id outcome.ID) bool {
 	now := v.time.At(v.w.Now)
-	latest := now + (v.w.ElectionTimeout / 2).Milliseconds() // the estimate may be behind
+	latest := now + max(v.w.ElectionTimeout/2, v.lag()).Milliseconds() // the estimate may be behind
 	return now != 0 && id.Time() > max(v.floor, v.bound.At(latest))
 }

@@ -58,7 +58,7 @@ type writes struct {
 	prev      uint64 // the last serial forwarded in term
 	receipted uint64 // the last serial that the leader of term has in its log
 	inFlight  int    // bytes
-	undated   bool   // the next write is waiting for group time, to date its ID
+	undated   bool   // the next write is waiting for group time, to date or judge its ID
 	clogged   bool   // or for the lane to the leader
 	heldSince uint64 // that lane's count of bytes when the wait began, or 0
 

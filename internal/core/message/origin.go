@@ -16,10 +16,12 @@ import (
 // earlier start can match.
 
 // A Probe asks for a Status.
-type Probe struct{}
+type Probe struct {
+	Wall int64 // the sender's clock, or 0
+}
 
-func (*Probe) kind() kind    { return kindProbe }
-func (*Probe) fields(*codec) {}
+func (*Probe) kind() kind        { return kindProbe }
+func (p *Probe) fields(c *codec) { number(c, &p.Wall) }
 
 // Undecided asks a replica to keep the ID floor from passing a write that still waits at its origin.
 type Undecided struct {
@@ -38,6 +40,7 @@ type Status struct {
 
 	Time  int64 // group time; 0 if the sender cannot tell
 	Floor int64 // the ID floor
+	Echo  int64 // the Wall of the Probe that this answers, or 0
 
 	Live  bool // the sender is in touch with a leader, or with a majority of the voters
 	Reply bool // this answers a message, so the way to the sender works too
@@ -56,6 +59,7 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.Silence)
 	number(c, &s.Time)
 	number(c, &s.Floor)
+	number(c, &s.Echo)
 	flag(c, &s.Live)
 	flag(c, &s.Reply)
 	number(c, &s.Retention)

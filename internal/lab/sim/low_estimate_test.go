@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// wakeOnOldNews pauses the outsider with its first news of group time unread. When it has woken
+// and read that, it is cut off.
+func (s *stage) wakeOnOldNews(pause time.Duration) (rejoin func()) {
+	s.outsider.crash(false)
+	s.outsider.start()
+	deliver := intercept[*message.Status](s, s.leader, s.outsider)
+	rejoinFollowers := all(s.unlink(s.outsider, s.a), s.unlink(s.outsider, s.b))
+	s.outsider.setMap(&cluster.Map{Groups: []cluster.Group{{Members: s.group.members, Term: s.group.term, Leader: s.leader.id}}})
+	s.plain(s.outsider, s.incr(0))
+	s.moment()
+	resume := s.outsider.pause()
+	s.pass(pause)
+	s.net.censor = nil
+	rejoin = all(rejoinFollowers, s.unlink(s.outsider, s.leader))
+	deliver()
+	resume()
+	s.moment()
+	return rejoin
+}
+
+func TestNewsThatWaitedThroughAPauseDatesNoID(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		rejoin := s.wakeOnOldNews(2 * s.settings.Retention)
+		write := s.plain(s.outsider, s.incr(0))
+		s.moment()
+		rejoin()
+		s.expect(write, outcome.Committed)
+	})
+}
+
+// askOfExpired sends a write with FAILFAST to a node that is cut off. It has committed, and its ID has expired.
+func (s *stage) askOfExpired(n *node, j *job) {
+	s.plain(n, readAll(0)) // so that it finds out
+	s.pass(4 * timeout)
+	c := s.send(n, newCall(j, history.FailFast, s.group.term), nil)
+	s.pass(timeout)
+	s.expect(c, outcome.Unknown)
+}
+
+func TestNewsThatWaitedThroughAPauseMakesNoNotAppliedWrong(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		j := s.incr(0)
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.wakeOnOldNews(2 * s.settings.Retention)
+		s.askOfExpired(s.outsider, j)
+	})
+}
+
+func TestAMachineThatSleptSaysNoNotAppliedOfAnExpiredID(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		j := s.incr(0)
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.isolate(s.outsider)
+		resume := s.outsider.pause()
+		s.pass(2 * s.settings.Retention)
+		s.outsider.process.started += 2 * s.settings.Retention // its monotonic clock stood still
+		resume()
+		s.askOfExpired(s.outsider, j)
+	})
+}
+
+func TestOldNewsMakesNoNotAppliedWrongThoughTheNodesClockIsAsSlow(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		j := s.incr(0)
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.outsider.skew = -2 * s.settings.Retention
+		s.wakeOnOldNews(2 * s.settings.Retention)
+		s.askOfExpired(s.outsider, j)
+	})
+}
+
+// The news is a heartbeat, which echoes no clock.
+func TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "A61", "not-applied no-leader .* is unknown"), 1, 3, func(s *stage) {
+		s.restartOnAnOldHeartbeat(-2 * s.settings.Retention)
+	})
+}
+
+func TestAnOldHeartbeatMakesNoNotAppliedWrong(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) { s.restartOnAnOldHeartbeat(0) })
+}
+
+func (s *stage) restartOnAnOldHeartbeat(skew time.Duration) {
+	j := s.incr(0)
+	s.expect(s.req(s.b, j), outcome.Committed)
+	deliver := intercept[*message.Raft](s, s.leader, s.a)
+	s.pass(timeout / 2)
+	s.net.censor = nil
+	s.a.crash(false)
+	s.pass(2 * s.settings.Retention)
+	s.isolate(s.a)
+	s.a.skew = skew
+	s.a.start()
+	deliver()
+	s.askOfExpired(s.a, j)
+}
+
+func TestALeaderWhoseMachineSleptMakesNoNotAppliedWrong(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		j := s.incr(0)
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.outsider.crash(false)
+		s.outsider.start()
+		s.isolate(s.leader, s.outsider)
+		s.outsider.setMap(&cluster.Map{Groups: []cluster.Group{{Members: s.group.members, Term: s.group.term, Leader: s.leader.id}}})
+		resume := all(s.leader.pause(), s.outsider.pause())
+		s.pass(2 * s.settings.Retention)
+		s.leader.process.started += 2 * s.settings.Retention // its monotonic clock stood still
+		resume()
+		s.plain(s.outsider, s.incr(0))
+		s.moment()
+		s.unlink(s.outsider, s.leader)
+		s.askOfExpired(s.outsider, j)
+	})
+}
+
+// A node whose clock is fast learns so from the others, and then refuses as promptly as they do.
+func TestANodeWithAFastClockDatesIDsAndRefusesPromptly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		for _, n := range []*node{s.outsider, s.a, s.leader} {
+			n.skew = time.Hour
+			s.expect(s.plain(n, s.incr(0)), outcome.Committed)
+			rejoin := s.isolate(n)
+			s.plain(n, readAll(0))
+			s.pass(4 * timeout)
+			s.expect(s.once(n, s.incr(0)), outcome.NotApplied)
+			n.skew = 0
+			rejoin()
+			s.heal()
+		}
+	})
+}

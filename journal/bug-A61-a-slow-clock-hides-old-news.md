@@ -1,0 +1,16 @@
+# A61. A slow clock can hide that a node's news of group time is old
+
+Open.
+
+**How it showed.** A replica starts with a clock that is slow by more than the retention period, reads a heartbeat that is as old, and is cut off.
+It says `not-applied` to a `FAILFAST` write whose ID has committed and expired. That attempt is not executed, and the caller has vouched wrongly, as in [E3](bug-E3-a-caller-that-vouches-wrongly.md). But an expired ID should never get that answer.
+By argument, the false `IDAHEAD` and `UNKNOWN` of A60 can come back in the same way.
+
+**Who found it.** The developer who mended [A60](bug-A60-old-news-of-group-time.md), in the simulator. Before that fix, it needed no wrong clock.
+
+**Cause.** Until the leader has echoed a node's clock, the node takes that clock to be no slower than its news shows. Here the two agree.
+
+**Not built.** A node could refuse nothing until a leader has echoed its clock. Then a node that first hears of a group during an election would refuse nothing either, which widens [A51](bug-A51-no-refusal-without-a-known-floor.md) to ordinary failovers.
+A follower's echo would do for most of those, but a follower's time can be old too.
+
+**Test.** TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock is expected to fail.
