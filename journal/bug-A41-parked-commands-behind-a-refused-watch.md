@@ -13,3 +13,6 @@ It still leaves a transaction, so that the next `EXEC` fails. The reader then no
 **Cost.** Such a refusal, and the commands behind it, wait until all that was parked has been begun.
 
 **Test.** TestParkedCommandsAreAnsweredThoughAWatchHasNoRoom fails without the fix. It was not run on real processes.
+
+**Tested** by someone who did not write the fix: on three real nodes with the followers frozen, a tagged connection sent 100,000 writes. Other clients then took over 640 MiB, and its `WATCH` of 1 MB was refused. Without the fix, 67,948 writes still had no answer 20 s after the last reply, though room was back and the group served.
+With it, each was answered and took effect once, in five runs: that case, a large `SET` in place of the `WATCH`, a transaction behind it (which got `EXECABORT`), a half-closed connection, and memory that stayed full. A node that stops meanwhile was only read.

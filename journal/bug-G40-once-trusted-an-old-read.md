@@ -12,3 +12,6 @@ In four runs of eight, 471 to 499 waited for their whole `Timeout` and were `Unk
 **Cost.** If the client is cut off from a working leader, and a replica then loses that leader too, writes with `Once` are `NotApplied` until another node has served one more request. That was not measured.
 
 **Test.** TestWritesWithOnceDoNotTrustAFollowerForWhatItServedBeforeTheOutage fails without the fix.
+
+**Tested** by someone who did not write the fix: on five real nodes, with the leader and two followers frozen, a client with `SpreadReads` started about 1,100 writes with `Once`. Without the fix, one run of six left 548 `Unknown`, the last from 0.7 s. With it, six runs left 146 to 163, all from the first 0.21 s, as did the other five without it (86 to 173).
+The cost above did not show: with the client cut off from a working leader, and a follower cut off from its peers once or twice, every write committed in six runs. In all runs, each verdict fitted its key.

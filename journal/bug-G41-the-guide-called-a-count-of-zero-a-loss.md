@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** TestTheGuideDoesNotCallACounterOfZeroALoss checks only that the row is there.
+
+**Tested** by someone who did not write the fix: on real nodes, `DECR`, `DECRBY`, `INCR`, `INCRBY` and `APPEND` each gave `committed` with 0, had taken effect once, and gave the same answer at another node. A counter that overflowed or was no number gave an error and was unchanged, as the table says.
+The table now has no row for a 0 from `SETNX`, `DEL`, `PEXPIRE` or `PERSIST`, which changed nothing. The guide does not use them, and the protocol says what each means.
