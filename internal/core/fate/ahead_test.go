@@ -245,7 +245,7 @@ func TestOldNewsOfGroupTimeMakesNoValidIDAhead(t *testing.T) {
 		defer state.Close()
 		u.w.Now.Wall = now
 		hear := func(time int64) {
-			u.view.hear(u.view.Leader, 0, &message.Status{Term: u.view.Term, Leader: u.view.Leader, Live: true, Reply: true, Time: time})
+			u.view.hear(message.Direct(u.view.Leader), &message.Status{Term: u.view.Term, Leader: u.view.Leader, Live: true, Reply: true, Time: time})
 		}
 		if !undated {
 			hear(now - 155_000)
