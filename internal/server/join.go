@@ -154,6 +154,9 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 		if why := s.whyNotReplace(ctx, old); why != "" {
 			return admission{Wait: why}, nil
 		}
+		if now, _ := s.record.Load().current.Named(old.Name); now.ID != old.ID { // the survey may have brought its removal
+			return admission{}, errMapChanged
+		}
 		a.Incarnation = s.chooseIncarnation(ctx, r.current, old)
 	}
 	return a, nil
@@ -173,6 +176,8 @@ func (s *server) whyNotReplace(ctx context.Context, old cluster.Node) string {
 		"If it is lost, see 'verdict status'; this node is admitted once those groups can do without it", old.Name, placement.GroupNames(groups))
 }
 
+var errMapChanged = errors.New("the map has changed") // the applicant asks again
+
 // enrol leaves alone a name that the newest map gives to another node than the
 // cached one did. The applicant then asks again.
 func enrol(m *cluster.Map, n cluster.Node) (*cluster.Map, error) {
@@ -180,7 +185,7 @@ func enrol(m *cluster.Map, n cluster.Node) (*cluster.Map, error) {
 		if sameListing(old, n) {
 			return m, nil
 		}
-		return nil, errors.New("the map has changed")
+		return nil, errMapChanged
 	}
 	return placement.Enrol(m, n)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -150,4 +151,32 @@ func TestANodeKeepsCallingANeighbourThatHasNeverAnsweredIt(t *testing.T) {
 		}
 		return calls.Load() >= 10
 	})
+}
+
+// n0 learns that n3 has been removed only while it judges whether an empty folder may take n3's place.
+func TestAnEmptyNodeIsNotAdmittedInThePlaceOfOneThatHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	r.awaitReady(0, 1, 2)
+	r.add()
+	r.stops[3]()
+	m := ask[*cluster.Map](r, 0, "map", nil)
+	removed, _ := m.Named("n3")
+	m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool { return n.ID == removed.ID })
+	m.Version += 1000
+	ask[none](r, 1, "adopt", m)
+
+	empty := removed
+	empty.ID = 0
+	text, err := json.Marshal(application{Node: empty, Folder: "empty"})
+	r.must(err)
+	if text, err = r.peer.Call(r.ctx, r.cfgs[0].Peer, "join", text); err != nil {
+		return // it would ask again
+	}
+	var a admission
+	r.must(json.Unmarshal(text, &a))
+	if a.Incarnation != 0 {
+		t.Errorf("it is admitted as a replacement of node %d, and will stop as removed", removed.ID)
+	}
 }
