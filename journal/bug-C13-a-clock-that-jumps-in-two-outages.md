@@ -28,3 +28,5 @@ They take one more round trip if the leader has not heard that voter's present c
 Where another follower has them too, as in the test, its report could overrule the low one. But then one clock that jumps ahead could end a hold early after a real pause. That was not built.
 
 **Tests.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow, TestAHoldAgesThoughOneClockJumpsAheadAndThenAnotherBack and TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack are expected to fail.
+
+**Tested** by someone who did not write the fix: the mended case was only read, since it needs a clock that jumps. On real processes, restarted voters rejoined in each of the crash loops and pauses that were tried, with links of up to 20 ms each way, and no hold ended early or over 0.94 s late.

@@ -19,3 +19,5 @@ Refusing a reading refuses its entries too, so this can end no hold early.
 **Tests.** TestAReadingThatWaitedInTheNetworkIsNotFollowedAfterARefusedOne has lost its mark, and is otherwise unchanged. It fails without the fix, and so does TestAReadingThatWaitedInTheNetworkIsNotFollowedAfterManyRefusedOnes.
 
 **Checked** by its author: on real processes, the tester's case was 6.2 s late in 3 of 4 runs without the fix, and in none of 4 with it.
+
+**Tested** by someone who did not write the fix: on real processes, the stall that first showed it left holds at most 0.1 s late in 4 of 4 runs. An empty voter still took entries over a slow link, in a crash loop and between pauses. The test that lost its mark is otherwise the same. Two equal stalls were not tried.

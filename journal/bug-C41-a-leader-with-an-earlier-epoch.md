@@ -12,3 +12,5 @@ That one was paused for 4 s, committed a hold with the first two, and died. The 
 **Cost.** None is known. No format changes.
 
 **Test.** TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders fails without the fix. It was checked only by its author, and only in the simulator.
+
+**Tested** by someone who did not write the fix: it was read, and was part of the random runs and the runs on real processes in [C40](bug-C40-a-successor-that-lacked-the-hold.md)'s entry. No story was aimed at it, and nothing was found.

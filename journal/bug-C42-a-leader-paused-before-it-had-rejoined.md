@@ -14,3 +14,5 @@ measured its outage and heard nothing since ([L1](bug-L1-clocks-that-jump-in-an-
 **Test.** TestAHoldLastsThoughItsLeaderWasPausedBeforeItHadRejoined fails without the fix.
 
 **Checked** by its author, in the simulator only. Without the fix, 4 of 16,000 of those runs gained over 30 ms. With it none of 30,000 did. No machine that had been paused restarted in them, and no disk was lost.
+
+**Tested** by someone who did not write the fix: on real processes with right clocks, in 433 starts with crash loops, pauses, empty disks and slow links, no hold ended early, and none was over 0.94 s late. The pause of a leader's clocks was tried only in the random runs of [C40](bug-C40-a-successor-that-lacked-the-hold.md)'s entry.

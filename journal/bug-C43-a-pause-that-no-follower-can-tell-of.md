@@ -25,3 +25,6 @@ But one clock that is set back in a power cut then hid that outage for every hol
 **What to do.** Confirm a sale with a condition on the hold.
 
 **Test.** TestAHoldLastsThoughItsOnlyFollowerCannotTellOfThePause is expected to fail, in each of the four cases. They were run only in the simulator.
+
+**Tested** by someone who did not write the argument: the twins hold, by reading, where the follower's machine restarts. They do not where only its process does. In the simulator the third case then ends the hold 4 s early too, though that follower's report rests on its time since boot, which setting a clock back does not change.
+Its twin is then a pause of that machine while the process is down, for which the fault model lets keys expire late. A trial in which such a report limits the result, as that of a voter that stayed up does, passed this story and the simulator's other tests.

@@ -14,3 +14,6 @@ The leader's report was right, but a leader does not know of its own pause. So i
 **Tests.** TestAHoldLastsThoughTheClockOfItsOnlyFollowerJumpsAhead fails without the fix. TestAHoldAgesThoughOneClockJumpsAheadAndThenAnotherBack shows the cost, and is expected to fail.
 
 **Checked** by its author, in the simulator only. Without the fix, 6 of 6,000 of those runs gained over 30 ms. With it none did. Only one node's clock was ever set in them.
+
+**Tested** by someone who did not write the fix: in 8,000 random runs with paused leaders and one voter whose clock jumped at its restarts, no hold ended early. Where several paused machines had their clocks set right, 14 of 12,000 gained time. In each, the clocks of as many nodes as make a majority had jumped ahead while they were down, which is [L1](bug-L1-clocks-that-jump-in-an-outage.md)'s kind.
+With right clocks, 1,500 runs lost no more time than before the fix. All of that was in the simulator.

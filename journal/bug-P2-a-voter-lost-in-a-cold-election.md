@@ -63,3 +63,6 @@ The other two took 5 s, as did 5 of 5 in which one start reached that voter late
 
 **Checked** by someone who did not write the fixes: the tests that they changed are as strict as before. TestOnlyAnswersFromAfterTheLastVoteCount only wraps each question in the new type of reply, and its checks are the same.
 The codec's samples set the new flags. TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart takes the same steps through a helper.
+
+**Tested** by someone who did not write the fix: with the third later fix, on real processes, one start reached the lost voter late, and the verdict took at most 0.08 s in 30 of 30 runs. In 35 more, a bare majority acknowledged writes, one or two of it came back with old or empty disks, one start was cut off from the voters that had stayed up, and those were frozen at the election. No write was lost. How many of those runs gave up trust on the candidate's word was not counted.
+With every request for a vote saying so, 250 seeds and the stories of lost disks passed. By reading, both models allow `restart` and `vouch` for any reason; the proof was not run again. The changed test lost only a check of its setting that the fix makes false, and its check of the verdict is the same.
