@@ -18,5 +18,5 @@ The append that brings the entry may raise the report, so both reach the disk in
 **Checked** by its author, in the simulator only. Random runs paused leaders' clocks and lost messages by kind, and compared every committed entry with every earlier write.
 Without the fix, 10 of 12,000 gained over 30 ms. With it none did. That script is not kept.
 
-**Tested** by someone who did not write the fix: in 20,000 random runs of the simulator with paused leaders, restarts and lost messages, and at most one voter whose clock jumps, no hold ended early. On real processes, holds stayed within their bounds through crash loops, pauses and slow links.
-It has one more cost. With right clocks, runs that lost over 150 ms at one election rose from 69 to 102 of 1,500. In the one that was traced to its end, a former leader woke, followed an old heartbeat, and lost power a moment later. That is of [C23](bug-C23-delays-before-elections-add-up.md)'s kind, and did not show in over 200 such rounds on real processes.
+**Tested** by someone who did not write the fix: in 20,000 random runs of the simulator with paused leaders, restarts and lost messages, in which at most one machine restarted with a clock that had jumped, no hold ended early. On real processes, holds stayed within their bounds through crash loops, pauses and slow links.
+It has one more cost. With right clocks, runs that lost over 150 ms at one election rose from 69 to 102 of 1,500. In the one that was traced to its end, a former leader woke, followed an old heartbeat, and lost power a moment later. That is of [C23](bug-C23-delays-before-elections-add-up.md)'s kind, and did not show in 80 such rounds on real processes.
