@@ -13,4 +13,4 @@
 **Test.** TestASmallCommandOfManyWordsIsNotRefusedAtTheHardLimit fails without the fix. It was not run on real processes.
 
 **Tested** by someone who did not write the fix: clients held 772 MiB of a real node, and 8,080 commands of eight forms, 6 to 100 words and up to 4 KiB were sent to it, on plain and tagged connections. Without the fix 2,172 got `NOTREADY`, from 75 words on. With it none did, and 129 words were still refused.
-**The same promise is still broken for `WATCH`,** which that count has only up to 30 words. Each watched key counts as 64 bytes more, towards a transaction's 4 KiB. With 651 MiB held, a `WATCH` of 49 keys of 20 bytes, or 60 of 5, waited 7.5 s and got `NOTREADY`, in 3 tries of 3. One of 48 keys went on, and so did all at 601 MiB.
+The same promise was still broken for `WATCH` ([A70](bug-A70-a-small-watch-was-refused.md)), which that count has only up to 30 words. Each watched key counts as 64 bytes more, towards a transaction's 4 KiB. With 651 MiB held, a `WATCH` of 49 keys of 20 bytes, or 60 of 5, waited 7.5 s and got `NOTREADY`, in 3 tries of 3. One of 48 keys went on, and so did all at 601 MiB.

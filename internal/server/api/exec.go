@@ -27,7 +27,7 @@ func exec(c *conn, _ [][]byte) error {
 func (c *conn) startExec(a attempt, f form) error {
 	tx := c.tx
 	// It is copied into the call, and if it runs as a read, its keys twice.
-	if err := c.claim(2*tx.bytes+tx.steps*command.ItemOverhead, forCommands); err != nil {
+	if err := c.claim(2*tx.bytes-watchCost*len(tx.watches)+tx.steps*command.ItemOverhead, forCommands); err != nil {
 		return err
 	}
 	guards, err := c.guards()

@@ -67,3 +67,25 @@ func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
 		marked.Errorf("the write has no answer after two election timeouts: %v", err)
 	}
 }
+
+func TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit(t *testing.T) {
+	r := start(t, func(s *Server) { s.budget.patience = 0 })
+	c := r.dial()
+	defer r.takeAllRoom()()
+	for _, watched := range []int{49, 60, 99} {
+		keys := make([]string, 99)
+		for i := range keys {
+			keys[i] = fmt.Sprintf("{a}%020d", i)
+		}
+		c.expect("WATCH "+strings.Join(keys[:watched], " "), "OK")
+		c.expect("MULTI", "OK")
+		sets := (100 - watched) / 2
+		for _, key := range keys[:sets] {
+			c.expect("SET "+key+" 1", "QUEUED")
+		}
+		if held := r.budget.all.Load() - hardLimit; held > smallShare {
+			t.Errorf("with %d keys watched, the connection holds %d bytes", watched, held)
+		}
+		c.expect("EXEC", "["+strings.TrimSpace(strings.Repeat("OK ", sets))+"]")
+	}
+}

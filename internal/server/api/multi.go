@@ -54,8 +54,11 @@ func (c *conn) endTransaction() {
 	}
 }
 
-// smallTransaction is what a transaction may take without asking for room.
+// smallTransaction is what a transaction may take without asking for room, besides smallWatchCosts.
 const smallTransaction = smallRoom / 4
+
+// smallWatchCosts is the watchCost of a small transaction's keys. The protocol's 4 KiB count only what was sent.
+const smallWatchCosts = 100 * watchCost
 
 // growTransaction charges n more bytes, if they are within the limit and have room. They count against the
 // server's budget but not the connection's account, which only replies may be needed to empty.
@@ -63,7 +66,7 @@ func (c *conn) growTransaction(n int) error {
 	if c.tx.bytes+n > command.MaxBytes {
 		return errMultiTooLong
 	}
-	if c.tx.bytes+n > smallTransaction {
+	if c.tx.bytes+n-min(watchCost*len(c.tx.watches), smallWatchCosts) > smallTransaction {
 		if err := c.awaitRoom(n, forInput); err != nil {
 			return err
 		}
