@@ -17,3 +17,6 @@ Above 17 nodes the peers are drawn at random, so a few nodes among very many can
 
 **Tests.** TestARecoveryAtANodeWithAnOldMapSparesTheGroupsThatServe fails without the fix. TestAStrangersMapIsNotFetched passes either way.
 The tester's case kept all 151 seats twice, once with `recover` begun just after the node's start. Large clusters and TLS were not run.
+
+**Tested** by someone who did not write the fix: on real processes, the first case kept all 151 seats, also with TLS and `recover` begun at the node's start; with 23 nodes and TLS it kept all 200. A node with a map from before a recovery stopped as removed, and one from before a restore changed nothing.
+**The loss remained**, 3 times of 3, if the new nodes could call the returning node but a firewall kept it from calling them: it hears of the newer map, cannot fetch it, and recovers all the same.

@@ -11,3 +11,5 @@ A neighbour that has answered once knows it.
 
 **Tests.** TestAVoterThatMissedASwapOfNodesGetsTheMap and TestANodeKeepsCallingANeighbourThatHasNeverAnsweredIt fail without the fix.
 The tester's cases were run once each: three replicas cut off and frozen, five cut off, and two with crashes only. The first commit came within 0.2 s, and no write got `unknown`.
+
+**Tested** by someone who did not write the fix: four of the first cases were run again on real processes, once each. The first commit came within 0.2 s, and no write got `unknown`. They were not run with TLS or in a large cluster.

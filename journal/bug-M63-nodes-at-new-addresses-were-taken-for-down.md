@@ -13,3 +13,7 @@ It ends when the listing changes, when the member gives its listed address again
 **What is left.** If every node has moved, and `--join` has no present address, nothing can tell them where the others are. Clients are told of a new client address only once it is listed.
 
 **Tests.** TestNodesThatChangeTheirAddressesInOneOutageFindEachOther and TestANodeIsReachedAtANewAddressAndAtItsOldOneAgain fail without the fix. The end after 5 s has no test, and TLS was not run.
+
+**Tested** by someone who did not write the fix: on real processes under load, clusters of 5, 10 and 20 nodes came back at new or exchanged addresses within 5 s, some with TLS, and lost nothing. A replaced folder stopped, and so did a copy while its original ran at the listed address.
+While a move is not listed, a copy is not refused, and a copy at the listed address makes the moved node stop; the manual forbids copies.
+**The bug remained** if all nodes moved and `--join` had only nodes outside the placement group: the others never met, and with ten nodes `recover` accepted loss, 3 times of 3.

@@ -13,3 +13,6 @@ While there is such a node, a recovery that accepts loss is refused, and the adv
 **What is left.** `status` still shows no leader for a group that such a node leads, and exits with 1. A node that is wholly cut off from all that answer looks dead, as the manual says.
 
 **Tests.** TestNoLossIsAcceptedWhileNodesThatTakeNoCallsStillRun fails without the fix. The third survey has no test. It was not run with a real firewall.
+
+**Tested** by someone who did not write the fix: on real processes behind a firewall that dropped or refused new connections, with three nodes and TLS and with five nodes, `recover` was refused and every seat kept. It still worked at once after three of five nodes were killed, frozen or cut off.
+**The loss remained**, 2 times of 2, if the only node that answers had restarted behind that firewall: it receives the others' pings, but only answers to its own count. All 200 sold seats were free again.
