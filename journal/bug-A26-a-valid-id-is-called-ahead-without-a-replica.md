@@ -34,7 +34,7 @@ Four cases beyond three minutes, and A25's cases with an estimate that is far to
 **Tested** by someone who did not write the fix: on real processes, the case above gave the false `IDAHEAD` 4 times of 4 before the fix and never with it, and the cases of A19 and A25 held, as did a trace through snapshots and a restart of every replica.
 Pipelines with IDs around both limits kept their order and got no false `IDAHEAD`, in 1.2 million calls with 182 faults.
 Folders of 9c0f860 and 2cad112, killed with writes open, and their backups were upgraded whole; those releases refuse the new folders without changing them, and mixed peers refuse each other. 9c0f860 restores a backup that has traces.
-No command that was tried takes a trace's name as an ID. But each resend of one ID that is ahead takes a row: 500,000 filled a limit of 16 MiB, and new keys got `OOM` for 200 s with a retention of 20 s, where before the fix they took nothing.
+No command that was tried takes a trace's name as an ID. But each resend of one ID that is ahead takes a row: 500,000 filled a limit of 16 MiB, and new keys got `OOM` for 200 s with a retention of 20 s, where before the fix they took nothing. That is [A62](bug-A62-traces-filled-the-memory.md), since mended.
 **The limit above can be reached with right clocks.** A node without a replica that is paused for 155 s, with its first news of group time unread, wakes with an estimate that is too low by the pause. The case above then gave `IDAHEAD` to an ID of the present, in 3 runs of 3. That is [A60](bug-A60-old-news-of-group-time.md), since mended.
 The changed tests are as strict as before: they fail if either of A25's guards, the older rule or the recording of traces is taken out. Traces across a `recover`, and an estimate that is too high, were not tried.
 

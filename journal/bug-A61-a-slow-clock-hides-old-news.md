@@ -4,7 +4,7 @@ Open.
 
 **How it showed.** A replica starts with a clock that is slow by more than the retention period, reads a heartbeat that is as old, and is cut off.
 It says `not-applied` to a `FAILFAST` write whose ID has committed and expired. That attempt is not executed, and the caller has vouched wrongly, as in [E3](bug-E3-a-caller-that-vouches-wrongly.md). But an expired ID should never get that answer.
-By argument, the false `IDAHEAD` and `UNKNOWN` of A60 can come back in the same way.
+By argument, the false `IDAHEAD` and `UNKNOWN` of A60 can come back in the same way; since [A62](bug-A62-traces-filled-the-memory.md), the first needs less of an error, if the ID is nearly a minute ahead.
 
 **Who found it.** The developer who mended [A60](bug-A60-old-news-of-group-time.md), in the simulator. Before that fix, it needed no wrong clock.
 

@@ -18,6 +18,7 @@ import (
 //
 // An ID beyond [kv.MaxTracedLead] leaves no trace either. But a leader takes a stream
 // in order: such a write that is absent, though a later one has committed, was ahead.
+// Nor does an ID that its origin knows to be ahead, or a retry loop would fill the memory with traces.
 
 const maxLead = int64(outcome.MaxLead / time.Millisecond)
 
@@ -48,6 +49,23 @@ func (v *view) mayBeFarTooLow() bool { return v.time.At(v.w.Now) != 0 && v.lag()
 // awaitsTime reports whether p must not be forwarded before group time has been read again, since noteSent could misjudge it.
 func (ws *writes) awaitsTime(p *proposal) bool {
 	return ws.view.mayBeFarTooLow() && !p.once() && ws.view.mayExceed(p.req.ID, kv.MaxTracedLead, 0)
+}
+
+// waiveTrace reports whether p, which is about to be forwarded, is to leave no trace. Its ID is
+// then ahead at this moment, so it is true to say so later, even if the leader never gets it.
+func (ws *writes) waiveTrace(p *proposal) bool {
+	v := ws.view
+	if p.req.ID.Time() <= v.latestTime()+maxLead || v.time.At(ws.w.Now) == 0 {
+		return false
+	}
+	if age := ws.w.Since(v.dated); age >= ws.w.ElectionTimeout {
+		v.refresh() // group time may have jumped
+		if age >= 2*ws.w.ElectionTimeout {
+			return false
+		}
+	}
+	p.mayBeAhead, p.untraceable = true, true
+	return true
 }
 
 // noteSent must be called for each write that is forwarded. This node's own clock says nothing of group time.
@@ -100,6 +118,8 @@ func (p proposal) unaccounted() bool { return p.req != nil && p.everSent && !p.a
 func (ws *writes) noteAttempt(serial, term uint64, o outcome.Outcome) {
 	switch p := ws.at(serial); {
 	case !p.everSent:
+	case o.Status == outcome.Ahead && ws.view.time.At(ws.w.Now) == 0:
+		ws.view.refresh() // so that the next such write needs no trace
 	case o.Status == outcome.Committed && o.Position.Term == p.term:
 		ws.noteCommitted(o.Position)
 		if o.Position.Index > p.sentAfter { // else it is a resend, and shows nothing of this stream

@@ -55,7 +55,8 @@ func (ws *writes) flush() {
 			ws.w.Mark("write.lane-clogged")
 			break // until the next tick
 		}
-		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room})
+		noTrace := ws.waiveTrace(p)
+		ws.forward.Proposals = append(ws.forward.Proposals, message.Proposal{Serial: ws.next, ID: p.req.ID, Write: p.req.Write, Room: p.room, NoTrace: noTrace})
 		ws.noteSent(p)
 		ws.charge(p, p.size())
 		if size += p.size(); size >= maxMessage {

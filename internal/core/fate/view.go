@@ -148,9 +148,12 @@ func (v *view) maxTimeAge(groupTime int64) time.Duration {
 	return 4 * v.w.ElectionTimeout
 }
 
+// latestTime returns the most that group time can be, if there is an estimate. That may be behind.
+func (v *view) latestTime() int64 {
+	return v.time.At(v.w.Now) + max(v.w.ElectionTimeout/2, v.lag()).Milliseconds()
+}
+
 // aboveFloor reports whether id is clearly young enough to be told not-applied.
 func (v *view) aboveFloor(id outcome.ID) bool {
-	now := v.time.At(v.w.Now)
-	latest := now + max(v.w.ElectionTimeout/2, v.lag()).Milliseconds() // the estimate may be behind
-	return now != 0 && id.Time() > max(v.floor, v.bound.At(latest))
+	return v.time.At(v.w.Now) != 0 && id.Time() > max(v.floor, v.bound.At(v.latestTime()))
 }

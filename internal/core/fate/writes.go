@@ -98,7 +98,7 @@ type proposal struct {
 	undatedAt time.Duration // the monotonic time at which sentUndated was set
 
 	mayBeAhead  bool // its ID, when it was sent
-	untraceable bool // it may have been too far ahead even for a trace
+	untraceable bool // it may have been too far ahead, and have left no trace
 	sentUndated bool // it was sent before this node had heard of group time
 	absent      bool // an inquiry has found that its term closed without an outcome for it
 

@@ -47,7 +47,7 @@ func samples() (messages []Message) {
 		&MembersRequest{1, 7},
 		&MembersReply{MembersRequest{1, 7}, members, 7, 3},
 		&Status{members, 1, 2, 3, 4, 5, 6, true, true, 7, 8},
-		&Forward{1, 2, 3, []Proposal{{4, id, write, 5}}},
+		&Forward{1, 2, 3, []Proposal{{4, id, write, 5, true}}},
 		&Receipt{1, 2, 3, 4, true},
 		&Question{1, 2, []Subject{{3, id, 4, 5, true}}},
 		&Answers{1, 2, []Answer{{3, outcome.Outcome{

@@ -116,6 +116,8 @@ type Proposal struct {
 	ID     outcome.ID
 	Write  command.Write
 	Room   int32 // the most bytes that the Transcript of its Answer may have
+
+	NoTrace bool // the origin knows that the ID is too far ahead, and needs no trace of that
 }
 
 func (*Forward) kind() kind { return kindForward }
@@ -129,6 +131,7 @@ func (f *Forward) fields(c *codec) {
 		fixed(c, p.ID[:])
 		blob(c, &p.Write)
 		number(c, &p.Room)
+		flag(c, &p.NoTrace)
 		c.require(!c.decoding || p.Write.Valid())
 	})
 }
