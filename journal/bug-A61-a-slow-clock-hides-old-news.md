@@ -6,11 +6,14 @@ Open.
 It says `not-applied` to a `FAILFAST` write whose ID has committed and expired. That attempt is not executed, and the caller has vouched wrongly, as in [E3](bug-E3-a-caller-that-vouches-wrongly.md). But an expired ID should never get that answer.
 By argument, the false `IDAHEAD` and `UNKNOWN` of A60 can come back in the same way; since [A62](bug-A62-traces-filled-the-memory.md), the first needs less of an error, if the ID is nearly a minute ahead.
 
+So does a node whose machine was paused for that long with both its clocks stopped, and which is cut off when it wakes.
+
 **Who found it.** The developer who mended [A60](bug-A60-old-news-of-group-time.md), in the simulator. Before that fix, it needed no wrong clock.
 
 **Cause.** Until the leader has echoed a node's clock, the node takes that clock to be no slower than its news shows. Here the two agree.
+The paused machine sees exactly what a node sees that has just been cut off, and that one must refuse. So no rule of one node can mend that case, short of refusing nothing without a leader.
 
-**Not built.** A node could refuse nothing until a leader has echoed its clock. Then a node that first hears of a group during an election would refuse nothing either, which widens [A51](bug-A51-no-refusal-without-a-known-floor.md) to ordinary failovers.
+**Not built.** For the first case, a node could refuse nothing until a leader has echoed its clock. Then a node that first hears of a group during an election would refuse nothing either, which widens [A51](bug-A51-no-refusal-without-a-known-floor.md) to ordinary failovers.
 A follower's echo would do for most of those, but a follower's time can be old too.
 
-**Test.** TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock is expected to fail.
+**Tests.** TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock and TestAMachineWhoseClocksBothStoodStillSaysNoNotAppliedOfAnExpiredID are expected to fail.

@@ -90,6 +90,21 @@ func TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock(t 
 	})
 }
 
+func TestAMachineWhoseClocksBothStoodStillSaysNoNotAppliedOfAnExpiredID(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "A61", "not-applied no-leader .* is unknown"), 1, 3, func(s *stage) {
+		j := s.incr(0)
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.isolate(s.outsider)
+		resume := s.outsider.pause()
+		s.pass(2 * s.settings.Retention)
+		s.outsider.process.started += 2 * s.settings.Retention
+		s.outsider.skew = -2 * s.settings.Retention
+		resume()
+		s.askOfExpired(s.outsider, j)
+	})
+}
+
 func TestAnOldHeartbeatMakesNoNotAppliedWrong(t *testing.T) {
 	tellTimes(t, 3, 3, func(s *stage) { s.restartOnAnOldHeartbeat(0) })
 }
