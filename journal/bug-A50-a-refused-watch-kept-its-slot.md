@@ -11,3 +11,5 @@
 **Cost.** That one `EXEC` is still aborted, though it may be another caller's. The node cannot tell this from one caller who pipelined two `WATCH`es, and whose transaction must not run without the first. The protocol now says so.
 
 **Test.** TestARefusedWatchDoesNotBindItsConnectionToASlot fails without the fix. The first case was run again: each library had one `EXECABORT` and 199 successes. Other libraries were not tried.
+
+**Tested** by someone who did not write the fix: the first case again gave one `EXECABORT` and 199 successes in each library. About 86,000 transactions then followed random `WATCH`es: good, malformed, too large or refused in an outage, pipelined or not, on plain and tagged connections, under 55 kills and pauses. None ran after a write to a key that it meant to watch, or with such a key unwatched, and no refused `WATCH` kept its slot. One ran after a refused `WATCH` whose keys were all watched already, which is safe, though the protocol says `EXECABORT`. The hard limit on memory was only read.

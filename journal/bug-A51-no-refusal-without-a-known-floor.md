@@ -24,3 +24,5 @@ To rest on the caller's word alone would widen [E3](bug-E3-a-caller-that-vouches
 The Go client might keep a write with `Once` from any node that names no leader, and refuse it itself. That would be true, but would not help other clients, and it changes the rules of G25, G27, G33 and G40, which rest on a node's refusal.
 
 **Tests.** TestAFailFastWriteIsRefusedAtANodeThatHasHadNoLeaderSinceItStarted and TestAFailFastWriteWithAnOlderIDIsRefusedInALongOutage are expected to fail.
+
+**Tested** by someone who did not write this entry: both cases showed on real processes, and no answer was wrong. Both changes in the table were written again, and each gave the prompt refusal and failed the test that is named. The argument holds for one node alone. It does not cover a majority of nodes that reach each other, as in the first case: their clocks might bound group time whatever history they have missed, though not if most clocks are wrong or after a lossy recovery. That was not tried.

@@ -17,3 +17,6 @@ The refusals are true, since those writes are never sent. To open the window whe
 
 **Tests.** TestACallerWhoLeavesInAnOutageGetsNoOtherWriteRefused fails without the fix. TestACallerWhoLeavesBeforeAnOutageIsKnownGetsNoOtherWriteRefused is expected to fail.
 The first case was run three more times, and all 400 writes committed in each.
+
+**Tested** by someone who did not write the fix: the first case passed. In six kinds of outage, a caller then left at 13 different moments. Writes were refused only in the open case: the leader had lost its followers, and the caller left after 80 or 150 ms. About 380 of 500 were then refused, and none of those was applied.
+In a surge of 60,000 writes a second whose callers left after 300 ms, the median run committed 33,000 with the fix and 40,000 without it (12 runs each, of 2.5 s). The runs ranged from 82 to 49,000 and from 22,000 to 60,000, so a cost is possible but not shown. By reading, a leader that is busy enough to seem silent no longer has the window closed by callers who leave. No count was wrong.

@@ -9,3 +9,5 @@
 **Fix.** A thread moves the turn on only if no other has, as in the Node example. It costs nothing.
 
 **Test.** TestThreadsThatShareThePythonExampleLeaveAFrozenNodeTogether fails without the fix. The first case was run again, and no hold took over a second from 3 s after the freeze.
+
+**Tested** by someone who did not write the fix: the first case was run with 20 and with 50 threads. From 3 s after the freeze, none of 55,000 holds took much over 0.1 s. Other faults were not tried.

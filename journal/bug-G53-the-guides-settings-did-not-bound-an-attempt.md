@@ -15,3 +15,5 @@ To bound only go-redis's dialling was not enough: 200 callers at once then waite
 **Tests.** TestWithTheGuidesSettingsOneDeadlineBoundsAnAttemptOfGoRedis and TestWithTheGuidesSettingsRueidisAsksTheNodeThatItWasGiven read the guide, and fail with the old one. No test holds the row of node-redis.
 The first case was run again with 200 callers, once without power and once frozen: all had their verdicts within 1.1 s, in both libraries.
 In the same runs one attempt of redis-py, ioredis and node-redis ended after a second, on an old connection and on a new one. TLS was not tried.
+
+**Tested** by someone who did not write the fix: with the new settings, go-redis and rueidis had their verdicts within 1.1 s when the leader lost power, was frozen or was killed. Of 4,000 more attempts at a node that was frozen or without power for 20 s, none took over 1.01 s. node-redis and TLS were not tried.
