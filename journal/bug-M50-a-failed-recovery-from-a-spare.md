@@ -11,3 +11,5 @@
 **Cost.** As in S33, no other recovery is planned until that node is restarted or stopped.
 
 **Test.** TestAFailedRecoveryFromASpareSaysToRestart fails without the fix. It blocks the file's name; a full disk was not tried again.
+
+**Tested** by someone who did not write the fix: on real nodes with a full disk, the recovery from a spare failed and said to restart the node. After that it succeeded, with every key. It ran once.

@@ -15,3 +15,5 @@ That said: `too few nodes have written group 0 of the backup, so stop every node
 **Tests.** TestInitDoesNotAdviseEmptyingARestoredClusterThatIsInUse fails without the newer map. TestInitDoesNotCallARestoreFinishedThatTooFewNodesHaveWritten was **changed**: it now also asks for the warning, and fails without it.
 
 After a restore that most nodes have lost, `status` still suggests a lossy recovery where `init` says to restore again. Both keep the whole backup, as M27 records, so that was left.
+
+**Tested** by someone who did not write the fix: on real nodes, a restored cluster was drained off its founders, one of which was then emptied. `init` advised emptying nothing, and the later writes stayed. After a restore that had really failed, it gave the warning and then the advice. The changed test was read, and is stricter.

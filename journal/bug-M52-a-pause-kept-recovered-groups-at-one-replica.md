@@ -15,3 +15,5 @@ That would undo an operator's `change`, for which a pause is the only protection
 **Cost.** The reply to `recover` has one more field.
 
 **Test.** TestALossyRecoverySaysThatAPauseKeepsItsGroupsAtOneReplica fails without the fix. In the first case the groups grew back within 4 s of `pause --undo`.
+
+**Tested** by someone who did not write the fix: on three real nodes, `recover` named the pause, and the groups grew back after `pause --undo`. It ran once.

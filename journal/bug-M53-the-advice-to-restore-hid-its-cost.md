@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** TestTheAdviceToRestoreSaysThatItSetsBackTheOtherGroups fails without the fix. That `backup`, `drain` and a replacement are refused meanwhile was only read.
+
+**Tested** by someone who did not write the fix: on real nodes with a group's only replica lost, `status` gave the new advice, and `backup` was refused. `drain`, `move` and a replacement were not tried.

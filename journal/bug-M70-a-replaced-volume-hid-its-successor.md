@@ -14,3 +14,5 @@ All writes were intact beneath the mounts, but the only way on that was named wa
 **Test.** TestAReplacedFolderSaysThatItsSuccessorMayLieBeneathIt fails without the fix. In the first case, unmounting brought back every write.
 
 **Limits.** A running member still does not report a mount over its folder.
+
+**Tested** by someone who did not write the fix: the first case ran once on three real nodes. Two exited as replaced, and every seat was sold once the volumes were unmounted. The new sentence of the message was only read.

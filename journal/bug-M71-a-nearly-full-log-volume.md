@@ -13,3 +13,5 @@
 **Test.** TestEachVolumeMayBeTheOneThatIsNearlyFull fails without the fix. In the first case the node now hands over, and says why.
 
 **Not checked.** The measurement after a late mount.
+
+**Tested** by someone who did not write the fix: the first case ran once on real nodes. The node led nothing, and named its `log` and the 99 MiB left.

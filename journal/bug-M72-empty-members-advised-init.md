@@ -13,3 +13,5 @@
 **Test.** TestAnEmptyNodeThatNamesItsClusterDoesNotAdviseInit fails without the fix. The first case was run again.
 
 **Limits.** `init` still ignores `--cluster`, as a restore onto the same nodes must.
+
+**Tested** by someone who did not write the fix: the first case ran once on real nodes. Neither `status` nor `/readyz` advised `init`.

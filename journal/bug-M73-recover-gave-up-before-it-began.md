@@ -11,3 +11,5 @@
 **Cost.** One more question, for which it waits up to 10 s.
 
 **Test.** TestRecoverWaitsLongerIfTheElectionTimeoutIsLong fails without the fix. The first case was run again.
+
+**Tested** by someone who did not write the fix: the first case ran once on real nodes. `recover --yes` succeeded after 142 s, and every key was served.

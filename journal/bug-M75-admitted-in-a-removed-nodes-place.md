@@ -14,3 +14,5 @@ The node was admitted as a replacement of its removed self, heard of the removal
 **Limit.** A member that is still cut off from all that know of the removal cannot tell. The node then stops once it hears of it, and says to empty its folder, which holds nothing.
 
 **Test.** TestAnEmptyNodeIsNotAdmittedInThePlaceOfOneThatHasBeenRemoved failed 6 times of 6 without the fix. The tester's case failed in 3 of 5 runs just before the fix, and in none of 10 with it.
+
+**Tested** by someone who did not write the fix: on real nodes, the first case failed in 5 of 6 runs before the fix, and in none of 6 with it.

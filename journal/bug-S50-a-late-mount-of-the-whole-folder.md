@@ -24,3 +24,5 @@ Someone who did not write the fix ran that case with it, once. Two of the three 
 The advice did not lead there: that is [M70](bug-M70-a-replaced-volume-hid-its-successor.md).
 
 **Not checked.** A member that is already running does not notice the mount; its next start says that the volume has been replaced.
+
+**Tested** by someone who did not write the fix: on three real nodes with bind mounts, `init` after a late mount failed, and a restart served every key. After late mounts in a rolling restart, two nodes exited as replaced, and every seat was sold once the volumes were unmounted. Each ran once.

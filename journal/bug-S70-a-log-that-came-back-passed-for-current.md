@@ -26,3 +26,7 @@ Five nodes did the same, and so did three whose `snapshots` came back, which nee
 
 **Limits.** A node that rejoined beneath its volume under an older release is covered only from its first start with this one, which takes the log that it finds for the current one.
 A copy of `log` from the last run, or of the whole folder, is still an old copy in the sense of the fault model. A `given-up` that is removed protects nothing.
+
+**Tested** by someone who did not write the fix: on real nodes, the first case refused its reads, and served every seat once the volumes were unmounted. No replica was given up by 163 power cuts of ext4 under load, most of them at random moments around a start, by 50 kills at a start's system calls, by upgrades from 9c0f860 and 2cad112, by a restore, or by moved folders. 333 random changes of log under load, on three and five nodes, lost nothing.
+The fix had a new bug. A start with `log` mounted but not the data folder is refused, but has by then removed the log's token. With all mounted again every replica was blank, and where that start had also lacked the snapshots, a lossy recovery lost every key. 9c0f860 served them all. An old `given-up` beneath the data folder's volume also blanks the current log.
+The costs above showed too: a node whose `given-up` cannot be read, or written, does not start. So the changed `failReads` is less strict than it was.
