@@ -23,3 +23,5 @@ Such a node must give a verdict within two timeouts. Before, it had to answer wi
 In simulated clusters of six and seven nodes, each direction of each link was cut with a chance of 30%. Without the fix, 7 of 400 had such an `unknown`. With it, none of 1,200 had one, or a write without an answer.
 Clusters of over 16 nodes were not tried.
 Seed 1 then passed `cut-off-only` in both of two runs. Each failed `prompt` for two writes, at 421 to 493 ms, while the simulator's tests shared its four cores.
+Seeds 2, 3 and 4, chosen beforehand, passed `cut-off-only` too. Seeds 3 and 4 passed every check, and seed 2 failed `prompt` for one write, at 508 ms.
+All five late writes waited behind a read on an ordinary connection, which is [P6](bug-P6-a-verdict-waits-in-line.md). The simulator's seeds 1 to 1,500 passed.
