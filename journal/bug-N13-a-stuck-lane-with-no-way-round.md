@@ -37,3 +37,11 @@ The simulator's fault is of that kind, so TestAWriteIsAnsweredThoughEveryLaneFro
 Saying `unknown` there was not tried. A lane also stands still when its receiver is too busy to read, and `unknown` from a node that is connected would break a firmer promise.
 
 **What to do.** Ask another node under the same ID, and mend the path's MTU.
+
+**Tested** by someone who did not write the fix: on real processes with TLS, the first case's writes committed within 1.4 s, and had no answer in 5 s without the fix.
+Two runs of 190 mixed faults, one with TLS, in which 96 faults dropped packets of over 1,280 or 1,400 bytes, broke no check of the record of 530,000 operations.
+A flood of 200 kB writes, a pause, a lack of CPU and 20% loss left no lane in small packets, with or without TLS. After a cut they carried 2% of one second's bytes.
+While they were needed, that flood ran at 20 to 45 MB/s on loopback, against 170 to 270 before the fault.
+With 20%, 22% and 25% loss on all links, in 24, 20 and 36 runs of each build side by side, 0, 36 and 292 writes got `unknown` with all four fixes, and 0, 30 and 276 at 9c0f860. So it is not clearly more often.
+With only this fix taken out, 16 and 307 did at 22% and 25%. At 25% loss the fix seems to cost writes: 106 a run, against 130 without it and 118 at 9c0f860.
+On overloaded shared links the slowest write of 16 runs took 8.5 s, against 12.7 s at 9c0f860. With far more load, every build had writes that waited for the whole 20 s. Long round trips were not tried.

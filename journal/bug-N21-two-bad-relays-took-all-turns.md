@@ -12,3 +12,6 @@ A write was silent for the 3 s that the story allows, and went back and forth be
 **Cost.** A detour begins that much later if only such relays are left. Each bad relay still costs up to four timeouts. No format changed.
 
 **Test.** TestAWriteFindsTheSlowestRelayIfTheOthersAreStuck fails without the fix. The case was not run on real processes.
+
+**Tested** by someone who did not write the fix: on five real processes, three of a follower's four ways to the leader dropped packets of over 600 bytes, before or after the relays. All 14 writes committed, within 2.1 s.
+Without the fix all 14 did too, within 3.5 s. The good relay could not be made the slowest, so that shows no harm, but not the bug. The rest was only read.

@@ -76,3 +76,7 @@ Every one of those IDs was over 8 s old when its group's tracker got it. None ex
 
 The changes that this bug's first fixes made to existing tests were checked then too, and each is as strict as before. The codec's test gained a sample, and its sample ping a field; it fails if that field is not encoded.
 Two stories lost their marks and gained timings. TestVerdictsArePromptThoughLanesAreFull gained only the kill, and still fails for its stated reason. It no longer covers a leader that is deposed and stays up.
+
+**Tested** by someone who did not write the fix for the memory limit: on three real processes, 100 writes of 10 kB waited behind a link of 400 kbit/s for up to five retention periods, while the leader refused growing writes.
+All committed, also when the leader was killed meanwhile, and IDs expired again afterwards. Without the fix 91 got `EXPIRED`. After 40,000 other writes 81 did, which is the part that is still open. Each case was run once.
+The changed test still fails without the fix, and is as strict as before: its story is the same until the last write has been answered.
