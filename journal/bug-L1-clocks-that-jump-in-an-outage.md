@@ -2,7 +2,7 @@
 
 Mended where only processes restart, and where the other voters can show that the hold had not committed. The rest is open, and outside [the fault model](../docs/fault-model.md#outside-the-model).
 
-**How it showed.** Every voter loses power, and starts again at once with a clock that is 6 s ahead. A hold of 5 s is gone. It is the same if only most clocks jump, and no voter that stayed up is heard.
+**How it showed.** Every voter loses power, and starts again at once with a clock that is 6 s ahead. A hold of 5 s is gone. It is the same if only most clocks jump, and no voter whose machine stayed up is heard.
 There is a second way in. A leader's clocks stand still, it wakes and writes a hold, and restarts before any other voter has it. If the hold commits later, it ends early by the pause.
 
 **Cause.** After a power cut only wall clocks can say how long it lasted, and [the stopwatch](04-group-time.md#keys-expire-by-a-stopwatch) adds what most of them say.
@@ -19,7 +19,7 @@ That path was taken three times in 2,500 seeds of the simulator, and lost 377 to
 A replica that starts on the same boot times its outage by that clock. It is Linux's `CLOCK_BOOTTIME`, which nobody can set, and which counts a suspension.
 The boot is a hash of the boot ID and of the offsets of the time namespace. With another boot, or none, the wall clock decides as before. That covers older folders, and folders that have moved.
 The wall clock itself is not corrected, so group time and request IDs are as they were, and group time is still a second limit.
-That mends the first way if a majority of the machines stay up.
+That mends the first way if a majority of the machines stay up. Since [C50](bug-C50-a-voter-whose-machine-stayed-up.md), one is enough.
 
 It also tells the second way from its twin below. A pause stops the time since boot, and an outage of the process does not.
 So a restarted leader that has measured its outage so, and brings writes that it does not know to be committed, adds no more than that.

@@ -46,9 +46,9 @@ import (
 //     So a leader that is known to have brought such writes into its term leaves out rule 3.
 //  10. A wall clock may jump ahead while its voter is down. If the machine has stayed up,
 //     the voter counts that time by the machine's time since boot instead.
-//  11. That clock stands still with the others, so it lacks the pause of rule 9. So a restarted
-//     leader that has it, and brings writes that may not have committed, counts as having stayed up.
-//     So does one that has led or heard a leader since it started, though it has not rejoined.
+//  11. That clock stands still with the others, so it lacks the pause of rule 9. So a restarted voter that has it
+//     counts as having stayed up. So does one that has led or heard a leader since it started, though it has not rejoined.
+//     Its report says so. A leader with writes that may not have committed applies this even before its own vote is saved.
 //  12. A later leader may have counted such a pause, if it lacks those entries. They can still commit.
 //     So a voter with writes that may not have committed takes no higher reading from a later leader, until it has an entry of that term.
 type Stopwatch struct {
@@ -98,7 +98,7 @@ type report struct {
 	Estimate
 	most time.Duration // what the estimate's offset would be at most, had no message been delayed
 
-	stayedUp bool  // the replica has heard a leader since it started
+	stayedUp bool  // it rests on no wall clock; see rules 6 and 11
 	lost     int64 // see rule 8
 }
 
@@ -179,7 +179,7 @@ func (s *Stopwatch) Hear(from cluster.ReplicaID, m message.Stopwatch) {
 func (s *Stopwatch) HearVoter(from cluster.ReplicaID, m message.Stopwatch, doubt message.Doubt) {
 	s.Hear(from, m)
 	if r := s.reports[from]; r != nil {
-		r.stayedUp, r.lost = !doubt.Restarted(), m.Lost
+		r.stayedUp, r.lost = !doubt.Restarted() || m.Measured, m.Lost
 		s.goOnFrom(r, m) // rule 7 may have lowered it
 	}
 }
@@ -302,7 +302,7 @@ func (s *Stopwatch) age(m message.Stopwatch) int64 {
 func (s *Stopwatch) Report() message.Stopwatch {
 	own := s.reports[s.self]
 	lost := s.loss.saved + max(s.loss.highest-own.offset, 0).Milliseconds()
-	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: own.At(s.w.Now), Slack: own.slack(), Lost: lost}
+	return message.Stopwatch{Epoch: own.epoch, Term: own.term, Reading: own.At(s.w.Now), Slack: own.slack(), Lost: lost, Measured: s.measured}
 }
 
 // Save returns the report in the form that outlasts a restart.

@@ -44,6 +44,7 @@ type Stopwatch struct {
 	Reading     int64
 	Slack       int64 // the most by which Reading is behind, since the leader's messages took time
 	Lost        int64 // how much the sender has taken off Reading, which a member that is behind may not have
+	Measured    bool  // in a voter's report: Reading rests on no wall clock
 
 	// Echo is a time that the receiver's wall clock had reached when this was sent, or 0.
 	// It tells the receiver for how long, at most, this has been on the way.
@@ -56,6 +57,7 @@ func (s *Stopwatch) fields(c *codec) {
 	number(c, &s.Reading)
 	number(c, &s.Slack)
 	number(c, &s.Lost)
+	flag(c, &s.Measured)
 	number(c, &s.Echo)
 }
 
