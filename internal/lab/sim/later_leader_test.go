@@ -97,3 +97,43 @@ func TestAHoldLastsThoughItsLeaderWasPausedBeforeItHadRejoined(t *testing.T) {
 		s.expectValue(s.leader, 0, "mine")
 	})
 }
+
+// A voter with writes of an earlier term takes no higher reading from a heartbeat, but it must take a lower one.
+// Here that is all that it hears of the pause, and no other voter hears anything.
+func TestAHoldLastsThoughOnlyHeartbeatsToldAFormerLeaderOfThePause(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		old := s.leader
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			return to == old.id && isRaft(m, raftpb.MsgApp)
+		}
+		reconnect := s.isolate(old)
+		s.req(old, s.hold(0, key(0, 1), "lone", time.Hour))
+		s.moment()
+		for s.leader == old {
+			s.leader = s.successor()
+		}
+		s.commit(s.leader)
+		reconnect()
+		s.within(2*timeout, "the old leader follows", func() bool { return old.replica(0).Leader == s.leader.id })
+		third := s.a
+		if third == s.leader {
+			third = s.b
+		}
+		third.crash(false)
+		s.moment()
+		const pause = 4 * time.Second
+		for id, p := range s.group.proposed { // an entry may commit only after the pause, which the stopwatch loses
+			p.at += pause
+			s.group.proposed[id] = p
+		}
+		hold := s.stopClocks(pause, true, 0)
+		s.pass(2 * timeout)
+		saved := old.image[0].entries
+		s.must(saved[len(saved)-1].GetTerm() < s.group.term, "the old leader has no entry of the new term")
+		s.leader.crash(true)
+		s.leader.skew = 0
+		s.heal()
+		s.expect(s.req(old, hold.job), outcome.Committed)
+		s.expectValue(old, 0, "mine")
+	})
+}
