@@ -12,4 +12,4 @@
 
 **Test.** TestARefusedWatchDoesNotBindItsConnectionToASlot fails without the fix. The first case was run again: each library had one `EXECABORT` and 199 successes. Other libraries were not tried.
 
-**Tested** by someone who did not write the fix: the first case again gave one `EXECABORT` and 199 successes in each library. About 86,000 transactions then followed random `WATCH`es: good, malformed, too large or refused in an outage, pipelined or not, on plain and tagged connections, under 55 kills and pauses. None ran after a write to a key that it meant to watch, or with such a key unwatched, and no refused `WATCH` kept its slot. One ran after a refused `WATCH` whose keys were all watched already, which is safe, though the protocol says `EXECABORT`. The hard limit on memory was only read.
+**Tested** by someone who did not write the fix: the first case again gave one `EXECABORT` and 199 successes in each library. About 86,000 transactions then followed random `WATCH`es: good, malformed, too large or refused in an outage, pipelined or not, on plain and tagged connections, under 55 kills and pauses. None ran after a write to a key that it meant to watch, or with such a key unwatched, and no refused `WATCH` kept its slot. One ran after a refused `WATCH` whose keys were all watched already, which is safe. The protocol said `EXECABORT`, and now names this case. The hard limit on memory was only read.
