@@ -104,7 +104,8 @@ type Client struct {
 	groups      []*group
 	directory   atomic.Pointer[directory]
 	stale       chan struct{} // holds a token when the directory needs refreshing
-	newestMap   atomic.Uint64 // the highest version that a node has told of
+	behind      chan struct{} // holds a token when newestMap may be newer than the directory
+	newestMap   atomic.Pointer[mapNews]
 	busyGroups  atomic.Int32  // those whose timers are armed
 	wakeMonitor chan struct{} // holds a token when the first of them has become so
 
@@ -136,12 +137,14 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
 		groups:      make([]*group, len(t.Groups)),
+		behind:      make(chan struct{}, 1),
 		stale:       make(chan struct{}, 1),
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	for id, g := range t.Groups {
 		c.groups[id] = newGroup(c, cluster.GroupID(id), g.Members)
 	}
+	c.newestMap.Store(&mapNews{})
 	c.adopt(t)
 	go c.keepFresh()
 	go c.monitor()

@@ -23,7 +23,7 @@ func (d *driver) Send(t settle.Ticket, r *request, fence uint64) {
 }
 
 func (d *driver) Ask(node cluster.NodeID, term uint64, ids []ID, tickets []settle.Ticket) {
-	q := &question{slices.Clone(ids), slices.Clone(tickets)}
+	q := &question{ids: slices.Clone(ids), tickets: slices.Clone(tickets)}
 	x := exchange{group: (*group)(d), kind: settle.Fate, question: q}
 	for t, id := range x.tickets() {
 		x.group.observe(Asked, t, id, term, Outcome{})

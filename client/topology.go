@@ -80,6 +80,32 @@ func askTopology(ctx context.Context, addr string, o *Options) (*topology, error
 	if err != nil {
 		return nil, err
 	}
+	return parseTopology(addr, text)
+}
+
+// openWait is how long an open connection has to give the topology, before new ones are opened.
+// It does not follow the settings, since they may be what is out of date.
+const openWait = 2 * time.Second
+
+// askTopology asks on a connection that is open already. It returns nil if there is none, or no topology comes in time.
+func (n *node) askTopology() *topology {
+	c, q := n.client, &question{text: make(chan []byte, 1)}
+	// The tag table tells an open exchange by its group, so any will do.
+	x := exchange{group: c.groups[0], kind: getTopology, sent: c.now(), question: q}
+	conn := n.latest.Load()
+	if conn == nil || !conn.send(x, func(dst []byte) []byte { return appendCommand(dst, "TOPOLOGY") }) {
+		return nil
+	}
+	select {
+	case text := <-q.text: // Close ends the connection, so it ends this wait too
+		t, _ := parseTopology(n.addr, text)
+		return t
+	case <-time.After(openWait):
+		return nil
+	}
+}
+
+func parseTopology(addr string, text []byte) (*topology, error) {
 	t := new(topology)
 	empty := func(g cluster.Group) bool { return g.Members.Size() == 0 }
 	if json.Unmarshal(text, t) != nil || t.ElectionTimeoutMS <= 0 ||
@@ -174,19 +200,33 @@ func (c *Client) refreshSoon() {
 	}
 }
 
-// hearOfMap notes that a node has that version of the map.
-func (c *Client) hearOfMap(version uint64) {
-	for newest := c.newestMap.Load(); version > newest; newest = c.newestMap.Load() {
-		c.newestMap.CompareAndSwap(newest, version)
+// A mapNews says that a node has a version of the map. It is immutable.
+type mapNews struct {
+	version uint64
+	from    *node
+}
+
+// hearOfMap keeps the latest news of the highest version.
+func (c *Client) hearOfMap(news *mapNews) {
+	for {
+		newest := c.newestMap.Load()
+		if news.version < newest.version || c.newestMap.CompareAndSwap(newest, news) {
+			break
+		}
 	}
 	c.refreshIfBehind()
 }
 
 func (c *Client) refreshIfBehind() {
-	if c.newestMap.Load() > c.directory.Load().version {
-		c.refreshSoon()
+	if c.isBehind() {
+		select {
+		case c.behind <- struct{}{}:
+		default:
+		}
 	}
 }
+
+func (c *Client) isBehind() bool { return c.newestMap.Load().version > c.directory.Load().version }
 
 // keepFresh fetches the topology when it seems out of date. A large cluster's is
 // large, and no failover waits for it, so it rests between fetches.
@@ -194,14 +234,14 @@ func (c *Client) keepFresh() {
 	for {
 		select {
 		case <-c.stale:
+			c.fetch()
+		case <-c.behind:
+			if !c.isBehind() {
+				continue // several nodes told of one map
+			}
+			c.catchUp()
 		case <-c.ctx.Done():
 			return
-		}
-		// The last address has its time too, whatever a request's Timeout is.
-		addrs := c.informants()
-		timeout := time.Duration(len(addrs))*headStart + max(c.giveUpAfter(), min(c.opts.Timeout, defaultTimeout))
-		if t, err := fetchTopology(c.ctx, addrs, &c.opts, c.directory.Load().cluster, timeout); err == nil {
-			c.adopt(t)
 		}
 		c.refreshIfBehind() // the fetch may have failed, or asked a node that is behind
 		select {
@@ -209,6 +249,28 @@ func (c *Client) keepFresh() {
 		case <-c.ctx.Done():
 			return
 		}
+	}
+}
+
+// catchUp gets the newest map from the node that told of it, on the connection that is open. When a
+// crowd of idle clients wakes, new connections would take the time that its first requests need.
+func (c *Client) catchUp() {
+	news := c.newestMap.Load()
+	if t := news.from.askTopology(); t != nil {
+		c.adopt(t)
+	}
+	if c.directory.Load().version < news.version {
+		c.fetch()
+	}
+}
+
+// fetch gets the topology from any node, on new connections.
+func (c *Client) fetch() {
+	// The last address has its time too, whatever a request's Timeout is.
+	addrs := c.informants()
+	timeout := time.Duration(len(addrs))*headStart + max(c.giveUpAfter(), min(c.opts.Timeout, defaultTimeout))
+	if t, err := fetchTopology(c.ctx, addrs, &c.opts, c.directory.Load().cluster, timeout); err == nil {
+		c.adopt(t)
 	}
 }
 

@@ -126,3 +126,81 @@ func awaitAddr(t *testing.T, c *client.Client, addr string) {
 		}
 	}
 }
+
+// A crowd of idle gateways wakes at once, and each further connection costs it a TLS handshake.
+func TestAChangedMapCostsNoFurtherConnection(t *testing.T) {
+	f := startFake(3, 1)
+	defer f.stop()
+	var dials atomic.Int32
+	c, err := client.Dial(ctx, f.addrs[:1], client.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	dials.Store(0)
+	f.addNode("while idle")
+	if err := c.Connect(ctx); err != nil {
+		t.Fatal(err)
+	}
+	awaitAddr(t, c, "while idle")
+	f.addNode("while connected")
+	awaitAddr(t, c, "while connected")
+	if n := dials.Load(); n != 1 {
+		t.Fatalf("the client opened %d connections, and needs only the one to the leader", n)
+	}
+}
+
+// The connection that told of the map fails when it is asked for it, and the next node that is asked is behind.
+func TestTheClientAsksElsewhereIfTheNodeThatToldOfAMapFails(t *testing.T) {
+	for name, fail := range map[string]func(net.Conn){
+		"it breaks":       func(c net.Conn) { c.Close() },
+		"it stays silent": func(net.Conn) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, behind := startFake(3, 1), startFake(3, 1)
+			defer f.stop()
+			defer behind.stop()
+			behind.editMap(func(m *cluster.Map) { m.Nodes = f.layout.Nodes })
+			var doomed, misled atomic.Bool
+			c, err := client.Dial(ctx, f.addrs[:1], client.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				if misled.Swap(false) {
+					addr = behind.addrs[0]
+				}
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+				if err == nil && doomed.Swap(false) {
+					conn = failsAtTopology{conn, fail}
+				}
+				return conn, err
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			doomed.Store(true)
+			if err := c.Connect(ctx); err != nil {
+				t.Fatal(err)
+			}
+			misled.Store(true)
+			f.addNode("new")
+			awaitAddr(t, c, "new")
+		})
+	}
+}
+
+// A failsAtTopology drops each TOPOLOGY that is written to it, and calls fail.
+type failsAtTopology struct {
+	net.Conn
+	fail func(net.Conn)
+}
+
+func (c failsAtTopology) Write(b []byte) (int, error) {
+	if strings.Contains(string(b), "TOPOLOGY") {
+		c.fail(c.Conn)
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}

@@ -17,4 +17,4 @@ A client still learns nothing while it has no connection, so its very first requ
 The first case was run three more times: all 96 clients had their verdicts within 121 ms. A rolling restart under an idle client was not tried.
 
 **Tested** by someone who did not write the fix: the first case passed twice, within 179 ms. With TLS, readers and writers, 100 clients also failed over by the new settings after a rolling restart, and after a lossy recovery from an older map, and stopped fetching. A restored cluster, whose version was lower, took no write from the old clients.
-There is one more cost: after any change of the map, idle clients fetch it at their first request, on further connections. With 300 TLS clients that started at once, on four cores shared with the nodes, that request took 0.65 to 1.0 s in the median, against 0.57 to 0.75 s before (four runs each). With 1,000, which overloaded those cores either way, 153 and 265 timed out, against 0 and 24.
+There was one more cost, mended as [G60](bug-G60-a-changed-map-fed-a-storm-of-connections.md): after any change of the map, idle clients fetched it at their first request, on further connections. With 300 TLS clients that started at once, on four cores shared with the nodes, that request took 0.65 to 1.0 s in the median, against 0.57 to 0.75 s before (four runs each). With 1,000, which overloaded those cores either way, 153 and 265 timed out, against 0 and 24.
