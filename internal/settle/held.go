@@ -31,7 +31,8 @@ type held struct {
 	resent  line // what has been sent before
 	unsent  line
 	len     int
-	backlog int // what was outstanding when the window closed
+	backlog int  // what was outstanding when the window closed
+	guessed bool // only callers who left have closed it, and no node's mark
 }
 
 // A SharedTime is a [Time] that a client's groups share. An *atomic.Int64 is one.
@@ -61,6 +62,7 @@ func (g *Group[T]) Delayed(now Time, n int) {
 		g.held.backlog = 0
 	}
 	g.held.backlog = max(g.held.backlog, g.outstanding())
+	g.held.guessed = false
 	g.window.Delayed(now, n, g.outstanding())
 }
 
@@ -268,11 +270,21 @@ func (g *Group[T]) oldest(l *line) *Request[T] {
 // But without a leader every request is out for long, and that is no overload.
 func (g *Group[T]) orphan(now Time, r *Request[T]) {
 	const long = 60 * time.Millisecond
-	led := g.route.direct() && !g.route.peer(g.route.leader).leaderless
-	if led && now-r.since > long {
+	if g.route.led() && now-r.since > long {
+		guessed := g.held.guessed || !g.window.Closed(now)
 		g.Delayed(now, 0)
+		g.held.guessed = guessed
 	}
 	g.route.peer(r.at).orphans++
+}
+
+// noteNoLeader follows a node's word that there is no leader. If the leader is lost to the client
+// too, then callers who left were waiting for an election, and the window that they closed opens again.
+func (g *Group[T]) noteNoLeader(now Time) {
+	if g.held.guessed && !g.route.led() {
+		g.window, g.held.guessed = window.Window{}, false
+		g.release(now)
+	}
 }
 
 // bury handles node's answer to an orphan, or to a needless copy of a request.

@@ -130,12 +130,65 @@ func (s *story) expectWritesToWait() {
 	}
 }
 
-// Until the client knows of the outage, it looks just like a leader that has too much to do.
-func TestACallerWhoLeavesBeforeAnOutageIsKnownGetsNoOtherWriteRefused(t *testing.T) {
-	s := newStory(mark.OpenBug(t, "G51", "a write ended before its timeout"))
+// leftEarly lets a caller give up while the leader still answers pings, which closes the window.
+func (s *story) leftEarly() {
 	leaver := s.submit('a', s.byDefault())
 	s.wait(electionTimeout / 2)
 	s.Abandon(s.now, leaver)
+}
+
+func TestACallerWhoLeavesBeforeAnOutageIsKnownGetsNoOtherWriteRefused(t *testing.T) {
+	for name, outage := range map[string]func(*story){
+		"the leader resigns": func(s *story) { s.Leader(s.now, 1, 3, 0) },
+		"the leader falls silent": func(s *story) {
+			s.frozen[1] = true
+			s.wait(electionTimeout / 2)
+			s.Leader(s.now, 2, 3, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.leftEarly()
+			for range 20 {
+				s.submit('b', s.byDefault())
+			}
+			outage(s)
+			s.expectWritesToWait()
+		})
+	}
+}
+
+// After a node's mark the overload is certain, and the window protects the next leader.
+func TestTheLossOfTheLeaderDoesNotOpenAWindowThatANodeHasMarked(t *testing.T) {
+	marked := func(s *story) { s.Delayed(s.now, 1) }
+	for i, steps := range [][]func(*story){{marked, (*story).leftEarly}, {(*story).leftEarly, marked}} {
+		s := newStory(t)
+		for _, step := range steps {
+			step(s)
+		}
+		if s.Leader(s.now, 1, 3, 0); !s.window.Closed(s.now) {
+			t.Errorf("order %d: the window is open", i)
+		}
+	}
+}
+
+func TestAFollowerThatIsCutOffDoesNotOpenTheWindow(t *testing.T) {
+	s := newStory(t)
+	s.leftEarly()
+	if s.Leader(s.now, 2, 3, 0); !s.window.Closed(s.now) {
+		t.Error("the window is open, though the leader answers")
+	}
+}
+
+// Until the client knows of the outage, it looks just like a leader that has too much to do.
+func TestACallerWhoLeavesGetsNoOtherWriteRefusedWhileAnOutageIsNotYetKnown(t *testing.T) {
+	s := newStory(mark.OpenBug(t, "G51", "a write ended before its timeout"))
+	s.wait(newLeader) // only then can a queue count as a surge
+	s.leftEarly()
+	for range 20 {
+		s.submit('b', s.byDefault())
+	}
+	s.wait(electionTimeout)
 	s.Leader(s.now, 1, 3, 0)
 	s.expectWritesToWait()
 }

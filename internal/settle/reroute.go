@@ -78,6 +78,8 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 	if current {
 		g.serveLoose(now)
 		g.ask()
+	} else if leader == 0 {
+		g.noteNoLeader(now)
 	}
 }
 
