@@ -151,7 +151,10 @@ func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
 		r.opts.Logger.Warn("the node has used another log since this one, so this replica counts as empty. If its group does not mend it, "+
 			"stop the node and give it that log, which may be beneath this volume, or on one that is not mounted", "group", replica.Group, "log", r.logDir())
 	}
-	f.Head.State.Blank, f.Head.Aside = true, 0
+	f.Head.State.Blank = true
+	if f.Head.Aside != 0 {
+		f.Head.State.Stale = true // it may get its entries back, but stays blank
+	}
 	replica.State = f.Head.State
 }
 
