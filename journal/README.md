@@ -216,7 +216,9 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [S52. A damaged `given-up` file let a log that was given up count again](bug-S52-a-damaged-given-up-was-forgotten.md)
 - [S70. A log that came back after its node had rejoined without it passed for current](bug-S70-a-log-that-came-back-passed-for-current.md)
 - [S71. A node took another folder's log or snapshots for its own](bug-S71-a-volume-of-another-folder.md)
+- [S80. A start that was refused gave up the current log for good](bug-S80-a-refused-start-gave-up-the-current-log.md)
 - [S81. A log that was given up lost what it had set aside](bug-S81-a-log-that-was-given-up-lost-its-entries.md)
+- [S82. A full disk or one bad small file cost a node that had never had a recovery](bug-S82-given-up-became-a-weak-point.md)
 - [Storm. A hot group does not recover from a failover while its clients resend](bug-Storm-resends-swamp-a-hot-group.md) **open**
 - [W1. A leader that answered many large reads fell silent and was deposed, and so was its successor](bug-W1-a-backlog-of-reads-in-one-turn.md)
 - [W3. A resend added to the backlog](bug-W3-a-resend-adds-to-the-backlog.md) **open**

@@ -17,3 +17,4 @@ The token is under a number that no group has. Older releases take no notice of 
 **Not checked.** The case with three real nodes was not run again. A file that is missing cannot be told from one that never was.
 
 **Tested** by someone who did not write the fix: on five real nodes, four logs that had been away during a lossy recovery came back with `given-up` damaged. The old group served at 9c0f860, and not with the fix. One damaged node of three mended itself. A cluster of one node stopped serving, and its log spoke of another log that did not exist. Each ran once.
+Since [S82](bug-S82-given-up-became-a-weak-point.md) only older releases write that file, and the log names the damage.

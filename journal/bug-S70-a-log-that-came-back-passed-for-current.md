@@ -30,3 +30,5 @@ A copy of `log` from the last run, or of the whole folder, is still an old copy 
 **Tested** by someone who did not write the fix: on real nodes, the first case refused its reads, and served every seat once the volumes were unmounted. No replica was given up by 163 power cuts of ext4 under load, most of them at random moments around a start, by 50 kills at a start's system calls, by upgrades from 9c0f860 and 2cad112, by a restore, or by moved folders. 333 random changes of log under load, on three and five nodes, lost nothing.
 The fix had a new bug. A start with `log` mounted but not the data folder is refused, but has by then removed the log's token. With all mounted again every replica was blank, and where that start had also lacked the snapshots, a lossy recovery lost every key. 9c0f860 served them all. An old `given-up` beneath the data folder's volume also blanks the current log.
 The costs above showed too: a node whose `given-up` cannot be read, or written, does not start. So the changed `failReads` is less strict than it was.
+All of that is now mended: the refused start in [S80](bug-S80-a-refused-start-gave-up-the-current-log.md), the lost keys in [S81](bug-S81-a-log-that-was-given-up-lost-its-entries.md), and the costs in [S82](bug-S82-given-up-became-a-weak-point.md), which restores `failReads`.
+The record is now in the names of empty files, so what this entry says of `given-up` and of removing tokens is history. The first case was run again after those fixes, with the same result. The author of those fixes also repeated 152 power cuts, 88 kills and 94 random changes of log on three nodes, which lost nothing.

@@ -13,3 +13,4 @@ The same happened if that start itself could not read a file.
 **Cost.** The old segments take room until the replica has rejoined. No format changes.
 
 **Test.** TestALogThatWasGivenUpKeepsWhatItHasSetAside fails without the fix, and crashes at every point.
+With this fix alone, without [S80](bug-S80-a-refused-start-gave-up-the-current-log.md)'s, the first case kept all 200 keys through the recovery. It ran once.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -167,7 +166,7 @@ func (s *server) loadClaims() error {
 		if err := json.Unmarshal(text, &s.claims.taken); err != nil {
 			return err
 		}
-	} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, store.ErrDamaged) {
+	} else if mayBeReadLater(err) {
 		return store.RecoveriesUnreadable(err)
 	}
 	for g, spare := range s.store.Spares() {

@@ -54,38 +54,65 @@ func (s *server) published() *cluster.Map { return s.record.Load().Map }
 // cached returns that map, with the replacements that it does not list yet.
 func (s *server) cached() *cluster.Map { return s.record.Load().current }
 
-func (s *server) loadRecord() error {
-	r, err := s.readRecord(mapFile)
-	spare, spareErr := s.readRecord(identityFile)
+// acceptFolder is [store.Options.Accept]. It refuses what loadRecord and loadClaims would, before the folder is changed.
+func (s *server) acceptFolder(readFile func(string) ([]byte, error), used bool) error {
+	if _, _, _, err := s.findRecord(readFile, used); err != nil {
+		return err
+	}
+	if _, err := readFile(claimsFile); mayBeReadLater(err) {
+		return store.RecoveriesUnreadable(err)
+	}
+	return nil
+}
+
+// mayBeReadLater reports whether err is about a small file that is neither missing nor known to be damaged.
+func mayBeReadLater(err error) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, store.ErrDamaged)
+}
+
+// findRecord returns the folder's record and the errors of its two files, or why the node must not start on it.
+func (s *server) findRecord(readFile func(string) ([]byte, error), used bool) (r record, mapErr, spareErr, refusal error) {
+	r, mapErr = readRecord(readFile, mapFile)
+	spare, spareErr := readRecord(readFile, identityFile)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) && errors.Is(spareErr, fs.ErrNotExist):
+	case errors.Is(mapErr, fs.ErrNotExist) && errors.Is(spareErr, fs.ErrNotExist):
 		r = record{Folder: rand.Text()}
-	case err != nil && spareErr != nil:
-		return fmt.Errorf("%s does not say whose it is (%w); move it aside, and start the node with --join and --cluster", s.cfg.Data, err)
-	case err != nil:
-		s.log.Warn("starting from an older map", "err", err)
+	case mapErr != nil && spareErr != nil:
+		return r, mapErr, spareErr, fmt.Errorf("%s does not say whose it is (%w); move it aside, and start the node with --join and --cluster", s.cfg.Data, mapErr)
+	case mapErr != nil:
 		r = spare
 	}
 	switch {
-	case r.Map == nil && len(s.saved)+len(s.store.Spares()) > 0:
-		return fmt.Errorf("%s holds replicas but does not say whose; if all of it is mounted, move it aside, its snapshots too, and start the node with --join and --cluster", s.cfg.Data)
+	case r.Map == nil && used:
+		refusal = fmt.Errorf("%s holds replicas but does not say whose; if all of it is mounted, move it aside, its snapshots too, and start the node with --join and --cluster", s.cfg.Data)
 	case r.Map != nil && r.Name != s.cfg.Name:
-		return fmt.Errorf("%s belongs to node %s of cluster %s, not to %s; correct --name or --data", s.cfg.Data, r.Name, r.Map.Cluster, s.cfg.Name)
-	case r.Map != nil && r.removed():
-		return s.errRemoved()
-	case r.Map != nil && r.replaced():
-		return s.errReplaced()
-	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, store.ErrDamaged):
-		// The next start may be able to read it. It stays until a newer map than the spare's comes.
-	case err != nil || spareErr != nil:
+		refusal = fmt.Errorf("%s belongs to node %s of cluster %s, not to %s; correct --name or --data", s.cfg.Data, r.Name, r.Map.Cluster, s.cfg.Name)
+	case r.Map != nil:
+		refusal = s.whyStop(&r)
+	}
+	return r, mapErr, spareErr, refusal
+}
+
+func (s *server) loadRecord() error {
+	r, mapErr, spareErr, refusal := s.findRecord(s.store.ReadFile, len(s.saved)+len(s.store.Spares()) > 0)
+	if refusal != nil {
+		return refusal
+	}
+	if mapErr != nil && spareErr == nil {
+		s.log.Warn("starting from an older map", "err", mapErr)
+	}
+	switch {
+	case mayBeReadLater(mapErr):
+		// It stays until a newer map than the spare's comes.
+	case mapErr != nil || spareErr != nil:
 		return s.setRecord(r)
 	}
 	s.record.Store(&r)
 	return nil
 }
 
-func (s *server) readRecord(file string) (r record, err error) {
-	text, err := s.store.ReadFile(file)
+func readRecord(readFile func(string) ([]byte, error), file string) (r record, err error) {
+	text, err := readFile(file)
 	if err == nil {
 		err = json.Unmarshal(text, &r)
 	}

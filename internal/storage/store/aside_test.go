@@ -38,10 +38,10 @@ func TestOneFailedReadDestroysNothing(t *testing.T) {
 	}
 }
 
-// failReads makes every read fail of the files whose names end in suffix. It spares givenUpFile, without which no store starts.
+// failReads makes every read fail of the files whose names end in suffix.
 func failReads(mem *crashfs.FS, suffix string, err error) {
 	mem.SetHook(func(op crashfs.Op, name string) error {
-		if op == crashfs.Read && strings.HasSuffix(name, suffix) && !strings.HasSuffix(name, givenUpFile) {
+		if op == crashfs.Read && strings.HasSuffix(name, suffix) {
 			return err
 		}
 		return nil

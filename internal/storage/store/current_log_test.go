@@ -1,6 +1,10 @@
 package store
 
 import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
@@ -66,13 +70,100 @@ func TestNoCrashOfTwoStartsGivesUpTheCurrentLog(t *testing.T) {
 		return nil
 	})
 	s, _ = open(t, mem)
+	must(t, s.MarkCurrent())
 	must(t, s.Close())
+	if len(killed) == 0 {
+		t.Fatal("the data folder was not synced")
+	}
 	for _, mem := range killed {
 		c := crashEverywhere(mem, 1, func() promise { return promise{} })
 		s, _ = open(t, mem)
+		must(t, s.MarkCurrent())
 		must(t, s.Close())
 		for _, crash := range c.cut(c.promised) {
 			expect(t, reopen(t, crash.image), state, "1/9 1 1 1")
 		}
+	}
+}
+
+// runOnce starts the store, and has group 7 write.
+func runOnce(t *testing.T, mem *crashfs.FS, state disk.State) {
+	t.Helper()
+	s, replicas := open(t, mem)
+	expect(t, replicas, state, "1/9 1 1 1")
+	write(t, s, disk.Record{Group: 7, State: state})
+	must(t, s.Close())
+}
+
+// The small files were once copied to a volume. Many starts later that is not mounted, but the log is.
+func TestAnOldDataFolderLeavesItsLogCurrent(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	beneath := mem.Kill()
+	for range 20 {
+		runOnce(t, mem, state)
+	}
+	beneath = mountLog(t, beneath, mem)
+	runOnce(t, beneath, state)
+	runOnce(t, beneath, state)
+	runOnce(t, mountLog(t, mem, beneath), state)
+}
+
+// No small file can be read or written, or all are damaged.
+func TestWhichLogIsCurrentDependsOnNoSmallFile(t *testing.T) {
+	small := func(name string) bool { return filepath.Dir(name) == testDir }
+	for name, harm := range map[string]func(*crashfs.FS){
+		"unreadable and full": func(mem *crashfs.FS) {
+			mem.SetHook(func(op crashfs.Op, name string) error {
+				if op == crashfs.Read && small(name) {
+					return syscall.EIO
+				} else if op == crashfs.Write && small(name) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+		},
+		"damaged": func(mem *crashfs.FS) {
+			for _, path := range files(mem, "", "") {
+				mem.Edit(path, func([]byte) []byte { return make([]byte, 40) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mem, s, state := planted(t)
+			must(t, s.GiveUpOtherLogs(7))
+			must(t, s.Close())
+			old := mem.Kill()
+			harm(mem)
+			runOnce(t, mem, state)
+			mem = mountLog(t, mem, old)
+			harm(mem)
+			if _, replicas := open(t, mem); !replicas[0].State.Blank {
+				t.Errorf("the old log gives %s", summary(replicas[0]))
+			}
+		})
+	}
+}
+
+// A start may be refused again and again, as for a port that is taken.
+func TestOnlyAStartThatGoesAheadGivesUpOtherLogs(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	old := mem.Kill()
+	for range 3 {
+		s, _ = open(t, mem)
+		must(t, s.Close())
+	}
+	expect(t, reopen(t, mountLog(t, mem, old)), state, "1/9 1 1 1")
+	if names := slices.DeleteFunc(files(mem, "log", ""), func(path string) bool {
+		return !strings.Contains(path, tokenPrefix) && !strings.Contains(path, runPrefix)
+	}); len(names) != 2 {
+		t.Errorf("the log has %v", names)
+	}
+
+	s, _ = open(t, mem)
+	must(t, s.MarkCurrent())
+	if r := reopen(t, mountLog(t, mem, old))[0]; !r.State.Blank {
+		t.Errorf("the old log gives %s", summary(r))
 	}
 }

@@ -6,67 +6,134 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
 
 // This file lets the data folder say which log is the current one of each group. Any other has been given up:
 // a volume that was not mounted, the folder beneath one, or a copy from before the last start.
 //
-// A small file beside the log's folder names a random token for each group. The current log has
-// an empty file named for that token. A start on a log without it makes the group's replica
-// blank, and only then adds the file. So each log is affected once, and the current one never.
+// The data folder names a random token for each group. The current log has a file named for that
+// token. A start on a log without it makes the group's replica blank, and only then adds the file.
+// So each log is affected once, and the current one never. All these files are empty: they need
+// no room, and have nothing that could be damaged or fail to be read.
 //
 // A group gets this run's token before its replica counts in this run, which it does unless it is blank or removed.
 // Until then the other log is still good. A recovery that accepts loss gives the token to blank replicas too.
 //
-// A run's token gets its file at the start. Later the folder may be another, if a volume is mounted over it.
+// A log keeps its tokens for good. No start can know that one is obsolete, since it sees only one
+// copy of the data folder, and another may lie beneath that or be mounted over it.
 
 const (
+	currentName = "current-%d-%s" // in the data folder, with a group and its token
+	tokenPrefix = "knows-"        // in the log's folder
+	runPrefix   = "run-"          // there too; see [Store.CheckMounts]
+
+	// givenUpFile is where older releases named the tokens, of recovered groups only.
 	givenUpFile = "given-up"
-	tokenPrefix = "knows-"
 )
 
-// everyGroup is no group's ID. Its token stands for all that a damaged file may have named.
+// everyGroup is no group's ID. Its token stands for all that a damaged givenUpFile may have named.
 const everyGroup = cluster.PlacementGroup - 1
 
 type givenUp struct {
-	mu      sync.Mutex
-	token   string // of this run
-	tokens  map[cluster.GroupID]string
-	changes uint64 // to tokens
+	token string            // of this run
+	whole []cluster.GroupID // whose replicas counted at the start
 
-	saving sync.Mutex // held while givenUpFile changes
-	saved  uint64     // the changes that it holds
+	mu      sync.Mutex
+	known   bool                       // the log durably has token
+	tokens  map[cluster.GroupID]string // as the data folder names them
+	changes uint64                     // to tokens
+
+	saving sync.Mutex // held while the data folder is synced
+	saved  uint64     // the changes that are durable
 }
 
 // GiveUpOtherLogs sees to it that g's replica is blank in any log but the present one,
-// such as one whose volume is not mounted. It waits for the disk. Many groups share one write.
+// such as one whose volume is not mounted. It waits for the disk. Many groups share one sync.
 func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
 	if err := s.CheckMounts(); err != nil {
 		return err
 	}
-	return s.makeOwn([]cluster.GroupID{g})
+	if err := s.log.Err(); err != nil {
+		return err
+	}
+	err := s.makeOwn([]cluster.GroupID{g})
+	if err != nil {
+		s.log.Fail(err)
+	}
+	return err
+}
+
+// MarkCurrent gives up the other logs of all replicas that were whole at the start, which otherwise
+// waits for each one's first record. A node calls it once nothing can refuse its start.
+func (s *Store) MarkCurrent() error {
+	err := s.makeOwn(s.givenUp.whole)
+	if vfs.NoRoom(err) {
+		s.opts.Logger.Warn("the disk has no room even for an empty file", "err", err)
+		return nil
+	}
+	return err
 }
 
 // makeOwn durably makes the present log the current one of groups.
 func (s *Store) makeOwn(groups []cluster.GroupID) error {
 	u := &s.givenUp
-	u.mu.Lock()
 	for _, g := range groups {
-		if u.tokens[g] != u.token {
-			u.tokens[g] = u.token
-			u.changes++
+		if err := s.nameOwnToken(g); err != nil {
+			return err
 		}
 	}
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	u.mu.Lock()
+	changes := u.changes
 	u.mu.Unlock()
-	return s.saveGivenUp()
+	if changes == u.saved {
+		return nil
+	}
+	if err := s.opts.FS.SyncDir(s.dir); err != nil {
+		return err
+	}
+	u.saved = changes
+	return nil
+}
+
+func (s *Store) nameOwnToken(g cluster.GroupID) (err error) {
+	u := &s.givenUp
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	old := u.tokens[g]
+	if old == u.token {
+		return nil
+	}
+	if !u.known {
+		if err := s.addToken(u.token); err != nil {
+			return err
+		}
+		u.known = true
+	}
+	if old != "" {
+		err = s.opts.FS.Rename(s.currentPath(g, old), s.currentPath(g, u.token))
+	}
+	if old == "" || errors.Is(err, fs.ErrNotExist) {
+		err = s.createEmpty(s.currentPath(g, u.token))
+	}
+	if err == nil {
+		u.tokens[g] = u.token
+		u.changes++
+	}
+	return err
+}
+
+func (s *Store) currentPath(g cluster.GroupID, token string) string {
+	return filepath.Join(s.dir, fmt.Sprintf(currentName, g, token))
 }
 
 // counting returns the groups of the replicas that are neither blank nor removed.
@@ -79,28 +146,10 @@ func counting(replicas []Replica) (groups []cluster.GroupID) {
 	return groups
 }
 
-func (s *Store) saveGivenUp() error {
-	u := &s.givenUp
-	u.saving.Lock()
-	defer u.saving.Unlock()
-	u.mu.Lock()
-	text, err := json.Marshal(u.tokens)
-	changes := u.changes
-	u.mu.Unlock()
-	if err != nil || changes == u.saved {
-		return err
-	}
-	if err := s.WriteFile(givenUpFile, text); err != nil {
-		return err
-	}
-	u.saved = changes
-	return nil
-}
-
 // CheckMounts returns an error if the next start would find another log than this one did.
 func (s *Store) CheckMounts() error {
 	names, err := s.byPath.List(s.logDir())
-	if err == nil && !slices.Contains(names, tokenPrefix+s.givenUp.token) {
+	if err == nil && !slices.Contains(names, runPrefix+s.givenUp.token) {
 		return fmt.Errorf("%s or its log has been mounted or replaced since the node started", s.dir)
 	}
 	return err
@@ -109,31 +158,50 @@ func (s *Store) CheckMounts() error {
 func (s *Store) addToken(token string) error { return s.addEmptyFile(s.logDir(), tokenPrefix+token) }
 
 // loadGivenUp finds the groups that were given up while another log was in use.
-// If the file is damaged, that may be any group in any log, so the whole disk counts as lost.
+// If a group has several tokens, as when one folder was copied onto another, the log must have them all.
 func (r *recovery) loadGivenUp() error {
-	r.givenUp.tokens, r.unheard = map[cluster.GroupID]string{}, map[cluster.GroupID]string{}
-	text, err := r.ReadFile(givenUpFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if errors.Is(err, ErrDamaged) {
-		r.opts.Logger.Error("a record of recoveries is damaged; every replica here keeps its data, and will be mended from its peers", "err", err)
-		token := rand.Text()
-		r.givenUp.tokens[everyGroup], r.unheard[everyGroup] = token, token
-		r.givenUp.changes++
-		return nil
-	} else if err != nil {
-		return RecoveriesUnreadable(err)
-	}
-	if err := json.Unmarshal(text, &r.givenUp.tokens); err != nil {
+	r.givenUp.tokens, r.unheard = map[cluster.GroupID]string{}, map[cluster.GroupID][]string{}
+	if err := r.loadOlderTokens(); err != nil {
 		return err
 	}
-	names, err := r.opts.FS.List(r.logDir())
-	for g, token := range r.givenUp.tokens {
-		if !slices.Contains(names, tokenPrefix+token) {
-			r.unheard[g] = token
+	known, err := r.opts.FS.List(r.logDir())
+	if err != nil {
+		return err
+	}
+	check := func(g cluster.GroupID, token string) {
+		if !slices.Contains(known, tokenPrefix+token) {
+			r.unheard[g] = append(r.unheard[g], token)
+		}
+	}
+	for g, token := range r.olderTokens {
+		check(g, token)
+	}
+	names, err := r.opts.FS.List(r.dir)
+	for _, name := range names {
+		var g cluster.GroupID
+		var token string
+		if _, bad := fmt.Sscanf(name, currentName, &g, &token); bad == nil && filepath.Base(r.currentPath(g, token)) == name {
+			r.givenUp.tokens[g] = token
+			check(g, token)
 		}
 	}
 	return err
+}
+
+// loadOlderTokens reads givenUpFile, if there is one.
+// If it is damaged, it may have named any group in any log, so the whole disk counts as lost.
+func (r *recovery) loadOlderTokens() error {
+	text, err := r.ReadFile(givenUpFile)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, ErrDamaged):
+		r.olderTokens = map[cluster.GroupID]string{everyGroup: rand.Text()}
+		return nil
+	case err != nil:
+		return RecoveriesUnreadable(err)
+	}
+	return json.Unmarshal(text, &r.olderTokens)
 }
 
 // RecoveriesUnreadable explains why a node does not start without a file that records its part in recoveries.
@@ -144,12 +212,18 @@ func RecoveriesUnreadable(err error) error {
 
 // applyGivenUp makes replica and f blank, if their group was given up while another log was in use.
 func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
-	if r.unheard[replica.Group] == "" && r.unheard[everyGroup] == "" || f.Head.State.Removed {
+	if r.unheard[replica.Group] == nil && r.unheard[everyGroup] == nil || f.Head.State.Removed {
 		return
 	}
-	if !f.Head.State.Blank {
-		r.opts.Logger.Warn("the node has used another log since this one, so this replica counts as empty. If its group does not mend it, "+
-			"stop the node and give it that log, which may be beneath this volume, or on one that is not mounted", "group", replica.Group, "log", r.logDir())
+	log := r.opts.Logger.With("group", replica.Group, "log", r.logDir())
+	switch {
+	case f.Head.State.Blank:
+	case r.unheard[replica.Group] == nil:
+		log.Error("a record of recoveries was damaged, so this replica counts as empty. It keeps its data. " +
+			"If its group does not mend it, see 'verdict status'")
+	default:
+		log.Warn("the node has used another log since this one, so this replica counts as empty. If its group does not mend it, " +
+			"stop the node and give it that log, which may be beneath this volume, or on one that is not mounted")
 	}
 	f.Head.State.Blank = true
 	if f.Head.Aside != 0 {
@@ -161,34 +235,52 @@ func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
 // addUnheardTokens must wait until the log durably holds what applyGivenUp has done.
 func (r *recovery) addUnheardTokens() error {
 	added := map[string]bool{}
-	for _, token := range r.unheard {
-		if !added[token] {
-			if err := r.addToken(token); err != nil {
-				return err
+	for _, tokens := range r.unheard {
+		for _, token := range tokens {
+			if !added[token] {
+				if err := r.addToken(token); err != nil {
+					return err
+				}
 			}
+			added[token] = true
 		}
-		added[token] = true
 	}
-	return r.saveGivenUp() // if it was damaged
+	return nil
 }
 
-// addOwnToken gives this run a token, and removes the files of those that no group has.
-func (r *recovery) addOwnToken() error {
-	if err := r.opts.FS.SyncDir(r.dir); err != nil { // or a power cut could bring back a givenUpFile that has them
+// replaceGivenUpFile names the tokens of that file as all others are named, and then removes it.
+func (r *recovery) replaceGivenUpFile() error {
+	if r.olderTokens == nil {
+		return nil
+	}
+	for g, token := range r.olderTokens {
+		if err := r.createEmpty(r.currentPath(g, token)); err != nil {
+			return err
+		}
+		r.givenUp.tokens[g] = token
+	}
+	if err := r.opts.FS.SyncDir(r.dir); err != nil {
 		return err
 	}
+	if err := r.opts.FS.Remove(filepath.Join(r.dir, givenUpFile)); err != nil {
+		return err
+	}
+	return r.opts.FS.SyncDir(r.dir)
+}
+
+// markRun gives this run a token, and marks the log's folder with it in place of the last run's.
+func (r *recovery) markRun() error {
 	names, err := r.opts.FS.List(r.logDir())
 	if err != nil {
 		return err
 	}
-	used := slices.Collect(maps.Values(r.givenUp.tokens))
 	for _, name := range names {
-		if token, ok := strings.CutPrefix(name, tokenPrefix); ok && !slices.Contains(used, token) {
+		if strings.HasPrefix(name, runPrefix) {
 			if err := r.opts.FS.Remove(filepath.Join(r.logDir(), name)); err != nil {
 				return err
 			}
 		}
 	}
 	r.givenUp.token = rand.Text()
-	return r.addToken(r.givenUp.token)
+	return r.createEmpty(filepath.Join(r.logDir(), runPrefix+r.givenUp.token))
 }

@@ -96,7 +96,7 @@ func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {
 	must(t, s.Close())
 	mem := mountLog(t, volume, crashfs.New())
 	s, _ = open(t, mem)
-	must(t, s.GiveUpOtherLogs(7))
+	must(t, s.WriteFile(givenUpFile, []byte(`{"7":"TOKEN"}`))) // as an older release did
 	must(t, s.Close())
 	mem.Edit(testDir+"/"+givenUpFile, func([]byte) []byte { return nil })
 
@@ -117,5 +117,27 @@ func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {
 		if reopen(t, mem)[0].State.Blank {
 			t.Errorf("%s: it is blank again after it has rejoined", name)
 		}
+	}
+}
+
+// An older release has given up the log on the volume. The first start of this one may crash at any point.
+func TestWhatAnOlderReleaseGaveUpStaysGivenUp(t *testing.T) {
+	mem, s, state := planted(t)
+	volume := mem.Kill()
+	must(t, s.addToken("TOKEN"))
+	must(t, s.WriteFile(givenUpFile, []byte(`{"7":"TOKEN"}`)))
+	must(t, s.Close())
+
+	c := crashEverywhere(mem, 1, func() promise { return promise{} })
+	s, _ = open(t, mem)
+	must(t, s.Close())
+	for _, crash := range append(c.cut(c.promised), crash{image: mem}) {
+		expect(t, reopen(t, crash.image), state, "1/9 1 1 1")
+		if r := reopen(t, mountLog(t, crash.image, volume))[0]; !r.State.Blank {
+			t.Fatalf("crash before %s: the volume gives %s", crash.at, summary(r))
+		}
+	}
+	if left := files(mem, "", givenUpFile); len(left) > 0 {
+		t.Errorf("%v is left", left)
 	}
 }

@@ -15,35 +15,44 @@ import (
 
 const labelPrefix = "folder-"
 
-// checkLabels fails if the log or the snapshots are another folder's. Otherwise it labels what has no label.
-func (s *Store) checkLabels() error {
+// checkLabels fails if the log or the snapshots are another folder's.
+// Otherwise it returns the labels of the three folders, or nil if they must stay as they are.
+func (s *Store) checkLabels() (map[string]string, error) {
 	own, _, err := s.labelOf(s.dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	found := map[string]string{}
-	inner := []string{s.logDir(), s.snapshotDir()}
-	for _, dir := range inner {
+	found := map[string]string{s.dir: own}
+	for _, dir := range []string{s.logDir(), s.snapshotDir()} {
 		label, used, err := s.labelOf(dir)
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case label == "" || label == own || !used:
 			found[dir] = label
 		case own == "":
-			return nil // the folder has been emptied around it, or has lost its label; its identity tells which
+			return nil, nil // the folder has been emptied around it, or has lost its label; its identity tells which
 		default:
-			return fmt.Errorf("%s belongs to another data folder, since it has the file %s and not %s. "+
+			return nil, fmt.Errorf("%s belongs to another data folder, since it has the file %s and not %s. "+
 				"Mount this node's own volume there, or else an empty one", dir, label, own)
 		}
 	}
+	return found, nil
+}
+
+// addLabels gives one label to the folders that checkLabels has found.
+func (s *Store) addLabels(found map[string]string) error {
+	if found == nil {
+		return nil
+	}
+	own := found[s.dir]
 	if own == "" {
 		own = labelPrefix + rand.Text()
 		if err := s.addEmptyFile(s.dir, own); err != nil {
 			return err
 		}
 	}
-	for _, dir := range inner {
+	for _, dir := range []string{s.logDir(), s.snapshotDir()} {
 		if found[dir] != own {
 			if err := s.relabel(dir, found[dir], own); err != nil {
 				return err
@@ -77,12 +86,17 @@ func (s *Store) relabel(dir, old, own string) error {
 }
 
 func (s *Store) addEmptyFile(dir, name string) error {
-	file, err := s.opts.FS.Create(filepath.Join(dir, name))
-	if err != nil {
-		return err
-	}
-	if err := file.Close(); err != nil {
+	if err := s.createEmpty(filepath.Join(dir, name)); err != nil {
 		return err
 	}
 	return s.opts.FS.SyncDir(dir)
+}
+
+// createEmpty makes a file that is durable once its folder is synced.
+func (s *Store) createEmpty(path string) error {
+	file, err := s.opts.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }

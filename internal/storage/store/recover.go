@@ -23,8 +23,11 @@ type recovery struct {
 	owners    []owner                     // of all snapshot files
 	snapshots map[cluster.GroupID]*loaded // of each group's newest replica
 	found     *wal.Recovery
-	aside     map[uint64]*asideLog       // by their last segments
-	unheard   map[cluster.GroupID]string // the part of givenUpFile that this log does not know of
+	labels    map[string]string    // from checkLabels
+	aside     map[uint64]*asideLog // by their last segments
+
+	unheard     map[cluster.GroupID][]string // the data folder's tokens that this log does not have
+	olderTokens map[cluster.GroupID]string   // from givenUpFile
 }
 
 func (s *Store) recover() ([]Replica, error) {
@@ -42,20 +45,33 @@ func (s *Store) recover() ([]Replica, error) {
 	return replicas, nil
 }
 
-func (r *recovery) run() (replicas []Replica, err error) {
-	if err := r.checkLabels(); err != nil {
-		return nil, err
+// inspect reads the folder, and fails if it must not be used. It changes nothing, but for removing unfinished snapshots.
+func (r *recovery) inspect() (err error) {
+	if r.labels, err = r.checkLabels(); err != nil {
+		return err
 	}
 	if err := r.readAll(); err != nil {
-		return nil, err
-	}
-	if err := r.checkNeeds(); err != nil {
-		return nil, err
-	}
-	if err := r.loadGivenUp(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.findSpares(); err != nil {
+		return err
+	}
+	if r.opts.Accept != nil {
+		if err := r.opts.Accept(r.ReadFile, len(r.found.Groups())+len(r.snapshots)+len(r.Spares()) > 0); err != nil {
+			return err
+		}
+	}
+	if err := r.checkNeeds(); err != nil {
+		return err
+	}
+	return r.loadGivenUp()
+}
+
+func (r *recovery) run() (replicas []Replica, err error) {
+	if err := r.inspect(); err != nil {
+		return nil, err
+	}
+	if err := r.addLabels(r.labels); err != nil {
 		return nil, err
 	}
 	damage := r.found.Damage
@@ -93,10 +109,10 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	}
 	err = r.addUnheardTokens()
 	if err == nil {
-		err = r.addOwnToken()
+		err = r.replaceGivenUpFile()
 	}
 	if err == nil {
-		err = r.makeOwn(counting(replicas))
+		err = r.markRun()
 	}
 	if err == nil {
 		err = r.removeUnused()
@@ -107,6 +123,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())
 	}
+	r.givenUp.whole = counting(replicas)
 	return replicas, nil
 }
 

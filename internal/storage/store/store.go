@@ -4,11 +4,12 @@
 //	log/<number>.wal                 the log of all groups (package wal)
 //	log/<number>.aside               says that a newer log follows one that was set aside
 //	log/end                          says how far the log has been durable, and has a copy of its last batch
-//	log/knows-<token>                says that this log knows of those lines of given-up
+//	log/knows-<token>                says that this log has been the current one under that token, or is blank for it
+//	log/run-<token>                  says that the running process uses this log
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
 //	snapshots/<group>.spare          a copy of a group that is kept through a recovery that accepts loss
-//	given-up                         says which log is each group's current one; its replica is blank in any other
+//	current-<group>-<token>          says which log is the group's current one; its replica is blank in any other
 //	folder-<label>                   also in log and snapshots; says that the three belong together
 //	<name>                           small files, such as the node's identity
 //
@@ -50,6 +51,10 @@ type Options struct {
 
 	// ObserveSync is told how long each batch took to write and sync. It must not block.
 	ObserveSync func(time.Duration)
+
+	// Accept, if set, may refuse the directory before Open changes it. It can read the
+	// small files, and is told whether there is any replica, tombstone or spare.
+	Accept func(readFile func(name string) ([]byte, error), used bool) error
 }
 
 // A Replica is what a Store holds of one group at a start.
