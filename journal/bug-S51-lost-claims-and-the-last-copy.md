@@ -23,4 +23,4 @@ TestAClaimThatWasLostCoversEveryTermThatTheNodeKnows holds the claim's term. S43
 
 **Not checked.** The limits of S43 stay: a spare that is damaged too, and a claim without a spare.
 
-**Tested** by someone who did not write the fix: on real nodes, `claims` was emptied or removed at the survivor with the spares, and both survivors were restarted. It started, and no recovery went ahead until `--abandon` named the silent nodes. That then lost nothing, and the spares went. Meanwhile `recover --yes` wrongly says that `--accept-data-loss` is needed. The replacing test was read, and is as strict about a second history. A real node that is the source for one group and keeps a spare of another was not tried.
+**Tested** by someone who did not write the fix: on real nodes, `claims` was emptied or removed at the survivor with the spares, and both survivors were restarted. It started, and no recovery went ahead until `--abandon` named the silent nodes. That then lost nothing, and the spares went. Meanwhile `recover --yes` wrongly said that `--accept-data-loss` is needed, which is now mended ([M86](bug-M86-recover-advised-a-flag-that-did-not-help.md)). The replacing test was read, and is as strict about a second history. A real node that is the source for one group and keeps a spare of another was not tried.

@@ -170,8 +170,12 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 }
 
 func recoveryError(req server.RecoverRequest, recoveries []server.Recovery) error {
-	lossy := slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return !r.Lossless })
+	blocked := func(r server.Recovery) bool { return r.Reason != "" && r.Reason != server.ErrLossNotAccepted.Error() }
+	open := slices.DeleteFunc(slices.Clone(recoveries), blocked)
+	lossy := slices.ContainsFunc(open, func(r server.Recovery) bool { return !r.Lossless })
 	switch {
+	case !req.Yes && len(open) == 0 && len(recoveries) > 0:
+		return errors.New("nothing was changed; each group's line says what it needs")
 	case !req.Yes && lossy && !req.AcceptDataLoss:
 		return errors.New("nothing was changed; to go ahead, add --yes, and for the groups that can lose writes --accept-data-loss")
 	case !req.Yes:
@@ -179,7 +183,7 @@ func recoveryError(req server.RecoverRequest, recoveries []server.Recovery) erro
 	case lossy && !req.AcceptDataLoss:
 		return errors.New("the groups that can lose writes were left alone; they need --accept-data-loss")
 	case slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Reason != "" }):
-		return errors.New("some groups were not recovered")
+		return errors.New("some groups were not recovered; their lines say why")
 	}
 	return nil
 }

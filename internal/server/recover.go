@@ -47,7 +47,8 @@ type Recovery struct {
 	Reason  string `json:"reason,omitempty"` // if failed
 }
 
-var errLossNotAccepted = errors.New("too few voters have their logs, so this can lose acknowledged writes; it needs --accept-data-loss")
+// ErrLossNotAccepted is the Reason of a [Recovery] that lacks only the operator's consent to loss.
+var ErrLossNotAccepted = errors.New("too few voters have their logs, so this can lose acknowledged writes; it needs --accept-data-loss")
 
 // recoverGroups ends the outage of each group, without loss wherever it can.
 func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
@@ -191,7 +192,7 @@ func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRe
 	case o.Lossless():
 		return s.recoverWithoutLoss(ctx, o)
 	case !req.AcceptDataLoss:
-		return errLossNotAccepted
+		return ErrLossNotAccepted
 	}
 	planner := cluster.Node{ID: s.self, Peer: s.listing().Peer}
 	claim := placement.Claim{Group: o.Group, Source: o.Source, Nonce: rand.Uint64(), Term: o.Term, LatestTime: o.LatestTime}
