@@ -17,3 +17,6 @@ The paused machine sees exactly what a node sees that has just been cut off, and
 A follower's echo would do for most of those, but a follower's time can be old too.
 
 **Tests.** TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock and TestAMachineWhoseClocksBothStoodStillSaysNoNotAppliedOfAnExpiredID are expected to fail.
+
+**Tested** by someone who did not write the fix: the argument was only read. It holds for a node that is cut off, but the brief lets that node say `unknown`: only our own documents ask it to refuse.
+Nor need a mend give up every refusal without a leader. The floor cannot move without a majority, so a node might refuse once a majority has answered a probe sent after the write came. That would cost a round trip, and was not built or tried.
