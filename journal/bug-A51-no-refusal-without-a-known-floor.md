@@ -21,7 +21,12 @@ In both cases the node's clock, disk and messages are those of a node whose whol
 To rest on the caller's word alone would widen [E3](bug-E3-a-caller-that-vouches-wrongly.md) to expired IDs, and give up a guarantee for a quicker refusal.
 
 **Not tried.** Nodes that reach each other might prove that the floor has not moved. But a group that waits after a power cut does so because its members cannot rule out a history that they have not seen.
-The Go client might keep a write with `Once` from any node that names no leader, and refuse it itself. That would be true, but would not help other clients, and it changes the rules of G25, G27, G33 and G40, which rest on a node's refusal.
+
+**Tried in the Go client, and left out.** It refused a first attempt with `Once` itself, if the chosen node's latest word was that it has no leader. That is true, since the write is never sent.
+In the first case, on real processes, 198 of 200 writes then ended as `NotApplied`, where all had been `Unknown`. The rest went out before the client had that word. If the node also had to hold a request, it was 197.
+All 200 committed once the cluster was whole (two runs each). But both forms fail TestWritesWithOnceGoToTheFollowerThatKnowsOfNoLeader and TestWritesWithOnceDoNotTrustAFollowerForWhatItServedBeforeTheOutage.
+The client cannot tell a node that cannot refuse from one that can, and the rules of G25, G27, G33 and G40 rest on a node's refusal: it is what turns the client from a node that is cut off.
+By reading, that word can also be old, so writes could be refused that a healthy group would take. To refuse only once such a node has answered nothing for a while might avoid both. That was not built, and would not help other clients.
 
 **Tests.** TestAFailFastWriteIsRefusedAtANodeThatHasHadNoLeaderSinceItStarted and TestAFailFastWriteWithAnOlderIDIsRefusedInALongOutage are expected to fail.
 
