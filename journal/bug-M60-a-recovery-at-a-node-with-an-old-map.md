@@ -20,3 +20,4 @@ The tester's case kept all 151 seats twice, once with `recover` begun just after
 
 **Tested** by someone who did not write the fix: on real processes, the first case kept all 151 seats, also with TLS and `recover` begun at the node's start; with 23 nodes and TLS it kept all 200. A node with a map from before a recovery stopped as removed, and one from before a restore changed nothing.
 **The loss remained**, 3 times of 3, if the new nodes could call the returning node but a firewall kept it from calling them: it hears of the newer map, cannot fetch it, and recovers all the same.
+That is mended in [M76](bug-M76-signs-that-a-missing-node-runs.md). The loss at a node that hears nothing is open, as [M80](bug-M80-a-recovery-at-a-node-that-is-cut-off.md).

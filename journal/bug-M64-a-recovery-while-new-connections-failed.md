@@ -16,3 +16,4 @@ While there is such a node, a recovery that accepts loss is refused, and the adv
 
 **Tested** by someone who did not write the fix: on real processes behind a firewall that dropped or refused new connections, with three nodes and TLS and with five nodes, `recover` was refused and every seat kept. It still worked at once after three of five nodes were killed, frozen or cut off.
 **The loss remained**, 2 times of 2, if the only node that answers had restarted behind that firewall: it receives the others' pings, but only answers to its own count. All 200 sold seats were free again.
+That is mended in [M76](bug-M76-signs-that-a-missing-node-runs.md). The loss at a node that hears nothing is open, as [M80](bug-M80-a-recovery-at-a-node-that-is-cut-off.md).

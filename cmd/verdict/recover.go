@@ -148,7 +148,9 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 	for _, why := range reasons {
 		fmt.Fprintf(w, "\nToo few logs are left of %s: %s.", placement.GroupNames(lossy[why]), why)
 	}
-	if len(reasons) > 0 {
+	// Without a replica to start from, the recovery is refused, and its reason says what to do.
+	possible := slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return !r.Lossless && r.Node != "" })
+	if possible {
 		fmt.Fprintf(w, "\n%s\n", lossRisks)
 	}
 	if len(missing) > 0 {
@@ -160,7 +162,7 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 		slices.Sort(silent)
 		fmt.Fprintf(w, "\nThese nodes did not answer, and are not known as voters: %s.", strings.Join(slices.Compact(silent), ", "))
 	}
-	if len(reasons) > 0 {
+	if possible {
 		fmt.Fprintf(w, "\n%s\n", unseenMoves)
 	}
 	if slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Paused }) {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/server"
 )
 
 // slowRecoverer serves a cluster whose election timeout is long, and which takes its time to recover nothing.
@@ -56,5 +59,15 @@ func TestRecoverWaitsLongerIfTheElectionTimeoutIsLong(t *testing.T) {
 	cmd.SetContext(t.Context())
 	if err := cmd.RunE(cmd, nil); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestARefusedRecoveryDoesNotSayToEmptyFolders(t *testing.T) {
+	for _, source := range []string{"", "n0"} {
+		var out strings.Builder
+		printRisks(&out, []server.Recovery{{Node: source}})
+		if strings.Contains(strings.ToLower(out.String()), "empty") != (source != "") {
+			t.Errorf("with the source %q, it says %s", source, &out)
+		}
 	}
 }

@@ -110,6 +110,9 @@ func (s *server) notMember() error {
 // join answers an application. A node that is listed already gets its place
 // back from the cached map alone, since the placement group may be waiting for it.
 func (s *server) join(ctx context.Context, app application) (a admission, err error) {
+	if app.Node.ID != 0 && validName.MatchString(app.Node.Name) {
+		s.callers.note(placement.Caller{Node: app.Node.ID, Name: app.Node.Name, Version: app.Version})
+	}
 	if app.Node.ID != 0 && app.Version > s.published().Version {
 		s.fetchMap(ctx, app.Node) // this node may know no other that runs
 	}

@@ -112,12 +112,13 @@ func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]plac
 	if slices.ContainsFunc(first, placement.Outage.Electing) {
 		wait = min(s.settings().Grace, longestGrace) + 10*s.electionTimeout()
 	}
-	if req.Yes && req.AcceptDataLoss && slices.ContainsFunc(first, losesWrites) {
-		// The groups may serve on nodes that this one has never heard of. Those need so long to call it.
-		wait = max(wait, 2*newsInterval(s.cached())-time.Since(began))
+	unseen := placement.Outage.MayServeUnseen
+	if req.Yes && req.AcceptDataLoss && slices.ContainsFunc(first, losesWrites) || slices.ContainsFunc(first, unseen) {
+		// The groups may serve on nodes that this one has never heard of. Those need so long to call it,
+		// and the calls of nodes that had stopped before this began are then forgotten.
+		wait = max(wait, callerMemory(s.cached())-time.Since(began))
 	}
 	second, err := s.outagesAfter(ctx, wait, req)
-	unseen := placement.Outage.MayServeUnseen
 	if err == nil && slices.ContainsFunc(first, unseen) && !slices.ContainsFunc(second, unseen) { // a busy node can miss a ping
 		second, err = s.outagesAfter(ctx, s.electionTimeout(), req)
 	}

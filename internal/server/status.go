@@ -35,7 +35,7 @@ type NodeStatus struct {
 	Suspected bool `json:"suspected,omitempty"` // most of its neighbours find it silent or slow
 	Avoided   bool `json:"avoided,omitempty"`   // it is suspected, or was lately, and gets no leaderships
 
-	Unreachable bool `json:"unreachable,omitempty"` // it is not up, but answers on connections that were open already
+	Unreachable bool `json:"unreachable,omitempty"` // it is not up, but is heard from
 }
 
 // A GroupStatus describes a group, naming nodes by name.

@@ -1,14 +1,18 @@
 package server
 
 import (
+	"context"
 	"io"
 	"net"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // behindDoor starts node i again, behind a proxy. Once that is closed, only the connections that are open go on.
@@ -78,5 +82,98 @@ func TestNoLossIsAcceptedWhileNodesThatTakeNoCallsStillRun(t *testing.T) {
 			}
 		}
 		return err == nil && s.Nodes[1].Unreachable && s.Nodes[2].Unreachable
+	})
+}
+
+// A node that starts after the doors have closed gets no answer to its pings, but it hears theirs.
+func TestNoLossIsAcceptedAtANodeThatOnlyHearsTheOthers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	doors := []net.Listener{r.behindDoor(1), r.behindDoor(2)}
+	r.must(r.admin(0, "init", r.initRequest()))
+	r.awaitReady(0, 1, 2)
+	r.awaitVoters("n0 n1 n2", "n0 n1 n2")
+	for _, door := range doors {
+		door.Close()
+	}
+	r.stops[0]()
+	r.start(0)
+	r.awaitMember(0)
+	r.mustAcceptNoLoss(0)
+}
+
+// leftBehind stops n2, moves the data groups to three new nodes behind doors, and stops n0 and n1.
+func leftBehind(t *testing.T) (r *rig, doors []net.Listener) {
+	r = newRig(t, 3)
+	r.must(r.init(0))
+	r.awaitReady(0, 1, 2)
+	r.stops[2]()
+	for i := 3; i < 6; i++ {
+		r.add()
+		doors = append(doors, r.behindDoor(i))
+		r.awaitMember(i)
+	}
+	for _, move := range [][2]string{{"n2", "n3"}, {"n0", "n4"}, {"n1", "n5"}} {
+		r.until(func() bool {
+			return r.admin(0, "move", Order{Groups: []cluster.GroupID{0, 1}, From: move[0], To: move[1]}) == nil
+		})
+	}
+	r.awaitVoters("n3 n4 n5", "n0 n1 n2")
+	r.stops[0]()
+	r.stops[1]()
+	return r, doors
+}
+
+// The new nodes can call n2, but it cannot call them.
+func TestNoLossIsAcceptedAtANodeThatCannotFetchTheNewerMap(t *testing.T) {
+	t.Parallel()
+	r, doors := leftBehind(t)
+	for _, door := range doors {
+		door.Close()
+	}
+	r.start(2)
+	r.awaitMember(2)
+	r.mustAcceptNoLoss(2)
+}
+
+// n3 is in no group. It alone hears from n1, whose calls the test makes.
+func TestNoLossIsAcceptedWhileMissingNodesCallAThird(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	r.awaitReady(0, 1, 2)
+	r.must(r.admin(0, "pause", Order{}))
+	r.add()
+	r.until(func() bool { return len(ask[*cluster.Map](r, 0, "map", nil).Nodes) == 4 })
+	r.awaitMember(3)
+	r.stops[1]()
+	r.stops[2]()
+	m := ask[*cluster.Map](r, 0, "map", nil)
+	n1, _ := m.Named("n1")
+	ctx, cancel := context.WithCancel(r.ctx)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	app, err := Encode(application{Node: n1, Version: m.Version})
+	r.must(err)
+	calls.Go(func() {
+		for sleep.For(ctx, 50*time.Millisecond) {
+			r.peer.Call(ctx, r.cfgs[3].Peer, "join", app)
+		}
+	})
+	r.mustAcceptNoLoss(0)
+}
+
+// mustAcceptNoLoss fails if node i starts a data group again, or goes on advising that.
+func (r *rig) mustAcceptNoLoss(i int) {
+	recoveries, _ := operate[[]Recovery](r, i, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+	for _, recovery := range recoveries {
+		if recovery.Outcome != "failed" && recovery.Group != cluster.PlacementGroup {
+			r.t.Fatalf("the group may be serving, but it has done %+v", recovery)
+		}
+	}
+	r.until(func() bool {
+		s, err := operate[Status](r, i, "status", nil)
+		return err == nil && !slices.ContainsFunc(s.Outages, func(o Outage) bool { return strings.Contains(o.Advice, "accept-data-loss") })
 	})
 }
