@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -38,11 +39,47 @@ func (s *server) announceMove(ctx context.Context) {
 		for _, addr := range addrs {
 			calls.Go(func() { s.askForNews(ctx, addr) })
 		}
+		if len(s.cfg.Join) > 0 {
+			calls.Go(func() { s.findNeighbours(ctx, s.cfg.Join[rand.N(len(s.cfg.Join))]) })
+		}
 		pause = min(pause, newsInterval(m))
 		if !sleep.For(ctx, pause) {
 			return
 		}
 	}
+}
+
+// findNeighbours asks the node at addr where this node's silent neighbours have moved, and calls them there.
+// Hearsay steers no traffic: each of them learns this node's address from it, and tells its own likewise.
+func (s *server) findNeighbours(ctx context.Context, addr string) {
+	var silent []cluster.NodeID
+	for _, link := range s.node.Neighbours() {
+		if link.Silent {
+			silent = append(silent, link.Node)
+		}
+	}
+	if len(silent) == 0 || addr == s.listing().Peer {
+		return
+	}
+	rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
+	found, _ := call[[]string](ctx, s, askTimeout, addr, "whereabouts", whereaboutsCall{silent[:min(len(silent), newsPeers)]})
+	each(append(found, addr), func(addr string) (none, error) { // it too must know where this node is
+		s.askForNews(ctx, addr)
+		return none{}, nil
+	})
+}
+
+type whereaboutsCall struct{ Nodes []cluster.NodeID }
+
+// whereabouts returns the addresses to which some nodes have said that they have moved.
+func (s *server) whereabouts(_ context.Context, c whereaboutsCall) (addrs []string, err error) {
+	moves := s.record.Load().moves
+	for _, id := range c.Nodes {
+		if x, moved := moves[id]; moved {
+			addrs = append(addrs, x.to)
+		}
+	}
+	return addrs, nil
 }
 
 // reachableAsListed reports whether the map has this node's present address for peers.

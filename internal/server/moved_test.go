@@ -111,3 +111,22 @@ func TestANodeIsReachedAtANewAddressAndAtItsOldOneAgain(t *testing.T) {
 		})
 	}
 }
+
+// Every node has a new address, and --join has only that of a node which is in no group.
+func TestNodesThatHaveMovedFindEachOtherThroughAThird(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	r.awaitReady(0, 1, 2)
+	r.add()
+	r.until(func() bool { return len(ask[*cluster.Map](r, 1, "map", nil).Nodes) == 4 })
+	for i, stop := range r.stops {
+		stop()
+		r.moveNode(i)
+	}
+	for i := range r.cfgs {
+		r.cfgs[i].Join = []string{r.cfgs[3].Peer}
+		r.start(i)
+	}
+	r.awaitReady(0, 1, 2)
+}

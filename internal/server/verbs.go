@@ -58,6 +58,7 @@ func (s *server) peerVerbs() verbs {
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
 		"reserve":     memberVerb(s, s.reserveIncarnation),
+		"whereabouts": memberVerb(s, s.whereabouts),
 		"replacement": memberVerb(s, s.takeReplacement),
 	}
 }
