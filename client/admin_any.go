@@ -1,75 +1,187 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// adminStagger is how long a node has to answer its greeting before the next is greeted too.
-const adminStagger = 300 * time.Millisecond
+const (
+	// adminStagger is how long a node has to answer its greeting before the next is greeted too.
+	adminStagger = 300 * time.Millisecond
+
+	// How long a silent address is waited for, once a node has answered whose cluster does not list it. The verb
+	// status then goes to that node, since it changes nothing and names its cluster. Any other is not sent.
+	statusWait = 2 * time.Second
+	verbWait   = 10 * time.Second
+)
 
 // ErrNotSent is wrapped by the error of [AdminAny] if no node could be reached.
 var ErrNotSent = errors.New("nothing was sent")
 
-// AdminAny is [Admin] at the first of addrs that answers a greeting. It tries them in order, and does not wait
-// long for one that is silent. The verb goes to another node only after a NOTREADY, which says that it was not run.
+// An adminGreeting is the result of greeting one of the addresses of [AdminAny].
+type adminGreeting struct {
+	index  int
+	socket *socket
+	err    error
+	listed []string // those of the earlier addresses that are nodes of this one's cluster
+}
+
+// AdminAny is [Admin] at the first of addrs that can be reached. It passes over a silent address after 300 ms,
+// but only for a node whose cluster lists that address: a later one may have gone to another cluster.
+// The verb goes to another node only after a NOTREADY, which says that it was not run.
 // It calls arg just before each sending, so that the argument can say what time it is.
 func AdminAny(ctx context.Context, addrs []string, o Options, verb string, arg func() []byte) ([]byte, error) {
-	type greeted struct {
-		addr   string
-		socket *socket
-		err    error
-	}
-	greetings, waiting := make(chan greeted, len(addrs)), 0
+	greetings := make(chan adminGreeting, len(addrs))
+	var silent []int          // the addresses that have been greeted and have not answered, in order
+	var ready []adminGreeting // those that have, in order
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
-		for range waiting {
-			if g := <-greetings; g.err == nil {
+		for range silent {
+			ready = append(ready, <-greetings)
+		}
+		for _, g := range ready {
+			if g.err == nil {
 				g.socket.Close()
 			}
 		}
 	}()
-
-	var notReady error
-	unreached := ErrNotSent
-	for len(addrs) > 0 || waiting > 0 {
-		var tooLong <-chan time.Time
-		if len(addrs) > 0 {
-			go func(addr string) {
-				s, err := open(ctx, addr, &o)
-				greetings <- greeted{addr, s, err}
-			}(addrs[0])
-			addrs, waiting, tooLong = addrs[1:], waiting+1, time.After(adminStagger)
+	silentBefore := func(index int) (list []string) {
+		for _, i := range silent {
+			if i < index {
+				list = append(list, addrs[i])
+			}
 		}
-		var g greeted
-		select {
-		case g = <-greetings:
-			waiting--
-		case <-tooLong:
+		return list
+	}
+	wait, anyCluster := verbWait, false
+	if verb == "status" {
+		wait = statusWait
+	}
+	hasTurn := func(g adminGreeting) bool {
+		return anyCluster || !slices.ContainsFunc(silentBefore(g.index), func(addr string) bool { return !slices.Contains(g.listed, addr) })
+	}
+	doubt := func() error {
+		return fmt.Errorf("%w: no answer from %s, and %s does not show that it is in the same cluster; if it is, leave out the silent addresses",
+			ErrNotSent, strings.Join(silentBefore(ready[0].index), ", "), addrs[ready[0].index])
+	}
+
+	var notReady, refusedGreeting error
+	var waited <-chan time.Time
+	unreached := ErrNotSent
+	for next := 0; next < len(addrs) || len(silent)+len(ready) > 0; {
+		if i := slices.IndexFunc(ready, hasTurn); i >= 0 {
+			g := ready[i]
+			ready = slices.Delete(ready, i, i+1)
+			reply, err := g.socket.callOnce(ctx, addrs[g.index], adminWords(verb, arg())...)
+			refusal, refused := errors.AsType[ServerError](err)
+			if err != nil && !refused {
+				return nil, fmt.Errorf("no answer from %s, which may have acted all the same: %w", addrs[g.index], err)
+			} else if err == nil || refusal.Code() != "NOTREADY" {
+				return reply, err
+			}
+			notReady = fmt.Errorf("%s: %w", addrs[g.index], err)
 			continue
 		}
-		var reply []byte
-		err := g.err
-		if err == nil {
-			reply, err = g.socket.callOnce(ctx, g.addr, adminWords(verb, arg())...)
+		var tooLong <-chan time.Time
+		if next < len(addrs) {
+			go func(index int, earlier []string) {
+				g := adminGreeting{index: index}
+				if g.socket, g.err = open(ctx, addrs[index], &o); g.err == nil && len(earlier) > 0 {
+					g.listed, g.err = g.socket.listedAmong(ctx, earlier)
+				}
+				greetings <- g
+			}(next, silentBefore(next))
+			silent, next, tooLong = append(silent, next), next+1, time.After(adminStagger)
 		}
-		refusal, refused := errors.AsType[ServerError](err)
-		switch {
-		case refused && refusal.Code() == "NOTREADY":
-			notReady = fmt.Errorf("%s: %w", g.addr, err)
-		case refused || err == nil:
-			return reply, err
-		case g.err == nil:
-			return nil, fmt.Errorf("no answer from %s, which may have acted all the same: %w", g.addr, err)
-		default:
-			unreached = fmt.Errorf("%w; %w", unreached, err)
+		if waited == nil && len(ready) > 0 {
+			waited = time.After(wait)
+		}
+		select {
+		case <-tooLong:
+		case <-waited:
+			if waited, anyCluster = nil, verb == "status"; !anyCluster && len(ready) > 0 {
+				return nil, doubt()
+			}
+		case g := <-greetings:
+			var err error
+			refusal, refused := errors.AsType[ServerError](g.err)
+			switch {
+			case ended(ctx) && len(ready) > 0:
+				err = doubt()
+				ready = append(ready, g) // to be closed
+			case g.err == nil:
+				ready = append(ready, g)
+				slices.SortFunc(ready, func(a, b adminGreeting) int { return a.index - b.index })
+			case !refused:
+				unreached = fmt.Errorf("%w; %w", unreached, g.err)
+			case refusal.Code() == "NOTREADY":
+				notReady = fmt.Errorf("%s: %w", addrs[g.index], g.err)
+			case len(silentBefore(g.index)) == 0:
+				err = g.err
+			default: // it may be another cluster's refusal, and an earlier node may yet answer
+				refusedGreeting = g.err
+			}
+			silent = slices.DeleteFunc(silent, func(i int) bool { return i == g.index })
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
-	if notReady != nil {
-		return nil, notReady
+	return nil, cmp.Or(notReady, refusedGreeting, unreached)
+}
+
+// ended is true from ctx's deadline on. A dial can fail for that deadline before ctx says so.
+func ended(ctx context.Context) bool {
+	deadline, limited := ctx.Deadline()
+	return ctx.Err() != nil || limited && !time.Now().Before(deadline)
+}
+
+// listedAmong returns those of addrs at which the node's map lists a node. If it fails, it closes the socket.
+func (s *socket) listedAmong(ctx context.Context, addrs []string) (listed []string, err error) {
+	reply, err := s.converse(ctx, []string{"TOPOLOGY"})
+	if _, refused := err.(ServerError); refused { // it has no map yet
+		return nil, nil
 	}
-	return nil, unreached
+	var m struct {
+		Nodes []cluster.Node `json:"nodes"`
+	}
+	if err == nil {
+		err = json.Unmarshal(reply.Text, &m)
+	}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("asking the node at %s for its map: %w", s.RemoteAddr(), err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusWait) // for the names
+	defer cancel()
+	for _, addr := range addrs {
+		exact := func(n cluster.Node) bool { return n.Addr == addr }
+		resolved := func(n cluster.Node) bool { return sameAddress(ctx, n.Addr, addr) }
+		if slices.ContainsFunc(m.Nodes, exact) || slices.ContainsFunc(m.Nodes, resolved) {
+			listed = append(listed, addr)
+		}
+	}
+	return listed, nil
+}
+
+// sameAddress reports whether a and b have the same port, and hosts that share an IP address.
+func sameAddress(ctx context.Context, a, b string) bool {
+	hostA, portA, _ := net.SplitHostPort(a)
+	hostB, portB, _ := net.SplitHostPort(b)
+	if portA != portB {
+		return false
+	}
+	ipsA, _ := net.DefaultResolver.LookupHost(ctx, hostA)
+	ipsB, _ := net.DefaultResolver.LookupHost(ctx, hostB)
+	return slices.ContainsFunc(ipsA, func(ip string) bool { return slices.Contains(ipsB, ip) })
 }

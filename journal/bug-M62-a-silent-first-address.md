@@ -13,3 +13,4 @@ If no node answers, the error names each address. `recover` and `restore` read t
 
 **Tested** by someone who did not write the fix: in the first case every command answered within 3 s. With TLS, twelve commands met a first node that was frozen, or woke at about 300 ms; none failed, and none was run again later. A restore with such a first node worked. That `NOTREADY` is never said of a verb that has run was only read.
 **New with the fix:** if a later address of `--addr` has gone to another cluster with the same credentials, a stall of 0.6 s at the first node sends the command there, 3 times of 3. Before, the first node had to refuse the connection.
+That is mended in [M78](bug-M78-a-command-went-to-another-cluster.md). A silent address is now passed over only for a node whose cluster lists it.
