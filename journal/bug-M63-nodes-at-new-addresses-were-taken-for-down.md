@@ -15,6 +15,6 @@ It ends when the listing changes, when the member gives its listed address again
 **Tests.** TestNodesThatChangeTheirAddressesInOneOutageFindEachOther and TestANodeIsReachedAtANewAddressAndAtItsOldOneAgain fail without the fix. The end after 5 s has no test, and TLS was not run.
 
 **Tested** by someone who did not write the fix: on real processes under load, clusters of 5, 10 and 20 nodes came back at new or exchanged addresses within 5 s, some with TLS, and lost nothing. A replaced folder stopped, and so did a copy while its original ran at the listed address.
-While a move is not listed, a copy is not refused, and a copy at the listed address makes the moved node stop; the manual forbids copies.
+While a move is not listed, a copy is not refused, and a copy at the listed address makes the moved node stop; the manual forbids copies. That is mended in [M79](bug-M79-a-copy-beside-a-moved-node.md).
 **The bug remained** if all nodes moved and `--join` had only nodes outside the placement group: the others never met, and with ten nodes `recover` accepted loss, 3 times of 3.
 That is mended in [M77](bug-M77-moved-nodes-never-met.md). The loss with no present address in `--join` is open, as [M80](bug-M80-a-recovery-at-a-node-that-is-cut-off.md).

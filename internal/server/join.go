@@ -127,7 +127,7 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 		return admission{Wait: fmt.Sprintf("cluster %s does not know most of the addresses in --join, so they may belong to different clusters; "+
 			"correct --join, or give --cluster", r.current.Cluster)}, nil
 	} else if listed && !otherFolder && !otherNode && s.hasTwin(ctx, old, app.Node) {
-		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, old.Peer)}, nil
+		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, s.addrOf(old))}, nil
 	}
 	newcomer := app.Node.ID == 0 && !listed
 	// However old the applicant's map is, it knows its own addresses. If a late application lists earlier ones, it applies again.
@@ -200,10 +200,11 @@ func sameListing(a, b cluster.Node) bool {
 
 // hasTwin reports whether another process than the applicant is this cluster's node of that name.
 func (s *server) hasTwin(ctx context.Context, listed, applicant cluster.Node) bool {
-	if listed.Peer == applicant.Peer {
+	addr := s.addrOf(listed)
+	if addr == applicant.Peer {
 		return false
 	}
-	d, err := call[description](ctx, s, askTimeout, listed.Peer, "describe", nil)
+	d, err := call[description](ctx, s, askTimeout, addr, "describe", nil)
 	return err == nil && d.Cluster == s.cached().Cluster && d.Node.Name == applicant.Name && d.Node.Peer != applicant.Peer
 }
 
