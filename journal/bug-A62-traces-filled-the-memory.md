@@ -24,5 +24,5 @@ On real processes, the tester's flood took 1 KB in place of 20 MB, and 0.8 MB wi
 In 551,000 pipelined calls with IDs around the limits and 85 faults, none was out of order or got a false `IDAHEAD`.
 
 **Tested** by someone who did not write the fix: on real processes, 500,000 resends took no memory, the cases of A19, A25 and A26 held, and 353,000 pipelined calls with 62 faults kept their order and got no false `IDAHEAD`.
-**A19's wrong order came back** if the later write's ID expires before the origin asks about it, as after a pause longer than the retention period. `EXPIRED` does not count as committed, so the first write was proposed again and took effect last.
-That was so in 7 runs of 7, three with default settings, and in none of 4 before this fix. An ID over three minutes ahead had the same fault before it.
+A19's wrong order came back if the later write's ID expires before the origin asks about it, as after a pause longer than the retention period. `EXPIRED` does not count as committed, so the first write was proposed again and took effect last.
+That was so in 7 runs of 7, three with default settings, and in none of 4 before this fix. An ID over three minutes ahead had the same fault before it. Both are mended by [A80](bug-A80-a-later-write-that-expired.md).

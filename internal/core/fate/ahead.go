@@ -17,7 +17,7 @@ import (
 // An attempt that passed while it was ahead has left a trace, by which any replica can say so.
 //
 // An ID beyond [kv.MaxTracedLead] leaves no trace either. But a leader takes a stream
-// in order: such a write that is absent, though a later one has committed, was ahead.
+// in order: such a write that is absent, though a later one may have committed, counts as ahead.
 // Nor does an ID that its origin knows to be ahead, or a retry loop would fill the memory with traces.
 
 const maxLead = int64(outcome.MaxLead / time.Millisecond)
@@ -128,6 +128,14 @@ func (ws *writes) noteAttempt(serial, term uint64, o outcome.Outcome) {
 	case ws.inquiring && o.Reason == outcome.TermClosed && term == p.term:
 		ws.inFlight -= int(p.load)
 		p.absent, p.load = true, 0
+	}
+}
+
+// noteEnd must be called before the proposal with the given serial is ended with o.
+// A write that was sent, and whose fate will never be known, may have committed.
+func (ws *writes) noteEnd(serial uint64, o outcome.Outcome) {
+	if ws.at(serial).everSent && (o.Status == outcome.Expired || o.Status == outcome.Unknown) {
+		ws.lastCommitted = max(ws.lastCommitted, serial)
 	}
 }
 

@@ -276,3 +276,36 @@ func TestOldNewsOfGroupTimeMakesNoValidIDAhead(t *testing.T) {
 		}
 	}
 }
+
+// Three writes pass through the log, and only the last commits. Its client leaves, so it ends as unknown.
+// That client's first write goes on, since it stands before one that another client's resends may share.
+func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOneThatWasWithdrawn(t *testing.T) {
+	u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
+	defer state.Close()
+	u.view.time.Observe(1, u.w.Now, 0)
+	set := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k")})
+	send := func(source int64, id outcome.ID) *request.Request {
+		req := &request.Request{Kind: request.Write, ID: id, Write: set, Owner: u, Source: source}
+		u.Submit(req)
+		u.Flush()
+		return req
+	}
+	first, shared, last := send(1, outcome.NewID(180_020, 2, 3)), send(2, outcome.NewID(180_020, 4, 5)), send(1, outcome.NewID(1, 6, 7))
+	u.writes.queue[1].copies = &copies{id: shared.ID, proposed: true}
+	state.Begin(2, 8, kv.Stamp{Time: 1})
+	state.Apply(last.ID, set, 2)
+	u.writes.withdraw(1)
+	u.writes.endWithdrawn()
+
+	state.Begin(3, 9, kv.Stamp{Time: 121_020})
+	leader := &successor{Network: u.w.Network, state: state, index: 9}
+	u.w.Network = leader
+	elect(u)
+	for u.Flush(); len(leader.answers) > 0; u.Flush() {
+		u.writes.answers(leader.answers[0])
+		leader.answers = leader.answers[1:]
+	}
+	if first.Outcome.Status != outcome.Ahead || last.Outcome.Status != outcome.Unknown {
+		t.Errorf("the first got %v, and the last %v", first.Outcome.Status, last.Outcome.Status)
+	}
+}

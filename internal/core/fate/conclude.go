@@ -31,6 +31,7 @@ func (ws *writes) answers(as *message.Answers) {
 		if p := ws.at(a.Serial); p != nil {
 			ws.noteAttempt(a.Serial, as.Term, a.Outcome)
 			if o, final := ws.conclude(p, as.Term, a.Outcome); final {
+				ws.noteEnd(a.Serial, o)
 				ws.decide(p, o, a.Transcript, a.Preempted)
 			}
 		}

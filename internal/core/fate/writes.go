@@ -63,7 +63,7 @@ type writes struct {
 	heldSince uint64 // that lane's count of bytes when the wait began, or 0
 
 	inquiring     bool   // nothing is forwarded until earlier terms are accounted for; see inquire
-	lastCommitted uint64 // the last serial that has committed in a term in which it was sent
+	lastCommitted uint64 // the last serial that has committed in a term in which it was sent, or may have; see noteEnd
 
 	latest outcome.Position // that this node knows to have committed
 

@@ -47,3 +47,23 @@ func TestAWriteThatLeftNoTraceDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 		s.expect(second, outcome.Committed)
 	})
 }
+
+// As above, but the origin wakes only when the later write's ID has expired.
+func TestAWriteThatLeftNoTraceDoesNotTakeEffectAfterALaterOneThatExpired(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		j := s.aheadOfTheGroup(outcome.MaxLead + timeout)
+		intercept[*message.Answers](s, s.leader, s.outsider)
+		first := s.req(s.outsider, j)
+		s.moment()
+		second := s.req(s.outsider, s.incr(0))
+		s.moment()
+		resume := s.outsider.pause()
+		s.leader.crash(false)
+		s.successor()
+		s.pass(2 * s.settings.Retention)
+		resume()
+		s.expect(first, outcome.Ahead)
+		s.expect(second, outcome.Expired)
+	})
+}
