@@ -32,5 +32,5 @@ On real processes, the tester's scripts gave `committed` to all 8 writes that ha
 
 **Tested** by someone who did not write the fix: on real processes, both first cases now commit every write. The rest used a build whose clocks can be shifted or stopped from outside.
 In 220,000 writes while one node's clock jumped by up to 400 days, or all were 40 s ahead or behind and then set right, none waited over 0.2 s or got `UNKNOWN`, `EXPIRED` or `IDAHEAD`. Nor did a plain write after a lossy recovery or a restore.
-**`not-applied` can still be wrong with right wall clocks.** A leader that has slept for under a quarter of the retention period still echoes, in the turn before it resigns. A node that slept with it then said `not-applied` of an ID that had committed and expired, in 4 runs of 10.
+`not-applied` could still be wrong with right wall clocks. A leader that had slept for under a quarter of the retention period still echoed, in the turn before it resigned. A node that slept with it then said `not-applied` of an ID that had committed and expired, in 4 runs of 10. That is mended by [A81](bug-A81-a-leader-that-slept-briefly.md).
 The limit on `FATE` is real too: a leader that had slept said `not-applied` for a closed term, where the others said `EXPIRED`, in 3 runs of 3. With the processes only paused, both said `unknown`.

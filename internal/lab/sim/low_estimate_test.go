@@ -159,3 +159,27 @@ func TestANodeWithAFastClockDatesIDsAndRefusesPromptly(t *testing.T) {
 		}
 	})
 }
+
+// The sleep is too short to stop the dating of IDs, but this one expires during it.
+func TestALeaderWhoseMachineSleptBrieflyMakesNoNotAppliedWrong(t *testing.T) {
+	tellTimes(t, 10, 3, func(s *stage) {
+		j, sleep := s.incr(0), s.settings.Retention/5
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.pass(s.settings.Retention - 3*sleep/4)
+		s.outsider.crash(false)
+		s.outsider.start()
+		s.isolate(s.leader, s.outsider)
+		s.outsider.setMap(&cluster.Map{Groups: []cluster.Group{{Members: s.group.members, Term: s.group.term, Leader: s.leader.id}}})
+		resumeLeader, resumeOutsider := s.leader.pause(), s.outsider.pause()
+		s.pass(sleep)
+		resumeOutsider()
+		s.plain(s.outsider, s.incr(0))
+		s.moment() // its probe waits for the leader, which resigns in its first turn
+
+		s.leader.process.started += sleep // its monotonic clock stood still
+		resumeLeader()
+		s.moment()
+		s.unlink(s.outsider, s.leader)
+		s.askOfExpired(s.outsider, j)
+	})
+}
