@@ -24,7 +24,7 @@ To drop the news that follows a pause would have missed sleeps, and delays elsew
 If it jumps while there is no leader, or the node has only heard followers, it may not refuse `FAILFAST` writes until there is one, as in [A51](bug-A51-no-refusal-without-a-known-floor.md). Speed was not measured.
 
 **Limits.** A clock that is as far behind as the news can still hide it: [A61](bug-A61-a-slow-clock-hides-old-news.md).
-A replica with a low estimate may also answer `FATE` for a closed term from its own state, where the leader would say `EXPIRED`. That answer is true of those attempts, and was left. This is by reading.
+A replica with a low estimate could also answer `FATE` for a closed term from its own state, where the leader would say `EXPIRED`: see [A82](bug-A82-fate-at-a-replica-that-slept.md).
 
 **Tests.** TestOldNewsOfGroupTimeMakesNoValidIDAhead, and the six stories in `low_estimate_test.go` that have old news or a sleep and are not marked, fail without the fix.
 TestANodeWithAFastClockDatesIDsAndRefusesPromptly holds what must not be lost. The codec's test has the new fields.
@@ -33,4 +33,4 @@ On real processes, the tester's scripts gave `committed` to all 8 writes that ha
 **Tested** by someone who did not write the fix: on real processes, both first cases now commit every write. The rest used a build whose clocks can be shifted or stopped from outside.
 In 220,000 writes while one node's clock jumped by up to 400 days, or all were 40 s ahead or behind and then set right, none waited over 0.2 s or got `UNKNOWN`, `EXPIRED` or `IDAHEAD`. Nor did a plain write after a lossy recovery or a restore.
 `not-applied` could still be wrong with right wall clocks. A leader that had slept for under a quarter of the retention period still echoed, in the turn before it resigned. A node that slept with it then said `not-applied` of an ID that had committed and expired, in 4 runs of 10. That is mended by [A81](bug-A81-a-leader-that-slept-briefly.md).
-The limit on `FATE` is real too: a leader that had slept said `not-applied` for a closed term, where the others said `EXPIRED`, in 3 runs of 3. With the processes only paused, both said `unknown`.
+The limit on `FATE` was real too: a leader that had slept said `not-applied` for a closed term, where the others said `EXPIRED`, in 3 runs of 3. With the processes only paused, both said `unknown`. That is mended by A82.

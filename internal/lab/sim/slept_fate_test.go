@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// An ID commits and expires while a leader's machine sleeps. It wakes cut off, and is asked about an earlier term.
+func TestALeaderWhoseMachineSleptTellsNoFateOfAnExpiredID(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.expect(s.plain(s.leader, s.incr(0)), outcome.Committed)
+		closed := s.group.term - 1
+		s.isolate(s.leader)
+		resume := s.leader.pause()
+		began := s.now
+		j := s.incr(0)
+		s.expect(s.req(s.successor(), j), outcome.Committed)
+		s.pass(2 * s.settings.Retention)
+		s.leader.process.started += s.now - began // its monotonic clock stood still
+		c := s.send(s.leader, newCall(j, history.Fate, closed), nil)
+		s.moment()
+		resume()
+		s.pass(6 * timeout)
+		s.expect(c, outcome.Unknown)
+	})
+}
