@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,5 +88,23 @@ func TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit(t *testing.T) 
 			t.Errorf("with %d keys watched, the connection holds %d bytes", watched, held)
 		}
 		c.expect("EXEC", "["+strings.TrimSpace(strings.Repeat("OK ", sets))+"]")
+	}
+}
+
+// The client reads no replies, so its small commands fill the room that they need not ask for.
+func TestASmallWatchAndUnreadRepliesFitInAConnectionsShare(t *testing.T) {
+	r := start(t)
+	c := r.dialUnbuffered()
+	defer r.takeAllRoom()()
+	keys := make([]string, 100)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("{a}%037d", i)
+	}
+	c.expect("WATCH "+strings.Join(keys[:50], " "), "OK")
+	c.expect("WATCH "+strings.Join(keys[50:], " "), "OK")
+	c.flood(slices.Repeat([]string{"PING"}, 20000)...)
+	r.waitFull(1)
+	if held := r.budget.all.Load() - hardLimit; held > smallShare {
+		t.Errorf("the connection holds %d bytes, and its share is %d", held, smallShare)
 	}
 }

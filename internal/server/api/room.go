@@ -37,7 +37,7 @@ const (
 	// smallAnswer is the room that the answer to one command gets without asking.
 	smallAnswer = 5 << 10
 	// smallShare is the most that a connection holds if it is given no room.
-	smallShare = idleInput + upcomingCost + 2*smallRoom
+	smallShare = idleInput + upcomingCost + 2*smallRoom + smallWatchCosts
 
 	// recheckEvery is how often a connection looks for room, since what others give back raises no signal.
 	recheckEvery = 100 * time.Millisecond
