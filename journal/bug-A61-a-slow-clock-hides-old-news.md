@@ -11,12 +11,15 @@ So does a node whose machine was paused for that long with both its clocks stopp
 **Who found it.** The developer who mended [A60](bug-A60-old-news-of-group-time.md), in the simulator. Before that fix, it needed no wrong clock.
 
 **Cause.** Until the leader has echoed a node's clock, the node takes that clock to be no slower than its news shows. Here the two agree.
-The paused machine sees exactly what a node sees that has just been cut off, and that one must refuse. So no rule of one node can mend that case, short of refusing nothing without a leader.
+The paused machine sees exactly what a node sees that has just been cut off, and today that one refuses. So no rule can mend that case and keep the refusals of a node that is cut off. The brief does not ask for those: it lets that node say `unknown`.
 
-**Not built.** For the first case, a node could refuse nothing until a leader has echoed its clock. Then a node that first hears of a group during an election would refuse nothing either, which widens [A51](bug-A51-no-refusal-without-a-known-floor.md) to ordinary failovers.
+**Left to try.** A mend has not been shown to be impossible, and none has been built. The floor cannot move without a majority.
+So a node could refuse only once a majority has answered a probe that it sent after the write came, and their answers bound the floor below the ID. That would rest on no old news, and should mend both cases.
+It would cost a round trip for each refusal, and a node without a majority would say `unknown` where the documents now promise a refusal. The answers would have to cover a floor that is in a log but not yet applied, and replicas that have lost their disks.
+
+For the first case alone, a node could refuse nothing until a leader has echoed its clock. Then a node that first hears of a group during an election would refuse nothing either, which widens [A51](bug-A51-no-refusal-without-a-known-floor.md) to ordinary failovers.
 A follower's echo would do for most of those, but a follower's time can be old too.
 
 **Tests.** TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock and TestAMachineWhoseClocksBothStoodStillSaysNoNotAppliedOfAnExpiredID are expected to fail.
 
-**Tested** by someone who did not write the fix: the argument was only read. It holds for a node that is cut off, but the brief lets that node say `unknown`: only our own documents ask it to refuse.
-Nor need a mend give up every refusal without a leader. The floor cannot move without a majority, so a node might refuse once a majority has answered a probe sent after the write came. That would cost a round trip, and was not built or tried.
+**Tested** by someone who did not write the fix: the argument was only read. This entry first claimed that a mend must give up every refusal without a leader. That was too much, and the probe of a majority is that tester's idea.
