@@ -25,3 +25,8 @@ Clusters of over 16 nodes were not tried.
 Seed 1 then passed `cut-off-only` in both of two runs. Each failed `prompt` for two writes, at 421 to 493 ms, while the simulator's tests shared its four cores.
 Seeds 2, 3 and 4, chosen beforehand, passed `cut-off-only` too. Seeds 3 and 4 passed every check, and seed 2 failed `prompt` for one write, at 508 ms.
 All five late writes waited behind a read on an ordinary connection, which is [P6](bug-P6-a-verdict-waits-in-line.md). The simulator's seeds 1 to 1,500 passed.
+
+**Tested** by someone who did not write the fix: on real processes, a node whose only peer had no link with the leader said `unknown` before the fix, and was served after it, in clusters of 5, 7 and 28 nodes. One that reached only a minority, or was then cut off, said `unknown` within 0.5 s.
+With 109 such cuts among other cuts, kills, pauses and lost disks, 430,000 writes and 385,000 reads showed no loss, stale read or wrong order. Seeds 1 and 2 passed `cut-off-only`. An earlier run of seed 1 failed it, while several other clusters shared its four cores; that was not traced.
+With 48 nodes the fix fell short. If the one follower that reaches the leader answers before the rest of the majority, the route is never found, and every write was `unknown` in three runs of three. If the peer is a replica, it can be tried so late that one write is `unknown`.
+Loops, the number of probes and replaced processes were only read. The new `inMajority` holds for every node that the old one did. A node that it adds may no longer say `unknown`, but its time now counts from an election, if there is one, so it can be more than the former four timeouts.
