@@ -14,3 +14,6 @@ Only `status` goes on, after 2 s, since it changes nothing and names its cluster
 
 **Tests.** TestACommandDoesNotPassOverASilentAddressForAnotherCluster fails without the fix. The stand-in nodes of M62's tests now give a map that lists the earlier addresses; their cases and checks are the same.
 The tester's case paused the right cluster, 3 times of 3. TLS was not run, and the end after 10 s has no test.
+
+**Tested** by someone who did not write the fix: on real processes, with and without TLS, a silent first address, given by number or by host name, was passed over for its own cluster and never for another; the command then ended after 10 s. The first case paused the right cluster, 3 times of 3.
+By reading, M62's changed tests are as strict as before, and another cluster that still lists the silent address would get the command.

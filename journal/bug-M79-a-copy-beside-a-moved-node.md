@@ -9,3 +9,5 @@
 **Cost.** None measured. Of two such processes, a peer keeps the one that it knew first, which need not be the original. The manual forbids copies.
 
 **Tests.** TestACopyIsRefusedWhileItsOriginalRunsAtAnUnlistedAddress fails without the fix. In the tester's case both copies were refused, and no member stopped.
+
+**Tested** by someone who did not write the fix: on real processes with TLS and under load, a copy was refused at the listed address and at a third, while its original ran at an unlisted one. No member stopped, and nothing was lost.

@@ -12,4 +12,6 @@ In one, the groups serve on nodes that were added while this one was down, and n
 
 **What to do.** Before accepting loss, make sure by other means that the missing nodes are stopped, and that `status` lists every node that you have added.
 
-**Tests.** TestNoLossIsAcceptedAtANodeThatIsCutOffWithAnOldMap and TestNoLossIsAcceptedIfAllNodesHaveMovedAndJoinIsOld are expected to fail. The large cluster and the removed node have no test. Nobody else has checked the argument yet.
+**Tests.** TestNoLossIsAcceptedAtANodeThatIsCutOffWithAnOldMap and TestNoLossIsAcceptedIfAllNodesHaveMovedAndJoinIsOld are expected to fail. The large cluster and the removed node have no test.
+
+**Tested** by someone who did not write the fix: by reading, the argument holds where no message arrives. But real processes also lost writes in two cases that it does not cover, and that can be mended: at a node that a controller was calling ([M76](bug-M76-signs-that-a-missing-node-runs.md)), and with ten nodes that had moved and had a present address in `--join` ([M77](bug-M77-moved-nodes-never-met.md)). Its own two cases were not run.
