@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** TestRecoverAdvisesOnlyTheFlagsThatWouldHelp fails without the fix. The first case was run again once, on five real nodes.
+
+**Tested** by someone who did not write the fix: on real nodes, the first case now points to the groups' lines, which name `--abandon`. Where only consent to loss was lacking, `recover` still named the flag, with and without `--yes`, and the flag helped. A mix of both kinds of group, and clocks that disagree, were only read.

@@ -14,3 +14,5 @@ The same happened if that start itself could not read a file.
 
 **Test.** TestALogThatWasGivenUpKeepsWhatItHasSetAside fails without the fix, and crashes at every point.
 With this fix alone, without [S80](bug-S80-a-refused-start-gave-up-the-current-log.md)'s, the first case kept all 200 keys through the recovery. It ran once.
+
+**Tested** by someone who did not write the fix: three real nodes were given old logs, and started without their snapshots, at the start that found that out or at a later one, or with those logs unreadable. With the files back, reads were refused through two more starts, and `recover --accept-data-loss` kept all 200 keys. Each case ran once.
