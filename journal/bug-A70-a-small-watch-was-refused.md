@@ -8,9 +8,9 @@
 
 **Fix.** For the first 100 keys they do not. They still count as held. `EXEC` asks room for them once, where it asked twice, since they are not copied.
 
-**Cost.** A small transaction can hold 6,400 bytes more. That raises the bound for its connection from 41 to 48 KiB.
+**Cost.** A small transaction can hold 6,400 bytes more, which brought A83.
 
 **Test.** TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit fails without the fix. In the tester's case, every command now goes on at once.
 
 **Tested** by someone who did not write the fix: on real processes the first case passes, and with 772 MiB held so does a `WATCH` of nearly 4 KiB, of 4 keys or of 99.
-The 41 KiB that were then documented no longer held. A connection that watched 100 keys and left small reads unread held up to 42.6 KiB, and at most 31.4 without the watches. The sum for the node stayed within its bound. See [A83](bug-A83-a-share-without-its-watches.md).
+The documented 41 KiB no longer held. A connection that watched 100 keys and left small reads unread held up to 42.6 KiB, and at most 31.4 without the watches. The sum for the node stayed within its bound. See [A83](bug-A83-a-share-without-its-watches.md).

@@ -76,7 +76,7 @@ func TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit(t *testing.T) 
 	for _, watched := range []int{49, 60, 99} {
 		keys := make([]string, 99)
 		for i := range keys {
-			keys[i] = fmt.Sprintf("{a}%020d", i)
+			keys[i] = fmt.Sprintf("{a}%030d", i)
 		}
 		c.expect("WATCH "+strings.Join(keys[:watched], " "), "OK")
 		c.expect("MULTI", "OK")
@@ -106,5 +106,26 @@ func TestASmallWatchAndUnreadRepliesFitInAConnectionsShare(t *testing.T) {
 	r.waitFull(1)
 	if held := r.budget.all.Load() - hardLimit; held > smallShare {
 		t.Errorf("the connection holds %d bytes, and its share is %d", held, smallShare)
+	}
+}
+
+// The same, but the replies come first.
+func TestUnreadRepliesAndASmallWatchFitInAConnectionsShare(t *testing.T) {
+	keys := make([]string, 100)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("{a}%037d", i)
+	}
+	for _, size := range []int{1000, 2000, 3000, 3500} {
+		r := start(t)
+		c := r.dialUnbuffered()
+		giveBack := r.takeAllRoom()
+		commands := slices.Repeat([]string{"ECHO " + strings.Repeat("x", size)}, 14000/size)
+		commands = append(commands, "WATCH "+strings.Join(keys[:50], " "), "WATCH "+strings.Join(keys[50:], " "))
+		c.flood(append(commands, slices.Repeat([]string{"PING"}, 20000)...)...)
+		r.waitFull(1)
+		if held := r.budget.all.Load() - hardLimit; held > smallShare {
+			t.Errorf("after replies of %d bytes, the connection holds %d, and its share is %d", size, held, smallShare)
+		}
+		giveBack()
 	}
 }

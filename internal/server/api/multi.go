@@ -57,8 +57,11 @@ func (c *conn) endTransaction() {
 // smallTransaction is what a transaction may take without asking for room, besides smallWatchCosts.
 const smallTransaction = smallRoom / 4
 
-// smallWatchCosts is the watchCost of a small transaction's keys. The protocol's 4 KiB count only what was sent.
-const smallWatchCosts = 100 * watchCost
+// smallWatchCosts returns the watchCost of as many keys as a small transaction may have. The protocol's
+// 4 KiB count only what was sent, so these bytes come out of the connection's smallRoom.
+func (tx *transaction) smallWatchCosts() int { return watchCost * min(len(tx.watches), smallWatches) }
+
+const smallWatches = 100
 
 // growTransaction charges n more bytes, if they are within the limit and have room. They count against the
 // server's budget but not the connection's account, which only replies may be needed to empty.
@@ -66,7 +69,7 @@ func (c *conn) growTransaction(n int) error {
 	if c.tx.bytes+n > command.MaxBytes {
 		return errMultiTooLong
 	}
-	if c.tx.bytes+n-min(watchCost*len(c.tx.watches), smallWatchCosts) > smallTransaction {
+	if c.tx.bytes+n-c.tx.smallWatchCosts() > smallTransaction {
 		if err := c.awaitRoom(n, forInput); err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ const (
 	// smallAnswer is the room that the answer to one command gets without asking.
 	smallAnswer = 5 << 10
 	// smallShare is the most that a connection holds if it is given no room.
-	smallShare = idleInput + upcomingCost + 2*smallRoom + smallWatchCosts
+	smallShare = idleInput + upcomingCost + 2*smallRoom
 
 	// recheckEvery is how often a connection looks for room, since what others give back raises no signal.
 	recheckEvery = 100 * time.Millisecond
@@ -92,7 +92,11 @@ func (c *conn) recheckSoon() {
 
 // isSmall reports whether the command that is being executed may take n more bytes without asking.
 func (c *conn) isSmall(n int) bool {
-	return c.account.held-c.exemption.bytes+c.account.claimed+int64(n) <= smallRoom
+	held := c.account.held - c.exemption.bytes
+	if held > 0 && c.tx != nil { // a command that is alone has all the room, so it is never refused
+		held += int64(c.tx.smallWatchCosts())
+	}
+	return held+c.account.claimed+int64(n) <= smallRoom
 }
 
 // tryClaim sets n bytes aside for the command that is being executed, if it need

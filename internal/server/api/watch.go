@@ -42,6 +42,9 @@ func watchKeys(c *conn, args [][]byte) error {
 	if tx.slot != noSlot && slot != tx.slot {
 		return errCrossSlot
 	}
+	if err := c.claim(watchCost*min(len(keys), smallWatches), forCommands); err != nil {
+		return err
+	}
 	w := new(watch)
 	for _, key := range keys {
 		if tx.watches[string(key)] != nil {
