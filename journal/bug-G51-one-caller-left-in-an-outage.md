@@ -27,3 +27,6 @@ In a surge of 60,000 writes a second whose callers left after 300 ms, the median
 TestACallerWhoLeavesGetsNoOtherWriteRefusedWhileAnOutageIsNotYetKnown is expected to fail.
 The case of the leader without followers was run again: 374 and 366 of 500 writes were refused without this fix, and none in two runs with it.
 In the surge, with the leader frozen after 2 s of 5, 103,000 to 162,000 writes committed with it and 98,000 to 125,000 without (three runs each).
+
+**Tested** by someone who did not write the fix: the first case passed with the second fix too. In five kinds of outage a caller then left at 13 different moments, and all 35,000 writes committed, once each. Without the second fix, 369 and 363 of 500 were refused where the leader had lost its followers.
+The test that lost its mark is as strict as before. Its old form also passes now, and both forms fail without the fix. The new expected failure goes away if the caller stays. The surge was not run again.

@@ -25,3 +25,8 @@ In a case like G50's, 96 clients with TLS failed over by the new settings, withi
 
 **What remains.** The last row is as it was before G50: cores that cannot do the handshakes in time get more of them. By reading, a connection that fails to open in 2 s starts a fetch on new connections, since the node may have moved.
 A client that has just had a map rests for five election timeouts, which may be why the second row is better. Gateways avoid all this by calling `Connect` before a sale.
+
+**Tested** by someone who did not write the fix: ten clients ran under the race detector, through a proxy that split replies, and cut, trickled or held back the map in the middle, 359 times. Meanwhile replicas moved, settings changed, and nodes were killed, frozen and cut off.
+Of 123,000 writes, each read back, none had a wrong answer. No client's map was behind for more than 3.4 s. Once, on overloaded cores, four calls at one moment passed their `Timeout` by up to 0.2 s; the cause was not traced.
+The first case was run on three cores. With 600 clients none timed out, against 35 and 201 without the fix. 1,000 overloaded them either way: 3 to 571 timed out with the fix, 597 to 745 without it, and 562 to 768 with no change of the map. G50's first case passed, within 221 ms.
+How long replies wait behind a large cluster's map was not measured.
