@@ -7,7 +7,7 @@ A cluster of one node then stopped, and was told to look for another log that di
 
 **Cause.** That fix made every start read and rewrite `given-up`, which has one copy.
 
-**Fix.** The record is in the names of empty files, `current-<group>-<token>`, and changes by a rename. Those need no block, and have no contents to be read or damaged. Lossy recoveries use them too.
+**Fix.** The record is in the names of empty files, `current-<group>-<token>`, and changes by a rename. Those seldom need a block, and have no contents to be read or damaged. Lossy recoveries use them too.
 A `given-up` from an older release is turned into such names at the first start, and removed. [If it is damaged then](bug-S52-a-damaged-given-up-was-forgotten.md), the log now says so.
 
 **Cost.** One empty file in the data folder for each group, and a rename of each at a start. Speed was not measured.
@@ -21,4 +21,4 @@ On real nodes, a start on a full tmpfs served. The other two cases served too, h
 
 **Tested** by someone who did not write the fix: five real nodes were upgraded from 9c0f860 in the middle of a lossy recovery, while four logs were away. Those stayed given up when they came back, also after 15 kills during the first starts, and with `given-up` damaged. With that file removed, the old group served. In one of 19 such runs the recovery that followed lost 40 keys, written just before every node was killed. It may do so, but the cause was not established.
 `failReads` is as it was at 9c0f860, and the changed test still fails if the damage is ignored.
-A node on a full tmpfs served, and so did one whose data folder was on a full ext4, with up to 100 groups. With 256 a rename did need a block, so the disk failed until it had room and a restart, where 9c0f860 served. Nothing was given up.
+A node on a full tmpfs served, and so did one whose data folder was on a full ext4, with up to 100 groups. With 256 a rename did need a block, so the disk failed until it had room and a restart, where 9c0f860 served. Nothing was given up. That is open as [S91](bug-S91-no-room-to-name-the-log.md).

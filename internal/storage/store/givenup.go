@@ -21,8 +21,9 @@ import (
 //
 // The data folder names a random token for each group. The current log has a file named for that
 // token. A start on a log without it makes the group's replica blank, and only then adds the file.
-// So each log is affected once, and the current one never. All these files are empty: they need
-// no room, and have nothing that could be damaged or fail to be read.
+// So each log is affected once. The current one is not, unless the data folder is an old copy from before
+// that log was begun (bug S90). All these files are empty: they need room only for their names and
+// inodes (bugs S91 and S92), and have nothing that could be damaged or fail to be read.
 //
 // A group gets this run's token before its replica counts in this run, which it does unless it is blank or removed.
 // Until then the other log is still good. A recovery that accepts loss gives the token to blank replicas too.

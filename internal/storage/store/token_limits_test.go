@@ -1,0 +1,123 @@
+package store
+
+import (
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
+)
+
+// The small files were once copied to a volume, and later the log was replaced. One start lacks that volume.
+// It may be refused, or find its replica blank, but the next start has everything again.
+func TestAnOldDataFolderLeavesALaterLogCurrent(t *testing.T) {
+	bug := mark.OpenBug(t, "S90", "the current log is blank")
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	beneath := mem.Kill()
+	runOnce(t, mem, state)
+
+	mem = mountLog(t, mem, crashfs.New())
+	s, _ = open(t, mem)
+	write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 10, 3)})
+	must(t, s.Close())
+	expect(t, reopen(t, mem), state, "1/9 1 1 1")
+
+	beneath = mountLog(t, beneath, mem)
+	if s, _, err := Open(testDir, Options{FS: beneath, LogBudget: testBudget}); err == nil {
+		must(t, s.Close())
+	}
+	if r := reopen(t, mountLog(t, mem, beneath))[0]; r.State.Blank {
+		bug.Errorf("the current log is blank: %s", summary(r))
+	}
+}
+
+// For a second after the start, the data folder has no room for a name. The log has room throughout.
+func TestAStoreCarriesOnOnceThereIsRoomToNameItsLog(t *testing.T) {
+	bug := mark.OpenBug(t, "S91", "disk has failed.*no space left")
+	var trouble error
+	synctest.Test(t, func(t *testing.T) {
+		mem, s, state := planted(t)
+		must(t, s.Close())
+		var room atomic.Bool
+		mem.SetHook(func(op crashfs.Op, name string) error {
+			if op == crashfs.Rename && filepath.Dir(name) == testDir && !room.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s, _ = open(t, mem)
+		must(t, s.MarkCurrent())
+		ticket := s.Append(disk.Record{Group: 7, State: state})
+		s.Kick()
+		time.Sleep(time.Second)
+		if s.Durable() >= ticket {
+			t.Error("the replica counts in a log that the data folder does not name")
+		}
+
+		room.Store(true)
+		time.Sleep(time.Minute)
+		trouble = s.Trouble(time.Hour)
+		if trouble == nil && s.Durable() < ticket {
+			t.Error("the record is not durable")
+		}
+		s.Close() // it returns the trouble
+		mem.SetHook(nil)
+		runOnce(t, mem, state) // a restart mends it
+	})
+	if trouble != nil {
+		bug.Error(trouble)
+	}
+}
+
+// tokenFiles returns the paths of the log's tokens.
+func tokenFiles(mem *crashfs.FS) (paths []string) {
+	for _, path := range files(mem, "log", "") {
+		if strings.HasPrefix(filepath.Base(path), tokenPrefix) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func TestStartsDoNotUseUpInodes(t *testing.T) {
+	bug := mark.OpenBug(t, "S92", "tokens after")
+	const starts = 100
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	for range starts {
+		runOnce(t, mem, state)
+	}
+	if n := len(tokenFiles(mem)); n > starts/2 {
+		bug.Errorf("the log has %d tokens after %d starts", n, starts)
+	}
+}
+
+// This is what docs/operations.md advises if the inodes run out.
+func TestTokensThatNoFolderNamesMayBeRemoved(t *testing.T) {
+	mem, s, state := planted(t)
+	must(t, s.Close())
+	old := mem.Kill()
+	for range 3 {
+		runOnce(t, mem, state)
+	}
+	for _, path := range tokenFiles(mem) {
+		token := strings.TrimPrefix(filepath.Base(path), tokenPrefix)
+		if len(files(mem, "", "-"+token)) == 0 {
+			must(t, mem.Remove(path))
+		}
+	}
+	if left := tokenFiles(mem); len(left) != 1 {
+		t.Fatalf("the log has %v", left)
+	}
+	runOnce(t, mem, state)
+	if r := reopen(t, mountLog(t, mem, old))[0]; !r.State.Blank {
+		t.Errorf("the old log gives %s", summary(r))
+	}
+}
