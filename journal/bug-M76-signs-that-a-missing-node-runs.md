@@ -18,4 +18,4 @@ Both cases were run again on real processes, once each, and kept every seat. A r
 TLS and large clusters were not run. A node that gives its report but not its newer map has no test.
 
 **Tested** by someone who did not write the fix: on real processes with TLS, both first cases kept every seat. A recovery that was needed still worked after nodes were killed, frozen, cut off or emptied, beside another cluster, while a removed or replaced node was started again and again, and once the only holder of a newer map had died.
-**The loss remained**, 3 times of 3, at a drained node that could not call a healthy cluster: only the controller calls it, and that is not counted as a sign. All 200 sold seats were free again.
+**The loss remained**, 3 times of 3, at a drained node that could not call a healthy cluster: only the controller calls it, and that was not counted as a sign. All 200 sold seats were free again. That is mended: [M90](bug-M90-a-controllers-calls-were-no-sign.md).

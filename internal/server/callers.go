@@ -17,7 +17,7 @@ const maxCallers = 4096
 // callerMemory is for how long a call shows that its node runs. A node with no controller in touch calls twice in that time.
 func callerMemory(m *cluster.Map) time.Duration { return 2 * newsInterval(m) }
 
-// recentCallers are the members that have lately asked this node for news. They run, even if no call reaches them.
+// recentCallers are the members that have lately asked this node for news or for its report. They run, even if no call reaches them.
 type recentCallers struct {
 	mu    sync.Mutex
 	calls map[cluster.NodeID]recentCall

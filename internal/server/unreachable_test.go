@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/health"
+	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
@@ -175,5 +177,49 @@ func (r *rig) mustAcceptNoLoss(i int) {
 	r.until(func() bool {
 		s, err := operate[Status](r, i, "status", nil)
 		return err == nil && !slices.ContainsFunc(s.Outages, func(o Outage) bool { return strings.Contains(o.Advice, "accept-data-loss") })
+	})
+}
+
+// While a controller is in touch, nobody asks for news. Its questions are all that n2 hears, since it is in no data group. The test asks them.
+func TestNoLossIsAcceptedAtANodeThatOnlyAControllerCalls(t *testing.T) {
+	t.Parallel()
+	r, _ := leftBehind(t)
+	m := ask[*cluster.Map](r, 3, "map", nil)
+	for i := 3; i < 6; i++ {
+		r.stops[i]()
+	}
+	r.start(2)
+	r.awaitMember(2)
+	ask[none](r, 2, "adopt", m)
+
+	n3, _ := m.Named("n3")
+	question, err := Encode(map[string]any{"controller": true, "from": map[string]any{"node": n3.ID, "name": n3.Name, "version": m.Version}})
+	r.must(err)
+	ctx, cancel := context.WithCancel(r.ctx)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	calls.Go(func() {
+		for sleep.For(ctx, 50*time.Millisecond) {
+			r.peer.Call(ctx, r.cfgs[2].Peer, "report", question)
+		}
+	})
+	r.mustAcceptNoLoss(2)
+}
+
+// n3 is in no group, so it is not pinged, and the controller has no reason to ask it for news.
+func TestAControllersQuestionsShowThatItRuns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	r.awaitReady(0, 1, 2)
+	r.must(r.admin(0, "pause", Order{}))
+	r.add()
+	r.awaitMember(3)
+	r.until(func() bool {
+		x := ask[report](r, 3, "report", reportRequest{})
+		m := ask[*cluster.Map](r, 3, "map", nil)
+		return slices.ContainsFunc(x.Callers, func(c placement.Caller) bool { return c.Node == m.Placement.Leader }) ||
+			slices.ContainsFunc(x.Neighbours, func(link health.Report) bool { return link.Node == m.Placement.Leader && link.Trips > 0 })
 	})
 }
