@@ -168,6 +168,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [M80. `recover` accepts loss at a node that is cut off from all that know better](bug-M80-a-recovery-at-a-node-that-is-cut-off.md) **open**
 - [M86. `recover` advised `--accept-data-loss` where that did not help](bug-M86-recover-advised-a-flag-that-did-not-help.md)
 - [M90. `recover` accepted loss at a node that a controller was calling](bug-M90-a-controllers-calls-were-no-sign.md)
+- [M91. Moved nodes met slowly if most of `--join` was old, and a recovery meanwhile lost writes](bug-M91-moved-nodes-met-slowly.md)
 - [N1. Groups that all needed one lagging node never served again](bug-N1-every-group-needs-one-laggard.md)
 - [N2. One burst of large values stopped writes for good on narrow links](bug-N2-copies-in-a-narrow-lane.md)
 - [N3. A reply within the limit was always refused over a gigabit link](bug-N3-a-reply-slower-than-its-deadline.md)

@@ -13,4 +13,4 @@ Meanwhile their calls keep a recovery from accepting loss ([M76](bug-M76-signs-t
 **Tests.** TestNodesThatHaveMovedFindEachOtherThroughAThird fails without the fix. The first case was run again once: all ten were ready in 1.3 s, and nothing was lost. TLS was not run.
 
 **Tested** by someone who did not write the fix: on real processes with TLS, 10 and 20 nodes met within 3 s under load, and lost nothing.
-**The loss remained** if `--join` kept the old addresses beside one present one. The nodes then took up to 15 s to meet, or 30 s with 20 nodes, and a recovery begun at once freed sold seats: 3 times of 8 with 10 nodes, and 2 of 2 with 20.
+**The loss remained** if `--join` kept the old addresses beside one present one. The nodes then took up to 15 s to meet, or 30 s with 20 nodes, and a recovery begun at once freed sold seats: 3 times of 8 with 10 nodes, and 2 of 2 with 20. That is mended: [M91](bug-M91-moved-nodes-met-slowly.md).

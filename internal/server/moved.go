@@ -18,6 +18,9 @@ const (
 	// announceTo is how many peers are asked at once. One is left if two of five nodes are down, and --join has this node's old address.
 	announceTo = 4
 
+	// searchAt is how many addresses of --join are asked in a round where the others are. All but one may be old.
+	searchAt = 64
+
 	// listingWait is how long clients are kept from such a node. A peer first asks the old address, which may be silent.
 	listingWait = 3 * askTimeout
 )
@@ -39,8 +42,9 @@ func (s *server) announceMove(ctx context.Context) {
 		for _, addr := range addrs {
 			calls.Go(func() { s.askForNews(ctx, addr) })
 		}
-		if len(s.cfg.Join) > 0 {
-			calls.Go(func() { s.findNeighbours(ctx, s.cfg.Join[rand.N(len(s.cfg.Join))]) })
+		called := new(sync.Map)
+		for _, addr := range atRandom(s.cfg.Join, searchAt) {
+			calls.Go(func() { s.findNeighbours(ctx, addr, called) })
 		}
 		pause = min(pause, newsInterval(m))
 		if !sleep.For(ctx, pause) {
@@ -51,9 +55,10 @@ func (s *server) announceMove(ctx context.Context) {
 
 // findNeighbours asks the node at addr where this node's silent neighbours have moved, and calls them there.
 // Hearsay steers no traffic: each of them learns this node's address from it, and tells its own likewise.
-func (s *server) findNeighbours(ctx context.Context, addr string) {
+// It leaves out the addresses in called, and adds the others.
+func (s *server) findNeighbours(ctx context.Context, addr string, called *sync.Map) {
 	var silent []cluster.NodeID
-	for _, link := range s.node.Neighbours() {
+	for _, link := range s.neighbours.get(s.node.Neighbours) {
 		if link.Silent {
 			silent = append(silent, link.Node)
 		}
@@ -61,12 +66,23 @@ func (s *server) findNeighbours(ctx context.Context, addr string) {
 	if len(silent) == 0 || addr == s.listing().Peer {
 		return
 	}
-	rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
-	found, _ := call[[]string](ctx, s, askTimeout, addr, "whereabouts", whereaboutsCall{silent[:min(len(silent), newsPeers)]})
+	found, err := call[[]string](ctx, s, askTimeout, addr, "whereabouts", whereaboutsCall{atRandom(silent, newsPeers)})
+	if err != nil {
+		return
+	}
 	each(append(found, addr), func(addr string) (none, error) { // it too must know where this node is
-		s.askForNews(ctx, addr)
+		if _, again := called.LoadOrStore(addr, none{}); !again {
+			s.askForNews(ctx, addr)
+		}
 		return none{}, nil
 	})
+}
+
+// atRandom returns up to count of all.
+func atRandom[T any](all []T, count int) []T {
+	all = slices.Clone(all)
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all[:min(count, len(all))]
 }
 
 type whereaboutsCall struct{ Nodes []cluster.NodeID }

@@ -130,3 +130,33 @@ func TestNodesThatHaveMovedFindEachOtherThroughAThird(t *testing.T) {
 	}
 	r.awaitReady(0, 1, 2)
 }
+
+// --join has one present address among many old ones. The nodes must meet before a recovery would give up on them.
+func TestNodesThatHaveMovedMeetSoonThoughMostOfJoinIsOld(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	r.awaitReady(0, 1, 2)
+	r.add()
+	r.until(func() bool { return len(ask[*cluster.Map](r, 1, "map", nil).Nodes) == 4 })
+	for i, stop := range r.stops {
+		stop()
+		r.moveNode(i)
+	}
+	join := []string{r.cfgs[3].Peer}
+	for i := range 60 {
+		join = append(join, fmt.Sprintf("127.0.0.%d:1", i+1))
+	}
+	for i := 3; i >= 0; i-- {
+		r.cfgs[i].Join = join
+		r.start(i)
+		r.awaitMember(i)
+	}
+	recoveries, _ := operate[[]Recovery](r, 0, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+	for _, x := range recoveries {
+		if x.Outcome == "recovered" && !x.Lossless {
+			t.Fatalf("every node runs, but it has done %+v", x)
+		}
+	}
+	r.awaitReady(0, 1, 2)
+}
