@@ -28,5 +28,5 @@ All five late writes waited behind a read on an ordinary connection, which is [P
 
 **Tested** by someone who did not write the fix: on real processes, a node whose only peer had no link with the leader said `unknown` before the fix, and was served after it, in clusters of 5, 7 and 28 nodes. One that reached only a minority, or was then cut off, said `unknown` within 0.5 s.
 With 109 such cuts among other cuts, kills, pauses and lost disks, 430,000 writes and 385,000 reads showed no loss, stale read or wrong order. Seeds 1 and 2 passed `cut-off-only`. An earlier run of seed 1 failed it, while several other clusters shared its four cores; that was not traced.
-With 48 nodes the fix fell short. If the one follower that reaches the leader answers before the rest of the majority, the route is never found, and every write was `unknown` in three runs of three. If the peer is a replica, it can be tried so late that one write is `unknown`.
+With 48 nodes the fix fell short. If the one follower that reaches the leader answers before the rest of the majority, the route was never found, and every write was `unknown` in three runs of three. A peer that is a replica could be tried so late that one write was `unknown`. Both are mended: [N35](bug-N35-a-second-relay-in-a-large-cluster.md).
 Loops, the number of probes and replaced processes were only read. The new `inMajority` holds for every node that the old one did. A node that it adds may no longer say `unknown`, but its time now counts from an election, if there is one, so it can be more than the former four timeouts.

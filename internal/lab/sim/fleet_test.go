@@ -25,7 +25,7 @@ func (s *stage) contacts(n *node) map[cluster.NodeID]bool {
 
 // A node that had to ask every member of 64 groups would open hundreds of connections, and refuse reads meanwhile.
 func TestTheFirstReadAfterAStartGoesOnlyToTheLeader(t *testing.T) {
-	tellAmong(t, 5, maxNodes, func(s *stage) {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
 		s.commit(s.leader)
 		s.outsider.crash(false)
 		s.outsider.atlas = s.currentMap() // it names no leader
@@ -41,8 +41,8 @@ func TestTheFirstReadAfterAStartGoesOnlyToTheLeader(t *testing.T) {
 
 // Node IDs that differ by 3 are in one zone. That zone has all the hubs of the first round.
 func TestANodeStartsWhileAllTheFirstHubsAreDown(t *testing.T) {
-	tellAmong(t, 5, maxNodes, func(s *stage) {
-		for i := 0; i < maxNodes; i += 3 {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
+		for i := 0; i < fleetSize; i += 3 {
 			s.nodes[i].crash(false)
 		}
 		s.outsider.crash(false)
@@ -53,7 +53,7 @@ func TestANodeStartsWhileAllTheFirstHubsAreDown(t *testing.T) {
 }
 
 func TestACutOffNodeSearchesOnlyForAGroupInUse(t *testing.T) {
-	tellAmong(t, 5, maxNodes, func(s *stage) {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
 		mend := s.isolate(s.a)
 		contacts := s.contacts(s.a)
 		s.pass(5 * timeout)
@@ -72,7 +72,7 @@ func TestACutOffNodeSearchesOnlyForAGroupInUse(t *testing.T) {
 }
 
 func TestAReplicaThatWaitsForALeaderAsksFewNodesAboutARecovery(t *testing.T) {
-	tellAmong(t, 5, maxNodes, func(s *stage) {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
 		for _, n := range s.nodes[:s.replicas] {
 			n.crash(false)
 		}
@@ -84,7 +84,7 @@ func TestAReplicaThatWaitsForALeaderAsksFewNodesAboutARecovery(t *testing.T) {
 }
 
 func TestOldMembersLearnOfALossyRecoveryFromAHub(t *testing.T) {
-	tellAmong(t, 5, maxNodes, func(s *stage) {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
 		s.commit(s.leader)
 		s.pass(timeout)
 		missing := []*node{s.leader, s.b, s.c, s.d}
@@ -105,3 +105,6 @@ func TestOldMembersLearnOfALossyRecoveryFromAHub(t *testing.T) {
 		s.vouchUntilWhole()
 	})
 }
+
+// fleetSize is enough nodes for a cluster to count as large.
+const fleetSize = 24

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-const maxNodes = 24
+const maxNodes = 64
 
 // A network carries frames between nodes.
 type network struct {

@@ -92,3 +92,43 @@ func TestALeaderIsReachedThroughTwoRelaysBesideASlowNode(t *testing.T) {
 		}
 	})
 }
+
+// In a large cluster, the turn of the origin's only peer comes seldom. That peer is a replica, and its turn is the last.
+func TestAReplicaIsSoonTriedAsTheFirstOfTwoRelays(t *testing.T) {
+	tellOn(t, 3, 5, 48, func(s *stage) {
+		origin, peer := s.outsider, s.d
+		s.commit(origin)
+		for _, n := range except(s.nodes, origin, peer) {
+			s.unlink(origin, n)
+		}
+		s.unlink(s.leader, peer)
+		c := s.req(origin, s.incr(0))
+		s.within(4*timeout, "an answer comes", func() bool { return c.returned != 0 })
+		s.expect(c, outcome.Committed)
+	})
+}
+
+// The peer reaches three followers. Only the one that answers first has a link with the leader.
+func TestTheFollowerThatAnswersFirstIsTriedAsASecondRelay(t *testing.T) {
+	tellOn(t, 3, 5, 64, func(s *stage) {
+		origin, peer := s.outsider, s.nodes[8]
+		s.commit(origin)
+		for _, n := range except(s.nodes, origin, peer) {
+			s.unlink(origin, n)
+		}
+		s.unlink(peer, s.leader)
+		s.unlink(peer, s.d)
+		for _, far := range []*node{s.b, s.c} {
+			s.unlink(s.leader, far)
+			s.lasting(setFor(&s.net.links[far.id][peer.id].drag, drag{delay: 5 * time.Millisecond}))
+		}
+		for range 20 {
+			c := s.req(origin, s.incr(0))
+			s.within(4*timeout, "an answer comes", func() bool { return c.returned != 0 })
+			if c.Outcome.Status == outcome.Committed {
+				return
+			}
+		}
+		s.must(false, "the origin finds its way")
+	})
+}
