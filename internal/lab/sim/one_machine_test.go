@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -64,5 +65,23 @@ func TestAHoldAgesThoughTheClockOfTheMachineThatStaysUpIsSetBack(t *testing.T) {
 		s.a.skew, s.a.wasSlow = -time.Minute, true
 		s.heal()
 		s.expectValue(s.a, 0, "")
+	})
+}
+
+// Every process restarts. One follower's link is always slow, so its report is low, and its slack tells why.
+func TestOneSlowFollowerBeforeRestartsDelaysNoExpiry(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "C55", `served .*\[mine `), 3, 5, func(s *stage) {
+		s.withoutSuspicion()
+		slow := except(s.nodes, s.leader, s.a, s.outsider)[2]
+		for _, n := range s.nodes {
+			n.reboot()
+			defer setFor(&s.net.links[n.id][slow.id].drag, drag{delay: 3 * timeout / 4})()
+		}
+		s.expectPunctualHoldDespite(func(int) {
+			for range 5 {
+				s.commit(s.leader)
+				s.pass(timeout)
+			}
+		})
 	})
 }
