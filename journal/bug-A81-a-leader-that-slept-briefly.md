@@ -15,3 +15,6 @@ That node said `not-applied` to a `FAILFAST` write with the ID, where the majori
 
 **Test.** TestALeaderWhoseMachineSleptBrieflyMakesNoNotAppliedWrong fails without the fix. The tester's script gave `unknown` in 4 runs of 4; it depends on a race, so that alone shows little.
 A story in which a follower had slept too, of five replicas, gave `unknown` in 20 timings with the fix.
+
+**Tested** by someone who did not write the fix, on real processes whose monotonic clock could be stopped: the first case gave `unknown` in 5 runs of 5, and in one where a follower had slept too.
+**The limit above is real.** With a timeout of 1 s, a leader slept for 0.3 to 0.4 s, and its echo waited for over 0.5 s at a paused node. That node then said `not-applied` of unused IDs that had expired up to 0.1 s before, in 6 runs of 7. With only the sleep or only the wait it did not, nor in 4 runs of a build that allows for the sum.

@@ -14,3 +14,5 @@ That was true of the attempts up to that term. But an expired ID should never ge
 **Limits.** If the wall clock is as far behind as the estimate, it cannot help, as in [A61](bug-A61-a-slow-clock-hides-old-news.md). This is by argument.
 
 **Test.** TestALeaderWhoseMachineSleptTellsNoFateOfAnExpiredID fails without the fix. The tester's script gave `unknown` in 2 runs of 2.
+
+**Tested** by someone who did not write the fix: on real processes whose monotonic clock could be stopped, the first case gave `unknown` in 3 runs of 3. A follower that has slept, and the cost with a fast clock, were only read.

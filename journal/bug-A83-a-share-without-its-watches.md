@@ -13,3 +13,7 @@ The first change only raised the documented bound to 48 KiB, and with it what ol
 
 **Tests.** Without the fix, TestASmallWatchAndUnreadRepliesFitInAConnectionsShare failed in 10 runs of 30, and TestUnreadRepliesAndASmallWatchFitInAConnectionsShare in 4. With it, each passed 100 of 100.
 A70's test now has longer keys, so that its largest `WATCH` is nearly 4 KiB.
+
+**Tested** by someone who did not write the fix: on real processes, a connection with 100 watches and unread replies held at most 37.6 KiB in 6 mixes with 772 MiB held, and 40.6 in 64 with 743. A70's first case passes. The bound of 57 KiB was not measured.
+With 772 MiB held, none of 17,000 small watched transactions was refused or waited for a second, on plain and tagged connections, some with a group that waited. By reading, the changed test is stricter, and the older ones are as strict again as before the first change.
+**The second case of [W4](bug-W4-a-waiting-group-filled-a-connection.md) now comes sooner.** If a tagged connection holds 12 KB for one waiting group and 4 KB for another, a `WATCH` of 99 keys for a sound group is held up, and so is a transaction with 50. Before, that took four and three waiting groups.
