@@ -82,6 +82,7 @@ type Group[T any] struct {
 	blocked   int  // requests
 	settling  int  // requests; see [Request.Settles]
 	graceEnds Time // see redirectGrace; zero once it has
+	askAgain  Time // see askElsewhere; zero once it has
 	questions []question
 	window    window.Window
 	held      held

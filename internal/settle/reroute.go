@@ -94,7 +94,7 @@ func (g *Group[T]) redirectGrace() time.Duration {
 
 // redirect gives a new leader the requests that nobody else is about to answer.
 func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
-	g.elected = now
+	g.elected, g.askAgain = now, 0
 	g.reclaim(now, func(p *peer) bool {
 		return p == nil || p.node != g.route.leader && (p.node == deposed || p.Silent)
 	})
@@ -113,7 +113,38 @@ func (g *Group[T]) endRedirectGrace(now Time) {
 	default:
 		g.graceEnds = 0
 		g.reclaim(now, func(p *peer) bool { return p != nil && p.node != g.route.leader && p.term < g.route.term })
+		if g.cfg.Impatient {
+			g.askAgain = now + max(g.cfg.ElectionTimeout, shortestTimeout)
+		}
 	}
+}
+
+// askElsewhere asks a second node about the writes of earlier terms that have no verdict a timeout
+// after an election. The first may look well, while their question waits behind other groups' backlog
+// on its connection. Any replica can answer, and by now no answer makes the client send them again.
+func (g *Group[T]) askElsewhere(now Time) {
+	if g.askAgain == 0 {
+		return
+	} else if now < g.askAgain {
+		g.wakeBy(g.askAgain)
+		return
+	}
+	g.askAgain = 0
+	follower := g.route.nth(0, func(p *peer) bool { return p.node != g.route.leader && p.rank() == 0 })
+	for r := range g.pending.all() {
+		if r.state != fenced || r.fence >= g.route.term || r.at == 0 {
+			continue
+		}
+		p := g.route.best()
+		if p.node == r.at {
+			p = follower
+		}
+		if p != nil && p.node != r.at && p.usable() {
+			g.recall(r)
+			g.send(now, r, p)
+		}
+	}
+	g.ask()
 }
 
 // reclaim dispatches each request whose holder is lost. The holder of a parked or blocked request is nil.

@@ -42,6 +42,7 @@ func (g *Group[T]) Tick(now Time) {
 	}
 	g.continueSearch(now)
 	g.endRedirectGrace(now)
+	g.askElsewhere(now)
 	g.shedResent(now)
 	g.shed(now, &g.held.unsent)
 	g.release(now)
