@@ -20,4 +20,4 @@ The other ends were checked by reading. A refusal, `IDAHEAD` and `IDREUSED` chan
 On real processes, the tester's script gave the right order in 3 runs of 3: one with a plain second write, and one with the default retention. The sibling was not tried there.
 
 **Tested** by someone who did not write the fix: on real processes, the first case kept its order in 6 runs of 6, with IDs from 61 to 190 s ahead. So did 506,000 pipelined calls with 89 faults, none of which got a false `IDAHEAD`. The sibling was only read.
-**A valid ID can get `IDAHEAD`** in another way, which by reading is older. A resend that shares the proposal of an earlier copy also shares its `IDAHEAD`, though the ID has become valid meanwhile: 8 runs of 8, under a backlog. The next resend commits.
+**A valid ID could get `IDAHEAD`** in another way, which by reading is older. A resend that shared the proposal of an earlier copy also shared its `IDAHEAD`, though the ID had become valid meanwhile: 8 runs of 8, under a backlog. That is mended by [A90](bug-A90-a-resend-shared-an-idahead.md).

@@ -43,6 +43,14 @@ func (v *view) mayExceed(id outcome.ID, lead int64, ago time.Duration) bool {
 	return id.Time() > then+lead-maxLead/2
 }
 
+// mayBeAhead reports whether a leader might find id too far ahead now. Without an estimate of group time, it goes by this node's clock.
+func (v *view) mayBeAhead(id outcome.ID) bool {
+	if v.time.At(v.w.Now) == 0 {
+		return id.Time() > v.w.Now.Wall+maxLead/2
+	}
+	return v.mayExceed(id, maxLead, 0)
+}
+
 // mayBeFarTooLow reports whether there is an estimate of group time by which a valid ID could seem too far ahead for a trace.
 func (v *view) mayBeFarTooLow() bool { return v.time.At(v.w.Now) != 0 && v.lag() > outcome.MaxLead }
 

@@ -129,6 +129,8 @@ func (ws *writes) propose(req *request.Request) {
 		ws.w.Mark("write.shared")
 		ws.waiting.Done(req, false)
 		ws.answerSharer(sharer{req, now}, c.outcome)
+	case ws.view.mayBeAhead(req.ID): // its IDAHEAD might not be true of a later resend
+		ws.enqueue(req, now)
 	default:
 		c.proposed, c.taken = true, now
 		ws.enqueue(req, now)

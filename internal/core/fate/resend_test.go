@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/command"
@@ -247,5 +248,38 @@ func TestRandomResendsAndWithdrawalsKeepOrderAndLeakNothing(t *testing.T) {
 		if slices.ContainsFunc(all, func(r *request.Request) bool { return r.Outcome.Status != outcome.Unknown }) || b.writes.withdrawn != nil {
 			t.Fatalf("seed %d: a withdrawn write is not ended", seed)
 		}
+	}
+}
+
+// Two copies wait, and are taken while their ID is 61 s ahead. A third comes 2 s later, before the leader's answer.
+func TestAResendWithAValidIDDoesNotShareAnEarlierIDAHEAD(t *testing.T) {
+	const now = 200_000
+	for _, dated := range []bool{true, false} { // whether the origin has an estimate of group time
+		b := newBusy()
+		b.w.Now.Wall = now
+		if dated {
+			b.w.Now.Wall += time.Hour.Milliseconds() // the estimate counts, and not the clock
+			b.view.hear(message.Direct(2), &message.Status{Term: 2, Leader: 2, Live: true, Reply: true, Time: now, Echo: b.w.Now.Wall})
+		}
+		id, write := outcome.NewID(now+61_000, 2, 3), b.writeFrom(100).Write
+		early := []*request.Request{b.resend(1, id, write), b.resend(1, id, write)}
+		b.commitAll()
+		ahead := &message.Answers{Stream: b.writes.stream, Term: 2}
+		for _, p := range b.forwarded {
+			if p.ID == id {
+				ahead.List = append(ahead.List, message.Answer{Serial: p.Serial, Outcome: outcome.Outcome{Status: outcome.Ahead}})
+			}
+		}
+
+		b.w.Now.Wall += 2000
+		b.w.Now.Elapsed += 2 * time.Second
+		valid := b.resend(2, id, write)
+		b.Flush()
+		b.writes.answers(ahead)
+		b.commitAll()
+		if early[0].Outcome.Status != outcome.Ahead || early[1].Outcome.Status != outcome.Ahead || valid.Outcome.Status != outcome.Committed {
+			t.Errorf("dated %v: the early copies got %v and %v, and the valid one %v", dated, early[0].Outcome.Status, early[1].Outcome.Status, valid.Outcome.Status)
+		}
+		b.expectEmpty(t)
 	}
 }
