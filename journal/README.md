@@ -38,6 +38,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A82. `FATE` said `not-applied` of an expired ID at a leader that had slept](bug-A82-fate-at-a-replica-that-slept.md)
 - [A83. A connection's share of memory did not include its watches](bug-A83-a-share-without-its-watches.md)
 - [A90. A resend with a valid ID shared an earlier copy's `IDAHEAD`](bug-A90-a-resend-shared-an-idahead.md)
+- [A91. A leader's lag and a late echo added up to a wrong `not-applied`](bug-A91-two-lags-added-up.md)
 - [C1. After a power cut, one large write kept a group down with every node up](bug-C1-a-large-write-before-the-barrier.md)
 - [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](bug-C2-a-dead-disk-among-full-ones.md)
 - [C3. Group time that had once been ahead stayed ahead](bug-C3-group-time-stayed-ahead.md)

@@ -11,10 +11,10 @@ That node said `not-applied` to a `FAILFAST` write with the ID, where the majori
 
 **Cost.** After a smaller jump of a leader's clock than before, others can wait for their echo until it has asked its followers. No format changes.
 
-**Limits.** A refusal allows for the larger of half an election timeout and the node's own lag, not for their sum. So a leader's lag of under half a timeout could still count if its reply also waits, for an ID that expired within that half timeout. This is by argument, and was not shown.
+**Limits.** After this fix, a refusal allowed for the larger of half an election timeout and the node's own lag, not for their sum. So a leader's lag of under half a timeout could still count if its reply also waited, for an ID that expired within that half timeout. Since [A91](bug-A91-two-lags-added-up.md), it allows for the sum.
 
 **Test.** TestALeaderWhoseMachineSleptBrieflyMakesNoNotAppliedWrong fails without the fix. The tester's script gave `unknown` in 4 runs of 4; it depends on a race, so that alone shows little.
 A story in which a follower had slept too, of five replicas, gave `unknown` in 20 timings with the fix.
 
 **Tested** by someone who did not write the fix, on real processes whose monotonic clock could be stopped: the first case gave `unknown` in 5 runs of 5, and in one where a follower had slept too.
-**The limit above is real.** With a timeout of 1 s, a leader slept for 0.3 to 0.4 s, and its echo waited for over 0.5 s at a paused node. That node then said `not-applied` of unused IDs that had expired up to 0.1 s before, in 6 runs of 7. With only the sleep or only the wait it did not, nor in 4 runs of a build that allows for the sum.
+**The limit above was real.** With a timeout of 1 s, a leader slept for 0.3 to 0.4 s, and its echo waited for over 0.5 s at a paused node. That node then said `not-applied` of unused IDs that had expired up to 0.1 s before, in 6 runs of 7. With only the sleep or only the wait it did not, nor in 4 runs of a build that allows for the sum. That is mended by A91.

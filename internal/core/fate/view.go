@@ -148,9 +148,10 @@ func (v *view) maxTimeAge(groupTime int64) time.Duration {
 	return 4 * v.w.ElectionTimeout
 }
 
-// latestTime returns the most that group time can be, if there is an estimate. That may be behind.
+// latestTime returns the most that group time can be, if there is an estimate. That may be behind
+// by this node's lag, and besides by that of the leader whose echo it believed, which is at most half a timeout.
 func (v *view) latestTime() int64 {
-	return v.time.At(v.w.Now) + max(v.w.ElectionTimeout/2, v.lag()).Milliseconds()
+	return v.time.At(v.w.Now) + (v.w.ElectionTimeout/2 + v.lag()).Milliseconds()
 }
 
 // aboveFloor reports whether id is clearly young enough to be told not-applied.
