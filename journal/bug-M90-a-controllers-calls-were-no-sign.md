@@ -12,4 +12,7 @@ They come only with a command, a change or a client's request, so a recovery cou
 **Cost.** One more optional field in the question. A controller that has just stopped, or a node that had just run `status`, counts as running for 3 s at the nodes that do not ping it, or 15 s with a thousand nodes. `recover` waits that out already.
 
 **Tests.** TestNoLossIsAcceptedAtANodeThatOnlyAControllerCalls, which is the tester's, fails without the fix. TestAControllersQuestionsShowThatItRuns holds the side that asks, and waits in vain without it.
-The first case was run again once: the recovery was refused, and every seat was kept. The tester's narrower form was also run with TLS. Large clusters were not run, and nobody else has tried to break the wider form.
+The first case was run again once: the recovery was refused, and every seat was kept. The tester's narrower form was also run with TLS. Large clusters were not run.
+
+**Tested** by someone who did not write the fix: on real processes, the first case kept every seat, also with TLS. So did a node that was drained behind the firewall without a restart, where the code before the fix freed 160 of 200 seats.
+Twenty more recoveries were refused while the controller was killed or frozen, most of the placement group was killed, or the node had just restarted. Eight that were needed went through, three of them just after the controller had died. No cluster had over seven nodes.

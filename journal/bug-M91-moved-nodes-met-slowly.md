@@ -14,4 +14,7 @@ Rounds slow down to one in 1.5 s, or 7.5 s with a thousand nodes. The load was n
 
 **Tests.** TestNodesThatHaveMovedMeetSoonThoughMostOfJoinIsOld, the tester's with 60 old addresses, fails without the fix. No test holds the bound.
 The first case was run again twice with 10 nodes, which were ready within 1 s, and once with 20, which took 6.7 s and refused the recovery meanwhile. Nothing was lost.
-The tester's unbounded form lost nothing in 7 runs, one of them with TLS. Nobody else has tried to break the bounded form.
+The tester's unbounded form lost nothing in 7 runs, one of them with TLS.
+
+**Tested** by someone who did not write the fix: on 4 to 20 real processes, 62 recoveries that were begun at once lost nothing. They include the first case, once with TLS, up to 62 old addresses, old addresses that are silent and do not refuse, and a present one whose node starts last. In five such runs the code before the fix lost seats each time.
+With silent old addresses, on a busy machine, the nodes took up to 20 s to be ready. Sixty nodes with every present address in `--join` were ready in 5 and 7 s, against 12 and 6 s before. More than 64 addresses were not run.

@@ -13,4 +13,7 @@ Finding a peer that is not a replica can still take over two timeouts, as [the g
 
 **Tests.** TestAReplicaIsSoonTriedAsTheFirstOfTwoRelays and TestTheFollowerThatAnswersFirstIsTriedAsASecondRelay, both the tester's, fail without the fix.
 For them the simulator's `maxNodes` is 64. The fleet tests keep their 24 nodes, as `fleetSize`. Seeds 1 to 60 give the same digests as before, also with boot clocks, and take some 2% longer.
-Both cases were run again on 48 real processes, once each, and had no `unknown`. No random seed has a large cluster, and nobody but the tester has tried to break the fix.
+Both cases were run again on 48 real processes, once each, and had no `unknown`. No random seed has a large cluster.
+
+**Tested** by someone who did not write the fix: on 48 real processes, a node whose only peer is a replica had no `unknown` in four cuts. In the other first case it had one, at 0.5 s, in both cuts, and was then served; that is the documented time to find a peer that is not a replica. A node that reached only a minority said `unknown` within 0.5 s.
+On 20 nodes with 19 cuts, kills and pauses, six of them cuts that can need two relays, some 750,000 calls showed no loss, stale read or wrong order. Both new tests fail without the fix. By reading, the fleet tests are as strict as before, and the larger `maxNodes` changes only array sizes and one test's boot numbers. The digests were not compared again.
