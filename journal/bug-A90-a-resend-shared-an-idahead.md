@@ -15,4 +15,8 @@ When the ID was 59.5 s ahead, another connection sent it and got `IDAHEAD`, in 8
 
 **Test.** TestAResendWithAValidIDDoesNotShareAnEarlierIDAHEAD fails without the fix, with an estimate and without one.
 The tester's script ran twice with the fix. With the ID 61.2 s ahead it showed nothing, since the first copies were forwarded too late to be ahead.
-With 62.5 s, they got `IDAHEAD` and the resend committed. Without the fix, that resend got `IDAHEAD` too, in one run of one. Nobody else has tried to break this fix.
+With 62.5 s, they got `IDAHEAD` and the resend committed. Without the fix, that resend got `IDAHEAD` too, in one run of one.
+
+**Tested** by someone who did not write the fix: on real processes, the first case's resend committed in 18 runs of 18. Without the fix it got `IDAHEAD` in 7 of 7.
+The first copies often report the resend's commit, which does not show that they were forwarded late: with the ID 62.5 s ahead and no resend, they got `IDAHEAD` in 8 runs of 8.
+Under a backlog, 201 copies of an increment took effect once, with IDs 31 to 61.5 s ahead. In 150,000 pipelined calls with 29 faults, none was out of order or got a false `IDAHEAD`. A node without an estimate was only read.

@@ -13,4 +13,7 @@ A refusal allowed for the larger of half a timeout and the node's own lag, not f
 **Cost.** The margin grows by the node's lag, and by half a timeout at most. A write whose ID is that close to expiry waits, or gets `unknown`, where it was refused. No format changes.
 
 **Test.** TestALeadersLagAndALateEchoTogetherMakeNoNotAppliedWrong fails without the fix. It also checks that a slightly younger ID is still refused.
-The tester's script gave no wrong answer in one run with the fix. Nobody else has tried to break this fix.
+The tester's script gave no wrong answer in one run with the fix.
+
+**Tested** by someone who did not write the fix: on real processes whose monotonic clock could be stopped, the first case gave no wrong answer in 6 runs, with sleeps of 0.3 to 0.45 s and waits of 0.5 to 0.6 s. Younger IDs were still refused.
+Without the fix it was wrong in 2 runs of 2. The bound's use for IDs that are ahead was read, and ran in the pipelined calls of [A90](bug-A90-a-resend-shared-an-idahead.md), with right clocks.

@@ -23,4 +23,9 @@ A verdict is also late if the second node's connection has a backlog too.
 
 **Tests.** TestByDefaultAVerdictDoesNotWaitForOneConnectionsBacklog and TestASecondNodeIsAskedOnceAndTheFirstAnswerStillCounts fail without the fix. TestNoSecondNodeIsAskedAboutTheNewTerm holds its limit. All use a fake clock.
 
-**Not checked.** The plan was not run again, and the fix has not run on real processes. The simulator's clients are patient, so they do not use it.
+**Tested** by someone who did not write the fix: on five real nodes, default clients went through a proxy that held up writes, questions and their replies, but not pings or pushes. Each write incremented a key of its own.
+Of 532,000 writes under 96 kills, pauses and cuts, each took effect exactly as told, none was `unknown`, and none was sent after its outcome. The clients asked 21,491 second questions, and in 15,305 cases both nodes gave a verdict.
+In the three runs with faults in quick succession, 653 writes were sent again after a second question, before their callers had an outcome. By reading, a further election allows that. The run with one kill at a time had none.
+With one node's replies 1 s late, the slowest `not-applied` that a client had asked for came 246 ms after the write began. Without the fix, 36 of 64 took about 1 s.
+
+**Not checked.** The plan `surge-sale` was not run again, so the backlog in these runs was a proxy's, and not a real surge's. The simulator's clients are patient, so they do not use the fix.
