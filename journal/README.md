@@ -64,6 +64,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [C44. A paused leader's hold ended early if its follower's clock jumped ahead](bug-C44-a-follower-whose-clock-jumped-ahead.md)
 - [C50. A hold ended early though one voter had measured the outage](bug-C50-a-voter-whose-machine-stayed-up.md)
 - [C55. One slow follower makes holds late at each restart of all processes](bug-C55-one-slow-follower-and-restarts.md) **open**
+- [C56. A hold is late by a whole outage if the new leader has writes that nobody else has](bug-C56-a-leader-with-writes-that-only-it-has.md) **open**
 - [E2. A write without `REQ` is not told its position](bug-E2-a-plain-write-has-no-position.md) **open**
 - [E3. `not-applied` can be untrue if a caller of `FAILFAST` vouches wrongly](bug-E3-a-caller-that-vouches-wrongly.md) **open**
 - [E7. A node that its machine does not run gives no verdicts](bug-E7-a-frozen-node-gives-no-verdicts.md) **open**
@@ -193,6 +194,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [N21. Two bad relays took all the turns](bug-N21-two-bad-relays-took-all-turns.md)
 - [N30. A node that reached a majority, but not its leader, said unknown](bug-N30-unknown-two-relays-from-the-leader.md)
 - [N35. In a large cluster, a second relay was found late or never](bug-N35-a-second-relay-in-a-large-cluster.md)
+- [N36. `unknown` came late at a node whose group of two had a mute voter](bug-N36-a-late-unknown-beside-a-mute-voter.md) **open**
 - [P1. In a surge, verdicts come up to 1.4 s after the election](bug-P1-late-verdicts-in-a-surge.md) **open**
 - [P2. A voter that was lost in a cold election silenced its group for the grace period](bug-P2-a-voter-lost-in-a-cold-election.md) **open**
 - [P3. Writes that waited through a long outage got `EXPIRED` or `UNKNOWN`](bug-P3-writes-expired-in-an-outage.md)

@@ -29,3 +29,5 @@ In the three runs with faults in quick succession, 653 writes were sent again af
 With one node's replies 1 s late, the slowest `not-applied` that a client had asked for came 246 ms after the write began. Without the fix, 36 of 64 took about 1 s.
 
 **Not checked.** The plan `surge-sale` was not run again, so the backlog in these runs was a proxy's, and not a real surge's. The simulator's clients are patient, so they do not use the fix.
+
+`surge-sale` was then run with eight seeds. The first case's passed, and one other had 21 late verdicts, up to 499 ms: see [the audits](../results/audit.md).
