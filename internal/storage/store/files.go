@@ -65,5 +65,5 @@ func (s *Store) replace(path string, data []byte) error {
 	if err := fs.Rename(path+draftSuffix, path); err != nil {
 		return err
 	}
-	return fs.SyncDir(s.dir)
+	return fs.SyncDir(filepath.Dir(path))
 }

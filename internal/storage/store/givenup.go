@@ -23,13 +23,13 @@ import (
 // token. A start on a log without it makes the group's replica blank, and only then adds the file.
 // So each log is affected once. The current one is not, unless the data folder is an old copy from before
 // that log was begun (bug S90). All these files are empty: they need room only for their names and
-// inodes (bugs S91 and S92), and have nothing that could be damaged or fail to be read.
+// inodes (bug S91), and have nothing that could be damaged or fail to be read.
 //
 // A group gets this run's token before its replica counts in this run, which it does unless it is blank or removed.
 // Until then the other log is still good. A recovery that accepts loss gives the token to blank replicas too.
 //
 // A log keeps its tokens for good. No start can know that one is obsolete, since it sees only one
-// copy of the data folder, and another may lie beneath that or be mounted over it.
+// copy of the data folder, and another may lie beneath that or be mounted over it. Old ones share a file; see tokens.go.
 
 const (
 	currentName = "current-%d-%s" // in the data folder, with a group and its token
@@ -165,25 +165,26 @@ func (r *recovery) loadGivenUp() error {
 	if err := r.loadOlderTokens(); err != nil {
 		return err
 	}
-	known, err := r.opts.FS.List(r.logDir())
+	names, err := r.opts.FS.List(r.dir)
 	if err != nil {
 		return err
 	}
-	check := func(g cluster.GroupID, token string) {
-		if !slices.Contains(known, tokenPrefix+token) {
-			r.unheard[g] = append(r.unheard[g], token)
-		}
-	}
+	named := map[string][]cluster.GroupID{}
 	for g, token := range r.olderTokens {
-		check(g, token)
+		named[token] = append(named[token], g)
 	}
-	names, err := r.opts.FS.List(r.dir)
 	for _, name := range names {
 		var g cluster.GroupID
 		var token string
 		if _, bad := fmt.Sscanf(name, currentName, &g, &token); bad == nil && filepath.Base(r.currentPath(g, token)) == name {
 			r.givenUp.tokens[g] = token
-			check(g, token)
+			named[token] = append(named[token], g)
+		}
+	}
+	lacking, err := r.compareTokens(named)
+	for token, groups := range lacking {
+		for _, g := range groups {
+			r.unheard[g] = append(r.unheard[g], token)
 		}
 	}
 	return err

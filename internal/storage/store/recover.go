@@ -27,6 +27,7 @@ type recovery struct {
 	aside     map[uint64]*asideLog // by their last segments
 
 	unheard     map[cluster.GroupID][]string // the data folder's tokens that this log does not have
+	unnamed     []string                     // the tokens that have a file in this log, and that the data folder does not name
 	olderTokens map[cluster.GroupID]string   // from givenUpFile
 }
 
@@ -110,6 +111,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	err = r.addUnheardTokens()
 	if err == nil {
 		err = r.replaceGivenUpFile()
+	}
+	if err == nil {
+		err = r.packTokens()
 	}
 	if err == nil {
 		err = r.markRun()

@@ -87,7 +87,6 @@ func tokenFiles(mem *crashfs.FS) (paths []string) {
 }
 
 func TestStartsDoNotUseUpInodes(t *testing.T) {
-	bug := mark.OpenBug(t, "S92", "tokens after")
 	const starts = 100
 	mem, s, state := planted(t)
 	must(t, s.Close())
@@ -95,11 +94,11 @@ func TestStartsDoNotUseUpInodes(t *testing.T) {
 		runOnce(t, mem, state)
 	}
 	if n := len(tokenFiles(mem)); n > starts/2 {
-		bug.Errorf("the log has %d tokens after %d starts", n, starts)
+		t.Errorf("the log has %d tokens after %d starts", n, starts)
 	}
 }
 
-// This is what docs/operations.md advises if the inodes run out.
+// A log that has lost its old tokens is still the current one.
 func TestTokensThatNoFolderNamesMayBeRemoved(t *testing.T) {
 	mem, s, state := planted(t)
 	must(t, s.Close())
