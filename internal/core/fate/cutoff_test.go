@@ -82,3 +82,14 @@ func TestWithAShortTimeoutUnknownWaitsUntilTheTransportHasDialled(t *testing.T) 
 		t.Errorf("a node that was already cut off said unknown after %v", waited)
 	}
 }
+
+// An answer straight from the leader shows a way to the group, even if every status is lost.
+func TestAnAnswerFromTheLeaderPutsOffUnknown(t *testing.T) {
+	u := newUnheard(2, 3)
+	u.eachTick = func() {
+		u.Receive(&message.Message{From: 2, Route: message.Direct(1), Body: &message.Answers{Stream: u.writes.stream, Term: 2}})
+	}
+	if waited := u.untilUnknown(); waited < 10*unheardTimeout {
+		t.Errorf("the request was told unknown after %v", waited)
+	}
+}

@@ -12,10 +12,6 @@ func TestNoHoldIsLateAfterARunOfPowerCuts(t *testing.T) {
 	playSeed(mark.OpenBugAtTimes(t, "C56", `a write's result does not follow`), 5004019)
 }
 
-func TestUnknownIsPromptAtANodeWhoseGroupOfTwoHasAMuteVoter(t *testing.T) {
-	playSeed(mark.OpenBugAtTimes(t, "N36", `prompt-unknown`), 5012291)
-}
-
 func playSeed(t mark.Test, seed uint64) {
 	if r := Run(seed, nil); r.Failure != nil {
 		t.Errorf("seed %d: %v", seed, r.Failure)
