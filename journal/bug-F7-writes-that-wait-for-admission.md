@@ -5,7 +5,7 @@ Close to [W3](bug-W3-a-resend-adds-to-the-backlog.md). **Mended for the brief's 
 **How it showed.** 20,000 writes without `FAILFAST` waited at a node with one core when the leader died. A round trip took 24 ms. Two timeouts after the election, 6,896 were still open.
 And `bench faults backlog` called its target met, though it judged only the writes that had been taken, an eighth of all.
 
-**Cause.** A node takes 3,000 writes a core at once, and beyond that what it has lately served in 100 ms. Two timeouts allow only a few such rounds.
+**Cause.** A node takes 3,000 writes a core at once ([now for two cores at most](bug-F16-a-node-took-more-than-it-could-decide.md)), and beyond that what it has lately served in 100 ms. Two timeouts allow only a few such rounds.
 
 **Fix.** When writes have waited through an election, a node takes at least 6,000 for the new leader. Only nodes with one core take more than before, and not in an overload.
 The benchmark counts the other late writes too, and then says `LATE (known issue F7)`. `--strict` still fails only for writes that were taken.

@@ -38,6 +38,10 @@ const (
 	maxHands      = 4 // threads at work on the shards
 	shardsPerHand = 4 // so that uneven shards still divide evenly
 
+	// burstCores is the most cores that count for what a node takes on trust. With many groups, and just
+	// after a start, further ones add little: see journal/bug-F16-a-node-took-more-than-it-could-decide.md.
+	burstCores = 2
+
 	logTail = 4 << 20
 )
 
@@ -113,7 +117,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	n.settings = world.Settings{
 		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-		MinElectionTimeout: cfg.MinElectionTimeout, Cores: cores, LogTail: logTail, ChunkSize: kv.ChunkSize,
+		MinElectionTimeout: cfg.MinElectionTimeout, Cores: min(cores, burstCores), LogTail: logTail, ChunkSize: kv.ChunkSize,
 	}
 
 	n.settings.Adopt(m.Settings)
