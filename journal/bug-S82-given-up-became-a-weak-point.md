@@ -21,4 +21,4 @@ On real nodes, a start on a full tmpfs served. The other two cases served too, h
 
 **Tested** by someone who did not write the fix: five real nodes were upgraded from 9c0f860 in the middle of a lossy recovery, while four logs were away. Those stayed given up when they came back, also after 15 kills during the first starts, and with `given-up` damaged. With that file removed, the old group served. In one of 19 such runs the recovery that followed lost 40 keys, written just before every node was killed. It may do so, but the cause was not established.
 `failReads` is as it was at 9c0f860, and the changed test still fails if the damage is ignored.
-A node on a full tmpfs served, and so did one whose data folder was on a full ext4, with up to 100 groups. With 256 a rename did need a block, so the disk failed until it had room and a restart, where 9c0f860 served. Nothing was given up. That is open as [S91](bug-S91-no-room-to-name-the-log.md).
+A node on a full tmpfs served, and so did one whose data folder was on a full ext4, with up to 100 groups. With 256 a rename did need a block, so the disk failed until it had room and a restart, where 9c0f860 served. Nothing was given up. That is [S91](bug-S91-no-room-to-name-the-log.md).

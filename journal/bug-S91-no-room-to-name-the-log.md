@@ -6,12 +6,24 @@ With room and a restart it was whole. The other nodes went on, and no answer was
 **Who found it.** A tester, on real processes, while trying to break [S82](bug-S82-given-up-became-a-weak-point.md)'s fix. It is a cost of [S70](bug-S70-a-log-that-came-back-passed-for-current.md)'s.
 
 **Cause.** Each start renames a `current-*` file for each group. A rename can need a new block in the directory. The start lets that pass, and the log's writer tries again before the group's first record.
-If there is still no room, it fails as after any failed write, and stores nothing more until a restart.
+If there was still no room, it failed as after any failed write, and stored nothing more until a restart.
 
-**Why it is open.** No fix was built. These were weighed:
+**Fix.** The writer waits for room, and tries the name again ten times a second. Meanwhile the disk counts as stalled, and the node's log says why. No record is written before its name is durable, as before.
+Only a rename or a creation that found no room is tried again, never a sync. A stop ends the wait.
+Nothing waits while the store opens, or while a group is founded or restored, since a stop could not end that. Those fail as before.
+
+**What remains.** The node stores nothing while the folder has no room, where 9c0f860 did. That is the price of S70's fix, since both ways round it are unsafe:
 
 - Write the record without the new name. A copy of the log from before this start would then pass for current, which is S70.
 - Remove the old name first. A crash in between leaves no name, and then every log passes for current.
-- Have the writer wait for room. That looks safe, but saves only the restart: the node still stores nothing while the folder is full. The writer waits for room nowhere else, and a stop would have to end that wait.
 
-**Test.** TestAStoreCarriesOnOnceThereIsRoomToNameItsLog is expected to fail. It also holds that no record counts without the name, and that a restart with room finds the replica whole.
+A small file that must be written meanwhile, such as a new map, still fails the disk if it finds no room. A stop during the wait logs that the disk has failed; the next start is as any other.
+
+**Cost.** No format changes. Records queue during the wait, within the same bound as on any stalled disk.
+
+**Tests.** TestAStoreCarriesOnOnceThereIsRoomToNameItsLog fails without the fix, and has lost its mark.
+TestARecordThatHasWaitedForRoomStillGivesUpOtherLogs fails without it too. It crashes at every point after the wait, and tries an older log with each. TestNothingWaitsForRoomThatCannotBeStopped holds the exceptions.
+One of three real nodes with 256 groups had its data folder on a full ext4. Before the fix its disk failed, and stayed so with room. After it the node was stalled, and stopped in 16 ms when asked.
+Started again and given room, it became ready, and served 200 writes with one of the other nodes killed. Each ran once.
+
+**Not checked.** A wait of more than some seconds on real nodes, or one under heavy load.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
@@ -23,7 +25,7 @@ import (
 // token. A start on a log without it makes the group's replica blank, and only then adds the file.
 // So each log is affected once. The current one is not, unless the data folder is an old copy from before
 // that log was begun (bug S90). All these files are empty: they need room only for their names and
-// inodes (bug S91), and have nothing that could be damaged or fail to be read.
+// inodes, and have nothing that could be damaged or fail to be read.
 //
 // A group gets this run's token before its replica counts in this run, which it does unless it is blank or removed.
 // Until then the other log is still good. A recovery that accepts loss gives the token to blank replicas too.
@@ -43,9 +45,18 @@ const (
 // everyGroup is no group's ID. Its token stands for all that a damaged givenUpFile may have named.
 const everyGroup = cluster.PlacementGroup - 1
 
+var errNoRoomForName = errors.New("the data folder has no room for a file's name")
+
+// roomInterval is how often the log's writer tries again after errNoRoomForName.
+const roomInterval = 100 * time.Millisecond
+
 type givenUp struct {
 	token string            // of this run
 	whole []cluster.GroupID // whose replicas counted at the start
+
+	// mayWait lets the log's writer wait for room. It is false in Open and Plant,
+	// whose callers wait for the writer, and so could not end that with Close.
+	mayWait atomic.Bool
 
 	mu      sync.Mutex
 	known   bool                       // the log durably has token
@@ -81,6 +92,25 @@ func (s *Store) MarkCurrent() error {
 		return nil
 	}
 	return err
+}
+
+// makeOwnOrWait is makeOwn for the log's writer. While a name finds no room, the log stores
+// nothing, as on a disk that has stalled. A failed sync is never tried again.
+func (s *Store) makeOwnOrWait(groups []cluster.GroupID) error {
+	for first := true; ; first = false {
+		err := s.makeOwn(groups)
+		if !errors.Is(err, errNoRoomForName) || !s.givenUp.mayWait.Load() || s.log.Err() != nil {
+			return err
+		}
+		if first {
+			s.opts.Logger.Error("this node stores nothing until its data folder has room; make room, and it carries on", "err", err)
+		}
+		select {
+		case <-time.After(roomInterval):
+		case <-s.closed:
+			return err
+		}
+	}
 }
 
 // makeOwn durably makes the present log the current one of groups.
@@ -125,6 +155,9 @@ func (s *Store) nameOwnToken(g cluster.GroupID) (err error) {
 	}
 	if old == "" || errors.Is(err, fs.ErrNotExist) {
 		err = s.createEmpty(s.currentPath(g, u.token))
+	}
+	if vfs.NoRoom(err) {
+		return fmt.Errorf("%w: %w", errNoRoomForName, err)
 	}
 	if err == nil {
 		u.tokens[g] = u.token

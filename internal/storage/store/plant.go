@@ -10,6 +10,8 @@ import (
 // Plant durably makes a replica out of state, which it gives back in the result.
 // It is for founding or restoring a group, before the node runs.
 func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) {
+	s.givenUp.mayWait.Store(false)
+	defer s.givenUp.mayWait.Store(true)
 	saved := disk.Saved{
 		Group:    meta.Group,
 		State:    disk.State{Replica: meta.Replica, Term: meta.Term, Commit: meta.Index},

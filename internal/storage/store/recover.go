@@ -104,7 +104,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.log, err = r.found.Start(groups, wal.Options{Counts: r.makeOwn, Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed})
+	r.log, err = r.found.Start(groups, wal.Options{Counts: r.makeOwnOrWait, Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed})
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +128,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		return nil, errors.Join(err, r.log.Close())
 	}
 	r.givenUp.whole = counting(replicas)
+	r.givenUp.mayWait.Store(true)
 	return replicas, nil
 }
 

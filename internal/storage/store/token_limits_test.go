@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
 
@@ -40,7 +42,6 @@ func TestAnOldDataFolderLeavesALaterLogCurrent(t *testing.T) {
 
 // For a second after the start, the data folder has no room for a name. The log has room throughout.
 func TestAStoreCarriesOnOnceThereIsRoomToNameItsLog(t *testing.T) {
-	bug := mark.OpenBug(t, "S91", "disk has failed.*no space left")
 	var trouble error
 	synctest.Test(t, func(t *testing.T) {
 		mem, s, state := planted(t)
@@ -72,7 +73,96 @@ func TestAStoreCarriesOnOnceThereIsRoomToNameItsLog(t *testing.T) {
 		runOnce(t, mem, state) // a restart mends it
 	})
 	if trouble != nil {
-		bug.Error(trouble)
+		t.Error(trouble)
+	}
+}
+
+// failNames fails op for the names of the current log, while the result is true.
+func failNames(mem *crashfs.FS, op crashfs.Op, err error) *atomic.Bool {
+	var failing atomic.Bool
+	failing.Store(true)
+	mem.SetHook(func(got crashfs.Op, name string) error {
+		if got == op && failing.Load() && (name == testDir || strings.HasPrefix(name, testDir+"/current-")) {
+			return err
+		}
+		return nil
+	})
+	return &failing
+}
+
+// Room comes, and the store crashes at every point from then on. The log was copied before that start.
+func TestARecordThatHasWaitedForRoomStillGivesUpOtherLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem, s, state := planted(t)
+		must(t, s.Close())
+		old := mem.Kill()
+		failNames(mem, crashfs.Rename, syscall.ENOSPC)
+		s, _ = open(t, mem)
+		s.Append(disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})
+		s.Kick()
+		time.Sleep(time.Minute)
+		if err := s.Trouble(time.Second); !errors.Is(err, ErrStalled) {
+			t.Errorf("while it waits: %v", err)
+		}
+		waiting := crash{image: mem.Kill(), at: "room came"}
+		c := crashEverywhere(mem, 1, func() promise { return promise{} })
+		must(t, s.log.Sync())
+		must(t, s.Close())
+		for _, crash := range append(c.cut(c.promised), waiting, crash{image: mem}) {
+			own, other := reopen(t, crash.image)[0], reopen(t, mountLog(t, crash.image, old))[0]
+			if own.State.Blank || len(own.Entries) > 3 && !other.State.Blank {
+				t.Fatalf("crash before %s: got %s, and %s in the copy", crash.at, summary(own), summary(other))
+			}
+		}
+	})
+}
+
+func TestNothingWaitsForRoomThatCannotBeStopped(t *testing.T) {
+	appendTo := func(s *Store, state disk.State) {
+		s.Append(disk.Record{Group: 7, State: state})
+		s.Kick()
+		time.Sleep(time.Second)
+	}
+	for name, try := range map[string]func(*testing.T, *crashfs.FS, disk.State) error{
+		"a stop": func(t *testing.T, mem *crashfs.FS, state disk.State) error {
+			failNames(mem, crashfs.Rename, syscall.ENOSPC)
+			s, _ := open(t, mem)
+			appendTo(s, state)
+			return s.Close()
+		},
+		"a failed sync": func(t *testing.T, mem *crashfs.FS, state disk.State) error {
+			s, _ := open(t, mem)
+			failNames(mem, crashfs.SyncDir, syscall.ENOSPC)
+			appendTo(s, state)
+			return s.log.Err()
+		},
+		"planting": func(t *testing.T, mem *crashfs.FS, _ disk.State) error {
+			failing := failNames(mem, crashfs.Create, syscall.ENOSPC)
+			defer time.AfterFunc(time.Minute, func() { failing.Store(false) }).Stop()
+			s, _ := open(t, mem)
+			other := metaAt(8, 1, 1, 9)
+			_, err := s.Plant(other, stateAt(other))
+			return err
+		},
+		"a start that brings back what was set aside": func(t *testing.T, mem *crashfs.FS, _ disk.State) error {
+			mem, s := startBlank(t, mem, ".snap")
+			must(t, s.Close())
+			failing := failNames(mem, crashfs.Rename, syscall.ENOSPC)
+			defer time.AfterFunc(time.Minute, func() { failing.Store(false) }).Stop()
+			s, _, err := Open(testDir, Options{FS: mem, LogBudget: testBudget})
+			if err == nil {
+				s.Close()
+			}
+			return err
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			mem, s, state := planted(t)
+			must(t, s.Close())
+			if err := try(t, mem, state); !vfs.NoRoom(err) {
+				t.Errorf("%s: got %v", name, err)
+			}
+		})
 	}
 }
 
