@@ -20,7 +20,7 @@ A sequence stops at a part that is ahead. Within one term a leader takes each se
 
 **Cost.** After an election, a node that holds such a write, or has yet to hear of group time, needs one more round trip before it forwards anything to that group. No format changes.
 
-**Limits.** The rule relies on the origin's estimate not being over 30 s too high.
+**Limits.** The rule relies on the origin's estimate not being over 30 s too high: see [A101](bug-A101-an-estimate-hid-that-a-write-was-ahead.md).
 A resend could make a write that was only lost get `IDAHEAD`: see [A25](bug-A25-a-resend-made-a-valid-id-ahead.md).
 
 **Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix, and another with its first form. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.

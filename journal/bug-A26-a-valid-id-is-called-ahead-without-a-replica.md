@@ -20,7 +20,7 @@ Two rules without a new format were considered and not built. To send nothing be
 One that is ahead takes a row, for up to three minutes longer than a valid ID does. A question about an absent write takes one more look in the table. Speed was not measured.
 A `FAILFAST` write that passed while it was ahead now gets `IDAHEAD` after an election too, where it got `not-applied`. Both are true.
 
-**Limits.** The origin's estimate of group time must still not be over 30 s too high. The wrong `IDAHEAD` now needs, besides all of the above, an estimate that is 90 s too low.
+**Limits.** The origin's estimate of group time must still not be over 30 s too high; since [A101](bug-A101-an-estimate-hid-that-a-write-was-ahead.md), that matters only for an ID that leaves no trace. The wrong `IDAHEAD` now needs, besides all of the above, an estimate that is 90 s too low.
 
 **Tests.** TestALostWriteIsNotCalledAheadAtANodeWithoutAReplica and the simulator's TestAValidIDThatWasLostBeforeAResendCommits fail without the fix.
 TestAWriteThatPassedWhileItWasAheadIsNotProposedAgain fails if the leader names no traces. TestATraceSpeaksForOneProposalAndOutlivesASnapshot holds the rest.

@@ -12,7 +12,7 @@ The node then proposed the first write again, and it took effect after the secon
 **Cost.** Eight bytes for each proposal.
 
 **Tests.** Two cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix. A third holds that a valid ID still commits after a pause. It was not run on real processes.
-A suspended machine, whose monotonic clock stops, is not covered.
+A suspended machine, whose monotonic clock stops, was not covered: see [A101](bug-A101-an-estimate-hid-that-a-write-was-ahead.md).
 
 **Tested** by someone who did not write the fix: on real processes, with a spare's first writes to a group, IDs 60.02 s and 181 s ahead, and pauses of 45 s and 160 s. Before the fix the first write took effect after the second, 4 times of 4; with it, it got `IDAHEAD`, 12 times of 12.
 Valid IDs that were lost before a resend committed after pauses of 110 to 160 s, 26 times of 26. The two test cases fail without the fix. A pause with the first news of group time unread is another case; see [A26](bug-A26-a-valid-id-is-called-ahead-without-a-replica.md).

@@ -43,6 +43,10 @@ func (v *view) mayExceed(id outcome.ID, lead int64, ago time.Duration) bool {
 	return id.Time() > then+lead-maxLead/2
 }
 
+// aheadOfReadings reports whether id is too far ahead of every reading of group time that this
+// node has had. Group time never falls, but may have run more slowly since than the estimate has.
+func (v *view) aheadOfReadings(id outcome.ID) bool { return id.Time() > v.highestReading+maxLead }
+
 // mayBeAhead reports whether a leader might find id too far ahead now. Without an estimate of group time, it goes by this node's clock.
 func (v *view) mayBeAhead(id outcome.ID) bool {
 	if v.time.At(v.w.Now) == 0 {
@@ -90,6 +94,7 @@ func (ws *writes) noteSent(p *proposal) {
 	if state != nil && !mayLeaveTrace(p.req.ID, state) {
 		return
 	}
+	p.mayBeAhead = p.mayBeAhead || ws.view.aheadOfReadings(p.req.ID)
 	if ws.view.time.At(ws.w.Now) == 0 {
 		if !p.sentUndated {
 			p.sentUndated, p.undatedAt = true, ws.w.Now.Elapsed

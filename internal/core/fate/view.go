@@ -30,6 +30,8 @@ type view struct {
 	dated     time.Duration // when group time was last heard of
 	excess    int64         // by how many milliseconds the estimate was ahead of that reading
 
+	highestReading int64 // of group time; 0 until there has been one
+
 	fast    int64         // by how many milliseconds this node's clock is ahead of group time, at least; 0 until that is known
 	checked time.Duration // when checkTime last asked
 
@@ -59,6 +61,7 @@ func (v *view) hear(back message.Route, s *message.Status) {
 		v.Leader = 0
 	}
 
+	v.highestReading = max(v.highestReading, s.Time)
 	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
 	if s.Time != 0 && s.Live && s.Leader != 0 && s.Term == v.Term && (s.Reply || own) {
 		v.dated, v.excess = v.w.Now.Running, v.time.At(v.w.Now)-s.Time

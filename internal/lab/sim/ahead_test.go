@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -44,4 +46,60 @@ func TestAValidIDThatWasLostBeforeAResendCommits(t *testing.T) {
 		s.expect(first, outcome.Committed)
 		s.expect(second, outcome.Committed)
 	})
+}
+
+// passAhead sends two writes of one key to the outsider. The first ID is just over lead ahead.
+// The leader takes both through the log, and its answers are lost.
+func (s *stage) passAhead(lead time.Duration) (first *call) {
+	s.commit(s.a)
+	early, later := s.set(0, key(0, 1), "first"), s.set(0, key(0, 1), "second")
+	early.id = outcome.NewID(s.group.state.Time()+(lead+timeout/4).Milliseconds(), s.rand.Uint64(), s.rand.Uint64())
+	later.id = outcome.NewID(s.group.state.Time(), s.rand.Uint64(), s.rand.Uint64())
+	intercept[*message.Answers](s, s.leader, s.outsider)
+	first = s.req(s.outsider, early)
+	s.req(s.outsider, later)
+	s.moment()
+	return first
+}
+
+// All clocks are set back, so group time runs at half speed. The outsider has no news of that.
+func TestAWriteThatWasAheadIsNotProposedAgainWhileGroupTimeRunsSlow(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.wildClocks = true
+		for _, n := range s.nodes {
+			n.skew = -time.Minute
+		}
+		for end := s.now + 90*time.Second; s.now < end; s.pass(timeout) {
+			s.plain(s.a, s.incr(0))
+		}
+		first := s.passAhead(outcome.MaxLead)
+		s.leader.crash(false)
+		s.pass(4 * timeout)
+		s.expect(first, outcome.Ahead)
+		s.pass(time.Minute) // the clocks catch up, so that the final checks' IDs are good
+	})
+}
+
+// sleepAfterAhead has the outsider's machine sleep for lead, before it has heard of group time.
+func (s *stage) sleepAfterAhead(lead time.Duration) {
+	s.outsider.crash(false)
+	s.outsider.start()
+	s.outsider.setMap(&cluster.Map{Groups: []cluster.Group{{Members: s.group.members, Term: s.group.term, Leader: s.leader.id}}})
+	first := s.passAhead(lead)
+	resume := s.outsider.pause()
+	s.leader.crash(false)
+	s.pass(lead)
+	s.outsider.process.started += lead // its monotonic clock stood still
+	resume()
+	s.pass(4 * timeout)
+	s.expect(first, outcome.Ahead)
+}
+
+func TestAWriteThatWasAheadIsNotProposedAgainAfterItsOriginHasSlept(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) { s.sleepAfterAhead(outcome.MaxLead) })
+}
+
+func TestAWriteThatWasFarAheadIsNotProposedAgainAfterItsOriginHasSlept(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "A102", "-> committed .* is id-ahead"), 1, 3, func(s *stage) { s.sleepAfterAhead(3 * outcome.MaxLead) })
 }
