@@ -11,7 +11,7 @@ When the ID was 59.5 s ahead, another connection sent it and got `IDAHEAD`, in 8
 
 **Cost.** Each resend of such an ID is forwarded, and lengthens a backlog. Speed was not measured. No format changes.
 
-**Limits.** A node that has no estimate yet, and whose clock is over 30 s ahead of group time, can still share an `IDAHEAD`. This is by argument.
+**Limits.** A node that has no estimate yet, and whose clock is over 30 s ahead of group time, could still share an `IDAHEAD`. That is [A100](bug-A100-a-fast-clock-shared-an-idahead.md), since mended.
 
 **Test.** TestAResendWithAValidIDDoesNotShareAnEarlierIDAHEAD fails without the fix, with an estimate and without one.
 The tester's script ran twice with the fix. With the ID 61.2 s ahead it showed nothing, since the first copies were forwarded too late to be ahead.

@@ -47,12 +47,13 @@ func (v *view) mayExceed(id outcome.ID, lead int64, ago time.Duration) bool {
 // node has had. Group time never falls, but may have run more slowly since than the estimate has.
 func (v *view) aheadOfReadings(id outcome.ID) bool { return id.Time() > v.highestReading+maxLead }
 
-// mayBeAhead reports whether a leader might find id too far ahead now. Without an estimate of group time, it goes by this node's clock.
+// mayBeAhead reports whether a leader might find id too far ahead now. It asks for group time if a new reading may rule that out.
 func (v *view) mayBeAhead(id outcome.ID) bool {
-	if v.time.At(v.w.Now) == 0 {
-		return id.Time() > v.w.Now.Wall+maxLead/2
+	if v.aheadOfReadings(id) {
+		v.refresh()
+		return true
 	}
-	return v.mayExceed(id, maxLead, 0)
+	return v.time.At(v.w.Now) != 0 && v.mayExceed(id, maxLead, 0)
 }
 
 // mayBeFarTooLow reports whether there is an estimate of group time by which a valid ID could seem too far ahead for a trace.

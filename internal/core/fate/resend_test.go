@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/grouptime"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -282,4 +283,59 @@ func TestAResendWithAValidIDDoesNotShareAnEarlierIDAHEAD(t *testing.T) {
 		}
 		b.expectEmpty(t)
 	}
+}
+
+// As above, at an origin that has no estimate of group time, and whose clock is as fast as the client's.
+func TestAResendDoesNotShareAnIDAHEADAtANodeWithAFastClock(t *testing.T) {
+	const now = 200_000
+	b := newBusy()
+	b.view.time, b.w.Now.Wall = grouptime.Estimate{}, now+61_000
+	id, write := outcome.NewID(now+61_000, 2, 3), b.writeFrom(100).Write
+	b.resend(1, id, write)
+	b.resend(1, id, write)
+	b.commitAll()
+	ahead := &message.Answers{Stream: b.writes.stream, Term: 2}
+	for _, p := range b.forwarded {
+		if p.ID == id {
+			ahead.List = append(ahead.List, message.Answer{Serial: p.Serial, Outcome: outcome.Outcome{Status: outcome.Ahead}})
+		}
+	}
+
+	b.w.Now.Wall += 2000
+	b.w.Now.Elapsed += 2 * time.Second
+	valid := b.resend(2, id, write)
+	b.Flush()
+	b.writes.answers(ahead)
+	b.commitAll()
+	if valid.Outcome.Status != outcome.Committed {
+		t.Errorf("the valid resend got %v", valid.Outcome.Status)
+	}
+	b.expectEmpty(t)
+}
+
+// A node without a replica hears of group time only if it asks.
+func TestResendsAreSharedOnceTheirNodeHasAskedForGroupTime(t *testing.T) {
+	const now = 200_000
+	b := newBusy()
+	b.w.Now.Running += b.w.Tick()
+	forwards := func(id outcome.ID) int {
+		write := b.writeFrom(100).Write
+		for b.writes.waiting.Len() == 0 {
+			b.writeFrom(100)
+		}
+		b.resend(1, id, write)
+		b.resend(1, id, write)
+		for !b.writes.idle() {
+			b.commitAll()
+		}
+		return b.timesForwarded(id)
+	}
+	if n := forwards(outcome.NewID(now, 2, 3)); n != 2 || b.view.refreshed == 0 {
+		t.Fatalf("without group time, two copies were forwarded %d times, and it asked at %v", n, b.view.refreshed)
+	}
+	b.view.hear(message.Direct(2), &message.Status{Term: 2, Leader: 2, Live: true, Reply: true, Time: now})
+	if n := forwards(outcome.NewID(now, 4, 5)); n != 1 {
+		t.Errorf("with group time, two copies were forwarded %d times", n)
+	}
+	b.expectEmpty(t)
 }
