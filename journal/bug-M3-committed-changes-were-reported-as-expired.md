@@ -9,7 +9,7 @@ The controller waits for a replica's report whose floor has passed the ID: after
 The same members then mean `not-applied`. Members that differ by exactly that change mean `committed`, at the position that made them.
 
 **What is left.** After a lossy recovery the outcome is truly lost, and stays `expired`. So it does if an operator's own `VERDICT change` has altered the group in the same outage.
-If that was the very same change, its position is reported for the controller's.
+If that was the very same change, its position is reported for the controller's. That is open, as [M100](bug-M100-an-expired-change-beside-an-operators.md).
 
 **Cost.** The ledger and a node's report each have one more field, which older releases ignore.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -48,6 +49,22 @@ func TestAnExpiredChangeGetsOnlyAnOutcomeThatTheMembersProve(t *testing.T) {
 			t.Errorf("%s: got %+v, want %q", name, got, test.want)
 		} else if got.Position != nil && *got.Position != (outcome.Position{Term: 3, Index: 30}) {
 			t.Errorf("%s: the position is %+v", name, *got.Position)
+		}
+	}
+}
+
+// The controller's promotion was in no log when it expired. An operator has changed the group meanwhile.
+func TestAnExpiredChangeHasItsTrueOutcomeThoughAnOperatorHasMadeAnother(t *testing.T) {
+	bug := mark.OpenBug(t, "M100", "never applied, got (committed|expired)")
+	voter, learner := cluster.Member{Replica: 1, Node: 1}, cluster.Member{Replica: 20, Node: 2, Learner: true}
+	before := cluster.Members{Epoch: 20, Term: 2, List: []cluster.Member{voter, learner}}
+	for operators, after := range map[string][]cluster.Member{
+		"promotion": {voter, {Replica: 20, Node: 2}},
+		"removal":   {voter},
+	} {
+		c := Change{Op: "promote", NodeID: 2, ID: outcome.NewID(1000, 1, 1), Outcome: outcome.Expired.String()}
+		if got := deduce(c, before, cluster.Members{Epoch: 30, Term: 3, List: after}); got.Outcome != outcome.NotApplied.String() {
+			bug.Errorf("after an operator's %s, the controller's change, which was never applied, got %s", operators, got.Outcome)
 		}
 	}
 }
