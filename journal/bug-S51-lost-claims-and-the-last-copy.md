@@ -21,6 +21,6 @@ The first **replaces** TestDamagedClaimsAreNotForgottenWhileASpareIsKept, which 
 TestANodeThatCannotReadWhatItKnowsOfRecoveriesSaysWhatToDo was **changed** to look for the new advice.
 TestAClaimThatWasLostCoversEveryTermThatTheNodeKnows holds the claim's term. S43's first case was run once on five real nodes: the node started, the second recovery was refused, and the write stayed.
 
-**Not checked.** The limits of S43 stay: a spare that is damaged too, and a claim without a spare.
+**Not checked.** The limits of S43 stay: a spare that is damaged too, and a claim without a spare. They are open, as [M101](bug-M101-a-survivor-forgets-a-recovery.md).
 
 **Tested** by someone who did not write the fix: on real nodes, `claims` was emptied or removed at the survivor with the spares, and both survivors were restarted. It started, and no recovery went ahead until `--abandon` named the silent nodes. That then lost nothing, and the spares went. Meanwhile `recover --yes` wrongly said that `--accept-data-loss` is needed, which is now mended ([M86](bug-M86-recover-advised-a-flag-that-did-not-help.md)). The replacing test was read, and is as strict about a second history. A real node that is the source for one group and keeps a spare of another was not tried.
