@@ -180,6 +180,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [M91. Moved nodes met slowly if most of `--join` was old, and a recovery meanwhile lost writes](bug-M91-moved-nodes-met-slowly.md)
 - [M100. A move's change can lack its true outcome if it expired and an operator made another](bug-M100-an-expired-change-beside-an-operators.md) **open**
 - [M101. A survivor that has no record of a lossy recovery lets a second one begin](bug-M101-a-survivor-forgets-a-recovery.md) **open**
+- [M102. An empty node can end a copy of the placement group that has moved to it unseen](bug-M102-an-unseen-move-of-the-placement-group.md) **open**
 - [N1. Groups that all needed one lagging node never served again](bug-N1-every-group-needs-one-laggard.md)
 - [N2. One burst of large values stopped writes for good on narrow links](bug-N2-copies-in-a-narrow-lane.md)
 - [N3. A reply within the limit was always refused over a gigabit link](bug-N3-a-reply-slower-than-its-deadline.md)

@@ -22,7 +22,7 @@ Three faults of the first fix were mended later.
 While the placement group and any data group both lack one, no empty node is admitted.
 If a group has no replica left, its nodes are never admitted again, and the way on is a restore. `status` shows a waiting node as down. The answer to `join` has a new field.
 
-**Not covered.** An empty node beside an old copy that nobody can prove old is still two lost disks. If only the placement group lacks its logs, the node is admitted unless the known map gives it a replica of that group.
+**Not covered.** An empty node beside an old copy that nobody can prove old is still two lost disks. If only the placement group lacks its logs, the node is admitted unless the known map gives it a replica of that group. That is open, as [M102](bug-M102-an-unseen-move-of-the-placement-group.md).
 
 **Tests.** TestStartingAMajorityOnEmptyFoldersByMistakeLosesNothing, TestNoOrderOfEmptyNodesEndsTheLastCopies and TestInitDoesNotEndTheLastCopies.
 TestWaitingEmptyNodesAreAdmittedOnceTheLossIsAccepted and TestAnEmptyNodeBesideItsOnlyPeerMendsItself show that real losses are still mended.

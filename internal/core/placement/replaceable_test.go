@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -39,6 +40,27 @@ func TestAFolderIsNeededUnlessTheOtherLogsHoldEveryWrite(t *testing.T) {
 			if o.Replaceable && slices.Contains(groups, o.Group) {
 				t.Errorf("%+v: status advises an empty node, which would have to wait", want)
 			}
+		}
+	}
+}
+
+// The placement group has moved to three spares, and only its old and new voters know. All six are down,
+// and a spare starts empty by mistake. The data group's nodes answer, with the map from before the move.
+func TestAFolderIsNeededIfThePlacementGroupHasMovedToItUnseen(t *testing.T) {
+	bug := mark.OpenBug(t, "M102", "is admitted")
+	c := newModel(t, unzoned(9), 1, 3)
+	holds := func(g cluster.GroupID, node cluster.NodeID) bool {
+		_, ok := c.m.Group(g).Members.On(node)
+		return ok
+	}
+	reports := slices.DeleteFunc(c.reports(), func(r Report) bool { return !holds(0, r.Node) || holds(cluster.PlacementGroup, r.Node) })
+	if len(reports) != 3 {
+		t.Fatalf("%d of the data group's nodes answer", len(reports))
+	}
+	for _, n := range c.m.Nodes {
+		spare := !holds(0, n.ID) && !holds(cluster.PlacementGroup, n.ID)
+		if spare && len(GroupsThatNeedFolder(c.m, See(c.m, reports), n.ID)) == 0 {
+			bug.Errorf("an empty %s is admitted, and ends a copy of the placement group", n.Name)
 		}
 	}
 }
