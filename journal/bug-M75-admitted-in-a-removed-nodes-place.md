@@ -11,7 +11,7 @@ The node was admitted as a replacement of its removed self, heard of the removal
 
 **Cost.** None.
 
-**Limit.** A member that is still cut off from all that know of the removal cannot tell. The node then stops once it hears of it, and says to empty its folder, which holds nothing.
+**Limit.** A member that is still cut off from all that know of the removal cannot tell. The node then stops once it hears of it, and says to empty its folder, which holds nothing. That breaks no promise, and the manual describes it.
 
 **Test.** TestAnEmptyNodeIsNotAdmittedInThePlaceOfOneThatHasBeenRemoved failed 6 times of 6 without the fix. The tester's case failed in 3 of 5 runs just before the fix, and in none of 10 with it.
 
