@@ -18,4 +18,10 @@ In eight alternate runs on that machine, the slowest taken write needed 140 to 2
 **The backlog as a whole is no faster.** Half as many writes are taken before the election, so the strict check judges 24,000 and not 48,000.
 Of all 400,000, 285,000 to 313,000 were late, against 261,000 to 332,000. The benchmark still reports those as F7.
 
+On an idle machine with 32 cores, in nine runs each of 79947c7 and 9a0cce8, the slowest taken write needed 212 to 270 ms before, and 130 to 166 after.
+Of all writes, 256,000 to 307,000 were late before, and 291,000 to 306,000 after. So in the median run about 5,000 more of them are late.
+
+**Cost.** Only nodes with three cores or more change. In three alternate runs there, a closed loop of 20,000 calls did 1,169, 1,283 and 923 thousand a second before, and 1,053, 1,065 and 1,083 after: a tenth less in the median.
+Its slowest write took 197 to 492 ms before, and 301 to 522 after. At 400,000 a second nothing changed. With 20,000 writes pending at a kill, the last verdict took 36 to 49 ms before, and 34 to 56 after. No format changes.
+
 **Test.** TestANodeWithManyCoresTakesNoMoreThanItDecidesInTime fails without the fix.
