@@ -245,7 +245,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [S80. A start that was refused gave up the current log for good](bug-S80-a-refused-start-gave-up-the-current-log.md)
 - [S81. A log that was given up lost what it had set aside](bug-S81-a-log-that-was-given-up-lost-its-entries.md)
 - [S82. A full disk or one bad small file cost a node that had never had a recovery](bug-S82-given-up-became-a-weak-point.md)
-- [S90. An old copy of the data folder blanks a log that was begun after it](bug-S90-an-old-folder-blanks-a-later-log.md) **open**
+- [S90. An old copy of the data folder blanks a log that was begun after it](bug-S90-an-old-folder-blanks-a-later-log.md)
 - [S91. A data folder with no room for a name fails the disk at a start](bug-S91-no-room-to-name-the-log.md)
 - [S92. Each start leaves a file in the log, and a crash loop can use up the inodes](bug-S92-tokens-pile-up.md)
 - [Storm. A hot group does not recover from a failover while its clients resend](bug-Storm-resends-swamp-a-hot-group.md) **open**

@@ -23,8 +23,8 @@ import (
 //
 // The data folder names a random token for each group. The current log has a file named for that
 // token. A start on a log without it makes the group's replica blank, and only then adds the file.
-// So each log is affected once. The current one is not, unless the data folder is an old copy from before
-// that log was begun (bug S90). All these files are empty: they need room only for their names and
+// So each log is affected once. The one that was used last is not: an old copy of the data folder is
+// refused instead; see starts.go. All these files are empty: they need room only for their names and
 // inodes, and have nothing that could be damaged or fail to be read.
 //
 // A group gets this run's token before its replica counts in this run, which it does unless it is blank or removed.
@@ -65,6 +65,7 @@ type givenUp struct {
 
 	saving sync.Mutex // held while the data folder is synced
 	saved  uint64     // the changes that are durable
+	starts starts
 }
 
 // GiveUpOtherLogs sees to it that g's replica is blank in any log but the present one,
@@ -115,6 +116,12 @@ func (s *Store) makeOwnOrWait(groups []cluster.GroupID) error {
 
 // makeOwn durably makes the present log the current one of groups.
 func (s *Store) makeOwn(groups []cluster.GroupID) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	if err := s.numberStart(); err != nil {
+		return err
+	}
 	u := &s.givenUp
 	for _, g := range groups {
 		if err := s.nameOwnToken(g); err != nil {
@@ -245,9 +252,13 @@ func RecoveriesUnreadable(err error) error {
 		"mend the disk, or else put an empty file in its place; do not just remove it, and do not empty the folder, which may hold the last copy of a group: %w", err)
 }
 
+func (r *recovery) isGivenUp(g cluster.GroupID) bool {
+	return r.unheard[g] != nil || r.unheard[everyGroup] != nil
+}
+
 // applyGivenUp makes replica and f blank, if their group was given up while another log was in use.
 func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
-	if r.unheard[replica.Group] == nil && r.unheard[everyGroup] == nil || f.Head.State.Removed {
+	if !r.isGivenUp(replica.Group) || f.Head.State.Removed {
 		return
 	}
 	log := r.opts.Logger.With("group", replica.Group, "log", r.logDir())

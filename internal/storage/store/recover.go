@@ -65,7 +65,13 @@ func (r *recovery) inspect() (err error) {
 	if err := r.checkNeeds(); err != nil {
 		return err
 	}
-	return r.loadGivenUp()
+	if err := r.loadGivenUp(); err != nil {
+		return err
+	}
+	if err := r.loadStarts(); err != nil {
+		return err
+	}
+	return r.checkStarts()
 }
 
 func (r *recovery) run() (replicas []Replica, err error) {

@@ -11,6 +11,7 @@
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
 //	snapshots/<group>.spare          a copy of a group that is kept through a recovery that accepts loss
 //	current-<group>-<token>          says which log is the group's current one; its replica is blank in any other
+//	start-<number>                   also in log; says when that folder last gave up other logs
 //	folder-<label>                   also in log and snapshots; says that the three belong together
 //	<name>                           small files, such as the node's identity
 //

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
@@ -19,7 +18,6 @@ import (
 // The small files were once copied to a volume, and later the log was replaced. One start lacks that volume.
 // It may be refused, or find its replica blank, but the next start has everything again.
 func TestAnOldDataFolderLeavesALaterLogCurrent(t *testing.T) {
-	bug := mark.OpenBug(t, "S90", "the current log is blank")
 	mem, s, state := planted(t)
 	must(t, s.Close())
 	beneath := mem.Kill()
@@ -36,7 +34,7 @@ func TestAnOldDataFolderLeavesALaterLogCurrent(t *testing.T) {
 		must(t, s.Close())
 	}
 	if r := reopen(t, mountLog(t, mem, beneath))[0]; r.State.Blank {
-		bug.Errorf("the current log is blank: %s", summary(r))
+		t.Errorf("the current log is blank: %s", summary(r))
 	}
 }
 
