@@ -22,7 +22,9 @@ TestAHoldAgesThoughTheClockOfTheMachineThatStaysUpIsSetBack passes with it and w
 
 **Checked** by someone who did not propose the fix. 19,000 random runs of the simulator paused leaders, followers and machines whose process was down, set clocks, moved replicas and lost messages by kind. That script is not kept.
 Without the fix 11 gained over 30 ms. With it 8 of the same did, and no other. In each of those, most machines had restarted with clocks that jumped ahead, which is L1.
-One more run stopped, with the fix and without it, at the check that only a trusted replica gives up its trust. That replica had been admitted in the same turn, and the check looks only between turns.
+One more run stopped, with the fix and without it, at the check that only a trusted replica gives up its trust. That replica had been admitted in the same turn, and the check looked only between turns.
+That was a false alarm of `lost_replica_is_in_doubt`. Its condition is unchanged, but in such a turn the checks now also see the replica as it was just before the request for its vote. So that admission is checked like any other.
+TestAVoterMayGiveUpItsTrustInTheTurnThatAdmitsIt raised the alarm before this change. The planted bug in which a replica in doubt vouches for itself is still caught by that check.
 2,000 more seeds of TestRandomRunsWithBootClocks passed. On three real processes with right clocks, in 156 starts, no hold ended early and none was over 0.26 s late.
 No real pause of a machine's clocks, and no real reboot, was tried.
 

@@ -1,6 +1,10 @@
 package sim
 
 import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -31,6 +35,31 @@ func (p *process) checkDoubt(r *replica.Report) {
 		n.s.fail("witness", "%v is trusted in group %d with a log that ends at %+v, though it has witnessed %+v", n, r.Group, last, barrier)
 	}
 	p.trusted[r.Group] = r.Trusted
+}
+
+// noteTrustBeforeVote keeps the state of a replica that has become trusted in this turn, if m asks for its vote.
+// It may give up that trust as it votes, and the checks look only between turns.
+func (p *process) noteTrustBeforeVote(m *message.Message) {
+	raft, ok := m.Body.(*message.Raft)
+	if !ok || raft.Msg.GetType() != raftpb.MsgVote {
+		return
+	}
+	for _, r := range p.host.Replicas(nil) {
+		if r.Group == m.Group && r.Trusted && !p.trusted[r.Group] {
+			p.admitted = append(p.admitted, r)
+		}
+	}
+}
+
+// checkBriefTrust shows the checks that state, if the replica has since given up its trust.
+func (p *process) checkBriefTrust(now *replica.Report) {
+	for _, r := range slices.Backward(p.admitted) {
+		if r.Group == now.Group && r.Replica == now.Replica && now.Doubt.StayedUp {
+			p.n.s.groups[r.Group].invariants.Observe(p, &r)
+			p.checkDoubt(&r)
+			return
+		}
+	}
 }
 
 // noteReplicas remembers which replicas a disk had held, just before it is lost.
