@@ -1,16 +1,29 @@
 # C56. A hold is late by a whole outage if the new leader has writes that nobody else has
 
-This bug is open.
+Mended where only that leader's process restarts. The rest is open.
 
 **How it showed.** Of 31,000 fresh seeds of the simulator, seed 5004019 failed. After a run of power cuts, a hold was still there 2.2 s after its deadline, where 2 s are allowed. All clocks were right.
 The checker reports that as a `DEL` whose result does not follow, since it takes the key for gone. The hold had not been seen to expire.
 
 **Who found it.** A developer, in that run. It was not tried on real processes.
 
-**Cause.** Every voter reported the outage rightly, but the new leader added none of its 2.7 s. It had restarted with two entries that no other voter had.
-By reading, that is rule 9 of the stopwatch, from [C7](bug-C7-a-leader-whose-clocks-stopped.md): those writes may have been stamped after a pause, and would expire early. Another leader would drop them. Why this one was elected was not traced.
-The rule is older than 9c0f860, where this seed runs differently and passes.
+**Cause.** Every voter reported the outage rightly, but the new leader added none of its 2.7 s. That is rule 9 of the stopwatch, and a cost of [L1](bug-L1-clocks-that-jump-in-an-outage.md)'s fix.
+The leader had restarted with two entries that no other voter had. Standings that a partition had held up for 2.6 s then told it that a trusted majority lacked them, so it stood aside.
+But their senders had restarted meanwhile. With all in doubt the newest log must win, so it was elected, and took its writes for ones that might follow a pause.
+No late message is needed if the others stay up, and hear only the restarted leader.
 
-**What was tried.** Nothing, for lack of time.
+**Fix,** if its machine has stayed up. The leader now adds up to its own report, if that rests on no wall clock and goes on from the leader that stamped its last entry. Such a report lacks any pause that the entry lacks.
+Rule 11 already relies on that in a cold election. The other limits apply as before. The report of a replica that has heard a later leader may have the pause, so that replica still adds nothing.
 
-**Test.** TestNoHoldIsLateAfterARunOfPowerCuts plays that seed, and is expected to fail.
+**Cost.** None is known. No format changes. The mark `stopwatch.outage-not-counted` is now `stopwatch.undated-writes`.
+
+**What was tried** for the rest. The leader forgot what the standings had shown, once every rival was in doubt. The story of the seed then passed.
+But in its twin the leader was paused and not down, and there a hold lost 6.4 s. Only the leader's time since boot could tell the two apart, and that is lost with its machine's restart. A hold that ends early is worse, so this was not taken.
+To count the outage and spare only the holds in those writes would need a new kind of entry, which moves deadlines. That was not built.
+
+**Tests.** TestAHoldAgesThoughALeaderWithALoneWriteLeadsAgainIfItsMachineStaysUp fails without the fix, in both its cases.
+TestALoneHoldLastsThoughItsRestartedLeaderHasHeardALaterOne fails without the condition on the term. TestALoneHoldLastsThoughItsLeaderCountsTheOutageAfterAPause has pauses and suspensions before the outage. TestALoneHoldOfAPausedLeaderLastsIfOldStandingsReachIt is the twin.
+TestAHoldAgesThoughALeaderWithALoneWriteMustLeadAgain and TestAHoldAgesThoughOldStandingsReachALeaderWithALoneWrite are expected to fail. They replace the test that played the seed, which has no time since boot and is not mended.
+
+**Checked** by the fix's author alone. 8,000 random runs paused or suspended a leader, cut the links between its followers, restarted nodes and lost messages by kind. That script is not kept.
+The stopwatch gained time in 139, and in the same 139 without the fix. With no restarts of machines, none of the first 4,000 failed. 2,000 fresh seeds passed, and 2,000 of TestRandomRunsWithBootClocks. Real processes were not tried.

@@ -12,7 +12,7 @@ A replica in doubt whose log ends in such writes now stands aside. Another voter
 If it wins all the same, as when the others hear it and not each other, it adds nothing for the outage, and sends none of them before its first reading.
 No rule of voting or winning has changed. [The proof](../proof/README.md#what-is-left-out) lets any voter run at any time.
 
-**Cost.** If that replica must lead, every hold of the group ends late by the time from its last entry to its restart, though no clock may be wrong. The alternative was to have no leader until the links are mended.
+**Cost.** If that replica must lead, every hold of the group ends late by the time from its last entry to its restart, though no clock may be wrong. That is [C56](bug-C56-a-leader-with-writes-that-only-it-has.md), which is mended if its machine stays up. The alternative was to have no leader until the links are mended.
 That path was taken three times in 2,500 seeds of the simulator, and lost 377 to 785 ms. No seed failed, but a loss of over 2 s would fail the check for late expiry, which is unchanged. No format changes.
 
 **Fix,** if only processes restart. Each record of the log now also has the machine's boot, and the time since boot at which the stopwatch read zero.

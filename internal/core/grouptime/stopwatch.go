@@ -43,7 +43,8 @@ import (
 //     member has caught up. By that much its report may lower the result, however many are higher.
 //     So may any other, since its own clock may have jumped ahead and the paused leader knows of no pause.
 //  9. If that leader restarts before anyone else has its entries, no report knows of the pause.
-//     So a leader that is known to have brought such writes into its term leaves out rule 3.
+//     So a leader that is known to have brought such writes into its term adds only what it has measured
+//     without a wall clock, and nothing if it has heard a later leader.
 //  10. A wall clock may jump ahead while its voter is down. If the machine has stayed up,
 //     the voter counts that time by the machine's time since boot instead.
 //  11. That clock stands still with the others, so it lacks the pause of rule 9. So a restarted voter that has it
@@ -344,7 +345,7 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	byGroupTime := s.last.Reading() + groupTime - s.last.Time
 	limit := byGroupTime
 	if undated {
-		limit = s.Now()
+		limit = min(limit, s.measuredReading())
 	}
 	for _, r := range reports {
 		if r.stayedUp {
@@ -370,6 +371,15 @@ func (s *Stopwatch) Resume(term uint64, members cluster.Members, groupTime int64
 	s.led, s.skew, s.measured = term, s.w.Now.Wall-s.Now(), true
 	s.reports[s.self] = &report{epoch: epoch, term: term, Estimate: Estimate{offset: s.offset}, most: s.offset}
 	s.loss.observe(s.Now(), s.offset)
+}
+
+// measuredReading returns the limit that rule 9 sets. A report that goes on from the leader that
+// stamped the last entry, and rests on no wall clock, lacks any pause that the entry lacks.
+func (s *Stopwatch) measuredReading() int64 {
+	if own := s.reports[s.self]; s.measured && own.term == s.lastTerm {
+		return own.At(s.w.Now)
+	}
+	return s.Now()
 }
 
 // lessLost returns reached, less what rule 8 takes off.

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Stories in which a leader restarts with a write that no other voter has, and is elected again.
+
+// loneOutage is longer than the hold that comes before it, and the 2 s by which that may be late.
+const loneOutage = 6 * time.Second
+
+// Every clock is right, and the leader's machine restarts. The others stay up, but hear only the leader, so nobody else can win.
+// They and the leader see what they see in TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain.
+func TestAHoldAgesThoughALeaderWithALoneWriteMustLeadAgain(t *testing.T) {
+	tell(mark.OpenBug(t, "C56", `served .*\[older `), 3, (*stage).loneWriteAndFrayedLinks)
+}
+
+func (s *stage) loneWriteAndFrayedLinks() {
+	s.expect(s.req(s.a, s.hold(0, key(0, 1), "older", 3*time.Second)), outcome.Committed)
+	s.moment()
+	s.unlink(s.a, s.b)
+	reconnect := s.isolate(s.leader)
+	s.req(s.leader, s.hold(0, key(0, 0), "mine", 3*time.Second))
+	s.moment()
+	s.leader.crash(false)
+	s.pass(loneOutage)
+	reconnect()
+	s.leader.start()
+	s.must(s.successor() == s.leader, "the restarted leader is elected")
+	s.expectValue(s.a, 1, "")
+}
+
+// Every clock is right, and the power fails. Standings from before that tell the leader that a trusted majority lacks its write.
+func TestAHoldAgesThoughOldStandingsReachALeaderWithALoneWrite(t *testing.T) {
+	tell(mark.OpenBug(t, "C56", `served .*\[older `), 3, (*stage).loneWriteAndOldStandings)
+}
+
+func (s *stage) loneWriteAndOldStandings() {
+	deliver := s.holdUpStandings()
+	s.req(s.leader, s.hold(0, key(0, 0), "mine", 3*time.Second))
+	s.pass(2 * timeout)
+	s.blackout(nil)
+	s.pass(loneOutage)
+	s.electAfter(deliver)
+	s.expectValue(s.a, 1, "")
+}
+
+// The twin of the story above. Only the others were down for that time: the leader was paused, and wrote its hold on waking.
+func TestALoneHoldOfAPausedLeaderLastsIfOldStandingsReachIt(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := s.holdUpStandings()
+		resume := s.leader.pause()
+		s.pass(2 * timeout)
+		s.a.crash(true)
+		s.b.crash(true)
+		s.leader.process.started += 2 * timeout
+		s.leader.skew -= 2 * timeout
+		resume()
+		hold := s.stopClocks(loneOutage, true, 0)
+		s.moment()
+		s.blackout(nil)
+		s.leader.skew = 0
+		s.electAfter(deliver)
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// holdUpStandings commits a hold, and then lets no message pass. The standings for the leader are kept until deliver is called.
+func (s *stage) holdUpStandings() (deliver func()) {
+	s.expect(s.req(s.a, s.hold(0, key(0, 1), "older", 3*time.Second)), outcome.Committed)
+	s.moment()
+	var kept message.Encoder
+	s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		if _, is := m.Body.(*message.Standing); is && to == s.leader.id {
+			kept.Add(m)
+		}
+		return true
+	}
+	return func() { s.net.carry(s.leader, 0, kept.Frame()) }
+}
+
+// electAfter starts the leader, calls deliver, and starts the rest. All are in doubt, so the newest log must win.
+func (s *stage) electAfter(deliver func()) {
+	s.leader.start()
+	s.moment()
+	deliver()
+	s.pass(timeout / 2)
+	s.net.censor = nil
+	s.start(s.nodes...)
+	s.must(s.successor() == s.leader, "the restarted leader is elected")
+}
+
+// Only the leader's process restarts. Its time since boot tells an outage from a pause, so the outage counts.
+func TestAHoldAgesThoughALeaderWithALoneWriteLeadsAgainIfItsMachineStaysUp(t *testing.T) {
+	t.Run("the others hear only the leader", func(t *testing.T) {
+		tell(t, 3, func(s *stage) {
+			s.leader.reboot()
+			s.loneWriteAndFrayedLinks()
+		})
+	})
+	t.Run("old standings", func(t *testing.T) {
+		tell(t, 3, func(s *stage) {
+			s.leader.reboot()
+			s.loneWriteAndOldStandings()
+		})
+	})
+}
+
+// A pause and an outage of the process follow each other. The first must not count. A suspension stops only the monotonic clock.
+func TestALoneHoldLastsThoughItsLeaderCountsTheOutageAfterAPause(t *testing.T) {
+	for _, tenths := range []time.Duration{4, 9, 15, 200} {
+		for _, suspended := range []bool{false, true} {
+			t.Run(fmt.Sprint(tenths*timeout/10, " suspended ", suspended), func(t *testing.T) {
+				tellTimes(t, 3, 3, func(s *stage) {
+					s.leader.reboot()
+					s.commit(s.leader)
+					s.moment()
+					s.unlink(s.a, s.b)
+					reconnect := all(s.isolate(s.a), s.isolate(s.b))
+					hold := s.stopClocks(tenths*timeout/10, !suspended, 0)
+					woke := s.now
+					s.moment()
+					s.leader.crash(false)
+					s.leader.skew = 0
+					s.pass(time.Second)
+					reconnect()
+					s.leader.start()
+					s.must(s.successor() == s.leader, "the restarted leader is elected")
+					s.expect(s.req(s.a, hold.job), outcome.Committed)
+					s.pass(woke + 3*time.Second - timeout/10 - s.now)
+					s.expectValue(s.a, 0, "mine")
+				})
+			})
+		}
+	}
+}
+
+// The paused leader's machine restarts, and it hears a later leader that has counted the pause. So its
+// report rests on no wall clock, and yet has the pause. That leader's entries reach nobody.
+func TestALoneHoldLastsThoughItsRestartedLeaderHasHeardALaterOne(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		hold, reconnect := s.restartWithALoneHold()
+		s.loseRaft(raftpb.MsgApp)
+		reconnect()
+		later := s.successor()
+		s.must(later != s.leader, "another voter is elected")
+		s.within(timeout, "the restarted leader hears it", func() bool { return s.leader.replica(0).Leader == later.id })
+		later.crash(false)
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			return from != s.leader.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		s.must(s.successor() == s.leader, "the restarted leader is elected")
+		s.expect(s.req(s.outsider, hold.job), outcome.Committed)
+		s.expectValue(s.outsider, 0, "mine")
+	})
+}
