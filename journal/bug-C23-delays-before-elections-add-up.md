@@ -14,4 +14,7 @@ A follower does not notice its own pause if that is under a fifth of a timeout, 
 **Why it is open.** Keeping every late append aside, as C22's fix does after a pause, would stall writes whenever links become slow. A resend with a fresh echo is just as late on such a link.
 The old leader's report could overrule the low one if its machine has stayed up, but reports do not say that, and it would not help in a power cut. Neither was built.
 
+**What was tried.** A follower kept its report if the echo allowed that a delay explained the whole gap. This bug's test then passed.
+But a paused leader's echo is just as old, so holds ended early by 51 to 291 ms in TestNoPauseOfALeadersClocksEndsAHoldEarly, and TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly failed too. It was not taken.
+
 **Test.** TestSlowLinksBeforePowerCutsDelayNoExpiry is expected to fail.

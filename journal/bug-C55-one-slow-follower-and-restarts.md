@@ -12,4 +12,9 @@ This bug is open. The fix of [C50](bug-C50-a-voter-whose-machine-stayed-up.md) b
 But by argument, a leader's pause that is no longer than the slack would again not be taken off, and a hold would end early by that much. So it was not taken.
 C50's fix stays for the same reason: a hold that ends early is worse.
 
+Later, someone else let a new leader go on from no less than its own report, if that rests on no wall clock and follows the leader of its last entry. This bug's test then passed, and so did the other stories of holds and clocks.
+But a replica can fetch entries without hearing a reading, and its report then still has their leader's pause. In a new story, a pause of 100 ms ended a hold 99 ms early, with no restart at all. So this was not taken either.
+That story is kept, as TestAHoldThatTheNextLeaderFetchedDoesNotEndEarly. The rule might be safe if each replica stored whether it has followed a reading since its last entry was stamped.
+That was not built. It would change the log's format and every election, and would not help when the slow follower is the one elected.
+
 **Test.** TestOneSlowFollowerBeforeRestartsDelaysNoExpiry is expected to fail.

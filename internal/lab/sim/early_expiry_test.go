@@ -585,3 +585,36 @@ func TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack(t *testing.T) {
 		s.expectValue(s.b, 0, "")
 	})
 }
+
+// A follower that stays up fetches the hold, and hears no reading after the pause. So a new leader
+// cannot go by its own report, though that rests on no wall clock. The other follower's must limit it.
+func TestAHoldThatTheNextLeaderFetchedDoesNotEndEarly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		s.withoutSuspicion()
+		rejoin := s.leaveBehind()
+		var fetch message.Encoder
+		var source *node
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+			if _, is := m.Body.(*message.Fetch); is {
+				fetch.Add(m)
+				source = s.node(to)
+				return true
+			}
+			return source != nil && to == s.a.id && isFromLeader(m)
+		}
+		rejoin()
+		s.within(5*timeout, "a asks for what it lacks", func() bool { return source != nil })
+		s.expect(s.stopClocks(timeout/2, true, 0), outcome.Committed)
+		s.within(timeout, "b has applied the hold", func() bool { return s.b.replica(0).Applied == s.leader.replica(0).Last })
+		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
+		s.net.carry(source, 0, fetch.Frame())
+		s.within(10*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
+		s.leader.crash(false)
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			return from != s.a.id && isRaft(m, raftpb.MsgPreVote)
+		}
+		s.must(s.successor() == s.a, "a is elected")
+		s.commit(s.a)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
