@@ -18,6 +18,8 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 	}
 	r := g.pending.find(t)
 	switch {
+	case r == nil && o.Status == outcome.Committed:
+		g.buryServed(now, t.Node)
 	case r == nil:
 		g.bury(now, t.Node)
 	case o.Status == outcome.Committed:
@@ -97,7 +99,7 @@ func (g *Group[T]) Served(now Time, t Ticket) {
 	if r := g.pending.find(t); r != nil {
 		g.succeed(now, t.Node, r, outcome.Outcome{Status: outcome.Committed})
 	} else {
-		g.bury(now, t.Node)
+		g.buryServed(now, t.Node)
 	}
 }
 

@@ -295,6 +295,15 @@ func (g *Group[T]) bury(now Time, node cluster.NodeID) {
 	g.makeRoom(now)
 }
 
+// buryServed is bury for a request that node has served. If it was the last orphan, and no
+// answer has been marked, then callers left because of a slow link or disk, and not of a queue.
+func (g *Group[T]) buryServed(now Time, node cluster.NodeID) {
+	if p := g.route.peer(node); g.held.guessed && p != nil && p.orphans == 1 && g.route.orphans() == 1 {
+		g.window, g.held.guessed = window.Window{}, false
+	}
+	g.bury(now, node)
+}
+
 // makeRoom follows an answer, which has freed a place.
 func (g *Group[T]) makeRoom(now Time) {
 	g.window.Answered(now, 1)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
@@ -191,4 +192,40 @@ func TestACallerWhoLeavesGetsNoOtherWriteRefusedWhileAnOutageIsNotYetKnown(t *te
 	s.wait(electionTimeout)
 	s.Leader(s.now, 1, 3, 0)
 	s.expectWritesToWait()
+}
+
+// On a long link, or with slow disks, a caller can leave at a node that has nothing else to do.
+func TestAnUnmarkedAnswerToTheLastCallerWhoLeftOpensTheWindow(t *testing.T) {
+	committed := outcome.Outcome{Status: outcome.Committed}
+	for _, kind := range []Kind{Read, Write} {
+		for _, marked := range []bool{false, true} {
+			s := newStory(t)
+			like := s.byDefault()
+			like.Kind = kind
+			leavers := []Ticket{s.submit('a', like), s.submit('c', like)}
+			s.wait(electionTimeout / 2)
+			for _, leaver := range leavers {
+				s.Abandon(s.now, leaver)
+			}
+			for range 20 {
+				s.submit('b', s.byDefault())
+			}
+			answer := func(name string) {
+				if kind == Read {
+					s.Served(s.now, s.ticket("n1 GET "+name))
+				} else {
+					s.answer("n1 REQ "+name, committed)
+				}
+			}
+			if answer("a"); !s.window.Closed(s.now) {
+				t.Errorf("kind %v: the window is open, though a caller who left has no answer", kind)
+			}
+			if marked {
+				s.Delayed(s.now, 1)
+			}
+			if answer("c"); (s.held.len > 0) != marked || s.window.Closed(s.now) != marked {
+				t.Errorf("kind %v, marked %v: %d writes are held", kind, marked, s.held.len)
+			}
+		}
+	}
 }
