@@ -39,6 +39,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A83. A connection's share of memory did not include its watches](bug-A83-a-share-without-its-watches.md)
 - [A90. A resend with a valid ID shared an earlier copy's `IDAHEAD`](bug-A90-a-resend-shared-an-idahead.md)
 - [A91. A leader's lag and a late echo added up to a wrong `not-applied`](bug-A91-two-lags-added-up.md)
+- [A92. A clock that was set back hid that news of group time was old](bug-A92-a-clock-that-was-set-back-hid-old-news.md)
 - [A100. A node with a fast clock still let a valid resend share an `IDAHEAD`](bug-A100-a-fast-clock-shared-an-idahead.md)
 - [A101. An estimate of group time hid that a write had been ahead, and it took effect late](bug-A101-an-estimate-hid-that-a-write-was-ahead.md)
 - [A102. A write whose ID is over three minutes ahead can take effect after later ones](bug-A102-a-write-far-ahead-takes-effect-late.md) **open**

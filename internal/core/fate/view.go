@@ -33,6 +33,7 @@ type view struct {
 	highestReading int64 // of group time; 0 until there has been one
 
 	fast    int64         // by how many milliseconds this node's clock is ahead of group time, at least; 0 until that is known
+	origin  int64         // group time less the steady clock, going by the last echo, or by the estimate if that is later
 	checked time.Duration // when checkTime last asked
 
 	bound kv.FloorBound // the one that reaches furthest
@@ -98,18 +99,29 @@ func (v *view) compareClocks(from cluster.NodeID, s *message.Status) {
 	current := s.Time != 0 && s.Live && s.Term == v.Term
 	switch {
 	case current && s.Echo != 0 && (s.Leader == from || s.Leader == v.w.Self):
-		v.fast = s.Echo - s.Time
+		v.fast, v.origin = s.Echo-s.Time, s.Time-s.SteadyEcho
 	case current && from == v.w.Self && s.Leader == from && s.Members.Majority() == 1:
-		v.fast = v.w.Now.Wall - s.Time
+		v.fast, v.origin = v.w.Now.Wall-s.Time, s.Time-v.steady()
 	}
 	v.fast = min(v.fast, v.w.Now.Wall-v.time.At(v.w.Now))
+	v.origin = max(v.origin, v.time.At(v.w.Now)-v.steady())
 }
 
-// lag returns by how much the estimate of group time may be too low, going by this node's clock. The
+// steady reads a clock that cannot be set, in milliseconds. If it can, it is one that counts the machine's sleep.
+func (v *view) steady() int64 {
+	if v.w.Now.Boot != 0 {
+		return v.w.Now.Uptime
+	}
+	return v.w.Now.Elapsed.Milliseconds()
+}
+
+// lag returns by how much the estimate of group time may be too low, going by this node's clocks. The
 // news that it rests on may have waited through a pause, or the machine may have slept since.
+// The steady clock shows that too if the wall clock has been set back meanwhile.
 func (v *view) lag() time.Duration {
 	const most = int64(1000 * time.Hour / time.Millisecond) // any clock's error must fit in a Duration
-	return time.Duration(min(max(0, v.w.Now.Wall-v.fast-v.time.At(v.w.Now)), most)) * time.Millisecond
+	latest := max(v.w.Now.Wall-v.fast, v.origin+v.steady())
+	return time.Duration(min(max(0, latest-v.time.At(v.w.Now)), most)) * time.Millisecond
 }
 
 // lagsFar reports whether an ID that is dated by the estimate could lose much of its life.

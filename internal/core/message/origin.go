@@ -17,11 +17,16 @@ import (
 
 // A Probe asks for a Status.
 type Probe struct {
-	Wall int64 // the sender's clock, or 0
+	Wall   int64 // the sender's clock, or 0
+	Steady int64 // its clock that cannot be set, in milliseconds
 }
 
-func (*Probe) kind() kind        { return kindProbe }
-func (p *Probe) fields(c *codec) { number(c, &p.Wall) }
+func (*Probe) kind() kind { return kindProbe }
+
+func (p *Probe) fields(c *codec) {
+	number(c, &p.Wall)
+	number(c, &p.Steady)
+}
 
 // Undecided asks a replica to keep the ID floor from passing a write that still waits at its origin.
 type Undecided struct {
@@ -42,6 +47,8 @@ type Status struct {
 	Floor int64 // the ID floor
 	Echo  int64 // the Wall of the Probe that this answers, or 0
 
+	SteadyEcho int64 // the Steady of that Probe, if Echo is not 0
+
 	Live  bool // the sender is in touch with a leader, or with a majority of the voters
 	Reply bool // this answers a message, so the way to the sender works too
 
@@ -60,6 +67,7 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.Time)
 	number(c, &s.Floor)
 	number(c, &s.Echo)
+	number(c, &s.SteadyEcho)
 	flag(c, &s.Live)
 	flag(c, &s.Reply)
 	number(c, &s.Retention)

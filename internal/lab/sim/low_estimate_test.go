@@ -183,3 +183,94 @@ func TestALeaderWhoseMachineSleptBrieflyMakesNoNotAppliedWrong(t *testing.T) {
 		s.askOfExpired(s.outsider, j)
 	})
 }
+
+// The wall clock hides the sleep, but the time since boot does not.
+func TestAMachineThatSleptSaysNoNotAppliedOfAnExpiredIDThoughItsClockIsSetBack(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		j, sleep := s.incr(0), 2*s.settings.Retention
+		s.outsider.boot = 1
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		s.isolate(s.outsider)
+		resume := s.outsider.pause()
+		s.pass(sleep)
+		s.outsider.process.started += sleep // its monotonic clock stood still
+		s.outsider.skew = -sleep
+		resume()
+		s.askOfExpired(s.outsider, j)
+	})
+}
+
+// The echo is of the clock as it was before, so by that clock the reply took no time.
+func TestNewsThatWaitedThroughAPauseMakesNoNotAppliedWrongThoughTheClockIsSetBackMeanwhile(t *testing.T) {
+	for name, boot := range map[string]uint64{"with a time since boot": 1, "without": 0} {
+		t.Run(name, func(t *testing.T) {
+			tellTimes(t, 3, 3, func(s *stage) {
+				j, pause := s.incr(0), 2*s.settings.Retention
+				s.outsider.boot = boot
+				s.expect(s.req(s.a, j), outcome.Committed)
+				s.after(pause/2, func() { s.outsider.skew = -pause })
+				s.wakeOnOldNews(pause)
+				s.askOfExpired(s.outsider, j)
+			})
+		})
+	}
+}
+
+func TestANodeWhoseClockIsSetBackStillRefusesPromptly(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		for _, n := range []*node{s.outsider, s.a, s.leader} {
+			n.boot = 1
+			s.expect(s.plain(n, s.incr(0)), outcome.Committed)
+			rejoin := s.isolate(n)
+			n.skew = -time.Hour
+			s.plain(n, readAll(0))
+			s.pass(4 * timeout)
+			s.expect(s.once(n, s.incr(0)), outcome.NotApplied)
+			n.skew = 0
+			rejoin()
+			s.heal()
+		}
+	})
+}
+
+// The leader's wall clock hides its sleep, so only its time since boot keeps it from echoing.
+func TestALeaderWhoseMachineSleptMakesNoNotAppliedWrongThoughItsClockIsSetBack(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		j, sleep := s.incr(0), 2*s.settings.Retention
+		s.leader.boot = 1
+		s.expect(s.req(s.a, j), outcome.Committed)
+		s.outsider.crash(false)
+		s.outsider.start()
+		s.isolate(s.leader, s.outsider)
+		s.outsider.setMap(&cluster.Map{Groups: []cluster.Group{{Members: s.group.members, Term: s.group.term, Leader: s.leader.id}}})
+		resume := all(s.leader.pause(), s.outsider.pause())
+		s.pass(sleep)
+		s.leader.process.started += sleep // its monotonic clock stood still
+		s.leader.skew = -sleep
+		resume()
+		s.plain(s.outsider, s.incr(0))
+		s.moment()
+		s.unlink(s.outsider, s.leader)
+		s.askOfExpired(s.outsider, j)
+		s.leader.skew = 0
+	})
+}
+
+// The node's clocks and messages are like those in TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock.
+// But here its clock is right and the heartbeat is new, so a refusal is true.
+func TestAReplicaThatIsCutOffAfterItsFirstHeartbeatRefusesPromptly(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.commit(s.b)
+		deliver := intercept[*message.Raft](s, s.leader, s.a)
+		s.pass(timeout / 2)
+		s.net.censor = nil
+		s.a.crash(false)
+		s.isolate(s.a)
+		s.a.start()
+		deliver()
+		s.plain(s.a, readAll(0))
+		s.pass(4 * timeout)
+		s.expectPromptRefusal(s.once(s.a, s.incr(0)))
+	})
+}
