@@ -11,15 +11,45 @@ So does a node whose machine was paused for that long with both its clocks stopp
 **Who found it.** The developer who mended [A60](bug-A60-old-news-of-group-time.md), in the simulator. Before that fix, it needed no wrong clock.
 
 **Cause.** Until the leader has echoed a node's clock, the node takes that clock to be no slower than its news shows. Here the two agree.
-The paused machine sees exactly what a node sees that has just been cut off, and today that one refuses. So no rule can mend that case and keep the refusals of a node that is cut off. The brief does not ask for those: it lets that node say `unknown`.
+The paused machine sees exactly what a node sees that has just been cut off, and today that one refuses.
 
-**Left to try.** A mend has not been shown to be impossible, and none has been built. The floor cannot move without a majority.
-So a node could refuse only once a majority has answered a probe that it sent after the write came, and their answers bound the floor below the ID. That would rest on no old news, and should mend both cases.
-It would cost a round trip for each refusal, and a node without a majority would say `unknown` where the documents now promise a refusal. The answers would have to cover a floor that is in a log but not yet applied, and replicas that have lost their disks.
+**Tried: a poll of a majority.** It mends both cases, and was left out. A node refused a write only once a majority of the voters had answered a probe that left after the write came, and no entry in their logs put the floor above its ID.
+A replica did not answer if it had not rejoined, or held a change of members that it had not applied. No clock was used. Both marked tests passed.
 
-For the first case alone, a node could refuse nothing until a leader has echoed its clock. Then a node that first hears of a group during an election would refuse nothing either, which widens [A51](bug-A51-no-refusal-without-a-known-floor.md) to ordinary failovers.
-A follower's echo would do for most of those, but a follower's time can be old too.
+But a node without a majority then refuses nothing. On three real processes with two killed, and a timeout of 200 ms, three writes of each kind gave:
+
+| Write, with a new ID | Without the poll | With it |
+|---|---|---|
+| `FAILFAST` | `not-applied` in under 1 ms | `unknown` after 0.4 s |
+| The Go client's `Once` | `NotApplied` in under 4 ms | `Unknown` at its `Timeout` of 2 s |
+
+That breaks D15 of [the promises](../audit/PROMISES.md), as it is worded: a `FAILFAST` write that a node cannot take is `not-applied` within an election timeout.
+It also breaks the protocol's "says `not-applied` the moment that is certain", and widens [A51](bug-A51-no-refusal-without-a-known-floor.md) to every loss of a majority.
+It breaks none of the brief's five promises, which let such a node say `unknown`. Every other refusal waits for a round trip.
+
+| Tests | Result with the poll |
+|---|---|
+| The simulator's, without the large ones | 389 passed, and 3 failed: TestANodeThatHasBeenCutOffSaysSoAtOnce, TestANodeThatMissedAShorterRetentionDoesNotSayNotApplied and TestANodeWithAFastClockDatesIDsAndRefusesPromptly. Each wants a refusal from a node that is cut off. |
+| `fate` | TestALeadersLagAndALateEchoTogetherMakeNoNotAppliedWrong failed, for the same reason. |
+| 15 of `e2e`, chosen for `FAILFAST`, `Once` or the client | 14 passed. The marked test of [E3](bug-E3-a-caller-that-vouches-wrongly.md) no longer showed its bug. By reading, E3 remains: the poll asks about the floor, and not about the ID. |
+| `client`, `settle`, `node`, `server`, `api`, `host`, `replica`, `message` | All passed, before a last change to the refusals above 16 MiB. |
+
+The audit, the large tests and further seeds were not run on it. It does nothing for the false `IDAHEAD` and `UNKNOWN`, or for `FATE`.
+
+**Tried: no refusal before a first exchange.** A node refused nothing until its replica had rejoined, or a probe of its own had been echoed. That mends the first test, and not the second.
+No earlier test of the simulator, `fate` or `host` failed. But it breaks D15 at a replica with a right clock that is cut off before either has happened: TestAReplicaThatIsCutOffAfterItsFirstHeartbeatRefusesPromptly was written for that, and fails with the rule. It was left out too.
+
+**Mended in part.** A clock that is set back while the process runs no longer hides a sleep or a pause: see [A92](bug-A92-a-clock-that-was-set-back-hid-old-news.md). That gives up no refusal.
+
+**Why it stays.** No rule can mend either marked case and keep D15 at a node that is cut off. Each case has a twin in which the clocks are right, the news is new and the ID is young.
+In the twin of the first, a machine restarts at once, hears one heartbeat and is cut off. In that of the second, a node is only cut off. The node's clocks, disk and messages are the same as in the twin, so it must answer alike, and there D15 asks for `not-applied`.
+
+So this is a choice, and a mend is possible if D15 is given up for such nodes. The refusal was kept because it serves callers who follow the protocol, whenever a majority is lost.
+This bug makes `not-applied` untrue only for a caller who sends a used ID with `FAILFAST`, and E3 does that to the same caller with or without the poll. For an expired ID that was never used, the answer is true, though the guarantees say that it is never given.
+
+One narrower rule was not built. If only its process has restarted, a replica could carry the group time on its disk forward by the time since boot.
+That needs a new field in the log, and would mend neither marked test, nor a restart of the machine.
 
 **Tests.** TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock and TestAMachineWhoseClocksBothStoodStillSaysNoNotAppliedOfAnExpiredID are expected to fail.
 
-**Tested** by someone who did not write the fix: the argument was only read. This entry first claimed that a mend must give up every refusal without a leader. That was too much, and the probe of a majority is that tester's idea.
+**Tested** by someone who did not write the fix: the argument was only read. This entry first claimed that a mend must give up every refusal without a leader. That was too much, and the probe of a majority is that tester's idea. That was before either rule was built.
