@@ -183,6 +183,8 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [M100. A move's change can lack its true outcome if it expired and an operator made another](bug-M100-an-expired-change-beside-an-operators.md) **open**
 - [M101. A survivor that has no record of a lossy recovery lets a second one begin](bug-M101-a-survivor-forgets-a-recovery.md) **open**
 - [M102. An empty node can end a copy of the placement group that has moved to it unseen](bug-M102-an-unseen-move-of-the-placement-group.md) **open**
+- [M110. A rebalance gave one zone a majority on the way](bug-M110-a-move-gave-a-zone-a-majority.md)
+- [M111. During a move, one zone can hold half of a group's voters](bug-M111-a-zone-has-half-during-a-move.md) **open**
 - [N1. Groups that all needed one lagging node never served again](bug-N1-every-group-needs-one-laggard.md)
 - [N2. One burst of large values stopped writes for good on narrow links](bug-N2-copies-in-a-narrow-lane.md)
 - [N3. A reply within the limit was always refused over a gigabit link](bug-N3-a-reply-slower-than-its-deadline.md)
