@@ -61,6 +61,7 @@ func (r *Replica) apply(e *raftpb.Entry) {
 		r.kv.ExpectWrite(write)
 	}
 	r.outcomes = r.outcomes[:0]
+	version := r.kv.Version()
 	var offset uint16
 	for id, write := range entry.Writes() {
 		var o outcome.Outcome
@@ -75,6 +76,9 @@ func (r *Replica) apply(e *raftpb.Entry) {
 	r.w.Applied += int(offset) + len(entry)/world.BytesPerWrite
 	if r.lead != nil {
 		r.lead.ledger.Applied(r.applied.Term, r.applied.Index, r.outcomes, r.kv)
+		if taken := r.kv.Version() - version; taken > 0 {
+			r.lead.pace.versions = taken
+		}
 	}
 }
 
