@@ -187,6 +187,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [M110. A rebalance gave one zone a majority on the way](bug-M110-a-move-gave-a-zone-a-majority.md)
 - [M111. During a move, one zone can hold half of a group's voters](bug-M111-a-zone-has-half-during-a-move.md) **open**
 - [M120. `can-stop` said yes for a leader whose followers could not reach each other](bug-M120-can-stop-missed-a-cut-between-followers.md)
+- [M121. Going back to 2cad112 can set terms and indexes back](bug-M121-going-back-sets-positions-back.md) **open**
 - [N1. Groups that all needed one lagging node never served again](bug-N1-every-group-needs-one-laggard.md)
 - [N2. One burst of large values stopped writes for good on narrow links](bug-N2-copies-in-a-narrow-lane.md)
 - [N3. A reply within the limit was always refused over a gigabit link](bug-N3-a-reply-slower-than-its-deadline.md)
