@@ -31,6 +31,7 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 - At f9dbbfc, `surge-sale` had 74 late verdicts in the Go client, up to 573 ms. They waited behind a backlog of 900 ms for one surviving node, which had built up before the kill. [G70](bug-G70-a-question-behind-a-backlog.md) addresses the 71 that were about the closed term.
   The slowest three were sent to that node as their new leader, and would still be late: a window bounds one group's requests, and nothing bounds a connection's. Why the backlog grew so long was not traced.
   By reading, the fixes of G51 and G60 had no part in it. They act only when a request is given up while it is out, or the map changes, and the surge's callers never leave, nor did the map change.
+- At 9a0cce8, on a busy machine, 42 verdicts in `surge-four-cores` took up to 627 ms after a mere handover. Someone who wrote none of the fixes found that. Their resends probably waited in such a backlog.
 - In the plan `storm`, four nodes share two cores, and are flooded. Other clients' verdicts then took up to 468 ms on tagged connections, and 866 ms on ordinary ones. See [what was tried](bug-Storm-resends-swamp-a-hot-group.md).
 
 **Cost.** A backlog waits in the client, which refuses it: 38 to 67% of the writes in those plans.
