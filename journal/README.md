@@ -209,6 +209,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [N30. A node that reached a majority, but not its leader, said unknown](bug-N30-unknown-two-relays-from-the-leader.md)
 - [N35. In a large cluster, a second relay was found late or never](bug-N35-a-second-relay-in-a-large-cluster.md)
 - [N36. An answer from a deposed leader put off `unknown`](bug-N36-a-late-unknown-beside-a-mute-voter.md)
+- [N110. A restarted node without a replica never learnt the new term](bug-N110-a-node-never-learnt-the-new-term.md)
 - [P1. In a surge, verdicts come up to 1.4 s after the election](bug-P1-late-verdicts-in-a-surge.md) **open**
 - [P2. A voter that was lost in a cold election silenced its group for the grace period](bug-P2-a-voter-lost-in-a-cold-election.md) **open**
 - [P3. Writes that waited through a long outage got `EXPIRED` or `UNKNOWN`](bug-P3-writes-expired-in-an-outage.md)

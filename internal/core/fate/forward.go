@@ -140,6 +140,9 @@ func (ws *writes) sendQuestion() {
 		return
 	}
 	ws.question = nil // a replica on this node keeps it
+	if q.Term > ws.term {
+		ws.view.refresh() // the caller knows of a later term, and if the same node leads it, the answer brings no status
+	}
 	if q.Term < ws.term {
 		ws.w.SendSoon(ws.view.group, ws.judge(q), q)
 	} else { // it must stay behind the forwards of its term
