@@ -70,6 +70,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [C55. One slow follower makes holds late at each restart of all processes](bug-C55-one-slow-follower-and-restarts.md) **open**
 - [C56. A hold is late by a whole outage if the new leader has writes that nobody else has](bug-C56-a-leader-with-writes-that-only-it-has.md) **open**
 - [C110. A lossy recovery ended holds early by the time that it took](bug-C110-a-slow-recovery-ended-holds-early.md)
+- [C111. While commits stalled, reads showed an expired hold for up to an election timeout](bug-C111-a-stalled-log-showed-an-expired-hold.md)
 - [E2. A write without `REQ` is not told its position](bug-E2-a-plain-write-has-no-position.md) **open**
 - [E3. `not-applied` can be untrue if a caller of `FAILFAST` vouches wrongly](bug-E3-a-caller-that-vouches-wrongly.md) **open**
 - [E7. A node that its machine does not run gives no verdicts](bug-E7-a-frozen-node-gives-no-verdicts.md) **open**

@@ -114,3 +114,31 @@ func TestAFollowerThatWasPausedWithItsLeaderEndsNoHoldEarly(t *testing.T) {
 		}
 	}
 }
+
+// One hold runs out just before the log stalls, and another just after.
+func TestAStalledLogShowsNoHoldForAWholeLongTimeout(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		setTimeout := func(d time.Duration) {
+			s.settings.ElectionTimeout = d
+			for _, n := range s.nodes {
+				n.process.world.ElectionTimeout = d
+			}
+		}
+		setTimeout(6 * time.Second)
+		s.pass(time.Second)
+		s.expect(s.req(s.a, s.hold(0, key(0, 0), "mine", 2*time.Second)), outcome.Committed)
+		s.expect(s.req(s.a, s.hold(0, key(0, 1), "brief", 100*time.Millisecond)), outcome.Committed)
+		s.pass(1500 * time.Millisecond)
+		s.expectValue(s.leader, 1, "")
+		s.a.diskStalled, s.b.diskStalled = true, true
+		s.req(s.leader, s.incr(0))
+		s.pass(2500 * time.Millisecond)
+
+		late := s.plain(s.leader, read(0, key(0, 0)))
+		s.pass(timeout)
+		s.a.diskStalled, s.b.diskStalled = false, false
+		s.within(time.Second, "the read is answered", late.answered)
+		s.must(late.Refused || late.op().Result[0].Text == "", "a read two seconds after its deadline finds no hold")
+		setTimeout(timeout)
+	})
+}
