@@ -244,24 +244,51 @@ func (c *Client) keepFresh() {
 			return
 		}
 		c.refreshIfBehind() // the fetch may have failed, or asked a node that is behind
-		select {
-		case <-time.After(5 * c.electionTimeout()):
-		case <-c.ctx.Done():
+		if !c.rest() {
 			return
 		}
 	}
 }
 
+// newsWait is how often a client that rests looks for news of a map. Like openWait, it does not follow the settings.
+const newsWait = time.Second
+
+// rest waits for five election timeouts, and reports whether the client is still open. If that is long,
+// it follows the map meanwhile, but only on a connection that is open, and only until that fails.
+func (c *Client) rest() bool {
+	end := time.Now().Add(5 * c.electionTimeout())
+	for time.Until(end) >= 2*newsWait && c.sleep(newsWait) {
+		if c.isBehind() && !c.followNews() {
+			break
+		}
+	}
+	return c.sleep(time.Until(end))
+}
+
+// sleep waits for d, and reports whether the client is still open.
+func (c *Client) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-c.ctx.Done():
+	}
+	return c.ctx.Err() == nil
+}
+
 // catchUp gets the newest map from the node that told of it, on the connection that is open. When a
 // crowd of idle clients wakes, new connections would take the time that its first requests need.
 func (c *Client) catchUp() {
+	if !c.followNews() {
+		c.fetch()
+	}
+}
+
+// followNews asks the node that told of the newest map, and reports whether the client then has that map.
+func (c *Client) followNews() bool {
 	news := c.newestMap.Load()
 	if t := news.from.askTopology(); t != nil {
 		c.adopt(t)
 	}
-	if c.directory.Load().version < news.version {
-		c.fetch()
-	}
+	return c.directory.Load().version >= news.version
 }
 
 // fetch gets the topology from any node, on new connections.

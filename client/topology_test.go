@@ -204,3 +204,30 @@ func (c failsAtTopology) Write(b []byte) (int, error) {
 	}
 	return c.Conn.Write(b)
 }
+
+// A later change may lower the election timeout, so the client must not wait for five of the old ones.
+func TestTheClientFollowsTwoChangesInARowUnderALongTimeout(t *testing.T) {
+	f := startFake(3, 1)
+	defer f.stop()
+	f.editMap(func(m *cluster.Map) { m.Settings.ElectionTimeout = time.Minute })
+	var dials atomic.Int32
+	c, err := client.Dial(ctx, f.addrs[:1], client.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if err := c.Connect(ctx); err != nil {
+		t.Fatal(err)
+	}
+	dials.Store(0)
+	for _, addr := range []string{"first", "second", "third"} {
+		f.addNode(addr)
+		awaitAddr(t, c, addr)
+	}
+	if n := dials.Load(); n != 0 {
+		t.Fatalf("the client opened %d further connections", n)
+	}
+}
