@@ -42,4 +42,8 @@ TestAStartGoesOnWithoutRoomForItsNumber holds the order of the two numbers.
 On three real nodes with bind mounts, the first case served none of 200 keys before the fix. After it all three refused the old copy, and then served every key.
 Given their old logs, they still refused reads, as S70 requires, and served every key with the later ones. One node that followed the advice mended itself. Each ran once.
 
-**Not checked.** Power cuts of a real file system. Nobody else has tried to break the fix.
+**Not checked.** Power cuts of a real file system.
+
+**Tested** by someone who did not write the fix: on three real nodes the first case was refused with no file changed, every key was served with the right folders, and the refusal's advice worked. The same held with the numbers set years ahead, which stood in for a clock set back.
+Under load, 51 starts on old copies of the folder (25 refused), 33 on old logs, 13 changes of log and 663 kills during starts lost nothing. No sound node was refused after 109 power cuts of ext4 with the log on its own file system, 119 kills during upgrades from 2cad112 and 9c0f860, a restore, or moves with cp and tar. The changed test only lost its mark. The limit for two copies that have both run was only read.
+An older fault showed, which the numbers do not stop. A folder that is copied during a run may name that run's token for only some groups. One start on that copy teaches an old log the token for all of them. Done on all three nodes, the old logs then passed for current beside the real folders, and up to 190 of 200 sold seats were free.

@@ -27,3 +27,7 @@ One of three real nodes with 256 groups had its data folder on a full ext4. Befo
 Started again and given room, it became ready, and served 200 writes with one of the other nodes killed. Each ran once.
 
 **Not checked.** A wait of more than some seconds on real nodes, or one under heavy load.
+
+**Tested** by someone who did not write the fix: one of three real nodes with 256 groups had its data folder on a full ext4. It counted as stalled, stopped within 0.6 s when asked, and waited again after a kill.
+It then waited 40 s while the others took about 1 GB of writes, and stayed under 90 MB. Given room, it was ready and had caught up in 1.3 s. No replica was given up, and no answer was wrong. The changed test only lost its mark.
+Only read: the wait does not cover a `log` with no room for the run's token, which still fails the disk.

@@ -29,3 +29,7 @@ It fails if the file's name is not synced, if the file is not read, or if a rewr
 One of three real nodes had its log on a tmpfs of 100 inodes, and was killed and started 200 times. Before the fix its disk failed. After it the node was ready, with 25 files there. Each ran once.
 
 **Not checked.** Power cuts of a real file system.
+
+**Tested** by someone who did not write the fix: a real node on an ext4 with few inodes was killed and started 400 times. It then had 5 token files, and was ready.
+A start that packs the tokens was killed at 50 of its system calls. Each time the node then served every key, with its own folder and with a copy from 33 starts before. Packing under load, between changes of folder and log, lost nothing.
+The changed test only lost its mark. Damage to `old-tokens` was only read, and no power cut was aimed at a packing.
