@@ -40,6 +40,30 @@ func TestALogThatComesBackIsBlankForTheReplicasThatHaveRejoinedWithoutIt(t *test
 	expect(t, reopen(t, mountLog(t, mounted, mem))[:1], state, "1/9 1 1 1 1 1") // the way back is open
 }
 
+// Two replicas rejoin in a new log, and the data folder is copied between them. That copy meets the old log first.
+func TestACopyFromTheMiddleOfARunLetsNoOldLogCount(t *testing.T) {
+	old, s, state := planted(t)
+	other := metaAt(8, 1, 1, 9)
+	_, err := s.Plant(other, stateAt(other))
+	must(t, err)
+	must(t, s.Close())
+
+	mem := mountLog(t, old, crashfs.New())
+	s, _ = open(t, mem)
+	write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 10, 5)})
+	copied := mountLog(t, mem, old)
+	write(t, s, disk.Record{Group: 8, State: state, PrevTerm: 1, Entries: entries(8, 1, 10, 5)})
+	must(t, s.Close())
+
+	s, _ = open(t, copied)
+	must(t, s.Close())
+	for _, r := range reopen(t, mountLog(t, mem, copied)) {
+		if !r.State.Blank {
+			t.Errorf("group %d counts in the old log: %s", r.Group, summary(r))
+		}
+	}
+}
+
 // The log was copied to a volume, which was mounted over it. At a later start the volume is not mounted.
 func TestALogFromBeforeTheLastStartIsBlank(t *testing.T) {
 	beneath, s, state := planted(t)

@@ -280,19 +280,22 @@ func (r *recovery) applyGivenUp(replica *Replica, f *wal.Found) {
 
 // addUnheardTokens must wait until the log durably holds what applyGivenUp has done.
 func (r *recovery) addUnheardTokens() error {
-	added := map[string]bool{}
-	for _, tokens := range r.unheard {
+	if len(r.unheard) == 0 {
+		return nil
+	}
+	for g, tokens := range r.unheard {
 		for _, token := range tokens {
-			if !added[token] {
-				if err := r.addToken(token); err != nil {
-					return err
-				}
+			if err := r.createEmpty(filepath.Join(r.logDir(), tokenPrefix+tokenFor(g, token))); err != nil {
+				return err
 			}
-			added[token] = true
 		}
 	}
-	return nil
+	return r.opts.FS.SyncDir(r.logDir())
 }
+
+// tokenFor is how a log knows another log's token: only for a group that it has given up for it.
+// The data folder may be a copy from the middle of that run, and more groups may have got the token since.
+func tokenFor(g cluster.GroupID, token string) string { return fmt.Sprintf("%s-%d", token, g) }
 
 // replaceGivenUpFile names the tokens of that file as all others are named, and then removes it.
 func (r *recovery) replaceGivenUpFile() error {

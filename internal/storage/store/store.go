@@ -4,7 +4,8 @@
 //	log/<number>.wal                 the log of all groups (package wal)
 //	log/<number>.aside               says that a newer log follows one that was set aside
 //	log/end                          says how far the log has been durable, and has a copy of its last batch
-//	log/knows-<token>                says that this log has been the current one under that token, or is blank for it
+//	log/knows-<token>                says that this log has been the current one under that token
+//	log/knows-<token>-<group>        says that the group's replica has been made blank for another log's token
 //	log/old-tokens                   says the same of earlier tokens, one a line
 //	log/run-<token>                  says that the running process uses this log
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot

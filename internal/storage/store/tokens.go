@@ -44,21 +44,33 @@ func (r *recovery) compareTokens(named map[string][]cluster.GroupID) (lacking ma
 	if err != nil {
 		return nil, err
 	}
-	lacking = maps.Clone(named)
-	for _, name := range names {
-		if token, ok := strings.CutPrefix(name, tokenPrefix); ok && named[token] != nil {
-			delete(lacking, token)
-		} else if ok {
-			r.unnamed = append(r.unnamed, token)
+	known, used := map[string]bool{}, map[string]bool{}
+	compare := func() {
+		lacking = map[string][]cluster.GroupID{}
+		for token, groups := range named {
+			for _, g := range groups {
+				used[token], used[tokenFor(g, token)] = true, true
+				if !known[token] && !known[tokenFor(g, token)] {
+					lacking[token] = append(lacking[token], g)
+				}
+			}
 		}
 	}
+	for _, name := range names {
+		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
+			known[token] = true
+		}
+	}
+	compare()
+	r.unnamed = slices.DeleteFunc(slices.Sorted(maps.Keys(known)), func(token string) bool { return used[token] })
 	if len(lacking) == 0 {
 		return nil, nil
 	}
 	old, err := r.readOldTokens()
 	for _, token := range old {
-		delete(lacking, token)
+		known[token] = true
 	}
+	compare()
 	return lacking, err
 }
 
