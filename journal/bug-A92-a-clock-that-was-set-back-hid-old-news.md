@@ -14,7 +14,7 @@ While the two clocks keep step, the second lag is no larger than the first, but 
 By reading, a pause that falls just between a turn's readings of the two clocks counts as lag until the next echo.
 
 **Limits.** It does not help if the time since boot stood still too, as in a paused virtual machine, or if a node's first news is no echo of the leader's. Those cases stay in A61.
-Where there is no time since boot, which is on all systems but Linux, it covers a pause of the process and may miss a sleep. The check in [A82](bug-A82-fate-at-a-replica-that-slept.md) still goes by the wall clock alone.
+Where there is no time since boot, which is on all systems but Linux, it covers a pause of the process and may miss a sleep. The check in [A82](bug-A82-fate-at-a-replica-that-slept.md) went by the wall clock alone, until [A110](bug-A110-fate-at-a-leader-whose-clock-was-set-back.md).
 
 **Tests.** These fail without the fix: TestAMachineThatSleptSaysNoNotAppliedOfAnExpiredIDThoughItsClockIsSetBack, TestNewsThatWaitedThroughAPauseMakesNoNotAppliedWrongThoughTheClockIsSetBackMeanwhile
 and TestALeaderWhoseMachineSleptMakesNoNotAppliedWrongThoughItsClockIsSetBack. TestANodeWhoseClockIsSetBackStillRefusesPromptly holds what must not be lost. The codec's test has the new fields.

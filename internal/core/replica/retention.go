@@ -26,7 +26,7 @@ func (r *Replica) retentionOffer() kv.Retention {
 // answer for, and that entries which it lacks may have put below the floor. Only a
 // leader that a majority has just confirmed may answer such a question.
 func (r *Replica) needsCurrentFloor(q *message.Question) bool {
-	highest := r.kv.FloorBound().At(max(r.clock.Estimate(), r.w.Now.Wall)) // the estimate lacks any sleep
+	highest := r.kv.FloorBound().At(r.clock.Latest())
 	return slices.ContainsFunc(q.Subjects, func(s message.Subject) bool {
 		if s.ID.Time() >= highest {
 			return false

@@ -26,3 +26,26 @@ func TestALeaderWhoseMachineSleptTellsNoFateOfAnExpiredID(t *testing.T) {
 		s.expect(c, outcome.Unknown)
 	})
 }
+
+// The wall clock hides the sleep, but the time since boot does not.
+func TestALeaderWhoseMachineSleptTellsNoFateOfAnExpiredIDThoughItsClockIsSetBack(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		s.leader.boot = 1
+		s.expect(s.plain(s.leader, s.incr(0)), outcome.Committed)
+		closed := s.group.term - 1
+		s.isolate(s.leader)
+		resume := s.leader.pause()
+		began := s.now
+		j := s.incr(0)
+		s.expect(s.req(s.successor(), j), outcome.Committed)
+		s.pass(2 * s.settings.Retention)
+		s.leader.process.started += s.now - began // its monotonic clock stood still
+		s.leader.skew = began - s.now
+		c := s.send(s.leader, newCall(j, history.Fate, closed), nil)
+		s.moment()
+		resume()
+		s.pass(6 * timeout)
+		s.expect(c, outcome.Unknown)
+		s.leader.skew = 0
+	})
+}
