@@ -130,6 +130,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G70. After an election, the Go client's question waited behind other groups' backlog](bug-G70-a-question-behind-a-backlog.md)
 - [G100. On a long link, one caller who left got the next writes refused](bug-G100-a-caller-left-on-a-long-link.md)
 - [G110. After two changes in a row, the Go client kept the old settings for five old timeouts](bug-G110-two-changes-of-the-map-in-a-row.md)
+- [G120. A Go client that only wrote stayed with a cut-off replica](bug-G120-a-writer-stayed-with-a-cut-off-replica.md)
 - [L1. Holds end early if the voters' clocks jump ahead while they are down](bug-L1-clocks-that-jump-in-an-outage.md) **open**
 - [L2. An empty node beside an old copy can lose a write while a third voter is away](bug-L2-an-empty-node-beside-an-old-copy.md) **open**
 - [L3. Old members that return after a lossy recovery can revive the old group](bug-L3-old-members-after-a-lossy-recovery.md) **open**

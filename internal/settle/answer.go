@@ -71,6 +71,9 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 	newTerm := g.route.term > r.fence
 	if !newTerm && why == outcome.NoLeader {
 		g.fail(now, t.Node) // it may be cut off
+		if g.route.mostReplicasSilent() {
+			g.route.addFallback()
+		}
 	} else if !newTerm && why != outcome.Overloaded {
 		g.catchUp(now, t.Node)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -191,5 +192,45 @@ func TestAWriteWithOnceThatReachedALostLeaderEndsPromptly(t *testing.T) {
 	}
 	if !s.hasEnded("a") {
 		marked.Errorf("the write has not ended after twenty election timeouts")
+	}
+}
+
+// The client reaches no replica but n3, which is cut off from the others. n8 has no replica, and reaches them.
+func TestAClientThatOnlyWritesLeavesACutOffReplicaForAFallback(t *testing.T) {
+	s := newStory(t)
+	s.SetFallbacks([]cluster.NodeID{8})
+	s.frozen[1], s.frozen[2] = true, true
+	s.links[1].Owes, s.links[2].Owes = true, true
+	first := s.submit('b', read)
+	s.wait(electionTimeout)
+	s.Abandon(s.now, first)
+	s.submit('a', s.byDefault())
+	refusals := 0
+	for answered := (Ticket{}); s.now < time.Hour+10*electionTimeout; s.wait(electionTimeout / 20) {
+		s.Leader(s.now, 3, 3, 0)
+		if attempt := s.latestAttempt("a"); attempt.Node == 8 {
+			return
+		} else if attempt.Node == 3 && attempt != answered {
+			answered, refusals = attempt, refusals+1
+			s.Answer(s.now, attempt, noLeader, 0)
+		}
+	}
+	s.t.Errorf("the fallback was never tried, after %d refusals", refusals)
+}
+
+// Every client would otherwise open further connections at each election.
+func TestAnOrdinaryFailoverTakesNoFallback(t *testing.T) {
+	s := newStory(t)
+	s.SetFallbacks([]cluster.NodeID{8})
+	s.frozen[1] = true
+	s.submit('b', read)
+	s.wait(electionTimeout)
+	s.submit('a', s.byDefault())
+	for range 10 {
+		s.Answer(s.now, s.latestAttempt("a"), noLeader, 0)
+		s.wait(electionTimeout / 20)
+	}
+	if s.route.peer(8) != nil {
+		t.Error("the client has turned to the fallback")
 	}
 }

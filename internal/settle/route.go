@@ -194,6 +194,20 @@ func (r *route) refuser(p *peer) *peer {
 	})
 }
 
+// mostReplicasSilent reports whether they could have a leader that no replica in the client's reach knows of.
+func (r *route) mostReplicasSilent() bool {
+	silent, replicas := 0, 0
+	for _, p := range r.peers {
+		if p.fallback {
+			continue
+		}
+		if replicas++; p.Silent {
+			silent++
+		}
+	}
+	return 2*silent > replicas
+}
+
 // addFallback takes a fallback into use, if no peer is usable.
 func (r *route) addFallback() {
 	for len(r.fallbacks) > 0 && !r.best().usable() {
