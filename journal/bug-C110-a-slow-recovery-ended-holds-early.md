@@ -13,3 +13,5 @@ The first leader adds what group time has gained since that date. A source that 
 **Cost.** The 61 s in which new IDs are refused now begin after that wait. If the source's clock jumps ahead during the wait, they last longer by that jump. No format changes.
 
 **Test.** TestASlowLossyRecoveryEndsNoHoldEarly fails without the fix. The first case was run once more, and its holds ended 0.16 s late.
+
+**Tested** by someone who did not write the fix: on real processes, the first case's holds ended 0.14 s late. In five more recoveries of 4 to 28 s, four with the survivors' clocks 0.8 s fast or slow, no hold was early, and lost IDs dated 59 s ahead always got `EXPIRED`. Plain writes worked at once, and fresh IDs at most 60 s after the command had returned. A clock that jumps during the wait, and a recovery from a spare copy, were only read.

@@ -19,3 +19,6 @@ TestAGroupGrowsBackThoughAZoneIsDown holds the exception.
 
 **Checked** on real processes, with the tester's scripts: no group had a majority in one zone in a rebalance of three or of five replicas, or in three drains side by side. A zone that was cut off acknowledged nothing.
 Changes that an operator makes with `VERDICT change` are not checked against zones. A zone can still have half: see [M111](bug-M111-a-zone-has-half-during-a-move.md).
+
+**Tested** by someone who did not write the fix: on real processes, the first cases gave no zone a majority. Nor did 121 random runs of drains, moves, rebalances and replacements, with three or five replicas and 79 kills, all of which finished; the code before the fix showed 17 such majorities in 21 runs. Seven times a whole zone died, was drained and was replaced, and every move finished.
+In 30,000 random states of the tests' model, every move finished if a majority and the intended nodes were up. A group ended weaker than before only where the old steps ended with a majority in one zone. Growing back after a lossy recovery was only read.

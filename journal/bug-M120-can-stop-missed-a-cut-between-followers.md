@@ -11,3 +11,5 @@
 **Cost.** A false suspicion that shows in both of its surveys makes it say no. No format changes.
 
 **Test.** TestALeaderMayStopOnlyIfAMajorityOfTheRestCanElect fails without the fix. In the first case it now says no, and without the cut it says yes (one run each).
+
+**Tested** by someone who did not write the fix: on real processes, it said no in the first case, and yes without the cut. It never said no in 178 steps of the manual's rolling restart: idle, under load, with TLS, and with machines that dropped packets for up to 8 s. With random links cut among the followers of five voters, all 40 answers (8 of them no) matched what the stop then did. Links that fail in one direction were only read.
