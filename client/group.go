@@ -67,6 +67,7 @@ type finished struct {
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	g := &group{client: c, id: id, key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
 	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Refused: &c.refused, Seed: rand.Uint64()}
+	cfg.QueueFull = c.queueFull
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
 }

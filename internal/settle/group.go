@@ -58,6 +58,10 @@ type Config struct {
 	// Refused is when any of the client's groups last refused a request for overload, or nil.
 	// One group alone may see too little of a surge to tell it from a backlog.
 	Refused SharedTime
+
+	// QueueFull reports whether so much waits to be written to a node that requests for it
+	// are to be held. It may be nil. It is called as the Driver's methods are.
+	QueueFull func(cluster.NodeID) bool
 }
 
 // A Group holds one client's requests to one consensus group. T is whatever the
@@ -154,6 +158,10 @@ func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	g.wakeBy(now + min(g.tickEvery(), g.stallTime()))
 	g.wakeBy(cmp.Or(r.Deadline, never))
 	r.refusal = outcome.Overloaded // should it never be sent
+	if g.held.forQueue {
+		g.held.forQueue = false
+		g.release(now) // no event tells that the queue has room again, and r must not overtake
+	}
 	if tooMany || g.turnAway(now, r) {
 		g.giveUp(now, r)
 	} else {

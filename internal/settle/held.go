@@ -33,6 +33,8 @@ type held struct {
 	len     int
 	backlog int  // what was outstanding when the window closed
 	guessed bool // only callers who left have closed it, and no node's mark
+
+	forQueue bool // the driver's queue has been full since the latest Submit
 }
 
 // A SharedTime is a [Time] that a client's groups share. An *atomic.Int64 is one.
@@ -78,9 +80,22 @@ func (g *Group[T]) surging(now Time) bool {
 // must still work through it.
 func (g *Group[T]) outstanding() int { return g.pending.len - g.held.len + g.route.orphans() }
 
-// full reports whether the window has no room, not counting so many pending requests.
+// full reports whether the window has no room, not counting so many pending requests, or the driver has none.
 func (g *Group[T]) full(now Time, besides int) bool {
-	return !g.window.Unused() && g.window.Full(now, g.outstanding()-besides)
+	return !g.window.Unused() && g.window.Full(now, g.outstanding()-besides) || g.queueFull()
+}
+
+// queueFull reports whether the link to the best node is behind. That node is not, so it sends no marks.
+func (g *Group[T]) queueFull() bool {
+	if g.cfg.QueueFull == nil {
+		return false
+	}
+	p := g.route.best()
+	if !p.usable() || !g.cfg.QueueFull(p.node) {
+		return false
+	}
+	g.held.forQueue = true
+	return true
 }
 
 // offer dispatches r, or holds it if the window is full. A fenced write is never

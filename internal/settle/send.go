@@ -26,6 +26,7 @@ const endlessTerm = math.MaxInt64
 
 // dispatch takes r's next step at the best node for it, or blocks r if there is none. If
 // the group is overloaded, and r has expired and cannot have taken effect, it refuses r.
+// While the driver's queue is full, it holds all but a fenced write, as offer does.
 // Any event that dispatches must end with ask.
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	wasOut := r.at != 0
@@ -43,7 +44,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	} else {
 		p = g.route.best()
 	}
-	if r.state == loose && g.awaitsLeader(now, p) {
+	if r.state == loose && g.awaitsLeader(now, p) || r.state != fenced && g.queueFull() {
 		g.hold(r)
 		return
 	}
