@@ -12,3 +12,5 @@ Two copies of a write are taken while their ID is 61 s ahead. A third comes when
 **Cost.** At a node that has had no reading for a minute, the resends that are taken during that round trip are each forwarded. So are those that are taken before its group's first leader. Speed was not measured. No format changes.
 
 **Tests.** TestAResendDoesNotShareAnIDAHEADAtANodeWithAFastClock fails without the fix. TestResendsAreSharedOnceTheirNodeHasAskedForGroupTime holds that the sharing resumes. The case was not run on real processes.
+
+**Tested** by someone who did not write the fix: A90's first case still passes on real processes, in 2 runs of 2. Three tries at a node with a fast clock and no replica did not set up this case, with the fix or without it. So the fix itself was only read.

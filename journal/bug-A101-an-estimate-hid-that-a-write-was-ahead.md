@@ -26,3 +26,7 @@ Asking decides nothing by itself: the rule for calling an untraced write ahead i
 The node had one core. With a recent reading nothing changed; the last row then took 406 ms. Times over 400 ms are late, and belong to [F7](bug-F7-writes-that-wait-for-admission.md).
 
 **Tests.** TestAWriteThatWasAheadIsNotProposedAgainWhileGroupTimeRunsSlow and TestAWriteThatWasAheadIsNotProposedAgainAfterItsOriginHasSlept fail without the fix. Neither case was run on real processes.
+
+**Tested** by someone who did not write the fix: on real processes whose clocks could be shifted, both cases gave the wrong order before the fix, and `IDAHEAD` with it, in one run each. A valid ID that was lost committed in both.
+257,000 pipelined calls with IDs around the limit, under 50 faults of leaders, showed no false `IDAHEAD` and no wrong order. The cost in time was not measured again.
+But a follower's status holds its estimate, and that counted as a reading. After news from a follower that had been cut off for 95 s at half speed, the first write took effect after the second in 4 rounds of 16.

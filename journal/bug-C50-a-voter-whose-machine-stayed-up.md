@@ -31,3 +31,6 @@ No real pause of a machine's clocks, and no real reboot, was tried.
 **Tested** by someone who did not write the fix: on real processes with right clocks, in 281 starts with kills, freezes, lost disks and changed boot IDs, no hold ended early and none was over 0.2 s late. The first case needs clocks that stop, and was not run on real processes.
 But the cost of C23's kind does show. Messages to one follower of five took 150 ms, and every process was restarted. With this commit, each such restart lost those 150 ms, and after 14 a hold was 2.2 s late. Without it, or without the slow link, the hold was 0.1 s late.
 That is [C55](bug-C55-one-slow-follower-and-restarts.md).
+
+**Checked** too, by someone who did not write that change to the simulator: it is as strict. It adds a look at a state in which the replica really was trusted, and every check applies to that state.
+With the condition on trust taken out of the replica, the check still fails, in the new story and in TestColdStarts. Without the added look, the new story raises the false alarm.

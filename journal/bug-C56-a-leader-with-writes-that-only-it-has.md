@@ -27,3 +27,8 @@ TestAHoldAgesThoughALeaderWithALoneWriteMustLeadAgain and TestAHoldAgesThoughOld
 
 **Checked** by the fix's author alone. 8,000 random runs paused or suspended a leader, cut the links between its followers, restarted nodes and lost messages by kind. That script is not kept.
 The stopwatch gained time in 139, and in the same 139 without the fix. With no restarts of machines, none of the first 4,000 failed. 2,000 fresh seeds passed, and 2,000 of TestRandomRunsWithBootClocks. Real processes were not tried.
+
+**Tested** by someone who did not write the fix: on three real processes, a leader was killed with a lone hold, and had to lead again. Before the fix, holds were over 2 s late in 7 rounds of 10, and by up to 5.4 s. With it, none was over 0.03 s late in the same rounds.
+In 31 more, most leaders were first paused with all their clocks, or asleep. Their wall clocks were then set right or 20 s ahead in most, and some restarted twice. The hold survived the election in 24, and never ended early. No real reboot was tried.
+In the simulator, 8,000 random runs with such restarts never gained over 30 ms; 783 of them came under rule 9.
+The stories that replace the seed have its cause, and a second way to it. They are a little coarser: they read the hold about 3 s after its deadline, where the seed failed at 2.2 s.

@@ -13,3 +13,5 @@
 **What is left.** Until that answer comes, writes can still be refused. That is the open part of G51.
 
 **Test.** TestAnUnmarkedAnswerToTheLastCallerWhoLeftOpensTheWindow fails without the fix. The first case was run three more times, and all 500 writes committed in each.
+
+**Tested** by someone who did not write the fix: on real processes, the first case got 493 to 495 of 500 writes refused before the fix, and none with it, in three runs each. A burst after a real stall was only read; it cannot make a refusal untrue.
