@@ -62,7 +62,9 @@ func (v *view) hear(back message.Route, s *message.Status) {
 		v.Leader = 0
 	}
 
-	v.highestReading = max(v.highestReading, s.Time)
+	if s.Leader == from { // any other replica's is an estimate, which may have run ahead
+		v.highestReading = max(v.highestReading, s.Time)
+	}
 	v.time.Observe(s.Time, v.w.Now, 5*v.w.ElectionTimeout)
 	if s.Time != 0 && s.Live && s.Leader != 0 && s.Term == v.Term && (s.Reply || own) {
 		v.dated, v.excess = v.w.Now.Running, v.time.At(v.w.Now)-s.Time

@@ -103,3 +103,27 @@ func TestAWriteThatWasAheadIsNotProposedAgainAfterItsOriginHasSlept(t *testing.T
 func TestAWriteThatWasFarAheadIsNotProposedAgainAfterItsOriginHasSlept(t *testing.T) {
 	tellTimes(mark.OpenBug(t, "A102", "-> committed .* is id-ahead"), 1, 3, func(s *stage) { s.sleepAfterAhead(3 * outcome.MaxLead) })
 }
+
+// As in TestAWriteThatWasAheadIsNotProposedAgainWhileGroupTimeRunsSlow, but the outsider's last
+// news is from a follower that has been cut off meanwhile. Its estimate has run on at full speed.
+func TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromAFollowerThatIsCutOff(t *testing.T) {
+	tellTimes(t, 3, 5, func(s *stage) {
+		s.wildClocks = true
+		rejoin := s.isolate(s.b)
+		for _, n := range s.nodes {
+			n.skew = -time.Minute
+		}
+		for end := s.now + 90*time.Second; s.now < end; s.pass(timeout) {
+			s.plain(s.a, s.incr(0))
+		}
+		var news message.Encoder
+		news.Add(&message.Message{From: s.b.id, Route: message.Direct(s.outsider.id), Body: &message.Status{Time: s.b.replica(0).Time, Reply: true}})
+		s.net.carry(s.outsider, 0, news.Frame())
+		first := s.passAhead(outcome.MaxLead)
+		s.leader.crash(false)
+		s.pass(4 * timeout)
+		s.expect(first, outcome.Ahead)
+		rejoin()
+		s.pass(time.Minute) // the clocks catch up, so that the final checks' IDs are good
+	})
+}
