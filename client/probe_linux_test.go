@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // A natClient has connections to each of three nodes, and can lose what comes on them.
@@ -18,6 +19,7 @@ type natClient struct {
 	*client.Client
 	frozen atomic.Bool // no reply is read, though TCP works
 	down   atomic.Bool // no new connection opens
+	wrap   func(net.Conn) net.Conn
 
 	mu    sync.Mutex
 	conns []*net.TCPConn
@@ -55,7 +57,7 @@ func (c *natClient) dial(ctx context.Context, addr string) (net.Conn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.conns = append(c.conns, conn.(*net.TCPConn))
-	return natConn{conn.(*net.TCPConn), &c.frozen}, nil
+	return c.wrap(natConn{conn.(*net.TCPConn), &c.frozen}), nil
 }
 
 // forget has the kernel drop each packet that comes on the open connections.
@@ -83,11 +85,15 @@ func (c *natClient) dialled() int {
 }
 
 func newNATClient(t *testing.T, connections int) *natClient {
+	return newNATClientOn(t, connections, func(conn net.Conn) net.Conn { return conn })
+}
+
+func newNATClientOn(t *testing.T, connections int, wrap func(net.Conn) net.Conn) *natClient {
 	f := startFake(3, 3)
 	t.Cleanup(f.stop)
 	f.elect(1, 2)
 	f.elect(2, 3)
-	c := new(natClient)
+	c := &natClient{wrap: wrap}
 	var err error
 	if c.Client, err = client.Dial(ctx, f.addrs[:1], client.Options{Dial: c.dial, Connections: connections}); err != nil {
 		t.Fatal(err)
@@ -132,5 +138,18 @@ func TestANetworkThatIsDownIsProbedOnceInTwoSeconds(t *testing.T) {
 	expect(t, c.Set(short, "seat", "ann", 0), client.Unknown, false, context.DeadlineExceeded)
 	if dials := c.dialled() - before; dials > 1+int(time.Since(began)/(2*time.Second)) {
 		t.Errorf("%d connections were opened in %v", dials, time.Since(began))
+	}
+}
+
+// Behind a proxy, or on another system, the client sees no more than this of what TCP has acknowledged.
+func TestAWriteCommitsPromptlyThoughItsDeadConnectionsHideTheirSockets(t *testing.T) {
+	t.Parallel()
+	open := mark.OpenBug(t, "G103", "the write has no verdict")
+	c := newNATClientOn(t, 1, func(conn net.Conn) net.Conn { return struct{ net.Conn }{conn} })
+	c.forget(t)
+	short, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	if o := c.Set(short, "seat", "ann", 0); o.Status != client.Committed {
+		open.Errorf("the write has no verdict, though new connections work: %v", o)
 	}
 }
