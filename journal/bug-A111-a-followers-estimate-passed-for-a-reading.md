@@ -7,7 +7,7 @@ It then forwarded two writes of one key, the first with an ID 60.1 s ahead, and 
 
 **Cause.** That fix took the time in any replica's status for a reading. A follower's is an estimate.
 
-**Fix.** Only the leader's status counts, and the time that the node's own replica has applied. The first half is the finder's. Without the second, a follower's node would share no resends in an outage.
+**Fix.** Only the leader's status counts, and the time that the node's own replica has applied. The first half is the finder's. Without the second, a follower's node would share no resends in an outage, as TestAWriteThatWaitedForAdmissionIsToldUnknownInTime showed.
 
 **Cost.** A node asks the leader for its time a little more often. That was not measured. No format changes.
 

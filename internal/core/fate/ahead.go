@@ -48,11 +48,7 @@ func (v *view) mayExceed(id outcome.ID, lead int64, ago time.Duration) bool {
 func (v *view) aheadOfReadings(id outcome.ID) bool { return id.Time() > v.highestReading+maxLead }
 
 // mayBeAhead reports whether a leader might find id too far ahead now. It asks for group time if a new reading may rule that out.
-func (ws *writes) mayBeAhead(id outcome.ID) bool {
-	v := ws.view
-	if state := ws.ownState(); state != nil {
-		v.highestReading = max(v.highestReading, state.Time())
-	}
+func (v *view) mayBeAhead(id outcome.ID) bool {
 	if v.aheadOfReadings(id) {
 		v.refresh()
 		return true

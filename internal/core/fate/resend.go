@@ -129,7 +129,7 @@ func (ws *writes) propose(req *request.Request) {
 		ws.w.Mark("write.shared")
 		ws.waiting.Done(req, false)
 		ws.answerSharer(sharer{req, now}, c.outcome)
-	case ws.mayBeAhead(req.ID): // its IDAHEAD might not be true of a later resend
+	case ws.view.mayBeAhead(req.ID): // its IDAHEAD might not be true of a later resend
 		ws.enqueue(req, now)
 	default:
 		c.proposed, c.taken = true, now
