@@ -16,7 +16,7 @@ import (
 // Stories in which a leader restarts with a write that no other voter has, and is elected again.
 
 // loneOutage is longer than the hold that comes before it, and the 2 s by which that may be late.
-const loneOutage = 6 * time.Second
+const loneOutage = 5100 * time.Millisecond
 
 // Every clock is right, and the leader's machine restarts. The others stay up, but hear only the leader, so nobody else can win.
 // They and the leader see what they see in TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain.
