@@ -14,3 +14,6 @@ The leader woke cut off, and said `not-applied` to a `FATE` for an earlier term.
 **What is left.** If the time since boot stood still too, it is [A61](bug-A61-a-slow-clock-hides-old-news.md).
 
 **Test.** TestALeaderWhoseMachineSleptTellsNoFateOfAnExpiredIDThoughItsClockIsSetBack fails without the fix. The first case was run twice more, and gave `unknown`.
+
+**Tested** by someone who did not write the fix: the first case gave `unknown` twice more. So did 14 runs in which a follower slept with the leader and one of their clocks drifted, where the code before the fix said `not-applied`.
+One case got past it, three times of three: if group time is running at half speed, the woken leader's first entry makes it forget the sleep.

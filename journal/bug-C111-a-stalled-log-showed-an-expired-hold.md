@@ -14,3 +14,5 @@ A `GET` that was sent 4.5 s after its deadline still showed it, where 2 s are al
 **Test.** TestAStalledLogShowsNoHoldForAWholeLongTimeout fails without the fix.
 The first case was run again three times: the last read that showed the hold was sent 0.95 to 0.98 s after its deadline, against 4.5 s in a run without the fix.
 2,000 fresh seeds passed, but their timeout is short. Long links were not tried.
+
+**Tested** by someone who did not write the fix: with timeouts of 6 and 20 s, the first case showed the hold for less than a second after its deadline. On links with round trips of 0.6 and 1.5 s, no hold ended early, and reads and writes typically took one round trip, as before the fix. A checked load with a timeout of 3 s, slow links and 22 faults found nothing.

@@ -16,3 +16,5 @@ If the node that told of the map fails just then, the client still waits for the
 
 **Test.** TestTheClientFollowsTwoChangesInARowUnderALongTimeout fails without the fix. It also counts connections.
 The first case was run again three times: the verdicts came after 195 to 213 ms, with the new leader's first commit, against 1,003 ms before. G60's crowd was not run again, and no test holds the rule about a failure.
+
+**Tested** by someone who did not write the fix: after two changes in a row, and twice after four, the client had its verdict within a millisecond of the new leader's first commit. A failure of the node that told of the map was only read, and G60's crowd was not run.

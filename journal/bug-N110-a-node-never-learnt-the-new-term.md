@@ -15,3 +15,5 @@ A caller that named the present term got `no-leader` in the same way.
 **Test.** TestANodeWithoutAReplicaLearnsOfATermThatACallerNames fails without the fix, for a closed term and for the present one.
 The first case was run again eight times: each write committed within 198 ms. Before, three runs of five took 2.8 s or more. Without the Go client, `LOCATE` named the true term at both nodes in three runs of three.
 2,000 fresh seeds passed. A large cluster and a relayed route were not tried.
+
+**Tested** by someone who did not write the fix: the first case committed within 194 ms in four runs, and without the Go client both nodes learnt the true term in three. The Go client's checker found nothing in 150,000 writes on eight nodes with three replicas, under 33 faults. A large cluster and a relayed route were not tried.
