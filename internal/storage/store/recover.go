@@ -92,8 +92,12 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	}
 	groups := r.found.Groups()
 	for id := range r.snapshots {
-		if _, ok := groups[id]; !ok {
+		if f, ok := groups[id]; !ok {
 			groups[id] = wal.Found{} // a snapshot may be all that is known of a replica
+		} else if damage == nil {
+			if err := r.dropUnrecorded(id, f); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
@@ -173,6 +177,30 @@ func (r *recovery) eachSnapshot(do func(*loaded) error) error {
 		}
 	}
 	return all.Wait()
+}
+
+// dropUnrecorded goes back to the replica that an intact log has, if that is whole and the newest snapshot is of a later one.
+// The recovery that wrote that snapshot has then failed before anyone heard of it, and the old group may have served since.
+func (r *recovery) dropUnrecorded(id cluster.GroupID, f wal.Found) error {
+	newest, older := r.snapshots[id], &loaded{owner: owner{id, f.Head.State.Replica}}
+	if newest.replica <= older.replica || !slices.Contains(r.owners, older.owner) {
+		return nil
+	}
+	if f.Head.State.Removed || f.Head.Aside != 0 || r.isGivenUp(id) { // another log may have the record
+		return nil
+	}
+	if err := r.loadState(older); err != nil {
+		return err
+	}
+	f.Run.Entries = slices.Clone(f.Run.Entries) // connect clears those that it trims
+	if older.damage != nil || connect(&f, older.meta) != nil {
+		older.discard()
+		return nil
+	}
+	r.opts.Logger.Warn("a recovery was not finished, so the replica from before it is kept", "group", id, "replica", older.replica)
+	newest.discard()
+	r.snapshots[id] = older
+	return nil
 }
 
 // reconcile makes one replica of a group's log and snapshot, and changes f to match.
