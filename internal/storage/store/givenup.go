@@ -45,7 +45,10 @@ const (
 // everyGroup is no group's ID. Its token stands for all that a damaged givenUpFile may have named.
 const everyGroup = cluster.PlacementGroup - 1
 
-var errNoRoomForName = errors.New("the data folder has no room for a file's name")
+var (
+	errNoRoomForName  = errors.New("the data folder has no room for a file's name")
+	errNoRoomForToken = errors.New("the log's folder has no room for a file's name")
+)
 
 // roomInterval is how often the log's writer tries again after errNoRoomForName.
 const roomInterval = 100 * time.Millisecond
@@ -88,7 +91,7 @@ func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
 // waits for each one's first record. A node calls it once nothing can refuse its start.
 func (s *Store) MarkCurrent() error {
 	err := s.makeOwn(s.givenUp.whole)
-	if vfs.NoRoom(err) {
+	if errors.Is(err, errNoRoomForName) || errors.Is(err, errNoRoomForToken) { // not a failed sync, which must not be tried again
 		s.opts.Logger.Warn("the disk has no room even for an empty file", "err", err)
 		return nil
 	}
@@ -196,7 +199,14 @@ func (s *Store) CheckMounts() error {
 	return err
 }
 
-func (s *Store) addToken(token string) error { return s.addEmptyFile(s.logDir(), tokenPrefix+token) }
+func (s *Store) addToken(token string) error {
+	if err := s.createEmpty(filepath.Join(s.logDir(), tokenPrefix+token)); vfs.NoRoom(err) {
+		return fmt.Errorf("%w: %w", errNoRoomForToken, err)
+	} else if err != nil {
+		return err
+	}
+	return s.opts.FS.SyncDir(s.logDir())
+}
 
 // loadGivenUp finds the groups that were given up while another log was in use.
 // If a group has several tokens, as when one folder was copied onto another, the log must have them all.

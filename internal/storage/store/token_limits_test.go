@@ -164,6 +164,31 @@ func TestNothingWaitsForRoomThatCannotBeStopped(t *testing.T) {
 	}
 }
 
+// A second sync could succeed though the first has lost the names.
+func TestAStartFailsIfASyncOfItsNamesFindsNoRoom(t *testing.T) {
+	for failing := int32(1); ; failing++ {
+		mem, s, _ := planted(t)
+		must(t, s.Close())
+		s, _ = open(t, mem)
+		var syncs atomic.Int32
+		mem.SetHook(func(op crashfs.Op, _ string) error {
+			if op == crashfs.SyncDir && syncs.Add(1) == failing {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		err := s.MarkCurrent()
+		mem.SetHook(nil)
+		must(t, s.Close())
+		if syncs.Load() < failing {
+			return
+		}
+		if err == nil {
+			t.Errorf("the start goes on after sync %d has failed", failing)
+		}
+	}
+}
+
 // tokenFiles returns the paths of the log's tokens.
 func tokenFiles(mem *crashfs.FS) (paths []string) {
 	for _, path := range files(mem, "log", "") {

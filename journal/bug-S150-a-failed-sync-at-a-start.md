@@ -1,0 +1,13 @@
+# S150. At a start, a sync that found no room was tried again
+
+**How it showed.** One sync of a folder failed with `ENOSPC` while a node started. In 7 runs of 10 the node then stored a write. After a failed sync it must store nothing more. No loss was shown.
+
+**Who found it.** One tester suspected it, and another showed it on real processes.
+
+**Cause.** A start carries on if there is no room for an empty file. It took a failed sync for that too, and the log's writer then believed a second one.
+
+**Fix.** It carries on only if a name found no room. The fix is the second tester's.
+
+**Cost.** Such a start fails, as it does with `EIO`. No format changes.
+
+**Test.** TestAStartFailsIfASyncOfItsNamesFindsNoRoom fails without the fix. The first case was run again, and the start was refused in both runs in which the fault struck.
