@@ -25,3 +25,7 @@ The first case was run again, with one hash tag and with 64: 200 attempts, and a
 
 **Not checked.** The simulator's clients have no such queue. By reading, the limit of 64 MiB can still be reached, with the old effect: if groups add over 16 MiB at the same moment,
 or if requests go to another node than the group's best, as with `SpreadReads`. Neither was seen.
+
+**Tested** by someone who did not write the fix: the first case took 200 attempts, and all committed in 16.8 s. With the leader killed or frozen during it, no write ended as `Unknown`, and none had over two attempts, with or without `Patient`.
+About 2,000 writes of 1 MiB on a narrow link, under 35 kills, pauses, resets and dropped connections, all committed and were read back, nearly half of them under the race detector.
+Small writes and `Cancel` in other groups at the full node were not starved, but waited for seconds. The order of held requests was only read.

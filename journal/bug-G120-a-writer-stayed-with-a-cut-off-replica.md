@@ -12,3 +12,6 @@ In 5 of 24 gateways a write ended as `NotApplied` at its `Timeout`, and those no
 **Cost.** While a group has really lost its majority, a client that only writes opens up to three more connections, as one that reads did already. No format changes.
 
 **Tests.** TestAClientThatOnlyWritesLeavesACutOffReplicaForAFallback fails without the fix. TestAnOrdinaryFailoverTakesNoFallback holds the condition. The first case was run again with 48 gateways, and every write committed.
+
+**Tested** by someone who did not write the fix: the first case committed in 12 of 12 gateways. In 20 real losses of a majority, by kills and pauses, the old and the new client each made about 115,000 writes with `Once`, side by side.
+1,764 and 1,841 ended as `Unknown` ([G33](../README.md#known-issues)), and 392 and 381 refusals took over 0.4 s. All but one of those were started in a client's first second of writes. So a small rise in `Unknown` is possible, but no lasting one was seen.
