@@ -74,9 +74,16 @@ func (c *conn) silentSince(t settle.Time) bool {
 	return !reading && quietSince != 0 && settle.Time(max(quietSince, c.moved.Load())) <= t
 }
 
-// probe greets n on a new connection. If n answers, it closes those of stalled that stay silent.
+// probe greets n on a new connection. If n answers there and on no other, it closes all that were open.
+// Those that owe nothing have died with the rest, and each would take a further probe to find.
 func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
 	client := n.client
+	var old []*conn
+	for i := range n.conns {
+		if c := n.conns[i].Load(); c != nil && c.isOpen.Load() {
+			old = append(old, c)
+		}
+	}
 	// If the network is down, the probe must not wait for it, or a crowd of clients would shake hands as it heals.
 	o := client.opts
 	o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
@@ -96,8 +103,12 @@ func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
 	case <-ctx.Done():
 		return
 	}
-	for _, c := range stalled {
-		if c.silentSince(began) {
+	heard := n.reading.Load() > 0 || settle.Time(n.heard.Load()) > began
+	if heard || !slices.ContainsFunc(stalled, func(c *conn) bool { return c.silentSince(began) }) {
+		return
+	}
+	for _, c := range old {
+		if settle.Time(c.moved.Load()) <= began {
 			go c.socket.Close()
 		}
 	}

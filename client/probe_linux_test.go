@@ -107,7 +107,7 @@ func newNATClientOn(t *testing.T, connections int, wrap func(net.Conn) net.Conn)
 
 func TestAWriteCommitsThoughAllOpenConnectionsHaveDied(t *testing.T) {
 	t.Parallel()
-	for _, connections := range []int{1, 3} {
+	for _, connections := range []int{1, 3, 32} {
 		c := newNATClient(t, connections)
 		c.forget(t)
 		expect(t, c.Set(ctx, "seat", "ann", 0), client.Committed, true, nil)

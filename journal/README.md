@@ -134,6 +134,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G101. The Go client took its own full queue for a failed node](bug-G101-a-full-queue-was-taken-for-a-failed-node.md)
 - [G102. When all its connections died silently, the Go client waited 2 to 4 s](bug-G102-all-connections-died-silently.md)
 - [G103. If it cannot see that its connections are dead, the Go client still waits 2 to 4 s](bug-G103-dead-connections-that-cannot-be-seen.md) **open**
+- [G104. The probe of dead connections left the idle ones open](bug-G104-a-probe-left-idle-connections-open.md)
 - [G110. After two changes in a row, the Go client kept the old settings for five old timeouts](bug-G110-two-changes-of-the-map-in-a-row.md)
 - [G120. A Go client that only wrote stayed with a cut-off replica](bug-G120-a-writer-stayed-with-a-cut-off-replica.md)
 - [L1. Holds end early if the voters' clocks jump ahead while they are down](bug-L1-clocks-that-jump-in-an-outage.md) **open**

@@ -33,4 +33,4 @@ So it is if that one probe fails, because its node is down or new connections do
 
 **Tested** by someone who did not write the fix: with one connection to each node, the first case committed within 0.5 s, and so did 31 of 32 gateways while a node's host was down. About 170,000 checked writes under 55 faults, forgotten connections among them, showed no wrong answer and no data race.
 As first written, the fix fell short with `Connections` above 1, because it left the node's idle dead connections open: of 16 gateways with 8 each, 14 ended a write as `Unknown` after 3 s, and for the same reason the first test failed in 1 of 205 runs.
-Closing all of the probed node's old connections cured both in a trial, with which half of the checked writes were made. Storms of dials were only read about, apart from the two tests that bound them.
+Closing all of the probed node's old connections cured both ([G104](bug-G104-a-probe-left-idle-connections-open.md)), with which half of the checked writes were made. Storms of dials were only read about, apart from the two tests that bound them.
