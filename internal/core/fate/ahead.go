@@ -165,6 +165,7 @@ func (ws *writes) inquire() {
 		return
 	}
 	if ws.first < ws.lastCommitted && (ws.view.time.At(ws.w.Now) == 0 || ws.view.mayBeFarTooLow()) {
+		ws.undated = true
 		ws.view.refresh()
 		return
 	}

@@ -309,3 +309,38 @@ func TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOneThatWasWithdrawn(t *te
 		t.Errorf("the first got %v, and the last %v", first.Outcome.Status, last.Outcome.Status)
 	}
 }
+
+// The second write has committed, and the first is absent. Only group time can tell whether it was ahead.
+func TestAnOriginThatWaitsForGroupTimeAfterAnElectionAsksForNoTurn(t *testing.T) {
+	u, state := newUnheard(2, 3), kv.New(0, kv.Heap, 1)
+	defer state.Close()
+	set := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k")})
+	submit := func(n uint64) *request.Request {
+		req := &request.Request{Kind: request.Write, ID: outcome.NewID(1, n, 3), Write: set, Owner: u}
+		u.Submit(req)
+		return req
+	}
+	first, second := submit(1), submit(2)
+	u.Flush()
+	state.Begin(2, 8, kv.Stamp{Time: 1})
+	state.Apply(second.ID, second.Write, 0)
+	state.Begin(3, 9, kv.Stamp{Time: 1000})
+	leader := &successor{Network: u.w.Network, state: state, index: 9}
+	u.w.Network = leader
+	elect(u)
+	exchange := func() {
+		for u.Flush(); len(leader.answers) > 0; u.Flush() {
+			u.writes.answers(leader.answers[0])
+			leader.answers = leader.answers[1:]
+		}
+	}
+	exchange()
+	third := submit(3)
+	if exchange(); !u.writes.inquiring || u.Ready() {
+		t.Errorf("it waits: %v; it asks for another turn: %v", u.writes.inquiring, u.Ready())
+	}
+	u.view.time.Observe(1000, u.w.Now, 0)
+	if exchange(); first.Outcome.Status != outcome.Committed || third.Outcome.Status != outcome.Committed {
+		t.Errorf("once it knew the time, the writes got %+v and %+v", first.Outcome, third.Outcome)
+	}
+}
