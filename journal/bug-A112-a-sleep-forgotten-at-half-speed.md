@@ -12,3 +12,6 @@
 **Cost.** A replica that has slept can keep too high a bound until it restarts. It then leaves more questions to a confirmed leader. No format changes.
 
 **Test.** TestLatestKeepsASleepWhileTimeRunsAtHalfSpeed fails without the fix. The first case was run three more times, and gave `unknown`.
+
+**Tested** by someone who did not write the fix: the first case gave `unknown` in three runs of three. Without the fix it gave `not-applied`, and the new test fails. No wrong answer was found, but the bound can stay too high without any sleep, so that a leader that is cut off says `unknown` of fresh IDs.
+That happened after half speed under load, where falls of under a millisecond go uncounted (three runs of three, and not before this fix), and after a pause just as the time since boot had been read (two of two, and before this fix too). Retention was 10 s.
