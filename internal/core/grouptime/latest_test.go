@@ -32,3 +32,39 @@ func TestLatestKeepsASleepWhileTimeRunsAtHalfSpeed(t *testing.T) {
 		t.Errorf("%d ms ahead of the estimate after a sleep of %d", got, sleep)
 	}
 }
+
+// running returns a Clock that is an hour ahead of the wall clock, and a way to let time pass without a sleep.
+func running() (c *Clock, pass func(time.Duration)) {
+	w := &world.World{}
+	w.ElectionTimeout, w.Now.Boot, w.Now.Wall = time.Second, 1, 1_800_000_000_000
+	c = New(w)
+	c.led = w.Now.Wall + time.Hour.Milliseconds()
+	c.Follow(c.led)
+	return c, func(d time.Duration) {
+		w.Now.Elapsed += d
+		w.Now.Running += d
+		w.Now.Uptime = w.Now.Elapsed.Milliseconds()
+	}
+}
+
+func TestLatestDoesNotCreepUpAtHalfSpeedUnderLoad(t *testing.T) {
+	c, pass := running()
+	for range 100_000 {
+		pass(300 * time.Microsecond)
+		c.slowDown([]int64{c.w.Now.Wall}, 1)
+	}
+	if got := c.Latest() - c.Estimate(); got > 1 {
+		t.Errorf("%d ms ahead of the estimate without a sleep", got)
+	}
+}
+
+func TestLatestTakesNoPauseForASleep(t *testing.T) {
+	c, pass := running()
+	c.w.Now.Elapsed += time.Minute // just after the time since boot was read
+	c.Follow(c.Estimate())
+	pass(time.Second)
+	c.Follow(c.Estimate())
+	if got := c.Latest() - c.Estimate(); got > 1 {
+		t.Errorf("%d ms ahead of the estimate without a sleep", got)
+	}
+}
