@@ -95,7 +95,7 @@ func (ws *writes) noteSent(p *proposal) {
 	if state != nil && !mayLeaveTrace(p.req.ID, state) {
 		return
 	}
-	p.mayBeAhead = p.mayBeAhead || ws.view.aheadOfReadings(p.req.ID)
+	p.mayBeAhead = p.mayBeAhead || p.req.ID.Time() > ws.view.termReading+maxLead
 	if ws.view.time.At(ws.w.Now) == 0 {
 		if !p.sentUndated {
 			p.sentUndated, p.undatedAt = true, ws.w.Now.Elapsed

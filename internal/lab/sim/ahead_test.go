@@ -127,3 +127,44 @@ func TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromAFollowerThatIsCutOff(
 		s.pass(time.Minute) // the clocks catch up, so that the final checks' IDs are good
 	})
 }
+
+// As above, but the news is from a leader that was paused, and has yet to find that it is deposed.
+func TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromADeposedLeader(t *testing.T) {
+	for name, knows := range map[string]bool{"the origin knows the new term": true, "it learns that later": false} {
+		t.Run(name, func(t *testing.T) {
+			tellTimes(t, 3, 5, func(s *stage) {
+				s.wildClocks = true
+				s.commit(s.outsider)
+				old, term := s.leader, s.leader.replica(0).Term
+				rejoin := s.isolate(old)
+				if s.leader = s.successor(); s.a == s.leader {
+					s.a = s.b
+				}
+				for _, n := range s.nodes {
+					n.skew = -time.Minute
+				}
+				for end := s.now + 90*time.Second; s.now < end; s.pass(timeout) {
+					s.plain(s.a, s.incr(0))
+				}
+				tell := func(from *node, status message.Status) {
+					var news message.Encoder
+					news.Add(&message.Message{From: from.id, Route: message.Direct(s.outsider.id), Body: &status})
+					s.net.carry(s.outsider, 0, news.Frame())
+					s.moment()
+				}
+				present := message.Status{Term: s.leader.replica(0).Term, Leader: s.leader.id}
+				if knows {
+					tell(s.a, present)
+				}
+				tell(old, message.Status{Term: term, Leader: old.id, Time: old.replica(0).Time, Live: true, Reply: true})
+				tell(s.a, present)
+				first := s.passAhead(outcome.MaxLead)
+				s.leader.crash(false)
+				s.pass(4 * timeout)
+				s.expect(first, outcome.Ahead)
+				rejoin()
+				s.pass(time.Minute) // the clocks catch up, so that the final checks' IDs are good
+			})
+		})
+	}
+}
