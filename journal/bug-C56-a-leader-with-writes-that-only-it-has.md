@@ -32,3 +32,22 @@ The stopwatch gained time in 139, and in the same 139 without the fix. With no r
 In 31 more, most leaders were first paused with all their clocks, or asleep. Their wall clocks were then set right or 20 s ahead in most, and some restarted twice. The hold survived the election in 24, and never ended early. No real reboot was tried.
 In the simulator, 8,000 random runs with such restarts never gained over 30 ms; 783 of them came under rule 9.
 The stories that replace the seed have its cause, and a second way to it. They are a little coarser: they read the hold about 3 s after its deadline, where the seed failed at 2.2 s.
+
+## Two more seeds
+
+**How it showed.** Of 60,000 fresh seeds at 3962d99, seeds 8005545 and 8012832 failed with "no cut explains a read". Each read found a hold over 2 s after its deadline. The reads were not stale, and the checker was right.
+A developer found them in that run.
+
+**Cause.** The same rule, reached in a wider way than the README said. In both, one voter of three was paused, and another lost its disk, so the group had no leader for seconds. The third had a write that nobody else had any more, and restarted.
+The simulator then replayed standings from before that write's term, which showed a trusted majority without it. That voter had to win, and added nothing for the time from its last entry to its restart: 6.5 s in the first seed, and 2.7 s in the second.
+It had been running for nearly all of that time. In the first seed it was a follower when it got the write.
+
+No recent fix brought this. The story below and the first seed fail at 12c09b1 too. The second seed passes there, and a bisection points to 52fb001, which does not touch elections or the stopwatch.
+The seeds have no time since boot. With one, the story passes.
+
+**What was tried.** The trusted majority counted only if one of its standings was of the write's term or a later one, as is so in any majority whose standings are fresh. Both seeds and the story then passed.
+But old standings also let a voter run. In the twin, a paused leader hears only old standings, wins with fresh votes, and counts its pause: the stopwatch gained 4 s, so a hold would end that much early. It was not taken.
+To take trusted votes as evidence too might close that gap. That was not built.
+
+**Tests.** TestAHoldAgesThoughStandingsOfAnEarlierTermReachAVoterWithALoneWrite is expected to fail. TestALoneHoldOfAPausedLeaderLastsIfOnlyStandingsOfAnEarlierTermReachIt is the twin, and fails with that attempt.
+Only their author checked them. Real processes were not tried.

@@ -164,3 +164,57 @@ func TestALoneHoldLastsThoughItsRestartedLeaderHasHeardALaterOne(t *testing.T) {
 		s.expectValue(s.outsider, 0, "mine")
 	})
 }
+
+// Every clock is right. A follower is left alone with a committed write, since its leader loses its disk.
+// Once it has restarted, it gets standings that were sent before that write's term began.
+func TestAHoldAgesThoughStandingsOfAnEarlierTermReachAVoterWithALoneWrite(t *testing.T) {
+	tell(mark.OpenBug(t, "C56", `served .*\[older `), 3, func(s *stage) {
+		deliver := s.keepStandingsOfAnElection()
+		s.expect(s.req(s.a, s.hold(0, key(0, 1), "older", 3*time.Second)), outcome.Committed)
+		s.moment()
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			raft, is := m.Body.(*message.Raft)
+			return from == s.leader.id && (to != s.a.id || !is || len(raft.Msg.GetEntries()) == 0)
+		}
+		s.expect(s.req(s.leader, s.incr(0)), outcome.Committed)
+		s.blackout(nil)
+		s.leader.wipe()
+		s.pass(loneOutage)
+		s.leader = s.a
+		s.electAfter(func() { deliver(s.a) })
+		s.expectValue(s.a, 1, "")
+	})
+}
+
+// The twin of the story above. The others have stayed up and they vote, but only their old standings arrive.
+func TestALoneHoldOfAPausedLeaderLastsIfOnlyStandingsOfAnEarlierTermReachIt(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		deliver := s.keepStandingsOfAnElection()
+		hold, reconnect := s.restartWithALoneHold()
+		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+			_, is := m.Body.(*message.Standing)
+			return from != s.leader.id && (is || isRaft(m, raftpb.MsgPreVote))
+		}
+		reconnect()
+		s.moment()
+		deliver(s.leader)
+		s.must(s.successor() == s.leader, "the restarted leader is elected")
+		s.expect(s.req(s.a, hold.job), outcome.Committed)
+		s.expectValue(s.a, 0, "mine")
+	})
+}
+
+// keepStandingsOfAnElection has the group elect a leader, and casts the roles anew.
+// deliver gives a node the standings that were meant for it before that election.
+func (s *stage) keepStandingsOfAnElection() (deliver func(*node)) {
+	kept := map[cluster.NodeID]*message.Encoder{s.leader.id: {}, s.a.id: {}, s.b.id: {}}
+	s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		if _, is := m.Body.(*message.Standing); is {
+			kept[to].Add(m)
+		}
+		return isRaft(m, raftpb.MsgHeartbeat) || isRaft(m, raftpb.MsgPreVote) || isRaft(m, raftpb.MsgApp)
+	}
+	s.pass(3 * timeout)
+	s.raiseCurtain()
+	return func(n *node) { s.net.carry(n, 0, kept[n.id].Frame()) }
+}
