@@ -11,3 +11,6 @@
 **Cost.** A write that is sent before such a reading takes one more round trip if a further election comes. That was not measured. No format changes.
 
 **Test.** TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromADeposedLeader fails without the fix.
+
+**Tested** by someone who did not write the fix: the new test fails without it, but **the first case still showed**, in three clusters of five. The deposed leader's estimate no longer clears the ID. But the present leader's time is an estimate too, and at half speed it was a little ahead of group time, as a build with logging showed.
+With all voters paused for 75 s, and no deposed leader, the write took effect late in three runs of three, and in one of one before this fix. Ordinary failovers at nodes without a replica showed no wrong answer, with the fix or without it.

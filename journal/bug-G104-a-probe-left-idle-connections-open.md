@@ -12,3 +12,6 @@ For the same reason TestAWriteCommitsThoughAllOpenConnectionsHaveDied failed in 
 **Cost.** A connection that was sound but idle may be closed too. No format changes.
 
 **Test.** That test now also has 32 connections. It then failed 5 runs of 6 without the fix, and passed 300 of 300 with it. In the first case, 192 of 192 gateways committed within 0.52 s.
+
+**Tested** by someone who did not write the fix: in the first case, 96 of 96 gateways with 1, 3 or 8 connections committed within 0.46 s. The test failed three runs of three without the fix, and passed three with it.
+With eight connections to each node, a probe closed none while nodes were paused, killed and restarted (33 faults, 78,000 writes). When connections were forgotten for a while, or lost packets, probes closed 288. Of those, 40 owed a reply and had not yet stalled, so a sound connection with a write in flight may be closed too. No answer was wrong in those 69,000 writes.
