@@ -10,6 +10,8 @@ When the source started, it superseded their replicas, and an acknowledged write
 **Cause.** The new history was durable at the source, and no other node had heard of it. The other survivor's claim bars a second recovery, but no vote.
 By argument, a snapshot without a record does the same if the source has no whole replica to go back to, as in a recovery from a spare.
 
+Someone who did not write S140's fix showed another way, in three runs of three. The source first restarts without its `snapshots`, and is mended beneath that volume. When the volume is back, the snapshot without a record is kept, and supersedes the others. A start cannot tell that from [S21](bug-S21-a-snapshot-without-records-passed-for-whole.md).
+
 **What was tried.** A replica that a claim binds was made to take no part in elections. The test then passed. It was not kept:
 
 - If the source died before it had written anything, four of five voters with their disks elected nobody, in all 10 s of a test with a grace period of 1 s. Without the bar they did within 2 s. The survivor cannot tell the two cases apart.

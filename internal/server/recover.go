@@ -202,7 +202,7 @@ func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRe
 		err = fmt.Errorf("%w; the recovery may still be under way, so see 'verdict status'", err)
 	}
 	if err != nil { // the source may have made the new history durable, or may yet
-		err = fmt.Errorf("%w; keep the missing nodes stopped until %s is up and 'verdict status' asks for them in this group, "+
+		err = fmt.Errorf("%w; keep the missing nodes stopped until %s is up with all its volumes, and 'verdict status' asks for them in this group, "+
 			"since the recovery may still take effect", err, placement.NodeName(s.cached(), o.Source))
 	}
 	return err

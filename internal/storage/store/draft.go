@@ -215,5 +215,10 @@ func (d *draft) install(name string, size int64) error {
 		return err
 	}
 	s.snapshots.Add(1)
-	return s.log.Sync()
+	if err := s.log.Sync(); err != nil {
+		return err
+	}
+	// An earlier replica's snapshot must be gone before anyone hears of this one.
+	// A start on an old log could otherwise go back to it; see dropUnrecorded.
+	return s.shelf.sweep()
 }

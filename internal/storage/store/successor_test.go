@@ -4,8 +4,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
 
@@ -41,7 +43,13 @@ func TestASuccessorsSnapshotIsKeptUnlessTheOlderReplicaIsWhole(t *testing.T) {
 	for name, lose := range map[string]func(*crashfs.FS){
 		"snapshot lost":       func(image *crashfs.FS) { must(t, image.Remove(older)) },
 		"snapshot unreadable": func(image *crashfs.FS) { failReads(image, "7-1.snap", syscall.EIO) },
-		"log unreadable":      func(image *crashfs.FS) { failReads(image, ".wal", syscall.EIO) },
+		"snapshot cut short":  func(image *crashfs.FS) { image.Edit(older, func(b []byte) []byte { return b[:len(b)-1] }) },
+		"log damaged": func(image *crashfs.FS) {
+			for _, path := range files(image, "log", ".wal") {
+				image.Edit(path, func(b []byte) []byte { return b[:len(b)/2] })
+			}
+		},
+		"log unreadable": func(image *crashfs.FS) { failReads(image, ".wal", syscall.EIO) },
 	} {
 		image, _ := failSuccessor(t)
 		lose(image)
@@ -57,4 +65,75 @@ func TestASuccessorWhoseSnapshotIsDoneOutlastsAPowerLoss(t *testing.T) {
 	mem, s, _ := planted(t)
 	must(t, save(t, s, metaAt(7, 99, 5, 99)))
 	expect(t, afterPowerLoss(t, mem), disk.State{Replica: 99}, "5/99")
+}
+
+// The older replica's snapshot is slow to remove. The node is killed, and starts once on a copy of its log from before the recovery.
+func TestASuccessorWhoseSnapshotIsDoneOutlastsAStartOnAnOldLog(t *testing.T) {
+	mem, s, _ := planted(t)
+	old := mem.Kill()
+	mem.SetHook(func(op crashfs.Op, _ string) error {
+		if op == crashfs.Remove {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})
+	must(t, save(t, s, metaAt(7, 99, 5, 99)))
+	current := mem.Kill()
+
+	wrong := mountLog(t, current, old)
+	s, _ = open(t, wrong)
+	must(t, s.Close())
+	expect(t, reopen(t, mountLog(t, wrong, current)), disk.State{Replica: 99}, "5/99")
+}
+
+// In each case another log may have the successor's record, or the older replica has lost something.
+func TestASuccessorsSnapshotIsKeptUnlessTheLogIsCurrentAndFitsTheOlderOne(t *testing.T) {
+	const older, newer = testDir + "/snapshots/7-1.snap", testDir + "/snapshots/7-99.snap"
+	failed, _ := failSuccessor(t)
+	for name, age := range map[string]func(*crashfs.FS) *crashfs.FS{
+		"log given up": func(mem *crashfs.FS) *crashfs.FS {
+			old := mem.Kill()
+			s, _ := open(t, mem)
+			must(t, s.MarkCurrent())
+			must(t, s.Close())
+			return mountLog(t, mem, old)
+		},
+		"log set aside": func(mem *crashfs.FS) *crashfs.FS {
+			mem, s := startBlank(t, mem, ".wal")
+			must(t, s.Close())
+			return mem
+		},
+		"snapshot too old": func(mem *crashfs.FS) *crashfs.FS {
+			s, _ := open(t, mem)
+			must(t, save(t, s, metaAt(7, 1, 1, 11)))
+			must(t, s.Close())
+			return mem
+		},
+	} {
+		mem, _, _ := planted(t)
+		mem = age(mem.Kill())
+		for _, path := range []string{older, newer} {
+			data, err := vfs.ReadFile(failed, path, nil)
+			must(t, err)
+			if path == newer {
+				_, err = mem.Create(path)
+				must(t, err)
+			}
+			mem.Edit(path, func([]byte) []byte { return data })
+		}
+		if r := reopen(t, mem)[0]; r.Snapshot.Replica != 99 || !r.State.Blank {
+			t.Errorf("%s: got %s", name, summary(r))
+		}
+	}
+}
+
+// The start that drops the snapshot crashes at any point.
+func TestNoCrashOfAStartBringsBackASuccessorWhoseSnapshotFailed(t *testing.T) {
+	image, state := failSuccessor(t)
+	c := crashEverywhere(image, 1, func() promise { return promise{} })
+	s, _ := open(t, image)
+	must(t, s.Close())
+	for _, crash := range c.cut(c.promised) {
+		expect(t, reopen(t, crash.image), state, "1/9 1 1 1")
+	}
 }
