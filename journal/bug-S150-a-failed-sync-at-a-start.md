@@ -10,7 +10,7 @@
 
 **Cost.** Such a start fails, as it does with `EIO`. No format changes.
 
-**Test.** TestAStartFailsIfASyncOfItsNamesFindsNoRoom fails without the fix. The first case was run again, and the start was refused in both runs in which the fault struck.
+**Test.** TestAStartFailsIfASyncOfItsNamesFindsNoRoom fails without the fix. As first written it failed one run in four, since the fault could strike a sync of the log's in the background. It now strikes only the start's own. The first case was run again, and the start was refused in both runs in which the fault struck.
 
 **Tested** by someone who did not write the fix: the first case refused the start in 8 runs of 8, and the new test fails without the fix at each of the four syncs.
 The node still started and kept its data in all 26 cases where only room was lacking: a full ext4 or few inodes under the data folder or the log, and renames that failed with `ENOSPC` or `EDQUOT`. No file system was tried whose folder syncs fail whenever it is full.

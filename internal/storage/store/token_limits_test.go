@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -172,7 +174,8 @@ func TestAStartFailsIfASyncOfItsNamesFindsNoRoom(t *testing.T) {
 		s, _ = open(t, mem)
 		var syncs atomic.Int32
 		mem.SetHook(func(op crashfs.Op, _ string) error {
-			if op == crashfs.SyncDir && syncs.Add(1) == failing {
+			// The log prepares its next file meanwhile, and syncs its folder for that.
+			if op == crashfs.SyncDir && bytes.Contains(debug.Stack(), []byte(".MarkCurrent(")) && syncs.Add(1) == failing {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -181,6 +184,9 @@ func TestAStartFailsIfASyncOfItsNamesFindsNoRoom(t *testing.T) {
 		mem.SetHook(nil)
 		must(t, s.Close())
 		if syncs.Load() < failing {
+			if failing == 1 {
+				t.Error("no sync was seen")
+			}
 			return
 		}
 		if err == nil {
