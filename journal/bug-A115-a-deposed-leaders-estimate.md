@@ -6,11 +6,11 @@
 
 **Cause.** That fix believed any node that called itself the leader.
 
-**Fix.** A node without a replica clears a write's ID only by a reading from the leader of the present term. The fix is the finder's.
+**Fix.** A node without a replica clears a write's ID only by a reading from the leader of the present term. That alone left the wrong order in two clusters of four, since even that leader's estimate runs at full speed between its entries. So the reading must clear the ID by 30 s. The fix is the finder's.
 
-**Cost.** A write that is sent before such a reading takes one more round trip if a further election comes. That was not measured. No format changes.
+**Cost.** A write that is sent before such a reading, or 30 s after the last, takes one more round trip if a further election comes. That was not measured. No format changes.
 
-**Test.** TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromADeposedLeader fails without the fix.
+**Test.** TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromADeposedLeader fails without the fix, and TestAnIDThatTheLeadersEstimateOnlyJustClearsMayBeAhead without the margin. With both, the first case kept its order in six clusters of six.
 
-**Tested** by someone who did not write the fix: the new test fails without it, but **the first case still showed**, in three clusters of five. The deposed leader's estimate no longer clears the ID. But the present leader's time is an estimate too, and at half speed it was a little ahead of group time, as a build with logging showed.
+**Tested** by someone who did not write the fix, before it had the margin: the new test fails without it, but **the first case still showed**, in three clusters of five. The deposed leader's estimate no longer clears the ID. But the present leader's time is an estimate too, and at half speed it was a little ahead of group time, as a build with logging showed.
 With all voters paused for 75 s, and no deposed leader, the write took effect late in three runs of three, and in one of one before this fix. Ordinary failovers at nodes without a replica showed no wrong answer, with the fix or without it.

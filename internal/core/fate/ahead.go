@@ -95,7 +95,7 @@ func (ws *writes) noteSent(p *proposal) {
 	if state != nil && !mayLeaveTrace(p.req.ID, state) {
 		return
 	}
-	p.mayBeAhead = p.mayBeAhead || p.req.ID.Time() > ws.view.termReading+maxLead
+	p.mayBeAhead = p.mayBeAhead || p.req.ID.Time() > ws.view.termReading+maxLead/2 // between stamps, even the leader's estimate runs at full speed
 	if ws.view.time.At(ws.w.Now) == 0 {
 		if !p.sentUndated {
 			p.sentUndated, p.undatedAt = true, ws.w.Now.Elapsed

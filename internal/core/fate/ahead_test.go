@@ -344,3 +344,16 @@ func TestAnOriginThatWaitsForGroupTimeAfterAnElectionAsksForNoTurn(t *testing.T)
 		t.Errorf("once it knew the time, the writes got %+v and %+v", first.Outcome, third.Outcome)
 	}
 }
+
+// While group time runs at half speed, even the leader's estimate is a little too high. The origin's is far too high.
+func TestAnIDThatTheLeadersEstimateOnlyJustClearsMayBeAhead(t *testing.T) {
+	const groupTime = 1000
+	u := newUnheard(2, 3)
+	u.view.time.Observe(groupTime+45_000, u.w.Now, 0)
+	u.view.termReading = groupTime + 100
+	set := command.NewTxn(nil, command.ReplyOK).With(command.Step{Op: command.Set, Key: []byte("k")})
+	u.Submit(&request.Request{Kind: request.Write, ID: outcome.NewID(groupTime+maxLead+40, 2, 3), Write: set, Owner: u})
+	if u.Flush(); !u.writes.mayHavePassed(u.writes.queue[0]) {
+		t.Error("the write would be proposed again without a question")
+	}
+}
