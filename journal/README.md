@@ -50,6 +50,8 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A114. The bound on the floor rose without any sleep](bug-A114-a-bound-rose-without-a-sleep.md)
 - [A115. A deposed leader's estimate passed for a reading of group time](bug-A115-a-deposed-leaders-estimate.md)
 - [A120. A cut-off node among outdated voters does not say `unknown`, and its writes can expire](bug-A120-a-cut-off-node-among-outdated-voters.md) **open**
+- [A130. The present leader's estimate passes for a reading of group time, and a write takes effect late](bug-A130-the-present-leaders-estimate.md) **open**
+- [A131. A pause at a replica's first reading of group time counts as a sleep](bug-A131-a-pause-at-the-first-reading.md) **open**
 - [C1. After a power cut, one large write kept a group down with every node up](bug-C1-a-large-write-before-the-barrier.md)
 - [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](bug-C2-a-dead-disk-among-full-ones.md)
 - [C3. Group time that had once been ahead stayed ahead](bug-C3-group-time-stayed-ahead.md)

@@ -13,4 +13,4 @@
 **Tests.** TestLatestDoesNotCreepUpAtHalfSpeedUnderLoad and TestLatestTakesNoPauseForASleep fail without the fix. Both cases then gave `not-applied` in two runs each, and A112's case still gave `unknown` in three.
 
 **Tested** by someone who did not write the fix: on real processes, the case at half speed gave `not-applied` in two runs of two, and that of the pause in one of one. A replica that had really slept still said `unknown`, in three runs. Both new tests fail without the fix.
-In a unit test, a replica that starts as leader and goes to half speed without ever having followed kept the right bound, before and after a sleep. But a pause in the very turn of a replica's first reading still counts as a sleep. That was shown in a unit test only.
+In a unit test, a replica that starts as leader and goes to half speed without ever having followed kept the right bound, before and after a sleep. But a pause in the very turn of a replica's first reading still counts as a sleep. That was shown in a unit test only ([A131](bug-A131-a-pause-at-the-first-reading.md), open).

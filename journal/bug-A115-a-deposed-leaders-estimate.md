@@ -13,4 +13,4 @@
 **Test.** TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromADeposedLeader fails without the fix, and TestAnIDThatTheLeadersEstimateOnlyJustClearsMayBeAhead without the margin. With both, the first case kept its order in six clusters of six.
 
 **Tested** by someone who did not write the fix, before it had the margin: the new test fails without it, but **the first case still showed**, in three clusters of five. The deposed leader's estimate no longer clears the ID. But the present leader's time is an estimate too, and at half speed it was a little ahead of group time, as a build with logging showed.
-With all voters paused for 75 s, and no deposed leader, the write took effect late in three runs of three, and in one of one before this fix. Ordinary failovers at nodes without a replica showed no wrong answer, with the fix or without it.
+With all voters paused for 75 s, and no deposed leader, the write took effect late in three runs of three, and in one of one before this fix. The margin does not cover that ([A130](bug-A130-the-present-leaders-estimate.md), open). Ordinary failovers at nodes without a replica showed no wrong answer, with the fix or without it.

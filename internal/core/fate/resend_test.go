@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/grouptime"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -309,6 +310,34 @@ func TestAResendDoesNotShareAnIDAHEADAtANodeWithAFastClock(t *testing.T) {
 	b.commitAll()
 	if valid.Outcome.Status != outcome.Committed {
 		t.Errorf("the valid resend got %v", valid.Outcome.Status)
+	}
+	b.expectEmpty(t)
+}
+
+// As above, at an origin whose last news is a leader's estimate that has run 45 s ahead of group time.
+func TestAResendDoesNotShareAnIDAHEADAfterALeadersEstimate(t *testing.T) {
+	bug := mark.OpenBug(t, "A130", "the valid resend got id-ahead")
+	const now = 200_000
+	b := newBusy()
+	b.view.hear(message.Direct(2), &message.Status{Term: 2, Leader: 2, Live: true, Reply: true, Time: now + 45_000})
+	id, write := outcome.NewID(now+61_000, 2, 3), b.writeFrom(100).Write
+	b.resend(1, id, write)
+	b.resend(1, id, write)
+	b.commitAll()
+	ahead := &message.Answers{Stream: b.writes.stream, Term: 2}
+	for _, p := range b.forwarded {
+		if p.ID == id {
+			ahead.List = append(ahead.List, message.Answer{Serial: p.Serial, Outcome: outcome.Outcome{Status: outcome.Ahead}})
+		}
+	}
+
+	b.w.Now.Elapsed += 4 * time.Second
+	valid := b.resend(2, id, write)
+	b.Flush()
+	b.writes.answers(ahead)
+	b.commitAll()
+	if valid.Outcome.Status != outcome.Committed {
+		bug.Errorf("the valid resend got %v", valid.Outcome.Status)
 	}
 	b.expectEmpty(t)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // The wall clocks are an hour behind group time, which therefore runs at half speed. Then the leader's machine sleeps.
@@ -66,5 +67,19 @@ func TestLatestTakesNoPauseForASleep(t *testing.T) {
 	c.Follow(c.Estimate())
 	if got := c.Latest() - c.Estimate(); got > 1 {
 		t.Errorf("%d ms ahead of the estimate without a sleep", got)
+	}
+}
+
+func TestLatestTakesNoPauseAtTheFirstReadingForASleep(t *testing.T) {
+	bug := mark.OpenBug(t, "A131", "ahead of the estimate without a sleep")
+	c, pass := running()
+	now := c.Estimate()
+	c = New(c.w)
+	c.w.Now.Elapsed += time.Minute // just after the time since boot was read
+	c.Follow(now + time.Minute.Milliseconds())
+	pass(time.Second)
+	c.Follow(c.Estimate())
+	if got := c.Latest() - c.Estimate(); got > 1 {
+		bug.Errorf("%d ms ahead of the estimate without a sleep", got)
 	}
 }

@@ -168,3 +168,31 @@ func TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromADeposedLeader(t *test
 		})
 	}
 }
+
+// As above, but the news is from the present leader. All voters were paused, so that there was
+// no election, and its estimate has run on at full speed since its last entry.
+func TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromALeaderThatWasPaused(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "A130", "-> committed .* is id-ahead"), 1, 3, func(s *stage) {
+		s.wildClocks = true
+		for _, n := range s.nodes {
+			n.skew = -2 * time.Minute
+		}
+		for end := s.now + 10*timeout; s.now < end; s.pass(timeout) {
+			s.plain(s.a, s.incr(0))
+		}
+		s.expect(s.plain(s.a, s.incr(0)), outcome.Committed)
+		resume := all(s.leader.pause(), s.a.pause(), s.b.pause())
+		s.pass(90 * time.Second)
+		resume()
+		s.pass(timeout / 4)
+		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)
+		first := s.passAhead(outcome.MaxLead)
+		s.leader.crash(false)
+		s.pass(4 * timeout)
+		s.expect(first, outcome.Ahead)
+		for _, n := range s.nodes {
+			n.skew = 0 // so that the final checks' IDs are good
+		}
+		s.pass(10 * timeout)
+	})
+}
