@@ -278,6 +278,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [S140. A lossy recovery that had failed took effect at its source's next start](bug-S140-a-failed-recovery-took-effect.md)
 - [S141. A lossy recovery that says `failed` can still have taken effect](bug-S141-a-failed-recovery-can-still-bind.md) **open**
 - [S142. A start on an old log removed the snapshot of a recovery that had served](bug-S142-a-start-removed-a-recovery-that-had-served.md)
+- [S143. After an unfinished recovery, a start on an old log can cost both snapshots](bug-S143-two-starts-remove-both-snapshots.md) **open**
 - [S150. At a start, a sync that found no room was tried again](bug-S150-a-failed-sync-at-a-start.md)
 - [Storm. A hot group does not recover from a failover while its clients resend](bug-Storm-resends-swamp-a-hot-group.md) **open**
 - [W1. A leader that answered many large reads fell silent and was deposed, and so was its successor](bug-W1-a-backlog-of-reads-in-one-turn.md)

@@ -14,3 +14,5 @@
 
 **Tested** by someone who did not write the fix: the first case refused the start in 8 runs of 8, and the new test fails without the fix at each of the four syncs.
 The node still started and kept its data in all 26 cases where only room was lacking: a full ext4 or few inodes under the data folder or the log, and renames that failed with `ENOSPC` or `EDQUOT`. No file system was tried whose folder syncs fail whenever it is full.
+
+Someone who did not change the test checked that it is as strict, now that it strikes only the start's own syncs. Without the fix it failed at each of the four syncs, in 100 runs of 100. With the fix it passed 200 of 200.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
@@ -84,6 +85,31 @@ func TestASuccessorWhoseSnapshotIsDoneOutlastsAStartOnAnOldLog(t *testing.T) {
 	s, _ = open(t, wrong)
 	must(t, s.Close())
 	expect(t, reopen(t, mountLog(t, wrong, current)), disk.State{Replica: 99}, "5/99")
+}
+
+// The node is killed between the successor's record and the removal of the older snapshot,
+// and starts once on a copy of its log from before the recovery. Nobody has heard of the successor, so either replica will do.
+func TestAnUnfinishedRecoveryAndAStartOnAnOldLogLeaveAReplica(t *testing.T) {
+	bug := mark.OpenBug(t, "S143", "neither replica is left")
+	mem, s, _ := planted(t)
+	old := mem.Kill()
+	var current *crashfs.FS
+	mem.SetHook(func(op crashfs.Op, name string) error {
+		if op == crashfs.Remove && strings.HasSuffix(name, "7-1.snap") {
+			current = mem.Kill()
+		}
+		return nil
+	})
+	must(t, save(t, s, metaAt(7, 99, 5, 99)))
+	must(t, s.Close())
+	expect(t, reopen(t, current), disk.State{Replica: 99}, "5/99") // the kill alone loses nothing
+
+	wrong := mountLog(t, current, old)
+	s, _ = open(t, wrong)
+	must(t, s.Close())
+	if r := reopen(t, mountLog(t, wrong, current))[0]; r.KV == nil {
+		bug.Errorf("neither replica is left: %s", summary(r))
+	}
 }
 
 // In each case another log may have the successor's record, or the older replica has lost something.
