@@ -95,6 +95,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [F9. CI measured the two election timeouts on a machine that its host was not running](bug-F9-timed-steps-on-a-machine-that-is-not-run.md)
 - [F15. The simulator dropped one kind of message, and blamed the node for `EXPIRED`](bug-F15-a-filter-dropped-the-hold-on-the-floor.md)
 - [F16. A node with four cores took more writes than it could decide in two timeouts](bug-F16-a-node-took-more-than-it-could-decide.md)
+- [F17. Tests of recoveries planned before their survivors had caught up](bug-F17-survivors-that-had-yet-to-agree.md)
 - [G1. Clients that hung up made a group's wait permanent](bug-G1-hung-up-clients-prolong-an-outage.md)
 - [G2. A large value on a narrow link set off a retry storm in the Go client](bug-G2-large-value-on-a-narrow-link.md) **open**
 - [G3. `Fate` without a term said `Open` of an acknowledged write](bug-G3-fate-without-a-term.md)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -29,6 +30,13 @@ func survivors(t *testing.T) *rig {
 	for i := range 2 {
 		r.until(func() bool { _, err := r.peer.Call(r.ctx, r.cfgs[i].Peer, "report", nil); return err == nil })
 	}
+	// One may yet hear from the other that entries of its log are committed, which would outdate a plan.
+	// It never does if their logs differ.
+	began := time.Now()
+	r.until(func() bool {
+		a, b := ask[report](r, 0, "report", nil).Replicas[0], ask[report](r, 1, "report", nil).Replicas[0]
+		return a.Applied == b.Applied || min(a.Last, b.Last) < max(a.Applied, b.Applied) || time.Since(began) > 5*time.Second
+	})
 	return r
 }
 
