@@ -33,3 +33,5 @@ One of three real nodes had its log on a tmpfs of 100 inodes, and was killed and
 **Tested** by someone who did not write the fix: a real node on an ext4 with few inodes was killed and started 400 times. It then had 5 token files, and was ready.
 A start that packs the tokens was killed at 50 of its system calls. Each time the node then served every key, with its own folder and with a copy from 33 starts before. Packing under load, between changes of folder and log, lost nothing.
 The changed test only lost its mark. Damage to `old-tokens` was only read, and no power cut was aimed at a packing.
+
+As first written, TestPackingTokensChangesForNoMixWhichLogCounts collected its crashes without a lock, and once failed under the race detector. It now has one. Its checks are unchanged.

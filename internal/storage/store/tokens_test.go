@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -50,12 +51,15 @@ func TestPackingTokensChangesForNoMixWhichLogCounts(t *testing.T) {
 		before := mem.Kill()
 
 		var crashes []crash
+		var mu sync.Mutex // the log writes from several goroutines
 		rng := rand.New(rand.NewPCG(1, 1))
 		mem.SetHook(func(op crashfs.Op, name string) error {
 			nearEnd := len(tokenFiles(mem)) > maxUnnamed || len(tokenFiles(mem)) < 4 // the removals are all alike
 			if strings.Contains(name, ".wal") || op == crashfs.Read || !nearEnd {
 				return nil
 			}
+			mu.Lock()
+			defer mu.Unlock()
 			for _, image := range []*crashfs.FS{mem.Kill(), mem.PowerLoss(rng, 0), mem.PowerLoss(rng, 0.5)} {
 				crashes = append(crashes, crash{image: image, at: string(op) + " " + name})
 			}
