@@ -89,6 +89,9 @@ const (
 	KeepTTL = -1
 )
 
+// Known reports whether op is one of this release's operations.
+func (op Op) Known() bool { return IfAbsent <= op && op <= Persist }
+
 // IsCondition reports whether op tests a key rather than changes it.
 func (op Op) IsCondition() bool { return op < Set }
 
@@ -197,7 +200,7 @@ func validSteps(b []byte) bool {
 	effects, fallible := 0, false
 	for len(b) > 0 {
 		s, rest, ok := cutStep(b)
-		if !ok || s.Op < IfAbsent || s.Op > Persist || len(s.Key) > MaxKey || len(s.Value) > MaxValue {
+		if !ok || !s.Op.Known() || len(s.Key) > MaxKey || len(s.Value) > MaxValue {
 			return false
 		}
 		if !s.Op.IsCondition() {
