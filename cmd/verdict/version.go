@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
@@ -23,11 +24,12 @@ func init() {
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), map[string]any{
 				"version": release(), "go": runtime.Version(),
+				"oldest_level": cluster.OldestLevel, "newest_level": cluster.NewestLevel,
 				"log_format": wal.Version, "snapshot_format": snapshot.Version, "peer_protocol": transport.Version,
 			})
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "verdict %s, built with %s\nlog format %d, snapshot format %d, peer protocol %d\n",
-			release(), runtime.Version(), wal.Version, snapshot.Version, transport.Version)
+		fmt.Fprintf(cmd.OutOrStdout(), "verdict %s, built with %s\nlevels %d to %d; log format %d, snapshot format %d, peer protocol %d\n",
+			release(), runtime.Version(), cluster.OldestLevel, cluster.NewestLevel, wal.Version, snapshot.Version, transport.Version)
 		return nil
 	}
 	root.Version = release()

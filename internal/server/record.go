@@ -172,6 +172,9 @@ func (s *server) admit(a admission) error {
 	case s.stopping.Load():
 		return fmt.Errorf("%s is stopping", s.cfg.Name)
 	}
+	if err := m.CurrentLevel().Check(); err != nil {
+		return err
+	}
 	if err := s.store.CheckMounts(); err != nil { // the folder that is there now may not be empty
 		err = fmt.Errorf("%s has stopped, so start it again: %w", s.cfg.Name, err)
 		s.fail(err)
@@ -259,14 +262,14 @@ func (s *server) useRecord(r *record) {
 // lastSaveTimeout is how long a node that must stop waits for its disk to store why.
 const lastSaveTimeout = 2 * time.Second
 
-// whyStop returns an error if r says that the node is a member no longer.
+// whyStop returns an error if r says that the node is a member no longer, or cannot be one with this release.
 func (s *server) whyStop(r *record) error {
 	if r.removed() {
 		return s.errRemoved()
 	} else if r.replaced() {
 		return s.errReplaced()
 	}
-	return nil
+	return r.Map.CurrentLevel().Check()
 }
 
 // keepMap saves each new map, apart from [server.adopt] so that a stalled disk

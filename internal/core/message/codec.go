@@ -16,9 +16,21 @@ type Encoder struct{ c codec }
 
 // Add appends m to the frame, and keeps nothing of it.
 func (e *Encoder) Add(m *Message) {
-	e.c.buf = append(e.c.buf, byte(m.Body.kind()))
+	e.c.buf = append(e.c.buf, byte(m.Body.kind()), 0, 0, 0, 0)
+	start := len(e.c.buf)
 	m.fields(&e.c)
+
+	// The length is a varint. Only a short message is worth moving, so a longer one's is padded.
+	n, room := len(e.c.buf)-start, e.c.buf[:start-paddedLength]
+	if n < 0x80 {
+		e.c.buf = append(append(room, byte(n)), e.c.buf[start:]...)
+	} else {
+		copy(e.c.buf[len(room):], []byte{byte(n) | 0x80, byte(n>>7) | 0x80, byte(n>>14) | 0x80, byte(n >> 21)})
+	}
 }
+
+// paddedLength is the size of a long message's length. It allows 256 MiB, which is more than a frame.
+const paddedLength = 4
 
 // Frame returns the frame, which is good until the next Reset.
 func (e *Encoder) Frame() []byte { return e.c.buf }
@@ -30,19 +42,26 @@ func (e *Encoder) Reset() {
 	}
 }
 
-// Decode appends frame's messages to dst. They keep nothing of frame.
+// Decode appends frame's messages to dst. They keep nothing of frame. It skips messages of
+// unknown kinds, and whatever follows the known fields of the others.
 func Decode(dst []Message, frame []byte) ([]Message, error) {
-	c := &codec{buf: frame, decoding: true}
-	for len(c.buf) > 0 {
-		k := kind(c.buf[0])
-		if c.buf = c.buf[1:]; k >= kinds {
+	c := &codec{decoding: true}
+	for len(frame) > 0 {
+		k := kind(frame[0])
+		c.buf = frame[1:]
+		n := length(c, 0, 1)
+		c.buf, frame = c.buf[:n], c.buf[n:]
+		var m Message
+		if k < kinds {
+			m.Body = table[k].make()
+			m.fields(c)
+		}
+		if c.failed {
 			return dst, ErrMalformed
 		}
-		m := Message{Body: table[k].make()}
-		if m.fields(c); c.failed {
-			return dst, ErrMalformed
+		if m.Body != nil {
+			dst = append(dst, m)
 		}
-		dst = append(dst, m)
 	}
 	return dst, nil
 }

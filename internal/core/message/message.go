@@ -3,9 +3,12 @@
 //
 // A frame is a run of messages:
 //
-//	kind | group | from | to | via | then | incarnations | the body's fields, in order
+//	kind | length | group | from | to | via | then | incarnations | the body's fields, in order
 //
 // Numbers are varints, and lists and byte strings start with their length.
+//
+// A later release may add kinds, and fields at the end of a body, which this one skips and
+// does not relay. Whatever must not be skipped has to wait for its [cluster.Level].
 package message
 
 import (

@@ -25,7 +25,7 @@ func Found(name string, nodes []cluster.Node, groups, replicas int) (*cluster.Ma
 	case replicas > len(nodes):
 		return nil, fmt.Errorf("%d replicas a group need as many nodes, not %d", replicas, len(nodes))
 	}
-	m := &cluster.Map{Cluster: name, Version: 1, Replicas: replicas, Groups: make([]cluster.Group, groups)}
+	m := &cluster.Map{Cluster: name, Version: 1, Level: cluster.NewestLevel, Replicas: replicas, Groups: make([]cluster.Group, groups)}
 	for _, n := range nodes {
 		if twin, ok := m.Named(n.Name); ok {
 			return nil, fmt.Errorf("the nodes at %s and %s are both named %q; give each a --name of its own", twin.Peer, n.Peer, n.Name)

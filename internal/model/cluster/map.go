@@ -12,6 +12,7 @@ type Map struct {
 	Version  uint64 `json:"version"`
 	Replicas int    `json:"replicas"` // voters that each group should have
 
+	Level    Level    `json:"level,omitempty"` // 0 if founded before there were levels; see [Map.CurrentLevel]
 	Settings Settings `json:"settings,omitzero"`
 
 	LastNode NodeID `json:"last_node"`        // the highest ever given out; none is given twice

@@ -16,7 +16,7 @@
 //	                          <-       error, reply frames    both empty if the verb is
 //
 //	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | uint64 incarnation |
-//	           [30] cluster name | CR LF
+//	           oldest level | newest level | [30] cluster name | CR LF
 //	frame      uint32 length | uint32 CRC-32C of payload, seeded with length | payload
 package transport
 

@@ -28,7 +28,8 @@ const (
 	magic = "VSNP"
 
 	// Version is the format that is written, and the newest that can be read.
-	Version = 2
+	// After 2 comes 8, from which on it is the cluster's level.
+	Version = uint32(cluster.NewestLevel)
 
 	metaSize   = 42
 	memberSize = 13

@@ -1,0 +1,34 @@
+package cluster
+
+import "fmt"
+
+// A Level names a set of formats: those of logs, entries, snapshots, backups and peer
+// messages. A cluster has one level, which is in its [Map] and only rises. A node writes
+// and sends nothing above that level, so releases that share it can serve together.
+// Each file carries the level at which it was written, and every later release reads it.
+//
+// Below level 8, each format had a number of its own, and none was above 7.
+type Level uint8
+
+// A release can be a member of a cluster at any level from OldestLevel to NewestLevel.
+const (
+	OldestLevel Level = 8
+	NewestLevel Level = 8
+)
+
+// firstLevel is that of a cluster whose map was written before there were levels.
+const firstLevel Level = 8
+
+// Check returns an error if this release cannot be a member of a cluster at level l.
+func (l Level) Check() error {
+	switch {
+	case l > NewestLevel:
+		return fmt.Errorf("the cluster is at level %d, and this release supports only up to level %d; run a newer release", l, NewestLevel)
+	case l < OldestLevel:
+		return fmt.Errorf("the cluster is at level %d, and this release needs level %d; upgrade through the releases in between", l, OldestLevel)
+	}
+	return nil
+}
+
+// CurrentLevel returns the cluster's level.
+func (m *Map) CurrentLevel() Level { return max(m.Level, firstLevel) }
