@@ -49,7 +49,7 @@ type Options struct {
 	//
 	// It gains fewer refusals: in a model, a stall of 1 s refused 67,155 of 480,000 requests without it, and none
 	// with the long wait. It is off for the sake of that promise. See
-	// journal/bug-G13-held-write-silent-for-seconds.md.
+	// journal/bugs/G13-held-write-silent-for-seconds.md.
 	Patient bool
 
 	// MaxPending bounds the unfinished requests to each group. Any more finish

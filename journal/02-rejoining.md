@@ -74,7 +74,7 @@ was an hour old `not-applied`. Then we named a barrier only once it was in the l
 catching up. Now the first probe names it, and each later start gets a barrier that nobody has heard of.
 
 Verdicts can still be late if a *majority* needs a snapshot, if the larger quorum needs a trusted replica that is far behind, or if a voter
-dies just after voting, so that the grace period begins again. [P2](bug-P2-a-voter-lost-in-a-cold-election.md) later mended most of the last case.
+dies just after voting, so that the grace period begins again. [P2](bugs/P2-a-voter-lost-in-a-cold-election.md) later mended most of the last case.
 
 ## The recount
 

@@ -20,7 +20,7 @@ the last readable record. Its commit index comes from *before* the damage: a lat
 What is left is written to new segments before the old ones go, so a crash meanwhile loses no more. A bad snapshot blanks only its own replica.
 
 **Limit.** Damage that takes out both the last batches and what `log/end` has of them leaves the disk as it was before they were written.
-That is an old disk, which every start already allows for. See [S14](bug-S14-zeros-passed-for-a-torn-tail.md).
+That is an old disk, which every start already allows for. See [S14](bugs/S14-zeros-passed-for-a-torn-tail.md).
 
 ## How it is tested
 

@@ -45,7 +45,7 @@ same bytes, and only one of a cluster client's connections ever asks for the slo
   duplicates; the sum of `DBSIZE` is plainly too large.
 
 The whole cluster is the default, because its failure can be seen. `READONLY` and `READWRITE`, which only cluster clients
-send, switch a connection to the node's own share. For `SCAN` that [missed keys](bug-A23-a-cluster-client-missed-groups.md), and was taken out.
+send, switch a connection to the node's own share. For `SCAN` that [missed keys](bugs/A23-a-cluster-client-missed-groups.md), and was taken out.
 
 ## What stock clients taught
 

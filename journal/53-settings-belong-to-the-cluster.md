@@ -66,7 +66,7 @@ and whose exchanges of maps all fail while its Raft messages pass, waits only th
 
 A review set a retention of 1 s and an election timeout of 3 s, and froze a leader. The writes that waited for the election all expired, and a plain one
 was told `UNKNOWN` by a node that was not cut off. So `init`, `restore` and `config set` refuse a retention of under three election timeouts.
-That excludes only the settings under which an ordinary election does this. A longer outage could still outlast a short period, until [P3](bug-P3-writes-expired-in-an-outage.md).
+That excludes only the settings under which an ordinary election does this. A longer outage could still outlast a short period, until [P3](bugs/P3-writes-expired-in-an-outage.md).
 
 ## An election timeout that the links cannot meet
 

@@ -26,7 +26,7 @@ A queue makes every reply late. It does not put a gap between replies, and it em
 
 - A gap that ended by itself is waited out next time, on every link, since load follows the leadership. Up to 40 ms of it is remembered for minutes, and the rest for seconds.
 - One member of a group at a time is demoted for slowness.
-- If it recovers within 2 s, its load was the cause. Slowness then deposes nobody for 8 s, and for twice as long the next time. A link that is 60 ms worse than the rest is exempt, and so is a lane that carries nothing ([N12](bug-N12-a-stuck-leader-kept-its-office.md)).
+- If it recovers within 2 s, its load was the cause. Slowness then deposes nobody for 8 s, and for twice as long the next time. A link that is 60 ms worse than the rest is exempt, and so is a lane that carries nothing ([N12](bugs/N12-a-stuck-leader-kept-its-office.md)).
 
 ## What we got wrong
 

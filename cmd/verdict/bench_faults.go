@@ -48,7 +48,7 @@ all-catch-up (return to moves) and all (everything but capacity) stand for sever
 	cmd.Flags().StringVar(&out, "out", "", "write JSON, with every fault and a timeline, to this `file`")
 	// --strict makes a missed target fail a script (no gain to measure). It is off because a busy machine misses
 	// targets by itself. Use it on a quiet one, as CI does. See
-	// journal/bug-F9-timed-steps-on-a-machine-that-is-not-run.md.
+	// journal/bugs/F9-timed-steps-on-a-machine-that-is-not-run.md.
 	strict := cmd.Flags().Bool("strict", false, "exit with status 1 if a target is missed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		kinds, err := faultbench.ParseKinds(args)

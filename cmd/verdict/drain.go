@@ -13,7 +13,7 @@ func init() {
 	cmd.Flags().BoolVar(&o.Undo, "undo", false, "let the node be given replicas again, as by 'verdict rebalance'")
 	// --crowd-zones lets the last node of a zone be drained (not measured). It is off because one zone may then
 	// hold a group's majority. Give it when a zone is gone for good. See
-	// journal/bug-M8-drain-crowded-a-zone-without-a-word.md.
+	// journal/bugs/M8-drain-crowded-a-zone-without-a-word.md.
 	cmd.Flags().BoolVar(&o.CrowdZones, "crowd-zones", false, "drain even if more of a group's replicas then share a zone")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		o.Node = args[0]

@@ -70,7 +70,7 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 	cmd.Flags().BoolVar(&req.AcceptDataLoss, "accept-data-loss", false, "also recover the groups that can lose acknowledged writes by it")
 	// --abandon lets a recovery replace one whose node has gone (not measured). It is off because that node may
 	// hold acknowledged writes. Give it only for a node that will never start again from its folder. See
-	// journal/bug-S1-a-second-recovery-voided-the-first.md.
+	// journal/bugs/S1-a-second-recovery-voided-the-first.md.
 	cmd.Flags().StringSliceVar(&req.Abandon, "abandon", nil, "give up the recoveries that were begun at these `nodes`, which must never start again from their folders")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

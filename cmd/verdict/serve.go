@@ -79,7 +79,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some nodes of the cluster")
 	// --cluster keeps an empty node out of another cluster (a gain in safety, not measured). It is off because
 	// founders start before there is a name. Give it to every node once the cluster is founded, and change it
-	// after a restore. See journal/bug-X12-an-empty-node-joined-another-cluster.md.
+	// after a restore. See journal/bugs/X12-an-empty-node-joined-another-cluster.md.
 	f.StringVar(&cfg.Cluster, "cluster", "", "the cluster's `name`, as init and status print it; an empty node then joins no other")
 	f.StringVar(&cfg.Zone, "zone", "", "the node's rack or zone; a group's replicas are spread over these")
 	addSettingFlags(f, "for a founding: ")

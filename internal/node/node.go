@@ -39,7 +39,7 @@ const (
 	shardsPerHand = 4 // so that uneven shards still divide evenly
 
 	// burstCores is the most cores that count for what a node takes on trust. With many groups, and just
-	// after a start, further ones add little: see journal/bug-F16-a-node-took-more-than-it-could-decide.md.
+	// after a start, further ones add little: see journal/bugs/F16-a-node-took-more-than-it-could-decide.md.
 	burstCores = 2
 
 	logTail = 4 << 20

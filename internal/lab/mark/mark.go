@@ -15,7 +15,7 @@ import (
 //
 // The variable adds the tests that need much time, much memory or a quiet machine (no gain to measure). It is
 // off so that `go test ./...` passes on a laptop. .ci/large sets it. See
-// journal/bug-F8-tests-that-failed-on-a-starved-machine.md.
+// journal/bugs/F8-tests-that-failed-on-a-starved-machine.md.
 func Large(t testing.TB) {
 	t.Helper()
 	if os.Getenv("VERDICT_LARGE") == "" {
@@ -32,7 +32,7 @@ type Test interface {
 // OpenBug marks a test as expected to fail, because it shows the named bug. The
 // test must report its failures to the result. It is skipped if every failure
 // matches the regular expression reason. Any other failure fails it, and so does
-// a pass. The README's known issues must name the test.
+// a pass. docs/known-issues.md must name the test.
 func OpenBug(t Test, bug, reason string) Test {
 	t.Helper()
 	return expectFailure(t, bug, reason, true)
@@ -53,7 +53,7 @@ func expectFailure(t Test, bug, reason string, always bool) Test {
 		case f.shown.Load():
 			t.SkipNow()
 		case always:
-			t.Errorf("bug %s did not show. If it is mended, remove this test's mark and its line in the README", bug)
+			t.Errorf("bug %s did not show. If it is mended, remove this test's mark and its line in docs/known-issues.md", bug)
 		}
 	})
 	return f

@@ -1,0 +1,67 @@
+package mark
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const root = "../../.."
+
+var (
+	testName  = regexp.MustCompile(`\bTest[A-Z]\w*`)
+	bugMark   = regexp.MustCompile(`mark\.OpenBug(?:AtTimes)?\(\w+, "(\w+)"`)
+	issueLine = regexp.MustCompile(`(?m)^- \*\*(\w+)\.\*\* .*$`)
+)
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// markedTests returns the bug of each test that is expected to fail.
+func markedTests(t *testing.T) map[string]string {
+	marked := map[string]string{}
+	err := filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		for function := range strings.SplitSeq(read(t, path), "\nfunc ") {
+			if m := bugMark.FindStringSubmatch(function); m != nil {
+				name, _, _ := strings.Cut(function, "(")
+				marked[name] = m[1]
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return marked
+}
+
+func TestEachOpenBugHasItsTestItsLineAndItsJournalEntry(t *testing.T) {
+	page := read(t, filepath.Join(root, "docs", "known-issues.md"))
+	listed := map[string]string{}
+	for _, line := range issueLine.FindAllStringSubmatch(page, -1) {
+		bug, tests := line[1], testName.FindAllString(line[0], -1)
+		entries, _ := filepath.Glob(filepath.Join(root, "journal", "bugs", bug+"-*.md"))
+		if len(tests) == 0 || len(entries) != 1 {
+			t.Errorf("%s has %d tests in its line, and %d journal entries", bug, len(tests), len(entries))
+		}
+		for _, test := range tests {
+			listed[test] = bug
+		}
+	}
+	if marked := markedTests(t); !maps.Equal(marked, listed) {
+		t.Errorf("these tests are expected to fail:\n%v\nbut the known issues list:\n%v", marked, listed)
+	}
+}

@@ -1,0 +1,31 @@
+# A23. A cluster client's `SCAN` and `DBSIZE` missed whole groups
+
+Mended for `SCAN`, and open for `DBSIZE`.
+
+**How it showed.** redis-py's cluster client connected while one node restarted. From then on it found 804 of 1,000 keys, with no error. Among 20 nodes, a new go-redis client found 750 for some seconds after a failover.
+
+**Who found it.** A tester, on real processes.
+
+**Cause.** After `READONLY`, a node covered only the groups that it led at that moment. The client asks the masters that it knows, and a node that led nothing is not among them. Verdict never sends `MOVED`, so the client does not ask for the slots again.
+
+**Fix.** `SCAN` always covers the whole cluster.
+
+**Cost.** Such a client gets each key once for each master, as `SCAN` allows.
+
+**Why `DBSIZE` stays open.** It can be mended, but each way that we know breaks another promise. A node cannot know which masters the client will ask: only one of its connections ever asked for the slots, perhaps at another node.
+No answer adds up for every list, since a node that is alone in a list must give the total, and two such nodes then give twice that. What remains is to refuse, or to keep the list from changing.
+
+| Fix | Tried | What it breaks |
+|---|---|---|
+| Refuse `DBSIZE` after `READONLY` | Built, in three lines. It ends this wrong answer. | The documented reply, and D37 of [the promises](../../audit/PROMISES.md): TestStockClients fails for go-redis as a cluster client, in a healthy cluster. A caller that ignores the error reads 0. |
+| Give each group a fixed master, whoever leads it | Built. The marked test then passes. | The documented reply of `CLUSTER SLOTS`, so TestClusterCommands fails. By reading: a dead node stays listed, so cluster clients cannot fail over, most writes take another hop, and the sum is still wrong after a node is added or removed. |
+| Refuse only if a leader has changed since the connection began | Argued. | It does not mend the bug: a client opens new connections under an old list. |
+| Refuse for ever once a leader has changed | Argued. | The same as the first, in any cluster that has run for a while. |
+| Send `MOVED`, so that the client asks for the slots again | Argued. | D30: stock clients would resend writes. |
+
+**What is left to try.** The first row is ready, if the promise that go-redis's cluster client can count keys is given up. We know of no fix that keeps every promise.
+None of these helps a cluster client that sends no `READONLY`: it counts each key once for each master, as the protocol says. A single node, asked without `READONLY`, is right.
+
+**Tests.** TestScanAndSize demanded the node's share of `SCAN`, against the guarantees. It now demands every key, and fails without the fix. TestTheSizesOfTheMastersThatAClientKnowsAddUp is expected to fail.
+
+**Tested** by someone who did not write the fix: in both first cases the scans now return 4,000 keys, as they should if each of four masters gives all 1,000. TestScanAndSize is as strict as before, and fails without the fix. `DBSIZE` still gave 804 to the old client, and 750 to new ones for up to six seconds after a failover, since nodes without a replica listed the old leader. It is true that no share adds up for every list. But an error in place of the share would end the wrong answer, which led to the attempts above.

@@ -1,0 +1,14 @@
+# G103. If it cannot see that its connections are dead, the Go client still waits 2 to 4 s
+
+Open. It is the rest of [G102](G102-all-connections-died-silently.md).
+
+**How it showed.** In a test. All of a client's connections die silently, and `Options.Dial` hides their sockets. A write then has no verdict for seconds, though new connections work.
+By reading, it is the same behind a proxy, on other systems than Linux, or if the one probe fails.
+
+**Who found it.** The author of G102's fix.
+
+**Cause.** The client probes only if TCP shows bytes that have not been acknowledged. Otherwise the nodes may all be frozen.
+
+**What was tried.** G102's first fix probed without that sign. Then 600 clients all shook hands when frozen nodes woke, and their answers came up to 1.1 s later.
+
+**Test.** TestAWriteCommitsPromptlyThoughItsDeadConnectionsHideTheirSockets is expected to fail.

@@ -1,0 +1,300 @@
+# Single bugs
+
+Those marked **open** are in [the known issues](../../docs/known-issues.md).
+Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W5 is P2.
+
+- [A1. A large MGET brought other clients' replies, or crashed the node](A1-a-call-queued-twice.md)
+- [A2. Connections could exhaust a node's memory](A2-connections-exhausted-memory.md) **open**
+- [A3. Transactions that read many keys delayed every verdict of their group](A3-transactions-that-name-much-room.md)
+- [A5. One large `MGET` was answered several times, and deposed leaders](A5-one-large-read-answered-many-times.md)
+- [A6. A transaction got COMMITTED in place of its reply, though nothing that it needed had failed](A6-a-reply-lost-behind-a-waiting-command.md)
+- [A7. One dead leader made current nodes refuse reads between pipelined writes](A7-a-lost-transcript-refuses-reads.md)
+- [A8. Writes that a node knew to have committed were told `UNKNOWN`](A8-committed-parts-called-unknown.md)
+- [A9. A cluster's name was forgotten if the node was not ready](A9-a-forgotten-cluster-name.md)
+- [A10. A clean stop destroyed the replies to writes that it had executed](A10-a-stop-destroyed-replies.md)
+- [A11. On a tagged connection, one group's fetch held up another group's reply](A11-a-fetch-held-up-other-groups.md)
+- [A12. After the fix of A8, a failover in a surge ended in a storm of elections](A12-a-sum-was-taken-for-a-sequence.md)
+- [A13. A write of 20 KB waited for all of a burst of large replies to other clients](A13-a-write-waited-for-a-burst-of-replies.md)
+- [A19. A write whose ID was dated ahead took effect after later writes of its connection](A19-a-write-that-was-ahead-took-effect-late.md)
+- [A22. After a pause of the whole cluster, `FATE` said `IDAHEAD` of an ID that was dated now](A22-fate-called-a-current-id-ahead.md)
+- [A23. A cluster client's `SCAN` and `DBSIZE` missed whole groups](A23-a-cluster-client-missed-groups.md) **open**
+- [A24. A large reply to `FATE` took more room than it had asked for](A24-a-reply-took-more-room-than-it-asked-for.md)
+- [A25. After the fix of A19, a valid ID got `IDAHEAD` because of a resend behind it](A25-a-resend-made-a-valid-id-ahead.md)
+- [A26. At a node without a current replica, a valid ID could still get `IDAHEAD`](A26-a-valid-id-is-called-ahead-without-a-replica.md)
+- [A30. After a pause of its origin, a write that was ahead could still take effect late](A30-a-pause-hid-that-a-write-was-ahead.md)
+- [A40. At the hard limit, a small command of many words was refused](A40-a-small-command-of-many-words.md)
+- [A41. A `WATCH` that had no room left parked commands unanswered](A41-parked-commands-behind-a-refused-watch.md)
+- [A42. At the hard limit on memory, a large write waits for room, also in a failover](A42-a-large-write-waits-for-room.md) **open**
+- [A50. After one refused `WATCH`, a pooled connection said `CROSSSLOT` for good](A50-a-refused-watch-kept-its-slot.md)
+- [A51. A `FAILFAST` write is not refused by a node that cannot bound the floor](A51-no-refusal-without-a-known-floor.md) **open**
+- [A60. Old news of group time was taken for current, and made answers wrong](A60-old-news-of-group-time.md)
+- [A61. A slow clock can hide that a node's news of group time is old](A61-a-slow-clock-hides-old-news.md) **open**
+- [A62. After the fix of A26, one client with a fast clock could fill a group's memory](A62-traces-filled-the-memory.md)
+- [A70. At the hard limit, a small `WATCH` was refused](A70-a-small-watch-was-refused.md)
+- [A80. A write that was ahead took effect after a later one whose ID had expired](A80-a-later-write-that-expired.md)
+- [A81. A leader that had slept briefly made a `not-applied` wrong](A81-a-leader-that-slept-briefly.md)
+- [A82. `FATE` said `not-applied` of an expired ID at a leader that had slept](A82-fate-at-a-replica-that-slept.md)
+- [A83. A connection's share of memory did not include its watches](A83-a-share-without-its-watches.md)
+- [A90. A resend with a valid ID shared an earlier copy's `IDAHEAD`](A90-a-resend-shared-an-idahead.md)
+- [A91. A leader's lag and a late echo added up to a wrong `not-applied`](A91-two-lags-added-up.md)
+- [A92. A clock that was set back hid that news of group time was old](A92-a-clock-that-was-set-back-hid-old-news.md)
+- [A100. A node with a fast clock still let a valid resend share an `IDAHEAD`](A100-a-fast-clock-shared-an-idahead.md)
+- [A101. An estimate of group time hid that a write had been ahead, and it took effect late](A101-an-estimate-hid-that-a-write-was-ahead.md)
+- [A102. A write whose ID is over three minutes ahead can take effect after later ones](A102-a-write-far-ahead-takes-effect-late.md) **open**
+- [A110. `FATE` said `not-applied` of an expired ID at a leader that had slept and had its clock set back](A110-fate-at-a-leader-whose-clock-was-set-back.md)
+- [A111. A follower's estimate passed for a reading of group time, and a write took effect late](A111-a-followers-estimate-passed-for-a-reading.md)
+- [A112. A replica forgot its sleep while group time ran at half speed](A112-a-sleep-forgotten-at-half-speed.md)
+- [A113. A node spun while it waited for group time after an election](A113-a-node-spun-while-it-waited-for-the-time.md)
+- [A114. The bound on the floor rose without any sleep](A114-a-bound-rose-without-a-sleep.md)
+- [A115. A deposed leader's estimate passed for a reading of group time](A115-a-deposed-leaders-estimate.md)
+- [A120. A cut-off node among outdated voters does not say `unknown`, and its writes can expire](A120-a-cut-off-node-among-outdated-voters.md) **open**
+- [A130. The present leader's estimate passes for a reading of group time, and a write takes effect late](A130-the-present-leaders-estimate.md) **open**
+- [A131. A pause at a replica's first reading of group time counts as a sleep](A131-a-pause-at-the-first-reading.md) **open**
+- [C1. After a power cut, one large write kept a group down with every node up](C1-a-large-write-before-the-barrier.md)
+- [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](C2-a-dead-disk-among-full-ones.md)
+- [C3. Group time that had once been ahead stayed ahead](C3-group-time-stayed-ahead.md)
+- [C4. A node whose disk had failed leaked about 7 GB an hour](C4-replies-behind-a-dead-disk.md)
+- [C5. Holds ended early, although a voter had stayed up and knew better](C5-a-voter-that-stayed-up.md)
+- [C6. A lossy recovery or a restore ended holds early if group time had lagged](C6-recovery-ended-holds-early.md)
+- [C7. A leader whose clocks had stopped ended holds early](C7-a-leader-whose-clocks-stopped.md)
+- [C8. A grace period that had run out before two disks were lost still counted](C8-a-grace-period-from-before-the-loss.md)
+- [C9. A learner's copy let a paused leader's hold end early](C9-a-hold-that-a-learner-had.md)
+- [C10. Late votes let a paused leader's hold end early](C10-late-votes-and-a-lone-hold.md)
+- [C11. A voter could get a paused leader's hold without learning of the pause](C11-a-hold-that-came-without-a-reading.md)
+- [C12. A voter that started during a leader's pause did not report that pause](C12-a-pause-before-the-first-reading.md)
+- [C13. One clock that jumps in two outages in a row can make holds late](C13-a-clock-that-jumps-in-two-outages.md) **open**
+- [C18. A voter that had no report yet did not report a leader's pause](C18-a-voter-without-a-report.md)
+- [C22. A follower's short pause before a restart made holds late](C22-a-paused-follower-made-holds-late.md)
+- [C23. Delayed messages before an election make holds late, and that adds up](C23-delays-before-elections-add-up.md) **open**
+- [C24. A first reading that had waited in a pause made holds late](C24-a-first-reading-that-waited-in-a-pause.md)
+- [C25. A first reading that had waited in the network made holds late](C25-a-first-reading-that-waited-in-the-network.md)
+- [C40. One heartbeat of a successor let a paused leader's hold end early](C40-a-successor-that-lacked-the-hold.md)
+- [C41. Voters that had heard a later epoch ignored their leader's pause](C41-a-leader-with-an-earlier-epoch.md)
+- [C42. A leader that was paused before it had rejoined ended its own hold early](C42-a-leader-paused-before-it-had-rejoined.md)
+- [C43. A paused leader's hold ends early if no follower that has it can tell of the pause](C43-a-pause-that-no-follower-can-tell-of.md) **open**
+- [C44. A paused leader's hold ended early if its follower's clock jumped ahead](C44-a-follower-whose-clock-jumped-ahead.md)
+- [C50. A hold ended early though one voter had measured the outage](C50-a-voter-whose-machine-stayed-up.md)
+- [C55. One slow follower makes holds late at each restart of all processes](C55-one-slow-follower-and-restarts.md) **open**
+- [C56. A hold is late by a whole outage if the new leader has writes that nobody else has](C56-a-leader-with-writes-that-only-it-has.md) **open**
+- [C110. A lossy recovery ended holds early by the time that it took](C110-a-slow-recovery-ended-holds-early.md)
+- [C111. While commits stalled, reads showed an expired hold for up to an election timeout](C111-a-stalled-log-showed-an-expired-hold.md)
+- [E2. A write without `REQ` is not told its position](E2-a-plain-write-has-no-position.md) **open**
+- [E3. `not-applied` can be untrue if a caller of `FAILFAST` vouches wrongly](E3-a-caller-that-vouches-wrongly.md) **open**
+- [E7. A node that its machine does not run gives no verdicts](E7-a-frozen-node-gives-no-verdicts.md) **open**
+- [E9. A request ID is known to its key's group alone](E9-an-id-is-known-to-one-group.md) **open**
+- [F1. A test allowed too little for the socket](F1-a-test-allowed-too-little-for-the-socket.md)
+- [F2. A test waited for commands that are rightly not read](F2-a-test-waited-for-commands-that-were-rightly-not-read.md)
+- [F3 (also M14). `config set` accepted an election timeout that the links cannot keep](F3-a-round-trip-was-measured-too-short.md)
+- [F4. The tests of `recover` raced with the balancer](F4-tests-of-recover-raced-with-the-balancer.md)
+- [F5. A test took a refused read for a lost write](F5-a-refused-read-was-taken-for-a-lost-write.md)
+- [F6. A node said `unknown` to new writes for up to 200 ms after its cut had healed](F6-unknown-just-after-a-heal.md)
+- [F7. Writes that wait for admission miss the two election timeouts](F7-writes-that-wait-for-admission.md) **open**
+- [F8. Four tests failed on a starved machine](F8-tests-that-failed-on-a-starved-machine.md)
+- [F9. CI measured the two election timeouts on a machine that its host was not running](F9-timed-steps-on-a-machine-that-is-not-run.md)
+- [F15. The simulator dropped one kind of message, and blamed the node for `EXPIRED`](F15-a-filter-dropped-the-hold-on-the-floor.md)
+- [F16. A node with four cores took more writes than it could decide in two timeouts](F16-a-node-took-more-than-it-could-decide.md)
+- [F17. Tests of recoveries planned before their survivors had caught up](F17-survivors-that-had-yet-to-agree.md)
+- [G1. Clients that hung up made a group's wait permanent](G1-hung-up-clients-prolong-an-outage.md)
+- [G2. A large value on a narrow link set off a retry storm in the Go client](G2-large-value-on-a-narrow-link.md) **open**
+- [G3. `Fate` without a term said `Open` of an acknowledged write](G3-fate-without-a-term.md)
+- [G4. In the Node example, one waiting group stopped the writes of all groups](G4-node-example-one-waiting-group.md)
+- [G5. After an election, the default client sent a refused write again and again](G5-sent-again-after-an-election.md)
+- [G6. An old write was sent without `FAILFAST` beside its young attempt](G6-old-write-sent-twice.md)
+- [G7. The `verdict cancel` line that the tool advised could say `not-applied` of a committed write](G7-advised-cancel.md)
+- [G8. `Won` was false for an `Incr` whose sum is zero](G8-won-for-a-sum-of-zero.md)
+- [G9. An executed transaction was reported as having changed nothing](G9-executed-transaction-reported-as-lost.md)
+- [G10. Resumed writes, `Cancel` and `Fate` were refused, as `Unknown`, with time left](G10-refused-resumes.md)
+- [G11. Writes stayed on a dead connection for up to 4 s, while the node answered on another](G11-one-dead-connection.md)
+- [G12. A client whose nodes had all moved never asked its seeds](G12-moved-nodes.md)
+- [G13. The default client kept an unsent write silent for 4.9 s](G13-held-write-silent-for-seconds.md)
+- [G14. Callbacks that start the next write could overflow the stack](G14-nested-callbacks.md)
+- [G15. One malformed ID made other callers' writes `Unknown`](G15-one-malformed-id.md)
+- [G16. `Timeout: math.MaxInt64` ended writes as `Unknown` after 25 ms](G16-longest-timeout.md)
+- [G17. `verdict get --json` altered a value that is not UTF-8](G17-get-as-json.md)
+- [G18. `WithID` of a zero ID wrote twice](G18-zero-id.md)
+- [G19. The example gateway told a buyer that her own seat was taken](G19-example-gateway-lost-id.md)
+- [G20. A fresh write whose ID was dated ahead ended as `Unknown`](G20-id-ahead.md)
+- [G21. A young write hid an overdue one in the client](G21-overdue-write-hidden.md)
+- [G22. A short `Timeout` was overrun under a long election timeout](G22-timeout-overrun.md)
+- [G23. One unanswered command made a busy connection's tag ring grow to hundreds of MB](G23-tag-ring.md)
+- [G24. After a stall, the client settled only 160 writes a second with `Cancel` or `Fate`](G24-only-commits-made-room.md)
+- [G25. While a group had no leader, writes with `Once` were silent until their `Timeout`](G25-once-waited-for-the-timeout.md)
+- [G26. The callbacks of a group that serves could fill the client's memory with writes for one that does not](G26-callbacks-filled-a-stalled-group.md)
+- [G27. Resumed writes with `Once` were all sent to a node that had no leader](G27-resumed-writes-with-once.md)
+- [G28. Resumed writes were all sent to a leader that had restarted, and knew of none](G28-a-restarted-leader-was-not-asked.md)
+- [G29. The Go client's time to live wrapped round above 292 years](G29-a-long-time-to-live-wrapped-round.md)
+- [G30. `Version` holds for a key that was absent, was written, and is absent again](G30-the-version-of-an-absent-key.md) **open**
+- [G31. With the guide's settings, a lost connection between `WATCH` and `EXEC` sold a seat twice](G31-a-watch-lost-in-a-reconnect.md)
+- [G32. The guide advised running a transaction again whose reply was lost](G32-the-guide-advised-a-second-run.md)
+- [G33. Writes with `Once` were sent to nodes that forwarded them to a lost leader](G33-once-was-forwarded-to-a-lost-leader.md) **open**
+- [G40. With `SpreadReads`, writes with `Once` went to a follower that had served before the outage](G40-once-trusted-an-old-read.md)
+- [G41. The guide called a counter that reached zero a loss](G41-the-guide-called-a-count-of-zero-a-loss.md)
+- [G50. A Go client without a connection missed a change of the settings for good](G50-a-missed-change-of-the-settings.md)
+- [G51. If one caller gave up in an outage, the Go client refused later writes as overloaded](G51-one-caller-left-in-an-outage.md) **open**
+- [G52. Threads that shared the Python example kept returning to a frozen node](G52-python-threads-turned-back.md)
+- [G53. With the guide's settings, three libraries waited many seconds for a lost node](G53-the-guides-settings-did-not-bound-an-attempt.md)
+- [G60. After a change of the map, idle Go clients opened further connections at their first request](G60-a-changed-map-fed-a-storm-of-connections.md)
+- [G70. After an election, the Go client's question waited behind other groups' backlog](G70-a-question-behind-a-backlog.md)
+- [G100. On a long link, one caller who left got the next writes refused](G100-a-caller-left-on-a-long-link.md)
+- [G101. The Go client took its own full queue for a failed node](G101-a-full-queue-was-taken-for-a-failed-node.md)
+- [G102. When all its connections died silently, the Go client waited 2 to 4 s](G102-all-connections-died-silently.md)
+- [G103. If it cannot see that its connections are dead, the Go client still waits 2 to 4 s](G103-dead-connections-that-cannot-be-seen.md) **open**
+- [G104. The probe of dead connections left the idle ones open](G104-a-probe-left-idle-connections-open.md)
+- [G110. After two changes in a row, the Go client kept the old settings for five old timeouts](G110-two-changes-of-the-map-in-a-row.md)
+- [G120. A Go client that only wrote stayed with a cut-off replica](G120-a-writer-stayed-with-a-cut-off-replica.md)
+- [L1. Holds end early if the voters' clocks jump ahead while they are down](L1-clocks-that-jump-in-an-outage.md) **open**
+- [L2. An empty node beside an old copy can lose a write while a third voter is away](L2-an-empty-node-beside-an-old-copy.md) **open**
+- [L3. Old members that return after a lossy recovery can revive the old group](L3-old-members-after-a-lossy-recovery.md) **open**
+- [L4. A cluster that was founded with one replica serves from an old copy of its disk](L4-one-replica-on-an-old-copy.md) **open**
+- [M1. At the memory limit no node could join, and no replica could move](M1-no-orders-at-the-memory-limit.md)
+- [M2. Nodes that started on empty folders by mistake ended their intact disks](M2-empty-folders-ended-intact-disks.md)
+- [M3. Membership changes that committed were reported as `expired`](M3-committed-changes-were-reported-as-expired.md)
+- [M4. A connected node said `unknown` after a cut of under two election timeouts](M4-unknown-after-a-short-cut.md)
+- [M5. On slow links `status` called a healthy cluster dead](M5-distant-nodes-were-called-down.md)
+- [M6. `move` said "have moved" when the move was called off](M6-a-move-that-was-called-off-succeeded.md)
+- [M7. A node at a new address stayed cut off for as long as replicas moved](M7-a-new-address-waited-for-moves-to-end.md)
+- [M8. `drain` put a majority into one zone without a word](M8-drain-crowded-a-zone-without-a-word.md)
+- [M9. With a long `grace`, `recover` hung](M9-recover-sat-out-a-long-grace.md)
+- [M10. `rebalance` planned for minutes in a large cluster with a small zone](M10-rebalance-planned-for-minutes.md)
+- [M12. `/readyz` said that a healthy group had no leader, after every move](M12-readyz-failed-after-every-move.md)
+- [M13. With one replica, the placement group's node could not change its address](M13-the-only-placement-node-could-not-change-its-address.md)
+- [M15. `local` never started again after Ctrl-C in its first start](M15-local-did-not-start-after-an-interrupted-first-start.md)
+- [M16. Lanes took a long round trip for silence, and dropped frames](M16-lanes-took-a-long-round-trip-for-silence.md)
+- [M17. A start without the snapshots voided the intact log](M17-a-missing-snapshot-voided-its-log.md)
+- [M18. A group waited for ever for an empty voter that the map did not list yet](M18-an-empty-voter-that-the-map-did-not-list.md)
+- [M19. A start without the snapshots gave up a log that it could not read](M19-an-unreadable-log-without-snapshots.md)
+- [M20. `backup --verify` passed a backup that its release cannot restore](M20-verify-passed-a-newer-format.md)
+- [M21. With a long election timeout, `status` gave no answer during an election](M21-status-outlasted-its-timeout.md)
+- [M22. A recovery that failed halfway said that nothing was changed](M22-a-failed-recovery-said-nothing-was-changed.md)
+- [M26. A node that restarted at a new address said `unknown` in a healthy cluster](M26-unknown-at-a-new-address.md)
+- [M27. After an interrupted founding, the `init` that was advised failed, and did not check a restore](M27-the-advised-init-failed.md)
+- [M33. A removed node whose name was in use again exited with status 1, and said to stop the live node](M33-a-removed-node-was-taken-for-a-twin.md)
+- [M34. A removed node whose disk had stalled did not stop](M34-a-removed-node-waited-for-its-disk.md)
+- [M35. After a restore or a lossy recovery, the first write without an ID waited](M35-the-first-write-after-a-restore-waited.md)
+- [M39. A recovery that accepts loss named too few folders to empty](M39-a-lossy-recovery-named-too-few-nodes.md)
+- [M40. `backup` failed if a group had moved since it began](M40-a-backup-lost-a-group-that-moved.md)
+- [M41. A node that could not read `claims` or `given-up` did not say what to do](M41-an-unreadable-record-of-recoveries.md)
+- [M50. A recovery from a spare that had failed did not say to restart its node](M50-a-failed-recovery-from-a-spare.md)
+- [M51. `init` advised emptying every folder of a restored cluster that was in use](M51-init-advised-emptying-a-cluster-in-use.md)
+- [M52. A lossy recovery did not say that a pause keeps its groups at one replica](M52-a-pause-kept-recovered-groups-at-one-replica.md)
+- [M53. The advice to restore did not say that it loses the later writes of every group](M53-the-advice-to-restore-hid-its-cost.md)
+- [M60. `recover` at a node with an old map wiped out groups that served](M60-a-recovery-at-a-node-with-an-old-map.md)
+- [M61. A connected majority stayed down, since one voter had missed a swap of nodes](M61-a-voter-missed-a-swap-of-nodes.md)
+- [M62. Every operator's command failed if the first address of `--addr` was silent](M62-a-silent-first-address.md)
+- [M63. Nodes at new addresses were taken for down, and `recover` then accepted loss](M63-nodes-at-new-addresses-were-taken-for-down.md)
+- [M64. `recover` accepted loss in groups that served, if only new connections failed](M64-a-recovery-while-new-connections-failed.md)
+- [M70. A volume that had been replaced from beneath did not say where the node's data was](M70-a-replaced-volume-hid-its-successor.md)
+- [M71. A nearly full `log` volume went unnoticed](M71-a-nearly-full-log-volume.md)
+- [M72. Nodes that named their cluster, and had started on empty folders, advised `init`](M72-empty-members-advised-init.md)
+- [M73. With a long election timeout, `recover` gave up before it began](M73-recover-gave-up-before-it-began.md)
+- [M75. An emptied node was admitted under its removed ID, and stopped for good](M75-admitted-in-a-removed-nodes-place.md)
+- [M76. `recover` accepted loss though the missing nodes had just been heard from](M76-signs-that-a-missing-node-runs.md)
+- [M77. Nodes that had all moved never met, if `--join` had only other nodes](M77-moved-nodes-never-met.md)
+- [M78. After a short stall of the first address, a command acted on another cluster](M78-a-command-went-to-another-cluster.md)
+- [M79. A copy of a folder was not refused while its original ran at an unlisted address](M79-a-copy-beside-a-moved-node.md)
+- [M80. `recover` accepts loss at a node that is cut off from all that know better](M80-a-recovery-at-a-node-that-is-cut-off.md) **open**
+- [M86. `recover` advised `--accept-data-loss` where that did not help](M86-recover-advised-a-flag-that-did-not-help.md)
+- [M90. `recover` accepted loss at a node that a controller was calling](M90-a-controllers-calls-were-no-sign.md)
+- [M91. Moved nodes met slowly if most of `--join` was old, and a recovery meanwhile lost writes](M91-moved-nodes-met-slowly.md)
+- [M100. A move's change can lack its true outcome if it expired and an operator made another](M100-an-expired-change-beside-an-operators.md) **open**
+- [M101. A survivor that has no record of a lossy recovery lets a second one begin](M101-a-survivor-forgets-a-recovery.md) **open**
+- [M102. An empty node can end a copy of the placement group that has moved to it unseen](M102-an-unseen-move-of-the-placement-group.md) **open**
+- [M110. A rebalance gave one zone a majority on the way](M110-a-move-gave-a-zone-a-majority.md)
+- [M111. During a move, one zone can hold half of a group's voters](M111-a-zone-has-half-during-a-move.md) **open**
+- [M120. `can-stop` said yes for a leader whose followers could not reach each other](M120-can-stop-missed-a-cut-between-followers.md)
+- [M121. Going back to 2cad112 can set terms and indexes back](M121-going-back-sets-positions-back.md)
+- [N1. Groups that all needed one lagging node never served again](N1-every-group-needs-one-laggard.md)
+- [N2. One burst of large values stopped writes for good on narrow links](N2-copies-in-a-narrow-lane.md)
+- [N3. A reply within the limit was always refused over a gigabit link](N3-a-reply-slower-than-its-deadline.md)
+- [N4. Trimming the log could clear the entries of an append that Raft still held](N4-a-trim-under-an-append.md)
+- [N5. A large response was sent once more for every question about it](N5-a-large-response-for-every-question.md)
+- [N6. A leader is deposed for the backlog in its own lanes](N6-a-leader-deposed-for-its-backlog.md) **open**
+- [N7. Bytes that a lane dropped counted as carried](N7-dropped-bytes-counted-as-carried.md)
+- [N8. Leaders gave up for ever on an append that was only slow](N8-a-leader-gave-up-on-a-slow-append.md)
+- [N9. Entries were sent again while they still waited in the lane](N9-entries-sent-again-behind-themselves.md)
+- [N10. A write that had waited for admission was told `unknown` late](N10-a-late-unknown-after-admission.md)
+- [N11. A follower's writes were silent for ever behind a stuck lane](N11-writes-silent-behind-a-stuck-lane.md)
+- [N12. A leader whose lanes were stuck could not be deposed](N12-a-stuck-leader-kept-its-office.md)
+- [N13. Writes are silent behind a stuck lane that their node cannot go round](N13-a-stuck-lane-with-no-way-round.md) **open**
+- [N14. A detour kept to bad relays, though the direct lane had healed](N14-a-detour-kept-to-bad-relays.md)
+- [N15. Two nodes with stuck lanes succeeded each other as leader](N15-two-stuck-nodes-succeeded-each-other.md)
+- [N16. Two nodes that lost their large packets at once could silence a healthy majority](N16-two-stuck-nodes-at-once.md)
+- [N20. Routes flapped, though the leader answered every probe](N20-routes-flapped.md)
+- [N21. Two bad relays took all the turns](N21-two-bad-relays-took-all-turns.md)
+- [N30. A node that reached a majority, but not its leader, said unknown](N30-unknown-two-relays-from-the-leader.md)
+- [N35. In a large cluster, a second relay was found late or never](N35-a-second-relay-in-a-large-cluster.md)
+- [N36. An answer from a deposed leader put off `unknown`](N36-a-late-unknown-beside-a-mute-voter.md)
+- [N110. A restarted node without a replica never learnt the new term](N110-a-node-never-learnt-the-new-term.md)
+- [P1. In a surge, verdicts come up to 1.4 s after the election](P1-late-verdicts-in-a-surge.md) **open**
+- [P2. A voter that was lost in a cold election silenced its group for the grace period](P2-a-voter-lost-in-a-cold-election.md) **open**
+- [P3. Writes that waited through a long outage got `EXPIRED` or `UNKNOWN`](P3-writes-expired-in-an-outage.md)
+- [P4. When a majority's disks stalled, connected nodes said `unknown`](P4-unknown-beside-stalled-disks.md)
+- [P5. If the majority needs a voter that is far behind, verdicts wait for its whole catch-up](P5-verdicts-wait-for-a-laggard.md) **open**
+- [P6. On an ordinary connection, a verdict waits for the commands before it](P6-a-verdict-waits-in-line.md) **open**
+- [P7. A member that was starting said that it belonged to no cluster](P7-a-starting-member-said-it-had-no-cluster.md)
+- [S1. A second `recover --accept-data-loss` voided the first, and lost writes that were acknowledged after it](S1-a-second-recovery-voided-the-first.md)
+- [S2. Going back to an older release silently dropped every write since the upgrade](S2-going-back-dropped-writes.md)
+- [S4. After a failed restore, the `init` that it asked for founded an empty cluster](S4-init-after-a-failed-restore.md)
+- [S5. Terms and indexes went back in a restore that followed a recovery](S5-positions-went-back.md)
+- [S6. One failed read during a start deleted an intact snapshot or log](S6-a-failed-read-deleted-a-file.md)
+- [S7. `recover --accept-data-loss` started a group again from one replica, though it had only to wait](S7-a-lossy-recovery-of-a-group-that-waits.md)
+- [S8. `init` said `founded` of a restore that had lost some groups](S8-init-founded-a-partial-restore.md)
+- [S9. After a start that could read none of the log, an ordinary restart lost the new log](S9-a-new-salt-hid-the-log.md)
+- [S10. A crash while a second log was set aside dropped its entries unnoticed](S10-a-second-replay-lost-entries.md)
+- [S11. Replicas that had set their files aside revived a group that was being recovered](S11-set-aside-replicas-revived-a-group.md)
+- [S12. A log that was set aside passed for the newer one, once that was lost](S12-an-old-log-passed-for-a-lost-one.md)
+- [S13. A log that came back could be vouched for, though its disk was proved to be an old copy](S13-a-returning-log-escaped-the-stale-mark.md)
+- [S14. Zeros over the end of the log passed for a torn tail](S14-zeros-passed-for-a-torn-tail.md)
+- [S15. Logs that were not mounted during a lossy recovery revived the old group](S15-unmounted-logs-revived-a-group.md)
+- [S20. A start that found an older snapshot voided the intact log](S20-an-older-snapshot-voided-its-log.md)
+- [S21. A replica of which only a snapshot was left passed for a whole one](S21-a-snapshot-without-records-passed-for-whole.md)
+- [S22. A segment with a bad sector was reused, and cost the node its next log too](S22-a-bad-sector-was-reused.md)
+- [S23. A log that was set aside unsynced could never be taken back](S23-a-log-was-set-aside-unsynced.md)
+- [S24. A write waited while a free segment was read](S24-a-write-waited-for-a-free-segment.md)
+- [S25. The readable part of a log looked newer than the whole, which never came back](S25-a-part-of-a-log-looked-newer.md)
+- [S26. A map that could not be read was overwritten with an older one](S26-an-unreadable-map-was-overwritten.md)
+- [S33. A recovery that ran out of disk hid the survivor, and `status` advised a restore](S33-a-failed-recovery-hid-its-source.md)
+- [S34. A disk that had been full for a moment failed later, when it had room](S34-a-full-disk-failed-later.md)
+- [S36. A log that was mounted over a running node passed for the one in use, and revived the old group](S36-a-log-that-was-mounted-late.md)
+- [S37. A lossy recovery destroyed the other survivors' copies before the new history had a second one](S37-a-recovery-left-one-copy.md)
+- [S38. A node overwrote the segments of a log that was mounted while it ran](S38-a-late-mount-was-overwritten.md)
+- [S39. The source of a lossy recovery did not give up its own other logs](S39-the-source-kept-its-other-logs.md)
+- [S43. A damaged `claims` file let a second lossy recovery void the first](S43-damaged-claims-were-forgotten.md)
+- [S50. A node overwrote a data folder that was mounted while it ran](S50-a-late-mount-of-the-whole-folder.md)
+- [S51. A node that had lost its `claims` advised emptying the last copy of another group](S51-lost-claims-and-the-last-copy.md)
+- [S52. A damaged `given-up` file let a log that was given up count again](S52-a-damaged-given-up-was-forgotten.md)
+- [S70. A log that came back after its node had rejoined without it passed for current](S70-a-log-that-came-back-passed-for-current.md)
+- [S71. A node took another folder's log or snapshots for its own](S71-a-volume-of-another-folder.md)
+- [S80. A start that was refused gave up the current log for good](S80-a-refused-start-gave-up-the-current-log.md)
+- [S81. A log that was given up lost what it had set aside](S81-a-log-that-was-given-up-lost-its-entries.md)
+- [S82. A full disk or one bad small file cost a node that had never had a recovery](S82-given-up-became-a-weak-point.md)
+- [S90. An old copy of the data folder blanks a log that was begun after it](S90-an-old-folder-blanks-a-later-log.md)
+- [S91. A data folder with no room for a name fails the disk at a start](S91-no-room-to-name-the-log.md)
+- [S92. Each start leaves a file in the log, and a crash loop can use up the inodes](S92-tokens-pile-up.md)
+- [S110. Versions repeated after a second restore or lossy recovery](S110-versions-outran-the-clock.md)
+- [S120. A write that was lost with a site whose clocks were fast can be denied, and executed again](S120-a-lost-write-of-a-fast-site.md) **open**
+- [S130. A copy of the data folder from the middle of a run let an old log count](S130-a-copy-taught-an-old-log-a-token.md)
+- [S140. A lossy recovery that had failed took effect at its source's next start](S140-a-failed-recovery-took-effect.md)
+- [S141. A lossy recovery that says `failed` can still have taken effect](S141-a-failed-recovery-can-still-bind.md) **open**
+- [S142. A start on an old log removed the snapshot of a recovery that had served](S142-a-start-removed-a-recovery-that-had-served.md)
+- [S143. After an unfinished recovery, a start on an old log can cost both snapshots](S143-two-starts-remove-both-snapshots.md) **open**
+- [S150. At a start, a sync that found no room was tried again](S150-a-failed-sync-at-a-start.md)
+- [Storm. A hot group does not recover from a failover while its clients resend](Storm-resends-swamp-a-hot-group.md) **open**
+- [W1. A leader that answered many large reads fell silent and was deposed, and so was its successor](W1-a-backlog-of-reads-in-one-turn.md)
+- [W3. A resend added to the backlog](W3-a-resend-adds-to-the-backlog.md) **open**
+- [W4. Writes for a group that waited filled a tagged connection, and held up all other groups](W4-a-waiting-group-filled-a-connection.md) **open**
+- [W6. A node that made many large replies at once fell silent, and lost its groups](W6-large-replies-depose-a-leader.md)
+- [X1. Running out of open files failed the disk until a restart](X1-out-of-open-files.md)
+- [X2. Guests could send without end, and that stopped replication](X2-guests-that-send-without-end.md)
+- [X3. Strangers in the TLS handshake took an empty node to over 4 GiB](X3-strangers-in-the-handshake.md)
+- [X4. A web page could write to a node on loopback](X4-a-web-page-writes-to-a-node.md)
+- [X5. A stranger at one `--join` address stopped every node at a cold start](X5-a-stranger-at-a-join-address-stopped-a-cold-start.md)
+- [X6. Readers made `status` call healthy nodes down, and stopped writes](X6-readers-flood-the-peers-with-status.md)
+- [X7. A node hung or died with the reader of its log](X7-the-reader-of-the-log.md)
+- [X8. The peer port closed calls that it was serving, so `recover` failed with many groups](X8-the-lobby-closed-calls.md)
+- [X9. A starting node could serve a call from another cluster](X9-a-starting-node-served-another-cluster.md)
+- [X10. A node at another's address answered calls for it](X10-a-call-did-not-name-its-receiver.md)
+- [X11. An empty node of the same name was taken for a twin](X11-an-empty-namesake-was-taken-for-a-twin.md)
+- [X12. An empty node joined another cluster](X12-an-empty-node-joined-another-cluster.md) **open**
+- [X13. With TLS, a wrong wall clock kept a node from starting](X13-a-wrong-clock-with-tls.md) **open**
+- [X14. A flood on the peer port could still use up a node's files for a moment](X14-the-peer-port-accepted-faster-than-it-counted.md)
