@@ -19,17 +19,13 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
-	"math"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/settle"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
 // Options configures a Client. The zero value is good for most uses.
@@ -88,97 +84,47 @@ type Options struct {
 	Observe func(Event)
 }
 
-const defaultTimeout = 10 * time.Second
+func (o Options) forEngine() engine.Options {
+	e := engine.Options{
+		Timeout: o.Timeout, Patient: o.Patient, MaxPending: o.MaxPending, Connections: o.Connections, SpreadReads: o.SpreadReads,
+		TLS: o.TLS, Username: o.Username, Password: o.Password, Dial: o.Dial,
+	}
+	if o.Observe != nil {
+		e.Observe = func(e engine.Event) {
+			o.Observe(Event{e.Kind, e.ID, e.Group, e.Exchange, e.Node, e.Term, publish(e.Answer)})
+		}
+	}
+	return e
+}
 
-// A Client talks to one cluster. It is safe for concurrent use, and one is enough
-// for a process. Each consensus group and each connection has a lock of its own;
-// requests share nothing else but a record of refusals and a count.
+// A Client talks to one cluster. It is safe for concurrent use, and one is enough for a process.
 type Client struct {
-	opts        Options
-	refused     atomic.Int64 // see [settle.Config.Refused]
-	nested      atomic.Int32 // callbacks that are running inside a Start
-	settling    atomic.Int64 // pending requests that settle a write, in all groups
-	maxSettling int64        // twice MaxPending for each group
-	seeds       []string
-	epoch       time.Time
-	groups      []*group
-	directory   atomic.Pointer[directory]
-	stale       chan struct{} // holds a token when the directory needs refreshing
-	behind      chan struct{} // holds a token when newestMap may be newer than the directory
-	newestMap   atomic.Pointer[mapNews]
-	busyGroups  atomic.Int32  // those whose timers are armed
-	wakeMonitor chan struct{} // holds a token when the first of them has become so
-
-	ctx   context.Context // ends at Close
-	close context.CancelFunc
+	engine *engine.Client
 }
 
 // Dial learns the cluster's layout from the first of addrs to answer.
 // The context bounds only this call.
 func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
-	if len(addrs) == 0 {
-		return nil, errors.New("no address to dial: give the RESP address of at least one node")
-	}
-	if o.Timeout < 0 || o.MaxPending < 0 || o.Connections < 0 {
-		return nil, errors.New("the options Timeout, MaxPending and Connections must not be negative")
-	}
-	o.Timeout = min(cmp.Or(o.Timeout, defaultTimeout), math.MaxInt64/2) // a deadline must not overflow
-	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
-	o.Connections = cmp.Or(o.Connections, 1)
-
-	t, err := fetchTopology(ctx, addrs, &o, "", o.Timeout)
+	e, err := engine.Dial(ctx, addrs, o.forEngine())
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{
-		opts:        o,
-		maxSettling: 2 * int64(min(o.MaxPending, math.MaxInt32)) * int64(len(t.Groups)),
-		seeds:       append([]string(nil), addrs...),
-		wakeMonitor: make(chan struct{}, 1),
-		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
-		groups:      make([]*group, len(t.Groups)),
-		behind:      make(chan struct{}, 1),
-		stale:       make(chan struct{}, 1),
-	}
-	c.ctx, c.close = context.WithCancel(context.Background())
-	for id, g := range t.Groups {
-		c.groups[id] = newGroup(c, cluster.GroupID(id), g.Members)
-	}
-	c.newestMap.Store(&mapNews{})
-	c.adopt(t)
-	go c.keepFresh()
-	go c.monitor()
-	return c, nil
+	return &Client{e}, nil
 }
 
 // Connect opens every connection to every node that leads a group, so that the
 // first requests need not wait for them. Calling it is optional.
-func (c *Client) Connect(ctx context.Context) error {
-	var errs []error
-	seen := map[*node]bool{nil: true}
-	for _, g := range c.groups {
-		if n := c.directory.Load().byID[cluster.NodeID(g.leader.Load())]; !seen[n] {
-			seen[n] = true
-			errs = append(errs, n.connect(ctx))
-		}
-	}
-	return errors.Join(errs...)
-}
+func (c *Client) Connect(ctx context.Context) error { return c.engine.Connect(ctx) }
 
 // Close finishes every pending request with what is known of it, and closes the
 // connections. Later requests finish at once with [ErrClosed].
-func (c *Client) Close() {
-	for _, g := range c.groups {
-		g.close()
-	}
-	c.close()
-}
+func (c *Client) Close() { c.engine.Close() }
 
 // Group returns the number of the consensus group that holds key.
-func (c *Client) Group(key []byte) int { return int(c.groupOf(cluster.Slot(key)).id) }
+func (c *Client) Group(key []byte) int { return int(cluster.GroupOf(cluster.Slot(key), c.Groups())) }
 
-func (c *Client) groupOf(slot int) *group { return c.groups[cluster.GroupOf(slot, len(c.groups))] }
+// Groups returns the number of consensus groups in the cluster.
+func (c *Client) Groups() int { return c.engine.Groups() }
 
-func (c *Client) electionTimeout() time.Duration { return c.directory.Load().settings.ElectionTimeout }
-
-func (c *Client) now() settle.Time { return time.Since(c.epoch) }
+// Addrs returns the addresses of all nodes that the client has heard of, sorted.
+func (c *Client) Addrs() []string { return c.engine.Addrs() }

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
 // An Outcome is what became of a write. It is not an error, and has no "success"
@@ -102,43 +102,25 @@ func ParseID(text string) (ID, error) { return outcome.ParseID([]byte(text)) }
 // Errors that a read may return, or that Outcome.Err may hold, besides a
 // context's error and a [ServerError].
 var (
-	ErrTimeout    = errors.New("no answer within the client's timeout; a majority of the key's group may be out of reach")
-	ErrClosed     = errors.New("the client is closed")
-	ErrOverloaded = errors.New("the key's group is being sent more than it can serve; slow down, or set Patient to wait longer")
-	ErrMaxPending = maxPendingError{}
+	ErrTimeout    = engine.ErrTimeout    // no answer came within Options.Timeout
+	ErrClosed     = engine.ErrClosed     // the client is closed
+	ErrOverloaded = engine.ErrOverloaded // the key's group is sent more than it can serve
+	ErrMaxPending = engine.ErrMaxPending // the kind of ErrOverloaded that Options.MaxPending causes
 	ErrCrossSlot  = errors.New("the keys of one command must share a slot; give them a common {tag}")
 	ErrLimit      = errors.New("a command takes 1 to 1,024 keys of up to 1 KiB, values of up to 1 MiB, and 4 MiB in all")
 	ErrExpired    = errors.New("the request ID is older than the cluster remembers, or it was restored or recovered within the last minute; read the key to learn where things stand")
 	ErrBadID      = outcome.ErrBadID
 	ErrIDReused   = errors.New("the request ID belongs to a different command; give each request an ID of its own")
 	ErrIDAhead    = errors.New("the request ID is dated in the future; check the clock of the machine that made it")
-
-	errUnsent = errors.New("not sent: there is no usable connection to the node")
 )
 
-// maxPendingError is a kind of [ErrOverloaded].
-type maxPendingError struct{}
-
-func (maxPendingError) Error() string {
-	return "this client has MaxPending unfinished requests for the key's group; slow down, or raise MaxPending"
-}
-
-func (maxPendingError) Unwrap() error { return ErrOverloaded }
-
-// A ServerError is an error reply, as the node worded it.
-type ServerError string
-
-func (e ServerError) Error() string { return string(e) }
-
-// Code returns the error's first word, such as ERR or NOPERM.
-func (e ServerError) Code() string {
-	code, _, _ := strings.Cut(string(e), " ")
-	return code
-}
+// A ServerError is an error reply, as the node worded it. Its method Code returns the first word, such as ERR or NOPERM.
+type ServerError = engine.ServerError
 
 // publish puts a node's answer in the caller's terms. An ID that the cluster
 // would not judge leaves the write unknown.
-func publish(id ID, o outcome.Outcome, err error) Outcome {
+func publish(r engine.Report) Outcome {
+	o, err := r.Outcome, r.Err
 	switch o.Status {
 	case outcome.Expired:
 		o.Status, err = Unknown, ErrExpired
@@ -146,12 +128,18 @@ func publish(id ID, o outcome.Outcome, err error) Outcome {
 		o.Status, err = Unknown, ErrIDReused
 	case outcome.Ahead:
 		o.Status, err = Unknown, ErrIDAhead
+		if r.Unapplied {
+			o.Status = NotApplied
+		}
 	}
 	sum := o.Result.Kind == outcome.ZeroSum
 	if sum {
 		o.Result.Kind = outcome.Integer
 	}
-	return Outcome{Status: o.Status, ID: id, Position: o.Position, Result: o.Result, Reason: o.Reason, Err: err, sum: sum}
+	return Outcome{
+		Status: o.Status, ID: r.ID, Position: o.Position, Result: o.Result, Reason: o.Reason, Term: r.Term, Err: err,
+		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict, sum: sum,
+	}
 }
 
 // An Event is one step in the life of a request ID, for [Options.Observe].
@@ -166,11 +154,11 @@ type Event struct {
 }
 
 // EventKind is the kind of an Event.
-type EventKind uint8
+type EventKind = engine.EventKind
 
 // The kinds of Event. A silent node never causes an Answered.
 const (
-	Attempted EventKind = iota + 1 // REQ or CANCEL
-	Asked                          // FATE
-	Answered
+	Attempted = engine.Attempted // REQ or CANCEL
+	Asked     = engine.Asked     // FATE
+	Answered  = engine.Answered
 )

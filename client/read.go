@@ -4,20 +4,16 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
-// An Item is what a read found under one key.
-type Item struct {
-	Found   bool
-	Value   []byte
-	Version uint64        // GetV only. It rises with every write to the key, and never repeats
-	TTL     time.Duration // GetV only. Zero if the key does not expire
-}
+// An Item is what a read found under one key: whether it was Found, and its Value. GetV also gives the
+// Version, which rises with every write to the key and never repeats, and the TTL, which is zero if the key does not expire.
+type Item = engine.Item
 
 // Get reads key. Every read is linearizable: it sees all writes committed before it began.
 func (c *Client) Get(ctx context.Context, key string) (Item, error) {
@@ -38,6 +34,10 @@ func (c *Client) MGet(ctx context.Context, keys ...string) ([]Item, error) {
 // the callback of [Client.Start]. The items and their values are valid only until it returns.
 type ReadFunc func(items []Item, err error)
 
+type readCaller ReadFunc
+
+func (f readCaller) Finished(r engine.Report, items []Item) { f(items, r.Err) }
+
 // StartGet is [Client.Get] with a callback.
 func (c *Client) StartGet(key []byte, done ReadFunc) { c.startRead("GET", [][]byte{key}, nil, done) }
 
@@ -47,7 +47,7 @@ func (c *Client) StartGetV(key []byte, done ReadFunc) { c.startRead("GETV", [][]
 // StartMGet is [Client.MGet] with a callback.
 func (c *Client) StartMGet(keys [][]byte, done ReadFunc) { c.startRead("MGET", keys, nil, done) }
 
-func (c *Client) startRead(name string, keys [][]byte, refuse error, done ReadFunc) handle {
+func (c *Client) startRead(name string, keys [][]byte, refuse error, done ReadFunc) engine.Handle {
 	slot := 0
 	if len(keys) > 0 {
 		slot = cluster.Slot(keys[0])
@@ -59,14 +59,14 @@ func (c *Client) startRead(name string, keys [][]byte, refuse error, done ReadFu
 			refuse = ErrCrossSlot
 		}
 	}
-	return c.groupOf(slot).submit(c.now(), refuse, func(r *request) {
-		cmd := Command{body: r.Data.body}
+	return c.engine.Submit(slot, c.engine.Now(), refuse, func(r *engine.Request) {
+		cmd := Command{body: r.Data.Body}
 		cmd.begin(name)
 		for _, key := range keys {
 			cmd.body = resp.AppendBulk(cmd.body, key)
 		}
-		r.Kind, r.Spread = settle.Read, c.opts.SpreadReads
-		r.Data = job{body: cmd.body, words: 1 + len(keys), versioned: name == "GETV", read: done}
+		r.Kind = settle.Read
+		r.Data = engine.Job{Body: cmd.body, Words: 1 + len(keys), Items: int32(len(keys)), Versioned: name == "GETV", Caller: readCaller(done)}
 	})
 }
 
@@ -75,7 +75,7 @@ func (c *Client) read(ctx context.Context, name string, keys ...string) ([]Item,
 		items []Item
 		err   error
 	}
-	r := await(ctx, func(refuse error, done func(result)) handle {
+	r := await(ctx, func(refuse error, done func(result)) engine.Handle {
 		return c.startRead(name, asBytes(keys), refuse, func(items []Item, err error) {
 			items = slices.Clone(items)
 			for i := range items {

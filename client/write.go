@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
@@ -77,7 +78,7 @@ func (c *Client) Txn(ctx context.Context, conditions []Condition, effects []Effe
 // Do makes a write and waits for its outcome. If ctx ends first, the outcome is
 // Unknown, or NotApplied if no attempt is open at that moment.
 func (c *Client) Do(ctx context.Context, cmd *Command, opts ...WriteOption) Outcome {
-	return await(ctx, func(refuse error, done func(Outcome)) handle {
+	return await(ctx, func(refuse error, done func(Outcome)) engine.Handle {
 		return c.startWrite(ctx, cmd, refuse, done, opts)
 	})
 }
@@ -94,7 +95,7 @@ func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
 }
 
 // startWrite submits cmd, unless refuse is a reason not to.
-func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, done func(Outcome), opts []WriteOption) handle {
+func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, done func(Outcome), opts []WriteOption) engine.Handle {
 	var o WriteOption
 	for _, opt := range opts {
 		o.once = o.once || opt.once
@@ -111,14 +112,31 @@ func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, don
 	if refuse == nil {
 		refuse = cmd.check()
 	}
-	fill := func(r *request) {
+	var caller engine.Caller = writeCaller(done)
+	if cmd.sum {
+		caller = sumCaller(done)
+	}
+	fill := func(r *engine.Request) {
 		r.Kind, r.ID, r.Fresh, r.Once = settle.Write, o.id, o.fresh, o.once
-		r.Data = job{body: append(r.Data.body[:0], cmd.body...), words: cmd.n, sum: cmd.sum, wrote: done}
+		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Caller: caller}
 	}
 	if o.fresh {
-		return c.groupOf(cmd.slot).submit(now.Sub(c.epoch), refuse, fill)
+		return c.engine.Submit(cmd.slot, c.engine.At(now), refuse, fill)
 	}
-	return c.groupOf(cmd.slot).submitSettling(ctx, now.Sub(c.epoch), refuse, fill)
+	return c.engine.SubmitSettling(ctx, cmd.slot, c.engine.At(now), refuse, fill)
+}
+
+type writeCaller func(Outcome)
+
+func (f writeCaller) Finished(r engine.Report, _ []Item) { f(publish(r)) }
+
+// A sumCaller waits for a command whose result is a sum: see [Command].
+type sumCaller func(Outcome)
+
+func (f sumCaller) Finished(r engine.Report, _ []Item) {
+	o := publish(r)
+	o.sum = true
+	f(o)
 }
 
 // Cancel decides a write for good: Committed if it had taken effect, and otherwise
@@ -138,27 +156,27 @@ func (c *Client) Fate(ctx context.Context, key string, id ID, term uint64) Outco
 }
 
 func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID, term uint64) Outcome {
-	return await(ctx, func(refuse error, done func(Outcome)) handle {
+	return await(ctx, func(refuse error, done func(Outcome)) engine.Handle {
 		if !id.Valid() {
 			refuse = ErrBadID
 		}
 		cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())
-		return c.groupOf(cluster.Slot([]byte(key))).submitSettling(ctx, c.now(), refuse, func(r *request) {
+		return c.engine.SubmitSettling(ctx, cluster.Slot([]byte(key)), c.engine.Now(), refuse, func(r *engine.Request) {
 			r.Kind, r.ID, r.Term = kind, id, term
-			r.Data = job{body: cmd.body, words: cmd.n, wrote: done}
+			r.Data = engine.Job{Body: cmd.body, Words: cmd.n, Caller: writeCaller(done)}
 		})
 	})
 }
 
 // await starts a request and waits for it, abandoning it if ctx ends first.
-func await[T any](ctx context.Context, start func(refuse error, done func(T)) handle) T {
+func await[T any](ctx context.Context, start func(refuse error, done func(T)) engine.Handle) T {
 	result := make(chan T, 1)
 	h := start(ctx.Err(), func(v T) { result <- v })
 	select {
 	case v := <-result:
 		return v
 	case <-ctx.Done():
-		h.abandon(ctx.Err())
+		h.Abandon(ctx.Err())
 		return <-result
 	}
 }

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"cmp"
@@ -35,10 +35,7 @@ type adminGreeting struct {
 	listed []string // those of the earlier addresses that are nodes of this one's cluster
 }
 
-// AdminAny is [Admin] at the first of addrs that can be reached. It passes over a silent address after 300 ms,
-// but only for a node whose cluster lists that address: a later one may have gone to another cluster.
-// The verb goes to another node only after a NOTREADY, which says that it was not run.
-// It calls arg just before each sending, so that the argument can say what time it is.
+// AdminAny is [Admin] at the first of addrs that can be reached. The Go client's AdminAny has the rules.
 func AdminAny(ctx context.Context, addrs []string, o Options, verb string, arg func() []byte) ([]byte, error) {
 	greetings := make(chan adminGreeting, len(addrs))
 	var silent []int          // the addresses that have been greeted and have not answered, in order

@@ -1,10 +1,11 @@
-package client
+package engine
 
 import (
 	"bytes"
 	"iter"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
@@ -17,7 +18,7 @@ type exchange struct {
 	items     int32 // Read: how many to expect
 	sent      settle.Time
 	ticket    settle.Ticket
-	id        ID
+	id        outcome.ID
 	question  *question // Fate and getTopology, instead of ticket and id
 }
 
@@ -30,14 +31,14 @@ const (
 )
 
 type question struct {
-	ids     []ID
+	ids     []outcome.ID
 	tickets []settle.Ticket
 	text    chan []byte // getTopology: it has room for the reply, which is nil if it is lost
 }
 
 // tickets yields whatever waits for x.
-func (x *exchange) tickets() iter.Seq2[settle.Ticket, ID] {
-	return func(yield func(settle.Ticket, ID) bool) {
+func (x *exchange) tickets() iter.Seq2[settle.Ticket, outcome.ID] {
+	return func(yield func(settle.Ticket, outcome.ID) bool) {
 		if x.question != nil {
 			for i, t := range x.question.tickets {
 				if !yield(t, x.question.ids[i]) {
@@ -80,10 +81,10 @@ func (rc *receiver) reply(x *exchange, r resp.Reply) error {
 	return err
 }
 
-func (rc *receiver) answer(x *exchange, t settle.Ticket, id ID, a answer) {
+func (rc *receiver) answer(x *exchange, t settle.Ticket, id outcome.ID, a answer) {
 	g := x.group
 	if x.kind != settle.Read && rc.client.opts.Observe != nil {
-		g.observe(Answered, t, id, 0, publish(id, a.Outcome, a.err))
+		g.observe(Answered, t, id, 0, Report{Outcome: a.Outcome, ID: id, Err: a.err})
 	}
 	g.lock(rc.now, a.err)
 	switch {
@@ -113,7 +114,7 @@ func (rc *receiver) lose(x *exchange, cause error) {
 		return
 	}
 	a := answer{err: cause}
-	a.Status = Unknown
+	a.Status = outcome.Unknown
 	rc.answerAll(x, a)
 }
 

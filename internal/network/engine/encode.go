@@ -1,9 +1,10 @@
-package client
+package engine
 
 import (
 	"encoding/hex"
 	"strconv"
 
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
@@ -18,24 +19,24 @@ func appendCommand(dst []byte, words ...string) []byte {
 
 func appendPing(dst []byte) []byte { return appendCommand(dst, "PING") }
 
-func appendRequest(dst []byte, r *request, fence uint64) []byte {
+func appendRequest(dst []byte, r *Request, fence uint64) []byte {
 	switch {
 	case r.Kind != settle.Write:
-		dst = resp.AppendArray(dst, r.Data.words)
+		dst = resp.AppendArray(dst, r.Data.Words)
 	case fence == 0:
-		dst = resp.AppendArray(dst, 2+r.Data.words)
+		dst = resp.AppendArray(dst, 2+r.Data.Words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
 	default:
-		dst = resp.AppendArray(dst, 5+r.Data.words)
+		dst = resp.AppendArray(dst, 5+r.Data.Words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
 		dst = appendTerm(resp.AppendBulk(dst, "FAILFAST"), fence)
 	}
-	return append(dst, r.Data.body...)
+	return append(dst, r.Data.Body...)
 }
 
 // appendFate asks about IDs of any of a group's slots under one key: outcomes are
 // kept by group, and the key serves only to name it.
-func appendFate(dst []byte, key string, term uint64, ids []ID) []byte {
+func appendFate(dst []byte, key string, term uint64, ids []outcome.ID) []byte {
 	dst = resp.AppendArray(dst, 4+len(ids))
 	dst = resp.AppendBulk(resp.AppendBulk(dst, "FATE"), key)
 	dst = appendTerm(dst, term)
@@ -51,7 +52,7 @@ func appendTerm(dst []byte, term uint64) []byte {
 }
 
 // appendID is ID.String without the allocation.
-func appendID(dst []byte, id ID) []byte {
+func appendID(dst []byte, id outcome.ID) []byte {
 	text := [36]byte{8: '-', 13: '-', 18: '-', 23: '-'}
 	hex.Encode(text[:], id[:4])
 	hex.Encode(text[9:], id[4:6])

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"time"
@@ -15,7 +15,7 @@ func (c *Client) monitor() {
 	var checked settle.Time
 	p := prober{client: c}
 	for c.awaitBusyGroup() {
-		now, d := c.now(), c.directory.Load()
+		now, d := c.Now(), c.directory.Load()
 		if c.opts.Connections > 1 && now-checked >= d.settings.ElectionTimeout/4 {
 			checked = now
 			for _, n := range d.nodes {
@@ -62,7 +62,7 @@ func (c *Client) groupBusy() {
 func (c *Client) ping(id cluster.NodeID) {
 	if n := c.directory.Load().byID[id]; n != nil {
 		// The tag table tells an open exchange by its group, so any will do.
-		x := exchange{group: c.groups[0], kind: ping, sent: c.now()}
+		x := exchange{group: c.groups[0], kind: ping, sent: c.Now()}
 		n.send(x, appendPing)
 	}
 }
@@ -138,7 +138,7 @@ func (n *node) beginReplies(c *conn, took time.Duration) {
 }
 
 func (n *node) endReplies(c *conn) {
-	now := n.client.now()
+	now := n.client.Now()
 	c.pause(now)
 	n.heard.Store(int64(now))
 	c.reading.Store(false)

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"context"
@@ -91,7 +91,7 @@ const openWait = 2 * time.Second
 func (n *node) askTopology() *topology {
 	c, q := n.client, &question{text: make(chan []byte, 1)}
 	// The tag table tells an open exchange by its group, so any will do.
-	x := exchange{group: c.groups[0], kind: getTopology, sent: c.now(), question: q}
+	x := exchange{group: c.groups[0], kind: getTopology, sent: c.Now(), question: q}
 	conn := n.latest.Load()
 	if conn == nil || !conn.send(x, func(dst []byte) []byte { return appendCommand(dst, "TOPOLOGY") }) {
 		return nil
@@ -127,7 +127,7 @@ func (c *Client) adopt(t *topology) {
 	}
 	for id, record := range t.Groups {
 		g := c.groups[id]
-		g.lock(c.now(), nil)
+		g.lock(c.Now(), nil)
 		g.logic.SetElectionTimeout(c.electionTimeout())
 		g.hearLeader(0, record.Term, record.Leader)
 		if record.Members.Epoch > g.epoch {

@@ -1,10 +1,11 @@
-package client
+package engine
 
 import (
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/window"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
@@ -45,10 +46,15 @@ func TestAClientsGroupsShareTheirRefusals(t *testing.T) {
 func TestAReadThatFailsGetsNoItems(t *testing.T) {
 	g := newGroup(&Client{groups: make([]*group, 1)}, 0, cluster.Founders([]cluster.NodeID{1}))
 	g.lock(time.Hour, nil)
-	g.finished = append(g.finished, finished{outcome: Outcome{Status: Unknown, Err: ErrOverloaded}, read: func(items []Item, err error) {
-		if items != nil || err != ErrOverloaded {
-			t.Errorf("got %+v, %v", items, err)
+	failed := Report{Outcome: outcome.Outcome{Status: outcome.Unknown}, Err: ErrOverloaded}
+	g.finished = append(g.finished, finished{failed, callerFunc(func(r Report, items []Item) {
+		if items != nil || r.Err != ErrOverloaded {
+			t.Errorf("got %+v, %v", items, r.Err)
 		}
-	}})
+	})})
 	g.unlock([]Item{{Found: true, Value: []byte("another's")}})
 }
+
+type callerFunc func(Report, []Item)
+
+func (f callerFunc) Finished(r Report, items []Item) { f(r, items) }

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"context"
@@ -12,8 +12,9 @@ import (
 // This file makes callers wait at MaxPending if they come to settle a write: with a resumed
 // write, Cancel or Fate. A refusal would leave that write unknown, and a queue would have no bound.
 
-// submitSettling is submit for such a request.
-func (g *group) submitSettling(ctx context.Context, now settle.Time, refuse error, fill func(*request)) handle {
+// SubmitSettling is [Client.Submit] for such a request.
+func (c *Client) SubmitSettling(ctx context.Context, slot int, now settle.Time, refuse error, fill func(*Request)) Handle {
+	g := c.groupOf(slot)
 	g.lock(now, ErrOverloaded)
 	began := g.now
 	if refuse == nil && !g.closed && g.mustWait() {
@@ -52,7 +53,7 @@ func (g *group) awaitRoom(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
-		g.lock(g.client.now(), ErrOverloaded)
+		g.lock(g.client.Now(), ErrOverloaded)
 		if err != nil || g.hasRoom() { // as after Close
 			g.waiters--
 			return err

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"bytes"
@@ -165,9 +165,7 @@ func (s *socket) callOnce(ctx context.Context, addr string, words ...string) ([]
 	return bytes.Clone(reply.Text), nil
 }
 
-// Admin sends an administrative verb, with a JSON argument or nil, to the one node
-// at addr, and returns its JSON reply. The node need not belong to a cluster yet.
-// Of the options, only Dial, TLS and the credentials apply. A refusal is a [ServerError].
+// Admin sends an administrative verb to the one node at addr, and returns its JSON reply.
 func Admin(ctx context.Context, addr string, o Options, verb string, arg []byte) ([]byte, error) {
 	return call(ctx, addr, &o, adminWords(verb, arg)...)
 }

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"slices"
@@ -77,7 +77,7 @@ func (c *conn) watchUpload(now settle.Time) int {
 
 // notePart records that so many bytes of a reply have come, and the rest has not.
 func (c *conn) notePart(size int) {
-	n, now := c.node, c.node.client.now()
+	n, now := c.node, c.node.client.Now()
 	c.moved.Store(int64(now))
 	n.heard.Store(int64(now))
 	if size > bulky {

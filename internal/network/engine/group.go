@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"math/rand/v2"
@@ -9,20 +9,21 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/settle"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
-type request = settle.Request[job]
+// A Request is what a caller fills in for [Client.Submit].
+type Request = settle.Request[Job]
 
-// A job is the part of a request that the logic does not look at.
-type job struct {
-	body      []byte // the command's words, without REQ
-	words     int
-	versioned bool // it is a GETV
-	sum       bool // see [Command]
-	wrote     func(Outcome)
-	read      ReadFunc
+// A Job is the part of a request that the logic does not look at.
+type Job struct {
+	Body      []byte // the command's words, without REQ; it comes with an earlier request's memory
+	Words     int
+	Items     int32 // that a read's reply must have
+	Versioned bool  // it is a GETV
+	Caller    Caller
 }
 
 // A group runs the logic for one consensus group on real time and real sockets.
@@ -39,7 +40,7 @@ type group struct {
 	leader atomic.Uint32 // as logic has it
 
 	mu     sync.Mutex
-	logic  *settle.Group[job]
+	logic  *settle.Group[Job]
 	epoch  uint64 // of the members last taken from the topology
 	closed bool
 	timer  *time.Timer
@@ -58,9 +59,8 @@ type group struct {
 
 // finished is a callback that is ready to run.
 type finished struct {
-	outcome Outcome
-	wrote   func(Outcome)
-	read    ReadFunc
+	report Report
+	caller Caller
 }
 
 // newGroup returns a group that is ready once [Client.adopt] has given it the topology.
@@ -116,12 +116,10 @@ func (g *group) release(ready []finished) []finished {
 
 func callBack(ready []finished, items []Item) {
 	for i := range ready {
-		if f := &ready[i]; f.wrote != nil {
-			f.wrote(f.outcome)
-		} else if f.outcome.Err != nil {
-			f.read(nil, f.outcome.Err)
+		if f := &ready[i]; f.report.Status == outcome.Committed {
+			f.caller.Finished(f.report, items)
 		} else {
-			f.read(items, nil)
+			f.caller.Finished(f.report, nil)
 		}
 	}
 }
@@ -143,7 +141,7 @@ func (g *group) arm() {
 }
 
 func (g *group) tick() {
-	g.lock(g.client.now(), ErrTimeout)
+	g.lock(g.client.Now(), ErrTimeout)
 	if g.armed != 0 {
 		defer g.client.busyGroups.Add(-1) // after unlock has armed it again
 	}
@@ -159,31 +157,32 @@ func (g *group) hearLeader(from cluster.NodeID, term uint64, leader cluster.Node
 	g.leader.Store(uint32(leader))
 }
 
-// A handle lets a request be abandoned.
-type handle struct {
+// A Handle lets a request be abandoned.
+type Handle struct {
 	group  *group
 	ticket settle.Ticket
 }
 
-// submit starts the request that fill describes, or finishes it at once if there
-// is a reason to refuse it.
-func (g *group) submit(now settle.Time, refuse error, fill func(*request)) handle {
+// Submit starts the request that fill describes, in slot's group, or finishes it at once if refuse is a reason to.
+func (c *Client) Submit(slot int, now settle.Time, refuse error, fill func(*Request)) Handle {
+	g := c.groupOf(slot)
 	g.lock(now, ErrOverloaded)
 	return g.submitLocked(g.now, refuse, fill)
 }
 
 // submitLocked ends the event. The request's Timeout counts from began.
-func (g *group) submitLocked(began settle.Time, refuse error, fill func(*request)) handle {
+func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request)) Handle {
 	r := g.logic.NewRequest()
 	if next := g.logic.Upcoming(); next != nil {
-		prefetch.Room(next.body[:0:min(cap(next.body), 64)])
+		prefetch.Room(next.Body[:0:min(cap(next.Body), 64)])
 	}
 	fill(r)
+	r.Spread = r.Kind == settle.Read && g.client.opts.SpreadReads
 	r.Deadline = began + g.client.opts.Timeout
 	if g.closed {
 		refuse = ErrClosed
 	}
-	h := handle{group: g}
+	h := Handle{group: g}
 	switch {
 	case refuse != nil:
 		g.cause = refuse
@@ -218,15 +217,16 @@ func (c *Client) callBackInStart(ready []finished) {
 	}
 }
 
-func (h handle) abandon(cause error) {
+// Abandon finishes the request now, if it is still pending, with what is known.
+func (h Handle) Abandon(cause error) {
 	g := h.group
-	g.lock(g.client.now(), cause)
+	g.lock(g.client.Now(), cause)
 	g.logic.Abandon(g.now, h.ticket)
 	g.unlock(nil)
 }
 
 func (g *group) close() {
-	g.lock(g.client.now(), ErrClosed)
+	g.lock(g.client.Now(), ErrClosed)
 	g.closed = true
 	g.logic.AbandonAll(g.now)
 	g.unlock(nil)

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"bytes"
@@ -29,8 +29,8 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 	}
 	switch status := r.Next().Text; {
 	case head.N == 6 && string(status) == "committed":
-		a.Status = Committed
-		a.Position = Position{
+		a.Status = outcome.Committed
+		a.Position = outcome.Position{
 			Group:  cluster.GroupID(r.Next().N),
 			Term:   uint64(r.Next().N),
 			Index:  uint64(r.Next().N),
@@ -43,12 +43,12 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 		}
 		r.Skip(result)
 	case head.N == 3 && string(status) == "not-applied":
-		a.Status, a.Reason = NotApplied, decodeReason(r.Next().Text)
+		a.Status, a.Reason = outcome.NotApplied, decodeReason(r.Next().Text)
 		a.retryAfter = time.Duration(r.Next().N) * time.Millisecond
 	case head.N == 2 && string(status) == "unknown":
-		a.Status, a.Reason = Unknown, decodeReason(r.Next().Text)
+		a.Status, a.Reason = outcome.Unknown, decodeReason(r.Next().Text)
 	case head.N == 1 && string(status) == "open":
-		a.Status = Open
+		a.Status = outcome.Open
 	default:
 		return a, errMalformed
 	}
@@ -68,13 +68,13 @@ func errorAnswer(e ServerError) answer {
 		a.Status = outcome.Ahead
 	case "ERR", "CROSSSLOT", "NOAUTH", "NOPERM":
 	default:
-		a.Status, a.crowded = Unknown, strings.HasPrefix(string(e), "NOTREADY this connection is full")
+		a.Status, a.crowded = outcome.Unknown, strings.HasPrefix(string(e), "NOTREADY this connection is full")
 	}
 	return a
 }
 
-func decodeReason(text []byte) Reason {
-	for why := TermClosed; why <= outcome.ChangeUnsafe; why++ {
+func decodeReason(text []byte) outcome.Reason {
+	for why := outcome.TermClosed; why <= outcome.ChangeUnsafe; why++ {
 		if why.String() == string(text) {
 			return why
 		}
@@ -82,28 +82,28 @@ func decodeReason(text []byte) Reason {
 	return 0
 }
 
-func decodeResult(t resp.Token) (Result, error) {
+func decodeResult(t resp.Token) (outcome.Result, error) {
 	switch {
 	case t.Kind == ':':
-		return Result{Kind: outcome.Integer, N: t.N}, nil
+		return outcome.Result{Kind: outcome.Integer, N: t.N}, nil
 	case t.Kind == '_':
-		return Result{Kind: outcome.Nil}, nil
+		return outcome.Result{Kind: outcome.Nil}, nil
 	case t.Kind == '*':
-		return Result{Kind: outcome.Stored}, nil
+		return outcome.Result{Kind: outcome.Stored}, nil
 	case !t.IsError():
-		return Result{Kind: outcome.OK}, nil
+		return outcome.Result{Kind: outcome.OK}, nil
 	}
 	switch e := ServerError(t.Text); {
 	case e.Code() == "COMMITTED": // it was executed, and only its reply is missing
-		return Result{Kind: outcome.Stored}, nil
+		return outcome.Result{Kind: outcome.Stored}, nil
 	case e.Code() == "OOM":
-		return Result{Kind: outcome.OutOfMemory}, e
+		return outcome.Result{Kind: outcome.OutOfMemory}, e
 	case strings.Contains(e.Error(), "overflow"):
-		return Result{Kind: outcome.Overflow}, e
+		return outcome.Result{Kind: outcome.Overflow}, e
 	case strings.Contains(e.Error(), "not an integer"):
-		return Result{Kind: outcome.NotInteger}, e
+		return outcome.Result{Kind: outcome.NotInteger}, e
 	default:
-		return Result{Kind: outcome.TooLarge}, e
+		return outcome.Result{Kind: outcome.TooLarge}, e
 	}
 }
 

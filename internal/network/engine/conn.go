@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"context"
@@ -169,7 +169,7 @@ func (c *conn) run() {
 		client.refreshSoon() // the node may have moved
 	}
 
-	rc.now = client.now()
+	rc.now = client.Now()
 	c.node.noteClosed(c, rc.now, cause != errIdle)
 	c.mu.Lock()
 	c.dead = true
@@ -254,7 +254,7 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 
 // receiveBatch handles r and the replies that have arrived with it.
 func (c *conn) receiveBatch(rc *receiver, r resp.Reply) error {
-	rc.now = rc.client.now()
+	rc.now = rc.client.Now()
 	c.collect()
 	replied := false
 	defer func() {

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"slices"
@@ -11,22 +11,22 @@ import (
 // A driver is a group as its logic sees it. The group's lock is held.
 type driver group
 
-func (d *driver) Send(t settle.Ticket, r *request, fence uint64) {
+func (d *driver) Send(t settle.Ticket, r *Request, fence uint64) {
 	x := exchange{group: (*group)(d), kind: r.Kind, ticket: t, id: r.ID}
 	if r.Kind == settle.Read {
-		x.items = int32(r.Data.words - 1)
-		x.versioned = r.Data.versioned
+		x.items = r.Data.Items
+		x.versioned = r.Data.Versioned
 	} else {
-		x.group.observe(Attempted, t, r.ID, fence, Outcome{})
+		x.group.observe(Attempted, t, r.ID, fence, Report{})
 	}
 	d.send(t.Node, x, func(dst []byte) []byte { return appendRequest(dst, r, fence) })
 }
 
-func (d *driver) Ask(node cluster.NodeID, term uint64, ids []ID, tickets []settle.Ticket) {
+func (d *driver) Ask(node cluster.NodeID, term uint64, ids []outcome.ID, tickets []settle.Ticket) {
 	q := &question{ids: slices.Clone(ids), tickets: slices.Clone(tickets)}
 	x := exchange{group: (*group)(d), kind: settle.Fate, question: q}
 	for t, id := range x.tickets() {
-		x.group.observe(Asked, t, id, term, Outcome{})
+		x.group.observe(Asked, t, id, term, Report{})
 	}
 	d.send(node, x, func(dst []byte) []byte { return appendFate(dst, d.key, term, ids) })
 }
@@ -47,7 +47,7 @@ func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte)
 	}
 	for t, id := range x.tickets() {
 		if x.kind != settle.Read {
-			x.group.observe(Answered, t, id, 0, Outcome{Status: Unknown, ID: id, Err: errUnsent})
+			x.group.observe(Answered, t, id, 0, Report{Outcome: outcome.Outcome{Status: outcome.Unknown}, ID: id, Err: errUnsent})
 		}
 		d.unsent = append(d.unsent, t)
 	}
@@ -56,7 +56,7 @@ func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte)
 // keptBody is the largest command buffer that is worth keeping for reuse.
 const keptBody = 16 << 10
 
-func (d *driver) Finish(r *request) {
+func (d *driver) Finish(r *Request) {
 	cause := d.cause
 	inDoubt := r.Kind != settle.Read && r.Outcome.Status == outcome.Unknown
 	if r.Shed {
@@ -65,24 +65,21 @@ func (d *driver) Finish(r *request) {
 	if (cause == nil || cause == ErrTimeout) && r.Outcome.Reason == outcome.Overloaded && !inDoubt {
 		cause = ErrOverloaded // it spent its time waiting for a turn
 	}
-	o := publish(r.ID, r.Outcome, cause)
-	if r.Outcome.Status == outcome.Ahead && r.Unapplied() {
-		o.Status = NotApplied
-	}
-	o.Attempts, o.Refusals, o.sum = r.Attempts, r.Refusals, o.sum || r.Data.sum
+	o := Report{Outcome: r.Outcome, ID: r.ID, Unapplied: r.Unapplied(), Err: cause, Attempts: r.Attempts, Refusals: r.Refusals}
 	if r.FirstVerdict != 0 {
 		o.FirstVerdict = r.FirstVerdict - r.Started
 	}
 	if r.Outcome.Status == outcome.Unknown {
 		o.Term = r.OpenTerm()
 	}
-	d.finished = append(d.finished, finished{o, r.Data.wrote, r.Data.read})
-	if r.Data = (job{body: r.Data.body}); cap(r.Data.body) > keptBody {
-		r.Data.body = nil
+	d.finished = append(d.finished, finished{o, r.Data.Caller})
+	r.Data = Job{Body: r.Data.Body}
+	if cap(r.Data.Body) > keptBody {
+		r.Data.Body = nil
 	}
 }
 
-func (g *group) observe(kind EventKind, t settle.Ticket, id ID, term uint64, answer Outcome) {
+func (g *group) observe(kind EventKind, t settle.Ticket, id outcome.ID, term uint64, answer Report) {
 	if g.client.opts.Observe == nil {
 		return
 	}

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ func TestAnswerAfterATransactionsIsDecoded(t *testing.T) {
 	if err != nil || first.err != nil || first.Result.Kind != outcome.Stored {
 		t.Fatalf("got %+v, %v", first, err)
 	}
-	if second, err := decodeAnswer(&r); err != nil || second.Status != Open {
+	if second, err := decodeAnswer(&r); err != nil || second.Status != outcome.Open {
 		t.Fatalf("then got %+v, %v", second, err)
 	}
 }
@@ -22,7 +22,7 @@ func TestAnswerAfterATransactionsIsDecoded(t *testing.T) {
 func TestATransactionWhoseReplyIsOutOfReachHasWon(t *testing.T) {
 	r := resp.Reply("*6\r\n$9\r\ncommitted\r\n:3\r\n:7\r\n:1\r\n:0\r\n-COMMITTED the transaction took effect, so do not send it again\r\n")
 	a, err := decodeAnswer(&r)
-	if o := publish(NewID(), a.Outcome, a.err); err != nil || !o.Won() || o.Err != nil {
-		t.Errorf("won %v, result %+v, and Err says that nothing was changed: %v", o.Won(), o.Result, o.Err)
+	if err != nil || a.Status != outcome.Committed || a.Result.Kind != outcome.Stored || a.err != nil {
+		t.Errorf("got %+v, %v; want an executed transaction, and no error that says that nothing was changed", a, err)
 	}
 }

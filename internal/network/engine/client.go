@@ -1,0 +1,127 @@
+// Package engine runs package settle on real time and real sockets: it keeps the cluster's
+// map and a tagged connection to each leader, and sees each request through to its outcome.
+// The Go client and the proxy are its two callers. They encode the commands, and read the results.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// Options configures a Client. The Go client's Options describes the fields.
+type Options struct {
+	Timeout            time.Duration
+	Patient            bool
+	MaxPending         int
+	Connections        int
+	SpreadReads        bool
+	TLS                *tls.Config
+	Username, Password string
+	Dial               func(ctx context.Context, addr string) (net.Conn, error)
+	Observe            func(Event)
+}
+
+const defaultTimeout = 10 * time.Second
+
+// A Client talks to one cluster. It is safe for concurrent use.
+// Each consensus group and each connection has a lock of its own;
+// requests share nothing else but a record of refusals and a count.
+type Client struct {
+	opts        Options
+	refused     atomic.Int64 // see [settle.Config.Refused]
+	nested      atomic.Int32 // callbacks that are running inside a Start
+	settling    atomic.Int64 // pending requests that settle a write, in all groups
+	maxSettling int64        // twice MaxPending for each group
+	seeds       []string
+	epoch       time.Time
+	groups      []*group
+	directory   atomic.Pointer[directory]
+	stale       chan struct{} // holds a token when the directory needs refreshing
+	behind      chan struct{} // holds a token when newestMap may be newer than the directory
+	newestMap   atomic.Pointer[mapNews]
+	busyGroups  atomic.Int32  // those whose timers are armed
+	wakeMonitor chan struct{} // holds a token when the first of them has become so
+
+	ctx   context.Context // ends at Close
+	close context.CancelFunc
+}
+
+// Dial learns the cluster's layout from the first of addrs to answer.
+// The context bounds only this call.
+func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("no address to dial: give the RESP address of at least one node")
+	}
+	if o.Timeout < 0 || o.MaxPending < 0 || o.Connections < 0 {
+		return nil, errors.New("the options Timeout, MaxPending and Connections must not be negative")
+	}
+	o.Timeout = min(cmp.Or(o.Timeout, defaultTimeout), math.MaxInt64/2) // a deadline must not overflow
+	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
+	o.Connections = cmp.Or(o.Connections, 1)
+
+	t, err := fetchTopology(ctx, addrs, &o, "", o.Timeout)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		opts:        o,
+		maxSettling: 2 * int64(min(o.MaxPending, math.MaxInt32)) * int64(len(t.Groups)),
+		seeds:       append([]string(nil), addrs...),
+		wakeMonitor: make(chan struct{}, 1),
+		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
+		groups:      make([]*group, len(t.Groups)),
+		behind:      make(chan struct{}, 1),
+		stale:       make(chan struct{}, 1),
+	}
+	c.ctx, c.close = context.WithCancel(context.Background())
+	for id, g := range t.Groups {
+		c.groups[id] = newGroup(c, cluster.GroupID(id), g.Members)
+	}
+	c.newestMap.Store(&mapNews{})
+	c.adopt(t)
+	go c.keepFresh()
+	go c.monitor()
+	return c, nil
+}
+
+// Connect opens every connection to every node that leads a group, so that the
+// first requests need not wait for them. Calling it is optional.
+func (c *Client) Connect(ctx context.Context) error {
+	var errs []error
+	seen := map[*node]bool{nil: true}
+	for _, g := range c.groups {
+		if n := c.directory.Load().byID[cluster.NodeID(g.leader.Load())]; !seen[n] {
+			seen[n] = true
+			errs = append(errs, n.connect(ctx))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Close finishes every pending request with what is known of it, and closes the
+// connections. Later requests finish at once with [ErrClosed].
+func (c *Client) Close() {
+	for _, g := range c.groups {
+		g.close()
+	}
+	c.close()
+}
+
+func (c *Client) groupOf(slot int) *group { return c.groups[cluster.GroupOf(slot, len(c.groups))] }
+
+func (c *Client) electionTimeout() time.Duration { return c.directory.Load().settings.ElectionTimeout }
+
+// At converts t to the Client's clock.
+func (c *Client) At(t time.Time) settle.Time { return t.Sub(c.epoch) }
+
+// Now reads the Client's clock.
+func (c *Client) Now() settle.Time { return time.Since(c.epoch) }
