@@ -32,6 +32,10 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
+	makeFlagsStrict(root)
+	for _, name := range unknownVariables(root, os.Environ()) {
+		fmt.Fprintf(os.Stderr, "verdict: ignoring the variable %q, which names no flag; check its spelling\n", name)
+	}
 	err := root.ExecuteContext(ctx)
 	if code, ok := errors.AsType[exitCode](err); ok {
 		os.Exit(int(code))

@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/BurntSushi/toml"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 // A setting comes from the first of these that has it: its flag, the
@@ -18,7 +22,7 @@ import (
 // --tls-ca from VERDICT_TLS_CA.
 func fromEnv(flags *pflag.FlagSet, names ...string) error {
 	for _, name := range names {
-		variable := "VERDICT_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+		variable := variableFor(name)
 		if value := os.Getenv(variable); value != "" && !flags.Changed(name) {
 			if err := flags.Set(name, value); err != nil {
 				return fmt.Errorf("%s: %w", variable, err)
@@ -28,10 +32,34 @@ func fromEnv(flags *pflag.FlagSet, names ...string) error {
 	return nil
 }
 
+func variableFor(flag string) string {
+	return "VERDICT_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
+// othersVariable matches those that Kubernetes sets for a service named verdict, and those of the tests.
+var othersVariable = regexp.MustCompile(`_PORT(_|$)|_SERVICE_HOST$|^VERDICT_(LARGE|ISOLATED|ROUGH_SECONDS)$`)
+
+// unknownVariables lists the variables in env that look like settings, and are no flag of cmd or its subcommands.
+func unknownVariables(cmd *cobra.Command, env []string) (unknown []string) {
+	known := map[string]bool{}
+	visitFlags(cmd, func(f *pflag.Flag) { known[variableFor(f.Name)] = true })
+	for _, entry := range env {
+		name, _, _ := strings.Cut(entry, "=")
+		if strings.HasPrefix(strings.ToUpper(name), "VERDICT_") && !known[name] && !othersVariable.MatchString(name) {
+			unknown = append(unknown, name)
+		}
+	}
+	return unknown
+}
+
 // fromFile fills in the flags that are not set from a TOML file, whose keys are their names.
 func fromFile(flags *pflag.FlagSet, path string) error {
 	var settings map[string]any
-	if _, err := toml.DecodeFile(path, &settings); err != nil {
+	text, err := textfile.Read(path)
+	if err == nil {
+		err = toml.Unmarshal(text, &settings)
+	}
+	if err != nil {
 		return fmt.Errorf("--config %s: %w", path, err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
@@ -40,10 +68,10 @@ func fromFile(flags *pflag.FlagSet, path string) error {
 		} else if flags.Changed(name) {
 			continue
 		}
-		values, isList := settings[name].([]any)
-		if !isList {
+		values, several := settings[name].([]any)
+		if !several {
 			values = []any{settings[name]}
-		} else if _, takesList := flags.Lookup(name).Value.(pflag.SliceValue); !takesList {
+		} else if !isList(flags.Lookup(name).Value) {
 			return fmt.Errorf("%s: %s takes one value, not a list", path, name)
 		}
 		for _, value := range values {
