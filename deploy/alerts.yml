@@ -44,6 +44,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of the memory limit, where growing writes are refused. Add nodes or raise the limit."
 
+      - alert: VerdictCertificateAboutToExpire
+        expr: verdict_certificate_expiry_seconds < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "Within three days nobody can connect to {{ $labels.instance }}. Replace its certificate's files; it needs no restart."
+
+      - alert: VerdictCertificateExpiresSoon
+        expr: verdict_certificate_expiry_seconds < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days."
+
+      - alert: VerdictReloadRefused
+        expr: verdict_reload_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has refused its new certificates or users, and would not start with them. Its log says why."
+
       - alert: VerdictNodeDown
         expr: up{job="verdict"} == 0
         for: 2m

@@ -217,7 +217,11 @@ func (v vault) testPeers(t *testing.T) {
 	for who, cfg := range map[string]*tls.Config{
 		"a node": as(filepath.Join(v.Config().Dir, "keys")), "plain TCP": nil, "a client": v.trust, "another cluster's node": as(foreign),
 	} {
-		caller, err := transport.Listen(transport.Config{Listen: "127.0.0.1:0", TLS: cfg})
+		var keys func() *tls.Config
+		if cfg != nil {
+			keys = func() *tls.Config { return cfg }
+		}
+		caller, err := transport.Listen(transport.Config{Listen: "127.0.0.1:0", TLS: keys})
 		must(t, err)
 		_, err = caller.Call(bounded(t), v.node.Peer, "describe", nil)
 		if caller.Close(); (err == nil) != (who == "a node") {

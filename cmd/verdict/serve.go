@@ -34,7 +34,8 @@ After that a node ignores them, and warns if they differ; see 'verdict config'.
 
 Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
 --config file (tls-ca = "ca.crt"). A flag beats a variable, which beats the file.
-To listen beyond loopback, a node needs the three --tls flags and --users.`,
+To listen beyond loopback, a node needs the three --tls flags and --users. It reads
+those files again when they change, and on SIGHUP.`,
 		Example: `  verdict serve &    # a single node, for development
   verdict init
 
@@ -46,6 +47,7 @@ To listen beyond loopback, a node needs the three --tls flags and --users.`,
 			cfg.Version, cfg.Settings = release(), chosenSettings(cmd.Flags())
 			var err error
 			signal.Ignore(syscall.SIGPIPE) // or the node would end with the reader of its log
+			signal.Ignore(syscall.SIGHUP)  // until the node has started, and takes it as an order to reload
 			lines := logging.NewQueue(cmd.ErrOrStderr())
 			defer lines.Flush()
 			if cfg.Logger, err = logging.New(lines, logFormat); err != nil {

@@ -15,7 +15,7 @@ func init() {
 		Short: "Make a user's secret, and add its digest to a users file",
 		Long: `Make a user's secret, and add its digest to a users file.
 
-Give every node the users file (serve --users), which it reads at its start. Give
+Give every node the users file (serve --users), which it reads when it changes. Give
 the secret to the user alone. A name may have several secrets; to revoke one,
 delete its line.`,
 		Example: "  verdict user gateway writer\n  verdict user ops admin",

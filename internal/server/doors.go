@@ -10,20 +10,18 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/network/access"
 	"github.com/tallyhoe/verdict/internal/network/auth"
-	"github.com/tallyhoe/verdict/internal/network/certs"
 	"github.com/tallyhoe/verdict/internal/network/lobby"
 )
 
 // doors is what guards the three ports. Whatever is nil is open.
 type doors struct {
-	clients, peers, web *tls.Config
-	users               auth.Users
-	hosts               []string // that an open HTTP port answers to
+	keys         *access.Keys
+	clients, web *tls.Config
+	peers        func() *tls.Config
+	hosts        []string // that an open HTTP port answers to
 }
-
-// renewalNotice is how long before its certificate expires a node warns at its start.
-const renewalNotice = 30 * 24 * time.Hour
 
 // doors reads the certificates and the users.
 func (c Config) doors() (d doors, err error) {
@@ -31,27 +29,15 @@ func (c Config) doors() (d doors, err error) {
 		return d, err
 	}
 	d.hosts = c.hosts()
-	if c.Users != "" {
-		if d.users, err = auth.LoadUsers(c.Users); err != nil {
-			return d, fmt.Errorf("--users: %w", err)
-		}
-	}
-	if c.TLSCert == "" {
-		return d, nil
-	}
 	addrHost, _, _ := net.SplitHostPort(cmp.Or(c.AdvertiseAddr, c.Addr))
 	peerHost, _, _ := net.SplitHostPort(cmp.Or(c.AdvertisePeer, c.Peer))
-	n, err := certs.Load(c.TLSCA, c.TLSCert, c.TLSKey, addrHost, peerHost)
-	if err != nil {
+	files := access.Files{CA: c.TLSCA, Cert: c.TLSCert, Key: c.TLSKey, Users: c.Users}
+	if d.keys, err = access.Open(files, c.Logger, addrHost, peerHost); err != nil {
 		return d, err
 	}
-	if time.Until(n.Expires()) < renewalNotice {
-		c.Logger.Warn("the node's certificate expires soon; make another with 'verdict certs'", "expires", n.Expires())
+	if n := d.keys.Certs; n != nil {
+		d.clients, d.peers, d.web = n.Clients(), n.Peer, n.Web()
 	}
-	if time.Now().Before(n.Begins()) {
-		c.Logger.Warn("the node's certificate is dated after now; check the clocks of this machine and of the one that made it", "begins", n.Begins())
-	}
-	d.clients, d.peers, d.web = n.Clients(), n.Peer(), n.Web()
 	return d, nil
 }
 
@@ -84,12 +70,12 @@ func checkLoopback(flag, addr string) error {
 func (d doors) guardWeb(web *http.Server, l net.Listener) net.Listener {
 	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = auth.Patience, time.Minute, 16<<10
 	web.Handler = refuseOtherSites(web.Handler)
-	if d.users == nil && d.web == nil {
+	if d.keys.Users == nil && d.web == nil {
 		web.Handler = refuseOtherHosts(web.Handler, d.hosts)
 	}
 	l = lobby.Bound(l.(*net.TCPListener), lobby.Share(lobby.FileLimit()).Web)
-	if d.users != nil {
-		d.users.Guard(web, roleForPage)
+	if d.keys.Users != nil {
+		d.keys.Users.Guard(web, roleForPage)
 		l = lobby.RationedListener{Listener: l}
 	}
 	if d.web != nil {

@@ -21,6 +21,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
+
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 // A Role says what a client may do. Each includes those before it.
@@ -50,53 +53,60 @@ func ParseRole(word string) (Role, error) {
 const DefaultUser = "default"
 
 // Users is the content of a users file. A name may have several secrets, so
-// that one can be replaced without a gap.
-type Users map[credential]Role
+// that one can be replaced without a gap. It may be loaded again while it is in use.
+type Users struct{ current atomic.Pointer[roles] }
 
-type credential struct {
+type roles map[Credential]Role
+
+// A Credential is a name, and the digest of a secret.
+type Credential struct {
 	name   string
 	digest [sha256.Size]byte
 }
 
-// Role returns Guest unless secret is one of name's. The time that it takes
-// can tell only of digests, from which no secret follows.
-func (u Users) Role(name, secret []byte) Role {
-	return u[credential{string(name), sha256.Sum256(secret)}]
+// NewCredential returns what a client has shown.
+func NewCredential(name, secret []byte) Credential {
+	return Credential{string(name), sha256.Sum256(secret)}
 }
+
+// Role returns Guest unless the file lists c. The time that it takes
+// can tell only of digests, from which no secret follows.
+func (u *Users) Role(c Credential) Role { return (*u.current.Load())[c] }
 
 var (
 	validName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 	validDigest = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
 )
 
-// LoadUsers reads a users file. Its errors quote nothing, in case someone has
-// put a secret there.
-func LoadUsers(path string) (Users, error) {
-	text, err := os.ReadFile(path)
+// Load replaces u by a users file, unless that is bad. Its errors quote nothing, in case
+// a secret has been put there.
+func (u *Users) Load(path string) error {
+	text, err := textfile.Read(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	users := Users{}
+	users := roles{}
 	for i, line := range strings.Split(string(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if err := users.add(strings.Fields(line)); err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
+			return fmt.Errorf("%s, line %d: %w", path, i+1, err)
 		}
 	}
 	if len(users) == 0 {
-		return nil, fmt.Errorf("%s lists nobody; add someone with 'verdict user'", path)
+		return fmt.Errorf("%s lists nobody; add someone with 'verdict user'", path)
 	}
-	return users, nil
+	u.current.Store(&users)
+	return nil
 }
 
-func (u Users) add(words []string) (err error) {
+func (u roles) add(words []string) (err error) {
 	if len(words) == 0 {
 		return nil
 	}
 	if len(words) != 3 || !validName.MatchString(words[0]) || !validDigest.MatchString(words[2]) {
 		return errors.New("want NAME ROLE sha256:DIGEST, as 'verdict user' writes it")
 	}
-	who := credential{name: words[0]}
+	who := Credential{name: words[0]}
 	hex.Decode(who.digest[:], []byte(strings.TrimPrefix(words[2], "sha256:")))
 	u[who], err = ParseRole(words[1])
 	return err
@@ -108,7 +118,7 @@ func AddUser(path, name string, role Role, secretPath string) error {
 	if !validName.MatchString(name) {
 		return fmt.Errorf("user %q: use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit", name)
 	}
-	list, err := os.ReadFile(path)
+	list, err := textfile.Read(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -129,7 +139,7 @@ func AddUser(path, name string, role Role, secretPath string) error {
 
 // ReadSecret reads a file that [AddUser] wrote.
 func ReadSecret(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if text = bytes.TrimSpace(text); err == nil && len(text) == 0 {
 		err = fmt.Errorf("%s is empty; 'verdict user' makes a secret", path)
 	}

@@ -17,7 +17,7 @@ const Patience = 10 * time.Second
 
 // Guard makes web ask for Basic authentication, with the role that need gives
 // for each request. It lifts the [lobby.Ration] of a connection that authenticates.
-func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
+func (u *Users) Guard(web *http.Server, need func(*http.Request) Role) {
 	type admitKey struct{}
 	var leaves sync.Map // of each open connection
 	guests := &lobby.Lobby{Size: lobby.Share(lobby.FileLimit()).WebGuests, Patience: Patience}
@@ -42,7 +42,7 @@ func (u Users) Guard(web *http.Server, need func(*http.Request) Role) {
 	pages := web.Handler
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, secret, _ := r.BasicAuth()
-		role := u.Role([]byte(name), []byte(secret))
+		role := u.Role(NewCredential([]byte(name), []byte(secret)))
 		if role == Guest {
 			w.Header().Set("Connection", "close") // before the lobby does, under a later request
 		} else {

@@ -24,7 +24,8 @@ func must(t testing.TB, err error) {
 func load(dir, name string) (*Node, error) {
 	ca, _ := Paths(dir, Authority)
 	cert, key := Paths(dir, name)
-	return Load(ca, cert, key, "localhost")
+	n := new(Node)
+	return n, n.Load(ca, cert, key, "localhost")
 }
 
 func newNode(t testing.TB, dir string) *Node {
@@ -67,7 +68,7 @@ func TestOnlyANodeIsAPeer(t *testing.T) {
 	}, time.Hour, &ca))
 	pair, err := tls.LoadX509KeyPair(Paths(dir, "gateway"))
 	must(t, err)
-	gateway := &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: node.base.RootCAs}
+	gateway := &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: node.current.Load().base.RootCAs}
 
 	_, atStart := load(dir, "gateway")
 	for when, err := range map[string]error{
@@ -83,10 +84,10 @@ func TestHandshakeThatWouldWaitTooLongIsRefused(t *testing.T) {
 	node := newNode(t, t.TempDir())
 	pace := newPace(clientsPart)
 	port := node.paced(pace)
-	must(t, shake(t, node.base, port))
+	must(t, shake(t, node.current.Load().base, port))
 	for pace.Reserve().Delay() < time.Minute {
 	}
-	if shake(t, node.base, port) == nil {
+	if shake(t, node.current.Load().base, port) == nil {
 		t.Error("a handshake went ahead of a minute's queue")
 	}
 }

@@ -22,7 +22,7 @@ func startAndConnect(dir string) error {
 	}
 	a, b := net.Pipe()
 	defer a.Close()
-	dialler := n1.Peer()
+	dialler := n1.Peer().Clone()
 	dialler.ServerName = "localhost"
 	a.SetDeadline(time.Now().Add(time.Second)) // a pipe has no buffer, so an alert can block
 	b.SetDeadline(time.Now().Add(time.Second))

@@ -77,7 +77,7 @@ func authority(dir string) (tls.Certificate, error) {
 			return tls.Certificate{}, err
 		}
 	}
-	return tls.LoadX509KeyPair(cert, key)
+	return loadPair(cert, key)
 }
 
 // sign makes a key and its certificate, which signs itself if ca is nil.

@@ -1,22 +1,25 @@
 package certs
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 // Trust returns the settings of a client that believes the authorities in a file.
 func Trust(caPath string) (*tls.Config, error) {
-	text, err := os.ReadFile(caPath)
+	text, err := textfile.Read(caPath)
 	if err != nil {
 		return nil, err
 	}
@@ -27,47 +30,72 @@ func Trust(caPath string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true}, nil
 }
 
-// A Node is a node's certificate, with the authorities that it believes.
-type Node struct{ base *tls.Config }
+// A Node is a node's certificate, with the authorities that it believes. It may be loaded
+// again while it is in use, and each handshake has what was loaded last.
+type Node struct{ current atomic.Pointer[loaded] }
 
-// Load reads a node's files, and checks that others will accept it at each of hosts.
-func Load(caPath, certPath, keyPath string, hosts ...string) (*Node, error) {
-	base, err := Trust(caPath)
-	if err != nil {
-		return nil, err
-	}
-	pair, err := tls.LoadX509KeyPair(certPath, keyPath)
-	if err != nil {
-		return nil, fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
-	}
-	if err := vet(pair, base.RootCAs, hosts); err != nil {
-		return nil, fmt.Errorf("%s would be refused: %w; check this machine's clock, or make another with 'verdict certs'", certPath, err)
-	}
-	base.Certificates = []tls.Certificate{pair}
-	return &Node{base}, nil
+type loaded struct {
+	base, peer *tls.Config
+	expires    time.Time
 }
 
-func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) error {
+// Load reads a node's files, and takes them if others will accept it at each of hosts.
+func (n *Node) Load(caPath, certPath, keyPath string, hosts ...string) error {
+	base, err := Trust(caPath)
+	if err != nil {
+		return err
+	}
+	pair, err := loadPair(certPath, keyPath)
+	if err != nil {
+		return fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
+	}
+	expires, err := vet(pair, base.RootCAs, hosts)
+	if err != nil {
+		return fmt.Errorf("%s would be refused: %w; check this machine's clock, or make another with 'verdict certs'", certPath, err)
+	}
+	base.Certificates = []tls.Certificate{pair}
+	n.current.Store(&loaded{base, forPeers(base), expires})
+	return nil
+}
+
+func loadPair(certPath, keyPath string) (tls.Certificate, error) {
+	cert, certErr := textfile.Read(certPath)
+	key, keyErr := textfile.Read(keyPath)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
+}
+
+// vet checks pair, and returns when the last of its chains to an authority ends.
+func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) (expires time.Time, err error) {
 	o := x509.VerifyOptions{CurrentTime: timeFor(pair.Leaf), Roots: roots, Intermediates: x509.NewCertPool()}
 	for _, der := range pair.Certificate[1:] {
 		c, err := x509.ParseCertificate(der)
 		if err != nil {
-			return err
+			return expires, err
 		}
 		o.Intermediates.AddCert(c)
 	}
+	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		o.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := pair.Leaf.Verify(o); err != nil {
-			return err
+		if chains, err = pair.Leaf.Verify(o); err != nil {
+			return expires, err
 		}
 	}
 	for _, host := range hosts {
 		if err := pair.Leaf.VerifyHostname(host); err != nil {
-			return err
+			return expires, err
 		}
 	}
-	return requireNode(pair.Leaf)
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expires) {
+			expires = first.NotAfter
+		}
+	}
+	return expires, requireNode(pair.Leaf)
 }
 
 // timeFor returns the time by which the holder of own judges certificates. A clock from before own
@@ -87,16 +115,18 @@ func requireNode(c *x509.Certificate) error {
 }
 
 // Begins returns when n's certificate does.
-func (n *Node) Begins() time.Time { return n.base.Certificates[0].Leaf.NotBefore }
+func (n *Node) Begins() time.Time { return n.current.Load().base.Certificates[0].Leaf.NotBefore }
 
-// Expires returns when n's certificate does.
-func (n *Node) Expires() time.Time { return n.base.Certificates[0].Leaf.NotAfter }
+// Expires returns when n's certificate does, or its authority if that is sooner.
+func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
-// Peer returns the settings for both ends of a connection between nodes.
-func (n *Node) Peer() *tls.Config {
-	c := n.base.Clone()
+// Peer returns the present settings for both ends of a connection between nodes. They must not be modified.
+func (n *Node) Peer() *tls.Config { return n.current.Load().peer }
+
+func forPeers(base *tls.Config) *tls.Config {
+	c := base.Clone()
 	c.ClientCAs, c.ClientAuth, c.SessionTicketsDisabled = c.RootCAs, tls.RequireAndVerifyClientCert, true
-	c.Time = func() time.Time { return timeFor(n.base.Certificates[0].Leaf) }
+	c.Time = func() time.Time { return timeFor(base.Certificates[0].Leaf) }
 	c.VerifyConnection = func(s tls.ConnectionState) error { return requireNode(s.PeerCertificates[0]) }
 	return c
 }
@@ -126,11 +156,11 @@ func newPace(part float64) *rate.Limiter {
 }
 
 func (n *Node) paced(pace *rate.Limiter) *tls.Config {
-	c := n.base.Clone()
+	c := n.current.Load().base.Clone()
 	c.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		ctx, cancel := context.WithTimeout(hello.Context(), handshakeWait)
 		defer cancel()
-		return nil, pace.Wait(ctx)
+		return n.current.Load().base, pace.Wait(ctx)
 	}
 	return c
 }

@@ -8,7 +8,7 @@ import (
 
 // A call has shown its certificate and is being served. Strangers then connect, and say nothing.
 func TestStrangersCannotCutOffACallThatIsBeingServed(t *testing.T) {
-	cfg := Config{Listen: "127.0.0.1:0", TLS: mutualTLS(t)}
+	cfg := Config{Listen: "127.0.0.1:0", TLS: always(mutualTLS(t))}
 	caller := start(t, 1, cfg)
 	begun, finish := make(chan struct{}), make(chan struct{})
 	cfg.Serve = func(context.Context, string, []byte) ([]byte, error) {

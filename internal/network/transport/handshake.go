@@ -49,7 +49,7 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 	sock := &wire{Conn: socket.New(tcp.(*net.TCPConn))}
 	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
-	err = c.introduce(addr, t.cfg.TLS)
+	err = c.introduce(addr, t.tls())
 	if !stop() {
 		err = fmt.Errorf("no answer from %s: %w", addr, ctx.Err())
 	}
@@ -117,7 +117,7 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	sock := &wire{Conn: socket.New(tcp)}
 	c := &conn{sock, sock, p}
 	if p.TLS {
-		c.Conn = tls.Server(lobby.NewRation(sock), t.cfg.TLS)
+		c.Conn = tls.Server(lobby.NewRation(sock), t.tls())
 	}
 	again, err := ReadPreamble(c)
 	lobby.Lift(c.Conn)

@@ -312,3 +312,5 @@ func TestBytesThatNeverArriveDoNotCountAsDelivered(t *testing.T) {
 		}
 	}
 }
+
+func always(cfg *tls.Config) func() *tls.Config { return func() *tls.Config { return cfg } }

@@ -37,7 +37,7 @@ func (n *testNode) awaitNoInbound(t *testing.T) {
 }
 
 func TestAnIdleConnectionClosesWithoutAlarm(t *testing.T) {
-	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: mutualTLS(t)}} {
+	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: always(mutualTLS(t))}} {
 		t.Run(name, func(t *testing.T) {
 			a, b := pair(t, cfg)
 			for i := range 20 {

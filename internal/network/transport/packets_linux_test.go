@@ -58,7 +58,7 @@ func sendUntilWhole(t *testing.T, a, b *testNode, lane Lane) {
 }
 
 func TestFramesCrossAPathThatDropsLargePackets(t *testing.T) {
-	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: mutualTLS(t)}} {
+	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: always(mutualTLS(t))}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a, b := pair(t, cfg)

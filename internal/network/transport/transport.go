@@ -57,7 +57,7 @@ const reservedFiles = 4096
 // Config configures a Transport.
 type Config struct {
 	Listen string
-	TLS    *tls.Config // for both ends of a connection; nil for none
+	TLS    func() *tls.Config // the present settings for both ends of a connection; nil for none
 	Logger *slog.Logger
 
 	// Serve answers calls. Its context ends when the caller gives up.
@@ -93,6 +93,7 @@ type Transport struct {
 	lobby      lobby.Lobby // handshakes, and calls until their requests have come
 	outbound   sync.Map    // each link's connection, to the link; most peers have none
 	warnings   rate.Sometimes
+	renewed    atomic.Pointer[tls.Config] // as of the last RenewTLS
 
 	mu           sync.Mutex
 	inbound      map[source]*inbound
@@ -133,6 +134,7 @@ func Listen(cfg Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.self.Store(&identity{})
+	t.renewed.Store(t.tls())
 	t.peers.Store(&map[cluster.NodeID]*peer{})
 	t.SetNeighbours(nil)
 	t.wg.Go(t.accept)

@@ -154,7 +154,7 @@ func TestAReplacedProcessWithAnOpenLaneHearsWhoRefusesIt(t *testing.T) {
 }
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
-	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: mutualTLS(t)}} {
+	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: always(mutualTLS(t))}} {
 		t.Run(name, func(t *testing.T) {
 			a, b := pair(t, cfg)
 			random := rand.NewChaCha8([32]byte{})
@@ -254,7 +254,7 @@ func TestReconnects(t *testing.T) {
 }
 
 func TestCall(t *testing.T) {
-	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: mutualTLS(t)}} {
+	for name, cfg := range map[string]Config{"plain": {}, "tls": {TLS: always(mutualTLS(t))}} {
 		t.Run(name, func(t *testing.T) {
 			joined, empty := start(t, 1, cfg), start(t, 0, cfg)
 			for _, way := range [][2]*testNode{{joined, empty}, {empty, joined}, {joined, joined}} {
@@ -275,10 +275,10 @@ func TestCall(t *testing.T) {
 }
 
 func TestCallNeedsTheClustersCertificate(t *testing.T) {
-	server := start(t, 1, Config{TLS: mutualTLS(t)})
+	server := start(t, 1, Config{TLS: always(mutualTLS(t))})
 	foreign := mutualTLS(t)
-	foreign.RootCAs = server.cfg.TLS.RootCAs
-	if _, err := start(t, 2, Config{TLS: foreign}).Call(t.Context(), server.Addr(), "echo", nil); err == nil {
+	foreign.RootCAs = server.cfg.TLS().RootCAs
+	if _, err := start(t, 2, Config{TLS: always(foreign)}).Call(t.Context(), server.Addr(), "echo", nil); err == nil {
 		t.Error("a foreign certificate was accepted")
 	}
 	if _, err := start(t, 2, Config{}).Call(t.Context(), server.Addr(), "echo", nil); err == nil || !strings.Contains(err.Error(), "requires TLS") {

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -26,12 +28,12 @@ type Node interface {
 	Lookup(ctx context.Context, id outcome.ID) ([]Answer, error)
 }
 
-// Handler returns the pages for n.
-func Handler(n Node) http.Handler {
+// Handler returns the pages for n. Its metrics include those of more.
+func Handler(n Node, more ...prometheus.Collector) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", probe(func() error { return nil }))
 	mux.Handle("GET /readyz", probe(n.Ready))
-	mux.Handle("GET /metrics", metrics(n))
+	mux.Handle("GET /metrics", metrics(n, more))
 	mux.Handle("/", statusPage(n))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -34,9 +34,10 @@ type Measures struct {
 	MemoryLimit     int64   // 0 if there is none
 }
 
-func metrics(n Node) http.Handler {
+func metrics(n Node, more []prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(more...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 }
 

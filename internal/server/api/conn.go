@@ -35,6 +35,7 @@ type conn struct {
 	finished   finishedList
 	wakeReader signal
 	wakeWriter signal
+	revoked    atomic.Bool // see Server.EndRevoked
 	wantsNews  atomic.Bool
 	hasNews    atomic.Bool
 	traffic    atomic.Int64 // rises whenever the socket gives or takes bytes
@@ -44,6 +45,7 @@ type conn struct {
 
 	// Who the client is. Only the reader changes these.
 	role        auth.Role
+	credential  auth.Credential // that gave it the role
 	guestErrors uint8
 	guestInput  int // bytes
 	leaveLobby  func()

@@ -48,7 +48,7 @@ type Config struct {
 	ElectionTimeout time.Duration // for TOPOLOGY, while the map has none; clients time their suspicions by it
 
 	TLS   *tls.Config // nil for plain TCP
-	Users auth.Users  // nil makes every client an admin
+	Users *auth.Users // nil makes every client an admin
 
 	// Admin answers the command VERDICT, with JSON.
 	Admin func(ctx context.Context, verb string, arg []byte) ([]byte, error)

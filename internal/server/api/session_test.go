@@ -55,8 +55,8 @@ func TestRolesInTransactions(t *testing.T) {
 	password, err := os.ReadFile(secret)
 	must(t, err)
 	c := start(t, func(s *Server) {
-		s.cfg.Users, err = auth.LoadUsers(users)
-		must(t, err)
+		s.cfg.Users = new(auth.Users)
+		must(t, s.cfg.Users.Load(users))
 	}).dial()
 
 	c.expect("MULTI", "-NOAUTH …")

@@ -1,0 +1,24 @@
+# Reloading certificates and users, and reading what people type
+
+**The problem.** A node read its keys once. Renewed certificates were ignored, so at the old ones' end every client was locked out while `/readyz` said ok.
+SIGHUP, which renewal hooks send, ended the node, and the shipped unit left it down. A revoked user went on writing.
+
+| How to notice a change | Why, or why not |
+|---|---|
+| SIGHUP alone | Nothing sends it to a pod whose secret has changed. |
+| inotify | It needs special cases for renames, for Kubernetes's swapped links and for network file systems. |
+| Poll the modification time | `cp -p` and `rsync` keep it. |
+| **Poll a digest of the contents, and obey SIGHUP** | Chosen. Four small files, twice a second. |
+
+A change is loaded only once two polls have seen the same bytes. Half of a users file is a valid file, and would revoke the other half.
+The three TLS files are one unit, checked as at a start. So a certificate that arrives before its key or its authority is refused, and is taken when the rest has come.
+
+**A revoked connection** is ended as in a graceful stop, and not closed at once. A gateway that has a new secret would otherwise send its unanswered writes again.
+
+**Lanes between nodes** live for months, so dropping a leaked authority must end those that it let in. Closing a lane at the receiver loses the frames in it, and honest lanes would be hit too, having shown their old certificates.
+So at each reload a node ends its own lanes with the goodbye that idle lanes use, which no peer takes for a death. By the time that the old authority is dropped, only a stranger's lanes still rest on it.
+
+**Numbers.** `--memory-limit 1,5GiB` meant 15 GiB, since the library drops commas. Looking for others of the kind found `--groups 010`, which was 8, and `1.500MB`, which much of the world writes for 1,500.
+One wrapper round every numeric flag refuses all three. The first version also refused `1.234s`, which is how Go programs print durations, so that form stays.
+
+**An unknown `VERDICT_` variable** gets a warning. Refusing to start was the first plan, but Kubernetes sets a dozen such variables for a service named `verdict`, and gateways have their own.
