@@ -117,8 +117,9 @@ func recoverTwice(c *cluster) {
 		_, err := command("fsfreeze", "--freeze", n.disk)
 		must(err)
 	}
+	goneFlag := "--gone=" + gone[0].name + "," + gone[1].name + "," + gone[2].name
 	recoverGroup := func(timeout string) {
-		command(c.binary, "recover", "--yes", "--accept-data-loss", "--group", "0", "--timeout", timeout, "--addr", survivors[0].addr())
+		command(c.binary, "recover", "--yes", "--accept-data-loss", goneFlag, "--group", "0", "--timeout", timeout, "--addr", survivors[0].addr())
 	}
 	recoverGroup("2s")
 	if log, _ := os.ReadFile(c.logFile(survivors[1])); strings.Contains(string(log), "recovering a group") {
@@ -135,7 +136,7 @@ func recoverTwice(c *cluster) {
 	awaitSecond()
 	wait(2)
 
-	c.mustRun("recover", "--yes", "--accept-data-loss") // the placement group
+	c.mustRun("recover", "--yes", "--accept-data-loss", goneFlag) // the placement group
 	recovered()
 	for _, n := range gone {
 		c.wipe(n)

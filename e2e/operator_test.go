@@ -62,6 +62,22 @@ func (o operator) status() (s server.Status) {
 	return s
 }
 
+// gone returns the flag that names every node which does not answer. If flags are given, they say whom to ask.
+func (o operator) gone(flags ...string) string {
+	var s server.Status
+	out, _ := o.Run(bounded(o.t), "status", append(flags, "--json")...)
+	if err := json.Unmarshal(out, &s); err != nil {
+		o.t.Errorf("status printed %q", out)
+	}
+	var names []string
+	for _, n := range s.Nodes {
+		if !n.Up {
+			names = append(names, n.Name)
+		}
+	}
+	return "--gone=" + strings.Join(names, ",")
+}
+
 // await waits until every group, the placement group included, passes a test.
 func (o operator) await(what string, test func(server.GroupStatus) bool) (s server.Status) {
 	o.t.Helper()

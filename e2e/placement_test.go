@@ -226,7 +226,7 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 	o.refuses("lost for good", "recover")
 	o.refuses("--accept-data-loss", "recover", "--yes")
 	checkChanges(t, before, o.status(), nil)
-	recoveries := jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", "--json"))
+	recoveries := jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", o.gone(), "--json"))
 	if len(recoveries) != 5 {
 		t.Fatalf("recovered %+v", recoveries)
 	}
@@ -277,5 +277,5 @@ func TestRecoverRightAfterTheLossMissesNoGroup(t *testing.T) {
 	o := operate(t, local.Config{})
 	o.awaitSettled()
 	local.Kill(o.Nodes()[1:]...)
-	same(t, len(jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", "--json"))), 5)
+	same(t, len(jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", o.gone(), "--json"))), 5)
 }

@@ -62,7 +62,7 @@ func TestRecoverAcceptsLossInEveryGroupOfTheLargestCluster(t *testing.T) {
 		out, _ := o.Run(bounded(t), "status", "--json")
 		return len(out) > 0 && !slices.ContainsFunc(o.status().Nodes[:2], func(n server.NodeStatus) bool { return !n.Up })
 	})
-	out, err := o.Run(bounded(t), "recover", "--yes", "--accept-data-loss", "--json")
+	out, err := o.Run(bounded(t), "recover", "--yes", "--accept-data-loss", o.gone(), "--json")
 	all := jsonLines[server.Recovery](t, out)
 	if failed := slices.DeleteFunc(all, func(r server.Recovery) bool { return r.Outcome == "recovered" }); len(failed) > 0 {
 		t.Fatalf("%d groups were not recovered; the first because of %s", len(failed), failed[0].Reason)

@@ -23,7 +23,7 @@ func TestTheOtherSurvivorStillHasTheGroupIfTheSourceOfARecoveryIsLost(t *testing
 	o.awaitSettled()
 	local.Kill(o.Nodes()[2:]...)
 	o.await("no group has a leader", func(g server.GroupStatus) bool { return g.Leader == "" })
-	out, err := o.Run(bounded(t), "recover", "--yes", "--accept-data-loss", "--group", "0", "--json")
+	out, err := o.Run(bounded(t), "recover", "--yes", "--accept-data-loss", o.gone(), "--group", "0", "--json")
 	must(t, err)
 	source, other := o.Node(jsonLines[server.Recovery](t, out)[0].Node), o.Node("n1")
 	if source == other {
@@ -35,7 +35,7 @@ func TestTheOtherSurvivorStillHasTheGroupIfTheSourceOfARecoveryIsLost(t *testing
 	must(t, other.Restart())
 	o.awaitListening(other)
 
-	again := []string{"--yes", "--accept-data-loss", "--group", "0", "--addr", other.Addr}
+	again := []string{"--yes", "--accept-data-loss", o.gone(), "--group", "0", "--addr", other.Addr}
 	if _, err := o.Run(bounded(t), "recover", again...); err == nil {
 		t.Fatal("a second history was begun, though the source may only be silent")
 	}

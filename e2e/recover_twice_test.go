@@ -39,7 +39,7 @@ func TestASecondLossyRecoveryDoesNotUndoTheFirst(t *testing.T) {
 		return strings.Contains(n.Tail(1000), "recovering a group from this replica alone")
 	}
 	recoverGroup := func(more ...string) error {
-		_, err := o.Run(bounded(t), "recover", append([]string{"--yes", "--accept-data-loss", "--group", "0"}, more...)...)
+		_, err := o.Run(bounded(t), "recover", append([]string{"--yes", "--accept-data-loss", o.gone(), "--group", "0"}, more...)...)
 		return err
 	}
 	t.Logf("the first run says: %v", recoverGroup("--timeout", "2s"))
@@ -104,7 +104,7 @@ func TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent(t *testing.T) {
 				other = o.Node("n2")
 			}
 			recoverAt := func(n *local.Node, more ...string) ([]byte, error) {
-				return o.Run(bounded(t), "recover", append(more, "--yes", "--accept-data-loss", "--group", "0", "--addr", n.Addr)...)
+				return o.Run(bounded(t), "recover", append(more, "--yes", "--accept-data-loss", o.gone("--addr", n.Addr), "--group", "0", "--addr", n.Addr)...)
 			}
 
 			release := source.SlowDisk(2 * time.Second)
@@ -156,6 +156,6 @@ func TestARecoveryReachesASurvivorThatHasMoved(t *testing.T) {
 	moved.Peer, moved.AdvertisedPeer = addrs[1], addrs[1]
 	must(t, moved.Start())
 	o.awaitListening(moved)
-	o.run("recover", "--yes", "--accept-data-loss", "--group", "0")
+	o.run("recover", "--yes", "--accept-data-loss", o.gone(), "--group", "0")
 	source.served("GET", "seat")
 }

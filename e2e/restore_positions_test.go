@@ -28,7 +28,7 @@ func TestPositionsRiseThroughARestoreThatFollowsARecovery(t *testing.T) {
 	o = operate(t, local.Config{Groups: 1, Backup: path, Grace: time.Second})
 	local.Kill(o.Nodes()[1:]...)
 	o.await("no group has a leader", func(g server.GroupStatus) bool { return g.Leader == "" })
-	o.run("recover", "--yes", "--accept-data-loss")
+	o.run("recover", "--yes", "--accept-data-loss", o.gone())
 	lostTerm, lostIndex := position(o)
 	o.Close()
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -46,4 +47,13 @@ before the backup began. The command must be able to reach every node's client p
 		return nil
 	}
 	root.AddCommand(cmd)
+}
+
+// addGoneFlag is for the commands that can lose acknowledged writes.
+func addGoneFlag(cmd *cobra.Command, gone *[]string) {
+	const usage = "the `names` of all nodes that do not answer, with commas; you vouch that they are stopped, and never start from their folders again"
+	cmd.Flags().Func("gone", usage, func(list string) error {
+		*gone = append(*gone, strings.Fields(strings.ReplaceAll(list, ",", " "))...)
+		return nil
+	})
 }

@@ -50,7 +50,8 @@ it waits for 30 election timeouts longer than that flag's default.
 
 ` + vouchMeaning + `
 
-Any other group needs --accept-data-loss as well. Its best replica becomes its only voter,
+Any other group needs --accept-data-loss, and --gone with every node that does not answer.
+Its best replica becomes its only voter,
 and it grows again; drain the nodes that are gone, or start empty ones under their names.
 It is refused unless this machine's clock and those of the nodes agree within a second.
 
@@ -72,6 +73,7 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 	// hold acknowledged writes. Give it only for a node that will never start again from its folder. See
 	// journal/bugs/S1-a-second-recovery-voided-the-first.md.
 	cmd.Flags().StringSliceVar(&req.Abandon, "abandon", nil, "give up the recoveries that were begun at these `nodes`, which must never start again from their folders")
+	addGoneFlag(cmd, &req.Gone)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if req.Groups, err = parseGroups(*groups); err != nil {

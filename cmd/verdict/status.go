@@ -59,6 +59,8 @@ func printStatus(w io.Writer, s server.Status) {
 		if n.Up {
 			state = "up"
 			up++
+		} else if n.Unresolved {
+			state = "NAME LOOK-UP FAILS"
 		} else if n.Unreachable {
 			state = "RUNS, BUT TAKES NO CALLS"
 		}
@@ -85,6 +87,11 @@ func printStatus(w io.Writer, s server.Status) {
 		fmt.Fprintln(w, "The placement group has no leader. Reads and writes do not need it; joins and moves do.")
 	} else if s.Paused {
 		fmt.Fprintln(w, "Placement is paused. 'verdict pause --undo' resumes it.")
+	}
+	for _, n := range s.Nodes {
+		if n.Unresolved {
+			fmt.Fprintf(w, "%s was not asked, and may be up: %s\n", n.Name, n.Failure)
+		}
 	}
 	for _, o := range s.Outages {
 		fmt.Fprintf(w, "\nNo leader in %s.\n  Why: %s.\n  What to do: %s\n", o.Label, o.Why, o.Advice)

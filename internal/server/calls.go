@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -73,8 +75,11 @@ func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration,
 func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transport.Callee, verb string, body []byte) (reply []byte, sent time.Time, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	limit := time.AfterFunc(timeout+connectTrips*s.tripTo(to.Addr), func() { cancel(context.DeadlineExceeded) })
+	toConnect := timeout + connectTrips*s.tripTo(to.Addr)
+	limit := time.AfterFunc(toConnect, func() { cancel(context.DeadlineExceeded) })
 	defer limit.Stop()
+	// A slow look-up must not use up the peer's time, or the peer would be blamed. Any dial reports to this trace.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{DNSDone: func(httptrace.DNSDoneInfo) { limit.Reset(toConnect) }})
 	began := time.Now()
 	to.Connected = func() {
 		sent = time.Now()
@@ -82,9 +87,17 @@ func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transpo
 	}
 	reply, err = s.peers.CallTo(ctx, to, verb, body)
 	if errors.Is(err, context.Canceled) {
-		err = fmt.Errorf("no answer from %s: %w", to.Addr, context.Cause(ctx))
+		err = unanswered(to.Addr, err, context.Cause(ctx))
 	}
 	return reply, sent, err
+}
+
+// unanswered says who had not answered when a call was given up: the name server, or the peer.
+func unanswered(addr string, err, cause error) error {
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		return &net.DNSError{Name: lookup.Name, Err: "no answer from the name server in time", IsTimeout: true, UnwrapErr: cause}
+	}
+	return fmt.Errorf("no answer from %s: %w", addr, cause)
 }
 
 // tripTo returns the round trip to addr, as the pings have measured it. A link that has

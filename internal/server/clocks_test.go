@@ -15,7 +15,7 @@ func TestALossyRecoveryNeedsClocksThatAgree(t *testing.T) {
 	r.stops[1]()
 	r.stops[2]()
 	recoverWith := func(skew time.Duration) (recoveries []Recovery) {
-		arg, _ := json.Marshal(RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().Add(skew).UnixMilli()})
+		arg, _ := json.Marshal(RecoverRequest{Yes: true, AcceptDataLoss: true, Gone: []string{"n1", "n2"}, Clock: time.Now().Add(skew).UnixMilli()})
 		text, err := client.Admin(r.ctx, r.cfgs[0].Addr, client.Options{}, "recover", arg)
 		r.must(err)
 		r.must(json.Unmarshal(text, &recoveries))

@@ -32,8 +32,9 @@ type Config struct {
 	TLSCA, TLSCert, TLSKey, Users string // files
 	Insecure                      bool
 
-	Version string
-	Logger  *slog.Logger
+	Version  string
+	Logger   *slog.Logger
+	Resolver *net.Resolver // for the names of peers; nil for the system's
 }
 
 // minMemoryLimit is the size of one value. A lower limit is a unit left out.

@@ -97,7 +97,7 @@ func (c *controller) round(ctx context.Context) error {
 		return err
 	}
 	c.mover.collect() // first, so that the reports are later than these outcomes
-	reports := c.watch.poll(ctx)
+	reports := c.watch.poll(ctx).reports
 	a, err := c.load(ctx)
 	if err != nil {
 		return err

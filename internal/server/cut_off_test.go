@@ -2,7 +2,6 @@ package server
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -10,7 +9,7 @@ import (
 
 // recoverAt accepts loss at node i, and tells t of each data group that starts again from one replica.
 func (r *rig) recoverAt(t mark.Test, i int) {
-	recoveries, err := operate[[]Recovery](r, i, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+	recoveries, err := operate[[]Recovery](r, i, "recover", acceptingLoss(r.silentAt(i)...))
 	r.must(err)
 	for _, x := range recoveries {
 		if x.Outcome == "recovered" && !x.Lossless && x.Group != cluster.PlacementGroup {

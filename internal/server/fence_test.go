@@ -29,7 +29,7 @@ func TestARestoreReturnsOnceWritesWithoutIDsWork(t *testing.T) {
 func TestALossyRecoveryReturnsOnceWritesWithoutIDsWork(t *testing.T) {
 	t.Parallel()
 	r := survivors(t)
-	r.must(r.admin(0, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()}))
+	r.must(r.admin(0, "recover", acceptingLoss(r.silentAt(0)...)))
 	var floor int64
 	for i := range 2 {
 		for _, own := range ask[report](r, i, "report", nil).Replicas {

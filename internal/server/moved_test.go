@@ -82,7 +82,7 @@ func TestNodesThatChangeTheirAddressesInOneOutageFindEachOther(t *testing.T) {
 				r.start(i)
 			}
 
-			recoveries, _ := operate[[]Recovery](r, 2, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+			recoveries, _ := operate[[]Recovery](r, 2, "recover", acceptingLoss("n0", "n1"))
 			if slices.ContainsFunc(recoveries, func(r Recovery) bool { return !r.Lossless }) {
 				t.Fatalf("every node runs with its disk, but it has accepted loss: %+v", recoveries)
 			}
@@ -152,7 +152,7 @@ func TestNodesThatHaveMovedMeetSoonThoughMostOfJoinIsOld(t *testing.T) {
 		r.start(i)
 		r.awaitMember(i)
 	}
-	recoveries, _ := operate[[]Recovery](r, 0, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+	recoveries, _ := operate[[]Recovery](r, 0, "recover", acceptingLoss(r.silentAt(0)...))
 	for _, x := range recoveries {
 		if x.Outcome == "recovered" && !x.Lossless {
 			t.Fatalf("every node runs, but it has done %+v", x)

@@ -76,7 +76,7 @@ func TestARecoveryAtANodeWithAnOldMapSparesTheGroupsThatServe(t *testing.T) {
 	r.stops[1]()
 	r.start(2)
 
-	recoveries, err := operate[[]Recovery](r, 2, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+	recoveries, err := operate[[]Recovery](r, 2, "recover", acceptingLoss("n0", "n1"))
 	r.must(err)
 	if len(recoveries) != 1 || recoveries[0].Group != cluster.PlacementGroup {
 		t.Errorf("only the placement group is down, but it has recovered %+v", recoveries)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -79,14 +80,19 @@ func (s *server) askMembers(ctx context.Context, groups []cluster.GroupID) []Out
 	if ctx.Err() != nil {
 		return nil
 	}
-	var reports []placement.Report
-	for i, report := range answers {
-		if errs[i] == nil {
-			reports = append(reports, report)
-		}
+	found := findings{failures: map[cluster.NodeID]error{}}
+	for i, n := range members {
+		found.add(n.ID, answers[i], errs[i])
 	}
-	outages := placement.Outages(m, placement.See(m, reports))
+	outages := placement.Outages(m, found.view(m))
 	return describeOutages(m, slices.DeleteFunc(outages, func(o placement.Outage) bool { return !slices.Contains(groups, o.Group) }))
+}
+
+// checkLoss guards every step that can lose acknowledged writes; see [placement.CheckLoss].
+// It follows [server.lastingOutages], which gives nodes that run unseen the time to be heard.
+func (s *server) checkLoss(ctx context.Context, gone []string) error {
+	m, v := s.view(ctx)
+	return cmp.Or(ctx.Err(), placement.CheckLoss(m, v, gone))
 }
 
 // A StopRequest is the argument of the verb can-stop.

@@ -88,12 +88,14 @@ func (s *server) lookAround(ctx context.Context, m *cluster.Map) overview {
 	replies, errs := each(m.Nodes, func(n cluster.Node) (vitalsReply, error) {
 		return callNode[vitalsReply](ctx, s, askTimeout, n, "vitals", nil)
 	})
-	var reports []placement.Report
+	found := findings{failures: map[cluster.NodeID]error{}}
 	for i, n := range m.Nodes {
-		if r := replies[i]; errs[i] == nil && r.Report.Node == n.ID {
-			reports, o.Vitals[n.Name] = append(reports, r.Report), r.Vitals
+		if r := replies[i]; errs[i] != nil {
+			found.failures[n.ID] = errs[i]
+		} else if r.Report.Node == n.ID {
+			found.reports, o.Vitals[n.Name] = append(found.reports, r.Report), r.Vitals
 		}
 	}
-	o.Status = statusOf(m, reports)
+	o.Status = statusOf(m, found)
 	return o
 }

@@ -23,6 +23,7 @@ type RecoverRequest struct {
 	Yes            bool              `json:"yes"`    // otherwise nothing is done
 	AcceptDataLoss bool              `json:"accept_data_loss"`
 	Abandon        []string          `json:"abandon,omitempty"` // nodes that are gone for good, and whose unfinished recoveries are given up
+	Gone           []string          `json:"gone,omitempty"`    // the nodes that are gone for good
 	Clock          int64             `json:"clock"`             // the sender's, in Unix milliseconds
 }
 
@@ -57,11 +58,16 @@ func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recov
 	if err != nil {
 		return nil, err
 	}
+	var refusal error // of the recoveries that lose writes
+	if req.Yes && req.AcceptDataLoss && slices.ContainsFunc(outages, losesWrites) {
+		refusal = s.checkLoss(ctx, req.Gone)
+	}
 	now, clockErr := s.recoveryTime(ctx, operator, outages)
+	refusal = cmp.Or(refusal, clockErr)
 	recoveries, _ := each(outages, func(o placement.Outage) (Recovery, error) {
 		r := planRecovery(s.cached(), o)
-		err := clockErr
-		if o.Remedy != placement.AcceptLoss || clockErr == nil {
+		err := refusal
+		if o.Remedy != placement.AcceptLoss || refusal == nil {
 			err = s.carryOut(ctx, o, req, now)
 		}
 		if err != nil {
@@ -146,14 +152,7 @@ func (s *server) outagesAfter(ctx context.Context, wait time.Duration, req Recov
 	if !sleep.For(ctx, wait) {
 		return nil, ctx.Err()
 	}
-	asked := s.cached().Nodes
-	reports := s.survey(ctx)
-	m := s.cached()
-	for !slices.Equal(m.Nodes, asked) { // a node that was not asked would count as down
-		asked, reports = m.Nodes, s.survey(ctx)
-		m = s.cached()
-	}
-	v := placement.See(m, reports)
+	m, v := s.view(ctx)
 	for _, name := range req.Abandon {
 		n, err := placement.Find(m, name)
 		if err != nil {

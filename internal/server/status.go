@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -35,7 +37,9 @@ type NodeStatus struct {
 	Suspected bool `json:"suspected,omitempty"` // most of its neighbours find it silent or slow
 	Avoided   bool `json:"avoided,omitempty"`   // it is suspected, or was lately, and gets no leaderships
 
-	Unreachable bool `json:"unreachable,omitempty"` // it is not up, but is heard from
+	Unreachable bool   `json:"unreachable,omitempty"` // it is not up, but is heard from
+	Unresolved  bool   `json:"unresolved,omitempty"`  // the look-up of its name fails, so it may be up
+	Failure     string `json:"failure,omitempty"`     // of the call to it, if it is not up
 }
 
 // A GroupStatus describes a group, naming nodes by name.
@@ -55,12 +59,12 @@ type GroupStatus struct {
 }
 
 func (s *server) status(ctx context.Context, _ none) (Status, error) {
-	reports := s.patientSurvey(ctx)
-	return statusOf(s.cached(), reports), nil
+	found := s.patientSurvey(ctx)
+	return statusOf(s.cached(), found), nil
 }
 
-func statusOf(m *cluster.Map, reports []placement.Report) Status {
-	v := placement.See(m, reports)
+func statusOf(m *cluster.Map, found findings) Status {
+	v := found.view(m)
 	status := Status{Cluster: m.Cluster, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
 	status.Settings = m.Settings
 	status.Outages = describeOutages(m, placement.Outages(m, v))
@@ -74,7 +78,15 @@ func statusOf(m *cluster.Map, reports []placement.Report) Status {
 	}
 	for _, n := range m.Nodes {
 		report, up := v.Report(n.ID)
-		status.Nodes = append(status.Nodes, NodeStatus{n, up, report.Trouble, replicas[n.ID], leaders[n.ID], v.Suspected(n.ID), v.Avoided(n.ID), v.Unreachable(n.ID)})
+		node := NodeStatus{
+			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID],
+			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID),
+		}
+		if err := found.failures[n.ID]; err != nil {
+			node.Failure = err.Error()
+			_, node.Unresolved = errors.AsType[*net.DNSError](err)
+		}
+		status.Nodes = append(status.Nodes, node)
 	}
 	return status
 }

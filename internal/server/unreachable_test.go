@@ -70,7 +70,7 @@ func TestNoLossIsAcceptedWhileNodesThatTakeNoCallsStillRun(t *testing.T) {
 		door.Close()
 	}
 
-	recoveries, _ := operate[[]Recovery](r, 0, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+	recoveries, _ := operate[[]Recovery](r, 0, "recover", acceptingLoss("n1", "n2"))
 	for _, recovery := range recoveries {
 		if recovery.Outcome != "failed" || !strings.Contains(recovery.Reason, "but they run") {
 			t.Fatalf("every node serves, but it has done %+v", recovery)
@@ -168,7 +168,7 @@ func TestNoLossIsAcceptedWhileMissingNodesCallAThird(t *testing.T) {
 
 // mustAcceptNoLoss fails if node i starts a data group again, or goes on advising that.
 func (r *rig) mustAcceptNoLoss(i int) {
-	recoveries, _ := operate[[]Recovery](r, i, "recover", RecoverRequest{Yes: true, AcceptDataLoss: true, Clock: time.Now().UnixMilli()})
+	recoveries, _ := operate[[]Recovery](r, i, "recover", acceptingLoss(r.silentAt(i)...))
 	for _, recovery := range recoveries {
 		if recovery.Outcome != "failed" && recovery.Group != cluster.PlacementGroup {
 			r.t.Fatalf("the group may be serving, but it has done %+v", recovery)

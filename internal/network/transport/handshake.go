@@ -42,7 +42,8 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 	if lane != Calls && self.node == 0 {
 		return nil, errNotJoined
 	}
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	dialer := net.Dialer{Resolver: t.cfg.Resolver}
+	tcp, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -60,6 +60,8 @@ type Config struct {
 	TLS    func() *tls.Config // the present settings for both ends of a connection; nil for none
 	Logger *slog.Logger
 
+	Resolver *net.Resolver // nil for the system's
+
 	// Serve answers calls. Its context ends when the caller gives up.
 	Serve func(ctx context.Context, verb string, body []byte) ([]byte, error)
 
