@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
@@ -33,6 +34,7 @@ type Request struct {
 	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
 	Query    command.Query // Read
 	Parts    []*Request    // Write, if it is a sequence
+	Lease    lease.Lease   // Write, if its client has given it no ID
 
 	Came time.Duration // Write, Fate: the node notes here when it got the request, by its running time
 
@@ -90,10 +92,14 @@ func Sequence(parts []*Request) *Request {
 		size += len(p.Write) + len(p.Query) + len(p.ID)
 	}
 	w := command.NewSequence(make([]byte, 0, size))
+	var oldest lease.Lease
 	for _, p := range parts {
 		w = w.WithPart(command.Part{ID: p.ID, Write: p.Write, Query: p.Query})
+		if !oldest.Held() || p.Lease.Held() && p.Lease.Sent < oldest.Sent {
+			oldest = p.Lease
+		}
 	}
-	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts, ResponseRoom: transcriptRoom(parts)}
+	return &Request{Kind: Write, Group: parts[0].Group, Source: parts[0].Source, Write: w, Parts: parts, Lease: oldest, ResponseRoom: transcriptRoom(parts)}
 }
 
 // transcriptRoom returns a size that the transcript of parts cannot exceed.

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/network/socket"
@@ -27,10 +28,11 @@ import (
 //     lookahead, no call waits for the client, unless the unsent replies alone fill the account.
 //     So a client may write a whole pipeline before it reads.
 type conn struct {
-	server  *Server
-	sock    net.Conn
-	rawSock net.Conn // without TLS, so that closing it never blocks
-	id      int64
+	server   *Server
+	sock     net.Conn
+	rawSock  net.Conn      // without TLS, so that closing it never blocks
+	arrivals *arrival.Conn // rawSock, for reading
+	id       int64
 
 	finished   finishedList
 	wakeReader signal
@@ -417,7 +419,7 @@ func (c *conn) await(done func() bool) {
 		}
 		c.mu.Unlock()
 		if needsInput {
-			c.traffic.Add(c.lookahead.fillDuring(wait, c.sock, c.wakeReader))
+			c.traffic.Add(c.lookahead.fillDuring(wait, c.source(), c.wakeReader))
 		} else {
 			wait()
 		}

@@ -22,6 +22,8 @@ type lookahead struct {
 
 func (l *lookahead) full() bool { return l.input.Len() >= maxLookahead }
 
+func (l *lookahead) empty() bool { return l.input.Len() == 0 }
+
 func (l *lookahead) size() int { return l.input.Cap() }
 
 // fillDuring takes input from sock for as long as wait runs, and raises filled if the lookahead

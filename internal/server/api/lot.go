@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -85,6 +86,7 @@ func (b *baseTime) add(took, now, period time.Duration, shrunk bool) {
 type piece struct {
 	commands []byte
 	began    time.Duration
+	lease    lease.Lease // of the oldest
 }
 
 func (p *piece) room() int { return cap(p.commands) - len(p.commands) }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/lobby"
 )
@@ -62,6 +63,7 @@ type Server struct {
 	cores   cores
 	lobby   lobby.Lobby
 	places  places
+	watch   *arrival.Watch
 	lastID  atomic.Int64 // of a connection
 	paused  atomic.Int64 // see Paused
 	calls   atomic.Int64 // of all connections
@@ -100,8 +102,12 @@ func New(cfg Config) *Server {
 	s.budget.stallAfter, s.budget.patience = stallAfter, roomPatience
 	s.cfg.TLS = s.limitWaiting(cfg.TLS)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.watch = arrival.NewWatch()
 	return s
 }
+
+// Watch returns the record of the process's pauses and cuts, by which a Backend must judge each request's lease.
+func (s *Server) Watch() *arrival.Watch { return s.watch }
 
 // Attach gives s its node. It is called at most once.
 func (s *Server) Attach(self cluster.NodeID, b Backend) {
@@ -117,7 +123,10 @@ func (s *Server) Serve(l net.Listener) error {
 	if !s.unlessStopping(func() { s.listeners = append(s.listeners, l) }) {
 		return l.Close()
 	}
-	s.watching.Do(func() { go s.watchStalls() })
+	s.watching.Do(func() {
+		s.watch.Start(s.ctx)
+		go s.watchStalls()
+	})
 	for {
 		sock, err := l.Accept()
 		switch {

@@ -1,0 +1,79 @@
+package lease
+
+import "time"
+
+const (
+	// A shorter wait for a beat is taken for load, and so is a shorter silence of all peers.
+	leastPause = 3 * Beat
+	leastCut   = Bound / 2
+
+	// firstRetransmission is somewhat more than TCP's first wait on a short link.
+	firstRetransmission = 300 * time.Millisecond
+)
+
+// A Pulse is what a process knows of its own gaps: the times when it did not run, or heard no peer.
+// The zero value has had no beat, and knows of none.
+type Pulse struct {
+	beating bool
+	beat    time.Duration // the latest
+	contact Contact
+
+	pause, cut gap // the latest of each; those that follow closely are joined
+}
+
+type gap struct{ from, to time.Duration }
+
+// Beat must be called every [Beat], with the time for which no peer has been heard.
+func (p *Pulse) Beat(now, silence time.Duration) {
+	if !p.beating {
+		p.beating, p.beat, p.contact.Confirmed = true, now, now
+	}
+	worked := now - silence
+	if silence >= leastCut {
+		if !p.CutMayDelay(Past, worked) {
+			p.cut.from = worked
+		}
+		p.cut.to = now
+	}
+	if now-p.beat >= leastPause {
+		if !p.justWoke(p.beat) {
+			p.pause.from = p.beat
+		}
+		p.pause.to, worked = now, Past // the gap lasts until a beat comes on time
+	}
+	p.contact.Confirm(worked, now, Bound)
+	p.beat = now
+}
+
+// At returns p as of now. A process that has just woken need not wait for its next beat to know that.
+func (p Pulse) At(now time.Duration) Pulse {
+	switch {
+	case p.beating && now-p.beat >= leastPause:
+		p.Beat(now, 0)
+	case p.contact.Confirmed == p.beat:
+		p.contact.Confirmed = now
+	}
+	return p
+}
+
+// Contact returns the process's part of every write's way.
+func (p Pulse) Contact() Contact { return p.contact }
+
+// justWoke reports whether something that came during the last pause may be noticed only at t.
+func (p Pulse) justWoke(t time.Duration) bool { return p.pause.to != 0 && t-p.pause.to <= Bound }
+
+// Unnoticed returns since when an event may have waited, if it wakes its goroutine now.
+func (p Pulse) Unnoticed(now time.Duration) time.Duration {
+	if p.justWoke(now) {
+		return p.pause.from
+	}
+	return now
+}
+
+// CutMayDelay reports whether bytes that arrive at the given time, on a connection that had brought none
+// since quiet, may have been sent during the last cut. TCP doubles its waits, so they can
+// come as long after the cut as they had waited in it, and its timers may be late by an eighth.
+func (p Pulse) CutMayDelay(quiet, arrived time.Duration) bool {
+	waited := p.cut.to - max(quiet, p.cut.from)
+	return waited >= leastCut && arrived <= p.cut.to+waited*5/4+firstRetransmission
+}

@@ -1,0 +1,218 @@
+package arrival
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+const (
+	// precision is the error in a time that is not worth a system call.
+	precision = 10 * time.Millisecond
+
+	// With a backlog of windowFull bytes, the client's machine may have had to keep more. It keeps at most sendBuffer.
+	windowFull = 32 << 10
+	sendBuffer = 8 << 20
+
+	// maxTrips is how many round trips a burst is given to show its end.
+	maxTrips = 8
+)
+
+// A Conn is a client's connection that dates its input. It belongs below TLS. [Conn.Seen] is
+// for any goroutine, and its other methods are for the one that reads.
+//
+// Input comes in bursts, each of which ends when the socket is empty. All of a burst has the date of its first byte.
+type Conn struct {
+	net.Conn
+	watch  *Watch
+	kernel socket.Inspector
+
+	sent    time.Duration // the date of what has been read
+	advance bool          // the next read may change it
+	burst   burst
+
+	empty    time.Duration // when the socket was last known to be empty
+	segments uint32        // so many had been read by then, at least
+	lastRead time.Duration // that brought input
+	awaited  time.Duration // when Read was first called after that, or 0
+	lull     lull
+
+	reading      atomic.Bool // a Read is under way, and would notice a hang-up
+	ended        atomic.Bool
+	seen, seenAt atomic.Int64 // the kernel's last answer, and when it gave that
+}
+
+type burst struct {
+	open  bool
+	date  time.Duration
+	bytes int
+	trips int // spent in waiting for more
+
+	// All that the client had sent by nextDate is within the first nextAt bytes. So even a burst without end gets younger.
+	nextDate time.Duration
+	nextAt   int
+}
+
+// A lull is a wait for input that was longer than a lease. The client may have been idle, or cut off.
+type lull struct{ from, to time.Duration }
+
+// Wrap returns a Conn for a connection that has just been accepted.
+func (w *Watch) Wrap(sock net.Conn) *Conn {
+	c := &Conn{Conn: sock, watch: w, kernel: socket.Inspect(sock)}
+	c.seenAt.Store(int64(lease.Past))
+	now, in := Now(), c.kernel.Input()
+	c.lastRead = now
+	if in.LeastTrip != 0 { // it may have waited to be accepted
+		c.empty, c.lastRead = now-in.SinceSent, now-in.SinceSent
+	}
+	if in.Resent { // a cut may have come in the handshake, when the client could already send
+		c.awaited = lease.Past
+	}
+	return c
+}
+
+// Advance says that no date will be needed any more for what has been read.
+func (c *Conn) Advance() { c.advance = true }
+
+func (c *Conn) Read(b []byte) (int, error) {
+	began := Now()
+	unattended := c.awaited == 0 && !c.burst.open && began-c.lastRead > precision && c.kernel.Unread() > 0
+	if c.awaited == 0 {
+		c.awaited = began
+	}
+	c.reading.Store(true)
+	n, err := c.Conn.Read(b)
+	c.reading.Store(false)
+	switch {
+	case n > 0:
+		c.noteInput(n, n == len(b), unattended)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		c.recount()
+	case err != nil:
+		c.ended.Store(true)
+	}
+	return n, err
+}
+
+// noteInput dates the n bytes of a read. They were unattended if they came while the reader did other things.
+func (c *Conn) noteInput(n int, filled, unattended bool) {
+	now, b := Now(), &c.burst
+	if now-c.awaited > lease.Bound {
+		c.lull = lull{c.awaited, now}
+	} else if now-c.lull.to > lease.Bound {
+		c.lull = lull{}
+	}
+	if !b.open {
+		*b = burst{date: c.firstArrival(now, unattended)}
+		b.nextDate = b.date
+	}
+	if c.advance {
+		c.sent, c.advance = b.date, false
+	}
+	c.lastRead, c.awaited = now, 0
+
+	b.bytes += n
+	b.open = (filled || b.bytes >= windowFull) && c.kernel.Unread() > 0
+	if !b.open && b.bytes >= windowFull && now-b.date > lease.Bound {
+		b.open = c.awaitMore()
+	}
+	switch {
+	case !b.open && c.watch.Pulse(now).Unnoticed(now) < now:
+		c.recount() // the pause may have come between the read and the look at the clock
+	case !b.open:
+		c.empty, c.segments = now, c.segments+1
+	case b.bytes >= b.nextAt:
+		b.date, b.nextDate, b.nextAt = b.nextDate, now, b.bytes+c.kernel.Unread()+sendBuffer
+	}
+}
+
+// firstArrival returns the earliest time at which a burst can have begun to arrive, if it is first read now.
+func (c *Conn) firstArrival(now time.Duration, unattended bool) time.Duration {
+	earliest := c.empty
+	if !unattended {
+		earliest = max(earliest, c.watch.Pulse(now).Unnoticed(now))
+	}
+	if now-earliest <= precision {
+		return earliest
+	}
+	if in := c.kernel.Input(); in.Segments == c.segments+1 { // the kernel times only the latest
+		return max(earliest, now-in.SinceData-precision)
+	}
+	return earliest
+}
+
+// recount makes the count of segments exact, if the socket is empty.
+func (c *Conn) recount() {
+	now, in := Now(), c.kernel.Input()
+	if in.Segments != 0 && c.kernel.Unread() == 0 {
+		c.empty, c.segments = now, in.Segments
+	}
+}
+
+// awaitMore gives the client's machine a round trip to send what it has kept, and reports whether more has come.
+func (c *Conn) awaitMore() bool {
+	trip, before := c.kernel.Input().LeastTrip, c.kernel.Unread()
+	c.burst.trips++
+	if trip == 0 || c.burst.trips > maxTrips {
+		return false
+	}
+	c.kernel.Acknowledge()
+	time.Sleep(min(trip, lease.LongestTrip)*5/4 + min(4*trip, time.Millisecond))
+	return c.kernel.Unread() > before
+}
+
+// MayWait reports whether [Conn.Lease] may take a round trip to the client.
+func (c *Conn) MayWait() bool { return c.lull != lull{} }
+
+// Lease returns the lease for a write that has been read since [Conn.Advance].
+func (c *Conn) Lease() lease.Lease {
+	if c.MayWait() {
+		if c.lullMayBeCut() {
+			c.sent = lease.Past
+			c.burst = burst{open: c.kernel.Unread() > 0, date: lease.Past, nextDate: lease.Past}
+		}
+		c.lull = lull{}
+	}
+	return lease.Lease{Sent: c.sent, Client: c}
+}
+
+// lullMayBeCut reports whether the input that has ended a lull must be taken to be as old as that.
+// Nothing marks a segment as sent again. The signs are a cut that this process has noticed, and a client that has
+// hung up without waiting for a reply. TCP sends that news only when what came before it is acknowledged.
+func (c *Conn) lullMayBeCut() bool {
+	in := c.kernel.Input()
+	arrived := min(c.lull.to, Now()-in.SinceData)
+	if arrived-c.lull.from <= lease.Bound+min(in.LeastTrip, lease.LongestTrip) {
+		return false
+	}
+	for c.awaitMore() {
+	}
+	return c.kernel.Peer() > socket.Open || c.watch.Pulse(Now()).CutMayDelay(c.lull.from, arrived)
+}
+
+// Seen implements [lease.Client]. A client that has closed only its own half goes on taking
+// replies, while the machine of one that has hung up answers the first with a reset.
+func (c *Conn) Seen(now time.Duration) time.Duration {
+	if c.reading.Load() && !c.ended.Load() {
+		return now
+	}
+	if now-time.Duration(c.seenAt.Load()) <= precision {
+		return time.Duration(c.seen.Load())
+	}
+	seen := now
+	switch peer := c.kernel.Peer(); {
+	case peer == socket.HalfClosed:
+		in := c.kernel.Input()
+		seen -= max(in.SinceSent, in.SinceAck)
+	case peer == socket.Gone || peer == socket.Unknown && c.ended.Load():
+		seen = lease.Past
+	}
+	c.seen.Store(int64(seen))
+	c.seenAt.Store(int64(now))
+	return seen
+}

@@ -1,0 +1,68 @@
+package socket
+
+import (
+	"net"
+	"syscall"
+	"time"
+)
+
+// An Inspector asks the kernel about a connection's input, from any goroutine. Only
+// Linux answers. Elsewhere, and for a connection that is no socket, all results are zero.
+type Inspector struct{ raw syscall.RawConn }
+
+// Inspect returns an Inspector for c.
+func Inspect(c net.Conn) (i Inspector) {
+	if sock, ok := c.(syscall.Conn); ok {
+		i.raw, _ = sock.SyscallConn()
+	}
+	return i
+}
+
+// control reports whether the socket has been closed.
+func (i Inspector) control(f func(fd uintptr)) (closed bool) {
+	return i.raw != nil && i.raw.Control(f) != nil
+}
+
+// Input is what TCP knows of a connection's recent past.
+type Input struct {
+	Segments  uint32        // of data, that have arrived
+	SinceData time.Duration // since the latest of them
+	SinceSent time.Duration // since this side last sent data, or else since the handshake
+	SinceAck  time.Duration
+	LeastTrip time.Duration
+	Resent    bool // this side has had to send something again
+}
+
+// Input is zero for anything but TCP.
+func (i Inspector) Input() (in Input) {
+	i.control(func(fd uintptr) { in = input(fd) })
+	return in
+}
+
+// Unread returns how many bytes have arrived and wait to be read.
+func (i Inspector) Unread() (n int) {
+	i.control(func(fd uintptr) { n = unread(fd) })
+	return n
+}
+
+// Acknowledge sends the acknowledgement that TCP may be delaying.
+func (i Inspector) Acknowledge() { i.control(acknowledge) }
+
+// A PeerState says how much of a connection is left.
+type PeerState uint8
+
+// Over TCP, a peer that has closed both halves is HalfClosed until something is sent to it.
+const (
+	Unknown PeerState = iota
+	Open
+	HalfClosed
+	Gone
+)
+
+// Peer returns the state of the other side, though some input may be unread.
+func (i Inspector) Peer() (state PeerState) {
+	if i.control(func(fd uintptr) { state = peerState(fd) }) {
+		return Gone
+	}
+	return state
+}
