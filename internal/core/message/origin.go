@@ -43,9 +43,10 @@ type Status struct {
 	Leader  cluster.NodeID // of Term; 0 if the sender has none
 	Silence time.Duration  // since the sender last heard from Leader
 
-	Time  int64 // group time; 0 if the sender cannot tell
-	Floor int64 // the ID floor
-	Echo  int64 // the Wall of the Probe that this answers, or 0
+	Time        int64 // group time; 0 if the sender cannot tell
+	AppliedTime int64 // the time of the last entry that the sender has applied
+	Floor       int64 // the ID floor
+	Echo        int64 // the Wall of the Probe that this answers, or 0
 
 	SteadyEcho int64 // the Steady of that Probe, if Echo is not 0
 
@@ -65,6 +66,7 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.Leader)
 	number(c, &s.Silence)
 	number(c, &s.Time)
+	number(c, &s.AppliedTime)
 	number(c, &s.Floor)
 	number(c, &s.Echo)
 	number(c, &s.SteadyEcho)
@@ -124,8 +126,6 @@ type Proposal struct {
 	ID     outcome.ID
 	Write  command.Write
 	Room   int32 // the most bytes that the Transcript of its Answer may have
-
-	NoTrace bool // the origin knows that the ID is too far ahead, and needs no trace of that
 }
 
 func (*Forward) kind() kind { return kindForward }
@@ -139,7 +139,6 @@ func (f *Forward) fields(c *codec) {
 		fixed(c, p.ID[:])
 		blob(c, &p.Write)
 		number(c, &p.Room)
-		flag(c, &p.NoTrace)
 		c.require(!c.decoding || p.Write.Valid())
 	})
 }
@@ -200,6 +199,8 @@ type Answers struct {
 	Stream uint64
 	Term   uint64
 	List   []Answer
+
+	AppliedTime int64 // the time of an entry that the sender has applied, or 0
 }
 
 // An Answer is the outcome of one serial.
@@ -218,6 +219,7 @@ func (*Answers) kind() kind { return kindAnswers }
 func (as *Answers) fields(c *codec) {
 	number(c, &as.Stream)
 	number(c, &as.Term)
+	number(c, &as.AppliedTime)
 	list(c, &as.List, func(a *Answer, c *codec) {
 		o := &a.Outcome
 		number(c, &a.Serial)

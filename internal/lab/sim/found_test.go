@@ -165,7 +165,7 @@ func TestAResentForwardWhoseIDIsAheadIsAnsweredAtOnce(t *testing.T) {
 		mend := s.lasting(s.net.cut(s.leader, s.outsider, false))
 		early := s.incr(0)
 		early.id = s.newID(-time.Hour)
-		write := s.once(s.outsider, early)
+		write := s.req(s.outsider, early)
 		s.moment()
 		mend()
 		s.within(3*timeout/4, "the write is answered", write.answered)

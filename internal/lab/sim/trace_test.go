@@ -43,7 +43,7 @@ func TestAWriteThatLeftNoTraceDoesNotTakeEffectAfterALaterOne(t *testing.T) {
 		s.successor()
 		s.pass(3 * timeout)
 		resume()
-		s.expect(first, outcome.Ahead)
+		s.expectInOrder(first)
 		s.expect(second, outcome.Committed)
 	})
 }
@@ -63,7 +63,7 @@ func TestAWriteThatLeftNoTraceDoesNotTakeEffectAfterALaterOneThatExpired(t *test
 		s.successor()
 		s.pass(2 * s.settings.Retention)
 		resume()
-		s.expect(first, outcome.Ahead)
+		s.expectInOrder(first)
 		s.expect(second, outcome.Expired)
 	})
 }

@@ -50,3 +50,6 @@ func (id ID) MarshalText() ([]byte, error) { return uuid.UUID(id).MarshalText() 
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (id *ID) UnmarshalText(text []byte) error { return (*uuid.UUID)(id).UnmarshalText(text) }
+
+// AheadOf reports whether id is dated too far ahead to be valid at the given group time.
+func (id ID) AheadOf(time int64) bool { return id.Time() > time+MaxLead.Milliseconds() }
