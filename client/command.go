@@ -106,10 +106,10 @@ func Present(key string) Condition { return Condition{key, "PRESENT", ""} }
 // Equal holds if key has value.
 func Equal(key, value string) Condition { return Condition{key, "EQ", value} }
 
-// Version holds if key has not been written since [Client.GetV] gave v. An absent key has no
-// version of its own, so 0 means [Absent], and holds again once the key has been made and deleted.
+// Version holds if key has not been written since [Client.GetV] gave v. If the key was absent
+// then, it may also fail because another key has been created: read again, and retry. 0 means [Absent].
 func Version(key string, v uint64) Condition {
-	return Condition{key, "VERSION", strconv.FormatUint(v, 10)}
+	return Condition{key, "VERSION", strconv.FormatInt(int64(v), 10)}
 }
 
 // An Effect is a change in a transaction.

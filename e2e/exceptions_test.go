@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
@@ -82,12 +83,19 @@ func TestOneIDIsAppliedOnceAcrossGroups(t *testing.T) {
 
 func TestTheVersionOfAnAbsentKeyFailsOnceItHasBeenWritten(t *testing.T) {
 	t.Parallel()
-	marked := mark.OpenBug(t, "G30", "the test still holds")
-	conn := dial(t, startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1}).Addrs()[0])
+	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1})
+	conn := dial(t, c.Addrs()[0])
 	version := conn.served("GETV", "seat").([]any)[1]
 	conn.commit(newID(), "SET", "seat", "ann")
 	conn.commit(newID(), "DEL", "seat")
 	if resultOf(conn.commit(newID(), "TXN", "IF", "seat", "VERSION", version, "THEN", "SET", "seat", "bob")) != int64(0) {
-		marked.Error("the test still holds")
+		t.Error("the test still holds")
+	}
+
+	cl := dialClient(t, c, client.Options{})
+	absent, err := cl.GetV(bounded(t), "seat")
+	must(t, err)
+	for _, wins := range []bool{true, false} {
+		same(t, cl.Txn(bounded(t), []client.Condition{client.Version("seat", absent.Version)}, []client.Effect{client.Put("seat", "cy", 0), client.Delete("seat")}).Won(), wins)
 	}
 }

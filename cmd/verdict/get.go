@@ -36,9 +36,9 @@ func init() {
 				Value   *string `json:"value"`
 				Version uint64  `json:"version,omitempty"`
 				TTL     int64   `json:"ttl_ms,omitempty"`
-			}{Key: args[0], Version: item.Version, TTL: item.TTL.Milliseconds()}
+			}{Key: args[0], TTL: item.TTL.Milliseconds()}
 			if item.Found {
-				report.Value = &value
+				report.Value, report.Version = &value, item.Version
 			}
 			return printJSON(cmd.OutOrStdout(), report)
 		}

@@ -24,3 +24,5 @@ The seat is free in both cases, so none is sold twice. The client and the protoc
 **Test.** TestTheVersionOfAnAbsentKeyFailsOnceItHasBeenWritten is expected to fail.
 
 **Tested** by someone who did not write the fix: the first script still shows it. The argument holds only while `GETV` must give 0 for an absent key. With a change of the protocol, it could give the group's position instead, and the test could fail if a key of that slot has been removed since. That would sometimes fail needlessly, but never hold wrongly. That led to the attempt above.
+
+**Ended:** an absent key has [a version of its own](../89-the-version-of-an-absent-key.md).

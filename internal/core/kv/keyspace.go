@@ -17,6 +17,7 @@ type keyspace struct {
 	records   slabs
 	timers    timers
 	absent    absentKeys
+	creations creations
 	snapshots []*Snapshot
 
 	count int64
@@ -81,6 +82,9 @@ type edit struct {
 func (k *keyspace) write(p place, key []byte, e edit) {
 	k.version++
 	k.absent.written(key)
+	if p.live == nil {
+		k.creations.note(p.hash, k.version)
+	}
 	k.store(p, key, e, k.version)
 }
 

@@ -183,6 +183,9 @@ func (m *model) read(q command.Query, asOf int64) (items command.Items) {
 		if k.deadline != 0 {
 			item.TTL = max(1, k.deadline-max(asOf, m.time))
 		}
+		if k.version == 0 {
+			item.NextVersion = m.version + 1
+		}
 		if q.Kind() == command.Values {
 			item.Value = []byte(k.value)
 		}

@@ -133,12 +133,19 @@ type Item struct {
 	TTL     int64  // milliseconds left, at least 1; 0 if the key does not expire
 	Size    uint64 // of the value
 	Value   []byte
+
+	// NextVersion, for an absent key, is the lowest version that it can get if it is created.
+	// It is encoded in the place of TTL.
+	NextVersion uint64
 }
+
+// SignedVersion returns the version that clients see and test. An absent key's is negative.
+func (it Item) SignedVersion() int64 { return int64(it.Version) - int64(it.NextVersion) }
 
 // With appends an item.
 func (s Items) With(it Item) Items {
 	s = binary.AppendUvarint(s, it.Version)
-	s = binary.AppendUvarint(s, uint64(it.TTL))
+	s = binary.AppendUvarint(s, uint64(it.TTL)|it.NextVersion)
 	s = binary.AppendUvarint(s, it.Size)
 	return appendBytes(s, it.Value)
 }
@@ -168,6 +175,9 @@ func (s Items) All() iter.Seq[Item] {
 				fields[i], rest = v, rest[n:]
 			}
 			it := Item{Version: fields[0], TTL: int64(fields[1]), Size: fields[2]}
+			if it.Version == 0 {
+				it.TTL, it.NextVersion = 0, fields[1]
+			}
 			if it.Value, rest, _ = cutBytes(rest); !yield(it) {
 				return
 			}

@@ -73,7 +73,7 @@ const (
 	IfAbsent  Op = iota + 1
 	IfPresent    //
 	IfEqual      // the key holds Value
-	IfVersion    // the key has version N; an absent key has version 0
+	IfVersion    // the key has version N; if N is 0 it is absent, and if negative it has been since before version -N
 
 	Set     // store Value for N milliseconds, Forever or KeepTTL; yields 1
 	Delete  // yields 1 if the key was present

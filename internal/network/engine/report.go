@@ -31,7 +31,7 @@ type Caller interface {
 type Item struct {
 	Found   bool
 	Value   []byte
-	Version uint64        // GetV only. It rises with every write to the key, and never repeats
+	Version uint64        // GetV only. It rises with every write to the key, and never repeats. Unless Found, it is good only for a test
 	TTL     time.Duration // GetV only. Zero if the key does not expire
 }
 

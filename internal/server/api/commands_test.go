@@ -31,7 +31,7 @@ func TestSale(t *testing.T) {
 		SET {a}1 sold IFEQ bob               -> nil
 		SET {a}1 sold IFEQ ann               -> OK
 		GETV {a}1                            -> [sold 2 -1]
-		GETV {a}2                            -> [nil 0 -2]
+		GETV {a}2                            -> [nil -… -2]
 		MSETEX 2 {a}2 bob {a}1 bob NX PX 100 -> 0
 		MSETEX 2 {a}2 bob {a}3 bob nx ex 9   -> 1
 		MSETEX 1 {a}2 cat XX KEEPTTL         -> 1
