@@ -35,6 +35,9 @@ if there was one, and prompt_library holds bench's Go client to the promise:
 A node that is down counts so until "end", when it has rejoined. For cut-off-only
 it counts so only until "restarted", if that is given: when its process answered again.
 
+Keys do not age while every machine of their group is off. For expiry, give such times
+in the same file: {"unwitnessed": [{"start": 1893499240000000000, "end": 1893499300000000000}]}
+
 The checks are %v.`, check.All()),
 		Example: `  verdict check run/history --expect not-applied,expiry
   verdict check run/history --dump --match '{show7}' | sort

@@ -151,7 +151,23 @@ type action struct {
 }
 
 // A model applies actions to cells, within its tolerances for expiry.
-type model struct{ early, late int64 }
+type model struct {
+	early, late int64
+	unwitnessed []history.Gap // in order
+}
+
+// deadline returns when a key must be gone that had ms to live at the time from.
+func (m model) deadline(from, ms int64) int64 {
+	end := after(from+m.late, ms)
+	for _, gap := range m.unwitnessed {
+		begin := max(gap.Start, from)
+		if length := gap.End - begin; length > 0 && begin <= end {
+			end += min(length, never-1-end)
+			from = gap.End // the next may overlap it
+		}
+	}
+	return end
+}
 
 // step applies a to cells, which are those of a.keys, and reports whether its
 // result is possible. If not, the cells are spoilt.
@@ -244,7 +260,7 @@ func (m model) update(old cell, u update, a *action, at span) (c cell, ok bool) 
 			c.soonest = after(at.call-m.early, u.n)
 		}
 		if u.n > 0 && at.ret != never {
-			c.latest = after(at.ret+m.late, u.n)
+			c.latest = m.deadline(at.ret, u.n)
 		}
 	} else if old.present {
 		c.soonest, c.latest = old.soonest, old.latest

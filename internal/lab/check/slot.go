@@ -47,7 +47,7 @@ type slot struct {
 }
 
 func newSlot(j *judge) *slot {
-	return &slot{judge: j, model: model{int64(j.Early), int64(j.Late)}, numbers: map[string]int{}, group: -1}
+	return &slot{judge: j, model: model{early: int64(j.Early), late: int64(j.Late)}, numbers: map[string]int{}, group: -1}
 }
 
 func (s *slot) judgeOps(ops []*history.Op) {
@@ -61,6 +61,7 @@ func (s *slot) judgeOps(ops []*history.Op) {
 	})
 	s.report.Keys += len(s.keys)
 	s.note(ops)
+	s.unwitnessed = s.facts.UnwitnessedIn(s.group)
 	s.countCases()
 	s.invisible(ghosts)
 

@@ -25,7 +25,11 @@
 // operations, such as a script that makes faults, may write just the JSON.
 package history
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // A History is a whole record in memory. Its Ops may be in any order.
 type History struct {
@@ -58,6 +62,24 @@ type Facts struct {
 	Faults  []Fault   `json:"faults,omitempty"`
 	Changes []Change  `json:"changes,omitempty"`
 	Members []Members `json:"members,omitempty"`
+
+	Unwitnessed []Gap `json:"unwitnessed,omitempty"`
+}
+
+// A Gap is a time in which keys did not age, because no machine is known to have held their group's last entry.
+type Gap struct {
+	Start  int64   `json:"start"`
+	End    int64   `json:"end"`
+	Groups []int64 `json:"groups,omitempty"` // all of them, if it is empty
+}
+
+// UnwitnessedIn returns the gaps of one group, by their start.
+func (f *Facts) UnwitnessedIn(group int64) []Gap {
+	gaps := slices.DeleteFunc(slices.Clone(f.Unwitnessed), func(g Gap) bool {
+		return len(g.Groups) > 0 && !slices.Contains(g.Groups, group)
+	})
+	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.Start, b.Start) })
+	return gaps
 }
 
 var epoch = time.Now()

@@ -62,6 +62,7 @@ func (f *Facts) merge(g Facts) {
 		f.Nodes = g.Nodes
 	}
 	f.Faults = append(f.Faults, g.Faults...)
+	f.Unwitnessed = append(f.Unwitnessed, g.Unwitnessed...)
 	f.Changes = append(f.Changes, g.Changes...)
 	f.Members = append(f.Members, g.Members...)
 }

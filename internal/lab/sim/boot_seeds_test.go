@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// The runs of TestSeeds time every outage by wall clocks. In these, most are timed by the time since boot.
+// In the runs of TestSeeds, a machine restarts with its process. In these, most stay up and witness the outage.
 var bootScript = script{"boot-clocks", 3, func(dice *rand.Rand) shape {
 	sh := drawShape(dice)
 	sh.bootClocks = true
@@ -24,7 +24,7 @@ func TestRandomRunsWithBootClocks(t *testing.T) {
 		for _, r := range results {
 			total.add(r)
 		}
-		for _, name := range []string{"clock.rebooted", "clock.jumped", "spell.outage", "stopwatch.own-outage"} {
+		for _, name := range []string{"clock.rebooted", "clock.jumped", "spell.outage"} {
 			t.Log(total.Marks[name], name)
 			if total.Marks[name] == 0 && count >= defaultSeeds {
 				t.Errorf("no seed reached %s", name)

@@ -17,11 +17,16 @@ import (
 type drive struct {
 	n       *node
 	written image
-	pending []disk.Record
+	pending []pendingRecord
 	durable disk.Ticket
 	syncing time.Duration // since when, or idle
 	drafts  []*draft      // those that may yet land
 	lost    bool          // to a crash
+}
+
+type pendingRecord struct {
+	disk.Record
+	tenure tenure
 }
 
 const idle time.Duration = -1
@@ -30,7 +35,8 @@ func (d *drive) Append(r disk.Record) disk.Ticket {
 	d.n.s.groups[r.Group].appended(d.n, r)
 	r.Entries = slices.Clone(r.Entries)
 	d.written[r.Group].record(r)
-	d.pending = append(d.pending, r)
+	d.n.process.noteLog(r.Group, r.Entries)
+	d.pending = append(d.pending, pendingRecord{r, d.n.process.tenureForDisk(r.Group)})
 	return d.durable + disk.Ticket(len(d.pending))
 }
 
@@ -68,7 +74,8 @@ func (d *drive) work(done func()) {
 // keep makes the first records durable.
 func (d *drive) keep(records int) {
 	for _, r := range d.pending[:records] {
-		d.n.image[r.Group].record(r)
+		d.n.image[r.Group].record(r.Record)
+		d.n.image[r.Group].tenure = r.tenure
 	}
 	d.pending, d.durable = d.pending[records:], d.durable+disk.Ticket(records)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -27,7 +26,6 @@ func TestAVoterThatStayedUpOverrulesTwoWhoseClocksJumped(t *testing.T) {
 			n.crash(false)
 			n.skew = 6 * time.Second
 		}
-		s.group.stamp = stamp{} // judge by what a client sees
 		s.heal()
 		s.expectValue(s.b, 0, "mine")
 	})
@@ -109,16 +107,15 @@ func TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly(t *testing.T) {
 		s.moment()
 
 		s.leader.process.started += pause
+		s.stoppedClocks = true
 		s.leader.skew, s.leader.wasSlow = -pause, true
 		mend()
 		resume()
 		s.within(2*timeout, "the hold is answered", func() bool {
-			s.group.stamp = stamp{} // judge by what a client sees
 			return hold.answered()
 		})
 		s.must(hold.committed(), "the hold commits")
 		s.leader.crash(false)
-		s.group.stamp = stamp{}
 		s.heal()
 		s.expectValue(s.a, 0, "mine")
 	})
@@ -136,17 +133,16 @@ func TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly(t *testing.T) {
 		s.moment()
 
 		s.leader.process.started += pause
+		s.stoppedClocks = true
 		s.leader.skew, s.leader.wasSlow = -pause, true
 		woke := s.now
 		mend()
 		resume()
 		s.within(2*timeout, "the hold is answered", func() bool {
-			s.group.stamp = stamp{} // judge by what a client sees
 			return hold.answered()
 		})
 		s.must(hold.committed(), "the hold commits")
 		s.leader.crash(false)
-		s.group.stamp = stamp{}
 		s.heal()
 		s.pass(woke + ttl - 3*timeout/2 - s.now)
 		s.expectValue(s.a, 0, "mine")
@@ -165,13 +161,13 @@ func (s *stage) stopClocks(pause time.Duration, wall bool, name any) (hold *call
 		s.leader.skew, s.leader.wasSlow = s.leader.skew-pause, true
 		s.leader.booted += pause
 	}
-	s.group.stamp = stamp{} // the stopwatch loses time here; the next entry that commits is the measure
+	s.stoppedClocks = true
 	mend()
 	resume()
 	return hold
 }
 
-// The simulator's check of the stopwatch judges these, and allows 12 ms. In a power cut no voter stays up.
+// The simulator's check of the stopwatch judges these. In a power cut no voter stays up.
 func TestNoPauseOfALeadersClocksEndsAHoldEarly(t *testing.T) {
 	for _, tenths := range []time.Duration{3, 9, 15, 21, 35, 60} {
 		for _, powerCut := range []bool{false, true} {
@@ -193,13 +189,12 @@ func TestNoPauseOfALeadersClocksEndsAHoldEarly(t *testing.T) {
 	}
 }
 
-// The voters that were down still count the pause, and so does the leader, whose clock is set right in the power cut.
-// They are a majority. Only the others that have the hold know better.
+// The wall clocks of a majority show the pause: those of the voters that were down, and the leader's, which is set right in the outage.
 func TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly(t *testing.T) {
 	for _, tenths := range []time.Duration{3, 15, 21, 60, 200} {
 		for _, voters := range []int{3, 5} {
 			t.Run(fmt.Sprint(tenths*timeout/10, " with ", voters), func(t *testing.T) {
-				tellTimes(t, 3, voters, func(s *stage) {
+				tellOutage(t, 3, voters, func(s *stage) {
 					for _, n := range []*node{s.b, s.c}[:voters/2] {
 						n.crash(false)
 					}
@@ -211,8 +206,8 @@ func TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly(t *testing.T) {
 					s.pass(time.Second)
 					s.heal()
 					s.expectValue(s.a, 0, "mine")
-					s.pass(2 * time.Second) // the outage counts all the same
-					s.expectValue(s.a, 0, "")
+					s.pass(2 * time.Second)
+					s.expectAged(s.a, 0, "mine", time.Second)
 				})
 			})
 		}
@@ -266,10 +261,6 @@ func TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly(t *testing.T) {
 		s.leader, s.a = next, s.leader
 		s.moment()
 		const pause = 4 * time.Second
-		for id, p := range s.group.proposed { // the term's first entry commits after the pause, which the stopwatch loses
-			p.at += pause
-			s.group.proposed[id] = p
-		}
 		hold := s.stopClocks(pause, true, 0)
 		s.net.censor = nil
 		s.expectHoldAfterPowerCut(hold)
@@ -302,9 +293,9 @@ func TestAVoterThatCatchesUpAfterAPauseEndsNoHoldEarly(t *testing.T) {
 	})
 }
 
-// Once every voter has heard of a pause, it no longer lets one wrong clock hide an outage.
+// A leader's pause has no effect on a hold that is taken later.
 func TestAPauseThatAllHaveHeardOfDelaysNoExpiry(t *testing.T) {
-	tellTimes(t, 3, 3, func(s *stage) {
+	tellOutage(t, 3, 3, func(s *stage) {
 		s.b.crash(false)
 		s.commit(s.leader)
 		s.moment()
@@ -317,11 +308,10 @@ func TestAPauseThatAllHaveHeardOfDelaysNoExpiry(t *testing.T) {
 		s.pass(4 * time.Second)
 		s.a.skew, s.a.wasSlow = -4*time.Second, true
 		s.heal()
-		s.expectValue(s.a, 1, "")
+		s.expectAged(s.a, 1, "mine", 3*time.Second)
 	})
 }
 
-// Each suspension is too short for the leader to notice, and step down.
 func TestShortSuspensionsOfALeaderEndNoHoldEarly(t *testing.T) {
 	for _, powerCut := range []bool{false, true} {
 		t.Run(fmt.Sprint("power cut ", powerCut), func(t *testing.T) {
@@ -360,19 +350,30 @@ func (s *stage) restartWithALoneHold() (hold *call, reconnect func()) {
 	return hold, all(mends...)
 }
 
-// The others elect one of their own, which drops the hold. So it is written again, and the outage counts for an older one.
-func TestAHoldThatOnlyAPausedLeaderHadIsDroppedIfTheOthersStayedUp(t *testing.T) {
+// If the others drop the hold, they have witnessed the pause, and it counts for an older hold. If it is kept, nobody has.
+func TestAPauseCountsOnlyIfTheHoldThatOnlyThePausedLeaderHadIsDropped(t *testing.T) {
 	for _, voters := range []int{3, 5} {
-		t.Run(fmt.Sprint(voters), func(t *testing.T) {
-			tell(t, voters, func(s *stage) {
-				hold, reconnect := s.restartWithALoneHold()
-				reconnect()
-				s.heal()
-				s.expect(s.req(s.a, hold.job), outcome.Committed)
-				s.expectValue(s.a, 0, "mine")
-				s.expectValue(s.a, 1, "")
+		for _, dropped := range []bool{false, true} {
+			t.Run(fmt.Sprint(voters, " dropped ", dropped), func(t *testing.T) {
+				tell(t, voters, func(s *stage) {
+					hold, reconnect := s.restartWithALoneHold()
+					if dropped {
+						s.isolate(s.leader)
+					}
+					reconnect()
+					s.successor()
+					s.heal()
+					first := s.expect(s.req(s.a, hold.job), outcome.Committed).Position.Term < s.group.term
+					s.must(!dropped || !first, "the hold is written again")
+					s.expectValue(s.a, 0, "mine")
+					if first {
+						s.expectTimeLeft(s.a, 1, "older", 3*time.Second)
+					} else {
+						s.expectValue(s.a, 1, "")
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -394,7 +395,7 @@ func TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain(t *testing.
 	})
 }
 
-// A learner has the hold too. It knows of the pause, but only the voters' reports count.
+// A learner has the hold too.
 func TestAHoldThatOnlyAPausedLeaderAndALearnerHadDoesNotEndEarly(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		learner := s.outsider
@@ -416,10 +417,11 @@ func TestAHoldThatOnlyAPausedLeaderAndALearnerHadDoesNotEndEarly(t *testing.T) {
 	})
 }
 
-// The votes are so late that the winner no longer has the standings which showed that nobody else has the hold.
+// The votes are late, and their reports count the pause.
 func TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		hold, reconnect := s.restartWithALoneHold()
+		s.leader.unfit = true // so that it waits long before it runs again
 		s.unlink(s.a, s.b)
 		var votes message.Encoder
 		late := 0
@@ -436,6 +438,7 @@ func TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate(t *testing.T) {
 		s.net.carry(s.leader, 0, votes.Frame())
 		s.must(s.successor() == s.leader, "the restarted leader is elected")
 		s.net.censor = nil
+		s.leader.unfit = false
 		s.expect(s.req(s.a, hold.job), outcome.Committed)
 		s.expectValue(s.a, 0, "mine")
 	})
@@ -511,14 +514,12 @@ func TestAHoldThatAVoterTookJustAfterItsStartDoesNotEndEarly(t *testing.T) {
 	})
 }
 
-// The voter sees what it sees in the story above, but no leader was paused: its own clock jumped ahead, and then back.
 func TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow(t *testing.T) {
-	tell(mark.OpenBug(t, "C13", `served .*\[mine `), 3, func(s *stage) { s.jumpAheadAndBack(4 * time.Second) })
+	tellOutage(t, 10, 3, func(s *stage) { s.jumpAheadAndBack(4 * time.Second) })
 }
 
-// No pause explains jumps that are longer than the power cut.
 func TestAHoldAgesThoughOneClockJumpsFarInTwoOutagesInARow(t *testing.T) {
-	tell(t, 3, func(s *stage) { s.jumpAheadAndBack(time.Minute) })
+	tellOutage(t, 10, 3, func(s *stage) { s.jumpAheadAndBack(time.Minute) })
 }
 
 // jumpAheadAndBack has a's clock jump ahead in a restart, and back in a power cut that outlasts a hold.
@@ -532,7 +533,7 @@ func (s *stage) jumpAheadAndBack(jump time.Duration) {
 	s.a.skew = 0
 	s.pass(4 * time.Second)
 	s.heal()
-	s.expectValue(s.b, 0, "")
+	s.expectAged(s.b, 0, "mine", 3*time.Second)
 }
 
 // The voter has no report to measure the pause from. Its disk is empty, or it has never heard a leader.
@@ -570,9 +571,8 @@ func TestAHoldThatAVoterTookWithItsFirstReadingDoesNotEndEarly(t *testing.T) {
 	}
 }
 
-// The voter sees what it sees in the story above, but no leader was paused: its clock was set back in the power cut.
 func TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack(t *testing.T) {
-	tell(mark.OpenBug(t, "C13", `served .*\[mine `), 3, func(s *stage) {
+	tellOutage(t, 10, 3, func(s *stage) {
 		s.a.crash(false)
 		s.a.wipe()
 		s.a.start()
@@ -582,12 +582,11 @@ func TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack(t *testing.T) {
 		s.a.skew, s.a.wasSlow = -4*time.Second, true
 		s.pass(4 * time.Second)
 		s.heal()
-		s.expectValue(s.b, 0, "")
+		s.expectAged(s.b, 0, "mine", 3*time.Second)
 	})
 }
 
-// A follower that stays up fetches the hold, and hears no reading after the pause. So a new leader
-// cannot go by its own report, though that rests on no wall clock. The other follower's must limit it.
+// A follower that stays up fetches the hold, and hears no reading after the pause.
 func TestAHoldThatTheNextLeaderFetchedDoesNotEndEarly(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.withoutSuspicion()

@@ -16,6 +16,7 @@ type image []shelf
 type shelf struct {
 	state    disk.State
 	snapshot snapshot
+	tenure   tenure // as of the last record
 
 	prevTerm uint64          // of the entry before entries[0]
 	entries  []*raftpb.Entry // consecutive; never changed in place

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -27,6 +26,9 @@ func (s *stage) expectPunctualHoldDespite(round func(n int)) {
 	s.must(s.now < end-timeout, "the rounds end before the hold")
 	s.pass(end - timeout - s.now)
 	s.expectValue(s.a, 0, "mine")
+	if !s.witnessed {
+		end += s.unwitnessedSince(end - ttl)
+	}
 	s.pass(end + 2*time.Second - s.now)
 	s.expectValue(s.a, 0, "")
 }
@@ -41,11 +43,13 @@ func (s *stage) twoFollowers() (followers []*node) {
 	return followers
 }
 
-// An append waits for a paused follower. The power fails just after it has woken, before a timely reading comes.
+// An append waits for a paused follower. Every process ends just after it has woken, before a heartbeat comes.
 func TestPausesOfFollowersBeforePowerCutsDelayNoExpiry(t *testing.T) {
 	for _, paused := range []int{1, 2} {
 		t.Run(fmt.Sprint(paused, " paused"), func(t *testing.T) {
-			tellTimes(t, 3, 3, func(s *stage) {
+			tellOutage(t, 3, 3, func(s *stage) {
+				// Two paused followers elect a leader while the only witness of the append is down.
+				s.witnessed = s.witnessed && paused == 1
 				s.expectPunctualHoldDespite(func(n int) {
 					var resumes []func()
 					for _, follower := range s.twoFollowers()[:paused] {
@@ -65,7 +69,7 @@ func TestPausesOfFollowersBeforePowerCutsDelayNoExpiry(t *testing.T) {
 	}
 }
 
-// No timely reading ever comes. The appends that waited are taken all the same, and the election is not put off.
+// The appends that waited are taken, and the election is not put off.
 func TestAppendsThatWaitedForPausedFollowersCommitThoughTheLeaderIsGone(t *testing.T) {
 	tellTimes(t, 3, 5, func(s *stage) {
 		s.withoutSuspicion()
@@ -78,14 +82,13 @@ func TestAppendsThatWaitedForPausedFollowersCommitThoughTheLeaderIsGone(t *testi
 		woke := s.now
 		s.successor()
 		s.must(s.now-woke < 3*timeout/2, "the election follows one timeout of silence")
-		s.reached("stopwatch.entries-postponed")
 		s.expectValue(s.a, 0, "mine")
 	})
 }
 
 // The leader's last append is long on the way to followers that are awake. To them, its clocks may have stood still.
 func TestSlowLinksBeforePowerCutsDelayNoExpiry(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "C23", `served .*\[mine `), 1, 3, func(s *stage) {
+	tellOutage(t, 1, 3, func(s *stage) {
 		s.withoutSuspicion()
 		s.expectPunctualHoldDespite(func(n int) {
 			s.delayFrom(s.leader, 9*timeout/10)

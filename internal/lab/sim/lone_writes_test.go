@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -21,7 +20,7 @@ const loneOutage = 5100 * time.Millisecond
 // Every clock is right, and the leader's machine restarts. The others stay up, but hear only the leader, so nobody else can win.
 // They and the leader see what they see in TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain.
 func TestAHoldAgesThoughALeaderWithALoneWriteMustLeadAgain(t *testing.T) {
-	tell(mark.OpenBug(t, "C56", `served .*\[older `), 3, (*stage).loneWriteAndFrayedLinks)
+	tellOutage(t, 10, 3, (*stage).loneWriteAndFrayedLinks)
 }
 
 func (s *stage) loneWriteAndFrayedLinks() {
@@ -36,12 +35,12 @@ func (s *stage) loneWriteAndFrayedLinks() {
 	reconnect()
 	s.leader.start()
 	s.must(s.successor() == s.leader, "the restarted leader is elected")
-	s.expectValue(s.a, 1, "")
+	s.expectAged(s.a, 1, "older", 3*time.Second)
 }
 
 // Every clock is right, and the power fails. Standings from before that tell the leader that a trusted majority lacks its write.
 func TestAHoldAgesThoughOldStandingsReachALeaderWithALoneWrite(t *testing.T) {
-	tell(mark.OpenBug(t, "C56", `served .*\[older `), 3, (*stage).loneWriteAndOldStandings)
+	tellOutage(t, 10, 3, (*stage).loneWriteAndOldStandings)
 }
 
 func (s *stage) loneWriteAndOldStandings() {
@@ -51,7 +50,7 @@ func (s *stage) loneWriteAndOldStandings() {
 	s.blackout(nil)
 	s.pass(loneOutage)
 	s.electAfter(deliver)
-	s.expectValue(s.a, 1, "")
+	s.expectAged(s.a, 1, "older", 3*time.Second)
 }
 
 // The twin of the story above. Only the others were down for that time: the leader was paused, and wrote its hold on waking.
@@ -105,12 +104,14 @@ func TestAHoldAgesThoughALeaderWithALoneWriteLeadsAgainIfItsMachineStaysUp(t *te
 	t.Run("the others hear only the leader", func(t *testing.T) {
 		tell(t, 3, func(s *stage) {
 			s.leader.reboot()
+			s.witnessed = true
 			s.loneWriteAndFrayedLinks()
 		})
 	})
 	t.Run("old standings", func(t *testing.T) {
 		tell(t, 3, func(s *stage) {
 			s.leader.reboot()
+			s.witnessed = true
 			s.loneWriteAndOldStandings()
 		})
 	})
@@ -145,12 +146,12 @@ func TestALoneHoldLastsThoughItsLeaderCountsTheOutageAfterAPause(t *testing.T) {
 	}
 }
 
-// The paused leader's machine restarts, and it hears a later leader that has counted the pause. So its
-// report rests on no wall clock, and yet has the pause. That leader's entries reach nobody.
+// The paused leader's machine restarts, and it hears a later leader that has counted the pause. That leader's entries reach nobody.
 func TestALoneHoldLastsThoughItsRestartedLeaderHasHeardALaterOne(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		hold, reconnect := s.restartWithALoneHold()
 		s.loseRaft(raftpb.MsgApp)
+		s.leader.unfit = true // so that another runs first
 		reconnect()
 		later := s.successor()
 		s.must(later != s.leader, "another voter is elected")
@@ -160,6 +161,7 @@ func TestALoneHoldLastsThoughItsRestartedLeaderHasHeardALaterOne(t *testing.T) {
 			return from != s.leader.id && isRaft(m, raftpb.MsgPreVote)
 		}
 		s.must(s.successor() == s.leader, "the restarted leader is elected")
+		s.leader.unfit = false
 		s.expect(s.req(s.outsider, hold.job), outcome.Committed)
 		s.expectValue(s.outsider, 0, "mine")
 	})
@@ -168,7 +170,7 @@ func TestALoneHoldLastsThoughItsRestartedLeaderHasHeardALaterOne(t *testing.T) {
 // Every clock is right. A follower is left alone with a committed write, since its leader loses its disk.
 // Once it has restarted, it gets standings that were sent before that write's term began.
 func TestAHoldAgesThoughStandingsOfAnEarlierTermReachAVoterWithALoneWrite(t *testing.T) {
-	tell(mark.OpenBug(t, "C56", `served .*\[older `), 3, func(s *stage) {
+	tellOutage(t, 10, 3, func(s *stage) {
 		deliver := s.keepStandingsOfAnElection()
 		s.expect(s.req(s.a, s.hold(0, key(0, 1), "older", 3*time.Second)), outcome.Committed)
 		s.moment()
@@ -182,7 +184,7 @@ func TestAHoldAgesThoughStandingsOfAnEarlierTermReachAVoterWithALoneWrite(t *tes
 		s.pass(loneOutage)
 		s.leader = s.a
 		s.electAfter(func() { deliver(s.a) })
-		s.expectValue(s.a, 1, "")
+		s.expectAged(s.a, 1, "older", 3*time.Second)
 	})
 }
 

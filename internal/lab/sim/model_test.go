@@ -20,14 +20,13 @@ func TestAHoldOutlastsALeaderWhoseMonotonicClockStopped(t *testing.T) {
 		wake := s.leader.pause()
 		s.pass(suspended)
 		s.leader.process.started += suspended
-		s.group.stamp = stamp{} // the stopwatch may lose that time
+		s.stoppedClocks = true
 
 		hold := s.req(s.leader, s.hold(0, key(0, 0), "mine", 5*time.Second))
 		wake()
 		s.expect(hold, outcome.Committed)
 		s.leader.crash(false)
 		rejoin()
-		s.group.stamp = stamp{} // judge by what a client sees
 		s.successor()
 		s.expectValue(s.a, 0, "mine")
 	})
@@ -36,7 +35,7 @@ func TestAHoldOutlastsALeaderWhoseMonotonicClockStopped(t *testing.T) {
 // One clock of three is set back in a power cut, by less than its length. All three voters return,
 // and b has missed the last term.
 func TestOneClockThatIsSetBackALittleDelaysNoExpiry(t *testing.T) {
-	tell(t, 3, func(s *stage) {
+	tellOutage(t, 10, 3, func(s *stage) {
 		rejoin := s.isolate(s.b)
 		s.leader.do(func(h *host.Host) { h.Transfer(0, s.a.id) })
 		s.must(s.successor() == s.a, "a leads")
@@ -46,7 +45,7 @@ func TestOneClockThatIsSetBackALittleDelaysNoExpiry(t *testing.T) {
 		s.pass(8 * time.Second)
 		s.leader.skew, s.leader.wasSlow = -7500*time.Millisecond, true
 		s.heal()
-		s.expectValue(s.a, 0, "")
+		s.expectAged(s.a, 0, "mine", 2*time.Second)
 	})
 }
 

@@ -22,6 +22,8 @@ type stage struct {
 	*sim
 	group *chronicle
 
+	witnessed bool // some machine witnesses the outages; see [stage.expectAged]
+
 	// The cast, as of the story's beginning.
 	leader     *node
 	a, b, c, d *node // the followers, as far as there are any

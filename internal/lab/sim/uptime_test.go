@@ -69,7 +69,7 @@ func TestNoHoldEndsWhenSlowClocksAreSetRightWhileOnlyProcessesAreDown(t *testing
 	})
 }
 
-// One start writes nothing, and the others do. The power cut at the end must count from the clocks as they are by then.
+// One start writes nothing, and the others do. Nobody witnesses the power cut at the end.
 func TestNoHoldEndsWhenClocksJumpInSeveralRestartsInARow(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.keepMachinesUp(s.nodes...)
@@ -89,7 +89,7 @@ func TestNoHoldEndsWhenClocksJumpInSeveralRestartsInARow(t *testing.T) {
 			n.boot, n.booted = n.boot+maxNodes, s.now
 		}
 		s.heal()
-		s.expectValue(s.a, 0, "")
+		s.expectTimeLeft(s.a, 0, "brief", 5*time.Second)
 		s.expectValue(s.a, 1, "long")
 	})
 }
@@ -191,7 +191,8 @@ func TestAHoldAgesThoughOneClockJumpsTwiceIfItsMachineRestartsOnlyOnce(t *testin
 				s.a.skew, s.a.boot = 0, boots[2]
 				s.pass(4 * time.Second)
 				s.heal()
-				s.expectValue(s.b, 0, "")
+				s.witnessed = boots[1] == boots[2]
+				s.expectAged(s.b, 0, "mine", 3*time.Second)
 			})
 		})
 	}
