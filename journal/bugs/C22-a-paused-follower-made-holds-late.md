@@ -38,3 +38,5 @@ The table and the seeds above are of the first version. With the second, on busy
 
 **Tested** by someone who did not write the fix: on real processes, the first cases left holds 0.01 s late after 4 rounds at a timeout of 2 s, and 0.47 s after 25 at the default. With three and five nodes under load that were paused, emptied and restarted, none of 92,000 reads found a hold early, or over 0.1 s late. A follower that is paused together with its leader's clocks was only read.
 What is left as C23 is real: if the other nodes are killed just before the follower goes on, holds were 3.4 s late after 9 rounds at a timeout of 1 s, and up to 1.3 s after 26 at the default.
+
+**Later:** appends are no longer postponed. A pause of all followers is lost if their leader dies in it. See [79](../79-witnessed-time.md).

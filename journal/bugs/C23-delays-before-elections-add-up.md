@@ -18,3 +18,5 @@ The old leader's report could overrule the low one if its machine has stayed up,
 But a paused leader's echo is just as old, so holds ended early by 51 to 291 ms in TestNoPauseOfALeadersClocksEndsAHoldEarly, and TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly failed too. It was not taken.
 
 **Test.** TestSlowLinksBeforePowerCutsDelayNoExpiry is expected to fail.
+
+**Ended:** The delay counts if the old leader is heard and its machine stayed up. Otherwise nobody witnessed it, which is now the stated rule. See [79](../79-witnessed-time.md).

@@ -29,3 +29,5 @@ But one clock that is set back in a power cut then hid that outage for every hol
 
 **Tested** by someone who did not write the argument: the twins hold, by reading, where the follower's machine restarts. They do not where only its process does. In the simulator the third case then ended the hold 4 s early too, though that follower's report rested on its time since boot, which setting a clock back does not change.
 Its twin is then a pause of that machine while the process is down, for which the fault model lets keys expire late. That is now mended, as C50.
+
+**Ended:** Only time spent holding the last entry counts, and that began after the pause. See [79](../79-witnessed-time.md).

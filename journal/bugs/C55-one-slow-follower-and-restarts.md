@@ -18,3 +18,5 @@ That story is kept, as TestAHoldThatTheNextLeaderFetchedDoesNotEndEarly. The rul
 That was not built. It would change the log's format and every election, and would not help when the slow follower is the one elected.
 
 **Test.** TestOneSlowFollowerBeforeRestartsDelaysNoExpiry is expected to fail.
+
+**Ended:** The longest report counts, so a slow follower lowers nothing. See [79](../79-witnessed-time.md).

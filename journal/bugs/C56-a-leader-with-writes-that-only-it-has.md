@@ -55,3 +55,5 @@ Only their author checked them. Real processes were not tried.
 **Tested** by someone who did not write the fix: the outage in these stories was then cut from 6 s to 5.1 s, and each story is at least as strict as before. Both lengths were run in the simulator against five faulty versions of rule 9.
 The two stories of a machine that stays up fail without the fix at either length. Only at 5.1 s do they fail if half the outage is counted, or 2.8 s too little. The two that are expected to fail still do so because the hold is there, and stop failing without rule 9.
 The twin's pause is shorter too. It still fails without rule 9, and if a tenth of the pause is counted. The other two stories do not use that length.
+
+**Ended:** That only time spent holding the last entry counts is now the stated rule. See [79](../79-witnessed-time.md).

@@ -72,3 +72,5 @@ Holds do end late if a follower is paused just before every node restarts, with 
 
 **Random runs.** The runs of TestSeeds have no time since boot. TestRandomRunsWithBootClocks plays 300 others of the script `spells` with it, in which a machine has restarted at three starts in ten.
 Only a minority of their clocks jump, so they show that rules 10 and 11 do no harm. That the rules help when most clocks jump is shown by the stories alone.
+
+**Ended:** Expiry reads no wall clock any more. See [79](../79-witnessed-time.md).

@@ -536,7 +536,7 @@ func (s *stage) jumpAheadAndBack(jump time.Duration) {
 	s.expectAged(s.b, 0, "mine", 3*time.Second)
 }
 
-// The voter has no report to measure the pause from. Its disk is empty, or it has never heard a leader.
+// The voter knows nothing of the time before the pause. Its disk is empty, or it has never heard a leader.
 func TestAHoldThatAVoterTookWithItsFirstReadingDoesNotEndEarly(t *testing.T) {
 	for name, forget := range map[string]func(*node){
 		"empty disk": (*node).wipe,

@@ -98,7 +98,7 @@ func TestSlowLinksBeforePowerCutsDelayNoExpiry(t *testing.T) {
 	})
 }
 
-// The only follower was paused too, so it takes the leader's low readings for ones that have waited. The simulator's check of the stopwatch judges this.
+// The only follower was paused too. The simulator's check of the stopwatch judges this.
 func TestAFollowerThatWasPausedWithItsLeaderEndsNoHoldEarly(t *testing.T) {
 	for _, tenths := range []time.Duration{4, 9, 18, 60} {
 		for _, longer := range []time.Duration{0, timeout / 2} {

@@ -17,8 +17,7 @@ import (
 // loneOutage is longer than the hold that comes before it, and the 2 s by which that may be late.
 const loneOutage = 5100 * time.Millisecond
 
-// Every clock is right, and the leader's machine restarts. The others stay up, but hear only the leader, so nobody else can win.
-// They and the leader see what they see in TestAHoldThatOnlyAPausedLeaderHadLastsIfThatLeaderMustLeadAgain.
+// Every clock is right, and the leader restarts. The others stay up, but hear only the leader, so nobody else can win.
 func TestAHoldAgesThoughALeaderWithALoneWriteMustLeadAgain(t *testing.T) {
 	tellOutage(t, 10, 3, (*stage).loneWriteAndFrayedLinks)
 }

@@ -198,7 +198,7 @@ func TestAHoldAgesThoughOneClockJumpsTwiceIfItsMachineRestartsOnlyOnce(t *testin
 	}
 }
 
-// The voter's clock jumps only once. Its first reading has waited through its own pause, and must not replace its report.
+// The voter's clock jumps only once. The hold has waited through its own pause, so its report is low.
 func TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.a.crash(false)
