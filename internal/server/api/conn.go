@@ -123,7 +123,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1), mu: workMutex{cores: &s.cores},
 		wakeReader: make(signal, 1), wakeWriter: make(signal, 1),
 		version: resp.V2, slots: newSlotOrder(), guess: minGuess,
-		account: account{budget: &s.budget}, out: output{budget: &s.budget},
+		account: account{budget: &s.budget},
 	}
 }
 
@@ -368,7 +368,7 @@ func (c *conn) repeat(k *call) {
 
 // emit encodes k's reply, and ends k.
 func (c *conn) emit(k *call) {
-	dst := c.out.buffer()
+	dst := c.out.buffer(&c.account)
 	size := len(k.request().Items) + k.values*argHeader
 	if len(k.reqs) > 1 || k.request().Response != nil {
 		size = c.roomToShow(k)
@@ -385,7 +385,7 @@ func (c *conn) emit(k *call) {
 		dst = resp.AppendInt(resp.AppendArray(dst, 2), k.tag)
 	}
 	c.account.add(c.out.extend(k.form(dst, k)) - k.cost)
-	prefetch.Room(c.out.buffer())
+	prefetch.Room(c.out.buffer(&c.account))
 	c.calls--
 	c.ended++
 	if k.lot != nil {

@@ -100,7 +100,7 @@ func (c *conn) pushDelays(finished []*call) {
 		delays[i].count++
 	}
 	for _, d := range delays {
-		c.account.add(c.out.extend(appendPush(c.out.buffer(), "delayed", int64(d.group), d.count)))
+		c.account.add(c.out.extend(appendPush(c.out.buffer(&c.account), "delayed", int64(d.group), d.count)))
 	}
 	c.throttle.delays = delays
 }
