@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/network/auth"
@@ -27,14 +28,19 @@ type remote struct {
 func newRemote(cmd *cobra.Command) *remote {
 	r := new(remote)
 	f := cmd.Flags()
-	f.StringSliceVar(&r.addrs, "addr", []string{"127.0.0.1:7400"}, "RESP `address` of any node; several may be given, with commas (or $VERDICT_ADDR)")
 	f.BoolVar(&r.json, "json", false, "print JSON")
 	f.DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
+	r.addFlags(f)
+	cmd.PreRunE = func(*cobra.Command, []string) error { return fromEnv(f, "addr", "tls-ca", "user", "secret-file") }
+	return r
+}
+
+// addFlags adds those that say where the cluster is, and how to get in.
+func (r *remote) addFlags(f *pflag.FlagSet) {
+	f.StringSliceVar(&r.addrs, "addr", []string{"127.0.0.1:7400"}, "RESP `address` of any node; several may be given, with commas (or $VERDICT_ADDR)")
 	f.StringVar(&r.tlsCA, "tls-ca", "", "use TLS, and trust the authority in this `file` (or $VERDICT_TLS_CA)")
 	f.StringVar(&r.user, "user", auth.DefaultUser, "the `name` to authenticate as (or $VERDICT_USER)")
 	f.StringVar(&r.secretFile, "secret-file", "", "`file` with that user's secret (or $VERDICT_SECRET_FILE)")
-	cmd.PreRunE = func(*cobra.Command, []string) error { return fromEnv(f, "addr", "tls-ca", "user", "secret-file") }
-	return r
 }
 
 // options returns the client options that the flags ask for.

@@ -41,7 +41,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		case g.window.Closed(now) && now-r.tried < 2*g.cfg.ElectionTimeout:
 			g.park(now, r, g.tickEvery())
 		default:
-			r.state = loose
+			r.state, r.Withdrawn = loose, r.Withdrawn || r.Term != 0
 			g.dispatch(now, r)
 		}
 	case o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled:

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
@@ -195,6 +196,9 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	}
 	if r.hasty = r.Deadline != 0 && r.Deadline < g.horizon; r.hasty {
 		g.alarm = min(g.alarm, r.Deadline)
+	}
+	if r.Lease != nil {
+		g.alarm = min(g.alarm, now+lease.Bound)
 	}
 	g.horizon = max(g.horizon, cmp.Or(r.Deadline, math.MaxInt64))
 	g.pending.add(r)

@@ -22,10 +22,15 @@ type Request[T any] struct {
 	ID       outcome.ID // Write, Cancel, Fate
 	Fresh    bool       // Write: no attempt under ID is open or committed
 	Once     bool       // Write: finish at the first verdict, even not-applied
-	Term     uint64     // Fate: zero if no term bounds the attempts
+	Term     uint64     // Fate: zero if no term bounds the attempts. Write, with Fresh and Once: its only attempt's fence, or zero
+	Lease    Lease      // Write: nil if it may take effect at any time
 	Spread   bool       // Read: at any replica, not only the leader
 	Deadline Time       // when to abandon it; zero for never
 	Data     T
+
+	// These are for [Driver.Send].
+	Expires   Time // when the Lease ends
+	Withdrawn bool // the write may not be sent again, so a CANCEL goes in its place
 
 	// The rest is for [Driver.Finish]. A read that was served is Committed, and
 	// one that was not is Unknown.

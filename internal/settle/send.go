@@ -31,6 +31,9 @@ const endlessTerm = math.MaxInt64
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 	wasOut := r.at != 0
 	g.recall(r)
+	if r.Lease != nil && g.endIfLate(now, r) {
+		return
+	}
 	if r.state == unopened && g.window.Closed(now) && g.expired(now, r) {
 		g.refuse(now, r)
 		if wasOut { // its place goes with it, or a backlog would only be exchanged for a newer one
@@ -76,7 +79,7 @@ func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 	case r.state == fenced:
 		g.enquire(t, r.ID, r.fence)
 	case r.Kind == Write && r.state == unopened:
-		r.state, r.fence, r.tried = fenced, g.route.term, now
+		r.state, r.fence, r.tried = fenced, cmp.Or(r.Term, g.route.term), now
 		g.attempt(t, r, r.fence)
 	default:
 		g.attempt(t, r, 0)

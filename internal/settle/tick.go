@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -65,6 +66,12 @@ func (g *Group[T]) review(now Time) {
 			continue
 		} else if r.hasty {
 			g.alarm = min(g.alarm, r.Deadline)
+		}
+		if r.Lease != nil {
+			if g.endIfLate(now, r) {
+				continue
+			}
+			g.alarm = min(g.alarm, max(r.Expires, now+lease.Beat))
 		}
 		switch {
 		case r.held:

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -80,7 +81,11 @@ func Cost(r *request.Request) int {
 	if r.Kind == request.Read {
 		return 1 + len(r.Query)/128
 	}
-	return writeCost * (1 + len(r.Parts) + len(r.Write)/1024)
+	width := 1 + len(r.Parts)
+	if len(r.Write) > 0 && r.Write.Kind() == command.Sequence { // a proxy's has no Parts
+		width = int(r.Write.Width())
+	}
+	return writeCost * (width + len(r.Write)/1024)
 }
 
 // Len returns the number of waiting requests.

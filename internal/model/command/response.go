@@ -79,3 +79,17 @@ func cutElement(b []byte) (e Element, rest []byte, ok bool) {
 	}
 	return e, rest, ok
 }
+
+// AppendResult encodes a write's result for a proxy, followed by its response or transcript, if it has one.
+func AppendResult(dst []byte, r outcome.Result, body []byte) []byte {
+	return append(binary.AppendVarint(append(dst, byte(r.Kind)), r.N), body...)
+}
+
+// CutResult undoes [AppendResult]. A result that this release does not know is zero, like one that is lost.
+func CutResult(b []byte) (r outcome.Result, body []byte) {
+	if len(b) < 2 || outcome.ResultKind(b[0]) >= outcome.ResultKinds {
+		return r, nil
+	}
+	n, size := binary.Varint(b[1:])
+	return outcome.Result{Kind: outcome.ResultKind(b[0]), N: n}, b[1+max(size, 0):]
+}

@@ -22,6 +22,7 @@ import (
 // them the parts of a [Sequence].
 type Request struct {
 	Kind  Kind
+	Slot  int16 // on which it keeps its connection's order, or NoSlot
 	Group cluster.GroupID
 	Owner Owner
 
@@ -40,6 +41,7 @@ type Request struct {
 
 	Outcome    outcome.Outcome // Write, Fate
 	RetryAfter time.Duration   // a hint that goes with NotApplied
+	Rejected   error           // Write, Fate: a node has answered the proxy with this error, and executed nothing
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
 	Delayed    bool            // it waited long before the node took it, so its source should send less
@@ -50,6 +52,9 @@ type Request struct {
 	ResponseRoom int32
 	Response     command.Response
 }
+
+// NoSlot is the Slot of a request that has no one slot, or no order to keep.
+const NoSlot = -1
 
 // LacksResponse reports whether r's outcome has a response that was left out. See [Fetch].
 func (r *Request) LacksResponse() bool {

@@ -28,6 +28,11 @@ type Options struct {
 	Username, Password string
 	Dial               func(ctx context.Context, addr string) (net.Conn, error)
 	Observe            func(Event)
+
+	// Encoded opens connections for ENCODED commands. A committed write's result then comes as its one item.
+	Encoded bool
+	// Refresh, if set, may change a copy of the options before each connection is opened.
+	Refresh func(*Options) error
 }
 
 const defaultTimeout = 10 * time.Second
@@ -45,8 +50,9 @@ type Client struct {
 	epoch       time.Time
 	groups      []*group
 	directory   atomic.Pointer[directory]
-	stale       chan struct{} // holds a token when the directory needs refreshing
-	behind      chan struct{} // holds a token when newestMap may be newer than the directory
+	lastMap     atomic.Pointer[cluster.Map] // that the directory was made from; only if Encoded
+	stale       chan struct{}               // holds a token when the directory needs refreshing
+	behind      chan struct{}               // holds a token when newestMap may be newer than the directory
 	newestMap   atomic.Pointer[mapNews]
 	busyGroups  atomic.Int32  // those whose timers are armed
 	wakeMonitor chan struct{} // holds a token when the first of them has become so

@@ -149,7 +149,7 @@ func (c *conn) run() {
 	known := client.directory.Load()
 	mapVersion := []string{"CLIENT", "SETINFO", "MAP-VERSION", strconv.FormatUint(known.version, 10)}
 	// Another cluster that has taken over the address would answer, and wrongly.
-	c.socket, c.openErr = open(ctx, c.node.addr, &client.opts, minusZero, mapVersion, []string{"CLIENT", "TAGGED", known.cluster})
+	c.socket, c.openErr = client.open(ctx, c.node.addr, minusZero, mapVersion, []string{"CLIENT", "TAGGED", known.cluster})
 	cancel()
 	c.node.opening.Add(-1)
 	if c.openErr == nil {
@@ -236,6 +236,10 @@ func (c *conn) receive(rc *receiver) error {
 		}
 		if c.awaited.added == commands && !rc.client.needs(c.node.id) && c.retire() {
 			return errIdle
+		}
+		if rc.client.opts.Encoded {
+			c.sendClock()
+			c.collect() // so that it does not count as use
 		}
 	}
 }

@@ -17,8 +17,9 @@ const errMalformed = resp.ProtocolError("the node's reply does not fit the comma
 type answer struct {
 	outcome.Outcome // no Status if the command was rejected
 	retryAfter      time.Duration
-	err             error // the error reply, or a committed command's
-	crowded         bool  // the connection is full of commands that wait for the group
+	err             error  // the error reply, or a committed command's
+	text            []byte // of the result, in the connection's buffer
+	crowded         bool   // the connection is full of commands that wait for the group
 }
 
 // decodeAnswer reads a reply to REQ or CANCEL, or one element of a reply to FATE.
@@ -38,6 +39,7 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 		}
 		zeroSum := bytes.HasPrefix(*r, []byte(resp.MinusZero))
 		result := r.Next()
+		a.text = result.Text
 		if a.Result, a.err = decodeResult(result); zeroSum {
 			a.Result.Kind = outcome.ZeroSum
 		}
@@ -59,6 +61,9 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 // fault is taken to be the node's, and proves nothing.
 func errorAnswer(e ServerError) answer {
 	a := answer{err: e}
+	if e.rejects() {
+		return a
+	}
 	switch e.Code() {
 	case "EXPIRED":
 		a.Status = outcome.Expired
@@ -66,7 +71,6 @@ func errorAnswer(e ServerError) answer {
 		a.Status = outcome.Reused
 	case "IDAHEAD":
 		a.Status = outcome.Ahead
-	case "ERR", "CROSSSLOT", "NOAUTH", "NOPERM":
 	default:
 		a.Status, a.crowded = outcome.Unknown, strings.HasPrefix(string(e), "NOTREADY this connection is full")
 	}

@@ -19,7 +19,12 @@ func (d *driver) Send(t settle.Ticket, r *Request, fence uint64) {
 	} else {
 		x.group.observe(Attempted, t, r.ID, fence, Report{})
 	}
-	d.send(t.Node, x, func(dst []byte) []byte { return appendRequest(dst, r, fence) })
+	d.send(t.Node, x, func(dst []byte) []byte {
+		if r.Withdrawn {
+			return appendCommand(dst, "CANCEL", d.key, r.ID.String())
+		}
+		return appendRequest(dst, r, fence)
+	})
 }
 
 func (d *driver) Ask(node cluster.NodeID, term uint64, ids []outcome.ID, tickets []settle.Ticket) {

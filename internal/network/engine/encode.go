@@ -20,18 +20,27 @@ func appendCommand(dst []byte, words ...string) []byte {
 func appendPing(dst []byte) []byte { return appendCommand(dst, "PING") }
 
 func appendRequest(dst []byte, r *Request, fence uint64) []byte {
+	words := r.Data.Words
+	if r.Lease != nil {
+		words++
+	}
 	switch {
 	case r.Kind != settle.Write:
-		dst = resp.AppendArray(dst, r.Data.Words)
+		dst = resp.AppendArray(dst, words)
 	case fence == 0:
-		dst = resp.AppendArray(dst, 2+r.Data.Words)
+		dst = resp.AppendArray(dst, 2+words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
 	default:
-		dst = resp.AppendArray(dst, 5+r.Data.Words)
+		dst = resp.AppendArray(dst, 5+words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
 		dst = appendTerm(resp.AppendBulk(dst, "FAILFAST"), fence)
 	}
-	return append(dst, r.Data.Body...)
+	dst = append(dst, r.Data.Body...)
+	if r.Lease != nil { // the last word of ENCODED WRITE
+		var digits [20]byte
+		dst = resp.AppendBulk(dst, strconv.AppendInt(digits[:0], r.Expires.Milliseconds(), 10))
+	}
+	return dst
 }
 
 // appendFate asks about IDs of any of a group's slots under one key: outcomes are

@@ -97,7 +97,8 @@ func (rc *receiver) answer(x *exchange, t settle.Ticket, id outcome.ID, a answer
 	default:
 		g.logic.Answer(g.now, t, a.Outcome, a.retryAfter)
 	}
-	g.unlock(nil)
+	rc.items = append(rc.items[:0], Item{Value: a.text})
+	g.unlock(rc.items)
 }
 
 // answerAll gives one answer to everything that waits for x.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -178,7 +179,7 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 	}
 	fill(r)
 	r.Spread = r.Kind == settle.Read && g.client.opts.SpreadReads
-	r.Deadline = began + g.client.opts.Timeout
+	r.Deadline = cmp.Or(r.Deadline, began+g.client.opts.Timeout)
 	if g.closed {
 		refuse = ErrClosed
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,3 +86,14 @@ const (
 	Asked
 	Answered
 )
+
+// rejects reports whether e is the command's own fault, so that any node would repeat it.
+func (e ServerError) rejects() bool {
+	return slices.Contains([]string{"ERR", "CROSSSLOT", "NOAUTH", "NOPERM"}, e.Code())
+}
+
+// Rejected reports whether the request ended because a node would not take the command. Err is then that node's error.
+func (r *Report) Rejected() bool {
+	e, ok := r.Err.(ServerError)
+	return ok && e.rejects() && r.Status != outcome.Committed
+}

@@ -82,6 +82,12 @@ func (s *socket) fill() error {
 
 // open connects to a node, introduces the client, and sends any further commands.
 func open(ctx context.Context, addr string, o *Options, further ...[]string) (*socket, error) {
+	if o.Refresh != nil {
+		o = new(*o)
+		if err := o.Refresh(o); err != nil {
+			return nil, err
+		}
+	}
 	nc, err := dial(ctx, addr, o)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach a node at %s: %w", addr, err)

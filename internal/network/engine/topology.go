@@ -124,6 +124,9 @@ func (c *Client) adopt(t *topology) {
 	}
 	if old == nil || t.Version >= old.version {
 		c.directory.Store(c.newDirectory(t, old))
+		if c.opts.Encoded {
+			c.lastMap.Store(&t.Map)
+		}
 	}
 	for id, record := range t.Groups {
 		g := c.groups[id]

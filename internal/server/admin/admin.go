@@ -30,15 +30,21 @@ type Node interface {
 
 // Handler returns the pages for n. Its metrics include those of more.
 func Handler(n Node, more ...prometheus.Collector) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /healthz", probe(func() error { return nil }))
-	mux.Handle("GET /readyz", probe(n.Ready))
-	mux.Handle("GET /metrics", metrics(n, more))
+	mux := Probes(n.Ready, append(more, collector{n})...)
 	mux.Handle("/", statusPage(n))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+// Probes returns the pages that every process has: /healthz, /readyz and /metrics.
+func Probes(ready func() error, own ...prometheus.Collector) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", probe(func() error { return nil }))
+	mux.Handle("GET /readyz", probe(ready))
+	mux.Handle("GET /metrics", metrics(own))
 	return mux
 }
 

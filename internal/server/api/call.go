@@ -46,7 +46,7 @@ type call struct {
 	lacking     *list.Element // its place in the connection's list of that name
 }
 
-const noSlot = -1
+const noSlot = request.NoSlot
 
 // A form appends a call's reply.
 type form func(dst []byte, k *call) []byte
@@ -98,7 +98,7 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 	for i := range k.reqs {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
-		r.Source, r.Delayed = k.conn.id, false
+		r.Source, r.Slot, r.Delayed = k.conn.id, int16(k.slot), false
 		k.conn.usedGroups.add(r.Group)
 		batch = append(batch, r)
 	}

@@ -64,8 +64,9 @@ type conn struct {
 	ownShare bool         // DBSIZE covers only what this node is master of
 	tx       *transaction // nil unless there has been a WATCH or a MULTI
 
-	minusZero bool   // the client reads [resp.MinusZero]
-	knownMap  uint64 // the version that the client has, or 0 if it has not said
+	proxy     *proxyClock // nil unless the client is a proxy, whose results are encoded
+	minusZero bool        // the client reads [resp.MinusZero]
+	knownMap  uint64      // the version that the client has, or 0 if it has not said
 
 	// The client has asked for another database or cluster. It may not wait for the
 	// error, so commands that use data are refused until it asks for the right one.

@@ -51,6 +51,9 @@ type Config struct {
 	TLS   *tls.Config // nil for plain TCP
 	Users *auth.Users // nil makes every client an admin
 
+	// Proxy makes the Server look like a standalone Redis. Its Backend must split reads that name several slots.
+	Proxy bool
+
 	// Admin answers the command VERDICT, with JSON.
 	Admin func(ctx context.Context, verb string, arg []byte) ([]byte, error)
 }

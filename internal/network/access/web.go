@@ -1,6 +1,7 @@
-package server
+package access
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -8,9 +9,39 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/network/lobby"
 )
+
+// GuardWeb returns the listener that web must serve. The process knows itself by the hosts of addrs.
+func (k *Keys) GuardWeb(web *http.Server, l net.Listener, addrs ...string) net.Listener {
+	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = auth.Patience, time.Minute, 16<<10
+	web.Handler = refuseOtherSites(web.Handler)
+	if k.Users == nil && k.Certs == nil {
+		web.Handler = refuseOtherHosts(web.Handler, hosts(addrs))
+	}
+	l = lobby.Bound(l.(*net.TCPListener), lobby.Share(lobby.FileLimit()).Web)
+	if k.Users != nil {
+		k.Users.Guard(web, roleForPage)
+		l = lobby.RationedListener{Listener: l}
+	}
+	if k.Certs != nil {
+		return tls.NewListener(l, k.Certs.Web())
+	}
+	return l
+}
+
+func roleForPage(r *http.Request) auth.Role {
+	switch path := r.URL.Path; {
+	case r.Method != http.MethodGet && r.Method != http.MethodHead, strings.HasPrefix(path, "/debug/"):
+		return auth.Admin
+	case path == "/healthz", path == "/readyz":
+		return auth.Guest
+	}
+	return auth.Reader
+}
 
 // A web page can make its visitor's browser send requests to a node that the visitor can reach.
 
@@ -45,10 +76,10 @@ func refuseOtherHosts(pages http.Handler, own []string) http.Handler {
 	})
 }
 
-// hosts returns the names by which the node knows itself.
-func (c Config) hosts() (hosts []string) {
+// hosts returns the names in addrs, and the machine's.
+func hosts(addrs []string) (hosts []string) {
 	machine, _ := os.Hostname()
-	for _, addr := range []string{machine, c.Admin, c.Addr, c.Peer, c.AdvertiseAddr, c.AdvertisePeer} {
+	for _, addr := range append([]string{machine}, addrs...) {
 		hosts = append(hosts, hostOf(addr))
 	}
 	return hosts

@@ -1,0 +1,281 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/redis/rueidis"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/network/auth"
+)
+
+// A sidecar is a process of verdict proxy.
+type sidecar struct {
+	*exec.Cmd
+	t           *testing.T
+	addr, admin string
+}
+
+// newSidecar returns a proxy that has its ports, and is not started yet.
+func newSidecar(t *testing.T) *sidecar {
+	ports, claim, err := local.ClaimPorts()
+	must(t, err)
+	t.Cleanup(func() { claim.Close() })
+	return &sidecar{t: t, addr: ports[0], admin: ports[1]}
+}
+
+// start gives the proxy a timeout that no starved machine reaches, unless flags name another.
+func (p *sidecar) start(nodes []string, flags ...string) {
+	dir := p.t.TempDir()
+	log, err := os.Create(filepath.Join(dir, "proxy.log"))
+	must(p.t, err)
+	defer log.Close()
+	args := []string{"proxy", "--addr", strings.Join(nodes, ","), "--listen", p.addr, "--admin", p.admin, "--timeout", "1m"}
+	cmd := exec.CommandContext(p.t.Context(), binary(p.t), append(args, flags...)...)
+	cmd.Stderr, cmd.Env = log, append(os.Environ(), "GORACE=atexit_sleep_ms=0")
+	must(p.t, cmd.Start())
+	p.Cmd = cmd
+	p.t.Cleanup(func() {
+		cmd.Wait()
+		reviewLogs(p.t, dir)
+	})
+}
+
+func startSidecar(t *testing.T, c *local.Cluster, flags ...string) *sidecar {
+	p := newSidecar(t)
+	p.start(c.Addrs(), flags...)
+	p.awaitPage("/readyz", "ok\n")
+	return p
+}
+
+func (p *sidecar) page(path string) string {
+	reply, err := http.Get("http://" + p.admin + path)
+	if err != nil {
+		return err.Error()
+	}
+	defer reply.Body.Close()
+	text, _ := io.ReadAll(reply.Body)
+	return string(text)
+}
+
+func (p *sidecar) awaitPage(path, text string) {
+	p.t.Helper()
+	eventually(p.t, fmt.Sprintf("the proxy's %s says %q", path, text), func() bool { return strings.Contains(p.page(path), text) })
+}
+
+func TestProxyServesStockClients(t *testing.T) {
+	t.Parallel()
+	addr := startSidecar(t, startCluster(t, withoutElections)).addr
+	for name, client := range map[string]stockClient{
+		"redis-cli": redisCLI, "redis-benchmark": redisBenchmark, "go-redis": goRedis, "rueidis": rueidisClient,
+		"ioredis": nodeScript("ioredis"), "node-redis": nodeScript("node-redis"), "redis-py": redisPy,
+	} {
+		t.Run(name, func(t *testing.T) { client(t, addr, false) })
+	}
+	detecting, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, DisableCache: true})
+	must(t, err)
+	defer detecting.Close()
+	same(t, detecting.Mode(), rueidis.ClientModeStandalone)
+}
+
+func TestProxyRepliesAsANodeDoes(t *testing.T) {
+	t.Parallel()
+	seed := rand.Uint64()
+	rnd := rand.New(rand.NewPCG(seed, 0))
+	node := dial(t, startCluster(t, local.Config{Nodes: 1}).Addrs()[0])
+	proxy := dial(t, startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr)
+	compare := func(commands ...[]any) {
+		want := typedReplies(node, commands)
+		for i, got := range typedReplies(proxy, commands) {
+			if !reflect.DeepEqual(got, want[i]) {
+				t.Fatalf("seed %d, command %d, %.50q: got %.99v, want %.99v", seed, i, commands[i], got, want[i])
+			}
+		}
+	}
+	for _, protocol := range []int{2, 3} {
+		node.do("HELLO", protocol)
+		proxy.do("HELLO", protocol)
+		for range 30 {
+			commands := randomTransaction(rnd)
+			for range 60 {
+				commands = append(commands, randomCommand(rnd))
+			}
+			compare(commands...)
+		}
+	}
+	same(t, scanKeys(proxy, "*"), scanKeys(node, "*"))
+
+	// These answers are larger than the room that either server first gives them.
+	large := strings.Repeat("x", 1<<20-1)
+	get, grow := []any{"GET", "{l}0"}, []any{"APPEND", "{l}0", "y"}
+	compare([]any{"MSET", "{l}0", large, "{l}1", large, "{l}2", large, "{l}3", large[100:]})
+	compare(get, []any{"STRLEN", "{l}1"}, get, grow, get, grow, []any{"MGET", "{l}0", "{l}1", "{l}2", "{l}3", "{l}0"})
+	compare([]any{"MULTI"}, get, []any{"DEL", "{l}0"}, get, []any{"EXEC"})
+}
+
+func TestProxySplitsReadsOverSlots(t *testing.T) {
+	t.Parallel()
+	c := dial(t, startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr)
+	large := strings.Repeat("x", 1<<20)
+	replies := typedReplies(c, [][]any{
+		{"SET", "a", 1}, {"SET", "b", 2}, {"MGET", "a", "none", "b", "a", "{a}x"}, {"EXISTS", "a", "b", "none", "a"},
+		{"SET", "a", large}, {"DEL", "b"}, {"MGET", "a", "b", "a", "a", "a", "a"},
+	})
+	same(t, []any{replies[2].Value, replies[3].Value}, "[[1 <nil> 2 1 <nil>] 3]")
+	if !reflect.DeepEqual(replies[6].Value, []any{large, nil, large, large, large, large}) {
+		t.Errorf("a large MGET gave %.20v", replies[6].Value)
+	}
+	c.expectError("CROSSSLOT", "MSET", "a", 3, "b", 4)
+	c.expectError("CROSSSLOT", "DEL", "a", "b")
+	c.expectError("ERR", "MGET", "a", "b", large[:2000])
+	c.expect(1, "EXISTS", "a", "b")
+}
+
+func TestProxyKeepsAPipelinesOrderThroughFailovers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: time.Second})
+	proxy := startSidecar(t, c)
+	for round, readEvery := range []int{2, 500, 500, 2} {
+		leader, _ := roles(t, c, orderedKey)
+		p := startPipeline(t, dial(t, proxy.addr), readEvery)
+		p.progress()
+		leader.Pause()
+		if round%2 == 0 {
+			leader.Kill()
+		}
+		p.progress()
+		leader.Resume()
+		if round%2 == 0 {
+			must(t, leader.Start())
+		}
+		p.progress()
+		p.stop()
+		same(t, p.refused, 0)
+		must(t, c.WaitReady(bounded(t)))
+	}
+}
+
+func TestTwoProxiesShareAnID(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: 2 * time.Second, ServeFlags: withoutSuspicion})
+	first, second := dial(t, startSidecar(t, c).addr), dial(t, startSidecar(t, c).addr)
+	hasty := dial(t, startSidecar(t, c, "--timeout", "1s").addr)
+	var id outcome.ID
+	var verdict any
+	for sum := 1; sum <= 20; sum++ {
+		id = newID()
+		first.send("REQ", id, "INCR", "n")
+		must(t, first.flush())
+		verdict = second.do("REQ", id, "INCR", "n")
+		same(t, resultOf(verdict), sum)
+		other, err := first.receive()
+		must(t, err)
+		same(t, other, verdict)
+	}
+	term := verdict.([]any)[2].(int64)
+	second.expect([]any{verdict, "[open]"}, "FATE", "n", "TERM", term, id, newID())
+	second.expect(verdict, "CANCEL", "n", id)
+	second.expectError("IDREUSED", "REQ", id, "DECR", "n")
+	same(t, resultOf(first.do("REQ", newID(), "FAILFAST", "TERM", term, "INCR", "n")), 21)
+	same(t, verdictOf(first.do("REQ", newID(), "FAILFAST", "TERM", term+9, "INCR", "n")), "not-applied")
+	void := newID()
+	first.expect("[not-applied cancelled 0]", "CANCEL", "n", void)
+	second.expect("[not-applied cancelled 0]", "REQ", void, "INCR", "n")
+
+	// This proxy can send nothing. That proves not-applied only for an ID that nobody else can have sent.
+	local.Kill(c.Nodes()...)
+	hasty.expectError("REFUSED", "GET", "n")
+	again := []any{"REQ", id, "INCR", "n"}
+	replies := typedReplies(hasty, [][]any{again, {"INCR", "n"}, again, {"REQ", newID(), "FAILFAST", "INCR", "n"}})
+	same(t, replies, "[{* [unknown cut-off]} {- NOTAPPLIED no-leader} {* [unknown cut-off]} {* [not-applied no-leader 0]}]")
+}
+
+func TestProxyStartsBeforeItsClusterAndStopsGracefully(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	node, p := c.Nodes()[0], newSidecar(t)
+	node.Kill()
+	path := filepath.Join(binDir, newID().String()[24:]) // a socket's path must be short
+	p.addr = "unix:" + path
+	p.start(c.Addrs())
+	p.awaitPage("/readyz", "cannot reach a node")
+	must(t, p.Process.Kill()) // which leaves the socket's file behind
+	p.Wait()
+	p.start(c.Addrs())
+	p.awaitPage("/healthz", "ok\n")
+	must(t, node.Start())
+	p.awaitPage("/readyz", "ok\n")
+
+	sock, err := net.Dial("unix", path)
+	must(t, err)
+	defer sock.Close()
+	client := &conn{sock, t, bufio.NewReader(sock), bufio.NewWriter(sock)}
+	go func() {
+		for ; client.flush() == nil; client.send("INCR", "n") {
+		}
+	}()
+	answered := 0
+	for reply, err := client.receive(); err == nil; reply, err = client.receive() {
+		answered++
+		same(t, reply, answered)
+		if answered == 1000 {
+			must(t, p.Process.Signal(syscall.SIGTERM))
+		}
+	}
+	sock.Close()
+	must(t, p.Wait())
+	dial(t, node.Addr).expect(answered, "GET", "n")
+}
+
+func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
+	t.Parallel()
+	v := startVault(t)
+	var own []string // those of a node will do
+	for i, arg := range v.node.Argv() {
+		if strings.HasPrefix(arg, "--tls-") || arg == "--users" {
+			own = append(own, strings.Replace(arg, "--tls-", "--listen-", 1), v.node.Argv()[i+1])
+		}
+	}
+	through := func(proxysRole auth.Role) vault {
+		p, front := newSidecar(t), v
+		p.start(v.Addrs(), append(v.Access(proxysRole).Flags(), own...)...)
+		web := http.Client{Transport: &http.Transport{TLSClientConfig: v.trust, DisableKeepAlives: true}}
+		eventually(t, "the proxy is ready", func() bool {
+			reply, err := web.Head("https://" + p.admin + "/readyz")
+			return err == nil && reply.StatusCode == http.StatusOK
+		})
+		reply, err := web.Head("https://" + p.admin + "/metrics")
+		must(t, err)
+		same(t, reply.StatusCode, http.StatusUnauthorized)
+		front.node = &local.Node{Addr: p.addr}
+		return front
+	}
+	front := through(auth.Writer)
+	front.dial(t, auth.Guest).expectError("NOAUTH", "GET", "seat")
+	front.dial(t, auth.Reader).expectError("NOPERM", "SET", "seat", "bob")
+	front.dial(t, auth.Writer).expect("OK", "SET", "seat", "ann")
+	front.dial(t, auth.Admin).expectError("ERR", "VERDICT", "status")
+
+	limited := through(auth.Reader).dial(t, auth.Writer)
+	for _, reply := range typedReplies(limited, [][]any{{"DEL", "seat"}, {"REQ", newID(), "DEL", "seat"}}) {
+		same(t, isError(reply.Value, "NOPERM"), true)
+	}
+	limited.expect("ann", "GET", "seat")
+
+	said, _ := exec.CommandContext(bounded(t), binary(t), "proxy", "--addr", v.node.Addr, "--listen", "0.0.0.0:0").CombinedOutput()
+	expectText(t, said, "is open to the network")
+}

@@ -1,0 +1,101 @@
+package syntax
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// This file holds what a client has encoded by itself to the rules for what it may say in words.
+
+// ErrEncoding is the error for a write or a query that no command gives.
+const ErrEncoding Failure = "ERR this node does not take that encoding; the proxy may be of a later release than the node"
+
+const errWrongGroup Failure = "CROSSSLOT the keys do not belong to that group"
+
+// CheckWrite fails unless w is a client's write for at most one slot, in group g of so many.
+func CheckWrite(w command.Write, g cluster.GroupID, groups int) error {
+	if !w.Valid() {
+		return ErrEncoding
+	}
+	var c checker
+	c.write(w)
+	return c.result(g, groups)
+}
+
+// CheckQuery is [CheckWrite] for a query.
+func CheckQuery(q command.Query, g cluster.GroupID, groups int) error {
+	if !q.Valid() {
+		return ErrEncoding
+	}
+	var c checker
+	c.either(nil, q)
+	return c.result(g, groups)
+}
+
+// A checker gathers keys, and keeps the first error.
+type checker struct {
+	keys keySet
+	err  error
+}
+
+func (c *checker) note(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+func (c *checker) result(g cluster.GroupID, groups int) error {
+	if c.keys.any && cluster.GroupOf(c.keys.slot, groups) != g {
+		c.note(errWrongGroup)
+	}
+	return c.err
+}
+
+func (c *checker) write(w command.Write) {
+	switch w.Kind() {
+	case command.Txn:
+		c.note(c.keys.addTxn(w))
+	case command.Void:
+		if w.Reason() != outcome.Cancelled {
+			c.note(ErrEncoding)
+		}
+	case command.Watch:
+		for key := range w.Watched() {
+			c.note(c.keys.add(key))
+		}
+	case command.Multi:
+		guards, queue := w.Multi()
+		for key := range guards.All() {
+			c.note(c.keys.add(key))
+		}
+		for q := range queue.All() {
+			c.either(q.Write, q.Query)
+		}
+	case command.Sequence:
+		for _, p := range w.Parts() {
+			if !p.ID.IsZero() && !p.ID.Valid() {
+				c.note(ErrEncoding)
+			}
+			c.either(p.Write, p.Query)
+		}
+	default:
+		c.note(ErrEncoding)
+	}
+}
+
+func (c *checker) either(w command.Write, q command.Query) {
+	if w != nil {
+		c.write(w)
+	}
+	if q != nil && q.HasKeys() {
+		n := 0
+		for key := range q.Keys() {
+			c.note(c.keys.add(key))
+			n++
+		}
+		if n > command.MaxSteps { // as many as a transaction may read
+			c.note(ErrTooLarge)
+		}
+	}
+}

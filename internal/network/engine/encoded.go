@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// This file has what only the proxy needs.
+
+// clockCommand tells a node this client's time, by which it reads the ends of leases.
+func (c *Client) clockCommand() []string {
+	return []string{"ENCODED", "CLOCK", strconv.FormatInt(c.Now().Milliseconds(), 10)}
+}
+
+// sendClock keeps the node's idea of that time from drifting.
+func (c *conn) sendClock() {
+	client := c.node.client
+	x := exchange{group: client.groups[0], kind: ping, sent: client.Now()}
+	c.send(x, func(dst []byte) []byte { return appendCommand(dst, client.clockCommand()...) })
+}
+
+// Unreached returns for how long the client may have been cut off from a group while requests waited for it.
+func (c *Client) Unreached(id cluster.GroupID) time.Duration {
+	g, now := c.groups[id], c.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return max(now-g.logic.Reached(now, c.heard), 0)
+}
+
+// Silence is [Client.Unreached] for the whole cluster.
+func (c *Client) Silence() time.Duration {
+	if c.busyGroups.Load() == 0 {
+		return 0
+	}
+	var latest settle.Time
+	for _, n := range c.directory.Load().nodes {
+		latest = max(latest, c.heard(n.id))
+	}
+	return max(c.Now()-latest, 0)
+}
+
+// heard returns when a node last gave a reply, or gave or took a part of something large.
+func (c *Client) heard(id cluster.NodeID) settle.Time {
+	n := c.directory.Load().byID[id]
+	if n == nil {
+		return 0
+	}
+	latest := n.heard.Load()
+	if conn := n.latest.Load(); conn != nil {
+		latest = max(latest, conn.moved.Load())
+	}
+	return settle.Time(latest)
+}
+
+// Map returns the cluster's map, with the leaders that the client has heard of since.
+func (c *Client) Map() *cluster.Map {
+	m := *c.lastMap.Load()
+	m.Groups = slices.Clone(m.Groups)
+	for i, g := range c.groups {
+		g.mu.Lock()
+		m.Groups[i].Term, m.Groups[i].Leader = g.logic.Route()
+		g.mu.Unlock()
+	}
+	return &m
+}
+
+// open opens a connection for requests. A proxy tells its time twice, a round
+// trip apart, so that one pause or cut cannot mislead the node about it.
+func (c *Client) open(ctx context.Context, addr string, greeting ...[]string) (*socket, error) {
+	if !c.opts.Encoded {
+		return open(ctx, addr, &c.opts, greeting...)
+	}
+	s, err := open(ctx, addr, &c.opts, c.clockCommand())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.converse(ctx, append([][]string{c.clockCommand()}, greeting...)...); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Check returns nil if one of a few groups, chosen at random, serves a read.
+func (c *Client) Check() (err error) {
+	const few = 3
+	for range few {
+		g, result := c.groups[rand.IntN(len(c.groups))], make(checkCaller, 1)
+		c.Submit(cluster.Slot([]byte(g.key)), c.Now(), nil, func(r *Request) {
+			body := resp.AppendBulk(resp.AppendBulk(r.Data.Body[:0], "EXISTS"), g.key)
+			r.Kind, r.Data = settle.Read, Job{Body: body, Words: 2, Items: 1, Caller: result}
+		})
+		err = <-result
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+type checkCaller chan error
+
+func (c checkCaller) Finished(r Report, _ []Item) { c <- r.Err }

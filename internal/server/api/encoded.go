@@ -1,0 +1,211 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// ENCODED is how a proxy passes on the requests that its own Server has parsed. Answers go
+// back encoded too, so only one process parses a command, and only one words its reply.
+
+const encodedWrite = "encoded|write"
+
+const errNoClock failure = "ERR ENCODED WRITE goes inside REQ, after ENCODED CLOCK"
+
+// A proxyClock relates a proxy's clock to this process's. Each sample is too large by its time on the way,
+// so the least counts. A proxy closes a silent connection after three samples, so no cut delays them all.
+type proxyClock struct {
+	offsets [5]time.Duration
+	samples int
+}
+
+func (p *proxyClock) sample(theirs, ours time.Duration) {
+	p.offsets[p.samples%len(p.offsets)] = ours - theirs
+	p.samples++
+}
+
+// leaseUntil returns a lease that ends at the proxy's time end, and is never renewed.
+func (p *proxyClock) leaseUntil(end time.Duration) lease.Lease {
+	offset := slices.Min(p.offsets[:min(p.samples, len(p.offsets))])
+	return lease.Lease{Sent: min(end+offset-lease.Bound, arrival.Now()), Client: unseen{}}
+}
+
+type unseen struct{}
+
+func (unseen) Seen(time.Duration) time.Duration { return lease.Past }
+
+// parseBelow parses a number from 0 up to, and without, limit.
+func parseBelow(word []byte, limit int64) (int64, error) {
+	n, err := syntax.ParseInt(word)
+	if err != nil || n < 0 || n >= limit {
+		return 0, syntax.ErrNotInteger
+	}
+	return n, nil
+}
+
+func parseProxyTime(word []byte) (time.Duration, error) {
+	ms, err := parseBelow(word, 1<<40)
+	return time.Duration(ms) * time.Millisecond, err
+}
+
+func (c *conn) parseGroup(word []byte) (cluster.GroupID, error) {
+	if err := c.needNode(); err != nil {
+		return 0, err
+	}
+	g, err := parseBelow(word, int64(c.server.groups))
+	return cluster.GroupID(g), err
+}
+
+// ENCODED CLOCK ms
+func encodedClock(c *conn, args [][]byte) error {
+	theirs, err := parseProxyTime(args[2])
+	if err != nil {
+		return err
+	}
+	if c.proxy == nil {
+		c.barrier() // results are encoded from now on
+		c.proxy = new(proxyClock)
+	}
+	c.proxy.sample(theirs, arrival.Now())
+	c.reply(appendOK)
+	return nil
+}
+
+// maxCommand returns the limit on a command's arguments. An encoded write may name each key twice, and has lengths.
+func (c *conn) maxCommand() int {
+	if c.proxy == nil {
+		return command.MaxBytes
+	}
+	return command.MaxBytes + command.MaxKeys*(command.MaxKey+64)
+}
+
+func encodedWriteAlone(*conn, [][]byte) error { return errNoClock }
+
+// REQ id … ENCODED WRITE group room write [ms]
+func (c *conn) startEncodedWrite(args [][]byte, a attempt) error {
+	if c.proxy == nil || len(args) > 6 {
+		return errNoClock
+	}
+	g, err := c.parseGroup(args[2])
+	if err != nil {
+		return err
+	}
+	room, err := parseBelow(args[3], command.MaxResponse+1)
+	var end time.Duration
+	if err == nil && len(args) == 6 {
+		end, err = parseProxyTime(args[5])
+	}
+	if err == nil {
+		err = syntax.CheckWrite(args[4], g, c.server.groups)
+	}
+	if err == nil && !hasSoundReplies(args[4]) {
+		err = syntax.ErrEncoding
+	}
+	if err == nil {
+		err = c.refuseIfWaiting(g, a)
+	}
+	if err == nil {
+		err = c.claim(int(room), forCommands)
+	}
+	if err != nil {
+		return err
+	}
+	k := c.newCall(len(args[4]), verdictForm)
+	k.slot, _ = cluster.SlotRange(g, c.server.groups)
+	k.buf, k.reserve = append(k.buf, args[4]...), int(room)
+	k.request().ResponseRoom = int32(room)
+	if len(args) == 6 {
+		k.request().Lease = c.proxy.leaseUntil(end)
+	}
+	c.startWrite(k, a)
+	return nil
+}
+
+// hasSoundReplies reports whether each fixed reply in a transaction is one string or error.
+// Whoever asks about the transaction later is sent those bytes as they are.
+func hasSoundReplies(w command.Write) bool {
+	if w.Kind() != command.Multi {
+		return true
+	}
+	_, queue := w.Multi()
+	for q := range queue.All() {
+		if q.Write != nil || q.Query != nil {
+			continue
+		}
+		size, _ := resp.ReplySize(q.Reply)
+		if size <= 0 || size != len(q.Reply) || !slices.Contains([]byte("+-$"), q.Reply[0]) {
+			return false
+		}
+	}
+	return true
+}
+
+func appendEncodedResult(dst []byte, r *request.Request) []byte {
+	var small [32]byte
+	return resp.AppendBulk(dst, command.AppendResult(small[:0], r.Outcome.Result, r.Response))
+}
+
+// ENCODED READ group query
+func encodedRead(c *conn, args [][]byte) error {
+	q := command.Query(args[3])
+	g, err := c.parseGroup(args[2])
+	if err == nil {
+		err = syntax.CheckQuery(q, g, c.server.groups)
+	}
+	if err != nil {
+		return err
+	}
+	if !q.HasKeys() {
+		return c.startEncodedSurvey(g, q)
+	}
+	keys, values := make([][]byte, 0, 8), 0
+	for key := range q.Keys() {
+		if q.WantsValue(len(keys)) {
+			values++
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return syntax.ErrEncoding
+	}
+	slot, _ := cluster.SlotRange(g, c.server.groups)
+	c.start(c.newRead(slot, keys[:values], keys[values:], encodedItemsForm))
+	return nil
+}
+
+// startEncodedSurvey starts one group's part of a SCAN or a DBSIZE.
+func (c *conn) startEncodedSurvey(g cluster.GroupID, q command.Query) error {
+	room := 0
+	if q.Kind() == command.Scan {
+		cursor, count := q.Scan()
+		if cursor >= 1<<48 || count < 1 || count > maxScanCount {
+			return errCursor
+		}
+		room = int(count) * command.MaxKey
+	}
+	if err := c.claim(room, forCommands); err != nil {
+		return err
+	}
+	k := c.newCall(room, encodedItemsForm)
+	k.buf, k.reserve = append(k.buf, q...), room
+	r := k.request()
+	r.Kind, r.Group, r.Query = request.Read, g, k.buf
+	c.start(k)
+	return nil
+}
+
+// encodedItemsForm gives no items if they are too large.
+func encodedItemsForm(dst []byte, k *call) []byte {
+	if k.request().Refused {
+		return appendFailure(dst, errRefused)
+	}
+	return resp.AppendBulk(dst, []byte(k.request().Items))
+}

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+)
+
+// This file has what differs with [Config.Proxy].
+
+const errStandalone failure = "ERR This instance has cluster support disabled"
+
+// atNodeOnly returns a handler that a proxy refuses, in the words by which clients know a standalone Redis.
+func atNodeOnly(run func(*conn, [][]byte) error) func(*conn, [][]byte) error {
+	return func(c *conn, args [][]byte) error {
+		if c.server.cfg.Proxy {
+			return errStandalone
+		}
+		return run(c, args)
+	}
+}
+
+// mode returns what HELLO and INFO say of the server.
+func (s *Server) mode() (name string, clusterEnabled int) {
+	if s.cfg.Proxy {
+		return "standalone", 0
+	}
+	return "cluster", 1
+}
+
+// Held returns the number of connections, and the bytes that they hold.
+func (s *Server) Held() (conns, bytes int64) { return s.budget.conns.Load(), s.budget.all.Load() }
+
+// startSplitRead starts a read of keys in several slots, which the Backend splits.
+func (c *conn) startSplitRead(kind command.QueryKind, keys [][]byte, f form) error {
+	for _, key := range keys {
+		if len(key) > command.MaxKey {
+			return syntax.ErrKeyTooLarge
+		}
+	}
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	values := 0
+	if kind == command.Values {
+		values = len(keys)
+	}
+	k := c.newRead(0, keys[:values], keys[values:], f)
+	k.slot = noSlot
+	c.startAlone(k)
+	return nil
+}
+
+// proxyFailure is the reply to a plain write that is not known to have committed.
+func proxyFailure(r *request.Request) failure {
+	switch {
+	case r.Rejected != nil:
+		return failure(r.Rejected.Error())
+	case r.Outcome.Status == outcome.NotApplied:
+		return failure("NOTAPPLIED " + r.Outcome.Reason.String())
+	case r.Outcome.Status == outcome.Ahead:
+		return "NOTAPPLIED id-ahead"
+	}
+	return failure("UNKNOWN " + r.ID.String())
+}

@@ -1,0 +1,100 @@
+// Package proxy serves stock Redis clients beside their gateway, and sees their writes through failovers.
+//
+//	client ─▶ api.Server ─▶ backend ─▶ line ─▶ engine.Client ─ ENCODED ─▶ a node's api.Server
+//
+// Package api parses, keeps limits and words the replies, as at a node. Package engine routes and retries, as for
+// the Go client. This package adds what neither has: IDs for plain writes, and an order that outlasts retries.
+package proxy
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/engine"
+)
+
+// A backend is an [api.Backend] that passes requests on to the nodes. All that it
+// holds belongs to requests that are unfinished, so the Server's limits bound its memory.
+type backend struct {
+	upstream upstream
+	tables   [64]lineTable // by source
+}
+
+// An upstream is the way to the cluster.
+type upstream struct {
+	engine  *engine.Client
+	timeout time.Duration
+	leases  *leases
+	counts  *counts
+}
+
+// Map has no news to give, since a proxy has no tagged connections.
+func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.engine.Map(), nil }
+
+// Submit takes requests of one source. All are in their lines before any is sent, so that they can travel together.
+func (b *backend) Submit(reqs []*request.Request) <-chan struct{} {
+	up, table := &b.upstream, &b.tables[uint64(reqs[0].Source)%uint64(len(b.tables))]
+	now, begun := up.engine.Now(), make([]*line, 0, 64)
+	var splits []*request.Request
+	table.mu.Lock()
+	for i, whole := range reqs {
+		parts := whole.Parts
+		if parts == nil {
+			parts = reqs[i : i+1]
+		}
+		for _, r := range parts {
+			r.Came = now
+			switch {
+			case r.Kind == request.Withdraw: // leases end a lost client's plain writes, and the timeout all else
+				r.Owner.Finished(r)
+			case r.Kind == request.Read && r.Slot == request.NoSlot && r.Query.HasKeys():
+				splits = append(splits, r)
+			default:
+				begun = table.enter(r, up, begun)
+			}
+		}
+	}
+	table.mu.Unlock()
+	for _, l := range begun {
+		l.next()
+	}
+	for _, r := range splits {
+		b.Submit(split(r, up.engine.Groups()))
+	}
+	return nil
+}
+
+// A lineTable holds the lines of some sources. Its mutex also guards their queues.
+type lineTable struct {
+	mu    sync.Mutex
+	lines map[lineKey]*line
+}
+
+type lineKey struct {
+	source int64
+	slot   int64
+}
+
+// enter puts r last in its line. If that is new, it is appended to begun, and the caller must start it.
+// A request that has no order to keep gets a line to itself, which is not in the table.
+func (t *lineTable) enter(r *request.Request, up *upstream, begun []*line) []*line {
+	key := lineKey{r.Source, int64(r.Slot)}
+	if r.Kind == request.Fate {
+		key.slot = request.NoSlot
+	}
+	l := t.lines[key]
+	if l == nil {
+		l = newLine(up, t, key, r.Group)
+		begun = append(begun, l)
+		if t.lines == nil {
+			t.lines = map[lineKey]*line{}
+		}
+		if key.slot != request.NoSlot {
+			t.lines[key] = l
+		}
+	}
+	l.queue = append(l.queue, r)
+	return begun
+}

@@ -1,0 +1,159 @@
+package proxy
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/engine"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// A batch is requests of one line that travel as one: a single request, reads as one query, or a sequence.
+type batch struct {
+	up       *upstream
+	line     *line
+	group    cluster.GroupID
+	reqs     []*request.Request
+	first    [1]*request.Request // their memory, for most batches
+	deadline time.Duration       // by the engine's clock
+
+	lease    lease.Lease
+	then     step
+	sequence outcome.Outcome // while its transcript is being fetched
+}
+
+// A step takes what became of a request to the engine. The body is its items, response or transcript, and is only lent.
+type step func(b *batch, report engine.Report, body []byte)
+
+func (b *batch) start() {
+	isWrite := func(r *request.Request) bool { return r.Kind == request.Write }
+	switch {
+	case len(b.reqs) == 1:
+		b.send(b.reqs[0], (*batch).endSingle)
+	case slices.ContainsFunc(b.reqs, isWrite):
+		b.send(request.Sequence(b.reqs), (*batch).endSequence)
+	default:
+		b.send(joinReads(b.reqs), (*batch).endReads)
+	}
+}
+
+// send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
+func (b *batch) send(r *request.Request, then step) {
+	b.lease, b.then = r.Lease, then
+	e, date := b.up.engine, time.Now()
+	var refuse error
+	if e.At(date) >= b.deadline {
+		refuse = engine.ErrTimeout
+	}
+	slot, _ := cluster.SlotRange(b.group, e.Groups())
+	e.Submit(slot, e.At(date), refuse, func(out *engine.Request) {
+		out.ID, out.Term, out.Deadline = r.ID, r.Term, b.deadline
+		out.Data = engine.Job{Body: out.Data.Body[:0], Caller: b}
+		switch job := &out.Data; r.Kind {
+		case request.Fate:
+			out.Kind = settle.Fate
+		case request.Read:
+			out.Kind, job.Words, job.Items = settle.Read, 4, 1
+			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$4\r\nREAD\r\n"...), int64(b.group))
+			job.Body = resp.AppendBulk(job.Body, []byte(r.Query))
+		case request.Write:
+			out.Kind, job.Words = settle.Write, 5
+			job.Body = appendNumber(append(job.Body, "$7\r\nENCODED\r\n$5\r\nWRITE\r\n"...), int64(b.group))
+			job.Body = resp.AppendBulk(appendNumber(job.Body, int64(r.ResponseRoom)), []byte(r.Write))
+			// Only an ID that is fresh is ever called not applied without a replica's word.
+			out.Fresh, out.Once = r.ID.IsZero() || r.FailFast, r.FailFast
+			if r.ID.IsZero() {
+				out.ID = outcome.NewID(date.UnixMilli(), rand.Uint64(), rand.Uint64())
+			}
+			if r.Lease.Held() {
+				out.Lease = b
+			}
+		}
+	})
+}
+
+func appendNumber(dst []byte, n int64) []byte {
+	var digits [20]byte
+	return resp.AppendBulk(dst, strconv.AppendInt(digits[:0], n, 10))
+}
+
+// Left implements [settle.Lease].
+func (b *batch) Left() time.Duration { return b.up.leases.left(b.lease, b.group) }
+
+// Finished implements [engine.Caller].
+func (b *batch) Finished(report engine.Report, items []engine.Item) {
+	var body []byte
+	if len(items) > 0 {
+		body = items[0].Value
+	}
+	if report.Status == outcome.Committed && !report.ID.IsZero() {
+		report.Result, body = command.CutResult(body)
+	}
+	if report.Attempts > 1 {
+		b.up.counts.retries.Add(int64(report.Attempts - 1))
+	}
+	b.then(b, report, body)
+}
+
+func (b *batch) endSingle(report engine.Report, body []byte) {
+	r, committed := b.reqs[0], report.Status == outcome.Committed
+	switch {
+	case r.Kind == request.Read:
+		b.finishRead(r, committed, body)
+	case r.ID.IsZero() && report.Reason == outcome.Cancelled:
+		// A node has voided the proxy's own ID. Another is tried, if the write's lease allows.
+		b.line.done(0, false)
+		return
+	default:
+		b.finishWrite(r, report, body)
+	}
+	b.line.done(1, committed)
+}
+
+// finishRead gives r its items, which come in pieces, unless they are over its limit.
+func (b *batch) finishRead(r *request.Request, served bool, pieces ...command.Items) {
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	r.Refused, r.Items = !served, r.Items[:0]
+	if size <= r.Query.Limit() {
+		for _, piece := range pieces {
+			r.Items = append(r.Items, piece...)
+		}
+	}
+	b.finish(r)
+}
+
+// finishWrite finishes a write or a question.
+func (b *batch) finishWrite(r *request.Request, report engine.Report, response []byte) {
+	o := report.Outcome
+	switch {
+	case o.Status == outcome.Unknown, o.Status == outcome.Ahead && r.ID.IsZero() && !report.Unapplied:
+		o = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
+	case o.Status == outcome.NotApplied:
+		o.Reason = cmp.Or(o.Reason, outcome.NoLeader)
+	case o.Result.Kind == outcome.Stored && len(response) <= int(r.ResponseRoom):
+		r.Response = slices.Clone(response)
+	}
+	// A node's error speaks for one attempt, so it is the answer only if no other is open.
+	if report.Rejected() && (report.Unapplied || !r.ID.IsZero() && !r.FailFast && report.Attempts <= 1) {
+		r.Rejected = report.Err
+	}
+	r.ID, r.Outcome = report.ID, o
+	b.finish(r)
+}
+
+func (b *batch) finish(r *request.Request) {
+	b.up.counts.add(r)
+	r.Owner.Finished(r)
+}

@@ -1,0 +1,104 @@
+package proxy
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// A line is one connection's unfinished requests for one slot. The engine retries each request by
+// itself, so two that overlap may change places. A line therefore has one batch out at a time,
+// and what comes meanwhile forms the next.
+//
+// Invariants:
+//  1. The batch is a copy of the front of the queue.
+//  2. Only the goroutine that has begun the line, or has just finished its batch, touches anything but the queue.
+type line struct {
+	table *lineTable
+	key   lineKey
+	queue []*request.Request
+	first [1]*request.Request // the queue's memory, for most lines
+	batch batch
+
+	most    int           // requests in the next batch
+	recalls int           // so many at the front are parts of a sequence that was performed, and whose transcript is lost
+	moved   time.Duration // when a batch last committed, by the engine's clock
+}
+
+var linePool = sync.Pool{New: func() any { return new(line) }}
+
+func newLine(up *upstream, t *lineTable, key lineKey, g cluster.GroupID) *line {
+	l := linePool.Get().(*line)
+	l.table, l.key, l.most, l.queue = t, key, maxParts, l.first[:0]
+	l.batch = batch{up: up, line: l, group: g}
+	l.batch.reqs = l.batch.first[:0]
+	return l
+}
+
+// next sends the next batch, or ends the line.
+func (l *line) next() { l.advance(0) }
+
+// advance is next, after the first n requests have finished.
+func (l *line) advance(n int) {
+	t, b := l.table, &l.batch
+	t.mu.Lock()
+	l.queue = l.queue[n:]
+	if len(l.queue) == 0 {
+		delete(t.lines, l.key)
+		t.mu.Unlock()
+		*l = line{}
+		linePool.Put(l)
+		return
+	}
+	recall := l.recalls > 0
+	if recall {
+		l.recalls, l.most = l.recalls-1, 1
+	}
+	b.reqs = append(b.reqs[:0], l.queue[:together(l.queue, l.most)]...)
+	t.mu.Unlock()
+
+	// The time in a line that moves does not count, or a long pipeline would run out of it.
+	b.deadline = max(b.reqs[0].Came, l.moved) + b.up.timeout
+	if recall {
+		b.recall()
+	} else {
+		b.start()
+	}
+}
+
+// done is told that the batch has ended, and has finished its first n requests. Whatever
+// stopped it there may stop the next one too, so that has a single request, and later ones grow again.
+func (l *line) done(n int, committed bool) {
+	if committed {
+		l.moved = l.batch.up.engine.Now()
+	}
+	l.most = min(2*l.most, maxParts)
+	if n < len(l.batch.reqs) {
+		l.most = 1
+	}
+	l.advance(n)
+}
+
+// The limits of a batch of several requests.
+const (
+	maxParts      = 1024
+	maxWriteBytes = 1 << 20
+	maxQueryBytes = command.MaxSteps // so they have no more keys than one query may
+)
+
+// together returns how many requests at the front of queue can form a batch: from one up to most.
+func together(queue []*request.Request, most int) int {
+	n, writes, queries := 0, 0, 0
+	for _, r := range queue[:min(most, len(queue))] {
+		writes, queries = writes+len(r.Write), queries+len(r.Query)
+		canBePart := r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Write.CanBePart()
+		if !canBePart || writes > maxWriteBytes || queries > maxQueryBytes {
+			break
+		}
+		n++
+	}
+	return max(n, 1)
+}

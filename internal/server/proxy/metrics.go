@@ -1,0 +1,60 @@
+package proxy
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/server/api"
+)
+
+// counts tallies the requests that have finished.
+type counts struct {
+	writes                  [outcome.Statuses]atomic.Int64
+	reads, refused, retries atomic.Int64
+}
+
+func (c *counts) add(r *request.Request) {
+	switch {
+	case r.Kind == request.Write:
+		c.writes[r.Outcome.Status].Add(1)
+	case r.Refused:
+		c.refused.Add(1)
+	case r.Kind == request.Read:
+		c.reads.Add(1)
+	}
+}
+
+// metrics is a [prometheus.Collector] of a proxy's own figures.
+type metrics struct {
+	counts *counts
+	server *api.Server
+	ready  func() error
+}
+
+func (m metrics) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, ch) }
+
+func (m metrics) Collect(ch chan<- prometheus.Metric) {
+	put := func(kind prometheus.ValueType, name, help string, v int64, labels prometheus.Labels) {
+		ch <- prometheus.MustNewConstMetric(prometheus.NewDesc("verdict_proxy_"+name, help, nil, labels), kind, float64(v))
+	}
+	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
+	for status := outcome.Committed; status < outcome.Statuses; status++ {
+		if status != outcome.Open {
+			put(counter, "writes_total", "Writes answered.", m.counts.writes[status].Load(), prometheus.Labels{"outcome": status.String()})
+		}
+	}
+	put(counter, "reads_total", "Reads answered, for each slot or group.", m.counts.reads.Load(), nil)
+	put(counter, "refused_reads_total", "Reads that no node answered.", m.counts.refused.Load(), nil)
+	put(counter, "retries_total", "Times that something was sent to the cluster again.", m.counts.retries.Load(), nil)
+	conns, bytes := m.server.Held()
+	put(gauge, "connections", "Open connections of clients.", conns, nil)
+	put(gauge, "held_bytes", "Memory that those hold in commands and replies.", bytes, nil)
+	var ready int64
+	if m.ready() == nil {
+		ready = 1
+	}
+	put(gauge, "ready", "Whether /readyz passes.", ready, nil)
+}

@@ -1,0 +1,87 @@
+package proxy
+
+import (
+	"cmp"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/engine"
+)
+
+// To the engine a sequence is one write, which takes effect at most once. This file answers its parts.
+
+func (b *batch) endSequence(report engine.Report, transcript []byte) {
+	switch {
+	case report.Status == outcome.NotApplied || report.Status == outcome.Ahead && report.Unapplied:
+		// That is no answer for a part: it has a lease of its own, or an ID that others may have sent.
+		b.line.done(0, false)
+	case report.Status != outcome.Committed:
+		b.abandon(report.ID)
+	case len(transcript) == 0 && report.Result.N > 0: // as in the answer to FATE, which has little room
+		b.sequence, b.deadline = report.Outcome, b.up.engine.Now()+b.up.timeout
+		b.send(lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).recite)
+	default:
+		b.sequence = report.Outcome
+		b.recite(report, transcript)
+	}
+}
+
+// lookUp returns a request that gets the answer of a write that has committed. It is a cancellation that comes too late.
+func lookUp(id outcome.ID, room int32) *request.Request {
+	return &request.Request{Kind: request.Write, ID: id, Write: command.NewVoid(outcome.Cancelled), ResponseRoom: room}
+}
+
+// abandon finishes the parts of a sequence whose outcome is unknown.
+func (b *batch) abandon(sequence outcome.ID) {
+	for i, part := range b.reqs {
+		if part.Kind == request.Read {
+			b.finishRead(part, false)
+			continue
+		}
+		id := cmp.Or(part.ID, command.PartID(sequence, i))
+		b.finishWrite(part, engine.Report{ID: id, Outcome: outcome.Outcome{Status: outcome.Unknown}}, nil)
+	}
+	b.line.done(len(b.reqs), false)
+}
+
+// recite finishes the parts that a sequence has performed. Without a transcript, it has the line recall them.
+func (b *batch) recite(report engine.Report, transcript []byte) {
+	performed, rest := b.reqs[:b.sequence.Result.N], command.Transcript(transcript)
+	for i, part := range performed {
+		if part.Kind == request.Write {
+			part.ID = cmp.Or(part.ID, command.PartID(report.ID, i))
+		}
+	}
+	if len(rest) == 0 {
+		b.line.recalls = len(performed)
+		b.line.done(0, true)
+		return
+	}
+	for _, part := range performed {
+		if part.Kind == request.Write {
+			part.Outcome, rest = rest.CutOutcome()
+			b.finish(part)
+			continue
+		}
+		var items command.Items
+		items, rest = rest.CutItems()
+		b.finishRead(part, true, items)
+	}
+	b.line.done(len(performed), true)
+}
+
+// recall finishes one part whose answer was lost with its transcript. The table of outcomes
+// has a write's. A read that was made again could show a later write, so it is refused.
+func (b *batch) recall() {
+	part := b.reqs[0]
+	if part.Kind == request.Read {
+		b.finishRead(part, false)
+		b.line.done(1, false)
+		return
+	}
+	b.send(lookUp(part.ID, 0), func(b *batch, report engine.Report, _ []byte) {
+		report.Err = nil // it is not about the write
+		b.endSingle(report, nil)
+	})
+}
