@@ -35,4 +35,4 @@ They had mistakes of their own, corrected with the same seeds, steps and crash p
 
 - The model took a leader's snapshot for promised as soon as the record before it was durable, and so demanded the loss of durable entries.
 - An image could be taken after a restart had finished, and be judged by the promises of the life before. All six failures in 25 runs were of this kind.
-- One hand-written case expected the wrong commit index, another looked for its entry in the wrong file, and a hook raced with a background goroutine.
+- One scripted case expected the wrong commit index, another looked for its entry in the wrong file, and a hook raced with a background goroutine.

@@ -61,7 +61,7 @@ Each is the median of six runs of 1.5 s (2 s for ioredis, 5 s for 8 kB), on two 
 The last two differ by less than their runs do, but both are lower. `BenchmarkPipeline` on one core went from 425 to 433 ns a command. `verdict bench` in a closed
 loop, on tagged connections, showed no difference: in three pairs of runs, the last second of warm-up had 375, 409 and 314 thousand operations before, and 376, 412 and 320 after.
 
-The auditor's runs under faults, under overload and with a long pipeline at a stop all pass (run by this change's author, so no audit), with their limits as they were. In the one under overload, a stop took
+The auditing model's runs under faults, under overload and with a long pipeline at a stop all pass (run by this change's author, so no audit), with their limits as they were. In the one under overload, a stop took
 0.9 to 2.3 s in five runs, handover included, and 3.2 s in a sixth whose cores another overloaded cluster shared. The old code, run once more, used all five seconds
 and left 176 executed writes unanswered.
 

@@ -18,7 +18,7 @@ because our benchmark sent refused requests again. Three exceptions had also gat
 | The same rules with larger constants | Fewer refusals, but 2.9 million in one run of two, once a false suspicion had moved a node's load. |
 | **A large fixed burst, and what has been served only once a queue has stood** | Built. |
 
-The first two were measured by a reviewer, and their raw output is not in this repository.
+The first two were measured by a reviewing model, and their raw output is not in this repository.
 
 ## The design
 
@@ -43,7 +43,7 @@ which outlasts the backlog of a failover or a stalled machine. It refuses sooner
    that goes by the recent peak, it took 2.3 to 2.7 s.
 3. **Waiting a second in a surge** filled the load generator's 500,000 places first. Hence the rule for a surge.
    That rule then mistook a new leader's backlog for a surge, and refused 74,600 requests at two of ten faults. It now rests for a second after a change of leader.
-4. **We raised the capacity in the model's tests** to the assumed rate. A reviewer showed that a node with a third of it then took 443 ms. That case has its own test now.
+4. **We raised the capacity in the model's tests** to the assumed rate. A reviewing model showed that a node with a third of it then took 443 ms. That case has its own test now.
 
 ## A trade-off that we measured
 

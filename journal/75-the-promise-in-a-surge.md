@@ -44,7 +44,7 @@ decayed, and the whole loop piled up behind it. A queue now remembers its best r
 ## What we got wrong
 
 Refusing in the middle of another request's answer was new, and the client's driver gave the refused request that answer's value, and then its error.
-Our load generator caught the first, before it was committed, and a reviewer the second. Each has a test.
+Our load generator caught the first, before it was committed, and a reviewing model the second. Each has a test.
 
 ## What is left
 

@@ -16,5 +16,5 @@ back to the pool, the queue still pointed to it. Another connection took it from
 **Tests.** TestATaggedConnectionGetsNoOtherConnectionsReply and TestACallIsQueuedOnceAndNotRecycledMeanwhile in `internal/server/api`,
 and TestALargeMGetOfTheGoClientHarmsNoOtherConnection in `e2e`.
 
-**Checked** by someone who did not write the fix: its tests in `api` hang without the fix, and the given tests are unchanged but for a skip under `-short`. Over 1,000 rounds of random ordinary and tagged connections,
+**Checked** by a model that did not write the fix: its tests in `api` hang without the fix, and the given tests are unchanged but for a skip under `-short`. Over 1,000 rounds of random ordinary and tagged connections,
 with the size limits scaled down, brought no reply to the wrong command, and never reached the panic in `recycle`. Some 150 ran under the race detector.

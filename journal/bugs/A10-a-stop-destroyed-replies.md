@@ -13,4 +13,4 @@ for five seconds. A stop still ends after five seconds in all. The kernel is ask
 
 **Tests.** TestAStopLosesNoReplyOfAClientThatIsASecondLate in `internal/server/api`.
 
-**Checked** by someone who did not write the fix: the given test is unchanged, fails without the fix, and also passes over TLS.
+**Checked** by a model that did not write the fix: the given test is unchanged, fails without the fix, and also passes over TLS.

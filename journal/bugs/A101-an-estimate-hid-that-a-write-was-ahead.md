@@ -6,7 +6,7 @@ The first write was proposed again, and took effect after the second. That is [A
 - All clocks were set back 90 s before, so group time ran at half speed, and the node's estimate was too high.
 - The node had yet to hear of group time, and its machine slept for a minute ([A30](A30-a-pause-hid-that-a-write-was-ahead.md)).
 
-**Who found it.** Someone who did not write the change, in a review of the limits that mended bugs had left.
+**Who found it.** A model that did not write the change, in a review of the limits that mended bugs had left.
 
 **Cause.** The log had the write's trace. But the origin asks for traces only if it takes an ID to have been ahead, and it judged that by its estimate and its monotonic clock.
 
@@ -27,6 +27,6 @@ The node had one core. With a recent reading nothing changed; the last row then 
 
 **Tests.** TestAWriteThatWasAheadIsNotProposedAgainWhileGroupTimeRunsSlow and TestAWriteThatWasAheadIsNotProposedAgainAfterItsOriginHasSlept fail without the fix. Neither case was run on real processes.
 
-**Tested** by someone who did not write the fix: on real processes whose clocks could be shifted, both cases gave the wrong order before the fix, and `IDAHEAD` with it, in one run each. A valid ID that was lost committed in both.
+**Tested** by a model that did not write the fix: on real processes whose clocks could be shifted, both cases gave the wrong order before the fix, and `IDAHEAD` with it, in one run each. A valid ID that was lost committed in both.
 257,000 pipelined calls with IDs around the limit, under 50 faults of leaders, showed no false `IDAHEAD` and no wrong order. The cost in time was not measured again.
 But a follower's status holds its estimate, and that counted as a reading. After news from a follower that had been cut off for 95 s at half speed, the first write took effect after the second in 4 rounds of 16.

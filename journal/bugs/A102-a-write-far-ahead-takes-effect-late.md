@@ -20,4 +20,4 @@ A node could forward no write until it has a recent reading. That would cost the
 
 **Test.** TestAWriteThatWasFarAheadIsNotProposedAgainAfterItsOriginHasSlept is expected to fail.
 
-**Tested** by someone who did not write the fix for A101: it shows on real processes too, with an ID 181 s ahead and a sleep of 182 s, in one run.
+**Tested** by a model that did not write the fix for A101: it shows on real processes too, with an ID 181 s ahead and a sleep of 182 s, in one run.

@@ -14,6 +14,6 @@ At first, that made a small response lose its claim to go on at the hard limit o
 **Tests.** TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection, TestASmallResponseIsNotGivenUpWhileAnotherIsFetched and
 TestMixedConnectionsGetTrueRepliesWhileMemoryAndGroupsFail in `internal/server/api`.
 
-**Checked** by someone who did not write the fix: its test hangs without the fix. The random rounds of A1 found that a small response could be given up, which is mended above, and nothing else.
+**Checked** by a model that did not write the fix: its test hangs without the fix. The random rounds of A1 found that a small response could be given up, which is mended above, and nothing else.
 
-**Checked** by someone who did not write the second fix: TestASmallResponseIsNotGivenUpWhileAnotherIsFetched fails without it. Forty rounds of the mixed random test found nothing.
+**Checked** by a model that did not write the second fix: TestASmallResponseIsNotGivenUpWhileAnotherIsFetched fails without it. Forty rounds of the mixed random test found nothing.

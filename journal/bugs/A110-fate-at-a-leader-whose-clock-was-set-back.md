@@ -3,7 +3,7 @@
 **How it showed.** A leader's machine slept for 22 s, with a retention period of 10 s, and its wall clock was set back by as much. Meanwhile an ID committed in the next term, and expired.
 The leader woke cut off, and said `not-applied` to a `FATE` for an earlier term. That is true of the attempts up to that term, but an expired ID should never get it.
 
-**Who found it.** Someone who did not write the change, while trying to break [A92](A92-a-clock-that-was-set-back-hid-old-news.md)'s fix on real processes.
+**Who found it.** A model that did not write the change, while trying to break [A92](A92-a-clock-that-was-set-back-hid-old-news.md)'s fix on real processes.
 
 **Cause.** [A82](A82-fate-at-a-replica-that-slept.md)'s bound on the floor went by the estimate of group time and the wall clock. Both lacked the sleep.
 
@@ -15,5 +15,5 @@ The leader woke cut off, and said `not-applied` to a `FATE` for an earlier term.
 
 **Test.** TestALeaderWhoseMachineSleptTellsNoFateOfAnExpiredIDThoughItsClockIsSetBack fails without the fix. The first case was run twice more, and gave `unknown`.
 
-**Tested** by someone who did not write the fix: the first case gave `unknown` twice more. So did 14 runs in which a follower slept with the leader and one of their clocks drifted, where the code before the fix said `not-applied`.
+**Tested** by a model that did not write the fix: the first case gave `unknown` twice more. So did 14 runs in which a follower slept with the leader and one of their clocks drifted, where the code before the fix said `not-applied`.
 One case got past it, three times of three: if group time is running at half speed, the woken leader's first entry makes it forget the sleep.

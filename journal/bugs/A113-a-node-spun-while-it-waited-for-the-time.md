@@ -12,4 +12,4 @@
 
 **Test.** TestAnOriginThatWaitsForGroupTimeAfterAnElectionAsksForNoTurn fails without the fix. Both seeds pass at that commit with it.
 
-**Tested** by someone who did not write the fix: the new test fails without it. By reading, no write can wait for a turn that never comes: each tick and each message of the group flushes it, and that clears the note and asks for the time again. Over two million checked calls on real processes, under over 300 mixed faults and with nodes that had no replica, showed no wrong answer. The spin itself was not provoked on real processes.
+**Tested** by a model that did not write the fix: the new test fails without it. By reading, no write can wait for a turn that never comes: each tick and each message of the group flushes it, and that clears the note and asks for the time again. Over two million checked calls on real processes, under over 300 mixed faults and with nodes that had no replica, showed no wrong answer. The spin itself was not provoked on real processes.

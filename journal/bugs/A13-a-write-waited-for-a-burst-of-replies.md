@@ -1,6 +1,6 @@
 # A13. A write of 20 KB waited for all of a burst of large replies to other clients
 
-**How it showed.** Someone who did not write the fix of W6 found it while trying to break that, on real processes. Forty connections asked a leader with two processors for `COMMAND INFO` with 10,000 names, twice each.
+**How it showed.** A model that did not write the fix of W6 found it while trying to break that, on real processes. Forty connections asked a leader with two processors for `COMMAND INFO` with 10,000 names, twice each.
 Another connection's write of 20 KB then took 255 to 307 ms, and one of 100 KB as long. One of 10 bytes took 14 ms. The wait grows with the burst, and a connection that waits for a core sends no other reply meanwhile.
 
 **Cause.** The fix of W6 ranks work by a clock plus its size, and moves the clock to the rank that it serves. Large pieces of work that come together have one rank. Once the first was served, anything new ranked behind all the rest.
@@ -16,4 +16,4 @@ In four runs the write of 20 KB then took 36 ms at most, and that of 100 KB 71 m
 **Tests.** TestLittleWorkDoesNotWaitForAllOfABurstThatHasBegun fails without the fix. TestThePiecesOfALargeReplyDoNotPassForLittleWork, TestMuchWorkGetsACoreThoughLittleWorkNeverEnds. The change to `COMMAND INFO` has no test of its own.
 TestALeaderIsNotDeposedForMakingManyLargeReplies still passes.
 
-**Tested** by someone who did not write the fix: forty connections asked a real leader with two processors for `COMMAND INFO` with 10,000 names, or for 24 MB by `MGET`. In six bursts, another connection's write of 20 KB took 48 ms at most, and one of 100 KB 52 ms. The code was not read.
+**Tested** by a model that did not write the fix: forty connections asked a real leader with two processors for `COMMAND INFO` with 10,000 names, or for 24 MB by `MGET`. In six bursts, another connection's write of 20 KB took 48 ms at most, and one of 100 KB 52 ms. The code was not read.

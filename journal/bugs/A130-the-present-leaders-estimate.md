@@ -9,7 +9,7 @@ The write is applied once, and its answer and position are true. But a connectio
 Those runs were made before A115's fix had its margin of 30 s. The tests show that a pause of over a minute passes that.
 In a unit test, such news also lets a valid resend share an earlier copy's `IDAHEAD`, as in [A100](A100-a-fast-clock-shared-an-idahead.md).
 
-**Who found it.** Someone who did not write the change, while trying to break A115's fix on real processes.
+**Who found it.** A model that did not write the change, while trying to break A115's fix on real processes.
 
 **Cause.** The time in a leader's status is its estimate, which runs at full speed from its last entry. At half speed, the next entry bears an earlier time. The origin takes that status for a time that the group has reached, and so does not ask about the write before it proposes it again.
 

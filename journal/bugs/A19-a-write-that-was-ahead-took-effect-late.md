@@ -1,6 +1,6 @@
 # A19. A write whose ID was dated ahead took effect after later writes of its connection
 
-**How it showed.** Two testers found it independently, on real processes. A connection pipelined `REQ a SET k first` and `SET k second`, with `a` dated 60.02 s ahead.
+**How it showed.** Two testing models found it independently, on real processes. A connection pipelined `REQ a SET k first` and `SET k second`, with `a` dated 60.02 s ahead.
 The leader committed both and died before it had answered. Both were answered `committed`, the first at a later position, and `k` stayed `first`.
 
 **Cause.** An ID that is too far ahead passes through the log and leaves no outcome. The origin proposed both writes again in the next term.
@@ -23,10 +23,10 @@ A sequence stops at a part that is ahead. Within one term a leader takes each se
 **Limits.** The rule relies on the origin's estimate not being over 30 s too high: see [A101](A101-an-estimate-hid-that-a-write-was-ahead.md).
 A resend could make a write that was only lost get `IDAHEAD`: see [A25](A25-a-resend-made-a-valid-id-ahead.md).
 
-**Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix, and another with its first form. The first tester's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
+**Tests.** Three cases of TestAWriteThatWasAheadDoesNotTakeEffectAfterALaterOne fail without the fix, and another with its first form. The first testing model's script gave the wrong order in 3 of 3 failovers before, and in 0 of 3 after.
 
-**A changed test.** TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes now gives its origin an estimate of group time, so that it still forwards in a new term. Its checks are the same. Someone who did not write the change broke the code in five ways, and the same cases failed before and after.
+**A changed test.** TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes now gives its origin an estimate of group time, so that it still forwards in a new term. Its checks are the same. A model that did not write the change broke the code in five ways, and the same cases failed before and after.
 
-**Tested** by someone who did not write the fix: both first scripts now give the right order, with either form of the fix. So did 3.4 million pipelined commands, some with IDs on both sides of the limit, while 201 leaders were frozen, often two in a row or with their last answers lost. Plain writes in the first six seconds after seven restores, with the leader frozen about 50 times, also kept their order, and none got an error. Wrong clocks at the nodes were not tried.
+**Tested** by a model that did not write the fix: both first scripts now give the right order, with either form of the fix. So did 3.4 million pipelined commands, some with IDs on both sides of the limit, while 201 leaders were frozen, often two in a row or with their last answers lost. Plain writes in the first six seconds after seven restores, with the leader frozen about 50 times, also kept their order, and none got an error. Wrong clocks at the nodes were not tried.
 
 **Since then,** [A26](A26-a-valid-id-is-called-ahead-without-a-replica.md) has made the log remember such a passage. The rule above is left for IDs that are minutes ahead.

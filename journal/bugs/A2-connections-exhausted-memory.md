@@ -52,21 +52,21 @@ The second lets any client that stalls deny large commands to all others for eve
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit, TestASlowSenderWithTLSIsNotClosedAtTheHardLimit, TestAPauseOfTheNodeIsNotAStallOfItsClient, TestManyLargeCommandsTakeTurnsAtTheHardLimit and TestRandomPipelinesAtTheHardLimit. In `internal/network/resp`: TestAnAbandonedCommandIsPassedOverWhereverItWasCut.
 In `internal/sys/heap`: TestTheLimitFollowsWhatIsLive. In `e2e`: TestStalledClientsGrowANodeByLessThanTheManualAsksFor.
 
-**Checked** by someone who did not write the fix: the given test is unchanged but for its mark, and fails without the limit. The harness's cleanup catches a planted leak, and its `full` counts only one more way of not being read.
+**Checked** by a model that did not write the fix: the given test is unchanged but for its mark, and fails without the limit. The harness's cleanup catches a planted leak, and its `full` counts only one more way of not being read.
 The random rounds of A1 found no refused write that took effect, and nothing left in the count, also with stalled connections being closed. They found the fault that A11 now tells of.
 Slow clients on real sockets showed the fault with TLS, and what is left. With the first limit, a real node under 45 s of changing, stalled connections peaked at 2.0 GiB with 1,000 and 2.1 GiB with 5,000, and small writes took 0.3 s at most.
 Of 100 transactions that together wanted twelve times the budget, 38 committed, and the others were refused after waits of 7.5 s.
 TestAClientThatMakesProgressIsNotClosedAtTheHardLimit failed by chance, for a buffer that another test had left in the pool. Its two clients now come in the other order. Not tried: 30,000 real sockets.
 
-**Checked** again, by someone who wrote neither the fix for TLS nor the changed tests: the test with TLS fails without the count below it. The reordered test fails if either input or output is not counted as progress.
+**Checked** again, by a model that wrote neither the fix for TLS nor the changed tests: the test with TLS fails without the count below it. The reordered test fails if either input or output is not counted as progress.
 Nine tests and one case are skipped under `-short`, with their assertions unchanged. They run in `go test ./...`, but no longer under the race detector in CI. The nine passed under it once.
-A real node that was frozen for 6 s at the hard limit closed 3 of 300 healthy senders, in one run of two. With the ten looks it closed none in five runs. The same person wrote that change and the lower limit.
+A real node that was frozen for 6 s at the hard limit closed 3 of 300 healthy senders, in one run of two. With the ten looks it closed none in five runs. The same model wrote that change and the lower limit.
 
-**Checked** a third time, by someone who wrote neither the lower limit nor the ten looks. That found the fault of a limit that fell at once, and the same person mended it. No collector that runs all the time was seen, in a start, two surges, or a heap of 2 GB with many pointers.
+**Checked** a third time, by a model that wrote neither the lower limit nor the ten looks. That found the fault of a limit that fell at once, and the same model mended it. No collector that runs all the time was seen, in a start, two surges, or a heap of 2 GB with many pointers.
 The bound in the test with 30,000 connections is only tighter than it was, and they held 1.4 GiB of its 2.8. TestStalledClientsGrowANodeByLessThanTheManualAsksFor fails in all four ways without the collector's limit.
 With a least limit of 896 MiB, its nodes grew by up to 958 MiB of the 1,024 allowed. With 832, they grew by 848 MiB at most in 66 cases.
 TestAPauseOfTheNodeIsNotAStallOfItsClient once passed without its fix. It now waits until all input has been counted, and failed 20 times of 20 without the fix. Not tried: a snapshot or restore of a large group.
 
-**Checked** a fourth time, by someone who did not write the limit that falls slowly. TestTheLimitFollowsWhatIsLive failed 8 times of 10 with a limit that falls at once, and fails with one that never falls. It passed 50 times, 20 of them under the race detector.
+**Checked** a fourth time, by a model that did not write the limit that falls slowly. TestTheLimitFollowsWhatIsLive failed 8 times of 10 with a limit that falls at once, and fails with one that never falls. It passed 50 times, 20 of them under the race detector.
 It now gives the pages back itself, as a node does, so it no longer shows that the limit falls unaided. Without that step it passed 20 times of 20.
 TestAPauseOfTheNodeIsNotAStallOfItsClient has the same checks. It failed 10 times of 10 without its fix, and passed 20 times with it, half under the race detector. No real node was run.

@@ -2,7 +2,7 @@
 
 **How it showed.** All five nodes were stopped for 62 s, and woken. Until the group's next entry, 800 of 800 questions about new IDs got `IDAHEAD`, with every clock right. After 50 s they got `open`.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** The ID was compared with the time of the last entry. A leader that stays in office through the pause has no newer one. Writes were right, since each gets a new entry.
 
@@ -12,4 +12,4 @@
 
 **Test.** TestFateCallsNoIDAheadAfterTheWholeGroupWasPaused fails without the fix.
 
-**Tested** by someone who did not write the fix: the first script, with all five nodes stopped for 62 s, now gets `open` 800 times of 800. By reading, a write that its origin asks about still gets `IDAHEAD`, since that is what the origin makes of `open`.
+**Tested** by a model that did not write the fix: the first script, with all five nodes stopped for 62 s, now gets `open` 800 times of 800. By reading, a write that its origin asks about still gets `IDAHEAD`, since that is what the origin makes of `open`.

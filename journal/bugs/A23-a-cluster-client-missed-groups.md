@@ -4,7 +4,7 @@ Mended for `SCAN`, and open for `DBSIZE`.
 
 **How it showed.** redis-py's cluster client connected while one node restarted. From then on it found 804 of 1,000 keys, with no error. Among 20 nodes, a new go-redis client found 750 for some seconds after a failover.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** After `READONLY`, a node covered only the groups that it led at that moment. The client asks the masters that it knows, and a node that led nothing is not among them. Verdict never sends `MOVED`, so the client does not ask for the slots again.
 
@@ -28,4 +28,4 @@ None of these helps a cluster client that sends no `READONLY`: it counts each ke
 
 **Tests.** TestScanAndSize demanded the node's share of `SCAN`, against the guarantees. It now demands every key, and fails without the fix. TestTheSizesOfTheMastersThatAClientKnowsAddUp is expected to fail.
 
-**Tested** by someone who did not write the fix: in both first cases the scans now return 4,000 keys, as they should if each of four masters gives all 1,000. TestScanAndSize is as strict as before, and fails without the fix. `DBSIZE` still gave 804 to the old client, and 750 to new ones for up to six seconds after a failover, since nodes without a replica listed the old leader. It is true that no share adds up for every list. But an error in place of the share would end the wrong answer, which led to the attempts above.
+**Tested** by a model that did not write the fix: in both first cases the scans now return 4,000 keys, as they should if each of four masters gives all 1,000. TestScanAndSize is as strict as before, and fails without the fix. `DBSIZE` still gave 804 to the old client, and 750 to new ones for up to six seconds after a failover, since nodes without a replica listed the old leader. It is true that no share adds up for every list. But an error in place of the share would end the wrong answer, which led to the attempts above.

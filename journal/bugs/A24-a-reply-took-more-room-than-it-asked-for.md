@@ -12,4 +12,4 @@
 
 **Test.** The same test, unchanged, passed 600 times of 600 under the same load. Without the fix it fails only now and then.
 
-**Tested** by someone who did not write the fix: six hundred connections asked a real node for three replies to `FATE` of 3 MB each, and read none. `held_bytes`, sampled every few milliseconds for 12 s, never passed 768 MiB. That was not run without the fix.
+**Tested** by a model that did not write the fix: six hundred connections asked a real node for three replies to `FATE` of 3 MB each, and read none. `held_bytes`, sampled every few milliseconds for 12 s, never passed 768 MiB. That was not run without the fix.

@@ -31,13 +31,13 @@ On six real nodes, four minutes of the soak with a third of its IDs at the limit
 **Changed tests.** The tests of A19 and A25 play the leader themselves, so they now leave its traces. In the case "only the first passed", the write now gets `IDAHEAD` and is not executed; it used to be proposed again.
 Four cases beyond three minutes, and A25's cases with an estimate that is far too low, hold the older rule. The simulator's own copy of the state records traces too.
 
-**Tested** by someone who did not write the fix: on real processes, the case above gave the false `IDAHEAD` 4 times of 4 before the fix and never with it, and the cases of A19 and A25 held, as did a trace through snapshots and a restart of every replica.
+**Tested** by a model that did not write the fix: on real processes, the case above gave the false `IDAHEAD` 4 times of 4 before the fix and never with it, and the cases of A19 and A25 held, as did a trace through snapshots and a restart of every replica.
 Pipelines with IDs around both limits kept their order and got no false `IDAHEAD`, in 1.2 million calls with 182 faults.
 Folders of 9c0f860 and 2cad112, killed with writes open, and their backups were upgraded whole; those releases refuse the new folders without changing them, and mixed peers refuse each other. 9c0f860 restores a backup that has traces.
 No command that was tried takes a trace's name as an ID. But each resend of one ID that is ahead takes a row: 500,000 filled a limit of 16 MiB, and new keys got `OOM` for 200 s with a retention of 20 s, where before the fix they took nothing. That is [A62](A62-traces-filled-the-memory.md), since mended.
 **The limit above can be reached with right clocks.** A node without a replica that is paused for 155 s, with its first news of group time unread, wakes with an estimate that is too low by the pause. The case above then gave `IDAHEAD` to an ID of the present, in 3 runs of 3. That is [A60](A60-old-news-of-group-time.md), since mended.
 The changed tests are as strict as before: they fail if either of A25's guards, the older rule or the recording of traces is taken out. Traces across a `recover`, and an estimate that is too high, were not tried.
 
-**Tested** by someone who did not write the fix: a load of pipelines, resends and `CANCEL` had seen seven valid IDs get `IDAHEAD` at 9c0f860. It was run again on real processes, with a third of its IDs 30 to 58 s ahead.
+**Tested** by a model that did not write the fix: a load of pipelines, resends and `CANCEL` had seen seven valid IDs get `IDAHEAD` at 9c0f860. It was run again on real processes, with a third of its IDs 30 to 58 s ahead.
 At 9c0f860, two runs with 58,000 such IDs gave 106 false `IDAHEAD`s, 25 of them to `CANCEL`, and 28 where every node had a replica. So the bug was wider than its title says.
 At f721d31, five runs with 273,000 such IDs gave none, through 763 faults and 811 elections, and the load's checks of order and outcomes held. No pause in them came near the 155 s above.

@@ -14,6 +14,6 @@ The room is not counted as work. That would have raised the rate that the group 
 
 **Tests.** TestTransactionsThatNameMuchRoomDoNotDelayVerdicts and TestAWriteThatNamesNoRoomPassesThoseThatWaitForRoom fail without the fix. TestUnusedRoomDoesNotRaiseWhatIsTakenLater and TestAWriteThatWaitsForRoomHoldsUpOnlyItsOwnSource guard its rules.
 
-**Checked** by someone who did not write the fix: its two stories fail with the bound lifted. Random offers, refusals and withdrawals broke no source's order, leaked no room, and left no queue ready without work (TestRandomRequestsLeaveNoRoomTaken).
+**Checked** by a model that did not write the fix: its two stories fail with the bound lifted. Random offers, refusals and withdrawals broke no source's order, leaked no room, and left no queue ready without work (TestRandomRequestsLeaveNoRoomTaken).
 Two faults were found and mended. A connection that waited for room put the whole queue into overload, so only 375 of another's 2,000 holds were taken (TestAWaitForRoomDoesNotShrinkTheBurstOfOthers).
 And a hold stayed parked after the transaction before it had been refused (TestAWriteGoesOnOnceTheTransactionBeforeItIsRefused). Throughput on real processes was not measured.

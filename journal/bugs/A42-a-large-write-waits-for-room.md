@@ -4,7 +4,7 @@
 The protocol describes that wait. But nothing ends it when the write's group elects a leader, so the answer can come far later than the two timeouts that are promised. It is a true verdict, or a true `NOTREADY`.
 The commands behind it on its connection wait too. By reading, the same holds for a `FATE` with over 25 IDs.
 
-**Who found it.** Someone who did not write the fix of A13 saw the wait. That it breaks a promise was found in a review of the fixes.
+**Who found it.** A model that did not write the fix of A13 saw the wait. That it breaks a promise was found in a review of the fixes.
 
 **Cause.** The node bounds what connections hold ([A2](A2-connections-exhausted-memory.md)). It closes stalled ones only after five seconds, and a large command waits for that.
 Until it has room it may not be complete, so the node knows neither its group nor whether it has `FAILFAST`.

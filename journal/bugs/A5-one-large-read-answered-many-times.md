@@ -21,7 +21,7 @@ The origin holds a reply twice while it joins the pieces. The one copy still mak
 **Tests.** TestALargeReadIsAnsweredOnceThoughItsReplyIsSlow, TestALargeReplyLeavesInPiecesAndHoldsUpNoVerdict, TestALargeReplyThatLostAPieceIsMadeAgain, TestALargeReplyIsMadeAgainThroughARelay.
 TestTheMemoryForALargeReplyIsFetchedBesideTheLoop holds the task back at each end.
 
-**Checked** by someone who did not write the fix: its tests fail without the pieces, and without the task. With the size limits cut to a few bytes, 1,500 seeds gave no wrong answer. With them cut to 200 bytes TestSoak passed, also with the race detector.
+**Checked** by a model that did not write the fix: its tests fail without the pieces, and without the task. With the size limits cut to a few bytes, 1,500 seeds gave no wrong answer. With them cut to 200 bytes TestSoak passed, also with the race detector.
 On seven real nodes, six pipelining readers checked every byte, the age and the order of replies of up to 20 MB, through 32 kills and pauses. None was wrong, also with the race detector.
 Many groups at once were too much for one turn, which is mended under [W1](W1-a-backlog-of-reads-in-one-turn.md). But 40 reads of 24 MB at once, in eight groups on five nodes that shared eight busy cores,
 still deposed leaders in two runs of six. The loops stood still for about half a second in all, and the cause was not traced.

@@ -5,7 +5,7 @@ Open.
 **How it showed.** Five nodes were killed and three started, so that the group waited. A `FAILFAST` write with a new ID got no answer, and one with the Go client's `Once` ended as `Unknown` at its timeout, though no node had a leader to send it to.
 Once any outage has lasted ten seconds, the same happens to an ID that is over a second old. No answer was wrong.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** An ID below the floor must never get `not-applied`, since it may have committed long ago. So a node refuses a write by itself only if it can bound the floor.
 That takes group time, which only a leader gives, and a bound on the retention period, which lasts [ten seconds](../53-settings-belong-to-the-cluster.md). Without them the write waits for a leader, or gets `unknown` once the node is cut off.
@@ -30,4 +30,4 @@ By reading, that word can also be old, so writes could be refused that a healthy
 
 **Tests.** TestAFailFastWriteIsRefusedAtANodeThatHasHadNoLeaderSinceItStarted and TestAFailFastWriteWithAnOlderIDIsRefusedInALongOutage are expected to fail.
 
-**Tested** by someone who did not write this entry: both cases showed on real processes, and no answer was wrong. Both changes in the table were written again, and each gave the prompt refusal and failed the test that is named. The argument holds for one node alone. It does not cover a majority of nodes that reach each other, as in the first case: their clocks might bound group time whatever history they have missed, though not if most clocks are wrong or after a lossy recovery. That was not tried.
+**Tested** by a model that did not write this entry: both cases showed on real processes, and no answer was wrong. Both changes in the table were written again, and each gave the prompt refusal and failed the test that is named. The argument holds for one node alone. It does not cover a majority of nodes that reach each other, as in the first case: their clocks might bound group time whatever history they have missed, though not if most clocks are wrong or after a lossy recovery. That was not tried.

@@ -15,4 +15,4 @@ The run left no trace that could prove it, and has not failed so again.
 
 **Tests.** TestATransactionBehindAWaitingCommandKeepsItsReply and TestAResponseIsFetchedBehindAWaitingCommandThoughTheAccountIsFull in `internal/server/api`.
 
-**Checked** by someone who did not write the fix: the given test is unchanged, and fails without the fix. The random rounds of A1, in which groups and fetches stop and go on, found no wrong reply and no hang.
+**Checked** by a model that did not write the fix: the given test is unchanged, and fails without the fix. The random rounds of A1, in which groups and fetches stop and go on, found no wrong reply and no hang.

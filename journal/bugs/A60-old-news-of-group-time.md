@@ -6,7 +6,7 @@ After a pause longer than the retention period, plain writes got `UNKNOWN` in a 
 The simulator then showed a worse one. If that node is cut off, it says `not-applied` to a `FAILFAST` write whose ID has committed and expired.
 So did a replica that started on an old heartbeat, a node whose machine had slept, and a node that had asked a leader whose machine had slept. All wall clocks were right.
 
-**Who found it.** A tester, on real processes, while trying to break A26's fix. The wrong `not-applied` was found by the developer who mended this.
+**Who found it.** A testing model, on real processes, while trying to break A26's fix. The wrong `not-applied` was found by the developer who mended this.
 
 **Cause.** A reading counts from the moment at which it is read, and is carried on by the monotonic clock. So the estimate lacks the time for which the reading waited, and any sleep since. Three rules took it to be nearly right.
 
@@ -28,9 +28,9 @@ A replica with a low estimate could also answer `FATE` for a closed term from it
 
 **Tests.** TestOldNewsOfGroupTimeMakesNoValidIDAhead, and the six stories in `low_estimate_test.go` that have old news or a sleep and are not marked, fail without the fix.
 TestANodeWithAFastClockDatesIDsAndRefusesPromptly holds what must not be lost. The codec's test has the new fields.
-On real processes, the tester's scripts gave `committed` to all 8 writes that had got `IDAHEAD`, and no `UNKNOWN` in 4 runs. The wrong `not-applied` was tried only in the simulator.
+On real processes, the testing model's scripts gave `committed` to all 8 writes that had got `IDAHEAD`, and no `UNKNOWN` in 4 runs. The wrong `not-applied` was tried only in the simulator.
 
-**Tested** by someone who did not write the fix: on real processes, both first cases now commit every write. The rest used a build whose clocks can be shifted or stopped from outside.
+**Tested** by a model that did not write the fix: on real processes, both first cases now commit every write. The rest used a build whose clocks can be shifted or stopped from outside.
 In 220,000 writes while one node's clock jumped by up to 400 days, or all were 40 s ahead or behind and then set right, none waited over 0.2 s or got `UNKNOWN`, `EXPIRED` or `IDAHEAD`. Nor did a plain write after a lossy recovery or a restore.
 `not-applied` could still be wrong with right wall clocks. A leader that had slept for under a quarter of the retention period still echoed, in the turn before it resigned. A node that slept with it then said `not-applied` of an ID that had committed and expired, in 4 runs of 10. That is mended by [A81](A81-a-leader-that-slept-briefly.md).
 The limit on `FATE` was real too: a leader that had slept said `not-applied` for a closed term, where the others said `EXPIRED`, in 3 runs of 3. With the processes only paused, both said `unknown`. That is mended by A82.

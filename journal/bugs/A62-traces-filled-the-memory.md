@@ -2,7 +2,7 @@
 
 **How it showed.** 500,000 resends of one ID that was 179 s ahead filled a limit of 16 MiB. Other clients' new keys got `OOM` for 200 s. Before the fix of [A26](A26-a-valid-id-is-called-ahead-without-a-replica.md), they took no memory.
 
-**Who found it.** A tester, on real processes, while trying to break that fix.
+**Who found it.** A testing model, on real processes, while trying to break that fix.
 
 **Cause.** Each attempt that passed through the log while it was ahead left a trace, which stays until the ID expires.
 
@@ -20,9 +20,9 @@ If most clocks jump ahead just before a write is lost, it can get `IDAHEAD` by t
 
 **Tests.** TestWritesThatAreClearlyAheadTakeNoMemory fails if the leader names every trace, or if a node without a replica does not ask for the time.
 TestAWriteThatLeftNoTraceDoesNotTakeEffectAfterALaterOne fails if the origin does not apply the older rule. The codec's test has the new field.
-On real processes, the tester's flood took 1 KB in place of 20 MB, and 0.8 MB with an ID that became valid during it. New keys were accepted. The scripts of A19, A25 and A26 were run again.
+On real processes, the testing model's flood took 1 KB in place of 20 MB, and 0.8 MB with an ID that became valid during it. New keys were accepted. The scripts of A19, A25 and A26 were run again.
 In 551,000 pipelined calls with IDs around the limits and 85 faults, none was out of order or got a false `IDAHEAD`.
 
-**Tested** by someone who did not write the fix: on real processes, 500,000 resends took no memory, the cases of A19, A25 and A26 held, and 353,000 pipelined calls with 62 faults kept their order and got no false `IDAHEAD`.
+**Tested** by a model that did not write the fix: on real processes, 500,000 resends took no memory, the cases of A19, A25 and A26 held, and 353,000 pipelined calls with 62 faults kept their order and got no false `IDAHEAD`.
 A19's wrong order came back if the later write's ID expires before the origin asks about it, as after a pause longer than the retention period. `EXPIRED` does not count as committed, so the first write was proposed again and took effect last.
 That was so in 7 runs of 7, three with default settings, and in none of 4 before this fix. An ID over three minutes ahead had the same fault before it. Both are mended by [A80](A80-a-later-write-that-expired.md).

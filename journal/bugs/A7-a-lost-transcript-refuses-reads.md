@@ -24,8 +24,8 @@ It still takes only one more fault to lose an answer: the next leader has skippe
 
 **Tests.** TestOneDeadLeaderRefusesNoReadBetweenWrites, TestASequenceWhoseAnswersCouldNotBeHeldIsNotPerformed, TestATranscriptIsHeldWhateverItsSizeAndThroughAnElection.
 
-**Checked** by someone who did not write the fix, for wrong answers and for memory. A leader was changed to cancel a third of all sequences at random. 1,000 seeds of the simulator passed with it, and so did 40 s of TestSoak, with 33 faults.
+**Checked** by a model that did not write the fix, for wrong answers and for memory. A leader was changed to cancel a third of all sequences at random. 1,000 seeds of the simulator passed with it, and so did 40 s of TestSoak, with 33 faults.
 On real nodes, up to sixteen connections sent the batches above, with 900 B and 20 kB, through the death of the leader. In six runs every reply was right, and none was refused.
 The 16 MiB are for each replica, and the manual's figure for memory left them out. It names them now. The commands of a cancelled sequence take a round each, so their verdicts can be late ([P6](P6-a-verdict-waits-in-line.md)).
 
-**Tested** by someone who did not write the fix: twelve connections alternated writes with reads of 900 B or 20 kB at real followers, and the leader was frozen and then killed. In four runs all 382,000 replies were right, and none was refused.
+**Tested** by a model that did not write the fix: twelve connections alternated writes with reads of 900 B or 20 kB at real followers, and the leader was frozen and then killed. In four runs all 382,000 replies were right, and none was refused.

@@ -17,10 +17,10 @@ The check was wrong to allow the answer only in place of `unknown`. If the ID is
 
 **Tests.** TestTheWritesOfASequenceThatIsKnownToHaveCommittedAreNotUnknown, TestACancelledPartOfASequenceIsNotCalledCommitted, TestACancelledPartIsNotCalledCommittedWhenItsSequenceIsRepeated, TestAWriteThatCommittedWithoutItsResultSaysSo.
 
-**Checked** by someone who did not write the fix: one untrue `COMMITTED` was found and mended, as told above. The simulator's changed check caught it. That check still compares the position with the log, and the audit's judge, which was only read, still demands
+**Checked** by a model that did not write the fix: one untrue `COMMITTED` was found and mended, as told above. The simulator's changed check caught it. That check still compares the position with the log, and the audit's judge, which was only read, still demands
 one effect and a node that is cut off or stopping. So both are as strict as for the `UNKNOWN` that this answer replaces.
 
-**Checked** again, by someone who did not write the later fix: the test of the repeated sequence fails without it. The change was otherwise only read, and nothing was found.
+**Checked** again, by a model that did not write the later fix: the test of the repeated sequence fails without it. The change was otherwise only read, and nothing was found.
 
-**Checked** for seed 7305905, by someone who did not change the check. The answer that `COMMITTED` replaced there was `expired`, and its position is the log's. A position that is off by one fails that seed.
+**Checked** for seed 7305905, by a model that did not change the check. The answer that `COMMITTED` replaced there was `expired`, and its position is the log's. A position that is off by one fails that seed.
 A connected node that drops results still fails six of the first 40 seeds. The check accepts one case more: an ID that is below some replica's floor, where `expired` would be accepted too. 1,500 seeds pass.

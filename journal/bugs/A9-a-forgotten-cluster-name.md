@@ -12,4 +12,4 @@ So a client that named the right cluster too early is served, and one that named
 
 **Tests.** TestAClusterThatIsNamedBeforeTheNodeIsReadyIsStillChecked and TestANamedClusterIsCheckedWhateverElseRefusedItsName in `internal/server/api`.
 
-**Checked** by someone who did not write the fix: the given test is unchanged, and fails without the fix. By reading, a name is still not kept if `CLIENT TAGGED` comes before `AUTH` or inside `MULTI`, where the command is not run at all.
+**Checked** by a model that did not write the fix: the given test is unchanged, and fails without the fix. By reading, a name is still not kept if `CLIENT TAGGED` comes before `AUTH` or inside `MULTI`, where the command is not run at all.

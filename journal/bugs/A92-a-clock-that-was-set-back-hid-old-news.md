@@ -20,5 +20,5 @@ Where there is no time since boot, which is on all systems but Linux, it covers 
 and TestALeaderWhoseMachineSleptMakesNoNotAppliedWrongThoughItsClockIsSetBack. TestANodeWhoseClockIsSetBackStillRefusesPromptly holds what must not be lost. The codec's test has the new fields.
 No clock was set back on real processes.
 
-**Tested** by someone who did not write the fix: on real processes whose three clocks could be shifted, a leader slept for 22 s with its clock set back, alone or with a node that asked it. Each case gave `not-applied` before the fix and `unknown` with it, in one run.
+**Tested** by a model that did not write the fix: on real processes whose three clocks could be shifted, a leader slept for 22 s with its clock set back, alone or with a node that asked it. Each case gave `not-applied` before the fix and `unknown` with it, in one run.
 `FATE` at that leader still gave `not-applied`, 3 times of 3, which is A110. The reply that waits through a pause, and the claim that no refusal is given up, were only read.

@@ -13,4 +13,4 @@ But it lets in 2 MiB and then one more entry of any size, and it did not count t
 
 **Tests.** TestALargeWriteDoesNotKeepAColdStartFromItsBarrier, and TestAColdStartWithALearnerCommitsALargeWrite on real processes.
 
-**Checked** by someone who did not write the fix: its simulator test fails with 3 MiB in flight. Cold starts with commands of the largest size, also with 6 MiB uncommitted in the old leader's log, committed at once.
+**Checked** by a model that did not write the fix: its simulator test fails with 3 MiB in flight. Cold starts with commands of the largest size, also with 6 MiB uncommitted in the old leader's log, committed at once.

@@ -3,7 +3,7 @@
 **How it showed.** A leader woke from a pause of 4 s, wrote a hold that nobody else got, and restarted. The other two voters had stayed up, and could elect only that one.
 Their votes were delayed for one and a half election timeouts. It won, and the hold ended 3.7 s early.
 
-**Who found it.** Someone who did not write the change, while trying to break the fix of [L1](L1-clocks-that-jump-in-an-outage.md). It was seen in the simulator only.
+**Who found it.** A model that did not write the change, while trying to break the fix of [L1](L1-clocks-that-jump-in-an-outage.md). It was seen in the simulator only.
 
 **Cause.** The winner decides from the voters' standings whether to count its outage. A standing is dropped after an election timeout, but a vote is not. With no standing left, it counted the outage.
 
@@ -13,4 +13,4 @@ Their votes were delayed for one and a half election timeouts. It won, and the h
 
 **Test.** TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate fails without the fix.
 
-**Tested** by someone who did not write the fix: the change and its test were only read, and no way round it was found. Late votes were not played on real processes.
+**Tested** by a model that did not write the fix: the change and its test were only read, and no way round it was found. Late votes were not played on real processes.

@@ -6,7 +6,7 @@ That voter was heard in the next election, yet the hold ended 4 s early.
 - The leader lost its office, and passed the hold on in a tail, as a voter does that cannot win.
 - One follower had the hold, restarted and was elected. Its clock was a little slow, so it waited before its first stamp, and meanwhile sent the hold to the others.
 
-**Who found it.** Someone who did not write the change, while trying to break the fix of [L1](L1-clocks-that-jump-in-an-outage.md). It was seen in the simulator only.
+**Who found it.** A model that did not write the change, while trying to break the fix of [L1](L1-clocks-that-jump-in-an-outage.md). It was seen in the simulator only.
 
 **Cause.** By the fix of [C7](C7-a-leader-whose-clocks-stopped.md), a voter takes an entry only once its report has given up the pause. It learns of the pause from the leader's reading.
 A tail has no reading, and nor has an append before the leader has resumed the stopwatch. What the sender's standing had said was only in memory.
@@ -22,4 +22,4 @@ After a tail and a power cut, holds can end late by as much as the sender's repo
 
 **What is left** belongs to L1: the paused leader restarts with the hold, and no other voter that has it is heard. The documents had said that it was enough for one to have it.
 
-**Tested** by someone who did not write the fix: the change and its tests were only read, and no way round it was found. Neither story was played on real processes, though 1,776 holds under random kills, pauses and cuts, with sound clocks, ended neither early nor over 42 ms late.
+**Tested** by a model that did not write the fix: the change and its tests were only read, and no way round it was found. Neither story was played on real processes, though 1,776 holds under random kills, pauses and cuts, with sound clocks, ended neither early nor over 42 ms late.

@@ -3,7 +3,7 @@
 **How it showed.** Five nodes were killed, three lost their folders, and two started again at once. `recover --accept-data-loss` then ran while their disks were slow.
 Holds that had survived ended 1.5 to 5.9 s early, and a second buyer won the seat. All clocks were right.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** The same seconds were counted twice. The clocks agree on a time, and the source then waits for the other survivors' spares. It aged its keys to the end of that wait, but dated its state at the start.
 The first leader adds what group time has gained since that date. A source that had heard a leader since it started was saved by its estimate of group time.
@@ -14,4 +14,4 @@ The first leader adds what group time has gained since that date. A source that 
 
 **Test.** TestASlowLossyRecoveryEndsNoHoldEarly fails without the fix. The first case was run once more, and its holds ended 0.16 s late.
 
-**Tested** by someone who did not write the fix: on real processes, the first case's holds ended 0.14 s late. In five more recoveries of 4 to 28 s, four with the survivors' clocks 0.8 s fast or slow, no hold was early, and lost IDs dated 59 s ahead always got `EXPIRED`. Plain writes worked at once, and fresh IDs at most 60 s after the command had returned. A clock that jumps during the wait, and a recovery from a spare copy, were only read.
+**Tested** by a model that did not write the fix: on real processes, the first case's holds ended 0.14 s late. In five more recoveries of 4 to 28 s, four with the survivors' clocks 0.8 s fast or slow, no hold was early, and lost IDs dated 59 s ahead always got `EXPIRED`. Plain writes worked at once, and fresh IDs at most 60 s after the command had returned. A clock that jumps during the wait, and a recovery from a spare copy, were only read.

@@ -29,6 +29,6 @@ Where another follower has them too, as in the test, its report could overrule t
 
 **Tests.** TestAHoldAgesThoughOneClockJumpsInTwoOutagesInARow, TestAHoldAgesThoughOneClockJumpsAheadAndThenAnotherBack and TestAHoldAgesThoughAVoterThatStartedEmptyHasItsClockSetBack are expected to fail.
 
-**Tested** by someone who did not write the fix: the mended case was only read, since it needs a clock that jumps. On real processes, restarted voters rejoined in each of the crash loops and pauses that were tried, with links of up to 20 ms each way, and no hold ended early or over 0.94 s late.
+**Tested** by a model that did not write the fix: the mended case was only read, since it needs a clock that jumps. On real processes, restarted voters rejoined in each of the crash loops and pauses that were tried, with links of up to 20 ms each way, and no hold ended early or over 0.94 s late.
 
 **Ended:** Wall clocks have no effect on expiry. That a power cut of every machine is not counted is now the stated rule. See [79](../79-witnessed-time.md).

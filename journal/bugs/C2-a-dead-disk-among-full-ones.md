@@ -39,11 +39,11 @@ TestALeaderWhoseDiskRunsOutGivesWayToNearlyFullFollowers with the real store. Te
 The planted bug "a leader keeps its stalled disk" now takes this rule out too. With the shorter wait the rule mostly made up for that bug, and five catches took 4,110 seeds.
 The planted bug "a stalled disk counts as fit" takes out the older rule alone. TestALeaderWithTheOnlySlowDiskHandsOver catches it, and so do two other stories.
 
-**Checked** by someone who did not write the first fix, before the later ones: the simulator's tests fail without the rule, and without its second condition. When every voter is unfit, none runs first, and they run two ticks apart. That is less than a slow write, so votes split until the waits have doubled enough.
+**Checked** by a model that did not write the first fix, before the later ones: the simulator's tests fail without the rule, and without its second condition. When every voter is unfit, none runs first, and they run two ticks apart. That is less than a slow write, so votes split until the waits have doubled enough.
 With writes of a quarter of a timeout to six timeouts, all 72 runs ended with the write answered, after 11 to 153 timeouts. That was left as it is.
 
-**Checked** again, by someone who did not write the later fixes. They change only when a voter runs or a leader steps down, which the proof leaves free. They were read for a voter whose patience never ends:
+**Checked** again, by a model that did not write the later fixes. They change only when a voter runs or a leader steps down, which the proof leaves free. They were read for a voter whose patience never ends:
 that takes a rival that raises its term again and again without asking for votes. The random script of [C8](C8-a-grace-period-from-before-the-loss.md)'s last check had slow, stalled and unfit disks too, and every run ended with a leader. The table was not measured again.
 
-**Tested** by someone who did not write the fix: on five real processes whose disks were all nearly full, the leader's was frozen six times, and the leader was killed three times. Each took one election, and no write waited over 0.4 s.
+**Tested** by a model that did not write the fix: on five real processes whose disks were all nearly full, the leader's was frozen six times, and the leader was killed three times. Each took one election, and no write waited over 0.4 s.
 Slow disks were not tried. The two tests only lost their marks as expected to fail; the planted bug now takes out two rules, so it no longer shows that the first alone is missed.

@@ -5,7 +5,7 @@ The fix of [C7](C7-a-leader-whose-clocks-stopped.md) brought this.
 **How it showed.** Followers were stopped for 1.85 election timeouts while writes were made. Soon after they went on, every node was killed and started again. All clocks were right.
 Holds then ended late by up to that pause, and the losses added up: 2 s after 10 to 14 rounds at the default timeout, and 3.7 s in one round at a timeout of 2 s.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** An append that has waited in a socket has a low reading, just like one from a leader whose clocks stood still. The follower lowered its report, and saved that with the entries.
 If no timely reading was saved before the restart, the next leader believed the low report.
@@ -21,7 +21,7 @@ Dropping them at once would make a starved follower ask for its backlog again. W
 **What is left** is [C23](C23-delays-before-elections-add-up.md): delays that the follower cannot put down to its own pause.
 
 **Tests.** TestPausesOfFollowersBeforePowerCutsDelayNoExpiry fails without the fix. TestAFollowerThatWasPausedWithItsLeaderEndsNoHoldEarly guards the other side.
-The tester's script was run again on real processes, once for each figure:
+The testing model's script was run again on real processes, once for each figure:
 
 | Timeout | Paused | Rounds | Late before | Late after |
 |---|---|---|---|---|
@@ -36,7 +36,7 @@ The simulator passed 1,500 fresh seeds. A pause of a leader's clocks was not pla
 With the appends taken, that test passed 10 of 10, and TestAppendsThatWaitedForPausedFollowersCommitThoughTheLeaderIsGone shows the case. So a pause still counts against holds if the leader then stays silent for a whole timeout.
 The table and the seeds above are of the first version. With the second, on busy cores, rows one, three and four gave 0.47 s, 0.04 s and 0.05 s. Two of the 14 rounds lost 0.18 s each, and why was not found.
 
-**Tested** by someone who did not write the fix: on real processes, the first cases left holds 0.01 s late after 4 rounds at a timeout of 2 s, and 0.47 s after 25 at the default. With three and five nodes under load that were paused, emptied and restarted, none of 92,000 reads found a hold early, or over 0.1 s late. A follower that is paused together with its leader's clocks was only read.
+**Tested** by a model that did not write the fix: on real processes, the first cases left holds 0.01 s late after 4 rounds at a timeout of 2 s, and 0.47 s after 25 at the default. With three and five nodes under load that were paused, emptied and restarted, none of 92,000 reads found a hold early, or over 0.1 s late. A follower that is paused together with its leader's clocks was only read.
 What is left as C23 is real: if the other nodes are killed just before the follower goes on, holds were 3.4 s late after 9 rounds at a timeout of 1 s, and up to 1.3 s after 26 at the default.
 
 **Later:** appends are no longer postponed. A pause of all followers is lost if their leader dies in it. See [79](../79-witnessed-time.md).

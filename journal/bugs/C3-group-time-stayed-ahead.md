@@ -17,7 +17,7 @@ and if it fell, a forgotten write could be executed again. Meanwhile outcomes ar
 TestAGroupWhoseTimeIsAheadTakesWritesAfterALossyRecovery and TestAGroupWhoseTimeIsAheadStillForgetsOutcomes keep time from standing still.
 TestAnIdleNodeDatesNoIDAheadOfAGroupWhoseTimeRunsSlow covers the idle node.
 
-**Checked** by someone who did not write the fix: the tests fail without it. An idle node without a replica dated IDs too far ahead, which is mended above. Real clocks were not set wrong.
+**Checked** by a model that did not write the fix: the tests fail without it. An idle node without a replica dated IDs too far ahead, which is mended above. Real clocks were not set wrong.
 
-**Checked** again, by someone who did not write the rule for idle nodes: its test fails without it. With right clocks it delayed no write by a timeout, in the simulator,
+**Checked** again, by a model that did not write the rule for idle nodes: its test fails without it. With right clocks it delayed no write by a timeout, in the simulator,
 after 50 s of a held-up status, a cut, an outage, or a freeze of the origin, the leader or every node, with or without an election.

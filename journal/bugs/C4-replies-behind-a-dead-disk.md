@@ -11,4 +11,4 @@ To the leader that is a lost message, and the newer one says as much.
 
 **Tests.** TestAFollowerWithADeadDiskDoesNotPileUpReplies. Without the fix one replica holds 12 MB after ten minutes.
 
-**Checked** by someone who did not write the fix: its test fails without it. A node with a dead disk held under 0.5 MiB after five minutes of writes, as a follower or as the former leader, and also through 300 elections.
+**Checked** by a model that did not write the fix: its test fails without it. A node with a dead disk held under 0.5 MiB after five minutes of writes, as a follower or as the former leader, and also through 300 elections.

@@ -3,7 +3,7 @@
 **How it showed.** A short-lived leader began a new epoch of the stopwatch, and only one of the other four voters heard of it. The remaining three elected a leader, in the old epoch.
 That one was paused for 4 s, committed a hold with the first two, and died. The hold ended 3.4 s early. No node restarted.
 
-**Who found it.** Someone who did not write the change, in a review of the fixes.
+**Who found it.** A model that did not write the change, in a review of the fixes.
 
 **Cause.** Readings were ordered by epoch first. So those two voters ignored every reading of their leader, for as long as it led, and took its entries without [giving up its pause](C7-a-leader-whose-clocks-stopped.md).
 
@@ -13,4 +13,4 @@ That one was paused for 4 s, committed a hold with the first two, and died. The 
 
 **Test.** TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders fails without the fix. It was checked only by its author, and only in the simulator.
 
-**Tested** by someone who did not write the fix: it was read, and was part of the random runs and the runs on real processes in [C40](C40-a-successor-that-lacked-the-hold.md)'s entry. No story was aimed at it, and nothing was found.
+**Tested** by a model that did not write the fix: it was read, and was part of the random runs and the runs on real processes in [C40](C40-a-successor-that-lacked-the-hold.md)'s entry. No story was aimed at it, and nothing was found.

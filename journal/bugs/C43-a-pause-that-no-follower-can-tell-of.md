@@ -12,7 +12,7 @@ This bug is open. It is what the fixes of [C7](C7-a-leader-whose-clocks-stopped.
 In the first three cases that follower's machine must restart too. If only its process does, the hold lasts, by the fix of [C50](C50-a-voter-whose-machine-stayed-up.md).
 By argument, it also ends early if that follower has just started empty, and its own clock jumps ahead in place of the leader's. See [C44](C44-a-follower-whose-clock-jumped-ahead.md).
 
-**Who found it.** Someone who did not write the change, in a review of the fixes. The author of C18's fix had argued the first case.
+**Who found it.** A model that did not write the change, in a review of the fixes. The author of C18's fix had argued the first case.
 
 **Cause.** Only a follower that saw the leader's reading fall behind its own report knows of the pause. Here none saw that, or it has forgotten. The leader and the voter that was down outvote it.
 
@@ -27,7 +27,7 @@ But one clock that is set back in a power cut then hid that outage for every hol
 
 **Test.** TestAHoldLastsThoughItsOnlyFollowerCannotTellOfThePause is expected to fail, in each of the four cases. They were run only in the simulator.
 
-**Tested** by someone who did not write the argument: the twins hold, by reading, where the follower's machine restarts. They do not where only its process does. In the simulator the third case then ended the hold 4 s early too, though that follower's report rested on its time since boot, which setting a clock back does not change.
+**Tested** by a model that did not write the argument: the twins hold, by reading, where the follower's machine restarts. They do not where only its process does. In the simulator the third case then ended the hold 4 s early too, though that follower's report rested on its time since boot, which setting a clock back does not change.
 Its twin is then a pause of that machine while the process is down, for which the fault model lets keys expire late. That is now mended, as C50.
 
 **Ended:** Only time spent holding the last entry counts, and that began after the pause. See [79](../79-witnessed-time.md).

@@ -14,4 +14,4 @@ as item 6 of the fault model allows. No format changes. Speed was not measured.
 
 **Tests.** TestAVoterThatStayedUpOverrulesTwoWhoseClocksJumped and TestAVoterThatStayedUpOverrulesFourWhoseClocksJumped.
 
-**Checked** by someone who did not write the fix: both tests fail without it. No early end was found in random runs with pauses, cuts, restarts and a clock that is set right, once C7 was amended. Real clocks were not set wrong.
+**Checked** by a model that did not write the fix: both tests fail without it. No early end was found in random runs with pauses, cuts, restarts and a clock that is set right, once C7 was amended. Real clocks were not set wrong.

@@ -4,7 +4,7 @@
 The follower restarted only its process. The hold ended 4 s early. The first two cases of [C43](C43-a-pause-that-no-follower-can-tell-of.md) did the same with such a follower.
 So did a jump of every clock in a power cut that spared one machine, which was part of [L1](L1-clocks-that-jump-in-an-outage.md).
 
-**Who found it.** A tester, in the simulator, while checking C43's argument that no fix is possible. The tester also proposed the fix.
+**Who found it.** A testing model, in the simulator, while checking C43's argument that no fix is possible. The testing model also proposed the fix.
 
 **Cause.** That follower's report rested on its time since boot, and was right. But the new leader could not tell it from one by a wall clock, so two others outvoted it.
 
@@ -20,7 +20,7 @@ In 1,500 random runs with right clocks that hardly showed: a run lost 48.2 ms on
 **Tests.** TestAHoldLastsIfTheMachineOfItsOnlyFollowerStaysUp, in each of its three cases, and TestNoHoldEndsWhenEveryClockJumpsIfOneMachineStaysUp fail without the fix.
 TestAHoldAgesThoughTheClockOfTheMachineThatStaysUpIsSetBack passes with it and without it. The codec's sample of a standing has the new flag.
 
-**Checked** by someone who did not propose the fix. 19,000 random runs of the simulator paused leaders, followers and machines whose process was down, set clocks, moved replicas and lost messages by kind. That script is not kept.
+**Checked** by a model that did not propose the fix. 19,000 random runs of the simulator paused leaders, followers and machines whose process was down, set clocks, moved replicas and lost messages by kind. That script is not kept.
 Without the fix 11 gained over 30 ms. With it 8 of the same did, and no other. In each of those, most machines had restarted with clocks that jumped ahead, which is L1.
 One more run stopped, with the fix and without it, at the check that only a trusted replica gives up its trust. That replica had been admitted in the same turn, and the check looked only between turns.
 That was a false alarm of `lost_replica_is_in_doubt`. Its condition is unchanged, but in such a turn the checks now also see the replica as it was just before the request for its vote. So that admission is checked like any other.
@@ -28,9 +28,9 @@ TestAVoterMayGiveUpItsTrustInTheTurnThatAdmitsIt raised the alarm before this ch
 2,000 more seeds of TestRandomRunsWithBootClocks passed. On three real processes with right clocks, in 156 starts, no hold ended early and none was over 0.26 s late.
 No real pause of a machine's clocks, and no real reboot, was tried.
 
-**Tested** by someone who did not write the fix: on real processes with right clocks, in 281 starts with kills, freezes, lost disks and changed boot IDs, no hold ended early and none was over 0.2 s late. The first case needs clocks that stop, and was not run on real processes.
+**Tested** by a model that did not write the fix: on real processes with right clocks, in 281 starts with kills, freezes, lost disks and changed boot IDs, no hold ended early and none was over 0.2 s late. The first case needs clocks that stop, and was not run on real processes.
 But the cost of C23's kind does show. Messages to one follower of five took 150 ms, and every process was restarted. With this commit, each such restart lost those 150 ms, and after 14 a hold was 2.2 s late. Without it, or without the slow link, the hold was 0.1 s late.
 That is [C55](C55-one-slow-follower-and-restarts.md).
 
-**Checked** too, by someone who did not write that change to the simulator: it is as strict. It adds a look at a state in which the replica really was trusted, and every check applies to that state.
+**Checked** too, by a model that did not write that change to the simulator: it is as strict. It adds a look at a state in which the replica really was trusted, and every check applies to that state.
 With the condition on trust taken out of the replica, the check still fails, in the new story and in TestColdStarts. Without the added look, the new story raises the false alarm.

@@ -28,7 +28,7 @@ TestAHoldAgesThoughALeaderWithALoneWriteMustLeadAgain and TestAHoldAgesThoughOld
 **Checked** by the fix's author alone. 8,000 random runs paused or suspended a leader, cut the links between its followers, restarted nodes and lost messages by kind. That script is not kept.
 The stopwatch gained time in 139, and in the same 139 without the fix. With no restarts of machines, none of the first 4,000 failed. 2,000 fresh seeds passed, and 2,000 of TestRandomRunsWithBootClocks. Real processes were not tried.
 
-**Tested** by someone who did not write the fix: on three real processes, a leader was killed with a lone hold, and had to lead again. Before the fix, holds were over 2 s late in 7 rounds of 10, and by up to 5.4 s. With it, none was over 0.03 s late in the same rounds.
+**Tested** by a model that did not write the fix: on three real processes, a leader was killed with a lone hold, and had to lead again. Before the fix, holds were over 2 s late in 7 rounds of 10, and by up to 5.4 s. With it, none was over 0.03 s late in the same rounds.
 In 31 more, most leaders were first paused with all their clocks, or asleep. Their wall clocks were then set right or 20 s ahead in most, and some restarted twice. The hold survived the election in 24, and never ended early. No real reboot was tried.
 In the simulator, 8,000 random runs with such restarts never gained over 30 ms; 783 of them came under rule 9.
 The stories that replace the seed have its cause, and a second way to it. They are a little coarser: they read the hold about 3 s after its deadline, where the seed failed at 2.2 s.
@@ -52,7 +52,7 @@ To take trusted votes as evidence too might close that gap. That was not built.
 **Tests.** TestAHoldAgesThoughStandingsOfAnEarlierTermReachAVoterWithALoneWrite is expected to fail. TestALoneHoldOfAPausedLeaderLastsIfOnlyStandingsOfAnEarlierTermReachIt is the twin, and fails with that attempt.
 Only their author checked them. Real processes were not tried.
 
-**Tested** by someone who did not write the fix: the outage in these stories was then cut from 6 s to 5.1 s, and each story is at least as strict as before. Both lengths were run in the simulator against five faulty versions of rule 9.
+**Tested** by a model that did not write the fix: the outage in these stories was then cut from 6 s to 5.1 s, and each story is at least as strict as before. Both lengths were run in the simulator against five faulty versions of rule 9.
 The two stories of a machine that stays up fail without the fix at either length. Only at 5.1 s do they fail if half the outage is counted, or 2.8 s too little. The two that are expected to fail still do so because the hold is there, and stop failing without rule 9.
 The twin's pause is shorter too. It still fails without rule 9, and if a tenth of the pause is counted. The other two stories do not use that length.
 

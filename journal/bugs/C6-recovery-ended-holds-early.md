@@ -14,4 +14,4 @@ No key gets more than the time that it had left. No format changes.
 **Tests.** TestALossyRecoveryEndsNoHoldBecauseGroupTimeLagged, TestALossyRecoveryEndsNoHoldBecauseTheSurvivorsClockWasSetRight and
 TestARestoreEndsNoHoldBecauseGroupTimeLagged. TestARestoredHoldHasTheTimeThatItHadInTheBackup runs real processes. TestAHoldAgesUntilALossyRecovery shows that a survivor that stays up still counts the time.
 
-**Checked** by someone who did not write the fix: the tests fail without it. On real processes a restored hold had aged by the age of its backup without the fix, and did not with it.
+**Checked** by a model that did not write the fix: the tests fail without it. On real processes a restored hold had aged by the age of its backup without the fix, and did not with it.

@@ -29,12 +29,12 @@ These losses add up, which is [C23](C23-delays-before-elections-add-up.md). A fo
 **Tests.** TestALeaderWhoseTwoClocksStoppedEndsNoHoldEarly, TestALeaderWhoseTwoClocksStoppedBrieflyEndsNoHoldEarly, TestNoPauseOfALeadersClocksEndsAHoldEarly, TestShortSuspensionsOfALeaderEndNoHoldEarly,
 TestAHoldThatAMinorityTookFromAPausedLeaderDoesNotEndEarly, TestAPausedLeaderWhoseClockIsSetRightEndsNoHoldEarly, TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly and TestAVoterThatCatchesUpAfterAPauseEndsNoHoldEarly. TestAPauseThatAllHaveHeardOfDelaysNoExpiry shows that the amount is forgotten.
 
-**Checked** by someone who did not write the fix: the tests fail without it. A power cut in which the leader's clock was set right still ended an acknowledged hold early, which is mended above; random runs of that kind then found none.
+**Checked** by a model that did not write the fix: the tests fail without it. A power cut in which the leader's clock was set right still ended an acknowledged hold early, which is mended above; random runs of that kind then found none.
 A paused follower dropped some appends and caught up; the group did not stall. Links that slowed by steps to 2 s dropped none, and made holds late by less than that delay.
 Entries that arrive by a tail or a fetch were only read, and narrow links were not run. Neither were real clocks.
 
-**Checked** again, by someone who did not write rule 8: a former leader and a follower that was catching up still let a hold end early, which is mended above.
+**Checked** again, by a model that did not write rule 8: a former leader and a follower that was catching up still let a hold end early, which is mended above.
 With a narrow link, a growing delay or a stuttering follower before a power cut, no hold ended early, and none over 1.5 s late. Overloaded lanes behaved the same whether or not entries were dropped. All this was in the simulator.
 
-**Checked** again, by someone who did not write the later fix: its two tests fail without it. If the entry that `Settle` waits for is replaced, only a later leader can report its index as settled, and every member has then heard that leader.
+**Checked** again, by a model that did not write the later fix: its two tests fail without it. If the entry that `Settle` waits for is replaced, only a later leader can report its index as settled, and every member has then heard that leader.
 In 216 runs of the simulator, a leader and a follower were cut off with up to twelve entries that the others lacked. A pause and a power cut followed, and no hold ended early.

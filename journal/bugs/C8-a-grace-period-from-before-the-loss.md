@@ -23,18 +23,18 @@ TestACandidateWaitsAgainForVotersWhoseVotesComeBeforeTheirStandings, TestALeader
 TestLearnersThatKeepRestartingDoNotPutOffAColdElection, TestTwoVotersThatRestartInTurnDoNotPutOffAColdElection.
 TestTwoVotersThatKeepRestartingDoNotPutOffAColdElectionAmongNine and TestAWaitSpeaksForOneRecentStart are for the starts that are left out.
 
-**Checked** by someone who did not write the fix: its two stories fail without it. Two faults were found in the simulator, and mended.
+**Checked** by a model that did not write the fix: its two stories fail without it. Two faults were found in the simulator, and mended.
 The fix first counted the starts of all replicas, so two learners in crash loops, or two voters that were up in turn, kept four voters from ever electing.
 And a leader that was paused near the end of its own wait admitted voters on the word of two disks that were lost meanwhile. That broke what `two_disks` assumes, though no run lost a write by it.
 With those changes, twenty patterns of crash loops served wherever they did without the fix.
 
-**Checked** again, by someone who wrote neither change. Five breaks were planted, and each failed a story. The two first stories gained a short wait, and still fail without their rules.
+**Checked** again, by a model that wrote neither change. Five breaks were planted, and each failed a story. The two first stories gained a short wait, and still fail without their rules.
 Of 27 patterns of crash loops among five to nine voters, two served only without the fix. They were mended later, as told above. Four served neither with it nor without: there the voters that were needed were up for 10 ms at most.
 
-**Checked** again, by someone who did not write the rule that leaves starts out. The code was read against `win_cold` and `pass_cold_barrier`, and allows no quorum that they forbid. `two_disks` was run.
+**Checked** again, by a model that did not write the rule that leaves starts out. The code was read against `win_cold` and `pass_cold_barrier`, and allows no quorum that they forbid. `two_disks` was run.
 A random script paused a candidate or leader at each step of a cold election, let the others commit, and then took one disk or two, among three to seven voters and with moves.
 In over 2,000 runs no write was lost. With the limit of one recent start taken out, it broke an invariant in 5 of 190 runs.
 The model reads "all five answer within the grace period" as: nobody goes on without a voter after that time. A voter that answers in time, and is lost again before anyone is elected, is not covered.
 
-**Tested** by someone who did not write the fix: on real processes, with one of nine voters down and two restarting together every 1.5 s, the group committed 5.1 s after a cold start in 3 of 3 runs.
+**Tested** by a model that did not write the fix: on real processes, with one of nine voters down and two restarting together every 1.5 s, the group committed 5.1 s after a cold start in 3 of 3 runs.
 244 overlapping kills, crash loops, pauses, cuts and lost disks among five voters lost no write. The changed tests were read, and are as strict as before; the proof was not run.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** It passed 60 of 60. Someone who did not write the change checked that it is as strict: with the account's check taken out of `fetchResponses`, it failed 5 of 5.
+**Tests.** It passed 60 of 60. A model that did not write the change checked that it is as strict: with the account's check taken out of `fetchResponses`, it failed 5 of 5.

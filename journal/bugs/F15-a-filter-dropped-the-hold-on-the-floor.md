@@ -14,7 +14,7 @@ No fault of the model tells a notice from a probe: both are small, and go in the
 
 **Test.** That seed fails without the change, and passes with it.
 
-**Tested** by someone who did not write the fix: the test was wrong, and not the system. The trace shows the node sending its notices from 2.35 s on, and the filter keeping them from the leader, while stale replicas answered it.
+**Tested** by a model that did not write the fix: the test was wrong, and not the system. The trace shows the node sending its notices from 2.35 s on, and the filter keeping them from the leader, while stale replicas answered it.
 That the seed passes now proves little: the added messages change the run, and it also passes if replicas ignore all notices. So the old run was repeated with the dropped notices handed to their replicas outside the network. Its trace was the same up to the leader's answer, which was then `committed`.
 It is as strict as before, as far as was measured. In 600 seeds of `long-pause`, the planted bugs "a replaced node still counts" and "a cold start needs no witnesses" failed 28 and 100 seeds under either filter.
 A missing recount, missing notices and a floor that is too early failed no seed but this one under the old filter, and none under the new. Three other tests of the simulator fail if notices are ignored.

@@ -26,7 +26,7 @@ Its slowest write took 197 to 492 ms before, and 301 to 522 after. At 400,000 a 
 
 **Test.** TestANodeWithManyCoresTakesNoMoreThanItDecidesInTime fails without the fix.
 
-**Tested** by someone who did not write the fix: the change is to the system, and no test was loosened. But it does not mend the broken promise, which is for every write that a node holds.
+**Tested** by a model that did not write the fix: the change is to the system, and no test was loosened. But it does not mend the broken promise, which is for every write that a node holds.
 The strict check passes because the system now takes half as many writes, and only those are judged. The rest are as late as before, and count as F7. The figures above say so, but this bug is better called moved into F7 than mended.
 One cost is not listed above: a node with four cores may refuse a smaller burst of `FAILFAST` writes. Of 10,000 at once at an idle node, 1,943 were refused as `overloaded` in one run of three, and none in three runs before the change.
 That was on a busy machine, with two real cores for all nodes. The benchmark was not run again.

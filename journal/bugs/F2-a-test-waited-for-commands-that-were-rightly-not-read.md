@@ -9,4 +9,4 @@ The server then rightly stops reading, and the test has stalled those fetches.
 
 **Cost.** None.
 
-**Tests.** It passed 60 of 60. Someone who did not write the change checked that it is as strict: it fails if only the head may fetch from a full account.
+**Tests.** It passed 60 of 60. A model that did not write the change checked that it is as strict: it fails if only the head may fetch from a full account.

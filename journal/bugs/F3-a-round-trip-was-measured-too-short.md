@@ -12,4 +12,4 @@ A ping's wait in the inbox was also measured to a later moment than the turn's. 
 
 **Tests.** TestAReportedTripIsNoShorterThanTheLinksThoughTheNodeWasHeldUp always fails without the fix. TestAnElectionTimeoutMustSuitEveryLink is unchanged.
 
-**Checked** by someone who did not write the fix: the new test fails with the monitor's own clock put back. TestAnElectionTimeoutMustSuitEveryLink passed nine runs of nine on a loaded machine.
+**Checked** by a model that did not write the fix: the new test fails with the monitor's own clock put back. TestAnElectionTimeoutMustSuitEveryLink passed nine runs of nine on a loaded machine.

@@ -8,5 +8,5 @@
 
 **Cost.** These three tests no longer have the balancer at work during a recovery. The audit's plan `power-cuts` still has.
 
-**Tests.** Someone who did not write the change compared the two forms, with a `recover` that does not wait for the groups to serve. Neither form noticed it, in two runs each,
+**Tests.** A model that did not write the change compared the two forms, with a `recover` that does not wait for the groups to serve. Neither form noticed it, in two runs each,
 because the election is over before `status` looks again. So the new form is as strict as the old, and neither is strict about that wait.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** Someone who did not write the change read it: every key must still be read and have the right value, and a read that is refused for good still fails the test.
+**Tests.** A model that did not write the change read it: every key must still be read and have the right value, and a read that is refused for good still fails the test.

@@ -14,7 +14,7 @@ The simulator's audit again wants two timeouts of each request. `verdict check` 
 **Tests.** TestAWriteThatIsSentAfterACutHasHealedIsNotUnknown. Four tests and `bench faults cut-off` demanded `unknown` at once, which no node can give without this bug. They now demand it within a tick of the two timeouts:
 TestANodeThatHasBeenCutOffSaysSoAtOnce, TestACutOffNodeSearchesOnlyForAGroupInUse, TestOnlyASearchThatAskedSomebodyShortensTheWaitForUnknown and TestARequestWakesADormantGroup.
 
-**Checked** by someone who did not write the fix: on real processes in network namespaces, 40 writes followed each of 188 heals, and none got `unknown`. The cuts lasted from 170 ms to over 3 s, with timeouts of 50, 100 and 200 ms.
+**Checked** by a model that did not write the fix: on real processes in network namespaces, 40 writes followed each of 188 heals, and none got `unknown`. The cuts lasted from 170 ms to over 3 s, with timeouts of 50, 100 and 200 ms.
 The margin is thin: some of those writes took about 400 ms to commit. `verdict chaos` with cuts, the audit's `partitions` and `one-way`, and `bench faults cut-off` raised no false alarm.
 A node that is cut off did not spin, answered 200,000 pipelined writes in 1.3 s, and stopped within 400 ms. With its peers cut, the Go client's slowest write took 102 ms.
 One more cost showed: commands that wait for each other each take their own two timeouts there, so ten pipelined transactions on one key took 4 s to be answered.

@@ -23,7 +23,7 @@ Large values, and transactions that name much room ([A3](A3-transactions-that-na
 **Tests.** TestTwentyThousandPlainWritesAreDecidedWithinTwoTimeoutsOfANewLeader fails without the fix. TestTwentyThousandWritesOfEachFormAreDecidedInTimeOnFewCores has the other forms.
 TestAFarLargerBacklogIsDecidedWithinTwoTimeoutsOfANewLeader is expected to fail.
 
-**Checked** by someone who did not write the fix: its two stories fail without the larger burst. The benchmark gives each node at least two cores, so the fix does not change its times.
+**Checked** by a model that did not write the fix: its two stories fail without the larger burst. The benchmark gives each node at least two cores, so the fix does not change its times.
 On a busy machine `bench faults backlog --strict` missed its target in 2 runs of 13. Real nodes with one core were not run again.
 
 **Checked** too: the check of the story of 20,000 plain writes moved into `expectVerdictsInTime` word for word. Without the larger burst, 6,957 writes are late and the story fails.

@@ -11,4 +11,4 @@ TestAClusterWhoseLinksHaveOutgrownItsElectionTimeoutCanBeBroughtBack had its 50 
 
 **Tests.** The four above. Their commands, limits and assertions are the same.
 
-**Checked** by someone who did not write the change: the diff touches no command, limit or assertion, `.ci/large` finds the two that moved, and all four pass on a loaded machine. No break was planted.
+**Checked** by a model that did not write the change: the diff touches no command, limit or assertion, `.ci/large` finds the two that moved, and all four pass on a loaded machine. No break was planted.

@@ -9,7 +9,7 @@ No code can keep a promise about time while it is not run.
 Forty minutes after the first of them began, they wait no longer, and run anyway.
 No command, limit, load or seed has changed. Nothing is skipped, and nothing runs twice.
 
-Afterwards, `e2e` took seven of the ten minutes that Go gives a package, on a busy host. So CI now gives a package 25. No test's own limit changed; nobody else has checked this part.
+Afterwards, `e2e` took seven of the ten minutes that Go gives a package, on a busy host. So CI now gives a package 25. No test's own limit changed; no other model has checked this part.
 
 **What is left.** A host that becomes busy during a step still fails it.
 
@@ -17,4 +17,4 @@ Afterwards, `e2e` took seven of the ten minutes that Go gives a package, on a bu
 
 **Tests.** None of its own.
 
-**Checked** by someone who did not write the change, by reading: every command still runs once with the same arguments, and can still fail CI. The start is kinder than before, since the disk is synced and the machine quiet.
+**Checked** by a model that did not write the change, by reading: every command still runs once with the same arguments, and can still fail CI. The start is kinder than before, since the disk is synced and the machine quiet.

@@ -25,9 +25,9 @@ TestAWriteAtTheEndOfTheInputIsAnsweredAfterAWait, TestTheOldestEndedConnectionGi
 TestAWithdrawalEndsAllOfOneSourcesWritesAndNoOthers, TestWithdrawalsDoNotPutOffTheResendingOfALostForward, TestAQuestionThatNobodyWaitsForIsWithdrawn,
 TestConnectionsThatAreGivenUpLeaveNothingBehindAndKeepTheirOrder, TestEndedConnectionsAreGivenUpWhenTheirInputFillsMemory, TestAConnectionThatBreaksWhileItsReaderWaitsHasEnded.
 
-**Checked** by someone who did not write the fix: the report's case was run again, with 200 threads of `seats.py` and a limit of 1,024 files. Each node stayed below 350 files and 40 MiB, `status` answered, and the missing nodes rejoined.
+**Checked** by a model that did not write the fix: the report's case was run again, with 200 threads of `seats.py` and a limit of 1,024 files. Each node stayed below 350 files and 40 MiB, `status` answered, and the missing nodes rejoined.
 Beside them, some 19,000 pipelines hung up, and none left its writes out of order. (That check holds only while a majority runs: with three nodes paused there were gaps, as `unknown` allows.) A run under the race detector showed no race.
 A temporary change had the simulator withdraw connections at random. In 3,000 seeds, with 76,000 requests withdrawn, every check held, and so did a new one of order, which caught a planted partial withdrawal.
 One gap was found and mended: a connection that broke while its reader waited was never given up. The first test and the test of lookups fail without the fix. The given tests differ only in parallel subtests, and the test backend only gained withdrawals.
 
-**Checked** again, for the broken connection, by someone who did not write that: its test fails without the fix, and passes with the race detector.
+**Checked** again, for the broken connection, by a model that did not write that: its test fails without the fix, and passes with the race detector.

@@ -16,8 +16,8 @@ It can have more if one callback resumes many writes, or if the callbacks of a g
 
 **Tests.** TestWhatSettlesAWriteIsNeverRefused, TestMaxPendingBoundsResumedWritesToo, TestResumedWritesDoNotKeepFreshOnesOut, TestResumedWritesBeyondMaxPendingWaitForRoom, TestAResumedWriteWaitsForRoomOnlyUntilItsTimeoutOrClose, TestACallbackThatResumesWritesDoesNotWaitForRoom. TestNoWriteThatACallbackResumesIsRefused, TestCallbacksThatResumeEveryWriteSlowTheirSourceDown. Two of these demanded the refusal beyond twice the bound: TestACallbackThatResumesWritesDoesNotWaitForRoom now demands a commit, and TestMaxPendingBoundsResumedWritesToo demands the bound of a gateway that resumes each write that times out. TestFullQueue demanded the refusal, and now demands that the write is sent.
 
-**Checked** by someone who did not write the fix, before what callbacks start was always taken: its tests in `internal/settle` fail without the fix, and the change to TestFullQueue is what the promise asks. Sixty goroutines resumed, abandoned and cancelled writes through elections at a `MaxPending` of 1 and of 3, under the race detector: nothing hung, and the counter matched the outcomes. Callbacks are also found with more inlining, and with none. A lock that is held across `Start` was no safer before, since a refusal ran the callback inside it. The only rule seen that needs no look at the stack, that `Start` never waits, would refuse more callers.
+**Checked** by a model that did not write the fix, before what callbacks start was always taken: its tests in `internal/settle` fail without the fix, and the change to TestFullQueue is what the promise asks. Sixty goroutines resumed, abandoned and cancelled writes through elections at a `MaxPending` of 1 and of 3, under the race detector: nothing hung, and the counter matched the outcomes. Callbacks are also found with more inlining, and with none. A lock that is held across `Start` was no safer before, since a refusal ran the callback inside it. The only rule seen that needs no look at the stack, that `Start` never waits, would refuse more callers.
 
-The later change was checked too, by someone who did not write it. Its four tests fail without it. It let a serving group's callbacks fill a stalled group without bound (G26). TestACallbackThatResumesWritesDoesNotWaitForRoom is as strict as before. TestMaxPendingBoundsResumedWritesToo has a tighter bound for a narrower case, and missed that; G26's test covers it, and TestResumedWritesBeyondMaxPendingWaitForRoom covers direct callers. A callback inside a `Start` that resumes a write while it holds a lock that other callbacks need now stalls the client: at twice `MaxPending`, one such run waited a whole `Timeout`. The comment of `Start` forbade that already, and now names callbacks.
+The later change was checked too, by a model that did not write it. Its four tests fail without it. It let a serving group's callbacks fill a stalled group without bound (G26). TestACallbackThatResumesWritesDoesNotWaitForRoom is as strict as before. TestMaxPendingBoundsResumedWritesToo has a tighter bound for a narrower case, and missed that; G26's test covers it, and TestResumedWritesBeyondMaxPendingWaitForRoom covers direct callers. A callback inside a `Start` that resumes a write while it holds a lock that other callbacks need now stalls the client: at twice `MaxPending`, one such run waited a whole `Timeout`. The comment of `Start` forbade that already, and now names callbacks.
 
-**Tested** by someone who did not write the fix: on real nodes, 206 clients with a `MaxPending` from 1 to 8,192 resumed writes from their callbacks, through 12 faults. Each callback came once and in time, and all 310,000 outcomes fitted their keys.
+**Tested** by a model that did not write the fix: on real nodes, 206 clients with a `MaxPending` from 1 to 8,192 resumed writes from their callbacks, through 12 faults. Each callback came once and in time, and all 310,000 outcomes fitted their keys.

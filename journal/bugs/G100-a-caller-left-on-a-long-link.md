@@ -2,7 +2,7 @@
 
 **How it showed.** A gateway was 80 ms from a healthy, idle cluster. One caller gave up a read after 70 ms. Of the next 500 writes, 492 ended with `ErrOverloaded`, in six runs of six. The refusals were true.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** As in [G51](G51-one-caller-left-in-an-outage.md), a request that is given up after 60 ms closes the window. It stayed closed, though the answer then came without a mark.
 
@@ -14,4 +14,4 @@
 
 **Test.** TestAnUnmarkedAnswerToTheLastCallerWhoLeftOpensTheWindow fails without the fix. The first case was run three more times, and all 500 writes committed in each.
 
-**Tested** by someone who did not write the fix: on real processes, the first case got 493 to 495 of 500 writes refused before the fix, and none with it, in three runs each. A burst after a real stall was only read; it cannot make a refusal untrue.
+**Tested** by a model that did not write the fix: on real processes, the first case got 493 to 495 of 500 writes refused before the fix, and none with it, in three runs each. A burst after a real stall was only read; it cannot make a refusal untrue.

@@ -3,7 +3,7 @@
 **How it showed.** A `Patient` client started 200 writes of 1 MiB over a link of 100 Mbit/s, with a `Timeout` of 25 s. The link needs 16.8 s for them, and nothing failed.
 The client sent 295 to 329 MiB and took 24.5 s or more. Up to 56 writes ended as `Unknown`, and one had 275 attempts. No answer was wrong.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** A connection refuses commands once 64 MiB are queued, and that was reported like a connection that cannot be opened. So the client left the leader, and queued all its writes again for a follower.
 The window stayed open, since the link was behind and the nodes were not.
@@ -26,6 +26,6 @@ The first case was run again, with one hash tag and with 64: 200 attempts, and a
 **Not checked.** The simulator's clients have no such queue. By reading, the limit of 64 MiB can still be reached, with the old effect: if groups add over 16 MiB at the same moment,
 or if requests go to another node than the group's best, as with `SpreadReads`. Neither was seen.
 
-**Tested** by someone who did not write the fix: the first case took 200 attempts, and all committed in 16.8 s. With the leader killed or frozen during it, no write ended as `Unknown`, and none had over two attempts, with or without `Patient`.
+**Tested** by a model that did not write the fix: the first case took 200 attempts, and all committed in 16.8 s. With the leader killed or frozen during it, no write ended as `Unknown`, and none had over two attempts, with or without `Patient`.
 About 2,000 writes of 1 MiB on a narrow link, under 35 kills, pauses, resets and dropped connections, all committed and were read back, nearly half of them under the race detector.
 Small writes and `Cancel` in other groups at the full node were not starved, but waited for seconds. The order of held requests was only read.

@@ -3,7 +3,7 @@
 **How it showed.** A firewall forgot a gateway's open connections, and dropped their packets. New connections worked. The client had one to every node, so 100 writes waited 2.1 to 3 s.
 With a `Timeout` of 3 s, all ended as `Unknown` in 2 of 6 runs. No answer was wrong. This is the rest of [G11](G11-one-dead-connection.md).
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** A silent node is pinged on the connection that it has. That was closed only after a whole silent period of 2 s, and nothing tried a new one.
 
@@ -31,6 +31,6 @@ The last rule, and the wait for connections that are being opened, have no test.
 **Limits.** The wait is still 2 to 4 s where the client cannot see what TCP has acknowledged: on other systems than Linux, behind a proxy, or if `Options.Dial` hides the socket.
 So it is if that one probe fails, because its node is down or new connections do not work yet. These follow from the rules, and were not run.
 
-**Tested** by someone who did not write the fix: with one connection to each node, the first case committed within 0.5 s, and so did 31 of 32 gateways while a node's host was down. About 170,000 checked writes under 55 faults, forgotten connections among them, showed no wrong answer and no data race.
+**Tested** by a model that did not write the fix: with one connection to each node, the first case committed within 0.5 s, and so did 31 of 32 gateways while a node's host was down. About 170,000 checked writes under 55 faults, forgotten connections among them, showed no wrong answer and no data race.
 As first written, the fix fell short with `Connections` above 1, because it left the node's idle dead connections open: of 16 gateways with 8 each, 14 ended a write as `Unknown` after 3 s, and for the same reason the first test failed in 1 of 205 runs.
 Closing all of the probed node's old connections cured both ([G104](G104-a-probe-left-idle-connections-open.md)), with which half of the checked writes were made. Storms of dials were only read about, apart from the two tests that bound them.

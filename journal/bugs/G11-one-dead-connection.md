@@ -10,4 +10,4 @@
 
 **Tests.** TestWritesLeaveOneDeadConnectionOfSeveral, TestAConnectionThatIsBusyWithALargeValueIsNotClosed.
 
-**Checked** by someone who did not write the fix: its test fails without it. The client's tests passed 30 times on loaded cores, half of them with `-race -short`.
+**Checked** by a model that did not write the fix: its test fails without it. The client's tests passed 30 times on loaded cores, half of them with `-race -short`.

@@ -3,7 +3,7 @@
 **How it showed.** `election-timeout` and `suspect-after` were 4 s. An operator set `retention`, and a second later lowered `election-timeout` to 200 ms. Some seconds later a leader was frozen.
 A client that was connected throughout had its verdict after a second, where 400 ms from the election are promised. No answer was wrong.
 
-**Who found it.** A tester, on real processes. It is a remainder of [G50](G50-a-missed-change-of-the-settings.md).
+**Who found it.** A testing model, on real processes. It is a remainder of [G50](G50-a-missed-change-of-the-settings.md).
 
 **Cause.** After each fetch of the map, the client rested for five election timeouts, here 20 s, also if a node told of a newer map meanwhile.
 
@@ -17,4 +17,4 @@ If the node that told of the map fails just then, the client still waits for the
 **Test.** TestTheClientFollowsTwoChangesInARowUnderALongTimeout fails without the fix. It also counts connections.
 The first case was run again three times: the verdicts came after 195 to 213 ms, with the new leader's first commit, against 1,003 ms before. G60's crowd was not run again, and no test holds the rule about a failure.
 
-**Tested** by someone who did not write the fix: after two changes in a row, and twice after four, the client had its verdict within a millisecond of the new leader's first commit. A failure of the node that told of the map was only read, and G60's crowd was not run.
+**Tested** by a model that did not write the fix: after two changes in a row, and twice after four, the client had its verdict within a millisecond of the new leader's first commit. A failure of the node that told of the map was only read, and G60's crowd was not run.

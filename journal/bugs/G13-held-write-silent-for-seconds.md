@@ -19,4 +19,4 @@ A program that set `Timeout` in order to wait must now set `Patient` too.
 
 **Tests.** TestByDefaultNoHeldWriteIsSilentForSeconds, TestATimeoutDoesNotChooseToWaitOutAnOverload. Three tests demanded the long wait. TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort and TestAQueueThatGrowsBehindANewLeaderIsNoSurge now demand a wait of 300 ms. The third is now TestAPatientClientsHeldWriteWaitsForHalfOfItsTime.
 
-**Checked** by someone who did not write the fix: two of its tests were seen to fail without the fix. The restored one is stricter than it was before it was weakened. `Patient` was added wherever a `Timeout` had chosen the wait, but for the example gateway and the audit's hastiest client, and to two tests of elections that demand a commit. The guide and the example gateway do not wait. One comment claimed too much, and was corrected: while every node says `no-leader` and no leader is elected, a write is still tried until `Timeout`, as before.
+**Checked** by a model that did not write the fix: two of its tests were seen to fail without the fix. The restored one is stricter than it was before it was weakened. `Patient` was added wherever a `Timeout` had chosen the wait, but for the example gateway and the audit's hastiest client, and to two tests of elections that demand a commit. The guide and the example gateway do not wait. One comment claimed too much, and was corrected: while every node says `no-leader` and no leader is elected, a write is still tried until `Timeout`, as before.

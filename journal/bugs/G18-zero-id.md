@@ -10,4 +10,4 @@
 
 **Tests.** TestAZeroIDIsRefusedAndNotReplaced.
 
-**Checked** by someone who did not write the fix: its test fails without it. The data commands refuse an empty `--id`, by reading.
+**Checked** by a model that did not write the fix: its test fails without it. The data commands refuse an empty `--id`, by reading.

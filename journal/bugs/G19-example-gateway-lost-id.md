@@ -10,4 +10,4 @@
 
 **Tests.** TestTheExampleGatewayTellsABuyerWhoRetriesThatHerSeatsAreHers.
 
-**Checked** by someone who did not write the fix: its test fails without it. A release of a seat that somebody else holds now says `done already`, since the buyer does not have it.
+**Checked** by a model that did not write the fix: its test fails without it. A release of a seat that somebody else holds now says `done already`, since the buyer does not have it.

@@ -25,4 +25,4 @@ Whatever silence it waits out, a starved node can exceed, and every read at a fr
 
 **Tests.** TestANodeThatIsBusyWithALargeValueIsNotTakenForSilent, TestALargeValueKeepsNoRequestAtASilentNode, TestALargeTransferAddsLittleToTheSilenceThatIsAllowed, TestUnacknowledgedCountsWhatTheOtherMachineHasNotTaken, TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesArrive. TestLargeReadsThatStartAtOnceAreNotSentAgainWhileTheirRepliesAreMade is expected to fail at times.
 
-**Checked** by someone who did not write the fix: the changed test fails without the fix, and the client's tests passed 30 times on loaded cores, half of them with `-race -short`. The change to it is right: a node that sends no byte for `suspect-after` is silent by design. But the test no longer covered twenty large reads that begin at once. The last two tests above do, and the first of them fails without the fix.
+**Checked** by a model that did not write the fix: the changed test fails without the fix, and the client's tests passed 30 times on loaded cores, half of them with `-race -short`. The change to it is right: a node that sends no byte for `suspect-after` is silent by design. But the test no longer covered twenty large reads that begin at once. The last two tests above do, and the first of them fails without the fix.

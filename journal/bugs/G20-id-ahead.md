@@ -10,4 +10,4 @@
 
 **Tests.** TestErrorsKeepTheOutcomeTrue, which demanded `Unknown` and now checks both cases; TestOnlyTheAnswerToAnAttemptShowsThatAnIDThatIsAheadWasNotApplied.
 
-**Checked** by someone who did not write the fix: the changed test fails without the fix, and still demands `Unknown` of a resumed write. By reading: a `FAILFAST` write is forwarded in one term only, a leader takes it once, and says `IDAHEAD` only after that entry is applied. No way was found for a copy to follow.
+**Checked** by a model that did not write the fix: the changed test fails without the fix, and still demands `Unknown` of a resumed write. By reading: a `FAILFAST` write is forwarded in one term only, a leader takes it once, and says `IDAHEAD` only after that entry is applied. No way was found for a copy to follow.

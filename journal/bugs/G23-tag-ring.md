@@ -10,4 +10,4 @@
 
 **Tests.** TestAnUnansweredCommandDoesNotGrowTheTagRing.
 
-**Checked** by someone who did not write the fix: its test fails without the fix. In 30 random runs, with batches of up to 8,191 commands, answers out of order and some commands left waiting, no tag was lost or found twice. The ring stayed within 16,384 places, or eight times the most that were unanswered.
+**Checked** by a model that did not write the fix: its test fails without the fix. In 30 random runs, with batches of up to 8,191 commands, answers out of order and some commands left waiting, no tag was lost or found twice. The ring stayed within 16,384 places, or eight times the most that were unanswered.

@@ -12,6 +12,6 @@
 
 **Tests.** TestAnswersOtherThanCommittedMakeRoomToo, TestARejectedRequestMakesRoom.
 
-**Checked** by someone who did not write the fix: its tests fail without it. After five real nodes were paused, 5,000 calls of `Cancel` took 0.13 s. On a simulated clock, 5,000 answers to `Fate` after a failover widened a narrow window to 655, just as 5,000 commits did. The `term-closed` answers that the client fetches for its own writes widen nothing, so a failover's resends are paced as before.
+**Checked** by a model that did not write the fix: its tests fail without it. After five real nodes were paused, 5,000 calls of `Cancel` took 0.13 s. On a simulated clock, 5,000 answers to `Fate` after a failover widened a narrow window to 655, just as 5,000 commits did. The `term-closed` answers that the client fetches for its own writes widen nothing, so a failover's resends are paced as before.
 
-**Tested** by someone who did not write the fix: after each of six outages of a real group, 5,000 calls of `Cancel` took 0.25 s at most, and all were `NotApplied`.
+**Tested** by a model that did not write the fix: after each of six outages of a real group, 5,000 calls of `Cancel` took 0.25 s at most, and all were `NotApplied`.

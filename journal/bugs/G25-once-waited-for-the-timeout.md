@@ -12,6 +12,6 @@ A write without `Once` is still tried until its `Timeout` while there is no lead
 
 **Tests.** TestAWriteWithOnceAsksANodeThatAnswersThoughAllHaveFailed, TestByDefaultAWriteWithOnceThatNoNodeCanBeSentEndsWithinTwoTimeouts.
 
-**Checked** by someone who did not write the fix: its tests fail without it. The random model never ended a blocked write, so TestWritesThatEndWhileBlockedGetNoWrongAnswer now does so about 1,000 times, and none of them was or could be applied. Three of five real nodes, and then all five, were killed under writes with `Once`. After their return, none of the 2,600 writes that were `NotApplied` had taken effect. The fix also sent resumed writes with `Once` to a node without a leader (G27).
+**Checked** by a model that did not write the fix: its tests fail without it. The random model never ended a blocked write, so TestWritesThatEndWhileBlockedGetNoWrongAnswer now does so about 1,000 times, and none of them was or could be applied. Three of five real nodes, and then all five, were killed under writes with `Once`. After their return, none of the 2,600 writes that were `NotApplied` had taken effect. The fix also sent resumed writes with `Once` to a node without a leader (G27).
 
-**Tested** by someone who did not write the fix: with five real nodes and three killed, all 1,385 writes with `Once` were `NotApplied` within a second. Something is left if there are nodes without a replica. Among 20 nodes, with three replicas frozen, about 300 writes of the client's first two or three seconds were silent until their `Timeout`, and `Unknown`, in three runs of three; among five nodes, four were. By reading, the client turns to three such nodes in turn, and each forwards to the old leader until it has found that it is cut off. No answer was wrong. That is [G33](G33-once-was-forwarded-to-a-lost-leader.md).
+**Tested** by a model that did not write the fix: with five real nodes and three killed, all 1,385 writes with `Once` were `NotApplied` within a second. Something is left if there are nodes without a replica. Among 20 nodes, with three replicas frozen, about 300 writes of the client's first two or three seconds were silent until their `Timeout`, and `Unknown`, in three runs of three; among five nodes, four were. By reading, the client turns to three such nodes in turn, and each forwards to the old leader until it has found that it is cut off. No answer was wrong. That is [G33](G33-once-was-forwarded-to-a-lost-leader.md).

@@ -2,7 +2,7 @@
 
 **How it showed.** After `SET k v EX 9999999999`, a common way to say "for ever", `GetV` and `verdict get --json` gave a negative time to live. `EX 18446744084` gave 10 s. And `Set` with the longest `Duration` was refused.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** Two sums overflowed: milliseconds to a `Duration`, and the rounding up of a `Duration`.
 
@@ -12,4 +12,4 @@
 
 **Test.** TestTheLongestTimesToLiveDoNotWrapRound fails without the fix.
 
-**Tested** by someone who did not write the fix: the first script now gives 292 years for each of its overlong times, `verdict get --json` does so for the last, and the write with the longest `Duration` commits.
+**Tested** by a model that did not write the fix: the first script now gives 292 years for each of its overlong times, `verdict get --json` does so for the last, and the write with the longest `Duration` commits.

@@ -10,4 +10,4 @@
 
 **Tests.** TestFateWithoutATermSeesEveryAcknowledgedWrite. TestFateWithoutATermIsNeverNotApplied now expects the new term in the question.
 
-**Checked** by someone who did not write the fix: both tests fail without the fix. The changed one differs only in the term that it expects.
+**Checked** by a model that did not write the fix: both tests fail without the fix. The changed one differs only in the term that it expects.

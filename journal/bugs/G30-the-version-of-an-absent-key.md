@@ -4,7 +4,7 @@
 
 **How it showed.** The Go client said that `Version` "holds if key has not been written since GetV gave v". `GetV` of an absent key gives 0. After a `Hold` and a `Del`, a transaction with that version still wins.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** Every absent key has version 0, as the protocol promises.
 
@@ -23,6 +23,6 @@ The seat is free in both cases, so none is sold twice. The client and the protoc
 
 **Test.** TestTheVersionOfAnAbsentKeyFailsOnceItHasBeenWritten is expected to fail.
 
-**Tested** by someone who did not write the fix: the first script still shows it. The argument holds only while `GETV` must give 0 for an absent key. With a change of the protocol, it could give the group's position instead, and the test could fail if a key of that slot has been removed since. That would sometimes fail needlessly, but never hold wrongly. That led to the attempt above.
+**Tested** by a model that did not write the fix: the first script still shows it. The argument holds only while `GETV` must give 0 for an absent key. With a change of the protocol, it could give the group's position instead, and the test could fail if a key of that slot has been removed since. That would sometimes fail needlessly, but never hold wrongly. That led to the attempt above.
 
 **Ended:** an absent key has [a version of its own](../89-the-version-of-an-absent-key.md).

@@ -2,7 +2,7 @@
 
 **How it showed.** Ann watched a free seat through ioredis, and Bob took it. Ann's node was restarted, and ioredis reconnected without an error. Her transaction then committed, and both were told that the seat was theirs.
 
-**Who found it.** A tester, on real processes. The test then showed the same in node-redis.
+**Who found it.** A testing model, on real processes. The test then showed the same in node-redis.
 
 **Cause.** A watch belongs to its connection, as in Redis. The guide's settings left reconnecting on, and it warned only against sending a transaction again.
 
@@ -12,4 +12,4 @@
 
 **Test.** TestTheGuidesSettingsLoseNoWatchUnnoticed reads the settings from the guide, and fails with the old ones. What the guide says of redis-py and go-redis here was not tested, nor was rueidis.
 
-**Tested** by someone who did not write the fix: with the guide's new settings, the first script leaves the seat with Bob, three times of three. The same restart was tried with `pipeline` in redis-py 4.3.4, `Watch` in go-redis and a dedicated connection in rueidis. Each gave an error, and the seat stayed Bob's.
+**Tested** by a model that did not write the fix: with the guide's new settings, the first script leaves the seat with Bob, three times of three. The same restart was tried with `pipeline` in redis-py 4.3.4, `Watch` in go-redis and a dedicated connection in rueidis. Each gave an error, and the seat stayed Bob's.

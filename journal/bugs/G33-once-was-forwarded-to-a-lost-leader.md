@@ -3,7 +3,7 @@
 **How it showed.** Among 20 nodes, a group's leader and two more of its five replicas were frozen. A second later, a Go client began to start a write with `Once` every 5 ms.
 About 300 of them were silent for their whole `Timeout` of 4 s, and ended as `Unknown`. No answer was wrong, but the guide says that `Once` does not wait for a group that serves nothing.
 
-**Who found it.** A tester, on real processes, while testing [G25](G25-once-waited-for-the-timeout.md)'s fix.
+**Who found it.** A testing model, on real processes, while testing [G25](G25-once-waited-for-the-timeout.md)'s fix.
 
 **Cause.** Once the replicas had failed, the client turned to three nodes without a replica, one after another. Each forwarded writes to the old leader until it had found that it was cut off.
 Only a majority can decide a write that has been forwarded. With that case mended, 60 to 80 writes still waited in four of six runs: they had gone to a follower that still named the old leader, though the other follower knew of none.
@@ -23,4 +23,4 @@ TestAWriteWithOnceThatReachedALostLeaderEndsPromptly shows the wait, and is expe
 **Tests.** TestWritesWithOnceGoToAReplicaWhileAFallbackHasServedNothing and TestWritesWithOnceGoToTheFollowerThatKnowsOfNoLeader fail without the fix. TestWritesWithOnceFindAFallbackThatServes guards the way back.
 The first case was run again: 309 of about 1,400 writes were `Unknown` without the fix, and 4 or 5 with it, in three runs. Among 8 nodes, 6 and 18 were, and among five, 5. The cost was not measured on real processes, nor was `SpreadReads` tried.
 
-**Tested** by someone who did not write the fix: the first case left 4 or 5 of about 1,400 writes `Unknown`, in three runs among 20 and 8 real nodes. With the client cut off from a working leader, and one follower cut off from its peers, 1 of about 3,000 was `NotApplied`. When the client could reach only two cut-off replicas and nodes without one, 176 of about 3,000 were, 164 of them in the first second. In six such runs and failovers, two with `SpreadReads` set but no reads under way, the counter agreed with every answer.
+**Tested** by a model that did not write the fix: the first case left 4 or 5 of about 1,400 writes `Unknown`, in three runs among 20 and 8 real nodes. With the client cut off from a working leader, and one follower cut off from its peers, 1 of about 3,000 was `NotApplied`. When the client could reach only two cut-off replicas and nodes without one, 176 of about 3,000 were, 164 of them in the first second. In six such runs and failovers, two with `SpreadReads` set but no reads under way, the counter agreed with every answer.

@@ -10,4 +10,4 @@
 
 **Tests.** TestTheNodeExampleOutlivesOneWaitingGroup.
 
-**Checked** by someone who did not write the fix: its test passes, and fails with the example of 2cad112. The other libraries were not tried.
+**Checked** by a model that did not write the fix: its test passes, and fails with the example of 2cad112. The other libraries were not tried.

@@ -10,6 +10,6 @@
 
 **Tests.** TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection, TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection, TestByDefaultAWriteIsSentAgainIfItsTermClosedWithinOneTimeout, TestByDefaultAWriteThatWaitedForTheOldLeaderIsSentAgainWithinOneTimeout, TestByDefaultAWriteThatTheNewLeaderDoesNotTakeHasOnlyHalfATimeout. The model of TestImpatientBurstsGetNoWrongAnswer now allows this verdict, and still checks that it is true.
 
-**Checked** by someone who did not write the fix: its tests fail without the fix. The changed model still checks that every refusal is true. The check found the refusals of `no-leader` above, and mended them. On four busy cores `bench faults forwarded` still misses "commits" at times: in 2 of 4 runs of three kills, and in 2 of 16 kills beside 1 of 16 for 2cad112. On the slowest kills the cause is the limit of one timeout. On eight cores of a busy machine, 2 of 18 kills had refusals, and 1 of 16 at 2cad112. Those two were `term-closed` 100 to 150 ms after the election. By reading, the window was closed, and the older rule refuses such a write too.
+**Checked** by a model that did not write the fix: its tests fail without the fix. The changed model still checks that every refusal is true. The check found the refusals of `no-leader` above, and mended them. On four busy cores `bench faults forwarded` still misses "commits" at times: in 2 of 4 runs of three kills, and in 2 of 16 kills beside 1 of 16 for 2cad112. On the slowest kills the cause is the limit of one timeout. On eight cores of a busy machine, 2 of 18 kills had refusals, and 1 of 16 at 2cad112. Those two were `term-closed` 100 to 150 ms after the election. By reading, the window was closed, and the older rule refuses such a write too.
 
-The fix for `no-leader` was checked by someone who did not write it. Its test fails without it. By reading, it only sends again an attempt that is known to be dead, and within the same one timeout. No test in its package kept it to attempts of the old term, so the last one above was added. No benchmark was run again.
+The fix for `no-leader` was checked by a model that did not write it. Its test fails without it. By reading, it only sends again an attempt that is known to be dead, and within the same one timeout. No test in its package kept it to attempts of the old term, so the last one above was added. No benchmark was run again.

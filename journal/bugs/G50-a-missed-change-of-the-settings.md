@@ -3,7 +3,7 @@
 **How it showed.** Clients were dialled and stayed idle while `election-timeout` and `suspect-after` fell from 4 s to 200 and 50 ms. After 25 s of work, a leader was frozen.
 In two runs of three their verdicts took a second, where 400 ms from the election are promised. No answer was wrong.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** A node tells a connection only of changes after `CLIENT TAGGED`, and the client did not ask what had changed before. It also fetched a new map only once, even if that failed or reached a node that was behind.
 
@@ -16,5 +16,5 @@ A client still learns nothing while it has no connection, so its very first requ
 **Tests.** TestTheClientLearnsOfAChangeThatCameBeforeItsConnection and TestTheClientAsksUntilItHasTheMapThatItWasToldOf fail without the fix.
 The first case was run three more times: all 96 clients had their verdicts within 121 ms. A rolling restart under an idle client was not tried.
 
-**Tested** by someone who did not write the fix: the first case passed twice, within 179 ms. With TLS, readers and writers, 100 clients also failed over by the new settings after a rolling restart, and after a lossy recovery from an older map, and stopped fetching. A restored cluster, whose version was lower, took no write from the old clients.
+**Tested** by a model that did not write the fix: the first case passed twice, within 179 ms. With TLS, readers and writers, 100 clients also failed over by the new settings after a rolling restart, and after a lossy recovery from an older map, and stopped fetching. A restored cluster, whose version was lower, took no write from the old clients.
 There was one more cost, mended as [G60](G60-a-changed-map-fed-a-storm-of-connections.md): after any change of the map, idle clients fetched it at their first request, on further connections. With 300 TLS clients that started at once, on four cores shared with the nodes, that request took 0.65 to 1.0 s in the median, against 0.57 to 0.75 s before (four runs each). With 1,000, which overloaded those cores either way, 153 and 265 timed out, against 0 and 24.

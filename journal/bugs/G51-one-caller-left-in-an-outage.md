@@ -4,7 +4,7 @@ Partly open.
 
 **How it showed.** Three of five nodes were frozen for 2 s, and one caller's context ended after 300 ms. About 165 of the other callers' 400 writes then ended with `ErrOverloaded`. They should have waited for a leader.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** A request that is given up after it has been out for 60 ms closes the window, since a node that has stalled sends no marks. That was done also without a leader, when every request is out for long.
 
@@ -20,7 +20,7 @@ A window that a node has marked stays closed, since in a surge it protects the n
 
 **Tests.** TestACallerWhoLeavesInAnOutageGetsNoOtherWriteRefused fails without the fix. The first case was run three more times, and all 400 writes committed in each.
 
-**Tested** by someone who did not write the fix: the first case passed. In six kinds of outage, a caller then left at 13 different moments. Writes were refused only in the open case: the leader had lost its followers, and the caller left after 80 or 150 ms. About 380 of 500 were then refused, and none of those was applied.
+**Tested** by a model that did not write the fix: the first case passed. In six kinds of outage, a caller then left at 13 different moments. Writes were refused only in the open case: the leader had lost its followers, and the caller left after 80 or 150 ms. About 380 of 500 were then refused, and none of those was applied.
 In a surge of 60,000 writes a second whose callers left after 300 ms, the median run committed 33,000 with the fix and 40,000 without it (12 runs each, of 2.5 s). The runs ranged from 82 to 49,000 and from 22,000 to 60,000, so a cost is possible but not shown. By reading, a leader that is busy enough to seem silent no longer has the window closed by callers who leave. No count was wrong.
 
 **Tests of the second fix.** TestACallerWhoLeavesBeforeAnOutageIsKnownGetsNoOtherWriteRefused has lost its mark and gained a silent leader, and fails without the fix. Two more tests hold the cases in which the window stays closed.
@@ -28,5 +28,5 @@ TestACallerWhoLeavesGetsNoOtherWriteRefusedWhileAnOutageIsNotYetKnown is expecte
 The case of the leader without followers was run again: 374 and 366 of 500 writes were refused without this fix, and none in two runs with it.
 In the surge, with the leader frozen after 2 s of 5, 103,000 to 162,000 writes committed with it and 98,000 to 125,000 without (three runs each).
 
-**Tested** by someone who did not write the fix: the first case passed with the second fix too. In five kinds of outage a caller then left at 13 different moments, and all 35,000 writes committed, once each. Without the second fix, 369 and 363 of 500 were refused where the leader had lost its followers.
+**Tested** by a model that did not write the fix: the first case passed with the second fix too. In five kinds of outage a caller then left at 13 different moments, and all 35,000 writes committed, once each. Without the second fix, 369 and 363 of 500 were refused where the leader had lost its followers.
 The test that lost its mark is as strict as before. Its old form also passes now, and both forms fail without the fix. The new expected failure goes away if the caller stays. The surge was not run again.

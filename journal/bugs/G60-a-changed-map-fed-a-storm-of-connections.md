@@ -3,7 +3,7 @@
 **How it showed.** 1,000 idle clients with TLS made their first request at once, after `retention` had changed. They shared four cores with the nodes.
 They dialled over 20,000 times, and 153 and 265 requests timed out. No answer was wrong.
 
-**Who found it.** A tester, on real processes, while trying to break the fix of [G50](G50-a-missed-change-of-the-settings.md), which brought it.
+**Who found it.** A testing model, on real processes, while trying to break the fix of [G50](G50-a-missed-change-of-the-settings.md), which brought it.
 
 **Cause.** A client that was told of a newer map fetched it on a new connection, and tried one more address every 100 ms. So slow handshakes led to more handshakes.
 
@@ -26,7 +26,7 @@ In a case like G50's, 96 clients with TLS failed over by the new settings, withi
 **What remains.** The last row is as it was before G50: cores that cannot do the handshakes in time get more of them. By reading, a connection that fails to open in 2 s starts a fetch on new connections, since the node may have moved.
 A client that has just had a map rests for five election timeouts, which may be why the second row is better. Gateways avoid all this by calling `Connect` before a sale.
 
-**Tested** by someone who did not write the fix: ten clients ran under the race detector, through a proxy that split replies, and cut, trickled or held back the map in the middle, 359 times. Meanwhile replicas moved, settings changed, and nodes were killed, frozen and cut off.
+**Tested** by a model that did not write the fix: ten clients ran under the race detector, through a proxy that split replies, and cut, trickled or held back the map in the middle, 359 times. Meanwhile replicas moved, settings changed, and nodes were killed, frozen and cut off.
 Of 123,000 writes, each read back, none had a wrong answer. No client's map was behind for more than 3.4 s. Once, on overloaded cores, four calls at one moment passed their `Timeout` by up to 0.2 s; the cause was not traced.
 The first case was run on three cores. With 600 clients none timed out, against 35 and 201 without the fix. 1,000 overloaded them either way: 3 to 571 timed out with the fix, 597 to 745 without it, and 562 to 768 with no change of the map. G50's first case passed, within 221 ms.
 How long replies wait behind a large cluster's map was not measured.

@@ -10,4 +10,4 @@
 
 **Tests.** TestTheAdvisedCancelIsAboutTheSameKey, TestTheAdvisedCancelIsAboutTheSameClusterWhateverTheKey, TestTheAdvisedCancelKeepsTheFlagsThatReachTheCluster.
 
-**Checked** by someone who did not write the fix: its tests in `e2e` fail without the fix. 976 words, with every printable character, came through the quoting unchanged in dash, fish, and interactive bash, zsh and tcsh.
+**Checked** by a model that did not write the fix: its tests in `e2e` fail without the fix. 976 words, with every printable character, came through the quoting unchanged in dash, fish, and interactive bash, zsh and tcsh.

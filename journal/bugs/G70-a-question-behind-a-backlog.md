@@ -2,7 +2,7 @@
 
 **How it showed.** In the audit's `surge-sale` at f9dbbfc, 74 of 340 verdicts in the default Go client were late, up to 573 ms after the election. Tagged connections were in time.
 
-**Who found it.** Someone who did not write the code, in the audit, on real processes.
+**Who found it.** A model that did not write the code, in the audit, on real processes.
 
 **What the record shows.** Node 3 was killed. Node 1's groups had a backlog from before that: their writes took up to 904 ms, and at its end were answered in the order in which they were sent.
 In that time, node 1 answered the audit's own connections within 140 ms. The late verdicts came just where that order puts them, after the backlog, and before the writes that were sent next.
@@ -23,7 +23,7 @@ A verdict is also late if the second node's connection has a backlog too.
 
 **Tests.** TestByDefaultAVerdictDoesNotWaitForOneConnectionsBacklog and TestASecondNodeIsAskedOnceAndTheFirstAnswerStillCounts fail without the fix. TestNoSecondNodeIsAskedAboutTheNewTerm holds its limit. All use a fake clock.
 
-**Tested** by someone who did not write the fix: on five real nodes, default clients went through a proxy that held up writes, questions and their replies, but not pings or pushes. Each write incremented a key of its own.
+**Tested** by a model that did not write the fix: on five real nodes, default clients went through a proxy that held up writes, questions and their replies, but not pings or pushes. Each write incremented a key of its own.
 Of 532,000 writes under 96 kills, pauses and cuts, each took effect exactly as told, none was `unknown`, and none was sent after its outcome. The clients asked 21,491 second questions, and in 15,305 cases both nodes gave a verdict.
 In the three runs with faults in quick succession, 653 writes were sent again after a second question, before their callers had an outcome. By reading, a further election allows that. The run with one kill at a time had none.
 With one node's replies 1 s late, the slowest `not-applied` that a client had asked for came 246 ms after the write began. Without the fix, 36 of 64 took about 1 s.

@@ -16,6 +16,6 @@ A flag in each entry turns the new kind on. So an entry of an earlier release le
 
 **Tests.** TestAnIncrementToZeroHasWon, TestOnlyAConditionCanLose, TestCancelKnowsThatAnIncrementToZeroHasWon, TestCancelAndFateTellTheLastTicketFromALoss, TestASumOfZeroIsMarkedOnlyIfItsEntrySaysSo, TestOnlyAClientThatAsksForMinusZeroGetsIt.
 
-**Checked** by someone who did not write the fix: on three real nodes. A build of 2cad112 was killed under twelve patterns of writes, among them sums of zero, transactions and pipelines with reads, and its folders and its backup were upgraded. For about 4,500 old and 4,000 new IDs, every node gave the first answer again to `CANCEL`, `FATE` and a resend, with the right values, and no time to live had shrunk. That also held for a fifth of them after each node in turn was killed, and one emptied. The replicas' bytes were not compared. 2cad112 refused the upgraded folders and a new backup, and changed nothing. `verdict fate`, `verdict cancel` and `/lookup` show 0. The check found that redis-cli refused `:-0`, and mended that. TestCancelKnowsThatAnIncrementToZeroHasWon lost only its mark, and the fake cluster rightly sets the flag that a real leader sets; the test fails without it.
+**Checked** by a model that did not write the fix: on three real nodes. A build of 2cad112 was killed under twelve patterns of writes, among them sums of zero, transactions and pipelines with reads, and its folders and its backup were upgraded. For about 4,500 old and 4,000 new IDs, every node gave the first answer again to `CANCEL`, `FATE` and a resend, with the right values, and no time to live had shrunk. That also held for a fifth of them after each node in turn was killed, and one emptied. The replicas' bytes were not compared. 2cad112 refused the upgraded folders and a new backup, and changed nothing. `verdict fate`, `verdict cancel` and `/lookup` show 0. The check found that redis-cli refused `:-0`, and mended that. TestCancelKnowsThatAnIncrementToZeroHasWon lost only its mark, and the fake cluster rightly sets the flag that a real leader sets; the test fails without it.
 
-**Checked** again, for `MINUS-ZERO`, by someone who did not write it: with users and TLS, a writer's `Cancel` and a reader's `Fate` were sent while every node restarted, three times. Each said that the last ticket had won. A wrong password still gives `WRONGPASS`.
+**Checked** again, for `MINUS-ZERO`, by a model that did not write it: with users and TLS, a writer's `Cancel` and a reader's `Fate` were sent while every node restarted, three times. Each said that the last ticket had won. A wrong password still gives `WRONGPASS`.

@@ -10,4 +10,4 @@
 
 **Tests.** TestATransactionWhoseReplyIsOutOfReachHasWon.
 
-**Checked** by someone who did not write the fix: its test fails without it.
+**Checked** by a model that did not write the fix: its test fails without it.

@@ -52,9 +52,9 @@ So do TestNoHoldEndsWhenEveryClockJumpsWhileOnlyProcessesAreDown and TestNoHoldE
 Other stories, and the seeds, have no time since boot, so that they still test the wall clocks' rules. The stories' helper that stops a leader's clocks now stops that one too.
 TestNoHoldEndsWhenEveryClockJumpsInAPowerCut and TestNoHoldEndsThatOnlyAPausedLeaderHadWhenItRestarted are expected to fail.
 
-**Checked** by someone who did not write the argument: both tests fail for their stated reasons, and the first argument holds. The second way was wider than it had to be: C7 now covers a hold that any other voter has. Its twin was corrected, and one narrow case was left to try. The fix for that came later.
+**Checked** by a model that did not write the argument: both tests fail for their stated reasons, and the first argument holds. The second way was wider than it had to be: C7 now covers a hold that any other voter has. Its twin was corrected, and one narrow case was left to try. The fix for that came later.
 
-**Checked** again, by someone who did not write that fix. It changes who runs and what time is added, so it cannot lose a write. But a hold still ended early in five new stories, which are mended:
+**Checked** again, by a model that did not write that fix. It changes who runs and what time is added, so it cannot lose a write. But a hold still ended early in five new stories, which are mended:
 [C9](C9-a-hold-that-a-learner-had.md), [C10](C10-late-votes-and-a-lone-hold.md), [C11](C11-a-hold-that-came-without-a-reading.md) and [C12](C12-a-pause-before-the-first-reading.md).
 The second way is also a little wider than was said. If a minority has the hold, and only the restarted leader among them is heard after a power cut, the hold ends early. It has the same twin.
 
@@ -63,10 +63,10 @@ Without the fix a hold of 60 s lost each shift, and was gone after the last. Wit
 With a time since boot in the simulator, which some power cuts reset, 1,500 seeds passed. No seed failed among 700 of the variant with wrong clocks, or 500 of that with long storms.
 No real reboot, suspension or step of a machine's clock was tried.
 
-**Tested** by someone who did not write the fix: on real processes, built to read their clocks through an offset, a leader woke from a pause of 4 s, wrote a hold that nobody else got, and restarted. The hold was written again in the next term and lasted its full time, in 4 of 4 runs.
+**Tested** by a model that did not write the fix: on real processes, built to read their clocks through an offset, a leader woke from a pause of 4 s, wrote a hold that nobody else got, and restarted. The hold was written again in the next term and lasted its full time, in 4 of 4 runs.
 That was before outages were timed by the time since boot. The case in which that leader must lead again was only read.
 
-**Tested** by someone who did not write the fix: the time since boot was tried on three and five real nodes, in crash loops, after pauses, in shifted time namespaces, with other or empty boot IDs, and on folders that were copied into place. No hold ended early, and after 217 starts none was over 0.22 s late.
+**Tested** by a model that did not write the fix: the time since boot was tried on three and five real nodes, in crash loops, after pauses, in shifted time namespaces, with other or empty boot IDs, and on folders that were copied into place. No hold ended early, and after 217 starts none was over 0.22 s late.
 In a build whose `time.Now` gained 7 s at every restart, no hold ended early either; without the fix one lost 112 s. Folders and backups of 2cad112 and 480d76c upgraded to version 6, and both builds refused the new folders and changed no file. No real reboot or suspension was tried.
 Holds do end late if a follower is paused just before every node restarts, with this fix or without it. That is [C7](C7-a-leader-whose-clocks-stopped.md)'s cost, but it adds up: 4.9 s in 25 such rounds, and 3.7 s in one with an election timeout of 2 s. 2cad112 lost nothing in the latter case.
 

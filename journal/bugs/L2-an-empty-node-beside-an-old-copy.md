@@ -22,4 +22,4 @@ A cold start then waits for every voter, or for `recover`.
 
 **Tests.** TestAnEmptyNodeBesideAnOldCopyLosesNoWrite is expected to fail. TestWithALongGraceAnEmptyNodeBesideAnOldCopyLosesNoWrite shows the refusal.
 
-**Checked** by someone who did not write the argument: it holds, and the test fails because the new leader lacks a committed entry.
+**Checked** by a model that did not write the argument: it holds, and the test fails because the new leader lacks a committed entry.

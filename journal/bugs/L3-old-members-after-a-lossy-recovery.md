@@ -15,4 +15,4 @@ A recovery that needed their consent would be of no use, since it is for when th
 
 **Tests.** TestOldMembersThatReturnUnseenAfterALossyRecoveryElectNobody is expected to fail.
 
-**Checked** by someone who did not write the argument: it holds, and the test fails because an old member is elected.
+**Checked** by a model that did not write the argument: it holds, and the test fails because an old member is elected.

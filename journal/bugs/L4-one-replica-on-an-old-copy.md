@@ -18,4 +18,4 @@ That would warn of some old copies, and save no write. It was not built.
 
 **Tests.** TestTheOnlyReplicaServesNothingFromAnOldCopy is expected to fail.
 
-**Checked** by someone who did not write the argument: it holds, and the test fails because the only replica leads without a committed entry.
+**Checked** by a model that did not write the argument: it holds, and the test fails because the only replica leads without a committed entry.

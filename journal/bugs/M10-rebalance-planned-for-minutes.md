@@ -10,4 +10,4 @@
 
 **Tests.** TestALargeRebalanceIsPlannedInTime.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. For 1,500 random clusters with zones, the plans were the same as before the fix.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. For 1,500 random clusters with zones, the plans were the same as before the fix.

@@ -5,7 +5,7 @@ Open.
 **How it showed.** In a unit test. The placement group is down for longer than the retention period while a change of the controller's is open, and that change's group serves. An operator changes the same group with `VERDICT change`.
 The controller's change then ends as `expired`. If the operator made the very same change, it is reported as `committed`, at the position of the operator's. The members that are reported are right.
 
-**Who found it.** The author of [M3](M3-committed-changes-were-reported-as-expired.md)'s fix recorded it as a limit. Someone who did not write the change showed it.
+**Who found it.** The author of [M3](M3-committed-changes-were-reported-as-expired.md)'s fix recorded it as a limit. A model that did not write the change showed it.
 
 **Cause.** The group has forgotten the ID, so the controller deduces the outcome from the members. They do not say which request made them.
 

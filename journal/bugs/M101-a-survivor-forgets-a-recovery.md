@@ -6,7 +6,7 @@ Open. The operator has then not made sure that the silent source is stopped, as 
 It then advises `--accept-data-loss`, and begins a second history without `--abandon`. As in [S1](S1-a-second-recovery-voided-the-first.md), that loses the writes which the first has acknowledged.
 The test shows the second history, with a failed disk and with lost files. The stalled disk is by argument.
 
-**Who found it.** The authors of S1's and [S43](S43-damaged-claims-were-forgotten.md)'s fixes recorded it as a limit. Someone who did not write the change showed it.
+**Who found it.** The authors of S1's and [S43](S43-damaged-claims-were-forgotten.md)'s fixes recorded it as a limit. A model that did not write the change showed it.
 
 **Cause.** The survivor's disk is then just as it was before the first recovery.
 

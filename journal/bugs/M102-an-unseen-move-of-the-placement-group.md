@@ -6,7 +6,7 @@ Open.
 The new voters start on empty folders by mistake. They look like spares, so they are admitted, and their real folders never count again.
 By argument, the placement group then needs `recover --accept-data-loss` from an old voter, and loses its later changes of the map and the settings. If no old voter has a replica left, it needs a restore. The data groups keep their writes and serve.
 
-**Who found it.** The author of [M2](M2-empty-folders-ended-intact-disks.md)'s fix recorded it as a limit. Someone who did not write the change showed it.
+**Who found it.** The author of [M2](M2-empty-folders-ended-intact-disks.md)'s fix recorded it as a limit. A model that did not write the change showed it.
 
 **Cause.** While the placement group lacks a majority of logs, any data group is taken to have perhaps moved to the applicant. The placement group itself is not.
 

@@ -10,4 +10,4 @@
 
 **Tests.** TestANodeStaysReadyWhileAReplicaLeavesIt.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. A node that gained sixteen replicas stayed ready on quick links. With a round trip of 50 ms every node was briefly not ready while leaders were handed over, and the gaining node no more often than the others.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. A node that gained sixteen replicas stayed ready on quick links. With a round trip of 50 ms every node was briefly not ready while leaders were handed over, and the gaining node no more often than the others.

@@ -4,7 +4,7 @@ Open.
 
 **How it showed.** A cluster was restored under 12c09b1, and then from an older backup under 2cad112. Its terms and indexes were then lower than before. Without the first restore they were not.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** [S5](S5-positions-went-back.md)'s fix raised the rates at which the clock counts terms and indexes. The old release still uses the old ones.
 

@@ -10,4 +10,4 @@
 
 **Tests.** TestThePlacementGroupsOnlyNodeCanChangeItsAddress.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.

@@ -11,4 +11,4 @@ Too many groups or replicas are refused before that, so that the layout never ke
 
 **Tests.** TestLocalStartsAgainAfterItsFirstStartWasInterrupted. Its case "after init" fails without the fix.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. `verdict local` was interrupted at eleven moments of its first start, seven of them during the founding, and started again each time.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. `verdict local` was interrupted at eleven moments of its first start, seven of them during the founding, and started again each time.

@@ -12,4 +12,4 @@ so on a long link the frames in between were dropped, pings among them.
 
 **Tests.** TestALongRoundTripIsNotTakenForSilence, and TestNodesThatAreFarApartAreNotCalledDown on real processes. The measuring by a dial has no test.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. With TLS, over relays with a round trip of 600 ms, nodes restarted, rejoined and moved replicas. By the code, a link under 50 ms keeps its old limit; failovers were not timed. The measuring by a dial still has no test.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. With TLS, over relays with a round trip of 600 ms, nodes restarted, rejoined and moved replicas. By the code, a link under 50 ms keeps its old limit; failovers were not timed. The measuring by a dial still has no test.

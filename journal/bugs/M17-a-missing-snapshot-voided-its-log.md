@@ -12,5 +12,5 @@ The replica is blank meanwhile. A later start that finds the snapshot takes the 
 
 **Tests.** TestASnapshotThatWasNotThereComesBackWithItsLog. The case on real processes was run by hand, also with only the log missing and with both, which did no harm.
 
-**Checked** by someone who did not write the fix: the test fails without it. In 24 random histories of six starts each, with snapshots missing and crashes during the starts, everything came back.
+**Checked** by a model that did not write the fix: the test fails without it. In 24 random histories of six starts each, with snapshots missing and crashes during the starts, everything came back.
 If the log cannot be read at the same start, it did not: see [M19](M19-an-unreadable-log-without-snapshots.md).

@@ -12,6 +12,6 @@ The proof already lets a replica be created on the word of a map of any age, so 
 
 **Tests.** TestAnEmptyVoterThatTheMapDoesNotListYetMendsItself. It puts back older maps, in place of a power cut at the right moment.
 
-**Checked** by someone who did not write the fix: its test fails without it. The step `create` of the proof of tombstones covers the new call, since a node hears only of members that were committed.
+**Checked** by a model that did not write the fix: its test fails without it. The step `create` of the proof of tombstones covers the new call, since a node hears only of members that were committed.
 In the simulator, an emptied node was left with old members that still listed its removed replica, in groups of three, four and five. It made that replica again, as an old map would have had it do.
 But nothing committed there in three grace periods, the node did not count as rejoined, and the replica was destroyed once the cut had healed.

@@ -16,11 +16,11 @@ An older release's folder has no whole list until a start finds nothing set asid
 **Tests.** TestAStartWithoutSnapshotsKeepsALogThatItCannotRead, TestAStartWithSomeSnapshotsKeepsAllOfALogThatItCannotRead,
 TestALogThatIsSetAsideForItsSnapshotsOutlastsAStartThatCannotRead and TestANodeThatRightlyHasNoSnapshotStartsWithoutItsLog.
 
-**Checked** by someone who did not write the fix: the first three tests fail without it. A real node is refused, and loses nothing (TestANodeThatLacksBothLogAndSnapshotsRefusesToStartAndLosesNothing).
+**Checked** by a model that did not write the fix: the first three tests fail without it. A real node is refused, and loses nothing (TestANodeThatLacksBothLogAndSnapshotsRefusesToStartAndLosesNothing).
 No crash leads to a refusal while replicas are made, saved and removed (TestNoCrashMakesAStartRefuseALogThatItCannotRead). A full disk and 1,024 groups were not tried. Two faults were found and mended:
 
 - An older folder that lacked only some snapshots was not refused, and those replicas lost their entries and votes without being blank
   (TestTheFirstStartAfterAnUpgradeKeepsALogThatItCannotRead, TestAnOlderFolderStartsWithoutItsLogOnceTheOperatorDoesAsTold).
 - A lost snapshot stayed on the list after its replica was removed, so the next start could be refused for nothing (TestALostSnapshotIsNotNeededOnceItsReplicaIsRemoved).
 
-**Checked** again, by someone who did not write the last change, which refuses an unreadable log in a folder without a list: it was only read, and nothing was found.
+**Checked** again, by a model that did not write the last change, which refuses an unreadable log in a folder without a list: it was only read, and nothing was found.

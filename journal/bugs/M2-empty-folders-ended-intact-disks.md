@@ -29,11 +29,11 @@ TestWaitingEmptyNodesAreAdmittedOnceTheLossIsAccepted and TestAnEmptyNodeBesideI
 TestAMemberWithAnOldMapDoesNotEndTheLastCopies, TestTwoEmptyNodesOfFourMendThemselves, TestAFolderIsNeededUnlessTheOtherLogsHoldEveryWrite and TestEmptyNodesThatWaitShareTheirSurveys are for the later faults.
 Two tests relied on an admission by a minority. TestRecoverCountsNoEmptyOrStaleDisk now empties a folder but for its identity, and TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys replaces a spare.
 
-**Checked** by someone who did not write the fix: the tests fail with the rule taken out. One lost disk mends itself after a power cut with two, three, four and five replicas, and among nine nodes. So do one lost beside one down, and two lost, among five.
+**Checked** by a model that did not write the fix: the tests fail with the rule taken out. One lost disk mends itself after a power cut with two, three, four and five replicas, and among nine nodes. So do one lost beside one down, and two lost, among five.
 Found and mended: the three later faults above, and [M17](M17-a-missing-snapshot-voided-its-log.md). Memberships that are stale in the middle of a move, and the claims of a recovery, were reasoned about and not run.
 Both changed tests still catch a planted break. The second now has one group, so that no data group lacks its logs.
 
-**Checked** again, by someone who wrote neither fix. The tests of the old map and of the shared surveys fail without their fixes. In 96 runs with two to five replicas, the power failed node by node during a move,
+**Checked** again, by a model that wrote neither fix. The tests of the old map and of the shared surveys fail without their fixes. In 96 runs with two to five replicas, the power failed node by node during a move,
 and the nodes that went last started empty. None showed a lost write, and one hung: [M18](M18-an-empty-voter-that-the-map-did-not-list.md). In 16 runs a survivor started empty just after a recovery had accepted loss, and no write was lost.
 With one replica, an empty spare is admitted and an empty voter waits. Half of an even number are safe because a move begins with a learner and never goes below the number of replicas; that is argued, not proved.
 `status` judges each group alone, so it can still advise an empty node that then waits for another of its groups. TestANumberThatOnlyAMinorityKnowsStaysBelowTheMajoritys, with one group, catches a planted break.

@@ -12,4 +12,4 @@
 
 **Tests.** TestABackupOfANewerDataFormatIsRefused.
 
-**Tested** by someone who did not write the fix: a build with a higher data format made a backup on real nodes. This release refused it, in `--verify` and at the end of its own `backup`. The newer build verified the file that this left, and an older backup too.
+**Tested** by a model that did not write the fix: a build with a higher data format made a backup on real nodes. This release refused it, in `--verify` and at the end of its own `backup`. The newer build verified the file that this left, and an older backup too.

@@ -13,4 +13,4 @@ The first survey is never cut short, since that would call slow nodes down. On v
 
 **Tests.** TestASecondSurveyDoesNotOutlastACommandsTimeout, on a simulated clock. It fails without the limit.
 
-**Tested** by someone who did not write the fix: the first case was run twice on real nodes with an election timeout of 4 s, and twice with 10 s. `status` answered in 8.1 to 8.3 s each time.
+**Tested** by a model that did not write the fix: the first case was run twice on real nodes with an election timeout of 4 s, and twice with 10 s. `status` answered in 8.1 to 8.3 s each time.

@@ -1,6 +1,6 @@
 # M26. A node that restarted at a new address said `unknown` in a healthy cluster
 
-**How it showed.** Found by a tester, on real processes. In 6 of 36 restarts at a new address, every write at that node got `unknown` for 1.5 s or more. No link was cut.
+**How it showed.** Found by a testing model, on real processes. In 6 of 36 restarts at a new address, every write at that node got `unknown` for 1.5 s or more. No link was cut.
 
 **Cause.** Peers answer a node at the address in the map. A node that had moved asked one address, at random, to list it, and then slept for 1.5 s.
 That address could be its own, from `--join`, or that of a node that was down. Meanwhile it took writes, and could hear no answer.
@@ -13,6 +13,6 @@ That ends after 3 s, since the old address may still lead to the node. If it doe
 **Cost.** A node whose peer address has changed serves no client until it is listed, or for 3 s. A move takes a few more calls. No format changes.
 
 **Tests.** TestANodeAtANewAddressTakesNoWriteBeforeItsPeersCanAnswer gets `UNKNOWN` without the fix. TestANodeDoesNotAskItselfForNews covers the choice of peers.
-The tester's script saw no `unknown` in 24 restarts, half of them with a node down. Not checked: many nodes that move at once.
+The testing model's script saw no `unknown` in 24 restarts, half of them with a node down. Not checked: many nodes that move at once.
 
-**Tested** by someone who did not write the fix: on five real nodes, the first case gave no `unknown` in 12 moves with a node down. Nor did 12 rounds in which two nodes moved at once under load, some with silent old addresses or a stop during the wait; the first write took 1.1 s at most. A move while the placement group has no leader was not tried.
+**Tested** by a model that did not write the fix: on five real nodes, the first case gave no `unknown` in 12 moves with a node down. Nor did 12 rounds in which two nodes moved at once under load, some with silent old addresses or a stop during the wait; the first write took 1.1 s at most. A move while the placement group has no leader was not tried.

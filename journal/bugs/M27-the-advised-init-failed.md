@@ -1,6 +1,6 @@
 # M27. After an interrupted founding, the `init` that was advised failed, and did not check a restore
 
-**How it showed.** Found by a tester, on real processes. A founder was killed during `init` or `restore`, and the command said to run `init` again.
+**How it showed.** Found by a testing model, on real processes. A founder was killed during `init` or `restore`, and the command said to run `init` again.
 That said `already belongs to cluster`, whether the cluster was whole or most nodes had lost the backup.
 
 **Cause.** `init` refused at once if all nodes were members. But a node is a member before it has written its replicas, and one that was missed gets the charter through `--join` within 200 ms.
@@ -14,11 +14,11 @@ So the advice names that node, with `--addr`. After a restore, both answers say 
 **Cost.** None in formats. The reply to `init` has one more field.
 
 **Tests.** TestInitChecksARestoreWhoseNodesAreAllMembers and TestTheInitThatARestoreAsksForSucceedsOnce fail without the fix. The second has since gained checks of the node's address and of that time.
-The tester's three cases gave success, "That founding is finished" (asked at another node), and the advice to restore again.
+The testing model's three cases gave success, "That founding is finished" (asked at another node), and the advice to restore again.
 
-**Tested** by someone who did not write the fix: on real nodes, `init` after a killed founder said that the founding is finished, and after a restore that most nodes had lost it said to restore again. In that second case `status` still suggests a lossy recovery. Fifteen more calls of `init` on a restored cluster in use, also after restarts and emptied nodes, were all refused, and the restored key stayed. The `init` that succeeds once was only read.
+**Tested** by a model that did not write the fix: on real nodes, `init` after a killed founder said that the founding is finished, and after a restore that most nodes had lost it said to restore again. In that second case `status` still suggests a lossy recovery. Fifteen more calls of `init` on a restored cluster in use, also after restarts and emptied nodes, were all refused, and the restored key stayed. The `init` that succeeds once was only read.
 
 **Following the suggestion of `status`** was tried once on real nodes, after three of five had lost the backup. The lossy recovery started from the replicas that had been written, and all 2,000 keys were there.
 When all five had lost it, `status` said to restore, and `recover --accept-data-loss` recovered no group. A replica that has applied nothing is never the source of a recovery.
 
-**Tested** by someone who did not write the fix: after the advice came to name the node, five restores on real nodes had a node killed. Each later `init` either succeeded, twice, or said that the founding is finished, and all gave the time of `EXPIRED`. The changed test keeps its earlier checks.
+**Tested** by a model that did not write the fix: after the advice came to name the node, five restores on real nodes had a node killed. Each later `init` either succeeded, twice, or said that the founding is finished, and all gave the time of `EXPIRED`. The changed test keeps its earlier checks.

@@ -16,4 +16,4 @@ If that was the very same change, its position is reported for the controller's.
 **Tests.** TestChangesHaveTrueOutcomesAfterALongOutageOfThePlacementGroup and TestAnExpiredChangeGetsOnlyAnOutcomeThatTheMembersProve.
 TestChangesHaveTrueOutcomesAfterAnOutageLongerThanRetention is the case that first showed it. Since [P3](P3-writes-expired-in-an-outage.md) no ID expires in that case, so it passes without this fix too.
 
-**Checked** by someone who did not write the fix: with P3 in place, the test on real processes passed without the fix, so one was added that does not. It passed in 13 runs of 13, and failed in 3 of 3 without the fix. Reading found no false outcome, and no change that stays open, beyond what is said above.
+**Checked** by a model that did not write the fix: with P3 in place, the test on real processes passed without the fix, so one was added that does not. It passed in 13 runs of 13, and failed in 3 of 3 without the fix. Reading found no false outcome, and no change that stays open, beyond what is said above.

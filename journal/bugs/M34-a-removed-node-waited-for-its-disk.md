@@ -2,7 +2,7 @@
 
 **How it showed.** A node's syncs stalled, and it was drained and removed. 75 s later it still ran and served clients. Its answers were true.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** The node stopped only after it had saved the map that removes it.
 
@@ -13,4 +13,4 @@
 **Test.** TestARemovedNodeStopsThoughItsDiskHasStalled, on real nodes, fails without the fix.
 In the first case the ports are now closed within 10 s. The process stays, since the tracer that delays its syncs holds its threads.
 
-**Tested** by someone who did not write the fix: in the first case, on real nodes, the ports were closed when looked at 10 s after the removal. The process could not end, since its sync was still held. A replaced node with a stalled disk was only read.
+**Tested** by a model that did not write the fix: in the first case, on real nodes, the ports were closed when looked at 10 s after the removal. The process could not end, since its sync was still held. A replaced node with a stalled disk was only read.

@@ -2,7 +2,7 @@
 
 **How it showed.** The manual said that such writes work at once. The first `SET` after `restore` was silent for 1.1 s, and for 5.9 s with an election timeout of 5 s.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** A node must date the write above the fence, 61 s ahead, and at most 60 s less an election timeout ahead.
 
@@ -14,4 +14,4 @@
 
 **Not checked.** A recovery of a group whose time is ahead of the clocks. That time runs at half speed, so its first write may still wait as long again.
 
-**Tested** by someone who did not write the fix: on real nodes with an election timeout of 2 s, the first plain write took 2 ms at most, after one restore and after one lossy recovery. A group whose time is ahead was not tried.
+**Tested** by a model that did not write the fix: on real nodes with an election timeout of 2 s, the first plain write took 2 ms at most, after one restore and after one lossy recovery. A group whose time is ahead was not tried.

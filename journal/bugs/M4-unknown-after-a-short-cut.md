@@ -10,5 +10,5 @@
 
 **Tests.** TestAShortCutThatHasHealedCausesNoUnknown, TestAShortCutThatHasHealedCausesNoRefusal.
 
-**Checked** by someone who did not write the fix: without it TestAShortCutThatHasHealedCausesNoRefusal fails; F6's wait now hides the other test's `unknown`.
+**Checked** by a model that did not write the fix: without it TestAShortCutThatHasHealedCausesNoRefusal fails; F6's wait now hides the other test's `unknown`.
 On real processes, among them nodes without a replica, no write that was sent after a heal got `unknown`: see [F6](F6-unknown-just-after-a-heal.md).

@@ -1,6 +1,6 @@
 # M40. `backup` failed if a group had moved since it began
 
-**How it showed.** Found by a tester, by reading, and shown by a unit test. If all of a group's replicas moved during a backup, no backup was made.
+**How it showed.** Found by a testing model, by reading, and shown by a unit test. If all of a group's replicas moved during a backup, no backup was made.
 
 **Cause.** The command asked for the voters once, at its start.
 
@@ -10,4 +10,4 @@
 
 **Tests.** TestABackupFollowsAGroupThatHasMoved fails without the fix. It was not run on real processes.
 
-**Tested** by someone who did not write the fix: on real nodes, a backup of eight groups was paused while all three of their voters were drained, and in a second run also removed. Both backups ended whole, 12 and 15 s after they went on, and each restored 1,000 of 1,000 values.
+**Tested** by a model that did not write the fix: on real nodes, a backup of eight groups was paused while all three of their voters were drained, and in a second run also removed. Both backups ended whole, 12 and 15 s after they went on, and each restored 1,000 of 1,000 values.

@@ -18,8 +18,8 @@ The fault model now states a longest round trip of 600 ms. That comes from the l
 **Tests.** TestNodesThatAreFarApartAreNotCalledDown and TestCallsAllowForConnectingOverTheLongestRoundTrip. TestASilentNodeCanBeReplacedUnderALongElectionTimeout and
 TestPendingHoldsAtFollowersGetVerdicts keep the waits short. The links are relays on loopback, without TLS. The dating of clocks has no test.
 
-**Checked** by someone who did not write the fix: TestCallsAllowForConnectingOverTheLongestRoundTrip fails without the time to connect. With TLS, over relays with a round trip of 600 ms, `status`, `can-stop`, `move`, a replacement and a lossy recovery with its reading of clocks all worked.
+**Checked** by a model that did not write the fix: TestCallsAllowForConnectingOverTheLongestRoundTrip fails without the time to connect. With TLS, over relays with a round trip of 600 ms, `status`, `can-stop`, `move`, a replacement and a lossy recovery with its reading of clocks all worked.
 `status` at a node that had just restarted did not; that is mended, and is now part of that test. No real long link was tried.
 
-**Checked** again, for the node that has just started, by someone who did not write that: TestCallsAllowForConnectingOverTheLongestRoundTrip only gained a case, which fails without the fix.
+**Checked** again, for the node that has just started, by a model that did not write that: TestCallsAllowForConnectingOverTheLongestRoundTrip only gained a case, which fails without the fix.
 TestPendingHoldsAtFollowersGetVerdicts needs its links timed before it pauses nodes. In 60 runs of that beginning on a loaded machine, they always were.

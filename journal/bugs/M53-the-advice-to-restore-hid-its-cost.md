@@ -2,7 +2,7 @@
 
 **How it showed.** When one group had no replica left, `status` and the manual said to restore a backup, and nothing more. The other groups still served, and a restore loses all that they have taken since the backup.
 
-**Who found it.** Someone who did not write the change, in a review of the fixes, by reading.
+**Who found it.** A model that did not write the change, in a review of the fixes, by reading.
 
 **Cause.** A restore founds a whole cluster, and a backup needs every group.
 
@@ -12,4 +12,4 @@
 
 **Test.** TestTheAdviceToRestoreSaysThatItSetsBackTheOtherGroups fails without the fix. That `backup`, `drain` and a replacement are refused meanwhile was only read.
 
-**Tested** by someone who did not write the fix: on real nodes with a group's only replica lost, `status` gave the new advice, and `backup` was refused. `drain`, `move` and a replacement were not tried.
+**Tested** by a model that did not write the fix: on real nodes with a group's only replica lost, `status` gave the new advice, and `backup` was refused. `drain`, `move` and a replacement were not tried.

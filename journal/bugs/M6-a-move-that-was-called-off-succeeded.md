@@ -11,4 +11,4 @@ If the order named no target and the controller has found another, that is a suc
 
 **Tests.** TestAMoveThatIsCalledOffDoesNotSucceed.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. Twenty-five random orders of `move`, `drain` and `rebalance`, some on top of moves under way, gave no false failure.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. Twenty-five random orders of `move`, `drain` and `rebalance`, some on top of moves under way, gave no false failure.

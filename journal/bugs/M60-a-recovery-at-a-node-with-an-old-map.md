@@ -1,6 +1,6 @@
 # M60. `recover` at a node with an old map wiped out groups that served
 
-**How it showed.** Found by a tester, on real processes. One node was down while three others were added, and groups moved to them. The other two old nodes were then lost, and the placement group with them.
+**How it showed.** Found by a testing model, on real processes. One node was down while three others were added, and groups moved to them. The other two old nodes were then lost, and the placement group with them.
 The operator brought the first node back, and ran `recover --accept-data-loss` there. All eight groups started again from its old replicas, though six served. 151 sold seats were free again, and the new nodes stopped as removed.
 
 **Cause.** Without a controller, a node only pulled maps, and only from nodes that it knew. The new nodes called it and said that their maps were newer, and it ignored that.
@@ -16,8 +16,8 @@ A recovery that accepts loss lets two such rounds pass before its last survey. I
 Above 17 nodes the peers are drawn at random, so a few nodes among very many can miss it. The manual therefore says to check that `status` lists every node.
 
 **Tests.** TestARecoveryAtANodeWithAnOldMapSparesTheGroupsThatServe fails without the fix. TestAStrangersMapIsNotFetched passes either way.
-The tester's case kept all 151 seats twice, once with `recover` begun just after the node's start. Large clusters and TLS were not run.
+The testing model's case kept all 151 seats twice, once with `recover` begun just after the node's start. Large clusters and TLS were not run.
 
-**Tested** by someone who did not write the fix: on real processes, the first case kept all 151 seats, also with TLS and `recover` begun at the node's start; with 23 nodes and TLS it kept all 200. A node with a map from before a recovery stopped as removed, and one from before a restore changed nothing.
+**Tested** by a model that did not write the fix: on real processes, the first case kept all 151 seats, also with TLS and `recover` begun at the node's start; with 23 nodes and TLS it kept all 200. A node with a map from before a recovery stopped as removed, and one from before a restore changed nothing.
 **The loss remained**, 3 times of 3, if the new nodes could call the returning node but a firewall kept it from calling them: it hears of the newer map, cannot fetch it, and recovers all the same.
 That is mended in [M76](M76-signs-that-a-missing-node-runs.md). The loss at a node that hears nothing is open, as [M80](M80-a-recovery-at-a-node-that-is-cut-off.md).

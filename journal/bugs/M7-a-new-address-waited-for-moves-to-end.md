@@ -12,4 +12,4 @@ Asking again at once after each new map was rejected, since on slow links that n
 
 **Tests.** TestANodeCanChangeItsAddressWhileReplicasMove.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. Three attempts to flip an address failed: a frozen process that woke after its copy had moved, two copies at new addresses at once, and a replaced folder at a new address. Each time one process stopped, and the address did not change back.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. Three attempts to flip an address failed: a frozen process that woke after its copy had moved, two copies at new addresses at once, and a replaced folder at a new address. Each time one process stopped, and the address did not change back.

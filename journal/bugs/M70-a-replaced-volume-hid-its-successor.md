@@ -3,7 +3,7 @@
 **How it showed.** In a rolling restart each node started just before its data volume was mounted, and so replaced it. At the next restart most nodes exited with 5, and said only to delete their folders.
 All writes were intact beneath the mounts, but the only way on that was named was `--accept-data-loss`.
 
-**Who found it.** A tester foresaw it, having lost writes in this case on real processes before [S50](S50-a-late-mount-of-the-whole-folder.md)'s fix. The author of this fix then showed it on real processes.
+**Who found it.** A testing model foresaw it, having lost writes in this case on real processes before [S50](S50-a-late-mount-of-the-whole-folder.md)'s fix. The author of this fix then showed it on real processes.
 
 **Cause.** The message took the replacement to be on another machine.
 
@@ -15,4 +15,4 @@ All writes were intact beneath the mounts, but the only way on that was named wa
 
 **Limits.** A running member still does not report a mount over its folder.
 
-**Tested** by someone who did not write the fix: the first case ran once on three real nodes. Two exited as replaced, and every seat was sold once the volumes were unmounted. The new sentence of the message was only read.
+**Tested** by a model that did not write the fix: the first case ran once on three real nodes. Two exited as replaced, and every seat was sold once the volumes were unmounted. The new sentence of the message was only read.

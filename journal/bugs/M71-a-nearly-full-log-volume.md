@@ -2,7 +2,7 @@
 
 **How it showed.** A node had 100 MiB left on the volume of its `log`. It kept leading, `status` showed no trouble, and `disk_free_bytes` said 132 GB.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** Only the data folder itself was measured.
 
@@ -14,4 +14,4 @@
 
 **Not checked.** The measurement after a late mount.
 
-**Tested** by someone who did not write the fix: the first case ran once on real nodes. The node led nothing, and named its `log` and the 99 MiB left.
+**Tested** by a model that did not write the fix: the first case ran once on real nodes. The node led nothing, and named its `log` and the 99 MiB left.

@@ -2,7 +2,7 @@
 
 **How it showed.** All nodes started on empty folders by mistake, with `--join` and `--cluster`. They said to run `init`, or to give those two flags. An `init` would have founded an empty cluster at the same addresses.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** One message served every empty node that no member had answered.
 
@@ -14,4 +14,4 @@
 
 **Limits.** `init` still ignores `--cluster`, as a restore onto the same nodes must.
 
-**Tested** by someone who did not write the fix: the first case ran once on real nodes. Neither `status` nor `/readyz` advised `init`.
+**Tested** by a model that did not write the fix: the first case ran once on real nodes. Neither `status` nor `/readyz` advised `init`.

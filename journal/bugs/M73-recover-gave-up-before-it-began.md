@@ -2,7 +2,7 @@
 
 **How it showed.** With an election timeout of 30 s, `recover --yes` ended with "no answer" after its default 2 minutes.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** The node watches for at least four election timeouts before it acts, and the command's wait did not grow with them.
 
@@ -12,4 +12,4 @@
 
 **Test.** TestRecoverWaitsLongerIfTheElectionTimeoutIsLong fails without the fix. The first case was run again.
 
-**Tested** by someone who did not write the fix: the first case ran once on real nodes. `recover --yes` succeeded after 142 s, and every key was served.
+**Tested** by a model that did not write the fix: the first case ran once on real nodes. `recover --yes` succeeded after 142 s, and every key was served.

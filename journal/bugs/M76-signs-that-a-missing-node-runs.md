@@ -1,6 +1,6 @@
 # M76. `recover` accepted loss though the missing nodes had just been heard from
 
-**How it showed.** Found by a tester, on real processes, while trying to break the fixes of [M60](M60-a-recovery-at-a-node-with-an-old-map.md) and [M64](M64-a-recovery-while-new-connections-failed.md). A firewall kept one node from calling the others, which could call it.
+**How it showed.** Found by a testing model, on real processes, while trying to break the fixes of [M60](M60-a-recovery-at-a-node-with-an-old-map.md) and [M64](M64-a-recovery-while-new-connections-failed.md). A firewall kept one node from calling the others, which could call it.
 In one case they said that they had a newer map, and it could not fetch that. In the other it had restarted, and they pinged it. `status` advised `recover --accept-data-loss`, and that freed 151 and 200 sold seats in groups that served.
 
 **Cause.** Only an answer counted as a sign that a node runs. A ping or a call from it did not, and a newer map that could not be fetched was forgotten.
@@ -13,9 +13,9 @@ Reports have two more optional fields. A node of an earlier release leaves them 
 
 **What is left.** A node that has no sign at all: [M80](M80-a-recovery-at-a-node-that-is-cut-off.md).
 
-**Tests.** TestNoLossIsAcceptedAtANodeThatOnlyHearsTheOthers, TestNoLossIsAcceptedAtANodeThatCannotFetchTheNewerMap and TestNoLossIsAcceptedWhileMissingNodesCallAThird fail without the fix. The first two are the tester's. TestARefusedRecoveryDoesNotSayToEmptyFolders holds the wording.
+**Tests.** TestNoLossIsAcceptedAtANodeThatOnlyHearsTheOthers, TestNoLossIsAcceptedAtANodeThatCannotFetchTheNewerMap and TestNoLossIsAcceptedWhileMissingNodesCallAThird fail without the fix. The first two are the testing model's. TestARefusedRecoveryDoesNotSayToEmptyFolders holds the wording.
 Both cases were run again on real processes, once each, and kept every seat. A recovery begun as three of five nodes were killed still worked.
 TLS and large clusters were not run. A node that gives its report but not its newer map has no test.
 
-**Tested** by someone who did not write the fix: on real processes with TLS, both first cases kept every seat. A recovery that was needed still worked after nodes were killed, frozen, cut off or emptied, beside another cluster, while a removed or replaced node was started again and again, and once the only holder of a newer map had died.
+**Tested** by a model that did not write the fix: on real processes with TLS, both first cases kept every seat. A recovery that was needed still worked after nodes were killed, frozen, cut off or emptied, beside another cluster, while a removed or replaced node was started again and again, and once the only holder of a newer map had died.
 **The loss remained**, 3 times of 3, at a drained node that could not call a healthy cluster: only the controller calls it, and that was not counted as a sign. All 200 sold seats were free again. That is mended: [M90](M90-a-controllers-calls-were-no-sign.md).

@@ -10,4 +10,4 @@
 
 **Tests.** TestDrainDoesNotPutAMajorityInOneZone, TestAZoneThatIsGoneCanBeDrainedOnRequest. TestMovesAlwaysFinishSafely drains with the flag, so its orders are the same as before.
 
-**Checked** by someone who did not write the fix: TestDrainDoesNotPutAMajorityInOneZone fails with the refusal taken out. TestMovesAlwaysFinishSafely is as strict as before, since the flag gives the earlier behaviour.
+**Checked** by a model that did not write the fix: TestDrainDoesNotPutAMajorityInOneZone fails with the refusal taken out. TestMovesAlwaysFinishSafely is as strict as before, since the flag gives the earlier behaviour.

@@ -11,4 +11,4 @@
 
 **Tests.** TestRecoverDoesNotSitOutALongGrace.
 
-**Checked** by someone who did not write the fix: the test fails without the fix, held when repeated, and differs from the given one only in its marks.
+**Checked** by a model that did not write the fix: the test fails without the fix, held when repeated, and differs from the given one only in its marks.

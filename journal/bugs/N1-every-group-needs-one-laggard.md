@@ -18,4 +18,4 @@ Giving urgent fetches three turns of their own would also do on a narrow link. B
 
 **Tests.** TestGroupsThatAllNeedALaggingNodeCatchUpAtTheSpeedOfTheLink, at 100 Mbit/s and at 8 Gbit/s. On real processes, TestGroupsThatAllNeedALaggingNodeServeAgainOverANarrowLink: all groups serve after 16 s, and 192 MiB are sent.
 
-**Checked** by someone who did not write the fix: both tests fail without the backlog. On real processes no group served after 576 MiB. With it, the simulator's test also passes at 20 and at 4 Mbit/s, and 1,200 seeds pass with the lane's limit cut to 1,500 bytes.
+**Checked** by a model that did not write the fix: both tests fail without the backlog. On real processes no group served after 576 MiB. With it, the simulator's test also passes at 20 and at 4 Mbit/s, and 1,200 seeds pass with the lane's limit cut to 1,500 bytes.

@@ -11,5 +11,5 @@ Its writes got `unknown` after 750 ms, where others get it after about 530. The 
 
 **Test.** TestAWriteThatWaitedForAdmissionIsToldUnknownInTime fails without the fix. It covers resends that share an answer. It was not run on real processes.
 
-**Tested** by someone who did not write the fix: on real processes, a node was cut off eight times with 20,000 reads sent to it. A write got `unknown` after 0.47 to 0.62 s, and one sent just after the cut had healed always committed.
+**Tested** by a model that did not write the fix: on real processes, a node was cut off eight times with 20,000 reads sent to it. A write got `unknown` after 0.47 to 0.62 s, and one sent just after the cut had healed always committed.
 The code before the fix was as quick in this test, so it shows only that `unknown` does not come too soon.

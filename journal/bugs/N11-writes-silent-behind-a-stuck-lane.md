@@ -1,6 +1,6 @@
 # N11. A follower's writes were silent for ever behind a stuck lane
 
-**How it showed.** A tester found it, on real processes. One link, from a follower to the leader, dropped packets of over 1,400 bytes and passed the rest.
+**How it showed.** A testing model found it, on real processes. One link, from a follower to the leader, dropped packets of over 1,400 bytes and passed the rest.
 A write of 2 kB at that follower got no answer while the fault lasted, and nor did any later write for its group there. When the link dropped every packet, the write was relayed in 0.12 s. No answer was wrong.
 
 **Cause.** An origin chooses its route by probes. They are small and go in the control lane, so the leader answered them. Each fresh connection then stuck on the same forward.
@@ -19,11 +19,11 @@ A neighbour that answers pings and reads no data for 300 ms also causes a detour
 **Tests.** TestAWriteGoesRoundALaneThatIsStuck and TestAWriteGoesRoundARelayThatIsStuckToo fail without the fix. TestALaneThatIsNarrowIsNotStuck holds what must not change.
 The simulator has a new fault for them, which its seeds do not use. The codec's sample ping has the new field.
 
-In the tester's case, the write now commits within 0.4 s. The tests of narrow lanes pass, the large ones too. So do 1,500 fresh seeds.
+In the testing model's case, the write now commits within 0.4 s. The tests of narrow lanes pass, the large ones too. So do 1,500 fresh seeds.
 Five real nodes on two cores were flooded for 8 s, three times with this fix and [N12](N12-a-stuck-leader-kept-its-office.md)'s, and three times without. The fixes brought no election, and about as many relays were taken. Only Linux was tried; a system that cannot say which bytes have arrived sees a stuck lane only once the socket's buffer is full.
 What is left is [N13](N13-a-stuck-lane-with-no-way-round.md).
 
-**Tested** by someone who did not write the fix: on real processes, the first case now commits within 0.4 s. In 2.3 million calls, while links dropped large packets or lost many and nodes were paused and killed, no write was lost, repeated or out of order, and no read was stale.
+**Tested** by a model that did not write the fix: on real processes, the first case now commits within 0.4 s. In 2.3 million calls, while links dropped large packets or lost many and nodes were paused and killed, no write was lost, repeated or out of order, and no read was stale.
 Three IDs that were 41 to 50 s ahead got `IDAHEAD`, which had been seen before this fix (A19). With loss of 3 to 20% on all links, with narrow links and with all nodes paused, elections were about as many as before.
 On overloaded links of 500 kbit/s with deep queues, some writes got `unknown` in 4 of 16 runs, and in 2 of 16 before: too few to tell apart.
 One thing got worse. If the direct link heals, and the links of two relays then stick, the detour keeps to those relays: a write was silent for up to 3.9 s, where it had been answered at once ([N14](N14-a-detour-kept-to-bad-relays.md) mends that). The changes to existing tests were only read, and loosen nothing.

@@ -1,6 +1,6 @@
 # N12. A leader whose lanes were stuck could not be deposed
 
-**How it showed.** A tester found it, on real processes. One node of five lost every packet of over 1,400 bytes that it sent. It was deposed, and then handed a group again and again.
+**How it showed.** A testing model found it, on real processes. One node of five lost every packet of over 1,400 bytes that it sent. It was deposed, and then handed a group again and again.
 Each time, writes at the healthy nodes waited for 12 s. No answer was wrong.
 
 **Cause.** As a follower it sent nothing large, and so seemed to recover at once. Its neighbours took that to mean that load had slowed it, and began the hold-off in which slowness deposes nobody ([71](../71-busy-is-not-sick.md)).
@@ -19,8 +19,8 @@ The node is still handed a group whenever its probation ends, about every 9 s, s
 A longer probation was considered and not built: the balancer waits for a node that is on probation, and a fault that has ended would be punished for minutes.
 
 **Tests.** TestALeaderWhoseLanesAreStuckIsDeposedEachTime, TestOnlyALaneThatIsStuckDemotesInAHoldOff, TestALaneThatWasStuckBeginsNoHoldOff and TestANodeThatIsStuckIsDemotedBeforeOneThatIsOnlySlow fail without the fix.
-The second also holds that a narrow lane demotes nobody in a hold-off. In the tester's case, no write of 75 s now waits for over 0.35 s. The tester's run of mixed faults was not repeated.
+The second also holds that a narrow lane demotes nobody in a hold-off. In the testing model's case, no write of 75 s now waits for over 0.35 s. The testing model's run of mixed faults was not repeated.
 
-**Tested** by someone who did not write the fix: on real processes, none of 55,000 writes in the first case waited for over 1 s. In the run of 17 mixed faults, no write at a healthy node was seen to wait for over 1.7 s; 14 reads there were refused while two nodes were faulty.
+**Tested** by a model that did not write the fix: on real processes, none of 55,000 writes in the first case waited for over 1 s. In the run of 17 mixed faults, no write at a healthy node was seen to wait for over 1.7 s; 14 reads there were refused while two nodes were faulty.
 If two nodes of five lose the large packets that they send, they can succeed each other as a group's leader. Writes then waited for over 1 s in five runs of six, and for up to 5.1 s; before the fix, for up to 29 s. [N15](N15-two-stuck-nodes-succeeded-each-other.md) mends that.
 Lossy, narrow and paused clusters had about as many elections as before (see [N11](N11-writes-silent-behind-a-stuck-lane.md)). A flooded leader in a hold-off was not tried.

@@ -38,7 +38,7 @@ Saying `unknown` there was not tried. A lane also stands still when its receiver
 
 **What to do.** Ask another node under the same ID, and mend the path's MTU.
 
-**Tested** by someone who did not write the fix: on real processes with TLS, the first case's writes committed within 1.4 s, and had no answer in 5 s without the fix.
+**Tested** by a model that did not write the fix: on real processes with TLS, the first case's writes committed within 1.4 s, and had no answer in 5 s without the fix.
 Two runs of 190 mixed faults, one with TLS, in which 96 faults dropped packets of over 1,280 or 1,400 bytes, broke no check of the record of 530,000 operations.
 A flood of 200 kB writes, a pause, a lack of CPU and 20% loss left no lane in small packets, with or without TLS. After a cut they carried 2% of one second's bytes.
 While they were needed, that flood ran at 20 to 45 MB/s on loopback, against 170 to 270 before the fault.

@@ -3,7 +3,7 @@
 **How it showed.** Of five nodes, one pair after another lost the large packets that it sent. In most rounds a write at a healthy node was silent for over 1 s, and in 19 of 90 for 2.5 to 8 s.
 It was so before the fix of N15 too, in 12 of 90. With one such node, no write waited for over 0.5 s. No answer was wrong.
 
-**Who found it.** A tester of that fix, on real processes.
+**Who found it.** A testing model of that fix, on real processes.
 
 **Cause.** The simulator showed three.
 
@@ -22,7 +22,7 @@ If every voter has had the fault within 8 s, all stand aside, and a faulty one c
 
 **Tests.** TestWritesGoOnWhileOnePairOfNodesAfterAnotherIsStuck, which is unchanged but for its mark, and TestTwoLeadersWhoseLanesStickAtOnceAreBothDeposed fail without the fix.
 In 400 simulated rounds with one group, a write waited for over 1 s in 270 before, and in none with the first part. In 160 rounds with five groups, that was so in 127 with the first part, in 22 with the second too, and in 1 with all.
-In the tester's case on real processes, no write of 20 rounds waited for over 0.6 s, nor for over 0.4 s in 20 rounds with small packets switched off. Just before, 10 of 14 rounds had one of 1 s or more, and the worst took 4 s.
+In the testing model's case on real processes, no write of 20 rounds waited for over 0.6 s, nor for over 0.4 s in 20 rounds with small packets switched off. Just before, 10 of 14 rounds had one of 1 s or more, and the worst took 4 s.
 
-**Tested** by someone who did not write the fix: in 40 rounds of the first case on real processes, no write at a healthy node waited for over 0.6 s. Half had TLS, and half dropped all packets of over 600 bytes, so that small ones could not help.
+**Tested** by a model that did not write the fix: in 40 rounds of the first case on real processes, no write at a healthy node waited for over 0.6 s. Half had TLS, and half dropped all packets of over 600 bytes, so that small ones could not help.
 At 9c0f860, 7 of 10 rounds had a wait of over 1 s, and the worst took 4.1 s. With 20% loss on all links, 24 runs of each build had as many elections (21.6 and 21.4 a run) and as many writes. The rule for standing aside was only read.

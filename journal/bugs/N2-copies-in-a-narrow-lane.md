@@ -26,8 +26,8 @@ and so do its group's later writes at that node. On a busy lane, the repeat of 6
 
 **Tests.** TestALostForwardIsRepeatedInTimeThoughItsLaneIsBusy, TestAWriteThatWaitsInItsLaneIsNotForwardedAgain, TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane, TestOneBurstOfLargeValuesEndsOnNarrowLinks (16 s for 14 s of work), and TestABurstOfLargeValuesDoesNotClogNarrowLinksWithCopies on real processes.
 
-**Checked** by someone who did not write the fix: groups that starved and a repeat that came late were found and mended, as told above. The test on real processes fails without the backlog: 44 of 96 writes had an answer when the links had carried 1,152 MiB.
+**Checked** by a model that did not write the fix: groups that starved and a repeat that came late were found and mended, as told above. The test on real processes fails without the backlog: 44 of 96 writes had an answer when the links had carried 1,152 MiB.
 With it they carried 268 to 350. The changed given test has the same load and limit, and fails without the backlog too. The remaining copies were not traced.
 
-**Checked** again, by someone who did not write the later fix: the tests of the rising limit and of the early repeat each fail without their change. Bursts of 10 and 60 kB to 64 groups, on lanes of 2 to 50 Mbit/s, ended about as soon with the early repeat as without.
+**Checked** again, by a model that did not write the later fix: the tests of the rising limit and of the early repeat each fail without their change. Bursts of 10 and 60 kB to 64 groups, on lanes of 2 to 50 Mbit/s, ended about as soon with the early repeat as without.
 Either way most such writes were forwarded about twice, and leaders fell in some runs ([N6](N6-a-leader-deposed-for-its-backlog.md)).

@@ -20,8 +20,8 @@ The cost is that a read whose reply is lost is more often refused, and so is one
 **Tests.** TestAReplyWithinTheLimitArrivesOverAGigabitLink, TestLargeRepliesArriveOverANarrowLink. TestAReadWhoseRepliesNeverArriveIsRefused and TestACutEndsTheWaitForALargeReply show that the wait ends.
 TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts and TestAReadWaitsForLostRepliesOnlyWhileTheyTravel fail without the rules for lost replies.
 
-**Checked** by someone who did not write the fix: its tests fail if the signs are ignored. The changed given test is stricter, since it has one try and a nearer deadline. Twelve readers of 45 MB each were all served at 100 Mbit/s, and no read was found to wait for ever.
+**Checked** by a model that did not write the fix: its tests fail if the signs are ignored. The changed given test is stricter, since it has one try and a nearer deadline. Twelve readers of 45 MB each were all served at 100 Mbit/s, and no read was found to wait for ever.
 A read can also pass two timeouts when its large reply is lost: with the size limits cut, 7 of 1,500 seeds did so. That was before the rules for lost replies.
 
-**Tested** by someone who did not write the fix: on real processes, a reply of 8 MB crossed a link of 50 Mbit/s to a node without a replica in 1.5 s, three times of three.
+**Tested** by a model that did not write the fix: on real processes, a reply of 8 MB crossed a link of 50 Mbit/s to a node without a replica in 1.5 s, three times of three.
 When its connection was reset or its packets were dropped on the way, the read was refused 0.4 to 1.0 s later, in six runs of six. Relays were not tried.

@@ -15,6 +15,6 @@ The size of the group plays no part. The same happens to a node that is cut off 
 **Tests.** TestAnAnswerFromADeposedLeaderDoesNotPutOffUnknown fails without the fix, with two, three and five voters. It replaces the test that played the seed, and has the same limit.
 TestAnAnswerFromTheLeaderPutsOffUnknown holds the other half of the rule. In the seed, that `unknown` now comes after 676 ms. 2,000 fresh seeds passed. Real processes were not tried.
 
-**Tested** by someone who did not write the fix: five real voters and two nodes without replicas served 56,500 writes and questions, while leaders were killed, paused, muted, deafened or cut off from some nodes, 34 times. No node said `unknown`.
+**Tested** by a model that did not write the fix: five real voters and two nodes without replicas served 56,500 writes and questions, while leaders were killed, paused, muted, deafened or cut off from some nodes, 34 times. No node said `unknown`.
 A node that was cut off with its leader, and kept asking `FATE`, said it after 0.67 to 0.69 s in four rounds. Before the fix, one of four took 0.82 s.
 The story is as strict as the seed was: it has the same four timeouts, and fails without the fix in all three sizes.

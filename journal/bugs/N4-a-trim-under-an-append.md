@@ -11,4 +11,4 @@ That needs a tick whose drain stops at its limit of four `Ready`s, just after Ra
 
 **Tests.** TestTrimmingTheLogLeavesAnAppendInsideRaftWhole.
 
-**Checked** by someone who did not write the fix: its test fails without the copy. Nothing else was tried.
+**Checked** by a model that did not write the fix: its test fails without the copy. Nothing else was tried.

@@ -11,4 +11,4 @@ Meanwhile it leaves those answers out of what it sends along the same route. A n
 
 **Tests.** TestALargeResponseIsSentOnceThoughItsLaneIsSlow, TestALargeResponseThatWasLostIsSentAgain.
 
-**Checked** by someone who did not write the fix: its test fails without it. With the size cut to 8 bytes, 1,200 seeds passed, and with 64 bytes TestSoak did.
+**Checked** by a model that did not write the fix: its test fails without it. With the size cut to 8 bytes, 1,200 seeds passed, and with 64 bytes TestSoak did.

@@ -45,7 +45,7 @@ TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced and TestAFollowerBehindTheOnlyN
 TestNoWriteExpiresInABacklogLongerThanTheRetentionPeriod and TestTheFloorWaitsForABacklogAndThenCatchesUp fail without the hold, and TestIDsThatComeOldDoNotHoldTheFloor bounds it. The hold was not run on real processes.
 TestVerdictsArePromptThoughLanesAreFull now kills the leader, which it used to see deposed. It is expected to fail, as are TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit and TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
 
-**Checked** by someone who did not write the first two parts, and who finished the third. That found [N7](N7-dropped-bytes-counted-as-carried.md), [N8](N8-a-leader-gave-up-on-a-slow-append.md) and [N9](N9-entries-sent-again-behind-themselves.md), and no wrong answer.
+**Checked** by a model that did not write the first two parts, and who finished the third. That found [N7](N7-dropped-bytes-counted-as-carried.md), [N8](N8-a-leader-gave-up-on-a-slow-append.md) and [N9](N9-entries-sent-again-behind-themselves.md), and no wrong answer.
 A question that bypasses its writes is still judged only once its term is closed, so the order does not matter. The simulator's seeds never fill a lane enough for a bypass.
 So 2,000 fresh seeds were also run on a build that took it for half of the messages that may, 50,069 times for an append, and began a hold at a quarter of the retention period. All passed, and so did 2,000 on the real build.
 In 120 random bursts on narrow lanes, most with a dead leader, every write was decided within 2.5 times what one lane needs for the burst.
@@ -53,16 +53,16 @@ In 120 random bursts on narrow lanes, most with a dead leader, every write was d
 TestVerdictsArePromptThoughLanesAreFull is as strict as before: its load, lanes, limit and expected failure are the same. It needs the kill, since the leader is no longer deposed,
 and the old leader can now no longer help to commit. On the code before the fix, both forms fail for the same reason.
 
-**Checked** again, for safety alone, by someone who did not write the bypass. Of 4,000 seeds only one used it, so it was forced on for every message that may take it.
+**Checked** again, for safety alone, by a model that did not write the bypass. Of 4,000 seeds only one used it, so it was forced on for every message that may take it.
 Then 600 fresh seeds, and about 900 random stories of cold elections, lost disks and paused leaders, found no fault.
 
-**Tested** by someone who did not write the fix: on real processes, 25 MB were written at once over lanes of 8 Mbit/s, with a retention period of 10 s. Without the hold on the floor 96 of 250 writes got `EXPIRED`, and with it none did, in one run each.
+**Tested** by a model that did not write the fix: on real processes, 25 MB were written at once over lanes of 8 Mbit/s, with a retention period of 10 s. Without the hold on the floor 96 of 250 writes got `EXPIRED`, and with it none did, in one run each.
 Leaders were still suspected and replaced for their backlog: in 5 of 8 runs with lanes of 8 Mbit/s loaded to about their limit or beyond, and in 3 of 3 with one large write over 0.4 Mbit/s. The machine was busy, and the cause was not traced.
 
-**Checked** by someone who did not write the hold: ten minutes of the soak on real processes, with 456 faults and retention periods of 8 to 20 s, had 510 `EXPIRED` answers, six of them to new writes.
+**Checked** by a model that did not write the hold: ten minutes of the soak on real processes, with 456 faults and retention periods of 8 to 20 s, had 510 `EXPIRED` answers, six of them to new writes.
 Every one of those IDs was over 8 s old when its group's tracker got it. None expired while it waited there.
 
-**Later attempts**, by someone who did not write the fix, in a review of the fixes.
+**Later attempts**, by a model that did not write the fix, in a review of the fixes.
 
 - *`EXPIRED` at the memory limit* is mended for a group that remembers under 32,768 outcomes. The limit used to end every hold, however little that freed.
   The cost is that such a group can pass the limit by so many outcomes and their responses, and refuses growing writes for longer. No format changed, and it was not run on real processes.
@@ -77,6 +77,6 @@ Every one of those IDs was over 8 s old when its group's tracker got it. None ex
 The changes that this bug's first fixes made to existing tests were checked then too, and each is as strict as before. The codec's test gained a sample, and its sample ping a field; it fails if that field is not encoded.
 Two stories lost their marks and gained timings. TestVerdictsArePromptThoughLanesAreFull gained only the kill, and still fails for its stated reason. It no longer covers a leader that is deposed and stays up.
 
-**Tested** by someone who did not write the fix for the memory limit: on three real processes, 100 writes of 10 kB waited behind a link of 400 kbit/s for up to five retention periods, while the leader refused growing writes.
+**Tested** by a model that did not write the fix for the memory limit: on three real processes, 100 writes of 10 kB waited behind a link of 400 kbit/s for up to five retention periods, while the leader refused growing writes.
 All committed, also when the leader was killed meanwhile, and IDs expired again afterwards. Without the fix 91 got `EXPIRED`. After 40,000 other writes 81 did, which is the part that is still open. Each case was run once.
 The changed test still fails without the fix, and is as strict as before: its story is the same until the last write has been answered.

@@ -1,6 +1,6 @@
 # N7. Bytes that a lane dropped counted as carried
 
-**How it showed.** Someone who did not write the change found it by reading, while trying to break [N6](N6-a-leader-deposed-for-its-backlog.md)'s fix. A test of the transport then showed it.
+**How it showed.** A model that did not write the change found it by reading, while trying to break [N6](N6-a-leader-deposed-for-its-backlog.md)'s fix. A test of the transport then showed it.
 When a peer died or stopped reading, all that waited for it seemed to have arrived in one instant.
 
 **Cause.** A node works out a lane's speed from the bytes that stop waiting. The transport also stopped counting them when it dropped them, or when the peer had stalled.
@@ -15,4 +15,4 @@ A lane that stands still now shows a queue, so it no longer lowers the best spee
 **Tests.** TestBytesThatNeverArriveDoNotCountAsDelivered and TestALaneThatStandsStillDoesNotLowerWhatIsExpectedOfLanes fail without the fix.
 The needless election itself was only argued, and not run on real processes.
 
-**Tested** by someone who did not write the fix: the change was only read, and no fault was found. A run on real processes with narrow links, kills and cuts lost no write, but did not single out the needless election.
+**Tested** by a model that did not write the fix: the change was only read, and no fault was found. A run on real processes with narrow links, kills and cuts lost no write, but did not single out the needless election.

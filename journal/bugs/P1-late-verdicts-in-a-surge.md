@@ -31,7 +31,7 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 - At f9dbbfc, `surge-sale` had 74 late verdicts in the Go client, up to 573 ms. They waited behind a backlog of 900 ms for one surviving node, which had built up before the kill. [G70](G70-a-question-behind-a-backlog.md) addresses the 71 that were about the closed term.
   The slowest three were sent to that node as their new leader, and would still be late: a window bounds one group's requests, and nothing bounds a connection's. Why the backlog grew so long was not traced.
   By reading, the fixes of G51 and G60 had no part in it. They act only when a request is given up while it is out, or the map changes, and the surge's callers never leave, nor did the map change.
-- At 9a0cce8, on a busy machine, 42 verdicts in `surge-four-cores` took up to 627 ms after a mere handover. Someone who wrote none of the fixes found that. Their resends probably waited in such a backlog.
+- At 9a0cce8, on a busy machine, 42 verdicts in `surge-four-cores` took up to 627 ms after a mere handover. A model that wrote none of the fixes found that. Their resends probably waited in such a backlog.
 - In the plan `storm`, four nodes share two cores, and are flooded. Other clients' verdicts then took up to 468 ms on tagged connections, and 866 ms on ordinary ones. See [what was tried](Storm-resends-swamp-a-hot-group.md).
 
 **Cost.** A backlog waits in the client, which refuses it: 38 to 67% of the writes in those plans.
@@ -41,7 +41,7 @@ That is within the noise. But the tail was longer: a write's p99 was 48, 45 and 
 **With five nodes on four cores, a sale's capacity has halved:** from 143 and 124 thousand writes a second at 6a5d130 to 69 and 61 at ea2b43a, [in alternate runs](../../results/audit/ea2b43a-capacity.txt). The likely cause is the short turns.
 The plans offer three times the capacity that they measure, so they passed with a smaller surge than the one that showed the bug.
 
-**At the earlier size they pass too.** Someone who did not write the fix [ran them at 070b4af with the capacity fixed](../../results/audit.md#the-surges-at-their-earlier-size): at 120,000 for `surge-four-cores` and 190,000 for `surge-sale`, with three seeds each.
+**At the earlier size they pass too.** A model that did not write the fix [ran them at 070b4af with the capacity fixed](../../results/audit.md#the-surges-at-their-earlier-size): at 120,000 for `surge-four-cores` and 190,000 for `surge-sale`, with three seeds each.
 All six runs passed. The slowest verdict took 119 ms on a tagged connection, 244 ms on an ordinary one, and 398 ms in the Go client, which is 2 ms within the limit. That was not traced. In the other five runs the Go client took 208 ms at most.
 On four cores 70 to 71% of the writes were refused, against 44 to 46% at 6a5d130. `storm` was late again: up to 442 ms on tagged connections, and 850 ms on ordinary ones.
 
@@ -49,8 +49,8 @@ On four cores 70 to 71% of the writes were refused, against 44 to 46% at 6a5d130
 TestVerdictsArePromptInASurge has five processes share two cores, and failed at times: in one run of four, 16,825 writes were late, and the last came after 1.5 s.
 With the fix it passed eight runs of eight. It keeps its mark: its nodes have under half a core each, and it has not been run on a busy machine since.
 
-**Checked** by someone who did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.
+**Checked** by a model that did not write the tests: neither failed for another reason. The surge ran nine times on a busy machine, also on two cores and with a watchdog that killed nodes early. The long turn ran 20 times under the race detector.
 
-**Tested** by someone who did not write the fix: only for wrong answers, hangs and order, and not for time. There were none in the overloads that tested [Storm](Storm-resends-swamp-a-hot-group.md), nor in 593,000 recorded calls through 15 faults and 98 elections, which were replayed by position. The changes themselves were not read.
+**Tested** by a model that did not write the fix: only for wrong answers, hangs and order, and not for time. There were none in the overloads that tested [Storm](Storm-resends-swamp-a-hot-group.md), nor in 593,000 recorded calls through 15 faults and 98 elections, which were replayed by position. The changes themselves were not read.
 
-**Tested** by someone who did not write the fix: only the changes to existing tests were checked. TestRequestsBeyondTheQuotaWaitTheirTurn, TestSmallSubmissionsHaveAQuotaToo and TestTheQuotaFollowsTheTimeThatTurnsTake are as strict as before, and the last two fail when their rule is broken. TestALongTurnCountsAsRunningTime keeps its limit and fails without the fix, but its turn must now use the processor for that long, so it no longer covers a process that is starved.
+**Tested** by a model that did not write the fix: only the changes to existing tests were checked. TestRequestsBeyondTheQuotaWaitTheirTurn, TestSmallSubmissionsHaveAQuotaToo and TestTheQuotaFollowsTheTimeThatTurnsTake are as strict as before, and the last two fail when their rule is broken. TestALongTurnCountsAsRunningTime keeps its limit and fails without the fix, but its turn must now use the processor for that long, so it no longer covers a process that is starved.

@@ -29,7 +29,7 @@ E alone remembers, and answers within the grace period, so the fault model promi
 Both later fixes also fall back on the wait if their moment is missed: if the trusted voter has a write under way when it votes, or if the first barrier takes over half a timeout to reach a majority.
 
 **A third later fix.** The trusted voter also kept its trust if it had not heard every voter. A candidate runs as soon as it has heard the last start, so its request can reach a voter before that start's standing does.
-Someone who did not write the fix found this on real processes, in 2 of 98 runs; see the end of this entry.
+A model that did not write the fix found this on real processes, in 2 of 98 runs; see the end of this entry.
 The request for a vote now says that the candidate hears every voter, and that too few are trusted. The voter gives up its trust on that word too.
 The proof allows `restart` and `vouch` at any time at which the log is durable, so no step is new, and a stale word costs only a needless rejoining.
 Its author had half of all requests say so falsely, in 1,000 fresh seeds of the simulator, and none failed. It was not run on real processes.
@@ -49,20 +49,20 @@ TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart is expected
 So are TestVerdictsDoNotWaitForALostVoterThatHadAWriteUnderWay and TestVerdictsDoNotWaitForALostVoterIfTheFirstBarrierIsSlow, which show the two fall-backs.
 TestAVoterWithAWriteUnderWayKeepsItsTrust and TestALeaderHearsNewStartsIfItsFirstBarrierNeedsThem hold the rules behind those, and each fails with its rule taken out.
 
-**Checked** by someone who did not write the first fix, before the later ones: the code was read against the changed steps of `rejoin`, and `two_disks` was run, with its checks that no obligation is empty. One use of an old wait broke what that model assumes, and is mended under [C8](C8-a-grace-period-from-before-the-loss.md).
+**Checked** by a model that did not write the first fix, before the later ones: the code was read against the changed steps of `rejoin`, and `two_disks` was run, with its checks that no obligation is empty. One use of an old wait broke what that model assumes, and is mended under [C8](C8-a-grace-period-from-before-the-loss.md).
 No way was found to lose a write, or to keep a witness in doubt: it follows no leader of an earlier term, and any other's entry ends its promise. About 8,000 fresh seeds and 28,000 of the script `long-pause` broke no invariant of the proof.
 `safe_barrier_has_a_majority` counts a recount's witness only for the term's first entry, and only if its disk is intact. It still catches a cold start without witnesses, and a leader that counts that witness for later barriers.
 
-**Checked** again, by someone who did not write the later fixes. Giving up trust was read against `restart` and `vouch` in all three models, and `two_disks` was run with its new counterexample.
+**Checked** again, by a model that did not write the later fixes. Giving up trust was read against `restart` and `vouch` in all three models, and `two_disks` was run with its new counterexample.
 The random script of [C8](C8-a-grace-period-from-before-the-loss.md)'s last check ran with these fixes. Voters gave up their trust over 3,000 times, and no write was lost. Nor was one in 4,000 fresh seeds.
 The simulator's wider rule for vouching still catches a replica in doubt that vouches for itself, which is now a planted bug. Nothing was run on real processes.
 One more cost was found by reading: until it has rejoined, such a voter confirms no read, and neither gives nor takes a tail.
 
-**Tested** by someone who did not write the fix: on real processes, three of five voters restarted, and one that had stayed up was frozen or killed at the election. The verdict took 5 s in 4 of 4 runs before the later fixes, and at most 0.04 s in 96 of 98 after.
+**Tested** by a model that did not write the fix: on real processes, three of five voters restarted, and one that had stayed up was frozen or killed at the election. The verdict took 5 s in 4 of 4 runs before the later fixes, and at most 0.04 s in 96 of 98 after.
 The other two took 5 s, as did 5 of 5 in which one start reached that voter late: that is the case of the third later fix. Ten runs with a lost voter and one more restart were prompt, but so were five before the fix.
 
-**Checked** by someone who did not write the fixes: the tests that they changed are as strict as before. TestOnlyAnswersFromAfterTheLastVoteCount only wraps each question in the new type of reply, and its checks are the same.
+**Checked** by a model that did not write the fixes: the tests that they changed are as strict as before. TestOnlyAnswersFromAfterTheLastVoteCount only wraps each question in the new type of reply, and its checks are the same.
 The codec's samples set the new flags. TestVerdictsDoNotWaitIfOneVoterIsLostInAColdElectionAndOthersRestart takes the same steps through a helper.
 
-**Tested** by someone who did not write the fix: with the third later fix, on real processes, one start reached the lost voter late, and the verdict took at most 0.08 s in 30 of 30 runs. In 35 more, a bare majority acknowledged writes, one or two of it came back with old or empty disks, one start was cut off from the voters that had stayed up, and those were frozen at the election. No write was lost. How many of those runs gave up trust on the candidate's word was not counted.
+**Tested** by a model that did not write the fix: with the third later fix, on real processes, one start reached the lost voter late, and the verdict took at most 0.08 s in 30 of 30 runs. In 35 more, a bare majority acknowledged writes, one or two of it came back with old or empty disks, one start was cut off from the voters that had stayed up, and those were frozen at the election. No write was lost. How many of those runs gave up trust on the candidate's word was not counted.
 With every request for a vote saying so, 250 seeds and the stories of lost disks passed. By reading, both models allow `restart` and `vouch` for any reason; the proof was not run again. The changed test lost only a check of its setting that the fix makes false, and its check of the verdict is the same.

@@ -34,14 +34,14 @@ TestAWriteOutlivesALongWaitForAGroupsFirstLeader and TestAWriteOutlivesALongWait
 The simulator now fails any run in which a running node says `EXPIRED` of a write that was young when it came, and `cut-off-only` judges such an answer as it does `unknown`.
 `id-rules` took the true answer to a resend after a long outage for a fault. It now leaves out the time in which the group had no majority, and nothing else (TestOnlyAnOutageKeepsAnOldIDAboveTheFloor).
 
-**Checked** by someone who did not write the fix: the tests fail without the hold. Leaders that kept restarting stopped the floor for good, and a restart of every founder still expired writes. Both are mended above, and so is `id-rules`.
+**Checked** by a model that did not write the fix: the tests fail without the hold. Leaders that kept restarting stopped the floor for good, and a restart of every founder still expired writes. Both are mended above, and so is `id-rules`.
 Repeated outages under a retention of five timeouts gave every write its outcome. On real processes, a folder of 2cad112 kept its outcomes and its floor through an upgrade, and the floor moved on though all nodes kept restarting.
 `tellFromFounding` only moves code, and `three-answers` and `cut-off-only` only gained cases. The proof needs no change, since it lets a stamp carry any floor.
 The audit's judge has a minute of slack like that of the old `id-rules`, and was not changed. It would raise the same false alarm after an outage of over a minute.
 
-**Checked** again, by someone who wrote none of those second fixes: their tests fail without them. Folders of 2cad112 were still read, on real processes. Logs that are set aside were only read, and their tests run.
+**Checked** again, by a model that wrote none of those second fixes: their tests fail without them. Folders of 2cad112 were still read, on real processes. Logs that are set aside were only read, and their tests run.
 With the count on disk, `id-window` held in `cold-starts` and `stalls`, but IDs were executed up to 52 s late. The short hold brought that to 17 s; its author made these runs. `id-rules` judges as before where no majority was lost,
 and with a floor planted two hours behind it failed the same seeds as the old one. The audit's false alarm is now described in its README.
 One case is left open, as [N6](N6-a-leader-deposed-for-its-backlog.md). In the simulator, with a retention of 10 s and more writes than lanes of 50 kB/s can carry, leaders kept changing and a write got `EXPIRED` after 37 s. It did so with either hold. Leaders now stay there; N6 says what is left.
 
-**Checked** again, by someone who did not write the later fix: the test of the short hold fails without it. The rule was otherwise only read, for outages just under and over half the retention period. The case of narrow lanes does not come from the hold.
+**Checked** again, by a model that did not write the later fix: the test of the short hold fails without it. The rule was otherwise only read, for outages just under and over half the retention period. The case of narrow lanes does not come from the hold.

@@ -16,6 +16,6 @@ The proof is not affected: it lets any voter run at any time.
 and commits once the disks are back: TestAVoterThatCannotBeAskedDoesNotMakeUpForAStalledDisk, and TestANodeBehindAPeerWaitsForAMajorityThatCannotWrite, which succeeds TestANodeBehindAPeerIsCutOffFromAMajorityThatCannotWrite.
 The simulator's trials no longer demand `unknown` in that case, and its audit no longer excuses it.
 
-**Checked** by someone who did not write the fix: TestStalledDisksCutNobodyOff fails if a mute replica does not count as in touch. The audit's `stalls` and `failed-disk` had no wrong `unknown`.
+**Checked** by a model that did not write the fix: TestStalledDisksCutNobodyOff fails if a mute replica does not count as in touch. The audit's `stalls` and `failed-disk` had no wrong `unknown`.
 The two changed tests were read, and demand more than before, since the write must also commit. None of the fix's tests noticed if a mute replica became an ordinary rival.
 TestAMuteReplicaWithTheNewestLogDoesNotHoldUpAColdElection now does. TestAMuteLearnerHidesNoCut and TestAMajorityThatIsMuteInAColdStartCutsNobodyOff found nothing wrong.

@@ -29,8 +29,8 @@ Putting the election off until L has caught up would answer no write sooner.
 **Tests.** TestAWriteThatIsKnownToHaveCommittedDoesNotWaitForALaggard, TestAWriteThatWasNeverSentDoesNotWaitForALaggard and TestAWriteThatWaitedAtItsOriginDoesNotWaitForALaggard fail without the fix.
 TestVerdictsDoNotWaitForAVotersSnapshot and TestVerdictsArePromptThoughTheSuccessorNeedsAVoterThatIsBehind are expected to fail. The audit's plans `behind` and `narrow-behind` show it on real processes, and were not run again.
 
-**Checked** by someone who did not write the fix, who found no wrong answer. A write is marked as sent in the only place that forwards it, and nothing clears that mark. A `FAILFAST` write shares no answer and is no part of a sequence, so no other proposal carries it.
+**Checked** by a model that did not write the fix, who found no wrong answer. A write is marked as sent in the only place that forwards it, and nothing clears that mark. A `FAILFAST` write shares no answer and is no part of a sequence, so no other proposal carries it.
 Like every refusal at an origin, this one relies on the caller's word that no other attempt is open or committed. An early answer is only ever `committed`, from the table of a replica that has rejoined.
 4,000 fresh seeds passed, with 37,715 such refusals and 410 early answers. So did 2,000 on a build that did both without waiting half a timeout, and had a window of 2 KiB.
 
-**Tested** by someone who did not write the fix: the change was only read, and no fault was found. In two runs on real processes with 266 faults, no write that was answered `not-applied` took effect; a majority that needs a laggard was not set up on purpose.
+**Tested** by a model that did not write the fix: the change was only read, and no fault was found. In two runs on real processes with 266 faults, no write that was answered `not-applied` took effect; a majority that needs a laggard was not set up on purpose.

@@ -11,4 +11,4 @@ A peer's call is refused at once, so that surveys do not wait.
 
 **Tests.** TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster and TestACommandGoesOnFromANodeThatIsStarting.
 
-**Checked** by someone who did not write the fix: TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster fails with the fix taken out. Reading the code found nothing more.
+**Checked** by a model that did not write the fix: TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster fails with the fix taken out. Reading the code found nothing more.

@@ -27,7 +27,7 @@ If its source dies while it writes, the group waits until that node is started a
 **Tests.** TestARecoveryReachesASurvivorThatHasMoved, TestAClaimIsRefusedByAReplicaThatHasAppliedMore, TestASecondLossyRecoveryDoesNotUndoTheFirst, TestNoSecondRecoveryBeginsWhileTheSourceOfTheFirstIsSilent, TestARecoveryWhosePlanIsOutOfDateIsRefused,
 TestOfTwoRecoveriesAtOnceAtMostOneRuns, TestAClaimOutlastsARestartAndYieldsOnlyToAPlanThatNamesIt and TestARecoveryThatMayBeUnderWayBarsAnother.
 
-**Checked** by someone who did not write the fix: three runs at once on 16 groups, under load and with three emptied nodes waiting to be admitted. One ran, the others were refused, and the groups grew back.
+**Checked** by a model that did not write the fix: three runs at once on 16 groups, under load and with three emptied nodes waiting to be admitted. One ran, the others were refused, and the groups grew back.
 A survivor at a new address made the recovery fail, and nothing tested that a survivor which has applied more refuses; both are mended. See also [S11](S11-set-aside-replicas-revived-a-group.md).
 The tests fail with planted breaks of the claims. The given test differs only in its marks, and the simulator only passes the new arguments. A survivor with a failed disk was not tried.
 

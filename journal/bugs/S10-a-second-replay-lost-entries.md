@@ -12,4 +12,4 @@ and emptied the records after it in place. The second found no damage, and used 
 
 **Tests.** TestACrashWhileSettingAsideASecondLogKeepsItsEntries. TestStartsThatEachMissOtherFilesLoseNothing found it, and with both this fix and [S9](S9-a-new-salt-hid-the-log.md)'s passed 4,000 seeds.
 
-**Checked** by someone who did not write the fix: its test fails when the replay changes records in place. TestStartsThatEachMissOtherFilesLoseNothing passed 2,000 seeds with the mark of [S12](S12-an-old-log-passed-for-a-lost-one.md).
+**Checked** by a model that did not write the fix: its test fails when the replay changes records in place. TestStartsThatEachMissOtherFilesLoseNothing passed 2,000 seeds with the mark of [S12](S12-an-old-log-passed-for-a-lost-one.md).

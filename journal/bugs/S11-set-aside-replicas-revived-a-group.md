@@ -13,5 +13,5 @@ The plan now names the nodes whose files a restart may bring back, as only `stat
 
 **Tests.** TestReplicasThatWereSetAsideDoNotReviveAGroupThatIsRecovered and TestAClaimIsRefusedByAReplicaThatIsNoLongerSetAside.
 
-**Checked** by someone who did not write the fix: its test on real nodes fails if the files are not given up. A restart before and after the claim was only read.
+**Checked** by a model that did not write the fix: its test on real nodes fails if the files are not given up. A restart before and after the claim was only read.
 Nodes whose `log` folder is unmounted during the recovery set nothing aside. That was [S15](S15-unmounted-logs-revived-a-group.md).

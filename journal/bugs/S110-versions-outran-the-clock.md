@@ -3,7 +3,7 @@
 **How it showed.** Restore a cluster, load one group with `MSET` for 20 s, and restore again. Versions resumed 58 million too low. A later write got a version that had been given out before, and a stale `TXN IF … VERSION` won.
 A lossy recovery in place of the second restore did the same.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** Versions resume from the clock, at a million a second. Nothing held a group to that rate. Every key of a write takes a version, and one connection made up to 4 million a second.
 A new group starts at zero, and never comes near the clock. One that has been restored or recovered starts level with it.
@@ -21,6 +21,6 @@ A lead that an earlier release has built up goes only with time.
 
 **Test.** TestVersionsDoNotOutrunTheClockAfterARecovery fails without the fix.
 
-**Checked** on real processes, with the tester's script: versions rose through a second restore, and through a lossy recovery. With three replicas, a bulk load and a leader that was killed, the lead that a client saw fell from 29 s to 0.06 s. Every write was answered `OK`, and there was no other election.
+**Checked** on real processes, with the testing model's script: versions rose through a second restore, and through a lossy recovery. With three replicas, a bulk load and a leader that was killed, the lead that a client saw fell from 29 s to 0.06 s. Every write was answered `OK`, and there was no other election.
 
-**Tested** by someone who did not write the fix: on real processes, versions rose in both first cases. Bulk loads of the smallest writes took them at most 0.37 s ahead of the clock. Leaders were killed, frozen, stalled, stopped and drained under a bulk load, with a lead of 98 s that the earlier code had left, and with all clocks set back an hour. Nothing hung, each fault cost one election, and a small write waited at most 0.7 s under the bulk load, against 0.3 s before the fix. A slow network was not tried.
+**Tested** by a model that did not write the fix: on real processes, versions rose in both first cases. Bulk loads of the smallest writes took them at most 0.37 s ahead of the clock. Leaders were killed, frozen, stalled, stopped and drained under a bulk load, with a lead of 98 s that the earlier code had left, and with all clocks set back an hour. Nothing hung, each fault cost one election, and a small write waited at most 0.7 s under the bulk load, against 0.3 s before the fix. A slow network was not tried.

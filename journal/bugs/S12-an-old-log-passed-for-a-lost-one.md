@@ -14,5 +14,5 @@ A log that begins at or before such a mark is damaged. That also holds for one t
 **Tests.** TestALogThatWasSetAsideDoesNotPassForTheOneThatFollowedIt and TestDamageWhileALogIsSetAsideIsHarmlessOrMakesBlank.
 TestATornStartOfTheNewLogDoesNotHideTheOld stages its power cut by undoing a finished start, so it now removes the mark too.
 
-**Checked** by someone who did not write the fix: its test fails without it, and the store's model, damage and crash tests passed with six times their seeds. No test saw that old marks are removed; TestTheMarkOfALogIsRemovedAfterTheLog now does.
+**Checked** by a model that did not write the fix: its test fails without it, and the store's model, damage and crash tests passed with six times their seeds. No test saw that old marks are removed; TestTheMarkOfALogIsRemovedAfterTheLog now does.
 A build of 2cad112 ignores the file, and refuses the new log as before. TestATornStartOfTheNewLogDoesNotHideTheOld still fails with the bug of S9 planted, and the crash tests fail if the mark is made before the log.

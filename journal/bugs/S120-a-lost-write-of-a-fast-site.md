@@ -5,7 +5,7 @@ Open.
 **How it showed.** All nodes and the gateway were 120 s fast. A write committed 65 s after a backup. The site was lost, and the backup was restored with right clocks.
 `FATE` then said `not-applied` of that write, and a resend was executed. A lossy recovery did the same. Both should say `EXPIRED`.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** IDs are fenced off up to 61 s beyond the present, or beyond the copy's group time. This ID was later than both.
 

@@ -11,4 +11,4 @@ Another group proves that the disk is old. After a restart the first group has i
 
 **Tests.** TestABlankReplicaRemembersThatItsDiskWasProvedOld and TestAReplicaThatComesBackOnAnOldCopyStaysBlank show the two halves. The whole case was not run on real processes.
 
-**Checked** by someone who did not write the fix: each test fails without its half. A chain of logs that were set aside, and what the plan of a recovery makes of an empty replica with the mark, were only read.
+**Checked** by a model that did not write the fix: each test fails without its half. A chain of logs that were set aside, and what the plan of a recovery makes of an empty replica with the mark, were only read.

@@ -44,12 +44,12 @@ Against false alarms and wrong copies: TestNoCrashMakesTheNoteOfTheEndFalse, Tes
 On real nodes, all three were killed just after a write, and each log was zeroed from that write on. With the note alone the write was gone and nothing was logged; with the copy it was read back.
 Seventeen stops of all nodes under load, most by SIGKILL, with changes to 480d76c's build and back, raised no alarm and lost none of the last writes before each.
 
-**Checked** by someone who did not write them: the two empty batches, and the note of once a second. The first test of that step fails with one empty batch. The note left the case above, and was lost if it could not be read when its log was set aside. The copy came of that check.
+**Checked** by a model that did not write them: the two empty batches, and the note of once a second. The first test of that step fails with one empty batch. The note left the case above, and was lost if it could not be read when its log was set aside. The copy came of that check.
 
-The copy was checked by someone who did not write it, who found two faults and mended them, each with a test that failed before.
+The copy was checked by a model that did not write it, who found two faults and mended them, each with a test that failed before.
 The first batch after a start was not protected, since the start's own note for that place hid its copy. And a log that was set aside could lose a batch that it had only from an unsynced copy, as in [S23](S23-a-log-was-set-aside-unsynced.md).
 
-That person also checked the changed tests. With the note, TestZerosOverTheLastBatchAreNoticedAfterACrash stayed as strict: it had the same damage and the same demand, and compared more files.
+That model also checked the changed tests. With the note, TestZerosOverTheLastBatchAreNoticedAfterACrash stayed as strict: it had the same damage and the same demand, and compared more files.
 With the copy it is stricter, since the entry must be there and blank no longer passes. The test of zeros over what was synced a second before a power cut now allows no such second, and cuts at every point.
 It accepts a whole replica as well as a blank one, since the copy can now make it whole.
 
@@ -57,5 +57,5 @@ After those two changes, 5,600 random histories of the store lost nothing and le
 In 2,500 of them a quarter of the writes and syncs of `log/end` failed, some halfway, and another 2,500 allowed zeros as damage. That model is not in the repository.
 On three real nodes, folders of 2cad112 and 480d76c were upgraded after a SIGKILL, and their backups restored. A write that was zeroed in all three logs was read back. No real power cut was tried.
 
-**Tested** by someone who did not write the fix: three real nodes were killed under load 84 times. In 64 of those the last batch of every log was covered with zeros or random bytes, and every write was read back, with no alarm.
+**Tested** by a model that did not write the fix: three real nodes were killed under load 84 times. In 64 of those the last batch of every log was covered with zeros or random bytes, and every write was read back, with no alarm.
 In the other 20 one log lost three or more batches, and its node said so each time. No power cut was tried. The tests that the copy changed were read, and are as strict: the old case of a torn last batch remains, with its copy damaged too.

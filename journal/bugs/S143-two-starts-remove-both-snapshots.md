@@ -7,7 +7,7 @@ It started once with an old copy of its `log`, or of its data folder and `log`, 
 The group had no snapshot left, and `recover --accept-data-loss` failed, in four runs of four. A removal that failed with `EIO` did the same in two of two. Without the wrong start, nothing was lost in three runs.
 The new history had acknowledged nothing. What is lost is all that the survivor had from before.
 
-**Who found it.** Someone who did not write the change, while trying to break S140's fix on real processes.
+**Who found it.** A model that did not write the change, while trying to break S140's fix on real processes.
 
 **Cause.** The old log has no record of the new replica, so that start removes the new snapshot. It cannot tell this from S140, unless the data folder shows that the log is old.
 The right log says that the old replica is gone, so the next start removes the old snapshot.

@@ -22,6 +22,6 @@ If the recovery then fails, those logs stay given up for the group. Their entrie
 **Tests.** TestLogsThatWereNotMountedDoNotReviveAGroupThatIsRecovered, and on real nodes TestLogsThatAreMountedAgainDoNotReviveAGroupThatIsRecovered. Both failed before the fix.
 TestAReplicaThatWasGivenUpIsBlankInALogThatComesBack and TestGivingUpOtherLogsNeverHarmsThePresentOne crash at every point.
 
-**Tested** by someone who did not write the fix: on five real nodes the old group stayed down when four had lacked their logs, their snapshots or both, and when the logs were at first unreadable on their return.
+**Tested** by a model that did not write the fix: on five real nodes the old group stayed down when four had lacked their logs, their snapshots or both, and when the logs were at first unreadable on their return.
 It was revived, in 3 of 3 runs, when the volumes were mounted while the four still ran, before the recovery: the token's file went into the real log. A read was then stale, and an acknowledged write was lost.
 That is [S36](S36-a-log-that-was-mounted-late.md), and is mended.

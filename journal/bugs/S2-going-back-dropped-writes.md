@@ -18,7 +18,7 @@ whose marks are all damaged; that is a lost disk. A backup carries the versions 
 **Tests.** TestAnOlderReleaseRefusesALogThatThisOneHasAddedTo, TestAnUpgradeMarksTheLogBeforeItIsUsed and TestANewerBatchInTheMiddleOfASegmentIsRefused.
 By hand, with real builds of 218c404, eabb6bc, 72af253 and 2cad112: each refused the upgraded folders and changed no byte of them, also just after the first start and after the log had been cut.
 
-**Checked** by someone who did not write the fix: with a real build of 2cad112. Its folders were upgraded after a kill, with plain, conditional and expiring writes, transactions, request IDs and snapshots, and nothing differed.
+**Checked** by a model that did not write the fix: with a real build of 2cad112. Its folders were upgraded after a kill, with plain, conditional and expiring writes, transactions, request IDs and snapshots, and nothing differed.
 It then refused them and changed no byte. This release restored its backup. The tests fail with planted breaks.
 This was repeated after G8 had raised the state's format to 4. 2cad112 now refuses to restore a backup of this release, before any node writes.
 Its `backup --verify` reads no state, so it calls that backup whole.

@@ -11,5 +11,5 @@ The next such start finds those. With the volume back, the replica had its snaps
 
 **Tests.** TestAnOlderSnapshotDoesNotVoidTheLog. The case was not run on real processes.
 
-**Tested** by someone who did not write the fix: three real nodes were killed under load, and made 208 starts in 106 rounds with faults that pass: older snapshots (62 times at some node), no snapshots, no log, or EIO from a file.
+**Tested** by a model that did not write the fix: three real nodes were killed under load, and made 208 starts in 106 rounds with faults that pass: older snapshots (62 times at some node), no snapshots, no log, or EIO from a file.
 After each round every group served again without an operator, and no write was lost.

@@ -14,4 +14,4 @@ After a restore it is mended by its peers, if it has any. A recovery must be run
 **Tests.** TestASnapshotThatReturnsAfterItsLogWasLostIsBlank and TestASnapshotThatWasNotListedYetComesBackBlank. Neither case was run on real processes.
 The cost was tried on those: the source of a recovery was given its log from before, and a second recovery brought the group back with its data.
 
-**Tested** by someone who did not write the fix: two of three real nodes started without logs or snapshots, and then with their snapshots. `status` called both disks damaged or empty, and `recover --yes` left the groups alone. The power cut before a snapshot is listed was not tried.
+**Tested** by a model that did not write the fix: two of three real nodes started without logs or snapshots, and then with their snapshots. `status` called both disks damaged or empty, and `recover --yes` left the groups alone. The power cut before a snapshot is listed was not tried.

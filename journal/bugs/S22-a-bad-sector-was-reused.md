@@ -13,4 +13,4 @@ That also covers a restart between the fault and the reuse, which forgets which 
 
 **Tests.** TestASegmentWithABadSectorIsNotReused. No real bad sector was tried.
 
-**Tested** by someone who did not write the fix: a real node got EIO for every read of one segment, and rejoined. Over the next 200 MB of writes that file was removed and not reused, and a restart of all nodes kept the data. No real bad sector was tried.
+**Tested** by a model that did not write the fix: a real node got EIO for every read of one segment, and rejoined. Over the next 200 MB of writes that file was removed and not reused, and a restart of all nodes kept the data. No real bad sector was tried.

@@ -11,4 +11,4 @@ Then the power failed. The replicas stayed blank at every later start, though al
 
 **Tests.** TestALogThatIsSetAsideIsAsDurableAsItsCopy.
 
-**Tested** by someone who did not write the fix: the change was read, and no fault found. The 208 faulty starts of [S20](S20-an-older-snapshot-voided-its-log.md) ran it after SIGKILLs, but without a power cut they cannot show this bug.
+**Tested** by a model that did not write the fix: the change was read, and no fault found. The 208 faulty starts of [S20](S20-an-older-snapshot-voided-its-log.md) ran it after SIGKILLs, but without a power cut they cannot show this bug.

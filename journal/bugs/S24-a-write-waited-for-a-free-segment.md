@@ -1,6 +1,6 @@
 # S24. A write waited while a free segment was read
 
-**How it showed.** Found by someone who did not write the change, while trying to break [S22](S22-a-bad-sector-was-reused.md)'s fix.
+**How it showed.** Found by a model that did not write the change, while trying to break [S22](S22-a-bad-sector-was-reused.md)'s fix.
 A log that had once been large restarted with large free segments, and now filled small ones. On a simulated disk that reads 125 MB a second, one write waited for 514 ms. That is long enough to count as a stalled disk.
 
 **Cause.** S22's fix read a whole free segment before its reuse. The writer needed the next segment long before that ended.
@@ -11,4 +11,4 @@ A log that had once been large restarted with large free segments, and now fille
 
 **Tests.** TestNoWriteWaitsForAFreeSegmentToBeRead fails without the fix. S22's test is unchanged, and passes. No real slow disk was tried.
 
-**Tested** by someone who did not write the fix: the change was read, and [S22](S22-a-bad-sector-was-reused.md)'s case passed on real nodes with it. No slow disk was tried, and no wait was measured.
+**Tested** by a model that did not write the fix: the change was read, and [S22](S22-a-bad-sector-was-reused.md)'s case passed on real nodes with it. No slow disk was tried, and no wait was measured.

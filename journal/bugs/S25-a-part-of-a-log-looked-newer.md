@@ -1,6 +1,6 @@
 # S25. The readable part of a log looked newer than the whole, which never came back
 
-**How it showed.** Found by someone who did not write the code, while trying to break the fixes for logs that are set aside.
+**How it showed.** Found by a model that did not write the code, while trying to break the fixes for logs that are set aside.
 A new leader replaced an entry with one of a lower term, as Raft allows. A start could read the log only up to that change, and set it aside.
 The replica stayed blank at every later start, though all files could be read.
 
@@ -12,4 +12,4 @@ The replica stayed blank at every later start, though all files could be read.
 
 **Tests.** TestALogComesBackThoughItsReadablePartHadALaterTerm fails without the fix. It was not tried on real nodes.
 
-**Tested** by someone who did not write the fix: the change was read. In the 208 faulty starts of [S20](S20-an-older-snapshot-voided-its-log.md), a segment at some node was made unreadable about 200 times, and every group came back whole. An entry that is replaced by one of a lower term was not arranged on real nodes.
+**Tested** by a model that did not write the fix: the change was read. In the 208 faulty starts of [S20](S20-an-older-snapshot-voided-its-log.md), a segment at some node was made unreadable about 200 times, and every group came back whole. An entry that is replaced by one of a lower term was not arranged on real nodes.

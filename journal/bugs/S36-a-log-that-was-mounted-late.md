@@ -2,7 +2,7 @@
 
 **How it showed.** Four of five nodes started without their `log` volume, which was mounted while they ran. After `recover --accept-data-loss` and a restart of the four, a read was stale and an acknowledged write was lost, in 3 of 3 runs.
 
-**Who found it.** A tester of [S15](S15-unmounted-logs-revived-a-group.md)'s fix, on real processes. The fix is that tester's too.
+**Who found it.** A testing model of [S15](S15-unmounted-logs-revived-a-group.md)'s fix, on real processes. The fix is that testing model's too.
 
 **Cause.** The token that marks the log in use got its file only when the claim came, and by path. So the file went into the volume.
 
@@ -12,4 +12,4 @@
 
 **Test.** TestALogThatIsMountedLateDoesNotPassForThePresentOne fails without the fix.
 
-**Tested** by someone who did not write the fix: in the first case, on five real nodes, `recover` now fails, and the old group goes on with every acknowledged write. With the volumes mounted while the nodes were stopped, the old group stayed down. The removal of old tokens was only read.
+**Tested** by a model that did not write the fix: in the first case, on five real nodes, `recover` now fails, and the old group goes on with every acknowledged write. With the volumes mounted while the nodes were stopped, the old group stayed down. The removal of old tokens was only read.

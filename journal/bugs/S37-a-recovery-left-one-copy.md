@@ -3,7 +3,7 @@
 **How it showed.** Three of five nodes were lost, and the two others had everything. The group was recovered from one. The other heard of it within about 100 ms and destroyed its replica.
 The source was lost before it had sent the group again. `recover --abandon` then found no data and advised a restore: all 100 seats were gone, in 3 of 3 runs.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** A superseded replica must stop voting at once, and its tombstone also takes its files.
 
@@ -27,8 +27,8 @@ With the source killed at a random moment of a slowed recovery under checked loa
 
 **Not checked.** The simulator does not run spares. The time of a recovery of many large groups was not measured.
 
-**Tested** by someone who did not write the fix: on real nodes under checked load, the source was lost in 28 recoveries, and `--abandon` always found the data, with no wrong answer. A spare also outlasted restarts, three kills during its recovery and a full disk, and kept a request's outcome and a hold. A damaged spare was refused. But with a damaged `claims` file, a spare began a second history without `--abandon`. After a full disk, a recovery from a spare repeats the old error until its node restarts, and does not say to restart it.
+**Tested** by a model that did not write the fix: on real nodes under checked load, the source was lost in 28 recoveries, and `--abandon` always found the data, with no wrong answer. A spare also outlasted restarts, three kills during its recovery and a full disk, and kept a request's outcome and a hold. A damaged spare was refused. But with a damaged `claims` file, a spare began a second history without `--abandon`. After a full disk, a recovery from a spare repeats the old error until its node restarts, and does not say to restart it.
 The fault with a damaged `claims` is [S43](S43-damaged-claims-were-forgotten.md), and is mended.
 
-**Reviewed** by someone who did not write the fix: four planted breaks of the rule that removes a spare passed the server's tests of recoveries. TestASpareIsKeptUntilTheNewHistoryHasOtherCopies now catches each.
+**Reviewed** by a model that did not write the fix: four planted breaks of the rule that removes a spare passed the server's tests of recoveries. TestASpareIsKeptUntilTheNewHistoryHasOtherCopies now catches each.
 That a spare holds only applied entries is no fault, since a lossy recovery from a replica keeps no more. The repeated error is [M50](M50-a-failed-recovery-from-a-spare.md).

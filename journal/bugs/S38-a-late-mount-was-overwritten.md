@@ -3,7 +3,7 @@
 **How it showed.** A node started without its `log` volume, which was mounted later. The node's next segments took the place of the real ones with the same numbers, and it removed or reused others.
 So the volume lost acknowledged writes, though its disk never failed.
 
-**Who found it.** A tester of [S15](S15-unmounted-logs-revived-a-group.md)'s fix suspected it from the code, and a test then showed it.
+**Who found it.** A testing model of [S15](S15-unmounted-logs-revived-a-group.md)'s fix suspected it from the code, and a test then showed it.
 
 **Cause.** The log named its files by path, and the path had come to mean another folder.
 
@@ -16,4 +16,4 @@ A check before each change would have left a gap between the two. [S36](S36-a-lo
 
 **Not checked.** A late mount of `snapshots`, or of the whole data folder. The second is [S50](S50-a-late-mount-of-the-whole-folder.md).
 
-**Tested** by someone who did not write the fix: on real nodes, a log was mounted over a running node, which then took 300 MB of writes. The volume's files were unchanged, and the node rejoined from them. Late mounts of `snapshots`, at one node and at all five, lost nothing under load. After a late mount of a whole folder, that node stopped at its next start as replaced. Each ran once.
+**Tested** by a model that did not write the fix: on real nodes, a log was mounted over a running node, which then took 300 MB of writes. The volume's files were unchanged, and the node rejoined from them. Late mounts of `snapshots`, at one node and at all five, lost nothing under load. After a late mount of a whole folder, that node stopped at its next start as replaced. Each ran once.

@@ -12,4 +12,4 @@
 
 **Tests.** TestInitAfterAFailedRestoreFoundsNoEmptyCluster and TestInitRefusesNodesThatHaveLostTheirBackupToARestart.
 
-**Checked** by someone who did not write the fix: the test of a restart fails without the refusal, and the tests held when repeated. Other orders of failure and wiping were only read, and nothing was found.
+**Checked** by a model that did not write the fix: the test of a restart fails without the refusal, and the tests held when repeated. Other orders of failure and wiping were only read, and nothing was found.

@@ -16,7 +16,7 @@ the oldest member's start is now destroyed at once, as if the group had been rec
 
 **Tests.** TestPositionsRiseThroughARestoreThatFollowsARecovery, TestARestoreJustAfterARecoveryStartsAboveIt and TestPositionsAfterARecoveryDoNotFollowAGroupTimeThatIsAhead.
 
-**Checked** by someone who did not write the fix: a cluster that a real build of 2cad112 had restored and recovered was upgraded, recovered again, and restored from a backup of 2cad112. Terms and indexes rose each time.
+**Checked** by a model that did not write the fix: a cluster that a real build of 2cad112 had restored and recovered was upgraded, recovered again, and restored from a backup of 2cad112. Terms and indexes rose each time.
 The test fails with the old gap. The margin of `Superseded` and the rates were only argued: a group would need a million entries a second to outrun the clock.
 
-The wait was **checked** by someone who did not write it: its test fails without it, restores of real nodes pass, and the command's timeout is an hour. The sum of its margins was only read.
+The wait was **checked** by a model that did not write it: its test fails without it, restores of real nodes pass, and the command's timeout is an hour. The sum of its margins was only read.

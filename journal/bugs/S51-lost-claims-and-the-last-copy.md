@@ -3,7 +3,7 @@
 **How it showed.** A survivor was the only voter of one recovered group, and kept a spare of another. With `claims` damaged or missing it did not start, and said to empty its whole folder.
 That was the only way on, and it would have destroyed the first group.
 
-**Who found it.** A tester of [S43](S43-damaged-claims-were-forgotten.md)'s fix suspected it. Someone who did not write the change showed it, in a review of the fixes.
+**Who found it.** A testing model of [S43](S43-damaged-claims-were-forgotten.md)'s fix suspected it. A model that did not write the change showed it, in a review of the fixes.
 
 **Cause.** That fix refused the start for all groups, where one group's claim was in doubt.
 
@@ -23,4 +23,4 @@ TestAClaimThatWasLostCoversEveryTermThatTheNodeKnows holds the claim's term. S43
 
 **Not checked.** The limits of S43 stay: a spare that is damaged too, and a claim without a spare. They are open, as [M101](M101-a-survivor-forgets-a-recovery.md).
 
-**Tested** by someone who did not write the fix: on real nodes, `claims` was emptied or removed at the survivor with the spares, and both survivors were restarted. It started, and no recovery went ahead until `--abandon` named the silent nodes. That then lost nothing, and the spares went. Meanwhile `recover --yes` wrongly said that `--accept-data-loss` is needed, which is now mended ([M86](M86-recover-advised-a-flag-that-did-not-help.md)). The replacing test was read, and is as strict about a second history. A real node that is the source for one group and keeps a spare of another was not tried.
+**Tested** by a model that did not write the fix: on real nodes, `claims` was emptied or removed at the survivor with the spares, and both survivors were restarted. It started, and no recovery went ahead until `--abandon` named the silent nodes. That then lost nothing, and the spares went. Meanwhile `recover --yes` wrongly said that `--accept-data-loss` is needed, which is now mended ([M86](M86-recover-advised-a-flag-that-did-not-help.md)). The replacing test was read, and is as strict about a second history. A real node that is the source for one group and keeps a spare of another was not tried.

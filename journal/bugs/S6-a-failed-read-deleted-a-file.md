@@ -27,7 +27,7 @@ The files are tried again only at a start. Speed was not measured.
 TestWhatWasSetAsideIsGivenUpOnceTheReplicaHasRejoined, TestACrashWhileSettingAsideOrBringingBackLosesNothing, TestABadSectorMayBeReportedAsNoData and
 TestAdviceBeginsWithTheRestartOfANodeThatHasSetFilesAside. In TestDamageKeepsWhatIsIntact the unreadable snapshot now stays unreadable at the second start; it had expected an intact file to be gone.
 
-**Checked** by someone who did not write the fix: starts that each missed other files, with votes, removals, rejoining and crashes between them, against a model. That found [S9](S9-a-new-salt-hid-the-log.md) and [S10](S10-a-second-replay-lost-entries.md).
+**Checked** by a model that did not write the fix: starts that each missed other files, with votes, removals, rejoining and crashes between them, against a model. That found [S9](S9-a-new-salt-hid-the-log.md) and [S10](S10-a-second-replay-lost-entries.md).
 Real nodes with failing reads and a lossy recovery showed [S11](S11-set-aside-replicas-revived-a-group.md). Random damage on top showed [S12](S12-an-old-log-passed-for-a-lost-one.md).
 Forgotten tombstones and incarnations were only read against the proof's assumptions, and a full disk was not tried. The tests fail with planted breaks, the changed TestDamageKeepsWhatIsIntact too.
 

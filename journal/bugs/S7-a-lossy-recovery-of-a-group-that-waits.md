@@ -11,4 +11,4 @@ made the other replica the only voter. That keeps only the entries that it knows
 
 **Tests.** TestRecoverAcceptsNoLossInAGroupThatNeedOnlyWait, and two cases in TestOutageHasTheMildestRemedy.
 
-**Checked** by someone who did not write the fix: both tests fail without the fix, and the two cases only add to TestOutageHasTheMildestRemedy. The test on real nodes held when repeated.
+**Checked** by a model that did not write the fix: both tests fail without the fix, and the two cases only add to TestOutageHasTheMildestRemedy. The test on real nodes held when repeated.

@@ -3,7 +3,7 @@
 **How it showed.** In a rolling restart, each node started without its `log` volume, and mended itself in the folder beneath. Then 200 seats were sold.
 All nodes were stopped, and started with their volumes. Every seat was free, and `status` was healthy.
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A testing model, on real processes.
 
 **Cause.** Nothing outside `log` said which log was current, except during a lossy recovery ([S15](S15-unmounted-logs-revived-a-group.md)). The old logs agreed with each other, so none was proved old.
 
@@ -27,7 +27,7 @@ Five nodes did the same, and so did three whose `snapshots` came back, which nee
 **Limits.** A node that rejoined beneath its volume under an older release is covered only from its first start with this one, which takes the log that it finds for the current one.
 A copy of `log` from the last run, or of the whole folder, is still an old copy in the sense of the fault model. A `given-up` that is removed protects nothing.
 
-**Tested** by someone who did not write the fix: on real nodes, the first case refused its reads, and served every seat once the volumes were unmounted. No replica was given up by 163 power cuts of ext4 under load, most of them at random moments around a start, by 50 kills at a start's system calls, by upgrades from 9c0f860 and 2cad112, by a restore, or by moved folders. 333 random changes of log under load, on three and five nodes, lost nothing.
+**Tested** by a model that did not write the fix: on real nodes, the first case refused its reads, and served every seat once the volumes were unmounted. No replica was given up by 163 power cuts of ext4 under load, most of them at random moments around a start, by 50 kills at a start's system calls, by upgrades from 9c0f860 and 2cad112, by a restore, or by moved folders. 333 random changes of log under load, on three and five nodes, lost nothing.
 The fix had a new bug. A start with `log` mounted but not the data folder is refused, but has by then removed the log's token. With all mounted again every replica was blank, and where that start had also lacked the snapshots, a lossy recovery lost every key. 9c0f860 served them all. An old `given-up` beneath the data folder's volume also blanks the current log.
 The costs above showed too: a node whose `given-up` cannot be read, or written, does not start. So the changed `failReads` is less strict than it was.
 All of that is now mended: the refused start in [S80](S80-a-refused-start-gave-up-the-current-log.md), the lost keys in [S81](S81-a-log-that-was-given-up-lost-its-entries.md), and the costs in [S82](S82-given-up-became-a-weak-point.md), which restores `failReads`.

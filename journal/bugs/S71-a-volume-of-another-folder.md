@@ -18,4 +18,4 @@ TestInitAfterAFailedRestoreFoundsNoEmptyCluster and TestANodeThatLacksBothLogAnd
 **Limits.** A volume that only older releases have used has no label, and gets that of the first folder to use it. A data folder that has lost its own label is not checked.
 Nor is a `snapshots` volume that is mounted while the node runs.
 
-**Tested** by someone who did not write the fix: three real nodes were started with each other's `log`, and then `snapshots`, and one with a `log` from before a restore. Each refused, and served every key with its own volumes back. Copies by `cp` and `tar`, a copy onto a folder that had been started empty, and symbolic links stopped no start. Each ran once. The four changed tests were read, and are as strict as before.
+**Tested** by a model that did not write the fix: three real nodes were started with each other's `log`, and then `snapshots`, and one with a `log` from before a restore. Each refused, and served every key with its own volumes back. Copies by `cp` and `tar`, a copy onto a folder that had been started empty, and symbolic links stopped no start. Each ran once. The four changed tests were read, and are as strict as before.

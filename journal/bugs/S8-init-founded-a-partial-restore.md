@@ -10,4 +10,4 @@
 
 **Tests.** TestInitDoesNotCallARestoreFinishedThatTooFewNodesHaveWritten and TestInitFinishesARestoreThatOneNodeHasLost.
 
-**Checked** by someone who did not write the fix: the first test fails without the check. Both held 25 times under the race detector, so no finished restore was called incomplete.
+**Checked** by a model that did not write the fix: the first test fails without the check. Both held 25 times under the race detector, so no finished restore was called incomplete.

@@ -3,7 +3,7 @@
 **How it showed.** Three nodes were started with `log` mounted, but not the data folder. Each refused. With all mounted again every replica was blank, and no group served.
 The recovery that followed [lost every key](S81-a-log-that-was-given-up-lost-its-entries.md). One start on an old copy of the small files also blanked the current log.
 
-**Who found it.** A tester, on real processes, while trying to break [S70](S70-a-log-that-came-back-passed-for-current.md)'s fix, which brought it.
+**Who found it.** A testing model, on real processes, while trying to break [S70](S70-a-log-that-came-back-passed-for-current.md)'s fix, which brought it.
 
 **Cause.** A start removed from the log each token that the data folder did not name. But that may be the wrong copy of the folder. And the store did all its work before the node looked at its identity.
 
@@ -21,7 +21,7 @@ On three real nodes, the first case and the old copy each served all 200 keys. S
 
 **Not checked.** No test fails if the node does not call `MarkCurrent`, since each replica's first record does the same.
 
-**Tested** by someone who did not write the fix: on real nodes, the first case and the old copy served all keys. No current log was given up by 280 power cuts of ext4 under load, most of them around a start and 120 with the log on its own file system, by 82 kills at a start's system calls, or by 100 starts of each node on a taken port. Nor by a restore, by a start of 9c0f860 in between, or by folders moved with cp, tar or `rsync -c`. S70's first case still refused its reads, and 75 random changes of log lost nothing. The changed test still fails if the token is not synced.
+**Tested** by a model that did not write the fix: on real nodes, the first case and the old copy served all keys. No current log was given up by 280 power cuts of ext4 under load, most of them around a start and 120 with the log on its own file system, by 82 kills at a start's system calls, or by 100 starts of each node on a taken port. Nor by a restore, by a start of 9c0f860 in between, or by folders moved with cp, tar or `rsync -c`. S70's first case still refused its reads, and 75 random changes of log lost nothing. The changed test still fails if the token is not synced.
 Two limits showed. If the log was replaced after the small files were copied, one start on that old copy still blanks it for good. On all three nodes that needed `--accept-data-loss`, which kept every key; 9c0f860 served.
 And a crash loop can use up the inodes: on a file system with very few, the disk then failed at each start. With enough, 1,574 kills did no harm. With 200,000 tokens and 256 groups a start took 3 s.
 Those are [S90](S90-an-old-folder-blanks-a-later-log.md) and [S92](S92-tokens-pile-up.md).

@@ -16,5 +16,5 @@ If the new log has one segment, and exactly its first block is destroyed, it is 
 
 **Tests.** TestALogOutlastsTheReuseOfOneThatCouldNotBeRead and TestATornStartOfTheNewLogDoesNotHideTheOld. TestStartsThatEachMissOtherFilesLoseNothing found it.
 
-**Checked** by someone who did not write the fix: 58,000 logs from crashes at every point, half of them also damaged, were read by this code and by that of 2cad112. Both found the same in each.
+**Checked** by a model that did not write the fix: 58,000 logs from crashes at every point, half of them also damaged, were read by this code and by that of 2cad112. Both found the same in each.
 The audit's `kills`, `disks` and `power-cuts` found nothing wrong. Both tests fail with one salt for the folder.

@@ -4,7 +4,7 @@
 Then all three nodes started once without the data folder's volume. Every replica was blank, and stayed so with everything mounted again.
 `recover --accept-data-loss` kept all 200 keys, and no answer was wrong. 9c0f860 served throughout.
 
-**Who found it.** A tester, on real processes, while trying to break [S80](S80-a-refused-start-gave-up-the-current-log.md)'s fix. It is a cost of [S70](S70-a-log-that-came-back-passed-for-current.md)'s.
+**Who found it.** A testing model, on real processes, while trying to break [S80](S80-a-refused-start-gave-up-the-current-log.md)'s fix. It is a cost of [S70](S70-a-log-that-came-back-passed-for-current.md)'s.
 
 **Cause.** A new log gets only the tokens that the data folder names at that time. So it lacks those of an older copy, and a start on that copy makes its replicas durably blank.
 
@@ -29,7 +29,7 @@ If its later folder is lost, the refusal names a file to remove, and the start i
 If the clock was also set back between the runs of the two copies, they can be taken the wrong way round. One mix is then blanked as before, and the other is refused. Neither counts.
 A start that finds no room for the number goes on without it, so a copy of the folder from just before may blank the log as before.
 
-**The manual** says to delete the old copy, and where to turn if a group waits. It also says how to copy a folder: the same tester saw a second pass of `rsync -a` skip a log file whose size and second were unchanged.
+**The manual** says to delete the old copy, and where to turn if a group waits. It also says how to copy a folder: the same testing model saw a second pass of `rsync -a` skip a log file whose size and second were unchanged.
 
 **Tests.** TestAnOldDataFolderLeavesALaterLogCurrent has lost its mark. It fails without the fix, and so do these three:
 
@@ -44,6 +44,6 @@ Given their old logs, they still refused reads, as S70 requires, and served ever
 
 **Not checked.** Power cuts of a real file system.
 
-**Tested** by someone who did not write the fix: on three real nodes the first case was refused with no file changed, every key was served with the right folders, and the refusal's advice worked. The same held with the numbers set years ahead, which stood in for a clock set back.
+**Tested** by a model that did not write the fix: on three real nodes the first case was refused with no file changed, every key was served with the right folders, and the refusal's advice worked. The same held with the numbers set years ahead, which stood in for a clock set back.
 Under load, 51 starts on old copies of the folder (25 refused), 33 on old logs, 13 changes of log and 663 kills during starts lost nothing. No sound node was refused after 109 power cuts of ext4 with the log on its own file system, 119 kills during upgrades from 2cad112 and 9c0f860, a restore, or moves with cp and tar. The changed test only lost its mark. The limit for two copies that have both run was only read.
 An older fault showed, which the numbers do not stop. A folder that is copied during a run may name that run's token for only some groups. One start on that copy teaches an old log the token for all of them. Done on all three nodes, the old logs then passed for current beside the real folders, and up to 190 of 200 sold seats were free.

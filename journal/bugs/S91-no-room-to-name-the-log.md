@@ -3,7 +3,7 @@
 **How it showed.** A node with 256 groups had its data folder on a full ext4. Its `log` and `snapshots` had room. It started, and its disk failed at the first record, in 8 of 8 starts.
 With room and a restart it was whole. The other nodes went on, and no answer was wrong. With up to 100 groups it served, and so did 9c0f860.
 
-**Who found it.** A tester, on real processes, while trying to break [S82](S82-given-up-became-a-weak-point.md)'s fix. It is a cost of [S70](S70-a-log-that-came-back-passed-for-current.md)'s.
+**Who found it.** A testing model, on real processes, while trying to break [S82](S82-given-up-became-a-weak-point.md)'s fix. It is a cost of [S70](S70-a-log-that-came-back-passed-for-current.md)'s.
 
 **Cause.** Each start renames a `current-*` file for each group. A rename can need a new block in the directory. The start lets that pass, and the log's writer tries again before the group's first record.
 If there was still no room, it failed as after any failed write, and stored nothing more until a restart.
@@ -28,6 +28,6 @@ Started again and given room, it became ready, and served 200 writes with one of
 
 **Not checked.** A wait of more than some seconds on real nodes, or one under heavy load.
 
-**Tested** by someone who did not write the fix: one of three real nodes with 256 groups had its data folder on a full ext4. It counted as stalled, stopped within 0.6 s when asked, and waited again after a kill.
+**Tested** by a model that did not write the fix: one of three real nodes with 256 groups had its data folder on a full ext4. It counted as stalled, stopped within 0.6 s when asked, and waited again after a kill.
 It then waited 40 s while the others took about 1 GB of writes, and stayed under 90 MB. Given room, it was ready and had caught up in 1.3 s. No replica was given up, and no answer was wrong. The changed test only lost its mark.
 Only read: the wait does not cover a `log` with no room for the run's token, which still fails the disk.

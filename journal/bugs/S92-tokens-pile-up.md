@@ -3,7 +3,7 @@
 **How it showed.** On an ext4 that was made with very few inodes, 328 starts used the last one. The disk then failed at each start, with 1.4 GB free. The other nodes went on, and no answer was wrong.
 By arithmetic, a restart every 2 s does that to a default ext4 of 10 GB in two weeks. With 200,000 such files and 256 groups, a start took 3 s in place of 0.13 s, since it searches their list once for each group.
 
-**Who found it.** A tester, on real processes, while trying to break [S80](S80-a-refused-start-gave-up-the-current-log.md)'s fix, which brought it.
+**Who found it.** A testing model, on real processes, while trying to break [S80](S80-a-refused-start-gave-up-the-current-log.md)'s fix, which brought it.
 
 **Cause.** Each start that goes ahead adds a token to the log, and a log keeps its tokens for good.
 
@@ -30,7 +30,7 @@ One of three real nodes had its log on a tmpfs of 100 inodes, and was killed and
 
 **Not checked.** Power cuts of a real file system.
 
-**Tested** by someone who did not write the fix: a real node on an ext4 with few inodes was killed and started 400 times. It then had 5 token files, and was ready.
+**Tested** by a model that did not write the fix: a real node on an ext4 with few inodes was killed and started 400 times. It then had 5 token files, and was ready.
 A start that packs the tokens was killed at 50 of its system calls. Each time the node then served every key, with its own folder and with a copy from 33 starts before. Packing under load, between changes of folder and log, lost nothing.
 The changed test only lost its mark. Damage to `old-tokens` was only read, and no power cut was aimed at a packing.
 

@@ -60,6 +60,6 @@ For a group whose calls need over half a timeout, the window is too small for th
 TestANewWriteIsAnsweredBeforeTheBacklogAlsoAfterFailFast is expected to fail.
 TestAHotGroupRecoversFromAFailoverWhileItsClientsResend is the plan as a test. It keeps its mark, since it fails if the host slows down after the capacity was measured. It is skipped if the group is slow before the fault.
 
-**Checked**, before the fix, by someone who did not write that last test: it failed for no other reason in nine runs on a busy machine, also on two cores and with a watchdog that killed nodes early. The storm showed in all five ordinary runs.
+**Checked**, before the fix, by a model that did not write that last test: it failed for no other reason in nine runs on a busy machine, also on two cores and with a watchdog that killed nodes early. The storm showed in all five ordinary runs.
 
-**Tested** by someone who did not write the fix: tagged connections kept up to 150,000 commands open at real nodes, with resends, cancels, transactions, and malformed and inline commands, through 38 faults, once under the race detector. A build that counts coverage showed that they parked. Each of 12 million replies belonged to its tag, none came twice, no read was stale, and nothing hung. A connection that flooded a waiting group for longer than the retention period, and then closed its half, got all 210,000 replies, and no `EXPIRED`. Recovery from a storm was not timed.
+**Tested** by a model that did not write the fix: tagged connections kept up to 150,000 commands open at real nodes, with resends, cancels, transactions, and malformed and inline commands, through 38 faults, once under the race detector. A build that counts coverage showed that they parked. Each of 12 million replies belonged to its tag, none came twice, no read was stale, and nothing hung. A connection that flooded a waiting group for longer than the retention period, and then closed its half, got all 210,000 replies, and no `EXPIRED`. Recovery from a storm was not timed.

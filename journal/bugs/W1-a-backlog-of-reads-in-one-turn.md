@@ -16,7 +16,7 @@ The effect on peak throughput was not measured.
 
 **Tests.** TestCopiesOfAQueuedReadAreAnsweredOnce, TestABacklogOfReadsIsAnsweredInSeveralTurns, TestGroupsTakeTurnsToAnswerABacklogOfReads, and TestALeaderIsNotDeposedForAnsweringSeatMaps on real processes.
 
-**Checked** by someone who did not write the fix: each of its two rules has a test that fails without it. The bound for each group was too weak, and was mended as told above. With the new bound cut to 20 bytes, 1,200 seeds passed. Bursts of writes were not tried.
+**Checked** by a model that did not write the fix: each of its two rules has a test that fails without it. The bound for each group was too weak, and was mended as told above. With the new bound cut to 20 bytes, 1,200 seeds passed. Bursts of writes were not tried.
 
-**Checked** again, by someone who did not write the later fix: the test of groups that take turns fails without the shard's bound. The rest was only read: each `Flush` answers at least one batch, so it cannot spin, and a group that was put off comes first within one round.
+**Checked** again, by a model that did not write the later fix: the test of groups that take turns fails without the shard's bound. The rest was only read: each `Flush` answers at least one batch, so it cannot spin, and a group that was put off comes first within one round.
 Nothing is put off below 4 MiB in a `Flush`.

@@ -28,13 +28,13 @@ TestAWithdrawalDoesNotLetASharedWriteOvertakeAResend and TestRandomResendsAndWit
 TestAResendOfACommittedWriteDoesNotWaitInABacklog fails without the lookup. TestOnlyAReplicaInTouchAnswersAResend holds its conditions.
 TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica is expected to fail.
 
-**Checked** by someone who did not write the fix: found and mended the fault in withdrawals above. Since F7, the story of 8,000 holds passed without this fix, so it now has 16,000, and fails without it.
+**Checked** by a model that did not write the fix: found and mended the fault in withdrawals above. Since F7, the story of 8,000 holds passed without this fix, so it now has 16,000, and fails without it.
 With admission cut to one or two writes, 2,000 seeds of the simulator gave no wrong answer. In 13 of them `unknown` came late, as it does with that limit when nothing is shared.
 `unknown` spares nothing, so a write that was told so can still be overtaken by a later one that a resend shares. [No order is promised](../../docs/guarantees.md) for such a write.
 
-**Checked** again, by someone who did not write the change to withdrawals: its two tests fail without it. The story with 16,000 holds has the same check as before, and fails if nothing is shared.
+**Checked** again, by a model that did not write the change to withdrawals: its two tests fail without it. The story with 16,000 holds has the same check as before, and fails if nothing is shared.
 No test failed if spared writes were never ended, so TestASparedWriteEndsOnceTheSharedOneIsWithdrawn was added. By reading, only proposals that were taken are spared, so the admission limit bounds the writes that stay. No fault was found.
 
-**Tested** by someone who did not write the fix: tagged and ordinary connections overloaded five real nodes with new increments and resends, some with another body, through 38 kills, stops, pauses, resets and cuts. A build that counts coverage showed that resends were answered from the node's own replica. In 13 million replies, no ID had two answers, every counter matched its IDs, and ordinary connections kept their order. A replica that a recovery has left out was only read about, and the time that a resend takes was not measured.
+**Tested** by a model that did not write the fix: tagged and ordinary connections overloaded five real nodes with new increments and resends, some with another body, through 38 kills, stops, pauses, resets and cuts. A build that counts coverage showed that resends were answered from the node's own replica. In 13 million replies, no ID had two answers, every counter matched its IDs, and ordinary connections kept their order. A replica that a recovery has left out was only read about, and the time that a resend takes was not measured.
 
-**Tested** by someone who did not write the fix: only the change to the existing test was checked, by reading. It has the same load and limit as before, and is no longer expected to fail.
+**Tested** by a model that did not write the fix: only the change to the existing test was checked, by reading. It has the same load and limit as before, and is no longer expected to fail.

@@ -31,15 +31,15 @@ If a group serves again under the same leader, a write that was turned away can 
 
 **Tests.** TestAGroupThatWaitsHoldsUpNoOtherAtTheHardLimit, TestGroupsThatBeginToWaitAtTheHardLimitShareOneSmallRoom, TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther, TestWritesForAWaitingGroupHoldUpNoOtherGroup, TestCommandsForAWaitingGroupLeaveRoomForOthers, TestAGroupWithoutALeaderWaitsAtOnce, TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup, TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary, TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes, TestWritesThatANodeTurnsAwayWaitInTheClient, TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore, TestTheClientKeepsResumedWritesForAWaitingGroupToItself, TestResumedWritesStayInTheClientWhileNoLeaderIsKnown, TestANodeThatKnowsOfNoLeaderDoesNotKeepResumedWritesFromOneThatDoes, TestACommitShowsThatANodeKnowsOfALeader.
 
-**Checked** by someone who did not write the fix: the given test is unchanged, and a test in `api` hangs without the node's half. In the random rounds of A1, no write that got `NOTREADY` took effect.
+**Checked** by a model that did not write the fix: the given test is unchanged, and a test in `api` hangs without the node's half. In the random rounds of A1, no write that got `NOTREADY` took effect.
 The case of `EXEC` was mended then, and the three that are left got their test. The client's handling of that answer was only read, and its tests repeated under the race detector.
 
-**Checked** by someone who did not write the fix, for the Go client's half: TestResumedWritesStayInTheClientWhileNoLeaderIsKnown fails without it. Reading found no way for a held request to be forgotten.
+**Checked** by a model that did not write the fix, for the Go client's half: TestResumedWritesStayInTheClientWhileNoLeaderIsKnown fails without it. Reading found no way for a held request to be forgotten.
 
-**Checked** by someone who did not write the refusal of `EXEC`: one of its tests fails if it never refuses, and the other if it always does. Of 3,900 watched transactions on a tagged connection whose group served, none was refused.
+**Checked** by a model that did not write the refusal of `EXEC`: one of its tests fails if it never refuses, and the other if it always does. Of 3,900 watched transactions on a tagged connection whose group served, none was refused.
 Of 1,035 whose group kept stalling, 16 were. None ran after its watched key had changed, and no refused one took effect.
 
 The case of 128 MiB and the first at the hard limit were mended later. Their tests hang without the fixes. Each has left TestGroupsThatWaitNeverHoldUpAnother for a test that must pass, and that test has gained the case of a further group.
-Someone who did not write the fix for 128 MiB read it, and repeated its test under the race detector. Nobody else has checked the fix at the hard limit. Neither was tried on real nodes.
+A model that did not write the fix for 128 MiB read it, and repeated its test under the race detector. No other model has checked the fix at the hard limit. Neither was tried on real nodes.
 
-**Tested** by someone who did not write the fix: on real nodes, 128 waiting groups filled a connection to 129 MiB; in another run, other clients held the node at 708 to 767 MiB. Small writes for a group that served were not held up. No write that got `NOTREADY` took effect, and the others did so once. TestGroupsThatWaitNeverHoldUpAnother is as strict as before: its two old cases, run unchanged, no longer show the bug, and the tests that replace them also check the replies.
+**Tested** by a model that did not write the fix: on real nodes, 128 waiting groups filled a connection to 129 MiB; in another run, other clients held the node at 708 to 767 MiB. Small writes for a group that served were not held up. No write that got `NOTREADY` took effect, and the others did so once. TestGroupsThatWaitNeverHoldUpAnother is as strict as before: its two old cases, run unchanged, no longer show the bug, and the tests that replace them also check the replies.

@@ -20,8 +20,8 @@ A small read still waits behind the large reads that its node has taken for the 
 
 **Tests.** TestALeaderIsNotDeposedForMakingManyLargeReplies, TestLargeWorkWaitsForACoreAndSmallWorkDoesNot, TestAClientThatDoesNotReadKeepsNoCore, TestLittleWorkGetsACoreBeforeMuch.
 
-**Checked** by someone who did not write the fix. Its queue made a write of 20 KB wait for a whole burst of large replies, which is [A13](A13-a-write-waited-for-a-burst-of-replies.md).
+**Checked** by a model that did not write the fix. Its queue made a write of 20 KB wait for a whole burst of large replies, which is [A13](A13-a-write-waited-for-a-burst-of-replies.md).
 No way to a deadlock was found by reading: whoever has a core waits for no lock whose holder may wait for a core. With every command and reply counted as large, and one core, the random pipelines of `api` passed under the race detector, and so did 40 s of TestSoak.
 The cores were not tried with TLS.
 
-**Tested** by someone who did not write the fix: six bursts of large replies to forty connections, at a real leader with two processors, caused no election. Random pipelines with large values, over TLS and through 13 faults, got 289,000 right replies, and nothing hung. The code was not read.
+**Tested** by a model that did not write the fix: six bursts of large replies to forty connections, at a real leader with two processors, caused no election. Random pipelines with large values, over TLS and through 13 faults, got 289,000 right replies, and nothing hung. The code was not read.

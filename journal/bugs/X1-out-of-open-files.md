@@ -23,8 +23,8 @@ The HTTP port closes its oldest connection beyond 512. Each command tests one mo
 TestClientsLeaveFilesAndAnOperatorStillGetsIn, TestALackOfFilesIsWaitedOutAndLogged, TestSharesLeaveFilesForTheDiskAndThePeers,
 TestACrowdGetsInUnderALowLimitOnFiles, TestHandshakesThatWaitLeaveHalfOfTheLobbyFree.
 
-**Checked** by someone who did not write the fix: a crowd of 1,471 TLS clients under a limit of 4,096 found that the smaller lobby kept nearly all out: 39 were in after a minute. With the mending above, all are in after two seconds.
+**Checked** by a model that did not write the fix: a crowd of 1,471 TLS clients under a limit of 4,096 found that the smaller lobby kept nearly all out: 39 were in after a minute. With the mending above, all are in after two seconds.
 Strangers made over 11,000 connections a second, under limits of 1,024 and 20,000, and `status` got in 30 times of 30 on loopback. On a slower path such a flood can keep an operator out, as security.md says.
 The test of running out of files fails without the wait. The given tests differ only in their marks and helpers' names. 30,000 connections were not tried, since the machine's limit was 20,000 files.
 
-**Checked** again, for the lobby that grows, by someone who did not write that: TestHandshakesThatWaitLeaveHalfOfTheLobbyFree fails without the limit, and passes with the race detector. That the lobby and the places together keep to their files was read, not measured.
+**Checked** again, for the lobby that grows, by a model that did not write that: TestHandshakesThatWaitLeaveHalfOfTheLobbyFree fails without the limit, and passes with the race detector. That the lobby and the places together keep to their files was read, not measured.

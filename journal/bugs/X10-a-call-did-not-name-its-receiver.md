@@ -11,4 +11,4 @@ By the code, a `recover` or a `transfer` could have gone to the wrong replica to
 
 **Tests.** TestANodeAtAnothersAddressDoesNotAnswerForIt.
 
-**Checked** by someone who did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.
+**Checked** by a model that did not write the fix: the test fails with the fix taken out. Reading the code found nothing more.

@@ -32,10 +32,10 @@ A node at a new address needs the flag if half or more of its `--join` are silen
 **Tests.** TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn, TestAnEmptyNodeJoinsOnlyTheClusterThatItIsGiven and TestAnEmptyNodeJoinsThroughTheOneAddressThatAnswers.
 TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown was expected to fail, and now passes with only its mark removed. TestAnEmptyNodeDoesNotJoinAStrangerThatHasItsOnlyAddress is expected to fail.
 
-**Checked** by someone who did not write the fix, before there was a flag: the first test fails with the count taken out. The check of `--join` against the map came of a later review, and was added by that reviewer.
+**Checked** by a model that did not write the fix, before there was a flag: the first test fails with the count taken out. The check of `--join` against the map came of a later review, and was added by that reviewing model.
 
-**Tested** by someone who did not write the fix: on real nodes, with one of four addresses in `--join` gone to a stranger, an empty node waited if its peers were down, or if it had `--cluster`.
+**Tested** by a model that did not write the fix: on real nodes, with one of four addresses in `--join` gone to a stranger, an empty node waited if its peers were down, or if it had `--cluster`.
 But when all three started on empty folders without the flag, all joined the stranger, in 2 of 2 runs, since nodes that have no cluster were not counted. The one changed test lost only its mark, and is as strict.
-That tester's fix is in: such nodes now count, and TestAnEmptyNodeDoesNotJoinAStrangerBesideOtherEmptyNodes fails without it.
+That testing model's fix is in: such nodes now count, and TestAnEmptyNodeDoesNotJoinAStrangerBesideOtherEmptyNodes fails without it.
 
-**Tested** by someone who did not write the fix: on real nodes, three that all started empty beside a stranger now wait. Without `--cluster`, and with every address in `--join`, one, two or three new nodes still joined a cluster of three, and so did two replacements at new addresses in one of five. Two new nodes beside a single member both waited, which is the stated cost.
+**Tested** by a model that did not write the fix: on real nodes, three that all started empty beside a stranger now wait. Without `--cluster`, and with every address in `--join`, one, two or three new nodes still joined a cluster of three, and so did two replacements at new addresses in one of five. Two new nodes beside a single member both waited, which is the stated cost.

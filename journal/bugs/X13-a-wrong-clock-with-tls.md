@@ -20,5 +20,5 @@ The group time in its own folder would help only with certificates from before i
 
 **Tests.** TestANodeWhoseClockIsBehindStartsAndConnects, TestAnExpiredCertificateIsRefused. TestANodeWhoseClockIsBehindAcceptsANewerCertificate is expected to fail.
 
-**Checked** by someone who did not write the fix: the first test fails without the fix, and the tests passed when repeated. By reading, the time is only ever moved forward, so no expired certificate is newly accepted.
+**Checked** by a model that did not write the fix: the first test fails without the fix, and the tests passed when repeated. By reading, the time is only ever moved forward, so no expired certificate is newly accepted.
 The rest was left open: it gives no wrong answer, and its mending would change how peers are authenticated.

@@ -10,4 +10,4 @@
 
 **Tests.** TestClientsCannotUseUpANodesFiles, unchanged. On a busy machine it failed 6 runs of 30 without the fix, and none of 30 with it.
 
-**Checked** by someone who did not write the fix, by reading and with the transport's tests: no deadlock and no lost seat. A flood may now push out an honest peer a little sooner, which was not measured.
+**Checked** by a model that did not write the fix, by reading and with the transport's tests: no deadlock and no lost seat. A flood may now push out an honest peer a little sooner, which was not measured.

@@ -13,5 +13,5 @@ The client port has nine tenths of the rate of handshakes, and HTTP one tenth. W
 
 **Tests.** TestGuestsCannotSendWithoutEnd, TestEachPortTakesLittleFromAStranger, TestThePortsTogetherKeepToTheRateOfHandshakes.
 
-**Checked** by someone who did not write the fix: 2 MB of commands right behind `AUTH`, and behind `HELLO`, were all executed over TLS. TestEachPortTakesLittleFromAStranger fails with the limits lifted.
+**Checked** by a model that did not write the fix: 2 MB of commands right behind `AUTH`, and behind `HELLO`, were all executed over TLS. TestEachPortTakesLittleFromAStranger fails with the limits lifted.
 The given test differs only in its mark and helpers' names. TestHandshakeThatWouldWaitTooLongIsRefused only gained an argument, and still fails without the pacing.

@@ -11,5 +11,5 @@ The ration is lifted when the client has authenticated, or the peer has shown it
 
 **Tests.** TestStrangersInTheTLSHandshakeDoNotExhaustMemory, TestEachPortTakesLittleFromAStranger.
 
-**Checked** by someone who did not write the fix: the test of memory passes, also with the lobby as [X1](X1-out-of-open-files.md) now sizes it, and differs from the given one only in its mark and a helper's name.
+**Checked** by a model that did not write the fix: the test of memory passes, also with the lobby as [X1](X1-out-of-open-files.md) now sizes it, and differs from the given one only in its mark and a helper's name.
 TestEachPortTakesLittleFromAStranger fails with the limits lifted. A large chain of certificates was not tried.

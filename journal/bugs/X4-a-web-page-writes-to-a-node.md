@@ -16,8 +16,8 @@ An `--insecure` node refuses its other pages, `/metrics` among them, under a nam
 
 **Tests.** TestATLSHelloIsNotTakenForCommands, TestAnHTTPMethodIsNotTakenForACommand, TestAnOpenNodeShowsNoPageToAnotherSite, and three cases of the parser's. None uses a real browser.
 
-**Checked** by someone who did not write the fix: in headless Chromium, a page sent `POST`, a method of its own, TLS, a WebSocket and TURN to the client port, and no key was written. The status page was refused under another site's name, and shown under its own.
+**Checked** by a model that did not write the fix: in headless Chromium, a page sent `POST`, a method of its own, TLS, a WebSocket and TURN to the client port, and no key was written. The status page was refused under another site's name, and shown under its own.
 The session ticket was tried only by the Go test. Blank, indented, quoted and non-ASCII inline commands still work. Health checks under a balancer's name were refused, which is now mended.
 The three tests fail without the fix. So does TestEarlierCommandsAreAnsweredBeforeTheEnd, which expects another error for `POST`, and still the hang-up.
 
-**Checked** again, for the health checks, by someone who did not write that: their case fails without the exemption. It covers only `GET` and `HEAD` of those two paths.
+**Checked** again, for the health checks, by a model that did not write that: their case fails without the exemption. It covers only `GET` and `HEAD` of those two paths.

@@ -11,4 +11,4 @@ That cannot prevent a cold start, because a node that has moved is of no use unt
 
 **Tests.** TestAStrangerAtOneJoinAddressDoesNotPreventAColdStart and TestAStrangerAtTheOnlyJoinAddressDoesNotPreventAColdStart. TestDataFolderKnowsItsOwner has the case that still stops.
 
-**Checked** by someone who did not write the fix: TestAStrangerAtTheOnlyJoinAddressDoesNotPreventAColdStart fails if the node stops again. Reading the code found nothing more.
+**Checked** by a model that did not write the fix: TestAStrangerAtTheOnlyJoinAddressDoesNotPreventAColdStart fails if the node stops again. Reading the code found nothing more.

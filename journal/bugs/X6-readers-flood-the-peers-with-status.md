@@ -11,4 +11,4 @@ or the others would be told that every node is down. After a burst of four, surv
 
 **Tests.** TestReadersCannotMakeTheStatusCallHealthyNodesDown, TestAskersShareRunsThatBeganAfterTheyAsked.
 
-**Checked** by someone who did not write the fix: both tests fail without the sharing, and passed when repeated. The given one differs only in its mark and a helper's name. Reading the code found no way round the sharing; no other attack was run.
+**Checked** by a model that did not write the fix: both tests fail without the sharing, and passed when repeated. The given one differs only in its mark and a helper's name. Reading the code found no way round the sharing; no other attack was run.

@@ -13,7 +13,7 @@ A crash's own trace can still block if nobody reads it.
 
 **Tests.** TestANodeOutlivesTheReaderOfItsLog, TestAStalledReaderCostsLinesAndIsToldHowMany, TestAFileOnAStalledDiskBlocksNobody, TestALineIsWrittenBeforeLoggingReturns.
 
-**Checked** by someone who did not write the fix: the given test is unchanged, and fails without the fix. A log file whose writes block still stopped whoever logged, which is now mended.
+**Checked** by a model that did not write the fix: the given test is unchanged, and fails without the fix. A log file whose writes block still stopped whoever logged, which is now mended.
 That was shown by holding the file's lock, and not on a real disk that stalls.
 
-**Checked** again, for the log file, by someone who did not write that: TestAFileOnAStalledDiskBlocksNobody fails if the wait has no end, and the tests pass with the race detector.
+**Checked** again, for the log file, by a model that did not write that: TestAFileOnAStalledDiskBlocksNobody fails if the wait has no end, and the tests pass with the race detector.

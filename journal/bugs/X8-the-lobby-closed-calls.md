@@ -13,4 +13,4 @@ A call that has waited for its turn cannot recover a group twice: see [S1](S1-a-
 
 **Tests.** TestStrangersCannotCutOffACallThatIsBeingServed, TestRecoverOfManyGroupsIsNotCutOffByTheLobby, TestRecoverReachesEveryGroupOfTheLargestCluster and TestRecoverAcceptsLossInEveryGroupOfTheLargestCluster.
 
-**Checked** by someone who did not write the fix: the test of the lobby fails without the fix. The three tests of many groups pass, and the two given ones differ only in their marks.
+**Checked** by a model that did not write the fix: the test of the lobby fails without the fix. The three tests of many groups pass, and the two given ones differ only in their marks.

@@ -12,4 +12,4 @@ A node never changes its cluster, so no gap is left. This also covers an empty n
 
 **Tests.** TestACallOfAnotherClusterIsNotServedOnceTheNodeHasJoined and TestAVerbIsNotServedForAnotherClusterHoweverLateTheNodeJoins.
 
-**Checked** by someone who did not write the fix: each test fails with its own check taken out. Reading the code found nothing more.
+**Checked** by a model that did not write the fix: each test fails with its own check taken out. Reading the code found nothing more.
