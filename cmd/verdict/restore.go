@@ -20,7 +20,10 @@ before anything is sent. A setting that neither this command nor the nodes' flag
 is taken from the backup.
 
 Stop the old cluster first. Writes made after the backup are lost, and their request
-IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.`,
+IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.
+
+If the file was salvaged, the new cluster succeeds the old one: an old node that dials
+a new one stops for good. The restore of an ordinary backup stops nothing.`,
 		Example: "  verdict restore sale.backup --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -44,7 +47,8 @@ IDs get EXPIRED. So do new IDs for about a minute, since they look just the same
 			return printJSON(cmd.OutOrStdout(), map[string]any{"backup": f, "map": c.Map, "ids_expired_until": fence})
 		}
 		printFounded(cmd.OutOrStdout(), c.Map)
-		fmt.Fprintf(cmd.OutOrStdout(), "It has every write acknowledged before %s.\n", f.Began.Format(time.RFC3339))
+		fmt.Fprintf(cmd.OutOrStdout(), "It has %s.\n", contentsOf(f.Header))
+		printLosses(cmd.OutOrStdout(), f.Header)
 		printExpiredUntil(cmd.OutOrStdout(), fence)
 		return nil
 	}

@@ -26,7 +26,8 @@ func init() {
 A node with an empty data folder waits for 'verdict init', or joins the cluster
 of the nodes in --join. If that cluster lists a node of the same name, it takes
 that node's place, at any address, and gets its data back from the others. A node
-that has been removed or replaced exits with status 5, and need not be started again.
+that has been removed or replaced, or has met its cluster's successor, exits with status 5,
+and need not be started again.
 Give --cluster with --join, since an address may have gone to another cluster.
 
 The flags marked "for a founding" give 'verdict init' the cluster's first settings.
@@ -62,7 +63,7 @@ those files again when they change, and on SIGHUP.`,
 				return nil
 			}
 			fmt.Fprintln(lines, "verdict:", err) // through the queue, so that the node can exit though nobody reads
-			if errors.Is(err, server.ErrRemoved) || errors.Is(err, server.ErrReplaced) {
+			if errors.Is(err, server.ErrRemoved) || errors.Is(err, server.ErrReplaced) || errors.Is(err, server.ErrSucceeded) {
 				return exitCode(local.ExitRemoved)
 			}
 			return exitCode(1)

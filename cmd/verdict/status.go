@@ -33,7 +33,7 @@ func init() {
 		} else {
 			printStatus(cmd.OutOrStdout(), status)
 		}
-		if len(status.Outages) > 0 {
+		if len(status.Outages) > 0 || status.Salvaged {
 			return exitCode(1)
 		}
 		return nil
@@ -83,7 +83,9 @@ func printStatus(w io.Writer, s server.Status) {
 		fmt.Fprintf(w, "\nsettings: %s", settingsLine(s.Settings))
 	}
 	fmt.Fprintf(w, "\ncluster %s: %d of %d nodes up, %d of %d groups led\n", s.Cluster, up, len(s.Nodes), led, len(s.Groups))
-	if s.Placement.Leader == "" {
+	if s.Salvaged {
+		fmt.Fprintln(w, "A salvage has begun. The groups that it has sealed have leaders, but take no reads or writes.")
+	} else if s.Placement.Leader == "" {
 		fmt.Fprintln(w, "The placement group has no leader. Reads and writes do not need it; joins and moves do.")
 	} else if s.Paused {
 		fmt.Fprintln(w, "Placement is paused. 'verdict pause --undo' resumes it.")

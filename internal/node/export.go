@@ -19,18 +19,60 @@ type Export struct {
 
 	node   *Node
 	source *kv.Snapshot // touched only between turns
+	own    *kv.State    // unless a replica has it
 }
 
 // Export opens a copy of this node's replica of g, with every write that was
 // acknowledged before the call: it commits an empty write, and waits for the replica to apply it.
 func (n *Node) Export(ctx context.Context, g cluster.GroupID) (*Export, error) {
-	mark := &request.Request{Kind: request.Write, Group: g, Write: command.NewTxn(nil, command.ReplyOK)}
-	if err := n.Do(ctx, mark); err != nil || mark.Outcome.Status != outcome.Committed {
+	o := n.write(ctx, g, command.NewTxn(nil, command.ReplyOK))
+	if o.Status != outcome.Committed {
 		return nil, errors.New("the group commits nothing, so no copy is known to be current; see 'verdict status'")
 	}
+	return n.exportFrom(ctx, g, o.Position.Index)
+}
+
+// ExportSealed seals g, though it may be sealed already, and opens a copy that has the seal.
+func (n *Node) ExportSealed(ctx context.Context, g cluster.GroupID) (*Export, error) {
+	o := n.write(ctx, g, command.NewSeal())
+	if o.Status != outcome.Committed {
+		return nil, errors.New("the group has stopped committing; see 'verdict status'")
+	}
+	return n.exportFrom(ctx, g, o.Position.Index)
+}
+
+// Seal proposes a [command.Seal] to g, and reports whether that is known to be committed.
+func (n *Node) Seal(ctx context.Context, g cluster.GroupID) bool {
+	return n.write(ctx, g, command.NewSeal()).Status == outcome.Committed
+}
+
+// Commits reports whether g commits an entry, which changes no key. Unlike a read, that works in a sealed group.
+func (n *Node) Commits(ctx context.Context, g cluster.GroupID) bool {
+	o := n.write(ctx, g, command.NewTxn(nil, command.ReplyOK))
+	return o.Status == outcome.Committed || o.Reason == outcome.Sealed
+}
+
+// write returns the outcome of w, which is zero if ctx ends first.
+func (n *Node) write(ctx context.Context, g cluster.GroupID, w command.Write) outcome.Outcome {
+	r := &request.Request{Kind: request.Write, Group: g, Write: w}
+	_ = n.Do(ctx, r)
+	return r.Outcome
+}
+
+// Freeze is [host.Host.Freeze] for each of groups. To make it last, give them in [Config] at every later start.
+func (n *Node) Freeze(groups []cluster.GroupID) { n.between(func() { n.freeze(groups) }) }
+
+func (n *Node) freeze(groups []cluster.GroupID) {
+	for _, g := range groups {
+		n.hostOf(g).Freeze(g)
+	}
+}
+
+// exportFrom waits until this node's replica of g has applied index.
+func (n *Node) exportFrom(ctx context.Context, g cluster.GroupID, index uint64) (*Export, error) {
 	x := &Export{node: n}
 	for {
-		n.between(func() { x.source, x.At = n.hostOf(g).Snapshot(g, mark.Outcome.Position.Index) })
+		n.between(func() { x.source, x.At = n.hostOf(g).Snapshot(g, index) })
 		if x.source != nil {
 			return x, nil
 		}
@@ -62,6 +104,11 @@ func (n *Node) RecoverFrom(g cluster.GroupID, state *kv.State, last message.Entr
 	return <-done
 }
 
+// ExportState opens a copy of a state that no replica holds, and takes the state over.
+func (n *Node) ExportState(state *kv.State, at message.EntryID) *Export {
+	return &Export{At: at, node: n, source: state.Snapshot(), own: state}
+}
+
 // Next returns the next chunk, as [kv.Snapshot.Next] does.
 func (x *Export) Next() (chunk []byte, last bool, err error) {
 	buf := make([]byte, 0, kv.ChunkSize)
@@ -76,4 +123,9 @@ func (x *Export) Next() (chunk []byte, last bool, err error) {
 }
 
 // Close abandons the copy, if it has not ended.
-func (x *Export) Close() { x.node.between(x.source.Close) }
+func (x *Export) Close() {
+	x.node.between(x.source.Close)
+	if x.own != nil {
+		x.own.Close()
+	}
+}

@@ -58,6 +58,8 @@ type Config struct {
 	Logger          *slog.Logger
 
 	MinElectionTimeout time.Duration // lengthens the timeout of the map's settings
+
+	Frozen []cluster.GroupID // see [Node.Freeze]
 }
 
 // A Node is safe for use by several goroutines.
@@ -134,6 +136,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	for _, r := range saved {
 		n.hostOf(r.Group).Start(r.Saved, r.KV)
 	}
+	n.freeze(cfg.Frozen)
 	for _, s := range l.shards {
 		s.host.SetMap(m)
 	}

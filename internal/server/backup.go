@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
 )
@@ -21,6 +24,10 @@ type BackupRequest struct {
 	Group   cluster.GroupID `json:"group"`
 	Copy    string          `json:"copy"`  // any name that is new when Piece is 0
 	Piece   int             `json:"piece"` // 0, 1, 2...
+
+	// A salvage gives one of these.
+	Sealed bool                `json:"sealed,omitempty"`
+	Lost   placement.LostGroup `json:"lost,omitzero"`
 }
 
 // A Piece is the next chunks of a group's state at one position.
@@ -65,7 +72,7 @@ func (s *server) backup(ctx context.Context, req BackupRequest) (p Piece, err er
 	if m := s.cached(); req.Cluster != m.Cluster || int(req.Group) >= len(m.Groups) {
 		return p, fmt.Errorf("this node knows of no group %d in cluster %q", req.Group, req.Cluster)
 	} else if req.Piece == 0 {
-		if err := x.open(ctx, s.node, req); err != nil {
+		if err := x.open(ctx, s.export, req); err != nil {
 			return p, err
 		}
 	} else if x.export == nil || req != x.next {
@@ -86,11 +93,41 @@ func (s *server) backup(ctx context.Context, req BackupRequest) (p Piece, err er
 	return p, err
 }
 
-func (x *exporter) open(ctx context.Context, n *node.Node, req BackupRequest) error {
+func (s *server) export(ctx context.Context, req BackupRequest) (*node.Export, error) {
+	switch lost := req.Lost.Index != 0; {
+	case !lost && !req.Sealed:
+		return s.node.Export(ctx, req.Group)
+	case !lost && s.salvageBegun():
+		return s.node.ExportSealed(ctx, req.Group)
+	case lost && slices.Contains(s.frozen.list(), req.Group):
+		return s.exportLost(req.Group, req.Lost)
+	}
+	return nil, errors.New("no salvage has frozen this node")
+}
+
+// exportLost opens the copy that a salvage has chosen, and none that has less.
+func (s *server) exportLost(g cluster.GroupID, lost placement.LostGroup) (*node.Export, error) {
+	if x := s.node.ExportApplied(g); x != nil && x.At.Index == lost.Index {
+		return x, nil
+	} else if x != nil {
+		x.Close()
+	}
+	meta := s.store.Spares()[g]
+	if meta.Index != lost.Index {
+		return nil, fmt.Errorf("it no longer has the group at index %d", lost.Index)
+	}
+	state, err := s.store.LoadSpare(g)
+	if err != nil {
+		return nil, err
+	}
+	return s.node.ExportState(state, message.EntryID{Term: meta.Term, Index: meta.Index}), nil
+}
+
+func (x *exporter) open(ctx context.Context, begin func(context.Context, BackupRequest) (*node.Export, error), req BackupRequest) error {
 	x.close()
 	ctx, cancel := context.WithTimeout(ctx, 5*askTimeout)
 	defer cancel()
-	export, err := n.Export(ctx, req.Group)
+	export, err := begin(ctx, req)
 	if err != nil {
 		return err
 	}

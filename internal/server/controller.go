@@ -93,6 +93,9 @@ func (c *controller) run(ctx context.Context) {
 }
 
 func (c *controller) round(ctx context.Context) error {
+	if c.salvageBegun() {
+		return nil
+	}
 	if err := c.adoptSettings(ctx); err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ type InitRequest struct {
 
 	Settings cluster.Choices `json:"settings,omitempty"`  // these beat the nodes' flags
 	BackedUp cluster.Choices `json:"backed_up,omitempty"` // the settings in a backup, which the nodes' flags beat
+
+	Succeeds []string `json:"succeeds,omitempty"` // for the restore of a salvaged file; see [cluster.Map]
 }
 
 // A Charter founds a cluster. It can be handed out any number of times, because

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -88,10 +89,13 @@ func (s *server) askMembers(ctx context.Context, groups []cluster.GroupID) []Out
 	return describeOutages(m, slices.DeleteFunc(outages, func(o placement.Outage) bool { return !slices.Contains(groups, o.Group) }))
 }
 
-// checkLoss guards every step that can lose acknowledged writes; see [placement.CheckLoss].
+// checkLoss guards a recovery in place that can lose acknowledged writes; see [placement.CheckLoss].
 // It follows [server.lastingOutages], which gives nodes that run unseen the time to be heard.
 func (s *server) checkLoss(ctx context.Context, gone []string) error {
 	m, v := s.view(ctx)
+	if v.SalvageBegun() {
+		return errors.New("a salvage has begun, so no group is recovered in place; " + placement.SalvageSteps)
+	}
 	return cmp.Or(ctx.Err(), placement.CheckLoss(m, v, gone))
 }
 

@@ -104,6 +104,9 @@ func TestNoLossIsAdvisedOrAcceptedWhileNamesDoNotResolve(t *testing.T) {
 					t.Fatalf("recover says %+v", x)
 				}
 			}
+			if err := r.admin(0, "salvage", SalvageRequest{Gone: []string{"n1", "n2"}}); err == nil || !strings.Contains(err.Error(), "n1.verdict.test") {
+				t.Fatalf("the salvage says %v", err)
+			}
 
 			mode.Store(dnsWorks)
 			r.awaitReady(0, 1, 2)

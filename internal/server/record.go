@@ -56,6 +56,9 @@ func (s *server) cached() *cluster.Map { return s.record.Load().current }
 
 // acceptFolder is [store.Options.Accept]. It refuses what loadRecord and loadClaims would, before the folder is changed.
 func (s *server) acceptFolder(readFile func(string) ([]byte, error), used bool) error {
+	if err := s.checkNotSucceeded(readFile); err != nil {
+		return err
+	}
 	if _, _, _, err := s.findRecord(readFile, used); err != nil {
 		return err
 	}

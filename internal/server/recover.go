@@ -227,6 +227,9 @@ func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
 		if err := s.node.Do(ctx, r); err == nil && !r.Refused {
 			return nil
 		}
+		if s.salvageBegun() && s.node.Commits(ctx, g) { // it may be sealed
+			return nil
+		}
 		if !sleep.For(ctx, s.electionTimeout()/4) {
 			return errors.New("it does not serve yet, and nothing has been lost; check that its nodes reach each other, and see 'verdict status'")
 		}

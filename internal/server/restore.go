@@ -58,6 +58,7 @@ func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, er
 	if !sleep.For(ctx, restoreWait) {
 		return nil, ctx.Err()
 	}
+	c.Map.Succeeds = req.Succeeds
 	c.Restored = now + restoreWait.Milliseconds()
 	return c, nil
 }
@@ -113,7 +114,7 @@ func isFounding(m *cluster.Map) bool {
 	if err != nil || m.Settings.Version != 1 || m.Settings.Choices().Check() != nil {
 		return false
 	}
-	want.Settings = m.Settings
+	want.Settings, want.Succeeds = m.Settings, m.Succeeds
 	return reflect.DeepEqual(m, want)
 }
 
@@ -218,6 +219,7 @@ func (s *server) plantRestored(c *Charter, self cluster.NodeID) error {
 			continue
 		}
 		a.state.ClearRetention()
+		a.state.Unseal()
 		at := replica.Reopen(a.state, a.last, c.Restored, 0)
 		r, err := s.store.Plant(disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, a.state)
 		if err != nil {

@@ -17,6 +17,8 @@ import (
 type Status struct {
 	Cluster   string        `json:"cluster"`
 	Version   uint64        `json:"version"`
+	Succeeds  []string      `json:"succeeds,omitempty"` // see [cluster.Map]
+	Salvaged  bool          `json:"salvaged,omitempty"` // a salvage of this cluster has begun
 	Paused    bool          `json:"paused"`
 	Nodes     []NodeStatus  `json:"nodes"`
 	Groups    []GroupStatus `json:"groups"`
@@ -66,7 +68,7 @@ func (s *server) status(ctx context.Context, _ none) (Status, error) {
 func statusOf(m *cluster.Map, found findings) Status {
 	v := found.view(m)
 	status := Status{Cluster: m.Cluster, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
-	status.Settings = m.Settings
+	status.Settings, status.Succeeds, status.Salvaged = m.Settings, m.Succeeds, v.SalvageBegun()
 	status.Outages = describeOutages(m, placement.Outages(m, v))
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for g := range cluster.GroupID(len(m.Groups)) {

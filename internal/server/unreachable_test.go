@@ -79,7 +79,7 @@ func TestNoLossIsAcceptedWhileNodesThatTakeNoCallsStillRun(t *testing.T) {
 	r.until(func() bool {
 		s, err := operate[Status](r, 0, "status", nil)
 		for _, o := range s.Outages {
-			if strings.Contains(o.Advice, "accept-data-loss") {
+			if advisesLoss(o) {
 				return false
 			}
 		}
@@ -166,6 +166,10 @@ func TestNoLossIsAcceptedWhileMissingNodesCallAThird(t *testing.T) {
 	r.mustAcceptNoLoss(0)
 }
 
+func advisesLoss(o Outage) bool {
+	return strings.Contains(o.Advice, "accept-data-loss") || strings.Contains(o.Advice, "--salvage")
+}
+
 // mustAcceptNoLoss fails if node i starts a data group again, or goes on advising that.
 func (r *rig) mustAcceptNoLoss(i int) {
 	recoveries, _ := operate[[]Recovery](r, i, "recover", acceptingLoss(r.silentAt(i)...))
@@ -176,7 +180,7 @@ func (r *rig) mustAcceptNoLoss(i int) {
 	}
 	r.until(func() bool {
 		s, err := operate[Status](r, i, "status", nil)
-		return err == nil && !slices.ContainsFunc(s.Outages, func(o Outage) bool { return strings.Contains(o.Advice, "accept-data-loss") })
+		return err == nil && !slices.ContainsFunc(s.Outages, advisesLoss)
 	})
 }
 

@@ -32,6 +32,7 @@ func (s *server) adminVerbs() verbs {
 		"change":    memberVerb(s, s.change),
 		"recover":   memberVerb(s, s.recoverGroups),
 		"backup":    memberVerb(s, s.backup),
+		"salvage":   memberVerb(s, s.salvage),
 
 		"restore-plan":  verb(s.planRestore),
 		"restore-load":  verb(s.loadPiece),
@@ -48,6 +49,7 @@ func (s *server) peerVerbs() verbs {
 		"loaded":   verb(s.checkLoaded),
 		"join":     memberVerb(s, s.join),
 		"report":   memberVerb(s, s.report),
+		"freeze":   memberVerb(s, s.freeze),
 		"vitals":   memberVerb(s, s.vitals),
 		"map":      memberVerb(s, s.giveMap),
 		"adopt":    memberVerb(s, s.takeMap),

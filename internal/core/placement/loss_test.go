@@ -38,3 +38,33 @@ func TestALossNeedsExactlyTheSilentNodesNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestASalvageIsOnlyForAClusterThatNothingMilderMends(t *testing.T) {
+	for nodes, refusal := range map[string]string{"RR---": "", "TTT--": "need lose nothing", "RRF--": "Mend the disk", "RRR--": "recover --yes"} {
+		m, v := leaderless(t, nodes)
+		var gone []string
+		for _, n := range m.Nodes[strings.Index(nodes, "-"):] {
+			gone = append(gone, n.Name)
+		}
+		lost, err := PlanSalvage(m, v, gone)
+		if refusal == "" && len(lost) != 2 || refusal != "" && (err == nil || !strings.Contains(err.Error(), refusal)) {
+			t.Errorf("%s: got %v, %v", nodes, lost, err)
+		}
+	}
+
+	c := newModel(t, unzoned(3), 2, 3)
+	reports := c.reports()
+	if _, err := PlanSalvage(c.m, See(c.m, reports), nil); err == nil || !strings.Contains(err.Error(), "ordinary backup") {
+		t.Errorf("with every group serving: %v", err)
+	}
+	for _, report := range reports {
+		for i := range report.Replicas {
+			if r := &report.Replicas[i]; r.Group == 0 {
+				r.Leading, r.Doubt = false, emptyDisk
+			}
+		}
+	}
+	if _, err := PlanSalvage(c.m, See(c.m, reports), nil); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
+		t.Errorf("with the placement group serving: %v", err)
+	}
+}

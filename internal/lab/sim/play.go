@@ -122,7 +122,11 @@ func (s *sim) conclude() {
 	}
 	s.await("the last requests", s.quiet)
 	for _, c := range s.calls[first:] {
-		if c.Refused || c.attempts() && c.Outcome.Status != outcome.Committed {
+		if s.groups[c.Group].state.Sealed() {
+			if !c.Refused && c.Outcome != outcome.Refusal(outcome.Sealed) {
+				s.fail("seal", "in a sealed group, %v", c)
+			}
+		} else if c.Refused || c.attempts() && c.Outcome.Status != outcome.Committed {
 			s.fail("liveness", "with no fault left, %v", c)
 		}
 	}

@@ -15,6 +15,9 @@ type Map struct {
 	Level    Level    `json:"level,omitempty"` // 0 if founded before there were levels; see [Map.CurrentLevel]
 	Settings Settings `json:"settings,omitzero"`
 
+	// Succeeds names the clusters that were salvaged to found this one. Their nodes stop if they meet it.
+	Succeeds []string `json:"succeeds,omitempty"`
+
 	LastNode NodeID `json:"last_node"`        // the highest ever given out; none is given twice
 	Paused   bool   `json:"paused,omitempty"` // no replica or leader is moved
 

@@ -26,6 +26,7 @@ const (
 //	Txn       kind | reply | step…         step = op | len key | len value | varint n
 //	Void      kind | reason
 //	Change    kind | change op | uint32 node
+//	Seal      kind | 0
 //	Sequence  kind | uint16 count | part…  see sequence.go
 //	Multi, Watch                           see multi.go
 //
@@ -44,6 +45,7 @@ const (
 	Sequence      // perform reads and writes in order
 	Multi         // perform reads and writes at one position
 	Watch         // mark an instant, for a later Multi
+	Seal          // refuse all later reads and writes
 )
 
 // Reply says how a Txn's result is formed.
@@ -192,6 +194,8 @@ func (w Write) Valid() bool {
 		return w.validMulti()
 	case Watch:
 		return w.validWatch()
+	case Seal:
+		return len(w) == 2 && w[1] == 0
 	}
 	return false
 }

@@ -52,11 +52,12 @@ const (
 	ChangePending // another membership change is still in the log
 	ChangeInvalid // the change does not fit the group's members
 	ChangeUnsafe  // the change would endanger the quorum
+	Sealed        // the group takes no more writes, because its cluster is being salvaged
 
 	Reasons // one more than the last
 )
 
-var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe"}
+var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe", "sealed"}
 
 func (r Reason) String() string { return name(reasonNames[:], r) }
 

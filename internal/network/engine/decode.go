@@ -78,7 +78,7 @@ func errorAnswer(e ServerError) answer {
 }
 
 func decodeReason(text []byte) outcome.Reason {
-	for why := outcome.TermClosed; why <= outcome.ChangeUnsafe; why++ {
+	for why := outcome.TermClosed; why < outcome.Reasons; why++ {
 		if why.String() == string(text) {
 			return why
 		}

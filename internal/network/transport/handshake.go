@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -51,6 +52,9 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.tls())
+	if err == errSucceeded && t.cfg.Succeeded != nil {
+		t.cfg.Succeeded(addr)
+	}
 	if !stop() {
 		err = fmt.Errorf("no answer from %s: %w", addr, ctx.Err())
 	}
@@ -78,9 +82,20 @@ func (c *conn) introduce(addr string, cfg *tls.Config) error {
 		return fmt.Errorf("%w by %s: %w", errRefused, addr, errSuperseded)
 	case string(why) == errNotJoined.Error(): // it soon will have
 		return errNotJoined
+	case string(why) == errSucceeded.Error():
+		if err := c.secure(addr, cfg); err != nil {
+			return err
+		}
+		return c.hearSuccessor(addr)
 	case len(why) > 0:
 		return fmt.Errorf("%w by %s: %s", errRefused, addr, why)
-	case cfg == nil:
+	}
+	return c.secure(addr, cfg)
+}
+
+// secure does the dialler's part of the TLS handshake, if there is one.
+func (c *conn) secure(addr string, cfg *tls.Config) error {
+	if cfg == nil {
 		return nil
 	}
 	if cfg.ServerName == "" {
@@ -108,11 +123,14 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	if err == nil {
 		err = t.vet(p)
 	}
-	if err != nil {
+	var word []byte // of a successor
+	if err == errSucceeded {
+		word = []byte(err.Error())
+	} else if err != nil {
 		refuse(tcp, err)
 		return nil, err
 	}
-	if err := writeFrames(tcp, nil); err != nil {
+	if err := writeFrames(tcp, word); err != nil {
 		return nil, err
 	}
 	sock := &wire{Conn: socket.New(tcp)}
@@ -126,6 +144,9 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	if err == nil && again != p {
 		err = errors.New("the preamble was altered on its way")
 	}
+	if err == nil && word != nil {
+		err = cmp.Or(writeFrames(c, word), errSucceeded)
+	}
 	return c, err
 }
 
@@ -137,6 +158,8 @@ func (t *Transport) vet(p Preamble) error {
 		return errors.New("the caller uses TLS between nodes and this node does not")
 	case !p.TLS && t.cfg.TLS != nil:
 		return errors.New("this node requires TLS between nodes")
+	case t.succeeds(p):
+		return errSucceeded
 	case p.Lane == Calls && (p.Cluster == "" || self.cluster == ""):
 		return nil
 	case self.cluster == "":

@@ -9,6 +9,7 @@
 //	                          <-       frame        empty, or the reason for a refusal
 //	              TLS handshake, if configured
 //	preamble again            ->                    authenticates it; the dialler is still there
+//	                          <-       frame        only from a successor, which then closes
 //	lane:  frame…             ->
 //	                          <-       beat…        one byte a tick, while bytes arrive
 //	       goodbye            ->                    if the lane is idle; the listener then closes
@@ -68,6 +69,10 @@ type Config struct {
 	// Superseded, if set, is called each time that the node at addr refuses a lane because this
 	// process has been replaced. It may block until ctx ends. A refusal comes before TLS, so it proves nothing.
 	Superseded func(ctx context.Context, addr string)
+
+	// Succeeded, if set, is called each time that the node at addr says that its cluster succeeds this
+	// node's; see [Transport.SetPredecessors]. With TLS, that node has shown its certificate.
+	Succeeded func(addr string)
 }
 
 // A Handler receives frames. For one sender and lane, calls never overlap.
@@ -96,6 +101,8 @@ type Transport struct {
 	outbound   sync.Map    // each link's connection, to the link; most peers have none
 	warnings   rate.Sometimes
 	renewed    atomic.Pointer[tls.Config] // as of the last RenewTLS
+
+	predecessors atomic.Pointer[[]string]
 
 	mu           sync.Mutex
 	inbound      map[source]*inbound

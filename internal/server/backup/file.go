@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
@@ -24,10 +25,14 @@ import (
 // A Header describes a backup.
 type Header struct {
 	Cluster string    `json:"cluster"`
-	Began   time.Time `json:"began"` // every write acknowledged before this is in it
+	Began   time.Time `json:"began"` // every write acknowledged before this is in it, but for the groups in Lost
 	Groups  int       `json:"groups"`
 
 	Settings cluster.Settings `json:"settings,omitzero"`
+
+	// Only a salvage sets these.
+	Lost []placement.LostGroup `json:"lost,omitempty"`
+	Ends []string              `json:"ends,omitempty"` // the clusters that one restored from it succeeds: Cluster, and those that Cluster did
 }
 
 // headerMeta marks the header. The placement group itself is never backed up.

@@ -20,7 +20,7 @@ const uploads = 16
 // Restore founds a cluster as req asks, with f's groups. The nodes keep what they
 // are sent in memory, and write nothing until every one of them has it all.
 func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest) (*server.Charter, error) {
-	req.Groups, req.Clock = f.Groups, time.Now().UnixMilli()
+	req.Groups, req.Succeeds, req.Clock = f.Groups, f.Ends, time.Now().UnixMilli()
 	if f.Settings.Version != 0 {
 		req.BackedUp = f.Settings.Choices()
 	}

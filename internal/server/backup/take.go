@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
@@ -22,15 +21,35 @@ import (
 // An Ask sends an administrative verb to the node at addr or, if that is empty, to the operator's own choice.
 type Ask func(ctx context.Context, addr, verb string, arg, reply any) error
 
-// Take backs a cluster up to a new file, one group after another. The file gets
-// its name only once it is whole and durable.
+// Take backs a cluster up to a new file, one group after another.
 func Take(ctx context.Context, ask Ask, path string, progress func(done, groups int)) error {
+	return create(path, func(file *os.File) error {
+		var status server.Status
+		if err := ask(ctx, "", "status", nil, &status); err != nil {
+			return err
+		}
+		if err := writeHeader(file, headerOf(status)); err != nil {
+			return err
+		}
+		t := taker{ask: ask, file: file, status: status, failures: map[string]int{}}
+		for i, g := range status.Groups {
+			if err := t.follow(ctx, i); err != nil {
+				return fmt.Errorf("no backup was made: group %d: %w", g.ID, err)
+			}
+			progress(i+1, len(status.Groups))
+		}
+		return nil
+	})
+}
+
+func headerOf(status server.Status) Header {
+	return Header{Cluster: status.Cluster, Began: time.Now().UTC().Truncate(time.Second), Groups: len(status.Groups), Settings: status.Settings}
+}
+
+// create has write fill a new file, which gets its name only once it is whole and durable.
+func create(path string, write func(*os.File) error) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s exists; remove it, or choose another name", path))
-	}
-	var status server.Status
-	if err := ask(ctx, "", "status", nil, &status); err != nil {
-		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
@@ -38,16 +57,8 @@ func Take(ctx context.Context, ask Ask, path string, progress func(done, groups 
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-
-	if err := writeHeader(file, Header{status.Cluster, time.Now().UTC().Truncate(time.Second), len(status.Groups), status.Settings}); err != nil {
+	if err := write(file); err != nil {
 		return err
-	}
-	t := taker{ask, file, status, map[string]int{}}
-	for i, g := range status.Groups {
-		if err := t.follow(ctx, i); err != nil {
-			return fmt.Errorf("no backup was made: group %d: %w", g.ID, err)
-		}
-		progress(i+1, len(status.Groups))
 	}
 	return publish(file, path)
 }
@@ -57,6 +68,7 @@ type taker struct {
 	file     *os.File
 	status   server.Status
 	failures map[string]int // by the node's name
+	sealed   bool           // the groups that serve are
 }
 
 // maxMoves is how often one group may move away while it is copied.
@@ -89,7 +101,7 @@ func (t *taker) group(ctx context.Context, g server.GroupStatus) error {
 	}
 	failure := errors.New("it has no voters")
 	for _, n := range t.sources(g) {
-		err := t.copy(ctx, g.ID, n.Addr)
+		err := t.copy(ctx, server.BackupRequest{Group: g.ID, Sealed: t.sealed}, n.Addr)
 		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || ctx.Err() != nil {
 			return err
 		}
@@ -119,14 +131,15 @@ func (t *taker) sources(g server.GroupStatus) []server.NodeStatus {
 	return voters
 }
 
-func (t *taker) copy(ctx context.Context, g cluster.GroupID, addr string) error {
+func (t *taker) copy(ctx context.Context, req server.BackupRequest, addr string) error {
 	var w *snapshot.Writer
-	for req := (server.BackupRequest{Cluster: t.status.Cluster, Group: g, Copy: rand.Text()}); ; req.Piece++ {
+	req.Cluster, req.Copy = t.status.Cluster, rand.Text()
+	for ; ; req.Piece++ {
 		var p server.Piece
 		if err := t.ask(ctx, addr, "backup", req, &p); err != nil {
 			return err
 		} else if w == nil {
-			w = snapshot.NewWriter(t.file, disk.SnapshotMeta{Group: g, Term: p.Term, Index: p.Index})
+			w = snapshot.NewWriter(t.file, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
 		}
 		for _, chunk := range p.Chunks {
 			if err := w.Write(chunk); err != nil {
