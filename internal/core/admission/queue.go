@@ -254,10 +254,9 @@ func (q *Queue) RemoveSources(sources map[int64]bool) (removed []Entry) {
 	return removed
 }
 
-// RemoveFailFast removes and returns the waiting FAILFAST writes that had arrived by t
-// and are refusable. One that is not keeps its place, and is not looked at again.
-func (q *Queue) RemoveFailFast(t time.Duration, refusable func(*request.Request) bool) []Entry {
-	return q.removeOld(t, func(r *request.Request) bool { return r.FailFast && refusable(r) })
+// RemoveFailFast removes and returns the waiting FAILFAST writes that had arrived by t.
+func (q *Queue) RemoveFailFast(t time.Duration) []Entry {
+	return q.removeOld(t, func(r *request.Request) bool { return r.FailFast })
 }
 
 // removeOld removes the requests that had arrived by t and pass filter, if there is one.

@@ -76,7 +76,7 @@ func TestOnlyOldFailFastWritesAreRemovedWhereverTheyWait(t *testing.T) {
 	offer(q, 1, true, 6, 1)
 	for at, want := range [][]uint64{{2, 3}, {4}} {
 		var got []uint64
-		for _, e := range q.RemoveFailFast(time.Duration(at), func(*request.Request) bool { return true }) {
+		for _, e := range q.RemoveFailFast(time.Duration(at)) {
 			got = append(got, e.Request.Term)
 		}
 		if !slices.Equal(got, want) {

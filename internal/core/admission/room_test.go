@@ -80,7 +80,7 @@ func TestAWriteGoesOnOnceTheTransactionBeforeItIsRefused(t *testing.T) {
 	q, _ := fullRoom(1, true)
 	hold := &request.Request{Kind: request.Write, Source: 1}
 	q.Offer(hold)
-	q.RemoveFailFast(0, func(*request.Request) bool { return true })
+	q.RemoveFailFast(0)
 	if e, _ := q.Next(); e.Request != hold {
 		t.Error("the hold waits for room, though it names none")
 	}
@@ -133,7 +133,7 @@ func TestRandomRequestsLeaveNoRoomTaken(t *testing.T) {
 			case 0:
 				q.RemoveSources(map[int64]bool{random.Int64N(9): true})
 			case 1, 2, 3:
-				q.RemoveFailFast(q.w.Now.Running-WaitTarget, func(*request.Request) bool { return true })
+				q.RemoveFailFast(q.w.Now.Running - WaitTarget)
 			}
 			for e, ok := q.Next(); ok; e, ok = q.Next() {
 				take(e.Request)

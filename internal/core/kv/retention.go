@@ -1,10 +1,7 @@
 package kv
 
-import "github.com/tallyhoe/verdict/internal/model/cluster"
-
 // RetentionNotice is how long after its entry a shorter retention period takes
-// effect, in milliseconds of group time. Because of this delay, a node that has
-// seen a group's state can put a bound on the floor without hearing from it again.
+// effect, in milliseconds of group time. Requests that are under way have that long to finish.
 const RetentionNotice = 10_000
 
 // A Retention says how far a group's ID floor trails its time.
@@ -42,27 +39,6 @@ func (r *retention) advance(time int64, offered Retention) {
 // in force. That is longer while a shorter one has yet to take effect.
 func (s *State) Retention() (latest Retention, inForce int64) {
 	return s.retention.latest, s.retention.inForce
-}
-
-// A FloorBound says that a group's floor trails its time by at least Period, at
-// every time before Until, whatever entries follow. The zero value knows nothing.
-type FloorBound struct{ Period, Until int64 }
-
-// At returns the highest that the floor can be at the given group time. Past Until
-// the group may have taken any period, so it assumes the shortest.
-func (b FloorBound) At(time int64) int64 {
-	if time < b.Until {
-		return time - b.Period
-	}
-	return time - cluster.MinRetention.Milliseconds()
-}
-
-// FloorBound returns the bound that follows from s.
-func (s *State) FloorBound() FloorBound {
-	if s.retention.latest.Period == 0 {
-		return FloorBound{}
-	}
-	return FloorBound{Period: s.retention.latest.Period, Until: s.time + RetentionNotice}
 }
 
 // ClearRetention readies s for another cluster, whose settings have versions of their own.

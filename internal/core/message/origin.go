@@ -52,10 +52,6 @@ type Status struct {
 
 	Live  bool // the sender is in touch with a leader, or with a majority of the voters
 	Reply bool // this answers a message, so the way to the sender works too
-
-	// The floor trails group time by at least Retention milliseconds, at every
-	// group time before RetainedUntil. Both are 0 if the sender cannot tell.
-	Retention, RetainedUntil int64
 }
 
 func (*Status) kind() kind { return kindStatus }
@@ -72,8 +68,6 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.SteadyEcho)
 	flag(c, &s.Live)
 	flag(c, &s.Reply)
-	number(c, &s.Retention)
-	number(c, &s.RetainedUntil)
 }
 
 // A MembersRequest asks a replica for its group's members, as a linearizable read.

@@ -181,11 +181,17 @@ func (s *slot) belowFloor(op *history.Op) bool {
 	return overdue > idMargin
 }
 
+// neverSent reports whether op is a FAILFAST attempt that its node refused by itself. That says nothing of its ID.
+func neverSent(op *history.Op) bool {
+	return op.Form == history.FailFast && (op.Reason == "no-leader" || op.Reason == "overloaded")
+}
+
 func (s *slot) idRules(r *request, op *history.Op) {
 	switch {
 	case s.untimely(op):
 		s.saw(IDRules, 1)
-		if op.Answer == history.Committed || op.Answer == history.NotApplied && age(op) > 0 {
+		denied := op.Answer == history.NotApplied && age(op) > 0 && !neverSent(op)
+		if op.Answer == history.Committed || denied {
 			s.fail(IDRules, "a definite answer for an ID that is %v old:\n%v", age(op).Round(time.Second), r)
 		}
 	case op.Answer == history.Expired:

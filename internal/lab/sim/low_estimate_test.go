@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -41,13 +40,21 @@ func TestNewsThatWaitedThroughAPauseDatesNoID(t *testing.T) {
 	})
 }
 
-// askOfExpired sends a write with FAILFAST to a node that is cut off. It has committed, and its ID has expired.
+// askOfExpired resends a write to a node that is cut off. It has committed, and its ID has expired.
+// The node may speak for an attempt with FAILFAST, which it never sends, but not for the ID.
 func (s *stage) askOfExpired(n *node, j *job) {
 	s.plain(n, readAll(0)) // so that it finds out
 	s.pass(4 * timeout)
-	c := s.send(n, newCall(j, history.FailFast, s.group.term), nil)
+	s.expectOnlyTheAttemptRefused(n, j)
+}
+
+func (s *stage) expectOnlyTheAttemptRefused(n *node, j *job) {
+	attempt := s.send(n, newCall(j, history.FailFast, s.group.term), nil)
+	resend := s.req(n, j)
+	s.within(timeout, "the attempt is refused", attempt.answered)
+	s.must(attempt.Outcome == outcome.Refusal(outcome.NoLeader), "the attempt is told that it was never sent")
 	s.pass(timeout)
-	s.expect(c, outcome.Unknown)
+	s.expect(resend, outcome.Unknown)
 }
 
 func TestNewsThatWaitedThroughAPauseMakesNoNotAppliedWrong(t *testing.T) {
@@ -85,13 +92,13 @@ func TestOldNewsMakesNoNotAppliedWrongThoughTheNodesClockIsAsSlow(t *testing.T) 
 
 // The news is a heartbeat, which echoes no clock.
 func TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "A61", "not-applied no-leader .* is unknown"), 1, 3, func(s *stage) {
+	tellTimes(t, 3, 3, func(s *stage) {
 		s.restartOnAnOldHeartbeat(-2 * s.settings.Retention)
 	})
 }
 
 func TestAMachineWhoseClocksBothStoodStillSaysNoNotAppliedOfAnExpiredID(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "A61", "not-applied no-leader .* is unknown"), 1, 3, func(s *stage) {
+	tellTimes(t, 3, 3, func(s *stage) {
 		j := s.incr(0)
 		s.expect(s.req(s.a, j), outcome.Committed)
 		s.expect(s.plain(s.outsider, s.incr(0)), outcome.Committed)

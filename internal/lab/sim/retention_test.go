@@ -86,26 +86,24 @@ func (s *stage) oldJob() *job {
 	return j
 }
 
-func TestANodeThatMissedAShorterRetentionDoesNotSayNotApplied(t *testing.T) {
+func TestANodeThatMissedAShorterRetentionSpeaksOnlyForTheAttempt(t *testing.T) {
 	tellTimes(t, 3, 3, func(s *stage) {
 		s.setRetention(2, time.Minute, s.nodes...)
 		s.pass(timeout)
 		s.isolate(s.a)
 		s.offerRetention(3, time.Second, s.leader)
 		s.pass(3 * timeout)
-		s.expect(s.once(s.a, s.oldJob()), outcome.NotApplied, outcome.NoLeader) // the old period still holds
+		s.expect(s.once(s.a, s.oldJob()), outcome.NotApplied, outcome.NoLeader)
 
 		s.setRetention(3, time.Second)
 		s.expect(s.once(s.b, s.oldJob()), outcome.Expired)
-		s.expect(s.once(s.a, s.incr(0)), outcome.NotApplied, outcome.NoLeader) // a new ID is safe under any period
-		old := s.once(s.a, s.oldJob())
-		s.pass(timeout)
-		s.expect(old, outcome.Unknown)
+		s.expect(s.once(s.a, s.incr(0)), outcome.NotApplied, outcome.NoLeader)
+		s.expectOnlyTheAttemptRefused(s.a, s.oldJob())
 		s.judgeByShortestRetention()
 	})
 }
 
-func TestADeposedLeaderDoesNotAnswerByItsOldFloor(t *testing.T) {
+func TestADeposedLeaderAnswersByItsOldFloorOnlyForClosedTerms(t *testing.T) {
 	tellTimes(t, 3, 3, func(s *stage) {
 		s.setRetention(2, time.Minute, s.nodes...)
 		s.pass(timeout)
@@ -118,8 +116,10 @@ func TestADeposedLeaderDoesNotAnswerByItsOldFloor(t *testing.T) {
 		j := s.incr(0)
 		j.id = s.newID(retentionNotice)
 		question := s.send(s.leader, newCall(j, history.Fate, 1), nil)
+		later := s.send(s.leader, newCall(j, history.Fate, s.group.term), nil)
 		s.pass(timeout) // it notices the cut only once it runs again
-		s.expect(question, outcome.Unknown)
+		s.expect(question, outcome.NotApplied, outcome.TermClosed)
+		s.expect(later, outcome.Unknown)
 		s.judgeByShortestRetention()
 	})
 }
@@ -129,7 +129,7 @@ func TestADeposedLeaderDoesNotAnswerByItsOldFloor(t *testing.T) {
 func TestRetentionChangesUnderFaults(t *testing.T) {
 	tellTimes(t, 30, 3, func(s *stage) {
 		var calls []*call
-		floors := map[*call]int64{} // when each was sent
+		floors := map[*call]int64{} // the lowest of any replica, when each was sent
 		for version := uint64(2); version < 8; version++ {
 			period := pick(s.rand, time.Second, 4*time.Second, 40*time.Second)
 			victim := s.anyNode()
@@ -144,18 +144,29 @@ func TestRetentionChangesUnderFaults(t *testing.T) {
 				j := s.incr(0)
 				j.id = s.newID(s.upTo(20 * time.Second))
 				c := s.send(pick(s.rand, victim, s.anyNode()), pick(s.rand, newCall(j, history.FailFast, 0), newCall(j, history.Fate, 1)), nil)
-				calls, floors[c] = append(calls, c), s.group.state.Floor()
+				calls, floors[c] = append(calls, c), s.lowestFloor()
 			}
 			mend()
 			s.heal()
 		}
 		for _, c := range calls {
-			// Origins allow for half a timeout of error in their estimate of group time.
-			below := c.ID.Time() < floors[c]-(timeout/2).Milliseconds()
-			s.must(!below || c.Outcome.Status != outcome.NotApplied, c.String()+" is not said of an ID below the floor")
+			below := c.ID.Time() < floors[c]
+			unsent := c.FailFast && c.Outcome.Reason == outcome.NoLeader
+			s.must(!below || unsent || c.Outcome.Status != outcome.NotApplied, c.String()+" is not said of an ID below the floor")
 		}
 		s.judgeByShortestRetention()
 	})
+}
+
+// lowestFloor returns the lowest floor that a running replica has applied.
+func (s *stage) lowestFloor() int64 {
+	floor := s.group.state.Floor()
+	for _, n := range s.nodes[:s.replicas] {
+		if n.process != nil {
+			floor = min(floor, n.replica(0).Floor)
+		}
+	}
+	return floor
 }
 
 // disturb stops n, cuts it off, or pauses it.

@@ -4,13 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// Only a leader gives group time, and without it a node cannot tell that an ID is above the floor.
+// Only a leader gives group time, and a refusal needs none.
 func TestAFailFastWriteIsRefusedAtANodeThatHasHadNoLeaderSinceItStarted(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "A51", "the write that was never sent is refused"), 1, 5, func(s *stage) {
+	tellTimes(t, 3, 5, func(s *stage) {
 		for _, n := range s.nodes {
 			n.crash(false)
 		}
@@ -20,9 +19,9 @@ func TestAFailFastWriteIsRefusedAtANodeThatHasHadNoLeaderSinceItStarted(t *testi
 	})
 }
 
-// The node's bound on the floor has run out, so it assumes the shortest retention period.
+// By now the group could have taken a shorter retention period, unknown to the node.
 func TestAFailFastWriteWithAnOlderIDIsRefusedInALongOutage(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "A51", "the write that was never sent is refused"), 1, 3, func(s *stage) {
+	tellTimes(t, 3, 3, func(s *stage) {
 		s.setRetention(2, time.Minute, s.nodes...)
 		s.pass(timeout)
 		s.leader.crash(false)
@@ -52,9 +51,7 @@ func TestANodeThatStartsCutOffWithASlowClockDoesNotSayNotAppliedOfAnExpiredID(t 
 		s.a.skew, s.a.wasSlow = -away, true
 		s.a.start()
 		s.moment()
-		again := s.once(s.a, write)
-		s.pass(5 * timeout)
-		s.must(again.Outcome.Status != outcome.NotApplied, "an ID below the floor is not told not-applied")
+		s.expectOnlyTheAttemptRefused(s.a, write)
 		s.a.skew = 0
 	})
 }
