@@ -23,6 +23,9 @@ type Outcome struct {
 	// without writing anything. [Client.Cancel] always can.
 	Term uint64
 
+	// Since goes with Unknown. Keep it with the ID, and resume the write with [Since].
+	Since uint64
+
 	// Err is detail for a log, or nil: what cut the request short, or the error
 	// that a committed command returned instead of changing anything. It never
 	// alters what Status promises.
@@ -138,7 +141,7 @@ func publish(r engine.Report) Outcome {
 		o.Result.Kind = outcome.Integer
 	}
 	return Outcome{
-		Status: o.Status, ID: r.ID, Position: o.Position, Result: o.Result, Reason: o.Reason, Term: r.Term, Err: err,
+		Status: o.Status, ID: r.ID, Position: o.Position, Result: o.Result, Reason: o.Reason, Term: r.Term, Since: r.Since, Err: err,
 		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict, sum: sum,
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,6 +15,7 @@ type WriteOption struct {
 	once, fresh bool
 	hasID       bool
 	id          ID
+	since       uint64
 }
 
 // Once finishes the write at its first verdict, so that the caller decides whether
@@ -29,6 +31,11 @@ func Once() WriteOption { return WriteOption{once: true} }
 // be open, the write is NotApplied only if the ID has been cancelled.
 // An ID that is not a UUIDv7, such as the zero ID, is refused with [ErrBadID].
 func WithID(id ID) WriteOption { return WriteOption{id: id, hasID: true} }
+
+// Since goes with [WithID], and takes the Since of the write's first Unknown outcome. If the cluster has been
+// restored or has accepted a loss since that term, a write that it may have lost ends with [ErrExpired], whatever any clock said.
+// Without it, the client names the term that it knows now, and only the ID's date protects earlier attempts.
+func Since(term uint64) WriteOption { return WriteOption{since: term} }
 
 // WithFreshID makes the write under the caller's ID. The caller vouches that the
 // ID is new, or that its last outcome was NotApplied, and that nobody else is
@@ -98,7 +105,7 @@ func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
 func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, done func(Outcome), opts []WriteOption) engine.Handle {
 	var o WriteOption
 	for _, opt := range opts {
-		o.once = o.once || opt.once
+		o.once, o.since = o.once || opt.once, cmp.Or(opt.since, o.since)
 		if opt.hasID {
 			o.id, o.hasID, o.fresh = opt.id, true, opt.fresh
 		}
@@ -117,7 +124,7 @@ func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, don
 		caller = sumCaller(done)
 	}
 	fill := func(r *engine.Request) {
-		r.Kind, r.ID, r.Fresh, r.Once = settle.Write, o.id, o.fresh, o.once
+		r.Kind, r.ID, r.Fresh, r.Once, r.Since = settle.Write, o.id, o.fresh, o.once, o.since
 		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Caller: caller}
 	}
 	if o.fresh {

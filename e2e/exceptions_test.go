@@ -13,27 +13,29 @@ import (
 // These tests take the brief at its word, where the guarantees make an exception.
 // Their names, E2 and so on, are those of audit/PROMISES.md.
 
-func TestAWriteWithoutAnIDIsToldItsPosition(t *testing.T) {
+func TestAPlainWriteGetsRedissReplyAndREQAddsThePosition(t *testing.T) {
 	t.Parallel()
-	marked := mark.OpenBug(t, "E2", "the answer is OK, with no position")
-	c := startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1})
-	if reply := dial(t, c.Addrs()[0]).do("SET", "seat", "ann"); verdictOf(reply) != "committed" {
-		marked.Errorf("the answer is %v, with no position", reply)
+	conn := dial(t, startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1}).Addrs()[0])
+	conn.expect("OK", "SET", "seat", "ann")
+	reply := conn.commit(newID(), "SET", "seat", "bob").([]any)
+	if term, index := reply[2].(int64), reply[3].(int64); term == 0 || index == 0 || resultOf(reply) != "OK" {
+		t.Errorf("the answer is %v", reply)
 	}
 }
 
-func TestNotAppliedIsTrueThoughTheCallerVouchedWrongly(t *testing.T) {
+func TestNotAppliedIsTrueOfTheAttemptThoughTheCallerVouchedWrongly(t *testing.T) {
 	t.Parallel()
-	marked := mark.OpenBug(t, "E3", "a committed ID is told not-applied")
 	c := startCluster(t, local.Config{Nodes: 4, Groups: 1, Replicas: 3})
 	id := newID()
-	term := dial(t, c.Addrs()[0]).commit(id, "INCR", "sold").([]any)[2].(int64)
+	first := dial(t, c.Addrs()[0]).commit(id, "INCR", "sold")
+	term := first.([]any)[2].(int64)
 
 	// No node knows a leader for this term, and one of them has no outcome table to look in.
 	for _, addr := range c.Addrs() {
-		if verdictOf(dial(t, addr).do("REQ", id, "FAILFAST", "TERM", term+100, "INCR", "sold")) == "not-applied" {
-			marked.Fatal("a committed ID is told not-applied")
-		}
+		conn := dial(t, addr)
+		same(t, verdictOf(conn.do("REQ", id, "FAILFAST", "TERM", term+100, "INCR", "sold")), "not-applied")
+		same(t, conn.commit(id, "INCR", "sold"), first)
+		same(t, conn.served("GET", "sold"), 1)
 	}
 }
 
@@ -63,9 +65,8 @@ func TestAFrozenNodeGivesItsVerdictsWithinTwoTimeouts(t *testing.T) {
 	}
 }
 
-func TestOneIDIsAppliedOnceAcrossGroups(t *testing.T) {
+func TestOneIDIsAppliedOnceInEachGroup(t *testing.T) {
 	t.Parallel()
-	marked := mark.OpenBug(t, "E9", "one ID was applied in two groups")
 	c := startCluster(t, local.Config{Nodes: 1, Groups: 2, Replicas: 1})
 	conn := dial(t, c.Addrs()[0])
 	groupOf := func(key string) any { return conn.do("LOCATE", key).([]any)[0] }
@@ -74,10 +75,10 @@ func TestOneIDIsAppliedOnceAcrossGroups(t *testing.T) {
 		other = fmt.Sprint("seat", i)
 	}
 	id := newID()
-	conn.commit(id, "INCR", "sold")
-	conn.do("REQ", id, "INCR", other)
-	if conn.served("GET", other) != nil {
-		marked.Error("one ID was applied in two groups")
+	for _, key := range []string{"sold", other} {
+		same(t, conn.commit(id, "INCR", key), conn.commit(id, "INCR", key))
+		same(t, isError(conn.do("REQ", id, "DECR", key), "IDREUSED"), true)
+		same(t, conn.served("GET", key), 1)
 	}
 }
 

@@ -90,7 +90,7 @@ func Found(st *store.Store, m *cluster.Map, groups []cluster.GroupID, self clust
 		if !ok {
 			continue
 		}
-		meta := disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: 1, Index: members.Epoch, Members: members}
+		meta := disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: cluster.FoundingTerm, Index: members.Epoch, Members: members}
 		r, err := st.Plant(meta, kv.New(g, mem, rand.Uint64()))
 		if err != nil {
 			return nil, err

@@ -38,7 +38,7 @@ type Time = time.Duration
 // pointers or slices that they are given.
 type Driver[T any] interface {
 	// Send sends r to t.Node. A write is sent with FAILFAST TERM fence, or
-	// without FAILFAST if fence is zero. What becomes of it, if anything, is
+	// with SINCE r.Since instead if fence is zero. What becomes of it, if anything, is
 	// reported with t.
 	Send(t Ticket, r *Request[T], fence uint64)
 	// Ask sends one FATE question. Each ID's answer is reported with its ticket.
@@ -106,7 +106,7 @@ func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
 		cfg.Refused = new(ownTime)
 	}
 	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
-	g.route = route{term: 1, turn: g.rand.IntN(len(replicas))}
+	g.route = route{term: cluster.FoundingTerm, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
 	return g
 }

@@ -24,6 +24,7 @@ type Request[T any] struct {
 	Once     bool       // Write: finish at the first verdict, even not-applied
 	Term     uint64     // Fate: zero if no term bounds the attempts. Write, with Fresh and Once: its only attempt's fence, or zero
 	Lease    Lease      // Write: nil if it may take effect at any time
+	Since    uint64     // Write: no attempt that may have taken effect is from an earlier term. If zero, the Group fills it in
 	Spread   bool       // Read: at any replica, not only the leader
 	Deadline Time       // when to abandon it; zero for never
 	Data     T

@@ -80,10 +80,20 @@ func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 		g.enquire(t, r.ID, r.fence)
 	case r.Kind == Write && r.state == unopened:
 		r.state, r.fence, r.tried = fenced, cmp.Or(r.Term, g.route.term), now
+		r.Since = cmp.Or(r.Term, g.knownTerm()) // every earlier attempt is dead
 		g.attempt(t, r, r.fence)
 	default:
+		r.Since = cmp.Or(r.Since, g.knownTerm())
 		g.attempt(t, r, 0)
 	}
+}
+
+// knownTerm returns the latest term that the group is known to have had a leader in, or zero.
+func (g *Group[T]) knownTerm() uint64 {
+	if g.route.term == cluster.FoundingTerm {
+		return 0
+	}
+	return g.route.term
 }
 
 // recall takes r from where it waits, at a node, for room in the window or for a usable node.

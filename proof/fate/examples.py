@@ -1,14 +1,14 @@
 """For each rule about outcomes, a run that breaks a promise without it."""
 
 import runs
-from fate.invariants import at_most_once, not_applied_is_true, term_closed_is_true
+from fate.invariants import at_most_once, forwarded_id_is_never_ahead, not_applied_is_true, term_closed_is_true
 from fate.model import Fate
 from fate.state import HEAD, MAX_LEAD
 from logic import Table, term_of
 
 examples = runs.Examples("fate")
 
-FAILFAST, RESENDABLE, CANCEL, UNSENT = 1, 2, 3, 4  # requests
+FAILFAST, RESENDABLE, CANCEL, UNSENT, PART = 1, 2, 3, 4, 5  # requests
 FOLLOWER = 1
 NOW = 1_000_000
 
@@ -16,9 +16,10 @@ NOW = 1_000_000
 class Request(runs.Run):
     """A run in term 1, in which a follower has caught up."""
 
-    def __init__(self, without, date=NOW):
+    def __init__(self, without, date=NOW, since=0):
         super().__init__(Fate(without))
-        self.s.date = term_of(date)
+        self.s.date, self.s.since = term_of(date), term_of(since)
+        self.s.is_part = Table(lambda q: q.as_long() == PART)
         self.s.is_failfast = Table(lambda q: q.as_long() in (FAILFAST, UNSENT))
         self.s.is_cancel = Table(lambda q: q.as_long() == CANCEL)
         self.begin_term(1)
@@ -28,7 +29,7 @@ class Request(runs.Run):
         self.begin_entry(term, NOW, 0)
 
     def propose(self, q, term):
-        self.forward(q, term)
+        self.forward(q, term, HEAD)
         self.take(q, term, term)
 
     def write(self, q, term):
@@ -52,7 +53,7 @@ def new_leader_commits_what_it_inherited(without):
 @examples.counterexample("attempts are fenced")
 def late_forward(without):
     g = Request(without)
-    g.forward(FAILFAST, 1)
+    g.forward(FAILFAST, 1, HEAD)
     g.begin_term(2)
     g.deny(FAILFAST, HEAD, 1)
     g.take(FAILFAST, 1, 2)
@@ -65,7 +66,7 @@ def second_attempt(without):
     """The origin has heard of term 2, and then goes back to the leader of term 1."""
     g = Request(without)
     g.propose(FAILFAST, 2)
-    g.forward(FAILFAST, 1)
+    g.forward(FAILFAST, 1, HEAD)
     g.begin_term(2)
     g.deny(FAILFAST, HEAD, 1)
     g.apply_write(FAILFAST)
@@ -75,7 +76,7 @@ def second_attempt(without):
 @examples.counterexample("only FAILFAST is told term-closed")
 def attempt_at_another_node(without):
     g = Request(without)
-    g.forward(RESENDABLE, 1)
+    g.forward(RESENDABLE, 1, HEAD)
     g.propose(FAILFAST, 2)
     g.begin_term(2)
     g.deny(RESENDABLE, HEAD, 1)
@@ -124,10 +125,29 @@ def lost_write_is_denied(without):
 @examples.counterexample("an ID that is ahead is refused")
 def lost_write_above_the_fence(without):
     g = Request(without, date=NOW + 2 * MAX_LEAD)
-    g.write(FAILFAST, 1)
+    g.write(PART, 1)
     g.recover_with_loss(FOLLOWER, 100, NOW)
     g.say_term_closed(HEAD, 1)
     return g, term_closed_is_true(g.s, 1)
+
+
+@examples.counterexample("an ID is valid before it is forwarded")
+def write_passes_without_an_outcome(without):
+    g = Request(without, date=NOW + 2 * MAX_LEAD)
+    g.propose(RESENDABLE, 1)
+    return g, forwarded_id_is_never_ahead(g.s, RESENDABLE, 1)
+
+
+@examples.counterexample("a recovery notes its first term")
+def lost_write_of_a_fast_site(without):
+    fast = NOW + 2 * MAX_LEAD
+    g = Request(without, date=fast, since=1)
+    g.begin_entry(1, fast, 0)
+    g.write(RESENDABLE, 1)
+    g.recover_with_loss(FOLLOWER, 100, NOW)
+    g.begin_entry(101, fast, 0)
+    g.write(RESENDABLE, 101)
+    return g, at_most_once(g.s)
 
 
 @examples.tour

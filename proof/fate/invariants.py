@@ -21,6 +21,12 @@ def replica_lags_the_log(s, r):
 
 
 @invariant
+def time_rises_within_a_history(s, r):
+    same_history = s.first_term[r] == s.first_term[HEAD]
+    return And(s.first_term[r] <= s.applied_term[r], Implies(same_history, s.time[r] <= s.time[HEAD]))
+
+
+@invariant
 def table_is_true(s, r):
     return Or(
         s.outcome[r] == ABSENT,
@@ -32,7 +38,7 @@ def table_is_true(s, r):
 @invariant
 def decided_id_stays_known(s):
     """Its date is bounded by group time, which is what lets a recovery put the fence above it."""
-    return Implies(Or(is_executed(s), s.cancelled), And(s.is_known(HEAD), s.date - MAX_LEAD <= s.top_time))
+    return Implies(Or(is_executed(s), s.cancelled), And(s.is_known(HEAD), s.date - MAX_LEAD <= s.top_time, s.since <= s.top_term))
 
 
 @invariant
@@ -44,6 +50,7 @@ def replica_knows_closed_terms(s, r):
 def attempt_stays_in_its_term(s, q, t):
     return And(
         Implies(s.appended[q, t], s.forwarded[q, t]),
+        Implies(s.forwarded[q, t], And(s.since <= t, t <= s.top_term)),
         Implies(And(s.forwarded[q, t], s.is_failfast[q]), And(t > 0, t == s.attempt_term[q])),
     )
 
@@ -72,6 +79,12 @@ def at_most_once(s):
 @invariant
 def write_takes_effect_in_its_term(s):
     return Implies(is_executed(s), s.forwarded[s.executed_request, s.executed_term])
+
+
+@invariant
+def forwarded_id_is_never_ahead(s, q, t):
+    """So no write passes through the log without an answer that lasts, to take effect behind later ones."""
+    return Implies(And(s.forwarded[q, t], t >= s.first_term[HEAD], Not(s.is_part[q])), Not(s.is_ahead(HEAD)))
 
 
 @invariant

@@ -4,7 +4,7 @@ The model rests on the rejoin model: there is one committed log, its terms never
 state is the result of a part of it. IDs do not affect each other, so one stands for all.
 """
 
-from z3 import Or
+from z3 import And, Or
 
 import logic
 from logic import Variable
@@ -16,18 +16,21 @@ MAX_LEAD, FENCE_MARGIN = 60_000, 1_000  # as in package kv
 
 class State(logic.State):
     date = Variable(0)  # of the ID; arbitrary
+    since = Variable(0)  # the term that every request under the ID names, or 0 for a bare ID; arbitrary
 
     # By replica: kv.State, and the term of the last entry applied.
     applied_term = Variable(0, keys=1)
     time = Variable(0, keys=1)
     floor = Variable(0, keys=1)
     fence = Variable(0, keys=1)
+    first_term = Variable(0, keys=1)
     outcome = Variable(ABSENT, keys=1)
     position = Variable(0, keys=1)
 
     # By request. Any number of them, at any nodes, carry the ID.
     is_failfast = Variable(False, keys=1)  # arbitrary
     is_cancel = Variable(False, keys=1)  # arbitrary
+    is_part = Variable(False, keys=1)  # of a sequence, whose own ID is another; arbitrary
     attempt_term = Variable(0, keys=1)  # proposal.term
     told_not_applied = Variable(False, keys=1)
 
@@ -48,15 +51,18 @@ class State(logic.State):
     executed_position = Variable(0)
     cancelled = Variable(False)
     top_time = Variable(0)  # the latest group time of any committed entry
+    top_term = Variable(0)  # the latest that any attempt is fenced to
 
     def initial(self):
         s, anything = super().initial(), self.arbitrary()
         s.date, s.is_failfast, s.is_cancel = anything.date, anything.is_failfast, anything.is_cancel
+        s.since, s.is_part = anything.since, anything.is_part
         return s
 
     def is_known(self, r):
-        """Says that kv.State.Lookup gives an outcome, or EXPIRED."""
-        return Or(self.date < self.floor[r], self.outcome[r] != ABSENT, self.date < self.fence[r])
+        """Says that fate.Recall gives an outcome, or EXPIRED."""
+        may_be_lost = And(self.since != 0, self.since < self.first_term[r])
+        return Or(self.date < self.floor[r], self.outcome[r] != ABSENT, self.date < self.fence[r], may_be_lost)
 
     def is_ahead(self, r):
         """Says that the ID is dated too far ahead to be used yet."""

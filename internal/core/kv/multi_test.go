@@ -108,7 +108,7 @@ func TestWatchFailsIfWritesMayHaveBeenLost(t *testing.T) {
 	var err error
 	d.State, err = load(Heap, backup)
 	must(t, err)
-	d.Reopen(epoch)
+	d.Reopen(epoch, 1<<10)
 	d.begin(Stamp{Time: Fence(epoch)})
 	equal(t, "a watch from before holds", d.holds(token, seat(0)), false)
 	equal(t, "a watch from after holds", d.holds(d.watch(seat(0)), seat(0)), true)

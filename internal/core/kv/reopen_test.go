@@ -9,6 +9,6 @@ func TestARestoreEndsNoHoldBecauseGroupTimeLagged(t *testing.T) {
 	d.do(set(seat(0), []byte("mine"), ttl))
 	restored, err := load(Heap, chunksOf(d.State, ChunkSize))
 	must(t, err)
-	restored.Reopen(epoch + lag)
+	restored.Reopen(epoch+lag, 1<<10)
 	equal(t, "the time left", restored.NextExpiry()-restored.Stopwatch(), ttl)
 }

@@ -115,7 +115,7 @@ func (w *world) Reopen(t *rapid.T) {
 		now := w.model.time + pick[int64](t, "clock", -5000, 5)
 		w.laggards = nil // no member of the old group takes part in the new
 		w.model.reopen(now)
-		w.everywhere(func(s *State) { s.Reopen(now) })
+		w.everywhere(func(s *State) { s.Reopen(now, uint64(now)) })
 		w.submit(t, w.someID(t), command.NewVoid(outcome.Cancelled), 0)
 		w.begin(w.at.Term+1, 1, Stamp{Time: w.model.fence})
 	}

@@ -119,7 +119,8 @@ type Proposal struct {
 	Serial uint64
 	ID     outcome.ID
 	Write  command.Write
-	Room   int32 // the most bytes that the Transcript of its Answer may have
+	Room   int32  // the most bytes that the Transcript of its Answer may have
+	Since  uint64 // no attempt under ID was made before this term; 0 if the caller has not said
 }
 
 func (*Forward) kind() kind { return kindForward }
@@ -133,6 +134,7 @@ func (f *Forward) fields(c *codec) {
 		fixed(c, p.ID[:])
 		blob(c, &p.Write)
 		number(c, &p.Room)
+		number(c, &p.Since)
 		c.require(!c.decoding || p.Write.Valid())
 	})
 }
@@ -169,7 +171,8 @@ type Subject struct {
 	Serial uint64
 	ID     outcome.ID
 	Hash   command.Hash
-	Room   int32 // as in a Proposal
+	Room   int32  // as in a Proposal
+	Since  uint64 // likewise
 
 	Sequence bool // it is the origin's own sequence; see [Answer.Preempted]
 }
@@ -184,6 +187,7 @@ func (q *Question) fields(c *codec) {
 		fixed(c, s.ID[:])
 		number(c, &s.Hash)
 		number(c, &s.Room)
+		number(c, &s.Since)
 		flag(c, &s.Sequence)
 	})
 }

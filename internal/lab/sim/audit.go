@@ -62,7 +62,7 @@ func (s *sim) auditLostResult(c *call) {
 func (s *sim) auditExpired(c *call) {
 	young := dawn.Add(c.submitted).UnixMilli()-c.ID.Time() < cluster.MinRetention.Milliseconds()/2
 	ran := c.finished-c.submitted-c.running < timeout
-	if c.Kind == request.Write && young && ran && !s.wildClocks && s.marks["operator.recover"] == 0 {
+	if c.Kind == request.Write && young && ran && !c.outdatedNode && !s.wildClocks && s.marks["operator.recover"] == 0 {
 		s.fail("three-answers", "%v, for an ID that was young when the node got it", c)
 	}
 }

@@ -27,6 +27,8 @@ type call struct {
 	inner  bool // it is a library's, and no part of the history
 	unsent bool // there was no connection to be had
 
+	outdatedNode bool // a story has cut its node off among voters that cannot know it, so its ID may expire
+
 	// When it left the client, entered the core, left the core and reached the client; or zero.
 	sent, submitted, finished, returned time.Duration
 	running                             time.Duration // the node's own measure of how long it took

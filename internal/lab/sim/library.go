@@ -51,7 +51,7 @@ func (l *library) run(j *job, r settle.Request[*errand], then func(*errand)) *er
 	e := &errand{job: j, kind: r.Kind, sent: l.s.now, then: then}
 	l.s.errands = append(l.s.errands, e)
 	req := l.logic.NewRequest()
-	req.Kind, req.ID, req.Data = r.Kind, j.id, e
+	req.Kind, req.ID, req.Since, req.Data = r.Kind, j.id, r.Since, e
 	req.Fresh, req.Once, req.Spread, req.Deadline = r.Fresh, r.Once, r.Spread, r.Deadline
 	l.logic.Submit(l.s.now, req)
 	l.setAlarm()
@@ -81,7 +81,11 @@ func (l *library) Send(t settle.Ticket, r *settle.Request[*errand], fence uint64
 	} else if fence != 0 {
 		form = history.FailFast
 	}
-	l.send(t, r.Data, newCall(r.Data.job, form, fence))
+	c := newCall(r.Data.job, form, fence)
+	if form == history.Resendable {
+		c.Since = r.Since
+	}
+	l.send(t, r.Data, c)
 }
 
 func (l *library) Ask(_ cluster.NodeID, term uint64, ids []outcome.ID, tickets []settle.Ticket) {

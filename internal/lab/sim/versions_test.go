@@ -41,7 +41,7 @@ func TestVersionsDoNotOutrunTheClockAfterARecovery(t *testing.T) {
 
 		restored := kv.New(0, kv.Heap, 1)
 		defer restored.Close()
-		restored.Reopen(s.wall().Add(-kv.MaxClockError / 2).UnixMilli())
+		restored.Reopen(s.wall().Add(-kv.MaxClockError/2).UnixMilli(), s.group.term+1)
 		s.must(restored.Version() >= given && given > 0, fmt.Sprint("a restore resumes above ", given, ", and not at ", restored.Version()))
 	})
 	if failure != nil {

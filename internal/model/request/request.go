@@ -33,6 +33,7 @@ type Request struct {
 	Write    command.Write // Write
 	FailFast bool          // Write: make one attempt only
 	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
+	Since    uint64        // Write: a term that the caller knew before the first attempt under ID, or 0
 	Query    command.Query // Read
 	Parts    []*Request    // Write, if it is a sequence
 	Lease    lease.Lease   // Write, if its client has given it no ID
@@ -89,7 +90,7 @@ func (r *Request) MarkDelayed() {
 }
 
 // Sequence returns the request that has parts take effect in order, in one round.
-// They are reads of keys and writes without FailFast, for one group. Each is
+// They are reads of keys and writes without FailFast or Since, for one group. Each is
 // finished as if it had been submitted itself, and the sequence never is.
 func Sequence(parts []*Request) *Request {
 	size := 0

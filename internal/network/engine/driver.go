@@ -75,7 +75,7 @@ func (d *driver) Finish(r *Request) {
 		o.FirstVerdict = r.FirstVerdict - r.Started
 	}
 	if r.Outcome.Status == outcome.Unknown {
-		o.Term = r.OpenTerm()
+		o.Term, o.Since = r.OpenTerm(), r.Since
 	}
 	d.finished = append(d.finished, finished{o, r.Data.Caller})
 	r.Data = Job{Body: r.Data.Body}

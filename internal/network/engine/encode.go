@@ -27,13 +27,17 @@ func appendRequest(dst []byte, r *Request, fence uint64) []byte {
 	switch {
 	case r.Kind != settle.Write:
 		dst = resp.AppendArray(dst, words)
+	case fence == 0 && r.Since != 0:
+		dst = resp.AppendArray(dst, 4+words)
+		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
+		dst = appendTerm(dst, "SINCE", r.Since)
 	case fence == 0:
 		dst = resp.AppendArray(dst, 2+words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
 	default:
 		dst = resp.AppendArray(dst, 5+words)
 		dst = appendID(resp.AppendBulk(dst, "REQ"), r.ID)
-		dst = appendTerm(resp.AppendBulk(dst, "FAILFAST"), fence)
+		dst = appendTerm(resp.AppendBulk(dst, "FAILFAST"), "TERM", fence)
 	}
 	dst = append(dst, r.Data.Body...)
 	if r.Lease != nil { // the last word of ENCODED WRITE
@@ -48,16 +52,16 @@ func appendRequest(dst []byte, r *Request, fence uint64) []byte {
 func appendFate(dst []byte, key string, term uint64, ids []outcome.ID) []byte {
 	dst = resp.AppendArray(dst, 4+len(ids))
 	dst = resp.AppendBulk(resp.AppendBulk(dst, "FATE"), key)
-	dst = appendTerm(dst, term)
+	dst = appendTerm(dst, "TERM", term)
 	for _, id := range ids {
 		dst = appendID(dst, id)
 	}
 	return dst
 }
 
-func appendTerm(dst []byte, term uint64) []byte {
+func appendTerm(dst []byte, keyword string, term uint64) []byte {
 	var digits [20]byte
-	return resp.AppendBulk(resp.AppendBulk(dst, "TERM"), strconv.AppendUint(digits[:0], term, 10))
+	return resp.AppendBulk(resp.AppendBulk(dst, keyword), strconv.AppendUint(digits[:0], term, 10))
 }
 
 // appendID is ID.String without the allocation.

@@ -14,6 +14,7 @@ type Report struct {
 	outcome.Outcome
 	ID        outcome.ID
 	Term      uint64 // if Unknown: the term that bounds the attempts, or zero if none does
+	Since     uint64 // if Unknown: no attempt that may have taken effect is from an earlier term
 	Unapplied bool   // it is a write of which no attempt is open, which Ahead alone does not say
 	Err       error  // what cut the request short, or a committed command's own error
 

@@ -154,5 +154,5 @@ func (l *line) releaseSequence() leg {
 // fitsSequence reports whether k is a read, or a write that may be tried again and is no EXEC or WATCH.
 func (k *call) fitsSequence() bool {
 	r := k.request()
-	return r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Write.CanBePart()
+	return r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Since == 0 && r.Write.CanBePart()
 }
