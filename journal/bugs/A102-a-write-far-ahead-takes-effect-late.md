@@ -21,3 +21,5 @@ A node could forward no write until it has a recent reading. That would cost the
 **Test.** TestAWriteThatWasFarAheadIsNotProposedAgainAfterItsOriginHasSlept is expected to fail.
 
 **Tested** by a model that did not write the fix for A101: it shows on real processes too, with an ID 181 s ahead and a sleep of 182 s, in one run.
+
+**Ended:** no write is forwarded while its ID may be ahead; see [entry 80](../80-forward-only-valid-ids.md).

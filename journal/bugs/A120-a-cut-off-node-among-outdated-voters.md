@@ -22,3 +22,5 @@ Then they are a majority, and `unknown` is forbidden (TestANodeThatReachesAResta
 
 **Test.** TestNoWriteExpiresAmongVotersThatHaveMissedAChangeOfMembers is expected to fail, with an old copy and with an empty disk. If the third voter stays with the leader, the same write gets `unknown`.
 The check is unchanged, so a fresh seed can fail like this again. It was not run on real processes, nor with the Go client.
+
+**Ended:** it is a limit of the fault model; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

@@ -18,3 +18,5 @@ In a unit test, such news also lets a valid resend share an earlier copy's `IDAH
 **What to do.** Keep the clocks right, those of the gateways too.
 
 **Tests.** TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromALeaderThatWasPaused and TestAResendDoesNotShareAnIDAHEADAfterALeadersEstimate are expected to fail.
+
+**Ended:** no write is forwarded while its ID may be ahead; see [entry 80](../80-forward-only-valid-ids.md).

@@ -12,3 +12,5 @@ If the pause nears the retention period, the replica leaves `FATE` of fresh IDs 
 **Left to try.** The node could read the time since boot again if the monotonic clock has moved far across that reading.
 
 **Test.** TestLatestTakesNoPauseAtTheFirstReadingForASleep is expected to fail.
+
+**Ended:** a replica answers by its own applied floor; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

@@ -31,3 +31,5 @@ By reading, that word can also be old, so writes could be refused that a healthy
 **Tests.** TestAFailFastWriteIsRefusedAtANodeThatHasHadNoLeaderSinceItStarted and TestAFailFastWriteWithAnOlderIDIsRefusedInALongOutage are expected to fail.
 
 **Tested** by a model that did not write this entry: both cases showed on real processes, and no answer was wrong. Both changes in the table were written again, and each gave the prompt refusal and failed the test that is named. The argument holds for one node alone. It does not cover a majority of nodes that reach each other, as in the first case: their clocks might bound group time whatever history they have missed, though not if most clocks are wrong or after a lossy recovery. That was not tried.
+
+**Ended:** a refusal needs no bound on the floor; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

@@ -53,3 +53,5 @@ That needs a new field in the log, and would mend neither marked test, nor a res
 **Tests.** TestOldNewsThatNobodyAskedForMakesNoNotAppliedWrongAtANodeWithASlowClock and TestAMachineWhoseClocksBothStoodStillSaysNoNotAppliedOfAnExpiredID are expected to fail.
 
 **Tested** by a model that did not write the fix: the argument was only read. This entry first claimed that a mend must give up every refusal without a leader. That was too much, and the probe of a majority is that testing model's idea. That was before either rule was built.
+
+**Ended:** a refusal speaks only for its attempt, and no node estimates the floor; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

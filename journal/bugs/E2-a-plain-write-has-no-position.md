@@ -10,3 +10,5 @@ Two errors are not among the three words either, though each means one of them: 
 **Why it stays.** No code was tried. A stock client would fail on any other reply, and that stock clients work is a promise too. `REQ id` before any write gets the brief's answers, and the Go client always sends it.
 
 **Tests.** TestAWriteWithoutAnIDIsToldItsPosition is expected to fail. The two errors have ordinary tests.
+
+**Ended:** it is a limit of the fault model; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

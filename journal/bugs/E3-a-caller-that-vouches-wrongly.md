@@ -10,3 +10,5 @@ Open by design. It is an exception that [the guarantees](../../docs/guarantees.m
 A caller who is not sure uses those. The Go client vouches only for IDs that it made itself, or was given by `WithFreshID`.
 
 **Tests.** TestNotAppliedIsTrueThoughTheCallerVouchedWrongly is expected to fail.
+
+**Ended:** the reply is true of the attempt, and that is now the stated rule; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

@@ -9,3 +9,5 @@ Open by design. It is an exception that [the guarantees](../../docs/guarantees.m
 **Why it stays.** No code was tried. A retry has the same key, so it reaches the same group, and is applied at most once. To catch a different command too, every write would need a second group, and would stop whenever that group does.
 
 **Tests.** TestOneIDIsAppliedOnceAcrossGroups is expected to fail.
+
+**Ended:** it is a limit of the fault model; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

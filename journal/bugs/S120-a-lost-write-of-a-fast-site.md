@@ -19,3 +19,5 @@ It also told a new write `EXPIRED` after any ordinary recovery, if its client st
 **What to do.** If the old clocks may have been over a minute fast, let the gateways drop their open IDs before they use the new cluster.
 
 **Tests.** TestALostWriteOfAFastSiteIsNotCalledNotApplied and TestALostWriteOfAFastSiteIsNotExecutedAgain are expected to fail.
+
+**Ended:** `FATE` and `REQ id SINCE t` go by the term, and a bare ID is a limit; see [entry 81](../81-say-only-what-is-known-of-an-id.md).

@@ -45,7 +45,7 @@ func TestAnAbsentKeysVersionNeverHoldsWronglyAndSeldomFailsNeedlessly(t *testing
 		}
 
 		last := get(s, seat(0))
-		s.Reopen(s.Time())
+		s.Reopen(s.Time(), 1<<10)
 		equal(t, "a version from before a loss of writes holds", stillAbsent(s, seat(0), last), false)
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -178,7 +179,18 @@ func (s *slot) belowFloor(op *history.Op) bool {
 	for _, outage := range s.outagesOf(s.group) {
 		overdue -= time.Duration(max(min(outage.ret, op.Call)-max(outage.call, due), 0))
 	}
+	if op.Form == history.Fate { // a replica answers by its own floor, which stands still while it is away
+		overdue -= s.longestFault(span{due, op.Call})
+	}
 	return overdue > idMargin
+}
+
+// longestFault returns how much of at the longest fault has lasted for.
+func (j *judge) longestFault(at span) (longest time.Duration) {
+	for _, f := range j.facts.Faults {
+		longest = max(longest, time.Duration(min(cmp.Or(f.End, at.ret), at.ret)-max(f.Start, at.call)))
+	}
+	return longest
 }
 
 // neverSent reports whether op is a FAILFAST attempt that its node refused by itself. That says nothing of its ID.
