@@ -34,7 +34,7 @@ func TestAnIDFromBeforeARestoreExpiresByItsTerm(t *testing.T) {
 	})
 	newTerm, lost := latest.([]any)[2], newLateID()
 
-	for _, addr := range o.Addrs() {
+	for _, addr := range append(o.Addrs(), startSidecar(t, o.Cluster).addr) {
 		c := dial(t, addr)
 		for _, reply := range []any{c.do("REQ", lost, "SINCE", oldTerm, "INCR", "sold"), c.do("FATE", "sold", "TERM", oldTerm, lost).([]any)[0]} {
 			if !isError(reply, "EXPIRED") {

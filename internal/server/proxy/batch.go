@@ -56,7 +56,7 @@ func (b *batch) send(r *request.Request, then step) {
 	}
 	slot, _ := cluster.SlotRange(b.group, e.Groups())
 	e.Submit(slot, e.At(date), refuse, func(out *engine.Request) {
-		out.ID, out.Term, out.Deadline = r.ID, r.Term, b.deadline
+		out.ID, out.Term, out.Since, out.Deadline = r.ID, r.Term, r.Since, b.deadline
 		out.Data = engine.Job{Body: out.Data.Body[:0], Caller: b}
 		switch job := &out.Data; r.Kind {
 		case request.Fate:

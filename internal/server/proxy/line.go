@@ -94,7 +94,7 @@ func together(queue []*request.Request, most int) int {
 	n, writes, queries := 0, 0, 0
 	for _, r := range queue[:min(most, len(queue))] {
 		writes, queries = writes+len(r.Write), queries+len(r.Query)
-		canBePart := r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Write.CanBePart()
+		canBePart := r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Since == 0 && r.Write.CanBePart()
 		if !canBePart || writes > maxWriteBytes || queries > maxQueryBytes {
 			break
 		}
