@@ -196,17 +196,16 @@ func TestDataFlowsWhilePlacementIsDown(t *testing.T) {
 	wiped := o.Node(s.Groups[0].Leader)
 	must(t, wiped.Wipe())
 	must(t, wiped.Start())
-	eventually(t, "its replica has rejoined and has a leader", func() bool {
-		return readiness(wiped) == "the node has yet to rejoin the placement group"
-	})
-	o.Node(s.Groups[0].Voters[(slices.Index(s.Groups[0].Voters, wiped.Name)+1)%3]).Kill()
-	writes.advance() // with the wiped node's vote
+	awaitToldToWaitFor(t, wiped.Admin, "the placement group")
+	dial(t, o.Node(s.Groups[0].Voters[(slices.Index(s.Groups[0].Voters, wiped.Name)+1)%3]).Addr).commit(newID(), "SET", "seat", "ann")
 
 	for _, name := range s.Placement.Voters {
 		must(t, o.Node(name).Start())
 	}
-	eventually(t, "placement is back", func() bool { return o.status().Placement.Leader != "" })
 	must(t, wiped.WaitReady(bounded(t)))
+	eventually(t, "placement is back", func() bool { return o.status().Placement.Leader != "" })
+	o.Node(s.Groups[0].Voters[(slices.Index(s.Groups[0].Voters, wiped.Name)+1)%3]).Kill()
+	writes.advance() // with the wiped node's vote
 }
 
 func TestRecoverAfterAMajorityIsLost(t *testing.T) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +22,8 @@ func TestRecoverAcceptsNoLossInAGroupThatNeedOnlyWait(t *testing.T) {
 	n1, n2 := o.Node("n1"), o.Node("n2")
 	dial(t, n1.Addr).expect("OK", "SET", "seat", "ann")
 	n2.Kill()
-	must(t, n2.Wipe())
+	must(t, os.RemoveAll(n2.Data+"/log")) // it still says whose it is, or else the node would not be admitted
+	must(t, os.RemoveAll(n2.Data+"/snapshots"))
 	n1.Pause()
 	must(t, n2.Start())
 	must(t, n2.WaitUp(bounded(t)))

@@ -15,7 +15,7 @@ import (
 // replace starts an empty node under a listed name, at new addresses.
 func (o operator) replace(name string) loneNode {
 	n := newLoneNode(o.t)
-	n.start(o.t, "--name", name, "--join", o.Running()[0].Peer)
+	n.start(o.t, "--name", name, "--cluster", o.Name(), "--join", o.Running()[0].Peer)
 	return n
 }
 
@@ -77,18 +77,27 @@ func TestReplacedProcessNeverCountsAgain(t *testing.T) {
 	finishSale()
 }
 
-// No map can say that the node has been replaced, and its old folder is intact.
-func TestReplacementHoldsWhilePlacementIsDown(t *testing.T) {
+// The old folder is intact. Placement is down when the empty node starts, and again once it has been admitted.
+func TestAReplacementWaitsForPlacementAndThenHoldsWithoutIt(t *testing.T) {
 	o := operate(t, local.Config{Nodes: 6, Groups: 1, Replicas: 3, Grace: time.Second})
 	before := o.awaitSettled()
 	writes := o.tally()
+	var placement []*local.Node
 	for _, name := range before.Placement.Voters {
-		o.Node(name).Kill()
+		placement = append(placement, o.Node(name))
 	}
+	local.Kill(placement...)
 	old := o.Node(before.Groups[0].Leader)
 	old.Kill()
 	replacement := o.replace(old.Name)
+	awaitToldToWaitFor(t, replacement.admin, "the placement group")
+	writes.advance()
+	for _, n := range placement {
+		must(t, n.Start())
+	}
+	o.awaitListening(placement...)
 	o.awaitListed(old.Name, replacement)
+	local.Kill(placement...)
 	whole := func() bool { g := o.status().Groups[0]; return g.Leader != "" && len(g.Lagging) == 0 }
 	eventually(t, "the replacement has rejoined", whole)
 
@@ -164,7 +173,7 @@ func TestPeersRefuseAReplacedProcessByTheMapAlone(t *testing.T) {
 
 	old.Pause()
 	replacement := newLoneNode(t)
-	process := exec.CommandContext(t.Context(), binary(t), replacement.args("--name", old.Name, "--join", others[0].Peer)...)
+	process := exec.CommandContext(t.Context(), binary(t), replacement.args("--name", old.Name, "--cluster", o.Name(), "--join", others[0].Peer)...)
 	must(t, process.Start())
 	o.awaitListed(old.Name, replacement)
 	o.awaitSettled()

@@ -121,7 +121,7 @@ func TestDataFolderKnowsItsOwner(t *testing.T) {
 	o, other := operate(t, local.Config{}), startCluster(t, local.Config{Nodes: 1})
 	writes := o.tally()
 	n2, elsewhere := o.Node("n2"), newLoneNode(t)
-	exitsWith(t, "a node named n2 is running", elsewhere.args("--name", "n2", "--join", o.Node("n1").Peer)...)
+	exitsWith(t, "a node named n2 is running", elsewhere.args("--name", "n2", "--cluster", o.Name(), "--join", o.Node("n1").Peer)...)
 	elsewhere.data = n2.Data
 	exitsWith(t, "locked by another process", elsewhere.args("--name", "n2")...)
 

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +21,10 @@ func init() {
 If init fails part-way, run it again with the same nodes.
 
 A setting that is not given here comes from the nodes' flags, which must then agree,
-or else has its default. 'verdict config' changes it later.`,
+or else has its default. 'verdict config' changes it later.
+
+Every cluster gets a random name, by which its members tell it from all others.
+A name that you choose as well can be in the nodes' settings from the start.`,
 		Example: "  verdict init --addr 10.0.0.1:7400 --nodes 10.0.0.1:7500,10.0.0.2:7500,10.0.0.3:7500",
 		Args:    cobra.NoArgs,
 	}
@@ -49,6 +54,7 @@ or else has its default. 'verdict config' changes it later.`,
 func addFoundingFlags(cmd *cobra.Command, req *server.InitRequest) {
 	f := cmd.Flags()
 	f.StringSliceVar(&req.Nodes, "nodes", nil, "peer `addresses` of the nodes (default: the node at --addr, alone)")
+	f.StringVar(&req.Cluster, "cluster", "", "a `name` for the nodes' --cluster, beside the cluster's random one (default: the one that all the nodes were given)")
 	f.IntVar(&req.Replicas, "replicas", 0, "replicas of each group (default 5, or as many as there are nodes)")
 	addSettingFlags(f, "")
 }
@@ -56,9 +62,22 @@ func addFoundingFlags(cmd *cobra.Command, req *server.InitRequest) {
 func printFounded(w io.Writer, m *cluster.Map) {
 	fmt.Fprintf(w, "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
 	fmt.Fprintln(w, "settings:", settingsLine(m.Settings))
-	fmt.Fprintf(w, "From now on, give '--cluster %s' to every node that has --join, so that it joins no other cluster.\n", m.Cluster)
+	fmt.Fprintf(w, "From now on, give '--cluster %s' to every node that has --join. An empty node joins only a cluster that it names.\n", cmp.Or(m.Name, m.Cluster))
 }
 
 func printExpiredUntil(w io.Writer, fence time.Time) {
 	fmt.Fprintf(w, "Writes with request IDs get EXPIRED until %s; start the gateways then.\n", fence.Format(time.RFC3339))
+}
+
+// printUnnamed warns of the members that would not mend themselves after losing a disk. A lone node never could.
+func printUnnamed(w io.Writer, s server.Status) {
+	var names []string
+	for _, n := range s.Nodes {
+		if n.Unnamed {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) > 0 && len(s.Nodes) > 1 {
+		fmt.Fprintf(w, "These nodes run without '--cluster %s', and would not join again on an empty folder: %s.\n", cmp.Or(s.Name, s.Cluster), strings.Join(names, ", "))
+	}
 }

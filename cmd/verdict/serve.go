@@ -24,11 +24,11 @@ func init() {
 		Long: `Run one node, until interrupted. It then hands over what it leads and answers what it holds.
 
 A node with an empty data folder waits for 'verdict init', or joins the cluster
-of the nodes in --join. If that cluster lists a node of the same name, it takes
-that node's place, at any address, and gets its data back from the others. A node
-that has been removed or replaced, or has met its cluster's successor, exits with status 5,
+that --cluster names, through the nodes in --join. If that cluster lists a node of
+the same name, it takes that node's place, at any address, once that node's groups
+serve without it. It then gets its data back from the others. A node that has been
+removed or replaced, or has met its cluster's successor, exits with status 5,
 and need not be started again.
-Give --cluster with --join, since an address may have gone to another cluster.
 
 The flags marked "for a founding" give 'verdict init' the cluster's first settings.
 After that a node ignores them, and warns if they differ; see 'verdict config'.
@@ -80,10 +80,7 @@ those files again when they change, and on SIGHUP.`,
 	f.StringVar(&cfg.AdvertiseAddr, "advertise-addr", "", "`address` at which clients reach this node, if not --addr")
 	f.StringVar(&cfg.AdvertisePeer, "advertise-peer", "", "`address` at which other nodes reach this one, if not --peer")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some nodes of the cluster")
-	// --cluster keeps an empty node out of another cluster (a gain in safety, not measured). It is off because
-	// founders start before there is a name. Give it to every node once the cluster is founded, and change it
-	// after a restore. See journal/bugs/X12-an-empty-node-joined-another-cluster.md.
-	f.StringVar(&cfg.Cluster, "cluster", "", "the cluster's `name`, as init and status print it; an empty node then joins no other")
+	f.StringVar(&cfg.Cluster, "cluster", "", "the cluster's `name`, as init was given it or status prints it; without it, an empty node joins none")
 	f.StringVar(&cfg.Zone, "zone", "", "the node's rack or zone; a group's replicas are spread over these")
 	addSettingFlags(f, "for a founding: ")
 	// --min-election-timeout lets a cluster elect again when its links have become too slow for its timeout (not

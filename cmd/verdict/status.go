@@ -95,6 +95,7 @@ func printStatus(w io.Writer, s server.Status) {
 			fmt.Fprintf(w, "%s was not asked, and may be up: %s\n", n.Name, n.Failure)
 		}
 	}
+	printUnnamed(w, s)
 	for _, o := range s.Outages {
 		fmt.Fprintf(w, "\nNo leader in %s.\n  Why: %s.\n  What to do: %s\n", o.Label, o.Why, o.Advice)
 	}

@@ -20,7 +20,7 @@ type Config struct {
 	Addr, Peer, Admin            string
 	AdvertiseAddr, AdvertisePeer string
 	Join                         []string
-	Cluster                      string // the only one that the node joins; empty for any
+	Cluster                      string // the only one that the node joins on an empty folder
 
 	// Settings holds the flags that were given for the cluster's settings. They
 	// count only towards a founding.
@@ -42,8 +42,9 @@ const minMemoryLimit = 1 << 20
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
+const nameRule = "use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit"
+
 func (c Config) check() error {
-	const nameRule = "use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit"
 	switch {
 	case !validName.MatchString(c.Name):
 		return fmt.Errorf("--name %q: %s", c.Name, nameRule)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +18,8 @@ import (
 
 // An InitRequest is the argument of the verb init.
 type InitRequest struct {
-	Nodes    []string `json:"nodes"` // peer addresses; by default, the node asked
+	Cluster  string   `json:"cluster,omitempty"` // a name for it; by default, the --cluster that all the nodes have
+	Nodes    []string `json:"nodes"`             // peer addresses; by default, the node asked
 	Groups   int      `json:"groups"`
 	Replicas int      `json:"replicas"` // by default 5, or as many as there are nodes
 
@@ -60,7 +62,9 @@ type description struct {
 	Node    cluster.Node `json:"node"`
 	Folder  string       `json:"folder"`
 	Cluster string       `json:"cluster"`
-	Clock   int64        `json:"clock"` // Unix milliseconds
+	Name    string       `json:"name,omitempty"`   // that was chosen for the cluster
+	Wanted  string       `json:"wanted,omitempty"` // its --cluster
+	Clock   int64        `json:"clock"`            // Unix milliseconds
 
 	Restoring bool `json:"restoring,omitempty"` // see [record.Restoring]
 
@@ -69,9 +73,9 @@ type description struct {
 
 func (s *server) describe(context.Context, none) (description, error) {
 	r := s.record.Load()
-	d := description{Node: s.listing(), Folder: r.Folder, Clock: time.Now().UnixMilli(), Flags: s.cfg.Settings, Restoring: r.Restoring}
+	d := description{Node: s.listing(), Folder: r.Folder, Wanted: s.cfg.Cluster, Clock: time.Now().UnixMilli(), Flags: s.cfg.Settings, Restoring: r.Restoring}
 	if r.Map != nil {
-		d.Cluster = r.Map.Cluster
+		d.Cluster, d.Name = r.Map.Cluster, r.Map.Name
 	}
 	return d, nil
 }
@@ -80,30 +84,7 @@ func (s *server) found(ctx context.Context, c Charter) (none, error) {
 	if c.Map == nil {
 		return none{}, errors.New("the charter has no map")
 	}
-	old, listed := c.Map.Named(s.cfg.Name)
-	if listed && !s.isMember() && c.Folders[old.Name] != s.record.Load().Folder {
-		return none{}, s.joinFounders(ctx, c.Map)
-	}
 	return none{}, s.admit(admission{Map: c.Map, Charter: &c})
-}
-
-// joinFounders has a folder that the charter does not name apply as any other
-// replacement does, since only a member can tell whether the earlier folder is needed.
-func (s *server) joinFounders(ctx context.Context, m *cluster.Map) error {
-	for _, n := range m.Nodes {
-		d, err := call[description](ctx, s, askTimeout, n.Peer, "describe", nil)
-		if err != nil || d.Cluster != m.Cluster {
-			continue
-		}
-		a, err := s.askToJoin(ctx, n.Peer, nil)
-		if err != nil {
-			continue
-		} else if a.Map == nil {
-			return errors.New(cmp.Or(a.Refusal, a.Wait))
-		}
-		return s.admit(a)
-	}
-	return fmt.Errorf("%s has been emptied since the founding began, and no member admits it", s.cfg.Name)
 }
 
 // initCluster founds a cluster, or finishes a founding that failed part-way.
@@ -166,7 +147,7 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 
 	begun := slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster != "" })
 
-	// Of two inits at once, only one gets past the first node. Emptied nodes come last, because they need the founders.
+	// Of two inits at once, only one gets past the first node. Emptied nodes come last: they only say whether they have joined.
 	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b description) int { return strings.Compare(a.Folder, b.Folder) })
 	founders := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return c.Folders[d.Node.Name] != d.Folder })
 	emptied := slices.DeleteFunc(nodes, func(d description) bool { return c.Folders[d.Node.Name] == d.Folder })
@@ -262,10 +243,35 @@ func drawUp(nodes []description, req InitRequest) (c *Charter, err error) {
 		listings = append(listings, d.Node)
 		c.Folders[d.Node.Name] = d.Folder
 	}
-	name := strings.ToLower(rand.Text()[:12])
-	c.Map, err = placement.Found(name, listings, req.Groups, cmp.Or(req.Replicas, min(5, len(nodes))))
+	name, err := chosenName(nodes, req)
+	if err != nil {
+		return nil, err
+	}
+	c.Map, err = placement.Found(strings.ToLower(rand.Text()[:12]), listings, req.Groups, cmp.Or(req.Replicas, min(5, len(nodes))))
 	if err == nil {
+		c.Map.Name = name
 		c.Map.Settings, err = foundingSettings(nodes, req)
 	}
 	return c, err
+}
+
+// randomName matches the names that drawUp makes. No cluster may choose one, so each names one cluster for good.
+var randomName = regexp.MustCompile(`^[a-z2-7]{12}$`)
+
+// chosenName returns the name that a new cluster answers to beside its random one, if any.
+func chosenName(nodes []description, req InitRequest) (string, error) {
+	switch name := req.Cluster; {
+	case name == "":
+	case !validName.MatchString(name):
+		return "", fmt.Errorf("--cluster %q: %s", name, nameRule)
+	case randomName.MatchString(name):
+		return "", fmt.Errorf("--cluster %q could be another cluster's random name; add a dash, or use another length than 12", name)
+	default:
+		return name, nil
+	}
+	wanted := nodes[0].Wanted
+	if randomName.MatchString(wanted) || slices.ContainsFunc(nodes, func(d description) bool { return d.Wanted != wanted }) {
+		return "", nil
+	}
+	return wanted, nil
 }

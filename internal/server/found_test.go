@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -34,12 +36,13 @@ func newRig(t *testing.T, nodes int) *rig {
 	r.peer, err = transport.Listen(transport.Config{Listen: "127.0.0.1:0"})
 	r.must(err)
 	t.Cleanup(r.peer.Close)
+	name := "rig-" + rand.Text()
 	for i := range nodes {
 		addrs, claim, err := local.ClaimPorts()
 		r.must(err)
 		t.Cleanup(func() { claim.Close() })
 		r.cfgs = append(r.cfgs, Config{
-			Name: fmt.Sprint("n", i), Data: t.TempDir(), Addr: addrs[0], Peer: addrs[1], Admin: addrs[2],
+			Name: fmt.Sprint("n", i), Data: t.TempDir(), Addr: addrs[0], Peer: addrs[1], Admin: addrs[2], Cluster: name,
 			Settings: cluster.Choices{"grace": time.Second, "retention": time.Minute}, Logger: slog.New(slog.DiscardHandler),
 		})
 		r.start(i)
@@ -56,7 +59,8 @@ func (r *rig) must(err error) {
 func (r *rig) start(i int) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	done := make(chan error)
-	go func() { done <- Run(ctx, r.cfgs[i]) }()
+	cfg := r.cfgs[i]
+	go func() { done <- Run(ctx, cfg) }()
 	r.stops[i] = sync.OnceFunc(func() { cancel(); r.must(<-done) })
 	r.t.Cleanup(r.stops[i])
 	r.until(func() bool { _, err := r.peer.Call(r.ctx, r.cfgs[i].Peer, "describe", nil); return err == nil })
@@ -121,8 +125,14 @@ func TestInitFinishesWhatItBeganButFoundsNothingTwice(t *testing.T) {
 				r.start(i)
 			}
 			if how == "init" {
-				r.must(r.init(wiped))
+				if err := r.init(wiped); err == nil || !strings.Contains(err.Error(), "--join and --cluster") {
+					t.Fatalf("init says %v", err)
+				}
+				r.cfgs[wiped].Join = []string{r.cfgs[founded].Peer}
+				r.restart(wiped)
 			}
+			r.awaitMember(missed)
+			r.vouchUntilReady(founded, missed) // two of three are a bare majority
 
 			for i := range r.cfgs {
 				r.until(func() bool { return ask[description](r, i, "describe", nil).Cluster == c.Map.Cluster })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,11 +24,12 @@ const (
 
 // An application asks a member for the map, and to be listed in it.
 type application struct {
-	Node    cluster.Node `json:"node"` // its ID is zero if it has no map
-	Folder  string       `json:"folder"`
+	Node    cluster.Node `json:"node"`    // its ID is zero if its folder is empty
 	Version uint64       `json:"version"` // of the map that it has
 
-	Hints *hintEvidence `json:"hints,omitempty"` // unless it knows that this is its cluster
+	// For an empty folder:
+	Folder  string `json:"folder,omitempty"`
+	Cluster string `json:"cluster,omitempty"` // its --cluster
 }
 
 type admission struct {
@@ -35,9 +37,6 @@ type admission struct {
 	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
 	Refusal string       `json:"refusal,omitempty"` // asking again will not help
 	Wait    string       `json:"wait,omitempty"`    // why an empty folder is not admitted yet
-
-	Incarnation  uint64         `json:"incarnation,omitempty"`  // for an empty folder that replaces an earlier one
-	Replacements []cluster.Node `json:"replacements,omitempty"` // that the map does not list yet
 }
 
 // enter returns once the node runs as a member.
@@ -50,10 +49,13 @@ func (s *server) enter(ctx context.Context) error {
 	s.mu.Unlock()
 
 	s.log.Info("waiting for 'verdict init', or for one of --join to admit this node", "join", s.cfg.Join)
-	addrs := slices.Compact(slices.Sorted(slices.Values(s.cfg.Join)))
-	hints := newHintClusters(addrs)
-	for _, addr := range addrs {
-		go s.apply(ctx, addr, hints)
+	if s.cfg.Cluster != "" {
+		var found namesakes
+		for _, addr := range slices.Compact(slices.Sorted(slices.Values(s.cfg.Join))) {
+			go s.apply(ctx, addr, &found)
+		}
+	} else if len(s.cfg.Join) > 0 {
+		s.log.Warn("without --cluster, an empty node joins no cluster; it only waits for 'verdict init' or 'verdict restore'")
 	}
 	select {
 	case <-s.admitted:
@@ -64,12 +66,12 @@ func (s *server) enter(ctx context.Context) error {
 }
 
 // apply asks the node at addr for admission, until it comes from anywhere.
-func (s *server) apply(ctx context.Context, addr string, hints *hintClusters) {
+func (s *server) apply(ctx context.Context, addr string, found *namesakes) {
 	complaints := rate.Sometimes{Interval: 30 * time.Second}
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for !s.isMember() {
 		pause := joinInterval
-		a, err := s.askIfOurs(ctx, addr, hints)
+		a, err := s.askToJoin(ctx, addr, found)
 		if a.Refusal != "" && !s.isMember() {
 			s.fail(fmt.Errorf("cannot join through %s: %s", addr, a.Refusal))
 			return
@@ -89,9 +91,41 @@ func (s *server) apply(ctx context.Context, addr string, hints *hintClusters) {
 	}
 }
 
-// askToJoin applies once. The member may wait for silent nodes several times before it answers.
-func (s *server) askToJoin(ctx context.Context, addr string, hints *hintEvidence) (admission, error) {
-	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder, Hints: hints})
+// askToJoin applies once, if the node at addr is of the cluster that --cluster names.
+func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes) (admission, error) {
+	d, err := call[description](ctx, s, askTimeout, addr, "describe", nil)
+	if err != nil {
+		return admission{}, err
+	}
+	found.note(addr, d)
+	switch name := s.cfg.Cluster; {
+	case d.Cluster == "":
+		return admission{}, errNoCluster
+	case name == d.Cluster:
+	case name != d.Name:
+		return admission{Wait: fmt.Sprintf("%s and --cluster name different clusters, %s and %s; correct --join or --cluster", addr, d.Cluster, name)}, nil
+	case !sleep.For(ctx, joinInterval): // for the other addresses to answer
+		return admission{}, ctx.Err()
+	case found.rival(d) != "":
+		return admission{Wait: fmt.Sprintf("--join leads to different clusters that are both named %s: %s and %s; correct --join, or give one of those two as --cluster",
+			name, d.Cluster, found.rival(d))}, nil
+	}
+	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder, Cluster: d.Cluster})
+}
+
+// namesakes keeps the last answer of each address in --join, since two clusters may have been given one name.
+type namesakes struct{ answers sync.Map }
+
+func (n *namesakes) note(addr string, d description) { n.answers.Store(addr, d) }
+
+// rival returns another cluster that has the chosen name of d's, if one has answered.
+func (n *namesakes) rival(d description) string {
+	for _, answer := range n.answers.Range {
+		if other := answer.(description); other.Name == d.Name && other.Cluster != d.Cluster {
+			return other.Cluster
+		}
+	}
+	return ""
 }
 
 // notMember says why the node is not a member yet.
@@ -100,6 +134,9 @@ func (s *server) notMember() error {
 		return errStarting
 	} else if why := s.waiting.Load(); why != nil {
 		return fmt.Errorf("this node belongs to no cluster yet: %s", *why)
+	} else if len(s.cfg.Join) > 0 && s.cfg.Cluster == "" {
+		return fmt.Errorf("this node belongs to no cluster yet: %s is empty, and an empty node joins only a cluster that it names. If it has been a member, "+
+			"check --data and its volume. To join, start it with --cluster and the name that 'verdict status' prints. To found a cluster, run 'verdict init'", s.cfg.Data)
 	} else if s.cfg.Cluster != "" {
 		return fmt.Errorf("this node belongs to no cluster yet: %s is empty, and no node of --join has admitted it to %s. "+
 			"If it has been a member, check --data and its volume, and restart it. Otherwise check that --join names a member that is running", s.cfg.Data, s.cfg.Cluster)
@@ -107,94 +144,57 @@ func (s *server) notMember() error {
 	return errNoCluster
 }
 
-// join answers an application. A node that is listed already gets its place
-// back from the cached map alone, since the placement group may be waiting for it.
+// join answers an application. A member needs no placement group to be heard, since that may be waiting for it.
 func (s *server) join(ctx context.Context, app application) (a admission, err error) {
-	if app.Node.ID != 0 && validName.MatchString(app.Node.Name) {
-		s.callers.note(placement.Caller{Node: app.Node.ID, Name: app.Node.Name, Version: app.Version})
-	}
-	if app.Node.ID != 0 && app.Version > s.published().Version {
-		s.fetchMap(ctx, app.Node) // this node may know no other that runs
-	}
-	r := s.record.Load()
-	old, listed := r.current.Named(app.Node.Name)
-	// Of two members under one name, the lower incarnation stops once it hears of the higher.
-	otherFolder := app.Node.ID == old.ID && app.Node.Incarnation != old.Incarnation
-	otherNode := app.Node.ID != 0 && app.Node.ID != old.ID // one of the two was removed, as the newer map says
-	if !validName.MatchString(app.Node.Name) {
+	n := app.Node
+	if !validName.MatchString(n.Name) {
 		return admission{Refusal: "that is not a valid name"}, nil
-	} else if !app.meantFor(r.current) {
-		return admission{Wait: fmt.Sprintf("cluster %s does not know most of the addresses in --join, so they may belong to different clusters; "+
-			"correct --join, or give --cluster", r.current.Cluster)}, nil
-	} else if listed && !otherFolder && !otherNode && s.hasTwin(ctx, old, app.Node) {
-		return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", old.Name, s.addrOf(old))}, nil
+	} else if n.ID == 0 {
+		return s.admitEmpty(ctx, app)
 	}
-	newcomer := app.Node.ID == 0 && !listed
-	// However old the applicant's map is, it knows its own addresses. If a late application lists earlier ones, it applies again.
-	relocated := listed && app.Node.ID == old.ID && !otherFolder && !sameListing(old, app.Node)
-	if listed && app.Node.ID == old.ID && !otherFolder && ctx.Err() == nil { // else hasTwin may have been cut short
-		s.noteAddress(old, app.Node.Peer)
+	s.callers.note(placement.Caller{Node: n.ID, Name: n.Name, Version: app.Version})
+	if app.Version > s.published().Version {
+		s.fetchMap(ctx, n) // this node may know no other that runs
 	}
-	added := false // by this application, so no folder had the name before
-	if newcomer || relocated {
-		before, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return enrol(m, app.Node) })
-		if err != nil {
-			return a, err
+	// A member that has been removed or replaced only gets the map, and then stops.
+	if old, _ := s.cached().Named(n.Name); old.ID == n.ID && old.Incarnation <= n.Incarnation {
+		if old.Incarnation == n.Incarnation && s.hasTwin(ctx, old, n) {
+			return s.refuseTwin(old), nil
 		}
-		_, taken := before.m.Named(app.Node.Name)
-		added = !taken
-	}
-	r = s.record.Load()
-	a.Replacements = r.Replacements
-	if r.Map.Version > app.Version {
-		a.Map = r.Map
-	}
-	if app.Node.ID == 0 && r.Charter != nil && r.Charter.Folders[app.Node.Name] == app.Folder {
-		a.Charter = r.Charter
-	}
-	old, listed = r.current.Named(app.Node.Name)
-	if app.Node.ID == 0 && listed && !added && a.Charter == nil {
-		if why := s.whyNotReplace(ctx, old); why != "" {
-			return admission{Wait: why}, nil
+		if ctx.Err() == nil { // else hasTwin may have been cut short
+			s.noteAddress(old, n.Peer)
 		}
-		if now, _ := s.record.Load().current.Named(old.Name); now.ID != old.ID { // the survey may have brought its removal
-			return admission{}, errMapChanged
+		// However old its map is, it knows its own addresses. If a late application lists earlier ones, it applies again.
+		if !sameListing(old, n) {
+			err = s.relist(ctx, n)
 		}
-		a.Incarnation = s.chooseIncarnation(ctx, r.current, old)
 	}
-	return a, nil
+	if m := s.published(); m.Version > app.Version {
+		a.Map = m
+	}
+	return a, err
 }
 
-// whyNotReplace says why an empty folder may not take old's place now, if it may not. A
-// replacement ends the earlier folder for good, and that may only be unmounted or misnamed.
-func (s *server) whyNotReplace(ctx context.Context, old cluster.Node) string {
-	reports := s.sharedSurvey(ctx)
-	m := s.cached()
-	groups := placement.GroupsThatNeedFolder(m, placement.See(m, reports), old.ID)
-	if len(groups) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%s has started with an empty folder, but its earlier one may hold the last copy of writes in %s, where too few other voters answer with their logs. "+
-		"If that folder exists, keep it, and start the node with it: check --data, and that its volume is mounted. "+
-		"If it is lost, see 'verdict status'; this node is admitted once those groups can do without it", old.Name, placement.GroupNames(groups))
-}
-
-var errMapChanged = errors.New("the map has changed") // the applicant asks again
-
-// enrol leaves alone a name that the newest map gives to another node than the
-// cached one did. The applicant then asks again.
-func enrol(m *cluster.Map, n cluster.Node) (*cluster.Map, error) {
-	if old, _ := m.Named(n.Name); old.ID != n.ID {
-		if sameListing(old, n) {
+// relist commits a member's listing, unless it has been removed or replaced.
+func (s *server) relist(ctx context.Context, n cluster.Node) error {
+	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+		old, _ := m.Named(n.Name)
+		if old.ID != n.ID {
 			return m, nil
+		} else if old.Incarnation == n.Incarnation {
+			n.Folder = old.Folder
 		}
-		return nil, errMapChanged
-	}
-	return placement.Enrol(m, n)
+		return placement.Enrol(m, n)
+	})
+	return err
+}
+
+func (s *server) refuseTwin(listed cluster.Node) admission {
+	return admission{Refusal: fmt.Sprintf("a node named %s is running at %s; stop it, or choose another --name", listed.Name, s.addrOf(listed))}
 }
 
 func sameListing(a, b cluster.Node) bool {
-	a.ID, a.Draining = b.ID, b.Draining
+	a.ID, a.Draining, a.Folder = b.ID, b.Draining, b.Folder
 	return a == b
 }
 

@@ -32,7 +32,7 @@ func (s *server) announceMove(ctx context.Context) {
 	defer calls.Wait()
 	for pause := joinInterval / 2; ; pause *= 2 {
 		m := s.cached()
-		if listed, _ := m.Node(s.self); sameListing(listed, s.listing()) {
+		if listed, _ := s.published().Node(s.self); sameListing(listed, s.listing()) {
 			return
 		}
 		addrs := s.somePeers(m, announceTo)

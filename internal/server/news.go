@@ -74,12 +74,11 @@ func (s *server) fetchMap(ctx context.Context, n cluster.Node) {
 	}
 }
 
-// askForNews takes in the map and the replacements that the node at addr knows. If its map is older, it fetches this one.
+// askForNews takes in the map of the node at addr. If its map is older, it fetches this one.
 func (s *server) askForNews(ctx context.Context, addr string) {
 	self := s.listing()
 	self.ID = s.self
 	a, _ := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
-	s.noteListings(a.Replacements)
 	if a.Map != nil {
 		s.adopt(a.Map)
 	} else if a.Refusal != "" {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -169,14 +168,11 @@ func TestAnEmptyNodeIsNotAdmittedInThePlaceOfOneThatHasBeenRemoved(t *testing.T)
 
 	empty := removed
 	empty.ID = 0
-	text, err := json.Marshal(application{Node: empty, Folder: "empty"})
-	r.must(err)
-	if text, err = r.peer.Call(r.ctx, r.cfgs[0].Peer, "join", text); err != nil {
+	a := ask[admission](r, 0, "join", application{Node: empty, Folder: "empty", Cluster: m.Cluster})
+	if a.Map == nil {
 		return // it would ask again
 	}
-	var a admission
-	r.must(json.Unmarshal(text, &a))
-	if a.Incarnation != 0 {
+	if n, _ := a.Map.Named("n3"); n.ID == removed.ID {
 		t.Errorf("it is admitted as a replacement of node %d, and will stop as removed", removed.ID)
 	}
 }

@@ -25,7 +25,8 @@ const (
 // A record is what a data folder says about its node. It is immutable once shared.
 type record struct {
 	// Folder is random, and made when the folder is first used. A charter names
-	// its founders by it, so a node that was wiped is a founder no longer.
+	// its founders by it, so a node that was wiped is a founder no longer. The map names
+	// the others by it, so a repeated application is no replacement.
 	Folder string `json:"folder"`
 
 	// Restoring says that the node has had all its part of a backup, and was about to write it.
@@ -40,7 +41,7 @@ type record struct {
 	Planting bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
 
 	Incarnation  uint64         `json:"incarnation,omitempty"`  // zero unless the folder has replaced another
-	Replacements []cluster.Node `json:"replacements,omitempty"` // with higher incarnations than Map has for them
+	Replacements []cluster.Node `json:"replacements,omitempty"` // that Map lacks; see [server.publishReplacements]
 
 	current *cluster.Map // Map with Replacements in it; see [record.setMap]
 
@@ -157,14 +158,15 @@ func (s *server) errRemoved() error {
 }
 
 // admit makes an empty node the member that the map lists under its name. If the
-// charter names its folder, it founds its replicas. If it is given an
-// incarnation, it replaces an earlier folder: its replicas start blank, and rejoin.
+// charter names its folder, it founds its replicas. Otherwise the
+// map must name its folder, and any replicas that it has start blank, and rejoin.
 func (s *server) admit(a admission) error {
 	m, c := a.Map, a.Charter
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := *s.record.Load()
 	self, listed := m.Named(s.cfg.Name)
+	founder := c != nil && c.Folders[s.cfg.Name] == r.Folder
 	switch {
 	case r.Map != nil && r.Map.Cluster == m.Cluster:
 		return nil
@@ -172,6 +174,8 @@ func (s *server) admit(a admission) error {
 		return fmt.Errorf("%s already belongs to cluster %s", r.Name, r.Map.Cluster)
 	case !listed:
 		return fmt.Errorf("%s is not a founder of this cluster; start it with --join and --cluster instead", s.cfg.Name)
+	case !founder && self.Folder != r.Folder:
+		return fmt.Errorf("cluster %s lists another folder as %s, so this one is no founder; with --join and --cluster, it joins once its groups serve without it", m.Cluster, s.cfg.Name)
 	case s.stopping.Load():
 		return fmt.Errorf("%s is stopping", s.cfg.Name)
 	}
@@ -184,14 +188,11 @@ func (s *server) admit(a admission) error {
 		return err
 	}
 	r.Name, r.Self, r.Restoring = self.Name, self.ID, false
-	r.setMap(m, a.Replacements)
-	if c != nil && c.Folders[self.Name] == r.Folder {
+	r.setMap(m, nil)
+	if founder {
 		r.Charter, r.Planting = c, true
-	} else if a.Incarnation != 0 {
-		self = s.listing()
-		self.ID, self.Incarnation = r.Self, a.Incarnation
+	} else {
 		r.Incarnation = self.Incarnation
-		r.setMap(m, append(r.Replacements, self))
 	}
 	err := s.setRecord(r)
 	if err == nil {

@@ -12,10 +12,81 @@ import (
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
-// This file lets an empty node take a listed node's place without the placement
-// group, which may be waiting for that very node. The replacement has a higher
-// incarnation, and tells every node where it is. That the old process never
-// counts again is the replicas' doing; addresses matter only to liveness.
+// This file admits empty folders. There is one rule: an empty folder joins only a cluster that it names, by a
+// commit in the placement log, while its groups serve without it. If it replaces another folder, the commit
+// gives it a higher incarnation. That the old process never counts again is the replicas' doing.
+
+// admitEmpty answers the application of an empty folder.
+func (s *server) admitEmpty(ctx context.Context, app application) (admission, error) {
+	r, n := s.record.Load(), app.Node
+	n.Folder = app.Folder
+	switch {
+	case app.Cluster != r.Map.Cluster || n.Folder == "":
+		return admission{}, errors.New("that is no application to this cluster")
+	case r.Charter != nil && r.Charter.Folders[n.Name] == n.Folder:
+		return admission{Map: r.Map, Charter: r.Charter}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, workTimeout) // so that no survey is acted on after a long pause
+	defer cancel()
+
+	surveyed := r.current
+	var reports []placement.Report
+	if old, listed := surveyed.Named(n.Name); listed && s.hasTwin(ctx, old, n) {
+		return s.refuseTwin(old), nil
+	} else if listed && old.Folder != n.Folder {
+		reports = s.sharedSurvey(ctx)
+		if err := checkFolderUnneeded(s.cached(), reports, old); err != nil {
+			return admission{Wait: err.Error()}, nil
+		}
+	}
+	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+		if old, listed := m.Named(n.Name); listed && old.Folder != n.Folder {
+			if err := s.checkReplacement(ctx, surveyed, m, reports, n); err != nil {
+				return nil, err
+			}
+		}
+		return placement.Admit(m, n)
+	})
+	if err != nil {
+		return admission{Wait: err.Error()}, nil
+	}
+	return admission{Map: s.published()}, nil
+}
+
+// checkReplacement judges n's application by m, on which the commit depends. The reports were gathered after the map surveyed.
+func (s *server) checkReplacement(ctx context.Context, surveyed, m *cluster.Map, reports []placement.Report, n cluster.Node) error {
+	replacedSince := func(id cluster.NodeID) bool {
+		was, _ := surveyed.Node(id)
+		is, _ := m.Node(id)
+		return was.ID != is.ID || was.Incarnation != is.Incarnation
+	}
+	old, _ := m.Named(n.Name)
+	if replacedSince(old.ID) {
+		return fmt.Errorf("another folder has just been admitted as %s", n.Name)
+	}
+	reports = slices.DeleteFunc(slices.Clone(reports), func(r placement.Report) bool { return replacedSince(r.Node) })
+	if err := checkFolderUnneeded(m, reports, old); err != nil {
+		return err
+	}
+	// A late application, from a process that has stopped, must not end the folder that runs now.
+	d, _ := call[description](ctx, s, askTimeout, n.Peer, "describe", nil)
+	if d.Folder != n.Folder {
+		return fmt.Errorf("the members do not find this node at %s; check --advertise-peer, and the firewall", n.Peer)
+	}
+	return nil
+}
+
+// checkFolderUnneeded says why an empty folder may not take old's place now, if it may not. A
+// replacement ends the earlier folder for good, and that may only be unmounted or misnamed.
+func checkFolderUnneeded(m *cluster.Map, reports []placement.Report, old cluster.Node) error {
+	groups := placement.GroupsThatNeedFolder(m, placement.See(m, reports), old.ID)
+	if len(groups) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s has started with an empty folder, but its earlier one may hold the last copy of writes in %s. "+
+		"If that folder exists, keep it, and start the node with it: check --data, and that its volume is mounted. "+
+		"If it is lost, see 'verdict status'; this node is admitted once those groups serve without it", old.Name, placement.GroupNames(groups))
+}
 
 // ErrReplaced is why [Run] ends on a node whose name a newer data folder has taken.
 var ErrReplaced = errors.New("has been replaced")
@@ -53,60 +124,15 @@ func (r *record) replaced() bool {
 	return n.Incarnation > r.Incarnation
 }
 
-// noteListings takes in what another node says of some nodes. Hearsay is taken
-// only for a higher incarnation; a replacement's own word also for a new address.
-func (s *server) noteListings(hearsay []cluster.Node, own ...cluster.Node) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	old := s.record.Load()
-	r := *old
-	r.setMap(r.Map, slices.Concat(hearsay, r.Replacements, own))
-	if slices.Equal(r.Replacements, old.Replacements) {
-		return
-	}
-	for _, n := range r.Replacements {
-		if !slices.Contains(old.Replacements, n) {
-			s.log.Info("a node has been replaced", "node", n.Name, "peer", n.Peer, "incarnation", n.Incarnation)
+// publishReplacements commits the replacements that the folder had heard of before level 8, when they took no commit.
+func (s *server) publishReplacements(ctx context.Context) {
+	for len(s.record.Load().Replacements) > 0 && sleep.For(ctx, waitInterval) {
+		for _, n := range s.record.Load().Replacements {
+			if s.relist(ctx, n) != nil {
+				break // the placement group is down
+			}
 		}
 	}
-	s.useRecord(&r)
-}
-
-// takeReplacement hears a replacement, and tells it of the others.
-func (s *server) takeReplacement(_ context.Context, n cluster.Node) ([]cluster.Node, error) {
-	s.noteListings(nil, n)
-	return slices.DeleteFunc(slices.Clone(s.cached().Nodes), func(n cluster.Node) bool { return n.Incarnation == 0 }), nil
-}
-
-// announceReplacement tells every node that this one has taken its place, again
-// and again, for as long as the published map does not say so.
-func (s *server) announceReplacement(ctx context.Context) {
-	for {
-		if listed, ok := s.published().Node(s.self); ok && listed.Incarnation < s.listing().Incarnation {
-			s.announceOnce(ctx)
-		}
-		if !sleep.For(ctx, idleInterval(s.cached())) {
-			return
-		}
-	}
-}
-
-func (s *server) announceOnce(ctx context.Context) {
-	self := s.listing()
-	self.ID = s.self
-	each(s.cached().Nodes, func(n cluster.Node) (none, error) {
-		listings, err := callNode[[]cluster.Node](ctx, s, askTimeout, n, "replacement", self)
-		s.noteListings(listings)
-		return none{}, err
-	})
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { // if it fails, the next round tries again
-		if _, listed := m.Node(s.self); !listed {
-			return m, nil
-		}
-		return placement.Enrol(m, self)
-	})
 }
 
 // stopIfReplaced stops the process once one of its replicas hears of a higher incarnation.

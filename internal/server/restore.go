@@ -114,7 +114,7 @@ func isFounding(m *cluster.Map) bool {
 	if err != nil || m.Settings.Version != 1 || m.Settings.Choices().Check() != nil {
 		return false
 	}
-	want.Settings, want.Succeeds = m.Settings, m.Succeeds
+	want.Name, want.Settings, want.Succeeds = m.Name, m.Settings, m.Succeeds
 	return reflect.DeepEqual(m, want)
 }
 

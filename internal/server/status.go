@@ -16,6 +16,7 @@ import (
 // now, whether or not the placement group is up.
 type Status struct {
 	Cluster   string        `json:"cluster"`
+	Name      string        `json:"name,omitempty"` // if one was chosen
 	Version   uint64        `json:"version"`
 	Succeeds  []string      `json:"succeeds,omitempty"` // see [cluster.Map]
 	Salvaged  bool          `json:"salvaged,omitempty"` // a salvage of this cluster has begun
@@ -42,6 +43,8 @@ type NodeStatus struct {
 	Unreachable bool   `json:"unreachable,omitempty"` // it is not up, but is heard from
 	Unresolved  bool   `json:"unresolved,omitempty"`  // the look-up of its name fails, so it may be up
 	Failure     string `json:"failure,omitempty"`     // of the call to it, if it is not up
+
+	Unnamed bool `json:"lacks_cluster_flag,omitempty"` // its --cluster is missing or wrong, so it would not join again on an empty folder
 }
 
 // A GroupStatus describes a group, naming nodes by name.
@@ -67,7 +70,7 @@ func (s *server) status(ctx context.Context, _ none) (Status, error) {
 
 func statusOf(m *cluster.Map, found findings) Status {
 	v := found.view(m)
-	status := Status{Cluster: m.Cluster, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
+	status := Status{Cluster: m.Cluster, Name: m.Name, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
 	status.Settings, status.Succeeds, status.Salvaged = m.Settings, m.Succeeds, v.SalvageBegun()
 	status.Outages = describeOutages(m, placement.Outages(m, v))
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
@@ -82,7 +85,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 		report, up := v.Report(n.ID)
 		node := NodeStatus{
 			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID],
-			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID),
+			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,
 		}
 		if err := found.failures[n.ID]; err != nil {
 			node.Failure = err.Error()

@@ -2,13 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 )
@@ -40,17 +40,17 @@ func TestAVerbIsNotServedForAnotherClusterHoweverLateTheNodeJoins(t *testing.T) 
 func TestANodeAtAnothersAddressDoesNotAnswerForIt(t *testing.T) {
 	r := newRig(t, 5)
 	req := r.initRequest()
-	req.Replicas = 1 // so that the last node is a spare, which a minority may admit
+	req.Replicas = 1
 	r.must(r.admin(0, "init", req))
 	m := ask[*cluster.Map](r, 0, "map", nil)
 	for i := 2; i < 5; i++ {
 		r.stops[i]()
 	}
 	for i := range 2 {
-		gone := m.Nodes[2+i]
-		gone.Peer, gone.Incarnation = m.Nodes[i].Peer, 1
-		ask[[]cluster.Node](r, 0, "replacement", gone)
+		m.Nodes[2+i].Peer, m.Nodes[2+i].Incarnation = m.Nodes[i].Peer, 1
 	}
+	m.Version += 1000
+	ask[none](r, 0, "adopt", m)
 
 	text, err := client.Admin(r.ctx, r.cfgs[0].Addr, client.Options{}, "pending", nil)
 	r.must(err)
@@ -60,11 +60,6 @@ func TestANodeAtAnothersAddressDoesNotAnswerForIt(t *testing.T) {
 		if !slices.Contains(pending.Silent, name) {
 			t.Errorf("%s has answered pending; only %v have not", name, pending.Silent)
 		}
-	}
-	app := application{Node: m.Nodes[4], Folder: "empty"}
-	app.Node.ID = 0
-	if number := ask[admission](r, 0, "join", app).Incarnation; number == 0 || number >= majorityStep {
-		t.Errorf("two nodes of four have chosen number %d", number)
 	}
 }
 
@@ -87,14 +82,15 @@ func TestAnEmptyNamesakeIsNoTwin(t *testing.T) {
 	}
 }
 
-// emptyBesideAStranger founds two clusters whose nodes have the same names. In both n2 stops, and ours is emptied.
+// emptyBesideAStranger founds two clusters whose nodes have the same names. In both n2 stops, and ours is emptied, and has no --cluster.
 func emptyBesideAStranger(t *testing.T) (ours, theirs *rig) {
 	ours, theirs = newRig(t, 3), newRig(t, 3)
 	for _, r := range []*rig{ours, theirs} {
 		r.must(r.init(0))
+		r.awaitReady(0, 1, 2)
 		r.stops[2]()
 	}
-	ours.cfgs[2].Data = t.TempDir()
+	ours.cfgs[2].Data, ours.cfgs[2].Cluster = t.TempDir(), ""
 	return ours, theirs
 }
 
@@ -106,22 +102,51 @@ func (r *rig) joinThrough(hints ...string) (joined string) {
 	r.until(func() bool {
 		_, why := r.readyz(2)
 		joined = ask[description](r, 2, "describe", nil).Cluster
-		return joined != "" || strings.Contains(why, "different clusters")
+		return joined != "" || strings.Contains(why, "different clusters") || strings.Contains(why, "only a cluster that it names")
 	})
 	return joined
 }
 
-func TestAnEmptyNodeJoinsTheClusterThatMostOfItsHintsAreIn(t *testing.T) {
+func TestAnEmptyNodeWithoutANameJoinsNoCluster(t *testing.T) {
 	ours, theirs := emptyBesideAStranger(t)
+	hints := []string{theirs.cfgs[0].Peer, ours.cfgs[0].Peer, ours.cfgs[1].Peer}
+	for _, hints := range [][]string{hints[:2], hints, hints[1:]} {
+		if joined := ours.joinThrough(hints...); joined != "" {
+			t.Fatalf("through %v, it has joined %s", hints, joined)
+		}
+	}
+	ours.start(2)
+	app := ours.applicationOf(2, 0)
+	for _, app.Cluster = range []string{"", ask[description](theirs, 0, "describe", nil).Cluster} {
+		if ours.tell(0, "join", app) == nil {
+			t.Errorf("a member has heard an application to %q", app.Cluster)
+		}
+	}
+}
+
+func TestTwoClustersOfOneChosenNameStayApart(t *testing.T) {
+	t.Parallel()
+	ours, theirs := newRig(t, 3), newRig(t, 3)
+	for _, r := range []*rig{ours, theirs} {
+		req := r.initRequest()
+		req.Cluster = "sale"
+		r.must(r.admin(0, "init", req))
+	}
+	d := ask[description](ours, 0, "describe", nil)
+	member := newRig(t, 0).peer
+	member.Join(d.Cluster, 1, 0, nil)
+	if _, err := member.Call(ours.ctx, theirs.cfgs[0].Peer, "map", nil); !errors.Is(err, transport.ErrOtherCluster) {
+		t.Errorf("a member's call to the namesake ended with %v", err)
+	}
+
+	ours.awaitReady(0, 1, 2)
+	ours.stops[2]()
+	ours.cfgs[2].Data, ours.cfgs[2].Cluster = t.TempDir(), "sale"
 	if joined := ours.joinThrough(theirs.cfgs[0].Peer, ours.cfgs[0].Peer); joined != "" {
 		t.Fatalf("with one address in each cluster, it has joined %s", joined)
 	}
-
-	ours.cfgs[2].Join = append(ours.cfgs[2].Join, ours.cfgs[1].Peer)
-	ours.start(2)
-	ours.awaitMember(2)
-	if ask[description](ours, 2, "describe", nil).Cluster != ask[description](ours, 0, "describe", nil).Cluster {
-		t.Error("it has joined the stranger's cluster")
+	if joined := ours.joinThrough(ours.cfgs[0].Peer); joined != d.Cluster {
+		t.Errorf("with its own cluster's address, it has joined %q", joined)
 	}
 }
 
@@ -151,17 +176,17 @@ func TestAnEmptyNodeDoesNotJoinAStrangerWhileItsOwnClusterIsDown(t *testing.T) {
 	}
 }
 
-// Without --cluster, one address that answers is enough if the cluster knows the silent ones, or the node's own.
 func TestAnEmptyNodeJoinsThroughTheOneAddressThatAnswers(t *testing.T) {
 	nowhere := []string{"127.0.0.1:1", "127.0.0.1:2"}
-	for name, c := range map[string]struct{ moved, outdated, named bool }{
-		"at its address, with hints that are out of date":       {outdated: true},
-		"elsewhere, with a hint that is down":                   {moved: true},
-		"elsewhere, with --cluster and hints that are outdated": {moved: true, outdated: true, named: true},
+	for name, c := range map[string]struct{ moved, outdated bool }{
+		"at its address, with hints that are out of date": {outdated: true},
+		"elsewhere, with a hint that is down":             {moved: true},
+		"elsewhere, with hints that are outdated":         {moved: true, outdated: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, spare := newRig(t, 3), newRig(t, 1)
 			r.must(r.init(0))
+			r.awaitReady(0, 1, 2)
 			r.stops[2]()
 			spare.stops[0]()
 			n2 := &r.cfgs[2]
@@ -172,9 +197,6 @@ func TestAnEmptyNodeJoinsThroughTheOneAddressThatAnswers(t *testing.T) {
 			if c.outdated {
 				n2.Join = append(n2.Join, nowhere...)
 			}
-			if c.named {
-				n2.Cluster = ask[description](r, 0, "describe", nil).Cluster
-			}
 			r.start(2)
 			r.awaitMember(2)
 		})
@@ -183,10 +205,9 @@ func TestAnEmptyNodeJoinsThroughTheOneAddressThatAnswers(t *testing.T) {
 
 // The node has no --cluster, and nothing that it is given differs from an order to join the stranger.
 func TestAnEmptyNodeDoesNotJoinAStrangerThatHasItsOnlyAddress(t *testing.T) {
-	open := mark.OpenBug(t, "X12", "joined the stranger")
 	ours, theirs := emptyBesideAStranger(t)
 	if ours.joinThrough(theirs.cfgs[0].Peer) != "" {
-		open.Error("it has joined the stranger's cluster")
+		t.Error("it has joined the stranger's cluster")
 	}
 }
 

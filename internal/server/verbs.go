@@ -59,9 +59,7 @@ func (s *server) peerVerbs() verbs {
 		"claim":    memberVerb(s, s.takeClaim),
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
-		"reserve":     memberVerb(s, s.reserveIncarnation),
 		"whereabouts": memberVerb(s, s.whereabouts),
-		"replacement": memberVerb(s, s.takeReplacement),
 	}
 }
 

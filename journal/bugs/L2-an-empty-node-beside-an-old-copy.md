@@ -23,3 +23,5 @@ A cold start then waits for every voter, or for `recover`.
 **Tests.** TestAnEmptyNodeBesideAnOldCopyLosesNoWrite is expected to fail. TestWithALongGraceAnEmptyNodeBesideAnOldCopyLosesNoWrite shows the refusal.
 
 **Checked** by a model that did not write the argument: it holds, and the test fails because the new leader lacks a committed entry.
+
+**Ended:** a blank voter no longer ends a wait. Two old copies stay [a limit](../../docs/fault-model.md#limits). See [journal 84](../84-one-rule-for-empty-folders.md).

@@ -19,3 +19,5 @@ That would warn of some old copies, and save no write. It was not built.
 **Tests.** TestTheOnlyReplicaServesNothingFromAnOldCopy is expected to fail.
 
 **Checked** by a model that did not write the argument: it holds, and the test fails because the only replica leads without a committed entry.
+
+**Ended:** it is no bug but [a limit](../../docs/fault-model.md#limits). See [journal 84](../84-one-rule-for-empty-folders.md).

@@ -16,3 +16,5 @@ The nodes that answer see the same whether or not the placement group has moved,
 **What to do.** Let a node start only once its volume is mounted.
 
 **Test.** TestAFolderIsNeededIfThePlacementGroupHasMovedToItUnseen is expected to fail. It was not run on real processes.
+
+**Ended:** an empty folder is admitted only by a commit in the placement log. See [journal 84](../84-one-rule-for-empty-folders.md).

@@ -39,3 +39,5 @@ But when all three started on empty folders without the flag, all joined the str
 That testing model's fix is in: such nodes now count, and TestAnEmptyNodeDoesNotJoinAStrangerBesideOtherEmptyNodes fails without it.
 
 **Tested** by a model that did not write the fix: on real nodes, three that all started empty beside a stranger now wait. Without `--cluster`, and with every address in `--join`, one, two or three new nodes still joined a cluster of three, and so did two replacements at new addresses in one of five. Two new nodes beside a single member both waited, which is the stated cost.
+
+**Ended:** an empty node joins only a cluster that it names. See [journal 84](../84-one-rule-for-empty-folders.md).

@@ -29,7 +29,7 @@ def lose_disk(s, r, term, vote, last_term, last_index):
 def _all_five_answer_in_time(s):
     """The fault model's condition for two lost disks."""
     if s.has_rule("all five answer within the grace period"):
-        s.require(*[Implies(And(s.two(lambda x: s.lost[x]), s.lost[r]), Not(s.overdue[s.start[r]])) for r in s.replicas])
+        s.require(*[Implies(And(s.two(s.hides_loss), s.hides_loss(r)), Not(s.overdue[s.start[r]])) for r in s.replicas])
 
 
 @action
@@ -49,8 +49,9 @@ def win_cold(s, c):
     reaffirms = lambda r: s.grant[r] == c
     believed = lambda r: And(reaffirms(r), Or(s.trusted[r], s.vouched[r]))
     recent = lambda r: And(Not(s.trusted[r]), Not(s.overdue[s.start[r]]))
+    blank = lambda r: And(Not(s.trusted[r]), s.blank[s.start[r]])
     if s.has_rule("a candidate's wait speaks for one recent start"):
-        s.require(Or(_needs_no_grace(s, reaffirms, believed), _four_with_one_recent(s, reaffirms, recent)))
+        s.require(Or(_needs_no_grace(s, reaffirms, believed), _four_with_one_recent(s, reaffirms, recent, blank)))
     base.win_cold(s, c)
     _note_lost_disks(s, c)
 
@@ -65,7 +66,8 @@ def pass_cold_barrier(s, c, index):
     backs = lambda r: Or(matches(r), s.seeker_held[c, r] >= index, s.seeker_witnessed[c, r] >= index)
     believed = lambda r: Or(matches(r), And(backs(r), s.seeker_vouched[c, r]))
     recent = lambda r: And(Not(matches(r)), Not(s.overdue[s.seeker_start[c, r]]))
-    enough = Or(_needs_no_grace(s, backs, believed), _four_with_one_recent(s, backs, recent))
+    blank = lambda r: And(Not(matches(r)), s.blank[s.seeker_start[c, r]])
+    enough = Or(_needs_no_grace(s, backs, believed), _four_with_one_recent(s, backs, recent, blank))
     if not s.has_rule("a leader's wait speaks for one recent start"):
         enough = True
     if not s.has_rule("a unanimous election does not end the wait for backers"):
@@ -80,8 +82,9 @@ def _needs_no_grace(s, present, trusted_or_vouched):
     return Or(And([present(r) for r in s.replicas]), s.majority(0, trusted_or_vouched))
 
 
-def _four_with_one_recent(s, present, recent):
-    """Leaves out all recent starts but one. It does not ask that any wait is over, which only forbids more."""
+def _four_with_one_recent(s, answers, recent, blank):
+    """Leaves out blank starts, and all recent ones but one. It does not ask that any wait is over, which only forbids more."""
+    present = lambda r: And(answers(r), Not(blank(r))) if s.has_rule("a blank voter does not end the wait") else answers(r)
     return And(s.larger_quorum(0, present), s.three(lambda r: And(present(r), Not(recent(r)))))
 
 
@@ -99,4 +102,4 @@ def knock_late(s, c):
 
 def _note_lost_disks(s, c):
     for r in s.replicas:
-        s.lost_at_barrier[c, r] = s.lost[r]
+        s.lost_at_barrier[c, r], s.hidden_at_barrier[c, r] = s.lost[r], s.hides_loss(r)

@@ -1,5 +1,7 @@
 """For each condition under which two lost disks are safe, a run that breaks a promise without it."""
 
+from z3 import BoolRef
+
 import runs
 from logic import Table
 from rejoin.group import Group
@@ -17,6 +19,7 @@ class Five(Group):
     def __init__(self, without):
         super().__init__(TwoDisks(without), FIVE)
         self.s.overdue = Table(lambda start: False)
+        self.s.blank = Table(lambda start: False)
         self.leader = self.found(A)
 
     def wait_out(self, *replicas):
@@ -52,6 +55,17 @@ def last_copy_is_not_heard(without):
     g = Five(without)
     g.s.overdue = Table(lambda start: True)
     g.forget_a_write(B, C)
+    rival = g.elect_cold(D, 2, B, C, D, E)
+    return g, leader_completeness(g.s, g.leader, rival)
+
+
+@examples.counterexample("a blank voter does not end the wait")
+def empty_disk_beside_an_old_copy(without: str) -> tuple[Five, BoolRef]:
+    g = Five(without)
+    g.forget_a_write(B)
+    g.s.overdue = Table(lambda start: True)
+    g.s.blank[g.now()] = True
+    g.wipe(C)
     rival = g.elect_cold(D, 2, B, C, D, E)
     return g, leader_completeness(g.s, g.leader, rival)
 

@@ -37,12 +37,16 @@ def backer_is_intact_unless_lost_at_barrier(s, a, r):
 
 @invariant
 def two_lost_disks_are_recent(s, r):
-    return Implies(And(s.two(lambda x: s.lost[x]), s.lost[r]), Not(s.overdue[s.start[r]]))
+    return Implies(And(s.two(s.hides_loss), s.hides_loss(r)), Not(s.overdue[s.start[r]]))
 
 
 @invariant
 def two_lost_backers_are_recent(s, a, r):
     latest = s.latest_barrier[a]
     backs = And(latest > 0, Or(s.seeker_held[a, r] >= latest, s.seeker_witnessed[a, r] >= latest))
-    one_of_two = And(s.two(lambda x: s.lost_at_barrier[a, x]), s.lost_at_barrier[a, r])
-    return Implies(And(one_of_two, Or(backs, s.is_current_seeker(a, r))), Not(s.overdue[s.seeker_start[a, r]]))
+    counts, start = Or(backs, s.is_current_seeker(a, r)), s.seeker_start[a, r]
+    one_of_two = And(s.two(lambda x: s.hidden_at_barrier[a, x]), s.hidden_at_barrier[a, r])
+    return And(
+        Implies(And(one_of_two, counts), Not(s.overdue[start])),
+        Implies(And(s.lost_at_barrier[a, r], counts), Or(s.hidden_at_barrier[a, r], s.blank[start])),
+    )

@@ -85,12 +85,12 @@ func (v View) Abandon(node cluster.NodeID) {
 func (o *Outage) weighClaims(m *cluster.Map, v View) {
 	seen := v.Group(o.Group)
 	if seen.recovering != 0 {
-		o.Remedy, o.Claimant, o.Replaceable = Recovering, seen.recovering, false
+		o.Remedy, o.Claimant = Recovering, seen.recovering
 		return
 	}
 	// Its replica was the best, and no report shows how far it had got.
 	if seen.unloaded != 0 && !o.Electing() {
-		o.Remedy, o.Claimant, o.Replaceable = Restart, seen.unloaded, false
+		o.Remedy, o.Claimant = Restart, seen.unloaded
 		return
 	}
 	for _, c := range seen.claims {
@@ -98,7 +98,7 @@ func (o *Outage) weighClaims(m *cluster.Map, v View) {
 		if len(silent) == 0 {
 			o.Abandoned = append(o.Abandoned, c.Nonce)
 		} else if !o.Electing() {
-			o.Remedy, o.Claimant, o.Replaceable = Claimed, silent[0], false
+			o.Remedy, o.Claimant = Claimed, silent[0]
 			if c.Source == 0 {
 				o.Suspects = silent
 			}

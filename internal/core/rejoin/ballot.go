@@ -31,8 +31,8 @@ type vote struct {
 
 // counted returns the doubt with which the vote counts.
 func (v vote) counted() message.Doubt {
-	if v.stale && !v.doubt.Trusted() {
-		return message.Doubt{Nonce: v.doubt.Nonce, Blank: true}
+	if v.stale && !v.doubt.Trusted() && !v.doubt.Blank {
+		return message.Doubt{Nonce: v.doubt.Nonce, Blank: true, OldCopy: true}
 	}
 	return v.doubt
 }

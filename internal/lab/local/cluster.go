@@ -37,7 +37,8 @@ type Cluster struct {
 	keys   keys
 	sites  []site // of all nodes, removed ones too
 
-	founding bool // see [layout]
+	founding bool   // see [layout]
+	name     string // for --cluster
 
 	mu     sync.Mutex
 	nodes  []*Node
@@ -55,7 +56,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg, chosen: chosen, reaper: r}
+	c := &Cluster{cfg: cfg, chosen: chosen, reaper: r, name: foundingName}
 	if err := c.start(ctx); err != nil {
 		c.release() // any manifest is another process's
 		return nil, err
@@ -107,8 +108,19 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.writeManifest()
+	m, err := c.Nodes()[0].Map(ctx)
+	if err != nil {
+		return err
+	}
+	c.name = m.Cluster
+	return errors.Join(c.writeLayout(), c.writeManifest())
 }
+
+// foundingName is the founders' --cluster. Later starts get the random name, since local clusters reuse each other's ports.
+const foundingName = "local"
+
+// Name returns the cluster's random name, which an empty node needs as its --cluster.
+func (c *Cluster) Name() string { return c.name }
 
 // awaitMembers waits until every node is ready, and leaves out those that end
 // because they have been removed.

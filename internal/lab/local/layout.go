@@ -20,6 +20,7 @@ const (
 
 // A layout is what cannot change once a cluster has been founded.
 type layout struct {
+	Cluster  string `json:"cluster"`
 	Groups   int    `json:"groups"`
 	Replicas int    `json:"replicas"`
 	Secure   bool   `json:"secure,omitempty"`
@@ -51,7 +52,7 @@ func (c *Cluster) plan() (sites []site, resumed bool, err error) {
 	case err == nil:
 		c.cfg.Secure = saved.Secure
 		c.cfg.Nodes, c.cfg.Groups, c.cfg.Replicas = len(saved.Sites), saved.Groups, saved.Replicas
-		c.founding = saved.Founding
+		c.founding, c.name = saved.Founding, saved.Cluster
 		return saved.Sites, !saved.Founding, nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, false, err
@@ -81,11 +82,12 @@ func (c *Cluster) freeSite(i int) (site, error) {
 func nodeName(i int) string { return "n" + strconv.Itoa(i+1) }
 
 func (c *Cluster) writeLayout() error {
-	return writeJSON(c.path(layoutFile), layout{c.cfg.Groups, c.cfg.Replicas, c.cfg.Secure, c.sites, c.founding})
+	return writeJSON(c.path(layoutFile), layout{c.name, c.cfg.Groups, c.cfg.Replicas, c.cfg.Secure, c.sites, c.founding})
 }
 
 // A Manifest is the content of cluster.json, which appears once every group serves.
 type Manifest struct {
+	Cluster           string         `json:"cluster"` // for --cluster
 	ElectionTimeoutMS int64          `json:"election_timeout_ms"`
 	Nodes             []ManifestNode `json:"nodes"`
 	Access                           // the admin's
@@ -108,7 +110,7 @@ func ReadManifest(dir string) (m Manifest, err error) {
 }
 
 func (c *Cluster) writeManifest() error {
-	m := Manifest{ElectionTimeoutMS: c.cfg.ElectionTimeout.Milliseconds(), Access: c.Access(auth.Admin)}
+	m := Manifest{Cluster: c.name, ElectionTimeoutMS: c.cfg.ElectionTimeout.Milliseconds(), Access: c.Access(auth.Admin)}
 	for _, n := range c.Nodes() {
 		m.Nodes = append(m.Nodes, ManifestNode{n.Name, n.PID(), n.Addr, n.Admin, n.Data, n.Argv()})
 	}

@@ -110,6 +110,9 @@ func (n *Node) serveArgv() []string {
 		cfg.Binary, "serve", "--name", n.Name, "--data", n.Data,
 		"--addr", n.Addr, "--peer", n.Peer, "--admin", n.Admin,
 	}
+	if n.cluster.name != "" { // an older layout lacks it
+		argv = append(argv, "--cluster", n.cluster.name)
+	}
 	if n.AdvertisedAddr != n.Addr {
 		argv = append(argv, "--advertise-addr", n.AdvertisedAddr)
 	}

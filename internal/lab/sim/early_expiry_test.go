@@ -490,6 +490,8 @@ func TestAHoldThatCameBeforeTheLeadersFirstReadingDoesNotEndEarly(t *testing.T) 
 		s.net.censor = nil
 		s.leader.wipe()
 		s.start(except(s.nodes, s.a)...)
+		s.pass(grace)
+		s.vouchFor(s.b, s.c, s.d)
 		s.successor()
 		s.expect(s.req(s.b, hold.job), outcome.Committed)
 		s.expectValue(s.b, 0, "mine")

@@ -3,6 +3,7 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -53,6 +54,10 @@ func TestAfterAPowerCutVerdictsDoNotWaitForALostDisk(t *testing.T) {
 				var held []*call
 				for _, n := range []*node{s.a, s.b, s.outsider} {
 					held = append(held, s.req(n, s.incr(0)), s.fate(n, before))
+				}
+				if c.back < c.replicas && strings.HasPrefix(name, "empty") { // it counts towards no election
+					s.pass(grace)
+					s.vouchFor(s.leader, s.b, s.c)
 				}
 				s.successor()
 				elected := s.group.elections[len(s.group.elections)-1]

@@ -8,7 +8,8 @@ import "slices"
 //
 // A Map is immutable once shared.
 type Map struct {
-	Cluster  string `json:"cluster"` // a random name, made by init
+	Cluster  string `json:"cluster"`        // random, and made by init: it alone tells two clusters apart
+	Name     string `json:"name,omitempty"` // chosen for init, if at all; see [Map.AnswersTo]
 	Version  uint64 `json:"version"`
 	Replicas int    `json:"replicas"` // voters that each group should have
 
@@ -40,6 +41,7 @@ type Node struct {
 
 	Draining    bool   `json:"draining,omitempty"`    // is to hold no replica
 	Incarnation uint64 `json:"incarnation,omitempty"` // of its data folder; see [Incarnation]
+	Folder      string `json:"folder,omitempty"`      // that folder's random mark, if it joined after the founding
 }
 
 // A Group is a Map's record of one group, as last observed.
@@ -51,6 +53,9 @@ type Group struct {
 	// Intended lists the nodes that its voters are to be on, in order of ID.
 	Intended []NodeID `json:"intended,omitempty"`
 }
+
+// AnswersTo reports whether name, as given to --cluster, names this cluster.
+func (m *Map) AnswersTo(name string) bool { return name != "" && (name == m.Cluster || name == m.Name) }
 
 // Node returns the node with the given ID.
 func (m *Map) Node(id NodeID) (Node, bool) {
