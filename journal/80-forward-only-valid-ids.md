@@ -20,9 +20,11 @@ So only an entry that was stamped after the write came can call its ID ahead. Tr
 Beside a flood of IDs an hour ahead at the same node, the prototype's median for a good write went from 2.2 to 4.0 ms, and d6876b1's from 2.5 to 3.6 (one run each, on a busy machine). The final code was not timed.
 An ID that becomes valid while it waits now commits, in order, where it used to get `IDAHEAD`.
 
-**What the prototype got wrong.** Both were found by reading.
+**What the prototype got wrong.** All three were found by reading.
 
 - A status has its own lane, so it can overtake the answer that calls an ID ahead. The write was then forwarded, told `IDAHEAD`, and executed. That answer now counts only for a write that was never sent (TestAWriteThatHasBeenForwardedIsNotCalledAhead).
+- One new stamp is not enough. After all voters have slept, the leader's readings of their clocks are old and seem new, so a valid ID got `IDAHEAD` (TestAValidIDIsNotCalledAheadAfterTheWholeGroupHasSlept).
+  But the voters that commit that stamp send new readings. If the ID is valid by those, the leader stamps again before it answers.
 - Its questions did not count in the window, though their answers can carry large responses (TestQuestionsThatFillTheWindowDoNotHoldUpTheirWrites).
 
 **Old data.** A trace in an old entry is skipped. One in an old snapshot is a row under an ID that no request can have, and expires like any other.

@@ -214,3 +214,21 @@ func (s *stage) expectInOrder(first *call) {
 		s.must(inOrder, "the first write takes effect before the second")
 	}
 }
+
+// The leader's readings of its voters' clocks are from before the sleep, and seem new.
+func TestAValidIDIsNotCalledAheadAfterTheWholeGroupHasSlept(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		const sleep = 2 * outcome.MaxLead
+		s.stoppedClocks = true
+		resume := all(s.leader.pause(), s.a.pause(), s.b.pause())
+		s.pass(sleep)
+		for _, n := range s.nodes[:s.replicas] {
+			n.process.started += sleep // its monotonic clocks stood still
+			n.booted += sleep
+		}
+		write := s.req(s.leader, s.incr(0))
+		s.moment()
+		resume()
+		s.expect(write, outcome.Committed)
+	})
+}
