@@ -61,7 +61,7 @@ type delivery struct {
 	cost               int  // of the requests
 	heldBack           bool // there are requests, and they were left
 	downs              []cluster.NodeID
-	pings              []arrival        // and pongs
+	pings              []timedPing      // and pongs
 	dataFrom           []cluster.NodeID // the sender of each frame of data
 	calls              []func()
 	closed             bool
@@ -167,7 +167,7 @@ func (in *inbox) deliver(from cluster.NodeID, lane message.Lane, messages []mess
 		before := in.messages
 		for _, m := range messages {
 			if m.ForMonitor() {
-				in.pings = append(in.pings, arrival{m, time.Now()})
+				in.pings = append(in.pings, timedPing{m, time.Now()})
 				continue
 			}
 			list := &in.mail[shardOf(m.Group, len(in.mail))].messages[lane]

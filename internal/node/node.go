@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/store"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
@@ -56,6 +57,7 @@ type Config struct {
 	MemoryLimit     int64         // bytes of keys, values and outcomes; 0 for no limit
 	Memory          kv.Memory
 	Logger          *slog.Logger
+	Watch           *arrival.Watch // of the process's pauses and cuts
 
 	MinElectionTimeout time.Duration // lengthens the timeout of the map's settings
 
@@ -106,6 +108,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	cfg.Grace = cmp.Or(cfg.Grace, DefaultGrace)
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
 	cfg.Memory = cmp.Or(cfg.Memory, kv.Heap)
+	cfg.Watch = cmp.Or(cfg.Watch, arrival.NewWatch())
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 
 	n := &Node{cfg: cfg, store: st, peers: tr, replaced: make(chan struct{})}

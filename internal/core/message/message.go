@@ -99,6 +99,8 @@ const (
 	kindReadPiece
 	kindReplyWaits
 	kindUndecided
+	kindRenewal
+	kindRenewed
 	kinds
 )
 
@@ -141,6 +143,8 @@ var table = [kinds]struct {
 	kindReadPiece:       {Data, func() Body { return new(ReadPiece) }},
 	kindReplyWaits:      {Control, func() Body { return new(ReplyWaits) }},
 	kindUndecided:       {Control, func() Body { return new(Undecided) }},
+	kindRenewal:         {Control, func() Body { return new(Renewal) }},
+	kindRenewed:         {Control, func() Body { return new(Renewed) }},
 	kindTail:            {Data, func() Body { return new(Tail) }},
 	kindRecount:         {Control, func() Body { return new(Recount) }},
 	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},

@@ -121,6 +121,9 @@ type Proposal struct {
 	Write  command.Write
 	Room   int32  // the most bytes that the Transcript of its Answer may have
 	Since  uint64 // no attempt under ID was made before this term; 0 if the caller has not said
+
+	// Deadline, if not 0, is the last time, by the leader's monotonic clock, at which it may append the write.
+	Deadline time.Duration
 }
 
 func (*Forward) kind() kind { return kindForward }
@@ -135,6 +138,7 @@ func (f *Forward) fields(c *codec) {
 		blob(c, &p.Write)
 		number(c, &p.Room)
 		number(c, &p.Since)
+		number(c, &p.Deadline)
 		c.require(!c.decoding || p.Write.Valid())
 	})
 }

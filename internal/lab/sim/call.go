@@ -24,6 +24,8 @@ type call struct {
 	whole    *request.Request // that it was last a part of
 	part     int
 
+	sender sender // if it is a plain write
+
 	inner  bool // it is a library's, and no part of the history
 	unsent bool // there was no connection to be had
 
@@ -109,6 +111,7 @@ func (c *call) arrive() {
 	}
 	switch p := n.process; {
 	case p != nil:
+		c.giveLease(p)
 		p.held = append(p.held, c)
 		p.fresh++
 		p.wake()

@@ -132,6 +132,7 @@ func (s *sim) conclude() {
 	}
 	s.nameParts()
 	s.auditLog()
+	s.auditLeases()
 	if s.marks["operator.recover"] == 0 { // which may lose writes
 		s.judge()
 	}

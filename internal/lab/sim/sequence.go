@@ -15,6 +15,7 @@ import (
 type sequence struct {
 	calls   []*call // that have yet to be submitted
 	running int
+	alone   bool // the first was skipped, so they go one after another
 }
 
 // alternate pipelines reads and writes. Now and then a read has too little room, or
@@ -35,6 +36,10 @@ func (s *sim) alternate(g cluster.GroupID) {
 				calls[i].Query.SetLimit(s.rand.IntN(32))
 			}
 		}
+	}
+	stays := s.anyStay()
+	for _, c := range calls {
+		c.sender.stays = stays
 	}
 	s.sendSequence(s.anyNode(), calls...)
 }
@@ -58,6 +63,13 @@ func (q *sequence) submit(p *process) {
 	if q.calls == nil {
 		return // with the first of them
 	}
+	if q.alone {
+		c := q.calls[0]
+		c.Skipped, c.whole, c.submitted, c.running = false, nil, p.n.s.now, p.world.Now.Running
+		q.calls, q.running = q.calls[1:], 1
+		p.host.Submit(&c.Request)
+		return
+	}
 	var parts []*request.Request
 	for _, c := range q.calls {
 		parts = append(parts, &c.Request)
@@ -74,11 +86,12 @@ func (q *sequence) submit(p *process) {
 // finished takes a call back from the core, and reports whether it has its answer.
 func (q *sequence) finished(c *call) bool {
 	if c.Skipped {
+		q.alone = q.alone || c.part == 0
 		if q.calls = append(q.calls, c); c.Kind == request.Read {
 			c.Query.SetLimit(command.MaxReply)
 		}
 	}
-	if q.running--; q.running == 0 && q.calls != nil {
+	if q.running--; q.running == 0 && len(q.calls) > 0 {
 		c.node.do(func(*host.Host) { q.submit(c.node.process) })
 	}
 	return !c.Skipped

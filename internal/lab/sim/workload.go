@@ -58,7 +58,9 @@ func (s *sim) glance(g cluster.GroupID) {
 func (s *sim) readBack(g cluster.GroupID) {
 	j := s.incr(g)
 	j.id = outcome.ID{}
-	s.send(s.anyNode(), newCall(j, history.Plain, 0), func(*call) {
+	c := newCall(j, history.Plain, 0)
+	c.sender.stays = s.anyStay()
+	s.send(s.anyNode(), c, func(*call) {
 		for _, n := range s.nodes {
 			s.send(n, newCall(read(g, j.key), history.Plain, 0), nil)
 		}

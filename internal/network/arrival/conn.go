@@ -19,6 +19,9 @@ const (
 	windowFull = 32 << 10
 	sendBuffer = 8 << 20
 
+	// So many bytes may have filled a segment.
+	segmentFull = 1 << 10
+
 	// maxTrips is how many round trips a burst is given to show its end.
 	maxTrips = 8
 )
@@ -41,6 +44,7 @@ type Conn struct {
 	lastRead time.Duration // that brought input
 	awaited  time.Duration // when Read was first called after that, or 0
 	lull     lull
+	stale    time.Duration // until then, input may be the rest of what has crossed a cut
 
 	reading      atomic.Bool // a Read is under way, and would notice a hang-up
 	ended        atomic.Bool
@@ -133,6 +137,9 @@ func (c *Conn) noteInput(n int, filled, unattended bool) {
 
 // firstArrival returns the earliest time at which a burst can have begun to arrive, if it is first read now.
 func (c *Conn) firstArrival(now time.Duration, unattended bool) time.Duration {
+	if now < c.stale {
+		return lease.Past
+	}
 	earliest := c.empty
 	if !unattended {
 		earliest = max(earliest, c.watch.Pulse(now).Unnoticed(now))
@@ -162,7 +169,12 @@ func (c *Conn) awaitMore() bool {
 		return false
 	}
 	c.kernel.Acknowledge()
-	time.Sleep(min(trip, lease.LongestTrip)*5/4 + min(4*trip, time.Millisecond))
+	trip = min(trip, lease.LongestTrip)
+	wait := trip * 5 / 4
+	if c.burst.bytes+before >= segmentFull { // the sender may pace the next
+		wait = min(8*trip, 2*trip+100*time.Millisecond)
+	}
+	time.Sleep(wait + min(4*trip, time.Millisecond))
 	return c.kernel.Unread() > before
 }
 
@@ -174,6 +186,9 @@ func (c *Conn) Lease() lease.Lease {
 	if c.MayWait() {
 		if c.lullMayBeCut() {
 			c.sent = lease.Past
+			if c.burst.bytes >= segmentFull {
+				c.stale = Now() + lease.Bound
+			}
 			c.burst = burst{open: c.kernel.Unread() > 0, date: lease.Past, nextDate: lease.Past}
 		}
 		c.lull = lull{}

@@ -1,0 +1,265 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+)
+
+var lateRounds = flag.Int("late-rounds", 1, "how often each fault strikes plain writes")
+
+// plainWrites has a pipeline for each kind of plain write. It would change the seat
+// K while that is sold to buyer 7 with a time to live, or else the absent seat K2.
+var plainWrites = []string{
+	"set K 8", "setnx K2 8", "setex K 9000 8", "psetex K 9000000 8", "mset K 8", "msetex 1 K 8", "del K", "delifeq K 7",
+	"incr K", "decr K", "incrby K 2", "decrby K 2", "append K 8", "expire K 0", "pexpire K 0", "persist K", "txn if K present then del K",
+	"multi; get K; del K; exec",
+	"watch K3; multi; del K; exec",
+	"get K; incr K; get K; incr K; get K; del K",
+	strings.Repeat("incr K; ", 200) + "del K", // several segments
+}
+
+// A lateTrial sends every kind of plain write into a fault, with go-redis.
+type lateTrial struct {
+	victim, witness *local.Node // the first gets the writes, and the second shows the seats
+	strike          func() (mend func())
+	dial            func(ctx context.Context, network, addr string) (net.Conn, error)
+
+	unnoticed bool // no node can know of the fault, so only clients that hang up take part
+	halts     bool // the group serves nobody meanwhile
+}
+
+// giveUpAfter is the timeout of a client that hangs up.
+const giveUpAfter = 800 * time.Millisecond
+
+// A lateBuyer has one connection, and one seat.
+type lateBuyer struct {
+	*redis.Client
+	seat, commands string
+	stays          bool
+}
+
+func (b lateBuyer) send(t *testing.T) {
+	p := b.Pipeline()
+	for command := range strings.SplitSeq(strings.ReplaceAll(b.commands, "K", b.seat), ";") {
+		var args []any
+		for word := range strings.FieldsSeq(command) {
+			args = append(args, word)
+		}
+		p.Do(t.Context(), args...)
+	}
+	replies, _ := p.Exec(t.Context())
+	err := replies[len(replies)-1].Err()
+	_, timedOut := errors.AsType[net.Error](err)
+	refused := slices.ContainsFunc([]string{"NOTREADY", "UNKNOWN", "EXECABORT"}, func(code string) bool { return redis.HasErrorPrefix(err, code) })
+	if !refused && (b.stays || !timedOut) {
+		t.Errorf("%.40s: got %v", b.commands, replies[len(replies)-1])
+	}
+	b.Close()
+}
+
+func (l lateTrial) run(t *testing.T) {
+	victim, witness := dial(t, l.victim.Addr), dial(t, l.witness.Addr)
+	defer victim.Close()
+	defer witness.Close()
+	witness.expect("PONG", "PING")
+	clients := func() (n int) {
+		_, info, _ := strings.Cut(fmt.Sprint(victim.do("INFO", "clients")), "connected_clients:")
+		_, err := fmt.Sscan(info, &n)
+		must(t, err)
+		return n
+	}
+	others := clients()
+
+	var buyers []lateBuyer
+	for _, commands := range plainWrites {
+		for _, wait := range []time.Duration{giveUpAfter, patience} {
+			if wait == patience && l.unnoticed {
+				continue
+			}
+			client := redis.NewClient(&redis.Options{Addr: l.victim.Addr, Dialer: l.dial, ReadTimeout: wait, MaxRetries: -1, PoolSize: 1})
+			p := client.Pipeline() // which has a pool of its own
+			p.Ping(t.Context())
+			_, err := p.Exec(t.Context())
+			must(t, err)
+			buyers = append(buyers, lateBuyer{client, fmt.Sprintf("{%v}", newID()), commands, wait == patience})
+		}
+	}
+	show := func(b lateBuyer) string {
+		seat := witness.served("GETV", b.seat).([]any)
+		return fmt.Sprint(seat[:2], seat[2].(int64) > 0, witness.served("GET", b.seat+"2"))
+	}
+	sell := func() (seats []string) {
+		for _, b := range buyers {
+			witness.commit(newID(), "SET", b.seat, 7, "EX", 9000)
+			seats = append(seats, show(b))
+		}
+		return seats
+	}
+	sold := sell()
+	victim.do("INCR", "warm") // so that it can forward the next at once
+
+	mend := l.strike()
+	struck := time.Now()
+	var leaving, staying sync.WaitGroup
+	for _, b := range buyers {
+		if b.stays {
+			staying.Go(func() { b.send(t) })
+		} else {
+			leaving.Go(func() { b.send(t) })
+		}
+	}
+	leaving.Wait()
+	time.Sleep(giveUpAfter - time.Since(struck)) // they may have been refused sooner
+	if !l.halts {
+		sold = sell()
+	}
+	mend()
+	staying.Wait()
+	eventually(t, "the node has dealt with every connection", func() bool { return clients() <= others })
+	victim.commit(newID(), "INCR", "behind all that it has forwarded")
+	for i, b := range buyers {
+		if now := show(b); now != sold[i] {
+			t.Errorf("%.40s came late (its client stayed: %v): the seat was %s, and is %s", b.commands, b.stays, sold[i], now)
+		}
+	}
+}
+
+func TestALatePlainWriteDoesNotOutliveAFreeze(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	for _, w := range syntax.Writes {
+		if !slices.ContainsFunc(plainWrites, func(s string) bool { return strings.HasPrefix(s, w.Name+" ") }) {
+			t.Errorf("plainWrites lacks %s", w.Name)
+		}
+	}
+	freeze := func(n *local.Node) func() func() {
+		return func() func() { n.Pause(); return n.Resume }
+	}
+	for name, trial := range map[string]func(leader, follower *local.Node) lateTrial{
+		"leader":   func(l, f *local.Node) lateTrial { return lateTrial{victim: l, witness: f, strike: freeze(l)} },
+		"follower": func(l, f *local.Node) lateTrial { return lateTrial{victim: f, witness: l, strike: freeze(f)} },
+		"forwarded": func(l, f *local.Node) lateTrial {
+			return lateTrial{victim: f, witness: l, strike: freeze(l), halts: true}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := operate(t, local.Config{Groups: 1})
+			if name == "forwarded" { // the leader stays in office
+				o.run("config", "set", "election-timeout", "5s")
+				o.run("config", "set", "suspect-after", "5s")
+			}
+			for range *lateRounds {
+				must(t, o.WaitReady(bounded(t)))
+				leader, others := roles(t, o.Cluster, "seat")
+				trial(leader, others[0]).run(t)
+			}
+		})
+	}
+}
+
+// Nothing tells a node that the second copy is one. But neither takes effect after the seat's next write.
+func TestAPlainWriteThatIsSentTwiceCountsTwiceAndInOrder(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	c := startCluster(t, local.Config{Groups: 1})
+	leader, others := roles(t, c, "sold")
+	first, second := dial(t, others[0].Addr), dial(t, leader.Addr)
+	first.send("INCR", "sold")
+	must(t, first.flush())
+	eventually(t, "the first copy has committed", func() bool { return second.served("GET", "sold") == "1" })
+	others[0].Pause()
+	first.Close()
+	second.expect(2, "INCR", "sold")
+	second.expect("OK", "SET", "sold", 0)
+	others[0].Resume()
+	dial(t, others[0].Addr).commit(newID(), "INCR", "other")
+	same(t, second.served("GET", "sold"), "0")
+}
+
+// pipeAndHalfClose sends so many INCRs, closes its half, and expects each to be executed.
+func pipeAndHalfClose(t *testing.T, n *local.Node, count int) {
+	c := dial(t, n.Addr)
+	go func() {
+		io.WriteString(c, strings.Repeat(fmt.Sprintf("INCR %s:%d\r\n", n.Name, count), count))
+		c.Conn.(*net.TCPConn).CloseWrite()
+	}()
+	for i := range count {
+		if reply, err := c.receive(); reply != int64(i+1) {
+			t.Fatalf("reply %d of %d is %v, %v", i+1, count, reply, err)
+		}
+	}
+}
+
+func TestPlainWritesBeforeAHalfCloseAreExecuted(t *testing.T) {
+	t.Parallel()
+	for _, n := range startCluster(t, local.Config{Groups: 1}).Nodes() {
+		pipeAndHalfClose(t, n, 1)
+		pipeAndHalfClose(t, n, 1000)
+	}
+}
+
+func TestAPipelineOfAMillionPlainWritesGetsNoError(t *testing.T) {
+	mark.Large(t)
+	for _, n := range startCluster(t, local.Config{Groups: 1}).Nodes() {
+		pipeAndHalfClose(t, n, 1_000_000)
+	}
+}
+
+// The writes wait at the leader, which appends only 2 MiB ahead of its disks.
+func TestSlowDisksRefuseNoPlainWrite(t *testing.T) {
+	mark.Large(t)
+	if !local.CanSlowDisks() {
+		t.Skip("this machine cannot slow a disk")
+	}
+	t.Parallel()
+	o := operate(t, local.Config{Groups: 1, SlowDisks: true})
+	o.run("config", "set", "election-timeout", "5s")
+	_, others := roles(t, o.Cluster, "plan")
+	for _, n := range o.Nodes() {
+		defer n.SlowDisk(3 * lease.Bound / 2)()
+	}
+	const count = 6
+	c := dial(t, others[0].Addr)
+	for range count {
+		c.send("SET", "plan", strings.Repeat("x", 1e6))
+	}
+	must(t, c.flush())
+	for range count {
+		reply, err := c.receive()
+		must(t, err)
+		same(t, reply, "OK")
+	}
+}
+
+func TestPlainWritesAreServedOverTheLongestRoundTrip(t *testing.T) {
+	mark.Large(t)
+	t.Parallel()
+	c, network := startRelayed(t, 0)
+	o := operator{c, t}
+	o.run("config", "set", "election-timeout", "6s")
+	o.run("config", "set", "suspect-after", "6s")
+	separate(network, lease.LongestTrip/2, c.Nodes()...)
+	for _, n := range c.Nodes() {
+		dial(t, n.Addr).commit(newID(), "INCR", "the links are timed meanwhile")
+	}
+	for i, n := range c.Nodes() {
+		dial(t, n.Addr).expect(i+1, "INCR", "sold")
+	}
+}

@@ -1,0 +1,55 @@
+package fate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/machine"
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// Renew takes new deadlines, also for proposals that have yet to arrive. It keeps r's spans.
+func (l *Ledger) Renew(from message.Route, r *message.Renewal) {
+	if r.Term != l.term {
+		return
+	}
+	if len(r.Spans) > 0 {
+		l.stream(r.Stream).renewed = r.Spans
+	}
+	l.w.Send(l.group, from, &message.Renewed{Stream: r.Stream, Term: l.term, Stamp: r.Stamp, Clock: l.w.Now.Process})
+}
+
+// late reports whether c has a deadline, and that has passed. Each
+// deadline was true when it was sent, so it does no harm if renewals come out of order.
+func (c *claim) late(now time.Duration) bool {
+	if c.deadline == 0 {
+		return false
+	}
+	spans := c.stream.renewed
+	i, _ := slices.BinarySearchFunc(spans, c.Serial, func(s message.Span, serial uint64) int { return cmp.Compare(s.Last, serial) })
+	if i < len(spans) && spans[i].First <= c.Serial {
+		return now > spans[i].Deadline
+	}
+	return now > c.deadline
+}
+
+// cancelLate replaces each late write in b with its cancellation. The log then has the
+// answer for every copy of the write, also for one that an earlier leader has appended.
+func (l *Ledger) cancelLate(b *Batch) {
+	now := l.w.Now.Process
+	if !slices.ContainsFunc(b.claims, func(c claim) bool { return c.late(now) }) {
+		return
+	}
+	kept, claims := machine.NewEntry(nil, l.term), b.claims
+	for id, write := range b.Entry.Writes() {
+		if claims[0].late(now) {
+			l.w.Mark("forward.late")
+			write = command.NewVoid(outcome.Cancelled)
+		}
+		kept, claims = kept.With(id, write), claims[1:]
+	}
+	b.Entry = kept
+}

@@ -1,0 +1,124 @@
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// This file keeps a write out of the log once its lease has ended. The leader does that, by the deadline
+// in the write's forward. An origin only renews deadlines, and refuses the late writes that it has never sent.
+
+// A renewer paces an origin's renewals. Its times are by the clock of leases.
+type renewer struct{ looked, asked time.Duration }
+
+// Beat must be called at least every [lease.Beat]. It reports whether Flush may have something to do.
+func (t *Tracker) Beat() bool {
+	ws, now := &t.writes, t.w.Now.Process
+	if !ws.leases.awaiting || now-ws.renewer.looked < lease.Beat*3/4 {
+		return false
+	}
+	ws.renewer.looked = now
+	if t.view.Leader == t.w.Self || t.idle() && !t.inUse() {
+		ws.leases.confirm(!t.idle())
+	}
+	refused := ws.refuseLate()
+	spans := ws.spans()
+	if spans != nil || ws.leases.wantsSign() {
+		ws.renew(spans)
+	}
+	return refused || ws.undated
+}
+
+// noteContact takes what m shows of the way to the leader. It must follow all else that is done with m.
+func (t *Tracker) noteContact(m *message.Message) {
+	sign := false
+	switch body := m.Body.(type) {
+	case *message.Renewed:
+		if body.Stream == t.writes.stream && body.Term == t.view.Term {
+			sign = t.writes.leases.hear(body)
+		}
+	case *message.Status: // while a majority has no leader, no other node can commit anything either
+		sign = body.Reply && body.Live && body.Leader == 0 && t.view.Leader == 0
+	case *message.Answers:
+		sign = m.From == t.view.Leader && body.Stream == t.writes.stream
+	case *message.ReadReply:
+		sign = t.writes.idle() // it may have come from another replica
+	}
+	if sign {
+		t.writes.leases.confirm(!t.idle())
+	}
+}
+
+// refusable reports whether p has a lease, and no attempt of a write in it can exist.
+func (p *proposal) refusable() bool {
+	named := func(req *request.Request) bool { return !req.ID.IsZero() }
+	return p.req.Lease.Held() && !named(p.req) && !slices.ContainsFunc(p.req.Parts, named)
+}
+
+// refuseUnnamed ends a refusable proposal.
+func (ws *writes) refuseUnnamed(p *proposal) {
+	ws.w.Mark("write.late")
+	ws.decide(p, outcome.Refusal(outcome.NoLeader), nil, false)
+}
+
+// refuseLate ends the refusable proposals that are late, and reports whether there were any.
+func (ws *writes) refuseLate() (refused bool) {
+	for i := range ws.queue {
+		p := &ws.queue[i]
+		if p.req != nil && p.refusable() && ws.leases.deadline(p.req.Lease) < ws.w.Now.Process {
+			ws.refuseUnnamed(p)
+			refused = true
+		}
+	}
+	ws.dropDecided()
+	return refused
+}
+
+// deadline returns the deadline for p's forward, which is 0 if it has no lease. If it is not known, p must wait.
+func (ws *writes) deadline(p *proposal) (_ time.Duration, known bool) {
+	if !p.req.Lease.Held() {
+		return 0, true
+	}
+	if ws.leases.wantsReading() && ws.w.Now.Process-ws.renewer.asked >= lease.Beat/2 {
+		ws.renew(nil)
+	}
+	return ws.leases.forLeader(ws.leases.deadline(p.req.Lease))
+}
+
+// spans returns the deadlines of the forwarded proposals that have waited for a beat.
+func (ws *writes) spans() (spans []message.Span) {
+	if ws.term != ws.view.Term {
+		return nil
+	}
+	joins := false
+	for i, p := range ws.queue {
+		joins = joins && p.req != nil // one that has been given up must not be renewed with its neighbours
+		if p.req == nil || !p.everSent || !p.req.Lease.Held() {
+			continue
+		}
+		deadline, known := ws.leases.forLeader(ws.leases.deadline(p.req.Lease))
+		if !known || ws.w.Since(p.arrived) < lease.Beat {
+			break
+		}
+		serial, last := ws.first+uint64(i), len(spans)-1
+		if joins && spans[last].Deadline == deadline {
+			spans[last].Last = serial
+		} else {
+			spans, joins = append(spans, message.Span{First: serial, Last: serial, Deadline: deadline}), true
+		}
+	}
+	return spans
+}
+
+// renew sends the leader new deadlines, if there are any, and asks for its clock.
+func (ws *writes) renew(spans []message.Span) {
+	if v := ws.view; v.Leader != 0 {
+		ws.renewer.asked = ws.w.Now.Process
+		ws.w.Send(v.group, v.route(), &message.Renewal{Stream: ws.stream, Term: v.Term, Stamp: ws.w.Now.Process, Spans: spans})
+	}
+}

@@ -1,0 +1,116 @@
+package origin
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+)
+
+const (
+	// A leader's clock is taken to run slower than this node's by one part in clockDrift.
+	clockDrift = 1000
+	// readingLife is for how long a reading of that clock is used.
+	readingLife = 10 * time.Second
+)
+
+// A leaseClock turns leases into deadlines for one group's leader. For that it
+// keeps the origin's contact with the leader, and a reading of the leader's clock.
+//
+// Invariant: the leader of term has never had a clock behind this node's plus offset, less
+// the drift since read. A reading is older than its arrival, so old news only makes a deadline earlier.
+type leaseClock struct {
+	w    *world.World
+	view *view
+
+	contact  lease.Contact
+	awaiting bool // a sign from the leader; otherwise its silence is no gap
+
+	term         uint64
+	offset, read time.Duration
+	lastTrip     time.Duration // of a renewal
+}
+
+// expect must be called for each request, since a write may be waiting behind it in its connection.
+func (c *leaseClock) expect() {
+	if !c.awaiting {
+		c.awaiting, c.contact.Confirmed = true, c.w.Now.Contact.Confirmed
+	}
+}
+
+// confirm records a sign from the leader. A stuck lane is a cut, whatever passes by it.
+func (c *leaseClock) confirm(awaitsMore bool) {
+	if c.awaiting && !c.w.Health.Stuck(cmp.Or(c.view.via, c.view.Leader)) {
+		c.contact.Confirm(c.w.Now.Contact.Confirmed, c.w.Now.Process, lease.Bound+c.allowance())
+		c.awaiting = awaitsMore
+	}
+}
+
+// hear takes in a reading of the present leader's clock, unless it may be so old that it would use up a lease.
+func (c *leaseClock) hear(r *message.Renewed) (timely bool) {
+	now := c.w.Now.Process
+	c.lastTrip = now - r.Stamp
+	if c.lastTrip > lease.Bound*3/4+c.allowance() {
+		return false
+	}
+	offset := r.Clock - now
+	if c.hasReading() {
+		offset = max(offset, c.leastOffset())
+	}
+	c.term, c.offset, c.read = c.view.Term, offset, now
+	return true
+}
+
+func (c *leaseClock) hasReading() bool {
+	return c.term == c.view.Term && c.w.Now.Process-c.read < readingLife
+}
+
+func (c *leaseClock) leastOffset() time.Duration {
+	return c.offset - (c.w.Now.Process-c.read)/clockDrift
+}
+
+// wantsReading reports whether to ask for one. The last may have been long on its way.
+func (c *leaseClock) wantsReading() bool {
+	return c.view.Leader != c.w.Self && (!c.hasReading() || c.w.Now.Process-c.read > readingLife/2 || c.lastTrip > lease.Beat+c.allowance())
+}
+
+// wantsSign reports whether the leader must be asked for one, lest a quiet spell be taken for a gap.
+func (c *leaseClock) wantsSign() bool { return c.w.Now.Process-c.contact.Confirmed >= 2*lease.Beat }
+
+// allowance is what distance adds to a lease: one round trip to read the leader's clock, and one to use the reading.
+func (c *leaseClock) allowance() time.Duration {
+	trip := c.trip(c.view.Leader)
+	if c.view.via != 0 {
+		trip += 2 * c.trip(c.view.via)
+	}
+	return 2 * min(trip, lease.LongestTrip)
+}
+
+// trip returns the least round trip to node. Only neighbours' are timed. Another is no
+// longer than a renewal takes, nor than the election timeout allows.
+func (c *leaseClock) trip(node cluster.NodeID) time.Duration {
+	if node == 0 || node == c.w.Self {
+		return 0
+	}
+	most := c.w.ElectionTimeout / 4
+	return cmp.Or(c.w.Health.Lag(node), min(c.lastTrip, most), most)
+}
+
+// deadline returns the end of l, by this node's clock.
+func (c *leaseClock) deadline(l lease.Lease) time.Duration {
+	return l.Deadline(c.w.Now.Process, c.contact.And(c.w.Now.Contact)) + c.allowance()
+}
+
+// forLeader converts a deadline to the leader's clock, if it can. The result is not 0.
+func (c *leaseClock) forLeader(deadline time.Duration) (_ time.Duration, ok bool) {
+	switch {
+	case deadline < c.w.Now.Process:
+		return message.Passed, true
+	case c.view.Leader == c.w.Self:
+		return deadline, true
+	}
+	return max(deadline+c.leastOffset(), message.Passed), c.hasReading()
+}

@@ -1,0 +1,129 @@
+package arrival
+
+import (
+	"io"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/lease"
+)
+
+const overBound = lease.Bound + 2*lease.Beat
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// connect returns a client, and how to accept it.
+func connect(t *testing.T, network string) (net.Conn, func() *Conn) {
+	t.Parallel()
+	addr := "127.0.0.1:0"
+	if network == "unix" {
+		addr = filepath.Join(t.TempDir(), "s")
+	}
+	l, err := net.Listen(network, addr)
+	must(t, err)
+	client, err := net.Dial(network, l.Addr().String())
+	must(t, err)
+	t.Cleanup(func() { l.Close(); client.Close() })
+	return client, func() *Conn {
+		sock, err := l.Accept()
+		must(t, err)
+		t.Cleanup(func() { sock.Close() })
+		return NewWatch().Wrap(sock)
+	}
+}
+
+func next(t *testing.T, c *Conn, size int) lease.Lease {
+	t.Helper()
+	c.Advance()
+	_, err := c.Read(make([]byte, size))
+	must(t, err)
+	return c.Lease()
+}
+
+// idle has c wait in vain for longer than a lease lasts.
+func idle(c *Conn) {
+	c.SetReadDeadline(time.Now().Add(overBound))
+	c.Read(make([]byte, 1))
+	c.SetReadDeadline(time.Time{})
+}
+
+func TestInputIsAsOldAsItsWaitInTheKernel(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	io.WriteString(client, "a")
+	sent := Now()
+	time.Sleep(overBound)
+	io.WriteString(client, "b") // the kernel times only this
+	c := accept()
+	for range 2 {
+		if l := next(t, c, 1); l.Sent > sent+precision {
+			t.Fatalf("input from %v is dated %v", sent, l.Sent)
+		}
+	}
+	io.WriteString(client, "c")
+	if l := next(t, c, 1); l.Sent < sent+overBound {
+		t.Fatalf("new input is dated %v, like that from %v", l.Sent, sent)
+	}
+}
+
+func TestInputAfterALullIsOldOnlyIfItsClientHasHungUp(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	began := Now()
+	idle(c)
+	io.WriteString(client, "a")
+	if l := next(t, c, 10); l.Sent < began+lease.Bound {
+		t.Fatalf("a client that was idle from %v has its input dated %v", began, l.Sent)
+	}
+	idle(c)
+	io.WriteString(client, "bc")
+	client.Close()
+	for range 2 {
+		if l := next(t, c, 1); !c.watch.Late(l) {
+			t.Fatalf("input that may have crossed a cut is dated %v", l.Sent)
+		}
+	}
+}
+
+func TestABurstWithoutEndGetsYounger(t *testing.T) {
+	client, accept := connect(t, "tcp")
+	c := accept()
+	chunk := make([]byte, 16<<10)
+	client.Write(chunk)
+	first := next(t, c, 1)
+	for range 3 * sendBuffer / len(chunk) {
+		client.Write(chunk)
+		next(t, c, len(chunk))
+	}
+	if last := c.Lease(); last.Sent <= first.Sent {
+		t.Fatal("after one pause, all that this client sends would be refused")
+	}
+}
+
+func TestAClientIsSeenUntilItStopsTakingReplies(t *testing.T) {
+	for _, network := range []string{"tcp", "unix"} {
+		t.Run(network, func(t *testing.T) {
+			client, accept := connect(t, network)
+			c := accept()
+			awaitSeen := func(what string, ok func(time.Duration) bool) {
+				for began := Now(); !ok(c.Seen(Now())); time.Sleep(precision) {
+					io.WriteString(c, "reply")
+					if Now()-began > time.Minute {
+						t.Fatal(what)
+					}
+				}
+			}
+			must(t, client.(interface{ CloseWrite() error }).CloseWrite())
+			closed := Now()
+			awaitSeen("a half-close counts as a hang-up", func(seen time.Duration) bool { return seen > closed+lease.Beat })
+			client.Close()
+			awaitSeen("a hang-up goes unnoticed", func(seen time.Duration) bool { return seen == lease.Past })
+		})
+	}
+}
