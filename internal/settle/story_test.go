@@ -44,7 +44,11 @@ func (s *story) say(format string, args ...any) {
 }
 
 func (s *story) Send(t Ticket, r *Request[byte], fence uint64) {
-	line := fmt.Sprintf("n%d %s %c", t.Node, map[Kind]string{Write: "REQ", Cancel: "CANCEL", Read: "GET"}[r.Kind], r.Data)
+	kind := r.Kind
+	if r.Withdrawn {
+		kind = Cancel
+	}
+	line := fmt.Sprintf("n%d %s %c", t.Node, map[Kind]string{Write: "REQ", Cancel: "CANCEL", Read: "GET"}[kind], r.Data)
 	if s.tickets[line] = t; fence != 0 {
 		line += fmt.Sprintf(" FAILFAST TERM %d", fence)
 	}

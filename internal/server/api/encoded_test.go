@@ -1,0 +1,68 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+func (c *client) expectWords(want string, words ...string) {
+	c.t.Helper()
+	c.Write(appendBulks(nil, words))
+	c.want(want)
+}
+
+func TestAnEncodedCommandCanDoNoMoreThanOneInWords(t *testing.T) {
+	c := start(t).dial()
+	groups := len(testMap().Groups)
+	own := int(cluster.GroupOf(cluster.Slot([]byte("a")), groups))
+	write := func(want string, group int, w command.Write) {
+		t.Helper()
+		c.expectWords(want, "REQ", testID(1), "ENCODED", "WRITE", fmt.Sprint(group), "0", string(w))
+	}
+	set := func(keys ...string) command.Write {
+		w := command.NewTxn(nil, command.ReplyOK)
+		for _, key := range keys {
+			w = w.With(command.Step{Op: command.Set, Key: []byte(key), Value: []byte("v")})
+		}
+		return w
+	}
+	write("-ERR … after ENCODED CLOCK", own, set("a"))
+	c.expect("ENCODED CLOCK -1", "-ERR …")
+	c.expect("ENCODED CLOCK 5", "OK")
+	write("-CROSSSLOT …", (own+1)%groups, set("a"))
+	write("-ERR …", groups, set("a"))
+	write("-CROSSSLOT …", own, set("a", "b"))
+	write("-CROSSSLOT …", own, command.NewSequence(nil).WithPart(command.Part{Write: set("a")}).WithPart(command.Part{Write: set("b")}))
+	write("-CROSSSLOT …", own, command.NewMulti(nil, command.Guards(nil).With([]byte("b"), 1), command.Queue(nil).With(command.Queued{Write: set("a")})))
+	write("-ERR …", own, command.NewMulti(nil, nil, command.Queue(nil).With(command.Queued{Reply: []byte("+OK\r\n+OK\r\n")})))
+	write("-ERR …", own, command.NewChange(command.Remove, 1))
+	write("-ERR …", own, command.NewVoid(outcome.ChangeUnsafe))
+	write("-ERR …", own, set("a")[:4])
+	write("-ERR …", own, nil)
+	values := command.NewQuery(nil, command.Values)
+	for _, q := range []command.Query{nil, values, command.NewScan(nil, 0, 1<<30), command.NewScan(nil, 1<<60, 1)} {
+		c.expectWords("-ERR …", "ENCODED", "READ", fmt.Sprint(own), string(q))
+	}
+	c.expectWords("-CROSSSLOT …", "ENCODED", "READ", fmt.Sprint((own+1)%groups), string(values.With([]byte("a"))))
+	c.expect("GET a", "nil")
+	write("[committed …", own, set("a"))
+	c.expect("GET a", "v")
+}
+
+func TestADelayedSampleOfAProxysClockLengthensNoLease(t *testing.T) {
+	const ahead = time.Hour // the proxy's clock
+	var clock proxyClock
+	for i, delay := range []time.Duration{0, 0, 0, 0, 6 * time.Second, 4 * time.Second, 2 * time.Second} {
+		sent := time.Duration(i) * 2 * time.Second
+		clock.sample(ahead+sent, sent+delay)
+	}
+	if got := clock.leaseUntil(ahead).Sent + lease.Bound; got != 0 {
+		t.Errorf("the lease ends %v late", got)
+	}
+}

@@ -1,0 +1,130 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/engine"
+	"github.com/tallyhoe/verdict/internal/server/api"
+)
+
+// A moodyNode is one group's only replica. It may refuse sequences, or lose their transcripts.
+type moodyNode struct {
+	addr             string
+	refuses, forgets bool
+
+	mu        sync.Mutex
+	state     *kv.State
+	sequences int
+}
+
+func (n *moodyNode) Map() (*cluster.Map, <-chan struct{}) {
+	group := cluster.Group{Members: cluster.Founders([]cluster.NodeID{1}), Term: 1, Leader: 1}
+	return &cluster.Map{Cluster: "test", Settings: cluster.DefaultSettings(), Nodes: []cluster.Node{{ID: 1, Addr: n.addr}}, Groups: []cluster.Group{group}}, nil
+}
+
+func (n *moodyNode) Submit(reqs []*request.Request) <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range reqs {
+		switch r.Kind {
+		case request.Write:
+			n.write(r)
+		case request.Fate: // on a machine so busy that the node seems silent
+			r.Outcome, _ = n.state.Lookup(r.ID, 0)
+			r.Outcome.Status = cmp.Or(r.Outcome.Status, outcome.Open)
+		case request.Read:
+			r.Items = n.state.Read(r.Items, r.Query, n.state.Stopwatch())
+		}
+		r.Owner.Finished(r)
+	}
+	return nil
+}
+
+func (n *moodyNode) write(r *request.Request) {
+	w := r.Write
+	if w.Kind() == command.Sequence {
+		n.sequences++
+		if n.refuses {
+			w = command.NewVoid(outcome.Cancelled)
+		}
+	}
+	n.state.Begin(1, n.state.Entry().Index+1, kv.Stamp{Time: time.Now().UnixMilli()})
+	r.Outcome, _ = n.state.Apply(r.ID, w, 0)
+	if r.Write.Kind() == command.Void && !n.forgets { // so the first answer never has it, as if it were to FATE
+		r.Response = command.Response(n.state.Transcript(r.Outcome))
+	}
+}
+
+func TestAPipelineTakesEffectOnceWhateverBecomesOfItsSequence(t *testing.T) {
+	for name, c := range map[string]struct {
+		node *moodyNode
+		want string
+	}{
+		"its transcript is fetched": {&moodyNode{}, "[1 2 2 3 3 4 4]"},
+		"it is refused":             {&moodyNode{refuses: true}, "[1 2 2 3 3 4 4]"},
+		"its transcript is lost":    {&moodyNode{forgets: true}, "[1 2 refused 3 refused 4 refused]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var reqs []*request.Request
+			finished := make(owner, 7)
+			for _, kind := range "wwrwrwr" {
+				r := &request.Request{Kind: request.Read, Query: command.NewQuery(nil, command.Values).With([]byte("n"))}
+				if kind == 'w' {
+					r = &request.Request{Kind: request.Write, Write: command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("n"), N: 1})}
+				}
+				r.Owner, reqs = finished, append(reqs, r)
+			}
+			startBackend(t, c.node).Submit([]*request.Request{request.Sequence(reqs)})
+			var got []any
+			for range reqs {
+				switch r := <-finished; {
+				case r.Kind == request.Write:
+					got = append(got, r.Outcome.Result.N)
+				case r.Refused:
+					got = append(got, "refused")
+				default:
+					got = append(got, string(slices.Collect(r.Items.All())[0].Value))
+				}
+			}
+			c.node.mu.Lock()
+			defer c.node.mu.Unlock()
+			if fmt.Sprint(got) != c.want || c.node.sequences == 0 {
+				t.Errorf("got %v after %d sequences, want %s", got, c.node.sequences, c.want)
+			}
+		})
+	}
+}
+
+type owner chan *request.Request
+
+func (o owner) Finished(r *request.Request) { o <- r }
+
+func startBackend(t *testing.T, n *moodyNode) *backend {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.addr, n.state = l.Addr().String(), kv.New(0, kv.Heap, 1)
+	server := api.New(api.Config{})
+	server.Attach(1, n)
+	go server.Serve(l)
+	t.Cleanup(func() { server.Shutdown(context.Background()) })
+	e, err := engine.Dial(t.Context(), []string{n.addr}, engine.Options{Timeout: time.Minute, Patient: true, Encoded: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(e.Close)
+	return &backend{upstream: upstream{engine: e, timeout: time.Minute, counts: new(counts)}}
+}
