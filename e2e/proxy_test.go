@@ -279,3 +279,18 @@ func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
 	said, _ := exec.CommandContext(bounded(t), binary(t), "proxy", "--addr", v.node.Addr, "--listen", "0.0.0.0:0").CombinedOutput()
 	expectText(t, said, "is open to the network")
 }
+
+// A read whose answer is larger than its connection expects is made again, and no later write may come between.
+func TestAtAProxyALargeReadDoesNotSeeTheWriteAfterIt(t *testing.T) {
+	t.Parallel()
+	addr := startSidecar(t, startCluster(t, local.Config{Nodes: 1})).addr
+	large := strings.Repeat("x", 8000)
+	dial(t, addr).expect("OK", "SET", "{k}large", large)
+	small := []any{"GET", "{k}small"}
+	replies := typedReplies(dial(t, addr), [][]any{small, {"INCR", "{k}small"}, {"GET", "{k}large"}, small, {"DEL", "{k}large", "{k}small"}, small})
+	for i, want := range []any{nil, int64(1), large, "1", int64(2), nil} {
+		if replies[i].Value != want {
+			t.Errorf("reply %d is %.20s, want %.20s", i, fmt.Sprint(replies[i].Value), fmt.Sprint(want))
+		}
+	}
+}

@@ -35,7 +35,6 @@ type batch struct {
 type step func(b *batch, report engine.Report, body []byte)
 
 func (b *batch) start() {
-	isWrite := func(r *request.Request) bool { return r.Kind == request.Write }
 	switch {
 	case len(b.reqs) == 1:
 		b.send(b.reqs[0], (*batch).endSingle)
@@ -130,6 +129,9 @@ func (b *batch) finishRead(r *request.Request, served bool, pieces ...command.It
 		for _, piece := range pieces {
 			r.Items = append(r.Items, piece...)
 		}
+	}
+	if served && len(r.Items) == 0 { // the Server will make it again, with more room
+		b.line.skipFromWrite()
 	}
 	b.finish(r)
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -81,6 +82,24 @@ func (l *line) done(n int, committed bool) {
 	}
 	l.advance(n)
 }
+
+// skipFromWrite hands the first write in the queue, and all behind it, back to the Server, which will
+// submit them again in their turn. The batch has only reads, so they are the rest of a sequence.
+func (l *line) skipFromWrite() {
+	var skipped []*request.Request
+	l.table.mu.Lock()
+	sent := len(l.batch.reqs) // some of those are the Server's again
+	if i := slices.IndexFunc(l.queue[sent:], isWrite); i >= 0 {
+		l.queue, skipped = slices.Clip(l.queue[:sent+i]), l.queue[sent+i:]
+	}
+	l.table.mu.Unlock()
+	for _, r := range skipped {
+		r.Skipped = true
+		r.Owner.Finished(r)
+	}
+}
+
+func isWrite(r *request.Request) bool { return r.Kind == request.Write }
 
 // The limits of a batch of several requests.
 const (
