@@ -26,6 +26,7 @@ var (
 	soakGroups = flag.Int("soak-groups", 2, "how many groups")
 	soakScale  = flag.Int("soak-scale", 1, "multiplies the clients")
 	soakBig    = flag.Int("soak-big", 150<<10, "the size of the largest values")
+	soakProxy  = flag.Bool("soak-proxy", false, "send everything through two proxies")
 	soakConfig = flag.Bool("soak-config", true, "change the settings meanwhile")
 )
 
@@ -210,7 +211,7 @@ func (s *soak) plan(r *rand.Rand, w *soakModel, tags []string, history *[]*pastW
 			case isError(got, "EXPIRED"), isError(got, "NOTREADY"):
 				s.note(fmt.Sprintf("%.8v", got))
 				return "lost"
-			case isError(got, "EXECABORT"):
+			case isError(got, "EXECABORT"), *soakProxy && id == nil && isError(got, "NOTAPPLIED"):
 				s.note(fmt.Sprint(got))
 				return ""
 			case id != nil && verdictOf(got) == "not-applied":
@@ -464,6 +465,9 @@ func TestSoak(t *testing.T) {
 	}
 	c := startCluster(t, local.Config{Nodes: *soakNodes, Groups: *soakGroups, Retention: 12 * time.Second, Grace: time.Second})
 	s := &soak{t: t, addrs: c.Addrs(), seen: map[string]int{}}
+	if *soakProxy {
+		s.addrs = []string{startSidecar(t, c).addr, startSidecar(t, c, "--timeout", "2.5s").addr}
+	}
 	var wg sync.WaitGroup
 	var n uint64
 	start := func(count int, f func(*rand.Rand)) {
