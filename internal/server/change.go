@@ -20,12 +20,23 @@ type Change struct {
 	NodeID cluster.NodeID  `json:"node_id"`
 	ID     outcome.ID      `json:"id"`
 
+	// A promotion that replaces a voter is a swap. The group's next change removes that voter.
+	Replaces   string         `json:"replaces,omitempty"`
+	ReplacesID cluster.NodeID `json:"replaces_id,omitempty"`
+
 	Outcome  string            `json:"outcome,omitempty"`
 	Position *outcome.Position `json:"position,omitempty"`
 	Reason   string            `json:"reason,omitempty"`
 }
 
 func (c Change) op() command.ChangeOp { return command.ChangeNamed(c.Op) }
+
+func (c Change) write() command.Write {
+	if c.ReplacesID != 0 {
+		return command.NewSwap(c.NodeID, c.ReplacesID)
+	}
+	return command.NewChange(c.op(), c.NodeID)
+}
 
 // A ChangeRequest is the argument of the verb change, which submits one change
 // through the node asked and waits for its outcome, as REQ does for a write.
@@ -55,18 +66,25 @@ func (s *server) change(ctx context.Context, req ChangeRequest) (Change, error) 
 	} else if req.Term != 0 && !req.FailFast {
 		return c, errors.New("a term can be given only with failfast")
 	}
-	return s.submit(ctx, c, req.FailFast, req.Term)
+	c, err = s.submit(ctx, c, req.FailFast, req.Term)
+	if errors.Is(err, errNotRecalled) {
+		return c, nil // it is expired, as far as this node can learn
+	}
+	return c, err
 }
 
 // submit returns c with its outcome.
 func (s *server) submit(ctx context.Context, c Change, failFast bool, term uint64) (Change, error) {
-	r := &request.Request{Kind: request.Write, Group: c.Group, ID: c.ID, Write: command.NewChange(c.op(), c.NodeID), FailFast: failFast, Term: term}
+	r := &request.Request{Kind: request.Write, Group: c.Group, ID: c.ID, Write: c.write(), FailFast: failFast, Term: term}
 	if err := s.node.Do(ctx, r); err != nil {
 		return c, err
 	}
 	c.Outcome, c.Reason = r.Outcome.Status.String(), r.Outcome.Reason.String()
-	if r.Outcome.Status == outcome.Committed {
+	switch r.Outcome.Status {
+	case outcome.Committed:
 		c.Position = &r.Outcome.Position
+	case outcome.Expired:
+		return s.recall(ctx, c, changeHistory.outcomeOf)
 	}
 	return c, nil
 }

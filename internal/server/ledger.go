@@ -22,7 +22,8 @@ const (
 // A ledger is the placement group's account of the controller's changes. A
 // change is entered before it is submitted, so if the controller dies, the next
 // asks again under the same request ID and gets the same outcome. None goes
-// unreported, whoever dies.
+// unreported, whoever dies. A swap stays open until its group has ended it,
+// and is then filed together with that removal.
 //
 // Invariants:
 //  1. Open holds at most one change for each group.
@@ -31,9 +32,6 @@ const (
 type ledger struct {
 	Open   []Change `json:"open"`
 	Closed uint64   `json:"closed"`
-
-	// Before has the members for which each open change was chosen. A ledger of an older release lacks them.
-	Before map[cluster.GroupID]cluster.Members `json:"before,omitempty"`
 }
 
 func changeKey(n uint64) []byte { return strconv.AppendUint([]byte("change/"), n, 10) }
@@ -46,18 +44,9 @@ func (l *ledger) holds(id outcome.ID) bool {
 	return slices.ContainsFunc(l.Open, func(c Change) bool { return c.ID == id })
 }
 
-// open enters a change that was chosen for the given members.
-func (l *ledger) open(c Change, before cluster.Members) {
-	if l.Before == nil {
-		l.Before = map[cluster.GroupID]cluster.Members{}
-	}
-	l.Open, l.Before[c.Group] = append(l.Open, c), before
-}
-
 // close takes a change out of Open, and returns the step that files it.
 func (l *ledger) close(c Change) command.Step {
 	l.Open = slices.DeleteFunc(l.Open, func(open Change) bool { return open.ID == c.ID })
-	delete(l.Before, c.Group)
 	l.Closed++
 	return setJSON(changeKey(l.Closed-1), c, ledgerTTL)
 }

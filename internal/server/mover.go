@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
@@ -22,9 +21,8 @@ const (
 // A mover turns a controller's steps into changes, and sees each through the ledger.
 type mover struct {
 	*server
-	outcomes  chan Change
-	submitted map[outcome.ID]Change // with its outcome, once collected
-	expired   map[outcome.ID]Change // those of them whose outcome must be deduced
+	outcomes  chan []Change
+	submitted map[outcome.ID][]Change // nil until collected; then the change with its outcome, and after a swap its removal
 	paces     map[cluster.GroupID]pace
 }
 
@@ -36,108 +34,50 @@ type pace struct {
 }
 
 func newMover(s *server) mover {
-	return mover{
-		server: s, outcomes: make(chan Change, maxOpen),
-		submitted: map[outcome.ID]Change{}, expired: map[outcome.ID]Change{}, paces: map[cluster.GroupID]pace{},
-	}
+	return mover{server: s, outcomes: make(chan []Change, maxOpen), submitted: map[outcome.ID][]Change{}, paces: map[cluster.GroupID]pace{}}
 }
 
-// collect takes the outcomes that have come in.
+// collect takes the outcomes that have come in, for the next round to file.
 func (mv *mover) collect() {
 	for range len(mv.outcomes) {
-		c := <-mv.outcomes
-		if c.Outcome == outcome.Expired.String() {
-			mv.expired[c.ID] = c
-		} else {
-			mv.conclude(c)
+		changes := <-mv.outcomes
+		mv.submitted[changes[0].ID] = changes
+		for _, c := range changes {
+			mv.log.Info("membership change", "group", c.Group, "op", c.Op, "node", c.Node, "id", c.ID, "outcome", c.Outcome, "reason", c.Reason)
+			mv.paces[c.Group] = mv.paces[c.Group].after(c)
 		}
 	}
 }
 
-// conclude notes a change's final outcome, for the next round to file.
-func (mv *mover) conclude(c Change) {
-	mv.submitted[c.ID] = c
-	mv.log.Info("membership change", "group", c.Group, "op", c.Op, "node", c.Node, "id", c.ID, "outcome", c.Outcome, "reason", c.Reason)
-	p := mv.paces[c.Group]
+// after returns the pace that follows c's outcome.
+func (p pace) after(c Change) pace {
 	if c.Position != nil {
-		p = pace{epoch: c.Position.Index}
-	} else {
-		p.rest = min(max(2*p.rest, firstRest), longestRest)
-		p.until = time.Now().Add(p.rest)
+		return pace{epoch: c.Position.Index}
 	}
-	mv.paces[c.Group] = p
-}
-
-// concludeExpired concludes each expired change whose group is seen in a state
-// from after the expiry. An earlier state could still be followed by the change.
-func (mv *mover) concludeExpired(l *ledger, v placement.View) {
-	for id, c := range mv.expired {
-		seen := v.Group(c.Group)
-		switch {
-		case !l.holds(id): // another controller has filed it
-			delete(mv.submitted, id)
-		case id.Time() < seen.Floor:
-			mv.conclude(deduce(c, l.Before[c.Group], seen.Members))
-		default:
-			continue
-		}
-		delete(mv.expired, id)
-	}
-}
-
-// deduce gives a change that the outcome table has forgotten the outcome that its
-// group's members show. The controller makes no other change while one is open. If
-// a recovery or an operator has made one, the outcome stays expired.
-func deduce(c Change, before, after cluster.Members) Change {
-	switch {
-	case before.Epoch == 0:
-	case after.Epoch == before.Epoch:
-		c.Outcome, c.Reason = outcome.NotApplied.String(), outcome.Expired.String()
-	case after.Term != 0 && c.leads(before, after):
-		c.Outcome, c.Reason = outcome.Committed.String(), ""
-		c.Position = &outcome.Position{Group: c.Group, Term: after.Term, Index: after.Epoch}
-	}
-	return c
-}
-
-// leads reports whether c, and nothing else, is the difference between two memberships.
-func (c Change) leads(before, after cluster.Members) bool {
-	want := slices.Clone(before.List)
-	i := slices.IndexFunc(want, func(x cluster.Member) bool { return x.Node == c.NodeID })
-	switch op := c.op(); {
-	case op == command.AddLearner && i < 0:
-		want = append(want, cluster.Member{Replica: cluster.ReplicaID(after.Epoch), Node: c.NodeID, Learner: true})
-	case op == command.Promote && i >= 0 && want[i].Learner:
-		want[i].Learner = false
-	case op == command.Remove && i >= 0:
-		want = slices.Delete(want, i, i+1)
-	default:
-		return false
-	}
-	return slices.Equal(want, after.List)
+	p.rest = min(max(2*p.rest, firstRest), longestRest)
+	p.until = time.Now().Add(p.rest)
+	return p
 }
 
 // advance files the collected outcomes and enters a change for each step that
 // is due, in one write. Then it submits whatever is open and not yet under way.
 func (mv *mover) advance(ctx context.Context, a *atlas, v placement.View, steps []placement.Step) error {
 	l := &a.ledger
-	mv.concludeExpired(l, v)
 	var filings []command.Step
-	for id, c := range mv.submitted {
-		if c.Outcome == "" {
-			continue
-		} else if l.holds(id) {
-			filings = append(filings, l.close(c))
-		} else {
+	for id, changes := range mv.submitted {
+		if !l.holds(id) {
 			delete(mv.submitted, id)
+			continue
+		}
+		for _, c := range changes {
+			filings = append(filings, l.close(c))
 		}
 	}
 	carried := len(l.Open)
 	for _, step := range steps {
 		seen, p := v.Group(step.Group), mv.paces[step.Group]
 		if step.Op != 0 && len(l.Open) < maxOpen && !l.busy(step.Group) && seen.Members.Epoch >= p.epoch && time.Now().After(p.until) {
-			id := outcome.NewID(seen.Lead.Date, rand.Uint64(), rand.Uint64())
-			l.open(Change{Group: step.Group, Op: step.Op.String(), Node: placement.NodeName(a.m, step.Node), NodeID: step.Node, ID: id}, seen.Members)
+			l.Open = append(l.Open, changeFor(a.m, step, outcome.NewID(seen.Lead.Date, rand.Uint64(), rand.Uint64())))
 		}
 	}
 	if len(filings) > 0 || len(l.Open) > carried {
@@ -147,19 +87,27 @@ func (mv *mover) advance(ctx context.Context, a *atlas, v placement.View, steps 
 	}
 	for _, c := range l.Open {
 		if _, ok := mv.submitted[c.ID]; !ok {
-			mv.submitted[c.ID] = c
+			mv.submitted[c.ID] = nil
 			go mv.settle(ctx, c)
 		}
 	}
 	return nil
 }
 
+func changeFor(m *cluster.Map, step placement.Step, id outcome.ID) Change {
+	c := Change{Group: step.Group, Op: step.Op.String(), Node: placement.NodeName(m, step.Node), NodeID: step.Node, ID: id}
+	if step.Replaces != 0 {
+		c.Replaces, c.ReplacesID = placement.NodeName(m, step.Replaces), step.Replaces
+	}
+	return c
+}
+
 // settle submits c until its outcome is definite.
 func (mv *mover) settle(ctx context.Context, c Change) {
 	for {
-		if done, err := mv.submit(ctx, c, false, 0); err == nil && done.Outcome != outcome.Unknown.String() {
+		if changes, err := mv.carryOut(ctx, c); err == nil && changes[0].Outcome != outcome.Unknown.String() {
 			select {
-			case mv.outcomes <- done:
+			case mv.outcomes <- changes:
 				offer(mv.news, struct{}{})
 			case <-ctx.Done():
 			}
@@ -169,4 +117,14 @@ func (mv *mover) settle(ctx context.Context, c Change) {
 			return
 		}
 	}
+}
+
+// carryOut returns c with its outcome and, if that has begun a swap, the removal that has ended it.
+func (mv *mover) carryOut(ctx context.Context, c Change) ([]Change, error) {
+	c, err := mv.submit(ctx, c, false, 0)
+	if err != nil || c.ReplacesID == 0 || c.Position == nil {
+		return []Change{c}, err
+	}
+	removal, err := mv.recall(ctx, c, changeHistory.removalAfter)
+	return []Change{c, removal}, err
 }

@@ -98,7 +98,7 @@ func (s *server) checkRestored(ctx context.Context, m *cluster.Map, nodes []desc
 	}
 	var lost []cluster.GroupID
 	for _, o := range placement.Outages(m, placement.See(m, reports)) {
-		if len(o.With(placement.Empty)) > len(o.Voters)/2 {
+		if o.Votes(placement.Empty) >= o.Members.Majority() {
 			lost = append(lost, o.Group)
 		}
 	}

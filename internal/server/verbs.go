@@ -54,6 +54,7 @@ func (s *server) peerVerbs() verbs {
 		"map":      memberVerb(s, s.giveMap),
 		"adopt":    memberVerb(s, s.takeMap),
 		"pending":  memberVerb(s, s.ownPending),
+		"changes":  memberVerb(s, s.giveChanges),
 		"transfer": memberVerb(s, s.transfer),
 		"recover":  memberVerb(s, s.recoverReplica),
 		"claim":    memberVerb(s, s.takeClaim),

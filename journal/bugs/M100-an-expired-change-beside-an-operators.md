@@ -1,7 +1,5 @@
 # M100. A move's change can lack its true outcome if it expired and an operator made another
 
-Open.
-
 **How it showed.** In a unit test. The placement group is down for longer than the retention period while a change of the controller's is open, and that change's group serves. An operator changes the same group with `VERDICT change`.
 The controller's change then ends as `expired`. If the operator made the very same change, it is reported as `committed`, at the position of the operator's. The members that are reported are right.
 
@@ -17,3 +15,5 @@ The controller sees the same in both cases, so no rule of its own can tell them 
 **What to do.** Send no `VERDICT change` while the placement group is down during a move. After `expired`, read the members in `status`.
 
 **Test.** TestAnExpiredChangeHasItsTrueOutcomeThoughAnOperatorHasMadeAnother is expected to fail. It was not run on real processes.
+
+**Ended:** Each group [keeps its last 64 changes of members](../87-a-group-keeps-its-changes.md).

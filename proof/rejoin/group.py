@@ -8,13 +8,14 @@ from rejoin.state import NONE
 
 
 class Group(runs.Run):
-    """A run of one group. configs lists the voters after each change of members."""
+    """A run of one group. configs lists the voters after each change of members, and joint the changes that are swaps."""
 
-    def __init__(self, model, *configs):
+    def __init__(self, model, *configs, joint=()):
         super().__init__(model)
         self.configs = configs
         self.s.node = Table(lambda r: r)
         self.s.is_voter = Table(lambda k, r: number(r) in configs[number(k)])
+        self.s.is_joint = Table(lambda k: number(k) in joint)
         self.s.would_witness = Table(lambda c, r: False)
 
     def found(self, leader):

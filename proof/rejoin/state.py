@@ -11,7 +11,7 @@ acts on them as late as it likes.
 A ghost variable is there for the proof. No rule of the protocol reads it.
 """
 
-from z3 import And, Not, Or
+from z3 import And, Implies, Not, Or
 
 import logic
 from logic import Entry, Variable, at_least
@@ -84,9 +84,10 @@ class State(logic.State):
     seeker_admitted = Variable(False, keys=2)
     backed_intact = Variable(0, keys=2)  # ghost: the most that it has held or witnessed while not lost
 
-    # The members. Configuration k is what the first k committed changes lead to. Both tables are
+    # The members. Configuration k is what the first k committed changes lead to. These tables are
     # fixed in advance and arbitrary, within the assumptions in invariants.py.
     is_voter = Variable(True, keys=2)  # by configuration and replica
+    is_joint = Variable(False, keys=1)  # by configuration: the voters of the one before it must agree too
     node = Variable(0, keys=1)  # by replica
 
     # Ghosts of the whole group.
@@ -104,6 +105,7 @@ class State(logic.State):
     def initial(self):
         s, anything = super().initial(), self.arbitrary()
         s.is_voter, s.node, s.would_witness = anything.is_voter, anything.node, anything.would_witness
+        s.is_joint = anything.is_joint
         s.won[FOUNDER] = s.exists[FOUNDER] = True
         s.elector.assign_where(lambda c, r: c == FOUNDER, True)
         return s
@@ -113,11 +115,20 @@ class State(logic.State):
 
     def majority(self, config, agrees):
         """Says that agrees holds for a majority of a configuration's voters."""
-        return self._outnumber(config, agrees, by=1)
+        return self._quorum(config, agrees, by=1)
 
     def larger_quorum(self, config, agrees):
         """Says that agrees holds for one voter more than a majority."""
-        return self._outnumber(config, agrees, by=3)
+        return self._quorum(config, agrees, by=3)
+
+    def majority_of_new_voters(self, config, agrees):
+        """Is majority, as if no configuration were joint."""
+        return self._outnumber(config, agrees, by=1)
+
+    def _quorum(self, config, agrees, by):
+        """Members.Count and rejoin.Tally count a shared vote instead. TestASharedVoteMakesTheQuorumsOfJointConsensus shows that it is the same."""
+        before = Implies(self.is_joint[config], self._outnumber(config - 1, agrees, by))
+        return And(self._outnumber(config, agrees, by), before)
 
     def _outnumber(self, config, agrees, by):
         ayes = [And(self.is_voter[config, r], agrees(r)) for r in self.replicas]

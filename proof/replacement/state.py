@@ -31,7 +31,7 @@ class State(rejoin.state.State):
         s.destroyed[NEW] = s.lost[NEW] = True  # so it first runs by the action lose_disk
         return s
 
-    def _outnumber(self, config, agrees, by):
+    def _quorum(self, config, agrees, by):
         ayes = [Or(agrees(OLD), agrees(NEW))] + [agrees(r) for r in self.others]
         return at_least((len(ayes) + by + 1) // 2, ayes)
 

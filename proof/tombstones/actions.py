@@ -13,7 +13,7 @@ action = Registry()
 
 @action
 def change_members(s, r):
-    """A change commits. It adds a replica on this node, removes it, or concerns another node."""
+    """A change commits. It adds a replica on this node, removes it, or does neither. A swap does neither, and its end is a removal."""
     member, epoch = s.member_at[s.epoch], s.epoch + 1
     s.require(Or(r == member, r == NONE, And(member == NONE, r == epoch)))
     s.epoch, s.member_at[epoch] = epoch, r

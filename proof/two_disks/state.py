@@ -28,7 +28,7 @@ class State(rejoin.state.State):
         s.overdue, s.blank = anything.overdue, anything.blank
         return s
 
-    def _outnumber(self, config, agrees, by):
+    def _quorum(self, config, agrees, by):
         return at_least((5 + by + 1) // 2, [agrees(r) for r in self.replicas])
 
     def hides_loss(self, r: int) -> BoolRef:

@@ -168,4 +168,6 @@ func members(c *codec, m *cluster.Members) {
 		number(c, &x.Node)
 		flag(c, &x.Learner)
 	})
+	number(c, &m.Swap.In)
+	number(c, &m.Swap.Out)
 }

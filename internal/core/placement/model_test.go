@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/election"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
@@ -110,21 +111,29 @@ func (c *model) apply(s Step) {
 	c.t.Helper()
 	g := c.m.Group(s.Group)
 	x, present := g.Members.On(s.Node)
-	list, epoch, before := slices.Clone(g.Members.List), g.Members.Epoch+1, c.healthy(s.Group)
-	switch i := slices.Index(list, x); {
+	before, change := c.healthy(s.Group), command.NewChange(s.Op, s.Node)
+	switch {
 	case s.Op == 0 && present && !x.Learner && !c.down[s.Node]:
 		g.Leader, g.Term = s.Node, g.Term+1
 		return
-	case s.Op == command.AddLearner && !present:
-		list = append(list, cluster.Member{Replica: cluster.ReplicaID(epoch), Node: s.Node, Learner: true})
-	case s.Op == command.Promote && x.Learner && !c.down[s.Node]:
-		list[i].Learner = false
-	case s.Op == command.Remove && present && s.Node != g.Leader && (x.Learner || g.Members.Size() > c.m.Replicas):
-		list = slices.Delete(list, i, i+1)
+	case s.Op == command.AddLearner:
+	case s.Op == command.Promote && !c.down[s.Node] && s.Replaces != 0:
+		change = command.NewSwap(s.Node, s.Replaces)
+	case s.Op == command.Promote && !c.down[s.Node] && g.Members.Size() < c.m.Replicas:
+	case s.Op == command.Remove && g.Members.Joint():
+	case s.Op == command.Remove && s.Node != g.Leader && (x.Learner || g.Members.Size() > c.m.Replicas):
 	default:
+		c.t.Fatalf("%+v is unsafe for %+v", s, g)
+	}
+	next, _, valid := machine.Changed(g.Members, change, g.Members.Epoch+1)
+	if !valid {
 		c.t.Fatalf("%+v does not fit %+v", s, g)
 	}
-	if g.Members = (cluster.Members{Epoch: epoch, List: list}); c.healthy(s.Group) < g.Members.Majority() {
+	g.Members = next
+	if _, stays := next.On(g.Leader); !stays {
+		g.Leader = 0
+	}
+	if c.healthy(s.Group) < g.Members.Majority() {
 		c.t.Fatalf("%+v lost the majority: %d were healthy, and now it is %+v", s, before, g)
 	}
 }
@@ -136,6 +145,10 @@ func (c *model) round() (steps int) {
 	for _, g := range c.m.GroupIDs() {
 		if s, ok := NextStep(c.m, v, g); ok {
 			c.apply(s)
+			steps++
+		} else if seen := v.Group(g); seen.Members.Joint() && seen.Leader != 0 {
+			out, _ := seen.Members.ByID(seen.Members.Swap.Out)
+			c.apply(Step{Group: g, Op: command.Remove, Node: out.Node}) // as its leader does
 			steps++
 		}
 	}

@@ -117,14 +117,13 @@ func TestVoterStaysIfItsReplacementDies(t *testing.T) {
 	c := newModel(t, unzoned(5), 1, 5)
 	c.add("")
 	c.take(Move(c.m, c.view(), []cluster.GroupID{0}, "n2", "n6"))
-	c.round()
-	c.round() // promoted
+	c.round() // it is a learner
 	if c.down[6] = true; c.round() != 0 {
 		t.Fatalf("went on to %+v", c.m.Groups[0])
 	}
 	c.add("")
 	c.m = Replace(c.m, c.view(), func(n cluster.NodeID) bool { return n == 6 })
-	if s, _ := NextStep(c.m, c.view(), 0); s != (Step{0, command.Remove, 6}) {
+	if s, _ := NextStep(c.m, c.view(), 0); s != (Step{Op: command.Remove, Node: 6}) {
 		t.Errorf("next is %+v; the node that still has the data should stay", s)
 	}
 	c.settle()

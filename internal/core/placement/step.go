@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -13,99 +14,130 @@ type Step struct {
 	Group cluster.GroupID
 	Op    command.ChangeOp
 	Node  cluster.NodeID
+
+	Replaces cluster.NodeID // makes a promotion a swap; see [cluster.Swap]
 }
 
-// NextStep returns what would bring g nearer to where it is intended, if
-// anything can be done now. A voter leaves only once a healthy one has taken its
-// place, so a move never lowers the number of healthy voters. No step of a move gives
-// a majority to a zone that is intended to have a minority.
+// NextStep returns what would bring g nearer to where it is intended, if anything can be done now.
+//
+// A replica moves by joining as a learner and, once it is healthy, being swapped for a voter. That
+// keeps the number of votes, and gives no zone more of them than it has or is intended to have.
+// So a group that outlives the loss of a zone before and after its move does so at every step.
+// Only a group with too few or too many voters gains or loses one alone.
 func NextStep(m *cluster.Map, v View, g cluster.GroupID) (Step, bool) {
 	seen, intended := v.Group(g), m.Group(g).Intended
-	if seen.Leader == 0 {
+	if seen.Leader == 0 || seen.Members.Joint() { // a leader ends a swap by itself
 		return Step{}, false
 	}
-	for _, x := range seen.Members.List {
-		if x.Learner && !slices.Contains(intended, x.Node) {
-			return Step{g, command.Remove, x.Node}, true
-		}
-	}
-	halves := zonesAtHalf(m, seen.Members, intended)
-	mayLeave := func(n cluster.NodeID) bool {
-		return len(halves) == 0 || len(halves) == 1 && halves[0] == zoneOf(m, n)
-	}
-	if leaver := seen.nextToLeave(intended, mayLeave); leaver == seen.Leader {
+	step := mover{m, seen, intended}.nextChange(v)
+	step.Group = g
+	removesLeader := step.Op == command.Remove && step.Node == seen.Leader
+	if removesLeader || step.Replaces == seen.Leader {
 		if heir := seen.heir(v, intended); heir != 0 {
 			return Step{Group: g, Node: heir}, true
 		}
-	} else if leaver != 0 {
-		return Step{g, command.Remove, leaver}, true
 	}
-	for _, x := range seen.Members.List {
-		if x.Learner && seen.Healthy(x.Node) && !slices.Contains(halves, zoneOf(m, x.Node)) {
-			return Step{g, command.Promote, x.Node}, true
-		}
+	if step.Op == 0 || removesLeader { // but a leader without an heir can be swapped out, at the cost of an election
+		return Step{}, false
 	}
-	for _, n := range intended {
-		if _, ok := seen.Members.On(n); !ok && v.Fit(n) {
-			return Step{g, command.AddLearner, n}, true
-		}
-	}
-	return Step{}, false
+	return step, true
 }
 
-// zonesAtHalf returns the zones that have exactly half of the voters, and are intended to have less.
-// Such a zone gets a majority if it gains a voter, or if another zone loses one.
-//
-// Some other step is always left. One such zone has a voter that is to leave. If there are two,
-// a voter is intended in a third. A group that is short of voters has none: it takes any that it can get.
-func zonesAtHalf(m *cluster.Map, members cluster.Members, intended []cluster.NodeID) (zones []string) {
-	if members.Size() < len(intended) {
-		return nil
-	}
-	has, wants := map[string]int{}, map[string]int{}
-	for _, n := range intended {
-		wants[zoneOf(m, n)]++
-	}
-	for x := range members.Voters() {
-		has[zoneOf(m, x.Node)]++
-	}
-	for x := range members.Voters() {
-		zone := zoneOf(m, x.Node)
-		atHalf := 2*has[zone] == members.Size() && 2*wants[zone] < len(intended)
-		if zone != "" && atHalf && !slices.Contains(zones, zone) {
-			zones = append(zones, zone)
+// A mover compares one group's members with the nodes that it is intended for.
+type mover struct {
+	m        *cluster.Map
+	seen     *GroupView
+	intended []cluster.NodeID
+}
+
+// nextChange returns the change that is due, or the zero Step.
+func (mv mover) nextChange(v View) Step {
+	members := mv.seen.Members
+	for _, x := range members.List {
+		if x.Learner && !slices.Contains(mv.intended, x.Node) {
+			return Step{Op: command.Remove, Node: x.Node}
 		}
 	}
-	return zones
+	if extra := mv.extraVoter(); extra != 0 {
+		return Step{Op: command.Remove, Node: extra}
+	}
+	for _, x := range members.List {
+		if x.Learner && mv.seen.Healthy(x.Node) {
+			return Step{Op: command.Promote, Node: x.Node, Replaces: mv.replacedBy(x.Node)}
+		}
+	}
+	for _, n := range mv.intended {
+		if _, ok := members.On(n); !ok && v.Fit(n) {
+			return Step{Op: command.AddLearner, Node: n}
+		}
+	}
+	return Step{}
 }
 
-func zoneOf(m *cluster.Map, id cluster.NodeID) string {
-	n, _ := m.Node(id)
-	return n.Zone
-}
-
-// nextToLeave returns a voter that can be spared now, or zero: first one that
-// is unhealthy, and the leader last.
-func (g *GroupView) nextToLeave(intended []cluster.NodeID, mayLeave func(cluster.NodeID) bool) (leaver cluster.NodeID) {
-	if g.Members.Size() <= len(intended) {
+// replacedBy returns the voter whose place an intended learner takes, or zero if the group is short of voters.
+// A zone that has all the voters that it is intended to have must give one up, and has one that is to leave.
+func (mv mover) replacedBy(learner cluster.NodeID) cluster.NodeID {
+	if mv.seen.Members.Size() < len(mv.intended) {
 		return 0
 	}
+	leavers := mv.leavers()
+	if mv.votesInZoneOf(learner) >= len(mv.inZoneOf(learner, mv.intended)) {
+		leavers = mv.inZoneOf(learner, leavers)
+	}
+	return leavers[0]
+}
+
+// extraVoter returns a voter that a group with too many can spare now, or zero.
+// It is of the fullest zone, which could get a majority if any other lost a voter.
+func (mv mover) extraVoter() cluster.NodeID {
+	g := mv.seen
+	if g.Members.Size() <= len(mv.intended) {
+		return 0
+	}
+	extra := slices.MaxFunc(mv.leavers(), func(a, b cluster.NodeID) int { return cmp.Compare(mv.votesInZoneOf(a), mv.votesInZoneOf(b)) })
 	var newest cluster.NodeID
 	for x := range g.Members.Voters() {
-		switch {
-		case slices.Contains(intended, x.Node):
+		if slices.Contains(mv.intended, x.Node) {
 			newest = x.Node
-		case !mayLeave(x.Node):
-		case !g.Healthy(x.Node):
-			return x.Node
-		case leaver == 0 || leaver == g.Leader:
-			leaver = x.Node
 		}
 	}
-	if newest != 0 && !g.Healthy(newest) || g.healthyVoters()-1 <= (g.Members.Size()-1)/2 {
+	needed := newest != 0 && !g.Healthy(newest) || g.healthyVoters()-1 <= (g.Members.Size()-1)/2
+	if needed && g.Healthy(extra) {
 		return 0
 	}
-	return leaver
+	return extra
+}
+
+// leavers returns the voters that are not intended: first those that are unhealthy, and the leader last.
+func (mv mover) leavers() []cluster.NodeID {
+	var unhealthy, followers, leader []cluster.NodeID
+	for x := range mv.seen.Members.Voters() {
+		switch {
+		case slices.Contains(mv.intended, x.Node):
+		case x.Node == mv.seen.Leader:
+			leader = append(leader, x.Node)
+		case mv.seen.Healthy(x.Node):
+			followers = append(followers, x.Node)
+		default:
+			unhealthy = append(unhealthy, x.Node)
+		}
+	}
+	return slices.Concat(unhealthy, followers, leader)
+}
+
+func (mv mover) votesInZoneOf(node cluster.NodeID) int {
+	return mv.seen.Members.Count(func(x cluster.Member) bool { return mv.sameZone(node, x.Node) })
+}
+
+func (mv mover) inZoneOf(node cluster.NodeID, nodes []cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(other cluster.NodeID) bool { return !mv.sameZone(node, other) })
+}
+
+// sameZone takes a node without a label for a zone of its own.
+func (mv mover) sameZone(a, b cluster.NodeID) bool {
+	x, _ := mv.m.Node(a)
+	y, _ := mv.m.Node(b)
+	return a == b || x.Zone != "" && x.Zone == y.Zone
 }
 
 // heir returns an intended voter that could lead, or zero. Different groups

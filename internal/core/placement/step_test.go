@@ -7,26 +7,41 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
-// votersIn counts g's voters in zone, and those that are intended there.
-func (c *model) votersIn(g cluster.GroupID, zone string) (has, wants int) {
+// countIn counts those of nodes that are in zone.
+func (c *model) countIn(zone string, nodes []cluster.NodeID) (count int) {
 	for _, n := range c.m.Nodes {
-		if x, ok := c.m.Group(g).Members.On(n.ID); ok && !x.Learner && n.Zone == zone {
-			has++
-		}
-		if slices.Contains(c.m.Group(g).Intended, n.ID) && n.Zone == zone {
-			wants++
+		if slices.Contains(nodes, n.ID) && n.Zone == zone {
+			count++
 		}
 	}
-	return has, wants
+	return count
 }
 
 func (c *model) hasMajority(g cluster.GroupID, zone string) bool {
-	has, _ := c.votersIn(g, zone)
-	return has >= c.m.Group(g).Members.Majority()
+	return c.isQuorum(g, func(n cluster.Node) bool { return n.Zone == zone })
+}
+
+func (c *model) outlives(g cluster.GroupID, zone string) bool {
+	return c.isQuorum(g, func(n cluster.Node) bool { return n.Zone != zone })
+}
+
+// isQuorum counts as Raft does, and not by shared votes: it takes most of the old voters, and most of the new.
+func (c *model) isQuorum(g cluster.GroupID, present func(cluster.Node) bool) bool {
+	members := c.m.Group(g).Members
+	majorityWithout := func(id cluster.ReplicaID) bool {
+		lead := 0
+		for x := range members.Voters() {
+			if n, _ := c.m.Node(x.Node); x.Replica != id {
+				lead += map[bool]int{true: 1, false: -1}[present(n)]
+			}
+		}
+		return lead > 0
+	}
+	return majorityWithout(members.Swap.In) && majorityWithout(members.Swap.Out)
 }
 
 func TestARebalanceGivesNoZoneAMajority(t *testing.T) {
@@ -57,6 +72,7 @@ func TestMovesBetweenAnyZonesAreSafeAndFinishWithoutTheLeavers(t *testing.T) {
 			}
 			c := newModel(t, zones, 1, 1+r.IntN(7))
 			g := c.m.Group(0)
+			var goal []cluster.NodeID
 			for range 80 {
 				switch r.IntN(8) {
 				case 0:
@@ -67,11 +83,19 @@ func TestMovesBetweenAnyZonesAreSafeAndFinishWithoutTheLeavers(t *testing.T) {
 				case 1, 2:
 					c.down = map[cluster.NodeID]bool{cluster.NodeID(r.IntN(14)): true, cluster.NodeID(r.IntN(14)): true}
 				}
+				if !g.Members.Joint() { // a swap that has committed ends as it was meant to
+					goal = g.Intended
+				}
 				minorities := slices.DeleteFunc([]string{"a", "b", "c", "d"}, func(zone string) bool {
-					_, wants := c.votersIn(0, zone)
-					return c.hasMajority(0, zone) || 2*wants >= c.m.Replicas
+					return c.hasMajority(0, zone) || 2*c.countIn(zone, goal) >= c.m.Replicas
 				})
+				dispensable := slices.DeleteFunc(slices.Clone(minorities), func(zone string) bool { return !c.outlives(0, zone) })
 				c.round()
+				for _, zone := range dispensable {
+					if !c.outlives(0, zone) {
+						t.Fatalf("the group has come to need zone %s of %q: %+v", zone, zones, g)
+					}
+				}
 				for _, zone := range minorities {
 					if c.hasMajority(0, zone) {
 						t.Fatalf("zone %s of %q got a majority: %+v", zone, zones, g)
@@ -104,13 +128,49 @@ func TestAGroupGrowsBackThoughAZoneIsDown(t *testing.T) {
 }
 
 func TestAGroupOutlivesAZoneAtEachStepOfAMove(t *testing.T) {
-	bug := mark.OpenBug(t, "M111", "has half of the voters")
-	c := newModel(t, strings.Split("abc", ""), 1, 3)
-	c.add("a")
-	c.take(Drain(c.m, c.view(), "n1"))
-	for c.round() > 0 {
-		if has, _ := c.votersIn(0, "a"); 2*has >= c.m.Group(0).Members.Size() {
-			bug.Fatalf("zone a has half of the voters: %+v", c.m.Group(0))
+	for name, order := range map[string]func(*model){
+		"drain":     func(c *model) { c.take(Drain(c.m, c.view(), "n1")) },
+		"move":      func(c *model) { c.take(Move(c.m, c.view(), Movable(c.m, "n1", ""), "n1", "")) },
+		"rebalance": func(c *model) { c.add("b"); c.add("d"); c.m = Rebalance(c.m, c.view()) },
+		"replace": func(c *model) {
+			c.down[1] = true
+			c.m = Replace(c.m, c.view(), func(n cluster.NodeID) bool { return n == 1 })
+		},
+	} {
+		for _, zones := range []string{"abc", "abcab", "abcabca"} {
+			c := newModel(t, strings.Split(zones, ""), 8, len(zones))
+			c.add("a")
+			order(c)
+			rounds := 0
+			for ; c.round() > 0; rounds++ {
+				for _, g := range c.m.GroupIDs() {
+					if !c.outlives(g, "a") || !c.outlives(g, "b") || !c.outlives(g, "c") {
+						t.Fatalf("%s in %s: there is no quorum without some zone: %+v", name, zones, c.m.Group(g))
+					}
+				}
+			}
+			if rounds < 3 {
+				t.Errorf("%s in %s: nothing moved", name, zones)
+			}
+			c.settle()
 		}
 	}
+}
+
+// An operator's promotion, or a move that an earlier release began, leaves a voter too many.
+func TestAnExtraVoterLeavesFromTheFullestZone(t *testing.T) {
+	c := newModel(t, strings.Split("abc", ""), 1, 3)
+	c.add("b")
+	c.add("a")
+	g := c.m.Group(0)
+	g.Members, g.Leader, g.Intended = cluster.Founders([]cluster.NodeID{1, 2, 3, 4}), 3, []cluster.NodeID{3, 4, 5}
+	if s, _ := NextStep(c.m, c.view(), 0); s != (Step{Op: command.Remove, Node: 2}) {
+		t.Errorf("next is %+v", s)
+	}
+	c.down[4] = true
+	if s, _ := NextStep(c.m, c.view(), 0); s.Op == command.Remove {
+		t.Errorf("next is %+v, though that voter's replacement is dead", s)
+	}
+	c.down = nil
+	c.settle()
 }

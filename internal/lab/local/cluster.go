@@ -186,6 +186,9 @@ func (c *Cluster) enlist(s site) (n *Node, err error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if zones := c.cfg.Zones; len(zones) > 0 {
+		n.Zone = zones[len(c.nodes)%len(zones)]
+	}
 	c.sites, c.nodes = append(c.sites, s), append(c.nodes, n)
 	return n, nil
 }

@@ -24,6 +24,8 @@ type Config struct {
 	BasePort int  // the first of 3×Nodes ports; by default, any that are free
 	Secure   bool // TLS on every port, and users; see [Cluster.Access]
 
+	Zones []string // the nodes get these in turn, and so do those that are added
+
 	Backup string // a file to found the cluster from, which must have as many Groups
 
 	// A cluster that is resumed keeps those of its settings that are zero here.

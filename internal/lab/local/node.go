@@ -18,6 +18,7 @@ import (
 // A Node is one member of a Cluster, across all the processes that run it.
 type Node struct {
 	Name              string
+	Zone              string // see Config.Zones
 	Addr, Peer, Admin string // where it listens: RESP, other nodes, HTTP
 	AdvertisedAddr    string // see Config.Advertise
 	AdvertisedPeer    string
@@ -112,6 +113,9 @@ func (n *Node) serveArgv() []string {
 	}
 	if n.cluster.name != "" { // an older layout lacks it
 		argv = append(argv, "--cluster", n.cluster.name)
+	}
+	if n.Zone != "" {
+		argv = append(argv, "--zone", n.Zone)
 	}
 	if n.AdvertisedAddr != n.Addr {
 		argv = append(argv, "--advertise-addr", n.AdvertisedAddr)

@@ -61,19 +61,23 @@ func (l *longPause) moveOldest(g *chronicle) {
 	})
 	if len(spare) > 0 && g.members.Size() == l.replicas {
 		to := spare[0]
-		l.changeMembers(g, command.AddLearner, to)
+		l.changeMembers(g, func() *job { return l.change(g.id, command.AddLearner, to) })
 		l.poll(2*timeout, func() bool { return to.replica(g.id).Trusted })
-		l.changeMembers(g, command.Promote, to)
+		if l.chance(0.5) {
+			l.changeMembers(g, func() *job { return l.swap(g.id, to, from) })
+			return
+		}
+		l.changeMembers(g, func() *job { return l.change(g.id, command.Promote, to) })
 	}
-	l.changeMembers(g, command.Remove, from)
+	l.changeMembers(g, func() *job { return l.change(g.id, command.Remove, from) })
 }
 
 // changeMembers asks for a change, and again if it is refused.
-func (l *longPause) changeMembers(g *chronicle, op command.ChangeOp, n *node) {
+func (l *longPause) changeMembers(g *chronicle, change func() *job) {
 	epoch := g.members.Epoch
 	for tries := 0; tries < 3 && g.members.Epoch == epoch; tries++ {
 		answered := false
-		l.askForChange(g, op, n, 0, func() { answered = true })
+		l.askForChange(g, change(), 0, func() { answered = true })
 		l.poll(timeout/2, func() bool { return answered })
 		l.pass(timeout / 4)
 	}

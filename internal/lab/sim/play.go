@@ -21,7 +21,7 @@ func (s *sim) play() {
 	s.openSale()
 	s.pass(timeout)
 	for range 4 {
-		pick(s.rand, s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.longWait, s.betrayal, s.twoLostDisks, s.outage)()
+		pick(s.rand, s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.longWait, s.betrayal, s.interruptedSwap, s.twoLostDisks, s.outage)()
 		s.calm()
 	}
 	s.closeSale()
@@ -78,11 +78,11 @@ func (s *sim) await(what string, done func() bool) {
 	}
 }
 
-// whole reports whether every member has rejoined, follows one leader and has caught up.
+// whole reports whether every member has rejoined, follows one leader and has caught up, and no swap is under way.
 func (s *sim) whole() bool {
 	for _, g := range s.groups {
 		leader := g.leader()
-		if leader == nil {
+		if leader == nil || g.members.Joint() {
 			return false
 		}
 		for _, m := range g.members.List {

@@ -67,7 +67,7 @@ func (p *process) Term(g cluster.GroupID) uint64 { return p.drive.written[g].sta
 // ChangesAfter implements [invariant.Process].
 func (p *process) ChangesAfter(g cluster.GroupID, index uint64) (count int) {
 	for _, e := range p.drive.written[g].entries {
-		if e.GetIndex() > index && e.GetType() == raftpb.EntryConfChange {
+		if e.GetIndex() > index && e.GetType() != raftpb.EntryNormal {
 			count++
 		}
 	}

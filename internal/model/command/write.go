@@ -25,7 +25,7 @@ const (
 //
 //	Txn       kind | reply | step…         step = op | len key | len value | varint n
 //	Void      kind | reason
-//	Change    kind | change op | uint32 node
+//	Change    kind | change op | uint32 node | [uint32 node that a promotion replaces]
 //	Seal      kind | 0
 //	Sequence  kind | uint16 count | part…  see sequence.go
 //	Multi, Watch                           see multi.go
@@ -133,6 +133,18 @@ func NewChange(op ChangeOp, node cluster.NodeID) Write {
 	return binary.LittleEndian.AppendUint32(Write{byte(Change), byte(op)}, uint32(node))
 }
 
+// NewSwap returns the Change that promotes the learner on node in place of the voter on
+// replaced: see [cluster.Swap]. The group's leader then removes that voter by itself.
+func NewSwap(node, replaced cluster.NodeID) Write {
+	return binary.LittleEndian.AppendUint32(NewChange(Promote, node), uint32(replaced))
+}
+
+// The lengths of a Change.
+const (
+	changeSize = 6
+	swapSize   = 10
+)
+
 // Kind returns w's kind.
 func (w Write) Kind() Kind { return Kind(w[0]) }
 
@@ -145,6 +157,14 @@ func (w Write) Reason() outcome.Reason { return outcome.Reason(w[1]) }
 // Change returns a Change's operation and subject.
 func (w Write) Change() (ChangeOp, cluster.NodeID) {
 	return ChangeOp(w[1]), cluster.NodeID(binary.LittleEndian.Uint32(w[2:]))
+}
+
+// Replaces returns the node whose voter a Change swaps out, or 0.
+func (w Write) Replaces() cluster.NodeID {
+	if len(w) != swapSize {
+		return 0
+	}
+	return cluster.NodeID(binary.LittleEndian.Uint32(w[changeSize:]))
 }
 
 // Steps yields a Txn's steps. Their keys and values point into w.
@@ -187,7 +207,8 @@ func (w Write) Valid() bool {
 	case Void:
 		return len(w) == 2 && outcome.Cancelled <= w.Reason() && w.Reason() <= outcome.ChangeUnsafe
 	case Change:
-		return len(w) == 6 && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove
+		isSwap := w.Replaces() != 0 && ChangeOp(w[1]) == Promote
+		return isSwap || len(w) == changeSize && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove
 	case Sequence:
 		return w.validSequence()
 	case Multi:

@@ -6,7 +6,8 @@
 //	preamble = "VSNP"  version:4  sum:8
 //	frame    = length:4  bytes  sum:8
 //	meta     = group:2  replica:8  term:8  index:8  epoch:8  epoch-term:8  member...
-//	member   = replica:8  node:4  learner:1
+//	member   = replica:8  node:4  role:1
+//	role     = 0 voter | 1 learner | 2 voter that is swapped in | 3 voter that is swapped out
 //
 // Integers are little-endian. A sum is XXH3, seeded with the sum before it, so
 // frames cannot be dropped, reordered or taken from another snapshot. The
@@ -58,13 +59,28 @@ func appendMeta(b []byte, m disk.SnapshotMeta) []byte {
 	for _, x := range m.Members.List {
 		b = le.AppendUint64(b, uint64(x.Replica))
 		b = le.AppendUint32(b, uint32(x.Node))
-		var learner byte
-		if x.Learner {
-			learner = 1
-		}
-		b = append(b, learner)
+		b = append(b, roleOf(x, m.Members.Swap))
 	}
 	return b
+}
+
+const (
+	voterRole = iota
+	learnerRole
+	swappedInRole
+	swappedOutRole
+)
+
+func roleOf(x cluster.Member, swap cluster.Swap) byte {
+	switch {
+	case x.Learner:
+		return learnerRole
+	case x.Replica == swap.In:
+		return swappedInRole
+	case x.Replica == swap.Out:
+		return swappedOutRole
+	}
+	return voterRole
 }
 
 func parseMeta(b []byte, version uint32) (disk.SnapshotMeta, error) {
@@ -82,11 +98,14 @@ func parseMeta(b []byte, version uint32) (disk.SnapshotMeta, error) {
 		Members: cluster.Members{Epoch: le.Uint64(b[26:]), Term: le.Uint64(b[34:])},
 	}
 	for b = b[metaSize:]; len(b) > 0; b = b[memberSize:] {
-		m.Members.List = append(m.Members.List, cluster.Member{
-			Replica: cluster.ReplicaID(le.Uint64(b)),
-			Node:    cluster.NodeID(le.Uint32(b[8:])),
-			Learner: b[12] != 0,
-		})
+		id, role := cluster.ReplicaID(le.Uint64(b)), b[12]
+		m.Members.List = append(m.Members.List, cluster.Member{Replica: id, Node: cluster.NodeID(le.Uint32(b[8:])), Learner: role == learnerRole})
+		switch role {
+		case swappedInRole:
+			m.Members.Swap.In = id
+		case swappedOutRole:
+			m.Members.Swap.Out = id
+		}
 	}
 	return m, nil
 }

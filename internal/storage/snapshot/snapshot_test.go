@@ -108,3 +108,12 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestMetaKeepsASwap(t *testing.T) {
+	want := testMeta
+	want.Members.List = []cluster.Member{{Replica: 1, Node: 1}, {Replica: 3, Node: 7}, {Replica: 30, Node: 8}, {Replica: 35, Node: 9, Learner: true}}
+	want.Members.Swap = cluster.Swap{In: 30, Out: 1}
+	if got, err := parseMeta(appendMeta(nil, want), Version); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
