@@ -29,3 +29,15 @@ None of these helps a cluster client that sends no `READONLY`: it counts each ke
 **Tests.** TestScanAndSize demanded the node's share of `SCAN`, against the guarantees. It now demands every key, and fails without the fix. TestTheSizesOfTheMastersThatAClientKnowsAddUp is expected to fail.
 
 **Tested** by a model that did not write the fix: in both first cases the scans now return 4,000 keys, as they should if each of four masters gives all 1,000. TestScanAndSize is as strict as before, and fails without the fix. `DBSIZE` still gave 804 to the old client, and 750 to new ones for up to six seconds after a failover, since nodes without a replica listed the old leader. It is true that no share adds up for every list. But an error in place of the share would end the wrong answer, which led to the attempts above.
+
+**Ended:** the sum is withdrawn. Refusing only after `READONLY` was not enough: go-redis's default cluster client sends none, and said 5,000 for 1,000 keys.
+Its connections send the same bytes as its plain client's, so no rule can serve the one and refuse the other. Three rules were weighed:
+
+| Refuse `DBSIZE` | Why, or why not |
+|---|---|
+| Always | The simplest, but `redis-cli` and its `--bigkeys` need it, and add up nothing. |
+| For a list of libraries that add up | The list would go out of date with a wrong count, and go-redis can hide its name. |
+| **On any connection that has introduced itself, or asked for the slots** | Chosen, with `DBSIZE ALL` for those who mean it. A library's plain client loses `DBSIZE` at a node, and keeps it through the proxy. |
+
+A program that asks each node with no handshake at all gets the true total from each, and must not add those up.
+TestTheSizesOfTheMastersThatAClientKnowsAddUp is now TestAClientThatMayAddUpSizesGetsAnError. TestScanAndSize, TestRepliesAreThoseOfRedis and TestAPipelineOfGoRedisThatIsWrittenBeforeItIsReadIsAnswered send `DBSIZE ALL`, and TestStockClients also tries go-redis's defaults.

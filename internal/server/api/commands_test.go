@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -216,13 +215,10 @@ func scanAll(c *client, options string) (keys []string) {
 func TestScanAndSize(t *testing.T) {
 	r := start(t)
 	c := r.dial()
-	var all, own, sets []string
+	var all, sets []string
 	for i := range 100 {
 		key := fmt.Sprintf("k%02d", i)
 		all, sets = append(all, key), append(sets, "SET "+key+" v")
-		if cluster.GroupOf(cluster.Slot([]byte(key)), testGroups)%2 == 0 {
-			own = append(own, key)
-		}
 	}
 	c.send(append(sets, "DBSIZE", "SET a 1", "DBSIZE", "DEL a")...)
 	c.want(append(times(100, "OK"), "100", "OK", "101", "1")...)
@@ -236,31 +232,30 @@ func TestScanAndSize(t *testing.T) {
 	check(" MATCH k[1-2]? COUNT 3", all[10:30])
 
 	c.expect("READONLY", "OK")
-	c.expect("DBSIZE", fmt.Sprint(len(own)))
+	c.expect("DBSIZE ALL", "100")
 	check("", all)
 	r.editMap(func(m *cluster.Map) { m.Groups[0].Leader, m.Groups[2].Leader = 2, 2 })
-	c.expect("DBSIZE", "0")
+	c.expect("DBSIZE ALL", "100")
 	check("", all) // a client that was told of this master may know of no other
 }
 
 // A stock cluster client keeps the list of masters that it was first given, and adds up their answers.
-func TestTheSizesOfTheMastersThatAClientKnowsAddUp(t *testing.T) {
-	marked := mark.OpenBug(t, "A23", "counts 0 of its")
-	r := start(marked)
-	c := r.dial()
+func TestAClientThatMayAddUpSizesGetsAnError(t *testing.T) {
+	r := start(t)
 	for i := range 20 {
-		c.expect(fmt.Sprintf("SET k%d v", i), "OK")
+		r.dial().expect(fmt.Sprintf("SET k%d v", i), "OK")
 	}
-	c.expect("READONLY", "OK")
-	c.send("DBSIZE")
-	before := c.receive()
 	r.editMap(func(m *cluster.Map) {
 		m.Nodes = append(slices.Clone(m.Nodes), cluster.Node{ID: 3, Addr: "127.0.0.1:7003", Peer: "127.0.0.1:8003"})
 		m.Groups[0].Leader, m.Groups[2].Leader = 3, 3
 	})
-	c.send("DBSIZE")
-	if after := c.receive(); after != before {
-		marked.Errorf("the node counts %s of its %s keys, once a node that led nothing leads their groups", after, before)
+	for _, introduction := range []string{"READONLY", "READWRITE", "HELLO 2", "CLIENT SETINFO LIB-NAME x", "CLUSTER SLOTS", "CLUSTER NODES"} {
+		c := r.dial()
+		c.expect("DBSIZE", "20")
+		c.send(introduction)
+		c.receive()
+		c.expect("DBSIZE", "-ERR a cluster client would add up …")
+		c.expect("DBSIZE ALL", "20")
 	}
 }
 

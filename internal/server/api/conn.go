@@ -56,13 +56,13 @@ type conn struct {
 	place place
 
 	// What the client has asked for.
-	version  resp.Version
-	name     string
-	tagged   bool
-	lastTag  int64
-	told     *cluster.Map // as of the last push
-	ownShare bool         // DBSIZE covers only what this node is master of
-	tx       *transaction // nil unless there has been a WATCH or a MULTI
+	version resp.Version
+	name    string
+	tagged  bool
+	lastTag int64
+	told    *cluster.Map // as of the last push
+	maySum  bool         // it has introduced itself as libraries do, or asked for the slots; see dbSize
+	tx      *transaction // nil unless there has been a WATCH or a MULTI
 
 	proxy     *proxyClock // nil unless the client is a proxy, whose results are encoded
 	minusZero bool        // the client reads [resp.MinusZero]
