@@ -97,7 +97,13 @@ func (o *outbox) flush(shards []*shard) {
 	}
 	o.pings.reset()
 	o.used = o.used[:0]
+	if len(o.parts) > maxDestinations {
+		clear(o.parts)
+	}
 }
+
+// maxDestinations is more than the largest cluster has, so the rest are nodes that have been removed.
+const maxDestinations = 4096
 
 func (o *outbox) add(fs *frames) {
 	for _, f := range fs.filled {

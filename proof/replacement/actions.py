@@ -1,6 +1,7 @@
 """The steps of the rejoin model, with what replica/incarnation.go adds to them.
 
 The model spreads the news of the replacement in fewer ways than the code, which can only add runs.
+A list may travel as its digest. Its receiver has then taken it in before, or drops the message.
 """
 
 from z3 import And, Implies, Or

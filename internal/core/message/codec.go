@@ -37,6 +37,7 @@ func (e *Encoder) Frame() []byte { return e.c.buf }
 
 // Reset empties the frame, and lets go of its memory if that has grown large.
 func (e *Encoder) Reset() {
+	e.c.digest = 0
 	if e.c.buf = e.c.buf[:0]; cap(e.c.buf) > 8<<20 {
 		e.c.buf = nil
 	}
@@ -55,6 +56,8 @@ func Decode(dst []Message, frame []byte) ([]Message, error) {
 		if k < kinds {
 			m.Body = table[k].make()
 			m.fields(c)
+		} else {
+			c.digest = 0 // so no later message can repeat one that this has changed
 		}
 		if c.failed {
 			return dst, ErrMalformed
@@ -72,11 +75,7 @@ func (m *Message) fields(c *codec) {
 	number(c, &m.To)
 	number(c, &m.Via)
 	number(c, &m.Then)
-	list(c, (*[]cluster.Incarnation)(&m.Incarnations), func(x *cluster.Incarnation, c *codec) {
-		number(c, &x.Replica)
-		number(c, &x.Node)
-		number(c, &x.Number)
-	})
+	m.incarnations(c)
 	m.Body.fields(c)
 }
 
@@ -86,6 +85,7 @@ type codec struct {
 	buf      []byte // what is written so far, or what is left to read
 	decoding bool
 	failed   bool
+	digest   uint64 // the last in the frame
 }
 
 // require fails the decoding unless ok.

@@ -5,10 +5,12 @@
 //
 //	kind | length | group | from | to | via | then | incarnations | the body's fields, in order
 //
-// Numbers are varints, and lists and byte strings start with their length.
+// Numbers are varints, and lists and byte strings start with their length. Incarnations are one byte, which
+// says whether a digest of 8 bytes follows, and a list after that, or whether the last digest is repeated.
 //
 // A later release may add kinds, and fields at the end of a body, which this one skips and
 // does not relay. Whatever must not be skipped has to wait for its [cluster.Level].
+// After a message of a kind that may be skipped, a frame must give the digest anew.
 package message
 
 import (
@@ -24,7 +26,9 @@ type Message struct {
 	Route
 	Body Body
 
-	// Incarnations is set between replicas: those that the sender knows, its own included.
+	// Between replicas, Digest stands for the incarnations that the sender knows, its own
+	// included. Incarnations is that list itself, or nil if the receiver is known to have it.
+	Digest       uint64
 	Incarnations cluster.Incarnations
 
 	// Bypass sends it in the bulk lane, past a long queue in the data lane. It is not encoded.
@@ -101,6 +105,7 @@ const (
 	kindUndecided
 	kindRenewal
 	kindRenewed
+	kindIntroduction
 	kinds
 )
 
@@ -142,6 +147,7 @@ var table = [kinds]struct {
 	kindReadReply:       {Data, func() Body { return new(ReadReply) }},
 	kindReadPiece:       {Data, func() Body { return new(ReadPiece) }},
 	kindReplyWaits:      {Control, func() Body { return new(ReplyWaits) }},
+	kindIntroduction:    {Control, func() Body { return new(Introduction) }},
 	kindUndecided:       {Control, func() Body { return new(Undecided) }},
 	kindRenewal:         {Control, func() Body { return new(Renewal) }},
 	kindRenewed:         {Control, func() Body { return new(Renewed) }},

@@ -49,3 +49,6 @@ func (p *Poll) Confirmed(members cluster.Members) (Round, bool) {
 	p.open = slices.Delete(p.open, 0, 1)
 	return r, true
 }
+
+// Forget drops the answers of a replica that has been removed.
+func (p *Poll) Forget(id cluster.ReplicaID) { delete(p.acked, id) }

@@ -33,12 +33,12 @@ func (s *sim) watchIncarnations(p *process, m *message.Message, raft *message.Ra
 	g, r := s.groups[m.Group], p.n.replica(m.Group)
 	barrier := message.EntryID{Term: raft.Msg.GetTerm(), Index: raft.Barrier}
 	if raft.FromLeader() {
-		g.noteIncarnations(barrier, m.Incarnations)
+		g.noteIncarnations(barrier, g.lists[m.Digest])
 	} else if raft.Barrier != 0 && !raft.Doubt.Trusted() {
 		g.requireIncarnations(p.n, barrier, p.n.image[g.id].state.Incarnations)
 	}
 	if uint64(r.Replica) == raft.Msg.GetFrom() {
-		g.requireIncarnations(p.n, message.EntryID{Term: r.LastTerm, Index: r.Last}, m.Incarnations)
+		g.requireIncarnations(p.n, message.EntryID{Term: r.LastTerm, Index: r.Last}, g.lists[m.Digest])
 	}
 }
 

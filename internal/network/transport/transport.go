@@ -184,6 +184,9 @@ func (t *Transport) SetPeers(addrs map[cluster.NodeID]string) {
 		if peers[id] != p {
 			p.close()
 		}
+		if peers[id] == nil {
+			delete(t.incarnations, id)
+		}
 	}
 }
 

@@ -106,7 +106,7 @@ func TestAReplicaThatComesBackKeepsWhatItPromisedMeanwhile(t *testing.T) {
 		state.Term, state.Vote = 3, 0 // it has voted twice in term 2
 		expect(t, reopen(t, mem), state, "1/9 1 1 1")
 
-		blank.Term, blank.Incarnations, blank.Acked = 5, cluster.Incarnations{{Replica: 2, Node: 2, Number: 9}}, cluster.Acks{{Replica: 3, Index: 10}}
+		blank.Term, blank.Incarnations, blank.Acked = 5, cluster.Incarnations{{Node: 2, Number: 9}}, cluster.Acks{{Replica: 3, Index: 10}}
 		write(t, s, disk.Record{Group: 7, State: blank})
 		state.Term, state.Vote, state.Incarnations, state.Acked = 5, 3, blank.Incarnations, blank.Acked
 		expect(t, reopen(t, mem), state, "1/9 1 1 1")

@@ -13,6 +13,8 @@ type group struct {
 	head Head
 	pins []pin
 	tail Run
+
+	written cluster.Incarnations // the last that this process has put in a record
 }
 
 // A pin says that a segment holds entries that are needed, none above index.
@@ -23,7 +25,11 @@ func (g *group) apply(r *record, segment uint64) {
 	if r.head.State.Replica != g.head.State.Replica || r.head.State.Removed {
 		*g = group{}
 	}
+	known := g.head.State.Incarnations
 	g.head = r.head
+	if r.sameIncarnations {
+		g.head.State.Incarnations = known
+	}
 	if r.run.First > 0 {
 		g.tail.put(r.run)
 		g.pin(r.run, segment)

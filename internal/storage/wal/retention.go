@@ -61,7 +61,7 @@ func (w *writer) carryStuck() {
 		if g.stuck() && w.age(g) >= due {
 			run := g.tail
 			run.Entries = slices.Clone(run.Entries)
-			w.add(&record{id, g.head, run})
+			w.add(&record{group: id, head: g.head, run: run})
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (w *writer) rewrite(groups map[cluster.GroupID]Found) error {
 				}
 				w.begin()
 			}
-			w.add(&record{id, f.Head, Run{f.Run.First + uint64(i), prevTerm, f.Run.Entries[i : i+1]}})
+			w.add(&record{group: id, head: f.Head, run: Run{f.Run.First + uint64(i), prevTerm, f.Run.Entries[i : i+1]}})
 			prevTerm = f.Run.Entries[i].GetTerm()
 		}
 	}

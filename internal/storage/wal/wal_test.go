@@ -274,7 +274,7 @@ func FuzzSegment(f *testing.F) {
 
 // FuzzRecords gets behind the checksums.
 func FuzzRecords(f *testing.F) {
-	f.Add((&record{1, Head{Snapshot: 2}, Run{3, 1, entryAt(3, text(3)).Entries}}).appendTo(nil))
+	f.Add((&record{group: 1, head: Head{Snapshot: 2}, run: Run{3, 1, entryAt(3, text(3)).Entries}}).appendTo(nil))
 	encode := func(records []record) (b []byte) {
 		for _, r := range records {
 			b = r.appendTo(b)

@@ -140,6 +140,12 @@ func (w *writer) addStep(s *step) {
 }
 
 func (w *writer) add(r *record) {
+	g, list := w.groups.get(r.group), r.head.State.Incarnations
+	unchanged := len(list) > 0 && len(list) == len(g.written) && &list[0] == &g.written[0] // a list is never modified
+	sameReplica := r.head.State.Replica == g.head.State.Replica && !r.head.State.Removed
+	if unchanged && sameReplica && w.current.size > 0 {
+		r.sameIncarnations, r.head.State.Incarnations = true, nil
+	}
 	if need := len(w.batch) + r.maxSize(); need > cap(w.batch) {
 		if need > busyBatch {
 			need = max(need, vfs.HugePage)
@@ -147,8 +153,8 @@ func (w *writer) add(r *record) {
 		w.batch = append(vfs.Buffer(2 * need)[:0], w.batch...)
 	}
 	w.batch = r.appendTo(w.batch)
-	g := w.groups.get(r.group)
 	g.apply(r, w.current.number)
+	g.written = list
 	g.tail.Trim(g.head.State.Commit)
 }
 
