@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/room"
+)
 
 // stallTimeouts is how many election timeouts a sync may take before the whole
 // node is unfit to lead. A leader whose followers' disks are faster hands over sooner.
@@ -13,6 +17,7 @@ func (n *Node) Trouble() error { return n.store.Trouble(stallTimeouts * n.electi
 type condition struct {
 	due     time.Duration
 	trouble error
+	short   room.Shortage
 }
 
 func (h *condition) check(l *loop) {
@@ -30,12 +35,22 @@ func (h *condition) check(l *loop) {
 	}
 	h.trouble = trouble
 
-	var memory int64
-	for _, s := range l.shards {
-		memory += s.host.Memory()
-	}
 	for _, s := range l.shards {
 		s.world.Unfit = trouble != nil || n.retiring.Load()
-		s.world.Full = n.cfg.MemoryLimit > 0 && memory >= n.cfg.MemoryLimit
+	}
+	h.checkRoom(l)
+}
+
+// checkRoom tells the core what the node is short of.
+func (h *condition) checkRoom(l *loop) {
+	n := l.node
+	var use room.Use
+	for _, s := range l.shards {
+		use.Keys += s.host.Memory()
+	}
+	limits := room.Limits{Memory: n.cfg.MemoryLimit}
+	h.short = limits.Shortage(use)
+	for _, s := range l.shards {
+		s.world.Short = h.short
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
 )
 
 // narrowLanes has each byte occupy its data or bulk lane for so long.
@@ -417,9 +418,9 @@ func (s *stage) backlogAtTheMemoryLimit(otherWrites int) {
 		}
 	}
 	s.pass(s.settings.Retention)
-	s.leader.process.world.Full = true
+	s.leader.process.world.Short = room.Keys
 	s.within(time.Minute, "the last write is answered", last.answered)
-	s.leader.process.world.Full = false // the checks at the end add a key
+	s.leader.process.world.Short = 0 // the checks at the end add a key
 }
 
 // A burst waits at a follower for several retention periods, and the leader dies meanwhile.

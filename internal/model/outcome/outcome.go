@@ -87,7 +87,7 @@ func (p Position) String() string {
 // of millions can be remembered.
 type Result struct {
 	Kind ResultKind
-	N    int64 // if Kind is Integer; if it is Stored, the size of the response
+	N    int64 // if Kind is Integer; if it is Stored, the size of the response; if OutOfMemory, the shortage
 }
 
 // ResultKind is the kind of a Result.
@@ -101,7 +101,7 @@ const (
 	NotInteger       // the value to add to is not an integer
 	Overflow         // the sum does not fit in 64 bits
 	TooLarge         // the value would outgrow its limit
-	OutOfMemory      // the write would grow a group that is at its memory limit
+	OutOfMemory      // the write would grow a group that is short of memory or disk
 	WatchFailed      // a key that the transaction watched has changed
 	ResponseTooLarge // the transaction's reply might exceed its limit
 	ResponsesFull    // the group has no room to store the transaction's reply
