@@ -143,7 +143,6 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	for _, s := range l.shards {
 		s.host.SetMap(m)
 	}
-	replay(l.shards)
 	l.crew = newCrew(l.shards, hands)
 
 	n.setPeers(m)

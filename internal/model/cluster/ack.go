@@ -1,5 +1,10 @@
 package cluster
 
+import (
+	"cmp"
+	"slices"
+)
+
 // An Ack records that a replica has acknowledged the committed entries up to
 // Index. If its log is ever shorter than that, its disk has lost data.
 type Ack struct {
@@ -18,6 +23,14 @@ func (acks Acks) Of(id ReplicaID) uint64 {
 		}
 	}
 	return 0
+}
+
+// Settled returns the index that all have acknowledged, or 0 if there are none.
+func (acks Acks) Settled() uint64 {
+	if len(acks) == 0 {
+		return 0
+	}
+	return slices.MinFunc(acks, func(a, b Ack) int { return cmp.Compare(a.Index, b.Index) }).Index
 }
 
 // Merged returns the higher of the two records for each of members.

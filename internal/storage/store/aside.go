@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
@@ -20,6 +21,7 @@ const asideAdvice = "Nothing is deleted until then, and the next start tries aga
 
 // An asideLog is a log that was set aside, as this start has read it.
 type asideLog struct {
+	source              *wal.Recovery
 	groups              map[cluster.GroupID]wal.Found
 	damaged, unreadable bool
 }
@@ -44,65 +46,57 @@ func (s *Store) GiveUpAside(g cluster.GroupID) error {
 	return s.log.Sync()
 }
 
-// keepCommitted takes from replica and f the entries that are not known to be committed. The part of
+// keepCommitted takes from f the entries that are not known to be committed. The part of
 // the log that was not read may have replaced them by older ones, and would then never be taken back.
-func keepCommitted(replica *Replica, f *wal.Found) {
-	committed := max(replica.State.Commit, replica.Snapshot.Index) - replica.Snapshot.Index
-	if committed == 0 {
-		f.Run = wal.Run{}
-	} else {
-		f.Run.Entries = f.Run.Entries[:committed]
-	}
-	replica.Entries = f.Run.Entries
-}
+func keepCommitted(f *wal.Found) { f.Log.Cut(f.Head.State.Commit) }
 
-// retryAside returns, by their places in replicas, what those become that get something back.
-func (r *recovery) retryAside(replicas []Replica, groups map[cluster.GroupID]wal.Found) (map[int]Replica, error) {
-	returns := map[int]Replica{}
-	for i, now := range replicas {
-		last := groups[now.Group].Head.Aside
-		if last == r.found.Last() {
-			continue // it is being set aside now
+// retryAside returns what those replicas become that get something back.
+func (r *recovery) retryAside(replicas []Replica, groups map[cluster.GroupID]wal.Found) (map[cluster.GroupID]history, error) {
+	returns := map[cluster.GroupID]history{}
+	for _, replica := range replicas {
+		now := history{groups[replica.Group], r.found}
+		if replica.KV == nil || now.Head.Aside == r.found.Last() { // the latter is being set aside now
+			continue
 		}
-		whole, ok, err := r.withPast(now, last)
+		whole, ok, err := r.withPast(r.snapshots[replica.Group], now)
 		if err != nil {
 			return nil, err
 		} else if ok {
-			returns[i] = whole
+			returns[replica.Group] = whole
 		}
 	}
 	return returns, nil
 }
 
-// withPast returns now together with what the log that ends with segment last holds of it, if they can be joined.
-func (r *recovery) withPast(now Replica, last uint64) (_ Replica, ok bool, err error) {
-	if last == 0 || now.KV == nil {
+// withPast returns now together with what it has set aside, if they can be joined. Both follow the snapshot l.
+func (r *recovery) withPast(l *loaded, now history) (_ history, ok bool, err error) {
+	last := now.Head.Aside
+	if last == 0 {
 		return now, false, nil
 	}
 	log, err := r.readAside(last)
 	if err != nil {
 		return now, false, err
 	}
-	f, l := log.groups[now.Group], r.snapshots[now.Group]
-	if log.unreadable || f.Head.Supersedes(l.replica) {
+	past := history{log.groups[l.group], log.source}
+	if log.unreadable || past.Head.Supersedes(l.replica) {
 		return now, false, nil
 	}
-	past, loss := combine(now.Group, &f, l, log.damaged)
-	if loss != nil {
+	if _, loss := combine(l.group, &past.Found, l, log.damaged); loss != nil {
 		return now, false, nil
 	}
-	if !log.damaged && f.Head.Aside < last {
-		if past, _, err = r.withPast(past, f.Head.Aside); err != nil {
+	if !log.damaged && past.Head.Aside < last {
+		if past, _, err = r.withPast(l, past); err != nil {
 			return now, false, err
 		}
 	}
-	newer := cmp.Or(cmp.Compare(lastTerm(now), lastTerm(past)), cmp.Compare(len(now.Entries), len(past.Entries))) > 0
-	committed := min(now.State.Commit, now.Snapshot.Index+uint64(len(now.Entries)))
-	if newer || now.Snapshot.Index+uint64(sharedEntries(now, past)) < committed {
+	newer := cmp.Or(cmp.Compare(lastTerm(now.Log, l.meta), lastTerm(past.Log, l.meta)), cmp.Compare(now.Log.Len, past.Log.Len)) > 0
+	committed := min(now.Head.State.Commit, l.meta.Index+uint64(now.Log.Len))
+	if newer || l.meta.Index+sharedEntries(now.Log, past.Log) < committed {
 		return now, false, nil
 	}
-	past.State = joinStates(past.State, now.State)
-	past.State.Commit = max(past.State.Commit, committed)
+	past.Head.State = joinStates(past.Head.State, now.Head.State)
+	past.Head.State.Commit = max(past.Head.State.Commit, committed)
 	return past, true, nil
 }
 
@@ -115,21 +109,21 @@ func (r *recovery) readAside(last uint64) (*asideLog, error) {
 		if found.Unreadable {
 			r.opts.Logger.Warn("the log that was set aside still cannot be read", "err", found.Damage)
 		}
-		r.aside[last] = &asideLog{found.Groups(), found.Empty || found.Damage != nil, found.Unreadable}
+		r.aside[last] = &asideLog{found, found.Groups(), found.Empty || found.Damage != nil, found.Unreadable}
 	}
 	return r.aside[last], nil
 }
 
-func lastTerm(r Replica) uint64 {
-	if n := len(r.Entries); n > 0 {
-		return r.Entries[n-1].GetTerm()
+func lastTerm(log wal.Outline, snap disk.SnapshotMeta) uint64 {
+	if log.Len > 0 {
+		return log.Term(log.End() - 1)
 	}
-	return r.Snapshot.Term
+	return snap.Term
 }
 
-// sharedEntries counts the first entries that a and b agree on. They must have the same snapshot.
-func sharedEntries(a, b Replica) (n int) {
-	for n < min(len(a.Entries), len(b.Entries)) && a.Entries[n].GetTerm() == b.Entries[n].GetTerm() {
+// sharedEntries counts the first entries that a and b agree on. They must follow the same snapshot.
+func sharedEntries(a, b wal.Outline) (n uint64) {
+	for index := a.First; index < a.End() && b.Has(a.Term(index), index); index++ {
 		n++
 	}
 	return n
@@ -160,31 +154,39 @@ func joinStates(past, now disk.State) disk.State {
 	return past
 }
 
-// bringBack makes returns durable, and puts them in replicas. Each stays blank until the log has all its entries.
-func (r *recovery) bringBack(replicas []Replica, returns map[int]Replica) error {
-	for i, whole := range returns {
-		meanwhile := replicas[i].State
-		for n := sharedEntries(replicas[i], whole); n < len(whole.Entries); n++ {
-			prevTerm := whole.Snapshot.Term
-			if n > 0 {
-				prevTerm = whole.Entries[n-1].GetTerm()
-			}
-			r.log.Append(disk.Record{Group: whole.Group, State: meanwhile, PrevTerm: prevTerm, Entries: whole.Entries[n : n+1]})
-			if n%entriesPerSync == entriesPerSync-1 {
-				if err := r.log.Sync(); err != nil {
-					return err
-				}
-			}
+// bringBack makes returns durable, and gives replicas their states. Each stays blank until the log has the entries of all.
+func (r *recovery) bringBack(replicas []Replica, groups map[cluster.GroupID]wal.Found, returns map[cluster.GroupID]history) error {
+	missing := map[cluster.GroupID]history{}
+	for g, whole := range returns {
+		whole.Log.Trim(whole.Head.Snapshot + sharedEntries(groups[g].Log, whole.Log))
+		missing[g] = whole
+	}
+	queued := 0
+	err := readHistories(missing, func(g cluster.GroupID, run wal.Run) error {
+		r.log.Append(disk.Record{Group: g, State: groups[g].Head.State, PrevTerm: run.PrevTerm, Entries: run.Entries})
+		for _, e := range run.Entries {
+			queued += machine.EntryOverhead + len(e.Data)
 		}
-		r.log.Append(disk.Record{Group: whole.Group, State: whole.State})
+		if queued < readAhead {
+			return nil
+		}
+		queued = 0
+		return r.log.Sync()
+	})
+	if err != nil {
+		return err
+	}
+	for i, replica := range replicas {
+		whole, ok := returns[replica.Group]
+		if !ok {
+			continue
+		}
+		r.log.Append(disk.Record{Group: replica.Group, State: whole.Head.State})
 		if err := r.log.Sync(); err != nil {
 			return err
 		}
-		r.opts.Logger.Info("a replica has got back what an earlier start could not read", "group", whole.Group, "blank", whole.State.Blank)
-		replicas[i] = whole
+		r.opts.Logger.Info("a replica has got back what an earlier start could not read", "group", replica.Group, "blank", whole.Head.State.Blank)
+		replicas[i].State = whole.Head.State
 	}
 	return nil
 }
-
-// entriesPerSync keeps bringBack well within the log's queue.
-const entriesPerSync = 1 << 16

@@ -18,6 +18,7 @@ type loaded struct {
 	meta   disk.SnapshotMeta
 	size   int64
 	state  *kv.State // nil unless the file has been read, and is intact
+	played playback  // of state
 	damage error
 }
 
@@ -66,8 +67,10 @@ func (s *Store) loadState(l *loaded) error {
 		}
 		if err != nil {
 			loader.Close()
+			return err
 		}
-		return err
+		l.played = s.newPlayback(l)
+		return nil
 	})
 }
 

@@ -114,6 +114,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.finishReplay(replicas, groups, returns); err != nil {
+		return nil, err
+	}
 	r.log, err = r.found.Start(groups, wal.Options{Counts: r.makeOwnOrWait, Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed})
 	if err != nil {
 		return nil, err
@@ -132,7 +135,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		err = r.removeUnused()
 	}
 	if err == nil {
-		err = r.bringBack(replicas, returns)
+		err = r.bringBack(replicas, groups, returns)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())
@@ -142,7 +145,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	return replicas, nil
 }
 
-// readAll reads the snapshots and the log, side by side.
+// readAll loads the snapshots, and streams the log through them.
 func (r *recovery) readAll() (err error) {
 	if r.owners, err = r.shelf.list(); err != nil {
 		return err
@@ -159,11 +162,16 @@ func (r *recovery) readAll() (err error) {
 	for _, l := range r.snapshots {
 		covered[l.owner] = l.meta.Index
 	}
-	states := make(chan error, 1)
-	go func() { states <- r.eachSnapshot(r.loadState) }()
+	states, players := make(chan error, 1), newPlayers(r.snapshots)
+	go func() {
+		err := r.eachSnapshot(r.loadState)
+		players.run()
+		states <- err
+	}()
 	r.found, err = wal.Recover(r.opts.FS, r.logDir(), func(g cluster.GroupID, id cluster.ReplicaID) uint64 {
 		return covered[owner{g, id}]
-	})
+	}, players.add)
+	players.close()
 	return cmp.Or(<-states, err)
 }
 
@@ -192,7 +200,6 @@ func (r *recovery) dropUnrecorded(id cluster.GroupID, f wal.Found) error {
 	if err := r.loadState(older); err != nil {
 		return err
 	}
-	f.Run.Entries = slices.Clone(f.Run.Entries) // connect clears those that it trims
 	if older.damage != nil || connect(&f, older.meta) != nil {
 		older.discard()
 		return nil
@@ -211,7 +218,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 		l = &loaded{}
 	}
 	// An earlier start may have found the snapshot unreadable too, and nothing has been built on it since.
-	known := f.Head.Aside != 0 && f.Head.Snapshot == 0 && len(f.Run.Entries) == 0 && !logDamaged
+	known := f.Head.Aside != 0 && f.Head.Snapshot == 0 && f.Log.Len == 0 && !logDamaged
 	unrecorded := l.replica > f.Head.State.Replica
 	replica, loss := combine(id, f, l, logDamaged)
 	unreadable := vfs.Unreadable(l.damage)
@@ -234,7 +241,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 		f.Head.Aside = r.found.Last()
 	case r.found.Unreadable: // without all of the log, even a loss is not certain
 		f.Head.Aside = r.found.Last()
-		keepCommitted(&replica, f)
+		keepCommitted(f)
 	case loss != nil || logDamaged:
 		f.Head.Aside = 0 // what the replica has promised since then may be lost
 		if !logDamaged || l.damage != nil {
@@ -246,7 +253,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	return replica
 }
 
-// combine returns the replica that f and l make, which is blank if either has lost something.
+// combine returns the replica that f and l make, as yet without entries. It is blank if either has lost something.
 // It changes f to match. The snapshot must not be of a replica that f supersedes.
 func combine(id cluster.GroupID, f *wal.Found, l *loaded, logDamaged bool) (_ Replica, loss error) {
 	if l.replica > f.Head.State.Replica {
@@ -260,29 +267,29 @@ func combine(id cluster.GroupID, f *wal.Found, l *loaded, logDamaged bool) (_ Re
 	loss = cmp.Or(l.damage, connect(f, replica.Snapshot))
 	if state := &f.Head.State; (loss != nil || logDamaged) && !state.Removed {
 		state.Blank = true
-		state.Commit = min(state.Commit, replica.Snapshot.Index+uint64(len(f.Run.Entries)))
+		state.Commit = min(state.Commit, replica.Snapshot.Index+uint64(f.Log.Len))
 		if l.meta.Term > state.Term {
 			state.Term, state.Vote = l.meta.Term, 0
 		}
 	}
-	replica.State, replica.Entries = f.Head.State, f.Run.Entries
+	replica.State = f.Head.State
 	return replica, loss
 }
 
 // connect leaves in f only the entries that follow snap, which may be zero. It
 // returns an error if the log was relying on a later snapshot.
 func connect(f *wal.Found, snap disk.SnapshotMeta) (loss error) {
-	f.Run.Trim(snap.Index)
+	f.Log.Trim(snap.Index)
 	needs := f.Head.Snapshot
-	if len(f.Run.Entries) > 0 {
-		needs = max(needs, f.Run.First-1)
+	if f.Log.Len > 0 {
+		needs = max(needs, f.Log.First-1)
 	}
 	if needs > snap.Index {
 		loss = fmt.Errorf("its snapshot at index %d is missing", needs)
 	}
 	// Entries of another term were on their way out when a leader's snapshot came.
-	if loss != nil || snap.Index == 0 || f.Run.PrevTerm != snap.Term || len(f.Run.Entries) == 0 {
-		f.Run = wal.Run{}
+	if loss != nil || snap.Index == 0 || f.Log.PrevTerm != snap.Term || f.Log.Len == 0 {
+		f.Log = wal.Outline{}
 	}
 	f.Head.Snapshot = snap.Index
 	return loss

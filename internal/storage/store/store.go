@@ -52,6 +52,10 @@ type Options struct {
 	// back. It is raised as the snapshots grow, to between one and four times their size.
 	LogBudget int64
 
+	// Apply has Open apply the committed entries as it reads them. Without it they are
+	// returned as they are, whatever their format, and must all fit in memory.
+	Apply bool
+
 	// ObserveSync is told how long each batch took to write and sync. It must not block.
 	ObserveSync func(time.Duration)
 

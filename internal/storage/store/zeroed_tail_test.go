@@ -146,7 +146,7 @@ func TestNoCrashMakesTheNoteOfTheEndFalse(t *testing.T) {
 			must(t, s.Close())
 			crashes := c.cut(c.promised)
 			for _, crash := range crashes {
-				found, err := wal.Recover(crash.image, s.logDir(), func(cluster.GroupID, cluster.ReplicaID) uint64 { return 0 })
+				found, err := wal.Recover(crash.image, s.logDir(), func(cluster.GroupID, cluster.ReplicaID) uint64 { return 0 }, nil)
 				must(t, err)
 				if found.Damage != nil {
 					t.Fatalf("crash before %s: %v", crash.at, found.Damage)

@@ -79,7 +79,7 @@ func (r *Recovery) Aside(last uint64) (*Recovery, error) {
 		}
 	}
 	notes = slices.DeleteFunc(notes, func(e endNote) bool { return e.oldest > last }) // those are of a later log
-	return r.recover(numbers, r.marks[:earlier], notes, r.covered)
+	return r.recover(numbers, r.marks[:earlier], notes, r.covered, nil)
 }
 
 // setsAside reports whether groups set aside the very log that r has found.
@@ -99,7 +99,7 @@ func (r *Recovery) syncEnd() error {
 		return err
 	}
 	for _, s := range slices.Backward(r.scans) {
-		if len(s.batches) > 0 {
+		if s.batches > 0 {
 			return r.sync(s.number)
 		}
 	}
@@ -119,7 +119,7 @@ func (r *Recovery) dropUnfinished() (dropped bool) {
 		return false // its end may be there
 	}
 	for i := range later {
-		dropped, later[i].batches = dropped || len(later[i].batches) > 0, nil
+		dropped, later[i].batches = dropped || later[i].batches > 0, 0
 	}
 	return dropped
 }

@@ -96,8 +96,11 @@ func (r *Recovery) takeCopy() {
 		return
 	}
 	tail := r.scan(h.segment)
-	tail.batches = append(tail.batches, b)
-	r.replay()
+	tail.add(h)
+	r.oldest = h.oldest
+	r.replayBatch(b)
+	r.checkSize(tail)
+	r.checkTail()
 	r.copied = r.noted.next[:headerSize+h.length]
 }
 

@@ -8,10 +8,11 @@ import "github.com/tallyhoe/verdict/internal/model/cluster"
 // Invariants:
 //  1. Every entry of the replica's log above head.Snapshot is in a pinned segment.
 //  2. Along pins, segments rise, and indexes never fall and exceed head.Snapshot.
-//  3. tail is a suffix of the replica's log.
+//  3. tail is a suffix of the replica's log, and log names all of it above head.Snapshot.
 type group struct {
 	head Head
 	pins []pin
+	log  Outline
 	tail Run
 
 	written cluster.Incarnations // the last that this process has put in a record
@@ -31,9 +32,11 @@ func (g *group) apply(r *record, segment uint64) {
 		g.head.State.Incarnations = known
 	}
 	if r.run.First > 0 {
+		g.log.put(r.run)
 		g.tail.put(r.run)
 		g.pin(r.run, segment)
 	}
+	g.log.Trim(g.head.Snapshot)
 	g.tail.Trim(g.head.Snapshot)
 	for len(g.pins) > 0 && g.pins[0].index <= g.head.Snapshot {
 		g.pins = g.pins[1:]
@@ -51,7 +54,7 @@ func (g *group) pin(run Run, segment uint64) {
 }
 
 // stuck reports whether g pins segments only for entries that are in its tail.
-// While the log is written, those are the ones not known to be committed, which
+// Those are the ones not known to be committed, which
 // no snapshot may ever cover: the group may have lost its majority.
 func (g *group) stuck() bool {
 	return len(g.pins) > 0 && len(g.tail.Entries) > 0 && g.tail.First == g.head.Snapshot+1

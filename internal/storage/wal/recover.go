@@ -2,8 +2,10 @@ package wal
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
@@ -23,17 +25,18 @@ type Recovery struct {
 	Unreadable bool
 
 	folder
-	covered Covered
-	salt    uint64
-	groups  groups
-	scans   []scan
-	marks   []uint64 // the last segments of logs that others have followed, in order
-	oldest  uint64
-	end     position // where the next intact batch should be
-	endSum  uint64   // of the records before end
-	notes   []endNote
-	noted   endNote // the furthest that is of this log
-	copied  []byte  // the last batch, if only that note has it
+	covered   Covered
+	committed Committed
+	salt      uint64
+	groups    groups
+	scans     []scan
+	marks     []uint64 // the last segments of logs that others have followed, in order
+	oldest    uint64
+	end       position // where the next intact batch should be
+	endSum    uint64   // of the records before end
+	notes     []endNote
+	noted     endNote // the furthest that is of this log
+	copied    []byte  // the last batch, if only that note has it
 }
 
 type position struct {
@@ -44,11 +47,16 @@ type position struct {
 // A Found is one group's part of a log.
 type Found struct {
 	Head Head
-	Run  Run // the entries above Head.Snapshot
+	Log  Outline // the entries above Head.Snapshot
 }
 
-// Recover reads the log in dir. Damage is not an error.
-func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
+// Committed is given a replica's entries as soon as a record, whose state it also gets, shows them committed.
+// It may keep the run. Entries may come twice or with gaps, and need not be in the [Found] at the end.
+type Committed func(cluster.GroupID, *disk.State, Run)
+
+// Recover reads the log in dir, and holds only the entries that are not committed. Damage is not an error.
+// committed may be nil.
+func Recover(fs vfs.FS, dir string, covered Covered, committed Committed) (*Recovery, error) {
 	f := folder{fs, dir}
 	numbers, err := f.list()
 	if err != nil {
@@ -62,21 +70,22 @@ func Recover(fs vfs.FS, dir string, covered Covered) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.recover(numbers, marks, notes, covered)
+	return f.recover(numbers, marks, notes, covered, committed)
 }
 
-func (f folder) recover(numbers, marks []uint64, notes []endNote, covered Covered) (*Recovery, error) {
-	r := &Recovery{folder: f, covered: covered, marks: marks, notes: notes}
+func (f folder) recover(numbers, marks []uint64, notes []endNote, covered Covered, committed Committed) (*Recovery, error) {
+	r := &Recovery{folder: f, covered: covered, committed: committed, marks: marks, notes: notes}
 	s, err := r.survey(numbers)
 	if err != nil {
 		return nil, err
 	}
-	if r.scans, err = r.scanAll(numbers, s, covered); err != nil {
-		return nil, err
-	}
-	r.replay()
-	for r.dropUnfinished() {
-		r.replay()
+	r.scans = s.scans(numbers)
+	for again := true; again; {
+		stands, err := r.replay()
+		if err != nil {
+			return nil, err
+		}
+		again = !stands || r.dropUnfinished()
 	}
 	if !r.Empty && r.oldest < r.afterMarks() {
 		r.damaged("was followed by another log, which is missing", r.afterMarks()-1)
@@ -91,54 +100,77 @@ func (f folder) recover(numbers, marks []uint64, notes []endNote, covered Covere
 func (r *Recovery) Groups() map[cluster.GroupID]Found {
 	found := make(map[cluster.GroupID]Found, len(r.groups))
 	for id, g := range r.groups {
-		run := g.tail
-		run.Entries = slices.Clone(run.Entries)
-		found[id] = Found{g.head, run}
+		found[id] = Found{g.head, g.log}
 	}
 	return found
 }
 
-func (r *Recovery) replay() {
-	r.Empty, r.Damage, r.groups, r.oldest = true, nil, groups{}, 0
-	for _, s := range r.scans {
-		if n := len(s.batches); n > 0 {
-			r.Empty, r.oldest = false, s.batches[n-1].oldest
+// findOldest asks the last intact batch where the log begins.
+func (r *Recovery) findOldest() error {
+	r.Empty, r.oldest = true, 0
+	everything := func(cluster.GroupID, cluster.ReplicaID) uint64 { return math.MaxUint64 }
+	for i := len(r.scans) - 1; i >= 0 && r.Empty; i-- {
+		s := &r.scans[i]
+		if !s.known {
+			if err := r.read(s, everything, func(batch) {}); err != nil {
+				return err
+			}
+		}
+		if s.batches > 0 {
+			r.Empty, r.oldest = false, s.last.oldest
 		}
 	}
-	if r.Empty {
-		return
+	return nil
+}
+
+// replay goes through the log once. Its result does not stand if it has taken batches from a segment that then proved unreadable.
+func (r *Recovery) replay() (stands bool, err error) {
+	r.Damage, r.groups = nil, groups{}
+	if err := r.findOldest(); err != nil || r.Empty {
+		return true, err
 	}
-	r.end = position{segment: r.oldest}
-	for _, s := range r.scans {
-		if s.number >= r.oldest {
-			r.replaySegment(s)
+	r.end, stands = position{segment: r.oldest}, true
+	for i := range r.scans {
+		s := &r.scans[i]
+		if s.number < r.oldest || s.known && s.batches == 0 {
+			continue
 		}
+		if err := r.read(s, r.covered, r.replayBatch); err != nil {
+			return false, err
+		}
+		stands = stands && s.unreadable == nil
+		r.checkSize(s)
 	}
+	r.checkTail()
+	return stands, nil
+}
+
+func (r *Recovery) checkSize(s *scan) {
+	if s.batches > 0 && !s.last.last && s.fileSize < s.last.capacity {
+		r.damaged(fmt.Sprintf("is cut short at byte %d", s.fileSize), s.number)
+	}
+}
+
+func (r *Recovery) checkTail() {
 	if tail := r.scan(r.end.segment); tail == nil || tail.fileSize < minCapacity {
 		r.damaged("is missing or cut short", r.end.segment)
 	}
 }
 
-func (r *Recovery) replaySegment(s scan) {
-	for _, b := range s.batches {
-		if r.end != (position{s.number, b.offset}) {
-			r.damaged(fmt.Sprintf("is missing, or unreadable from byte %d", r.end.offset), r.end.segment)
-		}
-		for _, rec := range b.records {
-			r.replayRecord(rec, s.number)
-		}
-		r.endSum = b.sum
-		if r.end = (position{s.number, b.end()}); b.last {
-			r.end = position{segment: s.number + 1}
-		}
+func (r *Recovery) replayBatch(b batch) {
+	if r.end != (position{b.segment, b.offset}) {
+		r.damaged(fmt.Sprintf("is missing, or unreadable from byte %d", r.end.offset), r.end.segment)
 	}
-	if n := len(s.batches); n > 0 && !s.batches[n-1].last && s.fileSize < s.batches[n-1].capacity {
-		r.damaged(fmt.Sprintf("is cut short at byte %d", s.fileSize), s.number)
+	for i := range b.records {
+		r.replayRecord(&b.records[i], b.segment)
+	}
+	r.end, r.endSum = position{b.segment, b.end()}, b.sum
+	if b.last {
+		r.end = position{segment: b.segment + 1}
 	}
 }
 
-// replayRecord takes a copy, since a second replay may find no damage before the record.
-func (r *Recovery) replayRecord(rec record, segment uint64) {
+func (r *Recovery) replayRecord(rec *record, segment uint64) {
 	g := r.groups.get(rec.group)
 	if r.Damage != nil {
 		rec.run, rec.head.State.Commit = Run{}, 0
@@ -146,7 +178,11 @@ func (r *Recovery) replayRecord(rec record, segment uint64) {
 			rec.head.State.Commit = g.head.State.Commit
 		}
 	}
-	g.apply(&rec, segment)
+	g.apply(rec, segment)
+	if run := g.tail.upTo(g.head.State.Commit); len(run.Entries) > 0 && r.committed != nil {
+		r.committed(rec.group, &g.head.State, run)
+	}
+	g.tail.Trim(g.head.State.Commit)
 }
 
 func (r *Recovery) damaged(how string, segment uint64) {

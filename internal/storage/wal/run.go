@@ -1,6 +1,10 @@
 package wal
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // A Run is consecutive entries of one replica's log.
 type Run struct {
@@ -20,6 +24,12 @@ func (r *Run) put(next Run) {
 	}
 	clear(r.Entries[keep:])
 	r.Entries = append(r.Entries[:keep], next.Entries...)
+}
+
+// upTo returns a copy of the entries up to index.
+func (r *Run) upTo(index uint64) Run {
+	n := min(max(index+1, r.First), r.end()) - r.First
+	return Run{r.First, r.PrevTerm, slices.Clone(r.Entries[:n])}
 }
 
 // Trim forgets the entries up to index.

@@ -6,21 +6,25 @@ import (
 	"fmt"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
-// readers is the number of segments read at once, each into a buffer of its size.
-const readers = 8
-
-// A scan is every intact batch in one segment file, whatever lies between them.
+// A scan describes the intact batches in one segment file, whatever lies between them.
+// A file that has not been read, or cannot be, looks empty.
 type scan struct {
-	number     uint64
-	fileSize   int64
-	batches    []batch
-	unreadable error
-	tooNew     error // a later release has added to the segment
+	number, salt uint64 // a salt of zero matches any
+	known        bool   // the file has been read, or is not to be
+	fileSize     int64
+	batches      int
+	first, last  header
+	unreadable   error
+}
+
+func (s *scan) add(h header) {
+	if s.batches == 0 {
+		s.first = h
+	}
+	s.batches, s.last = s.batches+1, h
 }
 
 type batch struct {
@@ -28,7 +32,7 @@ type batch struct {
 	records []record
 }
 
-func (b *batch) end() int64 { return b.offset + int64(vfs.RoundUp(headerSize+b.length)) }
+func (h header) end() int64 { return h.offset + int64(vfs.RoundUp(headerSize+h.length)) }
 
 // A survey is what the first blocks of the segment files say about the log.
 // A first block never holds a client's bytes, so it needs no salt to be believed.
@@ -96,60 +100,57 @@ func (f folder) firstHeader(number uint64, block []byte) (header, error) {
 	return parseHeader(block[:n])
 }
 
-// scanAll reads the segments that may be needed. One that cannot be read
-// looks empty, and is marked.
-func (f folder) scanAll(numbers []uint64, s survey, covered Covered) ([]scan, error) {
+// scans returns a scan for each segment, with none read yet.
+func (s *survey) scans(numbers []uint64) []scan {
 	scans := make([]scan, len(numbers))
-	buffers := make(chan []byte, readers)
-	for range readers {
-		buffers <- nil
+	for i, n := range numbers {
+		scans[i] = scan{number: n, salt: s.saltOf(n), unreadable: s.unreadable[n], known: n < s.oldest || s.unreadable[n] != nil}
 	}
-	var all errgroup.Group
-	for i, number := range numbers {
-		scans[i].number = number
-		scans[i].unreadable = s.unreadable[number]
-		if number < s.oldest || scans[i].unreadable != nil {
-			continue
-		}
-		buf := <-buffers
-		all.Go(func() error {
-			data, err := vfs.ReadFile(f.fs, f.path(number), buf)
-			defer func() { buffers <- data }()
-			if vfs.Unreadable(err) {
-				scans[i].unreadable = err
-				return nil
-			} else if err != nil {
-				return err
-			}
-			scans[i] = scanSegment(data, number, s.saltOf(number), covered)
-			if err := scans[i].tooNew; err != nil {
-				return fmt.Errorf("%s: %w", f.path(number), err)
-			}
-			return nil
-		})
-	}
-	return scans, all.Wait()
+	return scans
 }
 
-// scanSegment finds the batches in data. A salt of zero matches any.
-func scanSegment(data []byte, number, salt uint64, covered Covered) scan {
-	s := scan{number: number, fileSize: int64(len(data))}
-	for at := int64(0); at < s.fileSize; {
-		h, err := parseHeader(data[at:])
-		if err != errNoHeader && h.segment == number && h.offset == at && (h.salt == salt || salt == 0) {
+// read fills in s, and passes each intact batch to visit. If the file proves unreadable, some may have been passed already.
+func (f folder) read(s *scan, covered Covered, visit func(batch)) error {
+	empty := scan{number: s.number, salt: s.salt, known: true}
+	*s = empty
+	file, err := f.fs.Open(f.path(s.number))
+	if err == nil {
+		defer file.Close()
+		s.fileSize, err = file.Size()
+	}
+	if err == nil {
+		err = s.find(file, covered, visit)
+	}
+	if vfs.Unreadable(err) {
+		*s = empty
+		s.unreadable = err
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", f.path(s.number), err)
+	}
+	return nil
+}
+
+// find looks for batches in file.
+func (s *scan) find(file io.ReaderAt, covered Covered, visit func(batch)) error {
+	w := window{file: file, size: s.fileSize}
+	defer w.close()
+	for at := int64(0); at < s.fileSize && w.err == nil; {
+		next := at + vfs.Block
+		h, err := parseHeader(w.peek(headerSize))
+		if err != errNoHeader && h.segment == s.number && h.offset == at && (h.salt == s.salt || s.salt == 0) {
 			if err != nil {
-				s.tooNew = err
-				return s
+				return err // a later release has added to the segment
 			}
-			if b, ok := parseBatch(h, data[at:], covered); ok {
-				s.batches = append(s.batches, b)
-				at = b.end()
-				continue
+			if b, ok := parseBatch(h, w.peek(headerSize+h.length), covered); ok {
+				s.add(h)
+				visit(b)
+				next = h.end()
 			}
 		}
-		at += vfs.Block
+		w.skip(int(next - at))
+		at = next
 	}
-	return s
+	return w.err
 }
 
 func parseBatch(h header, data []byte, covered Covered) (batch, bool) {

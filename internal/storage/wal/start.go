@@ -7,7 +7,7 @@ import (
 )
 
 // Start opens the log for writing, and uses r up. Groups is what the caller made
-// of [Recovery.Groups]: it may change a Head, add a group, trim a Run or empty
+// of [Recovery.Groups]: it may change a Head, add a group, trim a Log or empty
 // it. All that is durable when Start returns, and damage is gone from the log.
 //
 // If it gives a Head the Aside [Recovery.Last], the log is written afresh, and the old one is kept as it is.
@@ -23,7 +23,8 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	setAside := r.groups.aside() // an earlier start may have died before it made its mark
 	open, restate := r.resume, w.amend
 	if r.Empty || r.Damage != nil || r.setsAside(groups) {
-		open, restate = r.startAfresh, w.rewrite
+		open = r.startAfresh
+		restate = func(groups map[cluster.GroupID]Found) error { return w.rewrite(groups, r) }
 	}
 	if r.setsAside(groups) {
 		if err := r.syncEnd(); err != nil {
@@ -70,7 +71,7 @@ func (r *Recovery) resume(w *writer) (err error) {
 		case s.number < r.oldest:
 			w.aside = append(w.aside, segment{s.number, s.fileSize})
 		case s.number < r.end.segment:
-			w.sealed = append(w.sealed, segment{s.number, s.batches[len(s.batches)-1].end()})
+			w.sealed = append(w.sealed, segment{s.number, s.last.end()})
 		case s.number > r.end.segment:
 			err = r.fs.Remove(r.path(s.number))
 		}
@@ -84,8 +85,8 @@ func (r *Recovery) resume(w *writer) (err error) {
 	w.releaseAside()
 	tail := r.scan(r.end.segment)
 	w.current = openSegment{segment: segment{tail.number, r.end.offset}, capacity: tail.fileSize}
-	if len(tail.batches) > 0 {
-		w.current.capacity = tail.batches[0].capacity
+	if tail.batches > 0 {
+		w.current.capacity = tail.first.capacity
 	}
 	w.current.file, err = r.fs.Open(r.path(tail.number))
 	return err
@@ -95,7 +96,7 @@ func (r *Recovery) resume(w *writer) (err error) {
 // The first records of this version then begin a segment, where that one looks for them.
 func (r *Recovery) endOlderSegment(w *writer) error {
 	tail := r.scan(w.current.number)
-	if tail == nil || len(tail.batches) == 0 || tail.batches[0].version == Version {
+	if tail == nil || tail.batches == 0 || tail.first.version == Version {
 		return nil
 	}
 	w.current.capacity = w.current.size
@@ -117,14 +118,14 @@ func (w *writer) amend(groups map[cluster.GroupID]Found) error {
 	for id, f := range groups {
 		g := w.groups.get(id)
 		g.apply(&record{head: f.Head}, w.current.number)
-		if len(f.Run.Entries) == 0 {
+		if f.Log.Len == 0 {
 			g.tail = Run{} // lest begin should carry what is void
 		}
 	}
 	w.begin()
 	for id, f := range groups {
 		r := record{group: id, head: f.Head}
-		if len(f.Run.Entries) == 0 {
+		if f.Log.Len == 0 {
 			r.run.First = 1
 		}
 		w.add(&r)
@@ -150,25 +151,29 @@ func (r *Recovery) startAfresh(w *writer) (err error) {
 	return err
 }
 
-// rewrite writes all that groups holds, and only then gives up the old segments.
-func (w *writer) rewrite(groups map[cluster.GroupID]Found) error {
-	clear(w.groups)
-	for id, f := range groups {
+// rewrite writes all that found names, and only then gives up the old segments.
+func (w *writer) rewrite(found map[cluster.GroupID]Found, old *Recovery) error {
+	w.groups = groups{}
+	for id, f := range found {
 		w.groups.get(id).head = f.Head
 	}
 	w.keepAll = true
 	w.begin()
-	for id, f := range groups {
-		for i, prevTerm := 0, f.Run.PrevTerm; i < len(f.Run.Entries); i++ {
+	err := old.Read(found, func(id cluster.GroupID, run Run) error {
+		for i, prevTerm := 0, run.PrevTerm; i < len(run.Entries); i++ {
 			if w.full() {
 				if err := w.commit(0); err != nil {
 					return err
 				}
 				w.begin()
 			}
-			w.add(&record{group: id, head: f.Head, run: Run{f.Run.First + uint64(i), prevTerm, f.Run.Entries[i : i+1]}})
-			prevTerm = f.Run.Entries[i].GetTerm()
+			w.add(&record{group: id, head: found[id].Head, run: Run{run.First + uint64(i), prevTerm, run.Entries[i : i+1]}})
+			prevTerm = run.Entries[i].GetTerm()
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	w.keepAll, w.changed = false, true
 	return w.commit(0)

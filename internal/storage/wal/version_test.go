@@ -73,8 +73,8 @@ func TestAnUpgradeMarksTheLogBeforeItIsUsed(t *testing.T) {
 
 	mem.SetHook(func(op crashfs.Op, name string) error {
 		if op != crashfs.Read {
-			r, err := Recover(mem.Kill(), dir, uncovered)
-			if err != nil || r.Damage != nil || len(r.Groups()[0].Run.Entries) != 1 {
+			r, err := Recover(mem.Kill(), dir, uncovered, nil)
+			if err != nil || r.Damage != nil || r.Groups()[0].Log.Len != 1 {
 				t.Errorf("a crash before %s %s harms the log (%v)", op, name, err)
 			}
 		}
@@ -96,8 +96,8 @@ func TestANewerBatchInTheMiddleOfASegmentIsRefused(t *testing.T) {
 	must(t, l.Close())
 	relabel(mem, 1, vfs.Block, Version+1)
 
-	r, err := Recover(mem, dir, uncovered)
+	r, err := Recover(mem, dir, uncovered, nil)
 	if !errors.Is(err, ErrTooNew) {
-		t.Errorf("got %v with %d entries of 1 and damage %v, want %v", err, len(r.Groups()[0].Run.Entries), r.Damage, ErrTooNew)
+		t.Errorf("got %v with %d entries of 1 and damage %v, want %v", err, r.Groups()[0].Log.Len, r.Damage, ErrTooNew)
 	}
 }

@@ -31,9 +31,19 @@ func uncovered(cluster.GroupID, cluster.ReplicaID) uint64 { return 0 }
 
 func read(t testing.TB, fs vfs.FS) *Recovery {
 	t.Helper()
-	r, err := Recover(fs, dir, uncovered)
+	r, err := Recover(fs, dir, uncovered, nil)
 	must(t, err)
 	return r
+}
+
+// entriesOf returns the entries of group 0.
+func entriesOf(t testing.TB, r *Recovery) (entries []*raftpb.Entry) {
+	t.Helper()
+	must(t, r.Read(map[cluster.GroupID]Found{0: r.Groups()[0]}, func(_ cluster.GroupID, run Run) error {
+		entries = append(entries, run.Entries...)
+		return nil
+	}))
+	return entries
 }
 
 // start opens a log whose segments take four small batches each.
@@ -113,8 +123,8 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 			c.harm(mem)
 			for _, damaged := range []bool{c.damaged, false} {
 				r := read(t, mem)
-				if got := r.Groups()[0]; (r.Damage != nil) != damaged || len(got.Run.Entries) != c.entries || got.Head.State.Commit != uint64(c.entries) {
-					t.Fatalf("%d entries, %+v, damage %v", len(got.Run.Entries), got.Head, r.Damage)
+				if got := r.Groups()[0]; (r.Damage != nil) != damaged || got.Log.Len != c.entries || got.Head.State.Commit != uint64(c.entries) {
+					t.Fatalf("%d entries, %+v, damage %v", got.Log.Len, got.Head, r.Damage)
 				}
 				must(t, start(t, mem).Close())
 			}
@@ -156,10 +166,10 @@ func TestACopyThatAStartDidNotSeeRaisesNoAlarm(t *testing.T) {
 			if op == crashfs.Read && name == (folder{dir: dir}).endPath() {
 				return syscall.EIO
 			}
-			r, err := Recover(mem.Kill(), dir, uncovered)
+			r, err := Recover(mem.Kill(), dir, uncovered, nil)
 			if err != nil {
 				t.Error(err)
-			} else if r.Damage != nil || len(r.Groups()[0].Run.Entries) < int(last-1) {
+			} else if r.Damage != nil || r.Groups()[0].Log.Len < int(last-1) {
 				t.Errorf("entry %d, crash before %s %s: damage %v", last, op, name, r.Damage)
 			}
 			return nil
@@ -186,8 +196,8 @@ func TestCrashWhileMendingLosesNoMore(t *testing.T) {
 
 	mem.SetHook(func(op crashfs.Op, name string) error {
 		if op != crashfs.Read {
-			r, err := Recover(mem.Kill(), dir, uncovered)
-			if err != nil || len(r.Groups()[0].Run.Entries) != intact {
+			r, err := Recover(mem.Kill(), dir, uncovered, nil)
+			if err != nil || r.Groups()[0].Log.Len != intact {
 				t.Errorf("a crash before %s %s loses entries (%v)", op, name, err)
 			}
 		}
@@ -208,8 +218,8 @@ func TestReusedSegmentsShowNothingStale(t *testing.T) {
 
 		r := read(t, mem.Kill())
 		got := r.Groups()[0]
-		if r.Damage != nil || got.Head.State.Replica != 1 || len(got.Run.Entries) != int(index%10) {
-			t.Fatalf("at index %d: %+v, %d entries, damage %v", index, got.Head, len(got.Run.Entries), r.Damage)
+		if r.Damage != nil || got.Head.State.Replica != 1 || got.Log.Len != int(index%10) {
+			t.Fatalf("at index %d: %+v, %d entries, damage %v", index, got.Head, got.Log.Len, r.Damage)
 		}
 	}
 }
@@ -217,7 +227,12 @@ func TestReusedSegmentsShowNothingStale(t *testing.T) {
 func TestBatchWithAnotherSaltIsIgnored(t *testing.T) {
 	data := vfs.Buffer(vfs.Block)
 	header{salt: 1, segment: 5}.seal(data[:headerSize])
-	if len(scanSegment(data, 5, 1, uncovered).batches) != 1 || len(scanSegment(data, 5, 2, uncovered).batches) != 0 {
+	batches := func(salt uint64) int {
+		s := scan{number: 5, salt: salt, fileSize: vfs.Block}
+		must(t, s.find(bytes.NewReader(data), uncovered, func(batch) {}))
+		return s.batches
+	}
+	if batches(1) != 1 || batches(2) != 0 {
 		t.Fatal("the salt made no difference")
 	}
 }
@@ -228,7 +243,7 @@ func TestRecordLargerThanASegment(t *testing.T) {
 	big := bytes.Repeat([]byte("seat"), fullBatch/2)
 	l.Append(entryAt(1, big))
 	fill(t, l, 2, 2)
-	if got := read(t, mem.Kill()).Groups()[0].Run.Entries; len(got) != 2 || !bytes.Equal(got[0].Data, big) {
+	if got := entriesOf(t, read(t, mem.Kill())); len(got) != 2 || !bytes.Equal(got[0].Data, big) {
 		t.Fatalf("got %d entries, or the wrong data", len(got))
 	}
 }
@@ -260,7 +275,7 @@ func FuzzSegment(f *testing.F) {
 			return b
 		})
 		r := read(t, image)
-		got := r.Groups()[0].Run.Entries
+		got := entriesOf(t, r)
 		for i, e := range got {
 			if !bytes.Equal(e.Data, text(uint64(i+1))) {
 				t.Fatalf("entry %d is %q", i+1, e.Data)

@@ -79,8 +79,8 @@ func (t *tender) pace(u usage) {
 	}
 }
 
-// shrink gives a large heap back as soon as it is garbage. A start leaves
-// gigabytes of replayed log there, and the collector would not look again until
+// shrink gives a large heap back as soon as it is garbage. A surge can leave
+// gigabytes there, and the collector would not look again until
 // they had doubled. A heap that is in use is left alone: in a surge, pages that
 // were given back would be needed again at once, and each costs a fault.
 func (t *tender) shrink(u usage) {
