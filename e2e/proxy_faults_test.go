@@ -19,7 +19,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/netns"
 )
 
-var proxyFaults = flag.Int("proxy-faults", 1, "how many kills, freezes and cuts stock clients meet behind a proxy, of each")
+var proxyFaults = flag.Int("proxy-faults", 1, "how often the tests of the proxy repeat each kill, freeze and cut")
 
 // A proxySite is a cluster and a proxy, each process on a host of its own, whose links can be cut.
 type proxySite struct {

@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+)
+
+// A client sends DEL through a proxy and gets no reply, so it may have the seat released and sold by another way.
+// The DEL is held up somewhere meanwhile, and must have no effect when it gets through.
+func TestALateWriteThroughAProxyNeverEntersTheLog(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	s := startProxySite(t, local.Config{Nodes: 1}) // whose leader stays in office, so no term ends the write
+	if s == nil {
+		return
+	}
+	node := s.Nodes()[0]
+	freezeProxy := func() func() {
+		must(t, s.proxy.Process.Signal(syscall.SIGSTOP))
+		_, err := syscall.Wait4(s.proxy.Process.Pid, nil, syscall.WUNTRACED, nil)
+		must(t, err)
+		return func() { must(t, s.proxy.Process.Signal(syscall.SIGCONT)) }
+	}
+	freezeNode := func() func() {
+		node.Pause()
+		return node.Resume
+	}
+	cut := func() func() { return s.cut("proxy") }
+	const waits, hangsUp, proxyDies = "the client waits", "the client hangs up", "the proxy is killed"
+	cases := []struct {
+		fault   string
+		inflict func() (end func())
+		then    string
+	}{
+		{"frozen proxy", freezeProxy, waits}, {"frozen proxy", freezeProxy, hangsUp},
+		{"cut", cut, waits}, {"cut", cut, hangsUp}, {"cut", cut, proxyDies},
+		{"frozen node", freezeNode, hangsUp}, {"frozen node", freezeNode, proxyDies},
+	}
+	direct := dial(t, node.Addr)
+	var seats []string
+	for i, c := range slices.Repeat(cases, *proxyFaults) {
+		seat := fmt.Sprintf("%d: %s, and %s", i, c.fault, c.then)
+		seats = append(seats, seat)
+		client := dial(t, s.proxy.addr)
+		client.commit(newID(), "SET", seat, "ann")
+		end := c.inflict()
+		client.send("DEL", seat)
+		must(t, client.flush())
+		time.Sleep(lease.Beat) // for the copy to get as far as it can
+		switch c.then {
+		case hangsUp:
+			client.Close()
+		case proxyDies:
+			must(t, s.proxy.Process.Kill())
+			s.proxy.Wait()
+		}
+		time.Sleep(2 * lease.Bound) // the length of the fault
+		end()
+		switch c.then {
+		case waits:
+			reply, err := client.receive()
+			if !isError(reply, "NOTAPPLIED") {
+				t.Errorf("%s: got %v (%v), want NOTAPPLIED", seat, reply, err)
+			}
+		case proxyDies:
+			s.startProxy()
+		}
+		client.Close()
+		s.proxy.awaitPage("/metrics", "verdict_proxy_connections 0\n")
+	}
+	for _, seat := range seats { // last, since TCP takes its time to send a copy again
+		if got := direct.served("GET", seat); got != "ann" {
+			t.Errorf("%s: the late DEL took effect", seat)
+		}
+	}
+}
+
+func TestProxyNamesAnUnknownWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 1})
+	node, p := c.Nodes()[0], startSidecar(t, c, "--timeout", "1s")
+	conn := dial(t, p.addr)
+	conn.served("GET", "n")
+	node.Pause()
+	replies := typedReplies(conn, [][]any{{"INCR", "n"}, {"INCR", "n"}})
+	node.Resume()
+	direct := dial(t, node.Addr)
+	for _, reply := range replies {
+		id, named := strings.CutPrefix(fmt.Sprint(reply.Value), "UNKNOWN ")
+		if !named {
+			t.Fatalf("got %v, want UNKNOWN and an ID", reply.Value)
+		}
+		direct.expect("[not-applied cancelled 0]", "CANCEL", "n", id)
+	}
+	same(t, conn.served("GET", "n"), nil)
+	p.awaitPage("/metrics", `verdict_proxy_writes_total{outcome="unknown"} 2`)
+}
