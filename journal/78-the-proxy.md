@@ -67,6 +67,12 @@ Speed was measured with redis-benchmark, three times each and alternately, and n
 
 So writes to random slots miss the aim of 200,000 by about a tenth. A lone `GET` took a median of 0.119 ms at its leader, and 0.175 and 0.191 ms through the proxy, in two runs.
 
+Those figures are from before leaders enforced deadlines. All but TestSoak were then taken again:
+
+- The stock clients made at least 236,000 calls with none wrong and no error. Their slowest took 222 to 227 ms, and the Go client's 224 ms.
+- The audit judged 1,025,995 calls and 704 elections, with none wrong or late. None of 140 late writes took effect.
+- The three rows gave 170,000-173,000, 215,000-219,000 and 459,000-465,000 for each core-second. The proxy added 0.06 ms to a lone `GET`.
+
 ## Limits
 
 - A proxy's IDs die with it, so a library's resend after the *proxy's* death is a second write. Only an ID from the caller mends that.
