@@ -174,6 +174,20 @@ func TestALatePlainWriteDoesNotOutliveAFreeze(t *testing.T) {
 	}
 }
 
+func TestAPauseCostsNoPlainWriteThatIsSentAfterIt(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	_, others := roles(t, startCluster(t, local.Config{Groups: 1}), "sold")
+	n := others[0]
+	pooled := dial(t, n.Addr)
+	pooled.expect(1, "INCR", "sold")
+	n.Pause()
+	time.Sleep(2 * lease.Bound)
+	n.Resume()
+	pooled.expect(2, "INCR", "sold")
+	dial(t, n.Addr).expect(3, "INCR", "sold")
+}
+
 // Nothing tells a node that the second copy is one. But neither takes effect after the seat's next write.
 func TestAPlainWriteThatIsSentTwiceCountsTwiceAndInOrder(t *testing.T) {
 	heavy(t)

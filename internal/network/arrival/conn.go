@@ -46,7 +46,7 @@ type Conn struct {
 	lull     lull
 	stale    time.Duration // until then, input may be the rest of what has crossed a cut
 
-	reading      atomic.Bool // a Read is under way, and would notice a hang-up
+	reading      atomic.Bool // a Read waits at the end of the input, and would notice a hang-up
 	ended        atomic.Bool
 	seen, seenAt atomic.Int64 // the kernel's last answer, and when it gave that
 }
@@ -89,7 +89,7 @@ func (c *Conn) Read(b []byte) (int, error) {
 	if c.awaited == 0 {
 		c.awaited = began
 	}
-	c.reading.Store(true)
+	c.reading.Store(!c.burst.open && !unattended)
 	n, err := c.Conn.Read(b)
 	c.reading.Store(false)
 	switch {
