@@ -22,6 +22,23 @@ This knows more than before, not less. It also closes a review's open finding, t
 
 **Records** have the list when it changes, and in each segment's first batch.
 
+## Measured
+
+Real processes on four cores of a shared machine: five voters, ten spares and 64 groups. The spares were wiped N times in all, and each voter once. Then N more nodes joined, were wiped, and were removed.
+Idle traffic is the loopback's bytes in 4 s. The rate is `bench --rate 0` for 4 s at the end, in turns with a new cluster.
+
+| | d6876b1, N = 100 | Now, N = 1,000 |
+|---|---|---|
+| Idle MB/s, new; then with each voter restarted | 1.64; 2.46 | 1.13 and 0.98 (two runs); 1.13 |
+| With the replaced nodes still members | 4.64 | 1.27 and 1.14 |
+| After the removals | 13.94 | 1.14 and 1.13 |
+| Thousands of operations a second, new | 108, 141, 110 | 101, 127, 124, 152 |
+| The same, aged | 33, 46, 47 | 121, 124, 130, 107 |
+
+The medians are within 1% for idle traffic and 3% for the rate, but a new cluster differs from itself by more than that. Our guess is the number of heartbeats that share a packet, which restarts alone change.
+The old release had 4 s to settle, and the new one 10. A thousand *different* replaced members were tried only in the simulator.
+Ten seconds after the removals a node had about 69 MB, against 36 when new. Removed nodes stay on the roster for a minute, and until the next map. We did not check that this explains it.
+
 ## What else grew
 
 Found by reading each table that is keyed by a node or a replica, and listing a folder's files.
