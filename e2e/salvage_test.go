@@ -87,7 +87,7 @@ func expectStoppedBySuccessor(t *testing.T, n *local.Node) {
 func TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe(t *testing.T) {
 	t.Parallel()
 	d := beforeDisaster(t)
-	ws := d.startWriters()
+	proxy, ws := startSidecar(t, d.Cluster), d.startWriters()
 	d.strike()
 	d.refuses("does not name them: "+d.dead[1].Name, "backup", "--salvage", "--gone", d.dead[0].Name, d.path)
 	seat, c, id := keyIn(d.Cluster, d.serving[0]), dial(t, d.survivors[0].Addr), newID()
@@ -111,16 +111,8 @@ func TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe(t *testing.T) {
 
 	same(t, c.commit(id, "SET", seat, "ann"), sold)
 	same(t, fmt.Sprint(c.do("REQ", newID(), "SET", seat, "bob")), "[not-applied sealed 0]")
-	for range 3 { // together, they go as a sequence
-		c.send("SET", seat, "bob")
-		c.send("GET", seat)
-	}
-	must(t, c.flush())
-	for _, want := range slices.Repeat([]string{"SEALED", "REFUSED"}, 3) {
-		if reply, err := c.receive(); !isError(reply, want) {
-			t.Errorf("got %v, %v; want %s", reply, err, want)
-		}
-	}
+	c.expectSealedPipeline(seat)
+	dial(t, proxy.addr).expectSealedPipeline(seat)
 	c.expect("OK", "MULTI")
 	c.expect("QUEUED", "GET", seat)
 	c.expect("QUEUED", "DEL", seat)
@@ -145,6 +137,20 @@ func TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe(t *testing.T) {
 	}
 	for _, n := range slices.Concat(d.dead, d.survivors[1:]) {
 		expectStoppedBySuccessor(t, n)
+	}
+}
+
+// expectSealedPipeline sends writes and reads in turn, which go as a sequence.
+func (c *conn) expectSealedPipeline(seat string) {
+	for range 2 {
+		c.send("SET", seat, "bob")
+		c.send("GET", seat)
+	}
+	must(c.t, c.flush())
+	for _, want := range slices.Repeat([]string{"SEALED", "REFUSED"}, 2) {
+		if reply, err := c.receive(); !isError(reply, want) {
+			c.t.Errorf("got %v, %v; want %s", reply, err, want)
+		}
 	}
 }
 
