@@ -20,12 +20,12 @@ import (
 type bench struct {
 	*remote
 	load.Config
-	part, startAt, localDir     string
-	record, clock               string
-	connections, resends        int
-	plain, spreadReads, stocked bool
-	untilServed                 bool
-	patient                     bool // requests may wait for an overloaded group for half of --timeout
+	part, startAt, localDir       string
+	record, clock, writes         string
+	connections, clients, resends int
+	plain, spreadReads, stocked   bool
+	untilServed                   bool
+	patient                       bool // requests may wait for an overloaded group for half of --timeout
 }
 
 func init() {
@@ -87,6 +87,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.DurationVar(&b.Surge.For, "surge-for", 5*time.Second, "how long the surge lasts")
 
 	f.IntVar(&b.connections, "connections", 0, "connections in all, rounded up to as many for each leader (default: to suit the rate, or 1,000 if --plain)")
+	f.IntVar(&b.clients, "clients", 0, "Go clients, each with connections of its own (default: one for each worker)")
 	// --plain shows what many stock clients cost a node (a workload, with no gain to measure). It is off because a
 	// gateway is meant to use the Go client. See journal/17-connections.md.
 	f.BoolVar(&b.plain, "plain", false, "use ordinary connections to any node, with one request in flight on each, not the Go client")
@@ -105,6 +106,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 
 	f.DurationVar(&b.Interval, "interval", b.Interval, "resolution of the timeline in the JSON result")
 	f.BoolVar(&b.ByGroup, "by-group", false, "put each group's settle times in the timeline")
+	f.StringVar(&b.writes, "writes", "", "write each write's group, due time, latency and outcome to this CSV `file`")
 	f.StringVar(&b.record, "record", "", "write a history to this `file`, for 'verdict check'")
 	f.IntVar(&b.Sample, "sample", b.Sample, "record every write, but the reads of only one in `N` keys, among them the hottest")
 	f.StringVar(&b.clock, "clock", "", "`address` of a 'verdict bench clock', by which to correct the history's times")
@@ -121,8 +123,8 @@ func (b *bench) configure(cmd *cobra.Command) (err error) {
 			return fmt.Errorf("--start-at is %q; give it as in %s", b.startAt, time.Now().UTC().Format(time.RFC3339))
 		}
 	}
-	if b.connections < 0 || b.resends < 0 {
-		return errors.New("--connections and --resends must not be negative")
+	if min(b.connections, b.clients, b.resends) < 0 {
+		return errors.New("--connections, --clients and --resends must not be negative")
 	}
 	if b.clock != "" && b.record == "" {
 		return errors.New("--clock is for a history; give --record too")
@@ -182,6 +184,14 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, b.History.Close()) }()
+	}
+	if b.writes != "" {
+		log, failed := load.CreateWriteLog(b.writes)
+		if failed != nil {
+			return failed
+		}
+		b.Observe = log.Add
+		defer func() { err = errors.Join(err, log.Close()) }()
 	}
 	if b.clock != "" {
 		stop, err := b.History.Follow(ctx, b.clock)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -37,7 +38,7 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 	runtime.GOMAXPROCS(b.Threads())
 
 	// A client has o.Connections to each node that leads a group.
-	clients, leaders := b.WorkerCount(), min(len(addrs), groups)
+	clients, leaders := cmp.Or(b.clients, b.WorkerCount()), min(len(addrs), groups)
 	if b.connections > 0 {
 		clients = min(clients, max(1, b.connections/leaders))
 		o.Connections = 1 + (b.connections-1)/(clients*leaders)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/faultbench"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
+	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/lab/netns"
 	"github.com/tallyhoe/verdict/internal/sys/heap"
@@ -37,10 +38,12 @@ and root or user namespaces. The kinds, with their default lengths:
 
 ` + faultbench.Help() + `
 The names all-loss (kill to second), all-slow (delay to throttle, and seat-maps),
-all-catch-up (return to moves) and all (everything but capacity) stand for several.`,
+all-catch-up (return to moves), all-busy, all-overload and all (everything but
+capacity and closed) stand for several.`,
 		Example: `  verdict bench faults freeze --count 2
   verdict bench faults capacity all return=15s --keys 2000000 --count 20 --out faults.json
   verdict bench faults all-slow --capacity 800000 --server /tmp/old --generator /tmp/old
+  verdict bench faults closed all-busy all-overload --node-cores 4 --overload 10 --clients 200
   verdict bench faults idle --nodes 320`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -85,7 +88,10 @@ func addFaultFlags(f *pflag.FlagSet, cfg *faultbench.Config) {
 	f.Float64Var(&cfg.Rate, "rate", 0, "operations a second (default: half of capacity, or 20,000 if that is not known)")
 	f.Float64Var(&cfg.Capacity, "capacity", 0, "the capacity, if it is known; the kind capacity begins its search there")
 	f.Float64Var(&cfg.MaxRate, "max-rate", 0, "the most that the search for capacity may offer (default: no limit)")
-	f.IntVar(&cfg.Keys, "keys", 200_000, "keys in the store, of 400 bytes each")
+	f.Float64Var(&cfg.Overload, "overload", 3, "the rate of a surge, as a multiple of capacity")
+	f.IntVar(&cfg.Keys, "keys", 200_000, "keys in the store")
+	f.IntVar(&cfg.ValueSize, "value-size", load.Defaults().ValueSize, "bytes in each of their values")
+	f.IntVar(&cfg.Clients, "clients", 0, "Go clients (default: to suit the rate)")
 	f.DurationVar(&cfg.Warmup, "warmup", 10*time.Second, "unmeasured time at the start of a sale, in which leaders are balanced")
 	f.DurationVar(&cfg.Usual, "usual", 5*time.Second, "measured time before the first fault")
 	f.DurationVar(&cfg.Settle, "settle", 10*time.Second, "the longest wait for leaders to move back after a fault")
@@ -96,9 +102,11 @@ func addFaultFlags(f *pflag.FlagSet, cfg *faultbench.Config) {
 	f.DurationVar(&cfg.Cluster.ElectionTimeout, "election-timeout", local.DefaultElectionTimeout, "silence after which a leader is replaced")
 	f.DurationVar(&cfg.Cluster.Retention, "retention", 30*time.Second, "how long the outcome of a request ID is remembered")
 	f.DurationVar(&cfg.ZoneDelay, "zone-round-trip", 0, "put nodes and clients in three zones, with this round trip between them")
+	f.DurationVar(&cfg.SyncDelay, "sync-delay", 0, "make every sync of every node take so much longer")
+	f.IntVar(&cfg.NodeCores, "node-cores", 0, "hold all nodes to so many cores, and the clients to the others")
 	f.StringArrayVar(&cfg.Cluster.Env, "node-env", nil, "a variable for every node, as in GOMAXPROCS=1; may be repeated")
 	f.StringArrayVar(&cfg.BenchFlags, "bench-flag", nil, "a flag for the generator, as in --bench-flag=--spread-reads; may be repeated")
-	f.IntVar(&cfg.BacklogWrites, "backlog-writes", 400_000, "writes that gather in the kind backlog")
+	f.IntVar(&cfg.BacklogWrites, "backlog-writes", 20_000, "writes that gather in the kind backlog")
 	f.IntVar(&cfg.BacklogSize, "backlog-size", 384, "bytes in each of their values")
 
 	// --record also checks that the answers were true (no gain to measure). It is off because recording takes CPU

@@ -117,7 +117,7 @@ def print_summary(runs):
         rows.append([f"{run.number}. {run.plan['name']}", f"{run.rate('served', WARMUP, run.seconds):,}", f"{run.total('refused'):,}",
                      sum(sale["violations"]["count"] for sale in run.sales), run.quantile(0.5), run.quantile(0.99),
                      run.worst("slowest"), run.usual(), run.worst("verdict"), len(run.elected(0, run.seconds, None)), f"{steal:.0f}%",
-                     " ".join(["PROBLEM"] * bool(run.problems) + ["STOLEN"] * (steal > 10))])
+                     "PROBLEM" * bool(run.problems)])
     table(rows)
 
 

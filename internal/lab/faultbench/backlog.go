@@ -2,15 +2,11 @@ package faultbench
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,23 +15,28 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
-const backlogConnections = 40
+const (
+	backlogConnections = 40
 
-// A commit is the arrival of one write's answer.
-type commit struct {
-	id    client.ID
-	group int
-	at    time.Time
+	// So many writes of a backlog must commit, if their values have at most smallValue bytes.
+	backlogCommits = 20_000
+	smallValue     = 1024
+)
+
+// An answer is the verdict of one write of a backlog.
+type answer struct {
+	key       string
+	committed bool
+	at        time.Time
 }
 
 // measureBacklog kills every node, starts all but one, and gives them writes while
-// the groups wait for the last. It then starts that, and times each answer from
-// its group's election. The writes that nodes had taken by then, which they list as
-// pending, must be in time. The others are promised too, but that is the known issue F7.
+// the groups wait for the last. It then starts that, and times every write's
+// verdict from its group's election, whether or not a node had read the write by then.
 func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	t, err := startTrial(ctx, cfg, k)
 	if err != nil {
@@ -57,78 +58,75 @@ func measureBacklog(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 
 	ctx, cancel := context.WithTimeout(ctx, k.length+time.Minute)
 	defer cancel()
-	commits := make([][]commit, backlogConnections)
+	shares := make([][]answer, backlogConnections)
 	var senders errgroup.Group
-	for i := range commits {
+	for i := range shares {
 		senders.Go(func() (err error) {
-			commits[i], err = t.sendBacklog(ctx, early[i%len(early)], i)
+			shares[i], err = t.sendBacklog(ctx, early[i%len(early)], i)
 			return err
 		})
 	}
 	sleep.For(ctx, k.length)
-	taken, err := t.takenWrites(ctx)
-	if err := errors.Join(err, last.Start(), senders.Wait()); err != nil {
+	if err := errors.Join(last.Start(), senders.Wait()); err != nil {
 		return nil, err
 	}
-	return t.backlogRow(slices.Concat(commits...), taken, killed)
+	answers := slices.Concat(shares...)
+	if err := t.checkBacklog(ctx, answers); err != nil {
+		return nil, err
+	}
+	return t.backlogRow(answers, killed)
 }
 
-// takenWrites returns a test for the writes that are pending now. If there are too
-// many to list, all writes count as taken.
-func (t *trial) takenWrites(ctx context.Context) (taken func(client.ID) bool, err error) {
-	reply, err := client.Admin(ctx, t.cluster.Running()[0].Addr, client.Options{}, "pending", nil)
-	if err != nil {
-		return nil, err
-	}
-	var pending server.Pending
-	if err := json.Unmarshal(reply, &pending); err != nil {
-		return nil, err
-	}
-	ids := map[client.ID]bool{}
-	for _, p := range pending.Proposals {
-		ids[p.ID] = true
-	}
-	incomplete := pending.Total > len(ids) || len(pending.Silent) > 1 // one node is down
-	return func(id client.ID) bool { return incomplete || ids[id] }, nil
-}
-
-func (t *trial) backlogRow(commits []commit, taken func(client.ID) bool, killed time.Time) (*impact.Row, error) {
-	elected, count, err := firstElections(t.cluster.Nodes(), killed)
+func (t *trial) backlogRow(answers []answer, killed time.Time) (*impact.Row, error) {
+	elections, count, err := electionsSince(t.cluster.Nodes(), killed)
 	if err != nil {
 		return nil, err
 	}
 	row := &impact.Row{Count: 1, Elections: count}
-	var held, late, lateUntaken int
-	var slowest time.Duration
-	for _, c := range commits {
-		if elected[c.group].IsZero() {
-			return nil, fmt.Errorf("no node logged the election of group %d", c.group)
+	var committed, late int
+	for _, a := range answers {
+		group := t.cluster.GroupOf(a.key)
+		if len(elections[group]) == 0 {
+			return nil, fmt.Errorf("no node logged the election of group %d", group)
 		}
-		took := c.at.Sub(elected[c.group])
-		slowest = max(slowest, took)
-		if !taken(c.id) {
-			if took > 2*t.Cluster.ElectionTimeout {
-				lateUntaken++
-			}
-			continue
-		}
-		held++
+		took := a.at.Sub(elections[group][0])
 		row.Slowest.Write = max(row.Slowest.Write, impact.MillisOf(took))
 		if took > 2*t.Cluster.ElectionTimeout {
 			late++
 		}
+		if a.committed {
+			committed++
+		}
 	}
-	row.Note = fmt.Sprintf("%d of %d taken were late, and %d of %d others; all took %v",
-		late, held, lateUntaken, len(commits)-held, impact.MillisOf(slowest))
-	if lateUntaken > 0 {
-		row.KnownIssue = "F7"
-	}
-	row.Require("slowest", held > 0 && late == 0)
+	row.Note = fmt.Sprintf("of %d, %d were late and %d committed", len(answers), late, committed)
+	row.Require("slowest", late == 0)
+	row.Require("commits", t.BacklogSize > smallValue || committed >= min(len(answers), backlogCommits))
 	return row, nil
 }
 
-// sendBacklog sends one connection's share of the writes all at once, and waits for each to commit.
-func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) (commits []commit, err error) {
+// checkBacklog checks that just those keys are there whose writes were called committed.
+func (t *trial) checkBacklog(ctx context.Context, answers []answer) error {
+	c, err := client.Dial(ctx, t.cluster.Addrs(), client.Options{Patient: true})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	var readers errgroup.Group
+	readers.SetLimit(500)
+	for _, a := range answers {
+		readers.Go(func() error {
+			item, err := c.Get(ctx, a.key)
+			if err == nil && item.Found != a.committed {
+				err = fmt.Errorf("the write of %s was called committed: %v, but the key is there: %v", a.key, a.committed, item.Found)
+			}
+			return err
+		})
+	}
+	return readers.Wait()
+}
+
+// sendBacklog sends one connection's share of the writes all at once, and waits for their verdicts.
+func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) ([]answer, error) {
 	conn, err := dialWhenUp(ctx, n.Addr)
 	if err != nil {
 		return nil, err
@@ -136,36 +134,44 @@ func (t *trial) sendBacklog(ctx context.Context, n *local.Node, connection int) 
 	defer conn.Close()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	commands := []byte("HELLO 3\r\nCLIENT TAGGED\r\n")
-	var ids []client.ID // by tag, less one
+	var answers []answer // by tag, less one
 	value := strings.Repeat("v", t.BacklogSize)
 	for i := connection; i < t.BacklogWrites; i += backlogConnections {
-		ids = append(ids, client.NewID())
-		commands = fmt.Appendf(commands, "REQ %v SET k%d %s\r\n", ids[len(ids)-1], i, value)
+		key := fmt.Sprint("k", i)
+		answers = append(answers, answer{key: key})
+		commands = resp.AppendArray(commands, 5)
+		for _, word := range []string{"REQ", client.NewID().String(), "SET", key, value} {
+			commands = resp.AppendBulk(commands, word)
+		}
 	}
 	go conn.Write(commands) // a failure shows in the replies
 
-	lines, tag := bufio.NewScanner(conn), 0
-	for len(commits) < len(ids) && lines.Scan() {
-		line := lines.Bytes()
-		if bytes.HasPrefix(line, []byte("-")) || bytes.HasSuffix(line, []byte("unknown")) || bytes.HasSuffix(line, []byte("not-applied")) {
-			return nil, fmt.Errorf("%s answered a write of the backlog with %q", n.Name, line)
+	replies := bufio.NewScanner(conn)
+	replies.Split(func(data []byte, _ bool) (int, []byte, error) {
+		size, err := resp.ReplySize(data)
+		if size == 0 {
+			return 0, nil, err
 		}
-		if string(line) == "*2" && lines.Scan() {
-			tag, _ = strconv.Atoi(strings.TrimPrefix(lines.Text(), ":")) // checked where it is used
+		return size, data[:size], nil
+	})
+	for left := len(answers); left > 0; {
+		if !replies.Scan() {
+			return nil, fmt.Errorf("%s left %d of a connection's %d writes unanswered", n.Name, left, len(answers))
+		}
+		reply := resp.Reply(replies.Bytes())
+		if reply.Next().Kind != '*' { // a push, or the reply to HELLO or CLIENT
 			continue
 		}
-		if bytes.HasSuffix(line, []byte("committed")) && lines.Scan() {
-			group, err := strconv.Atoi(strings.TrimPrefix(lines.Text(), ":"))
-			if err != nil || tag < 1 || tag > len(ids) {
-				return nil, fmt.Errorf("%s gave a malformed answer", n.Name)
-			}
-			commits = append(commits, commit{ids[tag-1], group, time.Now()})
+		tag := int(reply.Next().N)
+		reply.Next()
+		verdict := string(reply.Next().Text)
+		if tag < 1 || tag > len(answers) || verdict != "committed" && verdict != "not-applied" {
+			return nil, fmt.Errorf("%s answered a write of the backlog with %q", n.Name, replies.Bytes())
 		}
+		answers[tag-1].committed, answers[tag-1].at = verdict == "committed", time.Now()
+		left--
 	}
-	if len(commits) < len(ids) {
-		return nil, fmt.Errorf("%s answered only %d of a connection's %d writes", n.Name, len(commits), len(ids))
-	}
-	return commits, nil
+	return answers, nil
 }
 
 // dialWhenUp waits until a node that is starting knows its cluster, and connects to it.
@@ -180,31 +186,4 @@ func dialWhenUp(ctx context.Context, addr string) (net.Conn, error) {
 			return nil, err
 		}
 	}
-}
-
-// firstElections reads from the nodes' logs when each group first had a leader
-// after since, and counts all elections since then.
-func firstElections(nodes []*local.Node, since time.Time) (first map[int]time.Time, count int, err error) {
-	first = map[int]time.Time{}
-	for _, n := range nodes {
-		text, err := os.ReadFile(n.Log)
-		if err != nil {
-			return nil, 0, err
-		}
-		for line := range bytes.Lines(text) {
-			var entry struct {
-				Time  time.Time
-				Msg   string
-				Group int
-			}
-			if json.Unmarshal(line, &entry) != nil || entry.Msg != "elected leader" || entry.Time.Before(since) {
-				continue
-			}
-			count++
-			if at, ok := first[entry.Group]; !ok || entry.Time.Before(at) {
-				first[entry.Group] = entry.Time
-			}
-		}
-	}
-	return first, count, nil
 }

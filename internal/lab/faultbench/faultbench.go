@@ -25,13 +25,18 @@ import (
 type Config struct {
 	Cluster   local.Config  // each trial makes a folder in its Dir, and removes it
 	ZoneDelay time.Duration // the round trip between three zones; zero for one zone
+	SyncDelay time.Duration // added to every sync of every node
+	NodeCores int           // the nodes share so many cores, and the clients the rest; zero for no division
 
 	Generator  string   // the verdict command whose bench and Go client make the load
 	BenchFlags []string // further arguments for bench
 	Keys       int
+	ValueSize  int
+	Clients    int     // Go clients; by default, as bench chooses
 	Rate       float64 // by default half of Capacity, or DefaultRate if that is not known
-	Capacity   float64 // operations a second; the kind "capacity" sets it
+	Capacity   float64 // operations a second; the kinds "capacity" and "closed" set it
 	MaxRate    float64 // at which the search for capacity stops; zero for no limit
+	Overload   float64 // the rate of a surge, as a multiple of Capacity
 
 	Count  int           // faults of each kind
 	Warmup time.Duration // not measured
@@ -43,6 +48,8 @@ type Config struct {
 	Record   bool   // record each sale's history, and check it
 	Keep     string // a folder for each trial's logs and history, if they are wanted
 	Progress io.Writer
+
+	enterNodeCores func() error
 }
 
 // DefaultRate is a rate that any machine can hold.
@@ -86,7 +93,15 @@ func Run(ctx context.Context, cfg Config, kinds []Kind) (rows []*impact.Row, err
 	if cfg.Count < 1 || cfg.Usual < 2*time.Second {
 		return nil, errors.New("a trial needs at least one fault, after at least 2s of usual load")
 	}
+	if cfg.ValueSize < 1 || cfg.Overload < 1 {
+		return nil, errors.New("--value-size and --overload must be at least 1")
+	}
 	cfg.Progress = cmp.Or(cfg.Progress, io.Discard)
+	if cfg.NodeCores > 0 {
+		if cfg.enterNodeCores, err = setAsideCores(cfg.NodeCores); err != nil {
+			return nil, err
+		}
+	}
 	for _, k := range kinds {
 		if ctx.Err() != nil {
 			break
@@ -145,7 +160,7 @@ func (t *trial) row(result *load.Result, void error) (*impact.Row, error) {
 func (t *trial) strikeRepeatedly() error {
 	sleep.For(t.ctx, t.Usual)
 	count := t.Count
-	if t.kind.class == impact.Quiet {
+	if t.kind.once {
 		count = 1
 	}
 	for i := range count {

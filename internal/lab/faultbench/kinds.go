@@ -26,6 +26,10 @@ type scenario struct {
 	measure func(context.Context, *Config, Kind) (*impact.Row, error) // by default, measureFaults
 	load    func(t *trial, script func() error) (*load.Result, error) // by default, a sale
 
+	harm     harm // for measureOverload
+	harmKind history.FaultKind
+
+	once      bool // whatever Config.Count says
 	slowDisks bool
 	loopback  bool // it needs no namespaces
 	forwarded bool // its client cannot reach the leader
@@ -45,6 +49,7 @@ const (
 
 var scenarios = []*scenario{
 	{name: "capacity", length: 5 * time.Second, measure: findCapacity, help: "the best rate with everything served; later kinds run at half of it"},
+	{name: "closed", length: 5 * time.Second, measure: findClosedRate, help: "the rate of a closed loop, which becomes the capacity if it is higher"},
 
 	{name: "kill", class: impact.Loss, length: lossLength, strike: hold(history.Down, kill), help: "SIGKILL"},
 	{name: "freeze", class: impact.Loss, length: lossLength, strike: hold(history.Paused, freeze), help: "SIGSTOP; its kernel still acknowledges packets"},
@@ -55,6 +60,13 @@ var scenarios = []*scenario{
 	{name: "cut-peers", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(peerLinks)), help: "only those to and from peers"},
 	{name: "cut-clients", class: impact.Loss, length: lossLength, strike: hold(history.Hidden, cut(clientLinks)), help: "only those to and from clients"},
 	{name: "second", class: impact.Loss, length: lossLength, strike: secondLeader, help: "a leader is killed; 2s later the next one freezes"},
+	{name: "cut-zone", class: impact.ZoneLoss, length: lossLength, strike: cutZone, help: "all nodes in its zone, one of three, are cut off"},
+
+	{name: "busy", class: impact.Busy, length: 5 * time.Second, strike: noFault, once: true, load: (*trial).sellBusily, help: "70% of capacity, and refusals are not retried"},
+	{name: "busy-kill", class: impact.Busy, length: lossLength, strike: hold(history.Down, kill), load: (*trial).sellBusily, help: "the same, with kill"},
+	{name: "busy-freeze", class: impact.Busy, length: lossLength, strike: hold(history.Paused, freeze), load: (*trial).sellBusily, help: "with freeze"},
+	{name: "busy-cut", class: impact.Busy, length: lossLength, strike: hold(history.Cut, cut(everyLink)), load: (*trial).sellBusily, help: "with cut"},
+	{name: "flood", class: impact.Flood, length: 5 * time.Second, strike: flood, once: true, load: (*trial).sellCalmly, help: "a calm sale, beside ten connections that write without end"},
 
 	{name: "delay", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(80*time.Millisecond)), help: "all that it sends is 80 ms late"},
 	{name: "narrow", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, narrow), help: "100 Mbit/s each way, with a queue of 50 ms"},
@@ -67,12 +79,13 @@ var scenarios = []*scenario{
 	{name: "replace", class: impact.CatchUp, length: time.Second, strike: hold(history.Down, wipe), help: "as return, but with an empty folder"},
 	{name: "moves", class: impact.CatchUp, strike: moveAll, help: "every group moves a replica; adds a spare node if there is none"},
 
-	{name: "quiet", class: impact.Quiet, length: 20 * time.Second, strike: noFault, help: "no fault; counts elections"},
-	{name: "zones", class: impact.Quiet, length: 20 * time.Second, strike: noFault, zoneDelay: 20 * time.Millisecond, help: "the same, with a round trip of 20 ms between three zones"},
+	{name: "quiet", class: impact.Quiet, length: 20 * time.Second, strike: noFault, once: true, help: "no fault; counts elections"},
+	{name: "zones", class: impact.Quiet, length: 20 * time.Second, strike: noFault, once: true, zoneDelay: 20 * time.Millisecond, help: "the same, with a round trip of 20 ms between three zones"},
 	{name: "idle", length: 10 * time.Second, measure: measureIdle, loopback: true, help: "no fault and no load; counts elections and CPU"},
 
-	{name: "overload", class: impact.Overload, length: 5 * time.Second, measure: measureOverload, help: "three times capacity, once; refusals are not retried"},
-	{name: "overload-kill", class: impact.Overload, length: 5 * time.Second, measure: measureOverloadKill, help: "the same, and a leader is killed two fifths of the way through"},
+	overload("overload", "", nil, "a surge to --overload times capacity; refusals are not retried"),
+	overload("overload-kill", history.Down, kill, "the same, and a leader is killed two fifths of the way through"),
+	overload("overload-freeze", history.Paused, freeze, "or frozen"),
 	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
 	{name: "pending", measure: measurePending, loopback: true, help: "a leader is killed with 20,000 holds pending; timed from the election"},
 	{name: "forwarded", measure: measurePending, loopback: true, forwarded: true, help: "the same, with the holds sent through its followers"},
@@ -82,7 +95,7 @@ var scenarios = []*scenario{
 
 // matches reports whether name is that of the scenario, or of a set that it is in.
 func (s *scenario) matches(name string) bool {
-	return name == s.name || name == "all-"+string(s.class) || name == "all" && s.name != "capacity"
+	return name == s.name || name == "all-"+string(s.class) || name == "all" && s.name != "capacity" && s.name != "closed"
 }
 
 // Help lists the kinds, with their default lengths.
@@ -93,7 +106,7 @@ func Help() string {
 		if s.length > 0 {
 			name += "=" + s.length.String()
 		}
-		fmt.Fprintf(&b, "  %-16s %s\n", name, s.help)
+		fmt.Fprintf(&b, "  %-18s %s\n", name, s.help)
 	}
 	return b.String()
 }
@@ -181,6 +194,25 @@ func withoutError(f func()) func() error {
 		f()
 		return nil
 	}
+}
+
+func cutZone(t *trial, victim *local.Node, f *impact.Fault) error {
+	var zone []*local.Node
+	var links []netns.Link
+	for _, n := range t.cluster.Nodes() {
+		if n.Zone == victim.Zone {
+			zone, links = append(zone, n), append(links, t.links(n, everyLink)...)
+			defer t.recordFault(history.Cut, n)()
+		}
+	}
+	f.Start = time.Now()
+	heal, err := t.network.Cut(links)
+	if err != nil {
+		return err
+	}
+	sleep.For(t.ctx, t.kind.length)
+	f.End = time.Now()
+	return errors.Join(heal(), t.waitReady(zone...))
 }
 
 // secondLeader measures only the second of its two faults.

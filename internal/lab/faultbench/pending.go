@@ -46,15 +46,15 @@ func measurePending(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 		if err != nil {
 			return nil, err
 		}
-		elections, count, err := firstElections(t.cluster.Nodes(), b.frozen)
+		elections, count, err := electionsSince(t.cluster.Nodes(), b.frozen)
 		if err != nil {
 			return nil, err
 		}
-		elected := elections[int(t.cluster.GroupOf(t.hottest))]
-		if elected.IsZero() {
+		hottest := elections[t.cluster.GroupOf(t.hottest)]
+		if len(hottest) == 0 {
 			return nil, errors.New("no node logged the election of the hottest group's next leader")
 		}
-		pending, direct := 0, 0
+		elected, pending, direct := hottest[0], 0, 0
 		for j, o := range b.outcomes {
 			verdict := b.started[j].Add(o.FirstVerdict)
 			if b.sent[o.ID] != "" && verdict.After(b.killed) && elected.After(b.killed) {

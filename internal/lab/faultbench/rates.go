@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/impact"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
@@ -60,75 +58,39 @@ func tryRate(ctx context.Context, cfg *Config, k Kind, rate float64) (*load.Resu
 	return result, err
 }
 
-func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
-	return measureSurge(ctx, cfg, k, nil, func(*trial, *impact.Fault) error {
-		sleep.For(ctx, cfg.Usual+k.length+2*time.Second)
-		return nil
-	})
-}
+var errNoCapacity = errors.New("give --capacity, or put the kind closed or capacity first")
 
-// measureOverloadKill kills the hottest group's leader in a surge, and leaves it down.
-// The timeline is fine, since verdicts are timed from the election by their intervals.
-func measureOverloadKill(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
-	return measureSurge(ctx, cfg, k, []string{"--interval=10ms"}, func(t *trial, f *impact.Fault) error {
-		t.facts.PromptLibrary = true
-		end := time.Now().Add(cfg.Usual + k.length + 5*time.Second)
-		sleep.For(ctx, cfg.Usual+k.length*2/5)
-		before, err := t.cluster.Status(ctx)
-		if err != nil {
-			return err
-		}
-		leader, _ := before.Node(before.Groups[t.cluster.GroupOf(t.hottest)].Leader)
-		victim := t.cluster.Node(leader.Name)
-		if victim == nil {
-			return errors.New("the hottest group had no leader to kill")
-		}
-		f.Node, f.Led = victim.Name, leaderships(before)[victim.Name]
-		t.logf("killing %s, which leads %d groups", f.Node, f.Led)
-		defer t.recordFault(history.Down, victim)()
-		killed := time.Now()
-		victim.Kill()
-		sleep.For(ctx, time.Until(end))
+// closedInFlight is how many operations the closed loop keeps open.
+const closedInFlight = 20_000
 
-		elected, _, err := firstElections(t.cluster.Nodes(), killed)
-		for g, at := range elected {
-			if int(g) < len(before.Groups) && before.Groups[g].Leader == leader.ID { // not the placement group
-				f.Elected = append(f.Elected, at)
-			}
-		}
-		if f.Elected == nil {
-			return cmp.Or(err, fmt.Errorf("no node logged an election in a group that %s led", f.Node))
-		}
-		return nil
-	})
-}
-
-// measureSurge runs a sale with one surge to three times capacity, until script returns.
-func measureSurge(ctx context.Context, cfg *Config, k Kind, flags []string, script func(*trial, *impact.Fault) error) (*impact.Row, error) {
-	if cfg.Capacity == 0 {
-		return nil, errors.New("give --capacity, or put the kind capacity first")
-	}
+// findClosedRate measures a closed loop, and raises the capacity to its rate.
+func findClosedRate(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	t, err := startTrial(ctx, cfg, k)
 	if err != nil {
 		return nil, err
 	}
 	defer t.close()
-	flags = append(flags, fmt.Sprint("--surge=", 3*cfg.Capacity/cfg.rate()), fmt.Sprint("--surge-at=", cfg.Usual), fmt.Sprint("--surge-for=", k.length))
-	if cfg.Record {
-		flags = append(flags, fmt.Sprint("--workers=", 1+int(3*cfg.Capacity/recordingRate)))
-	}
-	f := impact.Fault{Kind: k.label}
-	result, err := t.sell(cfg.rate(), flags, func() (err error) {
-		var failed error
-		f.Elections, err = t.electionsDuring(func() { failed = script(t, &f) })
-		return errors.Join(failed, err)
+	inFlight := min(closedInFlight, closedInFlight*smallValue/cfg.ValueSize)
+	result, err := t.sell(0, []string{fmt.Sprint("--in-flight=", inFlight)}, func() error {
+		sleep.For(ctx, k.length)
+		return ctx.Err()
 	})
-	if result != nil {
-		f.Start = result.Start.Add(cfg.Usual)
-		f.End = f.Start.Add(k.length)
-		t.faults = []impact.Fault{f}
+	if err != nil {
+		return nil, err
 	}
-	return t.row(result, err)
+	cfg.Capacity = max(cfg.Capacity, math.Round(result.OpsPerSecond))
+	return &impact.Row{
+		Count: 1, UsualP99: impact.Quantile(&result.Total, 0.99), UsualMax: impact.Quantile(&result.Total, 1),
+		Note: load.Commas(result.OpsPerSecond) + " ops/s",
+	}, nil
+}
+
+// sellBusily is a sale at 70% of capacity whose refusals are not retried.
+func (t *trial) sellBusily(script func() error) (*load.Result, error) {
+	if t.Capacity == 0 {
+		return nil, errNoCapacity
+	}
+	return t.sell(0.7*t.Capacity, nil, script)
 }
 
 func measureIdle(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {

@@ -62,8 +62,15 @@ func (t *trial) benchArgs(rate float64) []string {
 		"bench", "--json", "--addr=" + strings.Join(t.cluster.Addrs(), ","), "--duration=2h",
 		fmt.Sprint("--warmup=", t.Warmup), fmt.Sprint("--keys=", t.Keys), fmt.Sprint("--rate=", rate),
 	}
+	args = append(args, fmt.Sprint("--value-size=", t.ValueSize))
+	if t.Clients > 0 {
+		args = append(args, fmt.Sprint("--clients=", t.Clients))
+	}
 	if t.Record {
-		args = append(args, "--record="+t.salePath(), fmt.Sprint("--workers=", 1+int(rate/recordingRate)))
+		args = append(args, "--record="+t.salePath())
+	}
+	if t.Record && rate > 0 {
+		args = append(args, fmt.Sprint("--workers=", 1+int(rate/recordingRate)))
 	}
 	return args
 }

@@ -52,8 +52,8 @@ func startTrial(ctx context.Context, cfg *Config, k Kind) (*trial, error) {
 
 func (t *trial) start() (err error) {
 	shape := t.Cluster
-	shape.Dir, shape.SlowDisks = t.dir, t.kind.slowDisks
-	shape.ServeFlags = []string{"--log-format=json"} // for firstElections
+	shape.Dir, shape.SlowDisks = t.dir, t.kind.slowDisks || t.SyncDelay > 0
+	shape.ServeFlags = []string{"--log-format=json"} // for electionsSince
 	shape.Replicas = cmp.Or(shape.Replicas, min(5, shape.Nodes))
 	if t.kind.name == "moves" {
 		shape.Nodes = max(shape.Nodes, shape.Replicas+1)
@@ -63,8 +63,11 @@ func (t *trial) start() (err error) {
 			return err
 		}
 		shape.IP = func(name string) string { return t.hosts[name].IP }
-		shape.PrepareThread = func(n *local.Node) error { return t.hosts[n.Name].Enter() }
 	}
+	if t.kind.class == impact.ZoneLoss || t.ZoneDelay > 0 {
+		shape.Zones = []string{"b", "c", "a"} // as in buildNetwork, where the clients come first
+	}
+	shape.PrepareThread = t.prepareThread
 	ctx, cancel := context.WithTimeout(t.ctx, patience)
 	defer cancel()
 	if t.cluster, err = local.Start(ctx, shape); err != nil {
@@ -76,8 +79,21 @@ func (t *trial) start() (err error) {
 	t.facts = history.Facts{ElectionTimeout: shape.ElectionTimeout, Retention: shape.Retention}
 	for _, n := range t.cluster.Nodes() {
 		t.facts.Nodes = append(t.facts.Nodes, n.Name)
+		n.SlowDisk(t.SyncDelay)
 	}
 	return nil
+}
+
+func (t *trial) prepareThread(n *local.Node) error {
+	if t.enterNodeCores != nil {
+		if err := t.enterNodeCores(); err != nil {
+			return err
+		}
+	}
+	if t.kind.loopback {
+		return nil
+	}
+	return t.hosts[n.Name].Enter()
 }
 
 // close removes everything but what Config.Keep asks for.

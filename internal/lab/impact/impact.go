@@ -21,6 +21,9 @@ type Class string
 // The classes, with their targets. Three round trips are added to each limit in milliseconds.
 const (
 	Loss     Class = "loss"     // the slowest write and read take at most 50 ms more than usual
+	ZoneLoss Class = "zone"     // at most 100 ms more
+	Busy     Class = "busy"     // nothing is refused
+	Flood    Class = "flood"    // nothing is refused, and each second's p99 is under 150 ms
 	Slow     Class = "slow"     // from 1 s on, each second's p99 is at most twice the usual; nothing takes over 250 ms
 	CatchUp  Class = "catch-up" // each second's p99 is at most twice the usual; caught up in 10 s a GB, or in 10 s if that is longer
 	Overload Class = "overload" // 90% of capacity commits, and each write has a verdict within two election timeouts
@@ -39,7 +42,7 @@ type Fault struct {
 	Settled   time.Time `json:"settled,omitzero"`   // when leaders had stopped moving back
 	Elections int       `json:"elections"`          // new terms from Start until Settled, handovers included
 
-	Elected []time.Time `json:"elected,omitempty"` // if Node was killed in a surge: when each of its groups had a new leader
+	Failover *Failover `json:"failover,omitempty"` // if Node failed in a surge
 }
 
 // Setup is what the targets depend on, besides the sale.
@@ -128,6 +131,10 @@ func (s *Sale) judge(class Class, row *Row) {
 	switch class {
 	case Loss:
 		row.Require("slowest", row.Slowest.within(Pair{row.UsualMax.Write + 50 + allowance, row.UsualMax.Read + 50 + allowance}))
+	case ZoneLoss:
+		row.Require("slowest", row.Slowest.within(Pair{row.UsualMax.Write + 100 + allowance, row.UsualMax.Read + 100 + allowance}))
+	case Flood:
+		row.Require("p99", row.WorstP99.within(Pair{150 + allowance, 150 + allowance}))
 	case Slow:
 		row.Require("slowest", row.Slowest.within(Pair{250 + allowance, 250 + allowance}))
 		row.Require("p99", row.WorstP99 != Pair{} && row.WorstP99.within(twiceUsual))
@@ -146,7 +153,11 @@ func (s *Sale) judge(class Class, row *Row) {
 		row.RequireFewElections(s.Groups, length)
 	}
 	if class != Overload {
-		row.Require("unserved", Unserved(s.result) == 0)
+		unserved := Unserved(s.result)
+		row.Require("unserved", unserved == 0)
+		if unserved > 0 {
+			row.Note = load.Commas(unserved) + " unserved"
+		}
 	}
 }
 
@@ -166,28 +177,17 @@ func (s *Sale) judgeOverload(row *Row) {
 		row.Note += fmt.Sprintf(" (the generator had no room for %s)", load.Commas(float64(dropped)))
 	}
 	row.Require("commits", share >= 0.9)
-	if f := row.Faults[0]; f.Elected != nil {
-		verdict = s.verdictAfter(f.Elected)
-		again := s.usualAgain(f.End, row.UsualMax)
-		row.Note += fmt.Sprintf(", %v after an election; usual again after %.2f s", verdict, again.Seconds())
-		row.Require("usual-again", again <= 2*time.Second)
+	row.Require("unknown", s.result.Total.Unknown == 0)
+	f := row.Faults[0]
+	if f.Failover == nil {
+		row.Require("verdict", verdict <= MillisOf(2*s.ElectionTimeout+3*s.RoundTrip))
+		return
 	}
-	row.Require("verdict", verdict <= MillisOf(2*s.ElectionTimeout+3*s.RoundTrip))
-}
-
-// verdictAfter returns the longest time from one of the elections to the first verdict
-// of a write that was due by then. It is an upper bound: it counts the writes of
-// every group, each as if it fell due at the end of its interval.
-func (s *Sale) verdictAfter(elections []time.Time) (longest Millis) {
-	for _, elected := range elections {
-		for i, t := range s.result.Timeline {
-			start := s.result.Start.Add(time.Duration(i) * s.result.Interval)
-			if start.Before(elected) {
-				longest = max(longest, MillisOf(t.Verdict.Max())-MillisOf(elected.Sub(start)-s.result.Interval))
-			}
-		}
-	}
-	return longest
+	again := s.usualAgain(f.End, row.UsualMax)
+	row.Note += fmt.Sprintf("; after elections, %v; usual again after %.2f s", f.Failover, again.Seconds())
+	row.Require("verdict", f.Failover.Across > 0 && f.Failover.Late == 0)
+	row.Require("caught", 5*f.Failover.Committed >= 4*f.Failover.Caught)
+	row.Require("usual-again", again <= time.Second)
 }
 
 // usualAgain returns how long after from an operation last fell due that missed the target of a Loss.

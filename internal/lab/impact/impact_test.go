@@ -111,22 +111,32 @@ func TestAFaultOutsideTheSaleIsAnError(t *testing.T) {
 }
 
 func TestASurgeWithAKill(t *testing.T) {
-	faults := []Fault{{Kind: "k", Start: at(10 * time.Second), End: at(13 * time.Second), Elected: []time.Time{at(11500 * ms)}}}
-	verdict := func(due, took time.Duration) func(*load.Result) {
-		return func(r *load.Result) { r.Timeline[due/r.Interval].Verdict.Record(took) }
+	elections := Elections{3: {at(11500 * ms), at(11800 * ms)}}
+	write := func(due, took time.Duration, committed bool) []load.Write {
+		return []load.Write{{Group: 3, Due: at(due), Took: took, Committed: committed}}
 	}
 	for name, c := range map[string]struct {
+		writes []load.Write // besides four that are caught, and commit in time
 		spoil  func(*load.Result)
 		missed []string
 	}{
-		"slow, but soon after the election": {verdict(11*time.Second, 750*ms), nil},
-		"late after the election":           {verdict(11*time.Second, 950*ms), []string{"verdict"}},
-		"never":                             {verdict(11*time.Second, load.Never), []string{"verdict"}},
-		"slow just after the surge":         {reads(14500*ms, 1, 60*ms), nil},
-		"slow long after it":                {reads(15500*ms, 1, 60*ms), []string{"usual-again"}},
+		"slow, but soon after the election": {writes: write(11*time.Second, 899*ms, true)},
+		"late after the first election":     {writes: write(11*time.Second, 901*ms, true), missed: []string{"verdict"}},
+		"refused late":                      {writes: write(11450*ms, 500*ms, false), missed: []string{"verdict"}},
+		"never":                             {writes: write(11450*ms, load.Never, false), missed: []string{"verdict"}},
+		"one in five caught is refused":     {writes: write(11*time.Second, 450*ms, false)},
+		"two in six":                        {writes: slices.Repeat(write(11*time.Second, 450*ms, false), 2), missed: []string{"caught"}},
+		"unknown":                           {spoil: func(r *load.Result) { r.Total.Unknown++ }, missed: []string{"unknown"}},
+		"slow just after the surge":         {spoil: reads(13500*ms, 1, 60*ms)},
+		"slow long after it":                {spoil: reads(14500*ms, 1, 60*ms), missed: []string{"usual-again"}},
 	} {
 		result := steady()
-		c.spoil(result)
+		if c.spoil != nil {
+			c.spoil(result)
+		}
+		writes := append(slices.Repeat(write(11300*ms, 300*ms, true), 4), c.writes...)
+		failover := JudgeFailover(writes, at(11400*ms), elections, 400*ms)
+		faults := []Fault{{Kind: "k", Start: at(10 * time.Second), End: at(13 * time.Second), Failover: failover}}
 		sale, err := NewSale(result, faults, Setup{ElectionTimeout: 200 * ms, Capacity: 6000})
 		if err != nil {
 			t.Fatal(err)

@@ -27,9 +27,6 @@ type Row struct {
 	Missed    []string `json:"missed"`         // the targets that were not met
 	Void      string   `json:"void,omitempty"` // why the figures cannot be relied on
 
-	// KnownIssue names the README's known issue by which a promise was broken. That is not among Missed.
-	KnownIssue string `json:"known_issue,omitempty"`
-
 	Faults   []Effect `json:"faults,omitempty"`
 	Timeline []Point  `json:"timeline,omitempty"`
 
@@ -161,8 +158,6 @@ func (r *Row) conclusion() string {
 		return fmt.Sprintf("VOID %.40q", r.Void)
 	case len(r.Missed) > 0:
 		return strings.TrimSpace("MISSED " + strings.Join(r.Missed, ",") + " " + r.Note)
-	case r.KnownIssue != "":
-		return "LATE (known issue " + r.KnownIssue + ") " + r.Note
 	case !r.hasTarget:
 		return r.Note
 	}

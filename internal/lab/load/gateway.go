@@ -27,15 +27,22 @@ type Gateway struct {
 // Groups implements [Target].
 func (g *Gateway) Groups() int { return g.Client.Groups() }
 
-// Gateways is a Target that gives each worker of a sale a Gateway of its own, as
-// far as they go. Then workers do not meet at a client's locks.
+// Gateways is a Target that gives each worker of a sale Gateways of its own, which
+// it uses in turn. Then workers do not meet at a client's locks.
 type Gateways []*Gateway
 
 // Groups implements [Target].
 func (gs Gateways) Groups() int { return gs[0].Groups() }
 
 // Send implements [Target].
-func (gs Gateways) Send(cmd *Command, call *Call) { gs[call.worker.index%len(gs)].Send(cmd, call) }
+func (gs Gateways) Send(cmd *Command, call *Call) {
+	w := call.worker
+	w.gateway += len(w.sale.workers)
+	if w.index+w.gateway >= len(gs) {
+		w.gateway = 0
+	}
+	gs[(w.index+w.gateway)%len(gs)].Send(cmd, call)
+}
 
 // Close closes the clients.
 func (gs Gateways) Close() {
@@ -62,11 +69,11 @@ type errand struct {
 func (g *Gateway) Send(cmd *Command, call *Call) {
 	e := &call.errand
 	if e.call == nil {
-		e.gateway, e.call = g, call
+		e.call = call
 		e.wrote = func(o client.Outcome) { prefetch.Object(call); e.onWrite(o) }
 		e.read = func(items []client.Item, err error) { prefetch.Object(call); e.onRead(items, err) }
 	}
-	e.resends = 0
+	e.gateway, e.resends = g, 0
 	if cmd.Kind != Read {
 		id := client.NewID()
 		call.ID = history.ID(id)

@@ -14,6 +14,7 @@ import (
 type worker struct {
 	sale    *Sale
 	index   int
+	gateway int // the last that it used, less index; see Gateways
 	buyers  buyers
 	speller speller
 	meter   meter

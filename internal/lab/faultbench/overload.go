@@ -1,0 +1,88 @@
+package faultbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/impact"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// afterSurge is how long a sale goes on after its surge.
+const afterSurge = 3 * time.Second
+
+// measureOverload runs a sale with one surge. If the kind has a harm, that strikes the hottest
+// group's leader two fifths of the way through the surge, and lasts to the end.
+func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
+	if cfg.Capacity == 0 {
+		return nil, errNoCapacity
+	}
+	t, err := startTrial(ctx, cfg, k)
+	if err != nil {
+		return nil, err
+	}
+	defer t.close()
+	peak, writesPath := cfg.Overload*cfg.Capacity, filepath.Join(t.dir, "writes.csv")
+	flags := []string{
+		fmt.Sprint("--surge=", peak/cfg.rate()), fmt.Sprint("--surge-at=", cfg.Usual), fmt.Sprint("--surge-for=", k.length),
+		"--in-flight=5000000",
+	}
+	if k.harm != nil {
+		flags = append(flags, "--writes="+writesPath)
+	}
+	if cfg.Record {
+		flags = append(flags, fmt.Sprint("--workers=", 1+int(peak/recordingRate)))
+	}
+	f := impact.Fault{Kind: k.label}
+	var struck time.Time
+	result, void := t.sell(cfg.rate(), flags, func() (err error) {
+		began := time.Now()
+		if k.harm != nil {
+			sleep.For(ctx, cfg.Usual+k.length*2/5)
+			struck, err = t.strikeForGood(&f)
+		}
+		sleep.For(ctx, cfg.Usual+k.length+afterSurge-time.Since(began))
+		return err
+	})
+	if result == nil {
+		return nil, void
+	}
+	f.Start = result.Start.Add(cfg.Usual)
+	f.End = f.Start.Add(k.length)
+	elections, count, err := electionsSince(t.cluster.Nodes(), f.Start)
+	void, f.Elections = errors.Join(void, err), count
+	if !struck.IsZero() {
+		writes, err := load.ReadWriteLog(writesPath)
+		void = errors.Join(void, err)
+		f.Failover = impact.JudgeFailover(writes, struck, elections, 2*cfg.Cluster.ElectionTimeout+3*t.ZoneDelay)
+	}
+	t.faults = []impact.Fault{f}
+	return t.row(result, void)
+}
+
+// strikeForGood does the kind's harm to the hottest group's leader, and returns when it did.
+func (t *trial) strikeForGood(f *impact.Fault) (time.Time, error) {
+	victim, err := t.hottestLeader()
+	if err != nil {
+		return time.Time{}, err
+	}
+	f.Node, t.facts.PromptLibrary = victim.Name, true
+	t.logf("striking %s", f.Node)
+	t.recordFault(t.kind.harmKind, victim)
+	struck := time.Now()
+	_, err = t.kind.harm(t, victim)
+	return struck, err
+}
+
+// overload returns the kind of fault that is a surge with harm in it.
+func overload(name string, kind history.FaultKind, do harm, help string) *scenario {
+	return &scenario{
+		name: name, class: impact.Overload, length: 5 * time.Second, help: help,
+		measure: measureOverload, harm: do, harmKind: kind,
+	}
+}

@@ -1,0 +1,55 @@
+package impact
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// Elections holds, for each group, the times at which it elected a leader, in order.
+type Elections map[cluster.GroupID][]time.Time
+
+// A Failover is what became of every write that was offered, sent or not, around a fault.
+type Failover struct {
+	Caught    int    `json:"caught"`           // writes that were due, and unanswered, at the fault
+	Committed int    `json:"caught_committed"` // of those
+	Across    int    `json:"across"`           // writes that were open at an election of their group
+	Late      int    `json:"late"`             // of those: their callers had no answer by the limit
+	Slowest   Millis `json:"slowest_ms"`       // of those, from the first such election
+}
+
+// JudgeFailover times each write from the first election that found it open.
+func JudgeFailover(writes []load.Write, fault time.Time, elections Elections, limit time.Duration) *Failover {
+	f := new(Failover)
+	for _, w := range writes {
+		openAt := func(t time.Time) bool { return w.Due.Before(t) && t.Sub(w.Due) < w.Took }
+		if openAt(fault) {
+			f.Caught++
+			if w.Committed {
+				f.Committed++
+			}
+		}
+		i := slices.IndexFunc(elections[w.Group], openAt)
+		if i < 0 {
+			continue
+		}
+		waited := load.Never
+		if w.Took != load.Never {
+			waited = w.Took - elections[w.Group][i].Sub(w.Due)
+		}
+		f.Across++
+		f.Slowest = max(f.Slowest, MillisOf(waited))
+		if waited > limit {
+			f.Late++
+		}
+	}
+	return f
+}
+
+func (f *Failover) String() string {
+	return fmt.Sprintf("%d of %d late, the last at %v; %d%% of %d caught commit",
+		f.Late, f.Across, f.Slowest, 100*f.Committed/max(1, f.Caught), f.Caught)
+}
