@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -201,7 +202,9 @@ func cutZone(t *trial, victim *local.Node, f *impact.Fault) error {
 	var links []netns.Link
 	for _, n := range t.cluster.Nodes() {
 		if n.Zone == victim.Zone {
-			zone, links = append(zone, n), append(links, t.links(n, everyLink)...)
+			zone = append(zone, n)
+			further := slices.DeleteFunc(t.links(n, everyLink), func(l netns.Link) bool { return slices.Contains(links, l) })
+			links = append(links, further...)
 			defer t.recordFault(history.Cut, n)()
 		}
 	}
