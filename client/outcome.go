@@ -75,13 +75,14 @@ const (
 // A Reason says why a write was not applied.
 type Reason = outcome.Reason
 
-// After any reason but Cancelled and Sealed, the same ID may be sent again.
+// After any reason but Cancelled, Sealed and NoRoom, the same ID may be sent again.
 const (
 	TermClosed = outcome.TermClosed // the leader was replaced before the write committed
 	NoLeader   = outcome.NoLeader   // no leader was known, or no node could be reached
 	Overloaded = outcome.Overloaded // a queue was full, in the cluster or in this client
 	Cancelled  = outcome.Cancelled  // the ID is void for good
 	Sealed     = outcome.Sealed     // so it is here: the cluster is being salvaged, and takes no more writes
+	NoRoom     = outcome.NoRoom     // and here: the group has no room for more outcomes; try later, with a new ID
 )
 
 // A Position is a write's place in the log: its Group, Term, Index and Offset.

@@ -164,7 +164,7 @@ func (c *Client) Fate(ctx context.Context, key string, id ID, term uint64) Outco
 
 func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID, term uint64) Outcome {
 	return await(ctx, func(refuse error, done func(Outcome)) engine.Handle {
-		if !id.Valid() {
+		if !id.Valid() && !id.Brief() {
 			refuse = ErrBadID
 		}
 		cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())

@@ -61,6 +61,7 @@ class Seats {
   async write(command, id = requestId()) {
     const verdict = await this.ask("REQ", id, ...command);
     if (verdict === null) throw new Unknown(id);
+    if (verdict[1] === "no-room") throw new Error("OOM no room for more outcomes; try later, with a new ID");
     if (verdict[0] === "not-applied") return false; // somebody has cancelled the ID
     const result = verdict[5];
     if (result instanceof Error) throw result; // such as OOM; nothing was changed

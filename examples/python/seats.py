@@ -55,6 +55,8 @@ class Seats:
         verdict = self.ask("REQ", id, *command)
         if verdict is None:
             raise Unknown(id)
+        if verdict[:2] == ["not-applied", "no-room"]:  # nothing was changed, and the ID is void
+            raise redis.ResponseError("OOM no room for more outcomes; try later, with a new ID")
         if verdict[0] == "not-applied":  # somebody has cancelled the ID
             return False
         if isinstance(result := verdict[5], Exception):  # such as OOM; nothing was changed

@@ -59,8 +59,8 @@ func (s *server) change(ctx context.Context, req ChangeRequest) (Change, error) 
 	c := Change{Group: req.Group, Op: req.Op, Node: n.Name, NodeID: n.ID, ID: req.ID}
 	if err := placement.CheckGroup(m, req.Group); err != nil {
 		return c, err
-	} else if _, err := outcome.ParseID([]byte(req.ID.String())); err != nil {
-		return c, err
+	} else if !req.ID.Valid() {
+		return c, outcome.ErrBadID
 	} else if c.op() == 0 {
 		return c, fmt.Errorf("op must be add-learner, promote or remove, not %q", req.Op)
 	} else if req.Term != 0 && !req.FailFast {

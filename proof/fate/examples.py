@@ -16,9 +16,9 @@ NOW = 1_000_000
 class Request(runs.Run):
     """A run in term 1, in which a follower has caught up."""
 
-    def __init__(self, without, date=NOW, since=0):
+    def __init__(self, without, date=NOW, since=0, brief=False):
         super().__init__(Fate(without))
-        self.s.date, self.s.since = term_of(date), term_of(since)
+        self.s.date, self.s.since, self.s.is_brief = term_of(date), term_of(since), term_of(brief)
         self.s.is_part = Table(lambda q: q.as_long() == PART)
         self.s.is_failfast = Table(lambda q: q.as_long() in (FAILFAST, UNSENT))
         self.s.is_cancel = Table(lambda q: q.as_long() == CANCEL)
@@ -113,6 +113,29 @@ def forgotten_outcome(without):
     return g, term_closed_is_true(g.s, 1)
 
 
+@examples.counterexample("an ID below the mark has expired")
+def late_copy_of_a_plain_write(without):
+    g = Request(without, brief=True)
+    g.write(RESENDABLE, 1)
+    g.move_mark(NOW + 1)
+    g.forget(HEAD)
+    g.begin_term(2)
+    g.write(RESENDABLE, 2)
+    return g, at_most_once(g.s)
+
+
+@examples.counterexample("a write's worth never rises")
+def refused_delete_finds_a_key(without):
+    g = Request(without)
+    g.propose(RESENDABLE, 1)
+    g.bar_write(1, 0)
+    g.say_no_room(HEAD)
+    g.conclude_cancelled(RESENDABLE)
+    g.change_keys(2)
+    g.write(FAILFAST, 1)
+    return g, not_applied_is_true(g.s, RESENDABLE)
+
+
 @examples.counterexample("a recovery fences off lost IDs")
 def lost_write_is_denied(without):
     g = Request(without)
@@ -160,6 +183,10 @@ def tour(without):
     g.write(CANCEL, 2)
     g.say_outcome(HEAD)
     g.conclude_cancelled(CANCEL)
+    g.bar_write(2, 1)
+    g.change_keys(0)
+    g.say_no_room(HEAD)
+    g.move_mark(NOW + 1)
     g.begin_entry(2, 2 * NOW, NOW + 1)
     g.forget(HEAD)
     g.recover_with_loss(FOLLOWER, 100, 2 * NOW)

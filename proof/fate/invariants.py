@@ -36,6 +36,11 @@ def table_is_true(s, r):
 
 
 @invariant
+def bar_is_true(s, r):
+    return Implies(s.is_barred(r), s.cancelled)
+
+
+@invariant
 def decided_id_stays_known(s):
     """Its date is bounded by group time, which is what lets a recovery put the fence above it."""
     return Implies(Or(is_executed(s), s.cancelled), And(s.is_known(HEAD), s.date - MAX_LEAD <= s.top_time, s.since <= s.top_term))

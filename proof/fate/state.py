@@ -17,15 +17,19 @@ MAX_LEAD, FENCE_MARGIN = 60_000, 1_000  # as in package kv
 class State(logic.State):
     date = Variable(0)  # of the ID; arbitrary
     since = Variable(0)  # the term that every request under the ID names, or 0 for a bare ID; arbitrary
+    is_brief = Variable(False)  # a node has made the ID up; arbitrary
 
     # By replica: kv.State, and the term of the last entry applied.
     applied_term = Variable(0, keys=1)
     time = Variable(0, keys=1)
     floor = Variable(0, keys=1)
+    mark = Variable(0, keys=1)
     fence = Variable(0, keys=1)
     first_term = Variable(0, keys=1)
     outcome = Variable(ABSENT, keys=1)
     position = Variable(0, keys=1)
+    bar = Variable(0, keys=1)  # the height of the bar on the ID's bucket, or 0
+    worth = Variable(0, keys=1)  # of the ID's write, as that bar judges it
 
     # By request. Any number of them, at any nodes, carry the ID.
     is_failfast = Variable(False, keys=1)  # arbitrary
@@ -56,13 +60,20 @@ class State(logic.State):
     def initial(self):
         s, anything = super().initial(), self.arbitrary()
         s.date, s.is_failfast, s.is_cancel = anything.date, anything.is_failfast, anything.is_cancel
-        s.since, s.is_part = anything.since, anything.is_part
+        s.since, s.is_part, s.is_brief = anything.since, anything.is_part, anything.is_brief
         return s
 
-    def is_known(self, r):
-        """Says that fate.Recall gives an outcome, or EXPIRED."""
+    def is_known(self, r, heeds_mark=True):
+        """Says that fate.Recall gives an outcome, a bar's refusal, or EXPIRED."""
         may_be_lost = And(self.since != 0, self.since < self.first_term[r])
-        return Or(self.date < self.floor[r], self.outcome[r] != ABSENT, self.date < self.fence[r], may_be_lost)
+        expired = [self.date < self.floor[r], self.date < self.fence[r], may_be_lost, And(heeds_mark, self.is_below_mark(r))]
+        return Or(self.outcome[r] != ABSENT, self.is_barred(r), *expired)
+
+    def is_below_mark(self, r):
+        return And(self.is_brief, self.date < self.mark[r])
+
+    def is_barred(self, r):
+        return self.worth[r] < self.bar[r]
 
     def is_ahead(self, r):
         """Says that the ID is dated too far ahead to be used yet."""

@@ -51,6 +51,17 @@ const (
 
 func dateOf(ms int64) int64 { return ms >> dateShift }
 
+// briefDates is added to the dates of brief IDs, which so have buckets of their own, after all others.
+// It is the first bit that an ID has no place for.
+const briefDates = 1 << (idTimeBits - dateShift)
+
+func bucketDate(id outcome.ID) int64 {
+	if id.Brief() {
+		return briefDates + dateOf(id.Time())
+	}
+	return dateOf(id.Time())
+}
+
 func (r row) id(date int64) (id outcome.ID) {
 	binary.BigEndian.PutUint64(id[:], uint64(date)<<idBits|uint64(le.Uint32(r)&(1<<idBits-1)))
 	copy(id[8:], r[8:16])

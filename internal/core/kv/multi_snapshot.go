@@ -11,23 +11,24 @@ import (
 // This file writes and loads what a snapshot holds for transactions: responses and watches.
 
 const (
-	responseTag = 'S'
-	watchTag    = 'W'
+	responseTag      = 'S'
+	briefResponseTag = 's'
+	watchTag         = 'W'
 
 	responseSize = 5 * 8 // before the response
 	watchSize    = 4 * 8 // before the key
 )
 
 // copyResponses, like copyWatches, reports whether it got to the end.
-func (p *Snapshot) copyResponses(c *chunker) bool {
-	for ; len(p.responses) > 0; p.responses = p.responses[1:] {
-		for b := &p.responses[0]; len(b.entries) > 0; b.entries = b.entries[1:] {
+func copyResponses(c *chunker, tag byte, blocks *[]responseBlock) bool {
+	for ; len(*blocks) > 0; *blocks = (*blocks)[1:] {
+		for b := &(*blocks)[0]; len(b.entries) > 0; b.entries = b.entries[1:] {
 			e := b.entries[0]
 			response := b.response(e)
 			if !c.fits(responseSize + len(response)) {
 				return false
 			}
-			c.item(responseTag, e.at.term, e.at.index, uint64(e.at.offset), uint64(e.idTime), uint64(len(response)))
+			c.item(tag, e.at.term, e.at.index, uint64(e.at.offset), uint64(e.idTime), uint64(len(response)))
 			c.buf = append(c.buf, response...)
 		}
 	}
@@ -46,17 +47,17 @@ func (p *Snapshot) copyWatches(c *chunker) bool {
 	return true
 }
 
-func (l *Loader) response(b []byte) (rest []byte, err error) {
+func (rs *responses) load(b []byte) (rest []byte, err error) {
 	response, rest, err := cutBody(b, responseSize)
 	if err != nil {
 		return nil, err
 	}
 	offset, idTime := le.Uint64(b[16:]), int64(le.Uint64(b[24:]))
 	at := outcome.Position{Term: le.Uint64(b), Index: le.Uint64(b[8:]), Offset: uint16(offset)}
-	if offset > math.MaxUint16 || len(response) > command.MaxResponse || !l.state.responses.follows(at) {
+	if offset > math.MaxUint16 || len(response) > command.MaxResponse || !rs.follows(at) {
 		return nil, errors.New("a response is too large or out of order")
 	}
-	l.state.responses.add(at, idTime, response)
+	rs.add(at, idTime, response)
 	return rest, nil
 }
 

@@ -13,25 +13,27 @@ import (
 // buckets that stay in the cache.
 //
 //  1. Buckets are sorted by date.
-//  2. A forgotten bucket lies wholly below the floor, and only waits to be freed.
+//  2. A forgotten bucket lies wholly below its floor, and only waits to be freed.
 type outcomes struct {
 	mem       Memory
 	seed      uint64
 	buckets   []*bucket
 	forgotten []*bucket
 	count     int64 // of rows in buckets
+	brief     int64 // those of them that brief IDs have
+	latest    int   // where the bucket was that a row was last added to
 }
 
 // search returns where the bucket for date is, or belongs.
 func (t *outcomes) search(date int64) (int, bool) {
-	if last := len(t.buckets) - 1; last >= 0 && t.buckets[last].date == date {
-		return last, true
+	if t.latest < len(t.buckets) && t.buckets[t.latest].date == date {
+		return t.latest, true
 	}
 	return slices.BinarySearchFunc(t.buckets, date, func(b *bucket, date int64) int { return cmp.Compare(b.date, date) })
 }
 
 func (t *outcomes) find(id outcome.ID) (o outcome.Outcome, h command.Hash, ok bool) {
-	i, ok := t.search(dateOf(id.Time()))
+	i, ok := t.search(bucketDate(id))
 	if !ok {
 		return o, 0, false
 	}
@@ -40,23 +42,35 @@ func (t *outcomes) find(id outcome.ID) (o outcome.Outcome, h command.Hash, ok bo
 
 // add records the outcome of id, which must not have one.
 func (t *outcomes) add(id outcome.ID, h command.Hash, o outcome.Outcome) {
-	date := dateOf(id.Time())
+	date := bucketDate(id)
 	i, ok := t.search(date)
 	if !ok {
 		t.buckets = slices.Insert(t.buckets, i, newBucket(t.mem, date))
 	}
 	t.buckets[i].add(id, h, o, t.seed)
-	t.count++
+	t.latest = i
+	t.tally(date, 1)
 }
 
-// forget sets aside the buckets that are wholly below floor.
-func (t *outcomes) forget(floor int64) {
-	n := 0
-	for ; n < len(t.buckets) && t.buckets[n].date < dateOf(floor); n++ {
-		t.count -= int64(t.buckets[n].rows.len)
+func (t *outcomes) tally(date, rows int64) {
+	t.count += rows
+	if date >= briefDates {
+		t.brief += rows
 	}
-	t.forgotten = append(t.forgotten, t.buckets[:n]...)
-	t.buckets = slices.Delete(t.buckets, 0, n)
+}
+
+// forget sets aside the buckets from one date up to another.
+func (t *outcomes) forget(from, to int64) {
+	first := 0
+	if from > 0 {
+		first, _ = t.search(from)
+	}
+	end := first
+	for ; end < len(t.buckets) && t.buckets[end].date < to; end++ {
+		t.tally(from, -int64(t.buckets[end].rows.len))
+	}
+	t.forgotten = append(t.forgotten, t.buckets[first:end]...)
+	t.buckets = slices.Delete(t.buckets, first, end)
 }
 
 // reclaim takes one step in freeing the forgotten buckets that no snapshot

@@ -27,7 +27,23 @@ const (
 
 // Response returns the response of a write whose result is [outcome.Stored]. It
 // is kept for at least as long as the outcome. The bytes never change.
-func (s *State) Response(o outcome.Outcome) command.Response { return s.responses.find(o.Position) }
+func (s *State) Response(o outcome.Outcome) command.Response {
+	if response := s.responses.find(o.Position); response != nil {
+		return response
+	}
+	return s.briefResponses.find(o.Position)
+}
+
+func (s *State) responsesOf(id outcome.ID) *responses {
+	if id.Brief() {
+		return &s.briefResponses
+	}
+	return &s.responses
+}
+
+func (s *State) hasRoomForResponse(size int) bool {
+	return size <= smallResponse || s.responses.largeBytes+s.briefResponses.largeBytes+size <= maxLargeResponses
+}
 
 // responses stores the replies that do not fit in a row of the outcome table. None is
 // dropped early to make room: a write whose response might not fit is not executed.
@@ -66,10 +82,6 @@ func (p logPlace) compare(q logPlace) int {
 
 func (b *responseBlock) response(e responseEntry) command.Response {
 	return b.data[e.start:e.end:e.end]
-}
-
-func (rs *responses) hasRoom(size int) bool {
-	return size <= smallResponse || rs.largeBytes+size <= maxLargeResponses
 }
 
 // follows reports whether at is after every position so far.

@@ -30,11 +30,16 @@ func (p *Probe) fields(c *codec) {
 
 // Undecided asks a replica to keep the ID floor from passing a write that still waits at its origin.
 type Undecided struct {
-	Oldest int64 // the date of its ID
+	Oldest      int64 // the date of its ID, or 0
+	OldestBrief int64 // the same among the brief IDs, which the mark may pass much sooner
 }
 
-func (*Undecided) kind() kind        { return kindUndecided }
-func (u *Undecided) fields(c *codec) { number(c, &u.Oldest) }
+func (*Undecided) kind() kind { return kindUndecided }
+
+func (u *Undecided) fields(c *codec) {
+	number(c, &u.Oldest)
+	number(c, &u.OldestBrief)
+}
 
 // A Status is what a node knows of a group.
 type Status struct {
@@ -203,6 +208,9 @@ type Answers struct {
 	List   []Answer
 
 	AppliedTime int64 // the time of an entry that the sender has applied, or 0
+
+	// MayBar says that an attempt which seems open may have been refused without an outcome. Only its write can tell.
+	MayBar bool
 }
 
 // An Answer is the outcome of one serial.
@@ -222,6 +230,7 @@ func (as *Answers) fields(c *codec) {
 	number(c, &as.Stream)
 	number(c, &as.Term)
 	number(c, &as.AppliedTime)
+	flag(c, &as.MayBar)
 	list(c, &as.List, func(a *Answer, c *codec) {
 		o := &a.Outcome
 		number(c, &a.Serial)

@@ -8,7 +8,7 @@ import (
 	"github.com/google/uuid"
 )
 
-// An ID names a request. It is a UUIDv7, whose first 48 bits date it.
+// An ID names a request. It is a UUIDv7, whose first 48 bits date it, or else it is brief.
 type ID [16]byte
 
 // MaxLead is how far ahead of group time an ID may be dated.
@@ -25,10 +25,21 @@ func NewID(ms int64, r1, r2 uint64) (id ID) {
 	return id
 }
 
-// ParseID reads a UUIDv7 in any of the usual text forms.
+// NewBriefID is [NewID] for a write whose client has given it none. It makes a UUIDv8, under which no
+// client can write. Only one node ever waits for its outcome, so that need not be kept for long.
+func NewBriefID(ms int64, r1, r2 uint64) ID {
+	id := NewID(ms, r1, r2)
+	id[6] = 8<<4 | id[6]&0x0f
+	return id
+}
+
+// Brief reports whether id is from [NewBriefID].
+func (id ID) Brief() bool { return id[6]>>4 == 8 && id[8]>>6 == 2 }
+
+// ParseID reads a UUIDv7, or a brief ID, in any of the usual text forms.
 func ParseID(text []byte) (ID, error) {
 	u, err := uuid.ParseBytes(text)
-	if err != nil || u.Version() != 7 || u.Variant() != uuid.RFC4122 {
+	if err != nil || !ID(u).Valid() && !ID(u).Brief() {
 		return ID{}, ErrBadID
 	}
 	return ID(u), nil
@@ -37,7 +48,7 @@ func ParseID(text []byte) (ID, error) {
 // Time returns the ID's date in Unix milliseconds.
 func (id ID) Time() int64 { return int64(binary.BigEndian.Uint64(id[:8]) >> 16) }
 
-// Valid reports whether id is a UUIDv7.
+// Valid reports whether id is a UUIDv7, as that of a client's write must be.
 func (id ID) Valid() bool { return id[6]>>4 == 7 && id[8]>>6 == 2 }
 
 // IsZero reports whether id is unset.

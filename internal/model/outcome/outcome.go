@@ -53,11 +53,12 @@ const (
 	ChangeInvalid // the change does not fit the group's members
 	ChangeUnsafe  // the change would endanger the quorum
 	Sealed        // the group takes no more writes, because its cluster is being salvaged
+	NoRoom        // the group has no room to remember the outcome
 
 	Reasons // one more than the last
 )
 
-var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe", "sealed"}
+var reasonNames = [...]string{"", "term-closed", "no-leader", "overloaded", "cut-off", "cancelled", "change-pending", "change-invalid", "change-unsafe", "sealed", "no-room"}
 
 func (r Reason) String() string { return name(reasonNames[:], r) }
 

@@ -1,0 +1,45 @@
+package kv
+
+import "errors"
+
+// This file has the mark: a second ID floor, for brief IDs alone. It never falls. Below it a
+// brief ID has expired, so a late copy of its write is not executed, and absence proves nothing.
+
+const (
+	markTag  = 'm'
+	markSize = 8
+)
+
+// Mark returns the time below which a brief ID has expired.
+func (s *State) Mark() int64 { return max(s.floor, s.mark) }
+
+// forget drops what only expired IDs could need.
+func (s *State) forget() {
+	floor, mark := dateOf(s.floor), briefDates+dateOf(s.Mark())
+	s.outcomes.forget(0, floor)
+	s.outcomes.forget(briefDates, mark)
+	s.bars.forget(0, floor)
+	s.bars.forget(briefDates, mark)
+	s.responses.forget(s.floor)
+	s.briefResponses.forget(s.Mark())
+}
+
+// copyMark reports whether the mark, if there is one, has been copied.
+func (p *Snapshot) copyMark(c *chunker) bool {
+	if p.mark != 0 && c.fits(markSize) {
+		c.item(markTag, uint64(p.mark))
+		p.mark = 0
+	}
+	return p.mark == 0
+}
+
+func (l *Loader) mark(b []byte) (rest []byte, err error) {
+	if len(b) < markSize {
+		return nil, errShort
+	}
+	l.state.mark = int64(le.Uint64(b))
+	if l.state.mark < 0 {
+		return nil, errors.New("the mark is out of range")
+	}
+	return b[markSize:], nil
+}
