@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/sys/capacity"
 )
 
 func init() {
@@ -43,7 +44,7 @@ then it comes back as a spare.`,
 			if !cmd.Flags().Changed("election-timeout") {
 				cfg.ElectionTimeout = 0 // a cluster that is resumed keeps its own
 			}
-			cfg.ServeFlags = args
+			cfg.ServeFlags, cfg.Memory = args, capacity.Shared()
 			return runLocal(cmd.Context(), cmd.OutOrStdout(), cfg)
 		},
 	}

@@ -87,10 +87,8 @@ those files again when they change, and on SIGHUP.`,
 	// measured). It is off because the promises are in election timeouts, and stretch with it. Use it only until
 	// 'config set' has stored a longer one. See journal/53-settings-belong-to-the-cluster.md.
 	f.DurationVar(&cfg.MinElectionTimeout, "min-election-timeout", 0, "lengthen this node's election timeout to this, if the cluster's is too short to elect a leader")
-	// --memory-limit refuses growth with OOM before the machine runs out of memory (not measured). It is off
-	// because the right size depends on the machine. Set it in production, at about two thirds of the memory. See
-	// journal/53-settings-belong-to-the-cluster.md.
-	f.Var((*byteSize)(&cfg.MemoryLimit), "memory-limit", "keys, values and outcomes, such as 8GiB, at which the groups that this node leads stop growing (default: none)")
+	f.Var((*memoryLimit)(&cfg.MemoryLimit), "memory-limit", "data, such as 8GiB, at which this node's groups stop growing, or none (default: just under half of the process's memory)")
+	f.Var((*byteSize)(&cfg.ProcessMemory), "process-memory", "memory that the process may use, if it shares its machine (default: the least of the machine's, its cgroup's and its ulimits)")
 	// TLS keeps strangers from reading the traffic and from passing for nodes (a gain in safety, not measured). It
 	// is off because it needs certificates; it also takes about 9% more server CPU an operation
 	// (results/speed.md). Turn it on to listen beyond loopback. See journal/40-shutting-the-doors.md.

@@ -1,10 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
+	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/tallyhoe/verdict/internal/server"
 )
 
 // A byteSize is the value of a flag such as 8GiB or 500MB.
@@ -25,5 +30,22 @@ func (b *byteSize) Set(text string) error {
 		return errors.New("give a size such as 8GiB or 500MB")
 	}
 	*b = byteSize(n)
+	return nil
+}
+
+// A memoryLimit is a byteSize that may also be none, for which 0 is another word.
+type memoryLimit int64
+
+func (m *memoryLimit) Type() string   { return "size" }
+func (m *memoryLimit) String() string { return new(byteSize(max(*m, 0))).String() }
+
+func (m *memoryLimit) Set(text string) error {
+	var size byteSize
+	if !strings.EqualFold(text, "none") {
+		if err := size.Set(text); err != nil {
+			return fmt.Errorf("%w, or none", err)
+		}
+	}
+	*m = memoryLimit(cmp.Or(size, server.NoMemoryLimit))
 	return nil
 }

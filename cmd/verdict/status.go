@@ -95,6 +95,7 @@ func printStatus(w io.Writer, s server.Status) {
 			fmt.Fprintf(w, "%s was not asked, and may be up: %s\n", n.Name, n.Failure)
 		}
 	}
+	printRoom(w, s.Nodes)
 	printUnnamed(w, s)
 	for _, o := range s.Outages {
 		fmt.Fprintf(w, "\nNo leader in %s.\n  Why: %s.\n  What to do: %s\n", o.Label, o.Why, o.Advice)
@@ -105,6 +106,9 @@ func remarks(g server.GroupStatus, settings cluster.Settings) string {
 	var list []string
 	if !slices.Equal(g.Intended, g.Voters) {
 		list = append(list, "moving to "+strings.Join(g.Intended, " "))
+	}
+	if len(g.NoRoom) > 0 {
+		list = append(list, "no room on "+strings.Join(g.NoRoom, " "))
 	}
 	if len(g.Learners) > 0 {
 		list = append(list, "learning: "+strings.Join(g.Learners, " "))

@@ -1,10 +1,6 @@
 package node
 
-import (
-	"time"
-
-	"github.com/tallyhoe/verdict/internal/model/room"
-)
+import "time"
 
 // stallTimeouts is how many election timeouts a sync may take before the whole
 // node is unfit to lead. A leader whose followers' disks are faster hands over sooner.
@@ -17,7 +13,6 @@ func (n *Node) Trouble() error { return n.store.Trouble(stallTimeouts * n.electi
 type condition struct {
 	due     time.Duration
 	trouble error
-	short   room.Shortage
 }
 
 func (h *condition) check(l *loop) {
@@ -37,20 +32,5 @@ func (h *condition) check(l *loop) {
 
 	for _, s := range l.shards {
 		s.world.Unfit = trouble != nil || n.retiring.Load()
-	}
-	h.checkRoom(l)
-}
-
-// checkRoom tells the core what the node is short of.
-func (h *condition) checkRoom(l *loop) {
-	n := l.node
-	var use room.Use
-	for _, s := range l.shards {
-		use.Keys += s.host.Memory()
-	}
-	limits := room.Limits{Memory: n.cfg.MemoryLimit}
-	h.short = limits.Shortage(use)
-	for _, s := range l.shards {
-		s.world.Short = h.short
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/store"
@@ -54,12 +55,15 @@ type Config struct {
 	ElectionTimeout time.Duration
 	Grace           time.Duration // how long a cold start waits for every voter
 	Retention       time.Duration // how long outcomes are remembered
-	MemoryLimit     int64         // bytes of keys, values and outcomes; 0 for no limit
+	MemoryLimit     int64         // see [room.Limits]; 0 for no limit
 	Memory          kv.Memory
 	Logger          *slog.Logger
 	Watch           *arrival.Watch // of the process's pauses and cuts
 
 	MinElectionTimeout time.Duration // lengthens the timeout of the map's settings
+
+	Plan      room.Plan    // of the process's memory; 0 for none
+	Allocated func() int64 // the bytes that Memory has lent; needed with a Plan
 
 	Frozen []cluster.GroupID // see [Node.Freeze]
 }

@@ -27,7 +27,8 @@ type Config struct {
 	Settings cluster.Choices
 
 	MinElectionTimeout time.Duration // 0 for none
-	MemoryLimit        int64
+	MemoryLimit        int64         // 0 for the default, or NoMemoryLimit
+	ProcessMemory      int64         // 0 for all that the process can get
 
 	TLSCA, TLSCert, TLSKey, Users string // files
 	Insecure                      bool
@@ -36,9 +37,6 @@ type Config struct {
 	Logger   *slog.Logger
 	Resolver *net.Resolver // for the names of peers; nil for the system's
 }
-
-// minMemoryLimit is the size of one value. A lower limit is a unit left out.
-const minMemoryLimit = 1 << 20
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -54,8 +52,9 @@ func (c Config) check() error {
 		return fmt.Errorf("--cluster %q: give the name that 'verdict status' prints", c.Cluster)
 	case c.Data == "":
 		return errors.New("--data must name a folder")
-	case c.MemoryLimit != 0 && c.MemoryLimit < minMemoryLimit:
-		return fmt.Errorf("--memory-limit must be at least 1MiB, not %d bytes; give a unit, as in 8GiB", c.MemoryLimit)
+	}
+	if err := c.checkMemory(); err != nil {
+		return err
 	}
 	if err := c.Settings.Check(); err != nil {
 		return fmt.Errorf("--%w", err)

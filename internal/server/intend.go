@@ -58,6 +58,9 @@ func (s *server) intend(ctx context.Context, o Order, decide decision, concern f
 		if err != nil {
 			return nil, err
 		}
+		if err := placement.CheckRoom(was, m, v); err != nil {
+			return nil, err
+		}
 		plan.Moves = moves(m, func(g cluster.GroupID) bool {
 			return !placement.Settled(m.Group(g)) && (!slices.Equal(m.Group(g).Intended, was.Group(g).Intended) || concern != nil && concern(m, m.Group(g)))
 		})

@@ -39,6 +39,7 @@ func (s *server) Measure() admin.Measures {
 	m.ConnectionPause = s.api.Paused()
 	if s.isMember() {
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
+		m.Room = s.node.Room()
 	}
 	return m
 }

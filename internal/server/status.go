@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
 )
 
 // Status is the reply to the verb status: the cluster as its nodes describe it
@@ -37,6 +38,8 @@ type NodeStatus struct {
 	Replicas int    `json:"replicas"`
 	Leaders  int    `json:"leaders"`
 
+	Room room.Report `json:"room,omitzero"`
+
 	Suspected bool `json:"suspected,omitempty"` // most of its neighbours find it silent or slow
 	Avoided   bool `json:"avoided,omitempty"`   // it is suspected, or was lately, and gets no leaderships
 
@@ -60,6 +63,8 @@ type GroupStatus struct {
 	Epoch    uint64          `json:"epoch"`   // the index of the last membership change
 	Keys     int64           `json:"keys"`
 
+	NoRoom []string `json:"no_room,omitempty"` // intended nodes whose move waits for memory or disk
+
 	Retention time.Duration `json:"retention_ns"` // in force; 0 if there is no leader to say
 }
 
@@ -76,6 +81,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for g := range cluster.GroupID(len(m.Groups)) {
 		status.Groups = append(status.Groups, groupStatus(m, v, g))
+		status.Groups[g].NoRoom = namesOf(m, placement.Cramped(m, v, g))
 		leaders[v.Group(g).Leader]++
 		for _, x := range v.Group(g).Members.List {
 			replicas[x.Node]++
@@ -84,7 +90,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 	for _, n := range m.Nodes {
 		report, up := v.Report(n.ID)
 		node := NodeStatus{
-			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID],
+			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Room: report.Room,
 			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,
 		}
 		if err := found.failures[n.ID]; err != nil {

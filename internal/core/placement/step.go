@@ -29,7 +29,7 @@ func NextStep(m *cluster.Map, v View, g cluster.GroupID) (Step, bool) {
 	if seen.Leader == 0 || seen.Members.Joint() { // a leader ends a swap by itself
 		return Step{}, false
 	}
-	step := mover{m, seen, intended}.nextChange(v)
+	step := mover{m, seen, intended}.nextChange(v, g)
 	step.Group = g
 	removesLeader := step.Op == command.Remove && step.Node == seen.Leader
 	if removesLeader || step.Replaces == seen.Leader {
@@ -51,7 +51,7 @@ type mover struct {
 }
 
 // nextChange returns the change that is due, or the zero Step.
-func (mv mover) nextChange(v View) Step {
+func (mv mover) nextChange(v View, g cluster.GroupID) Step {
 	members := mv.seen.Members
 	for _, x := range members.List {
 		if x.Learner && !slices.Contains(mv.intended, x.Node) {
@@ -67,7 +67,7 @@ func (mv mover) nextChange(v View) Step {
 		}
 	}
 	for _, n := range mv.intended {
-		if _, ok := members.On(n); !ok && v.Fit(n) {
+		if _, ok := members.On(n); !ok && v.Fit(n) && hasRoom(mv.m, v, n, g) {
 			return Step{Op: command.AddLearner, Node: n}
 		}
 	}

@@ -26,6 +26,8 @@ type Config struct {
 
 	Zones []string // the nodes get these in turn, and so do those that are added
 
+	Memory int64 // bytes that the nodes divide among them; 0 lets each reckon with the whole machine
+
 	Backup string // a file to found the cluster from, which must have as many Groups
 
 	// A cluster that is resumed keeps those of its settings that are zero here.

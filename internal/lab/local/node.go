@@ -105,6 +105,9 @@ func (n *Node) Argv() []string {
 	return append(n.serveArgv(), "--join", strings.Join(peers, ","))
 }
 
+// leastMemory is a node's share of the machine, however many there are.
+const leastMemory = 128 << 20
+
 func (n *Node) serveArgv() []string {
 	cfg := &n.cluster.cfg
 	argv := []string{
@@ -116,6 +119,9 @@ func (n *Node) serveArgv() []string {
 	}
 	if n.Zone != "" {
 		argv = append(argv, "--zone", n.Zone)
+	}
+	if cfg.Memory != 0 {
+		argv = append(argv, "--process-memory", fmt.Sprint(max(cfg.Memory/int64(cfg.Nodes), leastMemory)>>20, "MiB"))
 	}
 	if n.AdvertisedAddr != n.Addr {
 		argv = append(argv, "--advertise-addr", n.AdvertisedAddr)

@@ -4,7 +4,10 @@
 // members lack. So every replica refuses the same writes, and none consults a limit of its own.
 package room
 
-import "strings"
+import (
+	"math"
+	"strings"
+)
 
 // A Shortage is a set of things for which there is no room. Its bits belong to the log's format.
 type Shortage uint8
@@ -69,18 +72,84 @@ func (u *Use) Add(v Use) {
 
 // Limits are what a node may hold, in bytes. Zero is no limit.
 type Limits struct {
-	Memory  int64 // of keys and kept outcomes
+	Memory  int64 // of keys, and of the kept outcomes beyond their own share
 	Disk    int64 // of the same, as far as the disk can take their snapshots
-	Process int64 // all the memory that the process may use
+	Process Plan
+}
+
+const (
+	// leastDisk is what outcomes reckon with while something else fills the disk.
+	leastDisk = 16 << 20
+	// leastKept is room for some 25,000 outcomes.
+	leastKept = 1 << 20
+)
+
+// whole returns the lower of the two limits.
+func (l Limits) whole() int64 {
+	disk := max(l.Disk, leastDisk)
+	if l.Disk == 0 || l.Memory != 0 && l.Memory < disk {
+		return l.Memory
+	}
+	return disk
+}
+
+// Kept returns the budget of the kept outcomes beside so many bytes of keys, or 0 if there is no limit. They have
+// their own share and what the keys leave unused, but never so much that no key fits.
+func (l Limits) Kept(keys int64) int64 {
+	whole := l.whole()
+	return min(l.ownShare()+max(whole-keys, 0), whole/4*3)
+}
+
+func (l Limits) ownShare() int64 { return max(l.whole()/8, leastKept) }
+
+// Keys returns the budget of the keys beside so many bytes of kept outcomes, or 0 if there is no limit.
+// Only what those have borrowed counts, or refusals could take the room that a delete has freed.
+func (l Limits) Keys(kept int64) int64 {
+	borrowed := min(kept, l.Kept(0)) - l.ownShare()
+	return max(l.Memory-max(borrowed, 0), 0)
 }
 
 // Shortage returns what a node with these limits lacks when it holds u.
 func (l Limits) Shortage(u Use) (s Shortage) {
-	if l.Memory > 0 && u.Total() >= l.Memory {
-		s |= Keys
+	add := func(t Shortage, lacks bool) {
+		if lacks {
+			s |= t
+		}
 	}
-	if u.DiskShort {
-		s |= Disk
+	add(Keys, l.Memory > 0 && u.Keys >= l.Keys(u.Kept))
+	add(Disk, u.DiskShort)
+	if whole := l.whole(); whole > 0 {
+		kept, brief := l.Kept(u.Keys), min(max(whole-u.Keys-u.Kept, whole/16), whole/4)
+		add(Outcomes, u.Kept >= kept)
+		add(Reserve, u.Kept >= kept+whole/8)
+		add(OldBrief, u.Brief >= brief)
+		add(Brief, l.Process > 0 && u.Brief >= brief+l.Process.brief())
 	}
 	return s
+}
+
+// A Report describes a node's room to operators and to placement, in bytes.
+type Report struct {
+	Use
+	KeysLimit int64    `json:"keys_limit"`          // 0 if there is none
+	DiskLimit int64    `json:"disk_limit"`          // of all that it holds; likewise
+	KeptLimit int64    `json:"kept_outcomes_limit"` // likewise
+	Short     []string `json:"short,omitempty"`     // the causes for which its groups refuse writes
+}
+
+// Report describes a node with these limits that holds u.
+func (l Limits) Report(u Use) Report {
+	return Report{Use: u, KeysLimit: l.Keys(u.Kept), DiskLimit: l.Disk, KeptLimit: l.Kept(u.Keys), Short: l.Shortage(u).Names()}
+}
+
+// Free returns how many more bytes the node could hold, unless it has no limit.
+func (r Report) Free() (bytes int64, limited bool) {
+	bytes = math.MaxInt64
+	if r.KeysLimit > 0 {
+		bytes = r.KeysLimit - r.Keys
+	}
+	if r.DiskLimit > 0 {
+		bytes = min(bytes, r.DiskLimit-r.Total())
+	}
+	return bytes, bytes != math.MaxInt64
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/tally"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
@@ -32,6 +34,7 @@ type Measures struct {
 
 	ElectionTimeout float64 // seconds
 	MemoryLimit     int64   // 0 if there is none
+	Room            room.Report
 }
 
 func metrics(own []prometheus.Collector) http.Handler {
@@ -107,7 +110,20 @@ func (s sheet) node(m *Measures) {
 	}
 	s.gauge("memory_used_bytes", "Keys, values and outcomes in this node's replicas.", float64(used))
 	s.gauge("memory_reserved_bytes", "Memory set aside for them, outside the Go heap.", float64(reserved))
-	s.gauge("memory_limit_bytes", "Memory used at which growing writes are refused; 0 for no limit.", float64(m.MemoryLimit))
+	s.gauge("memory_limit_bytes", "The memory limit, given or found; 0 for no limit.", float64(m.MemoryLimit))
+	s.room(m.Room)
+}
+
+func (s sheet) room(r room.Report) {
+	const used, limit = "What memory_used_bytes is made of.", "Use at which writes are refused, given what the other kind uses now; 0 for no limit."
+	s.gauge("room_used_bytes", used, float64(r.Keys), "kind", "keys")
+	s.gauge("room_used_bytes", used, float64(r.Kept), "kind", "outcomes")
+	s.gauge("room_used_bytes", used, float64(r.Brief), "kind", "brief_outcomes")
+	s.gauge("room_limit_bytes", limit, float64(r.KeysLimit), "kind", "keys")
+	s.gauge("room_limit_bytes", limit, float64(r.KeptLimit), "kind", "outcomes")
+	for _, c := range room.Causes {
+		s.gauge("short_of_room", "Whether this node makes its groups refuse writes.", bit(slices.Contains(r.Short, c.Name)), "cause", c.Name)
+	}
 }
 
 func (s sheet) disk(m *Measures) {

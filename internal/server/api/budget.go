@@ -8,6 +8,7 @@ import (
 const (
 	connBudget   = 64 << 20
 	serverBudget = 512 << 20
+	leastBudget  = 16 << 20 // in its place on the smallest nodes; a few of the largest commands fit
 
 	// callCost is charged for a call itself, which bounds their number too.
 	callCost = 512

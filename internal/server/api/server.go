@@ -14,6 +14,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -47,6 +48,9 @@ type Config struct {
 	Logger          *slog.Logger
 	Version         string        // Verdict's own, for INFO
 	ElectionTimeout time.Duration // for TOPOLOGY, while the map has none; clients time their suspicions by it
+
+	// Memory lowers the bytes that connections may hold before they are slowed down. The hard limit is at most twice that.
+	Memory int64
 
 	TLS   *tls.Config // nil for plain TCP
 	Users *auth.Users // nil makes every client an admin
@@ -101,7 +105,8 @@ func New(cfg Config) *Server {
 	s.lobby.Patience = auth.Patience
 	s.backlog = backlogPerCore * max(runtime.GOMAXPROCS(0), 2)
 	s.shareFiles(lobby.FileLimit())
-	s.budget.perConn, s.budget.total = connBudget, serverBudget
+	s.budget.total = min(max(cmp.Or(cfg.Memory, serverBudget), leastBudget), serverBudget)
+	s.budget.perConn = min(connBudget, s.budget.total/2)
 	s.budget.stallAfter, s.budget.patience = stallAfter, roomPatience
 	s.cfg.TLS = s.limitWaiting(cfg.TLS)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

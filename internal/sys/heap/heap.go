@@ -24,8 +24,11 @@ const (
 )
 
 // Tend looks after the heap until ctx ends.
-func Tend(ctx context.Context) {
-	go limitGarbage(ctx)
+func Tend(ctx context.Context) { TendWithin(ctx, limitFloor) }
+
+// TendWithin is [Tend] for a process in which garbage must not take the heap past size bytes.
+func TendWithin(ctx context.Context, size int64) {
+	go limitGarbage(ctx, uint64(min(size, limitFloor)))
 	t := tender{percent: 100, rest: time.Second}
 	every := time.NewTicker(2 * gcPeriod)
 	defer every.Stop()

@@ -14,13 +14,13 @@ import (
 // collector almost nothing. So from limitFloor on, garbage gets only as much
 // room as the collector has to scan, or an eighth of what is live.
 
-// limitFloor is the runtime's memory limit while little is live. It is above the hard
+// limitFloor is the runtime's memory limit while little is live, unless the process is small. It is above the hard
 // limit on what connections hold, and below the 1 GiB that the manual asks for them.
 const limitFloor = 832 << 20
 
 // limitGarbage keeps the runtime's memory limit a little above what is live, until ctx ends.
 // It acts after each collection, since clients can fill the heap between two ticks of a timer.
-func limitGarbage(ctx context.Context) {
+func limitGarbage(ctx context.Context, floor uint64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -29,7 +29,7 @@ func limitGarbage(ctx context.Context) {
 		collected := make(chan struct{})
 		runtime.AddCleanup(new(*byte), func(c chan struct{}) { close(c) }, collected)
 		// Setting it stops the world, so small differences are let be.
-		if want, have := limits(); want > have+have/64 || want < have-have/64 || want == limitFloor && have > want {
+		if want, have := limits(floor); want > have+have/64 || want < have-have/64 || want == floor && have > want {
 			debug.SetMemoryLimit(int64(want))
 		}
 		select {
@@ -41,7 +41,7 @@ func limitGarbage(ctx context.Context) {
 }
 
 // limits returns the memory limit that suits the last collection, and the one that is set.
-func limits() (want, have uint64) {
+func limits(floor uint64) (want, have uint64) {
 	s := []metrics.Sample{
 		{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
@@ -54,5 +54,5 @@ func limits() (want, have uint64) {
 	// The limit falls only as pages are given back. Otherwise the next goroutine
 	// to allocate, which may be the node's loop, would give back gigabytes at once.
 	have, held := value(0), value(3)-value(6)
-	return max(limitFloor, overhead+live+max(scanned, live/8), min(have, held)), have
+	return max(floor, overhead+live+max(scanned, live/8), min(have, held)), have
 }

@@ -17,7 +17,7 @@ func TestTheLimitFollowsWhatIsLive(t *testing.T) {
 		t.Helper()
 		for began := time.Now(); ; time.Sleep(time.Millisecond) {
 			runtime.GC()
-			if _, limit := limits(); least <= limit && limit <= most {
+			if _, limit := limits(limitFloor); least <= limit && limit <= most {
 				return
 			} else if time.Since(began) > time.Minute {
 				t.Fatalf("the limit is %d MiB, not %d to %d", limit>>20, least>>20, most>>20)
@@ -26,7 +26,7 @@ func TestTheLimitFollowsWhatIsLive(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go limitGarbage(ctx)
+	go limitGarbage(ctx, limitFloor)
 	expect(limitFloor, limitFloor)
 
 	const size = 1 << 30
@@ -36,7 +36,7 @@ func TestTheLimitFollowsWhatIsLive(t *testing.T) {
 
 	// Under a limit that is below what the process holds, whoever allocates next must give the difference back.
 	runtime.GC()
-	if want, _ := limits(); want+size/64 < measure().held {
+	if want, _ := limits(limitFloor); want+size/64 < measure().held {
 		t.Errorf("the limit falls to %d MiB while more is held", want>>20)
 	}
 	debug.FreeOSMemory()

@@ -1,0 +1,38 @@
+package room
+
+import "testing"
+
+func TestShortage(t *testing.T) {
+	const mib = 1 << 20
+	usual := Limits{Memory: 800 * mib, Process: 2400 * mib}
+	for name, c := range map[string]struct {
+		limits            Limits
+		keys, kept, brief int64
+		want              Shortage
+	}{
+		"keys may have the whole limit":         {usual, 799, 99, 49, 0},
+		"and no more":                           {usual, 800, 0, 0, Keys},
+		"outcomes borrow what keys leave":       {usual, 400, 499, 0, 0},
+		"until both are short":                  {usual, 400, 500, 0, Keys | Outcomes},
+		"but never keep out the first key":      {usual, 0, 5000, 5000, Outcomes | Reserve | Brief | OldBrief},
+		"a reserve follows their budget":        {usual, 0, 699, 0, Outcomes},
+		"brief outcomes give way to keys":       {usual, 799, 0, 50, OldBrief},
+		"a small disk bounds outcomes":          {Limits{Disk: 40 * mib}, 0, 30, 0, Outcomes},
+		"a disk that others fill leaves some":   {Limits{Memory: 800 * mib, Disk: 1}, 100, 1, 0, 0},
+		"without limits, nothing is ever short": {Limits{Process: 100 * mib}, 5000, 5000, 5000, 0},
+	} {
+		if got := c.limits.Shortage(Use{Keys: c.keys * mib, Kept: c.kept * mib, Brief: c.brief * mib}); got != c.want {
+			t.Errorf("%s: got %06b, want %06b", name, got, c.want)
+		}
+	}
+}
+
+func TestAPlansPartsFitItsProcess(t *testing.T) {
+	for p := Plan(64 << 20); p < 1<<41; p += p / 3 {
+		limit := p.Limit()
+		most := limit + limit/8 + limit/8 + limit/16 + p.brief()
+		if most > p.Ceiling() || most+min(p.Heap(), p.overhead()+p.Log()) > int64(p)*9/10 {
+			t.Errorf("a process of %d bytes may hold %d", p, most)
+		}
+	}
+}
