@@ -31,7 +31,8 @@ func (s *sim) audit(c *call) {
 			s.fail("true-outcome", "%v, but the log says %+v", c, truth)
 		}
 	case outcome.NotApplied:
-		if o.Reason >= outcome.Cancelled && o != truth || c.denies(truth) {
+		barred := s.marks["log.barred"] > 0 && (o.Reason == outcome.NoRoom || truth.Status == 0) // and so in no table
+		if o.Reason >= outcome.Cancelled && o != truth && !barred || c.denies(truth) {
 			s.fail("not-applied", "%v, but the log says %+v", c, truth)
 		}
 	case outcome.Ahead:
@@ -49,7 +50,7 @@ func (s *sim) audit(c *call) {
 // that its node would otherwise have given: expired if its ID is below the floor, and else unknown.
 func (s *sim) auditLostResult(c *call) {
 	for _, n := range s.nodes {
-		if n.replica(c.Group).Floor > c.ID.Time() {
+		if n.replica(c.Group).Floor > c.ID.Time() || s.belowMark(c) {
 			s.auditExpired(c)
 			return
 		}

@@ -418,9 +418,9 @@ func (s *stage) backlogAtTheMemoryLimit(otherWrites int) {
 		}
 	}
 	s.pass(s.settings.Retention)
-	s.leader.process.world.Short = room.Keys
+	s.leader.short = room.Keys
 	s.within(time.Minute, "the last write is answered", last.answered)
-	s.leader.process.world.Short = 0 // the checks at the end add a key
+	s.leader.short = 0 // the checks at the end add a key
 }
 
 // A burst waits at a follower for several retention periods, and the leader dies meanwhile.
