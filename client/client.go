@@ -76,7 +76,8 @@ type Options struct {
 	TLS                *tls.Config // nil for plain TCP
 	Username, Password string      // used if Password is set
 
-	// Dial opens the connection to a node's address, below any TLS. The default is TCP.
+	// Dial opens the connection to a node's address, below any TLS. The default is TCP, to any record
+	// of a host name, whose last good answer the Client keeps. This function is given names unresolved.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// Observe is told of every attempt, question and answer that concerns a request
@@ -103,7 +104,8 @@ type Client struct {
 }
 
 // Dial learns the cluster's layout from the first of addrs to answer.
-// The context bounds only this call.
+// If the addresses that the nodes advertise are out of reach, as behind a forwarded
+// port, the Client works through addrs. The context bounds only this call.
 func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	e, err := engine.Dial(ctx, addrs, o.forEngine())
 	if err != nil {

@@ -107,7 +107,7 @@ func ParseID(text string) (ID, error) { return outcome.ParseID([]byte(text)) }
 // Errors that a read may return, or that Outcome.Err may hold, besides a
 // context's error and a [ServerError].
 var (
-	ErrTimeout    = engine.ErrTimeout    // no answer came within Options.Timeout
+	ErrTimeout    = engine.ErrTimeout    // no answer came within Options.Timeout; test with errors.Is, since a reason may be added
 	ErrClosed     = engine.ErrClosed     // the client is closed
 	ErrOverloaded = engine.ErrOverloaded // the key's group is sent more than it can serve
 	ErrMaxPending = engine.ErrMaxPending // the kind of ErrOverloaded that Options.MaxPending causes

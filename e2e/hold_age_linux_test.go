@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
@@ -77,13 +75,7 @@ func TestAHoldAgesWhileItsMachinesStayUp(t *testing.T) {
 
 // showBootID gives this thread and its children mounts of their own, in which the boot ID is that in file.
 func showBootID(file string) error {
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		return err
-	}
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-		return err
-	}
-	return unix.Mount(file, "/proc/sys/kernel/random/boot_id", "", unix.MS_BIND, "")
+	return mountPrivately(file, "/proc/sys/kernel/random/boot_id")
 }
 
 func TestAHoldDoesNotAgeWhileEveryMachineRestarts(t *testing.T) {

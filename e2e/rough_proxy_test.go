@@ -304,7 +304,7 @@ func TestClientThroughARoughProxy(t *testing.T) {
 				t.Errorf("%s (%s) is %+v, and holds %q", w.key, w.how, w.o, v)
 			}
 		})
-		if o := w.o; o.Status == client.Unknown && !errors.Is(o.Err, context.Canceled) && o.Err != client.ErrClosed && o.Err != client.ErrTimeout {
+		if o := w.o; o.Status == client.Unknown && !errors.Is(o.Err, context.Canceled) && o.Err != client.ErrClosed && !errors.Is(o.Err, client.ErrTimeout) {
 			tally["EARLY UNKNOWN "+w.how+" "+fmt.Sprint(o.Err)]++
 		}
 	}

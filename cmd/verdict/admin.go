@@ -14,8 +14,17 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/engine"
+	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/server/backup"
 )
+
+// resolver serves all the verbs of a command, of which a backup sends thousands.
+var resolver = names.New(nil)
+
+// advertisedTimeout is how long an advertised address has to take a connection. It allows for one lost packet.
+const advertisedTimeout = 1500 * time.Millisecond
 
 // newSlowRemote is [newRemote] for a command whose one answer may take long.
 func newSlowRemote(cmd *cobra.Command, timeout time.Duration) *remote {
@@ -38,7 +47,8 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	answer, err := client.AdminAny(ctx, r.addrs, o, verb, func() []byte { return redate(arg, text) })
+	access := engine.Options{TLS: o.TLS, Username: o.Username, Password: o.Password, Names: resolver, ConnectTimeout: r.connectTimeout}
+	answer, err := engine.AdminAny(ctx, r.addrs, access, verb, func() []byte { return redate(arg, text) })
 	refusal, refused := errors.AsType[client.ServerError](err)
 	switch {
 	case err == nil:
@@ -71,6 +81,9 @@ func redate(arg any, text []byte) []byte {
 func (r remote) adminAt(ctx context.Context, addr, verb string, arg, reply any) error {
 	if addr != "" {
 		r.addrs = []string{addr}
+		if backup.IsFirstContact(arg) {
+			r.connectTimeout = advertisedTimeout
+		}
 	}
 	return r.admin(ctx, verb, arg, reply)
 }

@@ -88,7 +88,11 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		}
 		printRecoveries(cmd.OutOrStdout(), recoveries, r.json)
 		printRisks(cmd.ErrOrStderr(), recoveries)
-		return recoveryError(req, recoveries)
+		err = recoveryError(req, recoveries)
+		if err != nil && slices.ContainsFunc(recoveries, func(x server.Recovery) bool { return x.Reachable < x.Voters }) {
+			r.explainSilence(cmd.Context(), cmd.ErrOrStderr())
+		}
+		return err
 	}
 	root.AddCommand(cmd)
 }
@@ -102,6 +106,15 @@ func (r remote) electionTimeout(ctx context.Context) time.Duration {
 	var settings cluster.Settings
 	_ = r.admin(ctx, "config", server.ConfigRequest{}, &settings) // the recovery itself will say what is wrong
 	return settings.ElectionTimeout
+}
+
+// explainSilence says why nodes do not answer, if it is told soon.
+func (r remote) explainSilence(ctx context.Context, w io.Writer) {
+	r.timeout = min(r.timeout, 10*time.Second)
+	var status server.Status
+	if r.admin(ctx, "status", nil, &status) == nil {
+		printFailures(w, status)
+	}
 }
 
 func printRecoveries(w io.Writer, recoveries []server.Recovery, asJSON bool) {

@@ -21,6 +21,8 @@ type remote struct {
 	json    bool
 	timeout time.Duration
 
+	connectTimeout time.Duration // of an administrative verb; zero for none but timeout
+
 	tlsCA, user, secretFile string
 }
 

@@ -90,15 +90,22 @@ func printStatus(w io.Writer, s server.Status) {
 	} else if s.Paused {
 		fmt.Fprintln(w, "Placement is paused. 'verdict pause --undo' resumes it.")
 	}
-	for _, n := range s.Nodes {
-		if n.Unresolved {
-			fmt.Fprintf(w, "%s was not asked, and may be up: %s\n", n.Name, n.Failure)
-		}
-	}
+	printFailures(w, s)
 	printRoom(w, s.Nodes)
 	printUnnamed(w, s)
 	for _, o := range s.Outages {
 		fmt.Fprintf(w, "\nNo leader in %s.\n  Why: %s.\n  What to do: %s\n", o.Label, o.Why, o.Advice)
+	}
+}
+
+// printFailures says why nodes did not answer.
+func printFailures(w io.Writer, s server.Status) {
+	for _, n := range s.Nodes {
+		if n.Unresolved {
+			fmt.Fprintf(w, "%s was not reached, and may be up: %s\n", n.Name, n.Failure)
+		} else if n.Failure != "" {
+			fmt.Fprintf(w, "%s gave no report: %s\n", n.Name, n.Failure)
+		}
 	}
 }
 

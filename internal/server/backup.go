@@ -25,6 +25,8 @@ type BackupRequest struct {
 	Copy    string          `json:"copy"`  // any name that is new when Piece is 0
 	Piece   int             `json:"piece"` // 0, 1, 2...
 
+	Node string `json:"node,omitempty"` // whose copy is wanted, if not that of the node that is asked
+
 	// A salvage gives one of these.
 	Sealed bool                `json:"sealed,omitempty"`
 	Lost   placement.LostGroup `json:"lost,omitzero"`
@@ -42,10 +44,13 @@ type Piece struct {
 	// Split says that the last of Chunks continues in the first of the next piece. A
 	// restore needs that, since one chunk can be larger than the command that carries it.
 	Split bool
+
+	// To is the peer address of the node that a restore means the piece for, if not the one that it is sent to.
+	To string
 }
 
-// pieceBytes is the size at which a piece is full. It is well within the 4 MiB of a command.
-const pieceBytes = 2 << 20
+// pieceBytes is the size at which a piece is full. With its encoding, it is within the 2 MiB of a call to a peer.
+const pieceBytes = 2<<20 - 128<<10
 
 // Room returns how many more bytes p should take.
 func (p *Piece) Room() int {

@@ -2,17 +2,16 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 )
 
@@ -51,7 +50,7 @@ func callNode[Reply any](ctx context.Context, s *server, timeout time.Duration, 
 
 // timedCall also returns when the request was sent, which is after the connection was made.
 func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration, to transport.Callee, verb string, arg any) (reply Reply, sent time.Time, err error) {
-	text, err := json.Marshal(arg)
+	text, err := Encode(arg)
 	if err != nil {
 		return reply, sent, err
 	}
@@ -67,7 +66,7 @@ func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration,
 		text, sent, err = s.callPeer(ctx, timeout, to, verb, text)
 	}
 	if err == nil {
-		err = json.Unmarshal(text, &reply)
+		err = Decode(text, &reply)
 	}
 	return reply, sent, err
 }
@@ -78,8 +77,10 @@ func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transpo
 	toConnect := timeout + connectTrips*s.tripTo(to.Addr)
 	limit := time.AfterFunc(toConnect, func() { cancel(context.DeadlineExceeded) })
 	defer limit.Stop()
-	// A slow look-up must not use up the peer's time, or the peer would be blamed. Any dial reports to this trace.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{DNSDone: func(httptrace.DNSDoneInfo) { limit.Reset(toConnect) }})
+	if _, err := s.names.Records(ctx, to.Addr); err != nil {
+		return nil, sent, err
+	}
+	limit.Reset(toConnect) // a name's first look-up must not use up the peer's time, or the peer would be blamed
 	began := time.Now()
 	to.Connected = func() {
 		sent = time.Now()
@@ -92,12 +93,25 @@ func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transpo
 	return reply, sent, err
 }
 
-// unanswered says who had not answered when a call was given up: the name server, or the peer.
+// unanswered words err, the end of a call that was given up for cause.
 func unanswered(addr string, err, cause error) error {
+	silence := fmt.Errorf("no answer from %s: %w", addr, cause)
 	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
-		return &net.DNSError{Name: lookup.Name, Err: "no answer from the name server in time", IsTimeout: true, UnwrapErr: cause}
+		return names.Doubt(silence, lookup)
 	}
-	return fmt.Errorf("no answer from %s: %w", addr, cause)
+	return silence
+}
+
+// withLookup makes failure, of a call to addr, wrap a [*net.DNSError] unless addr is known to be current.
+func withLookup(ctx context.Context, r *names.Resolver, addr string, failure error) error {
+	if _, said := errors.AsType[*net.DNSError](failure); said {
+		return failure
+	}
+	lookup := r.Check(ctx, addr)
+	if lookup == nil {
+		return failure
+	}
+	return names.Doubt(failure, lookup)
 }
 
 // tripTo returns the round trip to addr, as the pings have measured it. A link that has

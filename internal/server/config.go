@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/names"
 )
 
 // Config holds the settings of `verdict serve`, whose help describes them.
@@ -33,9 +34,9 @@ type Config struct {
 	TLSCA, TLSCert, TLSKey, Users string // files
 	Insecure                      bool
 
-	Version  string
-	Logger   *slog.Logger
-	Resolver *net.Resolver // for the names of peers; nil for the system's
+	Version string
+	Logger  *slog.Logger
+	Lookup  names.Lookup // for the names of peers; nil for the system's
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

@@ -51,9 +51,10 @@ func (s *server) enter(ctx context.Context) error {
 	s.log.Info("waiting for 'verdict init', or for one of --join to admit this node", "join", s.cfg.Join)
 	if s.cfg.Cluster != "" {
 		var found namesakes
-		for _, addr := range slices.Compact(slices.Sorted(slices.Values(s.cfg.Join))) {
-			go s.apply(ctx, addr, &found)
-		}
+		go followRecords(ctx, s.names, s.cfg.Join, s.admitted, func(ctx context.Context, addr string) {
+			s.apply(ctx, addr, &found)
+			found.answers.Delete(addr)
+		})
 	} else if len(s.cfg.Join) > 0 {
 		s.log.Warn("without --cluster, an empty node joins no cluster; it only waits for 'verdict init' or 'verdict restore'")
 	}

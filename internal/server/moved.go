@@ -43,7 +43,7 @@ func (s *server) announceMove(ctx context.Context) {
 			calls.Go(func() { s.askForNews(ctx, addr) })
 		}
 		called := new(sync.Map)
-		for _, addr := range atRandom(s.cfg.Join, searchAt) {
+		for _, addr := range atRandom(s.names.Expand(s.cfg.Join), searchAt) {
 			calls.Go(func() { s.findNeighbours(ctx, addr, called) })
 		}
 		pause = min(pause, newsInterval(m))

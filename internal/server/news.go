@@ -88,7 +88,7 @@ func (s *server) askForNews(ctx context.Context, addr string) {
 
 // somePeers returns up to count addresses of other nodes, at random. If it knows of none, it returns this node's.
 func (s *server) somePeers(m *cluster.Map, count int) []string {
-	addrs := slices.Clone(s.cfg.Join)
+	addrs := s.names.Expand(s.cfg.Join)
 	for _, n := range m.Nodes {
 		if n.ID != s.self {
 			addrs = append(addrs, s.addrOf(n))

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/network/names"
 )
 
 func acceptingLoss(gone ...string) RecoverRequest {
@@ -64,8 +68,8 @@ func nameServer(t *testing.T, mode *atomic.Int32) *net.Resolver {
 	}}
 }
 
-// Every node runs, with its disk. The name service breaks, and n0 restarts, so it neither reaches nor hears the others.
-func TestNoLossIsAdvisedOrAcceptedWhileNamesDoNotResolve(t *testing.T) {
+// withBrokenNames runs test on three nodes that know each other by name, for each way in which the name server then breaks.
+func withBrokenNames(t *testing.T, test func(r *rig, mode *atomic.Int32)) {
 	t.Parallel()
 	for name, fault := range map[string]int32{"fails": dnsFails, "has no such name": dnsNoName, "is silent": dnsSilence} {
 		t.Run("the name server "+name, func(t *testing.T) {
@@ -76,40 +80,67 @@ func TestNoLossIsAdvisedOrAcceptedWhileNamesDoNotResolve(t *testing.T) {
 				r.stops[i]()
 				cfg := &r.cfgs[i]
 				_, port, _ := net.SplitHostPort(cfg.Peer)
-				cfg.AdvertisePeer, cfg.Resolver = net.JoinHostPort(cfg.Name+".verdict.test", port), nameServer(t, &mode)
+				cfg.AdvertisePeer, cfg.Lookup = net.JoinHostPort(cfg.Name+".verdict.test", port), nameServer(t, &mode).LookupNetIP
 				r.start(i)
 			}
 			r.must(r.init(0))
 			r.awaitReady(0, 1, 2)
+			r.until(func() bool {
+				kept, _ := os.ReadFile(filepath.Join(r.cfgs[0].Data, names.File))
+				return bytes.Contains(kept, []byte("n1.")) && bytes.Contains(kept, []byte("n2."))
+			})
 			mode.Store(fault)
-			r.stops[0]()
-			r.start(0)
-			r.awaitMember(0)
-
-			status, err := operate[Status](r, 0, "status", nil)
-			r.must(err)
-			text, _ := json.Marshal(status)
-			if len(status.Outages) == 0 || !status.Nodes[1].Unresolved || strings.Contains(string(text), "accept-data-loss") || strings.Contains(string(text), "salvage") {
-				t.Fatalf("status says %s", text)
-			}
-			for _, o := range status.Outages {
-				if o.Remedy != placement.Resolve || strings.Contains(o.Why, "down") || !strings.Contains(o.Advice, "n2 (n2.verdict.test: ") {
-					t.Errorf("status says %+v", o)
-				}
-			}
-			recoveries, err := operate[[]Recovery](r, 0, "recover", acceptingLoss("n1", "n2"))
-			r.must(err)
-			for _, x := range recoveries {
-				if x.Outcome != "failed" || !strings.Contains(x.Reason, "n1.verdict.test") {
-					t.Fatalf("recover says %+v", x)
-				}
-			}
-			if err := r.admin(0, "salvage", SalvageRequest{Gone: []string{"n1", "n2"}}); err == nil || !strings.Contains(err.Error(), "n1.verdict.test") {
-				t.Fatalf("the salvage says %v", err)
-			}
-
-			mode.Store(dnsWorks)
-			r.awaitReady(0, 1, 2)
+			test(r, &mode)
 		})
 	}
+}
+
+// expectNoLossForNames checks that n0 blames the name service for the others' silence.
+func (r *rig) expectNoLossForNames() {
+	status, err := operate[Status](r, 0, "status", nil)
+	r.must(err)
+	text, _ := json.Marshal(status)
+	if len(status.Outages) == 0 || !status.Nodes[1].Unresolved || strings.Contains(string(text), "accept-data-loss") || strings.Contains(string(text), "salvage") {
+		r.t.Fatalf("status says %s", text)
+	}
+	for _, o := range status.Outages {
+		if o.Remedy != placement.Resolve || strings.Contains(o.Why, "down") || !strings.Contains(o.Advice, "n2 (n2.verdict.test: ") {
+			r.t.Errorf("status says %+v", o)
+		}
+	}
+	recoveries, err := operate[[]Recovery](r, 0, "recover", acceptingLoss("n1", "n2"))
+	r.must(err)
+	for _, x := range recoveries {
+		if x.Outcome != "failed" || !strings.Contains(x.Reason, "n1.verdict.test") {
+			r.t.Fatalf("recover says %+v", x)
+		}
+	}
+	if err := r.admin(0, "salvage", SalvageRequest{Gone: []string{"n1", "n2"}}); err == nil || !strings.Contains(err.Error(), "n1.verdict.test") {
+		r.t.Fatalf("the salvage says %v", err)
+	}
+}
+
+// Every node runs, with its disk. n0 restarts without its kept addresses, so it neither reaches nor hears the others.
+func TestNoLossIsAdvisedOrAcceptedWhileNamesDoNotResolve(t *testing.T) {
+	withBrokenNames(t, func(r *rig, mode *atomic.Int32) {
+		r.stops[0]()
+		r.must(os.Remove(filepath.Join(r.cfgs[0].Data, names.File)))
+		r.start(0)
+		r.awaitMember(0)
+		r.expectNoLossForNames()
+		mode.Store(dnsWorks)
+		r.awaitReady(0, 1, 2)
+	})
+}
+
+// For all that n0 can tell, the others run at new addresses.
+func TestSilenceAtAKeptAddressIsNoReasonForALoss(t *testing.T) {
+	withBrokenNames(t, func(r *rig, _ *atomic.Int32) {
+		for _, stop := range r.stops {
+			stop()
+		}
+		r.start(0)
+		r.awaitMember(0)
+		r.expectNoLossForNames()
+	})
 }

@@ -31,11 +31,11 @@ func (s *server) adminVerbs() verbs {
 		"progress":  memberVerb(s, s.progress),
 		"change":    memberVerb(s, s.change),
 		"recover":   memberVerb(s, s.recoverGroups),
-		"backup":    memberVerb(s, s.backup),
+		"backup":    memberVerb(s, s.forwardBackup),
 		"salvage":   memberVerb(s, s.salvage),
 
 		"restore-plan":  verb(s.planRestore),
-		"restore-load":  verb(s.loadPiece),
+		"restore-load":  verb(s.forwardPiece),
 		"restore-found": verb(s.finishRestore),
 	}
 }
@@ -60,7 +60,9 @@ func (s *server) peerVerbs() verbs {
 		"claim":    memberVerb(s, s.takeClaim),
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
-		"whereabouts": memberVerb(s, s.whereabouts),
+		"whereabouts":  memberVerb(s, s.whereabouts),
+		"backup":       memberVerb(s, s.backup),
+		"restore-load": verb(s.loadPiece),
 	}
 }
 

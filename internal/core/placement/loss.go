@@ -51,7 +51,7 @@ func CheckLoss(m *cluster.Map, v View, gone []string) error {
 type Unseen struct {
 	Unreachable []cluster.NodeID // they run, but did not answer
 	NewerMap    []string         // the names of the nodes that have a newer map, in which groups may have moved
-	Unresolved  []FailedLookup   // they were never asked
+	Unresolved  []FailedLookup   // they were not asked, or only at an address that may be out of date
 }
 
 // A FailedLookup says that a node's host name could not be turned into an address.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/names"
 )
 
 const (
@@ -37,6 +38,7 @@ type adminGreeting struct {
 
 // AdminAny is [Admin] at the first of addrs that can be reached. The Go client's AdminAny has the rules.
 func AdminAny(ctx context.Context, addrs []string, o Options, verb string, arg func() []byte) ([]byte, error) {
+	o = o.withNames()
 	greetings := make(chan adminGreeting, len(addrs))
 	var silent []int          // the addresses that have been greeted and have not answered, in order
 	var ready []adminGreeting // those that have, in order
@@ -94,7 +96,7 @@ func AdminAny(ctx context.Context, addrs []string, o Options, verb string, arg f
 			go func(index int, earlier []string) {
 				g := adminGreeting{index: index}
 				if g.socket, g.err = open(ctx, addrs[index], &o); g.err == nil && len(earlier) > 0 {
-					g.listed, g.err = g.socket.listedAmong(ctx, earlier)
+					g.listed, g.err = g.socket.listedAmong(ctx, o.Names, earlier)
 				}
 				greetings <- g
 			}(next, silentBefore(next))
@@ -144,7 +146,7 @@ func ended(ctx context.Context) bool {
 }
 
 // listedAmong returns those of addrs at which the node's map lists a node. If it fails, it closes the socket.
-func (s *socket) listedAmong(ctx context.Context, addrs []string) (listed []string, err error) {
+func (s *socket) listedAmong(ctx context.Context, r *names.Resolver, addrs []string) (listed []string, err error) {
 	reply, err := s.converse(ctx, []string{"TOPOLOGY"})
 	if _, refused := err.(ServerError); refused { // it has no map yet
 		return nil, nil
@@ -163,7 +165,7 @@ func (s *socket) listedAmong(ctx context.Context, addrs []string) (listed []stri
 	defer cancel()
 	for _, addr := range addrs {
 		exact := func(n cluster.Node) bool { return n.Addr == addr }
-		resolved := func(n cluster.Node) bool { return sameAddress(ctx, n.Addr, addr) }
+		resolved := func(n cluster.Node) bool { return sameAddress(ctx, r, n.Addr, addr) }
 		if slices.ContainsFunc(m.Nodes, exact) || slices.ContainsFunc(m.Nodes, resolved) {
 			listed = append(listed, addr)
 		}
@@ -172,13 +174,15 @@ func (s *socket) listedAmong(ctx context.Context, addrs []string) (listed []stri
 }
 
 // sameAddress reports whether a and b have the same port, and hosts that share an IP address.
-func sameAddress(ctx context.Context, a, b string) bool {
-	hostA, portA, _ := net.SplitHostPort(a)
-	hostB, portB, _ := net.SplitHostPort(b)
+func sameAddress(ctx context.Context, r *names.Resolver, a, b string) bool {
+	_, portA, _ := net.SplitHostPort(a)
+	_, portB, _ := net.SplitHostPort(b)
 	if portA != portB {
 		return false
 	}
-	ipsA, _ := net.DefaultResolver.LookupHost(ctx, hostA)
-	ipsB, _ := net.DefaultResolver.LookupHost(ctx, hostB)
-	return slices.ContainsFunc(ipsA, func(ip string) bool { return slices.Contains(ipsB, ip) })
+	recordsA, _ := r.Records(ctx, a)
+	recordsB, _ := r.Records(ctx, b)
+	return slices.ContainsFunc(recordsA, func(x string) bool {
+		return slices.ContainsFunc(recordsB, func(y string) bool { return names.Target(x) == names.Target(y) })
+	})
 }

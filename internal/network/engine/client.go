@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
@@ -33,6 +34,18 @@ type Options struct {
 	Encoded bool
 	// Refresh, if set, may change a copy of the options before each connection is opened.
 	Refresh func(*Options) error
+	// ConnectTimeout, if set, bounds each dial, without its look-up and its handshakes.
+	ConnectTimeout time.Duration
+	// Names resolves host names, unless Dial is set. By default each Client, and each administrative call, has its own.
+	Names *names.Resolver
+}
+
+// withNames returns o with a resolver. One for the whole process could lead a new Client to the cluster that a name has left.
+func (o Options) withNames() Options {
+	if o.Names == nil {
+		o.Names = names.New(nil)
+	}
+	return o
 }
 
 const defaultTimeout = 10 * time.Second
@@ -47,6 +60,7 @@ type Client struct {
 	settling    atomic.Int64 // pending requests that settle a write, in all groups
 	maxSettling int64        // twice MaxPending for each group
 	seeds       []string
+	relay       atomic.Pointer[relay] // nil while connections go to the advertised addresses
 	epoch       time.Time
 	groups      []*group
 	directory   atomic.Pointer[directory]
@@ -73,7 +87,9 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	o.Timeout = min(cmp.Or(o.Timeout, defaultTimeout), math.MaxInt64/2) // a deadline must not overflow
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<16)
 	o.Connections = cmp.Or(o.Connections, 1)
+	o = o.withNames()
 
+	began := time.Now()
 	t, err := fetchTopology(ctx, addrs, &o, "", o.Timeout)
 	if err != nil {
 		return nil, err
@@ -94,6 +110,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	}
 	c.newestMap.Store(&mapNews{})
 	c.adopt(t)
+	c.considerRelay(ctx, t, min(max(leastDirectWait, 3*time.Since(began)), c.giveUpAfter()))
 	go c.keepFresh()
 	go c.monitor()
 	return c, nil

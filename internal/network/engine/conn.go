@@ -149,8 +149,10 @@ func (c *conn) run() {
 	known := client.directory.Load()
 	mapVersion := []string{"CLIENT", "SETINFO", "MAP-VERSION", strconv.FormatUint(known.version, 10)}
 	// Another cluster that has taken over the address would answer, and wrongly.
-	c.socket, c.openErr = client.open(ctx, c.node.addr, minusZero, mapVersion, []string{"CLIENT", "TAGGED", known.cluster})
+	var life context.Context
+	c.socket, life, c.openErr = client.openFor(ctx, c.node, minusZero, mapVersion, []string{"CLIENT", "TAGGED", known.cluster})
 	cancel()
+	c.node.openErr.Store(new(c.openErr))
 	c.node.opening.Add(-1)
 	if c.openErr == nil {
 		c.socket.partial = c.notePart
@@ -160,7 +162,7 @@ func (c *conn) run() {
 
 	cause := errUnsent
 	if c.openErr == nil {
-		stop := context.AfterFunc(client.ctx, func() { c.socket.Close() })
+		stop := context.AfterFunc(life, func() { c.socket.Close() })
 		go c.flush()
 		cause = c.receive(&rc)
 		stop()

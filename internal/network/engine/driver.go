@@ -69,6 +69,8 @@ func (d *driver) Finish(r *Request) {
 	}
 	if (cause == nil || cause == ErrTimeout) && r.Outcome.Reason == outcome.Overloaded && !inDoubt {
 		cause = ErrOverloaded // it spent its time waiting for a turn
+	} else if cause == ErrTimeout {
+		cause = (*group)(d).timeoutError()
 	}
 	o := Report{Outcome: r.Outcome, ID: r.ID, Unapplied: r.Unapplied(), Err: cause, Attempts: r.Attempts, Refusals: r.Refusals}
 	if r.FirstVerdict != 0 {

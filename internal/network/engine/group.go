@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -42,7 +43,8 @@ type group struct {
 
 	mu     sync.Mutex
 	logic  *settle.Group[Job]
-	epoch  uint64 // of the members last taken from the topology
+	epoch  uint64           // of the members last taken from the topology
+	voters []cluster.NodeID // of those members
 	closed bool
 	timer  *time.Timer
 	armed  settle.Time // when the timer fires; zero if it is idle
@@ -66,7 +68,7 @@ type finished struct {
 
 // newGroup returns a group that is ready once [Client.adopt] has given it the topology.
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
-	g := &group{client: c, id: id, key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
+	g := &group{client: c, id: id, voters: voters(members), key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
 	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Refused: &c.refused, Seed: rand.Uint64()}
 	cfg.QueueFull = c.queueFull
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
@@ -149,6 +151,21 @@ func (g *group) tick() {
 	g.armed = 0
 	g.logic.Tick(g.now)
 	g.unlock(nil)
+}
+
+// timeoutError returns ErrTimeout, with the reason why the leader, or else another voter, cannot be reached. The lock is held.
+func (g *group) timeoutError() error {
+	_, leader := g.logic.Route()
+	for _, id := range append([]cluster.NodeID{leader}, g.voters...) {
+		n := g.client.directory.Load().byID[id]
+		if n == nil {
+			continue
+		}
+		if why := n.whyUnreached(); why != nil {
+			return fmt.Errorf("%w (%s: %v)", ErrTimeout, n.name, why) // as text: a dial's deadline or refusal is not the request's
+		}
+	}
+	return ErrTimeout
 }
 
 // hearLeader passes on what a node says about the leader. The lock is held.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ type node struct {
 	latest                        atomic.Pointer[conn] // the open one that last brought a reply
 	heard, replyTime, broke       atomic.Int64
 	avoids                        atomic.Pointer[[]cluster.NodeID]
+
+	openErr atomic.Pointer[error] // of the latest attempt to connect
 
 	full atomic.Int32 // how many connections have queued more than fullQueue
 
@@ -54,6 +57,18 @@ func (n *node) send(x exchange, encode func([]byte) []byte) bool {
 	}
 	other := n.pick(x.sent) // c may just have been closed
 	return other != c && other.send(x, encode)
+}
+
+// whyUnreached says why there is no connection to n. It returns nil if there is one, or none was wanted.
+func (n *node) whyUnreached() error {
+	switch err := n.openErr.Load(); {
+	case n.open.Load() > 0:
+	case err != nil && *err != nil:
+		return *err
+	case n.opening.Load() > 0:
+		return fmt.Errorf("still looking up or connecting to %s", n.addr)
+	}
+	return nil
 }
 
 // queueFull reports whether requests for a node are to wait in their groups.

@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -86,11 +85,7 @@ func (n *node) probe(ctx context.Context, stalled []*conn, began settle.Time) {
 	}
 	// If the network is down, the probe must not wait for it, or a crowd of clients would shake hands as it heals.
 	o := client.opts
-	o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, client.electionTimeout())
-		defer cancel()
-		return dial(ctx, addr, &Options{Dial: client.opts.Dial})
-	}
+	o.ConnectTimeout = client.electionTimeout()
 	s, err := open(ctx, n.addr, &o)
 	if err != nil {
 		return

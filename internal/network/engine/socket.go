@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
 )
@@ -82,6 +83,26 @@ func (s *socket) fill() error {
 
 // open connects to a node, introduces the client, and sends any further commands.
 func open(ctx context.Context, addr string, o *Options, further ...[]string) (*socket, error) {
+	return atAnyRecord(ctx, addr, o, func(ctx context.Context, record string) (*socket, error) {
+		return openRecord(ctx, record, o, further)
+	}, closeSocket)
+}
+
+func closeSocket(s *socket) { s.Close() }
+
+// atAnyRecord returns the first result that try gets at one of addr's records. A caller's own Dial is given names as they are.
+func atAnyRecord[T any](ctx context.Context, addr string, o *Options, try func(context.Context, string) (T, error), discard func(T)) (T, error) {
+	if o.Dial != nil {
+		return try(ctx, addr)
+	}
+	result, err := names.Dialer[T]{Resolver: o.Names, Connect: try, Close: discard}.Dial(ctx, addr)
+	if _, untried := err.(*net.DNSError); untried {
+		err = fmt.Errorf("cannot reach a node at %s: %w", addr, err)
+	}
+	return result, err
+}
+
+func openRecord(ctx context.Context, addr string, o *Options, further [][]string) (*socket, error) {
 	if o.Refresh != nil {
 		o = new(*o)
 		if err := o.Refresh(o); err != nil {
@@ -106,10 +127,15 @@ func open(ctx context.Context, addr string, o *Options, further ...[]string) (*s
 }
 
 func dial(ctx context.Context, addr string, o *Options) (nc net.Conn, err error) {
+	if o.ConnectTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, o.ConnectTimeout)
+		defer cancel()
+	}
 	if o.Dial != nil {
 		nc, err = o.Dial(ctx, addr)
 	} else {
-		nc, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+		nc, err = names.TCP(ctx, addr)
 	}
 	if err != nil || o.TLS == nil {
 		return nc, err
@@ -117,7 +143,7 @@ func dial(ctx context.Context, addr string, o *Options) (nc net.Conn, err error)
 	config := o.TLS
 	if config.ServerName == "" {
 		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(addr)
+		config.ServerName = names.Host(addr)
 	}
 	return tls.Client(nc, config), nil
 }
@@ -150,15 +176,6 @@ func (s *socket) converse(ctx context.Context, commands ...[]string) (last resp.
 	return last, nil
 }
 
-// call sends one command on a connection of its own, and returns its string reply.
-func call(ctx context.Context, addr string, o *Options, words ...string) ([]byte, error) {
-	s, err := open(ctx, addr, o)
-	if err != nil {
-		return nil, err
-	}
-	return s.callOnce(ctx, addr, words...)
-}
-
 // callOnce sends one command to the node at addr, returns its string reply, and closes the socket.
 func (s *socket) callOnce(ctx context.Context, addr string, words ...string) ([]byte, error) {
 	defer s.Close()
@@ -173,7 +190,11 @@ func (s *socket) callOnce(ctx context.Context, addr string, words ...string) ([]
 
 // Admin sends an administrative verb to the one node at addr, and returns its JSON reply.
 func Admin(ctx context.Context, addr string, o Options, verb string, arg []byte) ([]byte, error) {
-	return call(ctx, addr, &o, adminWords(verb, arg)...)
+	s, err := open(ctx, addr, new(o.withNames()))
+	if err != nil {
+		return nil, err
+	}
+	return s.callOnce(ctx, addr, adminWords(verb, arg)...)
 }
 
 func adminWords(verb string, arg []byte) []string {

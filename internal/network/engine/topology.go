@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,12 +10,16 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/stagger"
 )
 
 // A topology is the reply to TOPOLOGY.
 type topology struct {
 	cluster.Map
-	ElectionTimeoutMS int64 `json:"election_timeout_ms"`
+	ElectionTimeoutMS int64          `json:"election_timeout_ms"`
+	Self              cluster.NodeID `json:"self"` // the node that gave it
+
+	addr, record string // where it was fetched, if on a connection of its own
 }
 
 // A directory lists the cluster's nodes. It is immutable.
@@ -38,45 +41,27 @@ const headStart = 100 * time.Millisecond
 func fetchTopology(ctx context.Context, addrs []string, o *Options, clusterID string, timeout time.Duration) (*topology, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-
-	type result struct {
-		*topology
-		err error
-	}
-	results := make(chan result, len(addrs))
-	var errs []error
-	for asked := 0; len(errs) < len(addrs); {
-		var impatient <-chan time.Time
-		if asked < len(addrs) && ctx.Err() == nil {
-			go func(addr string) {
-				t, err := askTopology(ctx, addr, o)
-				if err == nil && clusterID != "" && t.Cluster != clusterID {
-					err = fmt.Errorf("%s belongs to another cluster", addr)
-				}
-				results <- result{t, err}
-			}(addrs[asked])
-			asked++
-			impatient = time.After(headStart)
-		} else if len(errs) == asked {
-			break
-		}
-		select {
-		case <-impatient:
-		case r := <-results:
-			if r.err == nil {
-				return r.topology, nil
+	discard := func(*topology) {}
+	return stagger.First(ctx, addrs, headStart, func(ctx context.Context, addr string) (*topology, error) {
+		return atAnyRecord(ctx, addr, o, func(ctx context.Context, record string) (*topology, error) {
+			t, err := askTopology(ctx, record, o)
+			if err != nil {
+				return nil, err
+			} else if clusterID != "" && t.Cluster != clusterID {
+				return nil, fmt.Errorf("%s belongs to another cluster", record)
 			}
-			errs = append(errs, r.err)
-		}
-	}
-	if len(errs) == 0 {
-		return nil, ctx.Err()
-	}
-	return nil, errors.Join(errs...)
+			t.addr, t.record = addr, record
+			return t, nil
+		}, discard)
+	}, discard)
 }
 
 func askTopology(ctx context.Context, addr string, o *Options) (*topology, error) {
-	text, err := call(ctx, addr, o, "TOPOLOGY")
+	s, err := open(ctx, addr, o)
+	if err != nil {
+		return nil, err
+	}
+	text, err := s.callOnce(ctx, addr, "TOPOLOGY")
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +119,7 @@ func (c *Client) adopt(t *topology) {
 		g.logic.SetElectionTimeout(c.electionTimeout())
 		g.hearLeader(0, record.Term, record.Leader)
 		if record.Members.Epoch > g.epoch {
-			g.epoch = record.Members.Epoch
+			g.epoch, g.voters = record.Members.Epoch, voters(record.Members)
 			g.logic.Replicas(g.now, voters(record.Members))
 		}
 		if old == nil {
@@ -144,10 +129,14 @@ func (c *Client) adopt(t *topology) {
 	}
 }
 
-// fallbacks picks a few nodes that are not among members.
+// fallbacks picks a few nodes that are not among members. The first is the one that gave t, which may be the only one within reach.
 func fallbacks(t *topology, members cluster.Members) (nodes []cluster.NodeID) {
 	const few = 3
-	for _, i := range rand.Perm(len(t.Nodes)) {
+	order := rand.Perm(len(t.Nodes))
+	if at := slices.IndexFunc(order, func(i int) bool { return t.Nodes[i].ID == t.Self }); at > 0 {
+		order[0], order[at] = order[at], order[0]
+	}
+	for _, i := range order {
 		if _, member := members.On(t.Nodes[i].ID); !member && len(nodes) < few {
 			nodes = append(nodes, t.Nodes[i].ID)
 		}
@@ -301,6 +290,7 @@ func (c *Client) fetch() {
 	timeout := time.Duration(len(addrs))*headStart + max(c.giveUpAfter(), min(c.opts.Timeout, defaultTimeout))
 	if t, err := fetchTopology(c.ctx, addrs, &c.opts, c.directory.Load().cluster, timeout); err == nil {
 		c.adopt(t)
+		c.considerRelay(c.ctx, t, openWait)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
@@ -43,13 +44,24 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 	if lane != Calls && self.node == 0 {
 		return nil, errNotJoined
 	}
-	dialer := net.Dialer{Resolver: t.cfg.Resolver}
-	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	return names.Dialer[*conn]{
+		Resolver:    t.cfg.Names,
+		AwaitLookup: lane == Calls,
+		Connect: func(ctx context.Context, record string) (*conn, error) {
+			return t.dialRecord(ctx, record, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation})
+		},
+		Close: func(c *conn) { c.Close() },
+	}.Dial(ctx, addr)
+}
+
+// dialRecord is dial for an address that needs no look-up.
+func (t *Transport) dialRecord(ctx context.Context, addr string, p Preamble) (*conn, error) {
+	tcp, err := names.TCP(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
 	sock := &wire{Conn: socket.New(tcp.(*net.TCPConn))}
-	c := &conn{sock, sock, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}}
+	c := &conn{sock, sock, p}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.tls())
 	if err == errSucceeded && t.cfg.Succeeded != nil {
@@ -100,7 +112,7 @@ func (c *conn) secure(addr string, cfg *tls.Config) error {
 	}
 	if cfg.ServerName == "" {
 		cfg = cfg.Clone()
-		cfg.ServerName, _, _ = net.SplitHostPort(addr)
+		cfg.ServerName = names.Host(addr)
 	}
 	secure := tls.Client(c.tcp, cfg)
 	c.Conn = secure

@@ -40,6 +40,8 @@ type link struct {
 	lane Lane
 	path *path
 
+	trouble *trouble
+
 	// silence counts the ticks, from one, since the first frame that no beat
 	// has followed. Ticks, unlike the clock, stand still while this node is paused.
 	silence   atomic.Int32

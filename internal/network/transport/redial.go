@@ -112,8 +112,8 @@ func (l *link) dialOnce(ctx context.Context) (ok bool) {
 	defer cancel()
 	began := time.Now()
 	c, err := l.t.dial(attempt, l.addr, l.to, l.lane)
-	if errors.Is(err, errRefused) {
-		l.t.warn("cannot connect to a peer", "node", l.to, "err", err)
+	if err == nil || ctx.Err() == nil && !errors.Is(err, errNotJoined) {
+		l.trouble.note(err)
 	}
 	if errors.Is(err, errSuperseded) && l.t.cfg.Superseded != nil {
 		l.t.cfg.Superseded(attempt, l.addr)

@@ -35,6 +35,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
@@ -61,7 +62,7 @@ type Config struct {
 	TLS    func() *tls.Config // the present settings for both ends of a connection; nil for none
 	Logger *slog.Logger
 
-	Resolver *net.Resolver // nil for the system's
+	Names *names.Resolver // nil for one of its own
 
 	// Serve answers calls. Its context ends when the caller gives up.
 	Serve func(ctx context.Context, verb string, body []byte) ([]byte, error)
@@ -118,9 +119,10 @@ type identity struct {
 }
 
 type peer struct {
-	addr  string
-	path  path
-	links [Calls]link
+	addr    string
+	path    path
+	trouble trouble
+	links   [Calls]link
 }
 
 // Listen opens the peer port. Calls are answered at once, frames after [Transport.Join].
@@ -131,6 +133,9 @@ func Listen(cfg Config) (*Transport, error) {
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Names == nil {
+		cfg.Names = names.New(nil)
 	}
 	socket.Reserve(reservedFiles)
 	t := &Transport{
@@ -172,9 +177,9 @@ func (t *Transport) SetPeers(addrs map[cluster.NodeID]string) {
 	for id, addr := range addrs {
 		p := old[id]
 		if p == nil || p.addr != addr {
-			p = &peer{addr: addr}
+			p = &peer{addr: addr, trouble: trouble{log: t.cfg.Logger, node: id, addr: addr}}
 			for lane := range Calls {
-				p.links[lane] = link{t: t, to: id, addr: addr, lane: lane, path: &p.path}
+				p.links[lane] = link{t: t, to: id, addr: addr, lane: lane, path: &p.path, trouble: &p.trouble}
 			}
 		}
 		peers[id] = p

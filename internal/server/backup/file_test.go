@@ -38,7 +38,13 @@ func twoGroups(voters ...string) Ask {
 
 func take(t *testing.T, ask Ask) (path string, err error) {
 	path = filepath.Join(t.TempDir(), "backup")
-	return path, Take(t.Context(), ask, path, func(int, int) {})
+	forwarding := func(ctx context.Context, addr, verb string, arg, reply any) error {
+		if req, ok := arg.(server.BackupRequest); ok && addr == "" {
+			addr = req.Node // the node that the operator chose passes it on
+		}
+		return ask(ctx, addr, verb, arg, reply)
+	}
+	return path, Take(t.Context(), forwarding, path, func(int, int) {})
 }
 
 func TestGroupStartsOverAtAnotherVoter(t *testing.T) {

@@ -32,10 +32,14 @@ func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest) (*s
 	work.SetLimit(uploads)
 	for _, n := range c.Map.Nodes {
 		work.Go(func() error {
+			addr, err := wayTo(workCtx, ask, c, n)
+			if err != nil {
+				return fmt.Errorf("nothing was restored: reaching %s: %w", n.Name, err)
+			}
 			for g, group := range c.Map.Groups {
 				if _, member := group.Members.On(n.ID); !member {
 					continue
-				} else if err := f.upload(workCtx, ask, c, cluster.GroupID(g), n.Addr); err != nil {
+				} else if err := f.upload(workCtx, ask, c, cluster.GroupID(g), n, addr); err != nil {
 					return fmt.Errorf("nothing was restored: sending group %d to %s: %w", g, n.Name, err)
 				}
 			}
@@ -48,13 +52,27 @@ func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest) (*s
 	return c, ask(ctx, "", "restore-found", c, new(cluster.Map))
 }
 
-func (f *File) upload(ctx context.Context, ask Ask, c *server.Charter, g cluster.GroupID, addr string) error {
+// wayTo returns the address at which to send n's pieces: its own if that works, or else the operator's choice.
+// It finds out with a piece that holds nothing, since no other may be sent twice.
+func wayTo(ctx context.Context, ask Ask, c *server.Charter, n cluster.Node) (string, error) {
+	empty := server.Piece{Cluster: c.Map.Cluster, To: n.Peer}
+	direct := ask(ctx, n.Addr, "restore-load", empty, new(struct{}))
+	if direct == nil {
+		return n.Addr, nil
+	}
+	if err := ask(ctx, "", "restore-load", empty, new(struct{})); err != nil {
+		return "", bothFailed(direct, err)
+	}
+	return "", nil
+}
+
+func (f *File) upload(ctx context.Context, ask Ask, c *server.Charter, g cluster.GroupID, n cluster.Node, addr string) error {
 	r, err := snapshot.NewReader(f.from(f.starts[g]))
 	if err != nil {
 		return err
 	}
 	var rest []byte // of the chunk that was read last
-	for p := (server.Piece{Cluster: c.Map.Cluster, Group: g, Term: r.Meta.Term, Index: r.Meta.Index}); !p.Last; p.Chunks = nil {
+	for p := (server.Piece{Cluster: c.Map.Cluster, Group: g, Term: r.Meta.Term, Index: r.Meta.Index, To: n.Peer}); !p.Last; p.Chunks = nil {
 		rest, err = fill(&p, r, rest)
 		if err != nil {
 			return err

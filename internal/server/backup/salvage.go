@@ -64,7 +64,7 @@ func (t *taker) copyLost(ctx context.Context, lost placement.LostGroup) error {
 	if i < 0 {
 		return fmt.Errorf("%s has left the cluster", lost.Node)
 	}
-	if err := t.copy(ctx, server.BackupRequest{Group: lost.Group, Lost: lost}, t.status.Nodes[i].Addr); err != nil {
+	if err := t.copy(ctx, server.BackupRequest{Group: lost.Group, Lost: lost}, t.status.Nodes[i]); err != nil {
 		return fmt.Errorf("%s: %w", lost.Node, err)
 	}
 	return nil

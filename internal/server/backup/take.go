@@ -21,6 +21,17 @@ import (
 // An Ask sends an administrative verb to the node at addr or, if that is empty, to the operator's own choice.
 type Ask func(ctx context.Context, addr, verb string, arg, reply any) error
 
+// IsFirstContact reports whether a verb with this argument is sent another way if it fails, so that an [Ask] should not wait long to connect.
+func IsFirstContact(arg any) bool {
+	switch arg := arg.(type) {
+	case server.BackupRequest:
+		return arg.Piece == 0
+	case server.Piece:
+		return len(arg.Chunks) == 0 && !arg.Last
+	}
+	return false
+}
+
 // Take backs a cluster up to a new file, one group after another.
 func Take(ctx context.Context, ask Ask, path string, progress func(done, groups int)) error {
 	return create(path, func(file *os.File) error {
@@ -64,11 +75,12 @@ func create(path string, write func(*os.File) error) error {
 }
 
 type taker struct {
-	ask      Ask
-	file     *os.File
-	status   server.Status
-	failures map[string]int // by the node's name
-	sealed   bool           // the groups that serve are
+	ask       Ask
+	file      *os.File
+	status    server.Status
+	failures  map[string]int // by the node's name
+	sealed    bool           // the groups that serve are
+	forwarded bool           // the last copy came through the node that the operator chose
 }
 
 // maxMoves is how often one group may move away while it is copied.
@@ -101,7 +113,7 @@ func (t *taker) group(ctx context.Context, g server.GroupStatus) error {
 	}
 	failure := errors.New("it has no voters")
 	for _, n := range t.sources(g) {
-		err := t.copy(ctx, server.BackupRequest{Group: g.ID, Sealed: t.sealed}, n.Addr)
+		err := t.copy(ctx, server.BackupRequest{Group: g.ID, Sealed: t.sealed}, n)
 		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || ctx.Err() != nil {
 			return err
 		}
@@ -131,16 +143,40 @@ func (t *taker) sources(g server.GroupStatus) []server.NodeStatus {
 	return voters
 }
 
-func (t *taker) copy(ctx context.Context, req server.BackupRequest, addr string) error {
-	var w *snapshot.Writer
-	req.Cluster, req.Copy = t.status.Cluster, rand.Text()
-	for ; ; req.Piece++ {
+// begin gets the first piece from n, at its own address or through the node that the operator chose.
+// It first tries the way that worked last, and returns the address for further pieces.
+func (t *taker) begin(ctx context.Context, req server.BackupRequest, n server.NodeStatus) (server.Piece, string, error) {
+	ways := []string{n.Addr, ""}
+	if t.forwarded {
+		slices.Reverse(ways)
+	}
+	failures := map[string]error{}
+	for _, addr := range ways {
 		var p server.Piece
-		if err := t.ask(ctx, addr, "backup", req, &p); err != nil {
-			return err
-		} else if w == nil {
-			w = snapshot.NewWriter(t.file, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
+		failures[addr] = t.ask(ctx, addr, "backup", req, &p)
+		if failures[addr] == nil {
+			t.forwarded = addr == ""
+			return p, addr, nil
 		}
+	}
+	return server.Piece{}, "", bothFailed(failures[n.Addr], failures[""])
+}
+
+func bothFailed(direct, forwarded error) error {
+	if direct.Error() == forwarded.Error() {
+		return direct
+	}
+	return fmt.Errorf("%w; and through --addr: %w", direct, forwarded)
+}
+
+func (t *taker) copy(ctx context.Context, req server.BackupRequest, n server.NodeStatus) error {
+	req.Cluster, req.Copy, req.Node = t.status.Cluster, rand.Text(), n.Name
+	p, addr, err := t.begin(ctx, req, n)
+	if err != nil {
+		return err
+	}
+	w := snapshot.NewWriter(t.file, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
+	for {
 		for _, chunk := range p.Chunks {
 			if err := w.Write(chunk); err != nil {
 				return err
@@ -148,6 +184,10 @@ func (t *taker) copy(ctx context.Context, req server.BackupRequest, addr string)
 		}
 		if p.Last {
 			return w.Close()
+		}
+		req.Piece, p = req.Piece+1, server.Piece{}
+		if err := t.ask(ctx, addr, "backup", req, &p); err != nil {
+			return err
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/network/access"
 	"github.com/tallyhoe/verdict/internal/network/engine"
+	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/server/admin"
 	"github.com/tallyhoe/verdict/internal/server/api"
 	"github.com/tallyhoe/verdict/internal/sys/heap"
@@ -121,6 +122,7 @@ const (
 func (p *proxy) follow(ctx context.Context) {
 	o := p.cfg.Cluster
 	o.Patient, o.Encoded, o.MaxPending = true, true, math.MaxInt32 // the Server has the limits
+	o.Names = names.New(nil)                                       // one for all attempts
 	e, err := engine.Dial(ctx, p.cfg.Nodes, o)
 	for ; err != nil; e, err = engine.Dial(ctx, p.cfg.Nodes, o) {
 		if ctx.Err() != nil {

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/names"
+	"github.com/tallyhoe/verdict/internal/sys/stagger"
+)
+
+// This file serves a client that reaches the cluster only at the addresses that it was given: a forwarded port,
+// a tunnel or a load balancer. It then opens each node's connections to those. The node that is really
+// there serves any key, and no outcome rests on which node gave it, so the logic need not know.
+
+const (
+	// leastDirectWait is the least time that Dial gives the advertised addresses.
+	leastDirectWait = 300 * time.Millisecond
+
+	// directInterval is how often a client with a relay tries them again.
+	directInterval = 2 * time.Second
+)
+
+// A relay is a period in which connections go to the seeds. They are closed when it ends.
+type relay struct{ ctx context.Context }
+
+// considerRelay starts a relay if t came from an address that no node advertises, and
+// the advertised ones do not answer within wait. Calls do not overlap.
+//
+// The node that gave t runs, and is among those tried. So nodes that are merely down start no relay.
+func (c *Client) considerRelay(ctx context.Context, t *topology, wait time.Duration) {
+	advertised := func(n cluster.Node) bool { return n.Addr == t.addr || n.Addr == names.Target(t.record) }
+	if c.relay.Load() != nil || slices.ContainsFunc(t.Nodes, advertised) || c.reachesDirectly(ctx, t.Self, wait) {
+		return
+	}
+	period, end := context.WithCancel(c.ctx)
+	c.relay.Store(&relay{period})
+	go func() {
+		defer end()
+		for c.sleep(directInterval) {
+			if c.reachesDirectly(c.ctx, t.Self, c.giveUpAfter()) {
+				c.relay.Store(nil)
+				return
+			}
+		}
+	}()
+}
+
+// reachesDirectly reports whether this cluster answers at the advertised address of first, or of a few other nodes.
+func (c *Client) reachesDirectly(ctx context.Context, first cluster.NodeID, wait time.Duration) bool {
+	const few = 3
+	d := c.directory.Load()
+	var addrs []string
+	if n := d.byID[first]; n != nil {
+		addrs = append(addrs, n.addr)
+	}
+	for _, i := range rand.Perm(len(d.nodes)) {
+		if n := d.nodes[i]; n.id != first && len(addrs) < few {
+			addrs = append(addrs, n.addr)
+		}
+	}
+	if len(addrs) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	s, err := stagger.First(ctx, addrs, wait/few, func(ctx context.Context, addr string) (*socket, error) {
+		return open(ctx, addr, &c.opts, []string{"CLIENT", "TAGGED", d.cluster})
+	}, closeSocket)
+	if err == nil {
+		go s.Close() // closing TLS can block
+	}
+	return err == nil
+}
+
+// openFor opens a connection for n's requests. It is to be closed when the context that is returned ends.
+func (c *Client) openFor(ctx context.Context, n *node, greeting ...[]string) (*socket, context.Context, error) {
+	addrs, life := []string{n.addr}, c.ctx
+	if r := c.relay.Load(); r != nil {
+		addrs, life = c.seeds, r.ctx
+	}
+	s, err := stagger.First(ctx, addrs, headStart, func(ctx context.Context, addr string) (*socket, error) {
+		return c.open(ctx, addr, greeting...)
+	}, closeSocket)
+	return s, life, err
+}

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyhoe/verdict/internal/network/names"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// namesInterval paces a member's first look-ups of names that it has not needed yet, and its retries of a save.
+const namesInterval = 250 * time.Millisecond
+
+// keepNames gets an answer for each of addrs, and keeps r's answers in dir. Only a
+// member runs it, so an empty folder stays empty. A failure to save stops nothing.
+func keepNames(ctx context.Context, r *names.Resolver, dir *os.Root, addrs func() []string, log *slog.Logger) {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for every := time.Tick(namesInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-every:
+			r.Learn(addrs())
+		case <-r.Changed():
+			err := r.Save(dir)
+			if err != nil && sleep.For(ctx, namesInterval) {
+				warnings.Do(func() {
+					log.Warn("cannot save the addresses of peers; a restart will need the name service", "err", err)
+				})
+			}
+		}
+	}
+}
+
+// peerAddrs returns every address that this member may dial.
+func (s *server) peerAddrs() []string {
+	addrs := slices.Clone(s.cfg.Join)
+	for _, n := range s.cached().Nodes {
+		if n.ID != s.self {
+			addrs = append(addrs, s.addrOf(n))
+		}
+	}
+	return addrs
+}
+
+// followRecords runs work for every record of addrs, and follows their changes until stop is closed.
+// The context of a call ends when its record has gone.
+func followRecords(ctx context.Context, r *names.Resolver, addrs []string, stop <-chan struct{}, work func(ctx context.Context, record string)) {
+	running := map[string]context.CancelFunc{}
+	for {
+		records := r.Expand(addrs)
+		for record, cancel := range running {
+			if !slices.Contains(records, record) {
+				cancel()
+				delete(running, record)
+			}
+		}
+		for _, record := range records {
+			if running[record] == nil {
+				ctx, cancel := context.WithCancel(ctx)
+				running[record] = cancel
+				go work(ctx, record)
+			}
+		}
+		select {
+		case <-time.After(joinInterval / 4): // so that all records are asked before one admits the node
+		case <-stop:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
