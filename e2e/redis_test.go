@@ -159,7 +159,7 @@ func TestRepliesAreThoseOfRedis(t *testing.T) {
 			}
 			want := typedReplies(redis, commands)
 			for i := range commands {
-				if commands[i][0] == "DBSIZE" { // which a node refuses after HELLO
+				if commands[i][0] == "DBSIZE" { // which a node may refuse
 					commands[i] = append(commands[i], "ALL")
 				}
 			}

@@ -113,13 +113,13 @@ func goRedis(t *testing.T, addr string, clustered bool) {
 			must(t, err)
 			same(t, []any{won.Val(), lost.Val(), seats.Val(), verdict.Val().([]any)[5]}, "[true false [ann <nil>] OK]")
 		}
-		same(t, c.Do(ctx, "DBSIZE", "ALL").Val(), dial(t, addr).do("DBSIZE"))
+		same(t, c.Do(ctx, "DBSIZE", "ALL").Val(), dial(t, addr).do("DBSIZE", "ALL"))
 	}
 	for _, readOnly := range []bool{false, clustered} {
 		c := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, IsClusterMode: clustered, ReadOnly: readOnly})
 		defer c.Close()
 		if size, err := c.DBSize(bounded(t)).Result(); err == nil {
-			same(t, size, dial(t, addr).do("DBSIZE"))
+			same(t, size, dial(t, addr).do("DBSIZE", "ALL"))
 		} else if !strings.Contains(err.Error(), "DBSIZE ALL") {
 			t.Error(err)
 		}

@@ -41,3 +41,21 @@ Its connections send the same bytes as its plain client's, so no rule can serve 
 
 A program that asks each node with no handshake at all gets the true total from each, and must not add those up.
 TestTheSizesOfTheMastersThatAClientKnowsAddUp is now TestAClientThatMayAddUpSizesGetsAnError. TestScanAndSize, TestRepliesAreThoseOfRedis and TestAPipelineOfGoRedisThatIsWrittenBeforeItIsReadIsAnswered send `DBSIZE ALL`, and TestStockClients also tries go-redis's defaults.
+
+## The independent check
+
+A model that did not write that rule asked for the size of 1,000 keys on five nodes, four of them masters, starting from each node.
+
+| Cluster client | By the handshake | Always refused |
+|---|---|---|
+| go-redis 9.24, redis-py 7.4 and ioredis 6.2, each by default, in RESP2 and in RESP3; `redis-cli --cluster info` | the error | the error |
+| redis-py 4.3.4, which Debian ships | 1,000 | the error |
+| The same, with `target_nodes=PRIMARIES` | **4,000** | the error |
+| go-redis 8.11.5, by default | **4,000** from one node, and **0** from the others | **0** |
+
+Those two libraries open a connection with no handshake, so it has the very bytes of `redis-cli DBSIZE`. No rule can tell them apart.
+So the first rule of the table above now holds, and the flag of a connection is gone. `redis-cli` needs `DBSIZE ALL`, or the proxy.
+
+The 0 is that library's bug: its cluster client drops every error of `DBSize`. Only a share that adds up would serve it, and none does.
+
+TestAClientThatMayAddUpSizesGetsAnError now demands the error before any handshake too. The tests that use `DBSIZE` for its count, or because it waits for earlier commands, send `DBSIZE ALL` and check what they did.

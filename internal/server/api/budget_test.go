@@ -156,7 +156,7 @@ func TestAClientThatHasWrittenEverythingCannotPileUpLargeValuesWhileTheReaderWai
 	}{
 		"for the account":   {(*rig).dialTagged, times(gets, "GET a")},
 		"for the backlog":   {(*rig).dial, times(gets, "GET a")},
-		"for earlier calls": {(*rig).dial, append(times(100, "GET a"), "DBSIZE")},
+		"for earlier calls": {(*rig).dial, append(times(100, "GET a"), "DBSIZE ALL")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, value := start(t), strings.Repeat("x", command.MaxValue)

@@ -14,7 +14,7 @@ import (
 func TestConnectionsThatAreGivenUpLeaveNothingBehindAndKeepTheirOrder(t *testing.T) {
 	const senders, each = 4, 100
 	r := start(t, func(s *Server) { s.shareFiles(32) })
-	between := []string{"GET %s", "DBSIZE", "PING", "FATE %s TERM 1 " + testID(1), "WATCH %s", "MGET %s %[1]s"}
+	between := []string{"GET %s", "DBSIZE ALL", "PING", "FATE %s TERM 1 " + testID(1), "WATCH %s", "MGET %s %[1]s"}
 	var wg sync.WaitGroup
 	for sender := range senders {
 		wg.Go(func() {

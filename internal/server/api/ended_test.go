@@ -73,7 +73,7 @@ func TestTheOldestEndedConnectionGivesUpItsPlaceAndRunsNothingMore(t *testing.T)
 	const files = 64
 	for name, commands := range map[string][]string{
 		"later writes wait for the slot": {"SET a 1", "GET a", "SET a 2", "GET a", "SET a 3"},
-		"the reader waits":               {"SET a 1", "DBSIZE", "SET a 2", "SET b 2"},
+		"the reader waits":               {"SET a 1", "DBSIZE ALL", "SET a 2", "SET b 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name == "the reader waits" && runtime.GOOS != "linux" {
@@ -131,7 +131,7 @@ func TestEndedConnectionsAreGivenUpWhenTheirInputFillsMemory(t *testing.T) {
 	r := start(t, func(s *Server) { s.budget.total = room })
 	r.stall("a", true)
 	for i := range hangUps {
-		r.halfClose("SET a "+strings.Repeat("x", 200<<10), "DBSIZE")
+		r.halfClose("SET a "+strings.Repeat("x", 200<<10), "DBSIZE ALL")
 		r.waitSubmitted(i + 1)
 	}
 	eventually(t, "their memory is freed", func() bool { return r.budget.all.Load() <= room })
@@ -143,7 +143,7 @@ func TestAConnectionThatBreaksWhileItsReaderWaitsHasEnded(t *testing.T) {
 	r.stall("a", true)
 	r.stall("b", true)
 	c := r.dial()
-	c.send("SET b 1", "SET a 1", "DBSIZE")
+	c.send("SET b 1", "SET a 1", "DBSIZE ALL")
 	r.waitSubmitted(2)
 	must(t, c.Conn.(*net.TCPConn).SetLinger(0))
 	c.Close()

@@ -100,7 +100,7 @@ func (c *mixedClient) randomStep(n int) step {
 		}}
 	case 8:
 		if c.rand.IntN(8) == 0 {
-			return one("DBSIZE", "…")
+			return one("DBSIZE ALL", "…")
 		}
 	}
 	commands := []string{"MULTI", "INCR " + slot + "n", "MSET " + mark + " 1 " + slot + "pad " + value, "GET " + key, "EXEC"}

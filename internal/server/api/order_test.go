@@ -26,7 +26,7 @@ func TestPipelineTakesEffectInOrder(t *testing.T) {
 		case 0:
 			form = "SET $1 #" + large
 		case 1:
-			form = "DBSIZE"
+			form = "DBSIZE ALL"
 		}
 		tag := fmt.Sprintf("{%c}", 'a'+rnd.IntN(5))
 		commands = append(commands, strings.NewReplacer("$", tag, "#", fmt.Sprint(i)).Replace(form))
