@@ -56,6 +56,9 @@ func parseConfigArgs(args []string) (req server.ConfigRequest, err error) {
 	if _, err := cluster.SettingNamed(args[1]); err != nil {
 		return req, err
 	}
+	if err := checkSeparators(args[2]); err != nil {
+		return req, fmt.Errorf("%s %q: %w", args[1], args[2], err)
+	}
 	value, err := time.ParseDuration(args[2])
 	if err != nil {
 		return req, fmt.Errorf("%s %q: give a duration such as 500ms or 15m", args[1], args[2])

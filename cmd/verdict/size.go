@@ -29,6 +29,9 @@ func (b *byteSize) Set(text string) error {
 	if err != nil || n > math.MaxInt64 {
 		return errors.New("give a size such as 8GiB or 500MB")
 	}
+	if n == 0 && strings.ContainsAny(text, "123456789") { // which would mean no limit
+		return errors.New("that is less than a byte; give a unit, as in 0.5GiB")
+	}
 	*b = byteSize(n)
 	return nil
 }

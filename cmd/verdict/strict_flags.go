@@ -25,15 +25,24 @@ func (v strictValue) Set(text string) error {
 		return v.Value.Set(strings.Join(items, ","))
 	}
 	text = strings.TrimSpace(text)
+	if isInteger(v) && leadingZero.MatchString(text) {
+		return errors.New("a leading zero is ambiguous, since it can mean octal; leave it out")
+	}
+	if err := checkSeparators(text); err != nil {
+		return err
+	}
+	return v.Value.Set(text)
+}
+
+// checkSeparators refuses a comma or a point that may stand for a fraction or for thousands.
+func checkSeparators(text string) error {
 	switch {
 	case strings.Contains(text, ","):
 		return errors.New("a comma in a number is ambiguous; write a fraction as 1.5, and thousands as 1500")
 	case thousands.MatchString(text) && !printedByGo(text):
 		return errors.New("a point before three digits is ambiguous; write thousands as 1500, and a fraction as 1.5 or in a smaller unit")
-	case isInteger(v) && leadingZero.MatchString(text):
-		return errors.New("a leading zero is ambiguous, since it can mean octal; leave it out")
 	}
-	return v.Value.Set(text)
+	return nil
 }
 
 // printedByGo reports whether text is a duration as programs print it, such as 1.234s.

@@ -69,3 +69,18 @@ func TestAMisspeltVariableIsNamed(t *testing.T) {
 		t.Errorf("unknown: %v", got)
 	}
 }
+
+func TestAFractionOfAByteDoesNotMeanNoLimit(t *testing.T) {
+	for text, good := range map[string]bool{"0.5": false, "0": true, "0.0GiB": true, "0.5GiB": true} {
+		if err := new(byteSize).Set(text); (err == nil) != good {
+			t.Errorf("%s gives %v", text, err)
+		}
+	}
+}
+
+func TestConfigSetRefusesWhatAFlagWould(t *testing.T) {
+	_, err := parseConfigArgs([]string{"set", "election-timeout", "1.500ms"})
+	if err == nil || !strings.Contains(err.Error(), "ambiguous") {
+		t.Errorf("got %v", err)
+	}
+}
