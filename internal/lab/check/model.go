@@ -59,6 +59,7 @@ const (
 	isPresent           // whatever its value
 	isValue             // value
 	isVersion           // n
+	isUnmade            // absent since a read gave it the negative version n; as a condition it may fail needlessly
 	isLength            // n; an absent key has none
 	isNumber            // n; an absent key is 0
 	isNoNumber          // to which n can be added
@@ -72,7 +73,7 @@ const ttlSlack = int64(time.Second)
 
 func (t test) mayHold(c cell, at span) bool {
 	switch t.kind {
-	case isAbsent:
+	case isAbsent, isUnmade:
 		return !c.present
 	case isLength:
 		return int64(history.Len(c.value)) == t.n
@@ -103,7 +104,8 @@ func (t test) mayHoldOfPresent(c cell, at span) bool {
 }
 
 func (t test) mayFail(c cell, at span) bool {
-	return !t.mayHold(c, at) || t.kind == isVersion && c.version == 0 || t.kind == isExpiring && c.latest == never
+	uncertain := t.kind == isUnmade || t.kind == isVersion && c.version == 0 || t.kind == isExpiring && c.latest == never
+	return uncertain || !t.mayHold(c, at)
 }
 
 func (c cell) number() (int64, bool) {

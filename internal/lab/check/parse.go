@@ -101,6 +101,8 @@ func (p *parser) read(verb string) {
 		if p.observe(t); t.kind == isValue {
 			p.observe(test{key: t.key, kind: isVersion, n: p.intResult(1)})
 			p.observe(ttlTest(t.key, p.intResult(2), 1))
+		} else if len(p.result) > 1 && p.result[1].Int < 0 {
+			p.observe(versionTest(t.key, p.intResult(1)))
 		}
 	default:
 		p.err = errSyntax
@@ -157,7 +159,7 @@ func (p *parser) txn() {
 		case "EQ":
 			t.kind, t.value = isValue, p.word()
 		case "VERSION":
-			t.kind, t.n = isVersion, p.int()
+			t = versionTest(t.key, p.int())
 		default:
 			p.err = errSyntax
 		}
@@ -261,6 +263,16 @@ func (p *parser) valueTest(key, i int) test {
 		p.reject()
 	}
 	return test{key: key}
+}
+
+func versionTest(key int, version int64) test {
+	switch {
+	case version == 0:
+		return test{key: key}
+	case version < 0:
+		return test{key: key, kind: isUnmade, n: version}
+	}
+	return test{key: key, kind: isVersion, n: version}
 }
 
 func ttlTest(key int, ttl, unit int64) test {

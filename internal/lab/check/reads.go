@@ -17,8 +17,9 @@ type placement struct {
 
 // place gives each read, in the order of calls, the first cut that explains
 // it. No later choice could help a read that comes after it, so a read that
-// finds no cut is a violation. It returns the placed reads that saw a version.
-func (w *witness) place(reads []*event) (versioned []placement) {
+// finds no cut is a violation. It returns the placed reads that saw
+// the version of a present key, and of an absent one.
+func (w *witness) place(reads []*event) (present, absent []placement) {
 	bounds := w.bounds()
 	byReturn := slices.SortedFunc(slices.Values(reads), func(a, b *event) int { return cmp.Compare(a.ret, b.ret) })
 	seen := 0 // the latest cut of a read that has returned
@@ -40,10 +41,12 @@ func (w *witness) place(reads []*event) (versioned []placement) {
 		e.cut = cut
 		w.noteExpiry(e)
 		if e.has(isVersion) {
-			versioned = append(versioned, placement{e, window{cut, in.hi}})
+			present = append(present, placement{e, window{cut, in.hi}})
+		} else if e.has(isUnmade) {
+			absent = append(absent, placement{e, window{cut, in.hi}})
 		}
 	}
-	return versioned
+	return present, absent
 }
 
 // bounds returns a function that puts a span after the writes that had

@@ -80,3 +80,32 @@ func (w *witness) lostOnVersion(known map[*state]sighting) {
 		}
 	}
 }
+
+// absentVersions checks that no write won on an absent key's version, once the key had been written after a read gave that version.
+func (w *witness) absentVersions(reads []placement) {
+	type version struct {
+		key int
+		n   int64
+	}
+	earliest := map[version]placement{}
+	for _, r := range reads {
+		v := version{r.keys[0], r.tests[1].n}
+		if other, seen := earliest[v]; !seen || r.hi < other.hi {
+			earliest[v] = r
+		}
+	}
+	for _, e := range w.writes {
+		for _, t := range e.tests {
+			key := e.keys[t.key]
+			r, seen := earliest[version{key, t.n}]
+			if t.kind != isUnmade || !seen || e.least < len(e.tests) || w.broken[key] {
+				continue
+			}
+			tl := w.timelines[key]
+			since := tl[tl.at(min(r.hi, e.cut-1))+1 : tl.at(e.cut-1)+1]
+			if i := slices.IndexFunc(since, func(s state) bool { return s.present }); i >= 0 {
+				w.fail(Versions, "an absent key's version held, though the key had been written since:\n%v\n%v\n%v", r.event, since[i].writer, e)
+			}
+		}
+	}
+}

@@ -49,7 +49,9 @@ func (s *slot) witness(clusters []*cluster) {
 	}
 	s.saw(Linearizable, len(reads)+len(w.writes))
 	w.replay()
-	w.versions(w.place(reads))
+	present, absent := w.place(reads)
+	w.versions(present)
+	w.absentVersions(absent)
 }
 
 func comparePositions(a, b history.Position) int {
