@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/network/certs"
 	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 // After a power cut, four nodes of five return one after another. The address of the fifth has
@@ -27,7 +28,7 @@ func TestAStrangerAtOneJoinAddressDoesNotPreventAColdStart(t *testing.T) {
 	ca, _ := certs.Paths(dir, certs.Authority)
 	cert, key := certs.Paths(dir, "other")
 	keys := new(certs.Node)
-	must(t, keys.Load(ca, cert, key))
+	must(t, keys.Load(textfile.Read, ca, cert, key))
 	stranger, err := transport.Listen(transport.Config{Listen: gone.Peer, TLS: keys.Peer})
 	must(t, err)
 	defer stranger.Close()

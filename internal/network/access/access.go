@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/certs"
 	"github.com/tallyhoe/verdict/internal/sys/reload"
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 // Files names what is loaded. Without Cert there is no TLS, and without Users no authentication.
@@ -39,27 +40,27 @@ func Open(f Files, log *slog.Logger, hosts ...string) (*Keys, error) {
 	k := &Keys{log: log}
 	if f.Users != "" {
 		k.Users = new(auth.Users)
-		if err := k.add("users", func() error { return k.Users.Load(f.Users) }, f.Users); err != nil {
+		if err := k.add("users", func(read textfile.Reader) error { return k.Users.Load(read, f.Users) }, f.Users); err != nil {
 			return nil, fmt.Errorf("--users: %w", err)
 		}
 	}
 	if f.Cert != "" {
 		k.Certs = new(certs.Node)
-		if err := k.add("tls", func() error { return k.loadCerts(f, hosts) }, f.CA, f.Cert, f.Key); err != nil {
+		if err := k.add("tls", func(read textfile.Reader) error { return k.loadCerts(read, f, hosts) }, f.CA, f.Cert, f.Key); err != nil {
 			return nil, err
 		}
 	}
 	return k, nil
 }
 
-func (k *Keys) add(name string, load func() error, paths ...string) error {
+func (k *Keys) add(name string, load func(textfile.Reader) error, paths ...string) error {
 	s := &reload.Source{Name: name, Paths: paths, Load: load}
 	k.sources = append(k.sources, s)
 	return s.Try()
 }
 
-func (k *Keys) loadCerts(f Files, hosts []string) error {
-	if err := k.Certs.Load(f.CA, f.Cert, f.Key, hosts...); err != nil {
+func (k *Keys) loadCerts(read textfile.Reader, f Files, hosts []string) error {
+	if err := k.Certs.Load(read, f.CA, f.Cert, f.Key, hosts...); err != nil {
 		return err
 	}
 	if time.Until(k.Certs.Expires()) < renewalNotice {

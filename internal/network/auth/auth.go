@@ -80,8 +80,8 @@ var (
 
 // Load replaces u by a users file, unless that is bad. Its errors quote nothing, in case
 // a secret has been put there.
-func (u *Users) Load(path string) error {
-	text, err := textfile.Read(path)
+func (u *Users) Load(read textfile.Reader, path string) error {
+	text, err := read(path)
 	if err != nil {
 		return err
 	}

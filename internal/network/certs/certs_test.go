@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 func must(t testing.TB, err error) {
@@ -25,7 +27,7 @@ func load(dir, name string) (*Node, error) {
 	ca, _ := Paths(dir, Authority)
 	cert, key := Paths(dir, name)
 	n := new(Node)
-	return n, n.Load(ca, cert, key, "localhost")
+	return n, n.Load(textfile.Read, ca, cert, key, "localhost")
 }
 
 func newNode(t testing.TB, dir string) *Node {

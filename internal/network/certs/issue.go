@@ -22,6 +22,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 const (
@@ -77,7 +79,7 @@ func authority(dir string) (tls.Certificate, error) {
 			return tls.Certificate{}, err
 		}
 	}
-	return loadPair(cert, key)
+	return loadPair(textfile.Read, cert, key)
 }
 
 // sign makes a key and its certificate, which signs itself if ca is nil.

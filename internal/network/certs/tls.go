@@ -18,8 +18,10 @@ import (
 )
 
 // Trust returns the settings of a client that believes the authorities in a file.
-func Trust(caPath string) (*tls.Config, error) {
-	text, err := textfile.Read(caPath)
+func Trust(caPath string) (*tls.Config, error) { return trust(textfile.Read, caPath) }
+
+func trust(read textfile.Reader, caPath string) (*tls.Config, error) {
+	text, err := read(caPath)
 	if err != nil {
 		return nil, err
 	}
@@ -40,12 +42,12 @@ type loaded struct {
 }
 
 // Load reads a node's files, and takes them if others will accept it at each of hosts.
-func (n *Node) Load(caPath, certPath, keyPath string, hosts ...string) error {
-	base, err := Trust(caPath)
+func (n *Node) Load(read textfile.Reader, caPath, certPath, keyPath string, hosts ...string) error {
+	base, err := trust(read, caPath)
 	if err != nil {
 		return err
 	}
-	pair, err := loadPair(certPath, keyPath)
+	pair, err := loadPair(read, certPath, keyPath)
 	if err != nil {
 		return fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
 	}
@@ -58,9 +60,9 @@ func (n *Node) Load(caPath, certPath, keyPath string, hosts ...string) error {
 	return nil
 }
 
-func loadPair(certPath, keyPath string) (tls.Certificate, error) {
-	cert, certErr := textfile.Read(certPath)
-	key, keyErr := textfile.Read(keyPath)
+func loadPair(read textfile.Reader, certPath, keyPath string) (tls.Certificate, error) {
+	cert, certErr := read(certPath)
+	key, keyErr := read(keyPath)
 	if err := cmp.Or(certErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 func TestWritesAfterARefusedSelectAreRefused(t *testing.T) {
@@ -56,7 +57,7 @@ func TestRolesInTransactions(t *testing.T) {
 	must(t, err)
 	c := start(t, func(s *Server) {
 		s.cfg.Users = new(auth.Users)
-		must(t, s.cfg.Users.Load(users))
+		must(t, s.cfg.Users.Load(textfile.Read, users))
 	}).dial()
 
 	c.expect("MULTI", "-NOAUTH …")

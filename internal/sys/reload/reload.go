@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 // pollEvery is how often the files are read. Comparing their contents also works for
@@ -18,7 +20,7 @@ const pollEvery = 500 * time.Millisecond
 type Source struct {
 	Name  string
 	Paths []string
-	Load  func() error // must change nothing if it fails
+	Load  func(textfile.Reader) error // must change nothing if it fails
 
 	tried, polled digest // at the last Load, and at the last poll
 	refused       atomic.Bool
@@ -26,19 +28,23 @@ type Source struct {
 
 type digest [sha256.Size]byte
 
-func (s *Source) read() digest {
-	h := sha256.New()
+// read returns the files' digest, and a reader of the very bytes that it was made from.
+// If Load read them anew, it could take half of a file that is being rewritten, and no poll would show that.
+func (s *Source) read() (digest, textfile.Reader) {
+	h, texts, errs := sha256.New(), map[string][]byte{}, map[string]error{}
 	for _, path := range s.Paths {
-		text, _ := os.ReadFile(path) // Load says why it cannot be read
-		h.Write(text)
+		texts[path], errs[path] = textfile.Read(path)
+		h.Write(texts[path])
 	}
-	return digest(h.Sum(nil))
+	return digest(h.Sum(nil)), func(path string) ([]byte, error) { return texts[path], errs[path] }
 }
 
 // Try loads the files.
-func (s *Source) Try() error {
-	s.tried = s.read()
-	err := s.Load()
+func (s *Source) Try() error { return s.try(s.read()) }
+
+func (s *Source) try(d digest, files textfile.Reader) error {
+	s.tried = d
+	err := s.Load(files)
 	s.refused.Store(err != nil)
 	return err
 }
@@ -46,11 +52,11 @@ func (s *Source) Try() error {
 // Refused reports whether the last Try failed, so that earlier files are in force.
 func (s *Source) Refused() bool { return s.refused.Load() }
 
-// poll reports whether the files have changed, and have then stayed the same for one
-// poll. Half of a file that is being written could be valid, and mean something else.
-func (s *Source) poll() bool {
+// settled takes a poll's digest, and reports whether the files have changed, and have then stayed the
+// same for one poll. Half of a file that is being written could be valid, and mean something else.
+func (s *Source) settled(d digest) bool {
 	before := s.polled
-	s.polled = s.read()
+	s.polled = d
 	return s.polled == before && s.polled != s.tried
 }
 
@@ -70,10 +76,11 @@ func Watch(ctx context.Context, log *slog.Logger, signals <-chan os.Signal, sour
 			log.Info("asked to reload")
 		}
 		for _, s := range sources {
-			if !asked && !s.poll() {
+			d, files := s.read()
+			if !asked && !s.settled(d) {
 				continue
 			}
-			if err := s.Try(); err != nil {
+			if err := s.try(d, files); err != nil {
 				log.Error("cannot reload; the earlier files stay in force", "files", s.Name, "err", err)
 				continue
 			}

@@ -10,14 +10,16 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
 )
 
 func TestOnlyAFileThatHasSettledIsLoaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "users")
 		var seen []string
-		s := &Source{Paths: []string{path}, Load: func() error {
-			text, err := os.ReadFile(path)
+		s := &Source{Paths: []string{path}, Load: func(read textfile.Reader) error {
+			text, err := read(path)
 			seen = append(seen, string(text))
 			if string(text) == "bad" {
 				return errors.New("bad")
@@ -47,4 +49,20 @@ func TestOnlyAFileThatHasSettledIsLoaded(t *testing.T) {
 			t.Errorf("tried %q and loaded %d; want %q and 2", seen, loads, want)
 		}
 	})
+}
+
+func TestAFileThatIsRewrittenDuringALoadIsNotTakenByHalf(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users")
+	if err := os.WriteFile(path, []byte("ann bob"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var taken []byte
+	s := &Source{Paths: []string{path}, Load: func(read textfile.Reader) (err error) {
+		rewriteErr := os.WriteFile(path, []byte("ann"), 0o600)
+		taken, err = read(path)
+		return errors.Join(rewriteErr, err)
+	}}
+	if err := s.Try(); err != nil || string(taken) != "ann bob" {
+		t.Errorf("took %q, with %v", taken, err)
+	}
 }

@@ -8,6 +8,9 @@ import (
 	"golang.org/x/text/transform"
 )
 
+// A Reader is [Read], or gives what that returned earlier.
+type Reader func(path string) ([]byte, error)
+
 // Read returns the file as UTF-8, without the byte order mark that some editors add.
 func Read(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
