@@ -45,6 +45,7 @@ Each flag can also be a variable (--tls-ca is VERDICT_TLS_CA) or a line of the
 				return err
 			}
 			signal.Ignore(syscall.SIGPIPE) // or the proxy would end with the reader of its log
+			signal.Ignore(syscall.SIGHUP)  // until the proxy has started, and takes it as an order to reload
 			lines := logging.NewQueue(cmd.ErrOrStderr())
 			defer lines.Flush()
 			cfg.Nodes, cfg.Version = r.addrs, release()
