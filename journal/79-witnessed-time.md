@@ -102,3 +102,26 @@ With machines that restart, the hold must still be there two election timeouts b
 | TestAReportFromTheWallClockDoesNotPassForMeasuredAfterARestart | No report rests on a wall clock. TestAHoldDoesNotAgeWhileEveryMachineRestarts has its two restarts, on real processes. |
 | TestAStopwatchWithoutSlackIsEncodedAsItFirstWas | TestTheStopwatchOfAnOldRecordIsSkipped reads the same bytes, and those of version 7. |
 | TestWhatAReplicaKnowsOfItsPeersIsKept | It stores the new fields. |
+
+## The independent check
+
+A model that did not write the stopwatch read it, and found no way to make it gain. No hold ended early in any of these.
+
+| Tried | Result |
+|---|---|
+| TestNoClockFaultEndsAHoldEarly, 1,500 fresh seeds | All pass. |
+| Four real processes, 24 clients and 100 faults (TestHoldsIDsAndVersionsUnderFaults, `-fault-rounds 20`) | 895 holds of up to a second, none early. |
+| In that run, what a long hold lost in 20 kills of the leader, 20 freezes of it, 20 freezes of all, and 20 kills of all | 20, 29, 18 and 11 ms in all |
+| And in 20 freezes of all followers, during which the leader was killed | Twice the whole freeze (633 and 607 ms), and otherwise 3 ms at most |
+| 900 holds that d6876b1 had made across restarts, opened from its killed folders, its stopped folders, and its backup | None early, and a resend got its old answer. They were late by about the stop (3.4, 3.3 and 6.4 s). A further kill of every process, for 4 s, lost 2 ms at most. |
+
+**C22's worst case stays, since nothing safe can count that time.** In its twin the leader's machine is frozen with the followers, wakes first, stamps a new hold and dies.
+The followers see the same bytes at the same moments, and counting their pause would end that hold early. The old leader's report comes too late, since newer holds then rest on the lower reading.
+d6876b1 escaped only by dropping the append, and lost the same time when it took it (C23). The loss is at most the pause, in which no buyer could confirm. The simulator excuses just that.
+
+**The exclusion of a fast monotonic clock is wider than at d6876b1, and follows from the rule.** There a fast clock did no harm on a machine that never led. Now one witness is enough, so its clock counts.
+Its report looks just like a true one that reaches frozen machines, which the model allows. Believing only the second highest report would lose time that one machine has witnessed, which the rule forbids.
+No deployment is lost by it: the model has never allowed a fast clock, and any replica may come to lead. The words "while there is no leader" were too narrow, since a leader takes in reports too. They are mended.
+
+The fault model still had the old exception for clocks that jump in an outage, which this design had ended. It is deleted.
+Not tried on real processes: clocks that jump or stop, and cuts of the network.

@@ -59,3 +59,12 @@ In `origin`, the successors run with seven kinds of news of group time, and fail
 | TestOnlyAReplicaInTouchAnswersAResend | Its status has the applied time. |
 | TestAWriteThatPassedWhileItWasAheadIsNotProposedAgain, TestAWriteThatWasAheadIsNotProposedAgainWhileGroupTimeRunsSlow, TestAWriteThatWasAheadIsNotProposedAgainAfterItsOriginHasSlept, TestAWriteThatWasFarAheadIsNotProposedAgainAfterItsOriginHasSlept, TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromAFollowerThatIsCutOff, TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromADeposedLeader, TestAWriteThatWasAheadIsNotProposedAgainAfterNewsFromALeaderThatWasPaused, TestAWriteThatLeftNoTraceDoesNotTakeEffectAfterALaterOne, TestAWriteThatLeftNoTraceDoesNotTakeEffectAfterALaterOneThatExpired | The same stories. They demanded `IDAHEAD`, and now demand that, or a position before the later write's. |
 | TestAResentForwardWhoseIDIsAheadIsAnsweredAtOnce | Without `FAILFAST`, with which the write is now refused as never sent. |
+
+## The independent check
+
+A model that did not write the gate sent `REQ … INCR` with an ID from 100 ms inside the limit to 200 ms beyond it, and a plain write behind it, to four real processes.
+Through 100 kills and freezes, 3,133 such pairs got both answers. In 1,200 the first committed, always before the second. In 1,933 it got `IDAHEAD`, and had not taken effect once its ID had become valid.
+
+**The gate and leases.** A plain write that waits at the gate is given its ID early, so its node no longer refuses it by itself. The suspicion was that it then outlives its lease.
+It does not: it is forwarded with a deadline that has passed, and the leader cancels it. 54 of those pairs ended with a late second write, and none of those took effect.
+TestAPlainWriteBehindAnEarlyIDEndsOnlyByAPauseOrACut has the story. By reading, a node that stays cut off says `unknown` of such a write, where it could have said `NOTREADY`.

@@ -67,3 +67,21 @@ Each has two runs that look the same to whoever must answer, and need different 
 | TestNoWriteExpiresAmongVotersThatHaveMissedAChangeOfMembers | TestAWriteWaitsAmongVotersThatHaveMissedAChangeOfMembers. Only this story's write is excused from `three-answers`, so a fresh seed can still meet the limit and fail. |
 
 `verdict check` now allows `not-applied` for an unsent `FAILFAST` attempt of any age, and lets `FATE` lag behind the floor by the longest recorded fault. The audit's judge demanded neither, and is unchanged.
+
+## The independent check
+
+By a model that did not write these changes. Each of the four limits is stated once in the fault model, and has its story.
+
+| Loosened check | Judgement |
+|---|---|
+| An unsent `FAILFAST` attempt may be `not-applied` at any age | That is the withdrawn promise, and no more. `term-closed` is still caught, and the attempt must still have no effect. |
+| `FATE` may lag behind the floor by the longest fault | Needed, since a replica's floor stands still while it is away. It is wider than it must be: a fault of any node counts. A false answer is still caught by the ID's other answers. |
+| The excuse in A120's story | It covers one write, of which the story demands the wait and then `EXPIRED`. |
+| TestRetentionChangesUnderFaults | Of 281 calls below the group's floor, 259 are judged as before, with no margin. 16 are unsent attempts. Only 6 are excused by a lagging replica, and none of those got `not-applied`. |
+
+**A needless `EXPIRED` is real, and stays.** After a lossy recovery on real processes, an idle Go client's first `WithID` write named its old term in 2 of 4 runs, and got `EXPIRED`. Its next write committed, as did every `WithFreshID` write.
+The answer is true, and comes only until the client has heard of the new term. Leaving `SINCE` out of a call's first attempt would end it.
+But that stale term is all that protects a caller who resumes a lost write without `Since`, and a second execution is worse than an `Unknown`. The manual now says so.
+
+**The proxy's plain writes get `UNKNOWN` for 61 s after a loss,** since it dates their IDs by its clock. The manual had said that writes without `REQ` work at once, which holds only at a node.
+The mend is the one above that was not built: let `SINCE` lift the fence.

@@ -18,3 +18,10 @@ Versions from before then fail, as do those from before a restore or a lossy rec
 **Cost.** 32 KiB for each replica that has created a key, up to 40 KiB in a snapshot, and one byte in each entry.
 
 TestTheVersionOfAnAbsentKeyFailsOnceItHasBeenWritten passes unchanged, and now also shows that the version can win. TestSale expects the new reply.
+
+## The independent check
+
+A model that did not write this read versions of absent keys from four real processes, through 100 kills and freezes (TestHoldsIDsAndVersionsUnderFaults).
+Of 1,243 tests of a key that had been made since, and had mostly expired, none held. Of 1,320 tests of an untouched key, 2 failed needlessly.
+
+`verdict check` did not know these versions: it took any win on one, or on `VERSION 0`, for a violation. It now allows both, and catches a win after the key has been written.
