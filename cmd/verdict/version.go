@@ -36,8 +36,14 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-// release returns the tag or commit that the go command built from.
+// stamp is set by deploy/release.
+var stamp string
+
+// release returns the stamp, or else the tag or commit that the go command built from.
 func release() string {
+	if stamp != "" {
+		return stamp
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}
