@@ -16,6 +16,7 @@ func init() {
 		Use:   "certs NAME=HOST[,HOST...]...",
 		Short: "Make the certificates of a cluster's nodes",
 		Long: `Make a certificate for each node, good for the given hosts and for loopback.
+A host may be a wildcard, as in *.sale.shop.svc.
 
 The first run also makes the authority, ca.crt and ca.key; later runs use it for
 new nodes. A node needs ca.crt and its own two files, and a client only ca.crt.
@@ -56,7 +57,7 @@ func parseNodeHosts(arg string) (name string, hosts []string, err error) {
 	valid := plainName.MatchString(name) && name != certs.Authority
 	hosts = strings.Split(list, ",")
 	for _, host := range hosts {
-		valid = valid && (plainName.MatchString(host) || net.ParseIP(host) != nil)
+		valid = valid && (plainName.MatchString(strings.TrimPrefix(host, "*.")) || net.ParseIP(host) != nil)
 	}
 	if !valid {
 		err = fmt.Errorf("%q: give a node's name (not %q) and its hosts without ports, such as n1=10.0.0.1", arg, certs.Authority)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -32,8 +33,12 @@ A name that you choose as well can be in the nodes' settings from the start.`,
 	var req server.InitRequest
 	addFoundingFlags(cmd, &req)
 	cmd.Flags().IntVar(&req.Groups, "groups", 64, "consensus groups; this cannot be changed later")
+	cmd.Flags().BoolVar(&req.IfNeeded, "if-needed", false, "succeed, and change nothing, if the nodes already form the cluster that --cluster names")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if req.IfNeeded && req.Cluster == "" {
+			return errors.New("--if-needed needs --cluster, to tell this cluster from any other")
+		}
 		req.Settings = chosenSettings(cmd.Flags())
 		var m server.Founded
 		if err := r.admin(cmd.Context(), "init", req, &m); err != nil {
@@ -41,6 +46,10 @@ A name that you choose as well can be in the nodes' settings from the start.`,
 		}
 		if r.json {
 			return printJSON(cmd.OutOrStdout(), m)
+		}
+		if m.Already {
+			fmt.Fprintf(cmd.OutOrStdout(), "cluster %s is founded already\n", req.Cluster)
+			return nil
 		}
 		printFounded(cmd.OutOrStdout(), m.Map)
 		if !m.IDsExpiredUntil.IsZero() {

@@ -23,6 +23,8 @@ type InitRequest struct {
 	Groups   int      `json:"groups"`
 	Replicas int      `json:"replicas"` // by default 5, or as many as there are nodes
 
+	IfNeeded bool `json:"if_needed,omitempty"` // it is no error if the nodes already form the cluster named Cluster
+
 	Clock int64 `json:"clock,omitempty"` // for a restore: the sender's, in Unix milliseconds
 
 	Settings cluster.Choices `json:"settings,omitempty"`  // these beat the nodes' flags
@@ -56,6 +58,7 @@ func (c *Charter) IDsExpiredUntil() time.Time {
 type Founded struct {
 	*cluster.Map
 	IDsExpiredUntil time.Time `json:"ids_expired_until,omitzero"` // if it has finished a restore
+	Already         bool      `json:"already,omitempty"`          // nothing was needed, and there is no Map
 }
 
 type description struct {
@@ -91,9 +94,12 @@ func (s *server) found(ctx context.Context, c Charter) (none, error) {
 func (s *server) initCluster(ctx context.Context, req InitRequest) (*Founded, error) {
 	nodes, err := s.meet(ctx, req.Nodes)
 	if err != nil {
-		return nil, fmt.Errorf("nothing was founded: %w", err)
+		return nil, fmt.Errorf("this run changed nothing: %w", err)
 	}
 	c, err := s.charterFor(ctx, nodes, req)
+	if req.IfNeeded && alreadyFounded(nodes, req.Cluster, c) {
+		return &Founded{Already: true}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +111,21 @@ func (s *server) initCluster(ctx context.Context, req InitRequest) (*Founded, er
 	if err != nil {
 		return nil, err
 	}
-	return &Founded{m, c.IDsExpiredUntil()}, nil
+	return &Founded{Map: m, IDsExpiredUntil: c.IDsExpiredUntil()}, nil
+}
+
+// alreadyFounded reports whether some nodes belong to the cluster of that name, none to
+// another, and none is still to be founded under c, which may be nil.
+func alreadyFounded(nodes []description, name string, c *Charter) (founded bool) {
+	for _, d := range nodes {
+		switch {
+		case d.Cluster != "" && d.Name == name:
+			founded = true
+		case d.Cluster != "", c != nil && c.Folders[d.Node.Name] == d.Folder:
+			return false
+		}
+	}
+	return founded
 }
 
 // finishFounding answers an init with some empty nodes. If others are members, the cluster may be years old.
