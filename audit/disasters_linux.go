@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -99,18 +100,36 @@ func (c *cluster) askAgain(before *load.Recorder, aboutLost func() error) {
 	must(errors.Join(aboutLost(), before.Finish()))
 }
 
-// recoverTwice loses a majority, with some writes. The survivors' disks are so slow that the first
-// lossy recovery times out, and the operator runs another. The first then ends, and the sale goes on.
+// splitVoters returns group 0's leader with two more of its voters, and its other two. It moves the placement group off the three.
+func (c *cluster) splitVoters() (three, two []*node) {
+	var status struct{ Placement groupStatus }
+	must(json.Unmarshal([]byte(c.mustRun("status", "--json")), &status))
+	data, placed := c.groups()[0].Voters, status.Placement.Voters
+	voters := slices.DeleteFunc(c.leaderFirst(), func(n *node) bool { return !slices.Contains(data, n.name) })
+	three, two = voters[:3], voters[3:]
+	free := slices.DeleteFunc(c.pick(), func(n *node) bool { return slices.Contains(placed, n.name) || slices.Contains(three, n) })
+	for _, n := range three {
+		if slices.Contains(placed, n.name) {
+			c.mustRun("move", "--group", "placement", "--from", n.name, "--to", free[0].name)
+			free = free[1:]
+		}
+	}
+	return three, two
+}
+
+// recoverTwice loses a majority of the data group, with some writes. The survivors' disks stall, so that the first lossy
+// recovery does not finish, and the operator runs another while the sale goes on. A third finishes it, or finds nothing to do.
 func recoverTwice(c *cluster) {
 	wait(2)
-	before, nodes := c.endSale(), c.leaderFirst()
-	gone, survivors := nodes[:3], nodes[3:]
-	c.partition(record.Cut, survivors, gone)
+	gone, survivors := c.splitVoters()
+	others := slices.DeleteFunc(c.pick(), func(n *node) bool { return slices.Contains(gone, n) })
+	before := c.endSale()
+	c.partition(record.Cut, others, gone)
 	aboutLost, err := before.WriteToLose(gone[0].addr())
 	must(err)
 	recovered := c.beginLoss()
 	c.kill(gone...)
-	c.heal(survivors...)
+	c.heal(others...)
 	wait(2)
 
 	for _, n := range survivors {
@@ -119,12 +138,9 @@ func recoverTwice(c *cluster) {
 	}
 	goneFlag := "--gone=" + gone[0].name + "," + gone[1].name + "," + gone[2].name
 	recoverGroup := func(timeout string) {
-		command(c.binary, "recover", "--yes", "--accept-data-loss", goneFlag, "--group", "0", "--timeout", timeout, "--addr", survivors[0].addr())
+		command(c.binary, "recover", "--yes", "--accept-data-loss", goneFlag, "--timeout", timeout, "--addr", survivors[0].addr())
 	}
-	recoverGroup("2s")
-	if log, _ := os.ReadFile(c.logFile(survivors[1])); strings.Contains(string(log), "recovering a group") {
-		slices.Reverse(survivors)
-	}
+	recoverGroup("8s")
 	awaitSecond := beside(func(context.Context) { recoverGroup("20s") })
 	defer awaitSecond()
 	wait(1.5)
@@ -136,12 +152,11 @@ func recoverTwice(c *cluster) {
 	awaitSecond()
 	wait(2)
 
-	c.mustRun("recover", "--yes", "--accept-data-loss", goneFlag) // the placement group
+	recoverGroup("20s")
+	c.mustRun("status") // which fails unless every group has a leader
 	recovered()
-	for _, n := range gone {
-		c.wipe(n)
-		c.restart(n)
-	}
+	c.wipe(gone[0]) // the other two return with their old replicas
+	c.restart(gone...)
 	wait(2)
 	c.askAgain(before, aboutLost)
 }

@@ -18,9 +18,9 @@ func TestAWaitingGroupSaysWhyAndWhatToDo(t *testing.T) {
 	o.cutPower(o.Nodes()[:2]...)
 	says := func(text string) bool {
 		missing := func(words string) bool { return !strings.Contains(text, words) }
-		return !slices.ContainsFunc([]string{
+		return missing("empty") && !slices.ContainsFunc([]string{ // an empty node ends no wait
 			"groups 0-3 and the placement group", "down: n3", "not yet rejoined: n1, n2",
-			"Start n3 again", "start an empty one under its name", "'verdict recover'",
+			"Start n3 again", "'verdict recover'",
 		}, missing)
 	}
 	if text, err := o.Run(bounded(t), "status"); err == nil || !says(string(text)) {

@@ -217,26 +217,27 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 	}
 	o.run("pause")
 	o.run("pause", "--undo")
+	lost := o.Nodes()[2:]
+	o.setPlacementApart()
 	before := o.awaitSettled()
 
-	lost := o.Nodes()[2:]
-	local.Kill(lost...)
-	o.await("no group has a leader", func(g server.GroupStatus) bool { return g.Leader == "" })
+	o.loseDataGroups(lost...)
 	o.refuses("lost for good", "recover")
 	o.refuses("--accept-data-loss", "recover", "--yes")
 	checkChanges(t, before, o.status(), nil)
 	recoveries := jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", o.gone(), "--json"))
-	if len(recoveries) != 5 {
+	if len(recoveries) != 4 {
 		t.Fatalf("recovered %+v", recoveries)
 	}
-	o.await("both survivors vote", func(g server.GroupStatus) bool { return g.Leader != "" && len(g.Voters) == 2 })
+	o.await("five nodes that are up vote", func(g server.GroupStatus) bool { return g.Leader != "" && len(g.Voters) == 5 && len(g.Down) == 0 })
 
 	// One returns with its superseded replicas, one is empty, and one is gone for good.
 	must(t, lost[0].Start())
 	must(t, lost[1].Wipe())
 	must(t, lost[1].Start())
 	o.add()
-	o.await("four vote", func(g server.GroupStatus) bool { return g.Leader != "" && len(g.Voters) == 4 })
+	must(t, lost[0].WaitReady(bounded(t)))
+	must(t, lost[1].WaitReady(bounded(t)))
 	o.run("drain", lost[2].Name)
 	if after := o.awaitSettled(); after.Version <= before.Version || after.Groups[0].Term <= before.Groups[0].Term {
 		t.Errorf("from %+v to %+v", before, after)
@@ -274,7 +275,7 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 
 func TestRecoverRightAfterTheLossMissesNoGroup(t *testing.T) {
 	o := operate(t, local.Config{})
-	o.awaitSettled()
-	local.Kill(o.Nodes()[1:]...)
-	same(t, len(jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", o.gone(), "--json"))), 5)
+	o.setPlacementApart()
+	local.Kill(o.Nodes()[1:3]...)
+	same(t, len(jsonLines[server.Recovery](t, o.run("recover", "--yes", "--accept-data-loss", o.gone(), "--json"))), 4)
 }

@@ -26,41 +26,26 @@ func (o operator) startUnableToRead(n *local.Node) {
 	must(o.t, os.Rename(kept, paths[0]))
 }
 
-// Four of five nodes could not read their snapshots, and the operator accepts the loss. No node is missing, so
-// none is to be emptied. The four restart while the fifth is still writing, and can read their files again.
-func TestReplicasThatWereSetAsideDoNotReviveAGroupThatIsRecovered(t *testing.T) {
+// Four of five voters could not read their snapshots, so they cannot retire their replicas. A restart brings those back.
+func TestNoLossIsAcceptedWhileAReplicaIsSetAside(t *testing.T) {
 	mark.Large(t)
-	if !local.CanSlowDisks() {
-		t.Skip("this machine cannot slow disks")
-	}
 	t.Parallel()
-	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second, SlowDisks: true})
-	source, others := o.Nodes()[0], o.Nodes()[1:]
-	dial(t, source.Addr).expect("OK", "SET", "seat", "free")
-	o.awaitSettled()
-	dial(t, source.Addr).expect("free", "GET", "seat")
+	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second})
+	others := o.Nodes()[1:]
+	o.sellEverywhere("seat")
+	o.setPlacementApart()
 	local.Kill(others...)
 	for _, n := range others {
 		o.startUnableToRead(n)
 	}
 	o.await("only group 0 has no leader", func(g server.GroupStatus) bool { return (g.ID == 0) == (g.Leader == "") })
 	o.refuses("a restart may bring back: n2, n3, n4, n5", "recover", "--group", "0")
-
-	release := source.SlowDisk(2 * time.Second)
-	recovered := o.inBackground("recover", "--yes", "--accept-data-loss", "--group", "0", "--addr", source.Addr)
-	eventually(t, "the source writes its replica", func() bool {
-		drafts, _ := filepath.Glob(filepath.Join(source.Data, "snapshots", "*.tmp"))
-		return len(drafts) > 0
-	})
-	source.Pause()
-	release()
-	for _, n := range others {
-		must(t, n.Restart())
+	if out, err := o.Run(bounded(t), "recover", "--yes", "--accept-data-loss"); err == nil || !strings.Contains(string(out), "could not read the group's files") {
+		t.Fatalf("it says %s (%v)", out, err)
 	}
-	o.awaitListening(others...)
-	o.checkOldGroupStaysDown(others[0])
 
-	source.Resume()
-	recovered()
-	same(t, dial(t, others[0].Addr).served("GET", "seat"), "free")
+	local.Kill(others...)
+	o.bringBack(others...)
+	same(t, dial(t, others[0].Addr).served("GET", "seat"), "ann")
+	same(t, len(retiredFiles(o.Nodes()...)), 0)
 }

@@ -53,15 +53,12 @@ func TestRecoverReachesEveryGroupOfTheLargestCluster(t *testing.T) {
 	}
 }
 
-// Each group's source also calls the other survivor.
+// Each group is retired on two nodes, and planted on five.
 func TestRecoverAcceptsLossInEveryGroupOfTheLargestCluster(t *testing.T) {
 	mark.Large(t)
 	o := operate(t, local.Config{Nodes: 5, Groups: placement.MaxGroups, ElectionTimeout: time.Second})
-	o.cutPower(o.Nodes()[:2]...)
-	eventually(t, "both nodes are up", func() bool {
-		out, _ := o.Run(bounded(t), "status", "--json")
-		return len(out) > 0 && !slices.ContainsFunc(o.status().Nodes[:2], func(n server.NodeStatus) bool { return !n.Up })
-	})
+	o.setPlacementApart()
+	o.loseDataGroups(o.Nodes()[2:5]...)
 	out, err := o.Run(bounded(t), "recover", "--yes", "--accept-data-loss", o.gone(), "--json")
 	all := jsonLines[server.Recovery](t, out)
 	if failed := slices.DeleteFunc(all, func(r server.Recovery) bool { return r.Outcome == "recovered" }); len(failed) > 0 {

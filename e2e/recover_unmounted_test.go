@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func TestLogsThatAreMountedAgainDoNotReviveAGroupThatIsRecovered(t *testing.T) {
 	o := operate(t, local.Config{Nodes: 5, Groups: 1, Grace: time.Second, SlowDisks: true})
 	source, others := o.Nodes()[0], o.Nodes()[1:]
 	dial(t, source.Addr).expect("OK", "SET", "seat", "free")
-	o.awaitSettled()
+	o.setPlacementApart()
 	dial(t, source.Addr).expect("free", "GET", "seat")
 	local.Kill(others...)
 	for _, n := range others {
@@ -30,13 +31,12 @@ func TestLogsThatAreMountedAgainDoNotReviveAGroupThatIsRecovered(t *testing.T) {
 		must(t, n.Start())
 	}
 	o.awaitListening(others...)
-	o.await("all nodes answer, and no group has a leader", func(g server.GroupStatus) bool { return g.Leader == "" && len(g.Down) == 0 })
+	o.await("all nodes answer, and group 0 has no leader", func(g server.GroupStatus) bool { return (g.Leader == "") == (g.ID == 0) && len(g.Down) == 0 })
 
 	release := source.SlowDisk(2 * time.Second)
 	recovered := o.inBackground("recover", "--yes", "--accept-data-loss", "--group", "0", "--addr", source.Addr)
-	eventually(t, "the source writes its replica", func() bool {
-		drafts, _ := filepath.Glob(filepath.Join(source.Data, "snapshots", "*.tmp"))
-		return len(drafts) > 0
+	eventually(t, "the others have saved the map", func() bool {
+		return !slices.ContainsFunc(others, func(n *local.Node) bool { return savedMap(n).Groups[0].Generation == 0 })
 	})
 	source.Pause()
 	release()
@@ -51,5 +51,6 @@ func TestLogsThatAreMountedAgainDoNotReviveAGroupThatIsRecovered(t *testing.T) {
 
 	source.Resume()
 	recovered()
+	o.finishRecovery()
 	same(t, dial(t, others[0].Addr).served("GET", "seat"), "free")
 }

@@ -36,7 +36,7 @@ func TestRecoverAcceptsNoLossInAGroupThatNeedOnlyWait(t *testing.T) {
 	})
 
 	out, err := o.Run(bounded(t), "recover", "--yes", "--accept-data-loss", "--group", "0")
-	if strings.Contains(n1.Tail(1000), "recovering a group from this replica alone") {
+	if strings.Contains(n1.Tail(1000), "a recovery that accepts loss has begun") {
 		t.Errorf("the group was started again from one replica: %s (%v)", out, err)
 	}
 	release()

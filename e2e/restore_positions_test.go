@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/server"
 )
 
 // A cluster is restored, loses its majority, is recovered, and is then restored from the same backup.
@@ -26,8 +25,8 @@ func TestPositionsRiseThroughARestoreThatFollowsARecovery(t *testing.T) {
 	}
 
 	o = operate(t, local.Config{Groups: 1, Backup: path, Grace: time.Second})
-	local.Kill(o.Nodes()[1:]...)
-	o.await("no group has a leader", func(g server.GroupStatus) bool { return g.Leader == "" })
+	o.setPlacementApart()
+	o.loseDataGroups(o.Nodes()[1:3]...)
 	o.run("recover", "--yes", "--accept-data-loss", o.gone())
 	lostTerm, lostIndex := position(o)
 	o.Close()

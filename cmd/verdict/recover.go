@@ -19,8 +19,7 @@ import (
 const vouchMeaning = `To vouch for a disk is to say that it is current: it holds all that its node ever synced.
 It is not a copy, a snapshot or a backup, and it has not dropped writes from its cache.
 If so, no acknowledged write is lost and request IDs stay valid. If not, writes can be
-lost unnoticed. If you doubt a disk, bring back a missing node with its own disk instead.
-An empty node in its place is no safer than vouching, because it counts as the one lost disk.`
+lost unnoticed. If you doubt a disk, bring back a missing node with its own disk instead.`
 
 const lossRisks = `A group that starts again from one replica risks this:
   - Acknowledged writes that this replica lacks, or does not know to be committed,
@@ -29,8 +28,8 @@ const lossRisks = `A group that starts again from one replica risks this:
     their outcomes survived: what became of them can no longer be known.
   - If the missing nodes are only cut off and still serving, there will be two
     of each group. Make sure that they are stopped.
-  - If they ever start with their old folders, they can revive the old group,
-    whose writes are then lost. Empty those folders before they start again.
+  - If they start with their old folders, and reach no node that knows of this, they can
+    revive the old group, whose writes are then lost. Empty those folders before they start.
 If those nodes can be brought back, do that instead: nothing is then lost.`
 
 const unseenMoves = `A group may have moved without its survivors' knowledge, even to nodes that they never heard of.
@@ -51,8 +50,9 @@ it waits for 30 election timeouts longer than that flag's default.
 ` + vouchMeaning + `
 
 Any other group needs --accept-data-loss, and --gone with every node that does not answer.
-Its best replica becomes its only voter,
-and it grows again; drain the nodes that are gone, or start empty ones under their names.
+It starts again from its best replica, on nodes that are up. The survivors keep their old
+replicas as files. Once begun, this can only be unfinished: then run the command again.
+It needs the placement group; if that is lost too, see 'verdict backup --salvage'.
 It is refused unless this machine's clock and those of the nodes agree within a second.
 
 ` + lossRisks,
@@ -69,10 +69,6 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 	// because acknowledged writes can be lost. Give it only when those disks are gone for good. See
 	// journal/57-the-operator-after-a-power-cut.md.
 	cmd.Flags().BoolVar(&req.AcceptDataLoss, "accept-data-loss", false, "also recover the groups that can lose acknowledged writes by it")
-	// --abandon lets a recovery replace one whose node has gone (not measured). It is off because that node may
-	// hold acknowledged writes. Give it only for a node that will never start again from its folder. See
-	// journal/bugs/S1-a-second-recovery-voided-the-first.md.
-	cmd.Flags().StringSliceVar(&req.Abandon, "abandon", nil, "give up the recoveries that were begun at these `nodes`, which must never start again from their folders")
 	addGoneFlag(cmd, &req.Gone)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -82,6 +78,7 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 		if !cmd.Flags().Changed("timeout") {
 			r.timeout += recoveryTimeouts * r.electionTimeout(cmd.Context())
 		}
+		req.Timeout = (r.timeout - r.timeout/10).Milliseconds() // the rest is for the answer
 		var recoveries []server.Recovery
 		if err := r.admin(cmd.Context(), "recover", req, &recoveries); err != nil {
 			return err
@@ -134,6 +131,8 @@ func printRecoveries(w io.Writer, recoveries []server.Recovery, asJSON bool) {
 			loses, how = "nothing", "wait for an election"
 		case r.Node == "":
 			loses, how = "-", "-"
+		case r.Retired:
+			how += ", WHICH AN EARLIER RECOVERY RETIRED"
 		}
 		fmt.Fprintf(table, "%s\t%d of %d\t%s\t%s\t%s\t%s\n", groupLabel(r.Group), r.Reachable, r.Voters, loses, how, r.Outcome, r.Reason)
 	}
@@ -168,7 +167,7 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 	if possible {
 		fmt.Fprintf(w, "\n%s\n", lossRisks)
 	}
-	if len(missing) > 0 {
+	if possible && len(missing) > 0 {
 		slices.Sort(missing)
 		fmt.Fprintf(w, "\nAfter such a recovery, EMPTY THE DATA FOLDERS OF %s before they ever start again.\n", strings.Join(slices.Compact(missing), ", "))
 	}
@@ -180,9 +179,6 @@ func printRisks(w io.Writer, recoveries []server.Recovery) {
 	if possible {
 		fmt.Fprintf(w, "\n%s\n", unseenMoves)
 	}
-	if slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Paused }) {
-		fmt.Fprint(w, "\nPLACEMENT IS PAUSED, so each such group keeps ONE COPY of its writes until you run 'verdict pause --undo'.\n")
-	}
 	fmt.Fprintln(w)
 }
 
@@ -190,7 +186,11 @@ func recoveryError(req server.RecoverRequest, recoveries []server.Recovery) erro
 	blocked := func(r server.Recovery) bool { return r.Reason != "" && r.Reason != server.ErrLossNotAccepted.Error() }
 	open := slices.DeleteFunc(slices.Clone(recoveries), blocked)
 	lossy := slices.ContainsFunc(open, func(r server.Recovery) bool { return !r.Lossless })
+	needsSalvage := slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return strings.Contains(r.Reason, placement.SalvageSteps) })
+	awaitsYes := slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Outcome == "planned" })
 	switch {
+	case needsSalvage && !awaitsYes && !lossy:
+		return errors.New("some groups cannot be recovered in place; if their nodes cannot come back, " + placement.SalvageSteps)
 	case !req.Yes && len(open) == 0 && len(recoveries) > 0:
 		return errors.New("nothing was changed; each group's line says what it needs")
 	case !req.Yes && lossy && !req.AcceptDataLoss:
@@ -199,6 +199,8 @@ func recoveryError(req server.RecoverRequest, recoveries []server.Recovery) erro
 		return errors.New("nothing was changed; to go ahead, add --yes")
 	case lossy && !req.AcceptDataLoss:
 		return errors.New("the groups that can lose writes were left alone; they need --accept-data-loss")
+	case slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Outcome == "unfinished" }):
+		return errors.New("some recoveries are unfinished, and their groups serve nothing; mend what their lines say, and run this again, with a longer --timeout if that ran out")
 	case slices.ContainsFunc(recoveries, func(r server.Recovery) bool { return r.Reason != "" }):
 		return errors.New("some groups were not recovered; their lines say why")
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestRecoverAdvisesOnlyTheFlagsThatWouldHelp(t *testing.T) {
-	claimed := server.Recovery{Outcome: "failed", Reason: "add '--abandon n3' to 'verdict recover'"}
+	stalled := server.Recovery{Outcome: "failed", Reason: "the disk of n3 has failed or stalled"}
 	planned := server.Recovery{Node: "n1", Outcome: "planned"}
 	refused := server.Recovery{Node: "n1", Outcome: "failed", Reason: server.ErrLossNotAccepted.Error()}
 	for _, c := range []struct {
@@ -16,10 +16,10 @@ func TestRecoverAdvisesOnlyTheFlagsThatWouldHelp(t *testing.T) {
 		recoveries []server.Recovery
 		want       bool
 	}{
-		{false, []server.Recovery{claimed}, false},
-		{true, []server.Recovery{claimed}, false},
-		{false, []server.Recovery{claimed, planned}, true},
-		{true, []server.Recovery{claimed, refused}, true},
+		{false, []server.Recovery{stalled}, false},
+		{true, []server.Recovery{stalled}, false},
+		{false, []server.Recovery{stalled, planned}, true},
+		{true, []server.Recovery{stalled, refused}, true},
 	} {
 		err := recoveryError(server.RecoverRequest{Yes: c.yes}, c.recoveries)
 		if err == nil || strings.Contains(err.Error(), "--accept-data-loss") != c.want {

@@ -94,16 +94,6 @@ func (n *Node) ExportApplied(g cluster.GroupID) *Export {
 	return x
 }
 
-// RecoverFrom is [Node.Recover] from a state that was exported, which it takes over.
-func (n *Node) RecoverFrom(g cluster.GroupID, state *kv.State, last message.EntryID, now, latest int64) error {
-	done := make(chan error, 1)
-	if !n.loop.inbox.post(func() { n.hostOf(g).RecoverFrom(g, state, last, now, latest, func(err error) { done <- err }) }) {
-		state.Close()
-		return errStopping
-	}
-	return <-done
-}
-
 // ExportState opens a copy of a state that no replica holds, and takes the state over.
 func (n *Node) ExportState(state *kv.State, at message.EntryID) *Export {
 	return &Export{At: at, node: n, source: state.Snapshot(), own: state}

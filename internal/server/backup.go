@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
+	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
 // exportIdle is how long an export waits to be asked for more. While it is open,
@@ -117,11 +118,13 @@ func (s *server) exportLost(g cluster.GroupID, lost placement.LostGroup) (*node.
 	} else if x != nil {
 		x.Close()
 	}
-	meta := s.store.Spares()[g]
-	if meta.Index != lost.Index {
+	retired := s.store.Retired()
+	i := slices.IndexFunc(retired, func(r store.Retired) bool { return r.Group == g && r.Index == lost.Index })
+	if i < 0 {
 		return nil, fmt.Errorf("it no longer has the group at index %d", lost.Index)
 	}
-	state, err := s.store.LoadSpare(g)
+	meta := retired[i]
+	state, err := s.store.LoadRetired(meta.Name)
 	if err != nil {
 		return nil, err
 	}

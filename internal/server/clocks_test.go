@@ -10,10 +10,8 @@ import (
 )
 
 func TestALossyRecoveryNeedsClocksThatAgree(t *testing.T) {
-	r := newRig(t, 3)
-	r.must(r.init(0))
-	r.stops[1]()
-	r.stops[2]()
+	t.Parallel()
+	r := lostGroup(t)
 	recoverWith := func(skew time.Duration) (recoveries []Recovery) {
 		arg, _ := json.Marshal(RecoverRequest{Yes: true, AcceptDataLoss: true, Gone: []string{"n1", "n2"}, Clock: time.Now().Add(skew).UnixMilli()})
 		text, err := client.Admin(r.ctx, r.cfgs[0].Addr, client.Options{}, "recover", arg)

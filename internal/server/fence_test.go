@@ -28,10 +28,10 @@ func TestARestoreReturnsOnceWritesWithoutIDsWork(t *testing.T) {
 
 func TestALossyRecoveryReturnsOnceWritesWithoutIDsWork(t *testing.T) {
 	t.Parallel()
-	r := survivors(t)
+	r := lostGroup(t)
 	r.must(r.admin(0, "recover", acceptingLoss(r.silentAt(0)...)))
 	var floor int64
-	for i := range 2 {
+	for _, i := range []int{0, 3} {
 		for _, own := range ask[report](r, i, "report", nil).Replicas {
 			floor = max(floor, own.Floor)
 		}

@@ -55,18 +55,13 @@ func (s *server) published() *cluster.Map { return s.record.Load().Map }
 // cached returns that map, with the replacements that it does not list yet.
 func (s *server) cached() *cluster.Map { return s.record.Load().current }
 
-// acceptFolder is [store.Options.Accept]. It refuses what loadRecord and loadClaims would, before the folder is changed.
+// acceptFolder is [store.Options.Accept]. It refuses what loadRecord would, before the folder is changed.
 func (s *server) acceptFolder(readFile func(string) ([]byte, error), used bool) error {
 	if err := s.checkNotSucceeded(readFile); err != nil {
 		return err
 	}
-	if _, _, _, err := s.findRecord(readFile, used); err != nil {
-		return err
-	}
-	if _, err := readFile(claimsFile); mayBeReadLater(err) {
-		return store.RecoveriesUnreadable(err)
-	}
-	return nil
+	_, _, _, refusal := s.findRecord(readFile, used)
+	return refusal
 }
 
 // mayBeReadLater reports whether err is about a small file that is neither missing nor known to be damaged.
@@ -98,7 +93,7 @@ func (s *server) findRecord(readFile func(string) ([]byte, error), used bool) (r
 }
 
 func (s *server) loadRecord() error {
-	r, mapErr, spareErr, refusal := s.findRecord(s.store.ReadFile, len(s.saved)+len(s.store.Spares()) > 0)
+	r, mapErr, spareErr, refusal := s.findRecord(s.store.ReadFile, len(s.saved)+len(s.store.Retired()) > 0)
 	if refusal != nil {
 		return refusal
 	}
@@ -288,6 +283,8 @@ func (s *server) keepMap(ctx context.Context) {
 		r := s.record.Load()
 		if err := s.writeRecord(r, mapFile); err != nil {
 			s.log.Warn("cannot save the map", "err", err)
+		} else {
+			s.savedMap.Store(r.Map)
 		}
 		if err := s.whyStop(r); err != nil {
 			s.fail(err)

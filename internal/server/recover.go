@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
@@ -22,9 +22,11 @@ type RecoverRequest struct {
 	Groups         []cluster.GroupID `json:"groups"` // by default, all that have no leader
 	Yes            bool              `json:"yes"`    // otherwise nothing is done
 	AcceptDataLoss bool              `json:"accept_data_loss"`
-	Abandon        []string          `json:"abandon,omitempty"` // nodes that are gone for good, and whose unfinished recoveries are given up
-	Gone           []string          `json:"gone,omitempty"`    // the nodes that are gone for good
-	Clock          int64             `json:"clock"`             // the sender's, in Unix milliseconds
+	Gone           []string          `json:"gone,omitempty"` // the nodes that are gone for good
+	Clock          int64             `json:"clock"`          // the sender's, in Unix milliseconds
+
+	// Timeout is for how many milliseconds the sender waits. After that, no history is ended or published.
+	Timeout int64 `json:"timeout,omitempty"`
 }
 
 // A Recovery says how a group gets a leader again.
@@ -39,13 +41,13 @@ type Recovery struct {
 	// it starts again from Node, and keeps nothing after Index.
 	Lossless bool     `json:"lossless"`
 	Vouched  []string `json:"vouched,omitempty"` // the nodes whose disks the operator says are current
-	Missing  []string `json:"missing,omitempty"` // if not lossless: the nodes whose folders must be emptied before they start again
+	Missing  []string `json:"missing,omitempty"` // if not lossless: the voters that did not answer
 	Silent   []string `json:"silent,omitempty"`  // if not lossless: the other nodes that did not answer, to which the group may have moved
-	Paused   bool     `json:"paused,omitempty"`  // if not lossless: placement is paused, so the group will not grow back
+	Retired  bool     `json:"retired,omitempty"` // if not lossless: Node has only a replica that an earlier recovery retired
 	Why      string   `json:"why"`               // the group has no leader
 
-	Outcome string `json:"outcome"`          // planned, recovered or failed
-	Reason  string `json:"reason,omitempty"` // if failed
+	Outcome string `json:"outcome"`          // planned, recovered, failed or unfinished
+	Reason  string `json:"reason,omitempty"` // if failed or unfinished
 }
 
 // ErrLossNotAccepted is the Reason of a [Recovery] that lacks only the operator's consent to loss.
@@ -54,52 +56,71 @@ var ErrLossNotAccepted = errors.New("too few voters have their logs, so this can
 // recoverGroups ends the outage of each group, without loss wherever it can.
 func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
 	operator := operatorClock(req.Clock)
-	outages, err := s.lastingOutages(ctx, req)
+	if req.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(req.Timeout)*time.Millisecond)
+		defer cancel()
+	}
+	outages, v, err := s.lastingOutages(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	var refusal error // of the recoveries that lose writes
-	if req.Yes && req.AcceptDataLoss && slices.ContainsFunc(outages, losesWrites) {
-		refusal = s.checkLoss(ctx, req.Gone)
-	}
-	now, clockErr := s.recoveryTime(ctx, operator, outages)
-	refusal = cmp.Or(refusal, clockErr)
-	recoveries, _ := each(outages, func(o placement.Outage) (Recovery, error) {
-		r := planRecovery(s.cached(), o)
-		err := refusal
-		if o.Remedy != placement.AcceptLoss || refusal == nil {
-			err = s.carryOut(ctx, o, req, now)
+	m := s.cached()
+	recoveries := make([]Recovery, len(outages))
+	var lossy []placement.Outage
+	var lossyLines []*Recovery
+	var vouching sync.WaitGroup
+	for i, o := range outages {
+		r := &recoveries[i]
+		*r = planRecovery(m, o)
+		switch obstacle := whyNotRecover(m, v, o); {
+		case obstacle != nil:
+			r.end(obstacle)
+		case o.Lossless() && req.Yes:
+			vouching.Go(func() { r.end(s.recoverWithoutLoss(ctx, o)) })
+		case !o.Lossless():
+			lossy, lossyLines = append(lossy, o), append(lossyLines, r)
 		}
-		if err != nil {
-			r.Outcome, r.Reason = "failed", err.Error()
-		} else if req.Yes {
-			r.Outcome = "recovered"
-		}
-		return r, nil
-	})
-	if slices.ContainsFunc(recoveries, func(r Recovery) bool { return r.Outcome == "recovered" && !r.Lossless }) {
-		awaitFence(ctx, s.electionTimeout())
 	}
+	if len(lossy) > 0 {
+		s.recoverWithLoss(ctx, req, operator, v, lossy, lossyLines)
+	}
+	vouching.Wait()
 	return recoveries, nil
 }
 
-// recoveryTime returns the time from which the groups that lose writes start again, if there are any.
-func (s *server) recoveryTime(ctx context.Context, operator clockReading, outages []placement.Outage) (int64, error) {
-	m := s.cached()
-	var sources []string
-	for _, o := range outages {
-		if o.Remedy == placement.AcceptLoss {
-			sources = append(sources, placement.NodeName(m, o.Source))
+// end sets the outcome.
+func (r *Recovery) end(err error) {
+	r.Outcome = "recovered"
+	if err != nil {
+		r.Outcome, r.Reason = "failed", err.Error()
+	}
+}
+
+// whyNotRecover returns what keeps any recovery from ending o, or nil.
+func whyNotRecover(m *cluster.Map, v placement.View, o placement.Outage) error {
+	switch {
+	case o.Remedy == placement.Repair || o.Remedy == placement.Restore || o.MayServeUnseen():
+		return errors.New(o.Advice(m))
+	case o.Lossless():
+		return nil
+	case v.SalvageBegun():
+		return errors.New("a salvage has begun, so no group is recovered in place; " + placement.SalvageSteps)
+	case o.NeedsSalvage:
+		return fmt.Errorf("%w; if its nodes cannot come back, %s", ErrNeedsPlacement, placement.SalvageSteps)
+	case v.Group(cluster.PlacementGroup).Leader == 0:
+		return fmt.Errorf("%w; run this again once it has one", ErrNeedsPlacement)
+	}
+	for _, node := range o.Holders {
+		const remedy = "so it cannot retire its replica; mend the disk and restart it, or stop it and name it as gone"
+		switch report, _ := v.Report(node); {
+		case report.DiskFailing:
+			return fmt.Errorf("the disk of %s has failed or stalled, %s", placement.NodeName(m, node), remedy)
+		case slices.Contains(report.SetAside, o.Group):
+			return fmt.Errorf("%s could not read the group's files at its last start, %s", placement.NodeName(m, node), remedy)
 		}
 	}
-	if len(sources) == 0 {
-		return 0, nil
-	}
-	nodes := slices.Clone(m.Nodes)
-	for i, n := range nodes {
-		nodes[i].Peer = s.addrOf(n)
-	}
-	return s.agreedTime(ctx, operator, nodes, sources...)
+	return nil
 }
 
 // longestGrace is how much of the grace period a recovery sits out. The operator may vouch for the disks instead.
@@ -107,12 +128,12 @@ const longestGrace = 15 * time.Second
 
 // lastingOutages returns the outages that two surveys agree on. One survey is not
 // of one instant, and can make an ordinary election look like a lost majority.
-func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]placement.Outage, error) {
+func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) (_ []placement.Outage, v placement.View, _ error) {
 	began := time.Now()
 	// A leader that has only just lost its majority still claims to have one.
-	first, err := s.outagesAfter(ctx, 3*s.electionTimeout(), req)
+	first, v, err := s.outagesAfter(ctx, 3*s.electionTimeout(), req)
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
 	wait := s.electionTimeout()
 	if slices.ContainsFunc(first, placement.Outage.Electing) {
@@ -124,43 +145,35 @@ func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) ([]plac
 		// and the calls of nodes that had stopped before this began are then forgotten.
 		wait = max(wait, callerMemory(s.cached())-time.Since(began))
 	}
-	second, err := s.outagesAfter(ctx, wait, req)
+	second, v, err := s.outagesAfter(ctx, wait, req)
 	if err == nil && slices.ContainsFunc(first, unseen) && !slices.ContainsFunc(second, unseen) { // a busy node can miss a ping
-		second, err = s.outagesAfter(ctx, s.electionTimeout(), req)
+		second, v, err = s.outagesAfter(ctx, s.electionTimeout(), req)
 	}
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
 	var lasting []placement.Outage
 	for _, o := range second {
 		i := slices.IndexFunc(first, func(earlier placement.Outage) bool { return earlier.Group == o.Group })
 		switch {
-		case i >= 0 && first[i].Remedy == o.Remedy:
-			// Nor does one survey show that a claim's source answered after the claim was made.
-			o.Abandoned = slices.DeleteFunc(o.Abandoned, func(nonce uint64) bool { return !slices.Contains(first[i].Abandoned, nonce) })
+		case i >= 0 && first[i].Remedy == o.Remedy && first[i].Generation == o.Generation:
 			lasting = append(lasting, o)
 		case i >= 0 || !o.Electing(): // else it is in an ordinary election
-			return nil, fmt.Errorf("the state of %s is still changing, so nothing was done; see 'verdict status', and try again", placement.GroupName(o.Group))
+			return nil, v, fmt.Errorf("the state of %s is still changing, so nothing was done; see 'verdict status', and try again", placement.GroupName(o.Group))
 		}
 	}
-	return lasting, nil
+	return lasting, v, nil
 }
 
 func losesWrites(o placement.Outage) bool { return o.Remedy == placement.AcceptLoss }
 
-func (s *server) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) ([]placement.Outage, error) {
+func (s *server) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) (_ []placement.Outage, v placement.View, _ error) {
 	if !sleep.For(ctx, wait) {
-		return nil, ctx.Err()
+		return nil, v, ctx.Err()
 	}
 	m, v := s.view(ctx)
-	for _, name := range req.Abandon {
-		n, err := placement.Find(m, name)
-		if err != nil {
-			return nil, err
-		}
-		v.Abandon(n.ID)
-	}
-	return placement.OutagesToRecover(m, v, req.Groups)
+	outages, err := placement.OutagesToRecover(m, v, req.Groups)
+	return outages, v, err
 }
 
 func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
@@ -169,42 +182,20 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 		Reachable: len(o.Voters) - len(o.With(placement.Down)), Voters: len(o.Voters),
 		Lossless: o.Lossless(), Why: o.Why(m), Outcome: "planned",
 	}
-	if o.Claimant != 0 || o.MayServeUnseen() {
+	if o.MayServeUnseen() {
 		r.Node, r.Index, r.Lossless = "", 0, false
 	} else if r.Lossless {
 		r.Vouched = placement.Names(m, o.With(placement.Restarted))
 	} else if o.Remedy == placement.AcceptLoss {
-		r.Missing, r.Paused = placement.Names(m, o.With(placement.Down)), m.Paused
+		r.Missing, r.Retired = placement.Names(m, o.With(placement.Down)), o.File != "" && !o.Generation.Unfinished()
 		for _, node := range o.Silent {
 			r.Silent = append(r.Silent, placement.NodeName(m, node))
 		}
 	}
+	if o.Lost() && o.NeedsSalvage {
+		r.Node, r.Index = "", 0
+	}
 	return r
-}
-
-// carryOut recovers one group if req says so, and otherwise only says whether it could.
-func (s *server) carryOut(ctx context.Context, o placement.Outage, req RecoverRequest, now int64) error {
-	switch {
-	case o.Remedy == placement.Repair || o.Remedy == placement.Restore || o.Claimant != 0 || o.MayServeUnseen():
-		return errors.New(o.Advice(s.cached()))
-	case !req.Yes:
-		return nil
-	case o.Lossless():
-		return s.recoverWithoutLoss(ctx, o)
-	case !req.AcceptDataLoss:
-		return ErrLossNotAccepted
-	}
-	planner := cluster.Node{ID: s.self, Peer: s.listing().Peer}
-	claim := placement.Claim{Group: o.Group, Source: o.Source, Nonce: rand.Uint64(), Term: o.Term, LatestTime: o.LatestTime}
-	err := s.tell(ctx, o.Source, "recover", recoverCall{claimCall{claim, o.Index, o.Abandoned, o.SetAside}, o.Holders, planner, now, o.LatestTime})
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("%w; the recovery may still be under way, so see 'verdict status'", err)
-	}
-	if err != nil { // the source may have made the new history durable, or may yet
-		err = fmt.Errorf("%w; keep the missing nodes stopped until %s is up with all its volumes, and 'verdict status' asks for them in this group, "+
-			"since the recovery may still take effect", err, placement.NodeName(s.cached(), o.Source))
-	}
-	return err
 }
 
 // recoverWithoutLoss vouches for the restarted voters, which then hold an ordinary election.
@@ -231,13 +222,13 @@ func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
 			return nil
 		}
 		if !sleep.For(ctx, s.electionTimeout()/4) {
-			return errors.New("it does not serve yet, and nothing has been lost; check that its nodes reach each other, and see 'verdict status'")
+			return errors.New("it does not serve yet, and waiting loses nothing; check that its nodes reach each other, and see 'verdict status'")
 		}
 	}
 }
 
 // maxTelling keeps a recovery's calls, one for each group, well within the lobby and the open
-// files of a peer that has this node's limit. Each call to recover makes one more to each survivor.
+// files of a peer that has this node's limit.
 func maxTelling() int { return max(lobby.Share(lobby.FileLimit()).PeerGuests/4, 1) }
 
 // tell sends node a verb that has work to do, and no reply. It waits for its turn.

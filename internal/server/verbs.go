@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/server/api"
+	"github.com/tallyhoe/verdict/internal/server/recovery"
 )
 
 // adminVerbs are what operators ask with `VERDICT verb [json]`, at any node.
@@ -56,13 +57,15 @@ func (s *server) peerVerbs() verbs {
 		"pending":  memberVerb(s, s.ownPending),
 		"changes":  memberVerb(s, s.giveChanges),
 		"transfer": memberVerb(s, s.transfer),
-		"recover":  memberVerb(s, s.recoverReplica),
-		"claim":    memberVerb(s, s.takeClaim),
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
 		"whereabouts":  memberVerb(s, s.whereabouts),
 		"backup":       memberVerb(s, s.backup),
 		"restore-load": verb(s.loadPiece),
+
+		recovery.VerbRetire: recoveryVerb(s, (*recovery.Participant).Retire),
+		recovery.VerbPlant:  recoveryVerb(s, (*recovery.Participant).Plant),
+		recovery.VerbRead:   recoveryVerb(s, (*recovery.Participant).Read),
 	}
 }
 

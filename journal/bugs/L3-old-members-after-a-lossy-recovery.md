@@ -16,3 +16,5 @@ A recovery that needed their consent would be of no use, since it is for when th
 **Tests.** TestOldMembersThatReturnUnseenAfterALossyRecoveryElectNobody is expected to fail.
 
 **Checked** by a model that did not write the argument: it holds, and the test fails because an old member is elected.
+
+Now a stated limit, with a test of what does hold: see [generations](../82-generations.md) and [the salvage](../83-salvage.md).

@@ -19,3 +19,5 @@ The test shows the second history, with a failed disk and with lost files. The s
 **What to do.** If a node that `recover` named as a source is silent, start it again. Recover that group a second time only if the node is gone for good.
 
 **Test.** TestNoSecondRecoveryBeginsAtASurvivorThatHasNoRecordOfTheFirst is expected to fail.
+
+Mended since, by [generations](../82-generations.md).

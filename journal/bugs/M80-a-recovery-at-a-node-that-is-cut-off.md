@@ -17,3 +17,5 @@ In one, the groups serve on nodes that were added while this one was down, and n
 **Tested** by a model that did not write the fix: by reading, the argument holds where no message arrives. But real processes also lost writes in two cases that it does not cover, and that have since been mended: at a node that a controller was calling ([M90](M90-a-controllers-calls-were-no-sign.md)), and with ten nodes that had moved and had a present address in `--join` ([M91](M91-moved-nodes-met-slowly.md)). Its own two cases were not run.
 
 **Ended:** as a bug. The operator names the nodes that are gone, and a failed look-up refuses the step. Behind a true partition it is [a limit](../../docs/fault-model.md#limits); see [journal 83](../83-salvage.md).
+
+Now a stated limit, with a test of what does hold: see [generations](../82-generations.md) and [the salvage](../83-salvage.md).

@@ -21,3 +21,5 @@ A model that did not write S140's fix showed another way, in three runs of three
 **What to do.** After a `failed` recovery, [keep the missing nodes stopped](../../docs/operations.md#a-lost-majority) until its source is up. The `failed` line says so.
 
 **Test.** TestNoOldGroupElectsWhileTheSourceOfAFailedRecoveryIsSilent is expected to fail.
+
+Mended since, by [generations](../82-generations.md).

@@ -20,3 +20,5 @@ This one can lose more, but it takes a lost majority, a fault within a few syncs
 **What to do.** Never start a node from a copy. After a `failed` recovery, check its source's volumes before you start it. If it has happened, and no other node has the group, restore a backup.
 
 **Test.** TestAnUnfinishedRecoveryAndAStartOnAnOldLogLeaveAReplica is expected to fail, and did so in 200 runs of 200. Without S140's fix a replica is left.
+
+Mended since, by [generations](../82-generations.md).

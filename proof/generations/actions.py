@@ -17,7 +17,7 @@ action = Registry()
 
 @action
 def begin(s: Any, seen: Any, g: Any) -> None:
-    """placement.BeginRecovery, by a plan of any age. The new generation is odd, and may be far ahead."""
+    """placement.BeginRecoveries, by a plan of any age. The new generation is odd, and may be far ahead."""
     s.require(g > s.generation, g % 2 == 1)
     if s.has_rule("a recovery begins by compare-and-set"):
         s.require(s.generation == seen)

@@ -1,9 +1,6 @@
 package host
 
 import (
-	"cmp"
-
-	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -18,6 +15,3 @@ func (h *Host) Freeze(id cluster.GroupID) {
 		r.Freeze()
 	}
 }
-
-// held returns the node's replica, whether or not that runs, or nil.
-func (g *group) held() *replica.Replica { return cmp.Or(g.replica, g.kept) }

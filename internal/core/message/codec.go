@@ -71,6 +71,7 @@ func Decode(dst []Message, frame []byte) ([]Message, error) {
 
 func (m *Message) fields(c *codec) {
 	number(c, &m.Group)
+	number(c, &m.Generation)
 	number(c, &m.From)
 	number(c, &m.To)
 	number(c, &m.Via)

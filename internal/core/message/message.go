@@ -3,7 +3,7 @@
 //
 // A frame is a run of messages:
 //
-//	kind | length | group | from | to | via | then | incarnations | the body's fields, in order
+//	kind | length | group | generation | from | to | via | then | incarnations | the body's fields, in order
 //
 // Numbers are varints, and lists and byte strings start with their length. Incarnations are one byte, which
 // says whether a digest of 8 bytes follows, and a list after that, or whether the last digest is repeated.
@@ -25,6 +25,9 @@ type Message struct {
 	From  cluster.NodeID
 	Route
 	Body Body
+
+	// Generation is the latest of the group that the sender knows of. A node acts on no message of an earlier one than its own.
+	Generation cluster.Generation
 
 	// Between replicas, Digest stands for the incarnations that the sender knows, its own
 	// included. Incarnations is that list itself, or nil if the receiver is known to have it.

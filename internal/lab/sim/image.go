@@ -16,7 +16,8 @@ type image []shelf
 type shelf struct {
 	state    disk.State
 	snapshot snapshot
-	tenure   tenure // as of the last record
+	tenure   tenure     // as of the last record
+	retired  []snapshot // never changed in place
 
 	prevTerm uint64          // of the entry before entries[0]
 	entries  []*raftpb.Entry // consecutive; never changed in place
@@ -39,6 +40,7 @@ func (sh *shelf) record(r disk.Record) {
 	if r.State.Replica > sh.state.Replica || r.State.Removed {
 		sh.entries = nil
 	}
+	r.State.Generation = max(r.State.Generation, sh.state.Generation)
 	if sh.state = r.State; sh.supersedes(sh.snapshot.SnapshotMeta) {
 		sh.snapshot = snapshot{}
 	}
@@ -81,7 +83,7 @@ func (sh *shelf) entry(index uint64) *raftpb.Entry {
 func (sh *shelf) reconcile() {
 	snap := sh.snapshot
 	if snap.Replica > sh.state.Replica {
-		sh.state, sh.entries = disk.State{Replica: snap.Replica}, nil
+		sh.state, sh.entries = disk.State{Replica: snap.Replica, Generation: sh.state.Generation}, nil
 	}
 	if e := sh.entry(snap.Index); e != nil {
 		sh.prevTerm, sh.entries = e.GetTerm(), sh.entries[snap.Index-sh.entries[0].GetIndex()+1:]
@@ -92,7 +94,11 @@ func (sh *shelf) reconcile() {
 }
 
 func takeSnapshot(meta disk.SnapshotMeta, state *kv.State) snapshot {
-	snap, source := snapshot{SnapshotMeta: meta}, state.Snapshot()
+	return copyOut(meta, state.Snapshot())
+}
+
+func copyOut(meta disk.SnapshotMeta, source *kv.Snapshot) snapshot {
+	snap := snapshot{SnapshotMeta: meta}
 	for last := false; !last; {
 		var chunk []byte
 		chunk, last = source.Next(nil)

@@ -52,6 +52,10 @@ type Group struct {
 
 	// Intended lists the nodes that its voters are to be on, in order of ID.
 	Intended []NodeID `json:"intended,omitempty"`
+
+	// These are not observed: the placement group decides them.
+	Generation Generation `json:"generation,omitempty"`
+	Recovery   Recovery   `json:"recovery,omitzero"`
 }
 
 // AnswersTo reports whether name, as given to --cluster, names this cluster.

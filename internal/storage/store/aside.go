@@ -37,15 +37,6 @@ func (s *Store) SetAside() (groups []cluster.GroupID) {
 	return groups
 }
 
-// GiveUpAside sees to it that no later start brings back what g's replica has set aside. It waits for the disk, if there is any such thing.
-func (s *Store) GiveUpAside(g cluster.GroupID) error {
-	if (*s.shelf.heads.Load())[g].Aside == 0 {
-		return nil
-	}
-	s.log.DropAside(g)
-	return s.log.Sync()
-}
-
 // keepCommitted takes from f the entries that are not known to be committed. The part of
 // the log that was not read may have replaced them by older ones, and would then never be taken back.
 func keepCommitted(f *wal.Found) { f.Log.Cut(f.Head.State.Commit) }

@@ -155,7 +155,7 @@ func TestWhichLogIsCurrentDependsOnNoSmallFile(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			mem, s, state := planted(t)
-			must(t, s.GiveUpOtherLogs(7))
+			must(t, giveUpOtherLogs(s, 7))
 			must(t, s.Close())
 			old := mem.Kill()
 			harm(mem)

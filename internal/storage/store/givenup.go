@@ -28,7 +28,7 @@ import (
 // inodes, and have nothing that could be damaged or fail to be read.
 //
 // A group gets this run's token before its replica counts in this run, which it does unless it is blank or removed.
-// Until then the other log is still good. A recovery that accepts loss gives the token to blank replicas too.
+// Until then the other log is still good. Older releases also gave tokens to blank replicas, in a recovery that accepted loss.
 //
 // A log keeps its tokens for good. No start can know that one is obsolete, since it sees only one
 // copy of the data folder, and another may lie beneath that or be mounted over it. Old ones share a file; see tokens.go.
@@ -69,22 +69,6 @@ type givenUp struct {
 	saving sync.Mutex // held while the data folder is synced
 	saved  uint64     // the changes that are durable
 	starts starts
-}
-
-// GiveUpOtherLogs sees to it that g's replica is blank in any log but the present one,
-// such as one whose volume is not mounted. It waits for the disk. Many groups share one sync.
-func (s *Store) GiveUpOtherLogs(g cluster.GroupID) error {
-	if err := s.CheckMounts(); err != nil {
-		return err
-	}
-	if err := s.log.Err(); err != nil {
-		return err
-	}
-	err := s.makeOwn([]cluster.GroupID{g})
-	if err != nil {
-		s.log.Fail(err)
-	}
-	return err
 }
 
 // MarkCurrent gives up the other logs of all replicas that were whole at the start, which otherwise
@@ -251,13 +235,13 @@ func (r *recovery) loadOlderTokens() error {
 		r.olderTokens = map[cluster.GroupID]string{everyGroup: rand.Text()}
 		return nil
 	case err != nil:
-		return RecoveriesUnreadable(err)
+		return recoveriesUnreadable(err)
 	}
 	return json.Unmarshal(text, &r.olderTokens)
 }
 
-// RecoveriesUnreadable explains why a node does not start without a file that records its part in recoveries.
-func RecoveriesUnreadable(err error) error {
+// recoveriesUnreadable explains why a node does not start without a file that records its part in recoveries.
+func recoveriesUnreadable(err error) error {
 	return fmt.Errorf("a record of recoveries cannot be read, and without it this node could revive an old group; "+
 		"mend the disk, or else put an empty file in its place; do not just remove it, and do not empty the folder, which may hold the last copy of a group: %w", err)
 }

@@ -19,7 +19,7 @@ func TestALogThatWasGivenUpKeepsWhatItHasSetAside(t *testing.T) {
 			}
 			mem := mountLog(t, volume, crashfs.New())
 			s, _ = open(t, mem)
-			must(t, s.GiveUpOtherLogs(7))
+			must(t, giveUpOtherLogs(s, 7))
 			must(t, s.Close())
 			mem = mountLog(t, mem, volume)
 

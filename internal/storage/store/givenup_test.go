@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
@@ -38,7 +39,7 @@ func TestAReplicaThatWasGivenUpIsBlankInALogThatComesBack(t *testing.T) {
 			must(t, s.Close())
 			mem := mountLog(t, volume, crashfs.New())
 			s, _ = open(t, mem)
-			must(t, s.GiveUpOtherLogs(7))
+			must(t, giveUpOtherLogs(s, 7))
 			mem = mountLog(t, mem.PowerLoss(rand.New(rand.NewPCG(1, 1)), 0), volume)
 
 			c := crashEverywhere(mem, 1, func() promise { return promise{} })
@@ -62,33 +63,15 @@ func TestAReplicaThatWasGivenUpIsBlankInALogThatComesBack(t *testing.T) {
 func TestGivingUpOtherLogsNeverHarmsThePresentOne(t *testing.T) {
 	mem, s, state := planted(t)
 	c := crashEverywhere(mem, 1, func() promise { return promise{} })
-	must(t, s.GiveUpOtherLogs(7))
+	must(t, giveUpOtherLogs(s, 7))
 	must(t, s.Close())
 	for _, crash := range c.cut(c.promised) {
 		expect(t, reopen(t, crash.image), state, "1/9 1 1 1")
 	}
 }
 
-// The volume is mounted while the store runs on the folder beneath it.
-func TestALogThatIsMountedLateDoesNotPassForThePresentOne(t *testing.T) {
-	volume, s, _ := planted(t)
-	must(t, s.Close())
-	mem := mountLog(t, volume, crashfs.New())
-	s, _ = open(t, mem)
-	for _, path := range files(mem, "log", "") {
-		must(t, mem.Remove(path))
-	}
-	if s.GiveUpOtherLogs(7) != nil {
-		return // the recovery is refused
-	}
-	for _, path := range files(mem, "log", "") {
-		_, err := volume.Create(path)
-		must(t, err)
-	}
-	if r := reopen(t, mountLog(t, mem, volume))[0]; !r.State.Blank {
-		t.Errorf("it was given up, yet is %s", summary(r))
-	}
-}
+// giveUpOtherLogs does what a replica's first record does. Older releases also did it for a blank one, in a recovery.
+func giveUpOtherLogs(s *Store, g cluster.GroupID) error { return s.makeOwn([]cluster.GroupID{g}) }
 
 // Nothing says which groups were given up, or in which log. That start may crash at any point.
 func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {
@@ -103,7 +86,7 @@ func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {
 	for name, mem := range map[string]*crashfs.FS{"the log is back at once": mountLog(t, mem, volume), "it is back later": mem.Kill()} {
 		c := crashEverywhere(mem, 1, func() promise { return promise{} })
 		s, _ = open(t, mem)
-		must(t, s.GiveUpOtherLogs(8))
+		must(t, giveUpOtherLogs(s, 8))
 		must(t, s.Close())
 		for _, crash := range append(c.cut(c.promised), crash{image: mem}) {
 			for _, image := range []*crashfs.FS{crash.image, mountLog(t, crash.image, volume)} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
@@ -59,19 +60,36 @@ func (s *Store) loadMeta(l *loaded) error {
 }
 
 func (s *Store) loadState(l *loaded) error {
-	return s.read(l, func(r *snapshot.Reader) error {
-		loader := kv.NewLoader(l.group, s.opts.Memory, rand.Uint64())
-		err := feed(loader, r)
-		if err == nil {
-			l.state, err = loader.Finish()
-		}
-		if err != nil {
-			loader.Close()
+	return s.read(l, func(r *snapshot.Reader) (err error) {
+		if l.state, err = s.stateOf(r); err != nil {
 			return err
 		}
 		l.played = s.newPlayback(l)
 		return nil
 	})
+}
+
+// Load reads a snapshot of g, such as the file of another node's retired replica.
+func (s *Store) Load(g cluster.GroupID, file io.Reader) (*kv.State, error) {
+	r, err := snapshot.NewReader(file)
+	if err != nil {
+		return nil, err
+	} else if r.Meta.Group != g {
+		return nil, fmt.Errorf("%w: it is of group %d", snapshot.ErrDamaged, r.Meta.Group)
+	}
+	return s.stateOf(r)
+}
+
+func (s *Store) stateOf(r *snapshot.Reader) (state *kv.State, err error) {
+	loader := kv.NewLoader(r.Meta.Group, s.opts.Memory, rand.Uint64())
+	err = feed(loader, r)
+	if err == nil {
+		state, err = loader.Finish()
+	}
+	if err != nil {
+		loader.Close()
+	}
+	return state, err
 }
 
 func feed(loader *kv.Loader, r *snapshot.Reader) error {

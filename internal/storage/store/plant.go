@@ -8,7 +8,7 @@ import (
 )
 
 // Plant durably makes a replica out of state, which it gives back in the result.
-// It is for founding or restoring a group, before the node runs.
+// It is for founding, restoring or recovering a group. Nothing else may write to that group meanwhile.
 func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) {
 	s.givenUp.mayWait.Store(false)
 	defer s.givenUp.mayWait.Store(true)

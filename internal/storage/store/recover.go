@@ -54,11 +54,11 @@ func (r *recovery) inspect() (err error) {
 	if err := r.readAll(); err != nil {
 		return err
 	}
-	if err := r.findSpares(); err != nil {
+	if err := r.shelf.retired.find(); err != nil {
 		return err
 	}
 	if r.opts.Accept != nil {
-		if err := r.opts.Accept(r.ReadFile, len(r.found.Groups())+len(r.snapshots)+len(r.Spares()) > 0); err != nil {
+		if err := r.opts.Accept(r.ReadFile, len(r.found.Groups())+len(r.snapshots)+len(r.Retired()) > 0); err != nil {
 			return err
 		}
 	}
@@ -189,6 +189,7 @@ func (r *recovery) eachSnapshot(do func(*loaded) error) error {
 
 // dropUnrecorded goes back to the replica that an intact log has, if that is whole and the newest snapshot is of a later one.
 // The recovery that wrote that snapshot has then failed before anyone heard of it, and the old group may have served since.
+// This log may also be an old copy, so removeUnused keeps that snapshot as a retired replica.
 func (r *recovery) dropUnrecorded(id cluster.GroupID, f wal.Found) error {
 	newest, older := r.snapshots[id], &loaded{owner: owner{id, f.Head.State.Replica}}
 	if newest.replica <= older.replica || !slices.Contains(r.owners, older.owner) {
@@ -258,7 +259,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 func combine(id cluster.GroupID, f *wal.Found, l *loaded, logDamaged bool) (_ Replica, loss error) {
 	if l.replica > f.Head.State.Replica {
 		// A crash may have come before its first record. But its records may as well be in a log that is gone.
-		*f = wal.Found{Head: wal.Head{State: disk.State{Replica: l.replica, Blank: true}}}
+		*f = wal.Found{Head: wal.Head{State: disk.State{Replica: l.replica, Blank: true, Generation: f.Head.State.Generation}}}
 	}
 	replica := Replica{Saved: disk.Saved{Group: id}, KV: l.state}
 	if l.state != nil {
@@ -297,13 +298,33 @@ func connect(f *wal.Found, snap disk.SnapshotMeta) (loss error) {
 
 // removeUnused removes the snapshots that are damaged or superseded, now that
 // the log says what became of their replicas.
-func (r *recovery) removeUnused() error {
+func (r *recovery) removeUnused() (err error) {
 	for _, o := range r.owners {
-		if _, used := r.shelf.files[o]; !used {
-			if err := r.opts.FS.Remove(r.shelf.path(o)); err != nil {
-				return err
-			}
+		switch _, used := r.shelf.files[o]; {
+		case used:
+		case r.mayBeLast(o) || r.shelf.mustRetire(o, r.indexOf(o)):
+			err = r.shelf.retired.adopt(r.shelf.path(o), retiredStem(o))
+		default:
+			err = r.opts.FS.Remove(r.shelf.path(o))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return r.opts.FS.SyncDir(r.shelf.dir)
+}
+
+// mayBeLast reports whether an unused snapshot could be the last of its group. One that is newer than the
+// log's replica may be all that another copy of the log relies on. An older one is, if that replica has none.
+func (r *recovery) mayBeLast(o owner) bool {
+	state := (*r.shelf.heads.Load())[o.group].State
+	hasOwn := r.shelf.files[owner{o.group, state.Replica}].index > 0
+	return o.replica > state.Replica || o.replica < state.Replica && !state.Removed && !hasOwn
+}
+
+// indexOf returns the index at which a snapshot ends, or zero if that cannot be read.
+func (r *recovery) indexOf(o owner) uint64 {
+	l := &loaded{owner: o}
+	_ = r.loadMeta(l) // the meta stays zero
+	return l.meta.Index
 }

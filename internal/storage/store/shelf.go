@@ -22,6 +22,7 @@ var errSuperseded = errors.New("snapshot is out of date: its replica is gone, or
 // Invariants:
 //  1. A replica's file is only ever replaced by one with no lower index.
 //  2. It is removed only when the log durably says that the replica is gone.
+//  3. If a recovery has ended the replica, a retired file then has at least as much.
 type shelf struct {
 	fs     vfs.FS
 	dir    string
@@ -29,6 +30,8 @@ type shelf struct {
 	bytes  atomic.Int64 // the sum of the files' sizes
 	drafts atomic.Uint64
 	heads  atomic.Pointer[map[cluster.GroupID]wal.Head] // durable
+
+	retired *retiredFiles
 
 	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
 	files map[owner]shelved
@@ -132,7 +135,7 @@ func (s *shelf) sweep() error {
 			if err := s.needs.remove(o); err != nil {
 				return err
 			}
-			if err := s.unlink(s.path(o), s.fs.Remove); err != nil {
+			if err := s.discard(o, f.index); err != nil {
 				return err
 			}
 			s.bytes.Add(-f.size)
@@ -147,6 +150,20 @@ func (s *shelf) sweep() error {
 		}
 	}
 	return nil
+}
+
+// discard takes a snapshot that ends at index off the shelf.
+func (s *shelf) discard(o owner, index uint64) error {
+	if s.mustRetire(o, index) {
+		return s.retired.adopt(s.path(o), retiredStem(o))
+	}
+	return s.unlink(s.path(o), s.fs.Remove)
+}
+
+// mustRetire reports whether a snapshot is of a replica that a recovery has ended, and has not been
+// saved. The node may have been unable to read it at the time, or its volume may have been away.
+func (s *shelf) mustRetire(o owner, index uint64) bool {
+	return (*s.heads.Load())[o.group].State.Generation.Ended(o.replica) && !s.retired.covers(o, index)
 }
 
 // logChanged runs on the log's writer.

@@ -10,7 +10,9 @@
 //	log/run-<token>                  says that the running process uses this log
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
-//	snapshots/<group>.spare          a copy of a group that is kept through a recovery that accepts loss
+//	snapshots/<name>.retired         the state of a replica whose history a recovery has ended; only an operator removes it
+//	snapshots/<name>.unapplied       the entries in that replica's log that it did not know to be committed
+//	snapshots/<group>.spare          a retired replica, as older releases named it
 //	current-<group>-<token>          says which log is the group's current one; its replica is blank in any other
 //	start-<number>                   also in log; says when that folder last gave up other logs
 //	folder-<label>                   also in log and snapshots; says that the three belong together
@@ -60,7 +62,7 @@ type Options struct {
 	ObserveSync func(time.Duration)
 
 	// Accept, if set, may refuse the directory before Open changes it. It can read the
-	// small files, and is told whether there is any replica, tombstone or spare.
+	// small files, and is told whether there is any replica, tombstone or retired replica.
 	Accept func(readFile func(name string) ([]byte, error), used bool) error
 }
 
@@ -81,7 +83,6 @@ type Store struct {
 	planner planner
 	pacer   *pacer
 	givenUp givenUp
-	spares  spares
 	wake    atomic.Pointer[func()]
 
 	meters
@@ -113,6 +114,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 		return nil, nil, err
 	}
 	s.shelf = newShelf(s.opts.FS, s.snapshotDir(), s.erode)
+	s.shelf.retired = &retiredFiles{fs: s.opts.FS, dir: s.shelf.dir, log: s.opts.Logger}
 	s.shelf.needs = needs{fs: s.opts.FS, dir: s.logDir()}
 	s.pacer = s.newPacer()
 	s.planner.init(s.budget)
@@ -167,6 +169,9 @@ func (s *Store) Append(r disk.Record) disk.Ticket { return s.log.Append(r) }
 
 // Kick has what was appended written and synced.
 func (s *Store) Kick() { s.log.Kick() }
+
+// Sync waits until all that was appended is durable.
+func (s *Store) Sync() error { return s.log.Sync() }
 
 // Durable implements [disk.Disk].
 func (s *Store) Durable() disk.Ticket { return s.log.Durable() }

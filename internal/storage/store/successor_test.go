@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
-	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
@@ -88,9 +88,8 @@ func TestASuccessorWhoseSnapshotIsDoneOutlastsAStartOnAnOldLog(t *testing.T) {
 }
 
 // The node is killed between the successor's record and the removal of the older snapshot,
-// and starts once on a copy of its log from before the recovery. Nobody has heard of the successor, so either replica will do.
+// and starts once on a copy of its log from before the recovery. Nobody has heard of the successor, but both are kept, for a recovery or a salvage to start from.
 func TestAnUnfinishedRecoveryAndAStartOnAnOldLogLeaveAReplica(t *testing.T) {
-	bug := mark.OpenBug(t, "S143", "neither replica is left")
 	mem, s, _ := planted(t)
 	old := mem.Kill()
 	var current *crashfs.FS
@@ -107,8 +106,13 @@ func TestAnUnfinishedRecoveryAndAStartOnAnOldLogLeaveAReplica(t *testing.T) {
 	wrong := mountLog(t, current, old)
 	s, _ = open(t, wrong)
 	must(t, s.Close())
-	if r := reopen(t, mountLog(t, wrong, current))[0]; r.KV == nil {
-		bug.Errorf("neither replica is left: %s", summary(r))
+	s, _ = open(t, mountLog(t, wrong, current))
+	left := map[cluster.ReplicaID]bool{}
+	for _, kept := range s.Retired() {
+		left[kept.Replica] = s.VerifyRetired(kept.Name)
+	}
+	if !left[1] || !left[99] {
+		t.Errorf("of replicas 1 and 99, the retired files have %v", left)
 	}
 }
 

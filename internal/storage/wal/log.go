@@ -64,8 +64,7 @@ type Log struct {
 // A step is a disk.Record, or else news of a snapshot of Group and State.Replica.
 type step struct {
 	disk.Record
-	snapshot  uint64
-	dropAside bool // or else the order to give up what Group has set aside
+	snapshot uint64
 }
 
 // Append queues r. A record of a replica that has been superseded has no effect.
@@ -75,11 +74,6 @@ func (l *Log) Append(r disk.Record) disk.Ticket { return l.enqueue(step{Record: 
 // it covers are no longer needed.
 func (l *Log) Release(g cluster.GroupID, replica cluster.ReplicaID, index uint64) {
 	l.enqueue(step{Record: disk.Record{Group: g, State: disk.State{Replica: replica}}, snapshot: index})
-}
-
-// DropAside queues a record that sets [Head.Aside] to zero, for a group that the log knows.
-func (l *Log) DropAside(g cluster.GroupID) {
-	l.enqueue(step{Record: disk.Record{Group: g}, dropAside: true})
 }
 
 func (l *Log) enqueue(s step) disk.Ticket {

@@ -111,11 +111,8 @@ func (w *writer) room() int64 { return w.current.capacity - w.current.size - int
 
 func (w *writer) addStep(s *step) {
 	r := record{group: s.Group, head: w.groups.get(s.Group).head}
+	generation := max(r.head.State.Generation, s.State.Generation)
 	switch {
-	case s.dropAside:
-		r.head.Aside, w.changed = 0, true
-		w.add(&r)
-		return
 	case r.head.Supersedes(s.State.Replica):
 		w.changed = w.changed || s.snapshot > 0 // its file is litter
 		return
@@ -127,6 +124,7 @@ func (w *writer) addStep(s *step) {
 	} else {
 		r.head.State = s.State
 	}
+	r.head.State.Generation = generation
 	if r.head.Aside != 0 && !r.head.State.Blank {
 		r.head.Aside, w.changed = 0, true
 	}

@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file has the two changes of the map by which a recovery accepts loss; see [cluster.Generation].
+
+// A Copy is a state of a group that one node has, in a replica or in the file of a retired one.
+type Copy struct {
+	Group   cluster.GroupID   `json:"group"`
+	Node    cluster.NodeID    `json:"node"`
+	Replica cluster.ReplicaID `json:"replica"`
+	Term    uint64            `json:"term"`
+	Index   uint64            `json:"index"`          // of the last entry applied, or zero if there is no state
+	File    string            `json:"file,omitempty"` // if it is retired
+
+	// Seed says that it is a sole voter's state with no entry applied, as a recovery writes it.
+	Seed bool `json:"seed,omitempty"`
+}
+
+// BetterCopy returns the copy from which group loses less: the one that has applied more. One that an unfinished
+// recovery has planted has a high index and no new write, so it comes last. So does a seed that the map
+// does not list, which a failed recovery of an older release leaves. Of two that are as good, it returns a.
+func BetterCopy(group *cluster.Group, a, b Copy) Copy {
+	rank := func(c Copy) []uint64 {
+		_, listed := group.Members.ByID(c.Replica)
+		planted := group.Generation.Unfinished() && !group.Recovery.Began.Ended(c.Replica)
+		if planted || c.Seed && !listed {
+			return []uint64{0, c.Index}
+		}
+		return []uint64{c.Index, 0}
+	}
+	if slices.Compare(rank(b), rank(a)) > 0 {
+		return b
+	}
+	return a
+}
+
+// An Attempt is one run of a recovery for one group.
+type Attempt struct {
+	Group      cluster.GroupID
+	Seen       cluster.Generation // when the group was found to have lost its majority
+	Generation cluster.Generation // its own, which is unfinished
+	Term       uint64             // the latest that any replica has seen
+	Time       int64              // likewise the latest group time
+
+	Members []cluster.NodeID // of the new history; none if the attempt has not begun
+}
+
+// ErrOvertaken says that a group's generation is no longer the one that a recovery expects.
+var ErrOvertaken = errors.New("another recovery of the group has taken over; see 'verdict status'")
+
+// BeginRecoveries ends the present history of each attempt's group, unless another recovery has changed
+// it since the plan. It sets the members of those that begin, with other nodes in place of any that are not fit.
+func BeginRecoveries(m *cluster.Map, v View, attempts []*Attempt) *cluster.Map {
+	d := newDraft(m, v.Fit)
+	for _, a := range attempts {
+		group := d.Group(a.Group)
+		a.Members = nil
+		if group.Generation != a.Seen {
+			continue
+		}
+		if !group.Generation.Unfinished() {
+			group.Recovery = cluster.Recovery{Began: a.Generation, Time: group.Recovery.Time}
+		}
+		group.Generation, group.Recovery.Time = a.Generation, max(group.Recovery.Time, a.Time)
+		group.Term, group.Leader = max(group.Term, a.Term), 0
+		a.Members = d.intendFit(a.Group, v)
+	}
+	return d.Map
+}
+
+// intendFit replaces the nodes of g that are not fit, as far as the zones allow, and returns those that are.
+func (d *draft) intendFit(g cluster.GroupID, v View) []cluster.NodeID {
+	unfit := func(n cluster.NodeID) bool { return !v.Fit(n) }
+	for _, from := range d.Group(g).Intended {
+		to := d.bestHost(g, from)
+		if unfit(from) && to != 0 && d.zoneCost(g, from, to) <= 0 {
+			d.swap(g, from, to)
+		}
+	}
+	fit := slices.DeleteFunc(slices.Clone(d.Group(g).Intended), unfit)
+	if len(fit) == 0 {
+		return []cluster.NodeID{v.Group(g).best.Node}
+	}
+	return fit
+}
+
+// FinishRecovery publishes in m the history that a has planted from source, which starts in term. m must not be shared.
+func FinishRecovery(m *cluster.Map, a Attempt, source Copy, term uint64) error {
+	group := m.Group(a.Group)
+	if group.Generation != a.Generation {
+		return ErrOvertaken
+	}
+	for _, id := range a.Members {
+		if _, listed := m.Node(id); !listed {
+			return fmt.Errorf("node %s has been removed meanwhile", NodeName(m, id))
+		}
+	}
+	group.Generation++
+	group.Members, group.Term, group.Leader = group.Generation.Founders(a.Members), term, 0
+	group.Recovery.Time, group.Recovery.Source, group.Recovery.Index = a.Time, source.Node, source.Index
+	return nil
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/replica"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file moves replicas between the hosts and the disk when a group changes its generation.
+// Its functions wait for the disk. Calls for one group must not overlap.
+
+// Retiring lists the groups whose replicas are of an ended generation, and wait for [Node.RetireReplica].
+func (n *Node) Retiring() (groups []cluster.GroupID) {
+	n.each(func(s *shard) { groups = s.host.Retiring(groups) })
+	slices.Sort(groups)
+	return groups
+}
+
+// RetireReplica moves g's replica to a file, if its generation has ended.
+func (n *Node) RetireReplica(g cluster.GroupID) error {
+	var remains *replica.Remains
+	n.between(func() { remains = n.hostOf(g).Remains(g) })
+	if remains == nil {
+		return nil
+	}
+	if remains.State != nil {
+		x := &Export{node: n, source: remains.State}
+		defer x.Close()
+		if err := n.store.KeepRetired(remains.Meta, remains.Bytes, x.Next, remains.Unapplied); err != nil {
+			return err
+		}
+	}
+	n.between(func() { n.hostOf(g).Release(g) })
+	return nil
+}
+
+// Vacate retires g's replica for an unfinished generation that has been committed.
+// It returns once no start on this disk can run a replica of an earlier one.
+func (n *Node) Vacate(g cluster.GroupID, generation cluster.Generation) error {
+	n.between(func() { n.hostOf(g).Learn(g, generation) })
+	if err := n.RetireReplica(g); err != nil {
+		return err
+	}
+	err := errStopping
+	n.between(func() { err = n.hostOf(g).CheckVacant(g, generation) })
+	if err != nil {
+		return err
+	}
+	return n.store.Sync()
+}
+
+// Plant durably makes a replica of state, which it takes over. The replica runs once the unfinished generation is published.
+func (n *Node) Plant(generation cluster.Generation, meta disk.SnapshotMeta, state *kv.State) error {
+	err := errStopping
+	n.between(func() { err = n.hostOf(meta.Group).Reserve(meta.Group, generation, meta.Replica) })
+	if err != nil {
+		state.Close()
+		return err
+	}
+	planted, err := n.store.Plant(meta, state)
+	if err != nil {
+		state.Close()
+	}
+	planted.Group = meta.Group
+	n.between(func() { n.hostOf(meta.Group).Plant(planted.Saved, planted.KV) })
+	return err
+}

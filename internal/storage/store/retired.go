@@ -1,0 +1,266 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
+)
+
+// This file keeps retired replicas. Each is a snapshot that the log knows nothing of, and of which no start makes a
+// replica. Its name is never used twice, its contents never change, and only an operator removes it.
+
+const (
+	retiredSuffix   = ".retired"
+	spareSuffix     = ".spare"     // as older releases named them
+	unappliedSuffix = ".unapplied" // in a snapshot's format, with one Raft entry in each chunk
+
+	// retiredMargin is the room that retiring a replica leaves for the log.
+	retiredMargin = 16 << 20
+)
+
+// A Retired is the file of a retired replica.
+type Retired struct {
+	Name string
+	disk.SnapshotMeta
+}
+
+// retiredFiles lists the retired replicas that are not known to be unreadable.
+type retiredFiles struct {
+	fs      vfs.FS
+	dir     string
+	log     *slog.Logger
+	writing atomic.Int64 // the expected bytes of those under way
+
+	mu    sync.Mutex // never held while waiting for the disk
+	files []Retired
+}
+
+func retiredStem(o owner) string {
+	return fmt.Sprintf("%d-%d-%016x", o.group, o.replica, rand.Uint64())
+}
+
+// find lists those of earlier runs.
+func (f *retiredFiles) find() error {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		if suffix := filepath.Ext(name); suffix == retiredSuffix || suffix == spareSuffix {
+			f.add(name)
+		}
+	}
+	return err
+}
+
+// adopt durably makes the synced snapshot at path a retired replica.
+func (f *retiredFiles) adopt(path, stem string) error {
+	name := stem + retiredSuffix
+	if err := f.fs.Rename(path, filepath.Join(f.dir, name)); err != nil {
+		return err
+	}
+	if err := f.fs.SyncDir(f.dir); err != nil {
+		return err
+	}
+	f.log.Warn("a retired replica is kept, until an operator removes it", "file", filepath.Join(f.dir, name))
+	f.add(name)
+	return nil
+}
+
+func (f *retiredFiles) add(name string) {
+	_ = f.read(name, func(r *snapshot.Reader) error { // which logs a failure
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.files = append(f.files, Retired{name, r.Meta})
+		return nil
+	})
+}
+
+func (f *retiredFiles) list() []Retired {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.files)
+}
+
+func (f *retiredFiles) forget(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.files = slices.DeleteFunc(f.files, func(r Retired) bool { return r.Name == name })
+}
+
+// check fails unless name is listed. A name may come from another node, so no other is made a path.
+func (f *retiredFiles) check(name string) error {
+	if !slices.ContainsFunc(f.list(), func(r Retired) bool { return r.Name == name }) {
+		return fmt.Errorf("this node has no retired replica %.80q", name)
+	}
+	return nil
+}
+
+// covers reports whether some file has o's state at index, or later.
+func (f *retiredFiles) covers(o owner, index uint64) bool {
+	return slices.ContainsFunc(f.list(), func(r Retired) bool { return owner{r.Group, r.Replica} == o && r.Index >= index })
+}
+
+// read passes a file to use. If that fails the file is kept, but not listed until the next start.
+func (f *retiredFiles) read(name string, use func(*snapshot.Reader) error) (err error) {
+	path := filepath.Join(f.dir, name)
+	defer func() {
+		if err != nil {
+			f.log.Warn("a retired replica cannot be read", "file", path, "err", err)
+			f.forget(name)
+		}
+	}()
+	file, err := openPages(f.fs, path)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	r, err := snapshot.NewReader(file)
+	if err != nil {
+		return err
+	}
+	return use(r)
+}
+
+// Retired lists the retired replicas. It reads only memory.
+func (s *Store) Retired() []Retired { return s.shelf.retired.list() }
+
+// ForgetRemovedRetired takes note of the retired replicas that an operator has removed.
+func (s *Store) ForgetRemovedRetired() {
+	listed := s.Retired()
+	if len(listed) == 0 {
+		return
+	}
+	names, err := s.opts.FS.List(s.shelf.dir)
+	for _, r := range listed {
+		if _, there := slices.BinarySearch(names, r.Name); err == nil && !there {
+			s.shelf.retired.forget(r.Name)
+		}
+	}
+}
+
+// KeepRetired durably saves a replica: the chunks of its state, which come from next and to about
+// size bytes, and the entries that it has not applied. A failure does not fail the store.
+func (s *Store) KeepRetired(meta disk.SnapshotMeta, size int64, next func() (chunk []byte, last bool, err error), unapplied []*raftpb.Entry) error {
+	retired := s.shelf.retired
+	need := retired.writing.Add(size) + retiredMargin
+	defer retired.writing.Add(-size)
+	if free, err := s.opts.FS.Free(s.shelf.dir); err == nil && free < need {
+		return fmt.Errorf("%w: %s has %d MiB left, and needs %d", ErrFull, s.shelf.dir, free>>20, need>>20+1)
+	}
+	draft, stem := s.shelf.newDraft(), retiredStem(owner{meta.Group, meta.Replica})
+	err := s.writeChunks(draft, meta, next)
+	if err == nil && len(unapplied) > 0 {
+		err = s.keepUnapplied(stem, meta, unapplied)
+	}
+	if err == nil {
+		err = retired.adopt(draft, stem)
+	}
+	if err != nil {
+		_ = s.opts.FS.Remove(draft) // or else the next start does
+	}
+	return err
+}
+
+// keepUnapplied leaves the sync of the folder to its caller.
+func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, entries []*raftpb.Entry) error {
+	draft := s.shelf.newDraft()
+	err := s.writeChunks(draft, meta, func() ([]byte, bool, error) {
+		chunk, err := proto.Marshal(entries[0])
+		entries = entries[1:]
+		return chunk, len(entries) == 0, err
+	})
+	if err == nil {
+		err = s.opts.FS.Rename(draft, filepath.Join(s.shelf.dir, stem+unappliedSuffix))
+	}
+	if err != nil {
+		_ = s.opts.FS.Remove(draft) // or else the next start does
+	}
+	return err
+}
+
+func (s *Store) writeChunks(name string, meta disk.SnapshotMeta, next func() ([]byte, bool, error)) error {
+	file, err := s.opts.FS.Create(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var size int64
+	var failure error
+	out := pageWriter{full: func(p *page) {
+		_, err := file.WriteAt(vfs.Pad(p.data), size)
+		size, failure = size+int64(len(p.data)), cmp.Or(failure, err)
+		pages.Put(p)
+	}}
+	encoder := snapshot.NewWriter(&out, meta)
+	for last := false; !last && failure == nil; {
+		var chunk []byte
+		if chunk, last, err = next(); err != nil {
+			return err
+		}
+		if err := encoder.Write(chunk); err != nil {
+			return err
+		}
+	}
+	err = encoder.Close()
+	out.flush()
+	if err := cmp.Or(failure, err); err != nil {
+		return err
+	}
+	return finish(file, size)
+}
+
+// LoadRetired returns a retired replica's state.
+func (s *Store) LoadRetired(name string) (state *kv.State, err error) {
+	if err := s.shelf.retired.check(name); err != nil {
+		return nil, err
+	}
+	err = s.shelf.retired.read(name, func(r *snapshot.Reader) (err error) {
+		state, err = s.stateOf(r)
+		return err
+	})
+	return state, err
+}
+
+// VerifyRetired reads all of a listed file, and reports whether it is whole.
+func (s *Store) VerifyRetired(name string) bool {
+	err := s.shelf.retired.read(name, func(r *snapshot.Reader) (err error) {
+		for err == nil {
+			_, err = r.Next()
+		}
+		if err == io.EOF {
+			return nil
+		}
+		return err
+	})
+	return err == nil
+}
+
+// ReadRetired returns size bytes of a retired replica's file, or fewer at its end. Both numbers must be whole blocks.
+func (s *Store) ReadRetired(name string, offset int64, size int) ([]byte, error) {
+	if err := s.shelf.retired.check(name); err != nil {
+		return nil, err
+	}
+	file, err := s.opts.FS.Open(filepath.Join(s.shelf.dir, name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	buf := vfs.Buffer(size)
+	n, err := file.ReadAt(buf, offset)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	return buf[:n], nil
+}
