@@ -85,8 +85,23 @@ func (s *server) askMembers(ctx context.Context, groups []cluster.GroupID) []Out
 	for i, n := range members {
 		found.add(n.ID, answers[i], errs[i])
 	}
-	outages := placement.Outages(m, found.view(m))
-	return describeOutages(m, slices.DeleteFunc(outages, func(o placement.Outage) bool { return !slices.Contains(groups, o.Group) }))
+	return describeFromMembers(m, found, groups)
+}
+
+// askEveryNode takes the place of any advice on a loss that rests on some of the nodes only.
+const askEveryNode = "Start the missing nodes again, with their disks. If you cannot, run 'verdict status', which asks every node."
+
+// describeFromMembers describes the outages among groups. A group that looks lost may serve on nodes that were not asked.
+func describeFromMembers(m *cluster.Map, found findings, groups []cluster.GroupID) []Outage {
+	outages := slices.DeleteFunc(placement.Outages(m, found.view(m)), func(o placement.Outage) bool { return !slices.Contains(groups, o.Group) })
+	askedAll := len(found.reports)+len(found.failures) == len(m.Nodes)
+	list := describeOutages(m, outages)
+	for i, o := range list {
+		if !askedAll && o.Remedy.Lost() {
+			list[i].Advice = askEveryNode
+		}
+	}
+	return list
 }
 
 // checkLoss guards a recovery in place that can lose acknowledged writes; see [placement.CheckLoss].

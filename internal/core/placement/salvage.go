@@ -19,9 +19,10 @@ type LostGroup struct {
 }
 
 // Lost reports whether too few of the group's logs were found to keep every acknowledged write.
-func (o Outage) Lost() bool {
-	return o.Remedy == AcceptLoss || o.Remedy == Restore || o.Remedy == Resolve
-}
+func (o Outage) Lost() bool { return o.Remedy.Lost() }
+
+// Lost reports whether r is for a group that is lost; see [Outage.Lost].
+func (r Remedy) Lost() bool { return r == AcceptLoss || r == Restore || r == Resolve }
 
 // LostGroups lists the groups that are lost, the placement group among them.
 func LostGroups(m *cluster.Map, v View) (groups []cluster.GroupID) {
