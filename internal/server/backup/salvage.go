@@ -83,15 +83,19 @@ func (t *taker) writeEmpty(g cluster.GroupID) error {
 	return w.Close()
 }
 
-// checkStillGone fails if a node has come back during the copy. It may have writes that the copy lacks.
+// checkStillGone fails if a node has come back during the copy, or could have unseen. It may have writes that the copy lacks.
 func checkStillGone(ctx context.Context, ask Ask, gone []string) error {
 	var status server.Status
 	if err := ask(ctx, "", "status", nil, &status); err != nil {
 		return err
 	}
 	for _, n := range status.Nodes {
-		if (n.Up || n.Unreachable) && slices.Contains(gone, n.Name) {
+		switch {
+		case !slices.Contains(gone, n.Name):
+		case n.Up || n.Unreachable:
 			return fmt.Errorf("%s has come back, so leave it out of --gone", n.Name)
+		case n.Unresolved:
+			return fmt.Errorf("%s may have come back, since the look-up of its name now fails; mend the name service", n.Name)
 		}
 	}
 	return nil
