@@ -26,8 +26,10 @@ type disaster struct {
 	probe           *conn  // to the first survivor
 }
 
-func beforeDisaster(t *testing.T) *disaster {
-	d := &disaster{operator: operate(t, local.Config{Nodes: 5, Replicas: 3, Groups: 5, Grace: time.Second}), path: filepath.Join(t.TempDir(), "salvaged")}
+func beforeDisaster(t *testing.T) *disaster { return beforeDisasterIn(t, t.TempDir()) }
+
+func beforeDisasterIn(t *testing.T, dir string) *disaster {
+	d := &disaster{operator: operate(t, local.Config{Dir: dir, Nodes: 5, Replicas: 3, Groups: 5, Grace: time.Second}), path: filepath.Join(t.TempDir(), "salvaged")}
 	s := d.awaitSettled()
 	dead := s.Placement.Voters[:2]
 	for _, n := range d.Nodes() {
@@ -87,7 +89,7 @@ func expectStoppedBySuccessor(t *testing.T, n *local.Node) {
 func TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe(t *testing.T) {
 	t.Parallel()
 	d := beforeDisaster(t)
-	proxy, ws := startSidecar(t, d.Cluster), d.startWriters()
+	proxy, ws := startSidecar(t, d.Cluster, "--timeout", "5s"), d.startWriters()
 	d.strike()
 	d.refuses("does not name them: "+d.dead[1].Name, "backup", "--salvage", "--gone", d.dead[0].Name, d.path)
 	seat, c, id := keyIn(d.Cluster, d.serving[0]), dial(t, d.survivors[0].Addr), newID()
@@ -111,8 +113,8 @@ func TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe(t *testing.T) {
 
 	same(t, c.commit(id, "SET", seat, "ann"), sold)
 	same(t, fmt.Sprint(c.do("REQ", newID(), "SET", seat, "bob")), "[not-applied sealed 0]")
-	c.expectSealedPipeline(seat)
-	dial(t, proxy.addr).expectSealedPipeline(seat)
+	c.expectSealedPipeline(seat, "SEALED", "SEALED")
+	dial(t, proxy.addr).expectSealedPipeline(seat, "NOTAPPLIED sealed", "NOTAPPLIED") // the second may run out of time behind the read
 	c.expect("OK", "MULTI")
 	c.expect("QUEUED", "GET", seat)
 	c.expect("QUEUED", "DEL", seat)
@@ -141,13 +143,13 @@ func TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe(t *testing.T) {
 }
 
 // expectSealedPipeline sends writes and reads in turn, which go as a sequence.
-func (c *conn) expectSealedPipeline(seat string) {
+func (c *conn) expectSealedPipeline(seat, firstWrite, secondWrite string) {
 	for range 2 {
 		c.send("SET", seat, "bob")
 		c.send("GET", seat)
 	}
 	must(c.t, c.flush())
-	for _, want := range slices.Repeat([]string{"SEALED", "REFUSED"}, 2) {
+	for _, want := range []string{firstWrite, "REFUSED", secondWrite, "REFUSED"} {
 		if reply, err := c.receive(); !isError(reply, want) {
 			c.t.Errorf("got %v, %v; want %s", reply, err, want)
 		}
