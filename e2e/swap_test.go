@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
@@ -31,13 +32,23 @@ func drainInZones(t *testing.T) (o operator, writes *tally, hurry, finish func()
 	}
 	slowDisks(100 * time.Millisecond)
 	wait := o.inBackground("drain", "n1", "--json")
-	eventually(t, "a group has four voters", func() bool { return slices.ContainsFunc(o.status().Groups, hasFourVoters) })
+	o.awaitMembers(cluster.Members.Joint)
 	finish = func() {
 		out, err := wait()
 		must(t, err)
 		checkChanges(t, before, o.awaitSettled(), jsonLines[server.Change](t, out))
 	}
 	return o, writes, func() { slowDisks(0) }, finish
+}
+
+// awaitMembers waits until some data group's members pass a test. It reads the nodes' maps, since status is too slow to see a short step.
+func (o operator) awaitMembers(test func(cluster.Members) bool) {
+	o.t.Helper()
+	ctx := bounded(o.t)
+	eventually(o.t, "a group reaches the step", func() bool {
+		m, err := o.Status(ctx)
+		return err == nil && slices.ContainsFunc(m.Groups, func(g cluster.Group) bool { return test(g.Members) })
+	})
 }
 
 func hasFourVoters(g server.GroupStatus) bool { return len(g.Voters) == 4 }
