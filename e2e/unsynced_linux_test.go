@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+var powerCuts = flag.Int("power-cuts", 2, "how often the power is cut under load, and again during the start")
+
+// A volume is a file system in a file, which can lose what has not been synced.
+type volume struct {
+	t          *testing.T
+	image, dir string
+}
+
+func newVolume(t *testing.T) volume {
+	v := volume{t, filepath.Join(t.TempDir(), "image"), t.TempDir()}
+	const script = `truncate -s 4G "$0" && mkfs.ext4 -q "$0" && mount -o loop "$0" "$1"`
+	if out, err := exec.Command("sh", "-c", script, v.image, v.dir).CombinedOutput(); err != nil {
+		t.Skipf("no file system can be mounted here: %s", out)
+	}
+	t.Cleanup(func() { unix.Unmount(v.dir, unix.MNT_DETACH) })
+	return v
+}
+
+// cutPower kills the nodes, drops their unsynced writes, and starts them again.
+func (v volume) cutPower(nodes []*local.Node) {
+	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and its flag
+	local.Kill(nodes...)
+	root, err := os.Open(v.dir)
+	must(v.t, err)
+	must(v.t, unix.IoctlSetPointerInt(int(root.Fd()), shutdown, noLogFlush))
+	must(v.t, root.Close())
+	eventually(v.t, "the volume is free", func() bool { return unix.Unmount(v.dir, 0) == nil })
+	output(v.t, "", "mount", "-o", "loop", v.image, v.dir)
+	for _, n := range nodes {
+		must(v.t, n.Start())
+	}
+}
+
+// The values are large, so that logs are long and snapshots are being written.
+func TestPowerCutsUnderLoadAndDuringTheStartLoseNothing(t *testing.T) {
+	mark.Large(t)
+	t.Parallel()
+	v := newVolume(t)
+	o := operate(t, local.Config{Dir: v.dir, Groups: 8, Grace: time.Second})
+	finishSale := o.recordSale("--value-size", "16000", "--reads-per-write", "1")
+	var loads []*writers
+	for range *powerCuts {
+		ws := o.startWriters()
+		ws.advance()
+		v.cutPower(o.Nodes())
+		intoStart := rand.N(400 * time.Millisecond)
+		time.Sleep(intoStart)
+		v.cutPower(o.Nodes())
+		must(t, o.WaitReady(bounded(t)))
+		ws.check(o.Addrs()[0])
+		t.Logf("%d answers; the second cut came %v into the start", ws.answered(), intoStart)
+		loads = append(loads, ws)
+	}
+	loads[0].check(o.Addrs()[1])
+	finishSale()
+}
+
+// One missing node returns too. With a survivor that had forgotten the freeze, it would be a majority of the lost groups.
+func TestASalvageHoldsThroughAPowerCut(t *testing.T) {
+	mark.Large(t)
+	t.Parallel()
+	v := newVolume(t)
+	d := beforeDisasterIn(t, v.dir)
+	d.strike()
+	d.run("backup", "--salvage", d.gone(), d.path)
+	v.cutPower(d.survivors)
+	must(t, d.dead[0].Start())
+	d.awaitListening(d.Running()...)
+	d.Run(bounded(t), "recover", "--yes") // it fails for the groups that are lost
+	d.await("only the sealed groups have leaders", func(g server.GroupStatus) bool {
+		return (g.Leader != "") == slices.Contains(d.serving, g.ID)
+	})
+	for _, n := range d.Running() {
+		c := dial(t, n.Addr)
+		for _, g := range slices.Concat(d.lost, d.serving) {
+			verdict := verdictOf(c.do("REQ", newID(), "FAILFAST", "SET", keyIn(d.Cluster, g), "bob"))
+			cutOff := verdict == "unknown" && slices.Contains(d.lost, g)
+			if verdict != "not-applied" && !cutOff {
+				t.Errorf("a write to group %d at %s is %q", g, n.Name, verdict)
+			}
+			c.expectError("REFUSED", "GET", keyIn(d.Cluster, g))
+		}
+	}
+}
