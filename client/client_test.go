@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 func setUp(t testing.TB, nodes, groups int, o client.Options) (*fakeCluster, *client.Client) {
@@ -86,7 +87,7 @@ func TestErrorsKeepTheOutcomeTrue(t *testing.T) {
 	expect(t, c.HoldAll(ctx, []string{"a", "b"}, "ann", 0), client.NotApplied, false, client.ErrCrossSlot)
 	expect(t, c.HoldAll(ctx, nil, "ann", 0), client.NotApplied, false, client.ErrLimit)
 
-	if o := c.Incr(ctx, "k", 1); o.Status != client.Committed || o.Result.Kind != outcome.NotInteger || o.Err == nil {
+	if o := c.Incr(ctx, "k", 1); o.Status != client.Committed || o.Result.Kind != value.NotInteger || o.Err == nil {
 		t.Errorf("adding to a word gives %v", o)
 	}
 	if o := c.Set(ctx, "k", "v", -time.Second); o.Status != client.NotApplied || o.Err == nil {

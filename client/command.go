@@ -2,7 +2,6 @@ package client
 
 import (
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -20,7 +19,6 @@ type Command struct {
 	n    int    // of words
 	keys int
 	slot int
-	sum  bool // its result is a sum or a length, and not whether it won
 	err  error
 }
 
@@ -58,17 +56,12 @@ func (c *Command) Del(key []byte) *Command { return c.begin("DEL").key(key) }
 
 // Incr adds to the integer under key. The result is the sum.
 func (c *Command) Incr(key []byte, by int64) *Command {
-	c.begin("INCRBY").sum = true
-	return c.key(key).number(by)
+	return c.begin("INCRBY").key(key).number(by)
 }
 
-// Raw is any other write whose first argument is a key, such as APPEND or PEXPIRE.
+// Raw is any other write whose first argument is a key, such as APPEND or GETDEL. [Outcome.Reply] has its reply.
 func (c *Command) Raw(name string, key []byte, args ...[]byte) *Command {
 	c.begin(name).key(key)
-	switch strings.ToUpper(name) {
-	case "INCR", "DECR", "INCRBY", "DECRBY", "APPEND":
-		c.sum = true
-	}
 	for _, arg := range args {
 		c.value(arg)
 	}

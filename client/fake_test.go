@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -125,13 +126,13 @@ func (g *fakeGroup) execute(r *request.Request, now int64) {
 	g.Lock()
 	defer g.Unlock()
 	g.index++
-	g.state.Begin(g.term, g.index, kv.Stamp{Time: now, Floor: now - time.Minute.Milliseconds(), MarksSums: true})
+	g.state.Begin(g.term, g.index, kv.Stamp{Time: now, Floor: now - time.Minute.Milliseconds(), MarksSums: true, Level: cluster.NewestLevel})
 	over := r.Term != 0 && r.Term < g.term
 	switch {
 	case r.Kind == request.Read:
 		r.Items = g.state.Read(r.Items[:0], r.Query, now)
 	case r.Kind == request.Write && !over:
-		r.Outcome, _ = g.state.Apply(r.ID, r.Write, 0)
+		r.Outcome, _ = machine.Of(g.state).Write(r.ID, r.Write, 0)
 	default:
 		var known bool
 		if r.Outcome, known = g.state.Lookup(r.ID, 0); !known && over {

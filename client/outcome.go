@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
@@ -16,7 +17,7 @@ type Outcome struct {
 	Status   Status
 	ID       ID
 	Position Position // if Committed
-	Result   Result   // if Committed: the command's own reply
+	Result   Result   // if Committed: the command's own reply, but for any bytes or elements; see Reply
 	Reason   Reason   // if NotApplied, unless Err says why
 
 	// Term goes with Unknown. If it is not zero, [Client.Fate] can tell the rest
@@ -35,18 +36,17 @@ type Outcome struct {
 	Refusals     int           // how often it was not applied on the way
 	FirstVerdict time.Duration // from the start until an attempt was first committed or not applied
 
-	sum bool // see [Command]
+	body string // of the reply
 }
 
 // Won reports whether the write is committed and its conditions held: the seat
 // was held, confirmed or released. A hold on a taken seat is Committed, but lost.
 // A transaction that another client sent with MULTI has won if it was executed.
 // An Incr wins whatever its sum, and a Del if it removed a key.
-func (o Outcome) Won() bool {
-	kind := o.Result.Kind
-	counted := kind == outcome.Integer && (o.sum || o.Result.N != 0)
-	return o.Status == Committed && (kind == outcome.OK || kind == outcome.Stored || counted)
-}
+func (o Outcome) Won() bool { return o.Status == Committed && o.Result.Won() }
+
+// Reply returns a committed write's whole reply, such as the value that a GETDEL has removed.
+func (o Outcome) Reply() Value { return Value{Head: o.Result, Body: []byte(o.body)} }
 
 func (o Outcome) String() string {
 	s := o.Status.String()
@@ -89,7 +89,22 @@ const (
 type Position = outcome.Position
 
 // A Result is a committed write's reply. For Incr and Del, the number is in N.
-type Result = outcome.Result
+type Result = value.Head
+
+// A Value is a whole reply: a Result, and for some kinds a Body. Elements yields those
+// of an array, and if Failed says that it is an error, Message gives its text.
+type Value = value.Value
+
+// The kinds of Value, besides errors.
+const (
+	KindOK      = value.OK
+	KindNil     = value.Nil
+	KindInteger = value.Integer // in N
+	KindBytes   = value.Bytes   // in Body
+	KindStatus  = value.Status  // a line of text, in Body
+	KindArray   = value.Array
+	KindMissing = value.Missing // the write was executed, and the node could not get its reply; [Client.Fate] may
+)
 
 // An ID names a request, which takes effect at most once however often it is
 // sent. It is a UUIDv7. The cluster remembers its outcome for the retention
@@ -137,13 +152,9 @@ func publish(r engine.Report) Outcome {
 			o.Status = NotApplied
 		}
 	}
-	sum := o.Result.Kind == outcome.ZeroSum
-	if sum {
-		o.Result.Kind = outcome.Integer
-	}
 	return Outcome{
 		Status: o.Status, ID: r.ID, Position: o.Position, Result: o.Result, Reason: o.Reason, Term: r.Term, Since: r.Since, Err: err,
-		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict, sum: sum,
+		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict,
 	}
 }
 

@@ -119,13 +119,9 @@ func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, don
 	if refuse == nil {
 		refuse = cmd.check()
 	}
-	var caller engine.Caller = writeCaller(done)
-	if cmd.sum {
-		caller = sumCaller(done)
-	}
 	fill := func(r *engine.Request) {
 		r.Kind, r.ID, r.Fresh, r.Once, r.Since = settle.Write, o.id, o.fresh, o.once, o.since
-		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Caller: caller}
+		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Caller: writeCaller(done)}
 	}
 	if o.fresh {
 		return c.engine.Submit(cmd.slot, c.engine.At(now), refuse, fill)
@@ -135,14 +131,11 @@ func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, don
 
 type writeCaller func(Outcome)
 
-func (f writeCaller) Finished(r engine.Report, _ []Item) { f(publish(r)) }
-
-// A sumCaller waits for a command whose result is a sum: see [Command].
-type sumCaller func(Outcome)
-
-func (f sumCaller) Finished(r engine.Report, _ []Item) {
+func (f writeCaller) Finished(r engine.Report, items []engine.Item) {
 	o := publish(r)
-	o.sum = true
+	if o.Result.BodySize() > 0 {
+		o.body = string(items[0].Value)
+	}
 	f(o)
 }
 

@@ -27,7 +27,7 @@ var lateRounds = flag.Int("late-rounds", 1, "how often each fault strikes plain 
 // K while that is sold to buyer 7 with a time to live, or else the absent seat K2.
 var plainWrites = []string{
 	"set K 8", "setnx K2 8", "setex K 9000 8", "psetex K 9000000 8", "mset K 8", "msetex 1 K 8", "del K", "delifeq K 7",
-	"incr K", "decr K", "incrby K 2", "decrby K 2", "append K 8", "expire K 0", "pexpire K 0", "persist K", "txn if K present then del K",
+	"incr K", "decr K", "incrby K 2", "decrby K 2", "append K 8", "expire K 0", "pexpire K 0", "persist K", "getdel K", "txn if K present then del K",
 	"multi; get K; del K; exec",
 	"watch K3; multi; del K; exec",
 	"get K; incr K; get K; incr K; get K; del K",
@@ -143,8 +143,8 @@ func (l lateTrial) run(t *testing.T) {
 func TestALatePlainWriteDoesNotOutliveAFreeze(t *testing.T) {
 	heavy(t)
 	t.Parallel()
-	for _, w := range syntax.Writes {
-		if !slices.ContainsFunc(plainWrites, func(s string) bool { return strings.HasPrefix(s, w.Name+" ") }) {
+	for _, w := range syntax.Commands {
+		if !w.Reads && !slices.ContainsFunc(plainWrites, func(s string) bool { return strings.HasPrefix(s, w.Name+" ") }) {
 			t.Errorf("plainWrites lacks %s", w.Name)
 		}
 	}

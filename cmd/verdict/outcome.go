@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhoe/verdict/client"
-	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 const (
@@ -110,11 +110,13 @@ func reportOutcome(o client.Outcome) outcomeReport {
 
 func resultOf(o client.Outcome) any {
 	switch o.Result.Kind {
-	case outcome.OK:
+	case value.OK:
 		return "OK"
-	case outcome.Integer:
+	case value.Integer:
 		return o.Result.N
-	case outcome.Stored:
+	case value.Bytes, value.Status:
+		return string(o.Reply().Body)
+	case value.Array, value.Missing:
 		return "executed"
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -23,7 +24,7 @@ func newChangingGroup() *changingGroup {
 func (g *changingGroup) commit(c Change) {
 	g.index++
 	g.state.Begin(3, g.index, kv.Stamp{Time: changeDate})
-	g.state.Apply(c.ID, c.write(), 0)
+	machine.Of(g.state).Write(c.ID, c.write(), 0)
 	g.epoch = g.index
 }
 

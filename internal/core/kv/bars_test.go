@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 func txnOf(steps ...command.Step) command.Write {
@@ -64,7 +65,7 @@ func TestAWriteThatWasRefusedIsNeverExecuted(t *testing.T) {
 			requests = append(requests, &request{id: outcome.NewID(d.Time(), 1, uint64(len(requests))<<2), write: w})
 			return requests[len(requests)-1]
 		}
-		plain := func(w command.Write) outcome.Result {
+		plain := func(w command.Write) value.Head {
 			d.lack(0)
 			o, _ := d.Apply(outcome.NewBriefID(d.Time(), 0, d.Entry().Index<<2), w, 0)
 			return o.Result
@@ -97,22 +98,22 @@ func TestOnlyConfirmsReleasesAndCancellationsUseTheReserve(t *testing.T) {
 	taken, free := seat(0), seat(1)
 	cases := map[string]struct {
 		write command.Write
-		want  worth
+		want  Worth
 	}{
-		"a hold":              {txnOf(command.Step{Op: command.IfAbsent, Key: free}, set(free, nil, 0)), ordinary},
-		"a losing hold":       {txnOf(command.Step{Op: command.IfAbsent, Key: taken}, set(taken, nil, 0)), ordinary},
-		"an overwrite":        {txnOf(set(taken, nil, 0)), ordinary},
-		"a delete of nothing": {txnOf(del(free)), ordinary},
-		"a losing release":    {txnOf(ifEqual(taken, "bob"), del(taken)), ordinary},
-		"a growing confirm":   {txnOf(ifEqual(taken, "ann"), set(taken, []byte("sold"), 0)), ordinary},
-		"a confirm":           {txnOf(ifEqual(taken, "ann"), set(taken, []byte("won"), 0)), confirms},
-		"a cancellation":      {command.NewVoid(outcome.Cancelled), confirms},
-		"a release":           {txnOf(ifEqual(taken, "ann"), del(taken)), releases},
-		"a delete":            {txnOf(del(free), del(taken)), releases},
-		"deletes in a MULTI":  {command.NewMulti(nil, nil, command.Queue(nil).With(queuedWrite(del(free))).With(queuedWrite(del(taken)))), releases},
+		"a hold":              {txnOf(command.Step{Op: command.IfAbsent, Key: free}, set(free, nil, 0)), Ordinary},
+		"a losing hold":       {txnOf(command.Step{Op: command.IfAbsent, Key: taken}, set(taken, nil, 0)), Ordinary},
+		"an overwrite":        {txnOf(set(taken, nil, 0)), Ordinary},
+		"a delete of nothing": {txnOf(del(free)), Ordinary},
+		"a losing release":    {txnOf(ifEqual(taken, "bob"), del(taken)), Ordinary},
+		"a growing confirm":   {txnOf(ifEqual(taken, "ann"), set(taken, []byte("sold"), 0)), Ordinary},
+		"a confirm":           {txnOf(ifEqual(taken, "ann"), set(taken, []byte("won"), 0)), Confirms},
+		"a cancellation":      {command.NewVoid(outcome.Cancelled), Confirms},
+		"a release":           {txnOf(ifEqual(taken, "ann"), del(taken)), Releases},
+		"a delete":            {txnOf(del(free), del(taken)), Releases},
+		"deletes in a MULTI":  {command.NewMulti(nil, nil, command.Queue(nil).With(queuedWrite(del(free))).With(queuedWrite(del(taken)))), Releases},
 	}
 	for name, c := range cases {
-		for short, height := range map[room.Shortage]worth{room.Outcomes: confirms, room.Outcomes | room.Reserve: releases} {
+		for short, height := range map[room.Shortage]Worth{room.Outcomes: Confirms, room.Outcomes | room.Reserve: Releases} {
 			d := newDriver(Heap)
 			d.do(set(taken, []byte("ann"), 0))
 			d.lack(short)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // A bucket holds the outcomes of the IDs that share a date: the ID's time
@@ -36,7 +37,7 @@ type run struct {
 //	| id | offset | step | tail | hash | result |
 //
 // Tail is the second half of the ID, and id the 26 bits of the first half that
-// follow the date. Above those are five bits for the Reason or ResultKind, and
+// follow the date. Above those are five bits for the Reason or the reply's code, and
 // one that is set for a Reason. Step is the log index less the run's.
 type row []byte
 
@@ -79,7 +80,7 @@ func (r row) outcome(in run) outcome.Outcome {
 	return outcome.Outcome{
 		Status:   outcome.Committed,
 		Position: outcome.Position{Term: in.term, Index: in.index + uint64(le.Uint16(r[6:])), Offset: le.Uint16(r[4:])},
-		Result:   outcome.Result{Kind: outcome.ResultKind(kind), N: int64(le.Uint64(r[24:]))},
+		Result:   value.HeadOf(uint8(kind), int64(le.Uint64(r[24:]))),
 	}
 }
 
@@ -103,7 +104,7 @@ func (b *bucket) runOf(i uint32) int {
 
 // add appends the outcome of id, which must not have one.
 func (b *bucket) add(id outcome.ID, h command.Hash, o outcome.Outcome, seed uint64) {
-	kind := uint32(o.Result.Kind)
+	kind := uint32(o.Result.Code())
 	if o.Status == outcome.NotApplied {
 		kind = refusalBit | uint32(o.Reason)
 	}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -31,9 +32,15 @@ func (c *creations) note(h hash, version uint64) {
 	c.latest[h%creationBuckets] = version
 }
 
-// noneFrom reports whether no key with hash h can have been created with version or a later one.
-func (c *creations) noneFrom(h hash, version uint64) bool {
-	return c.kept && c.since < version && (c.latest == nil || c.latest[h%creationBuckets] < version)
+// last returns a version after which no key of the bucket has been created.
+func (c *creations) last(bucket int) uint64 {
+	switch {
+	case !c.kept:
+		return math.MaxUint64
+	case c.latest == nil:
+		return c.since
+	}
+	return max(c.since, c.latest[bucket])
 }
 
 const (

@@ -8,7 +8,8 @@ import (
 )
 
 func stillAbsent(s *State, key []byte, read command.Item) bool {
-	return s.test(command.Step{Op: command.IfVersion, Key: key, N: read.SignedVersion()})
+	test := command.NewTxn(nil, command.ReplyFlag).With(command.Step{Op: command.IfVersion, Key: key, N: read.SignedVersion()})
+	return HoldsIn(s, test)
 }
 
 func TestAnAbsentKeysVersionNeverHoldsWronglyAndSeldomFailsNeedlessly(t *testing.T) {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 const (
@@ -42,10 +44,11 @@ type driver struct {
 	*State
 	index, serial uint64
 	buf           []byte
+	rules         cluster.Level // of the entries with transactions
 }
 
 func newDriver(mem Memory) *driver {
-	d := &driver{State: New(group, mem, 1)}
+	d := &driver{State: New(group, mem, 1), rules: cluster.NewestLevel}
 	d.begin(Stamp{Time: epoch})
 	return d
 }
@@ -55,7 +58,7 @@ func (d *driver) begin(at Stamp) {
 	d.Begin(1, d.index, at)
 }
 
-func (d *driver) do(steps ...command.Step) outcome.Result {
+func (d *driver) do(steps ...command.Step) value.Head {
 	w := command.NewTxn(d.buf, command.ReplySum)
 	for _, step := range steps {
 		w = w.With(step)
@@ -134,3 +137,21 @@ func equal[T comparable](t failer, what string, got, want T) {
 		t.Fatalf("%s: got %+v, want %+v", what, got, want)
 	}
 }
+
+// Packages eval and machine import this one, so machine_test.go connects them to these tests.
+var (
+	WriteTo  func(*State, outcome.ID, command.Write, uint16) (outcome.Outcome, bool)
+	RejectIn func(*State, outcome.ID, command.Write, outcome.Reason) outcome.Outcome
+	HoldsIn  func(*State, command.Write) bool
+	ExpectIn func(*State, command.Write)
+)
+
+func (s *State) Apply(id outcome.ID, w command.Write, offset uint16) (outcome.Outcome, bool) {
+	return WriteTo(s, id, w, offset)
+}
+
+func (s *State) Reject(id outcome.ID, w command.Write, why outcome.Reason) outcome.Outcome {
+	return RejectIn(s, id, w, why)
+}
+
+func (s *State) ExpectWrite(w command.Write) { ExpectIn(s, w) }

@@ -1,6 +1,10 @@
 package kv
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/tallyhoe/verdict/internal/model/effect"
+)
 
 // A keyspace holds the keys, expired ones too until they are reclaimed.
 //
@@ -36,20 +40,6 @@ type place struct {
 	live record // nil if it has none, or has expired
 }
 
-func (p place) version() uint64 {
-	if p.live == nil {
-		return 0
-	}
-	return p.live.version()
-}
-
-func (p place) deadline() int64 {
-	if p.live == nil {
-		return 0
-	}
-	return p.live.deadline()
-}
-
 func (p place) value() []byte {
 	if p.live == nil {
 		return nil
@@ -76,6 +66,7 @@ type edit struct {
 	keep     int
 	tail     []byte
 	deadline int64
+	of       effect.Type
 }
 
 // write applies e to key, which is at p, under a new version.
@@ -101,7 +92,7 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 		copy(body[len(key):], p.value()[:e.keep])
 	}
 	rec := k.records.at(r)
-	rec.setHeader(len(key), e.keep+len(e.tail), version, e.deadline)
+	rec.setHeader(len(key), e.keep+len(e.tail), version, e.deadline, e.of)
 	copy(rec[size-len(e.tail):], e.tail)
 	if e.deadline != 0 {
 		k.timers.add(timer{e.deadline, r})

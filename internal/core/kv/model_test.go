@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // A model is the state machine said plainly, on Go maps.
@@ -74,7 +75,7 @@ func (m *model) apply(id outcome.ID, w command.Write, at outcome.Position, why o
 	case w.Kind() == command.Void:
 		o = outcome.Refusal(w.Reason())
 	case w.Kind() == command.Change:
-		o = outcome.Outcome{Status: outcome.Committed, Position: at, Result: outcome.Result{Kind: outcome.OK}}
+		o = outcome.Outcome{Status: outcome.Committed, Position: at, Result: value.Head{Kind: value.OK}}
 	default:
 		o = outcome.Outcome{Status: outcome.Committed, Position: at, Result: m.txn(w)}
 	}
@@ -83,10 +84,10 @@ func (m *model) apply(id outcome.ID, w command.Write, at outcome.Position, why o
 }
 
 // txn works on a draft of the keys, and keeps it only if all goes well.
-func (m *model) txn(w command.Write) outcome.Result {
+func (m *model) txn(w command.Write) value.Head {
 	for step := range w.Steps() {
 		if (step.Op == command.Set || step.Op == command.Expire) && !sum(m.time, step.N).IsInt64() {
-			return outcome.Result{Kind: outcome.Overflow}
+			return value.Head{Kind: value.Overflow}
 		}
 	}
 	draft, total := &model{keys: maps.Clone(m.keys), time: m.time, version: m.version}, int64(0)
@@ -96,25 +97,25 @@ func (m *model) txn(w command.Write) outcome.Result {
 			if holds(step, before, existed) {
 				continue
 			} else if w.Reply() == command.ReplyOK {
-				return outcome.Result{Kind: outcome.Nil}
+				return value.Head{Kind: value.Nil}
 			}
-			return outcome.Result{Kind: outcome.Integer}
+			return value.Head{Kind: value.Integer}
 		}
 		r := draft.effect(step)
-		if r.Kind != outcome.Integer {
+		if r.Kind != value.Integer {
 			return r
 		}
 		after, exists := draft.keys[string(step.Key)]
 		if m.full && exists && (!existed || len(after.value) > len(before.value)) {
-			return outcome.Result{Kind: outcome.OutOfMemory}
+			return value.Head{Kind: value.OutOfMemory}
 		}
 		total += r.N
 	}
 	m.keys, m.version = draft.keys, draft.version
-	return map[command.Reply]outcome.Result{
-		command.ReplyOK:   {Kind: outcome.OK},
-		command.ReplyFlag: {Kind: outcome.Integer, N: 1},
-		command.ReplySum:  {Kind: outcome.Integer, N: total},
+	return map[command.Reply]value.Head{
+		command.ReplyOK:   {Kind: value.OK},
+		command.ReplyFlag: {Kind: value.Integer, N: 1},
+		command.ReplySum:  {Kind: value.Integer, N: total},
 	}[w.Reply()]
 }
 
@@ -129,9 +130,9 @@ func holds(step command.Step, k modelKey, exists bool) bool {
 
 var integer = regexp.MustCompile(`^(0|-?[1-9][0-9]{0,18})$`)
 
-func (m *model) effect(step command.Step) outcome.Result {
+func (m *model) effect(step command.Step) value.Head {
 	k, exists := m.keys[string(step.Key)]
-	result := outcome.Result{Kind: outcome.Integer, N: 1}
+	result := value.Head{Kind: value.Integer, N: 1}
 	switch {
 	case step.Op == command.Set:
 		if k.value = string(step.Value); step.N == command.Forever {
@@ -142,24 +143,24 @@ func (m *model) effect(step command.Step) outcome.Result {
 	case step.Op == command.Add:
 		n := new(big.Int)
 		if exists && !integer.MatchString(k.value) {
-			return outcome.Result{Kind: outcome.NotInteger}
+			return value.Head{Kind: value.NotInteger}
 		} else if exists {
 			n.SetString(k.value, 10)
 		}
 		if !n.IsInt64() {
-			return outcome.Result{Kind: outcome.NotInteger}
+			return value.Head{Kind: value.NotInteger}
 		}
 		if n = sum(n.Int64(), step.N); !n.IsInt64() {
-			return outcome.Result{Kind: outcome.Overflow}
+			return value.Head{Kind: value.Overflow}
 		}
 		k.value, result.N = n.String(), n.Int64()
 	case step.Op == command.Append:
 		if k.value += string(step.Value); len(k.value) > command.MaxValue {
-			return outcome.Result{Kind: outcome.TooLarge}
+			return value.Head{Kind: value.TooLarge}
 		}
 		result.N = int64(len(k.value))
 	case !exists, step.Op == command.Persist && k.deadline == 0:
-		return outcome.Result{Kind: outcome.Integer}
+		return value.Head{Kind: value.Integer}
 	case step.Op == command.Delete, step.Op == command.Expire && step.N <= 0:
 		delete(m.keys, string(step.Key))
 		return result

@@ -8,8 +8,11 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 func queuedWrite(step command.Step) command.Queued {
@@ -17,7 +20,7 @@ func queuedWrite(step command.Step) command.Queued {
 }
 
 func queuedRead(key []byte) command.Queued {
-	return command.Queued{Query: command.NewQuery(nil, command.Values).With(key)}
+	return command.Queued{Query: command.NewQuery(nil, command.Values).With(key), Format: 1}
 }
 
 func guards(token uint64, key []byte) command.Guards { return command.Guards(nil).With(key, token) }
@@ -32,12 +35,12 @@ func (d *driver) exec(g command.Guards, commands ...command.Queued) outcome.Outc
 	for _, q := range commands {
 		queue = queue.With(q)
 	}
-	d.begin(Stamp{Full: d.full})
+	d.begin(Stamp{Full: d.full, Level: d.rules})
 	return d.apply(command.NewMulti(nil, g, queue))
 }
 
 func (d *driver) holds(token uint64, key []byte) bool {
-	return d.exec(guards(token, key)).Result.Kind == outcome.Stored
+	return d.exec(guards(token, key)).Result.Kind == value.Array
 }
 
 // reload replaces the State with one that is loaded from its snapshot.
@@ -140,40 +143,54 @@ func TestResponsesLastAsLongAsOutcomes(t *testing.T) {
 
 	equal(t, "the later response's size", len(s.Response(later)), 0)
 	for i, o := range outcomes {
-		elements := slices.Collect(s.Response(o).All())
+		elements := slices.Collect(value.WithBody(value.Array, s.Response(o)).Elements())
 		equal(t, "is kept", len(elements) == 2, i >= forgotten)
 		if i >= forgotten {
-			equal(t, "the value read", string(slices.Collect(elements[1].Items.All())[0].Value), string(seat(i)))
+			equal(t, "the value read", string(elements[1].Body), string(seat(i)))
 		}
 	}
 }
 
 func TestTransactionWithoutRoomChangesNothing(t *testing.T) {
+	t.Run("now", func(t *testing.T) { testTransactionWithoutRoom(t, cluster.NewestLevel, value.Array) })
+	t.Run("in an old entry", func(t *testing.T) { testTransactionWithoutRoom(t, 0, value.OldArray) })
+}
+
+func testTransactionWithoutRoom(t *testing.T, level cluster.Level, executed value.Kind) {
 	d, counter, large := newDriver(Heap), seat(0), seat(1)
+	d.rules = level
 	increment := queuedWrite(command.Step{Op: command.Add, Key: counter, N: 1})
 	store := queuedWrite(set(large, make([]byte, command.MaxValue), 0))
-	refused := func(want outcome.ResultKind, commands ...command.Queued) {
+	refused := func(want value.Kind, commands ...command.Queued) {
 		t.Helper()
 		before := get(d.State, counter).Version
 		equal(t, "result", d.exec(nil, append([]command.Queued{increment}, commands...)...).Result.Kind, want)
 		equal(t, "the counter's version", get(d.State, counter).Version, before)
 	}
-	refused(outcome.ResponseTooLarge, store, queuedRead(large), queuedRead(large), queuedRead(large), queuedRead(large))
+	refused(value.ReplyTooLarge, store, queuedRead(large), queuedRead(large), queuedRead(large), queuedRead(large))
 
 	d.exec(nil, increment, store)
-	for range maxLargeResponses/command.MaxValue - 1 {
-		equal(t, "result", d.exec(nil, queuedRead(large)).Result.Kind, outcome.Stored)
+	for range 63 { // which fill the old cap of 64 MiB
+		equal(t, "result", d.exec(nil, queuedRead(large)).Result.Kind, executed)
 	}
 	d.reload(t)
-	refused(outcome.ResponsesFull, queuedRead(large))
-	equal(t, "a small one's result", d.exec(nil, increment, queuedRead(counter)).Result.Kind, outcome.Stored)
+	if level == 0 {
+		refused(value.OldFull, queuedRead(large))
+	} else {
+		before := d.Use().Kept
+		equal(t, "result beyond the old cap", d.exec(nil, queuedRead(large)).Result.Kind, executed)
+		equal(t, "it counts as an outcome", d.Use().Kept-before > command.MaxValue, true)
+	}
+	equal(t, "a small one's result", d.exec(nil, increment, queuedRead(counter)).Result.Kind, executed)
 
 	d.begin(Stamp{Time: epoch + 1, Floor: epoch + 1})
-	equal(t, "result, once the floor has passed", d.exec(nil, queuedRead(large)).Result.Kind, outcome.Stored)
+	equal(t, "result, once the floor has passed", d.exec(nil, queuedRead(large)).Result.Kind, executed)
 
 	d.begin(Stamp{Full: true})
-	refused(outcome.OutOfMemory, queuedWrite(set(seat(2), nil, 0)))
-	refused(outcome.OutOfMemory, queuedRead(large))
+	refused(value.OutOfMemory, queuedWrite(set(seat(2), nil, 0)))
+	if level == 0 {
+		refused(value.OutOfMemory, queuedRead(large))
+	}
 	d.exec(nil, queuedWrite(del(large)), queuedWrite(set(large, []byte("sold"), 0)))
 	equal(t, "a value that shrank at the memory limit", string(get(d.State, large).Value), "sold")
 }
@@ -186,7 +203,7 @@ func TestTransactionOfDeletesRunsAtTheMemoryLimit(t *testing.T) {
 		deletes = append(deletes, queuedWrite(del(seat(i))))
 	}
 	d.begin(Stamp{Full: true})
-	equal(t, "result", d.exec(nil, deletes...).Result.Kind, outcome.Stored)
+	equal(t, "result", d.exec(nil, deletes...).Result.Kind, value.Array)
 	equal(t, "keys", d.Stats().Keys, 0)
 }
 
@@ -211,19 +228,20 @@ func FuzzWrite(f *testing.F) {
 	f.Add([]byte(command.NewMulti(nil, guards(9, seat(1)), queue)))
 	f.Add([]byte(command.NewWatch(nil, seat(1), seat(8))))
 	f.Add([]byte(command.NewSequence(nil).WithPart(command.Part{Write: queuedWrite(del(seat(1))).Write})))
+	f.Add(command.AppendCall([]byte{byte(command.General)}, 8, 0, 1, 1, [][]byte{seat(1)}))
 	f.Fuzz(func(t *testing.T, write []byte) {
 		w := command.Write(write)
-		if !w.Valid() {
+		if !w.Valid() || syntax.CheckWrite(w, 0, 1) == syntax.ErrEncoding && w.Kind() != command.Void && w.Kind() != command.Change && w.Kind() != command.Seal {
 			return
 		}
 		d := &driver{State: sample(), index: 100, serial: 100}
-		d.Begin(9, 9, Stamp{})
+		d.Begin(9, 9, Stamp{Level: cluster.NewestLevel})
 		o := d.apply(w)
 		response := d.Response(o)
-		if w.Kind() == command.Multi && o.Result.Kind == outcome.Stored {
+		if w.Kind() == command.Multi && o.Result.Kind == value.Array {
 			_, queue := w.Multi()
-			equal(t, "elements", len(slices.Collect(response.All())), len(slices.Collect(queue.All())))
-			equal(t, "within the bound", len(response) <= sample().responseBound(queue), true)
+			equal(t, "elements", len(slices.Collect(value.WithBody(value.Array, response).Elements())), len(slices.Collect(queue.All())))
+			equal(t, "within the bound", len(response) <= command.MaxResponse, true)
 		}
 		d.reload(t)
 		equal(t, "the same response", bytes.Equal(d.Response(o), response), true)

@@ -23,30 +23,16 @@ const (
 func (s *State) ExpectRead(q command.Query) {
 	if q.HasKeys() {
 		for key := range q.Keys() {
-			s.expect(key)
+			s.Expect(key)
 		}
 	}
 }
 
-// ExpectWrite is to Apply what [State.ExpectRead] is to Read.
-func (s *State) ExpectWrite(w command.Write) {
-	switch w.Kind() {
-	case command.Txn:
-		for step := range w.Steps() {
-			s.expect(step.Key)
-		}
-	case command.Sequence:
-		for _, p := range w.Parts() {
-			if p.Query != nil {
-				s.ExpectRead(p.Query)
-			} else {
-				s.ExpectWrite(p.Write)
-			}
-		}
-	}
-}
+// Prefetch brings the keys that have been announced into the cache.
+func (s *State) Prefetch() { s.prefetcher.fetch(&s.keys) }
 
-func (s *State) expect(key []byte) {
+// Expect announces one key.
+func (s *State) Expect(key []byte) {
 	p, h := &s.prefetcher, hashOf(key, s.keys.salt)
 	if n := len(p.hashes); n == 0 || n < maxExpected && p.hashes[n-1] != h {
 		p.hashes = append(p.hashes, h)

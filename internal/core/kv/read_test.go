@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 func TestScanFindsLastingKeysOnceAcrossReplicasAndChurn(t *testing.T) {
@@ -62,8 +62,8 @@ func TestLargestValues(t *testing.T) {
 	d, key := newDriver(strictMemory{}), make([]byte, command.MaxKey)
 	d.do(set(key, make([]byte, command.MaxValue-1), 0))
 	grow := command.Step{Op: command.Append, Key: key, Value: []byte("x")}
-	equal(t, "appending up to the limit", d.do(grow), outcome.Result{Kind: outcome.Integer, N: command.MaxValue})
-	equal(t, "appending beyond it", d.do(grow), outcome.Result{Kind: outcome.TooLarge})
+	equal(t, "appending up to the limit", d.do(grow), value.Head{Kind: value.Integer, N: command.MaxValue})
+	equal(t, "appending beyond it", d.do(grow), value.Head{Kind: value.TooLarge})
 
 	s, err := load(Heap, chunksOf(d.State, 100))
 	must(t, err)

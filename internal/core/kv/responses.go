@@ -9,14 +9,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// Limits on stored responses. They decide what an entry does, so they belong to the log's format.
-const (
-	// A response up to this size is always stored, as an outcome is.
-	smallResponse = 256
-	// The larger ones may take so many bytes together.
-	maxLargeResponses = 64 << 20
-)
-
 const (
 	responseOverhead = 40 // bytes of a responseEntry
 
@@ -25,9 +17,9 @@ const (
 	blockEntries = 1 << 10
 )
 
-// Response returns the response of a write whose result is [outcome.Stored]. It
+// Response returns the body of a write's reply, if that has one. It
 // is kept for at least as long as the outcome. The bytes never change.
-func (s *State) Response(o outcome.Outcome) command.Response {
+func (s *State) Response(o outcome.Outcome) []byte {
 	if response := s.responses.find(o.Position); response != nil {
 		return response
 	}
@@ -41,19 +33,15 @@ func (s *State) responsesOf(id outcome.ID) *responses {
 	return &s.responses
 }
 
-func (s *State) hasRoomForResponse(size int) bool {
-	return size <= smallResponse || s.responses.largeBytes+s.briefResponses.largeBytes+size <= maxLargeResponses
-}
-
-// responses stores the replies that do not fit in a row of the outcome table. None is
-// dropped early to make room: a write whose response might not fit is not executed.
+// responses stores the bodies of replies, which do not fit in a row of the outcome table.
+// They count towards memory like rows, and go with them.
 //
 //  1. Entries are in order of position, and no block is empty.
 //  2. Entries and data are only appended, so a copy of the blocks is a snapshot.
 type responses struct {
 	blocks     []responseBlock
 	bytes      int64 // of all responses, with their entries
-	largeBytes int   // of those over smallResponse
+	largeBytes int   // of those over command.SmallResponse
 }
 
 // A responseBlock holds consecutive responses, in two objects that have no pointers.
@@ -80,7 +68,7 @@ func (p logPlace) compare(q logPlace) int {
 	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index), cmp.Compare(p.offset, q.offset))
 }
 
-func (b *responseBlock) response(e responseEntry) command.Response {
+func (b *responseBlock) response(e responseEntry) []byte {
 	return b.data[e.start:e.end:e.end]
 }
 
@@ -94,7 +82,7 @@ func (rs *responses) follows(at outcome.Position) bool {
 }
 
 // add stores a copy of the response of the write at a position, whose ID is dated idTime.
-func (rs *responses) add(at outcome.Position, idTime int64, response command.Response) {
+func (rs *responses) add(at outcome.Position, idTime int64, response []byte) {
 	last := len(rs.blocks) - 1
 	if last < 0 || len(rs.blocks[last].data) >= blockBytes || len(rs.blocks[last].entries) >= blockEntries {
 		rs.blocks = append(rs.blocks, responseBlock{})
@@ -110,12 +98,12 @@ func (rs *responses) add(at outcome.Position, idTime int64, response command.Res
 // count adds a response of that size to the totals, or with a sign of -1 takes it away.
 func (rs *responses) count(size, sign int) {
 	rs.bytes += int64(sign * (responseOverhead + size))
-	if size > smallResponse {
+	if size > command.SmallResponse {
 		rs.largeBytes += sign * size
 	}
 }
 
-func (rs *responses) find(at outcome.Position) command.Response {
+func (rs *responses) find(at outcome.Position) []byte {
 	place := placeOf(at)
 	after := sort.Search(len(rs.blocks), func(i int) bool { return rs.blocks[i].entries[0].at.compare(place) > 0 })
 	if after == 0 {

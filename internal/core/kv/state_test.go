@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // TestAgainstModel gives one log to the model and to several replicas. These
@@ -316,18 +317,18 @@ func compare(t failer, s *State, m *model) {
 
 // A replica that replays an old entry must record what one that applied it under the old release did.
 func TestASumOfZeroIsMarkedOnlyIfItsEntrySaysSo(t *testing.T) {
-	for marks, want := range map[bool]outcome.ResultKind{false: outcome.Integer, true: outcome.ZeroSum} {
+	for marks, want := range map[bool]value.Head{false: value.Int(0).Head, true: value.Sum(0).Head} {
 		d := newDriver(Heap)
 		d.begin(Stamp{Time: epoch, MarksSums: marks})
 		add := command.Step{Op: command.Add, Key: []byte("n")}
-		equal(t, "adding nothing", d.do(add), outcome.Result{Kind: want})
-		equal(t, "appending nothing", d.do(command.Step{Op: command.Append, Key: []byte("text")}), outcome.Result{Kind: want})
-		equal(t, "deleting nothing", d.do(del([]byte("absent"))), outcome.Result{Kind: outcome.Integer})
-		equal(t, "losing", d.do(command.Step{Op: command.IfAbsent, Key: add.Key}, add), outcome.Result{Kind: outcome.Integer})
+		equal(t, "adding nothing", d.do(add), want)
+		equal(t, "appending nothing", d.do(command.Step{Op: command.Append, Key: []byte("text")}), want)
+		equal(t, "deleting nothing", d.do(del([]byte("absent"))), value.Head{Kind: value.Integer})
+		equal(t, "losing", d.do(command.Step{Op: command.IfAbsent, Key: add.Key}, add), value.Head{Kind: value.Integer})
 
 		loaded, err := load(Heap, chunksOf(d.State, ChunkSize))
 		must(t, err)
 		o, _ := loaded.Lookup(outcome.NewID(epoch, 0, 1<<2), 0)
-		equal(t, "after a snapshot", o.Result, outcome.Result{Kind: want})
+		equal(t, "after a snapshot", o.Result, want)
 	}
 }

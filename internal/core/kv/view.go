@@ -1,25 +1,123 @@
 package kv
 
-// A View reads a group's keys, and cannot change them.
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/room"
+)
+
+// A View is all that a command may know of its group. It cannot change anything.
 type View interface {
 	// Get returns key's present state. Its Value is good until the next change, and must not be modified.
-	Get(key []byte) (k Key, present bool)
+	Get(key []byte) Key
 
-	// Stopwatch returns the clock by which keys expire, in milliseconds.
-	Stopwatch() int64
+	// Version returns the latest version that has been taken.
+	Version() uint64
+
+	// Rules returns what the current entry has settled.
+	Rules() Rules
+
+	// LastCreation returns a version after which key has not been created. The keys of one bucket share it.
+	LastCreation(key []byte) (bucket int, version uint64)
+
+	// AbsentSince returns the token of a watch ever since which key has been absent, or 0.
+	AbsentSince(key []byte) uint64
+
+	// ReopenedVersion returns a version above all that were taken before the last Reopen and none since, or 0.
+	ReopenedVersion() uint64
+
+	// LargeResponses returns the bytes of the stored responses of over [command.SmallResponse].
+	LargeResponses() int
 }
 
-// A Key is the state of a key that is present.
+// Rules are the clocks and limits under which an entry's commands are evaluated. See [Stamp].
+type Rules struct {
+	Time, Stopwatch int64
+
+	Level          cluster.Level
+	Short          room.Shortage
+	Full           bool
+	MarksSums      bool
+	KnowsCreations bool // so an absent key has a negative version
+}
+
+// A Key is the state of a key. The zero Key is absent.
 type Key struct {
 	Value    []byte
 	Version  uint64
 	Deadline int64 // a reading of the stopwatch, or 0 for never
+	Type     effect.Type
+}
+
+// Present reports whether the key exists.
+func (k Key) Present() bool { return k.Version != 0 }
+
+// TTL returns the milliseconds left at a reading of the stopwatch, at least 1, or 0 if k does not expire.
+func (k Key) TTL(asOf int64) int64 {
+	if k.Deadline == 0 {
+		return 0
+	}
+	return max(k.Deadline-asOf, 1)
+}
+
+// Item returns k as a read shows it. If k is absent, next is its NextVersion.
+func (k Key) Item(asOf int64, next uint64, withValue bool) command.Item {
+	if !k.Present() {
+		return command.Item{NextVersion: next}
+	}
+	it := command.Item{Version: k.Version, TTL: k.TTL(asOf), Size: uint64(len(k.Value)), Type: k.Type}
+	if withValue {
+		it.Value = k.Value
+	}
+	return it
+}
+
+// After returns k as e leaves it, if e takes the given version. An Append uses the spare capacity of k's value,
+// which only an earlier Append can have left.
+func (k Key) After(e effect.Effect, version uint64) Key {
+	switch e.Kind {
+	case effect.Put:
+		return Key{Value: slices.Clip(e.Value), Version: version, Deadline: e.Deadline, Type: e.Type}
+	case effect.Append:
+		k.Value, k.Version = append(k.Value, e.Value...), version
+	case effect.SetDeadline:
+		k.Deadline, k.Version = e.Deadline, version
+	case effect.Delete:
+		return Key{}
+	}
+	return k
 }
 
 var _ View = (*State)(nil)
 
 // Get implements [View].
-func (s *State) Get(key []byte) (k Key, present bool) {
-	p := s.keys.find(key, s.stopwatch)
-	return Key{Value: p.value(), Version: p.version(), Deadline: p.deadline()}, p.live != nil
+func (s *State) Get(key []byte) Key {
+	rec := s.keys.find(key, s.stopwatch).live
+	if rec == nil {
+		return Key{}
+	}
+	return rec.state()
 }
+
+// Rules implements [View].
+func (s *State) Rules() Rules {
+	return Rules{s.time, s.stopwatch, s.level, s.short, s.full, s.marksSums, s.keys.creations.kept}
+}
+
+// LastCreation implements [View].
+func (s *State) LastCreation(key []byte) (bucket int, version uint64) {
+	bucket = int(hashOf(key, s.keys.salt) % creationBuckets)
+	return bucket, s.keys.creations.last(bucket)
+}
+
+// AbsentSince implements [View].
+func (s *State) AbsentSince(key []byte) uint64 { return s.keys.absent.keys[string(key)].since }
+
+// ReopenedVersion implements [View].
+func (s *State) ReopenedVersion() uint64 { return uint64(max(s.fence-maxLead, 0)) * 1000 }
+
+// LargeResponses implements [View].
+func (s *State) LargeResponses() int { return s.responses.largeBytes + s.briefResponses.largeBytes }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // A transaction must fail if the version of a key that it watches has ever changed, which
@@ -88,7 +89,7 @@ func TestWatchOracle(t *testing.T) {
 				watches[len(watches)-1].token = uint64(e.o.Result.N)
 			}
 			if guard != nil {
-				switch refused := e.o.Result.Kind == outcome.WatchFailed; {
+				switch refused := e.o.Result.Kind == value.NilArray; {
 				case guard.changed && !refused:
 					t.Fatalf("seed %d: a watch missed a change", seed)
 				case guard.changed:

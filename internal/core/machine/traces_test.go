@@ -23,7 +23,7 @@ func expectResendCounts(t *testing.T, state *kv.State, sum int64) {
 	state.Begin(3, 100, kv.Stamp{Time: state.Time() + 1000})
 	var got outcome.Outcome
 	for id, w := range Entry(data).Writes() {
-		got, _ = state.Apply(id, w, 0)
+		got, _ = Of(state).Write(id, w, 0)
 	}
 	if got.Status != outcome.Committed || got.Result.N != sum {
 		t.Errorf("the resend got %+v, want a sum of %d", got, sum)

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // ErrMalformed is returned for bytes that are not a message.
@@ -111,6 +112,15 @@ func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int32 | ~int64](c *codec, 
 		return
 	}
 	c.buf = c.buf[n:]
+}
+
+func head(c *codec, h *value.Head) {
+	code := h.Code()
+	number(c, &code)
+	number(c, &h.N)
+	if c.decoding {
+		*h = value.HeadOf(code, h.N)
+	}
 }
 
 func flag(c *codec, v *bool) {

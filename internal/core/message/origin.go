@@ -217,7 +217,7 @@ type Answers struct {
 type Answer struct {
 	Serial     uint64
 	Outcome    outcome.Outcome
-	Transcript command.Transcript // of a sequence, or the response of a transaction; left out if it has no room
+	Transcript command.Transcript // of a sequence, or else the body of the reply; left out if it has no room
 
 	// Preempted goes with a sequence that lacks its transcript. The ID that one of
 	// its parts derives from the sequence's had been used before, as by a CANCEL.
@@ -240,8 +240,7 @@ func (as *Answers) fields(c *codec) {
 		number(c, &o.Position.Term)
 		number(c, &o.Position.Index)
 		number(c, &o.Position.Offset)
-		number(c, &o.Result.Kind)
-		number(c, &o.Result.N)
+		head(c, &o.Result)
 		blob(c, &a.Transcript)
 		flag(c, &a.Preempted)
 	})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // A libraryBuyer goes through the Go client, and records what it was told by that.
@@ -132,7 +132,7 @@ func writeResult(o client.Outcome) history.Item {
 	case o.Result.N != 0:
 		return history.Int(o.Result.N)
 	}
-	return history.Won(o.Won() && o.Result.Kind != outcome.Integer)
+	return history.Won(o.Won() && o.Result.Kind != value.Integer)
 }
 
 // command is the library's form of one of a buyer's writes.

@@ -305,7 +305,7 @@ func TestACutEndsTheWaitForALargeReply(t *testing.T) {
 func (s *stage) saleThatReadsThePlan() *job {
 	queue := command.Queue(nil).
 		With(command.Queued{Write: command.NewTxn(nil, command.ReplySum).With(step(command.Add, soldKey, "", 1))}).
-		With(command.Queued{Query: s.storePlan()(1).query})
+		With(command.Queued{Query: s.storePlan()(1).query, Format: 3})
 	return &job{id: s.newID(0), write: command.NewMulti(nil, nil, queue), args: []string{"EXEC"}}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // Stories of transactions. Package check does not know them, so they use keys of their
@@ -27,7 +28,7 @@ func (s *stage) transaction(guards command.Guards, changes ...command.Step) *job
 	for _, change := range append(changes, step(command.Add, soldKey, "", 1)) {
 		queue = queue.With(command.Queued{Write: command.NewTxn(nil, command.ReplySum).With(change)})
 	}
-	queue = queue.With(command.Queued{Query: read(0, soldKey).query})
+	queue = queue.With(command.Queued{Query: read(0, soldKey).query, Format: 1})
 	return &job{id: s.newID(0), write: command.NewMulti(nil, guards, queue), args: []string{"EXEC"}}
 }
 
@@ -43,10 +44,10 @@ func (s *stage) exec(n *node, j *job) *call { return s.sendWithRoom(n, j, histor
 // expectSale wants c to be the transaction that read the given count.
 func (s *stage) expectSale(c *call, count int) {
 	s.expect(c, outcome.Committed)
-	s.must(c.Outcome.Result.Kind == outcome.Stored && !c.LacksResponse(), c.String()+" has its response")
+	s.must(c.Outcome.Result.Kind == value.Array && !c.LacksResponse(), c.String()+" has its response")
 	s.must(bytes.Equal(c.Response, s.group.state.Response(c.Outcome)), "the response is the log's")
-	elements := slices.Collect(c.Response.All())
-	found := slices.Collect(elements[len(elements)-1].Items.All())[0].Value
+	elements := slices.Collect(c.Reply().Elements())
+	found := elements[len(elements)-1].Body
 	s.must(string(found) == fmt.Sprint(count), fmt.Sprintf("it read %d, not %s", count, found))
 }
 
@@ -100,7 +101,7 @@ func TestResponsesAndWatchesArriveBySnapshot(t *testing.T) {
 		s.expectSale(s.exec(s.outsider, j), 1)
 		s.expectSale(s.sendWithRoom(s.outsider, j, history.Cancel, 0), 1)
 		failed := s.expect(s.exec(s.outsider, s.transaction(broken)), outcome.Committed)
-		s.must(failed.Result.Kind == outcome.WatchFailed, "the earlier watch fails")
+		s.must(failed.Result.Kind == value.NilArray, "the earlier watch fails")
 		s.expectSale(s.exec(s.outsider, s.transaction(intact)), 2)
 	})
 }

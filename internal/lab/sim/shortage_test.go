@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/room"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // Stories of nodes that are short of room.
@@ -18,7 +19,7 @@ func (s *stage) expectGrowth(want room.Shortage) {
 	c := s.req(s.group.leader(), s.set(0, key(0, -s.serial), "ann"))
 	c.inner = true // a history has no OOM
 	got := s.expect(c, outcome.Committed).Result
-	s.must((got.Kind == outcome.OutOfMemory) == (want != 0) && got.N == int64(want), "the shortage is "+want.String())
+	s.must((got.Kind == value.OutOfMemory) == (want != 0) && got.N == int64(want), "the shortage is "+want.String())
 }
 
 func TestAFullFollowerStopsGrowthOnlyWhileItFollows(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 )
 
 // A Multi is a transaction: commands that take effect at one position, provided
-// that its watched keys are unchanged. Its reply is a [Response].
+// that its watched keys are unchanged. Its reply is an array.
 //
 //	Multi  kind | len guards | queued…   guards = (len key | uvarint token)…
 //	Watch  kind | (len key)…             queued = queuedWrite | len txn
@@ -26,17 +26,17 @@ const MaxSteps = 16 << 10
 
 // A Queued is one command of a Multi: a write, a read, or else a fixed reply.
 type Queued struct {
-	Write  Write // a Txn
-	Query  Query // Values or Facts
-	Format uint8 // how the Query's items are shown; it is only passed on to the Response
-	Reply  []byte
+	Write  Write  // a Txn or a General
+	Query  Query  // Values, Facts or Evaluated
+	Format uint8  // the number of the read's command
+	Reply  []byte // one string or error, in RESP
 }
 
 // Steps returns how much of [MaxSteps] q takes.
 func (q Queued) Steps() (n int) {
 	switch {
 	case q.Write != nil:
-		for range q.Write.Steps() {
+		for range q.Write.Keys() {
 			n++
 		}
 	case q.Query != nil:
@@ -91,9 +91,9 @@ func cutQueued(b []byte) (q Queued, rest []byte, ok bool) {
 func (q Queued) valid() bool {
 	switch {
 	case q.Write != nil:
-		return len(q.Write) > 0 && q.Write.Kind() == Txn && q.Write.Valid()
+		return len(q.Write) > 0 && (q.Write.Kind() == Txn || q.Write.Kind() == General) && q.Write.Valid()
 	case q.Query != nil:
-		return q.Query.Valid() && (q.Query.Kind() == Values || q.Query.Kind() == Facts)
+		return q.Query.Valid() && q.Query.HasKeys() && q.Query.Kind() != Mixed
 	}
 	return true
 }

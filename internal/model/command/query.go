@@ -3,12 +3,15 @@ package command
 import (
 	"encoding/binary"
 	"iter"
+
+	"github.com/tallyhoe/verdict/internal/model/effect"
 )
 
 // A Query is an encoded read, which sees its group at one instant:
 //
 //	Values, Facts  kind | uint32 limit | (len key)…
 //	Mixed          kind | uint32 limit | uint32 values | (len key)…
+//	Evaluated      kind | uint32 limit | call
 //	Scan           kind | uint64 cursor | uint32 count
 //	Size           kind
 //
@@ -20,11 +23,12 @@ type QueryKind uint8
 
 // The kinds of Query.
 const (
-	Values QueryKind = iota + 1 // an item for each key, with its value
-	Facts                       // an item for each key, without its value
-	Scan                        // an item for each key found, its Value the key; then one whose Size is the next cursor, or 0
-	Size                        // one item, whose Size is the number of keys
-	Mixed                       // an item for each key, with the values of only the first so many
+	Values    QueryKind = iota + 1 // an item for each key, with its value
+	Facts                          // an item for each key, without its value
+	Scan                           // an item for each key found, its Value the key; then one whose Size is the next cursor, or 0
+	Size                           // one item, whose Size is the number of keys
+	Mixed                          // an item for each key, with the values of only the first so many
+	Evaluated                      // one item, whose Value is the encoded reply of a [Call]
 )
 
 // NewQuery starts a Query in buf's memory. Add any keys with [Query.With].
@@ -42,7 +46,9 @@ func NewMixed(buf []byte, values int) Query {
 }
 
 // HasKeys reports whether q names the keys that it reads.
-func (q Query) HasKeys() bool { return q.Kind() == Values || q.Kind() == Facts || q.Kind() == Mixed }
+func (q Query) HasKeys() bool {
+	return q.Kind() == Values || q.Kind() == Facts || q.Kind() == Mixed || q.Kind() == Evaluated
+}
 
 // keysAt returns where q's keys start.
 func (q Query) keysAt() int {
@@ -91,6 +97,10 @@ func (q Query) Scan() (cursor uint64, count uint32) {
 // Keys yields the keys of a query that has any.
 func (q Query) Keys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		if q.Kind() == Evaluated {
+			q.Call().Keys()(yield)
+			return
+		}
 		for rest := []byte(q[q.keysAt():]); len(rest) > 0; {
 			var key []byte
 			if key, rest, _ = cutBytes(rest); !yield(key) {
@@ -115,6 +125,8 @@ func (q Query) Valid() bool {
 			_, rest, ok = cutBytes(rest)
 		}
 		return ok
+	case Evaluated:
+		return len(q) > q.keysAt() && q.Call().valid()
 	case Scan:
 		return len(q) == 13
 	}
@@ -133,11 +145,14 @@ type Item struct {
 	TTL     int64  // milliseconds left, at least 1; 0 if the key does not expire
 	Size    uint64 // of the value
 	Value   []byte
+	Type    effect.Type // encoded above the Size
 
 	// NextVersion, for an absent key, is the lowest version that it can get if it is created.
 	// It is encoded in the place of TTL.
 	NextVersion uint64
 }
+
+const typeShift = 48 // above any size or cursor
 
 // SignedVersion returns the version that clients see and test. An absent key's is negative.
 func (it Item) SignedVersion() int64 { return int64(it.Version) - int64(it.NextVersion) }
@@ -146,7 +161,7 @@ func (it Item) SignedVersion() int64 { return int64(it.Version) - int64(it.NextV
 func (s Items) With(it Item) Items {
 	s = binary.AppendUvarint(s, it.Version)
 	s = binary.AppendUvarint(s, uint64(it.TTL)|it.NextVersion)
-	s = binary.AppendUvarint(s, it.Size)
+	s = binary.AppendUvarint(s, it.Size|uint64(it.Type)<<typeShift)
 	return appendBytes(s, it.Value)
 }
 
@@ -174,7 +189,7 @@ func (s Items) All() iter.Seq[Item] {
 				}
 				fields[i], rest = v, rest[n:]
 			}
-			it := Item{Version: fields[0], TTL: int64(fields[1]), Size: fields[2]}
+			it := Item{Version: fields[0], TTL: int64(fields[1]), Size: fields[2] & (1<<typeShift - 1), Type: effect.Type(fields[2] >> typeShift)}
 			if it.Version == 0 {
 				it.TTL, it.NextVersion = 0, fields[1]
 			}
@@ -183,4 +198,12 @@ func (s Items) All() iter.Seq[Item] {
 			}
 		}
 	}
+}
+
+// First returns the first item, or the zero Item if there is none.
+func (s Items) First() Item {
+	for it := range s.All() {
+		return it
+	}
+	return Item{}
 }

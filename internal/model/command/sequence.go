@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // A Sequence takes reads and writes through the log together, so that they take
@@ -32,7 +33,7 @@ const (
 // A Part is one write or one read of a Sequence.
 type Part struct {
 	ID    outcome.ID // of a write; zero stands for [PartID]
-	Write Write      // a Txn or a Void
+	Write Write      // a Txn, a General or a Void
 	Query Query      // one that has keys
 }
 
@@ -106,7 +107,7 @@ func (w Write) validSequence() bool {
 }
 
 // CanBePart reports whether w is of a kind that a Sequence can hold.
-func (w Write) CanBePart() bool { return w.Kind() == Txn || w.Kind() == Void }
+func (w Write) CanBePart() bool { return w.Kind() == Txn || w.Kind() == General || w.Kind() == Void }
 
 func (p Part) valid() bool {
 	if len(p.Write) > 0 {
@@ -116,7 +117,7 @@ func (p Part) valid() bool {
 }
 
 // A Transcript holds the answers to the parts that a Sequence performed, in
-// order: an outcome for each write, and items for each read.
+// order: an outcome for each write, and items for each read. The body of a write's reply is fetched by its ID.
 type Transcript []byte
 
 // PartOverhead is the most that a part takes of a Transcript, besides its items: the eight fields of an outcome.
@@ -135,7 +136,7 @@ func (t Transcript) CutItems() (Items, Transcript) {
 func (t Transcript) WithOutcome(o outcome.Outcome) Transcript {
 	at := o.Position
 	for _, field := range [...]uint64{
-		uint64(o.Status), uint64(o.Reason), uint64(at.Group), at.Term, at.Index, uint64(at.Offset), uint64(o.Result.Kind), uint64(o.Result.N),
+		uint64(o.Status), uint64(o.Reason), uint64(at.Group), at.Term, at.Index, uint64(at.Offset), uint64(o.Result.Code()), uint64(o.Result.N),
 	} {
 		t = binary.AppendUvarint(t, field)
 	}
@@ -153,7 +154,7 @@ func (t Transcript) CutOutcome() (outcome.Outcome, Transcript) {
 		Status:   outcome.Status(next()),
 		Reason:   outcome.Reason(next()),
 		Position: outcome.Position{Group: cluster.GroupID(next()), Term: next(), Index: next(), Offset: uint16(next())},
-		Result:   outcome.Result{Kind: outcome.ResultKind(next()), N: int64(next())},
+		Result:   value.HeadOf(uint8(next()), int64(next())),
 	}
 	return o, t
 }

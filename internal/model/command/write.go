@@ -24,13 +24,14 @@ const (
 // A Write is an encoded command that goes through the log:
 //
 //	Txn       kind | reply | step…         step = op | len key | len value | varint n
+//	General   kind | call                  see [Call]
 //	Void      kind | reason
 //	Change    kind | change op | uint32 node | [uint32 node that a promotion replaces]
 //	Seal      kind | 0
 //	Sequence  kind | uint16 count | part…  see sequence.go
 //	Multi, Watch                           see multi.go
 //
-// Every data command is a Txn: conditions, then effects that all happen if
+// A Txn is the compact form of the hot commands: conditions, then effects that all happen if
 // every condition holds. The accessors assume a Write that is [Write.Valid].
 type Write []byte
 
@@ -46,6 +47,7 @@ const (
 	Multi         // perform reads and writes at one position
 	Watch         // mark an instant, for a later Multi
 	Seal          // refuse all later reads and writes
+	General       // any command of the table in package syntax
 )
 
 // Reply says how a Txn's result is formed.
@@ -204,6 +206,8 @@ func (w Write) Valid() bool {
 	switch w.Kind() {
 	case Txn:
 		return ReplyOK <= w.Reply() && w.Reply() <= ReplySum && validSteps(w[2:])
+	case General:
+		return w.Call().valid()
 	case Void:
 		return len(w) == 2 && outcome.Cancelled <= w.Reason() && w.Reason() <= outcome.ChangeUnsafe
 	case Change:

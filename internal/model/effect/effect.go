@@ -4,27 +4,51 @@ package effect
 
 // An Effect is one change to one key.
 type Effect struct {
-	Kind Kind
-	Key  []byte
+	Kind  Kind
+	Type  Type // Put
+	Key   []byte
+	Value []byte // Put, Append
 
-	// The value after a Put is the first Keep bytes of the value before it, and then Tail.
-	Keep int
-	Tail []byte
-
-	// Deadline is the reading of the group's stopwatch at which the key expires
-	// after a Put or a SetDeadline, or 0 for never.
+	// Deadline is the reading of the group's stopwatch at which the key expires after a Put
+	// or a SetDeadline, or 0 for never. It is after the present reading.
 	Deadline int64
 }
 
 // Kind is the kind of an Effect.
 type Kind uint8
 
-// Put and SetDeadline give the key a new version.
+// The kinds of Effect. Append, SetDeadline and Delete need a key that is present.
 const (
-	Put Kind = iota + 1
+	Put         Kind = iota + 1 // replace the key, or create it
+	Append                      // lengthen its value
+	SetDeadline                 // change only when it expires
 	Delete
-	SetDeadline
+	TakeToken   // take a version that no key has, to mark an instant for watches; it has no key
+	WatchAbsent // remember that the key is absent at the instant of the last token
+	Expire      // the key's deadline has come; no write makes this effect, and it is only reported
 )
+
+// TakesVersion reports whether an effect of kind k takes the group's next version.
+func (k Kind) TakesVersion() bool {
+	return k == Put || k == Append || k == SetDeadline || k == TakeToken
+}
+
+// ChangesKey reports whether an effect of kind k changes its key.
+func (k Kind) ChangesKey() bool { return k != TakeToken && k != WatchAbsent }
+
+// A Type says what a key's value is. Only commands interpret it.
+type Type uint8
+
+// The types of key. Snapshots hold these numbers.
+const (
+	String Type = iota
+	Pool
+)
+
+func (t Type) String() string { return [...]string{String: "string", Pool: "pool"}[t] }
+
+// Known reports whether t is one of this release's types.
+func (t Type) Known() bool { return t <= Pool }
 
 // A List is the effects of one write, in the order in which they are applied.
 type List []Effect

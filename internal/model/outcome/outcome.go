@@ -6,14 +6,15 @@ import (
 	"fmt"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // An Outcome is the answer to a write, or to a question about one.
 type Outcome struct {
 	Status   Status
-	Reason   Reason   // if NotApplied or Unknown
-	Position Position // if Committed
-	Result   Result   // if Committed; zero if a sequence's origin could not get it for a part
+	Reason   Reason     // if NotApplied or Unknown
+	Position Position   // if Committed
+	Result   value.Head // if Committed: its reply, but for any body; zero if a sequence's origin could not get it for a part
 }
 
 // Status is the kind of an Outcome. Zero means that there is none yet.
@@ -83,31 +84,3 @@ type Position struct {
 func (p Position) String() string {
 	return fmt.Sprintf("group %d, term %d, index %d, offset %d", p.Group, p.Term, p.Index, p.Offset)
 }
-
-// A Result is a committed write's own reply. It has a fixed size so that tens
-// of millions can be remembered.
-type Result struct {
-	Kind ResultKind
-	N    int64 // if Kind is Integer; if it is Stored, the size of the response; if OutOfMemory, the shortage
-}
-
-// ResultKind is the kind of a Result.
-type ResultKind uint8
-
-// The kinds from NotInteger to ResponsesFull mean that the write is committed, and changed nothing.
-const (
-	OK ResultKind = iota + 1
-	Nil
-	Integer
-	NotInteger       // the value to add to is not an integer
-	Overflow         // the sum does not fit in 64 bits
-	TooLarge         // the value would outgrow its limit
-	OutOfMemory      // the write would grow a group that is short of memory or disk
-	WatchFailed      // a key that the transaction watched has changed
-	ResponseTooLarge // the transaction's reply might exceed its limit
-	ResponsesFull    // the group has no room to store the transaction's reply
-	Stored           // the write was executed, and its reply is stored beside its outcome
-	ZeroSum          // an increment or an append gave 0, which is not the 0 of a write that lost
-
-	ResultKinds // one more than the last
-)

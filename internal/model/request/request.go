@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
@@ -48,10 +49,10 @@ type Request struct {
 	Delayed    bool            // it waited long before the node took it, so its source should send less
 	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
 
-	// A write whose result is [outcome.Stored] has a response, which must not be
+	// Response is the body of the write's reply, if that has one, and must not be
 	// changed. It is left out if it is larger than ResponseRoom.
 	ResponseRoom int32
-	Response     command.Response
+	Response     []byte
 }
 
 // NoSlot is the Slot of a request that has no one slot, or no order to keep.
@@ -59,8 +60,11 @@ const NoSlot = -1
 
 // LacksResponse reports whether r's outcome has a response that was left out. See [Fetch].
 func (r *Request) LacksResponse() bool {
-	return r.Outcome.Result.Kind == outcome.Stored && int64(len(r.Response)) != r.Outcome.Result.N
+	return int64(len(r.Response)) < r.Outcome.Result.BodySize()
 }
+
+// Reply returns the reply of a committed write that does not lack its response.
+func (r *Request) Reply() value.Value { return value.Value{Head: r.Outcome.Result, Body: r.Response} }
 
 // Fetch returns the question whose answer has the response that r lacks. It
 // starts with r's outcome, by which any replica can find that response.

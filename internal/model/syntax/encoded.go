@@ -1,6 +1,8 @@
 package syntax
 
 import (
+	"bytes"
+
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -56,6 +58,8 @@ func (c *checker) write(w command.Write) {
 	switch w.Kind() {
 	case command.Txn:
 		c.note(c.keys.addTxn(w))
+	case command.General:
+		c.call(w.Call(), false)
 	case command.Void:
 		if w.Reason() != outcome.Cancelled {
 			c.note(ErrEncoding)
@@ -88,7 +92,9 @@ func (c *checker) either(w command.Write, q command.Query) {
 	if w != nil {
 		c.write(w)
 	}
-	if q != nil && q.HasKeys() {
+	if q != nil && q.Kind() == command.Evaluated {
+		c.call(q.Call(), true)
+	} else if q != nil && q.HasKeys() {
 		n := 0
 		for key := range q.Keys() {
 			c.note(c.keys.add(key))
@@ -98,4 +104,23 @@ func (c *checker) either(w command.Write, q command.Query) {
 			c.note(ErrTooLarge)
 		}
 	}
+}
+
+// call encodes a Call's words again, so that its function in package eval gets only what the table allows.
+func (c *checker) call(call command.Call, reads bool) {
+	cmd := Numbered(call.Number())
+	if cmd == nil || cmd.Reads != reads || cmd.Items != 0 {
+		c.note(ErrEncoding)
+		return
+	}
+	args := call.AppendWords([][]byte{[]byte(cmd.Name)})
+	if !cmd.Takes(len(args)) {
+		c.note(ErrEncoding)
+		return
+	}
+	if again, _ := cmd.appendCall(nil, args); !bytes.Equal(again, call) {
+		c.note(ErrEncoding)
+	}
+	_, err := c.keys.slotOfCall(call)
+	c.note(err)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
@@ -18,7 +19,7 @@ type answer struct {
 	outcome.Outcome // no Status if the command was rejected
 	retryAfter      time.Duration
 	err             error  // the error reply, or a committed command's
-	text            []byte // of the result, in the connection's buffer
+	text            []byte // the body of the result, perhaps in the connection's buffer
 	crowded         bool   // the connection is full of commands that wait for the group
 }
 
@@ -37,13 +38,9 @@ func decodeAnswer(r *resp.Reply) (a answer, err error) {
 			Index:  uint64(r.Next().N),
 			Offset: uint16(r.Next().N),
 		}
-		zeroSum := bytes.HasPrefix(*r, []byte(resp.MinusZero))
-		result := r.Next()
-		a.text = result.Text
-		if a.Result, a.err = decodeResult(result); zeroSum {
-			a.Result.Kind = outcome.ZeroSum
-		}
-		r.Skip(result)
+		reply := decodeValue(r, 0)
+		a.Result, a.text = reply.Head, reply.Body
+		a.err = a.sortError(reply)
 	case head.N == 3 && string(status) == "not-applied":
 		a.Status, a.Reason = outcome.NotApplied, decodeReason(r.Next().Text)
 		a.retryAfter = time.Duration(r.Next().N) * time.Millisecond
@@ -86,29 +83,50 @@ func decodeReason(text []byte) outcome.Reason {
 	return 0
 }
 
-func decodeResult(t resp.Token) (outcome.Result, error) {
-	switch {
+// maxDepth bounds the nesting of the arrays in a write's reply.
+const maxDepth = 128
+
+// decodeValue reads a write's reply, or an element of it at some depth. It may point into r.
+func decodeValue(r *resp.Reply, depth int) value.Value {
+	zeroWon := bytes.HasPrefix(*r, []byte(resp.MinusZero))
+	switch t := r.Next(); {
+	case zeroWon:
+		return value.Sum(0)
 	case t.Kind == ':':
-		return outcome.Result{Kind: outcome.Integer, N: t.N}, nil
+		return value.Int(t.N)
 	case t.Kind == '_':
-		return outcome.Result{Kind: outcome.Nil}, nil
-	case t.Kind == '*':
-		return outcome.Result{Kind: outcome.Stored}, nil
-	case !t.IsError():
-		return outcome.Result{Kind: outcome.OK}, nil
-	}
-	switch e := ServerError(t.Text); {
-	case e.Code() == "COMMITTED": // it was executed, and only its reply is missing
-		return outcome.Result{Kind: outcome.Stored}, nil
-	case e.Code() == "OOM":
-		return outcome.Result{Kind: outcome.OutOfMemory}, e
-	case strings.Contains(e.Error(), "overflow"):
-		return outcome.Result{Kind: outcome.Overflow}, e
-	case strings.Contains(e.Error(), "not an integer"):
-		return outcome.Result{Kind: outcome.NotInteger}, e
+		return value.Of(value.Nil)
+	case t.Kind == '+' && string(t.Text) == "OK":
+		return value.Of(value.OK)
+	case t.Kind == '+':
+		return value.WithBody(value.Status, t.Text)
+	case t.Kind == '$':
+		return value.BytesOf(t.Text)
+	case t.IsError():
+		return value.ErrorOf(string(t.Text))
+	case t.Kind == '*' && depth < maxDepth:
+		var body []byte
+		for range t.N {
+			body = decodeValue(r, depth+1).Append(body)
+		}
+		return value.WithBody(value.Array, body)
 	default:
-		return outcome.Result{Kind: outcome.TooLarge}, e
+		r.Skip(t)
+		return value.Of(value.Missing)
 	}
+}
+
+// sortError returns the error of a committed write that has failed, or nil.
+func (a *answer) sortError(reply value.Value) error {
+	if !reply.Failed() {
+		return nil
+	}
+	e := ServerError(reply.Message())
+	if e.Code() == "COMMITTED" { // it was executed, and only its reply is missing
+		a.Result, a.text = value.Head{Kind: value.Missing}, nil
+		return nil
+	}
+	return e
 }
 
 // decodeItems appends the items of a reply to GET, MGET or GETV, whose first token is head.

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // An Answer is what one group's log says of a request ID.
@@ -55,18 +56,18 @@ func findings(answers []Answer) (found []finding) {
 	return found
 }
 
-func describe(r outcome.Result) string {
+func describe(r value.Head) string {
 	switch r.Kind {
-	case outcome.OK:
+	case value.OK:
 		return "OK"
-	case outcome.Nil:
+	case value.Nil:
 		return "nil, because its condition did not hold"
-	case outcome.Integer, outcome.ZeroSum:
+	case value.Integer:
 		return fmt.Sprint(r.N)
-	case outcome.WatchFailed:
+	case value.NilArray:
 		return "nil, because a watched key had changed"
-	case outcome.Stored:
-		return "the transaction was executed, and FATE shows its replies"
+	case value.Array, value.OldArray, value.Bytes, value.Status:
+		return "it was executed, and FATE shows its reply"
 	}
 	return "an error; nothing changed"
 }

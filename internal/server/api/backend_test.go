@@ -6,7 +6,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -230,15 +232,15 @@ func (a *adversary) execute(r *request.Request) {
 	case a.override != nil:
 		a.override(r)
 	case r.Kind == request.Read:
-		r.Items = s.Read(r.Items, r.Query, 0)
+		r.Items = new(eval.Evaluator).Read(s, r.Items, r.Query, 0)
 		a.itemBytes += len(r.Items)
 	case r.Kind == request.Write:
 		if r.ID.IsZero() {
 			r.ID = outcome.NewID(testTime, a.rand.Uint64(), a.rand.Uint64())
 		}
 		a.index++
-		s.Begin(testTerm, a.index, kv.Stamp{})
-		r.Outcome, _ = s.Apply(r.ID, r.Write, 0)
+		s.Begin(testTerm, a.index, kv.Stamp{Level: cluster.NewestLevel})
+		r.Outcome, _ = machine.Of(s).Write(r.ID, r.Write, 0)
 	default:
 		var known bool
 		if r.Outcome, known = s.Lookup(r.ID, 0); !known && r.Term < testTerm {
@@ -247,7 +249,7 @@ func (a *adversary) execute(r *request.Request) {
 			r.Outcome.Status = outcome.Open
 		}
 	}
-	if r.Outcome.Result.Kind == outcome.Stored && r.Outcome.Result.N <= int64(r.ResponseRoom) {
+	if size := r.Outcome.Result.BodySize(); size > 0 && size <= int64(r.ResponseRoom) {
 		r.Response = s.Response(r.Outcome)
 		a.itemBytes += len(r.Response)
 	}

@@ -148,9 +148,10 @@ func hasSoundReplies(w command.Write) bool {
 	return true
 }
 
+// appendEncodedResult appends the head of r's reply, and then what r has of its body or transcript.
 func appendEncodedResult(dst []byte, r *request.Request) []byte {
 	var small [32]byte
-	return resp.AppendBulk(dst, command.AppendResult(small[:0], r.Outcome.Result, r.Response))
+	return resp.AppendBulk(dst, r.Reply().Append(small[:0]))
 }
 
 // ENCODED READ group query
@@ -166,6 +167,11 @@ func encodedRead(c *conn, args [][]byte) error {
 	if !q.HasKeys() {
 		return c.startEncodedSurvey(g, q)
 	}
+	slot, _ := cluster.SlotRange(g, c.server.groups)
+	if q.Kind() == command.Evaluated {
+		c.start(c.newEvaluatedRead(slot, q, encodedItemsForm))
+		return nil
+	}
 	keys, values := make([][]byte, 0, 8), 0
 	for key := range q.Keys() {
 		if q.WantsValue(len(keys)) {
@@ -176,7 +182,6 @@ func encodedRead(c *conn, args [][]byte) error {
 	if len(keys) == 0 {
 		return syntax.ErrEncoding
 	}
-	slot, _ := cluster.SlotRange(g, c.server.groups)
 	c.start(c.newRead(slot, keys[:values], keys[values:], encodedItemsForm))
 	return nil
 }

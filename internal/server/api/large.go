@@ -95,8 +95,8 @@ func (c *conn) widen(k *call) bool {
 func (c *conn) roomToShow(k *call) int {
 	size := 0
 	for i := range k.reqs {
-		if r := &k.reqs[i]; len(r.Response) > 0 && !r.LacksResponse() && size < command.MaxReply {
-			size += shownSize(r.Response)
+		if r := &k.reqs[i]; r.Outcome.Result.BodySize() > 0 && !r.LacksResponse() && size < command.MaxReply {
+			size += shownSize(r.Reply())
 		}
 	}
 	size = min(size, command.MaxReply)
@@ -117,16 +117,4 @@ func (c *conn) roomToShow(k *call) int {
 		k.form = noRoomForm
 	}
 	return 0
-}
-
-// shownSize returns the most that a response takes in a reply.
-func shownSize(response command.Response) (size int) {
-	for e := range response.All() {
-		size += argHeader + len(e.Reply) + len(e.Items) + count(e.Items.All())*argHeader
-		if e.Result.Kind != 0 {
-			var scratch [256]byte
-			size += len(appendResult(scratch[:0], 0, e.Result))
-		}
-	}
-	return size
 }

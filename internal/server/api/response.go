@@ -2,10 +2,12 @@ package api
 
 import (
 	"iter"
+	"strings"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
@@ -21,9 +23,9 @@ const questionRoom = 256
 func (k *call) responseBytes() (all, lacking int64) {
 	for i := range k.reqs {
 		r := &k.reqs[i]
-		if r.Outcome.Result.Kind == outcome.Stored {
-			all += r.Outcome.Result.N
-			lacking += r.Outcome.Result.N - int64(len(r.Response))
+		if size := r.Outcome.Result.BodySize(); size > 0 {
+			all += size
+			lacking += size - int64(len(r.Response))
 		}
 	}
 	return all, lacking
@@ -150,32 +152,67 @@ func (f fetcher) Finished(fetch *request.Request) {
 
 // appendOutcomeResult appends the reply of r's write, which is committed.
 func appendOutcomeResult(dst []byte, v resp.Version, r *request.Request) []byte {
-	if r.Outcome.Result.Kind == 0 {
+	switch kind := r.Outcome.Result.Kind; {
+	case r.LacksResponse() && (kind == value.Array || kind == value.OldArray):
+		return appendFailure(dst, errResponseGone)
+	case r.LacksResponse() && kind == value.Error:
+		return appendFailure(dst, errMessageGone)
+	case r.LacksResponse() || kind == 0:
 		return appendFailure(dst, errResultGone)
 	}
-	if r.Outcome.Result.Kind != outcome.Stored {
-		return appendResult(dst, v, r.Outcome.Result)
-	}
-	if r.LacksResponse() {
-		return appendFailure(dst, errResponseGone)
-	}
-	dst = resp.AppendArray(dst, count(r.Response.All()))
-	for e := range r.Response.All() {
-		dst = appendElement(dst, v, e)
-	}
-	return dst
+	return appendValue(dst, v, r.Reply())
 }
 
-func appendElement(dst []byte, v resp.Version, e command.Element) []byte {
-	switch {
-	case e.Result.Kind != 0:
-		return appendResult(dst, v, e.Result)
-	case e.Items == nil:
-		return append(dst, e.Reply...)
-	case e.Format == 0 || int(e.Format) >= len(readFormats):
-		return appendFailure(dst, "ERR this node cannot show the answer to this read; upgrade it")
+// appendValue appends a reply in a version of RESP.
+func appendValue(dst []byte, v resp.Version, reply value.Value) []byte {
+	switch reply.Kind {
+	case value.OK:
+		return appendOK(dst)
+	case value.Nil:
+		return v.AppendNull(dst)
+	case value.Integer:
+		return resp.AppendInt(dst, reply.N)
+	case value.Bytes:
+		return resp.AppendBulk(dst, reply.Body)
+	case value.NilArray:
+		return v.AppendNullArray(dst)
+	case value.Status:
+		return resp.AppendSimple(dst, oneLine.Replace(string(reply.Body)))
+	case value.OldArray:
+		return appendValue(dst, v, syntax.FromOldArray(reply.Body))
+	case value.Array:
+		dst = resp.AppendArray(dst, count(reply.Elements()))
+		for e := range reply.Elements() {
+			dst = appendValue(dst, v, e)
+		}
+		return dst
 	}
-	return readFormats[e.Format].form(dst, v, count(e.Items.All()), e.Items)
+	if !reply.Failed() {
+		return appendFailure(dst, "ERR this node cannot show the reply; upgrade it")
+	}
+	return resp.AppendError(dst, reply.Message())
+}
+
+var oneLine = strings.NewReplacer("\r", " ", "\n", " ")
+
+// shownSize returns the most that a value takes in a reply.
+func shownSize(reply value.Value) int {
+	size := argHeader
+	switch {
+	case reply.Kind == value.OldArray:
+		return shownSize(syntax.FromOldArray(reply.Body))
+	case reply.Kind == value.Array:
+		for e := range reply.Elements() {
+			size += shownSize(e)
+		}
+	case reply.Failed():
+		size += len(reply.Message())
+	case reply.Kind == value.Integer:
+		size += len("-9223372036854775808")
+	default:
+		size += len(reply.Body)
+	}
+	return size
 }
 
 func count[T any](all iter.Seq[T]) (n int) {

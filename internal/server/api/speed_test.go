@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
 // instant is a Backend that costs next to nothing, so that what is measured is this package.
@@ -19,7 +20,7 @@ var seat = []byte(strings.Repeat("x", 380))
 
 func (instant) Submit(reqs []*request.Request) <-chan struct{} {
 	for _, r := range reqs {
-		r.Outcome = outcome.Outcome{Status: outcome.Committed, Result: outcome.Result{Kind: outcome.OK}}
+		r.Outcome = outcome.Outcome{Status: outcome.Committed, Result: value.Head{Kind: value.OK}}
 		if r.Kind == request.Read {
 			r.Items = r.Items.With(command.Item{Version: 1, Value: seat})
 		}

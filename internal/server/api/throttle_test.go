@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
@@ -19,7 +20,7 @@ import (
 func (r *rig) delayAll() {
 	r.with(func() {
 		r.override = func(req *request.Request) {
-			req.Outcome = outcome.Outcome{Status: outcome.Committed, Result: outcome.Result{Kind: outcome.OK}}
+			req.Outcome = outcome.Outcome{Status: outcome.Committed, Result: value.Head{Kind: value.OK}}
 			req.Delayed = true
 		}
 	})

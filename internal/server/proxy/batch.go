@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/value"
 	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
@@ -95,7 +96,7 @@ func (b *batch) Finished(report engine.Report, items []engine.Item) {
 		body = items[0].Value
 	}
 	if report.Status == outcome.Committed && !report.ID.IsZero() {
-		report.Result, body = command.CutResult(body)
+		report.Result, body = value.CutHead(body)
 	}
 	if report.Attempts > 1 {
 		b.up.counts.retries.Add(int64(report.Attempts - 1))
@@ -144,7 +145,7 @@ func (b *batch) finishWrite(r *request.Request, report engine.Report, response [
 		o = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
 	case o.Status == outcome.NotApplied:
 		o.Reason = cmp.Or(o.Reason, outcome.NoLeader)
-	case o.Result.Kind == outcome.Stored && len(response) <= int(r.ResponseRoom):
+	case o.Result.BodySize() > 0 && len(response) <= int(r.ResponseRoom):
 		r.Response = slices.Clone(response)
 	}
 	// A node's error speaks for one attempt, so it is the answer only if no other is open.

@@ -114,6 +114,7 @@ func together(queue []*request.Request, most int) int {
 	for _, r := range queue[:min(most, len(queue))] {
 		writes, queries = writes+len(r.Write), queries+len(r.Query)
 		canBePart := r.Kind == request.Read || r.Kind == request.Write && !r.FailFast && r.Since == 0 && r.Write.CanBePart()
+		canBePart = canBePart && (r.Kind != request.Read || r.Query.Kind() != command.Evaluated) // see joinReads
 		if !canBePart || writes > maxWriteBytes || queries > maxQueryBytes {
 			break
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -61,9 +62,9 @@ func (n *moodyNode) write(r *request.Request) {
 		}
 	}
 	n.state.Begin(1, n.state.Entry().Index+1, kv.Stamp{Time: time.Now().UnixMilli()})
-	r.Outcome, _ = n.state.Apply(r.ID, w, 0)
+	r.Outcome, _ = machine.Of(n.state).Write(r.ID, w, 0)
 	if r.Write.Kind() == command.Void && !n.forgets { // so the first answer never has it, as if it were to FATE
-		r.Response = command.Response(n.state.Transcript(r.Outcome))
+		r.Response = n.state.Transcript(r.Outcome)
 	}
 }
 

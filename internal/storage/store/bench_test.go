@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -92,7 +93,7 @@ func BenchmarkOpen(b *testing.B) {
 	state.Begin(1, 1, kv.Stamp{Time: 1})
 	for i := range uint64(keys) {
 		set := command.Step{Op: command.Set, Key: fmt.Appendf(nil, "seat:%015d", i), Value: value}
-		state.Apply(outcome.NewID(1, 0, i<<2), command.NewTxn(nil, command.ReplyOK).With(set), 0)
+		machine.Of(state).Write(outcome.NewID(1, 0, i<<2), command.NewTxn(nil, command.ReplyOK).With(set), 0)
 	}
 	for g := range cluster.GroupID(benchGroups) {
 		_, err := s.Plant(metaAt(g, 1, 1, 1), state)

@@ -10,32 +10,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// perform carries out the sequence w, whose outcome will be at the given position,
-// and returns how many parts it performed. It stops at a read that has no room. It
-// also stops at an ID that is too far ahead, since that leaves no outcome: were the
-// transcript lost, the write might be tried again, and take effect after later parts.
-func (s *State) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
-	var items command.Items
-	transcript := make(command.Transcript, 0, len(w))
-	for i, p := range w.Parts() {
-		if p.Query == nil {
-			o, _ := s.Apply(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
-			if o.Status == outcome.Ahead {
-				break
-			}
-			transcript = transcript.WithOutcome(o)
-		} else {
-			// Times to live count from the entry's stamp, so the size is the same on every replica.
-			if items = s.readKeys(items[:0], p.Query, s.stopwatch, min(p.Query.Limit(), s.room), s.keys.creations.kept); len(items) == 0 {
-				break
-			}
-			s.room -= len(items)
-			transcript = transcript.WithItems(items)
-		}
-		performed++
-	}
-	s.transcripts.add(transcribed{at, s.stopwatch, s.stopwatch, bytes.Clone(transcript)})
-	return performed
+// RoomForItems returns the bytes that the reads of the current entry may yet yield.
+func (s *State) RoomForItems() int { return s.room }
+
+// TakeRoomForItems takes n of those bytes.
+func (s *State) TakeRoomForItems(n int) { s.room -= n }
+
+// KeepTranscript keeps a copy of the transcript of the sequence at a position in the current entry.
+func (s *State) KeepTranscript(at outcome.Position, t command.Transcript) {
+	s.transcripts.add(transcribed{at, s.stopwatch, s.stopwatch, bytes.Clone(t)})
 }
 
 // Transcript returns the answers to the parts of the sequence whose outcome is o.

@@ -1,0 +1,184 @@
+package eval
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+)
+
+// A draft is a view under a list of effects. Most writes never read what they have
+// written, so the state that an effect leaves is worked out only when a key is next read.
+//
+//  1. states[i] is what effects[i] has left.
+//  2. If there is an index, it gives the last of the states for each key.
+type draft struct {
+	view    kv.View
+	effects effect.List
+	taken   uint64 // versions, by the effects
+
+	states []state
+	index  map[string]int
+
+	// The first so many states have been searched for keys that they create. Their buckets have the latest such version.
+	searched  int
+	creations map[int]uint64
+
+	// The key that was last read from the view. A write mostly tests the key that it changes.
+	read    bool
+	readKey []byte
+	readAs  kv.Key
+}
+
+type state struct {
+	kv.Key
+	previous int    // the state of the same key before, or -1
+	taken    uint64 // versions, by the effects up to this one
+}
+
+// maxUnindexed is how many states are searched one by one.
+const maxUnindexed = 16
+
+// maxReusedEffects bounds the lists that a draft keeps between commands.
+const maxReusedEffects = 1 << 10
+
+func (d *draft) reset(view kv.View) {
+	if len(d.states) > 0 || cap(d.effects) > maxReusedEffects {
+		clear(d.states)
+		d.states, d.index, d.searched, d.creations = d.states[:0], nil, 0, nil
+	}
+	if cap(d.effects) > maxReusedEffects {
+		d.effects, d.states = nil, nil
+	}
+	d.view, d.effects, d.taken, d.read = view, d.effects[:0], 0, false
+}
+
+func (d *draft) add(e effect.Effect) {
+	d.effects = append(d.effects, e)
+	if e.Kind.TakesVersion() {
+		d.taken++
+	}
+}
+
+// version returns the latest that has been taken.
+func (d *draft) version() uint64 { return d.view.Version() + d.taken }
+
+// undo drops all but the first n effects.
+func (d *draft) undo(n int) {
+	for i, e := range slices.Backward(d.effects[n:]) {
+		if e.Kind.TakesVersion() {
+			d.taken--
+		}
+		if d.index != nil && n+i < len(d.states) && e.Kind.ChangesKey() {
+			d.index[string(e.Key)] = d.states[n+i].previous
+		}
+	}
+	d.effects, d.states = d.effects[:n], d.states[:min(n, len(d.states))]
+	if d.searched > n {
+		d.searched, d.creations = 0, nil
+	}
+}
+
+func (d *draft) get(key []byte) kv.Key {
+	if len(d.effects) == 0 {
+		return d.original(key)
+	}
+	d.catchUp()
+	k := d.stateAt(d.find(key), key)
+	k.Value = slices.Clip(k.Value)
+	return k
+}
+
+// original returns key as it is in the view.
+func (d *draft) original(key []byte) kv.Key {
+	if !d.read || !bytes.Equal(key, d.readKey) {
+		d.read, d.readKey, d.readAs = true, append(d.readKey[:0], key...), d.view.Get(key)
+	}
+	return d.readAs
+}
+
+func (d *draft) stateAt(i int, key []byte) kv.Key {
+	if i < 0 {
+		return d.original(key)
+	}
+	return d.states[i].Key
+}
+
+// find returns the last of key's states, or -1.
+func (d *draft) find(key []byte) int {
+	if d.index != nil {
+		if i, ok := d.index[string(key)]; ok {
+			return i
+		}
+		return -1
+	}
+	for i, e := range slices.Backward(d.effects[:len(d.states)]) {
+		if e.Kind.ChangesKey() && bytes.Equal(e.Key, key) {
+			return i
+		}
+	}
+	return -1
+}
+
+// catchUp gives every effect its state.
+func (d *draft) catchUp() {
+	for i := len(d.states); i < len(d.effects); i++ {
+		if i == maxUnindexed && d.index == nil {
+			d.index = map[string]int{}
+			for earlier := range i {
+				d.indexState(earlier)
+			}
+		}
+		e := d.effects[i]
+		s := state{previous: d.find(e.Key)}
+		if i > 0 {
+			s.taken = d.states[i-1].taken
+		}
+		if e.Kind.TakesVersion() {
+			s.taken++
+		}
+		if e.Kind == effect.Append || e.Kind == effect.SetDeadline {
+			s.Key = d.stateAt(s.previous, e.Key)
+		}
+		s.Key = s.After(e, d.view.Version()+s.taken)
+		d.states = append(d.states, s)
+		d.indexState(i)
+	}
+}
+
+func (d *draft) indexState(i int) {
+	if e := &d.effects[i]; d.index != nil && e.Kind.ChangesKey() {
+		d.index[string(e.Key)] = i
+	}
+}
+
+// lastCreation is the version of [kv.View.LastCreation], under the effects.
+func (d *draft) lastCreation(key []byte) uint64 {
+	d.catchUp()
+	for ; d.searched < len(d.states); d.searched++ {
+		e, s := d.effects[d.searched], d.states[d.searched]
+		if e.Kind != effect.Put || d.stateAt(s.previous, e.Key).Present() {
+			continue
+		}
+		if d.creations == nil {
+			d.creations = map[int]uint64{}
+		}
+		bucket, _ := d.view.LastCreation(e.Key)
+		d.creations[bucket] = s.Version
+	}
+	bucket, version := d.view.LastCreation(key)
+	return max(version, d.creations[bucket])
+}
+
+// grows reports whether an effect creates a key that the view lacks, or gives one a longer value than it has there.
+func (d *draft) grows() bool {
+	return slices.ContainsFunc(d.effects, func(e effect.Effect) bool {
+		if e.Kind == effect.Put {
+			return outgrows(d.original(e.Key), len(e.Value))
+		}
+		return e.Kind == effect.Append && len(e.Value) > 0
+	})
+}
+
+func outgrows(k kv.Key, size int) bool { return !k.Present() || size > len(k.Value) }

@@ -1,0 +1,163 @@
+// Package eval says what commands mean. It reads a group's keys through a [kv.View], and changes nothing:
+// a write gives a list of effects and a reply, and a read only a reply. Both depend on the view and the command alone.
+package eval
+
+import (
+	"fmt"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/room"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// An Evaluator evaluates one command at a time, in memory that it uses again. The zero value is ready.
+type Evaluator struct {
+	tx    Tx
+	reply []byte
+}
+
+// Run evaluates a valid Txn, General, Multi or Watch. A write that fails has no effects. What Run returns
+// may point into w but not into the view, and is good until the Evaluator is used again.
+func (e *Evaluator) Run(view kv.View, w command.Write) (effect.List, value.Value) {
+	t := &e.tx
+	t.begin(view, 0)
+	var v value.Value
+	switch w.Kind() {
+	case command.Multi:
+		e.reply = reuse(e.reply)
+		v = e.multi(w)
+	case command.Watch:
+		v = t.watch(w)
+	default:
+		v = e.keep(t.Write(w))
+	}
+	if t.rules.Full && !v.Failed() && v.Kind != value.OldArray && t.grows() {
+		v = t.outOfMemory()
+	}
+	if v.Failed() {
+		return nil, v
+	}
+	return t.effects, v
+}
+
+var errReplyTooLarge = value.ErrorOf("ERR reply too large: the limit for a write is 4 MiB, and nothing was changed")
+
+// keep returns a copy of v, whose body may be a value that the effects are about to change.
+func (e *Evaluator) keep(v value.Value) value.Value {
+	if len(v.Body) > command.MaxResponse {
+		return errReplyTooLarge
+	}
+	if len(v.Body) > 0 {
+		e.reply = append(reuse(e.reply), v.Body...)
+		v.Body = e.reply
+	}
+	return v
+}
+
+// Read is [kv.State.Read] for any valid query.
+func (e *Evaluator) Read(state *kv.State, dst command.Items, q command.Query, asOf int64) command.Items {
+	if q.Kind() != command.Evaluated {
+		return state.Read(dst, q, asOf)
+	}
+	return e.evaluate(state, dst, q, asOf, q.Limit())
+}
+
+// ReadInEntry is [kv.State.ReadInEntry] for any valid query that has keys.
+func (e *Evaluator) ReadInEntry(state *kv.State, dst command.Items, q command.Query, limit int) command.Items {
+	if q.Kind() != command.Evaluated {
+		return state.ReadInEntry(dst, q, limit)
+	}
+	return e.evaluate(state, dst, q, 0, limit)
+}
+
+func (e *Evaluator) evaluate(state *kv.State, dst command.Items, q command.Query, asOf int64, limit int) command.Items {
+	state.Prefetch()
+	e.tx.begin(state, asOf)
+	e.reply = e.tx.call(q.Call()).Append(reuse(e.reply))
+	if command.ItemOverhead+len(e.reply) > limit {
+		return dst
+	}
+	return dst.With(command.Item{Version: 1, Value: e.reply})
+}
+
+// maxReused bounds the bytes that a buffer keeps between commands.
+const maxReused = 64 << 10
+
+func reuse(buf []byte) []byte {
+	if cap(buf) > maxReused {
+		return nil
+	}
+	return buf[:0]
+}
+
+// A function is the meaning of a command in the general form. args are its words, the first of which is its name in lower
+// case. They have passed the checks of its row in the table of package syntax. If it returns an error, its effects are dropped.
+type function func(t *Tx, args [][]byte) value.Value
+
+// functions has them by their commands' numbers.
+var functions [256]struct {
+	name []byte
+	run  function
+}
+
+// define gives the command of that name its function.
+func define(name string, f function) {
+	for _, c := range syntax.Commands {
+		if c.Name == name && c.Number != 0 {
+			functions[c.Number].name, functions[c.Number].run = []byte(name), f
+			return
+		}
+	}
+	panic("eval: the table of package syntax has no number for " + name)
+}
+
+// Write evaluates a Txn or a General write, as a part of t. If it fails, it has no effects.
+func (t *Tx) Write(w command.Write) value.Value {
+	switch w.Kind() {
+	case command.Txn:
+		return t.txn(w)
+	case command.General:
+		return t.call(w.Call())
+	}
+	panic(unknown("kind of write", uint8(w.Kind())))
+}
+
+// Read evaluates the query of the read with the given number, as a part of t. The reply is good until the next Read.
+func (t *Tx) Read(number uint8, q command.Query) value.Value {
+	if q.Kind() == command.Evaluated {
+		return t.call(q.Call())
+	}
+	items := t.items(q)
+	if len(items) > command.MaxResponse {
+		return value.Of(value.ReplyTooLarge)
+	}
+	return syntax.ReplyOf(number, items)
+}
+
+func (t *Tx) call(c command.Call) value.Value {
+	f := &functions[c.Number()]
+	if f.run == nil {
+		panic(unknown("command", c.Number()))
+	}
+	effects, words := len(t.effects), len(t.words)
+	t.words = c.AppendWords(append(t.words, f.name))
+	v := f.run(t, t.words[words:len(t.words):len(t.words)])
+	clear(t.words[words:])
+	t.words = t.words[:words]
+	if v.Failed() {
+		t.undo(effects)
+	}
+	return v
+}
+
+// unknown returns what to panic with. A replica that guessed at a later release's write would differ from the others.
+func unknown(what string, code uint8) string {
+	return fmt.Sprintf("the log has the unknown %s %d; run a newer release", what, code)
+}
+
+func (t *Tx) outOfMemory() value.Value {
+	return value.Value{Head: value.Head{Kind: value.OutOfMemory, N: int64(t.rules.Short & (room.Keys | room.Disk))}}
+}

@@ -1,0 +1,107 @@
+package eval
+
+import (
+	"math"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+)
+
+// A Tx is all that a command's function may touch: the keys, as its own effects so far have left them.
+// It copies what it is given. A function need not think of the memory limit, of undoing, or of its reply's size.
+type Tx struct {
+	draft
+	rules kv.Rules
+	asOf  int64 // from which times to live count
+
+	words   [][]byte // of the calls under way
+	copies  []byte   // of keys and values in effects
+	fetched command.Items
+}
+
+func (t *Tx) begin(view kv.View, asOf int64) {
+	t.reset(view)
+	t.rules = view.Rules()
+	t.asOf, t.copies = max(asOf, t.rules.Stopwatch), reuse(t.copies)
+}
+
+// Get returns a key, which may be absent. Its value must not be modified, and is good until the whole command ends.
+func (t *Tx) Get(key []byte) kv.Key { return t.get(key) }
+
+// Time returns group time, in Unix milliseconds.
+func (t *Tx) Time() int64 { return t.rules.Time }
+
+// Stopwatch returns the clock of deadlines, in milliseconds.
+func (t *Tx) Stopwatch() int64 { return t.rules.Stopwatch }
+
+// TTL returns the milliseconds that k has left, at least 1, or 0 if it does not expire.
+func (t *Tx) TTL(k kv.Key) int64 { return k.TTL(t.asOf) }
+
+// Deadline returns the deadline that is ttl > 0 milliseconds from now, unless that overflows.
+func (t *Tx) Deadline(ttl int64) (deadline int64, ok bool) {
+	return t.rules.Stopwatch + ttl, ttl <= math.MaxInt64-max(t.rules.Time, t.rules.Stopwatch)
+}
+
+// Put gives key the type, value and deadline of k. A deadline that has come deletes it.
+// It reports false, and does nothing, if the key or the value is too large.
+func (t *Tx) Put(key []byte, k kv.Key) (ok bool) {
+	switch {
+	case len(key) > command.MaxKey || len(k.Value) > command.MaxValue:
+		return false
+	case t.due(k.Deadline):
+		t.Delete(key)
+	default:
+		t.add(effect.Effect{Kind: effect.Put, Type: k.Type, Key: t.copy(key), Value: t.copy(k.Value), Deadline: k.Deadline})
+	}
+	return true
+}
+
+// SetDeadline changes when key expires, if it is present. 0 is never, and a deadline that has come deletes it.
+func (t *Tx) SetDeadline(key []byte, deadline int64) (present bool) {
+	if t.due(deadline) {
+		return t.Delete(key)
+	}
+	return t.change(effect.Effect{Kind: effect.SetDeadline, Key: t.copy(key), Deadline: deadline})
+}
+
+// Delete removes key, if it is present.
+func (t *Tx) Delete(key []byte) (present bool) {
+	return t.change(effect.Effect{Kind: effect.Delete, Key: t.copy(key)})
+}
+
+// change adds e if its key is present.
+func (t *Tx) change(e effect.Effect) (present bool) {
+	present = t.get(e.Key).Present()
+	if present {
+		t.add(e)
+	}
+	return present
+}
+
+func (t *Tx) due(deadline int64) bool { return deadline != 0 && deadline <= t.rules.Stopwatch }
+
+func (t *Tx) copy(b []byte) []byte {
+	if len(b) > cap(t.copies)-len(t.copies) { // earlier copies stay where they are
+		t.copies = make([]byte, 0, max(len(b), min(2*cap(t.copies), maxReused), 512))
+	}
+	start := len(t.copies)
+	t.copies = append(t.copies, b...)
+	return t.copies[start:len(t.copies):len(t.copies)]
+}
+
+// items returns the answer to a compact query, or a first part of it that is over [command.MaxResponse].
+func (t *Tx) items(q command.Query) command.Items {
+	var next uint64
+	if t.rules.KnowsCreations {
+		next = t.version() + 1
+	}
+	t.fetched = reuse(t.fetched)
+	for key := range q.Keys() {
+		t.fetched = t.fetched.With(t.get(key).Item(t.asOf, next, q.Kind() == command.Values))
+		if len(t.fetched) > command.MaxResponse {
+			break
+		}
+	}
+	return t.fetched
+}

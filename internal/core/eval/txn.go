@@ -1,0 +1,164 @@
+package eval
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// This file has the compact form of the hot writes. Its effects point into the write, and copy nothing.
+
+// txn evaluates a Txn: all of its steps, or none.
+func (t *Tx) txn(w command.Write) value.Value {
+	holds, failure := t.check(w)
+	if failure != 0 {
+		return value.Of(failure)
+	}
+	if !holds {
+		return lost(w)
+	}
+	var sum int64
+	steps, isSum := 0, false
+	for step := range w.Steps() {
+		steps++
+		if step.Op.IsCondition() {
+			continue
+		}
+		// A step that can still fail is the only one that has an effect.
+		n, failure := t.perform(step)
+		if failure != 0 {
+			return value.Of(failure)
+		}
+		sum, isSum = sum+n, step.Op == command.Add || step.Op == command.Append
+	}
+	switch {
+	case w.Reply() == command.ReplyOK:
+		return value.Of(value.OK)
+	case w.Reply() == command.ReplyFlag:
+		return value.Int(1)
+	case isSum && steps == 1 && t.rules.MarksSums:
+		return value.Sum(sum)
+	}
+	return value.Int(sum)
+}
+
+// lost returns the reply of a Txn whose conditions do not hold.
+func lost(w command.Write) value.Value {
+	if w.Reply() == command.ReplyOK {
+		return value.Of(value.Nil)
+	}
+	return value.Int(0)
+}
+
+// check tests w's conditions, and looks for any step that must fail.
+// As in Redis, an impossible deadline is an error whatever the conditions say.
+func (t *Tx) check(w command.Write) (holds bool, failure value.Kind) {
+	holds = true
+	for step := range w.Steps() {
+		if !step.Op.Known() {
+			panic(unknown("operation", uint8(step.Op)))
+		}
+		if _, ok := t.Deadline(step.N); !ok && (step.Op == command.Set || step.Op == command.Expire) {
+			return false, value.Overflow
+		}
+		if holds && needsString(step.Op) && t.get(step.Key).Type != effect.String {
+			return false, value.WrongType
+		}
+		if holds && step.Op.IsCondition() {
+			holds = t.test(step)
+		}
+	}
+	return holds, 0
+}
+
+func needsString(op command.Op) bool {
+	return op == command.IfEqual || op == command.Set || op == command.Add || op == command.Append
+}
+
+func (t *Tx) test(step command.Step) bool {
+	k := t.get(step.Key)
+	switch step.Op {
+	case command.IfAbsent:
+		return !k.Present()
+	case command.IfPresent:
+		return k.Present()
+	case command.IfEqual:
+		return k.Present() && bytes.Equal(k.Value, step.Value)
+	}
+	if step.N < 0 {
+		return !k.Present() && t.lastCreation(step.Key) < uint64(-step.N)
+	}
+	return k.Version == uint64(step.N)
+}
+
+// perform adds a step's effect, and returns what it yields.
+func (t *Tx) perform(step command.Step) (int64, value.Kind) {
+	e := effect.Effect{Kind: effect.Delete, Key: step.Key}
+	switch {
+	case step.Op == command.Set:
+		t.set(step)
+		return 1, 0
+	case step.Op == command.Add:
+		return t.increment(step)
+	case step.Op == command.Append:
+		return t.append(step)
+	case step.Op == command.Persist && t.get(step.Key).Deadline == 0:
+		return 0, 0
+	case step.Op == command.Persist:
+		e.Kind = effect.SetDeadline
+	case step.Op == command.Expire && step.N > 0:
+		e.Kind, e.Deadline = effect.SetDeadline, t.rules.Stopwatch+step.N
+	}
+	if t.change(e) {
+		return 1, 0
+	}
+	return 0, 0
+}
+
+func (t *Tx) set(step command.Step) {
+	e := effect.Effect{Kind: effect.Put, Key: step.Key, Value: step.Value}
+	if step.N > 0 {
+		e.Deadline = t.rules.Stopwatch + step.N
+	} else if step.N == command.KeepTTL {
+		e.Deadline = t.get(step.Key).Deadline
+	}
+	t.add(e)
+}
+
+const maxDigits = len("-9223372036854775808")
+
+func (t *Tx) increment(step command.Step) (int64, value.Kind) {
+	k := t.get(step.Key)
+	var n int64
+	if k.Present() {
+		var err error
+		if n, err = syntax.ParseInt(k.Value); err != nil {
+			return 0, value.NotInteger
+		}
+	}
+	sum := n + step.N
+	if (sum > n) != (step.N > 0) {
+		return 0, value.Overflow
+	}
+	var digits [maxDigits]byte
+	t.add(effect.Effect{Kind: effect.Put, Key: step.Key, Value: t.copy(strconv.AppendInt(digits[:0], sum, 10)), Deadline: k.Deadline})
+	return sum, 0
+}
+
+func (t *Tx) append(step command.Step) (int64, value.Kind) {
+	k := t.get(step.Key)
+	size := len(k.Value) + len(step.Value)
+	if size > command.MaxValue {
+		return 0, value.TooLarge
+	}
+	e := effect.Effect{Kind: effect.Append, Key: step.Key, Value: step.Value}
+	if !k.Present() {
+		e.Kind = effect.Put
+	}
+	t.add(e)
+	return int64(size), 0
+}

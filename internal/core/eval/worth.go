@@ -1,0 +1,87 @@
+package eval
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+)
+
+// Worth returns w's worth, judged by the keys that are as they were at version. For one write and
+// version it must never rise, so [kv.Ordinary] is always safe.
+func (e *Evaluator) Worth(view kv.View, w command.Write, version uint64) kv.Worth {
+	t := &e.tx
+	t.begin(view, 0)
+	switch w.Kind() {
+	case command.Txn:
+		return t.worthOfTxn(w, version, false)
+	case command.Multi:
+		return t.worthOfMulti(w, version)
+	case command.Void:
+		return kv.Confirms
+	case command.Change, command.Seal: // operators get room by these
+		return kv.Releases
+	}
+	return kv.Ordinary
+}
+
+func deletes(step command.Step) bool {
+	return step.Op == command.Delete || step.Op == command.Expire && step.N <= 0
+}
+
+// worthOfTxn is Worth for a Txn, which may have been tested by a transaction's watches.
+func (t *Tx) worthOfTxn(w command.Write, version uint64, tested bool) (most kv.Worth) {
+	for step := range w.Steps() {
+		k := t.get(step.Key)
+		same := k.Present() && k.Version <= version
+		stayed := same || k.Present() && t.lastCreation(step.Key) <= version
+		switch {
+		case step.Op.IsCondition():
+			if !same || k.Type != effect.String && needsString(step.Op) || !t.test(step) {
+				return kv.Ordinary
+			}
+			tested = true
+		case deletes(step):
+			if stayed {
+				most = kv.Releases
+			}
+		case !tested || !same || step.Op == command.Add || step.Op == command.Append || len(step.Value) > len(k.Value):
+			return kv.Ordinary
+		default:
+			most = max(most, kv.Confirms)
+		}
+	}
+	return most
+}
+
+// worthOfMulti is that of the transaction's best write, if it has nothing but confirms and deletes.
+func (t *Tx) worthOfMulti(w command.Write, version uint64) (most kv.Worth) {
+	guards, queue := w.Multi()
+	tested := false
+	for key, token := range guards.All() {
+		written := t.get(key).Version
+		if written == 0 || written > version || written >= token {
+			return kv.Ordinary
+		}
+		tested = true
+	}
+	for q := range queue.All() {
+		if q.Write == nil || q.Write.Kind() != command.Txn {
+			return kv.Ordinary
+		}
+		own := t.worthOfTxn(q.Write, version, tested)
+		if own == kv.Ordinary && !onlyDeletes(q.Write) {
+			return kv.Ordinary
+		}
+		most = max(most, own)
+	}
+	return most
+}
+
+func onlyDeletes(w command.Write) bool {
+	for step := range w.Steps() {
+		if !step.Op.IsCondition() && !deletes(step) {
+			return false
+		}
+	}
+	return true
+}

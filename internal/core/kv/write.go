@@ -1,0 +1,86 @@
+package kv
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// This file has what changes a State within an entry. Only package machine calls it.
+
+// Salt seeds the hash of keys from the group's first write. It must come before that write is evaluated.
+func (s *State) Salt(id outcome.ID) {
+	if s.keys.salt == 0 {
+		s.keys.salt = xxh3.Hash(id[:]) | 1
+	}
+}
+
+// Do applies an effect, whose key and value must not point into s.
+func (s *State) Do(e *effect.Effect) {
+	switch e.Kind {
+	case effect.TakeToken:
+		s.keys.version++
+		return
+	case effect.WatchAbsent:
+		s.keys.absent.add(absentWatch{key: string(e.Key), token: s.keys.version, time: s.time}, s.keys.version)
+		return
+	}
+
+	// Freeing a key for each that may be made keeps memory flat even if the
+	// owner is too busy to call Tidy.
+	s.keys.reclaim(s.stopwatch)
+
+	switch p := s.keys.find(e.Key, s.stopwatch); {
+	case e.Kind == effect.Put:
+		s.keys.write(p, e.Key, edit{tail: e.Value, deadline: e.Deadline, of: e.Type})
+	case e.Kind == effect.Append && p.live != nil:
+		s.keys.write(p, e.Key, edit{keep: len(p.value()), tail: e.Value, deadline: p.live.deadline(), of: p.live.keyType()})
+	case e.Kind == effect.SetDeadline && p.live != nil:
+		s.keys.write(p, e.Key, edit{keep: len(p.value()), deadline: e.Deadline, of: p.live.keyType()})
+	case e.Kind == effect.Delete && p.live != nil:
+		s.keys.remove(p)
+	default:
+		panic(fmt.Sprintf("the entry at %v has an effect of kind %d, which is unknown or does not fit its key", s.entry, e.Kind))
+	}
+}
+
+// Record stores the outcome of id, which must not have one, and a copy of its reply's body. It frees before
+// it allocates, so that the table does not outgrow its retention even if the owner is too busy to call Tidy.
+func (s *State) Record(id outcome.ID, h command.Hash, o outcome.Outcome, body []byte) {
+	s.outcomes.reclaim()
+	s.outcomes.add(id, h, o)
+	if len(body) > 0 {
+		s.responsesOf(id).add(o.Position, id.Time(), body)
+	}
+}
+
+// NoteChange adds a committed change of members to the latest ones.
+func (s *State) NoteChange(c Change) { s.changes = s.changes.with(c) }
+
+// ReportExpired tells of the keys that have expired since the stopwatch read since, by deadline and then version,
+// which is the same on every replica. It reclaims them all, however many. Nothing may be reclaimed between Begin and this call.
+func (s *State) ReportExpired(since int64, report func(key []byte, was Key)) {
+	type expired struct {
+		key []byte
+		was Key
+	}
+	var all []expired
+	for r := s.keys.timers.due(s.stopwatch); r != 0; r = s.keys.timers.due(s.stopwatch) {
+		if rec := s.keys.records.at(r); rec.deadline() > since {
+			all = append(all, expired{slices.Clone(rec.key()), Key{Version: rec.version(), Deadline: rec.deadline(), Type: rec.keyType()}})
+		}
+		s.keys.reclaim(s.stopwatch)
+	}
+	slices.SortFunc(all, func(a, b expired) int {
+		return cmp.Or(cmp.Compare(a.was.Deadline, b.was.Deadline), cmp.Compare(a.was.Version, b.was.Version))
+	})
+	for _, e := range all {
+		report(e.key, e.was)
+	}
+}

@@ -1,0 +1,168 @@
+package machine
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tallyhoe/verdict/internal/core/eval"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// A Watcher is told of every change to a key as it is applied: once each, in the log's order, and alike on every replica.
+// An entry's expiries come before its writes, at its offset 0. k is the key after the effect; after
+// a Delete or an Expire it has only the version, type and deadline that the key had. Nothing may be kept without a copy.
+type Watcher func(at outcome.Position, kind effect.Kind, key []byte, k kv.Key)
+
+// Of returns a Machine for a state, with no members.
+func Of(state *kv.State) *Machine { return &Machine{KV: state} }
+
+// Write carries out the valid write w, at offset in the entry that the state has begun, and records its outcome. If
+// [kv.State.Lookup] already has an answer, Write returns that instead, does nothing, and reports that the outcome is
+// not fresh. Nor is a refusal for lack of room.
+func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcome.Outcome, fresh bool) {
+	s, h := m.KV, w.Hash()
+	s.Prefetch()
+	if o, ok := s.Lookup(id, h); ok {
+		return o, false
+	}
+	if why := s.Refuse(id, voidReason(w), func(version uint64) kv.Worth { return m.eval.Worth(s, w, version) }); why != 0 {
+		return outcome.Refusal(why), false
+	}
+	if s.Sealed() && !passesSeal(w) {
+		return m.Reject(id, w, outcome.Sealed), true
+	}
+	s.Salt(id)
+	o = outcome.Outcome{Status: outcome.Committed, Position: s.Entry()}
+	o.Position.Offset = offset
+	reply := value.Of(value.OK)
+	switch w.Kind() {
+	case command.Txn, command.General, command.Multi, command.Watch:
+		var effects effect.List
+		effects, reply = m.eval.Run(s, w)
+		m.do(effects, o.Position)
+	case command.Sequence:
+		reply = value.Int(m.perform(id, w, o.Position))
+	case command.Change:
+		s.NoteChange(kv.Change{ID: id, Hash: h, Position: o.Position})
+	case command.Seal:
+		s.Seal()
+	case command.Void:
+		o, reply = outcome.Refusal(w.Reason()), value.Value{}
+	default: // a replica that guessed at a later release's write would differ from the others
+		panic(fmt.Sprintf("the entry at %v has the unknown kind of write %d; run a newer release", s.Entry(), w.Kind()))
+	}
+	o.Result = reply.Head
+	s.Record(id, h, o, reply.Body)
+	return o, true
+}
+
+// do is the one place where keys change.
+func (m *Machine) do(effects effect.List, at outcome.Position) {
+	for i := range effects {
+		e := &effects[i]
+		switch {
+		case m.Watcher == nil || !e.Kind.ChangesKey():
+			m.KV.Do(e)
+		case e.Kind == effect.Delete:
+			was := m.KV.Get(e.Key)
+			was.Value = nil
+			m.KV.Do(e)
+			m.Watcher(at, e.Kind, e.Key, was)
+		default:
+			m.KV.Do(e)
+			m.Watcher(at, e.Kind, e.Key, m.KV.Get(e.Key))
+		}
+	}
+}
+
+// begin starts an entry, whose stamp may make keys expire.
+func (m *Machine) begin(stamp kv.Stamp) {
+	before := m.KV.Stopwatch()
+	m.KV.Begin(m.Applied.Term, m.Applied.Index, stamp)
+	if m.Watcher != nil {
+		m.KV.ReportExpired(before, func(key []byte, was kv.Key) { m.Watcher(m.KV.Entry(), effect.Expire, key, was) })
+	}
+}
+
+// Reject voids id for the given reason, unless [kv.State.Lookup] has an answer.
+func (m *Machine) Reject(id outcome.ID, w command.Write, why outcome.Reason) outcome.Outcome {
+	h := w.Hash()
+	o, ok := m.KV.Lookup(id, h)
+	if !ok {
+		o = outcome.Refusal(why)
+		m.KV.Record(id, h, o, nil)
+	}
+	return o
+}
+
+// Barred returns the refusal of w, whose id has no outcome, if a lack of room has settled that already.
+func Barred(s *kv.State, id outcome.ID, w command.Write) (outcome.Outcome, bool) {
+	return s.Barred(id, voidReason(w), func(version uint64) kv.Worth { return new(eval.Evaluator).Worth(s, w, version) })
+}
+
+func voidReason(w command.Write) outcome.Reason {
+	if w.Kind() == command.Void {
+		return w.Reason()
+	}
+	return 0
+}
+
+// passesSeal reports whether a sealed state still carries out w. These kinds neither read nor write a key.
+func passesSeal(w command.Write) bool {
+	return w.Kind() == command.Seal || w.Kind() == command.Void || w.Kind() == command.Change
+}
+
+// Expect says that w is about to be written. Announcing a whole entry first makes it faster, and changes no answer.
+func (m *Machine) Expect(w command.Write) {
+	switch w.Kind() {
+	case command.Txn:
+		for step := range w.Steps() {
+			m.KV.Expect(step.Key)
+		}
+	case command.General:
+		for key := range w.Call().Keys() {
+			m.KV.Expect(key)
+		}
+	case command.Sequence:
+		for _, p := range w.Parts() {
+			if p.Query != nil {
+				m.KV.ExpectRead(p.Query)
+			} else {
+				m.Expect(p.Write)
+			}
+		}
+	}
+}
+
+// perform carries out the sequence w, whose outcome will be at the given position,
+// and returns how many parts it performed. It stops at a read that has no room. It
+// also stops at an ID that is too far ahead, since that leaves no outcome: were the
+// transcript lost, the write might be tried again, and take effect after later parts.
+func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
+	var items command.Items
+	transcript := make(command.Transcript, 0, len(w))
+	for i, p := range w.Parts() {
+		if p.Query == nil {
+			o, _ := m.Write(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
+			if o.Status == outcome.Ahead {
+				break
+			}
+			transcript = transcript.WithOutcome(o)
+		} else {
+			// Times to live count from the entry's stamp, so the size is the same on every replica.
+			items = m.eval.ReadInEntry(m.KV, items[:0], p.Query, min(p.Query.Limit(), m.KV.RoomForItems()))
+			if len(items) == 0 {
+				break
+			}
+			m.KV.TakeRoomForItems(len(items))
+			transcript = transcript.WithItems(items)
+		}
+		performed++
+	}
+	m.KV.KeepTranscript(at, transcript)
+	return performed
+}
