@@ -113,6 +113,7 @@ A model that did not write the stopwatch read it, and found no way to make it ga
 | Four real processes, 24 clients and 100 faults (TestHoldsIDsAndVersionsUnderFaults, `-fault-rounds 20`) | 895 holds of up to a second, none early. |
 | In that run, what a long hold lost in 20 kills of the leader, 20 freezes of it, 20 freezes of all, and 20 kills of all | 20, 29, 18 and 11 ms in all |
 | And in 20 freezes of all followers, during which the leader was killed | Twice the whole freeze (633 and 607 ms), and otherwise 3 ms at most |
+| `verdict chaos` for 100 s, with 61 cuts, pauses, kills and lost disks (seed 961320887) | 660,802 operations pass every check. 1,499 keys were seen to expire. |
 | 900 holds that d6876b1 had made across restarts, opened from its killed folders, its stopped folders, and its backup | None early, and a resend got its old answer. They were late by about the stop (3.4, 3.3 and 6.4 s). A further kill of every process, for 4 s, lost 2 ms at most. |
 
 **C22's worst case stays, since nothing safe can count that time.** In its twin the leader's machine is frozen with the followers, wakes first, stamps a new hold and dies.
@@ -124,4 +125,4 @@ Its report looks just like a true one that reaches frozen machines, which the mo
 No deployment is lost by it: the model has never allowed a fast clock, and any replica may come to lead. The words "while there is no leader" were too narrow, since a leader takes in reports too. They are mended.
 
 The fault model still had the old exception for clocks that jump in an outage, which this design had ended. It is deleted.
-Not tried on real processes: clocks that jump or stop, and cuts of the network.
+Not tried on real processes: clocks that jump or stop.
