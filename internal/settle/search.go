@@ -2,6 +2,7 @@ package settle
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -47,10 +48,24 @@ func (g *Group[T]) blockEnds(r *Request[T]) Time {
 // A leader that has lost its peers still answers pings, but it asks to be avoided.
 // Without such a sign, an early search would only multiply connections.
 func (g *Group[T]) stallTime() time.Duration {
-	if p := g.route.peer(g.route.leader); p != nil && p.rank() == 0 {
-		return g.cfg.ElectionTimeout / 4
+	if g.leaderSeemsWell() {
+		return g.cfg.ElectionTimeout / 2
 	}
 	return 2 * minSearchBackoff
+}
+
+// leaderSeemsWell reports whether nothing but the wait speaks against the leader. It is then most likely busy.
+func (g *Group[T]) leaderSeemsWell() bool {
+	p := g.route.peer(g.route.leader)
+	return p != nil && p.rank() == 0 && !slices.ContainsFunc(g.route.peers, func(p peer) bool { return p.leaderless })
+}
+
+// backoff returns the time from one round to the next.
+func (g *Group[T]) backoff() time.Duration {
+	if g.leaderSeemsWell() && !g.wouldRelieve(g.route.best()) {
+		return g.stallTime() << min(g.search.rounds, 1)
+	}
+	return min(minSearchBackoff<<min(g.search.rounds, 8), maxSearchBackoff)
 }
 
 // stalled reports whether requests wait that another node might serve.
@@ -82,10 +97,11 @@ func (g *Group[T]) continueSearch(now Time) {
 		*s = search{}
 		return
 	}
+	s.due = min(s.due, now+g.backoff()) // the leader may have ceased to seem well
 	if now >= s.due {
 		g.askAround(now)
 		g.tryBlocked(now)
-		s.due = now + min(minSearchBackoff<<min(s.rounds, 8), maxSearchBackoff)
+		s.due = now + g.backoff()
 		s.rounds++
 	}
 	g.wakeBy(s.due)

@@ -38,6 +38,8 @@ type Options struct {
 	ConnectTimeout time.Duration
 	// Names resolves host names, unless Dial is set. By default each Client, and each administrative call, has its own.
 	Names *names.Resolver
+
+	redial bool // see [redial]
 }
 
 // withNames returns o with a resolver. One for the whole process could lead a new Client to the cluster that a name has left.
@@ -52,12 +54,13 @@ const defaultTimeout = 10 * time.Second
 
 // A Client talks to one cluster. It is safe for concurrent use.
 // Each consensus group and each connection has a lock of its own;
-// requests share nothing else but a record of refusals and a count.
+// requests share nothing else but records of refusals and successes, and a count.
 type Client struct {
 	opts        Options
 	refused     atomic.Int64 // see [settle.Config.Refused]
 	nested      atomic.Int32 // callbacks that are running inside a Start
 	settling    atomic.Int64 // pending requests that settle a write, in all groups
+	served      atomic.Int64 // when a request last succeeded, roughly
 	maxSettling int64        // twice MaxPending for each group
 	seeds       []string
 	relay       atomic.Pointer[relay] // nil while connections go to the advertised addresses

@@ -167,8 +167,8 @@ func (c *conn) run() {
 		cause = c.receive(&rc)
 		stop()
 		defer c.socket.Close() // last, because closing TLS can block
-	} else {
-		client.refreshSoon() // the node may have moved
+	} else if !client.latelyServed() {
+		client.refreshSoon() // the node may have moved, and no node that would tell of it is in reach
 	}
 
 	rc.now = client.Now()
@@ -262,10 +262,10 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 func (c *conn) receiveBatch(rc *receiver, r resp.Reply) error {
 	rc.now = rc.client.Now()
 	c.collect()
-	replied := false
+	replied, served := false, false
 	defer func() {
 		if replied {
-			c.node.endReplies(c)
+			c.node.endReplies(c, served)
 		}
 	}()
 	for ; r != nil; r = c.socket.buffered() {
@@ -286,6 +286,7 @@ func (c *conn) receiveBatch(rc *receiver, r resp.Reply) error {
 			c.pace.note(c.awaited.len(), rc.now-x.sent)
 			c.node.beginReplies(c, rc.now-x.sent)
 		}
+		served = served || x.kind < locate
 		if x.kind == receipt {
 			c.endUpload()
 		} else if err := rc.reply(x, r); err != nil {

@@ -37,9 +37,19 @@ func (d *driver) Ask(node cluster.NodeID, term uint64, ids []outcome.ID, tickets
 }
 
 func (d *driver) Locate(node cluster.NodeID) {
-	d.send(node, exchange{group: (*group)(d), kind: locate}, func(dst []byte) []byte {
-		return appendCommand(dst, "LOCATE", d.key)
-	})
+	g, n := (*group)(d), d.client.directory.Load().byID[node]
+	if n == nil {
+		d.client.refreshSoon()
+		return
+	}
+	answer, answered, send := n.locator.ask(g, d.now-settle.Time(n.heard.Load()) < signOfLife)
+	if answered {
+		d.located = append(d.located, answer)
+	}
+	encode := func(dst []byte) []byte { return appendCommand(dst, "LOCATE", d.key) }
+	if send && !n.send(exchange{group: g, kind: locate, sent: d.now}, encode) {
+		n.locator.lost(g)
+	}
 }
 
 func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte) {
@@ -71,6 +81,9 @@ func (d *driver) Finish(r *Request) {
 		cause = ErrOverloaded // it spent its time waiting for a turn
 	} else if cause == ErrTimeout {
 		cause = (*group)(d).timeoutError()
+	}
+	if r.Outcome.Status == outcome.Committed {
+		d.client.noteServed(d.now)
 	}
 	o := Report{Outcome: r.Outcome, ID: r.ID, Unapplied: r.Unapplied(), Err: cause, Attempts: r.Attempts, Refusals: r.Refusals}
 	if r.FirstVerdict != 0 {

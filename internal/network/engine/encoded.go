@@ -73,11 +73,11 @@ func (c *Client) Map() *cluster.Map {
 
 // open opens a connection for requests. A proxy tells its time twice, a round
 // trip apart, so that one pause or cut cannot mislead the node about it.
-func (c *Client) open(ctx context.Context, addr string, greeting ...[]string) (*socket, error) {
-	if !c.opts.Encoded {
-		return open(ctx, addr, &c.opts, greeting...)
+func (c *Client) open(ctx context.Context, addr string, o *Options, greeting ...[]string) (*socket, error) {
+	if !o.Encoded {
+		return open(ctx, addr, o, greeting...)
 	}
-	s, err := open(ctx, addr, &c.opts, c.clockCommand())
+	s, err := open(ctx, addr, o, c.clockCommand())
 	if err != nil {
 		return nil, err
 	}

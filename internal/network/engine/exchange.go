@@ -113,6 +113,8 @@ func (rc *receiver) lose(x *exchange, cause error) {
 	if x.kind == getTopology {
 		x.question.text <- nil
 		return
+	} else if x.kind == locate {
+		rc.node.locator.lost(x.group)
 	}
 	a := answer{err: cause}
 	a.Status = outcome.Unknown
@@ -154,10 +156,10 @@ func (rc *receiver) read(x *exchange, r resp.Reply) error {
 
 // location takes a reply to LOCATE. An error reply reads as "no leader".
 func (rc *receiver) location(x *exchange, r resp.Reply) {
-	r.Next()
+	refused := r.Next().IsError()
 	r.Next() // the group
-	term := uint64(r.Next().N)
-	leader := rc.client.nodeAt(r.Next().Text)
+	term, addr := uint64(r.Next().N), r.Next().Text
+	leader := rc.client.nodeAt(addr)
 	var replicas []cluster.NodeID
 	for range r.Next().N {
 		if id := rc.client.nodeAt(r.Next().Text); id != 0 {
@@ -166,12 +168,19 @@ func (rc *receiver) location(x *exchange, r resp.Reply) {
 	}
 
 	g := x.group
+	complete := !refused && (leader != 0 || len(addr) == 0) // the client may not know the leader's address yet
+	waited := rc.node.locator.answered(g, location{rc.node.id, leader, term}, complete)
 	g.lock(rc.now, nil)
 	g.hearLeader(rc.node.id, term, leader)
 	if known, _ := g.logic.Route(); leader != 0 && term == known {
 		g.logic.Replicas(g.now, replicas)
 	}
 	g.unlock(nil)
+	for g, l := range waited {
+		g.lock(rc.now, nil)
+		g.hearLeader(l.from, l.term, l.leader)
+		g.unlock(nil)
+	}
 }
 
 // push takes a message that answers no command, without its head.
@@ -181,6 +190,7 @@ func (rc *receiver) push(r resp.Reply) {
 		id, term, leader := uint64(r.Next().N), uint64(r.Next().N), cluster.NodeID(r.Next().N)
 		if id < uint64(len(c.groups)) {
 			g := c.groups[id]
+			rc.node.locator.outdate(g)
 			g.lock(rc.now, nil)
 			g.hearLeader(rc.node.id, term, leader)
 			g.unlock(nil)

@@ -57,6 +57,7 @@ type group struct {
 	now      settle.Time
 	cause    error           // for whatever it finishes
 	unsent   []settle.Ticket // what it could not send
+	located  []location      // the answers that it had at once
 	finished []finished
 }
 
@@ -99,10 +100,18 @@ func (g *group) unlock(items []Item) {
 }
 
 func (g *group) endEvent() {
-	for i := 0; i < len(g.unsent); i++ {
-		g.logic.Unsent(g.now, g.unsent[i])
+	for unsent, located := 0, 0; unsent < len(g.unsent) || located < len(g.located); {
+		if unsent < len(g.unsent) {
+			g.logic.Unsent(g.now, g.unsent[unsent])
+			unsent++
+		} else {
+			l := g.located[located]
+			g.cause = nil
+			g.hearLeader(l.from, l.term, l.leader)
+			located++
+		}
 	}
-	g.unsent = g.unsent[:0]
+	g.unsent, g.located = g.unsent[:0], g.located[:0]
 	g.arm()
 	g.countSettling()
 	g.wakeWaiter()

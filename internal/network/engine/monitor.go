@@ -102,7 +102,7 @@ func (n *node) link(now settle.Time) settle.Link {
 		l.Heard = settle.Time(n.heard.Load())
 	}
 	n.describeBulk(now, &l)
-	l.ReplyTime = time.Duration(n.replyTime.Load())
+	l.ReplyTime, l.Pong = time.Duration(n.replyTime.Load()), n.pong.Load()
 	l.Broken = settle.Time(n.broke.Load()) > l.Heard
 	if avoids := n.avoids.Load(); avoids != nil {
 		l.Avoids = *avoids
@@ -119,6 +119,7 @@ func (n *node) noteOpened(c *conn) {
 func (n *node) noteClosed(c *conn, now settle.Time, broken bool) {
 	c.place.CompareAndSwap(c, nil)
 	n.latest.CompareAndSwap(c, nil)
+	n.locator.outdateAll()
 	wasOpen := c.isOpen.Swap(false)
 	if wasOpen && n.open.Add(-1) == 0 {
 		n.avoids.Store(nil) // nothing will bring it up to date
@@ -137,7 +138,8 @@ func (n *node) beginReplies(c *conn, took time.Duration) {
 	n.latest.Store(c)
 }
 
-func (n *node) endReplies(c *conn) {
+func (n *node) endReplies(c *conn, served bool) {
+	n.pong.Store(!served)
 	now := n.client.Now()
 	c.pause(now)
 	n.heard.Store(int64(now))

@@ -17,11 +17,13 @@ type node struct {
 	id         cluster.NodeID
 	name, addr string
 	conns      []atomic.Pointer[conn]
+	locator    *locator
 
 	// What the connections have in common, for [node.link].
 	open, opening, owing, reading atomic.Int32         // how many are so
 	latest                        atomic.Pointer[conn] // the open one that last brought a reply
 	heard, replyTime, broke       atomic.Int64
+	pong                          atomic.Bool // see [settle.Link]
 	avoids                        atomic.Pointer[[]cluster.NodeID]
 
 	openErr atomic.Pointer[error] // of the latest attempt to connect

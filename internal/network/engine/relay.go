@@ -81,8 +81,10 @@ func (c *Client) openFor(ctx context.Context, n *node, greeting ...[]string) (*s
 	if r := c.relay.Load(); r != nil {
 		addrs, life = c.seeds, r.ctx
 	}
+	o := c.opts
+	o.redial = n.broke.Load() > n.heard.Load()
 	s, err := stagger.First(ctx, addrs, headStart, func(ctx context.Context, addr string) (*socket, error) {
-		return c.open(ctx, addr, greeting...)
+		return c.open(ctx, addr, &o, greeting...)
 	}, closeSocket)
 	return s, life, err
 }

@@ -132,10 +132,14 @@ func dial(ctx context.Context, addr string, o *Options) (nc net.Conn, err error)
 		ctx, cancel = context.WithTimeout(ctx, o.ConnectTimeout)
 		defer cancel()
 	}
-	if o.Dial != nil {
-		nc, err = o.Dial(ctx, addr)
+	connect := o.Dial
+	if connect == nil {
+		connect = names.TCP
+	}
+	if o.redial {
+		nc, err = redial(ctx, func(ctx context.Context) (net.Conn, error) { return connect(ctx, addr) })
 	} else {
-		nc, err = names.TCP(ctx, addr)
+		nc, err = connect(ctx, addr)
 	}
 	if err != nil || o.TLS == nil {
 		return nc, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/settle"
 	"github.com/tallyhoe/verdict/internal/sys/stagger"
 )
 
@@ -153,7 +154,7 @@ func (c *Client) newDirectory(t *topology, old *directory) *directory {
 			n = old.byID[record.ID]
 		}
 		if n == nil || n.addr != record.Addr {
-			n = &node{client: c, id: record.ID, name: record.Name, addr: record.Addr, conns: make([]atomic.Pointer[conn], c.opts.Connections)}
+			n = &node{client: c, id: record.ID, name: record.Name, addr: record.Addr, conns: make([]atomic.Pointer[conn], c.opts.Connections), locator: newLocator()}
 		}
 		d.nodes = append(d.nodes, n)
 		d.byID[n.id], d.byAddr[n.addr] = n, n
@@ -184,6 +185,18 @@ func (c *Client) nodeAt(addr []byte) cluster.NodeID {
 	}
 	return 0
 }
+
+// servedFor is for how long a request's success shows that the client is connected to a node that pushes each new map.
+const servedFor = time.Second
+
+// noteServed seldom writes, since all groups share the field.
+func (c *Client) noteServed(now settle.Time) {
+	if now-settle.Time(c.served.Load()) > servedFor/10 {
+		c.served.Store(int64(now))
+	}
+}
+
+func (c *Client) latelyServed() bool { return c.Now()-settle.Time(c.served.Load()) < servedFor }
 
 func (c *Client) refreshSoon() {
 	select {
