@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -140,15 +141,18 @@ func (l *loss) check() {
 	}
 }
 
+// startRecovery runs the command at n. The function that it returns waits for it, and says how it ended.
+func (l *loss) startRecovery(ctx context.Context, n *local.Node) (wait func() error) {
+	cmd := exec.CommandContext(ctx, binary(l.t), "recover", "--yes", "--accept-data-loss", l.gone(), "--addr", n.Addr)
+	must(l.t, cmd.Start())
+	return cmd.Wait
+}
+
 // recoverAndKill kills the nodes at step, or the command if there are none. One more run must then finish the recovery.
 func (l *loss) recoverAndKill(step recoveryStep, nodes ...*local.Node) {
 	ctx, killCommand := context.WithCancel(bounded(l.t))
 	defer killCommand()
-	ended, gone := make(chan struct{}), l.gone()
-	go func() {
-		defer close(ended)
-		l.Run(ctx, "recover", "--yes", "--accept-data-loss", gone, "--addr", l.coordinator.Addr)
-	}()
+	ended := l.startRecovery(ctx, l.coordinator)
 	l.awaitStep(step)
 	local.Kill(nodes...)
 	if len(nodes) == 0 {
@@ -159,7 +163,7 @@ func (l *loss) recoverAndKill(step recoveryStep, nodes ...*local.Node) {
 		kept[path], _ = os.ReadFile(path)
 	}
 	l.bringBack(nodes...)
-	<-ended
+	ended()
 	l.t.Logf("status then says %+v", l.status().Outages)
 	l.finishRecovery()
 	l.check()

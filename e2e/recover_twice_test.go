@@ -13,7 +13,7 @@ func TestASecondLossyRecoveryIsNotUndoneByTheFirst(t *testing.T) {
 	mark.Large(t)
 	t.Parallel()
 	l := loseGroup(t)
-	first := l.inBackground("recover", "--yes", "--accept-data-loss", l.gone(), "--addr", l.coordinator.Addr)
+	first := l.startRecovery(bounded(t), l.coordinator)
 	l.awaitStep(recoverySteps[0])
 	l.coordinator.Pause()
 	l.finishRecovery()
@@ -23,8 +23,7 @@ func TestASecondLossyRecoveryIsNotUndoneByTheFirst(t *testing.T) {
 		same(t, c.served("SET", fmt.Sprint("seat", i), "ann"), "OK")
 	}
 	l.coordinator.Resume()
-	out, err := first()
-	t.Logf("the first run says %s (%v)", out, err)
+	t.Logf("the first run ends with %v", first())
 	l.check()
 }
 
@@ -33,7 +32,7 @@ func TestTheOtherSurvivorStillHasTheGroupIfTheSourceOfARecoveryIsLost(t *testing
 	mark.Large(t)
 	t.Parallel()
 	l := loseGroup(t)
-	first := l.inBackground("recover", "--yes", "--accept-data-loss", l.gone(), "--addr", l.coordinator.Addr)
+	first := l.startRecovery(bounded(t), l.coordinator)
 	eventually(t, "the other survivor retires", func() bool { return len(retiredFiles(l.other)) > 0 })
 	local.Kill(l.source, l.other)
 	first()
@@ -56,6 +55,7 @@ func TestARecoveryReachesASurvivorThatHasMoved(t *testing.T) {
 	moved.Peer, moved.AdvertisedPeer = addrs[1], addrs[1]
 	must(t, moved.Start())
 	l.awaitListening(moved)
-	l.run("recover", "--yes", "--accept-data-loss", l.gone("--addr", moved.Addr), "--addr", moved.Addr)
+	eventually(t, "the moved node is up", func() bool { return l.gone() == "--gone=n3,n4,n5" })
+	must(t, l.startRecovery(bounded(t), moved)())
 	l.check()
 }

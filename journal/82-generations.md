@@ -49,7 +49,7 @@ The first implementation passed the simulator's seeds. Reading it against the ol
 ## What was checked
 
 All of it is model-checked. In the simulator, five parties are each killed at six steps, and the seeds' disasters now crash members during attempts. Three new planted bugs are caught.
-On real processes, seven parties are each killed at five steps; one more run must finish, every key must be there, and no retired file may change. A step is seen from outside, so a kill can land a little after it.
+On real processes, seven parties are each killed at five steps; one more run must finish, every key must be there, and no retired file may change. A step is seen from outside, so a kill can land a little after it; in one run of 36 cases, 20 left the recovery unfinished.
 `e2e/testdata/old-recovery.zip` has folders of d6876b1, killed at three points of a recovery, and a backup. Each opens with all nodes back, and salvages from both survivors and from the spare alone.
 
 ## What remains
