@@ -73,3 +73,25 @@ The DNS case was not of this kind, since the survivor had evidence and dropped i
 | TestNoLossIsAcceptedAtANodeThatIsCutOffWithAnOldMap (expected to fail) | TestANodeThatIsCutOffWithAnOldMapCostsTheOthersNoWrite. The same story. Nothing is recovered in place, and after a salvage there the groups that serve keep their writes. |
 | TestNoLossIsAcceptedIfAllNodesHaveMovedAndJoinIsOld (expected to fail) | The same name and story, and it passes. Both lossy steps are refused, and the write is there once the nodes meet. |
 | Every other test that accepts a loss | Its request also names the silent nodes. Those that forbid advice to accept loss now forbid advice to salvage too. |
+
+## The independent check
+
+By a model that did not write the design, on real processes. No write was lost, and no answer was wrong.
+
+| Tried | Result |
+|---|---|
+| Each of four parties killed at five steps, and each file restored through two kills | Held, also with backups passed on by the node that is asked. |
+| A true power cut of the survivors after a salvage, which drops unsynced writes; then one of the two missing nodes returns | Held. The lost groups elect nobody, and the sealed ones take no write and no read. |
+| A node whose kept addresses are out of date both ways, so that it hears nobody and every dial is refused. The name server is silent, or has no address | Held. This is the case that keeping a name's last answer opens: the error is a refused connection, not a failed look-up. `status` and the log advise no loss, and both lossy commands refuse. |
+| The audit's plans `restore` and `empty-folders` | 61,000 calls, none wrong or late. |
+
+**Found, and mended.**
+- The log's advice rested on a group's members alone, since it asks no others. In a cluster with more nodes than replicas, it said that healthy nodes "count as down" if it heard them.
+  If it did not, it advised a loss, though the group might have moved to a node whose name does not resolve. The commands would have refused. A survey that leaves out any node now advises no loss, and points to `status`.
+- The last check of a salvage asked whether a gone node had come back, and took a failed look-up for a no. It now makes no file.
+
+**A wrong guess.** The power cut's test first demanded `not-applied` of every write. In a lost group a node reaches no majority, and may say `unknown`.
+
+| Test | Now |
+|---|---|
+| TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe | It failed: through the proxy it demanded a node's `SEALED`, where the proxy says `NOTAPPLIED sealed`, as documented. It now demands that of the first write, and `NOTAPPLIED` of the second, which may run out of time behind a refused read. That proxy's `--timeout` is 5 s, not a minute. The checks at a node are unchanged. |

@@ -65,3 +65,20 @@ An empty node that finds two clusters of its chosen name waits. If only the wron
 | TestNodesThatReturnAfterALossyRecoveryCommitNothingThatIsThenLost | the same | The emptied nodes join after the vouch, not before. |
 | TestAMemberWithAnOldMapDoesNotEndTheLastCopies | the same | The refusal names the placement group. |
 | The audit's plans `cold-starts` and `replace` | the same | Where an empty node ended the wait, they check that it does not, and vouch. |
+
+## The independent check
+
+By a model that did not write the design, on real processes. Nothing was lost.
+
+| Tried | Result |
+|---|---|
+| L2 itself: a write on three of five, then an old copy, a lost disk, and the third away for three grace periods. The lost disk is empty, or lacks its log, its snapshots or both, and then starts twice | The four refuse throughout, and the write is there once the third is back: 4 of 4. |
+| Two old copies, and the third back within the grace period | The same. |
+| A disk wiped at each step of a move: the old voter's, the new one's or a third | 18 of 18 mended themselves; see [journal 86](86-a-move-is-a-swap.md#the-independent-check). |
+| d6876b1 killed just after it has admitted an empty folder, with and without a placement group | The folders open whole, and the replaced one exits with 5. |
+| The audit's plans `disks`, `cold-starts` and `replace`, at 5,000 calls a second | 627,000 calls, none wrong or late. |
+
+**By reading,** a disk that is damaged *and* proved to be an old copy counts as an old copy at its next start. Beside another old copy, that is the limit of two old copies.
+But the fault model said that any damaged disk is safe there. It now says "unless both are old copies". It also stated the limit of one replica twice, and still named L2 and L4 as known issues.
+
+Every test that the change removed is in the table above, and none of those that stay judges fewer requests.

@@ -56,3 +56,8 @@ Found by reading each table that is keyed by a node or a replica, and listing a 
 
 **Tests.** TestMessagesAreNoLargerAfterAThousandReplacements and TestRecordsAreNoLargerAfterAThousandReplacements count bytes.
 No test was removed. TestAReplacedNodeDoesNotCountAfterItsReplicaIsRemoved shares its unchanged story with a new one, and fixtures lost the unused replica ID of an incarnation.
+
+## The independent check
+
+By a model that did not write the design. No stale process counted in the audit's plans `replace` and `drain` (226,000 calls), or after 18 wipes in the middle of moves.
+A replacement that d6876b1 had made still ends the earlier folder after the upgrade, and a further restart. The one changed story checks all that it did before. The thousand replacements were not measured again.

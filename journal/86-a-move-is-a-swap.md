@@ -69,3 +69,23 @@ A group of one has none. In the simulator its new voter leads within half an ele
 | TestARebalanceGivesNoZoneAMajority | Its helper counts those majorities too. |
 | TestMovesBetweenAnyZonesAreSafeAndFinishWithoutTheLeavers | The same seeds and helper. It judges the end of a swap by the intention under which the swap committed. It also demands that no step makes the group need a zone. |
 | TestVoterStaysIfItsReplacementDies | The replacement dies as a learner, the last moment at which placement decides. A death after the promotion is in TestASwapEndsUnaskedThoughOneOfItsVotersDies: the group goes on committing, but the old voter no longer stays. |
+
+## The independent check
+
+By a model that did not write the design, on real processes in three zones. Three replicas moved within a zone, and five between two zones. Four groups moved at once, under a recorded sale.
+Each fault struck as soon as some group had a learner, was in its swap, or had just ended it. Slow disks made those steps last.
+
+| Fault | Moves | Result |
+|---|---|---|
+| Each of the three zones cut off, with its processes running | 18 | Every group took a write and served it during the cut. |
+| All nodes killed | 6 | The move went on. |
+| The disk of the old voter, the new one or a third wiped | 18 | Every group served, and the node mended itself. |
+
+All 42 moves finished, and the changes that they printed led exactly from the old members to the new. All six sales passed `verdict check`.
+The audit's plans `moves`, `reported-moves` and `jumble-changes` had 469,000 calls, none wrong or late.
+`cold-move` passed at its usual rate. A first run at a sixth of that broke `no-shedding`. The load finds a connection closed only when it next uses it, and at that rate this was later than the second that the check allows after a kill.
+d6876b1 was also killed with a learner, with four voters and with six. This release opened those folders whole and finished the moves, and restored a backup from the middle of one.
+
+| Test | Now |
+|---|---|
+| TestEveryGroupServesThoughAZoneIsLostInTheMiddleOfAMove, TestSwapsEndThoughPlacementIsPaused | On overloaded cores the first failed before its fault: `status` took so long that all eight swaps ended between two calls. Both now wait for a swap in the nodes' maps. Their faults and checks are unchanged. |

@@ -34,3 +34,8 @@ One that loads an old snapshot vouches only for IDs dated more than 61 s after t
 |---|---|
 | TestAnExpiredChangeGetsOnlyAnOutcomeThatTheMembersProve | TestAnExpiredChangeGetsOnlyAnOutcomeThatTheHistoryProves, with the same seven cases and three more, through a snapshot. "Another change behind" is now `committed`, not `expired`. |
 | TestAnExpiredChangeHasItsTrueOutcomeThoughAnOperatorHasMadeAnother | No longer marked. It asks the list instead of `deduce`. TestAChangeKeepsItsOutcomeBeyondTheRetentionPeriod shows the same on real processes. |
+
+## The independent check
+
+By a model that did not write the design. In [42 moves under faults](86-a-move-is-a-swap.md#the-independent-check), every change had a definite outcome, the removals that end swaps too, and the committed ones account exactly for the members.
+The three tests on real processes in which a change outlasts the retention period pass. No new way to outlast it was tried.

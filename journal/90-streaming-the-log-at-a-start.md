@@ -36,3 +36,22 @@ Two kinds of applied entry are kept, up to 4 MiB a group. Without those that a m
 snapshot for every follower that was one entry behind. Without the last stamped one, the saved stopwatch would name no entry, and holds would end late.
 
 `heap.Tend` now begins after the start, since it lets 256 MiB of garbage gather wherever it sees much allocation.
+
+## The independent check
+
+By a model that did not write the design. One node with 64 groups had its keys overwritten for 8 to 12 s, and was killed with a long log. These are three runs each, in turn, on a quiet 32-core machine.
+Serving is the resident memory just before the kill. The start is its peak until `/readyz`. The files may have been in the page cache.
+
+| Keys | Log and snapshots, GB | Serving, MiB | Start, d6876b1 | Start, now | Seconds, d6876b1 | Seconds, now |
+|---|---|---|---|---|---|---|
+| 400,000 of 1,000 bytes | 1.62 and 0.42 | 668 to 696 | 1,530 to 1,572 | 562 to 568 | 1.06 to 1.48 | 1.07 to 1.19 |
+| 1,000,000 of 32 bytes | 0.52 and 0.08 | 183 to 199 | 562 to 573 | 184 to 195 | 0.46 to 0.55 | 0.52 to 0.61 |
+
+So a start needs 0.82 to 1.0 times the memory of serving. It takes 0.5 to 0.6 s for each GB of files with the large values, and 0.9 to 1.0 with the small ones, which is about 20% slower than before.
+With the large values the log had been 2.1 GB a moment earlier, so it was not quite at its longest. For each GB of *data* the start takes 2.5 s and more, since the log is four times that.
+
+The entries that are kept for a lagging member looked like the weak point, at 4 MiB for each of 64 groups. With one node of three dead, a start needed 0.5 to 0.6 times the memory of serving, which keeps them too.
+
+**Power cuts.** Three nodes ran on a file system that was shut down without a flush, which drops unsynced writes. That was done 15 times under load, and each time again 14 to 398 ms into the start.
+All 152,000 answers still held, with their IDs' outcomes, and the sale passed `verdict check`. The first run seemed to double writes, but the test's own loads shared their keys.
+Folders that d6876b1 had just written under load, killed or stopped, opened whole twice over.
