@@ -59,3 +59,8 @@ So the first rule of the table above now holds, and the flag of a connection is 
 The 0 is that library's bug: its cluster client drops every error of `DBSize`. Only a share that adds up would serve it, and none does.
 
 TestAClientThatMayAddUpSizesGetsAnError now demands the error before any handshake too. The tests that use `DBSIZE` for its count, or because it waits for earlier commands, send `DBSIZE ALL` and check what they did.
+
+## The handshake rule stays
+
+Refusing always (3e98d3a3) was taken back. It broke `redis-cli DBSIZE`, `--bigkeys` and every plain script, which d6876b1 documents. For that price it mended one call that is not a default, in redis-py 4,
+and left go-redis v8 wrong all the same, since that drops the error. The manual now names those two. TestAClientThatMayAddUpSizesGetsAnError again expects the count before any handshake.

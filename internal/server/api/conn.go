@@ -61,6 +61,7 @@ type conn struct {
 	tagged  bool
 	lastTag int64
 	told    *cluster.Map // as of the last push
+	maySum  bool         // it has introduced itself as libraries do, or asked for the slots; see dbSize
 	tx      *transaction // nil unless there has been a WATCH or a MULTI
 
 	proxy     *proxyClock // nil unless the client is a proxy, whose results are encoded

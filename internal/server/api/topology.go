@@ -79,6 +79,7 @@ func splitAddr(addr string) (host string, port int64) {
 }
 
 func clusterSlots(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
+	c.maySum = true
 	dst = resp.AppendArray(dst, len(m.Groups))
 	for g := range m.Groups {
 		first, last := cluster.SlotRange(cluster.GroupID(g), len(m.Groups))
@@ -102,6 +103,7 @@ func slotRanges(m *cluster.Map, self cluster.NodeID) map[cluster.NodeID]string {
 }
 
 func clusterNodes(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
+	c.maySum = true
 	var text strings.Builder
 	ranges := slotRanges(m, c.server.self)
 	for _, n := range m.Nodes {
