@@ -13,8 +13,8 @@ import (
 )
 
 // A group has a leader, and answers nothing. The client's writes for it are more than a connection
-// may hold, so the node turns some away. The client must not keep sending those.
-func TestWritesThatANodeTurnsAwayWaitInTheClient(t *testing.T) {
+// may hold. The client must not keep sending those.
+func TestWritesForAGroupThatAnswersNothingWaitInTheClient(t *testing.T) {
 	const groups, writes = 2, 150
 	var attempts, turnedAway atomic.Int64
 	f, c := setUp(t, 3, groups, client.Options{Timeout: 2 * time.Minute, Observe: func(e client.Event) {
@@ -57,9 +57,7 @@ func TestWritesThatANodeTurnsAwayWaitInTheClient(t *testing.T) {
 			}
 		}, client.WithID(client.NewID()))
 	}
-	for began := time.Now(); turnedAway.Load() == 0 && time.Since(began) < time.Minute; {
-		time.Sleep(time.Millisecond)
-	}
+	eventually(t, "a write is sent", func() bool { return attempts.Load() > 0 })
 	if got := c.Set(t.Context(), keys[1], "v", 0); !got.Won() {
 		t.Errorf("a write for a sound group is %v", got)
 	}
@@ -68,14 +66,16 @@ func TestWritesThatANodeTurnsAwayWaitInTheClient(t *testing.T) {
 	for began := time.Now(); ; {
 		before := attempts.Load()
 		time.Sleep(600 * time.Millisecond)
-		if made := attempts.Load() - before; made <= most && turnedAway.Load() > 0 {
+		if made := attempts.Load() - before; made <= most {
 			break
 		} else if time.Since(began) > 20*time.Second {
 			t.Errorf("the client still makes %d attempts in 600 ms", made)
 			break
 		}
 	}
-	t.Logf("%d attempts were made, and %d were turned away", attempts.Load(), turnedAway.Load())
+	if attempts.Load() > most || turnedAway.Load() > 0 {
+		t.Errorf("%d attempts were made, and %d were turned away", attempts.Load(), turnedAway.Load())
+	}
 	close(resume)
 	ended.Wait()
 }

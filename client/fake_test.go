@@ -109,7 +109,7 @@ func (f *fakeCluster) Map() (*cluster.Map, <-chan struct{}) {
 	return f.layout, f.changed
 }
 
-func (f *fakeCluster) Submit(reqs []*request.Request) <-chan struct{} {
+func (f *fakeCluster) Submit(reqs []*request.Request) {
 	now := time.Now().UnixMilli()
 	for _, r := range reqs {
 		f.groups[r.Group].execute(r, now)
@@ -119,7 +119,6 @@ func (f *fakeCluster) Submit(reqs []*request.Request) <-chan struct{} {
 		}
 		r.Owner.Finished(r)
 	}
-	return nil
 }
 
 func (g *fakeGroup) execute(r *request.Request, now int64) {

@@ -217,7 +217,6 @@ func (r *rig) overload(open *sync.WaitGroup, send func()) {
 		send()
 		if time.Sleep(200 * time.Microsecond); len(queue) > 0 {
 			next := <-queue
-			next.MarkDelayed()
 			next.Owner.Finished(next)
 		}
 	}
@@ -294,7 +293,7 @@ func TestAWriteThatANodeRefusesSaysOverloaded(t *testing.T) {
 				for {
 					select {
 					case next := <-queue:
-						next.Outcome, next.Delayed = outcome.Refusal(outcome.Overloaded), true
+						next.Outcome = outcome.Refusal(outcome.Overloaded)
 						next.Owner.Finished(next)
 					case <-time.After(2 * time.Second):
 						return
@@ -319,7 +318,7 @@ func TestATimeoutDoesNotChooseToWaitOutAnOverload(t *testing.T) {
 	eventually(t, "the write has its verdict", func() bool {
 		if len(queue) > 0 {
 			next := <-queue
-			next.Outcome, next.Delayed = outcome.Refusal(outcome.Overloaded), true
+			next.Outcome = outcome.Refusal(outcome.Overloaded)
 			next.Owner.Finished(next)
 		}
 		return len(done) > 0

@@ -40,10 +40,6 @@ const (
 	maxHands      = 4 // threads at work on the shards
 	shardsPerHand = 4 // so that uneven shards still divide evenly
 
-	// burstCores is the most cores that count for what a node takes on trust. With many groups, and just
-	// after a start, further ones add little: see journal/bugs/F16-a-node-took-more-than-it-could-decide.md.
-	burstCores = 2
-
 	logTail = 4 << 20
 )
 
@@ -126,7 +122,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	}
 	n.settings = world.Settings{
 		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
-		MinElectionTimeout: cfg.MinElectionTimeout, Cores: min(cores, burstCores), LogTail: logTail, ChunkSize: kv.ChunkSize,
+		MinElectionTimeout: cfg.MinElectionTimeout, LogTail: logTail, ChunkSize: kv.ChunkSize,
 	}
 
 	n.settings.Adopt(m.Settings)
@@ -134,7 +130,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	l := &n.loop
 	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{peers: tr, parts: map[destination][][]byte{}}, started: time.Now()}
-	l.neighbours, l.quota, l.poller = newNeighbours(n), newQuota(cores), sleep.NewPoller()
+	l.neighbours, l.poller = newNeighbours(n), sleep.NewPoller()
 	l.now.Boot, l.now.Uptime = uptime.Boot(), uptime.Millis()
 	l.readClocks()
 	for _, ids := range groups {
@@ -165,12 +161,8 @@ func (n *Node) hostOf(g cluster.GroupID) *host.Host {
 	return n.loop.shards[shardOf(g, len(n.loop.shards))].host
 }
 
-// Submit hands over requests of one source, and never blocks. If the node has enough for its next
-// turn, it returns a channel; the caller should then submit nothing new
-// until that is closed. Callers that wait so take turns.
-func (n *Node) Submit(reqs []*request.Request) (room <-chan struct{}) {
-	return n.loop.inbox.submit(reqs)
-}
+// Submit hands over requests of one source, and never blocks. The caller must bound how many it has outstanding.
+func (n *Node) Submit(reqs []*request.Request) { n.loop.inbox.submit(reqs) }
 
 // Do submits one request and waits for its answer. If ctx ends first, the
 // request may still take effect. A question is then withdrawn, or a group that waits would gather them.

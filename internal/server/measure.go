@@ -36,7 +36,7 @@ func (s *server) Measure() admin.Measures {
 		Ready: s.Ready() == nil, Store: s.store.Stats(), Syncs: s.syncs.read(),
 		ElectionTimeout: s.electionTimeout().Seconds(), MemoryLimit: s.cfg.MemoryLimit,
 	}
-	m.ConnectionPause = s.api.Paused()
+	m.Flow = s.api.Flow()
 	if s.isMember() {
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
 		m.Room = s.node.Room()

@@ -38,7 +38,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		// can refuse that one, so in an overload the first is given its time.
 		switch {
 		case r.state != fenced || t.serial != r.latest:
-		case g.window.Closed(now) && now-r.tried < 2*g.cfg.ElectionTimeout:
+		case g.loaded() && now-r.tried < 2*g.cfg.ElectionTimeout:
 			g.park(now, r, g.tickEvery())
 		default:
 			r.state, r.Withdrawn = loose, r.Withdrawn || r.Term != 0
@@ -67,6 +67,9 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 	r.state, r.refusal = unopened, why
 	r.Refusals++
 	r.noteVerdict(now)
+	if why == outcome.Overloaded {
+		g.busy = now
+	}
 
 	newTerm := g.route.term > r.fence
 	if !newTerm && why == outcome.NoLeader {
@@ -78,7 +81,7 @@ func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Rea
 		g.catchUp(now, t.Node)
 	}
 	switch {
-	case r.Once || g.tooLateToResend(now, r, why) || why == outcome.Overloaded && g.expired(now, r):
+	case r.Once || g.failoverIsDue(now, r) || why == outcome.Overloaded && g.expired(now, r):
 		g.finish(now, r, outcome.Refusal(why))
 	case why == outcome.NoLeader || newTerm && why != outcome.Overloaded:
 		g.dispatch(now, r)
@@ -110,7 +113,8 @@ func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outco
 	if p := g.route.peer(node); p != nil {
 		p.leaderless = false
 	}
-	g.progress, g.route.server = now, node
+	g.noteProgress(now, now-r.since)
+	g.route.server = node
 	g.conclude(now, node, r, o)
 }
 
@@ -120,8 +124,9 @@ func (g *Group[T]) conclude(now Time, node cluster.NodeID, r *Request[T], o outc
 	if p := g.route.peer(node); p != nil {
 		p.crowded = 0
 	}
+	g.credit.Served(now, now-r.since, r.Cost, g.grant)
 	g.finish(now, r, o)
-	g.makeRoom(now)
+	g.release(now)
 }
 
 // Failed reports that a node will not answer: it refused a read, said unknown,
@@ -146,6 +151,20 @@ func (g *Group[T]) Crowded(now Time, t Ticket) {
 		g.bury(now, t.Node)
 	} else if t.serial == r.latest && r.at != 0 {
 		g.park(now, r, g.cfg.ElectionTimeout)
+	}
+}
+
+// Shed reports that a node did not execute a read or an attempt, because it is overloaded.
+// That says nothing of earlier attempts, and another node would only pass it to the same leader.
+func (g *Group[T]) Shed(now Time, t Ticket) {
+	g.busy = now
+	if r := g.pending.find(t); r == nil {
+		g.bury(now, t.Node)
+	} else if t.serial == r.latest && r.at != 0 {
+		if r.state == unopened {
+			r.refusal = outcome.Overloaded
+		}
+		g.park(now, r, g.tickEvery())
 	}
 }
 
@@ -180,7 +199,7 @@ func (g *Group[T]) Rejected(now Time, t Ticket) {
 	}
 	g.recall(r)
 	g.giveUp(now, r)
-	g.makeRoom(now)
+	g.release(now)
 }
 
 // Replicas reports which nodes have the group's replicas.

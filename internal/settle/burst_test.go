@@ -3,6 +3,7 @@ package settle
 import (
 	"errors"
 	"fmt"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -57,7 +58,7 @@ func (m *model) disturb() {
 		}
 		m.SetView(m.now, view)
 	case 3:
-		m.Delayed(m.now, m.rand.IntN(20))
+		m.Granted(flow.Grant{Allowance: 1 + m.rand.IntN(20), Span: time.Duration(1+m.rand.IntN(100)) * time.Millisecond})
 	}
 }
 

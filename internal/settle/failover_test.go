@@ -15,7 +15,7 @@ func TestInAnOverloadAnOldWriteIsNotSentTwiceAtOnceEither(t *testing.T) {
 	s.Leader(s.now, 2, 4, 2)
 	s.answer("n2 FATE a", termClosed)
 	attempt := s.ticket("n2 REQ a")
-	s.Delayed(s.now, 0)
+	s.narrow()
 	s.lines = nil
 
 	s.frozen[2] = true // for one long turn
@@ -23,16 +23,16 @@ func TestInAnOverloadAnOldWriteIsNotSentTwiceAtOnceEither(t *testing.T) {
 	s.Leader(s.now, 1, 4, 2)
 	s.answer("n1 FATE a", open)
 	s.frozen[2] = false
-	s.wait(electionTimeout/2 - 30*time.Millisecond)
+	s.wait(electionTimeout - 30*time.Millisecond)
 	s.Answer(s.now, attempt, overloaded, 0)
-	s.wait(3 * electionTimeout / 2) // no node may refuse an attempt without FAILFAST, so it would wait
+	s.wait(electionTimeout - 10*time.Millisecond) // no node may refuse an attempt without FAILFAST, so it would wait
 	if !s.hasEnded("a") {
 		t.Errorf("no verdict two timeouts after the new leader: %q", s.withoutLocates())
 	}
 }
 
-// A node that has served nothing while a write waited refuses it as no-leader, and marks
-// nothing: see fate.refuseWaiting. Every answer here comes within the node's own limits.
+// A node that has served nothing while a write waited refuses it as no-leader.
+// Every answer here comes within the node's own limits.
 func TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', s.byDefault())
@@ -49,7 +49,7 @@ func TestByDefaultAWriteIsNotSentAgainAndAgainAfterAnElection(t *testing.T) {
 	}
 }
 
-// Every node refuses the write at once, so it waits in the client, and the window is open.
+// Every node refuses the write at once, so it waits in the client.
 func TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection(t *testing.T) {
 	for _, impatient := range []bool{true, false} {
 		s := newStory(t)
@@ -58,7 +58,7 @@ func TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection(t *testi
 		s.wait(resolution)
 		s.Leader(s.now, 2, 4, 2)
 		s.answer("n2 FATE a", termClosed)
-		for elected := s.now; s.now-elected < electionTimeout; s.wait(resolution) {
+		for elected := s.now; s.now-elected < 5*electionTimeout/4; s.wait(resolution) {
 			s.Answer(s.now, s.latestAttempt("a"), noLeader, 0)
 		}
 		if ended := slices.Contains(s.lines, "a is not-applied no-leader"); ended != impatient {
@@ -119,7 +119,7 @@ func TestByDefaultAWriteThatWaitedForTheOldLeaderIsSentAgainWithinOneTimeout(t *
 }
 
 // A no-leader for an attempt of the new term shows a node that serves nothing.
-func TestByDefaultAWriteThatTheNewLeaderDoesNotTakeHasOnlyHalfATimeout(t *testing.T) {
+func TestByDefaultAWriteThatTheNewLeaderDoesNotTakeHasOnlyOneTimeout(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', s.byDefault())
 	first := s.ticket("n1 REQ a")
@@ -127,7 +127,7 @@ func TestByDefaultAWriteThatTheNewLeaderDoesNotTakeHasOnlyHalfATimeout(t *testin
 	s.Leader(s.now, 2, 4, 2)
 	s.Answer(s.now, first, noLeader, 0)
 	second := s.ticket("n2 REQ a")
-	s.wait(electionTimeout/2 + resolution)
+	s.wait(electionTimeout + resolution)
 	s.Answer(s.now, second, noLeader, 0)
 	s.expect("n1 REQ a FAILFAST TERM 3", "n2 FATE TERM 3 a", "n2 REQ a FAILFAST TERM 4", "a is not-applied no-leader")
 }

@@ -24,9 +24,9 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 // Time is a reading of a monotonic clock with any origin in the past.
@@ -53,7 +53,7 @@ type Driver[T any] interface {
 type Config struct {
 	ElectionTimeout time.Duration // the cluster's
 	MaxPending      int           // a request beyond so many finishes at once, as overloaded; but see FullOfSettling
-	Impatient       bool          // refuse what no node takes within two election timeouts, and sooner in a surge
+	Impatient       bool          // refuse what has had no credit for about an election timeout, and sooner in a lasting overload
 	Seed            uint64        // for jitter, and the choice among replicas
 
 	// Refused is when any of the client's groups last refused a request for overload, or nil.
@@ -70,7 +70,7 @@ type Config struct {
 //
 // Invariants:
 //  1. Between events, each pending request is either out at one node, under its
-//     latest ticket, or parked until a time, or held back by the window, or blocked
+//     latest ticket, or parked until a time, or held for lack of credit, or blocked
 //     until some node is usable.
 //  2. Serials rise, so a ticket tells which request, and which of its attempts,
 //     an answer is about, however late it comes.
@@ -89,14 +89,20 @@ type Group[T any] struct {
 	graceEnds Time // see redirectGrace; zero once it has
 	askAgain  Time // see askElsewhere; zero once it has
 	questions []question
-	window    window.Window
 	held      held
+
+	credit      flow.Credit
+	grant       flow.Grant
+	outstanding int           // the cost of the requests that are out, or parked
+	orphanCost  int           // that of the latest orphan, which stands for all
+	round       time.Duration // for which the request that was last served had been out
 
 	due      Time // of the next Tick
 	alarm    Time // no parking, blocking, or hasty request's deadline, ends before this
 	horizon  Time // no pending request's deadline is later
 	progress Time // when the group last committed a write or served a read
-	elected  Time // when it last heard of a new leader
+	busy     Time // when it last did so, or a node refused a request for overload
+	resumed  Time // when an outage last ended
 	located  Time // when a node was last asked for the leader
 }
 
@@ -105,7 +111,7 @@ func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
 	if cfg.Refused == nil {
 		cfg.Refused = new(ownTime)
 	}
-	g := &Group[T]{cfg: cfg, driver: d, rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
+	g := &Group[T]{cfg: cfg, driver: d, grant: flow.Initial(), rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
 	g.route = route{term: cluster.FoundingTerm, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
 	return g
@@ -186,7 +192,7 @@ func (g *Group[T]) DeclineAsOverloaded(now Time, r *Request[T]) {
 
 func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	g.serial++
-	r.born, r.Started = g.serial, now
+	r.born, r.Started, r.Cost = g.serial, now, max(r.Cost, 1)
 	if r.Settles() {
 		r.state = loose
 		g.settling++
@@ -222,7 +228,10 @@ func (g *Group[T]) AbandonAll(now Time) {
 // giveUp finishes r without an answer from the cluster.
 func (g *Group[T]) giveUp(now Time, r *Request[T]) {
 	if r.at != 0 {
-		g.orphan(now, r)
+		g.orphan(r)
+	}
+	if r.held && !r.Shed && g.busy <= r.Started && r.refusal == outcome.Overloaded {
+		r.refusal = outcome.NoLeader // it was an outage that kept it waiting
 	}
 	if r.Kind == Write && r.state == unopened {
 		g.finish(now, r, outcome.Refusal(r.refusal))

@@ -4,35 +4,33 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
-// A patient client's request may wait for half of its time. By default it waits for one and
-// a half election timeouts at most, and only for surgeWait in a surge. A leader that is
-// younger than newLeader has other groups' backlogs too, so its queue shows no surge.
+// A patient client's request may wait for half of its time, and by default for [Group.longestHold].
+// Time without a leader does not count, so an outage is not taken for an overload.
 //
 // For overloadMemory after a refusal, the overload counts as lasting. A request then
 // joins only a queue that is no older than shortWait, and stays for lastingWait at most.
 const (
-	surgeWait      = 150 * time.Millisecond
-	newLeader      = time.Second
 	overloadMemory = 500 * time.Millisecond
 	shortWait      = 10 * time.Millisecond
 	lastingWait    = 40 * time.Millisecond
 
 	// A busy node answers no sooner if the election timeout is below this.
 	shortestTimeout = 200 * time.Millisecond
+
+	// leaderlessRequests is how many loose requests a node gets while it knows of no leader.
+	leaderlessRequests = 4
 )
 
-// held is the requests that wait for room in the window, or for a leader. They go out in turn.
+// held is the requests that wait for credit, or for a leader. They go out in turn.
 type held struct {
-	loose   line // what may have taken effect, and so cannot be refused; it goes first
-	resent  line // what has been sent before
-	unsent  line
-	len     int
-	backlog int  // what was outstanding when the window closed
-	guessed bool // only callers who left have closed it, and no node's mark
+	loose  line // what may have taken effect, and so cannot be refused; it goes first
+	resent line // what has been sent before
+	unsent line
+	len    int
 
 	forQueue bool // the driver's queue has been full since the latest Submit
 }
@@ -58,34 +56,21 @@ func (g *Group[T]) noteRefusal(now Time) {
 // A line is tickets, oldest first. Some of their requests may have moved on since.
 type line []Ticket
 
-// Delayed reports that a node has marked n requests as delayed. Their answers follow.
-func (g *Group[T]) Delayed(now Time, n int) {
-	if g.window.Unused() || g.held.len == 0 {
-		g.held.backlog = 0
-	}
-	g.held.backlog = max(g.held.backlog, g.outstanding())
-	g.held.guessed = false
-	g.window.Delayed(now, n, g.outstanding())
+// Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
+func (g *Group[T]) Granted(grant flow.Grant) { g.grant = grant }
+
+// loaded reports whether requests queue, here or at the node.
+func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.grant.Span < flow.Initial().Span }
+
+// mayGo reports whether the credit and the driver have room for r. An orphan, a request whose caller has
+// left, uses credit until it is answered: the group must still work through it.
+func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
+	outstanding := g.outstanding + g.route.orphans()*g.orphanCost
+	refusable := r.Once && r.Unapplied() && !g.route.led() // no work for a node, and its caller wants to hear so
+	return (refusable || outstanding < g.credit.Limit(now, g.grant)) && !g.queueFull()
 }
 
-// surging reports whether a quarter more is held than was outstanding when the window closed.
-// Below capacity, what gathers while a backlog is served is less than that backlog.
-func (g *Group[T]) surging(now Time) bool {
-	settled := g.elected == 0 || now-g.elected > newLeader
-	return settled && g.held.len > g.held.backlog+g.held.backlog/4
-}
-
-// outstanding counts the requests that take a place in the window. An orphan, a
-// request whose caller has left, keeps its place until it is answered: the group
-// must still work through it.
-func (g *Group[T]) outstanding() int { return g.pending.len - g.held.len + g.route.orphans() }
-
-// full reports whether the window has no room, not counting so many pending requests, or the driver has none.
-func (g *Group[T]) full(now Time, besides int) bool {
-	return !g.window.Unused() && g.window.Full(now, g.outstanding()-besides) || g.queueFull()
-}
-
-// queueFull reports whether the link to the best node is behind. That node is not, so it sends no marks.
+// queueFull reports whether the link to the best node is behind.
 func (g *Group[T]) queueFull() bool {
 	if g.cfg.QueueFull == nil {
 		return false
@@ -98,10 +83,11 @@ func (g *Group[T]) queueFull() bool {
 	return true
 }
 
-// offer dispatches r, or holds it if the window is full. A fenced write is never
+// offer dispatches r, or holds it if there is no room. A fenced write is never
 // held: it is only asked about, and giving it up would leave its fate unknown.
 func (g *Group[T]) offer(now Time, r *Request[T]) {
-	if r.state == fenced || !g.full(now, 1) {
+	g.recall(r)
+	if r.state == fenced || g.mayGo(now, r) {
 		g.dispatch(now, r)
 		return
 	}
@@ -138,14 +124,14 @@ func (g *Group[T]) release(now Time) {
 }
 
 func (g *Group[T]) serve(now Time, l *line) {
-	for r := g.oldest(l); r != nil && !g.full(now, 0); r = g.oldest(l) {
+	for r := g.oldest(l); r != nil && g.mayGo(now, r); r = g.oldest(l) {
 		g.dispatch(now, r)
 	}
 }
 
 func (g *Group[T]) serveLoose(now Time) {
 	l := &g.held.loose
-	for r := g.oldest(l); r != nil && !g.full(now, 0) && !g.awaitsLeader(now, g.route.best()); r = g.oldest(l) {
+	for r := g.oldest(l); r != nil && g.mayGo(now, r) && !g.awaitsLeader(now, g.route.best()); r = g.oldest(l) {
 		g.dispatch(now, r)
 	}
 }
@@ -159,49 +145,51 @@ func (g *Group[T]) awaitsLeader(now Time, p *peer) bool {
 		return true
 	}
 	noLeader := g.route.leader == 0 || p.leaderless || p.crowded != 0
-	return noLeader && p.usable() && p.out+p.orphans >= window.Least
+	return noLeader && p.usable() && p.out+p.orphans >= leaderlessRequests
 }
 
-// longestHold is how long an impatient client keeps a request that no node takes.
-func (g *Group[T]) longestHold() time.Duration {
-	return max(g.cfg.ElectionTimeout, shortestTimeout) * 3 / 2
+// timeout returns the election timeout, as far as a busy node can keep to it.
+func (g *Group[T]) timeout() time.Duration { return max(g.cfg.ElectionTimeout, shortestTimeout) }
+
+// longestHold is how long an impatient client keeps a request for which it has no credit. While the
+// node has no queue, a burst waits only for the link, or for its credit to grow, and is given time.
+func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
+	switch {
+	case g.grant.Span < flow.Initial().Span:
+		return g.timeout()
+	case r.Once || g.held.forQueue:
+		return g.timeout() * 5 / 4
+	}
+	return 10 * g.timeout()
 }
 
 // waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,
 // a write is known not to have been applied, where a timeout would leave it in doubt.
 func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
-	waited := now - r.Started
-	if g.lastingOverload(now) && waited > lastingWait || g.cfg.Impatient && waited > surgeWait && g.surging(now) {
-		return true
+	since := max(r.Started, g.resumed)
+	overloaded, waited := g.busy-since, g.busy-since
+	switch {
+	case r.Once:
+		overloaded, waited = now-r.Started, now-r.Started
+	case g.route.led(): // a leader that serves nothing has a moment in which to be found out
+		overloaded, waited = max(g.busy, now-g.timeout()/2)-since, now-since
 	}
-	if g.cfg.Impatient && waited > g.longestHold() {
+	if g.lastingOverload(now) && overloaded > lastingWait || g.cfg.Impatient && overloaded > g.longestHold(r) {
 		return true
 	}
 	// A node may need an election timeout to take a request and serve it.
 	return r.Deadline != 0 && waited > max(r.Deadline-r.Started-g.cfg.ElectionTimeout, 0)/2
 }
 
-// failoverIsDue reports whether r has waited since before the latest change of leader, and now needs
-// its verdict. That is promised within two election timeouts, and a node may need one and a half.
+// failoverIsDue reports whether r has met a change of leader, and is to be sent no more. Its verdict
+// is promised within two election timeouts, and twice the latest round must fit before then.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
-	return g.cfg.Impatient && r.Started < g.elected && now-g.elected > max(g.cfg.ElectionTimeout, shortestTimeout)/2
+	timeout := g.timeout()
+	limit := min(max(2*timeout-2*g.round, timeout/2), timeout)
+	return g.cfg.Impatient && r.elected != 0 && now-r.elected > limit
 }
 
-// tooLateToResend reports whether r, which a node has just refused, needs that verdict because
-// of an election. If only its term has closed, and nothing is overloaded, the next answer
-// takes about as long as this one did. So the first may take half of the two timeouts.
-func (g *Group[T]) tooLateToResend(now Time, r *Request[T], why outcome.Reason) bool {
-	if !g.failoverIsDue(now, r) {
-		return false
-	}
-	// A node says no-leader of an attempt that it still held for the old leader.
-	termClosed := why == outcome.TermClosed || why == outcome.NoLeader && r.fence < g.route.term
-	calm := termClosed && !g.window.Closed(now) && !g.lastingOverload(now)
-	return !calm || now-g.elected > max(g.cfg.ElectionTimeout, shortestTimeout)
-}
-
-// endFailover ends the writes that need their verdict after an election, and are parked or
-// blocked. A node that serves nothing sends no marks, so the window may well be open.
+// endFailover ends the writes that need their verdict after an election, and are parked or blocked.
 func (g *Group[T]) endFailover(now Time) {
 	for r := range g.pending.all() {
 		if !g.failoverIsDue(now, r) {
@@ -280,26 +268,18 @@ func (g *Group[T]) oldest(l *line) *Request[T] {
 	return nil
 }
 
-// orphan notes that r is being given up while it is out. If it has been out for
-// long, the window closes as at a mark: a node that has stalled sends none.
-// But without a leader every request is out for long, and that is no overload.
-func (g *Group[T]) orphan(now Time, r *Request[T]) {
-	const long = 60 * time.Millisecond
-	if g.route.led() && now-r.since > long {
-		guessed := g.held.guessed || !g.window.Closed(now)
-		g.Delayed(now, 0)
-		g.held.guessed = guessed
-	}
+// orphan notes that r is being given up while it is out.
+func (g *Group[T]) orphan(r *Request[T]) {
 	g.route.peer(r.at).orphans++
+	g.orphanCost = r.Cost
 }
 
-// noteNoLeader follows a node's word that there is no leader. If the leader is lost to the client
-// too, then callers who left were waiting for an election, and the window that they closed opens again.
-func (g *Group[T]) noteNoLeader(now Time) {
-	if g.held.guessed && !g.route.led() {
-		g.window, g.held.guessed = window.Window{}, false
-		g.release(now)
+// noteProgress notes that the group has served a request that was out for took.
+func (g *Group[T]) noteProgress(now Time, took time.Duration) {
+	if now-g.busy > g.cfg.ElectionTimeout {
+		g.resumed = now
 	}
+	g.progress, g.busy, g.round = now, now, took
 }
 
 // bury handles node's answer to an orphan, or to a needless copy of a request.
@@ -307,20 +287,11 @@ func (g *Group[T]) bury(now Time, node cluster.NodeID) {
 	if p := g.route.peer(node); p != nil && p.orphans > 0 {
 		p.orphans--
 	}
-	g.makeRoom(now)
-}
-
-// buryServed is bury for a request that node has served. If it was the last orphan, and no
-// answer has been marked, then callers left because of a slow link or disk, and not of a queue.
-func (g *Group[T]) buryServed(now Time, node cluster.NodeID) {
-	if p := g.route.peer(node); g.held.guessed && p != nil && p.orphans == 1 && g.route.orphans() == 1 {
-		g.window, g.held.guessed = window.Window{}, false
-	}
-	g.bury(now, node)
-}
-
-// makeRoom follows an answer, which has freed a place.
-func (g *Group[T]) makeRoom(now Time) {
-	g.window.Answered(now, 1)
 	g.release(now)
+}
+
+// buryServed is bury for a request that node has served.
+func (g *Group[T]) buryServed(now Time, node cluster.NodeID) {
+	g.credit.Served(now, g.round, g.orphanCost, g.grant)
+	g.bury(now, node)
 }

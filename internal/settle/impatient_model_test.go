@@ -57,7 +57,7 @@ func (m *impatientModel) Finish(r *Request[int]) {
 	if r.Outcome.Status == outcome.NotApplied && r.Outcome.Reason == outcome.Overloaded {
 		m.refused++
 		r.Deadline = 1 // so that the model allows the refusal, and still checks that it is true
-	} else if r.Outcome.Status == outcome.NotApplied && r.Started < m.elected && m.now-m.elected > electionTimeout/2 {
+	} else if r.Outcome.Status == outcome.NotApplied && r.elected != 0 && m.now-r.elected > electionTimeout/2 {
 		r.Deadline = 1 // likewise, for the verdict that is due after an election
 	}
 	m.model.Finish(r)

@@ -2,13 +2,13 @@ package settle
 
 import (
 	"fmt"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"slices"
 	"testing"
+	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 // waitingGroup returns a story whose leader is gone, and whose other nodes say that there is none.
@@ -31,11 +31,11 @@ func waitingGroup(t *testing.T) *story {
 func TestResumedWritesStayInTheClientWhileNoLeaderIsKnown(t *testing.T) {
 	s := waitingGroup(t)
 	s.wait(10 * electionTimeout)
-	if sent := s.count("REQ b"); sent == 0 || sent > window.Least {
+	if sent := s.count("REQ b"); sent == 0 || sent > leaderlessRequests {
 		t.Fatalf("%d were sent; want only a few, which find out whether the node can serve", sent)
 	}
 	s.Leader(s.now, 3, 4, 3)
-	if sent := s.count("n3 REQ b"); sent < 1000-window.Least {
+	if sent := s.count("n3 REQ b"); sent < 1000-leaderlessRequests {
 		t.Errorf("%d were sent at the news of a leader", sent)
 	}
 }
@@ -70,14 +70,14 @@ func TestACrowdedNodeKeepsWhatItHoldsAndIsSentLittleMore(t *testing.T) {
 		s.submit('c', resumed)
 	}
 	s.wait(10 * electionTimeout)
-	if sent := s.count("REQ"); sent == 0 || sent > window.Least || s.count("REQ a") > 0 {
+	if sent := s.count("REQ"); sent == 0 || sent > leaderlessRequests || s.count("REQ a") > 0 {
 		t.Fatalf("%d were sent, %d of them what the node held", sent, s.count("REQ a"))
 	}
 	if s.hasEnded("b") {
 		t.Fatal("the write that was turned away has ended")
 	}
 	s.Leader(s.now, 3, 4, 3)
-	if sent := s.count("n3 REQ c"); sent < 1000-window.Least {
+	if sent := s.count("n3 REQ c"); sent < 1000-leaderlessRequests {
 		t.Errorf("%d were sent at the news of a leader", sent)
 	}
 }
@@ -98,7 +98,7 @@ func TestALeaderThatHasRestartedIsAskedOnceAFollowerKnowsOfNone(t *testing.T) {
 	for range 1000 {
 		s.submit('b', resumed)
 	}
-	if sent := s.count("REQ b"); sent > window.Least {
+	if sent := s.count("REQ b"); sent > leaderlessRequests {
 		t.Errorf("%d were sent to a node that knows of no leader", sent)
 	}
 }
@@ -131,7 +131,7 @@ func (s *story) expectWritesToWait() {
 	}
 }
 
-// leftEarly lets a caller give up while the leader still answers pings, which closes the window.
+// leftEarly lets a caller give up while the leader still answers pings.
 func (s *story) leftEarly() {
 	leaver := s.submit('a', s.byDefault())
 	s.wait(electionTimeout / 2)
@@ -159,32 +159,19 @@ func TestACallerWhoLeavesBeforeAnOutageIsKnownGetsNoOtherWriteRefused(t *testing
 	}
 }
 
-// After a node's mark the overload is certain, and the window protects the next leader.
-func TestTheLossOfTheLeaderDoesNotOpenAWindowThatANodeHasMarked(t *testing.T) {
-	marked := func(s *story) { s.Delayed(s.now, 1) }
-	for i, steps := range [][]func(*story){{marked, (*story).leftEarly}, {(*story).leftEarly, marked}} {
-		s := newStory(t)
-		for _, step := range steps {
-			step(s)
-		}
-		if s.Leader(s.now, 1, 3, 0); !s.window.Closed(s.now) {
-			t.Errorf("order %d: the window is open", i)
-		}
+func TestTheLossOfTheLeaderGivesNoMoreCredit(t *testing.T) {
+	for _, from := range []cluster.NodeID{1, 2} { // the leader itself, or a follower that is cut off
+		s := narrowed(t)
+		s.Leader(s.now, from, 3, 0)
+		s.submit('b', settled)
+		s.expect()
 	}
 }
 
-func TestAFollowerThatIsCutOffDoesNotOpenTheWindow(t *testing.T) {
-	s := newStory(t)
-	s.leftEarly()
-	if s.Leader(s.now, 2, 3, 0); !s.window.Closed(s.now) {
-		t.Error("the window is open, though the leader answers")
-	}
-}
-
-// Until the client knows of the outage, it looks just like a leader that has too much to do.
+// The leader still answers pings, but it serves nothing.
 func TestACallerWhoLeavesGetsNoOtherWriteRefusedWhileAnOutageIsNotYetKnown(t *testing.T) {
-	s := newStory(mark.OpenBug(t, "G51", "a write ended before its timeout"))
-	s.wait(newLeader) // only then can a queue count as a surge
+	s := newStory(t)
+	s.wait(time.Second) // only then can a queue count as a surge
 	s.leftEarly()
 	for range 20 {
 		s.submit('b', s.byDefault())
@@ -195,37 +182,33 @@ func TestACallerWhoLeavesGetsNoOtherWriteRefusedWhileAnOutageIsNotYetKnown(t *te
 }
 
 // On a long link, or with slow disks, a caller can leave at a node that has nothing else to do.
-func TestAnUnmarkedAnswerToTheLastCallerWhoLeftOpensTheWindow(t *testing.T) {
+func TestCallersWhoLeftUseCreditOnlyUntilTheirAnswers(t *testing.T) {
 	committed := outcome.Outcome{Status: outcome.Committed}
 	for _, kind := range []Kind{Read, Write} {
-		for _, marked := range []bool{false, true} {
-			s := newStory(t)
-			like := s.byDefault()
-			like.Kind = kind
-			leavers := []Ticket{s.submit('a', like), s.submit('c', like)}
-			s.wait(electionTimeout / 2)
-			for _, leaver := range leavers {
-				s.Abandon(s.now, leaver)
+		s := newStory(t)
+		s.Granted(flow.Grant{Allowance: 2, Span: time.Millisecond})
+		like := s.byDefault()
+		like.Kind = kind
+		leavers := []Ticket{s.submit('a', like), s.submit('c', like)}
+		s.wait(electionTimeout / 2)
+		for _, leaver := range leavers {
+			s.Abandon(s.now, leaver)
+		}
+		for range 2 {
+			s.submit('b', s.byDefault())
+		}
+		if s.held.len != 2 {
+			t.Errorf("kind %v: %d writes are held, though the callers who left have no answers", kind, s.held.len)
+		}
+		for _, name := range []string{"a", "c"} {
+			if kind == Read {
+				s.Served(s.now, s.ticket("n1 GET "+name))
+			} else {
+				s.answer("n1 REQ "+name, committed)
 			}
-			for range 20 {
-				s.submit('b', s.byDefault())
-			}
-			answer := func(name string) {
-				if kind == Read {
-					s.Served(s.now, s.ticket("n1 GET "+name))
-				} else {
-					s.answer("n1 REQ "+name, committed)
-				}
-			}
-			if answer("a"); !s.window.Closed(s.now) {
-				t.Errorf("kind %v: the window is open, though a caller who left has no answer", kind)
-			}
-			if marked {
-				s.Delayed(s.now, 1)
-			}
-			if answer("c"); (s.held.len > 0) != marked || s.window.Closed(s.now) != marked {
-				t.Errorf("kind %v, marked %v: %d writes are held", kind, marked, s.held.len)
-			}
+		}
+		if s.held.len > 0 {
+			t.Errorf("kind %v: %d writes are still held", kind, s.held.len)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 // withoutMajority returns a story in which n1 is dead, and n2 and n3 have refused a write for want of a leader.
@@ -73,11 +72,11 @@ func TestResumedWritesWithOnceStayInTheClientThoughAllHaveFailed(t *testing.T) {
 		for range 1000 {
 			s.submit('c', Request[byte]{Kind: Write, Once: true})
 		}
-		if sent := s.count("REQ c"); sent > window.Least {
+		if sent := s.count("REQ c"); sent > leaderlessRequests {
 			t.Errorf("%d were sent; n1 is dead: %v", sent, dead)
 		}
 		s.Leader(s.now, 3, 4, 3)
-		if sent := s.count("n3 REQ c"); sent < 1000-window.Least {
+		if sent := s.count("n3 REQ c"); sent < 1000-leaderlessRequests {
 			t.Errorf("%d were sent at the news of a leader", sent)
 		}
 	}

@@ -27,6 +27,7 @@ type Request[T any] struct {
 	Since    uint64     // Write: no attempt that may have taken effect is from an earlier term. If zero, the Group fills it in
 	Spread   bool       // Read: at any replica, not only the leader
 	Deadline Time       // when to abandon it; zero for never
+	Cost     int        // see package flow; at least 1
 	Data     T
 
 	// These are for [Driver.Send].
@@ -42,6 +43,8 @@ type Request[T any] struct {
 	Started      Time // when it was submitted
 	FirstVerdict Time // when it was first committed or not applied; zero if never
 
+	elected Time // when it first met a change of leader, or zero; a second gives it no more time
+	counted bool // in what is outstanding
 	state   state
 	fence   uint64         // the term of the latest fenced attempt
 	tried   Time           // when that attempt was sent
@@ -53,7 +56,7 @@ type Request[T any] struct {
 	at      cluster.NodeID // where it is out; zero if it is parked
 	since   Time           // when it went out
 	until   Time           // when its parking ends
-	held    bool           // it waits for room in the window, and is neither out nor parked
+	held    bool           // it waits for credit, and is neither out nor parked
 	blocked bool           // it waits for a usable node, and is neither out nor parked
 	hasty   bool           // its deadline is sooner than an earlier request's
 	parked  uint8          // how often it has been parked

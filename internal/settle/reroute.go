@@ -78,8 +78,6 @@ func (g *Group[T]) Leader(now Time, from cluster.NodeID, term uint64, leader clu
 	if current {
 		g.serveLoose(now)
 		g.ask()
-	} else if leader == 0 {
-		g.noteNoLeader(now)
 	}
 }
 
@@ -94,7 +92,12 @@ func (g *Group[T]) redirectGrace() time.Duration {
 
 // redirect gives a new leader the requests that nobody else is about to answer.
 func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
-	g.elected, g.askAgain = now, 0
+	g.resumed, g.askAgain = now, 0
+	for r := range g.pending.all() {
+		if r.elected == 0 && r.Started < now {
+			r.elected = now
+		}
+	}
 	g.reclaim(now, func(p *peer) bool {
 		return p == nil || p.node != g.route.leader && (p.node == deposed || p.Silent)
 	})
@@ -114,7 +117,7 @@ func (g *Group[T]) endRedirectGrace(now Time) {
 		g.graceEnds = 0
 		g.reclaim(now, func(p *peer) bool { return p != nil && p.node != g.route.leader && p.term < g.route.term })
 		if g.cfg.Impatient {
-			g.askAgain = now + max(g.cfg.ElectionTimeout, shortestTimeout)
+			g.askAgain = now + g.timeout()
 		}
 	}
 }
@@ -147,11 +150,11 @@ func (g *Group[T]) askElsewhere(now Time) {
 	g.ask()
 }
 
-// reclaim dispatches each request whose holder is lost. The holder of a parked or blocked request is nil.
+// reclaim offers each request whose holder is lost. The holder of a parked or blocked request is nil.
 func (g *Group[T]) reclaim(now Time, lost func(holder *peer) bool) {
 	for r := range g.pending.all() {
 		if !r.held && lost(g.route.peer(r.at)) {
-			g.dispatch(now, r)
+			g.offer(now, r)
 		}
 	}
 	g.ask()

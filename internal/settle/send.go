@@ -29,16 +29,13 @@ const endlessTerm = math.MaxInt64
 // While the driver's queue is full, it holds all but a fenced write, as offer does.
 // Any event that dispatches must end with ask.
 func (g *Group[T]) dispatch(now Time, r *Request[T]) {
-	wasOut := r.at != 0
+	loaded := g.loaded()
 	g.recall(r)
 	if r.Lease != nil && g.endIfLate(now, r) {
 		return
 	}
-	if r.state == unopened && g.window.Closed(now) && g.expired(now, r) {
+	if r.state == unopened && loaded && g.expired(now, r) {
 		g.refuse(now, r)
-		if wasOut { // its place goes with it, or a backlog would only be exchanged for a newer one
-			g.window.Delayed(now, 0, g.outstanding())
-		}
 		return
 	}
 	var p *peer
@@ -68,6 +65,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 // send takes r's next step at p.
 func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 	r.at, p.out = p.node, p.out+1
+	g.count(r)
 	g.serial++
 	r.latest, r.since = g.serial, now
 	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}
@@ -96,7 +94,7 @@ func (g *Group[T]) knownTerm() uint64 {
 	return g.route.term
 }
 
-// recall takes r from where it waits, at a node, for room in the window or for a usable node.
+// recall takes r from where it waits, at a node, for credit or for a usable node.
 func (g *Group[T]) recall(r *Request[T]) {
 	if r.held {
 		g.held.len--
@@ -105,7 +103,16 @@ func (g *Group[T]) recall(r *Request[T]) {
 	} else if p := g.route.peer(r.at); p != nil {
 		p.out--
 	}
-	r.at, r.held, r.blocked = 0, false, false
+	if r.counted {
+		g.outstanding -= r.Cost
+	}
+	r.at, r.held, r.blocked, r.counted = 0, false, false, false
+}
+
+// count makes r, which has been recalled, use credit.
+func (g *Group[T]) count(r *Request[T]) {
+	r.counted = true
+	g.outstanding += r.Cost
 }
 
 func (g *Group[T]) attempt(t Ticket, r *Request[T], fence uint64) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 func TestKilledLeader(t *testing.T) {
@@ -234,11 +233,11 @@ func TestRefusedWritesAreSentAgainOnlyAsTheWindowAllows(t *testing.T) {
 	}
 	s.lines = nil
 	for _, t := range burst {
-		s.Delayed(s.now, 1)
+		s.narrow()
 		s.Answer(s.now, t, overloaded, 0)
 	}
 	s.wait(electionTimeout / 8)
-	s.expect(slices.Repeat([]string{"n1 REQ a FAILFAST TERM 3"}, window.Least)...)
+	s.expect(slices.Repeat([]string{"n1 REQ a FAILFAST TERM 3"}, narrowCredit)...)
 }
 
 func TestBacklogMayOverflowTheNewLeader(t *testing.T) {

@@ -30,7 +30,7 @@ func (s *story) answerEach(answer func(Ticket)) time.Duration {
 func TestAnswersOtherThanCommittedMakeRoomToo(t *testing.T) {
 	const requests = 2000
 	obstacles := map[string]func(*story){
-		"a narrow window": func(s *story) { s.Delayed(s.now, 0) },
+		"a narrow window": func(s *story) { s.narrow() },
 		"a crowded node":  func(s *story) { s.Crowded(s.now, Ticket{Node: 1}) },
 	}
 	for obstacle, arrange := range obstacles {

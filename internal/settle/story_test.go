@@ -2,6 +2,7 @@ package settle
 
 import (
 	"fmt"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"slices"
 	"strings"
 	"testing"
@@ -34,10 +35,17 @@ func newStory(t testing.TB) *story {
 	s := &story{t: t, now: time.Hour, tickets: map[string]Ticket{}}
 	s.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 5000}, []cluster.NodeID{1, 2, 3}, s)
 	s.route.turn = 0
+	s.Granted(flow.Grant{Allowance: 1 << 20, Span: flow.Initial().Span})
 	s.monitor = NewMonitor(func(node cluster.NodeID) { s.links[node].Owes = true })
 	s.Leader(s.now, 1, 3, 1)
 	return s
 }
+
+// narrowCredit is how many requests may be outstanding after narrow, until one is served.
+const narrowCredit = 4
+
+// narrow gives the story the grant of an overloaded node.
+func (s *story) narrow() { s.Granted(flow.Grant{Allowance: narrowCredit, Span: time.Millisecond}) }
 
 func (s *story) say(format string, args ...any) {
 	s.lines = append(s.lines, fmt.Sprintf(format, args...))

@@ -21,9 +21,6 @@ type Tally struct {
 
 	WriteLatency, ReadLatency Histogram
 
-	// AdmissionWait is the wait of each request that could not be taken at once.
-	AdmissionWait Histogram
-
 	// Settling is, for the requests that were already waiting when their origin
 	// heard of a new leader, the time from then until a definite outcome.
 	Settling Histogram
@@ -79,7 +76,6 @@ func (t *Tally) Note(e Event) {
 // A Sum is a node's tallies together, and what it holds at that moment.
 type Sum struct {
 	Tally
-	Waiting int           // requests that have not been taken yet
 	Pending int           // proposals that have no outcome yet
 	Oldest  time.Duration // the age of the oldest
 	Paused  time.Duration // for how long, in all, the core was not running when it should have been
@@ -93,7 +89,6 @@ func (s *Sum) Add(t *Tally) {
 	s.Refused += t.Refused
 	s.WriteLatency.add(&t.WriteLatency)
 	s.ReadLatency.add(&t.ReadLatency)
-	s.AdmissionWait.add(&t.AdmissionWait)
 	s.Settling.add(&t.Settling)
 	s.Events = append(s.Events, t.Events...)
 }

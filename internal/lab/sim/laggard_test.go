@@ -99,7 +99,6 @@ func TestAWriteThatWasNeverSentDoesNotWaitForALaggard(t *testing.T) {
 // Writes of 14 MB overfill the origin's window at the leader, so that the last has not left when the leader dies.
 func TestAWriteThatWaitedAtItsOriginDoesNotWaitForALaggard(t *testing.T) {
 	tellAlone(t, 1, 3, 4, func(s *stage) {
-		s.outsider.process.world.Cores = 16 // so that it takes them all
 		rejoin := s.leaveFarBehind()
 		intercept[*message.Forward](s, s.outsider, s.leader)
 		var last *call

@@ -17,9 +17,6 @@ import (
 
 func TestTwentyThousandPendingWritesAreSettledByOneEntry(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) {
-		for _, n := range []*node{s.a, s.b, s.outsider} {
-			n.process.world.Load.Reserved = -20_000 // it takes them all, as a node that has been serving such a load would
-		}
 		var writes []*call
 		half := func() {
 			for range 10_000 {
@@ -53,7 +50,6 @@ func TestWritesThatWaitToBeTakenGetTheirVerdictsAtTheElectionToo(t *testing.T) {
 			writes = append(writes, s.once(s.a, s.hold(0, key(0, seats+len(writes)), "mine", 50*timeout)))
 		}
 		s.moment()
-		s.must(s.a.process.world.Load.Waiting > 0, "some wait")
 		s.leader.crash(true)
 		s.net.censor = nil
 
@@ -67,13 +63,13 @@ func TestAFailFastWriteThatNoNodeTakesIsRefusedInTimeAndOthersWait(t *testing.T)
 	tellTimes(t, 1, 5, func(s *stage) {
 		s.expect(s.plain(s.a, s.incr(0)), outcome.Committed)
 		s.loseRaft(raftpb.MsgApp)
-		for range 6000 {
-			s.plain(s.a, s.incr(0))
+		for range 13 { // they fill the window at the leader
+			s.req(s.a, s.set(0, key(0, 0), strings.Repeat("x", command.MaxValue)))
 		}
 		s.moment()
 		failFast, patient := s.once(s.a, s.incr(0)), s.plain(s.a, s.incr(0))
 		s.within(5*timeout/4, "the FAILFAST write is refused", func() bool { return failFast.Outcome.Status == outcome.NotApplied })
-		s.reached("write.not-taken")
+		s.reached("write.never-sent")
 		s.net.censor = nil
 		s.expect(patient, outcome.Committed)
 	})
@@ -114,7 +110,6 @@ func TestAFailFastWriteThatCannotBeRefusedKeepsItsPlace(t *testing.T) {
 		first := s.plain(s.outsider, s.set(0, key(0, 0), "first"))
 		second := s.once(s.outsider, s.set(0, key(0, 0), "second"))
 		s.pass(5 * timeout / 4)
-		s.must(s.outsider.process.world.Load.Waiting > 0, "some wait")
 
 		s.net.censor = nil
 		s.expect(first, outcome.Committed)

@@ -60,7 +60,7 @@ func fullSizeStage(t *testing.T, nodes, groups int) *stage {
 		nodeCount: nodes, groupCount: groups, replicas: nodes,
 		settings: world.Settings{
 			ElectionTimeout: timeout, Grace: 5 * time.Second, Retention: 5 * time.Minute,
-			LogTail: 4 << 20, ChunkSize: kv.ChunkSize, Cores: 4,
+			LogTail: 4 << 20, ChunkSize: kv.ChunkSize,
 		},
 		bulkRate: 1 << 30, snapshotEvery: 100_000, latency: time.Millisecond, pace: 100 * time.Microsecond,
 	}, rand.New(rand.NewPCG(1, 0)), openTrace(t))}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -35,9 +34,9 @@ func TestAResendOfACommittedWriteDoesNotWaitInABacklog(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.a) })
 }
 
-// A node without a replica cannot tell a resend from a new write.
+// A node without a replica cannot tell a resend from a new write. But it keeps no backlog for the resend to wait in.
 func TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "W3", "expected that the resend is answered within"), 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider) })
+	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider) })
 }
 
 func (s *stage) resendBehindABacklog(n *node) {

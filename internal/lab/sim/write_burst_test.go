@@ -15,7 +15,6 @@ import (
 func TestABurstOfWritesIsAppliedInSeveralTurns(t *testing.T) {
 	const groups, each = 8, 3000
 	s := fullSizeStage(t, 3, groups)
-	s.settings.Cores = 8
 	failure := s.attempt(func() {
 		s.heal()
 		n := s.nodes[0]

@@ -2,6 +2,7 @@
 package request
 
 import (
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"math"
 	"time"
 
@@ -27,7 +28,7 @@ type Request struct {
 	Group cluster.GroupID
 	Owner Owner
 
-	// Source names the connection that it came on, or is 0. Under overload, sources are served in turn.
+	// Source names the connection that it came on, or is 0.
 	Source int64
 
 	ID       outcome.ID    // Write, Fate; a Write that has none is given one
@@ -46,7 +47,6 @@ type Request struct {
 	Rejected   error           // Write, Fate: a node has answered the proxy with this error, and executed nothing
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
-	Delayed    bool            // it waited long before the node took it, so its source should send less
 	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
 
 	// Response is the body of the write's reply, if that has one, and must not be
@@ -85,12 +85,15 @@ type nobody struct{}
 
 func (nobody) Finished(*Request) {}
 
-// MarkDelayed sets Delayed, for r's parts too.
-func (r *Request) MarkDelayed() {
-	r.Delayed = true
-	for _, part := range r.Parts {
-		part.Delayed = true
+// Cost returns the work in r, as package flow counts it.
+func (r *Request) Cost() int {
+	switch {
+	case r.Kind != Write:
+		return flow.ReadCost(len(r.Query))
+	case len(r.Write) > 0 && r.Write.Kind() == command.Sequence:
+		return flow.WriteCost(int(r.Write.Width()), len(r.Write))
 	}
+	return flow.WriteCost(1, len(r.Write))
 }
 
 // Sequence returns the request that has parts take effect in order, in one round.

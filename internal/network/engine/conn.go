@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
@@ -142,19 +143,22 @@ func (c *conn) flush() {
 // run is the life of a connection.
 func (c *conn) run() {
 	client := c.node.client
-	rc := receiver{client: client, node: c.node}
+	rc := receiver{client: client, node: c.node, grant: flow.Initial()}
+	began := client.Now()
 	ctx, cancel := context.WithTimeout(client.ctx, client.giveUpAfter())
 	minusZero := []string{"CLIENT", "SETINFO", "MINUS-ZERO", "yes"} // an earlier release ignores it
+	credit := []string{"CLIENT", "SETINFO", "CREDIT", "yes"}
 	// The map may have changed while the client had no connection to hear of it.
 	known := client.directory.Load()
 	mapVersion := []string{"CLIENT", "SETINFO", "MAP-VERSION", strconv.FormatUint(known.version, 10)}
 	// Another cluster that has taken over the address would answer, and wrongly.
 	var life context.Context
-	c.socket, life, c.openErr = client.openFor(ctx, c.node, minusZero, mapVersion, []string{"CLIENT", "TAGGED", known.cluster})
+	c.socket, life, c.openErr = client.openFor(ctx, c.node, minusZero, mapVersion, credit, []string{"CLIENT", "TAGGED", known.cluster})
 	cancel()
 	c.node.openErr.Store(new(c.openErr))
 	c.node.opening.Add(-1)
 	if c.openErr == nil {
+		rc.roundTrip = client.Now() - began
 		c.socket.partial = c.notePart
 		c.node.noteOpened(c)
 	}
@@ -283,6 +287,7 @@ func (c *conn) receiveBatch(rc *receiver, r resp.Reply) error {
 		}
 		if !replied {
 			replied = true
+			rc.roundTrip = max(min(rc.roundTrip, rc.now-x.sent), 0)
 			c.pace.note(c.awaited.len(), rc.now-x.sent)
 			c.node.beginReplies(c, rc.now-x.sent)
 		}

@@ -21,6 +21,7 @@ type answer struct {
 	err             error  // the error reply, or a committed command's
 	text            []byte // the body of the result, perhaps in the connection's buffer
 	crowded         bool   // the connection is full of commands that wait for the group
+	shed            bool   // it was refused for overload, and not executed
 }
 
 // decodeAnswer reads a reply to REQ or CANCEL, or one element of a reply to FATE.
@@ -70,6 +71,7 @@ func errorAnswer(e ServerError) answer {
 		a.Status = outcome.Ahead
 	default:
 		a.Status, a.crowded = outcome.Unknown, strings.HasPrefix(string(e), "NOTREADY this connection is full")
+		a.shed = strings.Contains(string(e), " this node is overloaded")
 	}
 	return a
 }

@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"time"
+
 	"bytes"
 	"iter"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
@@ -57,6 +60,15 @@ type receiver struct {
 	node   *node
 	now    settle.Time
 	items  []Item
+
+	grant     flow.Grant    // the node's latest
+	roundTrip time.Duration // the least that an exchange has taken, which no queue lengthens
+}
+
+// begin begins the event for a reply to one of g's requests.
+func (rc *receiver) begin(g *group, cause error) {
+	g.lock(rc.now, cause)
+	g.logic.Granted(flow.Grant{Allowance: rc.grant.Allowance, Span: rc.grant.Span + rc.roundTrip})
 }
 
 func (rc *receiver) reply(x *exchange, r resp.Reply) error {
@@ -86,12 +98,14 @@ func (rc *receiver) answer(x *exchange, t settle.Ticket, id outcome.ID, a answer
 	if x.kind != settle.Read && rc.client.opts.Observe != nil {
 		g.observe(Answered, t, id, 0, Report{Outcome: a.Outcome, ID: id, Err: a.err})
 	}
-	g.lock(rc.now, a.err)
+	rc.begin(g, a.err)
 	switch {
 	case a.Status == 0:
 		g.logic.Rejected(g.now, t)
 	case a.err == errUnsent:
 		g.logic.Unsent(g.now, t)
+	case a.shed:
+		g.logic.Shed(g.now, t)
 	case a.crowded:
 		g.logic.Crowded(g.now, t)
 	default:
@@ -148,7 +162,7 @@ func (rc *receiver) read(x *exchange, r resp.Reply) error {
 		return errMalformed
 	}
 	g := x.group
-	g.lock(rc.now, nil)
+	rc.begin(g, nil)
 	g.logic.Served(g.now, x.ticket)
 	g.unlock(rc.items)
 	return nil
@@ -201,14 +215,9 @@ func (rc *receiver) push(r resp.Reply) {
 			nodes = append(nodes, cluster.NodeID(r.Next().N))
 		}
 		rc.node.avoids.Store(&nodes)
-	case "delayed":
-		id, count := uint64(r.Next().N), int(r.Next().N)
-		if id < uint64(len(c.groups)) {
-			g := c.groups[id]
-			g.lock(rc.now, nil)
-			g.logic.Delayed(g.now, count)
-			g.unlock(nil)
-		}
+	case "credit":
+		allowance, span := int(r.Next().N), time.Duration(r.Next().N)*time.Millisecond
+		rc.grant = flow.Grant{Allowance: max(allowance, 1), Span: max(span, time.Millisecond)}
 	case "map":
 		c.hearOfMap(&mapNews{uint64(r.Next().N), rc.node})
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/settle"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
@@ -204,6 +205,7 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 		prefetch.Room(next.Body[:0:min(cap(next.Body), 64)])
 	}
 	fill(r)
+	r.Cost = costOf(r)
 	r.Spread = r.Kind == settle.Read && g.client.opts.SpreadReads
 	r.Deadline = cmp.Or(r.Deadline, began+g.client.opts.Timeout)
 	if g.closed {
@@ -229,6 +231,13 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 		g.client.callBackInStart(ready)
 	}
 	return h
+}
+
+func costOf(r *Request) int {
+	if r.Kind == settle.Read || r.Kind == settle.Fate {
+		return flow.ReadCost(len(r.Data.Body))
+	}
+	return flow.WriteCost(1, len(r.Data.Body))
 }
 
 // callBackInStart runs the callbacks of requests that have finished inside a Start. Each may

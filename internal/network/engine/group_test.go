@@ -1,44 +1,43 @@
 package engine
 
 import (
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"testing"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
-	"github.com/tallyhoe/verdict/internal/model/window"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
-// refusals gives a new group of c so many writes more than its window has room for, and returns
-// how many it has refused after wait. Nothing is sent or answered, and the time is made up.
-func refusals(c *Client, id cluster.GroupID, now settle.Time, held int, wait time.Duration) int {
+// refuses has a new group of c send one write and hold another. After wait, a node is overloaded. It reports
+// whether the group then refuses the held one. Nothing is really sent, and the time is made up.
+func refuses(c *Client, id cluster.GroupID, now settle.Time, wait time.Duration) bool {
 	g := newGroup(c, id, cluster.Founders([]cluster.NodeID{1, 2, 3}))
-	g.logic.SetElectionTimeout(time.Second)
-	for i := range window.Least + held {
-		if i == window.Least {
-			g.logic.Delayed(now, window.Least)
-		}
+	g.logic.SetElectionTimeout(200 * time.Millisecond)
+	g.logic.Granted(flow.Grant{Allowance: 1, Span: time.Millisecond})
+	for range 2 {
 		r := g.logic.NewRequest()
 		r.Kind, r.Fresh = settle.Write, true
 		g.logic.Submit(now, r)
 	}
+	g.logic.Shed(now+wait, g.unsent[0])
 	g.logic.Tick(now + wait)
-	return len(g.finished)
+	return len(g.finished) > 0
 }
 
 func TestAClientsGroupsShareTheirRefusals(t *testing.T) {
-	const start, short, surge = time.Hour, 100 * time.Millisecond, 200 * time.Millisecond
+	const start, short, surge = time.Hour, 100 * time.Millisecond, 300 * time.Millisecond
 	c := &Client{opts: Options{MaxPending: 1 << 16}, groups: make([]*group, 3)}
 	c.directory.Store(new(directory))
 
-	if refusals(c, 0, start, 1, short) != 0 {
+	if refuses(c, 0, start, short) {
 		t.Fatal("a group refused its one held write before any surge")
 	}
-	if refusals(c, 1, start+short, 2*window.Least, surge) == 0 {
+	if !refuses(c, 1, start+short, surge) {
 		t.Fatal("a group refused nothing in a surge")
 	}
-	if refusals(c, 2, start+short+surge, 1, short) != 1 {
+	if !refuses(c, 2, start+short+surge, short) {
 		t.Error("a group kept its one held write just after another's surge")
 	}
 }

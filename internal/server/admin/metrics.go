@@ -2,10 +2,10 @@ package admin
 
 import (
 	"errors"
+	"github.com/tallyhoe/verdict/internal/server/api"
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -22,7 +22,7 @@ import (
 // Measures are a node's own figures at one moment.
 type Measures struct {
 	tally.Sum
-	ConnectionPause time.Duration // see [api.Server.Paused]
+	Flow api.Flow
 
 	Ready    bool
 	Marks    map[string]uint64
@@ -68,9 +68,9 @@ func (s sheet) requests(m *Measures) {
 	s.counter("reads_total", "Reads answered.", float64(m.Reads))
 	s.counter("refused_reads_total", "Reads refused because no replica could confirm that it is current.", float64(m.Refused))
 
-	s.gauge("waiting_requests", "Requests that this node has read and not yet taken.", float64(m.Waiting))
-	s.histogram("admission_wait_seconds", "Time for which a request waited until the node took or refused it, if it waited at all.", m.AdmissionWait)
-	s.counter("connection_pause_seconds_total", "Time for which connections were not read because of overload, summed over connections.", m.ConnectionPause.Seconds())
+	s.gauge("request_stay_seconds", "Time for which this node has lately held a request until its answer, on average.", m.Flow.Stay.Seconds())
+	s.counter("shed_commands_total", "Commands that this node refused as it read them, because of overload.", float64(m.Flow.Shed))
+	s.counter("connection_pause_seconds_total", "Time for which connections were not read because of overload, summed over connections.", m.Flow.Paused.Seconds())
 
 	const latency = "Time from when the core takes a request until its answer."
 	s.histogram("request_duration_seconds", latency, m.WriteLatency, "request", "write")

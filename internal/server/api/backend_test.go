@@ -37,7 +37,6 @@ type adversary struct {
 	override func(*request.Request) // answers instead of the state machine
 	m        *cluster.Map
 	changed  chan struct{}
-	room     chan struct{} // what Submit returns
 
 	stallsFetches bool
 	fetches       []*request.Request // that are stalled
@@ -87,7 +86,7 @@ func (a *adversary) Map() (*cluster.Map, <-chan struct{}) {
 	return a.m, a.changed
 }
 
-func (a *adversary) Submit(reqs []*request.Request) (room <-chan struct{}) {
+func (a *adversary) Submit(reqs []*request.Request) {
 	a.with(func() {
 		a.submits++
 		for _, r := range reqs {
@@ -106,9 +105,7 @@ func (a *adversary) Submit(reqs []*request.Request) (room <-chan struct{}) {
 			}
 			a.lanes[lane] = append(a.lanes[lane], r)
 		}
-		room = a.room
 	})
-	return room
 }
 
 // withdraw ends the writes and questions of w's source that have yet to be executed.

@@ -44,7 +44,7 @@ func (b *budget) bytes(limit ceiling) int64 {
 	if limit <= forKeeping {
 		return quarters
 	}
-	return min(quarters, b.total+int64(limit-forKeeping)*maxStep)
+	return min(quarters, b.total+int64(limit-forInput+1)*maxStep)
 }
 
 func (b *budget) within(limit ceiling) bool { return b.all.Load() <= b.bytes(limit) }
@@ -52,14 +52,14 @@ func (b *budget) within(limit ceiling) bool { return b.all.Load() <= b.bytes(lim
 // An account is one connection's part of a budget. It is posted once a batch,
 // so that connections rarely touch the shared counter.
 type account struct {
-	budget *budget
-	held   int64 // calls and unsent replies, which is nothing when no reply is owed
-	aside  int64 // the transaction and the upcoming calls; they count for the server's budget only
+	budget   *budget
+	reserved bool  // it may use the room below forCredit
+	held     int64 // calls and unsent replies, which is nothing when no reply is owed
+	aside    int64 // the transaction and the upcoming calls; they count for the server's budget only
 
 	// These count for the hard limit only.
 	input     int64 // the reader's buffers
 	lookahead int64
-	parked    int64
 	claimed   int64 // for the command that is being executed
 	spare     int64 // unused parts of the output, the transaction and the tables
 
@@ -67,7 +67,16 @@ type account struct {
 }
 
 func (a *account) all() int64 {
-	return a.held + a.aside + a.input + a.lookahead + a.parked + a.claimed + a.spare
+	return a.held + a.aside + a.input + a.lookahead + a.claimed + a.spare
+}
+
+// bytes returns how much all connections may hold after this one has grown.
+func (a *account) bytes(limit ceiling) int64 {
+	if !a.reserved || limit <= forKeeping {
+		return a.budget.bytes(limit)
+	}
+	others := a.budget.bytes(forAnswers)
+	return others + (a.budget.bytes(forCredit)-others)*int64(limit-forKeeping)/int64(forAnswers-forKeeping)
 }
 
 // fits reports whether n more bytes stay below limit. If they are many, it posts
@@ -76,7 +85,7 @@ func (a *account) fits(n int, limit ceiling) bool {
 	b, unposted := a.budget, a.all()+int64(n)-a.postedAll
 	for {
 		switch all := b.all.Load(); {
-		case all+unposted > b.bytes(limit):
+		case all+unposted > a.bytes(limit):
 			return false
 		case unposted <= smallRoom:
 			return true

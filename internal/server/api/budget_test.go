@@ -68,25 +68,6 @@ func TestAConnectionIsNotReadFarAheadOfItsSlotsOrder(t *testing.T) {
 	}
 }
 
-func TestABusyNodeIsNotGivenMore(t *testing.T) {
-	const writes = 5000
-	r, room := start(t), make(chan struct{})
-	r.with(func() { r.room = room })
-	c := r.dial()
-	c.flood(times(writes, "INCR a")...)
-	c.want("1")
-	r.dial().expect("PING", "PONG")
-	taken := r.get(&r.submitted)
-	for i := 2; i <= taken; i++ {
-		c.want(fmt.Sprint(i))
-	}
-	if n := r.get(&r.submitted); n > maxBatch {
-		t.Errorf("%d requests were submitted", n)
-	}
-	close(room)
-	c.want(append(times(writes-taken-1, "…"), fmt.Sprint(writes))...)
-}
-
 func TestAFullServerStillServesEveryConnection(t *testing.T) {
 	const total, hogs = 256 << 10, 4
 	r := start(t, func(s *Server) { s.budget.total = total })

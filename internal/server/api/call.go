@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -17,9 +18,8 @@ import (
 type call struct {
 	conn       *conn
 	state      callState
-	incomplete bool // it has yet to fetch a response
-	minusZero  bool // its connection was tagged and had asked for that, when the command came
-	wasParked  bool
+	incomplete bool         // it has yet to fetch a response
+	minusZero  bool         // its connection was tagged and had asked for that, when the command came
 	version    resp.Version // the connection's, when the command came
 	tag        int64        // its number on a tagged connection, or 0
 	slot       int          // on which it must keep its turn, or noSlot
@@ -29,16 +29,17 @@ type call struct {
 	one  [1]request.Request
 	buf  []byte // the Write or Query, or the reply if the cluster has no part in it
 
-	values  int   // how many the answer holds; they may not fit in what is reserved
-	reserve int   // bytes set aside for the answer
-	cost    int   // as charged to the connection
-	weight  int   // in its connection's backlog
-	load    int32 // in its group's, on a tagged connection
-	lot     *lot  // if its connection was parking
-	kept    int   // bytes that its form keeps
-	loan    int64 // see lend
-	fetched int64 // bytes of responses that it has asked for, which are part of its cost
-	class   int   // of the pool that it came from
+	values  int           // how many the answer holds; they may not fit in what is reserved
+	reserve int           // bytes set aside for the answer
+	cost    int           // as charged to the connection
+	weight  int           // in its connection's backlog
+	load    int32         // in its group's, on a tagged connection
+	work    int32         // as charged to its credit
+	began   time.Duration // when it was last run
+	kept    int           // bytes that its form keeps
+	loan    int64         // see lend
+	fetched int64         // bytes of responses that it has asked for, which are part of its cost
+	class   int           // of the pool that it came from
 
 	queued      bool
 	nextInQueue *call
@@ -94,11 +95,11 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 		d.left.Store(int32(len(k.reqs)))
 		owner = d
 	}
-	k.state = running
+	k.state, k.began = running, k.conn.now
 	for i := range k.reqs {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
-		r.Source, r.Slot, r.Delayed = k.conn.id, int16(k.slot), false
+		r.Source, r.Slot = k.conn.id, int16(k.slot)
 		k.conn.usedGroups.add(r.Group)
 		batch = append(batch, r)
 	}
@@ -109,13 +110,6 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 func (k *call) dismiss() {
 	r := k.request()
 	k.state, k.form, r.Refused, r.Skipped = running, dismissedForm, true, false
-	k.Finished(r)
-}
-
-// refuse finishes a read without running it.
-func (k *call) refuse() {
-	r := k.request()
-	k.state, r.Refused = running, true
 	k.Finished(r)
 }
 

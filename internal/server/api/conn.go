@@ -81,11 +81,11 @@ type conn struct {
 	lacking   list.List // the incomplete calls that have yet to start their fetches
 	slots     slotOrder
 	batch     []*request.Request // run, but not yet submitted
-	room      <-chan struct{}    // if the Backend was busy at the last submission
 	loads     []groupLoad        // if tagged
 	overfull  bool               // the command that is being executed found the account full
 	exemption exemption
-	throttle  throttle
+	intake    intake
+	now       time.Duration // the server's uptime, as of the latest batch
 	account   account
 	guess     guess
 	out       output
@@ -95,13 +95,6 @@ type conn struct {
 	readerWaits   bool  // in await
 	inputWaits    bool  // in await with a full lookahead, so the client may be blocked in a write
 	awaitsInput   bool  // the reader has executed all that it can
-
-	// See park.go.
-	ended        int64 // calls, ever
-	postedCalls  int   // its part of the server's count
-	sentFailFast bool
-	lot          *lot  // of the command that is being executed, if any
-	parkedTag    int64 // that command's, if it was parked
 
 	shortage    shortage
 	willRecheck bool
@@ -124,7 +117,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 		server: s, sock: socket.Wrap(sock), id: s.lastID.Add(1), mu: workMutex{cores: &s.cores},
 		wakeReader: make(signal, 1), wakeWriter: make(signal, 1),
 		version: resp.V2, slots: newSlotOrder(), guess: minGuess,
-		account: account{budget: &s.budget},
+		account: account{budget: &s.budget}, intake: intake{gate: &s.gate},
 	}
 }
 
@@ -145,23 +138,20 @@ func (c *conn) admit(k *call) {
 	c.account.claimed = 0
 	c.calls++
 	c.mostCalls = max(c.mostCalls, c.calls)
-	k.lot, k.wasParked = c.lot, c.parkedTag != 0
-	if k.lot != nil {
-		k.lot.begin(k)
-	}
-	switch {
-	case c.parkedTag != 0:
-		k.tag = c.parkedTag
-	case c.tagged:
+	if c.tagged {
 		c.lastTag++
 		k.tag = c.lastTag
-	default:
+	} else {
 		c.queue.push(k)
 	}
 }
 
 // start admits a call that has requests, and runs it when its slot allows.
 func (c *conn) start(k *call) {
+	if !c.awaitCredit(k) {
+		c.shed(k)
+		return
+	}
 	if c.tagged {
 		k.slot = noSlot
 	}
@@ -171,8 +161,6 @@ func (c *conn) start(k *call) {
 			c.lend(k)
 		}
 	}
-	failFast := k.request().FailFast
-	c.sentFailFast = c.sentFailFast || failFast
 	c.admit(k)
 	if c.tagged {
 		c.noteStart(k)
@@ -183,9 +171,6 @@ func (c *conn) start(k *call) {
 		c.await(c.slots.hasRoom)
 		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
 	}
-	if !failFast {
-		c.pauseIfThrottled()
-	}
 }
 
 // run adds a leg to the next batch.
@@ -195,8 +180,6 @@ func (c *conn) run(l leg) {
 		for k := range l.calls {
 			k.dismiss()
 		}
-	case l.head != nil && l.head.lot != nil && l.head.lot.refusing:
-		l.head.refuse()
 	case l.sequence:
 		parts := make([]*request.Request, 0, l.n)
 		for k := range l.calls {
@@ -225,7 +208,10 @@ func (c *conn) advance() {
 		c.withdraw()
 	}
 	c.collected = c.finished.swap(c.collected)
-	c.noteDelays(c.collected)
+	c.now = c.server.uptime()
+	if len(c.collected) > 0 {
+		c.pushGrant()
+	}
 	for i, k := range c.collected {
 		last := len(c.collected) - 1
 		prefetch.Object(c.collected[min(i+6, last)])
@@ -239,7 +225,7 @@ func (c *conn) advance() {
 		c.advanceQueue()
 	}
 	if len(c.batch) > 0 {
-		c.room = c.server.backend.Submit(c.batch)
+		c.server.backend.Submit(c.batch)
 		clear(c.batch)
 		c.batch = c.batch[:0]
 	}
@@ -275,10 +261,7 @@ func (c *conn) post() {
 	}
 	c.account.spare = int64(spare)
 	c.account.post()
-	if c.calls != c.postedCalls {
-		c.server.calls.Add(int64(c.calls - c.postedCalls))
-		c.postedCalls = c.calls
-	}
+	c.intake.post(c.now)
 }
 
 // dropTables gives back what has grown with the number of calls. There must be none.
@@ -309,6 +292,9 @@ func (c *conn) collect(k *call) {
 			c.headAt = c.out.appended
 		}
 		return
+	}
+	if k.work > 0 && !k.request().Skipped {
+		c.repayCredit(k)
 	}
 	if k.load > 0 {
 		c.noteAnswer(k)
@@ -388,10 +374,6 @@ func (c *conn) emit(k *call) {
 	c.account.add(c.out.extend(k.form(dst, k)) - k.cost)
 	prefetch.Room(c.out.buffer(&c.account))
 	c.calls--
-	c.ended++
-	if k.lot != nil {
-		k.lot.end(k)
-	}
 	k.recycle()
 }
 
@@ -439,21 +421,6 @@ func (c *conn) flush() {
 	c.advance()
 	if c.out.waiting() {
 		c.wakeWriter.raise()
-	}
-}
-
-// submit is the reader's flush between two batches. It waits while the Backend is
-// busy, so that what cannot be served soon is not read either.
-func (c *conn) submit() {
-	c.flush()
-	if room := c.room; room != nil {
-		c.room = nil
-		c.noteInputWaits()
-		c.mu.Unlock()
-		began := time.Now()
-		<-room
-		c.server.notePause(began)
-		c.mu.Lock()
 	}
 }
 

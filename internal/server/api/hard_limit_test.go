@@ -27,29 +27,6 @@ func TestASmallCommandOfManyWordsIsNotRefusedAtTheHardLimit(t *testing.T) {
 	c.expect("MSET"+strings.Repeat(" a 1", 49), "OK")
 }
 
-// A WATCH that is refused leaves a transaction behind, beside which nothing may stay parked.
-func TestParkedCommandsAreAnsweredThoughAWatchHasNoRoom(t *testing.T) {
-	r, c := startBehind(t, "INCR a", func(s *Server) { s.budget.patience = 0 })
-	giveBack := r.takeAllRoom()
-	c.flood("WATCH" + strings.Repeat(" {b}"+strings.Repeat("k", 1000), 1000))
-	eventually(t, "the WATCH is refused, or waits for what is parked", func() (met bool) {
-		r.eachConn(func(c *conn) {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			met = c.tx != nil || c.readerWaits
-		})
-		return met
-	})
-	giveBack()
-	r.stall("a", false)
-	replies := map[int]string{}
-	c.receiveTagged(replies, parkedFlood+1)
-	if got := replies[parkedFlood+1]; !lacksRoom(got) {
-		t.Errorf("the WATCH got %q", got)
-	}
-	c.expect("GET a", fmt.Sprintf("[%d %d]", parkedFlood+2, parkedFlood))
-}
-
 // Other clients hold all the room, and the write's group elects a leader while the write waits for some.
 func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
 	marked := mark.OpenBug(t, "A42", "the write has no answer")

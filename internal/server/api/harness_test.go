@@ -18,6 +18,9 @@ import (
 // patience ends a test that hangs.
 const patience = time.Minute
 
+// ampleTrust is as much credit as a node that has been serving a great load grants, so that only memory stops a connection.
+const ampleTrust = 1 << 40
+
 // heavy marks a test that moves or encodes tens of megabytes or more, which is slow under the race detector.
 func heavy(t testing.TB) {
 	t.Helper()
@@ -41,6 +44,7 @@ func start(t testing.TB, adjust ...func(*Server)) *rig {
 
 func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 	r := &rig{Server: New(Config{Version: "test", ElectionTimeout: 200 * time.Millisecond}), adversary: newAdversary(t)}
+	r.gate.setUp(ampleTrust)
 	for _, f := range adjust {
 		f(r.Server)
 	}
@@ -56,6 +60,9 @@ func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 		must(t, errors.Join(r.Shutdown(ctx), <-served))
 		if held := r.budget.held.Load(); held != 0 {
 			t.Errorf("%d bytes are still charged after the last connection", held)
+		}
+		if g := &r.gate; g.outstanding.Load() != 0 || g.senders.Load() != 0 {
+			t.Errorf("a cost of %d is still outstanding, from %d senders", g.outstanding.Load(), g.senders.Load())
 		}
 		if all, lent := r.budget.all.Load(), r.budget.lent.Load(); all != 0 || lent != 0 {
 			t.Errorf("%d bytes are still counted after the last connection, and %d lent", all, lent)

@@ -16,9 +16,6 @@ func (c *conn) source() net.Conn {
 
 // newLease returns the lease for the command that is being executed. It may release the mutex for a while.
 func (c *conn) newLease() lease.Lease {
-	if c.parkedTag != 0 {
-		return c.lot.pieces[0].lease
-	}
 	if c.arrivals.MayWait() {
 		c.flush()
 		c.mu.Unlock()

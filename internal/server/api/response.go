@@ -122,7 +122,6 @@ func (c *conn) fetch(k *call, size int64) (started bool) {
 	}
 	c.lacking.Remove(k.lacking)
 	k.state, k.lacking = fetching, nil
-	k.request().Delayed = false // that has been noted
 
 	all := &countdown{call: k}
 	all.left.Store(1) // for this function, so that k also finishes if nothing is asked

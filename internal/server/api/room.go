@@ -12,7 +12,7 @@ import "time"
 // and smallShare more for each. A tagged one may have smallRoom besides: see [exemption].
 
 // A ceiling is how much all connections may hold after one has grown, in quarters of
-// the budget. Above the budget, a quarter counts as maxStep at most.
+// the budget. Above the budget, one ceiling is at most maxStep above the last.
 // Each step of a command has a higher ceiling than the step before, so
 // commands that have only begun cannot take the room that others need to end.
 type ceiling int64
@@ -20,17 +20,17 @@ type ceiling int64
 const (
 	forSpeed    ceiling = 3 // buffers that are larger than they need be
 	forKeeping  ceiling = 4 // above this, such buffers are given back
-	forParking  ceiling = 5 // see park.go
 	forInput    ceiling = 6 // commands that are not complete, and transactions before EXEC
 	forCommands ceiling = 7 // commands, and the answers to reads
 	forAnswers  ceiling = 8 // the responses to writes, and what clients and operators ask about the cluster
+	forCredit   ceiling = 9 // clients that keep their credit need little, and have their steps between the last two
 )
 
 const (
 	// maxStep is the most between two ceilings above the budget: room for the largest reply.
 	maxStep = 64 << 20
 	// hardLimit is the highest ceiling. With the collector's room (package heap) it must stay below 1 GiB.
-	hardLimit = serverBudget + int64(forAnswers-forKeeping)*maxStep
+	hardLimit = serverBudget + int64(forCredit-forInput+1)*maxStep
 
 	// smallRoom is what a connection's commands and replies may take without asking.
 	smallRoom = 16 << 10

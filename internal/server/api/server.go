@@ -18,6 +18,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"log/slog"
 	"net"
 	"runtime"
@@ -35,9 +36,8 @@ import (
 
 // A Backend is the node behind a [Server].
 type Backend interface {
-	// Submit starts the requests, and does not keep the slice. If it returns a
-	// channel, the node is busy, and wants no new commands until that is closed.
-	Submit([]*request.Request) (room <-chan struct{})
+	// Submit starts the requests, and does not keep the slice.
+	Submit([]*request.Request)
 	// Map returns what the node knows of the cluster, and a channel that is
 	// closed when that changes.
 	Map() (*cluster.Map, <-chan struct{})
@@ -72,16 +72,13 @@ type Server struct {
 	places  places
 	watch   *arrival.Watch
 	lastID  atomic.Int64 // of a connection
-	paused  atomic.Int64 // see Paused
-	calls   atomic.Int64 // of all connections
-	backlog int          // so many calls are one
-	parkers atomic.Int64 // connections that are parking
+	gate    gate
 
-	attached  chan struct{} // closed once the next four are set
-	self      cluster.NodeID
-	backend   Backend
-	groups    int
-	overflows []atomic.Int64 // for each group; see lot
+	attached chan struct{} // closed once the next four are set
+	self     cluster.NodeID
+	backend  Backend
+	groups   int
+	latest   atomic.Pointer[cluster.Map]
 
 	stopping atomic.Bool
 	hurrying atomic.Bool     // half the time for stopping is gone
@@ -103,7 +100,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.cores.setUp(runtime.GOMAXPROCS(0))
 	s.lobby.Patience = auth.Patience
-	s.backlog = backlogPerCore * max(runtime.GOMAXPROCS(0), 2)
+	s.gate.setUp(flow.Trust)
 	s.shareFiles(lobby.FileLimit())
 	s.budget.total = min(max(cmp.Or(cfg.Memory, serverBudget), leastBudget), serverBudget)
 	s.budget.perConn = min(connBudget, s.budget.total/2)
@@ -121,7 +118,7 @@ func (s *Server) Watch() *arrival.Watch { return s.watch }
 func (s *Server) Attach(self cluster.NodeID, b Backend) {
 	m, changed := b.Map()
 	s.self, s.backend, s.groups = self, b, len(m.Groups)
-	s.overflows = make([]atomic.Int64, s.groups)
+	s.latest.Store(m)
 	close(s.attached)
 	go s.watchMap(changed)
 }

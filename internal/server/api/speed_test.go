@@ -18,7 +18,7 @@ type instant struct{ *adversary }
 
 var seat = []byte(strings.Repeat("x", 380))
 
-func (instant) Submit(reqs []*request.Request) <-chan struct{} {
+func (instant) Submit(reqs []*request.Request) {
 	for _, r := range reqs {
 		r.Outcome = outcome.Outcome{Status: outcome.Committed, Result: value.Head{Kind: value.OK}}
 		if r.Kind == request.Read {
@@ -26,7 +26,6 @@ func (instant) Submit(reqs []*request.Request) <-chan struct{} {
 		}
 		r.Owner.Finished(r)
 	}
-	return nil
 }
 
 // saleRound returns a function that sends a hold and five reads so many times

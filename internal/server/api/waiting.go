@@ -23,22 +23,24 @@ const errOthersWait failure = "NOTREADY this connection is full of commands for 
 // A groupLoad is a tagged connection's unanswered writes and questions for one group.
 type groupLoad struct {
 	cost  int32
+	work  int32         // as the intake counts it, and with the reads
 	moved bool          // it was empty or has had an answer, after since was set
 	waits bool          // as last judged
 	since time.Duration // of the server's uptime
 }
 
-const groupLoadCost = 16
+const groupLoadCost = 24
 
 // noteStart adds a tagged call to its group's load.
 func (c *conn) noteStart(k *call) {
-	if k.kind() == request.Read {
-		return
-	}
 	if c.loads == nil {
 		c.loads = make([]groupLoad, c.server.groups)
 	}
 	load := &c.loads[k.request().Group]
+	load.work += k.work
+	if k.kind() == request.Read {
+		return
+	}
 	load.moved = load.moved || load.cost == 0
 	k.load = int32(k.cost)
 	load.cost += k.load
@@ -66,6 +68,17 @@ func (c *conn) waitingCost() (sum int64) {
 		load.waits = load.cost > 0 && (c.told.Groups[g].Leader == 0 || now-load.since >= timeout)
 		if load.waits {
 			sum += int64(load.cost)
+		}
+	}
+	return sum
+}
+
+// stalledWork returns how much of what the intake counts is for groups that wait.
+func (c *conn) stalledWork() (sum int) {
+	c.waitingCost()
+	for g, load := range c.loads {
+		if load.waits || c.told.Groups[g].Leader == 0 {
+			sum += int(load.work)
 		}
 	}
 	return sum
@@ -113,7 +126,7 @@ type exemption struct {
 // exemptWaiting brings the exemption up to date.
 func (c *conn) exemptWaiting() {
 	a, e := &c.account, &c.exemption
-	if c.loads == nil || a.budget.all.Load()+smallRoom <= a.budget.bytes(forCommands) {
+	if c.loads == nil || a.budget.all.Load()+smallRoom <= a.bytes(forCommands) {
 		*e = exemption{}
 		return
 	}

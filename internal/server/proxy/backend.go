@@ -34,7 +34,7 @@ type upstream struct {
 func (b *backend) Map() (*cluster.Map, <-chan struct{}) { return b.upstream.engine.Map(), nil }
 
 // Submit takes requests of one source. All are in their lines before any is sent, so that they can travel together.
-func (b *backend) Submit(reqs []*request.Request) <-chan struct{} {
+func (b *backend) Submit(reqs []*request.Request) {
 	up, table := &b.upstream, &b.tables[uint64(reqs[0].Source)%uint64(len(b.tables))]
 	now, begun := up.engine.Now(), make([]*line, 0, 64)
 	var splits []*request.Request
@@ -63,7 +63,6 @@ func (b *backend) Submit(reqs []*request.Request) <-chan struct{} {
 	for _, r := range splits {
 		b.Submit(split(r, up.engine.Groups()))
 	}
-	return nil
 }
 
 // A lineTable holds the lines of some sources. Its mutex also guards their queues.

@@ -35,7 +35,7 @@ func (n *moodyNode) Map() (*cluster.Map, <-chan struct{}) {
 	return &cluster.Map{Cluster: "test", Settings: cluster.DefaultSettings(), Nodes: []cluster.Node{{ID: 1, Addr: n.addr}}, Groups: []cluster.Group{group}}, nil
 }
 
-func (n *moodyNode) Submit(reqs []*request.Request) <-chan struct{} {
+func (n *moodyNode) Submit(reqs []*request.Request) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, r := range reqs {
@@ -50,7 +50,6 @@ func (n *moodyNode) Submit(reqs []*request.Request) <-chan struct{} {
 		}
 		r.Owner.Finished(r)
 	}
-	return nil
 }
 
 func (n *moodyNode) write(r *request.Request) {

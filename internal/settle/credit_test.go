@@ -1,12 +1,11 @@
 package settle
 
 import (
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tallyhoe/verdict/internal/model/window"
 )
 
 func TestOrphansAtASilentNodeDoNotBlockTheWindow(t *testing.T) {
@@ -16,6 +15,7 @@ func TestOrphansAtASilentNodeDoNotBlockTheWindow(t *testing.T) {
 	for range 100 {
 		s.submit('a', hasty)
 	}
+	s.narrow()
 	s.wait(130 * time.Millisecond)
 	s.lines = nil
 	s.submit('b', read)
@@ -27,38 +27,39 @@ func TestOrphansAtASilentNodeDoNotBlockTheWindow(t *testing.T) {
 
 func TestANarrowWindowHoldsBackNoVerdict(t *testing.T) {
 	s := newStory(t)
-	for range 2 * window.Least {
+	for range 2 * narrowCredit {
 		s.submit('a', once)
 	}
-	s.Delayed(s.now, s.pending.len)
+	s.narrow()
 	s.lines = nil
 	s.Failed(s.now, s.ticket("n1 REQ a"))
-	s.expect("n2 FATE TERM 3" + strings.Repeat(" a", 2*window.Least))
+	s.expect("n2 FATE TERM 3" + strings.Repeat(" a", 2*narrowCredit))
 }
 
 func TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', settled)
-	s.Delayed(s.now, 1)
+	s.narrow()
 	s.answer("n1 REQ a", committed)
-	if s.window.Unused() {
-		t.Fatal("the late answer did not narrow the window")
-	}
 	s.wait(time.Minute)
 	s.lines = nil
 	for range 1000 {
 		s.submit('b', once)
 	}
-	s.expect(slices.Repeat([]string{"n1 REQ b FAILFAST TERM 3"}, 1000)...)
+	s.Granted(flow.Grant{Allowance: 1000, Span: time.Second}) // the first answer brings the idle node's grant
+	s.answer("n1 REQ b", committed)
+	if sent := s.count("n1 REQ b"); sent != 1000 {
+		t.Errorf("%d were sent after one round", sent)
+	}
 }
 
 // narrowed returns a story whose window is full of writes named a.
 func narrowed(t testing.TB) *story {
 	s := newStory(t)
-	for range window.Least {
+	for range narrowCredit {
 		s.submit('a', settled)
 	}
-	s.Delayed(s.now, s.pending.len)
+	s.narrow()
 	s.lines = nil
 	return s
 }
@@ -78,7 +79,7 @@ func TestAWriteInDoubtGoesBeforeThoseThatCanBeRefused(t *testing.T) {
 	s.submit('c', resumed)
 	s.submit('d', settled)
 	s.answer("n1 REQ a", committed)
-	s.expect("a is committed", "n1 REQ c")
+	s.expect("a is committed", "n1 REQ c", "n1 REQ b FAILFAST TERM 3") // it frees one place, and earns another
 }
 
 func TestARefusedWriteWithLittleTimeLeftIsNotSentAgain(t *testing.T) {
@@ -95,7 +96,7 @@ func TestARefusedWriteWithLittleTimeLeftIsNotSentAgain(t *testing.T) {
 func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.T) {
 	s := narrowed(t)
 	s.cfg.Impatient = true
-	const wait = electionTimeout * 3 / 2
+	const wait = electionTimeout
 	b, c := settled, once
 	b.Deadline = s.now + 10*time.Second
 	c.Deadline = b.Deadline
@@ -103,8 +104,7 @@ func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.
 	s.submit('c', c)
 	s.waitBehindOthers(wait - electionTimeout/8)
 	s.expect()
-	s.wait(electionTimeout / 4)
-	s.Leader(s.now, 1, 3, 1)
+	s.waitBehindOthers(electionTimeout / 2)
 	s.expect("b is not-applied overloaded", "c is not-applied overloaded")
 
 	s.submit('d', settled)
@@ -122,7 +122,7 @@ func TestByDefaultAHeldWriteHasItsVerdictSoonAfterAChangeOfLeader(t *testing.T) 
 	s.wait(electionTimeout / 8)
 	s.Leader(s.now, 2, 4, 2)
 	s.submit('c', settled)
-	for range 8 { // the new leader is alive, and busy with others
+	for range 9 { // the new leader is alive, and busy with others
 		s.wait(electionTimeout / 8)
 		s.Leader(s.now, 2, 4, 2)
 	}
@@ -139,7 +139,7 @@ func TestHeldRequestsAreNotOvertaken(t *testing.T) {
 	s.waitBehindOthers(4 * time.Second)
 	s.submit('c', settled)
 	s.answer("n1 REQ a", committed)
-	s.expect("a is committed", "n1 REQ b FAILFAST TERM 3", "n1 REQ c FAILFAST TERM 3")
+	s.expect("a is committed", "n1 REQ b FAILFAST TERM 3")
 }
 
 func TestAQueueThatGrowsBehindANewLeaderIsNoSurge(t *testing.T) {
@@ -159,40 +159,42 @@ func TestAQueueThatGrowsBehindANewLeaderIsNoSurge(t *testing.T) {
 	}
 }
 
+const surgeWait = 3 * electionTimeout / 2
+
 // inLastingOverload makes s's client impatient, and has another of its groups refuse a request just now.
 func (s *story) inLastingOverload() {
 	s.cfg.Impatient = true
 	other := newStory(s.t)
-	other.now, other.cfg, other.elected = s.now, s.cfg, 0
-	other.Delayed(other.now, 0)
-	for range 3 * window.Least {
+	other.now, other.cfg = s.now, s.cfg
+	other.narrow()
+	for range 3 * narrowCredit {
 		other.submit('x', settled)
 	}
-	other.Tick(other.now + 2*surgeWait)
+	other.waitBehindOthers(surgeWait)
 	if other.count("x is not-applied overloaded") == 0 {
 		s.t.Fatal("the other group refused nothing")
 	}
-	s.now += 2 * surgeWait
+	s.now = other.now
 }
 
 func TestASurgeInOneGroupKeepsTheQueuesOfOthersShort(t *testing.T) {
 	s := narrowed(t)
 	s.inLastingOverload()
 	s.submit('b', settled)
-	s.wait(2 * lastingWait)
+	s.waitBehindOthers(3 * lastingWait)
 	s.expect("b is not-applied overloaded")
 }
 
-func TestInASurgeAFailoverSendsNothingAgain(t *testing.T) {
+func TestInASurgeWhatAFailoverCatchesGoesFirst(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', settled)
 	s.submit('b', read)
-	s.Delayed(s.now, 0)
+	s.narrow()
 	s.inLastingOverload()
 	s.lines = nil
 	s.Leader(s.now, 2, 4, 2)
 	s.answer("n2 FATE a", termClosed)
-	s.expect("b is unknown overloaded", "n2 FATE TERM 3 a", "a is not-applied overloaded")
+	s.expect("n2 GET b", "n2 FATE TERM 3 a", "n2 REQ a FAILFAST TERM 4")
 }
 
 func TestWhatAFailoverRefusesLeavesNoRoomForAnotherBacklog(t *testing.T) {
@@ -200,13 +202,13 @@ func TestWhatAFailoverRefusesLeavesNoRoomForAnotherBacklog(t *testing.T) {
 	for range 1000 {
 		s.submit('a', read)
 	}
-	s.Delayed(s.now, 0)
+	s.narrow()
 	s.inLastingOverload()
 	s.Leader(s.now, 2, 4, 2)
 	for range 1000 {
 		s.submit('b', read)
 	}
-	if sent := s.count("n2 GET"); sent != window.Least {
+	if sent := s.count("n2 GET"); sent != narrowCredit {
 		t.Errorf("the new leader was sent %d reads", sent)
 	}
 }
@@ -216,10 +218,10 @@ func TestARefusedWriteThatWaitsForRoomAgainIsRefusedInTime(t *testing.T) {
 	hasty := settled
 	hasty.Deadline = s.now + 3*electionTimeout
 	s.submit('b', hasty)
-	for range window.Least {
+	for range narrowCredit {
 		s.submit('a', settled)
 	}
-	s.Delayed(s.now, s.pending.len)
+	s.narrow()
 	s.lines = nil
 	s.answer("n1 REQ b", overloaded)
 	s.wait(3 * electionTimeout / 2)
@@ -229,7 +231,7 @@ func TestARefusedWriteThatWaitsForRoomAgainIsRefusedInTime(t *testing.T) {
 func TestInAnOverloadAnOpenWriteIsNotSentTwiceAtOnce(t *testing.T) {
 	s := newStory(t)
 	s.submit('a', settled)
-	s.Delayed(s.now, 0)
+	s.narrow()
 	s.Failed(s.now, s.ticket("n1 REQ a"))
 	for began := s.now; !slices.Contains(s.lines, "n2 REQ a"); s.wait(resolution) {
 		s.answer("n2 FATE a", open)
@@ -239,10 +241,11 @@ func TestInAnOverloadAnOpenWriteIsNotSentTwiceAtOnce(t *testing.T) {
 	}
 }
 
-// waitBehindOthers lets time pass while n1 is alive, and busy with other requests.
+// waitBehindOthers lets time pass while n1 is alive, and serves other requests.
 func (s *story) waitBehindOthers(d time.Duration) {
 	for range d / (electionTimeout / 8) {
 		s.wait(electionTimeout / 8)
+		s.noteProgress(s.now, 0)
 		s.Leader(s.now, 1, 3, 1)
 	}
 }
@@ -285,7 +288,7 @@ func TestWhatSettlesAWriteIsNeverRefused(t *testing.T) {
 			}
 		}
 		s := narrowed(t)
-		s.cfg.MaxPending = window.Least
+		s.cfg.MaxPending = narrowCredit
 		check(s, "at MaxPending")
 
 		s = narrowed(t)
@@ -338,7 +341,7 @@ func TestAnOpenWriteIsSentAgainThoughTheWindowStaysClosed(t *testing.T) {
 	s.submit('a', settled)
 	s.Failed(s.now, s.ticket("n1 REQ a"))
 	for began := s.now; !slices.Contains(s.lines, "n2 REQ a"); s.wait(resolution) {
-		s.Delayed(s.now, 0)
+		s.narrow()
 		s.answer("n2 FATE a", open)
 		if waited := s.now - began; waited > 5*electionTimeout {
 			t.Fatalf("it has not been sent again after %v", waited)
@@ -346,26 +349,26 @@ func TestAnOpenWriteIsSentAgainThoughTheWindowStaysClosed(t *testing.T) {
 	}
 }
 
-func TestTheRefusalAfterAnElectionComesAtHalfATimeout(t *testing.T) {
+func TestTheRefusalAfterAnElectionComesAtOneTimeout(t *testing.T) {
 	s := narrowed(t)
 	s.submit('b', s.byDefault())
 	s.wait(resolution)
 	s.Leader(s.now, 1, 4, 1)
-	s.wait(electionTimeout / 2)
+	s.wait(electionTimeout)
 	s.expect()
 	s.wait(electionTimeout / 8) // one tick
-	s.expect("b is not-applied overloaded")
+	s.expect("b is not-applied overloaded", "n2 FATE TERM 3 a a a a")
 }
 
 func TestAYoungWriteInTheLineHidesNoOverdueOne(t *testing.T) {
 	s := newStory(t)
 	s.submit('b', s.byDefault())
-	s.now += electionTimeout
+	s.now += electionTimeout * 3 / 4
 	s.submit('c', s.byDefault())
-	for range window.Least {
+	for range narrowCredit {
 		s.submit('a', settled)
 	}
-	s.Delayed(s.now, s.pending.len)
+	s.narrow()
 	for _, name := range []string{"c", "b"} { // each is refused, and then waits for room
 		s.answer("n1 REQ "+name, overloaded)
 		s.wait(electionTimeout / 8)
@@ -373,6 +376,6 @@ func TestAYoungWriteInTheLineHidesNoOverdueOne(t *testing.T) {
 	s.lines = nil
 	s.waitBehindOthers(electionTimeout / 2)
 	if !s.hasEnded("b") {
-		t.Errorf("no verdict after seven quarters of a timeout: %q", s.withoutLocates())
+		t.Errorf("no verdict after one and a half timeouts: %q", s.withoutLocates())
 	}
 }

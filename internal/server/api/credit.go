@@ -1,0 +1,112 @@
+package api
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+// This file carries out what a connection's intake decides.
+
+// These begin with the words that the Go client knows them by.
+const (
+	errOverloadedRead failure = "REFUSED this node is overloaded; send less, and wait for each answer before you send its command again"
+	errOverloaded     failure = "NOTREADY this node is overloaded, and did not execute the command; wait for each answer before you send its command again"
+)
+
+// retryShed is the hint that goes with the refusal of a FAILFAST write.
+const retryShed = 20 * time.Millisecond
+
+func (s *Server) uptime() time.Duration { return time.Since(s.started) }
+
+// keepCredit notes whether the client keeps its own credit.
+func (c *conn) keepCredit(keeps bool) { c.intake.clientKeeps, c.account.reserved = keeps, keeps }
+
+// awaitCredit waits until k may run, and charges it. If it returns false, k is to be shed.
+//
+// A call for a group without a leader is free, since it is no work until there is one. Only
+// memory bounds those. So are a proxy's, whose Backend keeps the credit that the nodes grant.
+func (c *conn) awaitCredit(k *call) bool {
+	if c.server.cfg.Proxy {
+		return true
+	}
+	r, in := k.request(), &c.intake
+	in.noteID(c.now, r)
+	free, next := false, take
+	decided := func() bool {
+		free, next = c.server.latest.Load().Groups[r.Group].Leader == 0, take
+		if !free {
+			next = in.decide(c.now, r, 0)
+		}
+		if next != take && c.loads != nil {
+			next = in.decide(c.now, r, c.stalledWork())
+			free = c.loads[r.Group].waits && !r.FailFast
+		}
+		return free || next != wait
+	}
+	if !decided() {
+		began := c.server.uptime()
+		in.waitingSince = cmp.Or(in.waitingSince, began)
+		c.await(decided)
+		c.server.gate.paused.Add(int64(c.now - began))
+		c.quit = c.quit || c.server.stopping.Load() // the rest is as good as unread
+	}
+	if !free && next == take {
+		k.work = int32(len(k.reqs) * r.Cost())
+		in.outstanding += int(k.work)
+	}
+	return free || next == take
+}
+
+// shed answers k without running it.
+func (c *conn) shed(k *call) {
+	switch r := k.request(); {
+	case r.FailFast:
+		r.Outcome, r.RetryAfter = outcome.Refusal(outcome.Overloaded), retryShed
+	case r.Kind == request.Read:
+		k.form = overloadedReadForm
+	default:
+		k.form = overloadedForm
+	}
+	c.server.gate.shed.Add(1)
+	k.slot, k.values, k.reserve = noSlot, 0, 0
+	c.answer(k)
+}
+
+func overloadedReadForm(dst []byte, _ *call) []byte { return appendFailure(dst, errOverloadedRead) }
+
+func overloadedForm(dst []byte, _ *call) []byte { return appendFailure(dst, errOverloaded) }
+
+// repayCredit takes k, which has its answer, off what is outstanding.
+func (c *conn) repayCredit(k *call) {
+	r := k.request()
+	c.intake.finish(c.now, c.now-k.began, r, int(k.work))
+	if k.tag != 0 {
+		c.loads[r.Group].work -= k.work
+	}
+	k.work = 0
+}
+
+// pushGrant tells a client that keeps its own credit of a change. The allowance is divided
+// among the groups that a node leads on average, since the client has a credit for each.
+func (c *conn) pushGrant() {
+	in := &c.intake
+	if grant := in.gate.grant(); in.clientKeeps && c.tagged && grant != in.told {
+		in.told = grant
+		each := max(grant.Allowance/max(c.server.groups/max(len(c.told.Nodes), 1), 1), 1)
+		c.account.add(c.out.extend(appendPush(c.out.buffer(&c.account), "credit", int64(each), grant.Span.Milliseconds())))
+	}
+}
+
+// noteInputDone notes that what one read brought has been submitted. filled is whether that read could have brought more.
+func (c *conn) noteInputDone(filled bool) {
+	if tcp, ok := c.rawSock.(*socket.Conn); ok {
+		filled = filled || tcp.Filled() // TLS gives one record at a time
+	}
+	if !filled {
+		c.intake.waitingSince = 0
+	}
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+// A gate counts the work that all connections have outstanding at the node, and holds
+// the grant and the total that its governor has last named. It is safe for concurrent use.
+type gate struct {
+	outstanding, senders   atomic.Int64 // cost, and the connections that have any
+	allowance, span, total atomic.Int64
+	paused, shed           atomic.Int64 // see [Flow]
+
+	mu       sync.Mutex
+	governor *flow.Governor
+
+	recentIDs [1 << 16]atomic.Uint32 // fingerprints; a later ID overwrites an earlier one
+}
+
+func (g *gate) setUp(trust int) {
+	g.governor = flow.NewGovernor(trust)
+	g.publish()
+}
+
+func (g *gate) grant() flow.Grant {
+	return flow.Grant{Allowance: int(g.allowance.Load()), Span: time.Duration(g.span.Load())}
+}
+
+func (g *gate) observe(now time.Duration, served flow.Sample) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.governor.Observe(now, served, int(g.outstanding.Load()), int(g.senders.Load()))
+	g.publish()
+}
+
+func (g *gate) publish() {
+	grant := g.governor.Grant()
+	g.allowance.Store(int64(grant.Allowance))
+	g.span.Store(int64(grant.Span))
+	g.total.Store(int64(g.governor.Total()))
+}
+
+// sawBefore notes id, and reports whether some connection has lately sent it too.
+func (g *gate) sawBefore(id outcome.ID) bool {
+	const mixer = 0x9e3779b97f4a7c15
+	hash := (binary.BigEndian.Uint64(id[:8])*mixer ^ binary.BigEndian.Uint64(id[8:])) * mixer
+	fingerprint := uint32(hash>>16) | 1
+	return g.recentIDs[hash>>48].Swap(fingerprint) == fingerprint
+}
+
+// Flow is what a node has done about its load.
+type Flow struct {
+	Stay   time.Duration // see [flow.Governor.Stay]
+	Paused time.Duration // for how long connections have been left unread, in sum
+	Shed   int64         // commands that were refused as they were read
+}
+
+// Flow returns the figures as of now.
+func (s *Server) Flow() Flow {
+	g := &s.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Flow{Stay: g.governor.Stay(), Paused: time.Duration(g.paused.Load()), Shed: g.shed.Load()}
+}

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+const (
+	// A connection storms if it has sent stormResends IDs again, each within stormMemory
+	// of the last, and its input has been left waiting for stormWait, so that every answer is late.
+	stormResends = 8
+	stormMemory  = time.Second
+	stormWait    = 200 * time.Millisecond
+)
+
+// An intake decides when one connection's next request may go to the node. It never blocks.
+//
+// A client may keep its own credit, for each group. For any other the intake keeps one, and the
+// excess is left unread. Whatever clients claim, no connection has more than an equal share of the
+// node's total while that is spent. A connection with nothing outstanding may always begin a request,
+// so what it waits for is its own answers.
+//
+// Leaving input unread never ends a storm of resends, since all answers stay late.
+// So the excess of a connection that storms is refused.
+type intake struct {
+	gate        *gate
+	clientKeeps bool       // the credit
+	told        flow.Grant // to that client
+	credit      flow.Credit
+
+	outstanding, posted int // cost, and how much of it the gate counts
+	served              flow.Sample
+
+	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
+	resends      int
+	resent       time.Duration // the latest
+	storming     bool
+}
+
+// A decision is what to do with a request that has been read.
+type decision uint8
+
+const (
+	take decision = iota
+	wait
+	shed
+)
+
+// decide judges r. So much of what is outstanding is for groups that wait, and holds up no other.
+func (in *intake) decide(now time.Duration, r *request.Request, stalled int) decision {
+	g, own := in.gate, in.outstanding-stalled
+	if own <= 0 || r.Kind == request.Fate { // deciding the writes that are open comes before new ones
+		return take
+	}
+	total, all := g.total.Load(), g.outstanding.Load()+int64(own-in.posted)
+	overTotal := all >= total && int64(own)*max(g.senders.Load(), 1) >= total
+	overCredit := !in.clientKeeps && own >= in.credit.Limit(now, g.grant())
+	switch {
+	case overTotal && (r.FailFast || in.clientKeeps && r.Kind == request.Read):
+		return shed
+	case !overTotal && (r.FailFast || !overCredit): // a FAILFAST write that waited unread would have a late verdict
+		return take
+	case in.storms(now) && mayShed(r):
+		return shed
+	}
+	return wait
+}
+
+// mayShed excepts CANCEL, which ends resends, and WATCH, whose transaction awaits its result.
+func mayShed(r *request.Request) bool {
+	return r.Kind == request.Read || r.Write.Kind() != command.Void && r.Write.Kind() != command.Watch
+}
+
+// noteID looks for a resend. A FAILFAST write is none: its earlier attempts have been answered.
+func (in *intake) noteID(now time.Duration, r *request.Request) {
+	if r.Kind != request.Write || r.FailFast || r.ID.IsZero() || !in.gate.sawBefore(r.ID) {
+		return
+	}
+	if now-in.resent > stormMemory {
+		in.resends, in.storming = 0, false
+	}
+	in.resends, in.resent = in.resends+1, now
+}
+
+func (in *intake) storms(now time.Duration) bool {
+	if in.resends < stormResends || now-in.resent > stormMemory {
+		return false
+	}
+	in.storming = in.storming || in.waitingSince != 0 && now-in.waitingSince >= stormWait
+	return in.storming
+}
+
+// finish counts the answer to a request of the given cost, which was at the node for took.
+func (in *intake) finish(now, took time.Duration, r *request.Request, cost int) {
+	in.outstanding -= cost
+	wrote := r.Kind == request.Write && r.Outcome.Status == outcome.Committed
+	if !wrote && (r.Kind != request.Read || r.Refused) {
+		return
+	}
+	in.served.Add(cost, took, wrote)
+	if !in.clientKeeps {
+		in.credit.Served(now, took, cost, in.gate.grant())
+	}
+}
+
+// post brings the gate up to date. It is called once a batch, so that connections rarely touch what they share.
+func (in *intake) post(now time.Duration) {
+	g := in.gate
+	if !in.served.Empty() {
+		g.observe(now, in.served)
+		in.served = flow.Sample{}
+	}
+	if in.outstanding == in.posted {
+		return
+	}
+	g.outstanding.Add(int64(in.outstanding - in.posted))
+	g.senders.Add(int64(min(in.outstanding, 1) - min(in.posted, 1)))
+	in.posted = in.outstanding
+}
