@@ -36,7 +36,6 @@ func onTwoCores(*local.Node) error {
 // Default Go clients offer 300,000 writes a second with five reads each, or as many as they can, and a node is killed.
 func TestVerdictsArePromptInASurge(t *testing.T) {
 	mark.Large(t)
-	bug := mark.OpenBugAtTimes(t, "P1", "had their verdicts more than two timeouts after the election")
 	c := startCluster(t, local.Config{Nodes: 5, Groups: 64, PrepareThread: onTwoCores})
 	defer killAbove(c, 1<<30)()
 	type write struct {
@@ -92,7 +91,7 @@ func TestVerdictsArePromptInASurge(t *testing.T) {
 	}
 	t.Logf("%d groups elected a leader, and %d writes took over two timeouts", len(elected), len(slow))
 	if late > 0 {
-		bug.Errorf("%d writes had their verdicts more than two timeouts after the election, and the last after %v", late, worst)
+		t.Errorf("%d writes had their verdicts more than two timeouts after the election, and the last after %v", late, worst)
 	}
 }
 
@@ -119,7 +118,6 @@ func electionsSince(t *testing.T, c *local.Cluster, since time.Time) map[int]tim
 // This is the audit's plan "storm".
 func TestAHotGroupRecoversFromAFailoverWhileItsClientsResend(t *testing.T) {
 	mark.Large(t)
-	bug := mark.OpenBugAtTimes(t, "Storm", "of the calls needed no resend")
 	c := startCluster(t, local.Config{Nodes: 5, Groups: 1, PrepareThread: onTwoCores})
 	defer killAbove(c, 1<<30)()
 	leader, others := roles(t, c, "{storm}")
@@ -148,6 +146,6 @@ func TestAHotGroupRecoversFromAFailoverWhileItsClientsResend(t *testing.T) {
 	after := storm.PromptShare(3 * time.Second)
 	t.Logf("of %d calls a second, %d%% were prompt before and %d%% after", rate, before, after)
 	if after < 50 {
-		bug.Errorf("10 s after the failover, %d%% of the calls needed no resend", after)
+		t.Errorf("10 s after the failover, %d%% of the calls needed no resend", after)
 	}
 }

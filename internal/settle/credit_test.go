@@ -357,7 +357,7 @@ func TestTheRefusalAfterAnElectionComesAtOneTimeout(t *testing.T) {
 	s.wait(electionTimeout)
 	s.expect()
 	s.wait(electionTimeout / 8) // one tick
-	s.expect("b is not-applied overloaded", "n2 FATE TERM 3 a a a a")
+	s.expect("n2 FATE TERM 3 a a a a", "b is not-applied overloaded")
 }
 
 func TestAYoungWriteInTheLineHidesNoOverdueOne(t *testing.T) {

@@ -59,8 +59,11 @@ type line []Ticket
 // Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
 func (g *Group[T]) Granted(grant flow.Grant) { g.grant = grant }
 
+// nodeIsLoaded reports whether the node has shortened the span, as it does when requests queue there.
+func (g *Group[T]) nodeIsLoaded() bool { return g.grant.Span < flow.Initial().Span }
+
 // loaded reports whether requests queue, here or at the node.
-func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.grant.Span < flow.Initial().Span }
+func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.nodeIsLoaded() }
 
 // mayGo reports whether the credit and the driver have room for r. An orphan, a request whose caller has
 // left, uses credit until it is answered: the group must still work through it.
@@ -155,7 +158,7 @@ func (g *Group[T]) timeout() time.Duration { return max(g.cfg.ElectionTimeout, s
 // node has no queue, a burst waits only for the link, or for its credit to grow, and is given time.
 func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	switch {
-	case g.grant.Span < flow.Initial().Span:
+	case g.nodeIsLoaded():
 		return g.timeout()
 	case r.Once || g.held.forQueue:
 		return g.timeout() * 5 / 4
@@ -171,7 +174,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	switch {
 	case r.Once:
 		overloaded, waited = now-r.Started, now-r.Started
-	case g.route.led(): // a leader that serves nothing has a moment in which to be found out
+	case g.route.led() && (g.nodeIsLoaded() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
 		overloaded, waited = max(g.busy, now-g.timeout()/2)-since, now-since
 	}
 	if g.lastingOverload(now) && overloaded > lastingWait || g.cfg.Impatient && overloaded > g.longestHold(r) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -36,6 +37,7 @@ func newLibrary(gw *gateway, g *chronicle) *library {
 	gw.libraries = append(gw.libraries, l)
 	cfg := settle.Config{ElectionTimeout: timeout, MaxPending: 200, Seed: s.rand.Uint64()}
 	l.logic = settle.New(cfg, nodesOf(g.members), l)
+	l.logic.Granted(flow.Grant{Allowance: 1 << (cfg.Seed % 8), Span: flow.Initial().Span}) // often too little
 	return l
 }
 
