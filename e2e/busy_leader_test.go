@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 // Nothing fails. A reader keeps the leader's node, which has two cores, busy with large replies.
@@ -42,4 +43,12 @@ func TestALeaderIsNotDeposedForMakingManyLargeReplies(t *testing.T) {
 			}
 		})
 	}
+}
+
+func wireOf(words ...string) []byte {
+	wire := resp.AppendArray(nil, len(words))
+	for _, word := range words {
+		wire = resp.AppendBulk(wire, word)
+	}
+	return wire
 }

@@ -10,16 +10,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/lab/mark"
-	"github.com/tallyhoe/verdict/internal/network/resp"
 )
-
-func wireOf(words ...string) []byte {
-	wire := resp.AppendArray(nil, len(words))
-	for _, word := range words {
-		wire = resp.AppendBulk(wire, word)
-	}
-	return wire
-}
 
 // The manual asks for 1 GiB for connections. That must cover the process, with the collector's garbage.
 func TestStalledClientsGrowANodeByLessThanTheManualAsksFor(t *testing.T) {
