@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/network/auth"
 )
 
 var lateRounds = flag.Int("late-rounds", 1, "how often each fault strikes plain writes")
@@ -276,4 +277,65 @@ func TestPlainWritesAreServedOverTheLongestRoundTrip(t *testing.T) {
 	for i, n := range c.Nodes() {
 		dial(t, n.Addr).expect(i+1, "INCR", "sold")
 	}
+}
+
+func TestALatePlainWriteOverTLSDoesNotOutliveAFreeze(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	v := startVault(t)
+	for range *lateRounds {
+		var clients []*conn
+		for i := range 4 {
+			clients = append(clients, v.dial(t, auth.Writer))
+			clients[i].commit(newID(), "SET", i, "ann")
+		}
+		v.node.Pause()
+		for i, c := range clients {
+			for range 1 + i/2*2000 { // the long pipelines fill several records
+				c.send("APPEND", i, "!")
+			}
+			must(t, c.flush())
+		}
+		time.Sleep(2 * lease.Bound)
+		clients[0].Close()
+		clients[2].Close()
+		v.node.Resume()
+		for i, count := range map[int]int{1: 1, 3: 2001} {
+			for range count {
+				if reply, err := clients[i].receive(); !isError(reply, "NOTREADY") {
+					t.Fatalf("client %d got %v (%v), want NOTREADY", i, reply, err)
+				}
+			}
+		}
+		for i := range clients {
+			same(t, clients[1].served("GET", i), "ann")
+		}
+	}
+}
+
+// A client that was idle sends the same bytes as one whose write was held up on its way, and a half-close the same as a hang-up.
+// So the node goes by whether the input ends. Each reply is true, and a write with an ID is served either way.
+func TestAfterASilenceAPlainWriteIsRefusedOnlyIfTheInputEnds(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	n := startCluster(t, local.Config{Nodes: 1}).Nodes()[0]
+	stays, closes := dial(t, n.Addr), dial(t, n.Addr)
+	stays.commit(newID(), "INCR", "sold")
+	closes.expect("PONG", "PING")
+	time.Sleep(2 * lease.Bound)
+	stays.expect(2, "INCR", "sold")
+
+	n.Pause() // so that the end of the input is there with the write
+	closes.send("INCR", "sold")
+	closes.send("REQ", newID(), "INCR", "sold")
+	must(t, closes.flush())
+	must(t, closes.Conn.(*net.TCPConn).CloseWrite())
+	n.Resume()
+	refusal, err := closes.receive()
+	if !isError(refusal, "NOTREADY") || !strings.Contains(fmt.Sprint(refusal), "half-close") {
+		t.Errorf("got %v (%v), want NOTREADY and its cause", refusal, err)
+	}
+	verdict, err := closes.receive()
+	must(t, err)
+	same(t, resultOf(verdict), 3)
 }

@@ -62,3 +62,38 @@ The simulator gives every plain write a lease, lets some clients hang up, and ho
 No test was removed, renamed or restated.
 
 **Not covered.** A machine whose monotonic clock stops while it is suspended does not see that pause. A client that hangs up behind more input than the sockets hold is seen to be gone only when a reply reaches it.
+
+## The independent check
+
+A model that had not written the rule read it, and tried it on real processes. The design's commits removed or loosened no test. Two faults let a late write in, and both are mended.
+
+**A leader in a minority.** Five nodes, an election timeout of 1 s, the leader and one follower cut off for 600 ms. The others sold the seat. After the heal, both nodes proposed their `DEL` again, and it was executed: 6 of 6.
+The leader had renewed every lease, since it steps down only after an election timeout. A short timeout narrows the hole, and the trials had three nodes, whose minority hears nobody.
+The simulator's check counts any leader as contact, so it shared the mistake. `Renewed` now says for how long a majority has left the leader's pings unanswered, and the origin dates its contact by that. Now 0 of 6.
+
+**A machine whose clocks stop.** The paragraph "Not covered" left that out, but the fault model has it. The clock of leases now includes the time that the monotonic clock is known to have missed, and all else treats that as a pause and a cut.
+
+| Source of the missed time | Why, or why not |
+|---|---|
+| The wall clock | A step would end good leases, and lengthen others, and a paused machine may not move it. It only says when to read the boot clock, which costs a system call. |
+| The boot clock | Used. It covers a sleep, also of a lone node, but not a hypervisor's pause. |
+| Group time | A node may have no earlier reading of the group, and it may jump. |
+| **Other machines' monotonic clocks** (`lease.Witness`) | Used. Each answer to a ping has one. An answer bounds the other's lead from above, and a later one from below, so no delay can feign a pause. |
+
+A new reading of the leader's clock is what would revive an old write, so each is checked against that leader's earlier ones. If there are none, it waits for one ping to a neighbour.
+Two wrong guesses, both shown by the simulator. We expected pings to come soon anyway, but echoes stand in for them, and a node learnt of its pause 220 ms after a cut had healed.
+And a node without neighbours, whose deadlines had all passed, had no reason to read the clock again for 5 s. A cancellation is one now.
+This is checked in the simulator (leader, follower, node without replicas) and with a feigned boot clock. No real machine was suspended.
+
+Still unseen, if every clock of the machine stops: a node without neighbours whose leader is new to it, and a leader that wakes in office and appends within one round trip. The latter's group has committed nothing meanwhile.
+
+**A cut between a client and its node, with no hang-up behind the bytes, has no fix.** In one history a client is idle, and writes at time t. In the other it wrote a second earlier, and the network, or a relay that keeps
+acknowledging, delivers that at t. The node gets the same bytes at the same times, and RESP lets it ask nothing. It must serve the first, so it serves the second. The same holds if the hang-up, or the rest of a paced pipeline, comes later than any wait that the node chooses.
+That is wider than "a write that its library sends a second time". But a client that is still waiting is not harmed, so the harm needs one that has gone on without its reply.
+
+**`(sleep 1; echo SET a b) | nc -N`** keeps its `NOTREADY`, which is true and now names the half-close. It sends the packets of a client that gave up in a cut. Only data from the node tells them apart, and RESP has no byte that begins every reply.
+A byte of urgent data would do on a direct connection, but a relay would swallow it, and the late write would be back. Argued, not built.
+
+**A write that waits over 400 ms beside a majority without a leader** is kept, though a pause may have caused that election. Nothing commits meanwhile, so it is no later, against other writes, than one sent at the election's end.
+
+**TLS** held: single writes and pipelines of 2,001, from clients that stay and that hang up, through a freeze.

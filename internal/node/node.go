@@ -148,7 +148,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	n.setPeers(m)
 	st.Notify(l.inbox.signal)
 	n.running.Go(l.run)
-	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{l.inbox, tr})
+	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{l.inbox, tr, l.started})
 	return n
 }
 

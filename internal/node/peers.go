@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
@@ -127,14 +129,15 @@ func (o *outbox) send(dest destination, parts [][]byte) {
 
 // A receiver is the node as its transport sees it.
 type receiver struct {
-	inbox *inbox
-	peers *transport.Transport
+	inbox   *inbox
+	peers   *transport.Transport
+	started time.Time // the loop
 }
 
 func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte) error {
 	messages, err := message.Decode(make([]message.Message, 0, 64), frame)
 	if err == nil && lane == transport.Control {
-		answerPings(r.peers, messages)
+		answerPings(r.peers, messages, time.Since(r.started))
 	}
 	if err == nil {
 		r.inbox.deliver(from, message.Lane(lane), messages, len(frame))

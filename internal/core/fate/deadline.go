@@ -7,19 +7,24 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // Renew takes new deadlines, also for proposals that have yet to arrive. It keeps r's spans.
-func (l *Ledger) Renew(from message.Route, r *message.Renewal) {
+func (l *Ledger) Renew(from message.Route, r *message.Renewal, members cluster.Members) {
 	if r.Term != l.term {
 		return
 	}
 	if len(r.Spans) > 0 {
 		l.stream(r.Stream).renewed = r.Spans
 	}
-	l.w.Send(l.group, from, &message.Renewed{Stream: r.Stream, Term: l.term, Stamp: r.Stamp, Clock: l.w.Now.Process})
+	l.w.Wishes.Echoes = true
+	l.w.Send(l.group, from, &message.Renewed{
+		Stream: r.Stream, Term: l.term, Stamp: r.Stamp,
+		Clock: l.w.Now.Process, Elapsed: l.w.Now.Elapsed, Unanswered: l.w.Health.Unanswered(members),
+	})
 }
 
 // late reports whether c has a deadline, and that has passed. Each

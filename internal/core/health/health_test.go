@@ -87,7 +87,7 @@ func (m *mesh) turn(id cluster.NodeID) {
 	m.inFlight = slices.DeleteFunc(m.inFlight, arrived)
 	for _, d := range waiting {
 		if arrived(d) {
-			if reply := Reply(&d.Message); reply != nil {
+			if reply := Reply(&d.Message, 0); reply != nil {
 				send(reply.To, reply.Body)
 			}
 			monitor.Receive(&d.Message, 0)

@@ -41,6 +41,8 @@ type Pong struct {
 	Lane  Lane
 	Echo  time.Duration
 	Stamp time.Duration // 0 if it answers a Ping
+
+	Elapsed time.Duration // in an answer, the sender's monotonic clock
 }
 
 func (*Pong) kind() kind { return kindPong }
@@ -49,6 +51,9 @@ func (p *Pong) fields(c *codec) {
 	pingedLane(c, &p.Lane)
 	number(c, &p.Echo)
 	number(c, &p.Stamp)
+	if p.Stamp == 0 {
+		number(c, &p.Elapsed)
+	}
 }
 
 func pingedLane(c *codec, lane *Lane) {

@@ -37,6 +37,8 @@ type Renewed struct {
 	Stream, Term uint64
 	Stamp        time.Duration // the Renewal's
 	Clock        time.Duration // the leader's, by which it judges deadlines
+	Elapsed      time.Duration // its monotonic clock alone, as in a Pong
+	Unanswered   time.Duration // for so long a majority has not answered it
 }
 
 func (*Renewed) kind() kind { return kindRenewed }
@@ -46,4 +48,6 @@ func (r *Renewed) fields(c *codec) {
 	number(c, &r.Term)
 	number(c, &r.Stamp)
 	number(c, &r.Clock)
+	number(c, &r.Elapsed)
+	number(c, &r.Unanswered)
 }

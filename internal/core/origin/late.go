@@ -28,7 +28,7 @@ func (t *Tracker) Beat() bool {
 	}
 	refused := ws.refuseLate()
 	spans := ws.spans()
-	if spans != nil || ws.leases.wantsSign() {
+	if spans != nil || ws.leases.wantsSign() || ws.leases.hasSkipped() {
 		ws.renew(spans)
 	}
 	return refused || ws.undated
@@ -84,10 +84,17 @@ func (ws *writes) deadline(p *proposal) (_ time.Duration, known bool) {
 	if !p.req.Lease.Held() {
 		return 0, true
 	}
-	if ws.leases.wantsReading() && ws.w.Now.Process-ws.renewer.asked >= lease.Beat/2 {
-		ws.renew(nil)
+	if ws.leases.wantsReading() {
+		ws.askClock()
 	}
 	return ws.leases.forLeader(ws.leases.deadline(p.req.Lease))
+}
+
+// askClock asks for a reading of the leader's clock, unless that has just been done.
+func (ws *writes) askClock() {
+	if ws.w.Now.Process-ws.renewer.asked >= lease.Beat/2 {
+		ws.renew(nil)
+	}
 }
 
 // spans returns the deadlines of the forwarded proposals that have waited for a beat.

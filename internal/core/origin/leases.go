@@ -10,18 +10,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
-const (
-	// A leader's clock is taken to run slower than this node's by one part in clockDrift.
-	clockDrift = 1000
-	// readingLife is for how long a reading of that clock is used.
-	readingLife = 10 * time.Second
-)
+// readingLife is for how long a reading of a leader's clock is used.
+const readingLife = 10 * time.Second
 
 // A leaseClock turns leases into deadlines for one group's leader. For that it
 // keeps the origin's contact with the leader, and a reading of the leader's clock.
 //
 // Invariant: the leader of term has never had a clock behind this node's plus offset, less
 // the drift since read. A reading is older than its arrival, so old news only makes a deadline earlier.
+// If this node's clock has stood still, a new reading would make the deadlines of old writes later. So none is used unchecked.
 type leaseClock struct {
 	w    *world.World
 	view *view
@@ -32,6 +29,13 @@ type leaseClock struct {
 	term         uint64
 	offset, read time.Duration
 	lastTrip     time.Duration // of a renewal
+	unanswered   time.Duration // the leader, by its majority, as of read
+
+	// These are by the health monitor's clock of leases.
+	leader    cluster.NodeID
+	witness   lease.Witness // that leader's clock
+	missed    time.Duration // as of read
+	unchecked time.Duration // when a reading came that did not rule out a pause
 }
 
 // expect must be called for each request, since a write may be waiting behind it in its connection.
@@ -41,10 +45,14 @@ func (c *leaseClock) expect() {
 	}
 }
 
-// confirm records a sign from the leader. A stuck lane is a cut, whatever passes by it.
+// confirm records a sign from the leader. A stuck lane is a cut, whatever passes by it. So is the leader's loss of its majority.
 func (c *leaseClock) confirm(awaitsMore bool) {
+	worked := c.w.Now.Contact.Confirmed
+	if c.view.Leader != 0 && c.term == c.view.Term {
+		worked = min(worked, c.w.Now.Process-c.unanswered)
+	}
 	if c.awaiting && !c.w.Health.Stuck(cmp.Or(c.view.via, c.view.Leader)) {
-		c.contact.Confirm(c.w.Now.Contact.Confirmed, c.w.Now.Process, lease.Bound+c.allowance())
+		c.contact.Confirm(worked, c.w.Now.Process, lease.Bound+c.allowance())
 		c.awaiting = awaitsMore
 	}
 }
@@ -56,20 +64,43 @@ func (c *leaseClock) hear(r *message.Renewed) (timely bool) {
 	if c.lastTrip > lease.Bound*3/4+c.allowance() {
 		return false
 	}
+	c.check(r)
 	offset := r.Clock - now
 	if c.hasReading() {
 		offset = max(offset, c.leastOffset())
 	}
 	c.term, c.offset, c.read = c.view.Term, offset, now
+	c.missed, c.unanswered = c.w.Health.Missed(), r.Unanswered
 	return true
 }
 
-func (c *leaseClock) hasReading() bool {
-	return c.term == c.view.Term && c.w.Now.Process-c.read < readingLife
+// check ends all leases if r shows that this node has missed time. Unless r rules that out, it waits for a neighbour's clock.
+func (c *leaseClock) check(r *message.Renewed) {
+	now := c.w.Now.Elapsed + c.w.Health.Missed()
+	if known := c.w.Health.Witness(c.view.Leader); known.Recent(now) || c.leader != c.view.Leader {
+		c.leader, c.witness = c.view.Leader, known
+	}
+	telling := c.witness.Recent(now)
+	if c.witness.Compare(r.Elapsed, now-c.lastTrip, now) > 0 {
+		c.w.Mark("lease.clock-stood-still")
+		c.contact.Lapsed, c.witness, telling = c.w.Now.Process, lease.Witness{}, false
+		c.witness.Compare(r.Elapsed, now-c.lastTrip, now)
+	}
+	if !telling {
+		c.unchecked = now
+		c.w.Wishes.Comparison = now
+	}
 }
 
+func (c *leaseClock) hasReading() bool {
+	return c.term == c.view.Term && c.w.Now.Process-c.read < readingLife && !c.hasSkipped()
+}
+
+// hasSkipped reports whether this node's clock has been moved on since the last reading.
+func (c *leaseClock) hasSkipped() bool { return c.missed != c.w.Health.Missed() }
+
 func (c *leaseClock) leastOffset() time.Duration {
-	return c.offset - (c.w.Now.Process-c.read)/clockDrift
+	return c.offset - (c.w.Now.Process-c.read)/lease.Drift
 }
 
 // wantsReading reports whether to ask for one. The last may have been long on its way.
@@ -112,5 +143,5 @@ func (c *leaseClock) forLeader(deadline time.Duration) (_ time.Duration, ok bool
 	case c.view.Leader == c.w.Self:
 		return deadline, true
 	}
-	return max(deadline+c.leastOffset(), message.Passed), c.hasReading()
+	return max(deadline+c.leastOffset(), message.Passed), c.hasReading() && c.w.Health.ComparedSince(c.unchecked)
 }

@@ -76,6 +76,17 @@ func (p *process) beat() {
 	}
 }
 
+// receiveForMonitor also adds any time that m shows the monotonic clock to have missed to the clock of leases.
+func (p *process) receiveForMonitor(m *message.Message) {
+	now, before := &p.world.Now, p.world.Health.Missed()
+	p.world.Health.Receive(m, 0)
+	if missed := p.world.Health.Missed() - before; missed > 0 {
+		now.Process += missed
+		p.diary.pulse.Beat(now.Process, missed)
+		now.Contact = p.diary.pulse.Contact()
+	}
+}
+
 // noteLeader sees each message that p takes in.
 func (p *process) noteLeader(m *message.Message) {
 	status, _ := m.Body.(*message.Status)

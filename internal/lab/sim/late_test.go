@@ -117,3 +117,29 @@ func TestAQueueEndsAPlainWriteOnlyIfItsClientHangsUp(t *testing.T) {
 		s.expect(queued(0), outcome.Committed)
 	})
 }
+
+// Every clock of the machine stands still, and nothing sets them right.
+func TestAPlainWriteThatWaitedInASuspendedMachineIsRefused(t *testing.T) {
+	for name, victim := range map[string]func(*stage) *node{
+		"leader":   func(s *stage) *node { return s.leader },
+		"follower": func(s *stage) *node { return s.a },
+		"outsider": func(s *stage) *node { return s.outsider },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s *stage) {
+				n := victim(s)
+				s.warm(n)
+				s.pass(timeout)
+				resume := s.lasting(n.pause())
+				late := s.plain(n, s.set(0, key(0, 0), "late"))
+				s.moment()
+				const sleep = time.Minute
+				s.pass(sleep)
+				n.process.started += sleep
+				resume()
+				s.expectNeverApplied(late)
+				s.warm(n)
+			})
+		})
+	}
+}

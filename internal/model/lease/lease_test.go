@@ -73,3 +73,25 @@ func TestACutDelaysInputForAsLongAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessShowsOnlyTimeThatWasMissed(t *testing.T) {
+	const ms = time.Millisecond
+	var w Witness
+	for _, c := range []struct {
+		what                        string
+		reading, asked, now, missed time.Duration
+	}{
+		{"the first reading", 5000 * ms, 0, 0, 0},
+		{"a slow question", 8000 * ms, 0, 3000 * ms, 0},
+		{"a slow answer", 8000 * ms, 3000 * ms, 6000 * ms, 0},
+		{"the other starts anew", 0, 7000 * ms, 7000 * ms, 0},
+		{"this clock stood still", 900 * ms, 7000 * ms, 7000 * ms, 900 * ms},
+		{"it has caught up", 900 * ms, 7900 * ms, 7900 * ms, 0},
+		{"a short stop", 930 * ms, 7900 * ms, 7900 * ms, 0},
+		{"and another", 960 * ms, 7900 * ms, 7900 * ms, 60 * ms},
+	} {
+		if got := w.Compare(c.reading, c.asked, c.now); got != c.missed {
+			t.Errorf("%s: missed %v, want %v", c.what, got, c.missed)
+		}
+	}
+}

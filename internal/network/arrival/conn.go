@@ -72,7 +72,8 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 	now, in := Now(), c.kernel.Input()
 	c.lastRead = now
 	if in.LeastTrip != 0 { // it may have waited to be accepted
-		c.empty, c.lastRead = now-in.SinceSent, now-in.SinceSent
+		c.empty = ago(now, in.SinceSent)
+		c.lastRead = c.empty
 	}
 	if in.Resent { // a cut may have come in the handshake, when the client could already send
 		c.awaited = lease.Past
@@ -148,7 +149,7 @@ func (c *Conn) firstArrival(now time.Duration, unattended bool) time.Duration {
 		return earliest
 	}
 	if in := c.kernel.Input(); in.Segments == c.segments+1 { // the kernel times only the latest
-		return max(earliest, now-in.SinceData-precision)
+		return max(earliest, ago(now, in.SinceData)-precision)
 	}
 	return earliest
 }
@@ -223,7 +224,7 @@ func (c *Conn) Seen(now time.Duration) time.Duration {
 	switch peer := c.kernel.Peer(); {
 	case peer == socket.HalfClosed:
 		in := c.kernel.Input()
-		seen -= max(in.SinceSent, in.SinceAck)
+		seen = ago(now, max(in.SinceSent, in.SinceAck))
 	case peer == socket.Gone || peer == socket.Unknown && c.ended.Load():
 		seen = lease.Past
 	}

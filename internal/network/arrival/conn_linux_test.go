@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
 
 const overBound = lease.Bound + 2*lease.Beat
@@ -125,5 +126,32 @@ func TestAClientIsSeenUntilItStopsTakingReplies(t *testing.T) {
 			client.Close()
 			awaitSeen("a hang-up goes unnoticed", func(seen time.Duration) bool { return seen == lease.Past })
 		})
+	}
+}
+
+// The kernel's timers have stood still too, so they take the input for new.
+func TestInputFromBeforeASuspensionIsLate(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0") // not in parallel, since the clock is the process's
+	must(t, err)
+	defer l.Close()
+	client, err := net.Dial("tcp", l.Addr().String())
+	must(t, err)
+	defer client.Close()
+	sock, err := l.Accept()
+	must(t, err)
+	defer sock.Close()
+	w := NewWatch()
+	w.beat()
+	c := w.Wrap(sock)
+	io.WriteString(client, "a")
+	read := next(t, c, 1)
+	io.WriteString(client, "b")
+
+	countSuspension(uptime.Millis() + (suspended + time.Minute).Milliseconds())
+	if !w.Late(read) || !w.Late(next(t, c, 1)) {
+		t.Error("a lease has outlived a suspension")
+	}
+	if now := Now(); !w.Pulse(now).CutMayDelay(read.Sent, now) {
+		t.Error("packets that the machine has missed are not expected")
 	}
 }

@@ -8,26 +8,25 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
-
-var epoch = time.Now()
-
-// Now reads the clock by which this process times leases.
-func Now() time.Duration { return time.Since(epoch) }
-
-// At returns what [Now] was at t.
-func At(t time.Time) time.Duration { return t.Sub(epoch) }
 
 // A Watch keeps a process's [lease.Pulse]. It is safe for use by several goroutines.
 type Watch struct {
-	pulse   atomic.Pointer[lease.Pulse]
+	last    atomic.Pointer[beat]
 	silence atomic.Int64
+}
+
+// A beat is the pulse, and what [Missed] was then.
+type beat struct {
+	pulse  lease.Pulse
+	missed time.Duration
 }
 
 // NewWatch returns a Watch that notices nothing until it is started.
 func NewWatch() *Watch {
 	w := new(Watch)
-	w.pulse.Store(new(lease.Pulse))
+	w.last.Store(&beat{missed: Missed()})
 	return w
 }
 
@@ -40,6 +39,7 @@ func (w *Watch) Start(ctx context.Context) {
 		for {
 			select {
 			case <-every.C:
+				countSuspension(uptime.Millis())
 				w.beat()
 			case <-ctx.Done():
 				return
@@ -49,16 +49,24 @@ func (w *Watch) Start(ctx context.Context) {
 }
 
 func (w *Watch) beat() {
-	p := *w.pulse.Load()
-	p.Beat(Now(), time.Duration(w.silence.Load()))
-	w.pulse.Store(&p)
+	b, missed := *w.last.Load(), Missed()
+	// A machine that has stood still has taken no packets either, so that is a cut as well as a pause.
+	b.pulse.Beat(Elapsed()+missed, max(time.Duration(w.silence.Load()), missed-b.missed))
+	b.missed = missed
+	w.last.Store(&b)
 }
 
 // SetSilence says for how long the process has heard none of its peers, or 0 if it hears one.
 func (w *Watch) SetSilence(d time.Duration) { w.silence.Store(int64(d)) }
 
 // Pulse returns the pulse as of now.
-func (w *Watch) Pulse(now time.Duration) lease.Pulse { return w.pulse.Load().At(now) }
+func (w *Watch) Pulse(now time.Duration) lease.Pulse {
+	b := *w.last.Load()
+	if missed := Missed() - b.missed; missed > 0 {
+		b.pulse.Beat(now, missed)
+	}
+	return b.pulse.At(now)
+}
 
 // Contact returns the process's part of every write's way.
 func (w *Watch) Contact(now time.Duration) lease.Contact { return w.Pulse(now).Contact() }

@@ -1,0 +1,31 @@
+package health
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/lease"
+)
+
+// Wishes are what a host asks of the monitor, which it may only read itself.
+type Wishes struct {
+	Echoes     bool          // from the quiet neighbours, so that [Monitor.Unanswered] is current
+	Comparison time.Duration // a reading of some neighbour's clock at this time or later: see [Monitor.ComparedSince]
+}
+
+// Grant has the next [Monitor.Flush] send the pings that w needs. It must be called after each turn.
+func (m *Monitor) Grant(w *Wishes) {
+	witnesses := 0
+	if m.compared < w.Comparison {
+		witnesses = 3
+	} else if !w.Echoes {
+		return
+	}
+	for _, p := range m.peers {
+		quiet := p.asked == 0 && m.now-p.heard >= lease.Beat
+		p.pingNow = p.pingNow || w.Echoes && quiet
+		if witnesses > 0 && !p.silent {
+			p.pingNow, witnesses = p.pingNow || p.witness.stamp == 0 || m.now-p.pinged >= lease.Beat, witnesses-1
+		}
+	}
+	w.Echoes = false
+}
