@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/netns"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
@@ -101,4 +102,48 @@ func TestProxyNamesAnUnknownWrite(t *testing.T) {
 	}
 	same(t, conn.served("GET", "n"), nil)
 	p.awaitPage("/metrics", `verdict_proxy_writes_total{outcome="unknown"} 2`)
+}
+
+// The proxy and two nodes of five still hear each other, and each gets a DEL, while the other three sell the seats.
+func TestALateWriteDoesNotOutliveACutWithAMinority(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	s := startProxySite(t, local.Config{Nodes: 5, Replicas: 5, Groups: 1, ElectionTimeout: time.Second})
+	if s == nil {
+		return
+	}
+	for round := range 2 * *proxyFaults {
+		must(t, s.WaitReady(bounded(t)))
+		leader, nodes := roles(t, s.Cluster, "seat")
+		nodes = slices.Insert(nodes, round%2*4, leader) // in the minority, and then not
+		var links []netns.Link
+		for _, near := range []string{"proxy", nodes[0].Name, nodes[1].Name} {
+			for _, far := range nodes[2:] {
+				links = append(links, netns.Link{From: s.hosts[near], To: s.hosts[far.Name]}, netns.Link{From: s.hosts[far.Name], To: s.hosts[near]})
+			}
+		}
+		clients, direct := []*conn{dial(t, s.proxy.addr), dial(t, nodes[0].Addr), dial(t, nodes[1].Addr)}, dial(t, nodes[2].Addr)
+		for seat, c := range clients {
+			c.expect("OK", "SET", seat, "ann")
+		}
+		heal, err := s.network.Cut(links)
+		must(t, err)
+		for seat, c := range clients {
+			c.send("DEL", seat)
+			must(t, c.flush())
+		}
+		time.Sleep(lease.Bound + 4*lease.Beat)
+		for seat := range clients {
+			direct.commit(newID(), "SET", seat, "bob")
+		}
+		must(t, heal())
+		for seat, c := range clients {
+			reply, err := c.receive()
+			refused := isError(reply, "NOTAPPLIED") || isError(reply, "NOTREADY") || isError(reply, "UNKNOWN")
+			if owner := direct.served("GET", seat); !refused || owner != "bob" {
+				t.Errorf("round %d, client %d: got %v (%v), and the seat is %v", round, seat, reply, err, owner)
+			}
+			c.Close()
+		}
+	}
 }

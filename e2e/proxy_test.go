@@ -294,3 +294,62 @@ func TestAtAProxyALargeReadDoesNotSeeTheWriteAfterIt(t *testing.T) {
 		}
 	}
 }
+
+// A restored group takes only IDs that are dated a minute ahead.
+func TestAProxyServesPlainWritesRightAfterARestore(t *testing.T) {
+	t.Parallel()
+	old, path := operate(t, local.Config{Nodes: 1}), filepath.Join(t.TempDir(), "sale.backup")
+	dial(t, old.Addrs()[0]).expect(1, "INCR", "sold")
+	old.run("backup", path)
+	old.Close()
+	c := dial(t, startSidecar(t, startCluster(t, local.Config{Backup: path})).addr)
+	c.expect(2, "INCR", "sold")
+	same(t, typedReplies(c, [][]any{{"INCR", "sold"}, {"GET", "sold"}, {"INCR", "sold"}, {"INCR", "other"}}), "[{: 3} {$ 3} {: 4} {: 1}]")
+}
+
+func TestAProxyReadsItsAuthorityAgain(t *testing.T) {
+	t.Parallel()
+	v, stranger := startVault(t), startCluster(t, local.Config{Nodes: 1, Secure: true})
+	access, p := v.Access(auth.Writer), newSidecar(t)
+	access.TLSCA = filepath.Join(t.TempDir(), "ca.pem")
+	trust := func(c *local.Cluster) {
+		pem, err := os.ReadFile(c.Access(auth.Writer).TLSCA)
+		must(t, err)
+		must(t, os.WriteFile(access.TLSCA, pem, 0o600))
+	}
+	trust(stranger)
+	p.start(v.Addrs(), access.Flags()...)
+	p.awaitPage("/readyz", "certificate")
+	trust(v.Cluster)
+	p.awaitPage("/readyz", "ok\n")
+	dial(t, p.addr).expect("OK", "SET", "seat", "ann")
+}
+
+// Values outgrow the room for answers, and batches their limit, at every place in a pipeline.
+func TestAProxyKeepsTheOrderOfLargeWritesAndReadsInTurn(t *testing.T) {
+	t.Parallel()
+	seed := rand.Uint64()
+	rnd := rand.New(rand.NewPCG(seed, 0))
+	addr := startSidecar(t, startCluster(t, local.Config{Groups: 1})).addr
+	values := map[string]any{}
+	for round := range 10 * *proxyFaults {
+		var commands [][]any
+		var want []any
+		for i := range 60 {
+			key := fmt.Sprint("{k}", rnd.IntN(3))
+			if rnd.IntN(2) == 0 {
+				commands, want = append(commands, []any{"GET", key}), append(want, values[key])
+				continue
+			}
+			values[key] = fmt.Sprint(round, " ", i, strings.Repeat("x", rnd.IntN(1<<(5*rnd.IntN(5)))*9/10))
+			commands, want = append(commands, []any{"SET", key, values[key]}), append(want, "OK")
+		}
+		c := dial(t, addr)
+		for i, got := range typedReplies(c, commands) {
+			if got.Value != want[i] {
+				t.Fatalf("seed %d, round %d, command %d: got %.60v, want %.20v", seed, round, i, got.Value, want[i])
+			}
+		}
+		c.Close()
+	}
+}

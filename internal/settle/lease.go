@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -33,17 +34,25 @@ func (g *Group[T]) endIfLate(now Time, r *Request[T]) bool {
 	return true
 }
 
-// Reached returns when the client was last known not to be cut off from the group, given when it last
-// heard each node. An election is no cut, and nothing has waited for a group that has no requests.
+// Reached returns when the client was last known not to be cut off from the group, given when it last heard each node.
+// A leader's word is not enough, since it may be in a minority. An election is no cut, and nothing has waited for a group that has no requests.
 func (g *Group[T]) Reached(now Time, heard func(cluster.NodeID) Time) Time {
 	if g.pending.len == 0 {
 		return now
 	}
-	latest := g.progress
-	if g.route.led() || !g.route.mostReplicasSilent() {
-		for i := range g.route.peers {
-			latest = max(latest, heard(g.route.peers[i].node))
+	times := make([]Time, 0, 8)
+	for _, p := range g.route.peers {
+		switch {
+		case p.fallback:
+		case p.Silent:
+			times = append(times, 0)
+		default:
+			times = append(times, heard(p.node))
 		}
 	}
-	return latest
+	if len(times) == 0 {
+		return g.progress
+	}
+	slices.Sort(times)
+	return max(g.progress, times[(len(times)-1)/2])
 }

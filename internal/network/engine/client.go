@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
@@ -65,6 +67,7 @@ type Client struct {
 	seeds       []string
 	relay       atomic.Pointer[relay] // nil while connections go to the advertised addresses
 	epoch       time.Time
+	witnesses   witnesses // only if Encoded
 	groups      []*group
 	directory   atomic.Pointer[directory]
 	lastMap     atomic.Pointer[cluster.Map] // that the directory was made from; only if Encoded
@@ -103,6 +106,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		seeds:       append([]string(nil), addrs...),
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
+		witnesses:   witnesses{clocks: map[string]lease.Witness{}},
 		groups:      make([]*group, len(t.Groups)),
 		behind:      make(chan struct{}, 1),
 		stale:       make(chan struct{}, 1),
@@ -147,7 +151,17 @@ func (c *Client) groupOf(slot int) *group { return c.groups[cluster.GroupOf(slot
 func (c *Client) electionTimeout() time.Duration { return c.directory.Load().settings.ElectionTimeout }
 
 // At converts t to the Client's clock.
-func (c *Client) At(t time.Time) settle.Time { return t.Sub(c.epoch) }
+func (c *Client) At(t time.Time) settle.Time {
+	if c.opts.Encoded { // the ends of leases are told by it, so it must include what their clock does
+		return arrival.At(t) + time.Hour
+	}
+	return t.Sub(c.epoch)
+}
 
 // Now reads the Client's clock.
-func (c *Client) Now() settle.Time { return time.Since(c.epoch) }
+func (c *Client) Now() settle.Time {
+	if c.opts.Encoded {
+		return c.At(time.Now())
+	}
+	return time.Since(c.epoch)
+}

@@ -5,9 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
 )
@@ -22,7 +25,7 @@ func (c *Client) clockCommand() []string {
 // sendClock keeps the node's idea of that time from drifting.
 func (c *conn) sendClock() {
 	client := c.node.client
-	x := exchange{group: client.groups[0], kind: ping, sent: client.Now()}
+	x := exchange{group: client.groups[0], kind: clock, sent: client.Now()}
 	c.send(x, func(dst []byte) []byte { return appendCommand(dst, client.clockCommand()...) })
 }
 
@@ -32,6 +35,21 @@ func (c *Client) Unreached(id cluster.GroupID) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return max(now-g.logic.Reached(now, c.heard), 0)
+}
+
+// PingVoters asks each voter of the groups for a sign, which [Client.Unreached] needs while a group serves nothing.
+func (c *Client) PingVoters(groups []cluster.GroupID) {
+	var nodes []cluster.NodeID
+	for _, id := range groups {
+		g := c.groups[id]
+		g.mu.Lock()
+		nodes = append(nodes, g.voters...)
+		g.mu.Unlock()
+	}
+	slices.Sort(nodes)
+	for _, id := range slices.Compact(nodes) {
+		c.ping(id)
+	}
 }
 
 // Silence is [Client.Unreached] for the whole cluster.
@@ -81,11 +99,38 @@ func (c *Client) open(ctx context.Context, addr string, o *Options, greeting ...
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.converse(ctx, append([][]string{c.clockCommand()}, greeting...)...); err != nil {
+	for behind := true; behind && err == nil; {
+		asked := c.Now()
+		var reading resp.Token
+		reading, err = s.converse(ctx, c.clockCommand())
+		behind = err == nil && c.compareClock(addr, reading.N, asked)
+	}
+	if err == nil {
+		_, err = s.converse(ctx, greeting...)
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// witnesses holds the nodes' clocks, by address.
+type witnesses struct {
+	mu     sync.Mutex
+	clocks map[string]lease.Witness
+}
+
+// compareClock takes a node's answer to the clock command. If that shows that this
+// machine has stood still, it moves the clock of leases on, and reports so.
+func (c *Client) compareClock(addr string, millis int64, asked settle.Time) bool {
+	c.witnesses.mu.Lock()
+	defer c.witnesses.mu.Unlock()
+	w, now := c.witnesses.clocks[addr], c.Now()
+	missed := w.Compare(time.Duration(millis)*time.Millisecond, asked, now)
+	c.witnesses.clocks[addr] = w
+	arrival.SetMissed(arrival.Missed() + missed)
+	return missed > 0
 }
 
 // Check returns nil if one of a few groups, chosen at random, serves a read.

@@ -31,6 +31,7 @@ const (
 	ping
 	receipt // the ping that follows a large command
 	getTopology
+	clock
 )
 
 type question struct {
@@ -82,6 +83,9 @@ func (rc *receiver) reply(x *exchange, r resp.Reply) error {
 		return nil
 	case getTopology:
 		x.question.text <- bytes.Clone(r.Next().Text) // an error's text is no topology
+		return nil
+	case clock:
+		rc.client.compareClock(rc.node.addr, r.Next().N, x.sent)
 		return nil
 	case ping:
 		return nil

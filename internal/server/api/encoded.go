@@ -1,12 +1,15 @@
 package api
 
 import (
+	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
@@ -64,7 +67,7 @@ func (c *conn) parseGroup(word []byte) (cluster.GroupID, error) {
 	return cluster.GroupID(g), err
 }
 
-// ENCODED CLOCK ms
+// ENCODED CLOCK ms, whose reply is this process's monotonic clock.
 func encodedClock(c *conn, args [][]byte) error {
 	theirs, err := parseProxyTime(args[2])
 	if err != nil {
@@ -75,7 +78,7 @@ func encodedClock(c *conn, args [][]byte) error {
 		c.proxy = new(proxyClock)
 	}
 	c.proxy.sample(theirs, arrival.Now())
-	c.reply(appendOK)
+	c.reply(func(dst []byte) []byte { return resp.AppendInt(dst, arrival.Elapsed().Milliseconds()) })
 	return nil
 }
 
@@ -152,6 +155,32 @@ func hasSoundReplies(w command.Write) bool {
 func appendEncodedResult(dst []byte, r *request.Request) []byte {
 	var small [32]byte
 	return resp.AppendBulk(dst, r.Reply().Append(small[:0]))
+}
+
+// ENCODED DATE group, whose reply is the date that this node would give a write. It
+// is a question without an ID, which gets one as a write would, and writes nothing.
+func encodedDate(c *conn, args [][]byte) error {
+	g, err := c.parseGroup(args[2])
+	if err == nil {
+		err = c.refuseIfWaiting(g, attempt{})
+	}
+	if err != nil {
+		return err
+	}
+	k := c.newCall(0, dateForm)
+	k.slot, _ = cluster.SlotRange(g, c.server.groups)
+	r := k.request()
+	r.Kind, r.Group, r.Term = request.Fate, g, math.MaxInt64
+	c.start(k)
+	return nil
+}
+
+func dateForm(dst []byte, k *call) []byte {
+	r := k.request()
+	if r.Outcome.Status == outcome.Unknown {
+		return appendFailure(dst, errRefused)
+	}
+	return resp.AppendBulk(dst, strconv.FormatInt(r.ID.Time(), 10))
 }
 
 // ENCODED READ group query

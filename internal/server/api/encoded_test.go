@@ -34,7 +34,7 @@ func TestAnEncodedCommandCanDoNoMoreThanOneInWords(t *testing.T) {
 	}
 	write("-ERR … after ENCODED CLOCK", own, set("a"))
 	c.expect("ENCODED CLOCK -1", "-ERR …")
-	c.expect("ENCODED CLOCK 5", "OK")
+	c.expect("ENCODED CLOCK 5", "…")
 	write("-CROSSSLOT …", (own+1)%groups, set("a"))
 	write("-ERR …", groups, set("a"))
 	write("-CROSSSLOT …", own, set("a", "b"))

@@ -27,6 +27,7 @@ type upstream struct {
 	engine  *engine.Client
 	timeout time.Duration
 	leases  *leases
+	dates   *dates
 	counts  *counts
 }
 

@@ -35,7 +35,24 @@ type batch struct {
 // A step takes what became of a request to the engine. The body is its items, response or transcript, and is only lent.
 type step func(b *batch, report engine.Report, body []byte)
 
+// start sends the batch, once it has a date for any ID that it needs.
 func (b *batch) start() {
+	switch dates := b.up.dates; {
+	case !b.needsID():
+	case !dates.known(b.group):
+		dates.read(b.group, b.deadline, b.sendAll)
+		return
+	default:
+		dates.refresh(b.group, b.up.engine.Now())
+	}
+	b.sendAll()
+}
+
+func (b *batch) needsID() bool {
+	return slices.ContainsFunc(b.reqs, isWrite) && (len(b.reqs) > 1 || b.reqs[0].ID.IsZero())
+}
+
+func (b *batch) sendAll() {
 	switch {
 	case len(b.reqs) == 1:
 		b.send(b.reqs[0], (*batch).endSingle)
@@ -49,13 +66,13 @@ func (b *batch) start() {
 // send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
 func (b *batch) send(r *request.Request, then step) {
 	b.lease, b.then = r.Lease, then
-	e, date := b.up.engine, time.Now()
+	e, now := b.up.engine, b.up.engine.Now()
 	var refuse error
-	if e.At(date) >= b.deadline {
+	if now >= b.deadline {
 		refuse = engine.ErrTimeout
 	}
 	slot, _ := cluster.SlotRange(b.group, e.Groups())
-	e.Submit(slot, e.At(date), refuse, func(out *engine.Request) {
+	e.Submit(slot, now, refuse, func(out *engine.Request) {
 		out.ID, out.Term, out.Since, out.Deadline = r.ID, r.Term, r.Since, b.deadline
 		out.Data = engine.Job{Body: out.Data.Body[:0], Caller: b}
 		switch job := &out.Data; r.Kind {
@@ -72,7 +89,7 @@ func (b *batch) send(r *request.Request, then step) {
 			// Only an ID that is fresh is ever called not applied without a replica's word.
 			out.Fresh, out.Once = r.ID.IsZero() || r.FailFast, r.FailFast
 			if r.ID.IsZero() {
-				out.ID = outcome.NewID(date.UnixMilli(), rand.Uint64(), rand.Uint64())
+				out.ID = outcome.NewID(b.up.dates.at(b.group, now), rand.Uint64(), rand.Uint64())
 			}
 			if r.Lease.Held() {
 				out.Lease = b
@@ -100,6 +117,9 @@ func (b *batch) Finished(report engine.Report, items []engine.Item) {
 	}
 	if report.Attempts > 1 {
 		b.up.counts.retries.Add(int64(report.Attempts - 1))
+	}
+	if (report.Status == outcome.Expired || report.Status == outcome.Ahead) && b.needsID() {
+		b.up.dates.forget(b.group)
 	}
 	b.then(b, report, body)
 }

@@ -37,11 +37,16 @@ func (l *leases) beat() {
 	contacts := slices.Clone(*l.contacts.Load())
 	now := arrival.Now()
 	silence := l.engine.Silence() // a write for an idle group may be unread behind those that wait
+	var doubted []cluster.GroupID
 	for g := range contacts {
 		unreached := max(silence, l.engine.Unreached(cluster.GroupID(g)))
 		contacts[g].Confirm(now-unreached, now, lease.Bound)
+		if now-contacts[g].Confirmed > 3*lease.Beat/2 {
+			doubted = append(doubted, cluster.GroupID(g))
+		}
 	}
 	l.contacts.Store(&contacts)
+	l.engine.PingVoters(doubted)
 }
 
 // left returns for how long the lease of a write to g lasts, unless it is renewed.

@@ -132,7 +132,7 @@ func (p *proxy) follow(ctx context.Context) {
 		time.Sleep(dialEvery)
 	}
 	defer e.Close()
-	b := &backend{upstream: upstream{e, o.Timeout, watchLeases(ctx, p.server.Watch(), e), &p.counts}}
+	b := &backend{upstream: upstream{e, o.Timeout, watchLeases(ctx, p.server.Watch(), e), readDates(e, o.Timeout), &p.counts}}
 	p.server.Attach(0, b)
 	go e.Connect(ctx) // so that a sale's first requests wait for no handshake
 	for every := time.Tick(checkEvery); ctx.Err() == nil; <-every {

@@ -24,6 +24,7 @@ import (
 type moodyNode struct {
 	addr             string
 	refuses, forgets bool
+	lead             time.Duration // of its clock over the proxy's
 
 	mu        sync.Mutex
 	state     *kv.State
@@ -42,7 +43,8 @@ func (n *moodyNode) Submit(reqs []*request.Request) {
 		switch r.Kind {
 		case request.Write:
 			n.write(r)
-		case request.Fate: // on a machine so busy that the node seems silent
+		case request.Fate: // for a date, or on a machine so busy that the node seems silent
+			r.ID = cmp.Or(r.ID, outcome.NewID(n.now(), 0, 0))
 			r.Outcome, _ = n.state.Lookup(r.ID, 0)
 			r.Outcome.Status = cmp.Or(r.Outcome.Status, outcome.Open)
 		case request.Read:
@@ -52,6 +54,8 @@ func (n *moodyNode) Submit(reqs []*request.Request) {
 	}
 }
 
+func (n *moodyNode) now() int64 { return time.Now().Add(n.lead).UnixMilli() }
+
 func (n *moodyNode) write(r *request.Request) {
 	w := r.Write
 	if w.Kind() == command.Sequence {
@@ -60,7 +64,7 @@ func (n *moodyNode) write(r *request.Request) {
 			w = command.NewVoid(outcome.Cancelled)
 		}
 	}
-	n.state.Begin(1, n.state.Entry().Index+1, kv.Stamp{Time: time.Now().UnixMilli()})
+	n.state.Begin(1, n.state.Entry().Index+1, kv.Stamp{Time: n.now()})
 	r.Outcome, _ = machine.Of(n.state).Write(r.ID, w, 0)
 	if r.Write.Kind() == command.Void && !n.forgets { // so the first answer never has it, as if it were to FATE
 		r.Response = n.state.Transcript(r.Outcome)
@@ -73,6 +77,7 @@ func TestAPipelineTakesEffectOnceWhateverBecomesOfItsSequence(t *testing.T) {
 		want string
 	}{
 		"its transcript is fetched": {&moodyNode{}, "[1 2 2 3 3 4 4]"},
+		"the proxy's clock is fast": {&moodyNode{lead: -time.Hour}, "[1 2 2 3 3 4 4]"},
 		"it is refused":             {&moodyNode{refuses: true}, "[1 2 2 3 3 4 4]"},
 		"its transcript is lost":    {&moodyNode{forgets: true}, "[1 2 refused 3 refused 4 refused]"},
 	} {
@@ -126,5 +131,5 @@ func startBackend(t *testing.T, n *moodyNode) *backend {
 		t.Fatal(err)
 	}
 	t.Cleanup(e.Close)
-	return &backend{upstream: upstream{engine: e, timeout: time.Minute, counts: new(counts)}}
+	return &backend{upstream: upstream{engine: e, timeout: time.Minute, dates: readDates(e, time.Minute), counts: new(counts)}}
 }
