@@ -208,9 +208,12 @@ func (s *soak) plan(r *rand.Rand, w *soakModel, tags []string, history *[]*pastW
 			case isError(got, "UNKNOWN"), id != nil && verdictOf(got) == "unknown":
 				s.note("unknown")
 				return "lost"
-			case isError(got, "EXPIRED"), isError(got, "NOTREADY"):
+			case isError(got, "EXPIRED"):
 				s.note(fmt.Sprintf("%.8v", got))
 				return "lost"
+			case isError(got, "NOTREADY"): // later replies must show that it was not executed
+				s.note("NOTREADY")
+				return ""
 			case isError(got, "EXECABORT"), *soakProxy && id == nil && isError(got, "NOTAPPLIED"):
 				s.note(fmt.Sprint(got))
 				return ""
