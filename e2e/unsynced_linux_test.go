@@ -20,6 +20,7 @@ import (
 var powerCuts = flag.Int("power-cuts", 2, "how often the power is cut under load, and again during the start")
 
 // A volume is a file system in a file, which can lose what has not been synced.
+// Its test must not be parallel: another test's copy of the mounts would keep it in use.
 type volume struct {
 	t          *testing.T
 	image, dir string
@@ -53,7 +54,6 @@ func (v volume) cutPower(nodes []*local.Node) {
 // The values are large, so that logs are long and snapshots are being written.
 func TestPowerCutsUnderLoadAndDuringTheStartLoseNothing(t *testing.T) {
 	mark.Large(t)
-	t.Parallel()
 	v := newVolume(t)
 	o := operate(t, local.Config{Dir: v.dir, Groups: 8, Grace: time.Second})
 	finishSale := o.recordSale("--value-size", "16000", "--reads-per-write", "1")
@@ -77,7 +77,6 @@ func TestPowerCutsUnderLoadAndDuringTheStartLoseNothing(t *testing.T) {
 // One missing node returns too. With a survivor that had forgotten the freeze, it would be a majority of the lost groups.
 func TestASalvageHoldsThroughAPowerCut(t *testing.T) {
 	mark.Large(t)
-	t.Parallel()
 	v := newVolume(t)
 	d := beforeDisasterIn(t, v.dir)
 	d.strike()
