@@ -104,6 +104,7 @@ func addFaultFlags(f *pflag.FlagSet, cfg *faultbench.Config) {
 	f.DurationVar(&cfg.ZoneDelay, "zone-round-trip", 0, "put nodes and clients in three zones, with this round trip between them")
 	f.DurationVar(&cfg.SyncDelay, "sync-delay", 0, "make every sync of every node take so much longer")
 	f.IntVar(&cfg.NodeCores, "node-cores", 0, "hold all nodes to so many cores, and the clients to the others")
+	f.IntVar(&cfg.CoresEach, "cores-each", 0, "give each node so many cores of its own, and the clients the others")
 	f.StringArrayVar(&cfg.Cluster.Env, "node-env", nil, "a variable for every node, as in GOMAXPROCS=1; may be repeated")
 	f.StringArrayVar(&cfg.BenchFlags, "bench-flag", nil, "a flag for the generator, as in --bench-flag=--spread-reads; may be repeated")
 	f.IntVar(&cfg.BacklogWrites, "backlog-writes", 20_000, "writes that gather in the kind backlog")

@@ -4,4 +4,8 @@ package faultbench
 
 import "errors"
 
-func setAsideCores(int) (func() error, error) { return nil, errors.New("--node-cores needs Linux") }
+var errNeedsLinux = errors.New("--node-cores and --cores-each need Linux")
+
+func setAsideCores(int) ([]int, error) { return nil, errNeedsLinux }
+
+func holdToCores(int, ...int) error { return errNeedsLinux }

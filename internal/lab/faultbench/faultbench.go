@@ -27,6 +27,7 @@ type Config struct {
 	ZoneDelay time.Duration // the round trip between three zones; zero for one zone
 	SyncDelay time.Duration // added to every sync of every node
 	NodeCores int           // the nodes share so many cores, and the clients the rest; zero for no division
+	CoresEach int           // or each node has so many of its own
 
 	Generator  string   // the verdict command whose bench and Go client make the load
 	BenchFlags []string // further arguments for bench
@@ -49,7 +50,7 @@ type Config struct {
 	Keep     string // a folder for each trial's logs and history, if they are wanted
 	Progress io.Writer
 
-	enterNodeCores func() error
+	nodeCores []int
 }
 
 // DefaultRate is a rate that any machine can hold.
@@ -97,8 +98,11 @@ func Run(ctx context.Context, cfg Config, kinds []Kind) (rows []*impact.Row, err
 		return nil, errors.New("--value-size and --overload must be at least 1")
 	}
 	cfg.Progress = cmp.Or(cfg.Progress, io.Discard)
-	if cfg.NodeCores > 0 {
-		if cfg.enterNodeCores, err = setAsideCores(cfg.NodeCores); err != nil {
+	if cfg.NodeCores < 0 || cfg.CoresEach < 0 || cfg.NodeCores > 0 && cfg.CoresEach > 0 {
+		return nil, errors.New("give a positive --node-cores or --cores-each, not both")
+	}
+	if cores := cmp.Or(cfg.NodeCores, cfg.CoresEach*cfg.Cluster.Nodes); cores > 0 {
+		if cfg.nodeCores, err = setAsideCores(cores); err != nil {
 			return nil, err
 		}
 	}

@@ -31,6 +31,7 @@ type scenario struct {
 	harmKind history.FaultKind
 
 	once      bool // whatever Config.Count says
+	byName    bool // no set includes it
 	slowDisks bool
 	loopback  bool // it needs no namespaces
 	forwarded bool // its client cannot reach the leader
@@ -49,8 +50,8 @@ const (
 )
 
 var scenarios = []*scenario{
-	{name: "capacity", length: 5 * time.Second, measure: findCapacity, help: "the best rate with everything served; later kinds run at half of it"},
-	{name: "closed", length: 5 * time.Second, measure: findClosedRate, help: "the rate of a closed loop, which becomes the capacity if it is higher"},
+	{name: "capacity", length: 5 * time.Second, measure: findCapacity, byName: true, help: "the best rate with everything served; later kinds run at half of it"},
+	{name: "closed", length: 5 * time.Second, measure: findClosedRate, byName: true, help: "the rate of a closed loop, which becomes the capacity if it is higher"},
 
 	{name: "kill", class: impact.Loss, length: lossLength, strike: hold(history.Down, kill), help: "SIGKILL"},
 	{name: "freeze", class: impact.Loss, length: lossLength, strike: hold(history.Paused, freeze), help: "SIGSTOP; its kernel still acknowledges packets"},
@@ -74,6 +75,7 @@ var scenarios = []*scenario{
 	{name: "lossy", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, lossy), help: "5% of its packets are dropped, each way"},
 	{name: "slow-disk", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, slowDisk), slowDisks: true, help: "each sync takes 50 ms longer"},
 	{name: "throttle", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, throttle), help: "it is stopped for 70 ms of every 100"},
+	{name: "half-cpu", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, shareCores), byName: true, help: "a busy loop runs on each of its cores; needs --cores-each, and is in no set"},
 
 	{name: "return", class: impact.CatchUp, length: time.Second, strike: hold(history.Down, kill), help: "it is killed, and started again after the length"},
 	{name: "wake", class: impact.CatchUp, length: lossLength, strike: hold(history.Paused, freeze), help: "it is frozen, and woken after the length"},
@@ -96,7 +98,7 @@ var scenarios = []*scenario{
 
 // matches reports whether name is that of the scenario, or of a set that it is in.
 func (s *scenario) matches(name string) bool {
-	return name == s.name || name == "all-"+string(s.class) || name == "all" && s.name != "capacity" && s.name != "closed"
+	return name == s.name || !s.byName && (name == "all" || name == "all-"+string(s.class))
 }
 
 // Help lists the kinds, with their default lengths.

@@ -85,8 +85,8 @@ func (t *trial) start() (err error) {
 }
 
 func (t *trial) prepareThread(n *local.Node) error {
-	if t.enterNodeCores != nil {
-		if err := t.enterNodeCores(); err != nil {
+	if t.nodeCores != nil {
+		if err := holdToCores(0, t.coresOf(n)...); err != nil {
 			return err
 		}
 	}
