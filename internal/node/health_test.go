@@ -142,7 +142,7 @@ func TestALeaderWithAStalledDiskHandsOver(t *testing.T) {
 
 // The disk fails once, and would then work again.
 func TestALeaderWhoseDiskFailsHandsOverAndNeverTriesAgain(t *testing.T) {
-	for op, cause := range map[crashfs.Op]error{crashfs.Sync: syscall.EIO, crashfs.Write: syscall.ENOSPC} {
+	for op, cause := range map[crashfs.Op]error{crashfs.Sync: syscall.EIO, crashfs.Write: syscall.EIO} {
 		t.Run(string(op), func(t *testing.T) {
 			w := newWard(t)
 			ill := w.leader()

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/node"
 	"github.com/tallyhoe/verdict/internal/storage/store"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
 // Both files hold a whole record, so either can stand in for the other. Only
@@ -283,6 +284,9 @@ func (s *server) keepMap(ctx context.Context) {
 		r := s.record.Load()
 		if err := s.writeRecord(r, mapFile); err != nil {
 			s.log.Warn("cannot save the map", "err", err)
+			if vfs.NoRoom(err) {
+				time.AfterFunc(roomRetry, func() { offer(s.unsaved, struct{}{}) })
+			}
 		} else {
 			s.savedMap.Store(r.Map)
 		}

@@ -4,8 +4,13 @@ package store
 // if it is all of one group.
 const quickReplay = 1 << 30
 
+// leastBudget is the log's budget on a disk that is full.
+const leastBudget = 1 << 20
+
+// budget is at most a third of the log's room. The log keeps half as much again in free segments, and may run over.
 func (s *Store) budget() int64 {
-	return max(s.opts.LogBudget, budgetFor(s.shelf.bytes.Load(), s.logRate.Load()))
+	wanted := max(s.opts.LogBudget, budgetFor(s.shelf.bytes.Load(), s.logRate.Load()))
+	return min(wanted, max(s.space.Load().LogRoom()/3, leastBudget))
 }
 
 // budgetFor weighs the writing of snapshots, once for each budget's worth of log,

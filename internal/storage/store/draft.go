@@ -140,8 +140,8 @@ func (d *draft) next() (*page, error) {
 	}
 }
 
-// save writes the draft and puts it on the shelf. A fault of the disk fails the
-// whole store.
+// save writes the draft and puts it on the shelf. A fault of the disk fails the whole
+// store. A draft that finds no room does not: it is removed, so nothing is in doubt.
 func (d *draft) save() error {
 	s := d.store
 	if err := s.log.Err(); err != nil {
@@ -151,14 +151,31 @@ func (d *draft) save() error {
 	size, err := d.writeFile(name)
 	if err == nil {
 		err = d.install(name, size)
+	} else {
+		err = abortIfNoRoom(err)
 	}
 	if err != nil {
 		_ = s.opts.FS.Remove(name) // or else the next start does
-		if !errors.Is(err, errAborted) && err != errSuperseded {
+		if !errors.Is(err, errAborted) && err != errSuperseded || vfs.NoRoom(err) && d.succeeds() {
 			s.log.Fail(err)
 		}
 	}
 	return err
+}
+
+// abortIfNoRoom is for the error of a step that leaves nothing in doubt if it fails.
+func abortIfNoRoom(err error) error {
+	if vfs.NoRoom(err) {
+		return fmt.Errorf("%w: %w", errAborted, err)
+	}
+	return err
+}
+
+// succeeds reports whether the draft is of a recovery, whose node has ended the replica that the log still has.
+// If that fails, the log must not change until a start has loaded the replica again.
+func (d *draft) succeeds() bool {
+	old := (*d.store.shelf.heads.Load())[d.meta.Group].State
+	return old.Replica != 0 && old.Replica < d.meta.Replica && !old.Removed
 }
 
 func (d *draft) writeFile(name string) (size int64, err error) {
@@ -183,11 +200,12 @@ func (d *draft) writeFile(name string) (size int64, err error) {
 }
 
 func (d *draft) writePage(file vfs.File, data []byte, at int64) error {
-	if d.paced {
+	if d.paced && !d.store.brake.on.Load() {
 		d.store.pacer.wait(len(data))
 	}
 	if at%stretch == pageSize { // a snapshot of one page needs neither
-		if err := cmp.Or(file.Sync(), file.Allocate(at+stretch)); err != nil {
+		ahead := min(stretch, d.store.space.Load().free/16)
+		if err := cmp.Or(file.Sync(), file.Allocate(at+ahead)); err != nil {
 			return err
 		}
 	}
@@ -208,14 +226,14 @@ func finish(file vfs.File, size int64) error {
 // crash could keep a replica's snapshot and lose the record that made it Blank.
 func (d *draft) install(name string, size int64) error {
 	s, m := d.store, d.meta
-	if err := s.log.Sync(); err != nil {
+	if err := s.log.SyncReplica(m.Group, m.Replica); err != nil {
 		return err
 	}
 	if err := s.shelf.put(name, m, size, func() { s.log.Release(m.Group, m.Replica, m.Index) }); err != nil {
 		return err
 	}
 	s.snapshots.Add(1)
-	if err := s.log.Sync(); err != nil {
+	if err := s.log.SyncReleases(); err != nil {
 		return err
 	}
 	// An earlier replica's snapshot must be gone before anyone hears of this one.

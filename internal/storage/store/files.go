@@ -34,13 +34,20 @@ func (s *Store) ReadFile(name string) ([]byte, error) {
 }
 
 // WriteFile replaces a small file, atomically and durably. It waits for the disk.
+// If it finds no room, the old file stands, and the store has not failed.
 func (s *Store) WriteFile(name string, data []byte) error {
 	s.filesMu.Lock()
 	defer s.filesMu.Unlock()
 	if err := s.log.Err(); err != nil {
 		return err
 	}
-	err := s.replace(filepath.Join(s.dir, name), append(checksumLine(data), data...))
+	path := filepath.Join(s.dir, name)
+	err := s.swapIn(path, append(checksumLine(data), data...))
+	if vfs.NoRoom(err) {
+		return err
+	} else if err == nil {
+		err = s.opts.FS.SyncDir(s.dir)
+	}
 	if err != nil {
 		s.log.Fail(err)
 	}
@@ -48,6 +55,14 @@ func (s *Store) WriteFile(name string, data []byte) error {
 }
 
 func (s *Store) replace(path string, data []byte) error {
+	if err := s.swapIn(path, data); err != nil {
+		return err
+	}
+	return s.opts.FS.SyncDir(filepath.Dir(path))
+}
+
+// swapIn syncs a new file, and gives it the name path, which is not yet durable.
+func (s *Store) swapIn(path string, data []byte) error {
 	fs := s.opts.FS
 	file, err := fs.Create(path + draftSuffix)
 	if err != nil {
@@ -62,8 +77,5 @@ func (s *Store) replace(path string, data []byte) error {
 	if err := finish(file, int64(len(data))); err != nil {
 		return err
 	}
-	if err := fs.Rename(path+draftSuffix, path); err != nil {
-		return err
-	}
-	return fs.SyncDir(filepath.Dir(path))
+	return fs.Rename(path+draftSuffix, path)
 }

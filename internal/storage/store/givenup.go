@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
@@ -50,9 +49,6 @@ var (
 	errNoRoomForToken = errors.New("the log's folder has no room for a file's name")
 )
 
-// roomInterval is how often the log's writer tries again after errNoRoomForName.
-const roomInterval = 100 * time.Millisecond
-
 type givenUp struct {
 	token string            // of this run
 	whole []cluster.GroupID // whose replicas counted at the start
@@ -85,17 +81,10 @@ func (s *Store) MarkCurrent() error {
 // makeOwnOrWait is makeOwn for the log's writer. While a name finds no room, the log stores
 // nothing, as on a disk that has stalled. A failed sync is never tried again.
 func (s *Store) makeOwnOrWait(groups []cluster.GroupID) error {
-	for first := true; ; first = false {
+	for {
 		err := s.makeOwn(groups)
-		if !errors.Is(err, errNoRoomForName) || !s.givenUp.mayWait.Load() || s.log.Err() != nil {
-			return err
-		}
-		if first {
-			s.opts.Logger.Error("this node stores nothing until its data folder has room; make room, and it carries on", "err", err)
-		}
-		select {
-		case <-time.After(roomInterval):
-		case <-s.closed:
+		noRoom := errors.Is(err, errNoRoomForName) || errors.Is(err, errNoRoomForToken)
+		if !noRoom || !s.awaitRoom(err) {
 			return err
 		}
 	}

@@ -19,17 +19,20 @@ var (
 const minFree = 512 << 20
 
 // Trouble returns nil, or why the disk cannot be relied on: it has failed, which
-// is for good; a sync has been running for longer than stall; or it is nearly
-// full. Trouble reads only memory.
+// is for good; it waits for room, or a sync has been running for longer than stall;
+// or it is nearly full. Trouble reads only memory.
 func (s *Store) Trouble(stall time.Duration) error {
 	if err := s.log.Err(); err != nil {
 		return fmt.Errorf("%w: %w; mend it and restart the node", ErrFailed, err)
 	}
+	if cause := s.noRoom.Load(); cause != nil {
+		return fmt.Errorf("%w: %w; make room, and it carries on", ErrStalled, *cause)
+	}
 	if busy := s.log.Busy(); busy > stall {
 		return fmt.Errorf("%w: a sync in %s has been running for %v", ErrStalled, s.dir, busy.Round(time.Millisecond))
 	}
-	if free := s.free.Load(); free.bytes < minFree {
-		return fmt.Errorf("%w: %s has %d MiB left; make room for at least %d", ErrFull, free.dir, free.bytes>>20, minFree>>20)
+	if now := s.space.Load(); now.free < minFree {
+		return fmt.Errorf("%w: %s has %d MiB left; make room for at least %d", ErrFull, now.fullest, now.free>>20, minFree>>20)
 	}
 	return nil
 }
@@ -52,13 +55,9 @@ type meters struct {
 	syncs, snapshots                      atomic.Uint64
 	syncTime, logWritten, snapshotWritten atomic.Int64
 	logRate                               atomic.Int64 // bytes a second, of late
-	free                                  atomic.Pointer[room]
-}
-
-// A room is the space that is left in a folder.
-type room struct {
-	dir   string
-	bytes int64
+	eroding                               atomic.Int64 // bytes of files that have no name, and are not yet freed
+	space                                 atomic.Pointer[space]
+	noRoom                                atomic.Pointer[error] // why the log's writer waits for room, if it does
 }
 
 // Stats reads only memory.
@@ -72,11 +71,12 @@ func (s *Store) Stats() Stats {
 		LogSize:         s.log.Size(),
 		LogBudget:       s.budget(),
 		SnapshotSize:    s.shelf.bytes.Load(),
-		Free:            s.free.Load().bytes,
+		Free:            s.space.Load().free,
 	}
 }
 
 func (s *Store) synced(bytes int, took time.Duration) {
+	s.noRoom.Store(nil)
 	s.notify()
 	s.syncs.Add(1)
 	s.syncTime.Add(int64(took))
@@ -101,7 +101,8 @@ func (s *Store) watch() {
 	for written := s.logWritten.Load(); ; {
 		select {
 		case <-tick.C:
-			s.measureFree()
+			s.measureSpace()
+			s.keepReserve()
 			before := written
 			written = s.logWritten.Load()
 			s.logRate.Store((7*s.logRate.Load() + written - before) / 8)
@@ -109,20 +110,4 @@ func (s *Store) watch() {
 			return
 		}
 	}
-}
-
-// measureFree finds the least room, since the log and the snapshots may have volumes
-// of their own. It takes a file system that will not tell to have just enough.
-func (s *Store) measureFree() {
-	var least *room
-	for _, dir := range []string{s.dir, s.logDir(), s.snapshotDir()} {
-		free, err := s.opts.FS.Free(dir)
-		if err != nil {
-			free = minFree
-		}
-		if least == nil || free < least.bytes {
-			least = &room{dir, free}
-		}
-	}
-	s.free.Store(least)
 }

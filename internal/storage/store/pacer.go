@@ -59,9 +59,12 @@ func (s *Store) erode(file vfs.File) {
 	if !s.spawn(func() {
 		defer file.Close() // which frees whatever an error has left
 		size, err := file.Size()
+		s.eroding.Add(size)
 		for ; err == nil && size > erodeStep && pause(s.closed); size -= erodeStep {
 			err = file.Truncate(size - erodeStep)
+			s.eroding.Add(-erodeStep)
 		}
+		s.eroding.Add(-size)
 	}) {
 		file.Close()
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/room"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
 
@@ -24,8 +25,9 @@ const (
 // early, and gives the groups evenly spaced turns that end as the log reaches
 // its budget. Once spaced, they stay so.
 type planner struct {
-	budget func() int64
-	wanted [(math.MaxUint16 + 1) / 64]atomic.Uint64 // a bit for each group
+	budget  func() int64
+	crowded *atomic.Bool                             // the log waits for snapshots, so more are asked for at once
+	wanted  [(math.MaxUint16 + 1) / 64]atomic.Uint64 // a bit for each group
 
 	mu      sync.Mutex
 	view    wal.View
@@ -38,7 +40,7 @@ type planner struct {
 func (s *Store) WantsSnapshot(g cluster.GroupID) bool { return s.planner.wants(g) }
 
 func (p *planner) init(budget func() int64) {
-	p.budget = budget
+	p.budget, p.crowded = budget, new(atomic.Bool)
 	p.ended = map[cluster.GroupID]uint64{}
 	p.writing = map[cluster.GroupID]int{}
 }
@@ -77,6 +79,9 @@ func (p *planner) update(change func()) {
 func (p *planner) choose() map[cluster.GroupID]uint64 {
 	asked := map[cluster.GroupID]uint64{}
 	now, slots := p.view.Segment, atOnce
+	if p.crowded.Load() {
+		slots = room.MostSnapshots
+	}
 	for _, h := range p.view.Holds[:due(p.view.Holds, p.budget())] {
 		since, already := p.asked[h.Group]
 		if !already {

@@ -117,7 +117,10 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err := r.finishReplay(replicas, groups, returns); err != nil {
 		return nil, err
 	}
-	r.log, err = r.found.Start(groups, wal.Options{Counts: r.makeOwnOrWait, Budget: r.budget, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed})
+	r.log, err = r.found.Start(groups, wal.Options{
+		Counts: r.makeOwnOrWait, AwaitRoom: r.awaitRoom, Hold: r.holdLog, Budget: r.budget,
+		Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed,
+	})
 	if err != nil {
 		return nil, err
 	}

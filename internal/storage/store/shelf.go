@@ -94,7 +94,7 @@ func (s *shelf) put(draft string, meta disk.SnapshotMeta, size int64, then func(
 	if s.superseded(o) || s.files[o].index > meta.Index {
 		return errSuperseded
 	}
-	if err := s.unlink(s.path(o), func(path string) error { return s.fs.Rename(draft, path) }); err != nil {
+	if err := s.unlink(s.path(o), func(path string) error { return abortIfNoRoom(s.fs.Rename(draft, path)) }); err != nil {
 		return err
 	}
 	s.note(o, shelved{meta.Index, size})

@@ -4,6 +4,7 @@
 //	log/<number>.wal                 the log of all groups (package wal)
 //	log/<number>.aside               says that a newer log follows one that was set aside
 //	log/end                          says how far the log has been durable, and has a copy of its last batch
+//	log/reserve                      holds room for a time when the disk is full; it has no contents
 //	log/knows-<token>                says that this log has been the current one under that token
 //	log/knows-<token>-<group>        says that the group's replica has been made blank for another log's token
 //	log/old-tokens                   says the same of earlier tokens, one a line
@@ -18,8 +19,8 @@
 //	folder-<label>                   also in log and snapshots; says that the three belong together
 //	<name>                           small files, such as the node's identity
 //
-// A snapshot takes effect in three durable steps. The records that were queued
-// before it reach the log; its file gets its name; and the log notes its index.
+// A snapshot takes effect in three durable steps. The records that say what its replica is
+// reach the log; its file gets its name; and the log notes its index, ahead of any entries that wait.
 // Only the last lets the log drop entries, so a start always finds a snapshot
 // at least as new as the log expects, or knows that one has been lost.
 package store
@@ -51,7 +52,8 @@ type Options struct {
 	Logger *slog.Logger
 
 	// LogBudget is the size to which the log may grow before snapshots cut it
-	// back. It is raised as the snapshots grow, to between one and four times their size.
+	// back. It is raised as the snapshots grow, to between one and four times their size,
+	// and lowered if the disk has no room for it.
 	LogBudget int64
 
 	// Apply has Open apply the committed entries as it reads them. Without it they are
@@ -82,6 +84,8 @@ type Store struct {
 	shelf   *shelf
 	planner planner
 	pacer   *pacer
+	brake   brake
+	reserve *vfs.Reserve
 	givenUp givenUp
 	wake    atomic.Pointer[func()]
 
@@ -117,13 +121,16 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	s.shelf.retired = &retiredFiles{fs: s.opts.FS, dir: s.shelf.dir, log: s.opts.Logger}
 	s.shelf.needs = needs{fs: s.opts.FS, dir: s.logDir()}
 	s.pacer = s.newPacer()
+	s.measureSpace()
 	s.planner.init(s.budget)
+	s.planner.crowded = &s.brake.on
 	replicas, err := s.recover()
 	if err != nil {
 		s.release()
 		return nil, nil, fmt.Errorf("cannot use data directory %s: %w", dir, err)
 	}
-	s.measureFree()
+	s.measureSpace()
+	s.keepReserve()
 	s.spawn(s.watch)
 	s.spawn(s.sweepSnapshots)
 	return s, replicas, nil
@@ -149,7 +156,8 @@ func (s *Store) claim() error {
 	} else if err != nil {
 		return err
 	}
-	s.opts.FS, s.held = vfs.Gentle(fs), append(s.held, lock)
+	s.reserve = vfs.NewReserve(vfs.Gentle(fs), filepath.Join(s.logDir(), reserveFile))
+	s.opts.FS, s.held = s.reserve, append(s.held, lock)
 	return nil
 }
 

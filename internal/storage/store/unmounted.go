@@ -47,7 +47,7 @@ func (n *needs) add(o owner) error {
 	}
 	file, err := n.fs.Create(n.path(o))
 	if err != nil {
-		return err
+		return abortIfNoRoom(err)
 	}
 	if err := file.Close(); err != nil {
 		return err

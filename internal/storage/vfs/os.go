@@ -103,6 +103,18 @@ func (o OS) Free(dir string) (int64, error) {
 	return int64(st.Bavail) * int64(st.Bsize), nil
 }
 
+func (o OS) Stat(name string) (Info, error) {
+	var st unix.Stat_t
+	if p, relative := o.pinned.find(name); p != nil {
+		if err := p.at("stat", name, func(folder int) error { return unix.Fstatat(folder, relative, &st, 0) }); err != nil {
+			return Info{}, err
+		}
+	} else if err := unix.Stat(name, &st); err != nil {
+		return Info{}, &os.PathError{Op: "stat", Path: name, Err: err}
+	}
+	return Info{Size: st.Size, Volume: uint64(st.Dev)}, nil
+}
+
 type osFile struct{ *os.File }
 
 func (o OS) open(name string, flags int) (File, error) {

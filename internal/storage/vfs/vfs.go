@@ -33,6 +33,15 @@ type FS interface {
 
 	// Free returns the number of bytes left on the disk that holds dir.
 	Free(dir string) (int64, error)
+
+	// Stat describes a file or a folder.
+	Stat(name string) (Info, error)
+}
+
+// An Info describes a file.
+type Info struct {
+	Size   int64
+	Volume uint64 // the same for all files of one volume
 }
 
 // A File bypasses the page cache where it can. So reads and writes must be of

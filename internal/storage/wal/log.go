@@ -9,13 +9,20 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
-// Options configure a Log. Its writer calls the functions, of which only Counts may block.
+// Options configure a Log. Its writer calls the functions, of which only Counts and AwaitRoom may block.
 type Options struct {
 	// Counts, if set, is called before the first batch of this run that gives these groups
 	// a replica that is neither blank nor removed. An error stops the log.
 	Counts func([]cluster.GroupID) error
+
+	// AwaitRoom, if set, is told that the disk is full, and reports whether to try again. If not, the log stops.
+	AwaitRoom func(error) (again bool)
+
+	// Hold, if set, is asked before each batch. While it says so, records wait, and only releases are written.
+	Hold func() bool
 
 	// Budget returns the size within which snapshots are meant to keep the log.
 	Budget func() int64
@@ -34,6 +41,11 @@ type Options struct {
 	CopyFailed func(error)
 }
 
+// again reports whether work that ended with err is to be done again, from its start.
+func (o *Options) again(err error) bool {
+	return vfs.NoRoom(err) && o.AwaitRoom != nil && o.AwaitRoom(err)
+}
+
 // maxQueue bounds the records that wait for the disk. Raft's flow control keeps
 // them far fewer; a disk that falls this far behind has failed.
 const maxQueue = 1 << 20
@@ -46,11 +58,14 @@ type Log struct {
 	opts Options
 
 	mu       sync.Mutex
-	progress sync.Cond // durable has risen, or err is set
+	progress sync.Cond // durable or holds has risen, or err is set
 	queue    []step
 	issued   disk.Ticket
 	dropping bool // a record was dropped, so all later ones must be
 	closing  bool
+	releases releases
+	holds    int // times that the writer has paused for Options.Hold
+	roles    map[cluster.GroupID]role
 
 	durable   atomic.Uint64
 	err       atomic.Pointer[error] // set once
@@ -70,17 +85,12 @@ type step struct {
 // Append queues r. A record of a replica that has been superseded has no effect.
 func (l *Log) Append(r disk.Record) disk.Ticket { return l.enqueue(step{Record: r}) }
 
-// Release queues the news that a snapshot is durable, so that the entries which
-// it covers are no longer needed.
-func (l *Log) Release(g cluster.GroupID, replica cluster.ReplicaID, index uint64) {
-	l.enqueue(step{Record: disk.Record{Group: g, State: disk.State{Replica: replica}}, snapshot: index})
-}
-
 func (l *Log) enqueue(s step) disk.Ticket {
 	l.mu.Lock()
 	l.issued++
 	ticket, full := l.issued, len(l.queue) == maxQueue
 	l.dropping = l.dropping || full || l.Err() != nil
+	l.noteRole(&s.Record, ticket)
 	if !l.dropping {
 		l.queue = append(l.queue, s)
 	}
@@ -114,8 +124,14 @@ func (l *Log) Durable() disk.Ticket { return disk.Ticket(l.durable.Load()) }
 func (l *Log) Sync() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	records, releases := l.issued, l.releases.issued
+	return l.await(func() bool { return l.Durable() >= records && l.releases.durable >= releases })
+}
+
+// await waits until done says so, or the log has stopped. The caller holds mu.
+func (l *Log) await(done func() bool) error {
 	l.wake()
-	for want := l.issued; l.Durable() < want && l.Err() == nil; {
+	for !done() && l.Err() == nil {
 		l.progress.Wait()
 	}
 	return l.Err()
@@ -175,12 +191,13 @@ func (l *Log) take(spent []step) (steps []step, closing bool) {
 	return steps, l.closing
 }
 
-// advance makes n more tickets durable, unless the log has failed meanwhile.
-func (l *Log) advance(n int) error {
+// advance makes so many more tickets and releases durable, unless the log has failed meanwhile.
+func (l *Log) advance(tickets, releases int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.Err() == nil {
-		l.durable.Add(uint64(n))
+		l.durable.Add(uint64(tickets))
+		l.releases.durable += releases
 		l.progress.Broadcast()
 	}
 	return l.Err()

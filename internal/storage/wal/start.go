@@ -3,6 +3,7 @@ package wal
 import (
 	"math/rand/v2"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -12,7 +13,7 @@ import (
 //
 // If it gives a Head the Aside [Recovery.Last], the log is written afresh, and the old one is kept as it is.
 func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, error) {
-	l := &Log{opts: o, kick: make(chan struct{}, 1), done: make(chan struct{})}
+	l := &Log{opts: o, roles: map[cluster.GroupID]role{}, kick: make(chan struct{}, 1), done: make(chan struct{})}
 	l.progress.L = &l.mu
 	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest, noter: noter{failed: o.CopyFailed}}
 	w.counted = map[cluster.GroupID]bool{}
@@ -52,6 +53,9 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 		return nil, err
 	}
 	w.noter.start(r.folder, w.end) // not before the mark, which takes the notes of a log that is set aside
+	for id, g := range w.groups {
+		l.noteRole(&disk.Record{Group: id, State: g.head.State}, 0)
+	}
 	go w.run()
 	return l, nil
 }
@@ -101,7 +105,7 @@ func (r *Recovery) endOlderSegment(w *writer) error {
 	}
 	w.current.capacity = w.current.size
 	w.begin()
-	return w.commit(0)
+	return w.commit(0, 0)
 }
 
 func (f folder) sync(number uint64) error {
@@ -131,7 +135,7 @@ func (w *writer) amend(groups map[cluster.GroupID]Found) error {
 		w.add(&r)
 	}
 	w.changed = true
-	return w.commit(0)
+	return w.commit(0, 0)
 }
 
 // startAfresh points w at a new segment. It skips a number, so that the log goes
@@ -162,7 +166,7 @@ func (w *writer) rewrite(found map[cluster.GroupID]Found, old *Recovery) error {
 	err := old.Read(found, func(id cluster.GroupID, run Run) error {
 		for i, prevTerm := 0, run.PrevTerm; i < len(run.Entries); i++ {
 			if w.full() {
-				if err := w.commit(0); err != nil {
+				if err := w.commit(0, 0); err != nil {
 					return err
 				}
 				w.begin()
@@ -176,5 +180,5 @@ func (w *writer) rewrite(found map[cluster.GroupID]Found, old *Recovery) error {
 		return err
 	}
 	w.keepAll, w.changed = false, true
-	return w.commit(0)
+	return w.commit(0, 0)
 }

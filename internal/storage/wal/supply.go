@@ -48,11 +48,11 @@ func (s *supply) order(number uint64, logSize int64) {
 	})
 }
 
-// take waits for the segment on order. If the disk had no room for it then, it may have now.
-func (s *supply) take() (openSegment, error) {
+// take waits for the segment on order. If the disk had no room for it, take tries a small one, for as long as again says.
+func (s *supply) take(again func(error) bool) (openSegment, error) {
 	d := <-s.ready
-	if vfs.NoRoom(d.err) {
-		return s.prepare(d.number, d.capacity)
+	for retry := vfs.NoRoom(d.err); retry; retry = again(d.err) {
+		d.segment, d.err = s.prepare(d.number, min(d.capacity, firstCapacity))
 	}
 	return d.segment, d.err
 }
@@ -111,16 +111,14 @@ func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
 	if err != nil {
 		return openSegment{}, err
 	}
-	if err = extend(file, capacity); err == nil {
+	if err = resize(file, capacity, s.budget()/4); err == nil {
 		if err = s.fs.Rename(name, s.path(number)); err == nil {
 			err = s.fs.SyncDir(s.dir)
 		}
 	}
 	if err != nil {
 		err = errors.Join(err, file.Close())
-		if name != temporary { // nothing lists it any more; if this fails, the next start finds it
-			s.fs.Remove(name)
-		}
+		s.fs.Remove(name) // nothing lists it any more; if this fails, the next start finds it
 		return openSegment{}, err
 	}
 	return openSegment{segment{number: number}, capacity, file}, nil
@@ -128,8 +126,12 @@ func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
 
 var zeros = sync.OnceValue(func() []byte { return vfs.Buffer(256 << 10) })
 
-func extend(file vfs.File, capacity int64) error {
+// resize gives a file at least capacity bytes. One with more than most is from a time of a larger budget, and is cut.
+func resize(file vfs.File, capacity, most int64) error {
 	size, err := file.Size()
+	if err == nil && size > max(capacity, most) {
+		return file.Truncate(capacity)
+	}
 	if err != nil || size >= capacity {
 		return err
 	}

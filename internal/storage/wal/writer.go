@@ -67,27 +67,39 @@ func (w *writer) serve() error {
 	// short run of damage can reach both, so there are two.
 	for range 2 {
 		w.begin()
-		if err := w.commit(0); err != nil {
+		if err := w.commit(0, 0); err != nil {
 			return err
 		}
 	}
 	return ErrClosed
 }
 
+// write stores steps, and any releases that come meanwhile.
 func (w *writer) write(steps []step) error {
-	for len(steps) > 0 {
+	for {
+		releases, mayHold := w.log.takeReleases()
+		if len(releases)+len(steps) == 0 {
+			return nil
+		}
+		held := mayHold && w.log.opts.Hold()
+		if held && len(releases) == 0 {
+			w.log.pause()
+			continue
+		}
 		w.begin()
+		for i := range releases {
+			w.addStep(&releases[i])
+		}
 		n := 0
-		for n < len(steps) && (n == 0 || !w.full()) {
+		for !held && n < len(steps) && (n == 0 || !w.full()) {
 			w.addStep(&steps[n])
 			n++
 		}
-		if err := w.commit(n); err != nil {
+		if err := w.commit(n, len(releases)); err != nil {
 			return err
 		}
 		steps = steps[n:]
 	}
-	return nil
 }
 
 // begin starts a batch.
@@ -156,8 +168,8 @@ func (w *writer) add(r *record) {
 	g.tail.Trim(g.head.State.Commit)
 }
 
-// commit makes the batch durable, and with it so many more tickets.
-func (w *writer) commit(tickets int) error {
+// commit makes the batch durable, and with it so many more tickets and releases.
+func (w *writer) commit(tickets, releases int) error {
 	start := time.Now()
 	w.log.busySince.Store(&start)
 	defer w.log.busySince.Store(nil)
@@ -173,7 +185,7 @@ func (w *writer) commit(tickets int) error {
 	last := w.room() < vfs.Block
 	if last {
 		var err error
-		if next, err = w.supply.take(); err != nil {
+		if next, err = w.supply.take(w.log.opts.again); err != nil {
 			return err
 		}
 	}
@@ -194,7 +206,7 @@ func (w *writer) commit(tickets int) error {
 		w.dropUnneeded()
 		w.log.opts.Changed(w.view())
 	}
-	if err := w.log.advance(tickets); err != nil {
+	if err := w.log.advance(tickets, releases); err != nil {
 		return err
 	}
 	w.log.opts.Synced(size, time.Since(start))
@@ -209,11 +221,15 @@ func (w *writer) flush(last bool) (size int, err error) {
 		copying.Go(func() { w.noter.write(w.end, w.batch) })
 		defer copying.Wait()
 	}
-	if size, err = c.file.WriteAt(vfs.Pad(w.batch), c.size); err != nil {
+	padded := vfs.Pad(w.batch)
+	for err = c.store(padded); w.log.opts.again(err); {
+		err = c.store(padded)
+	}
+	if err != nil {
 		return 0, err
 	}
-	c.size += int64(size)
-	return size, c.file.Sync()
+	c.size += int64(len(padded))
+	return len(padded), nil
 }
 
 func (w *writer) rotate(next openSegment) error {

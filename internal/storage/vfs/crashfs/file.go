@@ -106,6 +106,9 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 		if !aligned(p, offset) {
 			return syscall.EINVAL
 		}
+		if !f.fits(offset + int64(len(p))) {
+			return syscall.ENOSPC
+		}
 		f.node.now.write(p, offset)
 		n = len(p)
 		return nil
@@ -124,7 +127,18 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Allocate(size int64) error {
-	return f.do(Resize, func() error { f.node.now.resize(max(size, f.node.now.size)); return nil })
+	return f.do(Resize, func() error {
+		if !f.fits(size) {
+			return syscall.ENOSPC
+		}
+		f.node.now.resize(max(size, f.node.now.size))
+		return nil
+	})
+}
+
+func (f *file) fits(size int64) bool {
+	growth := size - f.node.now.size
+	return growth <= 0 || f.fs.used()+growth <= f.fs.capacity
 }
 
 func (f *file) Sync() error {

@@ -72,7 +72,7 @@ func New() *FS {
 // SetHook replaces the hook.
 func (m *FS) SetHook(h Hook) { m.hook.Store(&h) }
 
-// SetCapacity changes the size of the disk, as Free reports it.
+// SetCapacity changes the size of the disk. A file that would grow past it gets ENOSPC.
 func (m *FS) SetCapacity(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -138,9 +138,13 @@ func (m *FS) Edit(name string, edit func([]byte) []byte) {
 }
 
 // Used returns the sum of the files' sizes.
-func (m *FS) Used() (bytes int64) {
+func (m *FS) Used() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.used()
+}
+
+func (m *FS) used() (bytes int64) {
 	for _, n := range m.names {
 		bytes += n.now.size
 	}
@@ -222,10 +226,18 @@ func (m *FS) SyncDir(dir string) error {
 }
 
 func (m *FS) Free(string) (int64, error) {
-	used := m.Used()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.capacity - used, nil
+	return max(m.capacity-m.used(), 0), nil
+}
+
+func (m *FS) Stat(name string) (vfs.Info, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.names[name] == nil {
+		return vfs.Info{}, &fs.PathError{Op: "stat", Path: name, Err: fs.ErrNotExist}
+	}
+	return vfs.Info{Size: m.names[name].now.size}, nil
 }
 
 func (m *FS) Lock(name string) (io.Closer, error) {

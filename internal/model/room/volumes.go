@@ -1,0 +1,33 @@
+package room
+
+// MostSnapshots is the most that a node writes at a time to cut its log.
+const MostSnapshots = 8
+
+// Volumes are the bytes that a node's log and snapshots could fill: what is free, and what they hold already.
+//
+// Of each four bytes, data may take one. Outcomes can pass that by a quarter, and a snapshot is
+// written beside the one that it replaces. So snapshots need up to two and a half, and the log has the rest.
+type Volumes struct {
+	Log       int64
+	Snapshots int64 // unless Shared
+	Shared    bool  // the snapshots are on the log's volume
+
+	LargestSnapshot int64
+}
+
+// Limit returns the bytes of data that v can keep. It is at least 1.
+func (v Volumes) Limit() int64 {
+	if v.Shared {
+		return max(v.Log/4, 1)
+	}
+	return max(min(v.Snapshots/5*2, v.Log/3*2), 1)
+}
+
+// LogRoom returns what the log may fill. Only a few snapshots are written at a time, so small groups leave it more.
+func (v Volumes) LogRoom() int64 {
+	if !v.Shared {
+		return v.Log
+	}
+	snapshots := v.Limit() / 4 * 5
+	return v.Log - snapshots - min(snapshots, MostSnapshots*v.LargestSnapshot)
+}

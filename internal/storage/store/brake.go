@@ -1,0 +1,38 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// leastPace is the bytes a second that the log gets from a brake, whatever the snapshots do.
+const leastPace = 1 << 20
+
+// A brake keeps the log out of the room that snapshots need. Without it, writes that come faster
+// than snapshots can cut the log would fill the disk, though the data does not grow.
+//
+// It is on while the log has over half of its room. Snapshots then go at full speed, and the log earns
+// one byte for every four of theirs. In case they cannot be written, it also earns its room once a minute.
+// Only the log's writer changes a brake.
+type brake struct {
+	on atomic.Bool
+
+	debt           int64 // bytes written beyond those earned
+	log, snapshots int64 // bytes written at the last check
+	checked        time.Time
+}
+
+// holdLog reports whether the log's records are to wait.
+func (s *Store) holdLog() bool {
+	b, room, now := &s.brake, s.space.Load().LogRoom(), time.Now()
+	log, snapshots := s.logWritten.Load(), s.snapshotWritten.Load()
+	wasOn := b.on.Swap(s.log.Size() > room/2+2*leastBudget)
+	if wasOn && b.on.Load() {
+		earned := (snapshots-b.snapshots)/4 + int64(now.Sub(b.checked).Seconds()*float64(max(room/60, leastPace)))
+		b.debt = max(b.debt+log-b.log-earned, 0)
+	} else {
+		b.debt = 0
+	}
+	b.log, b.snapshots, b.checked = log, snapshots, now
+	return b.debt > 0
+}

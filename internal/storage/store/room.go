@@ -1,0 +1,120 @@
+package store
+
+import (
+	"math"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/room"
+)
+
+// This file keeps a node from filling its own disk, and carries it over a time in which something else does.
+
+const (
+	reserveFile = "reserve" // in the log's folder
+
+	// reserveSize is some 4,000 small batches of the log.
+	reserveSize = 16 << 20
+
+	// reserveBelow is the free space from which the reserve is taken. A disk with more is not filled between two measurements.
+	reserveBelow = 4 << 30
+
+	// lowWater is the free space below which a volume takes no more data, whatever has filled it.
+	lowWater = 8 << 20
+
+	// roomInterval is how often the log's writer tries again while it finds no room.
+	roomInterval = 100 * time.Millisecond
+)
+
+// A space is one measurement of a store's volumes.
+type space struct {
+	fullest string // the folder that has the least left
+	free    int64  // there
+	short   bool   // some volume is below lowWater
+	room.Volumes
+}
+
+// Room returns how many bytes of data the disk can keep, and whether something else has filled it. It reads only memory.
+func (s *Store) Room() (limit int64, short bool) {
+	now := s.space.Load()
+	return now.Limit(), now.short || s.noRoom.Load() != nil
+}
+
+// A folderUse is a folder's volume, and what the store could use again of the files in it.
+type folderUse struct {
+	volume        uint64
+	free          int64
+	used, largest int64
+}
+
+// reusable reports whether the store will ever free a file. It keeps retired replicas for the operator.
+func reusable(name string) bool {
+	return name == reserveFile || slices.Contains([]string{".wal", ".snap", draftSuffix}, filepath.Ext(name))
+}
+
+// measureFolder takes a file system that will not tell its free space to have plenty.
+func (s *Store) measureFolder(dir string) (u folderUse) {
+	names, _ := s.opts.FS.List(dir)
+	for _, name := range names {
+		if info, err := s.opts.FS.Stat(filepath.Join(dir, name)); err == nil && reusable(name) {
+			u.used, u.largest = u.used+info.Size, max(u.largest, info.Size)
+		}
+	}
+	info, _ := s.opts.FS.Stat(dir)
+	u.volume, u.free = info.Volume, s.freeIn(dir)
+	return u
+}
+
+func (s *Store) freeIn(dir string) int64 {
+	free, err := s.opts.FS.Free(dir)
+	if err != nil {
+		return math.MaxInt64 >> 8
+	}
+	return free
+}
+
+// measureSpace looks at all three folders, since the log and the snapshots may have volumes of their own.
+func (s *Store) measureSpace() {
+	log, snapshots := s.measureFolder(s.logDir()), s.measureFolder(s.snapshotDir())
+	snapshots.used += s.eroding.Load()
+	now := &space{fullest: s.dir, free: s.freeIn(s.dir)}
+	if log.free < now.free {
+		now.fullest, now.free = s.logDir(), log.free
+	}
+	if snapshots.free < now.free {
+		now.fullest, now.free = s.snapshotDir(), snapshots.free
+	}
+	now.short = now.free < lowWater || log.free-(reserveSize-s.reserve.Held()) < lowWater
+	now.Volumes = room.Volumes{Log: log.free + log.used - reserveSize - lowWater, LargestSnapshot: snapshots.largest}
+	if log.volume == snapshots.volume {
+		now.Log, now.Shared = now.Log+snapshots.used, true
+	} else {
+		now.Snapshots = snapshots.free + snapshots.used - lowWater
+	}
+	s.space.Store(now)
+}
+
+// keepReserve takes the reserve, or what has been spent of it, once there is room.
+func (s *Store) keepReserve() {
+	if !s.space.Load().short && s.freeIn(s.logDir()) < reserveBelow && s.reserve.Held() < reserveSize {
+		_ = s.reserve.Fill(reserveSize) // or else the next call does
+	}
+}
+
+// awaitRoom pauses the log's writer, and reports whether it is to try again. Meanwhile
+// the log stores nothing, as on a disk that has stalled.
+func (s *Store) awaitRoom(cause error) (again bool) {
+	if !s.givenUp.mayWait.Load() || s.log.Err() != nil {
+		return false
+	}
+	if s.noRoom.Swap(&cause) == nil {
+		s.opts.Logger.Error("this node stores nothing until its disk has room; make room, and it carries on", "err", cause)
+	}
+	select {
+	case <-time.After(roomInterval):
+		return true
+	case <-s.closed:
+		return false
+	}
+}
