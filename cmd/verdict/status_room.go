@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
-// nearlyFull is the percentage of a limit from which status warns.
-const nearlyFull = 80
+// nearlyFull is the part of a limit from which status warns.
+const nearlyFull = 0.8
 
 var roomAdvice = map[string]struct{ what, refused, remedy string }{
 	"keys":     {"memory for keys", "writes that add data", "Delete keys, add nodes and rebalance, or raise the memory limit."},
@@ -21,35 +22,36 @@ var roomAdvice = map[string]struct{ what, refused, remedy string }{
 	"disk":     {"disk", "writes that add data", "Delete keys, or free or add disk space."},
 }
 
-// percentUsed returns how much of the limit for cause is in use, or 0 if there is none.
-func percentUsed(r room.Report, cause string) int64 {
-	switch {
-	case cause == "keys" && r.KeysLimit > 0:
-		return 100 * r.Keys / r.KeysLimit
-	case cause == "outcomes" && r.KeptLimit > 0:
-		return 100 * r.Kept / r.KeptLimit
+// fill returns the largest part that n uses of any of its limits.
+func fill(n server.NodeStatus) (most float64) {
+	for _, cause := range room.Causes {
+		most = max(most, n.Room.Used(cause))
 	}
-	return 0
+	return most
+}
+
+func describeRoom(r room.Report) string {
+	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+	memory := "no memory limit"
+	if r.KeysLimit > 0 {
+		memory = "memory for " + size(r.KeysLimit)
+	}
+	return fmt.Sprintf("keys %s, with %s and disk for %s; outcomes %s of %s", size(r.Keys), memory, size(r.DiskLimit), size(r.Kept), size(r.KeptLimit))
 }
 
 // printRoom describes the fullest node, and names those that are short of room or nearly so.
 func printRoom(w io.Writer, nodes []server.NodeStatus) {
-	fill := func(n server.NodeStatus) int64 {
-		return max(percentUsed(n.Room, "keys"), percentUsed(n.Room, "outcomes"))
-	}
-	limited := slices.DeleteFunc(slices.Clone(nodes), func(n server.NodeStatus) bool { return n.Room.KeysLimit == 0 })
-	if len(limited) > 0 {
-		n := slices.MaxFunc(limited, func(a, b server.NodeStatus) int { return int(fill(a) - fill(b)) })
-		size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
-		fmt.Fprintf(w, "memory of the fullest node, %s: keys %s of %s, outcomes %s of %s\n",
-			n.Name, size(n.Room.Keys), size(n.Room.KeysLimit), size(n.Room.Kept), size(n.Room.KeptLimit))
+	measured := slices.DeleteFunc(slices.Clone(nodes), func(n server.NodeStatus) bool { return n.Room.DiskLimit == 0 })
+	if len(measured) > 0 {
+		n := slices.MaxFunc(measured, func(a, b server.NodeStatus) int { return cmp.Compare(fill(a), fill(b)) })
+		fmt.Fprintf(w, "fullest node, %s: %s\n", n.Name, describeRoom(n.Room))
 	}
 	for _, cause := range room.Causes {
 		var short, near []string
 		for _, n := range nodes {
 			if slices.Contains(n.Room.Short, cause.Name) {
 				short = append(short, n.Name)
-			} else if percentUsed(n.Room, cause.Name) >= nearlyFull {
+			} else if n.Room.Used(cause) >= nearlyFull {
 				near = append(near, n.Name)
 			}
 		}

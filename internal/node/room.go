@@ -46,11 +46,16 @@ func (g *gauge) check(l *loop) {
 		logs += log
 	}
 	limits := room.Limits{Memory: cfg.MemoryLimit, Process: cfg.Plan}
-	short := limits.Shortage(use)
-	overfull := cfg.Plan > 0 && cfg.Allocated() >= cfg.Plan.Ceiling()
+	limits.Disk, use.DiskShort = l.node.store.Room()
+	var allocated int64
+	if cfg.Plan > 0 {
+		allocated = cfg.Allocated()
+	}
+	short, headroom := limits.Shortage(use), limits.Headroom(use, allocated)
+	overfull := allocated > cfg.Plan.Ceiling()
 	g.fitLogs(logs, cfg.Plan.Log())
 	for _, s := range l.shards {
-		s.world.Short, s.world.Overfull, s.world.LogMost = short, overfull, int(g.logMost)
+		s.world.Short, s.world.Overfull, s.world.Headroom, s.world.LogMost = short, overfull, headroom, int(g.logMost)
 	}
 	g.report.Store(new(limits.Report(use)))
 	g.log(l, short.Refusing())
@@ -78,5 +83,5 @@ func (g *gauge) log(l *loop, short room.Shortage) {
 		return
 	}
 	logger.Warn("short of room; this node's groups refuse some writes", "of", short.String(),
-		"keys", r.Keys, "keys_limit", r.KeysLimit, "outcomes", r.Kept, "outcomes_limit", r.KeptLimit)
+		"keys", r.Keys, "keys_limit", r.KeysLimit, "disk_limit", r.DiskLimit, "outcomes", r.Kept, "outcomes_limit", r.KeptLimit)
 }

@@ -63,7 +63,7 @@ type GroupStatus struct {
 	Epoch    uint64          `json:"epoch"`   // the index of the last membership change
 	Keys     int64           `json:"keys"`
 
-	NoRoom []string `json:"no_room,omitempty"` // intended nodes whose move waits for memory or disk
+	NoRoom []string `json:"no_room,omitempty"` // nodes that lack the memory or disk to get a replica, or to catch up
 
 	Retention time.Duration `json:"retention_ns"` // in force; 0 if there is no leader to say
 }
@@ -89,6 +89,11 @@ func statusOf(m *cluster.Map, found findings) Status {
 	}
 	for _, n := range m.Nodes {
 		report, up := v.Report(n.ID)
+		for _, r := range report.Replicas {
+			if r.NoRoom && int(r.Group) < len(status.Groups) {
+				status.Groups[r.Group].NoRoom = append(status.Groups[r.Group].NoRoom, n.Name)
+			}
+		}
 		node := NodeStatus{
 			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Room: report.Room,
 			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,

@@ -23,6 +23,7 @@ type Behind struct {
 	Source     cluster.ReplicaID // the member to ask first
 	SourceNode cluster.NodeID    // where that is, which To may not know
 	Urgent     bool              // the group cannot commit without To
+	Bytes      int64             // of the leader's keys and outcomes
 }
 
 func (*Behind) kind() kind { return kindBehind }
@@ -34,6 +35,7 @@ func (b *Behind) fields(c *codec) {
 	number(c, &b.Source)
 	number(c, &b.SourceNode)
 	flag(c, &b.Urgent)
+	number(c, &b.Bytes)
 }
 
 // A Fetch asks replica To for what it has applied after an index.

@@ -21,3 +21,11 @@ func (r *Replica) shortage() room.Shortage {
 	}
 	return short
 }
+
+// fits reports whether the node has room for this replica to catch up, as one of so many. If not, it
+// stays behind until its group shrinks or the node gets room. One without which the group cannot commit tries anyway.
+func (r *Replica) fits(fetches int32) bool {
+	notice := &r.catchUp.notice
+	growth := (notice.Bytes - r.Memory()) * int64(fetches)
+	return !r.w.Overfull && (notice.Urgent || r.w.Headroom == 0 || growth <= r.w.Headroom)
+}

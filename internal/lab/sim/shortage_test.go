@@ -39,18 +39,27 @@ func TestAFullFollowerStopsGrowthOnlyWhileItFollows(t *testing.T) {
 }
 
 func TestAnOverfullNodeCatchesUpOnlyOnceItHasRoom(t *testing.T) {
+	catchesUpOnlyOnceItHasRoom(t, func(n *node) { n.overfull = true })
+}
+
+func TestANodeFetchesNoMoreThanFits(t *testing.T) {
+	catchesUpOnlyOnceItHasRoom(t, func(n *node) { n.headroom = 100 })
+}
+
+func catchesUpOnlyOnceItHasRoom(t *testing.T, cramp func(*node)) {
 	tell(t, 3, func(s *stage) {
 		s.a.crash(false)
 		for range 50 {
 			s.commit(s.leader)
 		}
 		missed := s.group.last
-		s.a.short, s.a.overfull = room.Keys, true
+		s.a.short = room.Keys
+		cramp(s.a)
 		s.a.start()
 		s.pass(10 * timeout)
 		s.expectGrowth(0)
-		s.must(s.a.replica(0).Applied < missed, "the node is still behind")
-		s.a.short, s.a.overfull = 0, false
+		s.must(s.a.replica(0).Applied < missed && s.a.replica(0).NoRoom, "the node is still behind, and says why")
+		s.a.short, s.a.overfull, s.a.headroom = 0, false, 0
 		s.within(10*timeout, "it catches up", func() bool { return s.a.replica(0).Applied >= missed })
 	})
 }

@@ -59,7 +59,7 @@ type Use struct {
 	Kept  int64 `json:"kept_outcomes"`
 	Brief int64 `json:"brief_outcomes"`
 
-	DiskShort bool `json:"-"` // the disk has no room for them to grow
+	DiskShort bool `json:"-"` // something else has filled the disk
 }
 
 // Total returns the bytes of all kinds.
@@ -73,7 +73,7 @@ func (u *Use) Add(v Use) {
 // Limits are what a node may hold, in bytes. Zero is no limit.
 type Limits struct {
 	Memory  int64 // of keys, and of the kept outcomes beyond their own share
-	Disk    int64 // of the same, as far as the disk can take their snapshots
+	Disk    int64 // of the same; see [Volumes]
 	Process Plan
 }
 
@@ -102,11 +102,22 @@ func (l Limits) Kept(keys int64) int64 {
 
 func (l Limits) ownShare() int64 { return max(l.whole()/8, leastKept) }
 
-// Keys returns the budget of the keys beside so many bytes of kept outcomes, or 0 if there is no limit.
+// keys returns what a limit leaves for the keys beside so many bytes of kept outcomes, or 0 if it is none.
 // Only what those have borrowed counts, or refusals could take the room that a delete has freed.
-func (l Limits) Keys(kept int64) int64 {
+func (l Limits) keys(limit, kept int64) int64 {
+	if limit == 0 {
+		return 0
+	}
 	borrowed := min(kept, l.Kept(0)) - l.ownShare()
-	return max(l.Memory-max(borrowed, 0), 0)
+	return max(limit-max(borrowed, 0), 1)
+}
+
+// briefBacklog returns what the outcomes of brief IDs may take beyond their share, while the mark cannot pass them.
+func (l Limits) briefBacklog() int64 {
+	if l.Disk == 0 {
+		return l.Process.brief()
+	}
+	return min(l.Process.brief(), max(l.Disk, leastDisk))
 }
 
 // Shortage returns what a node with these limits lacks when it holds u.
@@ -116,40 +127,30 @@ func (l Limits) Shortage(u Use) (s Shortage) {
 			s |= t
 		}
 	}
-	add(Keys, l.Memory > 0 && u.Keys >= l.Keys(u.Kept))
-	add(Disk, u.DiskShort)
+	add(Keys, l.Memory > 0 && u.Keys >= l.keys(l.Memory, u.Kept))
+	add(Disk, l.Disk > 0 && u.Keys >= l.keys(l.Disk, u.Kept) || u.DiskShort)
 	if whole := l.whole(); whole > 0 {
 		kept, brief := l.Kept(u.Keys), min(max(whole-u.Keys-u.Kept, whole/16), whole/4)
 		add(Outcomes, u.Kept >= kept)
 		add(Reserve, u.Kept >= kept+whole/8)
 		add(OldBrief, u.Brief >= brief)
-		add(Brief, l.Process > 0 && u.Brief >= brief+l.Process.brief())
+		add(Brief, l.Process > 0 && u.Brief >= brief+l.briefBacklog())
 	}
 	return s
 }
 
-// A Report describes a node's room to operators and to placement, in bytes.
-type Report struct {
-	Use
-	KeysLimit int64    `json:"keys_limit"`          // 0 if there is none
-	DiskLimit int64    `json:"disk_limit"`          // of all that it holds; likewise
-	KeptLimit int64    `json:"kept_outcomes_limit"` // likewise
-	Short     []string `json:"short,omitempty"`     // the causes for which its groups refuse writes
-}
+// leastHeadroom lets a replica that is only a little behind catch up on any node.
+const leastHeadroom = 4 << 20
 
-// Report describes a node with these limits that holds u.
-func (l Limits) Report(u Use) Report {
-	return Report{Use: u, KeysLimit: l.Keys(u.Kept), DiskLimit: l.Disk, KeptLimit: l.Kept(u.Keys), Short: l.Shortage(u).Names()}
-}
-
-// Free returns how many more bytes the node could hold, unless it has no limit.
-func (r Report) Free() (bytes int64, limited bool) {
-	bytes = math.MaxInt64
-	if r.KeysLimit > 0 {
-		bytes = r.KeysLimit - r.Keys
+// Headroom returns by how much a node's replicas may grow in catching up. Their groups have grown without it, so it may pass its
+// limits. But it must keep room to store the deletes that end the shortage. Its replicas hold u, in blocks of allocated bytes.
+func (l Limits) Headroom(u Use, allocated int64) int64 {
+	bytes := int64(math.MaxInt64)
+	if l.Process > 0 {
+		bytes = (l.Process.Ceiling() - allocated) / 4 * 3
 	}
-	if r.DiskLimit > 0 {
-		bytes = min(bytes, r.DiskLimit-r.Total())
+	if l.Disk > 0 {
+		bytes = min(bytes, l.Disk/2*3-u.Total())
 	}
-	return bytes, bytes != math.MaxInt64
+	return max(bytes, leastHeadroom)
 }

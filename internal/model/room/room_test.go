@@ -18,7 +18,8 @@ func TestShortage(t *testing.T) {
 		"a reserve follows their budget":        {usual, 0, 699, 0, Outcomes},
 		"brief outcomes give way to keys":       {usual, 799, 0, 50, OldBrief},
 		"a small disk bounds outcomes":          {Limits{Disk: 40 * mib}, 0, 30, 0, Outcomes},
-		"a disk that others fill leaves some":   {Limits{Memory: 800 * mib, Disk: 1}, 100, 1, 0, 0},
+		"a disk that others fill leaves some":   {Limits{Memory: 800 * mib, Disk: 1}, 100, 1, 0, Disk},
+		"keys stop at the disk's limit too":     {Limits{Memory: 800 * mib, Disk: 400 * mib}, 400, 0, 0, Disk},
 		"without limits, nothing is ever short": {Limits{Process: 100 * mib}, 5000, 5000, 5000, 0},
 	} {
 		if got := c.limits.Shortage(Use{Keys: c.keys * mib, Kept: c.kept * mib, Brief: c.brief * mib}); got != c.want {
@@ -33,6 +34,15 @@ func TestAPlansPartsFitItsProcess(t *testing.T) {
 		most := limit + limit/8 + limit/8 + limit/16 + p.brief()
 		if most > p.Ceiling() || most+min(p.Heap(), p.overhead()+p.Log()) > int64(p)*9/10 {
 			t.Errorf("a process of %d bytes may hold %d", p, most)
+		}
+	}
+}
+
+func TestTheManualsDiskTakesItsData(t *testing.T) {
+	for data := int64(1 << 20); data < 1<<40; data *= 3 {
+		v := Volumes{Log: 4*data + 2<<30, Shared: true, LargestSnapshot: 1 << 40}
+		if most := v.Limit() / 4 * 5; v.Limit() < data || 2*most+v.LogRoom() > v.Log || v.LogRoom() < v.Limit() {
+			t.Errorf("a disk for %d bytes takes %d, and a log of %d", data, v.Limit(), v.LogRoom())
 		}
 	}
 }

@@ -121,7 +121,9 @@ func (s sheet) room(r room.Report) {
 	s.gauge("room_used_bytes", used, float64(r.Brief), "kind", "brief_outcomes")
 	s.gauge("room_limit_bytes", limit, float64(r.KeysLimit), "kind", "keys")
 	s.gauge("room_limit_bytes", limit, float64(r.KeptLimit), "kind", "outcomes")
+	s.gauge("room_limit_bytes", limit, float64(r.DiskLimit), "kind", "keys_on_disk")
 	for _, c := range room.Causes {
+		s.gauge("room_used_ratio", "Part of the limit that is in use. At 1, writes are refused.", r.Used(c), "cause", c.Name)
 		s.gauge("short_of_room", "Whether this node makes its groups refuse writes.", bit(slices.Contains(r.Short, c.Name)), "cause", c.Name)
 	}
 }

@@ -1,0 +1,205 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+var overwrites = flag.Int("full-overwrites", 1200, "large values that are written to disks that are at their limit")
+
+// onVolumes starts three nodes, with a tmpfs of so many MiB over each of the named folders. It skips the test if it may not mount.
+func onVolumes(t *testing.T, groups int, sizes map[string]int) operator {
+	heavy(t)
+	dir := t.TempDir()
+	for folder, size := range sizes {
+		path := filepath.Join(dir, folder)
+		must(t, os.MkdirAll(path, 0o700))
+		if err := unix.Mount("volume", path, "tmpfs", 0, fmt.Sprintf("size=%dm", size)); err != nil {
+			t.Skipf("mounting a small volume needs root: %v", err)
+		}
+		t.Cleanup(func() { unix.Unmount(path, unix.MNT_DETACH) })
+	}
+	return operate(t, local.Config{Dir: dir, Groups: groups, ElectionTimeout: 500 * time.Millisecond, ServeFlags: withoutSuspicion})
+}
+
+// fillVolume takes all the room that is left beside path, as another program might.
+func fillVolume(t *testing.T, path string) (remove func()) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	must(t, err)
+	defer file.Close()
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(block)
+	}
+	return func() { must(t, os.Remove(path)) }
+}
+
+// A seating is a set of held seats, to be read and released while there is no room.
+type seating struct {
+	operator
+	released int
+}
+
+func (o operator) holdSeats() *seating {
+	c := dial(o.t, o.Node("n1").Addr)
+	for i := range 300 {
+		c.commit(newID(), "SET", fmt.Sprint("seat", i), "ann")
+	}
+	return &seating{operator: o}
+}
+
+func (s *seating) release(n int) {
+	c := dial(s.t, s.Node("n1").Addr)
+	for seat := s.released; seat < s.released+n; seat++ {
+		same(s.t, c.served("GET", fmt.Sprint("seat", seat)), "ann")
+		same(s.t, resultOf(c.commit(newID(), "DELIFEQ", fmt.Sprint("seat", seat), "ann")), 1)
+	}
+	s.released += n
+	for seat := range s.released {
+		same(s.t, c.served("GET", fmt.Sprint("seat", seat)), nil)
+	}
+}
+
+var seatMap = strings.Repeat("x", 500_000)
+
+// addMaps tries to add n large values, and returns the keys of those that are not refused.
+func (o operator) addMaps(n int) (keys []string) {
+	c := dial(o.t, o.Node("n1").Addr)
+	for i := range n {
+		if got := resultOf(c.commit(newID(), "SET", fmt.Sprint("map", i), seatMap)); got == "OK" {
+			keys = append(keys, fmt.Sprint("map", i))
+		} else if !isError(got, "OOM") {
+			o.t.Fatalf("map %d: %v", i, got)
+		}
+	}
+	return keys
+}
+
+func (o operator) deleteMaps(keys []string) {
+	c := dial(o.t, o.Node("n1").Addr)
+	for _, key := range keys {
+		same(o.t, c.served("STRLEN", key), len(seatMap))
+		same(o.t, resultOf(c.commit(newID(), "DEL", key)), 1)
+	}
+}
+
+func (o operator) awaitGrowth() {
+	c := dial(o.t, o.Node("n1").Addr)
+	eventually(o.t, "growth resumes", func() bool { return c.do("SET", newID(), "bob") == "OK" })
+	eventually(o.t, "no node is short of room", func() bool {
+		return !slices.ContainsFunc(o.status().Nodes, func(n server.NodeStatus) bool { return !n.Up || n.Room.Short != nil })
+	})
+}
+
+func (o operator) awaitStatus(text string) {
+	eventually(o.t, "status says "+text, func() bool {
+		out, _ := o.Run(bounded(o.t), "status")
+		return strings.Contains(string(out), text)
+	})
+}
+
+func TestTwiceWhatFitsADiskIsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		groups int
+		sizes  map[string]int
+	}{
+		"one group":             {1, map[string]int{"n1": 128, "n2": 128, "n3": 128}},
+		"many groups":           {16, map[string]int{"n1": 128, "n2": 128, "n3": 128}},
+		"one log and one shelf": {4, map[string]int{"n2/log": 96, "n3/snapshots": 96}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := onVolumes(t, c.groups, c.sizes)
+			seats := o.holdSeats()
+			keys := o.addMaps(500)
+			same(t, len(keys) > 40 && len(keys) < 100, true)
+			o.awaitStatus("OUT OF DISK")
+
+			var writers sync.WaitGroup // overwrites add no data, but come faster than snapshots can cut the log
+			for i := range 12 {
+				c := dial(t, o.Nodes()[i%3].Addr)
+				writers.Go(func() {
+					for range *overwrites / 12 {
+						if got, err := c.try("REQ", newID(), "SET", keys[rand.N(len(keys))], seatMap); err != nil || verdictOf(got) != "committed" {
+							t.Errorf("an overwrite: %v, %v", got, err)
+							return
+						}
+					}
+				})
+			}
+			seats.release(100)
+			writers.Wait()
+			o.cutPower(o.Nodes()...)
+			seats.release(100)
+			o.deleteMaps(keys)
+			o.awaitGrowth()
+		})
+	}
+}
+
+func TestDisksThatAnotherProgramFillsRecover(t *testing.T) {
+	o := onVolumes(t, 4, map[string]int{"n1": 128, "n2": 128, "n3": 128})
+	seats := o.holdSeats()
+	fill := func() (removes []func()) {
+		for _, n := range o.Nodes() {
+			removes = append(removes, fillVolume(t, filepath.Join(n.Data, "other")))
+		}
+		return removes
+	}
+	fill()
+	o.awaitStatus("OUT OF DISK")
+	same(t, len(o.addMaps(2)), 0)
+	seats.release(100)
+	local.Kill(o.Nodes()...)
+	fill()
+	o.cutPower(o.Nodes()...)
+	seats.release(100)
+
+	// Refused writes pass through the log too. With all that is freed taken at once, they use up the reserve.
+	flood := dial(t, o.Node("n1").Addr)
+	var flooding sync.WaitGroup
+	flooding.Go(func() {
+		for range 200 {
+			flood.try("SET", "flood", seatMap)
+		}
+	})
+	var removes []func()
+	eventually(t, "a log waits for room", func() bool {
+		removes = fill()
+		return slices.ContainsFunc(o.Nodes(), func(n *local.Node) bool { return strings.Contains(n.Tail(50), "stores nothing until") })
+	})
+	for _, remove := range removes {
+		remove()
+	}
+	flooding.Wait()
+	o.awaitGrowth()
+	o.cutPower(o.Nodes()...)
+	seats.release(100)
+}
+
+// The others have grown without the small node, so its disk cannot take what it lacks.
+func TestASmallDiskCatchesUpOnceItsGroupHasShrunk(t *testing.T) {
+	o := onVolumes(t, 1, map[string]int{"n3": 64})
+	seats, small := o.holdSeats(), o.Node("n3")
+	small.Kill()
+	keys := o.addMaps(260)
+	same(t, len(keys), 260)
+	must(t, small.Start())
+	o.awaitStatus("no room on n3")
+	seats.release(100)
+	o.deleteMaps(keys)
+	o.awaitSettled()
+	o.Node("n2").Kill()
+	seats.release(100)
+}
