@@ -1,5 +1,5 @@
 # Example Prometheus rules, for a job named verdict that scrapes one cluster.
-# docs/monitoring.md explains the metrics.
+# docs/monitoring.md explains the metrics, and alerts_test.yml tests the rules.
 groups:
   - name: verdict
     rules:
@@ -9,6 +9,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Group {{ $labels.group }} has no leader, so its keys cannot be read or written. 'verdict status' says why, and what to do."
+
+      - alert: VerdictGroupHasNoReplicaUp
+        expr: max by (group) (max_over_time(verdict_replica_leading[1h])) unless max by (group) (verdict_replica_leading)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node that holds group {{ $labels.group }} answers. Start them again, with their disks."
+
+      - alert: VerdictClusterDown
+        expr: max(up{job="verdict"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node answers."
 
       - alert: VerdictUnknownOutcomes
         expr: sum by (instance) (increase(verdict_outcomes_total{outcome="unknown"}[5m])) > 0
@@ -37,12 +51,36 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is in trouble ({{ $labels.kind }}), and the node has given up leading. Its log says more."
 
+      - alert: VerdictOutOfRoom
+        expr: max_over_time(verdict_short_of_room[1m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no room ({{ $labels.cause }}), and its groups refuse writes. Reads and releases go on. 'verdict status' says what to do."
+          runbook: docs/operations.md#running-out-of-room
+
       - alert: VerdictMemoryNearLimit
-        expr: verdict_memory_used_bytes / (verdict_memory_limit_bytes > 0) > 0.9
+        expr: verdict_room_used_ratio{cause=~"keys|outcomes"} > 0.9
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of the memory limit, where growing writes are refused. Add nodes or raise the limit."
+          summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of its limit for {{ $labels.cause }}, where writes are refused. Add nodes or memory."
+          runbook: docs/operations.md#running-out-of-room
+
+      - alert: VerdictDiskNearLimit
+        expr: verdict_room_used_ratio{cause="disk"} > 0.8
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value | humanizePercentage }} of the data that its disk can keep. Add nodes or disk."
+          runbook: docs/operations.md#running-out-of-room
+
+      - alert: VerdictDiskFillingUp
+        expr: predict_linear(verdict_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "At the last hour's rate, a volume of {{ $labels.instance }} is full within four hours. Look for what else writes to it."
+          runbook: docs/operations.md#running-out-of-room
 
       - alert: VerdictCertificateAboutToExpire
         expr: verdict_certificate_expiry_seconds < 3 * 86400
@@ -84,12 +122,13 @@ groups:
           summary: "{{ $labels.instance }} is turning writes away."
 
       - alert: VerdictSlowOutcomesAfterElection
+        # The lower bound of the quantile's bucket, since a bucket may straddle the promise.
         expr: >
-          histogram_quantile(0.99, increase(verdict_outcome_after_election_seconds_bucket[10m]))
-          > 2 * verdict_election_timeout_seconds
+          0.0001 * 2 ^ (ceil(log2(histogram_quantile(0.99, increase(verdict_outcome_after_election_seconds_bucket[10m])) / 0.0001)) - 1)
+          >= 2 * verdict_election_timeout_seconds
         labels: {severity: ticket}
         annotations:
-          summary: "After an election, {{ $labels.instance }} took about {{ $value | humanizeDuration }} to settle its writes. The promise is two election timeouts."
+          summary: "After an election, {{ $labels.instance }} took over {{ $value | humanizeDuration }} to settle its writes. The promise is two election timeouts."
 
       - alert: VerdictFrequentElections
         expr: max by (group) (changes(verdict_replica_term[10m])) > 5
