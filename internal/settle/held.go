@@ -177,7 +177,8 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	case g.route.led() && (g.nodeIsLoaded() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
 		overloaded, waited = max(g.busy, now-g.timeout()/2)-since, now-since
 	}
-	if g.lastingOverload(now) && overloaded > lastingWait || g.cfg.Impatient && overloaded > g.longestHold(r) {
+	tooLong := g.lastingOverload(now) && overloaded > lastingWait || g.cfg.Impatient && overloaded > g.longestHold(r)
+	if tooLong && r.elected == 0 { // what a failover has caught has until failoverIsDue
 		return true
 	}
 	// A node may need an election timeout to take a request and serve it.
@@ -188,7 +189,10 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 // is promised within two election timeouts, and twice the latest round must fit before then.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	timeout := g.timeout()
-	limit := min(max(2*timeout-2*g.round, timeout/2), timeout)
+	limit := timeout // while the new leader has served nothing
+	if g.progress > r.elected {
+		limit = max(timeout*7/4-2*g.round, timeout/2)
+	}
 	return g.cfg.Impatient && r.elected != 0 && now-r.elected > limit
 }
 
@@ -243,10 +247,10 @@ func (g *Group[T]) shedResent(now Time) {
 		return
 	}
 	for r := range g.pending.all() {
-		if !g.expired(now, r) {
+		if !g.expired(now, r) && r.elected == 0 {
 			return
 		}
-		if r.held && r.state == unopened {
+		if r.held && r.state == unopened && g.expired(now, r) {
 			g.refuse(now, r)
 		}
 	}

@@ -32,7 +32,8 @@ type burst struct {
 }
 
 // measurePending kills a leader that has a burst of holds pending, several times,
-// and times each hold's first verdict from the next election.
+// and times each hold's first verdict from the next election. The client sends
+// what its credit allows and holds the rest, which are judged all the same.
 func measurePending(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	t, err := startTrial(ctx, cfg, k)
 	if err != nil {
@@ -57,7 +58,7 @@ func measurePending(ctx context.Context, cfg *Config, k Kind) (*impact.Row, erro
 		elected, pending, direct := hottest[0], 0, 0
 		for j, o := range b.outcomes {
 			verdict := b.started[j].Add(o.FirstVerdict)
-			if b.sent[o.ID] != "" && verdict.After(b.killed) && elected.After(b.killed) {
+			if verdict.After(b.killed) && elected.After(b.killed) {
 				pending++
 			}
 			if b.sent[o.ID] == b.leader {
