@@ -112,18 +112,24 @@ func TestALateWriteDoesNotOutliveACutWithAMinority(t *testing.T) {
 	if s == nil {
 		return
 	}
-	for round := range 2 * *proxyFaults {
+	for round := range 3 * *proxyFaults {
 		must(t, s.WaitReady(bounded(t)))
 		leader, nodes := roles(t, s.Cluster, "seat")
-		nodes = slices.Insert(nodes, round%2*4, leader) // in the minority, and then not
+		nodes = slices.Insert(nodes, []int{0, 4, 0}[round%3], leader) // in the minority, or not
+		minority := []string{nodes[0].Name, nodes[1].Name, "proxy"}
+		proxyHearsAll := round%3 == 2 // it may then get its DEL in before the sale
+		if proxyHearsAll {
+			minority = minority[:2]
+		}
 		var links []netns.Link
-		for _, near := range []string{"proxy", nodes[0].Name, nodes[1].Name} {
+		for _, near := range minority {
 			for _, far := range nodes[2:] {
 				links = append(links, netns.Link{From: s.hosts[near], To: s.hosts[far.Name]}, netns.Link{From: s.hosts[far.Name], To: s.hosts[near]})
 			}
 		}
 		clients, direct := []*conn{dial(t, s.proxy.addr), dial(t, nodes[0].Addr), dial(t, nodes[1].Addr)}, dial(t, nodes[2].Addr)
 		for seat, c := range clients {
+			c.commit(newID(), "DEL", seat) // this waits until TCP has got over the last cut
 			c.expect("OK", "SET", seat, "ann")
 		}
 		heal, err := s.network.Cut(links)
@@ -140,7 +146,8 @@ func TestALateWriteDoesNotOutliveACutWithAMinority(t *testing.T) {
 		for seat, c := range clients {
 			reply, err := c.receive()
 			refused := isError(reply, "NOTAPPLIED") || isError(reply, "NOTREADY") || isError(reply, "UNKNOWN")
-			if owner := direct.served("GET", seat); !refused || owner != "bob" {
+			mayCommit := seat == 0 && proxyHearsAll
+			if owner := direct.served("GET", seat); !refused && !mayCommit || owner != "bob" {
 				t.Errorf("round %d, client %d: got %v (%v), and the seat is %v", round, seat, reply, err, owner)
 			}
 			c.Close()

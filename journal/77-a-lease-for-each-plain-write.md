@@ -95,5 +95,6 @@ That is wider than "a write that its library sends a second time". But a client 
 A byte of urgent data would do on a direct connection, but a relay would swallow it, and the late write would be back. Argued, not built.
 
 **A write that waits over 400 ms beside a majority without a leader** is kept, though a pause may have caused that election. Nothing commits meanwhile, so it is no later, against other writes, than one sent at the election's end.
+That is still short of the rule's letter. The proxy had the same exception, lost a race by it, and has dropped it (journal 78). A node keeps it, for the sake of a restarted majority.
 
 **TLS** held: single writes and pipelines of 2,001, from clients that stay and that hang up, through a freeze.

@@ -93,10 +93,14 @@ A model that had not written the proxy tried it on real processes. The four test
 
 | Tried | Result |
 |---|---|
-| The proxy is cut off with the leader and one follower of five, for 600 ms, and the others sell the seat | **Its `DEL` was executed after the heal.** Any replica's pong renewed the lease while the proxy knew of a leader. Now only service does, or the pongs of most voters, which it asks for after 75 ms without either. 0 of 6 since. |
+| The proxy is cut off with the leader and one follower of five, for 600 ms, and the others sell the seat | **Its `DEL` was executed after the heal.** Any replica's pong renewed the lease while the proxy knew of a leader. Now only service does. After 75 ms without any, it sends a read, and asks the voters who leads. |
+| The same, but the proxy reaches every node | **Our first mend, which counted pongs, let 6 `DEL`s of 7 in.** We guessed that it had missed the election, and counted only voters whose answer to `LOCATE` held: 8 of 10. So the voters had most likely not yet missed their leader, and their word for one proves nothing. Counting only voters that had no leader left 1 of 8. So no word counts, and a failover of over 400 ms now gives `NOTAPPLIED`. |
 | Plain writes after a `restore`; a wrong wall clock | They got `UNKNOWN` or `id-ahead`, though a node served them. The proxy now reads each group's date with `ENCODED DATE`, at its start and each second of use, and carries it forward by its monotonic clock. To retry after `EXPIRED` under a later date would be wrong, since that answer does not say that the write failed. |
 | The proxy's machine is suspended (by reading only) | A lease outlived that, and nodes then took new leases for old until their five samples were replaced. The proxy now uses the clock of [journal 77](77-a-lease-for-each-plain-write.md#the-independent-check), and `ENCODED CLOCK` answers with the node's, as a witness. If every clock stops, it learns that from a node that it has met before, at the next sample or connection. |
 | Random pipelines of `SET` and `GET`, with values of up to 900 KiB | Held. |
 | The authority's file is replaced while the proxy runs | Held: the next connection uses it. |
 | Two proxies and one ID | The authors' test holds. By reading, only an ID of the proxy's own, or one with `FAILFAST`, is called not applied without a node's word. |
 | Whether the checks accept `NOTAPPLIED` too easily | Both held such a write to having no effect. But the audit took any reason at any time, so `proxy-refusal` now asks for its cause. TestSoak dropped its model at a write's `NOTREADY`, and now holds that to having no effect too. |
+
+TestOnlyTheSilenceOfMostReplicasIsACut demanded that the pongs of two replicas renew a lease, which is the fault above. TestOnlyServiceShowsThatAGroupIsWithinReach replaces it, and is stricter about what renews one.
+That a failover costs no write is checked by TestStockClientsBehindAProxyNoticeNoFault.

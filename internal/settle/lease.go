@@ -1,10 +1,8 @@
 package settle
 
 import (
-	"slices"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -34,25 +32,11 @@ func (g *Group[T]) endIfLate(now Time, r *Request[T]) bool {
 	return true
 }
 
-// Reached returns when the client was last known not to be cut off from the group, given when it last heard each node.
-// A leader's word is not enough, since it may be in a minority. An election is no cut, and nothing has waited for a group that has no requests.
-func (g *Group[T]) Reached(now Time, heard func(cluster.NodeID) Time) Time {
+// Reached returns when the client was last known not to be cut off from the group. Only service shows that: nodes
+// that answer may be a minority, or may name a leader that is in one. Nothing has waited for a group that has no requests.
+func (g *Group[T]) Reached(now Time) Time {
 	if g.pending.len == 0 {
 		return now
 	}
-	times := make([]Time, 0, 8)
-	for _, p := range g.route.peers {
-		switch {
-		case p.fallback:
-		case p.Silent:
-			times = append(times, 0)
-		default:
-			times = append(times, heard(p.node))
-		}
-	}
-	if len(times) == 0 {
-		return g.progress
-	}
-	slices.Sort(times)
-	return max(g.progress, times[(len(times)-1)/2])
+	return g.progress
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
@@ -63,16 +62,17 @@ func TestAWriteWithItsCallersTermIsCancelledAndNotLetLoose(t *testing.T) {
 	s.expect("n1 REQ a FAILFAST TERM 4", "n2 FATE TERM 4 a", "n2 CANCEL a")
 }
 
-func TestOnlyTheSilenceOfMostReplicasIsACut(t *testing.T) {
+func TestOnlyServiceShowsThatAGroupIsWithinReach(t *testing.T) {
 	s := newStory(t)
-	reached := func() bool { return s.Reached(s.now, func(cluster.NodeID) Time { return s.now }) == s.now }
 	s.submit('a', settled)
-	s.SetView(s.now, View{1: {Silent: true}})
-	if !reached() {
-		t.Error("the loss of the leader counts as a cut")
+	s.submit('b', read)
+	s.wait(time.Millisecond)
+	s.Leader(s.now, 2, 4, 1)
+	if s.Reached(s.now) == s.now {
+		t.Error("a replica that names the leader counts as the group")
 	}
-	s.SetView(s.now, View{1: {Silent: true}, 2: {Silent: true}})
-	if reached() {
-		t.Error("one replica of three counts as the group")
+	s.Served(s.now, s.ticket("n1 GET b"))
+	if s.Reached(s.now) != s.now {
+		t.Error("a read that was served shows nothing")
 	}
 }

@@ -34,23 +34,26 @@ func (c *Client) Unreached(id cluster.GroupID) time.Duration {
 	g, now := c.groups[id], c.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return max(now-g.logic.Reached(now, c.heard), 0)
+	return max(now-g.logic.Reached(now), 0)
 }
 
-// PingVoters asks each voter of the groups for a sign, which [Client.Unreached] needs while a group serves nothing.
-func (c *Client) PingVoters(groups []cluster.GroupID) {
-	var nodes []cluster.NodeID
-	for _, id := range groups {
-		g := c.groups[id]
-		g.mu.Lock()
-		nodes = append(nodes, g.voters...)
-		g.mu.Unlock()
+// Probe gets [Client.Unreached] news of a group that serves nothing. A read shows that its leader has a
+// majority, however slow the disks are. The voters say if another leads it by now.
+func (c *Client) Probe(id cluster.GroupID) {
+	g := c.groups[id]
+	g.lock(c.Now(), nil)
+	for _, voter := range g.voters {
+		(*driver)(g).Locate(voter)
 	}
-	slices.Sort(nodes)
-	for _, id := range slices.Compact(nodes) {
-		c.ping(id)
+	g.unlock(nil)
+	if g.probing.CompareAndSwap(false, true) {
+		c.readAny(g, probeCaller{g})
 	}
 }
+
+type probeCaller struct{ *group }
+
+func (c probeCaller) Finished(Report, []Item) { c.probing.Store(false) }
 
 // Silence is [Client.Unreached] for the whole cluster.
 func (c *Client) Silence() time.Duration {
@@ -138,10 +141,7 @@ func (c *Client) Check() (err error) {
 	const few = 3
 	for range few {
 		g, result := c.groups[rand.IntN(len(c.groups))], make(checkCaller, 1)
-		c.Submit(cluster.Slot([]byte(g.key)), c.Now(), nil, func(r *Request) {
-			body := resp.AppendBulk(resp.AppendBulk(r.Data.Body[:0], "EXISTS"), g.key)
-			r.Kind, r.Data = settle.Read, Job{Body: body, Words: 2, Items: 1, Caller: result}
-		})
+		c.readAny(g, result)
 		err = <-result
 		if err == nil {
 			break
@@ -153,3 +153,10 @@ func (c *Client) Check() (err error) {
 type checkCaller chan error
 
 func (c checkCaller) Finished(r Report, _ []Item) { c <- r.Err }
+
+func (c *Client) readAny(g *group, caller Caller) {
+	c.Submit(cluster.Slot([]byte(g.key)), c.Now(), nil, func(r *Request) {
+		body := resp.AppendBulk(resp.AppendBulk(r.Data.Body[:0], "EXISTS"), g.key)
+		r.Kind, r.Data = settle.Read, Job{Body: body, Words: 2, Items: 1, Caller: caller}
+	})
+}

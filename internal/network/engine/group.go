@@ -42,6 +42,8 @@ type group struct {
 	key    string        // any key of the group, for FATE and LOCATE
 	leader atomic.Uint32 // as logic has it
 
+	probing atomic.Bool // the read of [Client.Probe] is pending
+
 	mu     sync.Mutex
 	logic  *settle.Group[Job]
 	epoch  uint64           // of the members last taken from the topology

@@ -41,12 +41,14 @@ func (l *leases) beat() {
 	for g := range contacts {
 		unreached := max(silence, l.engine.Unreached(cluster.GroupID(g)))
 		contacts[g].Confirm(now-unreached, now, lease.Bound)
-		if now-contacts[g].Confirmed > 3*lease.Beat/2 {
+		if unreached > 0 && now-contacts[g].Confirmed > 3*lease.Beat/2 {
 			doubted = append(doubted, cluster.GroupID(g))
 		}
 	}
 	l.contacts.Store(&contacts)
-	l.engine.PingVoters(doubted)
+	for _, g := range doubted {
+		l.engine.Probe(g)
+	}
 }
 
 // left returns for how long the lease of a write to g lasts, unless it is renewed.
