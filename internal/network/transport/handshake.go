@@ -40,6 +40,11 @@ func (c *conn) Close() error { return c.tcp.Close() }
 
 // dial does the dialler's part of the handshake, all but [conn.confirm].
 func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, lane Lane) (*conn, error) {
+	return t.dialWatched(ctx, addr, to, lane, func() {})
+}
+
+// dialWatched is dial, and calls reached when a machine has taken the connection.
+func (t *Transport) dialWatched(ctx context.Context, addr string, to cluster.NodeID, lane Lane, reached func()) (*conn, error) {
 	self := t.self.Load()
 	if lane != Calls && self.node == 0 {
 		return nil, errNotJoined
@@ -48,18 +53,19 @@ func (t *Transport) dial(ctx context.Context, addr string, to cluster.NodeID, la
 		Resolver:    t.cfg.Names,
 		AwaitLookup: lane == Calls,
 		Connect: func(ctx context.Context, record string) (*conn, error) {
-			return t.dialRecord(ctx, record, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation})
+			return t.dialRecord(ctx, record, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}, reached)
 		},
 		Close: func(c *conn) { c.Close() },
 	}.Dial(ctx, addr)
 }
 
 // dialRecord is dial for an address that needs no look-up.
-func (t *Transport) dialRecord(ctx context.Context, addr string, p Preamble) (*conn, error) {
+func (t *Transport) dialRecord(ctx context.Context, addr string, p Preamble, reached func()) (*conn, error) {
 	tcp, err := names.TCP(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
+	reached()
 	sock := &wire{Conn: socket.New(tcp.(*net.TCPConn))}
 	c := &conn{sock, sock, p}
 	stop := context.AfterFunc(ctx, func() { c.Close() })

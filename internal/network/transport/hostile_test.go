@@ -238,7 +238,7 @@ func TestALongRoundTripIsNotTakenForSilence(t *testing.T) {
 	const trip = 600 * time.Millisecond
 	a, _ := pair(t, Config{})
 	a.SetRoundTrip(2, trip)
-	l := &link{lane: Control, out: &outbound{conn: new(conn), flushing: true}, stopDialling: func() {}}
+	l := &link{t: a.Transport, lane: Control, out: &outbound{conn: new(conn), flushing: true}, stopDialling: func() {}}
 	l.tripTicks.Store((*a.peers.Load())[2].links[Control].tripTicks.Load())
 	taken := func() bool {
 		queued := len(l.queue)
@@ -314,3 +314,31 @@ func TestBytesThatNeverArriveDoNotCountAsDelivered(t *testing.T) {
 }
 
 func always(cfg *tls.Config) func() *tls.Config { return func() *tls.Config { return cfg } }
+
+// The proxy's machine acknowledges everything, as that of a slow peer does.
+func TestALargeClustersLinkIsPatientWithASlowPeerButNotForEver(t *testing.T) {
+	a, b := pair(t, Config{})
+	proxy := connectThroughBlackhole(t, a, b)
+	addrs := map[cluster.NodeID]string{}
+	for id := range cluster.NodeID(2 * meshed) {
+		addrs[id+2] = a.linkTo(Control).addr
+	}
+	a.SetPeers(addrs)
+	a.neighbours.Store(new([]cluster.NodeID))
+	l := a.linkTo(Control)
+
+	proxy.era.Add(1)
+	for began := time.Now(); l.excused.Load() < 2*silenceLimit; time.Sleep(10 * time.Millisecond) {
+		if a.Send(2, Control, []byte("lost")); l.silent() || time.Since(began) > patience {
+			t.Fatalf("silent is %v after %d excused ticks", l.silent(), l.excused.Load())
+		}
+	}
+	l.excused.Store(maxExcused)
+	for began := time.Now(); !l.silent(); time.Sleep(10 * time.Millisecond) {
+		if a.Send(2, Control, []byte("lost")); time.Since(began) > patience {
+			t.Fatal("the silence was not noticed")
+		}
+	}
+	proxy.era.Add(1)
+	sendUntilHeard(t, a, b, "after")
+}

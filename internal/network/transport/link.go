@@ -46,6 +46,7 @@ type link struct {
 	// has followed. Ticks, unlike the clock, stand still while this node is paused.
 	silence   atomic.Int32
 	tripTicks atomic.Int32 // see setTrip
+	excused   atomic.Int32 // the ticks that silence leaves out; see excuseTick
 	idle      atomic.Int32 // the ticks since the last frame or beat
 
 	mu           sync.Mutex
@@ -53,6 +54,7 @@ type link struct {
 	queue, spare []byte
 	taken        uint64             // bytes of all the frames that were not dropped at once
 	lost         uint64             // taken, when the link last gave up what it held
+	delivered    int64              // of taken, as of the last excuseTick
 	header       [headerSize]byte   // here so that it is not allocated for each frame
 	stopDialling context.CancelFunc // nil unless dialling
 	retryAfter   time.Duration      // the last wait after a failed dial
@@ -192,6 +194,7 @@ func (l *link) listen(out *outbound) {
 			break
 		}
 		l.silence.Store(0)
+		l.excused.Store(0)
 		l.idle.Store(0)
 	}
 	l.mu.Lock()

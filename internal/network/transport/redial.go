@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,34 @@ const (
 	retryDelay   = 20 * time.Millisecond // after a dial has failed; see [link.backOff]
 	linger       = 5 * time.Second       // for the peer to close a replaced connection first
 )
+
+// A node of a large cluster has hundreds of links besides those to its neighbours. If the cluster is
+// only slow, their dials would keep it so. So such a link dials again only if the peer's machine is silent too.
+const (
+	meshed = 16 // the most peers with which every link is treated as a neighbour's
+
+	// maxExcused is how many ticks without a beat the machine's acknowledgements can excuse. They may be a proxy's.
+	maxExcused = 50
+)
+
+// oneOfMany reports whether l is such a link.
+func (l *link) oneOfMany() bool { return len(*l.t.peers.Load()) > meshed && !l.toNeighbour() }
+
+// excuseTick reports whether this tick does not count as silence, because the peer's machine has acknowledged all, or more than before.
+func (l *link) excuseTick() bool {
+	if !l.oneOfMany() || l.excused.Load() >= maxExcused {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiting, before := int64(l.waiting()), l.delivered
+	l.delivered = int64(l.taken) - waiting
+	if l.out == nil || waiting > 0 && l.delivered <= before {
+		return false
+	}
+	l.excused.Add(1)
+	return true
+}
 
 // A beat takes a round trip to come. One that is shorter than leastTrip gets no extra time.
 const (
@@ -37,7 +66,9 @@ func (l *link) silent() bool { return l.silence.Load() >= silenceLimit+l.tripTic
 
 func (l *link) checkPulse() {
 	if ticks := l.silence.Load(); ticks > 0 && !l.silent() {
-		l.silence.CompareAndSwap(ticks, ticks+1)
+		if !l.excuseTick() {
+			l.silence.CompareAndSwap(ticks, ticks+1)
+		}
 	} else if ticks > 0 {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -72,14 +103,18 @@ func (l *link) startDialling() {
 // redial dials for as long as the link needs a connection.
 func (l *link) redial(ctx context.Context) {
 	for l.keepDialling() {
-		failed := make(chan bool, 1)
-		l.t.wg.Go(func() { failed <- !l.dialOnce(ctx) })
+		var reached atomic.Bool
+		ended, failed := make(chan bool, 1), false
+		l.t.wg.Go(func() { ended <- !l.dialOnce(ctx, func() { reached.Store(true) }) })
 		select {
+		case failed = <-ended:
 		case <-time.After(dialInterval):
-		case failed := <-failed:
-			if failed {
-				time.Sleep(l.backOff())
+			if reached.Load() && l.oneOfMany() {
+				failed = <-ended
 			}
+		}
+		if failed {
+			time.Sleep(l.backOff())
 		}
 	}
 }
@@ -107,11 +142,11 @@ func (l *link) keepDialling() bool {
 	return false
 }
 
-func (l *link) dialOnce(ctx context.Context) (ok bool) {
+func (l *link) dialOnce(ctx context.Context, reached func()) (ok bool) {
 	attempt, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	began := time.Now()
-	c, err := l.t.dial(attempt, l.addr, l.to, l.lane)
+	c, err := l.t.dialWatched(attempt, l.addr, l.to, l.lane, reached)
 	if err == nil || ctx.Err() == nil && !errors.Is(err, errNotJoined) {
 		l.trouble.note(err)
 	}
@@ -153,6 +188,7 @@ func (l *link) adopt(c *conn) {
 	out := &outbound{conn: c}
 	l.out, l.retryAfter = out, 0
 	l.idle.Store(0)
+	l.excused.Store(0)
 	l.t.outbound.Store(out, l)
 	l.silence.Store(min(1, int32(len(l.queue))))
 	l.t.wg.Go(func() { l.listen(out) })
