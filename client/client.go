@@ -78,6 +78,7 @@ type Options struct {
 
 	// Dial opens the connection to a node's address, below any TLS. The default is TCP, to any record
 	// of a host name, whose last good answer the Client keeps. This function is given names unresolved.
+	// For a node that has failed, it is called again every 60 ms while no call has returned.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// Observe is told of every attempt, question and answer that concerns a request
