@@ -11,13 +11,14 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
+	"github.com/tallyhoe/verdict/internal/sys/stagger"
 )
 
 // This file spreads the map without a controller. When one member asks another for news, or for
 // its report, whichever has the older map gets the newer. [server.adopt] takes only this cluster's
 // maps, and a restored cluster has another name. Versions keep rising through a recovery.
 
-// newsPeers is how many peers a node asks at once.
+// newsPeers is how many peers a node asks in one interval, at most.
 const newsPeers = 16
 
 // newsInterval is how often a node looks whether a controller has been in touch.
@@ -34,14 +35,26 @@ func (s *server) stayCurrent(ctx context.Context) {
 		if s.polled.Swap(false) {
 			s.forgetMoves()
 		} else {
-			for _, addr := range s.somePeers(m, newsPeers) {
-				calls.Go(func() { s.askForNews(ctx, addr) })
-			}
+			calls.Go(func() { s.seekNews(ctx, m) })
 		}
 		if !sleep.For(ctx, newsInterval(m)) {
 			return
 		}
 	}
+}
+
+var errNoNews = errors.New("no newer map")
+
+// seekNews asks some peers in turn, until the node has a newer map than m. If it asked all at
+// once, each would send the map, and a fleet that is too slow for its controller would stay so.
+func (s *server) seekNews(ctx context.Context, m *cluster.Map) {
+	stagger.First(ctx, s.somePeers(m, newsPeers), newsInterval(m)/newsPeers, func(ctx context.Context, addr string) (none, error) {
+		s.askForNews(ctx, addr)
+		if s.cached().Version == m.Version {
+			return none{}, errNoNews
+		}
+		return none{}, nil
+	}, func(none) {})
 }
 
 // greetLimit bounds a call of greetNeighbours, and so how many are under way. The peer may first ask a silent address.
