@@ -60,7 +60,11 @@ So a link to a node that is no neighbour now waits up to 10 s while its bytes ar
 |---|--:|--:|--:|
 | Before | 30 | 712,000 | 10 |
 | The budget of probes | 30 | 668,000 | 48 |
-| And patient links | PENDING
+| And patient links | 26 | 379,000 | 8,747 |
+
+With both, the fleet served its whole load after about 5 s, and had its usual latency after about 8. **That misses the bar of 5 s.** Patient links were not run without the budget of probes.
+A fifth of the time then went to decoding maps: a node that no controller had polled asked sixteen peers at once, and each sent one. It now asks them in turn, until one has news.
+At 80 nodes held to one core, even the old code recovered within a second, so a small fleet does not show any of this.
 
 ## Tests that changed
 
