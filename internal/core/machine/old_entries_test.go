@@ -14,31 +14,34 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// An oldLog makes up the writes of d6876b1.
-type oldLog struct{ *rand.Rand }
+// A writeSource makes up writes of the kinds that d6876b1 had.
+type writeSource struct {
+	*rand.Rand
+	values [][]byte
+}
 
-func oneOf[T any](l oldLog, from ...T) T { return from[l.IntN(len(from))] }
+func oneOf[T any](l writeSource, from ...T) T { return from[l.IntN(len(from))] }
 
 var oldValues = [][]byte{nil, []byte("0"), []byte("-1"), []byte("9"), []byte("9223372036854775807"), []byte("ann"), bytes.Repeat([]byte("x"), 600<<10)}
 
-func (l oldLog) key() []byte { return []byte{'a' + byte(l.IntN(5))} }
+func (l writeSource) key() []byte { return []byte{'a' + byte(l.IntN(5))} }
 
-func (l oldLog) txn(version uint64) command.Write {
+func (l writeSource) txn(version uint64) command.Write {
 	w := command.NewTxn(nil, oneOf(l, command.ReplyOK, command.ReplyFlag, command.ReplySum))
 	for range oneOf(l, 0, 0, 1, 2) {
-		w = w.With(command.Step{Op: command.IfAbsent + command.Op(l.IntN(4)), Key: l.key(), Value: oneOf(l, oldValues[:6]...), N: max(int64(version)-l.Int64N(4), 0)})
+		w = w.With(command.Step{Op: command.IfAbsent + command.Op(l.IntN(4)), Key: l.key(), Value: oneOf(l, l.values[:6]...), N: max(int64(version)-l.Int64N(4), 0)})
 	}
 	if l.IntN(3) == 0 {
-		return w.With(command.Step{Op: oneOf(l, command.Add, command.Append), Key: l.key(), Value: oneOf(l, oldValues...), N: l.Int64N(3) - 1})
+		return w.With(command.Step{Op: oneOf(l, command.Add, command.Append), Key: l.key(), Value: oneOf(l, l.values...), N: l.Int64N(3) - 1})
 	}
 	for range 1 + l.IntN(3) {
 		op := oneOf(l, command.Set, command.Set, command.Delete, command.Expire, command.Persist)
-		w = w.With(command.Step{Op: op, Key: l.key(), Value: oneOf(l, oldValues...), N: oneOf[int64](l, 0, 0, 0, -1, 3, 50, 50, 50, 50, math.MaxInt64)})
+		w = w.With(command.Step{Op: op, Key: l.key(), Value: oneOf(l, l.values...), N: oneOf[int64](l, 0, 0, 0, -1, 3, 50, 50, 50, 50, math.MaxInt64)})
 	}
 	return w
 }
 
-func (l oldLog) write(version uint64) command.Write {
+func (l writeSource) write(version uint64) command.Write {
 	switch l.IntN(6) {
 	case 0:
 		return command.NewWatch(nil, l.key(), l.key())
@@ -59,7 +62,7 @@ func (l oldLog) write(version uint64) command.Write {
 // The digest is what this test computes with d6876b1's state machine. The log meets every kind of result that it had.
 func TestOldEntriesDoWhatTheyDid(t *testing.T) {
 	const start = 1_800_000_000_000
-	l, state, digest := oldLog{rand.New(rand.NewPCG(1, 2))}, kv.New(0, kv.Heap, 1), xxh3.New()
+	l, state, digest := writeSource{rand.New(rand.NewPCG(1, 2)), oldValues}, kv.New(0, kv.Heap, 1), xxh3.New()
 	m, codes := Of(state), map[uint8]bool{}
 	for i := range uint64(4000) {
 		now := start + int64(i)

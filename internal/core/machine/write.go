@@ -22,7 +22,7 @@ func Of(state *kv.State) *Machine { return &Machine{KV: state} }
 
 // Write carries out the valid write w, at offset in the entry that the state has begun, and records its outcome. If
 // [kv.State.Lookup] already has an answer, Write returns that instead, does nothing, and reports that the outcome is
-// not fresh. Nor is a refusal for lack of room.
+// not fresh. Nor is a refusal for lack of room. A [Forecast] must follow any change to these rules.
 func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcome.Outcome, fresh bool) {
 	s, h := m.KV, w.Hash()
 	s.Prefetch()
@@ -44,6 +44,12 @@ func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcom
 		var effects effect.List
 		effects, reply = m.eval.Run(s, w)
 		m.do(effects, o.Position)
+	case command.Decided:
+		var effects effect.Encoded
+		effects, reply = w.Decision()
+		m.decided = effects.AppendTo(m.decided[:0])
+		m.do(m.decided, o.Position)
+		clear(m.decided)
 	case command.Sequence:
 		reply = value.Int(m.perform(id, w, o.Position))
 	case command.Change:
@@ -122,6 +128,12 @@ func (m *Machine) Expect(w command.Write) {
 	case command.Txn:
 		for step := range w.Steps() {
 			m.KV.Expect(step.Key)
+		}
+	case command.Decided:
+		effects, _ := w.Decision()
+		m.decided = effects.AppendTo(m.decided[:0])
+		for i := range m.decided {
+			m.KV.Expect(m.decided[i].Key)
 		}
 	case command.General:
 		for key := range w.Call().Keys() {

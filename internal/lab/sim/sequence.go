@@ -67,6 +67,7 @@ func (q *sequence) submit(p *process) {
 		c := q.calls[0]
 		c.Skipped, c.whole, c.submitted, c.running = false, nil, p.n.s.now, p.world.Now.Running
 		q.calls, q.running = q.calls[1:], 1
+		p.n.s.sent.note(c.Write)
 		p.host.Submit(&c.Request)
 		return
 	}
@@ -80,6 +81,9 @@ func (q *sequence) submit(p *process) {
 		c.submitted, c.running = p.n.s.now, p.world.Now.Running
 	}
 	q.calls, q.running = nil, len(parts)
+	for _, part := range whole.Parts { // which may be sent again by itself
+		p.n.s.sent.note(part.Write)
+	}
 	p.host.Submit(whole)
 }
 

@@ -29,6 +29,7 @@ const (
 //	Change    kind | change op | uint32 node | [uint32 node that a promotion replaces]
 //	Seal      kind | 0
 //	Sequence  kind | uint16 count | part…  see sequence.go
+//	Decided                                see decided.go
 //	Multi, Watch                           see multi.go
 //
 // A Txn is the compact form of the hot commands: conditions, then effects that all happen if
@@ -48,6 +49,7 @@ const (
 	Watch         // mark an instant, for a later Multi
 	Seal          // refuse all later reads and writes
 	General       // any command of the table in package syntax
+	Decided       // the effects and reply of a write that the leader has evaluated
 )
 
 // Reply says how a Txn's result is formed.
@@ -191,6 +193,8 @@ func (w Write) Hash() Hash {
 	switch w.Kind() {
 	case Void:
 		return 0
+	case Decided:
+		return Hash(binary.LittleEndian.Uint64(w[1:]))
 	case Multi:
 		_, queue := w.Multi()
 		return Hash(xxh3.HashSeed(queue, uint64(Multi)) | 1)

@@ -1,0 +1,30 @@
+package kv
+
+import "github.com/tallyhoe/verdict/internal/model/outcome"
+
+// clocks is what the stamps of the entries so far have settled. The stamps alone decide it.
+type clocks struct {
+	time, floor, mark int64
+	stopwatch         int64 // in milliseconds
+	retention         retention
+}
+
+// advance takes in the next entry's stamp, and reports whether the floor or the mark has risen.
+func (c *clocks) advance(at Stamp) (risen bool) {
+	c.time = max(c.time, at.Time)
+	c.stopwatch = max(c.stopwatch, at.Reading())
+	c.retention.advance(c.time, at.Retention)
+	if c.retention.inForce != 0 {
+		due := c.time - c.retention.inForce
+		if !at.FloorHeld || due < at.Floor {
+			at.Floor = due
+		}
+	}
+	risen = at.Floor > c.floor || at.Mark > c.mark
+	c.floor, c.mark = max(c.floor, at.Floor), max(c.mark, at.Mark)
+	return risen
+}
+
+func (c *clocks) expired(id outcome.ID) bool {
+	return id.Time() < c.floor || id.Time() < c.mark && id.Brief()
+}

@@ -1,0 +1,160 @@
+package machine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+)
+
+// A twin gives one machine a leader's entries, late, and another the same entries with every write whole, at once.
+type twin struct {
+	t              *testing.T
+	leader, whole  *Machine
+	forecast       Forecast
+	log            []*raftpb.Entry
+	buffers, truth [][]byte // by index: what was lent to the forecast, and what the whole entry did
+	decided, all   int
+}
+
+func newTwin(t *testing.T) *twin {
+	return &twin{t: t, leader: Of(kv.New(0, kv.Heap, 1)), whole: Of(kv.New(0, kv.Heap, 2))}
+}
+
+func (tw *twin) Entry(index uint64) *raftpb.Entry { return tw.log[index-1] }
+
+func (tw *twin) propose(e Entry) Entry {
+	index := uint64(len(tw.log) + 1)
+	buf := tw.forecast.Decide(tw.leader, tw, index, e, nil)
+	logged := e
+	if buf != nil {
+		logged = slices.Clone(buf)
+	}
+	for _, w := range logged.Writes() {
+		tw.all++
+		if w.Kind() == command.Decided {
+			tw.decided++
+		}
+	}
+	entry := func(data []byte) *raftpb.Entry { return &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: data} }
+	tw.log, tw.buffers = append(tw.log, entry(logged)), append(tw.buffers, buf)
+	tw.truth = append(tw.truth, describe(tw.whole, tw.whole.Apply(entry(e))))
+	return logged
+}
+
+// apply applies the leader's entries, but for the last so many.
+func (tw *twin) apply(behind int) {
+	for i := int(tw.leader.Applied.Index); i < len(tw.log)-behind; i++ {
+		if got := describe(tw.leader, tw.leader.Apply(tw.log[i])); !bytes.Equal(got, tw.truth[i]) {
+			tw.t.Fatalf("entry %d did\n%.900s\nand with whole writes\n%.900s", i+1, got, tw.truth[i])
+		}
+		tw.leader.KV.Tidy()
+		tw.forecast.Applied(tw.leader.Applied.Index)
+		clear(tw.buffers[i]) // a ledger uses it again
+	}
+}
+
+func describe(m *Machine, res Result) (text []byte) {
+	for _, o := range res.Outcomes {
+		text = fmt.Appendf(text, "%v %x %x\n", o, xxh3.Hash(m.KV.Response(o)), xxh3.Hash(m.KV.Transcript(o)))
+	}
+	q := command.NewQuery(nil, command.Values)
+	for _, key := range "abcde" {
+		q = q.With([]byte{byte(key)})
+	}
+	return fmt.Appendf(text, "version %d, keys %x", m.KV.Version(), xxh3.Hash(m.KV.Read(nil, q, 0)))
+}
+
+func parsed(words ...string) command.Write {
+	var args [][]byte
+	for _, word := range words {
+		args = append(args, []byte(word))
+	}
+	c := syntax.Commands[slices.IndexFunc(syntax.Commands, func(c *syntax.Command) bool { return c.Name == words[0] })]
+	w, _ := c.Write(nil, args)
+	return w
+}
+
+func TestDecidedWritesDoWhatWholeOnesWould(t *testing.T) {
+	var decided, all int
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			l, tw, now := writeSource{rand.New(rand.NewPCG(seed, 0)), valuesFor(seed)}, newTwin(t), int64(epoch)
+			ids := []outcome.ID{{}}
+			for range 300 {
+				now += oneOf[int64](l, 0, 1, 3, 20, 700)
+				e := NewEntry(nil, 1)
+				if l.IntN(100) == 0 {
+					e = e.WithRetention(kv.Retention{Period: oneOf[int64](l, 900, 5000), Version: uint64(now)})
+				}
+				for range oneOf(l, 0, 1, 3, 12) {
+					id := oneOf(l, outcome.NewID, outcome.NewBriefID)(now+oneOf[int64](l, 0, 0, 0, 0, 0, 0, -899, -2001, 60_001), l.Uint64(), l.Uint64())
+					if l.IntN(8) == 0 {
+						id = oneOf(l, ids[max(len(ids)-30, 0):]...)
+					}
+					ids = append(ids, id)
+					e = e.With(id, l.anyWrite(tw.whole.KV.Version()))
+				}
+				stamp := kv.Stamp{Time: now, Floor: now - 2000, Mark: now - 1000, Full: l.IntN(10) == 0, MarksSums: true, Level: cluster.NewestLevel}
+				if l.IntN(100) == 0 {
+					stamp.Short = oneOf(l, room.Outcomes, room.Outcomes|room.Reserve, room.Brief)
+				}
+				e.SetStamp(stamp)
+				switch l.IntN(40) {
+				case 0: // an election
+					tw.forecast = Forecast{}
+				case 1: // Raft refuses another entry first
+					refused := NewEntry(nil, 1).With(outcome.NewID(now, 1, 1), parsed("incr", "a"))
+					refused.SetStamp(stamp)
+					tw.forecast.Decide(tw.leader, tw, uint64(len(tw.log)+1), refused, nil)
+					tw.forecast.Retract()
+				}
+				tw.propose(e)
+				tw.apply(oneOf(l, 0, 2, 5, 5, 30))
+			}
+			tw.apply(0)
+			decided, all = decided+tw.decided, all+tw.all
+		})
+	}
+	if decided < all/100 {
+		t.Errorf("only %d of %d writes were decided", decided, all)
+	}
+}
+
+// valuesFor returns the values for a seed. Large ones are slow, and keep writes whole.
+func valuesFor(seed uint64) [][]byte {
+	if seed%20 == 0 {
+		return oldValues
+	}
+	return append(slices.Clone(oldValues[:6]), make([]byte, 300))
+}
+
+func (l writeSource) anyWrite(version uint64) command.Write {
+	switch n := l.IntN(5000); {
+	case n == 0:
+		return command.NewSeal()
+	case n < 200:
+		return command.NewVoid(outcome.Cancelled)
+	case n < 600:
+		return parsed("getdel", string(l.key()))
+	case n < 650:
+		return parsed("txn", "if", string(l.key()), "version", fmt.Sprint(-int64(version)), "then", "set", string(l.key()), "1")
+	case n < 800:
+		read := command.NewQuery(nil, command.Values).With(l.key())
+		read.SetLimit(oneOf(l, 20, 400, command.MaxReply))
+		return command.NewSequence(nil).WithPart(command.Part{Query: read}).WithPart(command.Part{Write: l.txn(version)})
+	}
+	return l.write(version)
+}

@@ -1,0 +1,29 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// A Decided write is what a leader puts in the log in place of a write that it has evaluated: that write's hash,
+// reply and effects. So a write that has lost carries no key and no value. It occurs only in the log, and is never [Write.Valid].
+//
+//	kind | uint64 hash | reply | effect…
+const replyAt = 1 + 8
+
+// AppendDecided appends a Decided write, whose effects must all be [effect.Effect.Encodable].
+func AppendDecided(dst []byte, h Hash, effects effect.List, reply value.Value) []byte {
+	b := effect.Encoded(reply.Append(binary.LittleEndian.AppendUint64(append(dst, byte(Decided)), uint64(h))))
+	for i := range effects {
+		b = b.Append(&effects[i])
+	}
+	return b
+}
+
+// Decision returns a Decided write's effects and reply. They point into w.
+func (w Write) Decision() (effect.Encoded, value.Value) {
+	reply, rest := value.Cut(w[replyAt:])
+	return rest, reply
+}
