@@ -128,7 +128,7 @@ func TestDecidedWritesDoWhatWholeOnesWould(t *testing.T) {
 			decided, all = decided+tw.decided, all+tw.all
 		})
 	}
-	if decided < all/100 {
+	if decided < all/10 {
 		t.Errorf("only %d of %d writes were decided", decided, all)
 	}
 }
@@ -157,4 +157,29 @@ func (l writeSource) anyWrite(version uint64) command.Write {
 		return command.NewSequence(nil).WithPart(command.Part{Query: read}).WithPart(command.Part{Write: l.txn(version)})
 	}
 	return l.write(version)
+}
+
+func TestOnlyTheWinnerOfACrowdCarriesItsValue(t *testing.T) {
+	tw, token := newTwin(t), string(make([]byte, 1000))
+	propose := func(n int, w command.Write) (size int) {
+		e := NewEntry(nil, 1)
+		for range n {
+			e = e.With(outcome.NewID(epoch, rand.Uint64(), rand.Uint64()), w)
+		}
+		e.SetStamp(kv.Stamp{Time: epoch, Level: cluster.NewestLevel})
+		return len(tw.propose(e))
+	}
+	propose(1, parsed("del", "b"))
+	tw.apply(0)
+	size := 0
+	for range 10 {
+		size += propose(100, parsed("set", "a", token, "nx", "px", "5000"))
+	}
+	if size > len(token)+1000*32 {
+		t.Errorf("1,000 holds of one free seat take %d bytes", size)
+	}
+	if tw.leader.KV.Get([]byte("a")).Present() {
+		t.Error("the hold shows before it is applied")
+	}
+	tw.apply(0)
 }
