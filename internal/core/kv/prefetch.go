@@ -1,6 +1,10 @@
 package kv
 
-import "github.com/tallyhoe/verdict/internal/model/command"
+import (
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
+)
 
 // A prefetcher brings a batch of keys into the cache together. Finding one key
 // is a chain of misses, from slot to record; the same link of many chains can
@@ -30,6 +34,14 @@ func (s *State) ExpectRead(q command.Query) {
 
 // Prefetch brings the keys that have been announced into the cache.
 func (s *State) Prefetch() { s.prefetcher.fetch(&s.keys) }
+
+// ExpectID says that id is about to be looked up. Each new ID goes to a place of its own in the table, which is seldom in the cache.
+func (s *State) ExpectID(id outcome.ID) {
+	t := &s.outcomes
+	if i, ok := t.search(bucketDate(id)); ok && len(t.buckets[i].index.dir) > 0 {
+		prefetch.Bytes(t.buckets[i].index.near(hashOf(id[:], t.seed)))
+	}
+}
 
 // Expect announces one key.
 func (s *State) Expect(key []byte) {
