@@ -46,6 +46,9 @@ func (t *outcomes) add(id outcome.ID, h command.Hash, o outcome.Outcome) {
 	i, ok := t.search(date)
 	if !ok {
 		t.buckets = slices.Insert(t.buckets, i, newBucket(t.mem, date))
+		if i > 0 && t.buckets[i-1].date == date-1 { // an index that grows from nothing moves each row some five times
+			t.buckets[i].index.reserve(min(int(t.buckets[i-1].rows.len), maxReserve))
+		}
 	}
 	t.buckets[i].add(id, h, o, t.seed)
 	t.latest = i
