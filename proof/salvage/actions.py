@@ -32,7 +32,7 @@ def _commit(s: Any, i: Any) -> None:
 
 @action
 def commit_write(s: Any, i: Any) -> None:
-    """kv.State.Apply."""
+    """Machine.Write."""
     _commit(s, i)
     s.last_write = choose(s.seal == 0, i, s.last_write) if s.has_rule("a seal refuses writes") else i
 
