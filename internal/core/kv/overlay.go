@@ -12,7 +12,7 @@ import (
 // An Overlay is a [View] of a State as it will be once it has applied some further entries. It holds what those
 // change, and leaves the State as it is, so no read and no answer can show them. The State may meanwhile apply them.
 //
-// It follows the common cases exactly, and for the rest it does not guess: it becomes unsure, and stays so until Reset.
+// It follows the common cases exactly, and for the rest it does not guess: it becomes unsure, and is only an estimate until Reset.
 //
 //  1. A key that the entries change is in the young layer, or else in the old one.
 //  2. A layer is emptied only when the State has applied all of its entries.
@@ -30,11 +30,12 @@ type Overlay struct {
 
 // A layer holds the keys and the request IDs of consecutive entries.
 type layer struct {
-	keys  map[string]pendingKey
-	ids   map[outcome.ID]struct{}
-	names []byte // the memory of the keys' strings
-	last  uint64 // index
-	bytes int    // of the values
+	keys   map[string]pendingKey
+	ids    map[outcome.ID]struct{}
+	names  []byte // the memory of the keys' strings
+	last   uint64 // index
+	bytes  int    // of the values
+	copied int    // of those that it has taken from the State
 }
 
 type pendingKey struct {
@@ -47,8 +48,8 @@ const (
 	layerIDs   = 128
 	layerBytes = 64 << 10
 
-	maxReusedIDs  = 16 * layerIDs // larger tables are dropped, since clearing one costs its whole size
-	maxLayerBytes = 16 << 20      // beyond which an Overlay is unsure
+	maxReusedIDs = 16 * layerIDs // larger tables are dropped, since clearing one costs its whole size
+	maxCopied    = 16 << 20      // bytes in a layer, beyond which an Overlay is unsure
 )
 
 // Reset makes o a view of s as it is.
@@ -94,7 +95,7 @@ func (l *layer) empty() {
 	}
 	clear(l.keys)
 	clear(l.ids)
-	l.names, l.last, l.bytes = l.names[:0], 0, 0
+	l.names, l.last, l.bytes, l.copied = l.names[:0], 0, 0, 0
 }
 
 // Admit reports whether a write under id will be executed at this point, rather than be answered by
@@ -129,9 +130,15 @@ func (o *Overlay) Do(e *effect.Effect) {
 	case effect.Put, effect.Delete:
 	case effect.Append, effect.SetDeadline:
 		k = o.Get(e.Key)
+		o.young.copied += len(k.Value)
+		if o.young.copied > maxCopied {
+			o.GiveUp()
+			return
+		}
 		k.Value = append(make([]byte, 0, len(k.Value)+len(e.Value)), k.Value...) // the State may move its own
 	default:
 		o.GiveUp()
+		return
 	}
 	k = k.After(*e, o.version)
 	l := &o.young
@@ -139,9 +146,6 @@ func (o *Overlay) Do(e *effect.Effect) {
 	name := l.names[len(l.names)-len(e.Key):]
 	l.keys[unsafe.String(unsafe.SliceData(name), len(name))] = pendingKey{k, o.index}
 	l.bytes += len(name) + len(k.Value)
-	if l.bytes > maxLayerBytes {
-		o.GiveUp()
-	}
 }
 
 var _ View = (*Overlay)(nil)

@@ -134,3 +134,15 @@ func TestASequenceStopsAtAnIDThatIsAhead(t *testing.T) {
 	o, _ := d.Apply(d.newID(), sequenceOf(reading(seat(1)), early, writing(set(seat(1), []byte("bob"), 0))), 0)
 	equal(t, "parts performed", o.Result.N, 1)
 }
+
+func TestLongRepliesOfWritesUseTheEntrysRoom(t *testing.T) {
+	d := newDriver(Heap)
+	var parts []command.Part
+	for i := range 4 {
+		d.do(set(seat(i), make([]byte, command.MaxItems/2), 0))
+		const getDel = 8
+		parts = append(parts, command.Part{Write: command.AppendCall([]byte{byte(command.General)}, getDel, 0, 1, 1, [][]byte{seat(i)})})
+	}
+	o, _ := d.Apply(d.newID(), sequenceOf(parts...), 0)
+	equal(t, "parts performed", o.Result.N, 2)
+}

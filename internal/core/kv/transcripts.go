@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// RoomForItems returns the bytes that the reads of the current entry may yet yield.
+// RoomForItems returns the bytes that the reads and replies in the current entry's sequences may yet yield.
 func (s *State) RoomForItems() int { return s.room }
 
 // TakeRoomForItems takes n of those bytes.

@@ -73,9 +73,8 @@ func benchmarkSale(b *testing.B, decide bool) {
 
 		index, e, start := g.last.GetIndex()+1, whole, time.Now()
 		if buf := &g.buffers[index%2]; decide {
-			if decided := g.forecast.Decide(g.leader, g, index, whole, *buf); decided != nil {
-				e, *buf = decided, decided
-			}
+			*buf, _ = g.forecast.Decide(g.leader, g, index, whole, *buf)
+			e = *buf
 		}
 		next := &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: slices.Clone(e)}
 		if g.last != nil {

@@ -21,18 +21,32 @@ import (
 // An entry commits only together with all that preceded it in its leader's log. So if a decided write
 // is ever applied, it is to the state on which it was evaluated. Nobody is told anything before that.
 //
-//  1. Unless it is blocked, the overlay is sure, and is the result of the log up to through.
-//  2. If the overlay becomes unsure, writes go whole until the state has applied that entry. The overlay is then built again.
+//  1. The overlay is the result of the log up to through, if it is sure. If not it is an estimate, and writes go whole.
+//  2. An unsure overlay is built again once the state has applied all that it held when that was found.
+//  3. The unapplied entries make the state grow by at most maxSurplus more than their own size, and by one write.
 type Forecast struct {
 	overlay kv.Overlay
+	built   bool
 	through uint64
-	blocked uint64 // the index of the last entry in which the overlay was unsure
-	valid   bool   // the overlay has been built since then
+	retry   uint64 // the index of rule 2, or 0 while the overlay is sure
+
+	surpluses []surplus // of unapplied entries, in order
+	surplus   int       // their sum
 
 	eval    eval.Evaluator
 	effects effect.List
 	room    int // the least that the current entry's reads may yet yield
 }
+
+// A surplus is the bytes by which an entry's effects and replies exceed its commands.
+type surplus struct {
+	index uint64
+	bytes int
+}
+
+// A command of 50 bytes can store a reply of a megabyte. A shortage of memory stops only the entries
+// that are stamped after it is noticed, so the leader keeps those before it small.
+const maxSurplus = 16 << 20
 
 // A Log gives the entries that are not applied yet. Their data must not change.
 type Log interface {
@@ -42,108 +56,124 @@ type Log interface {
 // maxGrowth is by how many bytes a write may be longer once it is decided. If it has more effects or a longer reply, it goes whole.
 const maxGrowth = 128
 
-// Decide returns the entry to propose at index in place of e, which is stamped and follows log; or nil, if e is to go whole. It
-// is in buf's memory, which must not change until m has applied it. If it does not enter the log, call Retract.
-func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) Entry {
-	if !f.catchUp(m, log, index-1) {
-		return nil
+// Decide returns the entry to propose at index in place of e, which is stamped and follows log, and how many of e's writes that has.
+// If those are none, the log must be applied further first. The entry is in buf's memory, which must not change
+// until m has applied it. If it does not enter the log, call Retract.
+func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out Entry, writes int) {
+	f.catchUp(m, log, index-1)
+	if f.surplus > maxSurplus {
+		return buf, 0
 	}
 	for _, w := range e.Writes() {
 		m.Expect(w)
 	}
 	m.KV.Prefetch()
 	f.begin(index, e)
-	out := append(buf[:0], e.header()...)
+	out = append(buf[:0], e.header()...)
 	for id, w := range e.Writes() {
-		effects, reply, evaluated := f.write(id, w)
-		if !evaluated {
-			out = out.With(id, w)
-			continue
-		}
-		if decidedSize(effects, reply) > len(w)+maxGrowth {
-			out = out.With(id, w)
-			f.keep(effects)
-			continue
-		}
-		out = out.With(id, nil)
-		start := len(out)
-		out = command.AppendDecided(out, w.Hash(), effects, reply)
-		binary.LittleEndian.PutUint32(out[start-4:], uint32(len(out)-start))
-		if len(effects) > 0 {
-			f.follow(command.Write(out[start:]))
+		out = f.appendWrite(out, id, w)
+		writes++
+		if f.surplus > maxSurplus {
+			break
 		}
 	}
-	f.end(index)
-	return out
+	f.noteDoubt(index)
+	return out, writes
+}
+
+// appendWrite appends w to an entry, decided if it can be.
+func (f *Forecast) appendWrite(e Entry, id outcome.ID, w command.Write) Entry {
+	effects, reply := f.write(id, w)
+	if reply.Kind == 0 || !f.overlay.Sure() || decidedSize(effects, reply) > len(w)+maxGrowth {
+		f.keep(effects)
+		return e.With(id, w)
+	}
+	e = e.With(id, nil)
+	start := len(e)
+	e = command.AppendDecided(e, w.Hash(), effects, reply)
+	binary.LittleEndian.PutUint32(e[start-4:], uint32(len(e)-start))
+	if len(effects) > 0 {
+		f.follow(command.Write(e[start:]))
+	}
+	return e
 }
 
 // Retract is told that the entry from Decide has not entered the log.
-func (f *Forecast) Retract() { f.valid = false }
+func (f *Forecast) Retract() { f.built = false }
 
 // Applied lets go of the entries up to index.
 func (f *Forecast) Applied(index uint64) {
-	if f.valid {
+	if f.built {
 		f.overlay.Applied(index)
+	}
+	for len(f.surpluses) > 0 && f.surpluses[0].index <= index {
+		f.surplus, f.surpluses = f.surplus-f.surpluses[0].bytes, f.surpluses[1:]
 	}
 }
 
-// catchUp brings the overlay to the end of the log, and reports whether it is sure.
-func (f *Forecast) catchUp(m *Machine, log Log, last uint64) bool {
-	if m.Applied.Index < f.blocked {
-		return false
-	}
-	if !f.valid || f.through < m.Applied.Index {
+// catchUp brings the overlay to the end of the log.
+func (f *Forecast) catchUp(m *Machine, log Log, last uint64) {
+	applied := m.Applied.Index
+	if !f.built || f.through < applied || f.retry != 0 && f.retry <= applied {
 		f.overlay.Reset(m.KV)
-		f.through, f.valid = m.Applied.Index, true
+		f.built, f.through, f.retry, f.surpluses, f.surplus = true, applied, 0, nil, 0
 	}
-	f.overlay.Applied(m.Applied.Index)
-	for f.valid && f.through < last {
-		index := f.through + 1
+	f.Applied(applied)
+	for index := f.through + 1; index <= last; index++ {
 		if e := Contents(log.Entry(index)); len(e) > 0 {
 			f.begin(index, e)
 			for id, w := range e.Writes() {
 				f.pass(id, w)
 			}
 		}
-		f.end(index)
 	}
-	return f.valid
+	f.through = last
 }
 
 func (f *Forecast) begin(index uint64, e Entry) {
 	f.overlay.Begin(index, e.Stamp())
-	f.room = command.MaxItems
+	f.through, f.room = index, command.MaxItems
 }
 
-func (f *Forecast) end(index uint64) {
-	f.through = index
-	if !f.overlay.Sure() {
-		f.blocked, f.valid = index, false
+func (f *Forecast) noteDoubt(index uint64) {
+	if f.retry == 0 && !f.overlay.Sure() {
+		f.retry = index
 	}
 }
 
-// pass takes in a write that stays as it is in the log.
-func (f *Forecast) pass(id outcome.ID, w command.Write) {
-	if effects, _, evaluated := f.write(id, w); evaluated {
-		f.keep(effects)
+// noteSurplus adds to the current entry's.
+func (f *Forecast) noteSurplus(bytes int) {
+	if n := len(f.surpluses); n == 0 || f.surpluses[n-1].index != f.through {
+		f.surpluses = append(f.surpluses, surplus{index: f.through})
 	}
+	f.surpluses[len(f.surpluses)-1].bytes += bytes
+	f.surplus += bytes
 }
 
-// write takes in a write. If it evaluates that, its caller must give the effects to the overlay.
-func (f *Forecast) write(id outcome.ID, w command.Write) (effects effect.List, reply value.Value, evaluated bool) {
+// pass takes in a write that stays as it is in the log, and returns the size of its reply's body.
+func (f *Forecast) pass(id outcome.ID, w command.Write) int {
+	effects, reply := f.write(id, w)
+	f.keep(effects)
+	return len(reply.Body)
+}
+
+// write takes in a write. If it evaluates that, it returns a reply, and effects that its caller must give to the overlay.
+func (f *Forecast) write(id outcome.ID, w command.Write) (effects effect.List, reply value.Value) {
 	o := &f.overlay
-	if !o.Sure() || !o.Admit(id) {
-		return nil, reply, false
+	if !o.Admit(id) {
+		return nil, reply
 	}
 	switch w.Kind() {
 	case command.Txn, command.General, command.Multi, command.Watch:
 		effects, reply = f.eval.Run(o, w)
+		if more := decidedSize(effects, reply) - len(w); more > maxGrowth {
+			f.noteSurplus(more)
+		}
 		for i := range effects {
 			if !effects[i].Encodable() {
 				o.GiveUp()
 			}
 		}
-		return effects, reply, o.Sure()
 	case command.Decided:
 		f.follow(w)
 	case command.Sequence:
@@ -152,14 +182,14 @@ func (f *Forecast) write(id outcome.ID, w command.Write) (effects effect.List, r
 	default:
 		o.GiveUp()
 	}
-	return nil, reply, false
+	return effects, reply
 }
 
 // follow gives the overlay the effects of a decided write, whose memory lasts.
 func (f *Forecast) follow(w command.Write) {
 	encoded, _ := w.Decision()
 	f.effects = encoded.AppendTo(f.effects[:0])
-	for i := 0; i < len(f.effects) && f.overlay.Sure(); i++ {
+	for i := range f.effects {
 		f.overlay.Do(&f.effects[i])
 	}
 	clear(f.effects)
@@ -167,31 +197,30 @@ func (f *Forecast) follow(w command.Write) {
 
 // keep gives the overlay copies of effects.
 func (f *Forecast) keep(effects effect.List) {
-	for i := 0; i < len(effects) && f.overlay.Sure(); i++ {
-		e := effects[i]
+	for _, e := range effects {
 		e.Value = bytes.Clone(e.Value)
 		f.overlay.Do(&e)
 	}
 }
 
-// sequence follows [Machine.perform], as far as it is certain that no part stops that.
+// sequence follows [Machine.perform], and gives up if a part may stop that.
 func (f *Forecast) sequence(id outcome.ID, w command.Write) {
 	o := &f.overlay
 	for i, p := range w.Parts() {
 		partID := cmp.Or(p.ID, command.PartID(id, i))
 		switch {
-		case !o.Sure():
-			return
 		case p.Query != nil:
 			size := f.mostItems(p.Query)
 			if size > min(p.Query.Limit(), f.room) {
 				o.GiveUp()
+			} else {
+				f.room -= size
 			}
-			f.room -= size
-		case partID.AheadOf(o.Rules().Time):
+		case partID.AheadOf(o.Rules().Time) || p.Write.Kind() == command.General && f.room <= 0:
 			o.GiveUp()
+			return
 		default:
-			f.pass(partID, p.Write)
+			f.room -= f.pass(partID, p.Write)
 		}
 	}
 }

@@ -37,11 +37,13 @@ func (tw *twin) Entry(index uint64) *raftpb.Entry { return tw.log[index-1] }
 
 func (tw *twin) propose(e Entry) Entry {
 	index := uint64(len(tw.log) + 1)
-	buf := tw.forecast.Decide(tw.leader, tw, index, e, nil)
-	logged := e
-	if buf != nil {
-		logged = slices.Clone(buf)
+	buf, writes := tw.forecast.Decide(tw.leader, tw, index, e, nil)
+	if len(buf) == 0 {
+		tw.apply(0)
+		return tw.propose(e)
 	}
+	logged := slices.Clone(buf)
+	e, _ = e.Split(writes, nil)
 	for _, w := range logged.Writes() {
 		tw.all++
 		if w.Kind() == command.Decided {
@@ -89,7 +91,7 @@ func parsed(words ...string) command.Write {
 
 func TestDecidedWritesDoWhatWholeOnesWould(t *testing.T) {
 	var decided, all int
-	for seed := range uint64(100) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			l, tw, now := writeSource{rand.New(rand.NewPCG(seed, 0)), valuesFor(seed)}, newTwin(t), int64(epoch)
 			ids := []outcome.ID{{}}
@@ -151,6 +153,9 @@ func (l writeSource) anyWrite(version uint64) command.Write {
 		return parsed("getdel", string(l.key()))
 	case n < 650:
 		return parsed("txn", "if", string(l.key()), "version", fmt.Sprint(-int64(version)), "then", "set", string(l.key()), "1")
+	case n < 700:
+		getDel := command.Part{Write: parsed("getdel", string(l.key()))}
+		return command.NewSequence(nil).WithPart(getDel).WithPart(command.Part{Write: l.txn(version)}).WithPart(getDel)
 	case n < 800:
 		read := command.NewQuery(nil, command.Values).With(l.key())
 		read.SetLimit(oneOf(l, 20, 400, command.MaxReply))

@@ -151,7 +151,7 @@ func (m *Machine) Expect(w command.Write) {
 }
 
 // perform carries out the sequence w, whose outcome will be at the given position,
-// and returns how many parts it performed. It stops at a read that has no room. It
+// and returns how many parts it performed. It stops at a read, or a write that may have a long reply, that has no room. It
 // also stops at an ID that is too far ahead, since that leaves no outcome: were the
 // transcript lost, the write might be tried again, and take effect after later parts.
 func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
@@ -159,9 +159,15 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 	transcript := make(command.Transcript, 0, len(w))
 	for i, p := range w.Parts() {
 		if p.Query == nil {
-			o, _ := m.Write(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
+			if p.Write.Kind() == command.General && m.KV.RoomForItems() <= 0 {
+				break
+			}
+			o, fresh := m.Write(cmp.Or(p.ID, command.PartID(id, i)), p.Write, at.Offset+1+uint16(i))
 			if o.Status == outcome.Ahead {
 				break
+			}
+			if fresh {
+				m.KV.TakeRoomForItems(int(o.Result.BodySize()))
 			}
 			transcript = transcript.WithOutcome(o)
 		} else {

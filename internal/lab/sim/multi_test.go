@@ -155,3 +155,28 @@ func TestANodeFetchesAResponseFromItsOwnReplicaFirst(t *testing.T) {
 		s.expectSale(fetch(s.a, c), 1)
 	})
 }
+
+// The commands fit in one entry, and their replies would then be stored before any shortage could be noticed.
+func TestALeaderProposesLongRepliesAFewAtATime(t *testing.T) {
+	tell(t, 3, func(s *stage) {
+		const key, size, count = "{0}plan", 1 << 20, 50
+		leader := s.leader
+		s.expect(s.req(leader, s.set(0, key, strings.Repeat("x", size))), outcome.Committed)
+		var calls []*call
+		for range count {
+			queue := command.Queue(nil).With(command.Queued{Query: read(0, key).query, Format: 1})
+			c := newCall(&job{id: s.newID(0), write: command.NewMulti(nil, nil, queue), args: []string{"EXEC"}}, history.Resendable, 0)
+			s.address(leader, c, nil)
+			c.arrive() // at once, so that they come in order
+			calls = append(calls, c)
+		}
+		inEntry, previous := 0, outcome.Position{}
+		for _, c := range calls {
+			o := s.expect(c, outcome.Committed)
+			s.must(o.Result.BodySize() > size, "the transaction is executed")
+			s.must(o.Position.Index > previous.Index || o.Position.Offset == previous.Offset+1, "they keep their order")
+			inEntry, previous = max(inEntry, int(o.Position.Offset)+1), o.Position
+		}
+		s.must(1 < inEntry && inEntry <= 17, fmt.Sprintf("an entry has several and at most 17, but has %d", inEntry))
+	})
+}
