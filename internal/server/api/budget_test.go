@@ -90,7 +90,7 @@ func (r *rig) waitsForClient() (waits bool) {
 	r.eachConn(func(c *conn) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.readerWaits && c.headIsCramped() && c.slots.lines[c.queue.head.slot].running == 0 {
+		if c.readerWaits && c.headIsTruncated() && c.slots.queues[c.queue.head.slot].running == 0 {
 			waits = true
 		}
 	})

@@ -55,12 +55,12 @@ type form func(dst []byte, k *call) []byte
 type callState uint8
 
 const (
-	held     callState = iota // until the leg before it on its slot is over
-	running                   // with the Backend
-	cramped                   // a read whose answer did not fit; it must run again
-	answered                  // but it runs again if a read before it on its slot is cramped
-	ready                     // its reply is final, unless it is incomplete
-	fetching                  // its responses, after it was ready
+	held      callState = iota // until the round before it on its slot is over
+	running                    // with the Backend
+	truncated                  // a read whose answer did not fit; it must run again
+	answered                   // but it runs again if a read before it on its slot is truncated
+	ready                      // its reply is final, unless it is incomplete
+	fetching                   // its responses, after it was ready
 )
 
 func (k *call) request() *request.Request { return &k.reqs[0] }
@@ -152,11 +152,11 @@ type upcoming [2]*call
 const upcomingCost = 2 * (callCost + maxPooled)
 
 // exchange returns the first of them, and puts k last.
-func (c *conn) exchange(k *call) *call {
-	u := &c.upcoming
+func (p *pipeline) exchange(k *call) *call {
+	u := &p.upcoming
 	if u[0] == nil {
 		*u = upcoming{pooled(0), pooled(0)}
-		c.account.aside += upcomingCost
+		p.account.aside += upcomingCost
 	}
 	first := u[0]
 	u[0], u[1] = u[1], k
@@ -165,10 +165,10 @@ func (c *conn) exchange(k *call) *call {
 	return first
 }
 
-func (c *conn) dropUpcoming() {
-	if c.upcoming[0] != nil {
-		c.upcoming = upcoming{}
-		c.account.aside -= upcomingCost
+func (p *pipeline) dropUpcoming() {
+	if p.upcoming[0] != nil {
+		p.upcoming = upcoming{}
+		p.account.aside -= upcomingCost
 	}
 }
 

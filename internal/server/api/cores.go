@@ -155,19 +155,20 @@ type workMutex struct {
 }
 
 // work must come before the holder handles a command or a reply of the given size.
-func (m *workMutex) work(size int) {
+func (m *workMutex) work(size int) (hasCore bool) {
 	if size < smallWork {
-		return
+		return m.hasCore
 	}
 	m.worked += size
 	if m.worked < freeWork || m.hasCore && m.worked < coreTurn {
-		return
+		return m.hasCore
 	}
 	if m.hasCore {
 		m.cores.give()
 	}
 	m.cores.take(m.worked)
 	m.hasCore, m.worked = true, size
+	return true
 }
 
 func (m *workMutex) Unlock() {

@@ -23,7 +23,7 @@ const retryShed = 20 * time.Millisecond
 func (s *Server) uptime() time.Duration { return time.Since(s.started) }
 
 // keepCredit notes whether the client keeps its own credit.
-func (c *conn) keepCredit(keeps bool) { c.intake.clientKeeps, c.account.reserved = keeps, keeps }
+func (p *pipeline) keepCredit(keeps bool) { p.intake.clientKeeps, p.account.reserved = keeps, keeps }
 
 // awaitCredit waits until k may run, and charges it. If it returns false, k is to be shed.
 //
@@ -81,23 +81,23 @@ func overloadedReadForm(dst []byte, _ *call) []byte { return appendFailure(dst, 
 func overloadedForm(dst []byte, _ *call) []byte { return appendFailure(dst, errOverloaded) }
 
 // repayCredit takes k, which has its answer, off what is outstanding.
-func (c *conn) repayCredit(k *call) {
+func (p *pipeline) repayCredit(k *call) {
 	r := k.request()
-	c.intake.finish(c.now, c.now-k.began, r, int(k.work))
+	p.intake.finish(p.now, p.now-k.began, r, int(k.work))
 	if k.tag != 0 {
-		c.loads[r.Group].work -= k.work
+		p.loads[r.Group].work -= k.work
 	}
 	k.work = 0
 }
 
 // pushGrant tells a client that keeps its own credit of a change. The allowance is divided
 // among the groups that a node leads on average, since the client has a credit for each.
-func (c *conn) pushGrant() {
-	in := &c.intake
-	if grant := in.gate.grant(); in.clientKeeps && c.tagged && grant != in.told {
+func (p *pipeline) pushGrant() {
+	in := &p.intake
+	if grant := in.gate.grant(); in.clientKeeps && p.tagged && grant != in.told {
 		in.told = grant
-		each := max(grant.Allowance/max(c.server.groups/max(len(c.told.Nodes), 1), 1), 1)
-		c.account.add(c.out.extend(appendPush(c.out.buffer(&c.account), "credit", int64(each), grant.Span.Milliseconds())))
+		each := max(grant.Allowance/max(p.server.groups/max(len(p.told.Nodes), 1), 1), 1)
+		p.account.add(p.out.extend(appendPush(p.out.buffer(&p.account), "credit", int64(each), grant.Span.Milliseconds())))
 	}
 }
 

@@ -114,11 +114,11 @@ func (c *conn) giveUpIfStalled() int64 {
 
 // withdraw takes back the requests of a connection that has been given up. It begins no
 // call after this, so no write takes effect in place of an earlier one that was withdrawn.
-func (c *conn) withdraw() {
-	c.withdrawn, c.broken, c.quit = true, true, true
-	for g := range cluster.GroupID(64 * len(c.usedGroups)) {
-		if c.usedGroups.has(g) {
-			c.batch = append(c.batch, request.Withdrawal(g, c.id))
+func (p *pipeline) withdraw() {
+	p.withdrawn, p.broken, p.quit = true, true, true
+	for g := range cluster.GroupID(64 * len(p.usedGroups)) {
+		if p.usedGroups.has(g) {
+			p.batch = append(p.batch, request.Withdrawal(g, p.id))
 		}
 	}
 }

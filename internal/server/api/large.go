@@ -13,12 +13,12 @@ import (
 const largeReply = command.MaxResponse
 
 // seekLarge asks for n more bytes for a large reply, which the caller must add to the account at once.
-func (c *conn) seekLarge(n int) grant {
-	c.account.add(n)
-	overspends := c.account.overspends()
-	c.account.add(-n)
-	if overspends || c.seek(n, forCommands) != granted {
-		c.account.post()
+func (p *pipeline) seekLarge(n int) grant {
+	p.account.add(n)
+	overspends := p.account.overspends()
+	p.account.add(-n)
+	if overspends || p.seek(n, forCommands) != granted {
+		p.account.post()
 		return refused
 	}
 	return granted
@@ -27,9 +27,9 @@ func (c *conn) seekLarge(n int) grant {
 func noRoomForm(dst []byte, _ *call) []byte { return appendFailure(dst, errNoRoom) }
 
 // recount brings k's cost up to date with what it holds and has reserved.
-func (c *conn) recount(k *call) {
+func (p *pipeline) recount(k *call) {
 	cost := len(k.reqs)*callCost + cap(k.buf) + max(cap(k.request().Items), k.reserve) + k.kept + int(k.fetched)
-	c.account.add(cost - k.cost)
+	p.account.add(cost - k.cost)
 	k.cost = cost
 }
 
@@ -39,8 +39,8 @@ func (k *call) mostBelowLarge() int { return min(k.reserve+k.values*command.MaxV
 // lend lets a read have an answer that is larger than its reserve, which saves a client
 // that sends one command at a time a second round. Few reads use their loans, so
 // these are not charged. They have a limit of their own, and are made only while there is room for all.
-func (c *conn) lend(k *call) {
-	b, loan := c.account.budget, int64(k.mostBelowLarge())
+func (p *pipeline) lend(k *call) {
+	b, loan := p.account.budget, int64(k.mostBelowLarge())
 	if !b.within(forSpeed) {
 		return
 	}
@@ -53,46 +53,46 @@ func (c *conn) lend(k *call) {
 }
 
 // repay ends k's loan. What it has used must have been counted.
-func (c *conn) repay(k *call) {
+func (p *pipeline) repay(k *call) {
 	if k.cost > smallRoom {
-		c.account.post()
+		p.account.post()
 	}
-	c.account.budget.lent.Add(-k.loan)
+	p.account.budget.lent.Add(-k.loan)
 	k.loan = 0
 }
 
 // widen gives more room to a read whose answer did not fit, and reports whether it may run again yet.
 // The answer's size is not known, so the room doubles each time, and a large read holds at most twice its need.
-func (c *conn) widen(k *call) bool {
+func (p *pipeline) widen(k *call) bool {
 	r := k.request()
 	limit := min(max(2*r.Query.Limit(), largeReply), command.MaxReply)
 	reserve, got := limit, notYet
 	if limit > largeReply {
-		got = c.seekLarge(reserve - k.reserve)
+		got = p.seekLarge(reserve - k.reserve)
 	} else {
 		reserve = k.mostBelowLarge()
-		got = c.seek(reserve-k.reserve, forCommands)
+		got = p.seek(reserve-k.reserve, forCommands)
 	}
 	switch {
 	case got == granted:
 	case r.Query.Limit() < smallAnswer:
 		limit, reserve = smallAnswer, smallAnswer
 	case got == notYet:
-		c.recheckSoon()
+		p.recheckSoon()
 		return false
-	default: // it runs once more to keep its slot's order, and is not cramped again
+	default: // it runs once more to keep its slot's order, and is not truncated again
 		limit, reserve = 0, 0
 		k.form, k.values, r.Items = noRoomForm, 0, nil
 	}
 	r.Query.SetLimit(limit)
 	k.reserve = reserve
-	c.recount(k)
+	p.recount(k)
 	return true
 }
 
 // roomToShow returns about how large k's reply is, or 0 if it is small. A response can be much smaller than
 // its reply, since an error is stored as a code. If there is no room for the difference, k goes without its responses.
-func (c *conn) roomToShow(k *call) int {
+func (p *pipeline) roomToShow(k *call) int {
 	size := 0
 	for i := range k.reqs {
 		if r := &k.reqs[i]; r.Outcome.Result.BodySize() > 0 && !r.LacksResponse() && size < command.MaxReply {
@@ -104,10 +104,10 @@ func (c *conn) roomToShow(k *call) int {
 	case more <= smallAnswer:
 		return size
 	case size > largeReply && k.kind() == request.Fate:
-		if c.seekLarge(more) == granted {
+		if p.seekLarge(more) == granted {
 			return size
 		}
-	case c.seek(more, forAnswers) == granted:
+	case p.seek(more, forAnswers) == granted:
 		return size
 	}
 	for i := range k.reqs {

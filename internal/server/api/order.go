@@ -18,20 +18,20 @@ const (
 
 // A slotOrder makes an ordinary connection's commands on one slot take effect in
 // the order sent. The Backend keeps writes in order, and reads, and FATE
-// questions, and the parts of a sequence. So a slot's calls go in legs of one of
-// those four sorts, and each leg waits for the last.
+// questions, and the parts of a sequence. So a slot's calls go in rounds of one of
+// those four sorts, and each round waits for the last.
 type slotOrder struct {
-	lines   map[int]line
+	queues  map[int]slotQueue
 	backlog int // the weight of the calls in them
 }
 
-// A line is the calls on one slot whose replies are not final, oldest first.
+// A slotQueue is the calls on one slot whose replies are not final, oldest first.
 //
 // Invariants:
-//  1. The running calls are of one leg, and no call before them is held.
-//  2. If open, every call has been started, and they are of one kind and not cramped.
-//  3. If nothing is running, the head is cramped.
-type line struct {
+//  1. The running calls are of one round, and no call before them is held.
+//  2. If open, every call has been started, and they are of one kind and not truncated.
+//  3. If nothing is running, the head is truncated.
+type slotQueue struct {
 	head, tail *call
 	running    int32
 	open       bool
@@ -41,31 +41,31 @@ type line struct {
 	wasted int
 }
 
-// A leg is the first n calls from head on, which may now run.
-type leg struct {
+// A round is the first n calls from head on, which may now run.
+type round struct {
 	head     *call
 	n        int32
 	sequence bool
 }
 
-func (l leg) calls(yield func(*call) bool) {
+func (l round) calls(yield func(*call) bool) {
 	for k := l.head; l.n > 0 && yield(k); l.n-- {
 		k = k.nextInSlot
 	}
 }
 
-func newSlotOrder() slotOrder { return slotOrder{lines: map[int]line{}} }
+func newSlotOrder() slotOrder { return slotOrder{queues: map[int]slotQueue{}} }
 
 func (o *slotOrder) hasRoom() bool { return o.backlog < maxBacklog }
 
-// enter puts k at the end of its line, and reports whether it may run now.
+// enter puts k at the end of its queue, and reports whether it may run now.
 func (o *slotOrder) enter(k *call) bool {
-	l, exists := o.lines[k.slot]
+	l, exists := o.queues[k.slot]
 	if exists {
 		l.open = l.open && l.tail.kind() == k.kind()
 		l.tail.nextInSlot, l.tail = k, k
 	} else {
-		l = line{head: k, tail: k, open: true}
+		l = slotQueue{head: k, tail: k, open: true}
 	}
 	if l.open {
 		l.running++
@@ -75,16 +75,16 @@ func (o *slotOrder) enter(k *call) bool {
 		}
 		o.backlog += k.weight
 	}
-	o.lines[k.slot] = l
+	o.queues[k.slot] = l
 	return l.open
 }
 
-// leave notes that k is answered, cramped or held again. It marks the calls that
+// leave notes that k is answered, truncated or held again. It marks the calls that
 // this makes ready, and returns those that it sets free.
-func (o *slotOrder) leave(k *call) (next leg) {
-	l := o.lines[k.slot]
+func (o *slotOrder) leave(k *call) (next round) {
+	l := o.queues[k.slot]
 	l.running--
-	l.open = l.open && k.state != cramped
+	l.open = l.open && k.state != truncated
 	if k.state == held {
 		l.wasted = min(l.wasted+k.cost, maxSequence)
 	} else {
@@ -95,46 +95,46 @@ func (o *slotOrder) leave(k *call) (next leg) {
 		o.backlog -= l.head.weight
 	}
 	if l.head == nil {
-		delete(o.lines, k.slot)
+		delete(o.queues, k.slot)
 		return next
 	}
-	if l.running == 0 && l.head.state != cramped {
+	if l.running == 0 && l.head.state != truncated {
 		if next = l.releaseSequence(); next.n == 0 {
 			next = l.releaseAlike()
 		}
 	}
-	o.lines[k.slot] = l
+	o.queues[k.slot] = l
 	return next
 }
 
-func (o *slotOrder) isStill(slot int) bool { return o.lines[slot].running == 0 }
+func (o *slotOrder) isStill(slot int) bool { return o.queues[slot].running == 0 }
 
-// repeat returns the cramped head of a line that is still. The reads
+// repeat returns the truncated head of a queue that is still. The reads
 // behind it run again too, lest they show an older state than it does.
-func (o *slotOrder) repeat(k *call) leg {
-	l := o.lines[k.slot]
+func (o *slotOrder) repeat(k *call) round {
+	l := o.queues[k.slot]
 	k.state = held
 	next := l.releaseAlike()
-	o.lines[k.slot] = l
+	o.queues[k.slot] = l
 	return next
 }
 
 // releaseAlike releases the calls at the head, as far as they are of one kind.
-func (l *line) releaseAlike() leg {
+func (l *slotQueue) releaseAlike() round {
 	k := l.head
-	for kind := k.kind(); k != nil && k.kind() == kind && k.state != cramped; k = k.nextInSlot {
+	for kind := k.kind(); k != nil && k.kind() == kind && k.state != truncated; k = k.nextInSlot {
 		l.running++
 	}
 	l.open = k == nil
-	return leg{head: l.head, n: l.running}
+	return round{head: l.head, n: l.running}
 }
 
 // releaseSequence releases the calls at the head as a sequence, if that saves two
 // rounds or more: every replica must perform its reads. The call at which the
 // last sequence ended would end this one too, so that goes the ordinary way.
-func (l *line) releaseSequence() leg {
+func (l *slotQueue) releaseSequence() round {
 	if l.head.request().Skipped {
-		return leg{}
+		return round{}
 	}
 	var n, turns int32
 	room, last := maxSequence-l.wasted, l.head
@@ -145,10 +145,10 @@ func (l *line) releaseSequence() leg {
 		n, room, last = n+1, room-k.cost, k
 	}
 	if turns < 2 {
-		return leg{}
+		return round{}
 	}
 	l.running, l.open = n, false
-	return leg{head: l.head, n: n, sequence: true}
+	return round{head: l.head, n: n, sequence: true}
 }
 
 // fitsSequence reports whether k is a read, or a write that may be tried again and is no EXEC or WATCH.

@@ -43,19 +43,19 @@ func (k *call) canComplete() bool {
 // Commands may fill the account, and give no room back until the head has ended.
 // So if the head may grow, it always fetches, and the calls behind it do too, up
 // to the size of one large response in all.
-func (c *conn) fetchResponses(headMayGrow bool) {
-	q := &c.queue
+func (p *pipeline) fetchResponses(headMayGrow bool) {
+	q := &p.queue
 	for k := q.nextToFetch(); k != nil && k.state == ready; k = q.nextToFetch() {
 		if k.incomplete {
 			_, size := k.responseBytes()
-			excused := headMayGrow && (k == q.head && c.fetchingAside == 0 || c.fetchingAside+q.fetched+size <= largeReply)
-			if !excused && !c.account.allows(c.account.held+size) {
-				if c.fetchingAside > 0 { // which may not end soon
-					c.recheckSoon()
+			excused := headMayGrow && (k == q.head && p.fetchingAside == 0 || p.fetchingAside+q.fetched+size <= largeReply)
+			if !excused && !p.account.allows(p.account.held+size) {
+				if p.fetchingAside > 0 { // which may not end soon
+					p.recheckSoon()
 				}
 				return
 			}
-			if !c.fetch(k, size) {
+			if !p.fetch(k, size) {
 				return
 			}
 		}
@@ -66,19 +66,19 @@ func (c *conn) fetchResponses(headMayGrow bool) {
 // fetchAhead starts the fetches of calls that are ready behind one that is not. That one may wait for
 // another group until their responses have expired. Commands do not count against their room, since
 // those that fill the account may not be able to end first.
-func (c *conn) fetchAhead() {
-	if k := c.queue.nextToFetch(); k == nil || k.state == ready {
+func (p *pipeline) fetchAhead() {
+	if k := p.queue.nextToFetch(); k == nil || k.state == ready {
 		return
 	}
-	for e := c.lacking.Front(); e != nil; {
+	for e := p.lacking.Front(); e != nil; {
 		k := e.Value.(*call)
 		e = e.Next()
 		if k.state != ready {
 			continue
 		}
 		_, size := k.responseBytes()
-		if !c.account.allows(c.out.unsent()+c.fetchingAside+c.queue.fetched+size) || !c.fetch(k, size) {
-			c.recheckSoon()
+		if !p.account.allows(p.out.unsent()+p.fetchingAside+p.queue.fetched+size) || !p.fetch(k, size) {
+			p.recheckSoon()
 			return
 		}
 	}
@@ -87,17 +87,17 @@ func (c *conn) fetchAhead() {
 // roomToFetch asks for the room for k's responses. Only the head of the queue gives up
 // waiting for it, since the others lose nothing by waiting until they are the head. A small
 // response is never given up: it has its room at the latest when the fetches before it have ended.
-func (c *conn) roomToFetch(k *call, size int) grant {
-	isHead := k == c.queue.head
+func (p *pipeline) roomToFetch(k *call, size int) grant {
+	isHead := k == p.queue.head
 	switch {
-	case c.broken:
+	case p.broken:
 		return refused
 	case size > largeReply:
-		return c.seekLarge(size)
-	case isHead && c.fetchingAside+int64(size) <= smallAnswer:
+		return p.seekLarge(size)
+	case isHead && p.fetchingAside+int64(size) <= smallAnswer:
 		return granted
 	}
-	got := c.seek(size, forAnswers)
+	got := p.seek(size, forAnswers)
 	if got == refused && (!isHead || size <= smallAnswer) {
 		return notYet
 	}
@@ -106,30 +106,30 @@ func (c *conn) roomToFetch(k *call, size int) grant {
 
 // fetch asks for the size bytes of responses that k lacks, unless it must wait for their room. It does
 // so even if the server is stopping, for the writes have taken effect, and k cannot be dismissed.
-func (c *conn) fetch(k *call, size int64) (started bool) {
-	got := c.roomToFetch(k, int(size))
+func (p *pipeline) fetch(k *call, size int64) (started bool) {
+	got := p.roomToFetch(k, int(size))
 	if got == notYet {
-		c.recheckSoon()
+		p.recheckSoon()
 		return false
 	}
 	wanted := got == granted
 	if wanted {
 		k.fetched = size
-		c.queue.fetched += size
-		c.recount(k)
+		p.queue.fetched += size
+		p.recount(k)
 	} else if k.kind() == request.Fate {
 		k.form = noRoomForm
 	}
-	c.lacking.Remove(k.lacking)
+	p.lacking.Remove(k.lacking)
 	k.state, k.lacking = fetching, nil
 
 	all := &countdown{call: k}
 	all.left.Store(1) // for this function, so that k also finishes if nothing is asked
 	for i := range k.reqs {
 		if r := &k.reqs[i]; wanted && r.LacksResponse() {
-			c.guess.learn(int(r.Outcome.Result.N))
+			p.guess.learn(int(r.Outcome.Result.N))
 			all.left.Add(1)
-			c.batch = append(c.batch, request.Fetch(r, fetcher{r, all}))
+			p.batch = append(p.batch, request.Fetch(r, fetcher{r, all}))
 		}
 	}
 	all.Finished(nil)

@@ -57,38 +57,26 @@ type shortage struct{ began, latest time.Duration }
 
 // seek asks for n bytes of room, which the caller must add to the account at once.
 // A shortage outlasts a refusal, so that the commands of a pipeline do not each wait anew.
-func (c *conn) seek(n int, limit ceiling) grant {
-	if c.account.fits(n, limit) {
+func (p *pipeline) seek(n int, limit ceiling) grant {
+	if p.account.fits(n, limit) {
 		if n > smallRoom {
-			c.shortage = shortage{}
+			p.shortage = shortage{}
 		}
 		return granted
 	}
-	b, now := c.account.budget, c.server.uptime()
+	b, now := p.account.budget, p.server.uptime()
 	b.noteShortage()
-	if c.shortage.latest == 0 || now-c.shortage.latest > 10*recheckEvery {
-		c.shortage.began = now
+	if p.shortage.latest == 0 || now-p.shortage.latest > 10*recheckEvery {
+		p.shortage.began = now
 	}
-	c.shortage.latest = now
-	if now-c.shortage.began >= b.patience || c.broken || c.server.hurrying.Load() {
+	p.shortage.latest = now
+	if now-p.shortage.began >= b.patience || p.broken || p.server.hurrying.Load() {
 		return refused
 	}
 	return notYet
 }
 
-// recheckSoon has the writer advance again, for a call that waits for room.
-func (c *conn) recheckSoon() {
-	if c.willRecheck {
-		return
-	}
-	c.willRecheck = true
-	time.AfterFunc(recheckEvery, func() {
-		c.mu.Lock()
-		c.willRecheck = false
-		c.mu.Unlock()
-		c.wakeWriter.raise()
-	})
-}
+func (p *pipeline) recheckSoon() { p.wantsRecheck = true }
 
 // isSmall reports whether the command that is being executed may take n more bytes without asking.
 func (c *conn) isSmall(n int) bool {

@@ -32,11 +32,11 @@ type groupLoad struct {
 const groupLoadCost = 24
 
 // noteStart adds a tagged call to its group's load.
-func (c *conn) noteStart(k *call) {
-	if c.loads == nil {
-		c.loads = make([]groupLoad, c.server.groups)
+func (p *pipeline) noteStart(k *call) {
+	if p.loads == nil {
+		p.loads = make([]groupLoad, p.server.groups)
 	}
-	load := &c.loads[k.request().Group]
+	load := &p.loads[k.request().Group]
 	load.work += k.work
 	if k.kind() == request.Read {
 		return
@@ -47,9 +47,9 @@ func (c *conn) noteStart(k *call) {
 }
 
 // noteAnswer takes it off again. An answer that a node can give without the group does not show that the group serves.
-func (c *conn) noteAnswer(k *call) {
+func (p *pipeline) noteAnswer(k *call) {
 	r := k.request()
-	load := &c.loads[r.Group]
+	load := &p.loads[r.Group]
 	load.cost -= k.load
 	k.load = 0
 	refused := r.FailFast && r.Outcome.Status == outcome.NotApplied
@@ -58,14 +58,14 @@ func (c *conn) noteAnswer(k *call) {
 
 // waitingCost judges which groups wait, and returns their load. A group waits
 // if it has no leader, or has answered nothing of its load for an election timeout.
-func (c *conn) waitingCost() (sum int64) {
-	now, timeout := c.server.uptime(), c.electionTimeout()
-	for g := range c.loads {
-		load := &c.loads[g]
+func (p *pipeline) waitingCost() (sum int64) {
+	now, timeout := p.server.uptime(), p.electionTimeout()
+	for g := range p.loads {
+		load := &p.loads[g]
 		if load.moved {
 			load.moved, load.since = false, now
 		}
-		load.waits = load.cost > 0 && (c.told.Groups[g].Leader == 0 || now-load.since >= timeout)
+		load.waits = load.cost > 0 && (p.told.Groups[g].Leader == 0 || now-load.since >= timeout)
 		if load.waits {
 			sum += int64(load.cost)
 		}
@@ -74,10 +74,10 @@ func (c *conn) waitingCost() (sum int64) {
 }
 
 // stalledWork returns how much of what the intake counts is for groups that wait.
-func (c *conn) stalledWork() (sum int) {
-	c.waitingCost()
-	for g, load := range c.loads {
-		if load.waits || c.told.Groups[g].Leader == 0 {
+func (p *pipeline) stalledWork() (sum int) {
+	p.waitingCost()
+	for g, load := range p.loads {
+		if load.waits || p.told.Groups[g].Leader == 0 {
 			sum += int(load.work)
 		}
 	}
@@ -85,25 +85,25 @@ func (c *conn) stalledWork() (sum int) {
 }
 
 // electionTimeout is for a tagged connection only.
-func (c *conn) electionTimeout() time.Duration {
-	return cmp.Or(c.told.Settings.ElectionTimeout, c.server.cfg.ElectionTimeout)
+func (p *pipeline) electionTimeout() time.Duration {
+	return cmp.Or(p.told.Settings.ElectionTimeout, p.server.cfg.ElectionTimeout)
 }
 
 // groupWaits reports whether the connection is tagged, and has a load for g that waits.
-func (c *conn) groupWaits(g cluster.GroupID) bool {
-	return c.loads != nil && c.waitingCost() > 0 && c.loads[g].waits
+func (p *pipeline) groupWaits(g cluster.GroupID) bool {
+	return p.loads != nil && p.waitingCost() > 0 && p.loads[g].waits
 }
 
 // hasRoomBesideWaiting reports whether a full connection may go on for the groups that do not wait.
 // Their room is small, since any of them may turn out to wait too, and then keeps what it has.
-func (c *conn) hasRoomBesideWaiting() bool {
-	if c.loads == nil {
+func (p *pipeline) hasRoomBesideWaiting() bool {
+	if p.loads == nil {
 		return false
 	}
-	a := &c.account
-	rest := a.held - c.waitingCost()
+	a := &p.account
+	rest := a.held - p.waitingCost()
 	room := a.budget.perConn / 16
-	if c.takesOnlySmall() {
+	if p.takesOnlySmall() {
 		room = min(room, smallRoom)
 	}
 	return a.allows(rest) && rest < room && a.held < 3*a.budget.perConn
@@ -111,8 +111,8 @@ func (c *conn) hasRoomBesideWaiting() bool {
 
 // takesOnlySmall reports whether so many groups have begun to wait, one after another, that
 // the rest must do with small commands. Then all groups together can add little more.
-func (c *conn) takesOnlySmall() bool {
-	return c.overfull && c.account.held >= 2*c.account.budget.perConn
+func (p *pipeline) takesOnlySmall() bool {
+	return p.overfull && p.account.held >= 2*p.account.budget.perConn
 }
 
 // An exemption leaves the load of groups that wait out of a connection's smallRoom, while the node has no room
@@ -124,9 +124,9 @@ type exemption struct {
 }
 
 // exemptWaiting brings the exemption up to date.
-func (c *conn) exemptWaiting() {
-	a, e := &c.account, &c.exemption
-	if c.loads == nil || a.budget.all.Load()+smallRoom <= a.bytes(forCommands) {
+func (p *pipeline) exemptWaiting() {
+	a, e := &p.account, &p.exemption
+	if p.loads == nil || a.budget.all.Load()+smallRoom <= a.bytes(forCommands) {
 		*e = exemption{}
 		return
 	}
@@ -134,17 +134,17 @@ func (c *conn) exemptWaiting() {
 		e.short, e.most = true, a.held
 	}
 	e.most = min(e.most, a.held)
-	e.bytes = min(e.most, c.waitingCost())
+	e.bytes = min(e.most, p.waitingCost())
 }
 
 // refuseIfWaiting fails if the connection is full, and g is one of the groups that fill it, or the command is too large for what is left.
-func (c *conn) refuseIfWaiting(g cluster.GroupID, a attempt) error {
-	needsExemption := c.exemption.bytes > 0 && c.account.held+c.account.claimed > smallRoom
+func (p *pipeline) refuseIfWaiting(g cluster.GroupID, a attempt) error {
+	needsExemption := p.exemption.bytes > 0 && p.account.held+p.account.claimed > smallRoom
 	switch {
-	case !c.overfull && !needsExemption || a.failFast || c.loads == nil:
-	case c.loads[g].waits:
+	case !p.overfull && !needsExemption || a.failFast || p.loads == nil:
+	case p.loads[g].waits:
 		return errGroupWaits
-	case c.takesOnlySmall() && c.account.claimed > smallRoom:
+	case p.takesOnlySmall() && p.account.claimed > smallRoom:
 		return errOthersWait
 	}
 	return nil

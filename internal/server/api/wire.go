@@ -1,0 +1,152 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/network/arrival"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+const (
+	// linger is how long a client has to hang up, once its machine has the last reply.
+	linger = 500 * time.Millisecond
+	// maxLinger is how long it may take nothing of the last replies that are still on their way.
+	maxLinger = 5 * time.Second
+)
+
+// maxSend is the most in one write, so that a slow client is seen to make progress.
+const maxSend = 64 << 10
+
+// A wire is a connection's socket, and what its reader and its writer wait for. It knows nothing of commands.
+type wire struct {
+	sock      net.Conn
+	rawSock   net.Conn      // without TLS, so that closing it never blocks
+	arrivals  *arrival.Conn // rawSock, for reading
+	traffic   atomic.Int64  // rises whenever the socket gives or takes bytes
+	lookahead lookahead
+
+	mu         workMutex
+	wakeReader signal
+	wakeWriter signal
+
+	// Other goroutines set these, and then wake the connection's own.
+	revoked   atomic.Bool // see Server.EndRevoked
+	givenUp   atomic.Bool // see ended.go
+	wantsNews atomic.Bool
+	hasNews   atomic.Bool
+
+	awaitsInput bool // the reader has executed all that it can
+	readDone    bool
+	willRecheck bool
+	patience    time.Time // how long the commands just read may wait for Attach
+
+	place      place
+	admitted   bool // it has been given a place
+	leaveLobby func()
+	moved      int64 // its movement, as last seen at movedAt
+	movedAt    time.Time
+}
+
+// A signal wakes a goroutine, now or when it next waits.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (w *wire) send(replies []byte, large bool) error {
+	for piece := range slices.Chunk(replies, maxSend) {
+		sent := 0
+		if large {
+			sent = w.offerWithCore(piece, len(replies))
+		}
+		if sent < len(piece) {
+			if _, err := w.sock.Write(piece[sent:]); err != nil {
+				return err
+			}
+		}
+		w.traffic.Add(int64(len(piece)))
+	}
+	return nil
+}
+
+// offerWithCore waits for a core, and sends what the socket takes at once. With TLS
+// it only waits, since any write may block there, and a slow client would keep the core.
+func (w *wire) offerWithCore(piece []byte, whole int) (sent int) {
+	w.mu.cores.takeForPiece(len(piece), whole)
+	defer w.mu.cores.give()
+	if tcp, ok := w.sock.(*socket.Conn); ok {
+		return tcp.Offer(piece)
+	}
+	return 0
+}
+
+// hangUp closes the connection. Closing a socket that has unread input resets
+// it, which can destroy replies on their way, so the client closes first.
+func (w *wire) hangUp() {
+	defer w.sock.Close()
+	if half, ok := w.sock.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
+		return
+	}
+	left, moved := w.undelivered(), time.Now()
+	for time.Since(moved) < maxLinger {
+		w.sock.SetReadDeadline(time.Now().Add(linger))
+		_, err := io.Copy(io.Discard, w.sock)
+		now := w.undelivered()
+		if !errors.Is(err, os.ErrDeadlineExceeded) || now == 0 {
+			return
+		}
+		if now < left {
+			left, moved = now, time.Now()
+		}
+	}
+}
+
+// undelivered returns how many bytes of replies the kernel still holds.
+func (w *wire) undelivered() int {
+	if tcp, ok := w.rawSock.(*socket.Conn); ok {
+		return tcp.Undelivered()
+	}
+	return 0
+}
+
+// source returns what the connection's commands are read from.
+func (w *wire) source() net.Conn {
+	if w.sock == w.rawSock {
+		return w.arrivals
+	}
+	return w.sock // TLS, which reads from that
+}
+
+// wakeSoon has the writer advance again after recheckEvery.
+func (w *wire) wakeSoon() {
+	if w.willRecheck {
+		return
+	}
+	w.willRecheck = true
+	time.AfterFunc(recheckEvery, func() {
+		w.mu.Lock()
+		w.willRecheck = false
+		w.mu.Unlock()
+		w.wakeWriter.raise()
+	})
+}
+
+// interruptRead makes the reader notice that the server is stopping. The reader
+// looks for that after each deadline it sets, so it cannot undo this one unawares.
+func (w *wire) interruptRead() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.readDone {
+		w.sock.SetReadDeadline(time.Now())
+	}
+}
