@@ -125,7 +125,7 @@ func TestAHotGroupRecoversFromAFailoverWhileItsClientsResend(t *testing.T) {
 	for _, n := range others {
 		addrs = append(addrs, n.Addr)
 	}
-	storm, err := load.StartStorm(addrs)
+	storm, err := load.StartStorm(addrs, true)
 	must(t, err)
 	defer storm.Stop()
 	rate := storm.NearLimit()

@@ -19,7 +19,10 @@ const (
 	stormUnsent   = 1 << 20 // bytes that may wait for a node that does not read; further attempts are dropped
 )
 
-// A Storm is impatient gateways on tagged connections, with two writes for every three reads. Each sends an unanswered
+// StormTag begins every key of a [Storm].
+const StormTag = "{storm}"
+
+// A Storm is impatient gateways, with two writes for every three reads. Each sends an unanswered
 // call to the next node after 120 ms, up to five times, and heeds no push. Its calls are counted, and not recorded.
 type Storm struct {
 	rate   atomic.Int64 // calls a second, or 0 for a closed loop without resends
@@ -48,13 +51,13 @@ type stormConn struct {
 }
 
 // StartStorm connects to the nodes, and begins with a closed loop.
-func StartStorm(nodes []string) (*Storm, error) {
+func StartStorm(nodes []string, tagged bool) (*Storm, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Storm{stop: stop}
 	for range stormGateways {
 		var conns []*stormConn
 		for _, node := range nodes {
-			c, err := s.connect(ctx, node)
+			c, err := s.connect(ctx, node, tagged)
 			if err != nil {
 				s.Stop()
 				return nil, err
@@ -89,14 +92,18 @@ func (s *Storm) PromptShare(d time.Duration) int64 {
 	return 100 * (s.prompt.Load() - prompt) / max(1, s.begun.Load()-begun)
 }
 
-func (s *Storm) connect(ctx context.Context, node string) (*stormConn, error) {
+func (s *Storm) connect(ctx context.Context, node string, tagged bool) (*stormConn, error) {
 	socket, err := net.DialTimeout("tcp", node, longTimeout())
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	raw := &conn{Conn: socket, in: bufio.NewReader(socket), tagged: true, timeout: longTimeout()}
-	for _, words := range [][]string{{"HELLO", "3"}, {"CLIENT", "TAGGED"}} {
+	raw := &conn{Conn: socket, in: bufio.NewReader(socket), tagged: tagged, timeout: longTimeout()}
+	greeting := [][]string{{"HELLO", "3"}}
+	if tagged {
+		greeting = append(greeting, []string{"CLIENT", "TAGGED"})
+	}
+	for _, words := range greeting {
 		if _, err := raw.ask(words...); err != nil {
 			return nil, err
 		}
@@ -116,8 +123,8 @@ func (s *Storm) connect(ctx context.Context, node string) (*stormConn, error) {
 }
 
 func (s *Storm) receive(raw *conn, c *stormConn) {
-	for {
-		number, r, err := raw.receive(0)
+	for inOrder := uint64(1); ; inOrder++ {
+		number, r, err := raw.receive(inOrder)
 		if err != nil {
 			return
 		}
@@ -171,7 +178,7 @@ func (s *Storm) send(ctx context.Context, conns []*stormConn) {
 }
 
 func stormCommand(now time.Time) []byte {
-	seat := "{storm}" + strconv.Itoa(rand.N(10_000))
+	seat := StormTag + strconv.Itoa(rand.N(10_000))
 	if rand.N(5) < 3 {
 		return appendCommand(nil, []string{"GET", seat})
 	}

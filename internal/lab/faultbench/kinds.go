@@ -90,6 +90,8 @@ var scenarios = []*scenario{
 	overload("overload-kill", history.Down, kill, "the same, and a leader is killed two fifths of the way through"),
 	overload("overload-freeze", history.Paused, freeze, "or frozen"),
 	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
+	storm("storm", true, "one group at 80% of capacity, a slow failover, and gateways that resend"),
+	storm("storm-plain", false, "the same, on ordinary connections"),
 	{name: "pending", measure: measurePending, loopback: true, help: "a leader is killed with 20,000 holds pending; timed from the election"},
 	{name: "forwarded", measure: measurePending, loopback: true, forwarded: true, help: "the same, with the holds sent through its followers"},
 	{name: "seat-maps", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
