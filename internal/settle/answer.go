@@ -114,7 +114,7 @@ func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outco
 		p.leaderless = false
 	}
 	g.noteProgress(now, now-r.since)
-	g.route.server = node
+	g.route.server, g.held.excess = node, max(g.held.excess-r.Cost, 0)
 	g.conclude(now, node, r, o)
 }
 

@@ -21,6 +21,9 @@ const (
 	// A busy node answers no sooner if the election timeout is below this.
 	shortestTimeout = 200 * time.Millisecond
 
+	// largeCost is that of 128 KiB.
+	largeCost = 1024
+
 	// leaderlessRequests is how many loose requests a node gets while it knows of no leader.
 	leaderlessRequests = 4
 )
@@ -31,6 +34,7 @@ type held struct {
 	resent line // what has been sent before
 	unsent line
 	len    int
+	excess int // the weighted cost of what was refused, less that of what has been served since
 
 	forQueue bool // the driver's queue has been full since the latest Submit
 }
@@ -46,9 +50,14 @@ type ownTime int64
 func (t *ownTime) Load() int64   { return int64(*t) }
 func (t *ownTime) Store(v int64) { *t = ownTime(v) }
 
-// noteRefusal records that a request has waited in vain, or was turned away.
-func (g *Group[T]) noteRefusal(now Time) {
-	if now-Time(g.cfg.Refused.Load()) > shortWait { // so that groups rarely write it
+// noteRefusal records that r has waited in vain, or was turned away. A short queue refuses a few requests at
+// any load, so that alone must not make the overload last. It does if a fifth of the work goes on being refused.
+func (g *Group[T]) noteRefusal(now Time, r *Request[T]) {
+	const weight = 4
+	enough := weight * g.credit.Limit(now, g.grant)
+	g.held.excess = min(g.held.excess+weight*r.Cost, 2*enough)
+	lasts := g.held.excess >= enough || !g.lastingOverload(now)
+	if lasts && now-Time(g.cfg.Refused.Load()) > shortWait { // so that groups rarely write it
 		g.cfg.Refused.Store(int64(now))
 	}
 }
@@ -154,16 +163,20 @@ func (g *Group[T]) awaitsLeader(now Time, p *peer) bool {
 // timeout returns the election timeout, as far as a busy node can keep to it.
 func (g *Group[T]) timeout() time.Duration { return max(g.cfg.ElectionTimeout, shortestTimeout) }
 
-// longestHold is how long an impatient client keeps a request for which it has no credit. While the
-// node has no queue, a burst waits only for the link, or for its credit to grow, and is given time.
+// longestHold is how long an impatient client keeps a request for which it has no credit. While the node
+// answers within the span, a burst waits only for its credit to grow, or for the link, and is given more time.
 func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	switch {
 	case g.nodeIsLoaded():
 		return g.timeout()
 	case r.Once || g.held.forQueue:
 		return g.timeout() * 5 / 4
+	case r.Cost >= largeCost:
+		return 10 * g.timeout()
+	case g.round > g.grant.Span:
+		return g.timeout()
 	}
-	return 10 * g.timeout()
+	return max(g.timeout(), 4*g.grant.Span)
 }
 
 // waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,
@@ -229,7 +242,7 @@ func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 	if oldest := g.oldest(&g.held.unsent); oldest == nil || now-oldest.Started <= shortWait {
 		return false
 	}
-	g.noteRefusal(now)
+	g.noteRefusal(now, r)
 	return true
 }
 
@@ -259,7 +272,7 @@ func (g *Group[T]) shedResent(now Time) {
 // refuse ends r, which has expired.
 func (g *Group[T]) refuse(now Time, r *Request[T]) {
 	if g.waitedTooLong(now, r) {
-		g.noteRefusal(now)
+		g.noteRefusal(now, r)
 	}
 	r.refusal, r.Shed = outcome.Overloaded, true
 	g.giveUp(now, r)

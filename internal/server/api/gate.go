@@ -10,6 +10,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
+const senderPeriod = 250 * time.Millisecond
+
 // A gate counts the work that all connections have outstanding at the node, and holds
 // the grant and the total that its governor has last named. It is safe for concurrent use.
 type gate struct {
@@ -19,6 +21,10 @@ type gate struct {
 
 	mu       sync.Mutex
 	governor *flow.Governor
+
+	// The connections that were served in this period and in the last. Their next requests may be in their sockets.
+	period               int64
+	served, servedBefore int
 
 	recentIDs [1 << 16]atomic.Uint32 // fingerprints; a later ID overwrites an earlier one
 }
@@ -32,10 +38,18 @@ func (g *gate) grant() flow.Grant {
 	return flow.Grant{Allowance: int(g.allowance.Load()), Span: time.Duration(g.span.Load())}
 }
 
-func (g *gate) observe(now time.Duration, served flow.Sample) {
+// observe takes in what one connection has been served. counted is that connection's note of its latest period.
+func (g *gate) observe(now time.Duration, served flow.Sample, counted *int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.governor.Observe(now, served, int(g.outstanding.Load()), int(g.senders.Load()))
+	if period := 1 + int64(now/senderPeriod); period > g.period {
+		g.period, g.served, g.servedBefore = period, 0, g.served/int(period-g.period)
+	}
+	if *counted != g.period {
+		*counted = g.period
+		g.served++
+	}
+	g.governor.Observe(now, served, int(g.outstanding.Load()), max(int(g.senders.Load()), g.served, g.servedBefore))
 	g.publish()
 }
 

@@ -34,6 +34,7 @@ type intake struct {
 
 	outstanding, posted int // cost, and how much of it the gate counts
 	served              flow.Sample
+	period              int64 // see gate.observe
 
 	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
 	resends      int
@@ -111,7 +112,7 @@ func (in *intake) finish(now, took time.Duration, r *request.Request, cost int) 
 func (in *intake) post(now time.Duration) {
 	g := in.gate
 	if !in.served.Empty() {
-		g.observe(now, in.served)
+		g.observe(now, in.served, &in.period)
 		in.served = flow.Sample{}
 	}
 	if in.outstanding == in.posted {

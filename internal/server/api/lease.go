@@ -1,7 +1,6 @@
 package api
 
 import (
-
 	"github.com/tallyhoe/verdict/internal/model/lease"
 )
 
