@@ -32,6 +32,12 @@ type Grant struct {
 // Initial returns the grant that a sender assumes until its receiver has named one.
 func Initial() Grant { return Grant{Allowance: 256, Span: longestSpan} }
 
+// PerGroup divides the allowance among the groups that a node leads on average, for a client with a credit for each.
+func (g Grant) PerGroup(groups, nodes int) Grant {
+	g.Allowance = max(g.Allowance/max(groups/max(nodes, 1), 1), 1)
+	return g
+}
+
 // A Credit is the cost that one sender has lately been served. The zero value has earned nothing.
 type Credit struct {
 	earned float64 // as of at; it decays with the span as time constant

@@ -56,7 +56,7 @@ func least(a, b time.Duration) time.Duration {
 // rises only while the receiver holds little more than the allowances, to which a span that is too short soon leads.
 // It falls with the quickest write, which a standing queue hides until the overload eases.
 type Governor struct {
-	trust int
+	usual, trust int // the sum of the allowances at the default election timeout, and at the present one
 
 	at         time.Duration // of the latest observation
 	cost, time float64       // the sums of the samples, decayed with target as time constant
@@ -70,7 +70,17 @@ type Governor struct {
 }
 
 // NewGovernor returns a Governor whose allowances add up to trust. See [Trust].
-func NewGovernor(trust int) *Governor { return &Governor{trust: trust} }
+func NewGovernor(trust int) *Governor { return &Governor{usual: trust, trust: trust} }
+
+// SetElectionTimeout raises the allowances for a longer timeout than the default.
+func (g *Governor) SetElectionTimeout(timeout time.Duration) { g.trust = Scale(g.usual, timeout) }
+
+// Scale returns what may be taken on trust at the given election timeout, if trust may at the default
+// of 200 ms. That work must fit in what is left of a timeout beside the work that has been earned.
+func Scale(trust int, timeout time.Duration) int {
+	const earned, left = 3 * target, target
+	return trust * int(max((timeout-earned)/left, 1))
+}
 
 // Observe takes in what has just been served, and the cost and the number of senders that were outstanding with it.
 func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int) {
@@ -109,5 +119,5 @@ func (g *Governor) Grant() Grant {
 // Total returns the most that the receiver should hold for all senders together. Senders that keep
 // their credits stay well below it, unless they are so many that one request from each is too much.
 func (g *Governor) Total() int {
-	return g.served.Limit(g.at, Grant{Allowance: 4 * g.trust, Span: 2 * g.span()})
+	return g.served.Limit(g.at, Grant{Allowance: g.trust + 3*g.usual, Span: 2 * g.span()})
 }

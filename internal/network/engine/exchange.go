@@ -69,6 +69,7 @@ type receiver struct {
 // begin begins the event for a reply to one of g's requests.
 func (rc *receiver) begin(g *group, cause error) {
 	g.lock(rc.now, cause)
+	g.granted = true
 	g.logic.Granted(flow.Grant{Allowance: rc.grant.Allowance, Span: rc.grant.Span + rc.roundTrip})
 }
 

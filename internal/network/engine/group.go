@@ -44,13 +44,14 @@ type group struct {
 
 	probing atomic.Bool // the read of [Client.Probe] is pending
 
-	mu     sync.Mutex
-	logic  *settle.Group[Job]
-	epoch  uint64           // of the members last taken from the topology
-	voters []cluster.NodeID // of those members
-	closed bool
-	timer  *time.Timer
-	armed  settle.Time // when the timer fires; zero if it is idle
+	mu      sync.Mutex
+	logic   *settle.Group[Job]
+	epoch   uint64           // of the members last taken from the topology
+	voters  []cluster.NodeID // of those members
+	closed  bool
+	granted bool // a node has answered it, and so named its grant
+	timer   *time.Timer
+	armed   settle.Time // when the timer fires; zero if it is idle
 
 	settling int           // as counted in the client's total
 	waiters  int           // callers in awaitRoom
@@ -77,6 +78,14 @@ func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	cfg.QueueFull = c.queueFull
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
+}
+
+// assumeGrant gives a group that no node has answered yet what an idle one would grant. The lock is held.
+func (g *group) assumeGrant(timeout time.Duration, nodes int) {
+	if !g.granted {
+		idle := flow.Grant{Allowance: flow.Scale(flow.Trust, timeout), Span: flow.Initial().Span}
+		g.logic.Granted(idle.PerGroup(len(g.client.groups), nodes))
+	}
 }
 
 // keyOf finds a short key that belongs to a group.

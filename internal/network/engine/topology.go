@@ -118,6 +118,7 @@ func (c *Client) adopt(t *topology) {
 		g := c.groups[id]
 		g.lock(c.Now(), nil)
 		g.logic.SetElectionTimeout(c.electionTimeout())
+		g.assumeGrant(c.electionTimeout(), len(c.directory.Load().byID))
 		g.hearLeader(0, record.Term, record.Leader)
 		if record.Members.Epoch > g.epoch {
 			g.epoch, g.voters = record.Members.Epoch, voters(record.Members)

@@ -90,13 +90,12 @@ func (p *pipeline) repayCredit(k *call) {
 	k.work = 0
 }
 
-// pushGrant tells a client that keeps its own credit of a change. The allowance is divided
-// among the groups that a node leads on average, since the client has a credit for each.
+// pushGrant tells a client that keeps its own credit of a change.
 func (p *pipeline) pushGrant() {
 	in := &p.intake
 	if grant := in.gate.grant(); in.clientKeeps && p.tagged && grant != in.told {
 		in.told = grant
-		each := max(grant.Allowance/max(p.server.groups/max(len(p.told.Nodes), 1), 1), 1)
+		each := grant.PerGroup(p.server.groups, len(p.told.Nodes)).Allowance
 		p.account.add(p.out.extend(appendPush(p.out.buffer(&p.account), "credit", int64(each), grant.Span.Milliseconds())))
 	}
 }

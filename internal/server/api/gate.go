@@ -34,6 +34,13 @@ func (g *gate) setUp(trust int) {
 	g.publish()
 }
 
+func (g *gate) setElectionTimeout(timeout time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.governor.SetElectionTimeout(timeout)
+	g.publish()
+}
+
 func (g *gate) grant() flow.Grant {
 	return flow.Grant{Allowance: int(g.allowance.Load()), Span: time.Duration(g.span.Load())}
 }

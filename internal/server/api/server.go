@@ -118,7 +118,7 @@ func (s *Server) Watch() *arrival.Watch { return s.watch }
 func (s *Server) Attach(self cluster.NodeID, b Backend) {
 	m, changed := b.Map()
 	s.self, s.backend, s.groups = self, b, len(m.Groups)
-	s.latest.Store(m)
+	s.adopt(m)
 	close(s.attached)
 	go s.watchMap(changed)
 }
