@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -130,6 +131,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	l := &n.loop
 	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{peers: tr, parts: map[destination][][]byte{}}, started: time.Now()}
+	l.outbox.keep = int(cmp.Or(cfg.Plan.Frames(), math.MaxInt32))
 	l.neighbours, l.poller = newNeighbours(n), sleep.NewPoller()
 	l.now.Boot, l.now.Uptime = uptime.Boot(), uptime.Millis()
 	l.readClocks()

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
@@ -35,7 +37,8 @@ func (fs *frames) to(dest destination) *frame {
 		return f
 	}
 	if n := len(fs.spare); n > 0 {
-		f, fs.spare = fs.spare[n-1], fs.spare[:n-1]
+		f = fs.spare[n-1]
+		fs.spare = slices.Delete(fs.spare, n-1, n)
 	} else {
 		f = new(frame)
 	}
@@ -56,9 +59,15 @@ func (fs *frames) size(dest destination) (bytes int) {
 	return bytes
 }
 
-func (fs *frames) reset() {
+// reset keeps some frames to be used again, of up to keep bytes in all.
+func (fs *frames) reset(keep int) {
+	for _, f := range fs.spare {
+		keep -= cap(f.Frame())
+	}
 	for _, f := range fs.filled {
-		if f.Reset(); len(fs.spare) < 16 {
+		f.Reset()
+		if size := cap(f.Frame()); len(fs.spare) < 16 && size <= keep {
+			keep -= size
 			fs.spare = append(fs.spare, f)
 		}
 	}
@@ -72,6 +81,7 @@ type outbox struct {
 	parts map[destination][][]byte
 	used  []destination // those that have parts
 	pings frames        // and pongs
+	keep  int           // bytes of frames between turns
 }
 
 // gather takes the shards' frames, and returns where they go.
@@ -95,9 +105,9 @@ func (o *outbox) flush(shards []*shard) {
 		}
 	}
 	for _, s := range shards {
-		s.frames.reset()
+		s.frames.reset(o.keep / len(shards))
 	}
-	o.pings.reset()
+	o.pings.reset(o.keep)
 	o.used = o.used[:0]
 	if len(o.parts) > maxDestinations {
 		clear(o.parts)

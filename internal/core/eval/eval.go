@@ -43,6 +43,9 @@ func (e *Evaluator) Run(view kv.View, w command.Write) (effect.List, value.Value
 	return t.effects, v
 }
 
+// LetGo drops what still points into the last writes, so that their memory can be freed.
+func (e *Evaluator) LetGo() { e.tx.draft, e.tx.words = draft{}, nil }
+
 var errReplyTooLarge = value.ErrorOf("ERR reply too large: the limit for a write is 4 MiB, and nothing was changed")
 
 // keep returns a copy of v, whose body may be a value that the effects are about to change.

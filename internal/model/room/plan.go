@@ -22,5 +22,8 @@ func (p Plan) Connections() int64 { return int64(p) / 16 }
 // Log returns the most that all replicas should keep of applied entries, for members that lag.
 func (p Plan) Log() int64 { return int64(p) / 16 }
 
+// Frames returns the most that should be kept of buffers for messages to other nodes.
+func (p Plan) Frames() int64 { return int64(p) / 32 }
+
 // brief returns what the outcomes of brief IDs may take beyond their share, while the mark cannot pass them.
 func (p Plan) brief() int64 { return int64(p) / 8 }

@@ -24,11 +24,16 @@ const (
 )
 
 // Tend looks after the heap until ctx ends.
-func Tend(ctx context.Context) { TendWithin(ctx, limitFloor) }
+func Tend(ctx context.Context) {
+	go Limit(ctx, limitFloor)
+	Tune(ctx)
+}
 
-// TendWithin is [Tend] for a process in which garbage must not take the heap past size bytes.
-func TendWithin(ctx context.Context, size int64) {
-	go limitGarbage(ctx, uint64(min(size, limitFloor)))
+// Limit is the part of [Tend] that keeps garbage from taking the heap past size bytes.
+func Limit(ctx context.Context, size int64) { limitGarbage(ctx, uint64(min(size, limitFloor))) }
+
+// Tune is the rest of [Tend]. It suits the collector to the load.
+func Tune(ctx context.Context) {
 	t := tender{percent: 100, rest: time.Second}
 	every := time.NewTicker(2 * gcPeriod)
 	defer every.Stop()
