@@ -2,7 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -116,4 +120,43 @@ func TestASmallFollowerIsNotOverfilled(t *testing.T) {
 	o.refuses(tiny.Name+" has no room", "drain", followers[0].Name)
 	o.run("move", "--group", "0", "--from", followers[0].Name, "--to", o.add().Name)
 	eventually(t, "growth resumes", func() bool { return c.do("SET", "more", value) == "OK" })
+}
+
+// The others have grown to twice its memory without it.
+func TestASmallProcessCatchesUpOnceItsGroupHasShrunk(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 3, Groups: 1, ServeFlags: withoutSuspicion})
+	seats, small := o.holdSeats(), o.Node("n3")
+	small.Kill()
+	keys := o.addMaps(260)
+	same(t, len(keys), 260)
+	loneNode{small.Addr, small.Peer, small.Admin, small.Data}.start(t, "--name", small.Name, "--process-memory", "64MiB")
+	o.awaitStatus("no room on n3")
+	seats.release(100)
+	o.deleteMaps(keys)
+	o.awaitSettled()
+	o.Node("n2").Kill()
+	seats.release(100)
+}
+
+// liveHeap returns the bytes in n's Go heap after a collection.
+func liveHeap(t *testing.T, n *local.Node) int {
+	res, err := http.Get(n.URL("/debug/pprof/heap?gc=1&debug=1"))
+	must(t, err)
+	defer res.Body.Close()
+	text, err := io.ReadAll(res.Body)
+	must(t, err)
+	bytes, err := strconv.Atoi(string(regexp.MustCompile(`# HeapAlloc = (\d+)`).FindSubmatch(text)[1]))
+	must(t, err)
+	return bytes
+}
+
+func TestGroupsLetGoOfLargeEntries(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 128, ServeFlags: []string{"--process-memory", "256MiB"}})
+	o.holdSeats()
+	o.addMaps(400)
+	eventually(t, "the heap is small", func() bool { return liveHeap(t, o.Node("n1")) < 40<<20 })
 }
