@@ -41,7 +41,9 @@ With it, on 32 cores, dials fell from 1,449–8,660 to 203–340. The last row i
 | Raising the backoff's cap to 1 s (an earlier trial) | It halved the storm, and did not end it. |
 | Learning the usual wait without the poll in which a pong is seen | The estimate stuck 3 ms too low, and every call caused a ping. |
 
-**What it costs.** A cut from the clients alone is noticed later by the node's usual time of service, if that is above 4 ms, and by half an election timeout at most. This was not timed on processes; the scripted tests keep their bounds.
+**What it costs.** A cut from the clients alone is noticed later by the node's usual time of service, if that is above 4 ms, and by half an election timeout at most.
+`bench faults cut-clients=500ms` at 5,000 a second, on four cores of a busy machine, shows no difference beyond its noise. The slowest write of three cuts took 25, 29 and 25 ms before, and 26, 26 and 166 after.
+Of ten cuts, with old and new running side by side, it took 118, 143 and 221 before, and 246, 83 and 156 after. The cause of the slow cuts was not found.
 
 **What stays.** After a silent cut of under 2 s, the old connection waits for TCP's own retry. While a group has no leader, each client still tries one of its requests every 25 ms.
 
@@ -54,16 +56,18 @@ The guess was that probes kept a slow fleet slow. **That was wrong, or only a pa
 Each link without a beat began a handshake every 200 ms, though the peer's kernel had acknowledged everything.
 So a link to a node that is no neighbour now waits up to 10 s while its bytes are acknowledged, and has one handshake outstanding (`transport/redial.go`).
 
-320 nodes on a quiet 32-core machine, with 1,000 plain writes a second at all nodes, were held to 4 cores for 20 s and then freed. Usually they take 19 cores, and the median write 7 to 8 ms. One run each:
+320 nodes on a quiet 32-core machine, with 1,000 plain writes a second at all nodes, were held to 4 cores for 20 s and then freed. Usually they take 19 cores, and the median write 5 to 15 ms. One run each, unless stated:
 
 | The 10 s after | Cores | Packets a second | Writes served |
 |---|--:|--:|--:|
 | Before | 30 | 712,000 | 10 |
 | The budget of probes | 30 | 668,000 | 48 |
 | And patient links | 26 | 379,000 | 8,747 |
+| And maps asked for in turn (two runs) | 24, 22 | 323,000, 282,000 | 9,013, 9,658 |
 
-With both, the fleet served its whole load after about 5 s, and had its usual latency after about 8. **That misses the bar of 5 s.** Patient links were not run without the budget of probes.
+With both, the fleet served its whole load after about 5 s, and had its usual latency after about 8. Patient links were not run without the budget of probes.
 A fifth of the time then went to decoding maps: a node that no controller had polled asked sixteen peers at once, and each sent one. It now asks them in turn, until one has news.
+The whole load was then served after 4 s, and p99 was within 1.5 times the usual after 5. The median was usual only after 6 and 9 s, which **misses the bar of 5 s**. About 70 elections follow the release.
 At 80 nodes held to one core, even the old code recovered within a second, so a small fleet does not show any of this.
 
 ## Tests that changed
