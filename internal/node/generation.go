@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
@@ -19,6 +20,9 @@ func (n *Node) Retiring() (groups []cluster.GroupID) {
 	return groups
 }
 
+// errSetAside keeps a replica halted, and so keeps the log that it has set aside, which a tombstone would release.
+var errSetAside = errors.New("it could not read the group's files at its last start; mend the disk and restart it, or empty its folder")
+
 // RetireReplica moves g's replica to a file, if its generation has ended.
 func (n *Node) RetireReplica(g cluster.GroupID) error {
 	var remains *replica.Remains
@@ -26,9 +30,15 @@ func (n *Node) RetireReplica(g cluster.GroupID) error {
 	if remains == nil {
 		return nil
 	}
+	var x *Export
 	if remains.State != nil {
-		x := &Export{node: n, source: remains.State}
+		x = &Export{node: n, source: remains.State}
 		defer x.Close()
+	}
+	if n.store.MayComeBack(g) {
+		return errSetAside
+	}
+	if x != nil {
 		if err := n.store.KeepRetired(remains.Meta, remains.Bytes, x.Next, remains.Unapplied); err != nil {
 			return err
 		}
@@ -49,7 +59,7 @@ func (n *Node) Vacate(g cluster.GroupID, generation cluster.Generation) error {
 	if err != nil {
 		return err
 	}
-	return n.store.Sync()
+	return errors.Join(n.store.Sync(), n.store.CheckMounts())
 }
 
 // Plant durably makes a replica of state, which it takes over. The replica runs once the unfinished generation is published.

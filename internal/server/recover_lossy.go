@@ -51,15 +51,23 @@ func (s *server) recoverWithLoss(ctx context.Context, req RecoverRequest, operat
 		case result.Err == nil:
 			waits.Go(func() {
 				awaitFence(ctx, s.electionTimeout())
-				r.end(s.awaitService(ctx, r.Group))
+				r.endBegun(s.awaitService(ctx, r.Group))
 			})
 		case result.Begun:
-			r.Outcome, r.Reason = "unfinished", result.Err.Error()
+			r.endBegun(result.Err)
 		default:
 			r.end(result.Err)
 		}
 	}
 	waits.Wait()
+}
+
+// endBegun sets the outcome of a recovery that has taken effect, or still may. That is never "failed".
+func (r *Recovery) endBegun(err error) {
+	r.Outcome = "recovered"
+	if err != nil {
+		r.Outcome, r.Reason = "unfinished", err.Error()
+	}
 }
 
 // recoveryClock returns a clock that runs on from the time on which the operator's and the nodes' clocks agree.

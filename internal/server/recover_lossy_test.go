@@ -196,6 +196,30 @@ func TestARecoveryWhosePlanIsOutOfDateIsRefused(t *testing.T) {
 	r.expectSeatAt(0)
 }
 
+// The other members stop once the new history is published, so the command's time runs out. The group later serves by itself.
+func TestARecoveryThatIsPublishedIsNeverCalledFailed(t *testing.T) {
+	t.Parallel()
+	r := lostGroup(t)
+	req := acceptingLoss("n1", "n2")
+	req.Timeout = 8000
+	said := make(chan []Recovery, 1)
+	go func() {
+		recoveries, _ := operate[[]Recovery](r, 3, "recover", req)
+		said <- recoveries
+	}()
+	r.until(func() bool {
+		generation := ask[*cluster.Map](r, 3, "map", nil).Group(0).Generation
+		return generation > 0 && !generation.Unfinished()
+	})
+	each([]int{0, 4, 5}, func(i int) (none, error) {
+		r.stops[i]()
+		return none{}, nil
+	})
+	if got := <-said; len(got) != 1 || got[0].Outcome == "failed" {
+		t.Errorf("recover says %+v", got)
+	}
+}
+
 // A later restore knows only the clock.
 func TestPositionsAfterARecoveryDoNotFollowAGroupTimeThatIsAhead(t *testing.T) {
 	const day = 24 * 60 * 60 * 1000

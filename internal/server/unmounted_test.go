@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/server/recovery"
 )
 
 // restartAfter stops node i, has change work on its folder, and starts it again.
@@ -103,5 +106,41 @@ func TestAReplacedFolderSaysThatItsSuccessorMayLieBeneathIt(t *testing.T) {
 	s := &server{cfg: Config{Name: "n1", Data: "/data"}}
 	if err := s.errReplaced(); !strings.Contains(err.Error(), "beneath the mount") {
 		t.Errorf("it says: %v", err)
+	}
+}
+
+// A voter that was away learns of the recovery while it runs without its snapshots, so its log is set aside.
+// The volume comes back, and the voter's copy is then the only one.
+func TestARecoveryKeepsALogThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	r, folders := placementApart(t), []string{"snapshots"}
+	r.stops[2]()
+	if o := r.gateway(0).Set(r.ctx, "later", "x", 0); o.Status != client.Committed { // so n1 has stored that the sale is committed
+		t.Fatal(o)
+	}
+	r.stops[1]()
+	generation := r.beginRecovery()
+	r.stops[0]()
+	r.restartAfter(1, func(data string) { r.unmount(data, folders) })
+	if err := r.tell(1, recovery.VerbRetire, recovery.RetireCall{Generation: generation}); err == nil {
+		t.Error("n1 says that it has retired a replica that it could not read")
+	}
+	r.restartAfter(1, func(data string) { r.mount(data, folders) })
+	r.expectRetired(1)
+	r.mustRecover()
+	r.expectSeatAt(1)
+}
+
+// The volume is mounted while the node runs on the folder beneath it. Renaming stands in for the mount.
+func TestALogThatIsMountedLateDoesNotPassForThePresentOne(t *testing.T) {
+	t.Parallel()
+	r, folders := lostGroup(t), []string{"log"}
+	generation := r.beginRecovery()
+	r.restartAfter(0, func(data string) { r.unmount(data, folders) })
+	log := filepath.Join(r.cfgs[0].Data, "log")
+	r.must(os.Rename(log, log+".beneath"))
+	r.must(os.Rename(log+".away", log))
+	if err := r.tell(0, recovery.VerbRetire, recovery.RetireCall{Generation: generation}); err == nil || !strings.Contains(err.Error(), "has been mounted") {
+		t.Errorf("n0 has retired its replica in a log that its next start will not find, and says %v", err)
 	}
 }

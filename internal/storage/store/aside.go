@@ -37,6 +37,12 @@ func (s *Store) SetAside() (groups []cluster.GroupID) {
 	return groups
 }
 
+// MayComeBack reports whether a restart may bring back g's replica. One that was retired already has no snapshot to come back to.
+func (s *Store) MayComeBack(g cluster.GroupID) bool {
+	head := (*s.shelf.heads.Load())[g]
+	return head.Aside != 0 && !s.shelf.retired.covers(owner{g, head.State.Replica}, 0)
+}
+
 // keepCommitted takes from f the entries that are not known to be committed. The part of
 // the log that was not read may have replaced them by older ones, and would then never be taken back.
 func keepCommitted(f *wal.Found) { f.Log.Cut(f.Head.State.Commit) }
@@ -128,6 +134,7 @@ func joinStates(past, now disk.State) disk.State {
 	case now.Term == past.Term && now.Vote != 0 && now.Vote != past.Vote:
 		past.Term, past.Vote = past.Term+1, 0 // it had forgotten its vote, and must not repeat either
 	}
+	past.Generation = max(past.Generation, now.Generation)
 	if now.Stale {
 		past.Blank, past.Stale = true, true // it is on the same old copy of the disk
 	}
