@@ -56,8 +56,28 @@ On real processes, seven parties are each killed at five steps; one more run mus
 
 - L3 and M80 behind a true partition are [limits](../docs/fault-model.md#limits). M121 ended with the support for going back to 2cad112.
 - A commit that is under way when the command gives up may still land. The first only stops a group; the second publishes only the latest attempt.
-- A node that was named as gone, and returns while it cannot read its files, keeps its snapshot as a retired file, but not the log after it.
+- A node whose `log` volume is away retires its snapshot alone. If that volume comes back later, its entries are dropped; see below.
 - A lost placement group needs a salvage even if every data group serves.
+
+## The independent check
+
+By a model that wrote none of this. It read the code, and tried what it doubted on whole servers with real folders.
+
+| Question | Found | Now |
+|---|---|---|
+| A node learns of the generation while it cannot read its files | **It lost its log.** It was retired as empty, and the tombstone released what it had set aside. That needs no false word: a survivor can restart between the plan's check and its retiring. | Such a replica stays halted, and its node says why. The next start that can read it retires it whole. In TestARecoveryKeepsALogThatWasSetAside that copy is the only one, and has the seat. |
+| Can something take effect after `failed`? | **Yes.** If the time ran out between the second commit and the first read, the line said `failed`, and the group then served. | It says `unfinished`. TestARecoveryThatIsPublishedIsNeverCalledFailed |
+| A commit under way at the deadline | It can land later, and no rule can stop that: an entry that is in a minority's logs may be committed by any later leader. A lease would only shorten the time before it gets there. Each commit is a compare-and-set of the whole map, so any later change voids it, and neither deletes anything. | Unchanged. It is called `unfinished`, and none is sent after the deadline. TestARecoveryHasBegunExactlyIfItsFirstCommitWasSent |
+
+My first mend refused to retire whatever was set aside. That hung TestLogsThatWereNotMountedDoNotReviveAGroupThatIsRecovered: a node that has retired its snapshot without its log has no snapshot left for that log to follow.
+So that log is still dropped, against "deletes nothing" above. The fault model counts such a volume as lost. Keeping it needs a start that replays a log onto a retired file, which is not built.
+
+| Changed test | Judgement |
+|---|---|
+| S143's | Sound. It demanded one of two states, and now both, read to their ends. Neither is live, which is right for a recovery that was never published. |
+| TestPositionsAfterARecoveryDoNotFollowAGroupTimeThatIsAhead | The comparison is the same, but nothing checked that the two times reach the seed apart. TestTheSeedKeepsAGroupTimeThatIsAheadApartFromTheClock now does. |
+| The sole voter's copy | Sound. On processes the copy is still started alone and must serve nothing. Only the simulator now has a sole voter, with the same demand. |
+| TestALogThatIsMountedLateDoesNotPassForThePresentOne | **A guard went with it.** The old recovery refused if the folder or its log had been mounted over since the start. The map stands in for that only if the log alone was. The guard and the test are back, at the server. |
 
 ## Tests that were removed, renamed or changed
 
