@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,7 +27,7 @@ func onVolumes(t *testing.T, groups int, sizes map[string]int) operator {
 	for folder, size := range sizes {
 		path := filepath.Join(dir, folder)
 		must(t, os.MkdirAll(path, 0o700))
-		if err := unix.Mount("volume", path, "tmpfs", 0, fmt.Sprintf("size=%dm", size)); err != nil {
+		if err := unix.Mount("volume", path, "tmpfs", 0, fmt.Sprintf("size=%dm,nr_inodes=1000", size)); err != nil {
 			t.Skipf("mounting a small volume needs root: %v", err)
 		}
 		t.Cleanup(func() { unix.Unmount(path, unix.MNT_DETACH) })
@@ -43,6 +44,13 @@ func fillVolume(t *testing.T, path string) (remove func()) {
 		_, err = file.Write(block)
 	}
 	return func() { must(t, os.Remove(path)) }
+}
+
+// takeInodes makes empty files in dir until its volume takes no more.
+func takeInodes(dir string) {
+	for err := os.MkdirAll(dir, 0o700); err == nil; {
+		err = os.WriteFile(filepath.Join(dir, newID().String()), nil, 0o600)
+	}
 }
 
 func TestTwiceWhatFitsADiskIsRefused(t *testing.T) {
@@ -93,7 +101,7 @@ func TestDisksThatAnotherProgramFillsRecover(t *testing.T) {
 		return removes
 	}
 	fill()
-	o.awaitStatus("OUT OF DISK")
+	o.awaitStatus("OUT OF DISK: n1 n2 n3.")
 	same(t, len(o.addMaps(2)), 0)
 	seats.release(100)
 	local.Kill(o.Nodes()...)
@@ -101,21 +109,32 @@ func TestDisksThatAnotherProgramFillsRecover(t *testing.T) {
 	o.cutPower(o.Nodes()...)
 	seats.release(100)
 
-	// Refused writes pass through the log too. With all that is freed taken at once, they use up the reserve.
+	// Refused writes pass through the log too. The reserve can carry that for long, but not without new files.
 	flood := dial(t, o.Node("n1").Addr)
 	var flooding sync.WaitGroup
+	var stalled atomic.Bool
 	flooding.Go(func() {
-		for range 200 {
-			flood.try("SET", "flood", seatMap)
+		for sent := 0; sent < 200 || !stalled.Load(); sent++ {
+			if _, err := flood.try("SET", "flood", seatMap); err != nil {
+				t.Errorf("write %d: %v", sent, err)
+				return
+			}
 		}
 	})
 	var removes []func()
 	eventually(t, "a log waits for room", func() bool {
 		removes = fill()
+		for _, n := range o.Nodes() {
+			takeInodes(filepath.Join(n.Data, "others"))
+		}
 		return slices.ContainsFunc(o.Nodes(), func(n *local.Node) bool { return strings.Contains(n.Tail(50), "stores nothing until") })
 	})
+	stalled.Store(true)
 	for _, remove := range removes {
 		remove()
+	}
+	for _, n := range o.Nodes() {
+		must(t, os.RemoveAll(filepath.Join(n.Data, "others")))
 	}
 	flooding.Wait()
 	o.awaitGrowth()

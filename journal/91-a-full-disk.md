@@ -64,3 +64,4 @@ Not tried: copy-on-write file systems, quotas, and volumes that share a pool.
 |---|---|---|
 | `TestALeaderWhoseDiskFailsHandsOverAndNeverTriesAgain` | Its failed write is `EIO`, and no longer `ENOSPC`, after which the log must now go on. | `TestALeaderWhoseDiskWasFullReturns` has the handover after `ENOSPC`, and the return. |
 | `TestALeaderWhoseDiskRunsOutGivesWayToNearlyFullFollowers` | It waits for the disk to be stalled, and no longer failed. | Unchanged otherwise |
+| `TestDisksThatAnotherProgramFillsRecover`, new here | Its flood goes on until a log waits, and the other program takes the inodes too. It waits until all three nodes are short, and not just one. | Its first form was wrong twice. The nodes could outlast 200 writes, and even 8,000, on the room that they recycled, so the wait was never reached. And one write can pass before a follower's shortage has reached its leader. |
