@@ -8,17 +8,13 @@ import (
 
 // A prefetcher brings a batch of keys into the cache together. Finding one key
 // is a chain of misses, from slot to record; the same link of many chains can
-// be waited for at once. Go has no prefetch instruction, so it reads a byte of
-// each cache line, in loops short enough for the processor to run ahead.
+// be waited for at once.
 type prefetcher struct {
-	hashes []hash   // of the expected keys
-	spans  [][]byte // to be touched next
-	sum    byte     // of what was read, or the compiler would not read it
+	hashes []hash // of the expected keys
 }
 
 const (
 	maxExpected = 512 // keys, whose records then fit in the L2 cache; more are ignored
-	maxTouched  = 512 // bytes of a record; the processor foresees the rest
 	cacheLine   = 64
 )
 
@@ -61,27 +57,12 @@ func (p *prefetcher) fetch(k *keyspace) {
 
 func (p *prefetcher) fetchRecords(k *keyspace) {
 	for _, h := range p.hashes {
-		p.spans = append(p.spans, k.index.near(h))
+		prefetch.Bytes(k.index.near(h))
 	}
-	p.touch()
 	for _, h := range p.hashes {
 		for r := range k.index.find(h) {
-			rec := k.records.at(r)
-			p.spans = append(p.spans, rec[:min(len(rec), maxTouched)])
+			prefetch.Bytes(k.records.at(r))
 			break
 		}
 	}
-	p.touch()
-}
-
-func (p *prefetcher) touch() {
-	sum := p.sum
-	for _, span := range p.spans {
-		for i := 0; i < len(span); i += cacheLine {
-			sum += span[i]
-		}
-		sum += span[len(span)-1]
-	}
-	clear(p.spans)
-	p.sum, p.spans = sum, p.spans[:0]
 }
