@@ -28,8 +28,9 @@ const (
 	// See standsOut.
 	leastPeriod   = 75 * time.Millisecond
 	baseTripCreep = 1000 // a base trip rises by a millisecond in a second
-	absenceLimit  = 0.25
-	absenceWindow = time.Second
+	stallLimit    = 0.25
+	stallWindow   = time.Second
+	idleCores     = 0.25 // see starvation.share
 	lossLimit     = 0.015
 	minResent     = 6 // fewer segments prove nothing
 	lossWindow    = 300 * time.Millisecond

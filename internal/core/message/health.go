@@ -17,6 +17,8 @@ type Ping struct {
 	LossPermille uint16           // the share of its segments to the receiver that it has lately sent again
 	LaneFull     bool             // on the control lane: its data lane to the receiver has a queue, and carries what it can
 	LaneStuck    bool             // or has a queue, and has long carried nothing
+
+	StarvedPermille uint16 // the processor time that it has lately been denied, as a share of what it has had
 }
 
 func (*Ping) kind() kind { return kindPing }
@@ -25,6 +27,7 @@ func (p *Ping) fields(c *codec) {
 	pingedLane(c, &p.Lane)
 	number(c, &p.Stamp)
 	number(c, &p.LossPermille)
+	number(c, &p.StarvedPermille)
 	flag(c, &p.LaneFull)
 	flag(c, &p.LaneStuck)
 	if n := length(c, len(p.Suspects), 1); c.decoding && n > 0 {

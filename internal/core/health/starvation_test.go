@@ -1,0 +1,63 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// A coreUse is how many cores a node runs on, and for how many more it waits.
+type coreUse struct{ runs, denied float64 }
+
+// work has each node report its use every 100 ms, and returns how long done took to hold, or never.
+func (m *mesh) work(limit time.Duration, use func(cluster.NodeID) coreUse, done func() bool) time.Duration {
+	const lap = 100 * ms
+	return m.until(limit, func() bool {
+		for _, id := range nodes {
+			if u := use(id); m.now%lap == 0 {
+				m.monitors[id].NoteProcessorTime(time.Duration(u.runs*float64(lap)), time.Duration(u.denied*float64(lap)))
+			}
+		}
+		return done()
+	})
+}
+
+func firstAndRest(first, rest coreUse) func(cluster.NodeID) coreUse {
+	return func(id cluster.NodeID) coreUse {
+		if id == 1 {
+			return first
+		}
+		return rest
+	}
+}
+
+func TestANodeThatGetsHalfOfItsProcessorTimeIsDemotedForAsLongAsThatLasts(t *testing.T) {
+	m, healthy := newMesh(), coreUse{1, 0.05}
+	m.echoing = true
+	m.work(time.Second, firstAndRest(healthy, healthy), m.anyAgreed)
+	if m.work(2*time.Second, firstAndRest(coreUse{1, 1}, healthy), m.agreed) == never {
+		t.Fatal("it is not demoted")
+	}
+	cleared := func() bool { return !m.agreed() }
+	if took := m.work(5*time.Second, firstAndRest(coreUse{0.5, 0.5}, healthy), cleared); took != never {
+		t.Fatalf("without its load, it is no longer suspected after %v", took)
+	}
+	if m.work(3*time.Second, firstAndRest(healthy, healthy), cleared) == never {
+		t.Error("it is still suspected once it has its cores back")
+	}
+}
+
+func TestWaitsForACoreThatNoOtherLeaderWouldBeSparedDeposeNobody(t *testing.T) {
+	for condition, use := range map[string]func(cluster.NodeID) coreUse{
+		"every node is denied half": firstAndRest(coreUse{1, 1.2}, coreUse{1, 1}),
+		"one node has a hot group":  firstAndRest(coreUse{1.9, 0.1}, coreUse{0.3, 0}),
+		"an idle node waits":        firstAndRest(coreUse{0.01, 0.05}, coreUse{0.01, 0}),
+	} {
+		m := newMesh()
+		m.echoing = true
+		if took := m.work(4*time.Second, use, m.anyAgreed); took != never {
+			t.Errorf("%s: a majority suspects a node after %v", condition, took)
+		}
+	}
+}
