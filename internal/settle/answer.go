@@ -27,6 +27,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		if o.Position.Term > g.route.term {
 			g.catchUp(now, t.Node)
 		}
+	case g.overlapFailed(now, t, r):
 	case r.Kind == Fate:
 		if r.Term == 0 && o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled {
 			o = outcome.Outcome{Status: outcome.Open} // a later term may yet take it
@@ -59,12 +60,13 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 func (g *Group[T]) notApplied(now Time, t Ticket, r *Request[T], why outcome.Reason, retryAfter time.Duration) {
 	if r.state != fenced || t.serial < r.attempt {
 		// It says nothing of the attempts that are open now.
+		r.noteEarlierDead(now, t)
 		if t.serial == r.latest && r.at != 0 {
 			g.park(now, r, retryAfter)
 		}
 		return
 	}
-	r.state, r.refusal = unopened, why
+	r.state, r.refusal, r.earlier = unopened, why, earlierAttempt{}
 	r.Refusals++
 	r.noteVerdict(now)
 	if why == outcome.Overloaded {
@@ -176,6 +178,11 @@ func (g *Group[T]) Unsent(now Time, t Ticket) {
 		g.Failed(now, t)
 		return
 	}
+	if r.earlier != (earlierAttempt{}) {
+		g.fail(now, t.Node)
+		g.overlapFailed(now, t, r)
+		return
+	}
 	r.state, r.refusal = unopened, outcome.NoLeader
 	g.recall(r)
 	if t.serial == r.latest {
@@ -192,6 +199,9 @@ func (g *Group[T]) Rejected(now Time, t Ticket) {
 	r := g.pending.find(t)
 	if r == nil {
 		g.bury(now, t.Node)
+		return
+	}
+	if g.overlapFailed(now, t, r) {
 		return
 	}
 	if r.state == fenced && t.serial == r.attempt {

@@ -15,6 +15,7 @@
 //	                                    sent without FAILFAST, as often as it takes
 //
 // Only an unopened write is ever called not applied on the client's own word.
+// In a failover a fenced write may be sent again before its fate is known: see overlap.go.
 package settle
 
 import (

@@ -25,14 +25,22 @@ type model struct {
 }
 
 type modelWrite struct {
-	fences   []uint64 // of the attempts that have yet to arrive; zero for none
-	applied  bool
-	finished outcome.Status
+	fences    []uint64 // of the attempts that have yet to arrive; zero for none
+	applied   bool
+	appliedBy uint64 // the fence of the attempt that took effect
+	finished  outcome.Status
 }
 
 // live reports whether w has taken effect or may yet.
 func (m *model) live(w *modelWrite) bool {
 	return w.applied || slices.ContainsFunc(w.fences, func(f uint64) bool { return f == 0 || f == m.term })
+}
+
+// liveSince is live, but for an attempt that was fenced to the term before fence, and took effect in it.
+func (m *model) liveSince(w *modelWrite, fence uint64) bool {
+	others := *w
+	others.applied = w.applied && w.appliedBy+1 != fence
+	return m.live(&others)
 }
 
 func (m *model) fault(oneIn int) bool { return !m.calm && m.rand.IntN(oneIn) == 0 }
@@ -48,7 +56,7 @@ func (m *model) reply(t Ticket, o outcome.Outcome) {
 
 func (m *model) Send(t Ticket, r *Request[int], fence uint64) {
 	i := r.Data
-	if fence != 0 && m.live(&m.writes[i]) {
+	if fence != 0 && m.liveSince(&m.writes[i], fence) {
 		m.wrong = fmt.Errorf("write %d was sent FAILFAST beside another attempt", i)
 	}
 	if m.fault(10) {
@@ -69,7 +77,9 @@ func (m *model) Send(t Ticket, r *Request[int], fence uint64) {
 		case fence != 0 && fence != m.term && !w.applied:
 			m.reply(t, termClosed)
 		default:
-			w.applied = true
+			if !w.applied {
+				w.applied, w.appliedBy = true, fence
+			}
 			m.reply(t, committed)
 		}
 	})

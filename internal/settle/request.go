@@ -46,7 +46,8 @@ type Request[T any] struct {
 	elected Time // when it first met a change of leader, or zero; a second gives it no more time
 	counted bool // in what is outstanding
 	state   state
-	fence   uint64         // the term of the latest fenced attempt
+	fence   uint64 // the term of the latest fenced attempt
+	earlier earlierAttempt
 	tried   Time           // when that attempt was sent
 	refusal outcome.Reason // why the latest attempt came to nothing
 
@@ -70,7 +71,7 @@ type state uint8
 
 const (
 	unopened state = iota // none
-	fenced                // one, and only in the term of its fence
+	fenced                // one, and only in the term of its fence; but see earlierAttempt
 	loose                 // any number, at any time
 )
 

@@ -101,6 +101,7 @@ func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
 	g.reclaim(now, func(p *peer) bool {
 		return p == nil || p.node != g.route.leader && (p.node == deposed || p.Silent)
 	})
+	g.overlap(now)
 	if g.pending.len > 0 {
 		g.graceEnds = now + g.redirectGrace()
 		g.wakeBy(g.graceEnds)

@@ -78,7 +78,7 @@ func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 		g.enquire(t, r.ID, r.fence)
 	case r.Kind == Write && r.state == unopened:
 		r.state, r.fence, r.tried = fenced, cmp.Or(r.Term, g.route.term), now
-		r.Since = cmp.Or(r.Term, g.knownTerm()) // every earlier attempt is dead
+		r.Since = cmp.Or(r.earlier.fence, r.Term, g.knownTerm()) // every attempt before that is dead
 		g.attempt(t, r, r.fence)
 	default:
 		r.Since = cmp.Or(r.Since, g.knownTerm())
