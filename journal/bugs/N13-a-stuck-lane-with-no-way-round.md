@@ -1,6 +1,6 @@
 # N13. Writes are silent behind a stuck lane that their node cannot go round
 
-**Mended on Linux for any path that passes packets of 1,100 bytes, and open otherwise.**
+**Mended.** On Linux a write gets through any path that passes packets of 1,100 bytes. On other paths it is cancelled: see the end.
 
 **How it showed.** A path drops large packets and passes small ones. A large write, and the writes behind it, got no answer for as long as that lasted, in two cases. No answer was wrong.
 
@@ -45,3 +45,17 @@ While they were needed, that flood ran at 20 to 45 MB/s on loopback, against 170
 With 20%, 22% and 25% loss on all links, in 24, 20 and 36 runs of each build side by side, 0, 36 and 292 writes got `unknown` with all four fixes, and 0, 30 and 276 at 9c0f860. So it is not clearly more often.
 With only this fix taken out, 16 and 307 did at 22% and 25%. At 25% loss the fix seems to cost writes: 106 a run, against 130 without it and 118 at 9c0f860.
 On overloaded shared links the slowest write of 16 runs took 8.5 s, against 12.7 s at 9c0f860. With far more load, every build had writes that waited for the whole 20 s. Long round trips were not tried.
+
+**The later fix, for what was left.** A cancellation is 40 bytes, so it fits in the control lane, and the log then has a true verdict (`origin/stuck.go`).
+The origin does that once it has reached the leader for 16 election timeouts, at least 3 s, and four copies of its forwards have left without a receipt or an answer. The search for a relay may take 15.
+It needs no view of the lane, so it serves a node that is no neighbour. If the leader has the write after all, that comes first in the log, and commits.
+
+| Option | Verdict |
+|---|---|
+| Put the cancellation in the write's place in its forward, and use its answer | Argued, and wrong. A cancellation matches any command under its ID, so a write that should get `IDREUSED` would get another's `committed`. |
+| Cancel as soon as the health monitor finds the lane stuck | Argued. That is after 300 ms, when small packets or a relay would still commit the write, and only for neighbours. |
+| **Cancel in a stream of its own, and ask about the write, both in the control lane** | Built. The question carries the write's hash. |
+
+It deals with eight writes a tick in each group, so that the control lane's packets stay small: 400 a second. Reads on such a path are refused, as before.
+A transaction that has committed elsewhere gets its outcome, and still cannot fetch a large reply. This was run in the simulator only.
+Both marked tests now pass, on three timings where they had one. TestEveryKindOfRequestBehindAStuckLaneGetsItsTrueAnswer is new.

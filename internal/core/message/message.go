@@ -177,6 +177,18 @@ func (m *Message) Lane() Lane {
 		if body.Urgent {
 			return Control
 		}
+	case *Forward:
+		if body.Urgent {
+			return Control
+		}
+	case *Question:
+		if body.Urgent {
+			return Control
+		}
+	case *Answers:
+		if body.Urgent {
+			return Control
+		}
 	case *Ping:
 		return body.Lane
 	case *Pong:

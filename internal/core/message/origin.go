@@ -117,6 +117,8 @@ type Forward struct {
 	// or 0. The leader takes none of these unless it has taken that one.
 	Prev      uint64
 	Proposals []Proposal // in order of serial
+
+	Urgent bool // it is small, and goes in the control lane
 }
 
 // A Proposal is one write in a Forward.
@@ -146,6 +148,7 @@ func (f *Forward) fields(c *codec) {
 		number(c, &p.Deadline)
 		c.require(!c.decoding || p.Write.Valid())
 	})
+	flag(c, &f.Urgent)
 }
 
 // A Receipt says that the stream's proposals up to Serial are in the leader's
@@ -173,6 +176,8 @@ type Question struct {
 	Stream   uint64
 	Term     uint64
 	Subjects []Subject
+
+	Urgent bool // it is small, and goes in the control lane, as do its answers
 }
 
 // A Subject is one attempt in a Question.
@@ -199,6 +204,7 @@ func (q *Question) fields(c *codec) {
 		number(c, &s.Since)
 		flag(c, &s.Sequence)
 	})
+	flag(c, &q.Urgent)
 }
 
 // Answers carries outcomes, for a Forward or a Question of Term.
@@ -211,6 +217,8 @@ type Answers struct {
 
 	// MayBar says that an attempt which seems open may have been refused without an outcome. Only its write can tell.
 	MayBar bool
+
+	Urgent bool // as the Question was
 }
 
 // An Answer is the outcome of one serial.
@@ -244,6 +252,7 @@ func (as *Answers) fields(c *codec) {
 		blob(c, &a.Transcript)
 		flag(c, &a.Preempted)
 	})
+	flag(c, &as.Urgent)
 }
 
 // A Read asks a replica to answer queries, in order, once it is sure to be current.

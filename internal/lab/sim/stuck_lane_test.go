@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -73,14 +73,38 @@ func TestALaneThatIsNarrowIsNotStuck(t *testing.T) {
 }
 
 func TestAWriteIsAnsweredThoughEveryLaneFromItsNodeIsStuck(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N13", "the write is answered"), 1, 3, func(s *stage) {
+	tellTimes(t, 3, 3, func(s *stage) {
 		s.dropLarge(s.a, s.nodes...)
 		s.within(20*timeout, "the write is answered", s.setLarge(s.a).answered)
 	})
 }
 
+func TestEveryKindOfRequestBehindAStuckLaneGetsItsTrueAnswer(t *testing.T) {
+	tellTimes(t, 3, 3, func(s *stage) {
+		elsewhere := s.set(0, key(0, "elsewhere"), "x")
+		s.dropLarge(s.outsider, s.nodes...)
+		s.dropLarge(s.leader, s.outsider)
+		large := s.setLarge(s.outsider)
+		calls := []*call{large, s.req(s.outsider, elsewhere), s.once(s.outsider, s.incr(0))}
+		for range 30 {
+			calls = append(calls, s.req(s.outsider, s.incr(0)))
+		}
+		s.expect(s.req(s.leader, elsewhere), outcome.Committed)
+		s.within(20*timeout, "every write is answered", func() bool {
+			return !slices.ContainsFunc(calls, func(c *call) bool { return !c.answered() })
+		})
+		s.expect(large, outcome.NotApplied, outcome.Cancelled)
+		s.expect(calls[1], outcome.Committed)
+
+		s.heal()
+		s.pass(5 * timeout)
+		s.expect(s.req(s.a, large.job), outcome.NotApplied, outcome.Cancelled)
+		s.commit(s.outsider)
+	})
+}
+
 func TestAWriteGoesRoundAStuckLaneFromANodeThatIsNoNeighbour(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N13", "the write is answered"), 1, 3, func(s *stage) {
+	tellTimes(t, 3, 3, func(s *stage) {
 		s.dropLarge(s.outsider, s.leader)
 		s.within(20*timeout, "the write is answered", s.setLarge(s.outsider).answered)
 	})
