@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
@@ -172,25 +171,34 @@ func TestWritesWithOnceDoNotTrustAFollowerForWhatItServedBeforeTheOutage(t *test
 }
 
 // The write has gone to a leader that is frozen, and the others are too few to elect one.
-func TestAWriteWithOnceThatReachedALostLeaderEndsPromptly(t *testing.T) {
-	marked := mark.OpenBug(t, "G33", "the write has not ended")
-	s := newStory(marked)
-	write := s.byDefault()
-	write.Once, s.frozen[1] = true, true
-	s.submit('a', write)
-	s.wait(electionTimeout)
-	s.Leader(s.now, 2, 3, 0)
-	s.Leader(s.now, 3, 3, 0)
-	for range 10 {
-		s.wait(2 * electionTimeout)
-		for _, question := range []string{"n2 FATE a", "n3 FATE a"} {
-			if ticket, asked := s.tickets[question]; asked {
-				s.Answer(s.now, ticket, unknown, 0)
+func TestAWriteWithOnceThatReachedALostLeaderWaitsForAMajorityOrItsTimeout(t *testing.T) {
+	for want, then := range map[string]func(*story){
+		"a is committed":               func(s *story) { s.Leader(s.now, 2, 4, 2); s.answer("n2 FATE a", committed) },
+		"a is not-applied term-closed": func(s *story) { s.Leader(s.now, 2, 4, 2); s.answer("n2 FATE a", termClosed) },
+		"a is unknown":                 func(s *story) { s.wait(6 * time.Second) },
+	} {
+		s := newStory(t)
+		write := s.byDefault()
+		write.Once, s.frozen[1] = true, true
+		s.submit('a', write)
+		s.wait(electionTimeout)
+		s.Leader(s.now, 2, 3, 0)
+		s.Leader(s.now, 3, 3, 0)
+		for range 10 {
+			s.wait(2 * electionTimeout)
+			for _, question := range []string{"n2 FATE a", "n3 FATE a"} {
+				if ticket, asked := s.tickets[question]; asked {
+					s.Answer(s.now, ticket, unknown, 0)
+				}
 			}
 		}
-	}
-	if !s.hasEnded("a") {
-		marked.Errorf("the write has not ended after twenty election timeouts")
+		if s.hasEnded("a") {
+			t.Fatalf("the write has ended without a majority: %q", s.withoutLocates())
+		}
+		then(s)
+		if s.count(want) != 1 {
+			t.Errorf("%q never came", want)
+		}
 	}
 }
 

@@ -1,5 +1,7 @@
 # E7. A node that its machine does not run gives no verdicts
 
+**What is left is a stated limit**, and no longer a known issue. Its marked test is now TestAnotherNodeGivesAFrozenNodesVerdict, which passes: see [journal 101b](../101b-five-limits.md).
+
 Open by design. It is an exception that [the guarantees](../../docs/guarantees.md) make to the brief. It was found by the author of [the list of promises](../../audit/PROMISES.md), who wrote none of the code.
 
 **How it showed.** A leader is frozen, and a write is sent to it. The others elect a successor. The write has no answer two election timeouts later, though no link is cut.

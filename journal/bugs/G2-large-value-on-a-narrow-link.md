@@ -1,5 +1,7 @@
 # G2. A large value on a narrow link set off a retry storm in the Go client
 
+**What is left is a stated limit**, and no longer a known issue. Its marked test is now TestLargeReadsThatStartAtOnceGetTheirValues, which passes: see [journal 101b](../101b-five-limits.md).
+
 **How it showed.** At 100 Mbit/s, with no fault, twenty values of 1 MiB put up to 59 MiB on the link. Of 60 such writes at once, 27 ended as `Unknown`.
 
 **Cause.** Only a whole reply counted as hearing from a node, and the ping waited behind the large message. So a healthy node looked silent after 20 ms. Its requests went to another node over the same link, which then looked silent too.

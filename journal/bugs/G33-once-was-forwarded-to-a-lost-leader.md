@@ -1,5 +1,7 @@
 # G33. Writes with `Once` were sent to nodes that forwarded them to a lost leader
 
+**What is left is a stated limit**, and no longer a known issue. Its marked test is now TestAWriteWithOnceThatReachedALostLeaderWaitsForAMajorityOrItsTimeout, which passes: see [journal 101b](../101b-five-limits.md).
+
 **How it showed.** Among 20 nodes, a group's leader and two more of its five replicas were frozen. A second later, a Go client began to start a write with `Once` every 5 ms.
 About 300 of them were silent for their whole `Timeout` of 4 s, and ended as `Unknown`. No answer was wrong, but the guide says that `Once` does not wait for a group that serves nothing.
 

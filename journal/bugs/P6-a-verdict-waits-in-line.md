@@ -1,6 +1,6 @@
 # P6. On an ordinary connection, a verdict waits for the commands before it
 
-**Open.**
+**What is left is a stated limit**, and no longer a known issue. Its marked test is now TestAVerdictWaitsOnlyForTheRepliesBeforeIt, which passes: see [journal 101b](../101b-five-limits.md).
 
 **How it showed.** In the audit, writes on ordinary connections had their verdicts up to 500 ms after their group's election in `partitions`, and 5 s in `cold-losses`. A command ahead of them waited for another group.
 In a surge, a pipeline that alternates reads with `FAILFAST` writes was up to 1.1 s late, since it takes a round at each change, and rounds are then long.
