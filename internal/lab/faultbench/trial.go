@@ -67,6 +67,9 @@ func (t *trial) start() (err error) {
 	if t.kind.class == impact.ZoneLoss || t.ZoneDelay > 0 {
 		shape.Zones = []string{"b", "c", "a"} // as in buildNetwork, where the clients come first
 	}
+	if t.CoresEach > 0 {
+		shape.Env = append([]string{fmt.Sprint("GOMAXPROCS=", t.CoresEach)}, shape.Env...)
+	}
 	shape.PrepareThread = t.prepareThread
 	ctx, cancel := context.WithTimeout(t.ctx, patience)
 	defer cancel()
