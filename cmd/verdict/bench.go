@@ -38,9 +38,16 @@ Buyers hold seats, confirm or release them or let them expire, and read seats an
 seat maps. Operations fall due at a fixed rate whatever the cluster does, latency
 counts from then, and one that gets no answer counts as infinite. A command on
 several seats is one operation. Keys named seat:{s…}:… are overwritten first, and
-read back at the end. One wrong answer makes the exit status 1.`,
+read back at the end. One wrong answer makes the exit status 1.
+
+With --workload on-sale, one show of 60,000 seats under one tag opens when the
+warm-up ends, and moves to another group every 20 s. Nine holds in ten lose, and
+one read in a hundred is a map of 100 seats. A twentieth of the rate is a quiet
+sale on the other groups, which also runs before the opening. At --rate 710000,
+the show gets 150,000 holds and 500,000 reads a second.`,
 		Example: `  verdict bench --rate 300000 --keys 5000000 --duration 90s --local verdict-data
   verdict bench --workload hot-group --reads-per-write 50 --spread-reads
+  verdict bench --workload on-sale --rate 710000 --warmup 4s --duration 60s
   verdict bench --plain --connections 10000 --rate 0
   verdict bench --surge 3 --surge-at 5s --surge-for 10s --duration 20s --timeout 250ms --resends 20
 
@@ -67,7 +74,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.SortFlags = false
 	f.StringVar(&b.localDir, "local", "", "`folder` of a running 'verdict local': take its addresses and keys, and measure its CPU and memory")
 
-	f.StringVar(&b.Name, "workload", b.Name, "flash-sale, even (the same load on every group) or hot-group (all on one)")
+	f.StringVar(&b.Name, "workload", b.Name, "flash-sale, even (the same load on every group), hot-group (all on one) or on-sale (one show opens)")
 	f.IntVar(&b.Keys, "keys", b.Keys, "keys in the store, which are the sold seats")
 	f.IntVar(&b.Sections, "sections", b.Sections, "sections, each a hash tag; fewer if keys are few")
 	f.Float64Var(&b.Skew, "skew", b.Skew, "Zipf exponent of the sections' popularity; for even, the default is 0")
@@ -131,6 +138,14 @@ func (b *bench) configure(cmd *cobra.Command) (err error) {
 	}
 	if b.Name == load.Even && !given("skew") {
 		b.Skew = 0
+	}
+	if mix := b.OnSaleMix(); b.Name == load.OnSale {
+		if !given("reads-per-write") {
+			b.ReadsPerWrite = mix.ReadsPerWrite
+		}
+		if !given("map-share") {
+			b.MapShare = mix.MapShare
+		}
 	}
 	b.patient = given("timeout") || b.untilServed || b.Rate == 0
 	closedLoop := 1000

@@ -21,7 +21,8 @@ type buyers struct {
 	sale   *Sale
 	worker int
 	rand   *rand.Rand
-	latest moment // of the last token
+	latest moment   // of the last token
+	show   *section // that the next operation is for, or nil
 
 	// followUps go before any new hold, so there are at most a few for each call
 	// that can be in flight. One that expects no token is a refund in its section.
@@ -39,15 +40,25 @@ const (
 	maxParty = 4
 )
 
+// arrive draws where the operation that falls due goes. It reports false if that is a show which has yet to open.
+func (b *buyers) arrive(due moment) bool {
+	sinceOpening := due - b.sale.begins
+	b.show = b.sale.venue.crowded(b.rand, sinceOpening)
+	return b.show == nil || sinceOpening >= 0
+}
+
 // reads draws whether the next operation is a read.
 func (b *buyers) reads() bool { return b.rand.Float64()*(b.sale.cfg.ReadsPerWrite+1) >= 1 }
 
 func (b *buyers) nextRead() order {
 	n := 1
 	if b.rand.Float64() < b.sale.cfg.MapShare {
+		if b.show != nil {
+			return order{kind: Read, seats: showMap(b.rand, b.show)}
+		}
 		n = mapSeats
 	}
-	return order{kind: Read, seats: adjacent(b.rand, b.sale.venue.pick(b.rand), n)}
+	return order{kind: Read, seats: adjacent(b.rand, b.sale.venue.pick(b.rand, b.show), n)}
 }
 
 func (b *buyers) nextWrite(now moment) order {
@@ -65,7 +76,7 @@ func (b *buyers) nextWrite(now moment) order {
 	if b.rand.Float64() < b.sale.cfg.PartyShare {
 		n = 2 + b.rand.IntN(maxParty-1)
 	}
-	return order{kind: Hold, seats: adjacent(b.rand, b.sale.venue.pick(b.rand), n), token: b.newToken(now, false)}
+	return order{kind: Hold, seats: adjacent(b.rand, b.sale.venue.pick(b.rand, b.show), n), token: b.newToken(now, false)}
 }
 
 // newToken dates tokens a microsecond apart at least, to keep them distinct.

@@ -21,6 +21,9 @@ func (m *meter) at(at moment) *Tally {
 	t := m.tallies[i]
 	if t == nil {
 		t = new(Tally)
+		if m.sale.cfg.Name == OnSale {
+			t.Split = new(Split)
+		}
 		m.tallies[i] = t
 	}
 	return t
@@ -52,6 +55,7 @@ func (m *meter) finished(c *Call) {
 		t.Failed++
 		took = Never
 	}
+	m.split(t, c.order, took)
 	if c.kind == Read {
 		t.countRead(c, took)
 	} else {
@@ -79,8 +83,20 @@ func (t *Tally) countWrite(c *Call, took time.Duration) {
 	if c.answer.Won {
 		t.Won++
 	}
+	if c.kind == Hold && c.answer.Kind == history.Committed {
+		t.Holds++
+		if c.answer.Won {
+			t.HoldsWon++
+		}
+	}
 	if t.ValuesSent += int64(c.seats.len()); c.kind == Confirm {
 		t.ValuesSent += int64(c.seats.len())
+	}
+}
+
+func (m *meter) split(t *Tally, o order, took time.Duration) {
+	if t.Split != nil {
+		t.Split.record(m.sale.venue.inShow(o.seats.block), o.kind, took)
 	}
 }
 
@@ -106,6 +122,7 @@ func (m *meter) unanswered(o order, due moment, dropped bool) {
 	} else {
 		t.Unanswered++
 	}
+	m.split(t, o, Never)
 	if o.kind == Read {
 		t.Read.Record(Never)
 	} else {

@@ -42,9 +42,11 @@ func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, close
 		w.collect()
 		now := s.clock.now()
 		for n := 0; n < burst && turns.due() <= now && turns.due() < closes; n++ {
-			if w.open < window && now < closes+s.cfg.Drain {
+			switch {
+			case !w.buyers.arrive(turns.due()):
+			case w.open < window && now < closes+s.cfg.Drain:
 				w.sellOne(turns.due(), now)
-			} else {
+			default:
 				w.drop(turns.due())
 			}
 			turns.advance()
@@ -61,7 +63,9 @@ func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, close
 func (w *worker) sellClosed(ctx context.Context, window int, closes moment) {
 	for now := w.sale.clock.now(); now < closes && ctx.Err() == nil; now = w.sale.clock.now() {
 		for w.open < window {
-			w.sellOne(now, now)
+			if w.buyers.arrive(now) {
+				w.sellOne(now, now)
+			}
 		}
 		w.await(ctx, closes)
 	}
@@ -77,7 +81,7 @@ func (w *worker) sellOne(due, now moment) {
 
 // drop counts an operation that found no room, without starting it.
 func (w *worker) drop(due moment) {
-	o := order{kind: Hold, seats: wholeBlock(w.sale.venue.pick(w.buyers.rand))}
+	o := order{kind: Hold, seats: wholeBlock(w.sale.venue.pick(w.buyers.rand, w.buyers.show))}
 	if w.buyers.reads() {
 		o.kind = Read
 	}

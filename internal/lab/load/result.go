@@ -26,6 +26,8 @@ type Result struct {
 	Failure    string     `json:"example_failure,omitempty"`
 	Sample     int        `json:"history_sample,omitempty"` // see Config.Sample
 
+	Usual *Split `json:"before_opening,omitempty"` // in the second half of the warm-up; only for OnSale
+
 	Interval time.Duration `json:"interval_ns"`
 	Timeline []*Tally      `json:"timeline"` // the first interval begins at Start
 }
@@ -176,6 +178,7 @@ func (r *Result) add(part *Result) {
 	r.Duration, r.Sample = max(r.Duration, part.Duration), max(r.Sample, part.Sample)
 	r.Cost = Cost{r.Cost.GeneratorCPU + part.Cost.GeneratorCPU, max(r.Cost.ServerCPU, part.Cost.ServerCPU), max(r.Cost.ServerRSS, part.Cost.ServerRSS)}
 	r.Audit = Audit{r.Audit.Complete && part.Audit.Complete, r.Audit.Seats + part.Audit.Seats, r.Audit.Sold + part.Audit.Sold}
+	r.Usual = r.Usual.plus(part.Usual)
 	r.Failure = cmp.Or(r.Failure, part.Failure)
 	r.Violations.add(part.Violations)
 	for i, t := range part.Timeline {

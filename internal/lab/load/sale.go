@@ -30,6 +30,7 @@ type Sale struct {
 	ledger   ledger
 	workers  []*worker
 	timeline timeline
+	begins   moment // of the measured time
 
 	observing  sync.Mutex   // around Config.Observe
 	doubts     atomic.Int64 // writes whose outcome is not known
@@ -107,6 +108,7 @@ func (s *Sale) Run(ctx context.Context) error {
 	}
 	begins := opens + cfg.Warmup
 	closes := begins + cfg.Duration
+	s.begins = begins
 	s.timeline.open(opens, begins)
 
 	var watcher sync.WaitGroup
@@ -151,6 +153,8 @@ func (s *Sale) Finish() *Result {
 	r.Workload, r.Parts, r.Of, r.Rate, r.Interval = s.cfg.Workload, []int{s.cfg.Part}, s.cfg.Parts, s.cfg.Rate, s.cfg.Interval
 	r.Workload.Sections = len(s.venue.sections)
 	r.Timeline, r.Violations = s.timeline.measured(r.Duration), s.violations.Violations
+	warm, _ := s.timeline.glance(s.begins-s.cfg.Warmup/2, s.begins)
+	r.Usual = warm.Split
 	if s.cfg.History != nil {
 		r.Sample = s.cfg.Sample
 	}

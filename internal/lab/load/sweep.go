@@ -41,9 +41,7 @@ func (w *worker) runSweep(ctx context.Context, p phase, orderFor func(block int)
 		}
 		w.sweep.again = nil
 		for ; i < s.venue.blocks() && w.open <= sweepWindow/workers; i += workers {
-			// Going across the sections, not along them, keeps all groups busy.
-			sections := len(s.venue.sections)
-			if o := orderFor(i%sections*s.venue.perSection + i/sections); o.seats.mask != 0 {
+			if o := orderFor(s.venue.across(i)); o.seats.mask != 0 {
 				w.send(o, p, 0, s.clock.now())
 			}
 		}

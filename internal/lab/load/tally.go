@@ -11,6 +11,7 @@ type Tally struct {
 	Verdict Latencies `json:"first_verdict"` // until it was first called committed or not applied
 
 	Groups map[cluster.GroupID]*Latencies `json:"settle_by_group,omitempty"`
+	Split  *Split                         `json:"split,omitempty"` // only for OnSale
 }
 
 // Counts are the sums in a Tally.
@@ -18,6 +19,8 @@ type Counts struct {
 	Served     int64 `json:"served"`
 	Committed  int64 `json:"committed"`
 	Won        int64 `json:"won"`
+	Holds      int64 `json:"holds"` // that committed
+	HoldsWon   int64 `json:"holds_won"`
 	NotApplied int64 `json:"not_applied"` // writes told so at least once, and then retried
 
 	// All of these count as infinitely late.
@@ -40,6 +43,8 @@ func (c *Counts) add(d *Counts) {
 	c.Served += d.Served
 	c.Committed += d.Committed
 	c.Won += d.Won
+	c.Holds += d.Holds
+	c.HoldsWon += d.HoldsWon
 	c.NotApplied += d.NotApplied
 	c.Unknown += d.Unknown
 	c.Failed += d.Failed
@@ -56,6 +61,7 @@ func (c *Counts) add(d *Counts) {
 // add adds all of u but its groups.
 func (t *Tally) add(u *Tally) {
 	t.Counts.add(&u.Counts)
+	t.Split = t.Split.plus(u.Split)
 	t.Read.Add(&u.Read)
 	t.Settle.Add(&u.Settle)
 	t.Verdict.Add(&u.Verdict)

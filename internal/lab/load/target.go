@@ -80,6 +80,12 @@ type Call struct {
 	errand    errand
 }
 
+func newCall(w *worker) *Call {
+	c := &Call{worker: w}
+	c.known, c.seen = c.knownRoom[:0], c.seenRoom[:0]
+	return c
+}
+
 // Saw reports the value of a Read's next key, empty if the key is absent. It
 // keeps nothing of value.
 func (c *Call) Saw(value []byte) {

@@ -22,6 +22,7 @@ func (r *Result) String() string {
 	line("done", "%s ops/s: %s writes, %s reads", Commas(r.OpsPerSecond), Commas(r.WritesPerSecond), Commas(r.ReadsPerSecond))
 	line("writes", "%.0f%% won; %.0f bytes of values each; %s were not applied at first, %s unknown",
 		100*r.WonShare, ratio(t.ValuesSent, t.Committed)*float64(w.ValueSize), Commas(t.NotApplied), Commas(t.Unknown))
+	line("holds", "%s a second; %.0f%% won", Commas(ratio(float64(t.Holds), r.Duration.Seconds())), 100*ratio(t.HoldsWon, t.Holds))
 	line("reads", "%.1f seats each; %.0f%% of those had a value", ratio(t.SeatsRead, t.Served), 100*r.FoundShare)
 	sendDelay := ratio(t.SendDelaySum, t.Served+t.Committed+t.Unknown+t.Failed) / 1000
 	line("generator", "%.1f cores; sent %.2f ms after the due time on average",
@@ -32,9 +33,21 @@ func (r *Result) String() string {
 
 	b.WriteString("\n")
 	line("from due time", "%10s %10s %10s %10s", "p50", "p99", "p99.9", "max")
-	for i, l := range []*Latencies{&t.Read, &t.Settle, &t.Verdict} {
-		line([]string{"read", "write settled", "first verdict"}[i], "%10s %10s %10s %10s",
-			Millis(l.Quantile(0.5)), Millis(l.Quantile(0.99)), Millis(l.Quantile(0.999)), Millis(l.Max()))
+	row := func(label string, l *Latencies) {
+		line(label, "%10s %10s %10s %10s", Millis(l.Quantile(0.5)), Millis(l.Quantile(0.99)), Millis(l.Quantile(0.999)), Millis(l.Max()))
+	}
+	row("read", &t.Read)
+	row("write settled", &t.Settle)
+	row("first verdict", &t.Verdict)
+	if s := t.Split; s != nil {
+		row("show: read", &s.ShowRead)
+		row("show: write", &s.ShowSettle)
+		row("quiet: read", &s.QuietRead)
+		row("quiet: write", &s.QuietSettle)
+	}
+	if s := r.Usual; s != nil {
+		row("before: read", &s.QuietRead)
+		row("before: write", &s.QuietSettle)
 	}
 
 	b.WriteString("\n")

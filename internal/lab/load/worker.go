@@ -72,7 +72,7 @@ func (w *worker) send(o order, p phase, due, now moment) {
 	w.sale.ledger.expect(o.seats)
 	cmd := w.speller.command(o)
 	if len(w.spare) == 0 {
-		w.calls = append(w.calls, &Call{worker: w})
+		w.calls = append(w.calls, newCall(w))
 		w.spare = append(w.spare, w.calls[len(w.calls)-1])
 	}
 	s, c := w.sale, w.spare[len(w.spare)-1]
@@ -81,7 +81,7 @@ func (w *worker) send(o order, p phase, due, now moment) {
 		prefetch.Object(w.spare[n-2])
 	}
 	c.ID, c.order, c.phase, c.due, c.sent, c.refused = history.ID{}, o, p, due, now, 0
-	c.known, c.seen, c.items = c.knownRoom[:0], c.seenRoom[:0], c.items[:0]
+	c.known, c.seen, c.items = c.known[:0], c.seen[:0], c.items[:0]
 	c.recorded = s.cfg.History != nil && (o.kind != Read || p == auditing || s.venue.sampled(o.seats.block, s.cfg.Sample))
 	if o.kind == Read || o.kind == Hold {
 		for _, seat := range o.seats.all() {
