@@ -175,6 +175,29 @@ func TestALatePlainWriteDoesNotOutliveAFreeze(t *testing.T) {
 	}
 }
 
+// The leader is frozen, and the other two cannot elect, since one has just restarted.
+func TestAPlainWriteDoesNotWaitLongBesideAMajorityWithoutALeader(t *testing.T) {
+	heavy(t)
+	t.Parallel()
+	c := startCluster(t, local.Config{Groups: 1})
+	leader, others := roles(t, c, "seat")
+	first, second := dial(t, others[0].Addr), dial(t, leader.Addr)
+	first.expect("OK", "SET", "seat", "ann")
+	leader.Pause()
+	others[1].Kill()
+	must(t, others[1].Start())
+	eventually(t, "the group has no leader", func() bool { return first.do("LOCATE", "seat").([]any)[2] == "" })
+	first.send("DEL", "seat")
+	must(t, first.flush())
+	time.Sleep(2 * lease.Bound)
+	leader.Resume()
+	second.commit(newID(), "SET", "seat", "bob")
+	if reply, err := first.receive(); !isError(reply, "NOTREADY") {
+		t.Errorf("got %v (%v), want NOTREADY", reply, err)
+	}
+	same(t, first.served("GET", "seat"), "bob")
+}
+
 func TestAPauseCostsNoPlainWriteThatIsSentAfterIt(t *testing.T) {
 	heavy(t)
 	t.Parallel()

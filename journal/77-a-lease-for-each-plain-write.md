@@ -95,6 +95,33 @@ That is wider than "a write that its library sends a second time". But a client 
 A byte of urgent data would do on a direct connection, but a relay would swallow it, and the late write would be back. Argued, not built.
 
 **A write that waits over 400 ms beside a majority without a leader** is kept, though a pause may have caused that election. Nothing commits meanwhile, so it is no later, against other writes, than one sent at the election's end.
-That is still short of the rule's letter. The proxy had the same exception, lost a race by it, and has dropped it (journal 78). A node keeps it, for the sake of a restarted majority.
+That is still short of the rule's letter. The proxy had the same exception, lost a race by it, and has dropped it (journal 78). A node kept it, for the sake of a restarted majority, until [the second check](#the-second-check).
 
 **TLS** held: single writes and pipelines of 2,001, from clients that stay and that hang up, through a freeze.
+
+## The second check
+
+Another model took up that last exception. **It was a wrong answer.** Three nodes; the leader is frozen, and a follower restarts, so the other two hear each other and cannot elect.
+One of them holds a `DEL` for 800 ms. The leader wakes, and the seat is sold there. The `DEL` then deleted the sale in 4 runs of 4. The argument had been that nothing commits meanwhile.
+But the client's next write waits for the same election, and either may enter the log first.
+
+The exception is gone, which took two lines away. Nodes and proxies now have one rule: only service renews a lease. The price is that a plain write gets `NOTREADY` after 400 ms without a leader, as at a cold start.
+The simulator's own record had counted a leaderless majority as contact too, and no longer does.
+
+| Test | Change |
+|---|---|
+| TestANodeThatReachesARestartedMajorityWaits | It demanded that a plain write wait through the outage, which is this fault. That write is now a `REQ`, with the same checks. Two plain writes are added, which must be `not-applied` and never `unknown`, and the counter must show that. |
+| TestAnEncodedCommandCanDoNoMoreThanOneInWords | The first check had loosened its `ENCODED CLOCK` from `OK` to any reply, even an error. It now wants the node's clock, between two readings. |
+
+TestOnlyServiceShowsThatAGroupIsWithinReach is a sound replacement: the old test demanded the fault, and the new one checks both directions. TestSoak became stricter.
+
+**The proof about a cut of the client alone holds,** for a node that may send only replies. The two histories give it the same bytes at the same times, and a hang-up can be delayed beyond any wait.
+It is a proof about what a node must be able to serve, and not about every network: TCP's timestamps would show some such bytes as late, but are renewed by each retransmission, and end at a relay.
+
+**The rule does not close the three cases in which every clock stops.** It finds a gap by the node's own clock, and that shows none.
+
+| Case | What would close it, and its price |
+|---|---|
+| A node without neighbours, whose leader is new to it | Ending all leases at each new leader. Then every failover fails that node's plain writes. |
+| A leader that wakes in office | A round to its majority before each append of a plain write, which doubles its latency. |
+| A proxy, until its next sample of a known node's clock | A round trip before each attempt, and still the first case at a node that is new to it. |

@@ -34,7 +34,7 @@ func (t *Tracker) Beat() bool {
 	return refused || ws.undated
 }
 
-// noteContact takes what m shows of the way to the leader. It must follow all else that is done with m.
+// noteContact takes what m shows of the way to the leader. Only service counts, so a long election is a gap. It must follow all else that is done with m.
 func (t *Tracker) noteContact(m *message.Message) {
 	sign := false
 	switch body := m.Body.(type) {
@@ -42,8 +42,6 @@ func (t *Tracker) noteContact(m *message.Message) {
 		if body.Stream == t.writes.stream && body.Term == t.view.Term {
 			sign = t.writes.leases.hear(body)
 		}
-	case *message.Status: // while a majority has no leader, no other node can commit anything either
-		sign = body.Reply && body.Live && body.Leader == 0 && t.view.Leader == 0
 	case *message.Answers:
 		sign = m.From == t.view.Leader && body.Stream == t.writes.stream
 	case *message.ReadReply:

@@ -48,7 +48,7 @@ type diary struct {
 	pulse lease.Pulse
 	lags  []lag // one for each beat
 
-	heard map[cluster.GroupID]time.Duration // a leader, or a majority that has none
+	heard map[cluster.GroupID]time.Duration // a leader
 	gaps  map[cluster.GroupID][]gap         // in that, of over lease.Bound
 }
 
@@ -90,7 +90,7 @@ func (p *process) receiveForMonitor(m *message.Message) {
 // noteLeader sees each message that p takes in.
 func (p *process) noteLeader(m *message.Message) {
 	status, _ := m.Body.(*message.Status)
-	if m.From == p.views[m.Group].Leader || status != nil && (status.Leader == m.From || status.Leader == 0 && status.Live) {
+	if m.From == p.views[m.Group].Leader || status != nil && status.Leader == m.From {
 		p.diary.hear(m.Group, p.n.s.now)
 	}
 }

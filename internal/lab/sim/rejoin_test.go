@@ -248,10 +248,14 @@ func TestANodeThatReachesARestartedMajorityWaits(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		s.blackout(nil)
 		s.start(s.a, s.b, s.c, s.outsider)
-		writes := []*call{s.req(s.a, s.incr(0)), s.req(s.outsider, s.incr(0)), s.plain(s.b, s.incr(0))}
+		writes := []*call{s.req(s.a, s.incr(0)), s.req(s.outsider, s.incr(0)), s.req(s.b, s.incr(0))}
+		plain := []*call{s.plain(s.b, s.incr(0)), s.plain(s.outsider, s.incr(0))}
 		s.noSuccessor()
 		for _, write := range writes {
 			s.must(!write.answered(), write.String()+" waits")
+		}
+		for _, write := range plain { // their leases have ended
+			s.expect(write, outcome.NotApplied, outcome.NoLeader)
 		}
 		s.expectRefusal(s.a)
 
@@ -260,5 +264,6 @@ func TestANodeThatReachesARestartedMajorityWaits(t *testing.T) {
 		for _, write := range writes {
 			s.expect(write, outcome.Committed)
 		}
+		s.expectValue(s.b, "count", "3")
 	})
 }

@@ -3,8 +3,8 @@
 // The client of such a write cannot cancel it. If it gets no reply it sends the write
 // elsewhere and goes on, and the first copy could then undo what it did next. So the write
 // holds a lease, which lasts for [Bound] from the earliest moment at which it can have been sent.
-// The lease is renewed for as long as its client is there, its process runs, and its group's leader
-// answers and has its majority, or else a majority that is choosing one. A queue therefore never ends one, and a pause, a cut or a hang-up does.
+// The lease is renewed for as long as its client is there, its process runs, and its group serves it:
+// the leader answers, and has its majority. A queue therefore never ends one, and a pause, a cut, a long election or a hang-up does.
 //
 // All times are readings of one process's monotonic clock, plus the time that this is known to have missed.
 package lease

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 )
 
 func (c *client) expectWords(want string, words ...string) {
@@ -34,7 +36,10 @@ func TestAnEncodedCommandCanDoNoMoreThanOneInWords(t *testing.T) {
 	}
 	write("-ERR … after ENCODED CLOCK", own, set("a"))
 	c.expect("ENCODED CLOCK -1", "-ERR …")
-	c.expect("ENCODED CLOCK 5", "…")
+	before := arrival.Elapsed().Milliseconds()
+	if clock, err := strconv.ParseInt(c.do("ENCODED CLOCK 5"), 10, 64); err != nil || clock < before || clock > arrival.Elapsed().Milliseconds() {
+		t.Errorf("got %d (%v), want the node's clock, which was %d", clock, err, before)
+	}
 	write("-CROSSSLOT …", (own+1)%groups, set("a"))
 	write("-ERR …", groups, set("a"))
 	write("-CROSSSLOT …", own, set("a", "b"))
