@@ -3,7 +3,7 @@
 //	LOCK                             held by the process that uses the directory
 //	log/<number>.wal                 the log of all groups (package wal)
 //	log/<number>.aside               says that a newer log follows one that was set aside
-//	log/end                          says how far the log has been durable, and has a copy of its last batch
+//	log/end                          says how far the log has been durable, and has a copy of its last batch if that is small
 //	log/reserve                      holds room for a time when the disk is full; it has no contents
 //	log/knows-<token>                says that this log has been the current one under that token
 //	log/knows-<token>-<group>        says that the group's replica has been made blank for another log's token

@@ -18,9 +18,12 @@ import (
 //	note = salt:8  oldest:8  segment:8  offset:8  before:8  sum:8  [batch]  padding
 //
 // A note says that the log is durable up to a position. It is written only once that is so, and no crash can
-// make it false. With it goes a copy of the batch that is being written there, and that batch counts as durable only
-// once both are. A mere mention of the batch would not do, since a power cut could keep it and tear the batch.
-// A start completes the log from the copy, which is right whether the batch was torn or has been lost since.
+// make it false. A batch counts as durable only once a note covers it too, in one of two ways:
+//
+//   - A large batch is synced, and then a note of its end. If it is lost, a start finds the log damaged.
+//   - A small batch does not wait for two syncs in turn. Beside it goes a note of its start, with a copy of it. A mere
+//     mention would not do, since a power cut could keep that and tear the batch. A start completes the
+//     log from the copy, which is right whether the batch was torn or has been lost since.
 //
 // Notes start on blocks, and none is written over the one before it. The furthest counts, and of two for one place the one with a copy.
 // One that is torn, missing, unreadable or of another log says nothing.
@@ -28,6 +31,9 @@ import (
 const (
 	endFile  = "end"
 	noteSize = 48
+
+	// largestCopy is the size of the largest batch that is copied. See journal 106.
+	largestCopy = 4*vfs.Block - noteSize
 )
 
 // An endNote says that a log has been durable up to a position. The zero value says nothing.
@@ -139,7 +145,7 @@ func (n *noter) start(f folder, e endNote) {
 		}
 		n.report(f.fs.SyncDir(f.dir))
 	}
-	n.file = file
+	n.file, n.buf = file, vfs.Buffer(noteSize+largestCopy)
 	if n.write(e, nil); !n.failing {
 		n.report(file.Truncate(n.to))
 	}
@@ -151,9 +157,6 @@ func (n *noter) write(e endNote, batch []byte) {
 		return
 	}
 	size := vfs.RoundUp(noteSize + len(batch))
-	if cap(n.buf) < size || cap(n.buf) > 4*fullBatch {
-		n.buf = vfs.Buffer(2 * size)
-	}
 	b := n.buf[:0]
 	for _, field := range []uint64{e.salt, e.oldest, e.segment, uint64(e.offset), e.before} {
 		b = le.AppendUint64(b, field)

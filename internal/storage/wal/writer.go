@@ -200,6 +200,9 @@ func (w *writer) commit(tickets, releases int) error {
 		return err
 	}
 	w.end = endNote{salt: w.salt, oldest: w.oldest, position: position{w.current.number, w.current.size}, before: recordsSum(w.batch)}
+	if len(w.batch) > largestCopy {
+		w.noter.write(w.end, nil)
+	}
 	w.log.size.Add(int64(size))
 	if w.changed {
 		w.changed = false
@@ -216,7 +219,7 @@ func (w *writer) commit(tickets, releases int) error {
 func (w *writer) flush(last bool) (size int, err error) {
 	c := &w.current
 	header{salt: w.salt, segment: c.number, offset: c.size, oldest: w.oldest, capacity: c.capacity, last: last}.seal(w.batch)
-	if len(w.batch) > headerSize { // nothing is lost with an empty batch
+	if headerSize < len(w.batch) && len(w.batch) <= largestCopy { // nothing is lost with an empty batch
 		var copying sync.WaitGroup
 		copying.Go(func() { w.noter.write(w.end, w.batch) })
 		defer copying.Wait()
