@@ -28,7 +28,7 @@ func (p *pipeline) keepCredit(keeps bool) { p.intake.clientKeeps, p.account.rese
 // awaitCredit waits until k may run, and charges it. If it returns false, k is to be shed.
 //
 // A call for a group without a leader is free, since it is no work until there is one. Only
-// memory bounds those. So are a proxy's, whose Backend keeps the credit that the nodes grant.
+// memory bounds those, unless their client resends. A proxy's are free too, since its Backend keeps the credit that the nodes grant.
 func (c *conn) awaitCredit(k *call) bool {
 	if c.server.cfg.Proxy {
 		return true
@@ -37,13 +37,12 @@ func (c *conn) awaitCredit(k *call) bool {
 	in.noteID(c.now, r)
 	free, next := false, take
 	decided := func() bool {
-		free, next = c.server.latest.Load().Groups[r.Group].Leader == 0, take
+		free, next = c.server.latest.Load().Groups[r.Group].Leader == 0 && !in.resending(c.now), take
 		if !free {
 			next = in.decide(c.now, r, 0)
 		}
 		if next != take && c.loads != nil {
-			next = in.decide(c.now, r, c.stalledWork())
-			free = c.loads[r.Group].waits && !r.FailFast
+			next = c.decideBesideWaiting(r)
 		}
 		return free || next != wait
 	}
@@ -59,6 +58,19 @@ func (c *conn) awaitCredit(k *call) bool {
 		in.outstanding += int(k.work)
 	}
 	return free || next == take
+}
+
+// decideBesideWaiting judges r for a tagged connection, whose groups that wait must hold up no other.
+// One that has a leader may only be behind, so it gets no more than the node's total.
+func (p *pipeline) decideBesideWaiting(r *request.Request) decision {
+	in, stalled := &p.intake, p.stalledWork()
+	if !p.loads[r.Group].waits {
+		return in.decide(p.now, r, stalled)
+	}
+	if in.overTotal(in.outstanding) && mayShed(r) {
+		return shed
+	}
+	return take
 }
 
 // shed answers k without running it.

@@ -57,8 +57,7 @@ func (in *intake) decide(now time.Duration, r *request.Request, stalled int) dec
 	if own <= 0 || r.Kind == request.Fate { // deciding the writes that are open comes before new ones
 		return take
 	}
-	total, all := g.total.Load(), g.outstanding.Load()+int64(own-in.posted)
-	overTotal := all >= total && int64(own)*max(g.senders.Load(), 1) >= total
+	overTotal := in.overTotal(own)
 	overCredit := !in.clientKeeps && own >= in.credit.Limit(now, g.grant())
 	switch {
 	case overTotal && (r.FailFast || in.clientKeeps && r.Kind == request.Read):
@@ -69,6 +68,13 @@ func (in *intake) decide(now time.Duration, r *request.Request, stalled int) dec
 		return shed
 	}
 	return wait
+}
+
+// overTotal reports whether the node's total is spent, and own is at least an equal share of it.
+func (in *intake) overTotal(own int) bool {
+	g := in.gate
+	total, all := g.total.Load(), g.outstanding.Load()+int64(own-in.posted)
+	return all >= total && int64(own)*max(g.senders.Load(), 1) >= total
 }
 
 // mayShed excepts CANCEL, which ends resends, and WATCH, whose transaction awaits its result.
@@ -87,8 +93,12 @@ func (in *intake) noteID(now time.Duration, r *request.Request) {
 	in.resends, in.resent = in.resends+1, now
 }
 
+func (in *intake) resending(now time.Duration) bool {
+	return in.resends >= stormResends && now-in.resent <= stormMemory
+}
+
 func (in *intake) storms(now time.Duration) bool {
-	if in.resends < stormResends || now-in.resent > stormMemory {
+	if !in.resending(now) {
 		return false
 	}
 	in.storming = in.storming || in.waitingSince != 0 && now-in.waitingSince >= stormWait
