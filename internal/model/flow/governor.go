@@ -64,6 +64,7 @@ type Governor struct {
 	served     Credit
 
 	base     time.Duration
+	measured time.Duration // what the last period would make it, or zero if that was loaded
 	began    time.Duration // the period
 	quickest time.Duration // of the writes in it
 	loaded   bool          // much was outstanding in it
@@ -96,11 +97,17 @@ func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int
 	if now-g.began < basePeriod || g.quickest == 0 {
 		return
 	}
-	if base := min(2*g.quickest, longestBase); base < g.base || !g.loaded {
-		g.base = base
+	measured := min(2*g.quickest, longestBase)
+	g.base = min(g.base, measured)
+	if g.loaded {
+		measured = 0
 	}
+	g.base, g.measured = max(g.base, min(measured, g.measured)), measured // one period may have been an outage
 	g.began, g.quickest, g.loaded = now, 0, false
 }
+
+// NoteLoad says that the receiver is busy, however little it holds, as when it refuses a flood.
+func (g *Governor) NoteLoad() { g.loaded = true }
 
 // Stay returns how long requests have lately stayed at the receiver, on average.
 func (g *Governor) Stay() time.Duration { return time.Duration(g.time / max(g.cost, 1)) }

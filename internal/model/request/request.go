@@ -47,6 +47,7 @@ type Request struct {
 	Rejected   error           // Write, Fate: a node has answered the proxy with this error, and executed nothing
 	Items      command.Items   // Read; the memory that it already has is used again
 	Refused    bool            // Read: no replica could confirm that it is current
+	Resent     bool            // Write: the node has answered it with the outcome of an earlier attempt
 	Skipped    bool            // a part: its sequence ended before it, so it has had no effect and may be submitted again
 
 	// Response is the body of the write's reply, if that has one, and must not be

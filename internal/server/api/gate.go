@@ -46,7 +46,7 @@ func (g *gate) grant() flow.Grant {
 }
 
 // observe takes in what one connection has been served. counted is that connection's note of its latest period.
-func (g *gate) observe(now time.Duration, served flow.Sample, counted *int64) {
+func (g *gate) observe(now time.Duration, served flow.Sample, counted *int64, storms bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if period := 1 + int64(now/senderPeriod); period > g.period {
@@ -55,6 +55,9 @@ func (g *gate) observe(now time.Duration, served flow.Sample, counted *int64) {
 	if *counted != g.period {
 		*counted = g.period
 		g.served++
+	}
+	if storms {
+		g.governor.NoteLoad()
 	}
 	g.governor.Observe(now, served, int(g.outstanding.Load()), max(int(g.senders.Load()), g.served, g.servedBefore))
 	g.publish()

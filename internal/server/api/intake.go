@@ -39,7 +39,7 @@ type intake struct {
 	waitingSince time.Duration // when input was first left waiting, or zero if it has since been emptied
 	resends      int
 	resent       time.Duration // the latest
-	storming     bool
+	stormEnds    time.Duration
 }
 
 // A decision is what to do with a request that has been read.
@@ -82,13 +82,16 @@ func mayShed(r *request.Request) bool {
 	return r.Kind == request.Read || r.Write.Kind() != command.Void && r.Write.Kind() != command.Watch
 }
 
-// noteID looks for a resend. A FAILFAST write is none: its earlier attempts have been answered.
+// noteID looks for a resend to this node. A FAILFAST write is none: its earlier attempts have been answered.
 func (in *intake) noteID(now time.Duration, r *request.Request) {
-	if r.Kind != request.Write || r.FailFast || r.ID.IsZero() || !in.gate.sawBefore(r.ID) {
-		return
+	if r.Kind == request.Write && !r.FailFast && !r.ID.IsZero() && in.gate.sawBefore(r.ID) {
+		in.noteResend(now)
 	}
+}
+
+func (in *intake) noteResend(now time.Duration) {
 	if now-in.resent > stormMemory {
-		in.resends, in.storming = 0, false
+		in.resends = 0
 	}
 	in.resends, in.resent = in.resends+1, now
 }
@@ -97,17 +100,21 @@ func (in *intake) resending(now time.Duration) bool {
 	return in.resends >= stormResends && now-in.resent <= stormMemory
 }
 
+// storms is asked only while the connection has more than its credit. A storm lasts as long as that keeps happening.
 func (in *intake) storms(now time.Duration) bool {
-	if !in.resending(now) {
-		return false
+	late := in.waitingSince != 0 && now-in.waitingSince >= stormWait
+	if now < in.stormEnds || late && in.resending(now) {
+		in.stormEnds = now + stormMemory
 	}
-	in.storming = in.storming || in.waitingSince != 0 && now-in.waitingSince >= stormWait
-	return in.storming
+	return now < in.stormEnds
 }
 
 // finish counts the answer to a request of the given cost, which was at the node for took.
 func (in *intake) finish(now, took time.Duration, r *request.Request, cost int) {
 	in.outstanding -= cost
+	if r.Resent {
+		in.noteResend(now)
+	}
 	wrote := r.Kind == request.Write && r.Outcome.Status == outcome.Committed
 	if !wrote && (r.Kind != request.Read || r.Refused) {
 		return
@@ -122,7 +129,7 @@ func (in *intake) finish(now, took time.Duration, r *request.Request, cost int) 
 func (in *intake) post(now time.Duration) {
 	g := in.gate
 	if !in.served.Empty() {
-		g.observe(now, in.served, &in.period)
+		g.observe(now, in.served, &in.period, now < in.stormEnds)
 		in.served = flow.Sample{}
 	}
 	if in.outstanding == in.posted {
