@@ -96,7 +96,7 @@ func TestARefusedWriteWithLittleTimeLeftIsNotSentAgain(t *testing.T) {
 func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.T) {
 	s := narrowed(t)
 	s.cfg.Impatient = true
-	const wait = electionTimeout
+	const wait = electionTimeout * 3 / 2
 	b, c := settled, once
 	b.Deadline = s.now + 10*time.Second
 	c.Deadline = b.Deadline
@@ -159,7 +159,7 @@ func TestAQueueThatGrowsBehindANewLeaderIsNoSurge(t *testing.T) {
 	}
 }
 
-const surgeWait = 3 * electionTimeout / 2
+const surgeWait = 2 * electionTimeout
 
 // inLastingOverload makes s's client impatient, and has another of its groups refuse a request just now.
 func (s *story) inLastingOverload() {
@@ -363,7 +363,7 @@ func TestTheRefusalAfterAnElectionComesAtOneTimeout(t *testing.T) {
 func TestAYoungWriteInTheLineHidesNoOverdueOne(t *testing.T) {
 	s := newStory(t)
 	s.submit('b', s.byDefault())
-	s.now += electionTimeout * 3 / 4
+	s.now += electionTimeout
 	s.submit('c', s.byDefault())
 	for range narrowCredit {
 		s.submit('a', settled)
@@ -376,6 +376,6 @@ func TestAYoungWriteInTheLineHidesNoOverdueOne(t *testing.T) {
 	s.lines = nil
 	s.waitBehindOthers(electionTimeout / 2)
 	if !s.hasEnded("b") {
-		t.Errorf("no verdict after one and a half timeouts: %q", s.withoutLocates())
+		t.Errorf("no verdict after seven quarters of a timeout: %q", s.withoutLocates())
 	}
 }

@@ -54,7 +54,7 @@ type Driver[T any] interface {
 type Config struct {
 	ElectionTimeout time.Duration // the cluster's
 	MaxPending      int           // a request beyond so many finishes at once, as overloaded; but see FullOfSettling
-	Impatient       bool          // refuse what has had no credit for about an election timeout, and sooner in a lasting overload
+	Impatient       bool          // refuse what has had no credit for most of two election timeouts, and sooner in a lasting overload
 	Seed            uint64        // for jitter, and the choice among replicas
 
 	// Refused is when any of the client's groups last refused a request for overload, or nil.
@@ -96,7 +96,7 @@ type Group[T any] struct {
 	grant       flow.Grant
 	outstanding int           // the cost of the requests that are out, or parked
 	orphanCost  int           // that of the latest orphan, which stands for all
-	round       time.Duration // for which the request that was last served had been out
+	round       time.Duration // the longest for which a request that was lately served had been out
 
 	due      Time // of the next Tick
 	alarm    Time // no parking, blocking, or hasty request's deadline, ends before this

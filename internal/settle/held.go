@@ -168,13 +168,13 @@ func (g *Group[T]) timeout() time.Duration { return max(g.cfg.ElectionTimeout, s
 func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	switch {
 	case g.nodeIsLoaded():
-		return g.timeout()
+		return g.timeout() * 3 / 2
 	case r.Once || g.held.forQueue:
 		return g.timeout() * 5 / 4
 	case r.Cost >= largeCost:
 		return 10 * g.timeout()
 	case g.round > g.grant.Span:
-		return g.timeout()
+		return g.timeout() * 3 / 2
 	}
 	return max(g.timeout(), 4*g.grant.Span)
 }
@@ -188,7 +188,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	case r.Once:
 		overloaded, waited = now-r.Started, now-r.Started
 	case g.route.led() && (g.nodeIsLoaded() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
-		overloaded, waited = max(g.busy, now-g.timeout()/2)-since, now-since
+		overloaded, waited = max(g.busy, now-g.timeout()/4)-since, now-since
 	}
 	tooLong := g.lastingOverload(now) && overloaded > lastingWait || g.cfg.Impatient && overloaded > g.longestHold(r)
 	if tooLong && r.elected == 0 { // what a failover has caught has until failoverIsDue
@@ -199,7 +199,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 }
 
 // failoverIsDue reports whether r has met a change of leader, and is to be sent no more. Its verdict
-// is promised within two election timeouts, and twice the latest round must fit before then.
+// is promised within two election timeouts, and twice a recent round must fit before then.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	timeout := g.timeout()
 	limit := timeout // while the new leader has served nothing
@@ -299,7 +299,8 @@ func (g *Group[T]) noteProgress(now Time, took time.Duration) {
 	if now-g.busy > g.cfg.ElectionTimeout {
 		g.resumed = now
 	}
-	g.progress, g.busy, g.round = now, now, took
+	g.round = max(took, g.round-(now-g.progress)/2)
+	g.progress, g.busy = now, now
 }
 
 // bury handles node's answer to an orphan, or to a needless copy of a request.

@@ -27,7 +27,7 @@ func refuses(c *Client, id cluster.GroupID, now settle.Time, wait time.Duration)
 }
 
 func TestAClientsGroupsShareTheirRefusals(t *testing.T) {
-	const start, short, surge = time.Hour, 100 * time.Millisecond, 300 * time.Millisecond
+	const start, short, surge = time.Hour, 100 * time.Millisecond, 400 * time.Millisecond
 	c := &Client{opts: Options{MaxPending: 1 << 16}, groups: make([]*group, 3)}
 	c.directory.Store(new(directory))
 
