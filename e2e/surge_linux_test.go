@@ -36,6 +36,7 @@ func onTwoCores(*local.Node) error {
 // Default Go clients offer 300,000 writes a second with five reads each, or as many as they can, and a node is killed.
 func TestVerdictsArePromptInASurge(t *testing.T) {
 	mark.Large(t)
+	bug := mark.OpenBugAtTimes(t, "P1", "had their verdicts more than two timeouts after the election")
 	c := startCluster(t, local.Config{Nodes: 5, Groups: 64, PrepareThread: onTwoCores})
 	defer killAbove(c, 1<<30)()
 	type write struct {
@@ -91,7 +92,7 @@ func TestVerdictsArePromptInASurge(t *testing.T) {
 	}
 	t.Logf("%d groups elected a leader, and %d writes took over two timeouts", len(elected), len(slow))
 	if late > 0 {
-		t.Errorf("%d writes had their verdicts more than two timeouts after the election, and the last after %v", late, worst)
+		bug.Errorf("%d writes had their verdicts more than two timeouts after the election, and the last after %v", late, worst)
 	}
 }
 

@@ -1,5 +1,7 @@
 # G51. If one caller gave up in an outage, the Go client refused later writes as overloaded
 
+**Mended by [credit](../95-credit.md): a caller who leaves no longer narrows anything.** What follows is from before that.
+
 Partly open.
 
 **How it showed.** Three of five nodes were frozen for 2 s, and one caller's context ended after 300 ms. About 165 of the other callers' 400 writes then ended with `ErrOverloaded`. They should have waited for a leader.

@@ -1,5 +1,7 @@
 # Storm. A hot group does not recover from a failover while its clients resend
 
+**Mended by [shedding](../95-credit.md), which replaced the parking that is described here.** What follows is from before that.
+
 **Mended for reads and writes on tagged connections, as in the plan. Open for other clients, and at the very limit.**
 
 **How it showed.** Five nodes on three cores served one group near its limit. Most clients gave up after 120 ms and resent, up to five times.

@@ -1,5 +1,7 @@
 # W3. A resend added to the backlog
 
+**Mended by [credit](../95-credit.md): a node keeps no backlog for a resend to wait in.** What follows is from before that.
+
 **Partly mended.** The backlog itself is [F7](F7-writes-that-wait-for-admission.md).
 
 **How it showed.** 8,000 holds waited at a node through an election, and each was sent six times. Two timeouts after the election, 19,710 of the 48,000 attempts were still open.
