@@ -45,13 +45,40 @@ My wrong guesses:
 - **"Little outstanding means an idle node."** One that sheds holds little and is slow. The base crept to 400 ms. It is no longer learnt then, nor from a single period.
 - **"While the node reports no queue, a client may wait ten timeouts."** With 200 clients the queue is in the sockets, where the node does not see it: 110,976 writes were caught, and the last verdict took 1.2 s. Only large writes wait so long now, and a sender counts for 250 ms after it was served.
 - **"Any refusal shows that the overload lasts."** A short queue refuses a little at any load, so it kept itself going: 21,591 refusals at 70% of capacity. A fifth of the work must go on being refused.
-- **"After an election, send nothing later than one timeout."** With credit most of a burst is still in the client. It now has until twice the latest round no longer fits.
+- **"After an election, send nothing later than one timeout."** With credit most of a burst is still in the client. It now has until twice the slowest recent round no longer fits.
 
 ## Figures
 
-FIGURES
+On a quiet 32-core machine, in turn, three runs each. Five nodes have four cores each, and a closed loop of 90,000 runs on twelve, which are the limit.
 
-**Code.** Without tests, flow control had 2,666 lines, and has LINES. Before: `admission`, `window`, `node/{inbox,loop,quota}.go`, `origin/{admit,resend}.go`, `settle/held.go` and `api/{park,lot,throttle,room,waiting,large}.go`. After: what is left of those, `flow`, `origin/room.go` and `api/{gate,intake,credit}.go`.
+| | Thousands a second | Write p99, ms |
+|---|---|---|
+| Before, 429a73f6 | 1,103, 984, 1,066 | 169, 167, 173 |
+| Credit | 1,015, 1,068, 1,066 | 155, 158, 164 |
+| Busy loops beside one node: 2cad112 | 1,104, 997, 983 | 168, 186, 206 |
+| The same with credit; nothing failed | 1,039, 896, 990 | 171, 177, 166 |
+
+`bench faults`, with all nodes on four cores of that machine. These are single runs, of several stages of the code, with a warm-up of 2 s. No history was checked.
+
+| Case | Result | Bar |
+|---|---|---|
+| 3 C, a kill, 4 clients | 103% of C; the last verdict at 314 ms; 93% of the caught commit | met |
+| 10 C, a freeze, 4 clients | 107% of C; the last at 1,345 ms; 19% commit. One generator was to offer 3.7 million a second, and writes are timed from when they were due. | **missed** |
+| 10 C, a kill, 200 clients | 120% of C; the last at 913 ms; 32% commit | **missed** |
+| 0.7 C, syncs of 50 ms | Nothing refused | met |
+| 0.7 C, a freeze; a kill | 3,384 and 474 refused, while a write was held for one timeout | **missed** |
+| 0.7 C, 200 clients, no fault | 62,024 refused | **missed** |
+| Ten flooding connections | Nothing refused; p99 124 ms | met |
+| 20,000 `REQ` writes wait for a leader, on two cores | All commit, the last at 398 ms | met |
+| A storm, on two cores: tagged; ordinary | 80% and 100% need no resend from the sixth second | **missed**; met |
+
+On four cores of a busy machine, with the nodes on two, and the prototype's driver, whose counters found no wrong verdict: a surge of 750,000 with a kill had its last verdict at 189 ms, and values of 16 KiB at 278 ms.
+With all five nodes on one core, ten times their capacity and a freeze, it was 540 ms. `pending` and `forwarded` commit all 20,000, and the last has its first verdict at 106 ms.
+Only the quota's removal was measured by itself, in the figures at the top.
+
+**What is left.** With hundreds of clients the queue is in the sockets, where the node does not time it, and each client may have one request for each group whatever the grant. A credit for each connection, shared by its groups, would bound that.
+
+**Code.** Without tests, flow control had 2,666 lines, and has 1,967. Before: `admission`, `window`, `node/{inbox,loop,quota}.go`, `origin/{admit,resend}.go`, `settle/held.go` and `api/{park,lot,throttle,room,waiting,large}.go`. After: what is left of those, `flow`, `origin/room.go` and `api/{gate,intake,credit}.go`.
 `api/{room,waiting,large}.go` stay. They bound bytes, which credit does not: a read of 20 bytes may have a reply of 64 MiB, and a client may never take it.
 
 ## The connection
@@ -83,7 +110,7 @@ A command's handler still blocks, in `conn.await`, and a large reply waits for a
 | TestTheRefusalAfterAnElectionComesAtHalfATimeout, TestByDefaultAWriteThatTheNewLeaderDoesNotTakeHasOnlyHalfATimeout | TestTheRefusalAfterAnElectionComesAtOneTimeout, TestByDefaultAWriteThatTheNewLeaderDoesNotTakeHasOnlyOneTimeout |
 | TestByDefaultAWriteThatNoNodeTakesHasItsVerdictSoonAfterAnElection, TestByDefaultAHeldWriteHasItsVerdictSoonAfterAChangeOfLeader, TestInAnOverloadAnOldWriteIsNotSentTwiceAtOnceEither | **Loosened** for that one timeout: they wait 1.25 and 1.125 timeouts, from 1; in the third the refusal comes half a timeout later. All stay within the promise. |
 | TestInASurgeAFailoverSendsNothingAgain | **Reversed,** as TestInASurgeWhatAFailoverCatchesGoesFirst: caught writes are now to commit. TestWhatAFailoverRefusesLeavesNoRoomForAnotherBacklog bounds them. |
-| TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort, TestAYoungWriteInTheLineHidesNoOverdueOne, TestASurgeInOneGroupKeepsTheQueuesOfOthersShort; `engine`: TestAClientsGroupsShareTheirRefusals | A write is held for one timeout, not 1.5, and only while its group serves or refuses others. |
+| TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort, TestASurgeInOneGroupKeepsTheQueuesOfOthersShort; `engine`: TestAClientsGroupsShareTheirRefusals | The wait for an overloaded group counts while it serves or refuses others, and no longer ends after 150 ms in a surge. |
 | TestAWriteInDoubtGoesBeforeThoseThatCanBeRefused, TestHeldRequestsAreNotOvertaken, TestOrphansAtASilentNodeDoNotBlockTheWindow | The same order, with the number that an answer now releases |
 | TestOneLateAnswerDoesNotThrottleASaleThatStartsFromIdle | **Loosened:** all go after one round, and not at once. |
 | TestTheLossOfTheLeaderDoesNotOpenAWindowThatANodeHasMarked, TestAFollowerThatIsCutOffDoesNotOpenTheWindow | TestTheLossOfTheLeaderGivesNoMoreCredit |
