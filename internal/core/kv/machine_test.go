@@ -25,6 +25,6 @@ func init() {
 	}
 	kv.ExpectIn = func(s *kv.State, w command.Write) {
 		m.KV = s
-		m.Expect(w)
+		m.Expect(outcome.ID{}, w)
 	}
 }

@@ -64,14 +64,17 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	if f.surplus > maxSurplus {
 		return buf, 0
 	}
-	for _, w := range e.Writes() {
-		m.Expect(w)
+	for id, w := range e.Writes() {
+		m.Expect(id, w)
 	}
 	m.KV.Prefetch()
 	f.begin(index, e)
 	out = append(buf[:0], e.header()...)
 	for id, w := range e.Writes() {
-		out = f.appendWrite(out, id, w)
+		out = out.With(id, nil)
+		start := len(out)
+		out, _ = f.write(out, id, w)
+		binary.LittleEndian.PutUint32(out[start-4:], uint32(len(out)-start))
 		writes++
 		if f.surplus > maxSurplus {
 			break
@@ -79,23 +82,6 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	}
 	f.noteDoubt(index)
 	return out, writes
-}
-
-// appendWrite appends w to an entry, decided if it can be.
-func (f *Forecast) appendWrite(e Entry, id outcome.ID, w command.Write) Entry {
-	effects, reply := f.write(id, w)
-	if reply.Kind == 0 || !f.overlay.Sure() || decidedSize(effects, reply) > len(w)+maxGrowth {
-		f.keep(effects)
-		return e.With(id, w)
-	}
-	e = e.With(id, nil)
-	start := len(e)
-	e = command.AppendDecided(e, w.Hash(), effects, reply)
-	binary.LittleEndian.PutUint32(e[start-4:], uint32(len(e)-start))
-	if len(effects) > 0 {
-		f.follow(command.Write(e[start:]))
-	}
-	return e
 }
 
 // Retract is told that the entry from Decide has not entered the log.
@@ -123,7 +109,7 @@ func (f *Forecast) catchUp(m *Machine, log Log, last uint64) {
 		if e := Contents(log.Entry(index)); len(e) > 0 {
 			f.begin(index, e)
 			for id, w := range e.Writes() {
-				f.pass(id, w)
+				f.write(nil, id, w)
 			}
 		}
 	}
@@ -150,49 +136,58 @@ func (f *Forecast) noteSurplus(bytes int) {
 	f.surplus += bytes
 }
 
-// pass takes in a write that stays as it is in the log, and returns the size of its reply's body.
-func (f *Forecast) pass(id outcome.ID, w command.Write) int {
-	effects, reply := f.write(id, w)
-	f.keep(effects)
-	return len(reply.Body)
-}
-
-// write takes in a write. If it evaluates that, it returns a reply, and effects that its caller must give to the overlay.
-func (f *Forecast) write(id outcome.ID, w command.Write) (effects effect.List, reply value.Value) {
-	o := &f.overlay
-	if !o.Admit(id) {
-		return nil, reply
+// write takes in a write, and appends it as the log is to hold it. The overlay keeps parts of what it appends.
+// It also returns the size of the body of the reply, if the write is executed.
+func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
+	if !f.overlay.Admit(id) {
+		return append(dst, w...), 0
 	}
 	switch w.Kind() {
 	case command.Txn, command.General, command.Multi, command.Watch:
-		effects, reply = f.eval.Run(o, w)
-		if more := decidedSize(effects, reply) - len(w); more > maxGrowth {
-			f.noteSurplus(more)
-		}
-		for i := range effects {
-			if !effects[i].Encodable() {
-				o.GiveUp()
-			}
-		}
+		return f.evaluate(dst, w)
+	case command.Sequence, command.DecidedParts:
+		return f.sequence(dst, id, w), 0
 	case command.Decided:
-		f.follow(w)
-	case command.Sequence:
-		f.sequence(id, w)
+		body = f.follow(w)
 	case command.Void, command.Change:
 	default:
-		o.GiveUp()
+		f.overlay.GiveUp()
 	}
-	return effects, reply
+	return append(dst, w...), body
 }
 
-// follow gives the overlay the effects of a decided write, whose memory lasts.
-func (f *Forecast) follow(w command.Write) {
-	encoded, _ := w.Decision()
+func (f *Forecast) evaluate(dst []byte, w command.Write) (_ []byte, body int) {
+	effects, reply := f.eval.Run(&f.overlay, w)
+	for i := range effects {
+		if !effects[i].Encodable() {
+			f.overlay.GiveUp()
+		}
+	}
+	growth := decidedSize(effects, reply) - len(w)
+	if growth > maxGrowth {
+		f.noteSurplus(growth)
+	}
+	if growth > maxGrowth || !f.overlay.Sure() {
+		f.keep(effects)
+		return append(dst, w...), len(reply.Body)
+	}
+	start := len(dst)
+	dst = command.AppendDecided(dst, w.Hash(), effects, reply)
+	if len(effects) > 0 {
+		f.follow(dst[start:])
+	}
+	return dst, len(reply.Body)
+}
+
+// follow gives the overlay the effects of a decided write, whose memory lasts, and returns the size of its reply's body.
+func (f *Forecast) follow(w command.Write) (body int) {
+	encoded, reply := w.Decision()
 	f.effects = encoded.AppendTo(f.effects[:0])
 	for i := range f.effects {
 		f.overlay.Do(&f.effects[i])
 	}
 	clear(f.effects)
+	return len(reply.Body)
 }
 
 // keep gives the overlay copies of effects.
@@ -203,41 +198,44 @@ func (f *Forecast) keep(effects effect.List) {
 	}
 }
 
-// sequence follows [Machine.perform], and gives up if a part may stop that.
-func (f *Forecast) sequence(id outcome.ID, w command.Write) {
-	o := &f.overlay
+// sequence is write for a sequence. It follows [Machine.perform], and gives up if a part may stop that.
+func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
+	o, stopped := &f.overlay, false
+	logged := make([]byte, 0, len(w)) // the writes, in memory that the overlay may keep
+	dst = command.StartDecidedParts(dst, w)
 	for i, p := range w.Parts() {
 		partID := cmp.Or(p.ID, command.PartID(id, i))
 		switch {
+		case stopped:
 		case p.Query != nil:
-			size := f.mostItems(p.Query)
-			if size > min(p.Query.Limit(), f.room) {
-				o.GiveUp()
-			} else {
-				f.room -= size
-			}
+			f.read(p.Query)
 		case partID.AheadOf(o.Rules().Time) || p.Write.Kind() == command.General && f.room <= 0:
 			o.GiveUp()
-			return
+			stopped = true
 		default:
-			f.room -= f.pass(partID, p.Write)
+			start, body := len(logged), 0
+			logged, body = f.write(logged, partID, p.Write)
+			p.Write, f.room = logged[start:], f.room-body
 		}
+		dst = p.Append(dst)
 	}
+	return dst
 }
 
-// mostItems returns a size that the answer to q does not exceed. It is above every limit if there may be no answer.
-func (f *Forecast) mostItems(q command.Query) (size int) {
-	keys := 0
+// read takes the most room that the answer to a sequence's read can, and gives up unless that is certain to fit.
+func (f *Forecast) read(q command.Query) {
+	keys, size := 0, 0
 	for key := range q.Keys() {
 		if q.WantsValue(keys) {
 			size += len(f.overlay.Get(key).Value)
 		}
-		keys++
+		keys, size = keys+1, size+command.ItemOverhead
 	}
-	if keys == 0 || q.Kind() == command.Evaluated {
-		return command.MaxReply + 1
+	if keys == 0 || q.Kind() == command.Evaluated || size > min(q.Limit(), f.room) {
+		f.overlay.GiveUp()
+		return
 	}
-	return size + keys*command.ItemOverhead
+	f.room -= size
 }
 
 // decidedSize returns about how long a decided write is.

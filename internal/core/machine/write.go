@@ -50,7 +50,7 @@ func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcom
 		m.decided = effects.AppendTo(m.decided[:0])
 		m.do(m.decided, o.Position)
 		clear(m.decided)
-	case command.Sequence:
+	case command.Sequence, command.DecidedParts:
 		reply = value.Int(m.perform(id, w, o.Position))
 	case command.Change:
 		s.NoteChange(kv.Change{ID: id, Hash: h, Position: o.Position})
@@ -122,8 +122,9 @@ func passesSeal(w command.Write) bool {
 	return w.Kind() == command.Seal || w.Kind() == command.Void || w.Kind() == command.Change
 }
 
-// Expect says that w is about to be written. Announcing a whole entry first makes it faster, and changes no answer.
-func (m *Machine) Expect(w command.Write) {
+// Expect says that w is about to be written under id. Announcing a whole entry first makes it faster, and changes no answer.
+func (m *Machine) Expect(id outcome.ID, w command.Write) {
+	m.KV.ExpectID(id)
 	switch w.Kind() {
 	case command.Txn:
 		for step := range w.Steps() {
@@ -139,12 +140,12 @@ func (m *Machine) Expect(w command.Write) {
 		for key := range w.Call().Keys() {
 			m.KV.Expect(key)
 		}
-	case command.Sequence:
-		for _, p := range w.Parts() {
+	case command.Sequence, command.DecidedParts:
+		for i, p := range w.Parts() {
 			if p.Query != nil {
 				m.KV.ExpectRead(p.Query)
 			} else {
-				m.Expect(p.Write)
+				m.Expect(cmp.Or(p.ID, command.PartID(id, i)), p.Write)
 			}
 		}
 	}

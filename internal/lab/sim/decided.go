@@ -2,10 +2,15 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/machine"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -33,4 +38,46 @@ func (c *chronicle) whole(id outcome.ID, decided command.Write) command.Write {
 	c.s.fail("decided-as-whole", "the log of group %d gives %v the reply %+v and the effects %+v, which its command %q does not have at index %d",
 		c.id, id, reply.Head, effects.AppendTo(nil), c.s.sent[decided.Hash()], c.last)
 	return nil
+}
+
+// performWhole applies the sequence that a leader has replaced with logged. Each part
+// that is decided there must have the reply and the effects that the whole part has.
+func (c *chronicle) performWhole(id outcome.ID, logged command.Write, offset uint16) {
+	sent := c.s.sent[logged.Hash()]
+	if len(sent) != 1 {
+		c.s.fail("decided-as-whole", "the log of group %d gives %v the hash of %d sequences", c.id, id, len(sent))
+	}
+	m, done := machine.Of(c.state), map[uint16][]string{}
+	m.Watcher = func(at outcome.Position, kind effect.Kind, key []byte, k kv.Key) {
+		done[at.Offset] = append(done[at.Offset], describeEffect(effect.Effect{Kind: kind, Key: key, Value: k.Value, Deadline: k.Deadline}))
+	}
+	c.outcomes[id], _ = m.Write(id, sent[0], offset)
+	c.performed(id, sent[0])
+	for i, p := range logged.Parts() {
+		if p.Write == nil || p.Write.Kind() != command.Decided {
+			continue
+		}
+		c.s.mark("log.decided-part")
+		effects, reply := p.Write.Decision()
+		var claimed []string
+		for _, e := range effects.AppendTo(nil) {
+			claimed = append(claimed, describeEffect(e))
+		}
+		o, _ := c.state.Lookup(cmp.Or(p.ID, command.PartID(id, i)), p.Write.Hash())
+		at := offset + 1 + uint16(i)
+		if o.Position.Offset != at || o.Result != reply.Head || !slices.Equal(claimed, done[at]) {
+			c.s.fail("decided-as-whole", "the log of group %d gives part %d of %v %+v and %q, where its command has %+v and %q", c.id, i, id, reply.Head, claimed, o, done[at])
+		}
+	}
+}
+
+// describeEffect shows what an effect and the key that it leaves have in common.
+func describeEffect(e effect.Effect) string {
+	switch e.Kind {
+	case effect.Put:
+		return fmt.Sprintf("put %s %s %d", e.Key, e.Value, e.Deadline)
+	case effect.SetDeadline:
+		return fmt.Sprintf("set deadline %s %d", e.Key, e.Deadline)
+	}
+	return fmt.Sprintf("%d %s", e.Kind, e.Key)
 }

@@ -81,6 +81,7 @@ func (q *sequence) submit(p *process) {
 		c.submitted, c.running = p.n.s.now, p.world.Now.Running
 	}
 	q.calls, q.running = nil, len(parts)
+	p.n.s.sent.note(whole.Write)
 	for _, part := range whole.Parts { // which may be sent again by itself
 		p.n.s.sent.note(part.Write)
 	}

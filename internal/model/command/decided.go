@@ -10,8 +10,9 @@ import (
 // A Decided write is what a leader puts in the log in place of a write that it has evaluated: that write's hash,
 // reply and effects. So a write that has lost carries no key and no value. It occurs only in the log, and is never [Write.Valid].
 //
-//	kind | uint64 hash | reply | effect…
-const replyAt = 1 + 8
+//	Decided       kind | uint64 hash | reply | effect…
+//	DecidedParts  kind | uint64 hash | sequence
+const afterHash = 1 + 8
 
 // AppendDecided appends a Decided write, whose effects must all be [effect.Effect.Encodable].
 func AppendDecided(dst []byte, h Hash, effects effect.List, reply value.Value) []byte {
@@ -24,6 +25,20 @@ func AppendDecided(dst []byte, h Hash, effects effect.List, reply value.Value) [
 
 // Decision returns a Decided write's effects and reply. They point into w.
 func (w Write) Decision() (effect.Encoded, value.Value) {
-	reply, rest := value.Cut(w[replyAt:])
+	reply, rest := value.Cut(w[afterHash:])
 	return rest, reply
+}
+
+// StartDecidedParts appends the start of what stands for the Sequence w. Each of its parts must follow, by [Part.Append].
+func StartDecidedParts(dst []byte, w Write) []byte {
+	dst = binary.LittleEndian.AppendUint64(append(dst, byte(DecidedParts)), uint64(w.Hash()))
+	return append(dst, w.sequence()[:partsAt]...)
+}
+
+// sequence returns the Sequence that w is, or holds.
+func (w Write) sequence() Write {
+	if w.Kind() == DecidedParts {
+		return w[afterHash:]
+	}
+	return w
 }

@@ -49,29 +49,34 @@ func NewSequence(buf []byte) Write { return append(buf[:0], byte(Sequence), 0, 0
 // WithPart appends a part to a Sequence.
 func (w Write) WithPart(p Part) Write {
 	binary.LittleEndian.PutUint16(w[1:], w.count()+1)
+	return p.Append(w)
+}
+
+// Append appends p's encoding.
+func (p Part) Append(dst []byte) []byte {
 	switch {
 	case p.Query != nil:
-		return appendBytes(append(w, readPart), p.Query)
+		return appendBytes(append(dst, readPart), p.Query)
 	case p.ID.IsZero():
-		return appendBytes(append(w, writePart), p.Write)
+		return appendBytes(append(dst, writePart), p.Write)
 	}
-	return appendBytes(append(append(w, namedPart), p.ID[:]...), p.Write)
+	return appendBytes(append(append(dst, namedPart), p.ID[:]...), p.Write)
 }
 
 func (w Write) count() uint16 { return binary.LittleEndian.Uint16(w[1:]) }
 
 // Width returns how many offsets of its entry w takes: one, and then one for each part.
 func (w Write) Width() uint16 {
-	if w.Kind() == Sequence {
-		return 1 + w.count()
+	if w.Kind() == Sequence || w.Kind() == DecidedParts {
+		return 1 + w.sequence().count()
 	}
 	return 1
 }
 
-// Parts yields a Sequence's parts, with their numbers. They point into w.
+// Parts yields the parts of a Sequence or of DecidedParts, with their numbers. They point into w.
 func (w Write) Parts() iter.Seq2[int, Part] {
 	return func(yield func(int, Part) bool) {
-		for i, rest := 0, []byte(w[partsAt:]); len(rest) > 0; i++ {
+		for i, rest := 0, []byte(w.sequence()[partsAt:]); len(rest) > 0; i++ {
 			var p Part
 			if p, rest, _ = cutPart(rest); !yield(i, p) {
 				return

@@ -29,7 +29,7 @@ const (
 //	Change    kind | change op | uint32 node | [uint32 node that a promotion replaces]
 //	Seal      kind | 0
 //	Sequence  kind | uint16 count | part…  see sequence.go
-//	Decided                                see decided.go
+//	Decided, DecidedParts                  see decided.go
 //	Multi, Watch                           see multi.go
 //
 // A Txn is the compact form of the hot commands: conditions, then effects that all happen if
@@ -41,15 +41,16 @@ type Kind uint8
 
 // The kinds of Write.
 const (
-	Txn      Kind = iota + 1
-	Void          // make the request ID unusable, unless it already has an outcome
-	Change        // alter the group's members
-	Sequence      // perform reads and writes in order
-	Multi         // perform reads and writes at one position
-	Watch         // mark an instant, for a later Multi
-	Seal          // refuse all later reads and writes
-	General       // any command of the table in package syntax
-	Decided       // the effects and reply of a write that the leader has evaluated
+	Txn          Kind = iota + 1
+	Void              // make the request ID unusable, unless it already has an outcome
+	Change            // alter the group's members
+	Sequence          // perform reads and writes in order
+	Multi             // perform reads and writes at one position
+	Watch             // mark an instant, for a later Multi
+	Seal              // refuse all later reads and writes
+	General           // any command of the table in package syntax
+	Decided           // the effects and reply of a write that the leader has evaluated
+	DecidedParts      // a Sequence whose parts may be Decided
 )
 
 // Reply says how a Txn's result is formed.
@@ -193,7 +194,7 @@ func (w Write) Hash() Hash {
 	switch w.Kind() {
 	case Void:
 		return 0
-	case Decided:
+	case Decided, DecidedParts:
 		return Hash(binary.LittleEndian.Uint64(w[1:]))
 	case Multi:
 		_, queue := w.Multi()
