@@ -74,6 +74,9 @@ On a quiet 32-core machine, in turn, three runs each. Five nodes have four cores
 
 On four cores of a busy machine, with the nodes on two, and the prototype's driver, whose counters found no wrong verdict: a surge of 750,000 with a kill had its last verdict at 189 ms, and values of 16 KiB at 278 ms.
 With all five nodes on one core, ten times their capacity and a freeze, it was 540 ms. `pending` and `forwarded` commit all 20,000, and the last has its first verdict at 106 ms.
+The final code was run only there, once: at 0.7 C, nothing was refused through a freeze or a kill. At 3 C with a freeze, 88% of the caught writes committed, and the last verdict came at 1,536 ms.
+The client sends nothing so long after an election, so the generator, on two cores, had probably started those writes late. That was not checked.
+TestALeaderIsNotDeposedForAnsweringSeatMaps failed once, while other large tests shared its cores, and passed four times alone. A read's cost counts the bytes of its keys, and not its reply.
 Only the quota's removal was measured by itself, in the figures at the top.
 
 **What is left.** With hundreds of clients the queue is in the sockets, where the node does not time it, and each client may have one request for each group whatever the grant. A credit for each connection, shared by its groups, would bound that.
