@@ -119,6 +119,15 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 // first requests need not wait for them. Calling it is optional.
 func (c *Client) Connect(ctx context.Context) error { return c.engine.Connect(ctx) }
 
+// Poll is for a caller that starts its requests from one busy loop. It runs the callbacks of the
+// replies that have arrived, calls step, and sends what those have started, all on the caller's goroutine
+// and without waiting. That takes less processor time, most of all if each such loop has a Client of its own.
+//
+// While Poll is called, the Client's own goroutines leave that work to it, so any request may wait for the
+// next call. They take over again after 5 ms without one. With TLS they do all of it, as if Poll were not called.
+// A callback may still run on another goroutine, as after a timeout.
+func (c *Client) Poll(step func()) { c.engine.Poll(step) }
+
 // Close finishes every pending request with what is known of it, and closes the
 // connections. Later requests finish at once with [ErrClosed].
 func (c *Client) Close() { c.engine.Close() }

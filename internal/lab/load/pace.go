@@ -19,7 +19,7 @@ const (
 
 	// burst is how many commands a worker sends before it looks at answers and
 	// the clock again.
-	burst = 256
+	burst = 512
 )
 
 // nap sleeps, in the kernel if it is to be brief. An idle Go runtime rounds its own timers up to a
@@ -27,7 +27,14 @@ const (
 var nap = func(d time.Duration) {
 	if d > 2*tick {
 		time.Sleep(d)
-	} else if d > 0 {
+	} else {
+		napInKernel(d)
+	}
+}
+
+// napInKernel keeps the goroutine on its thread, and so most likely on its processor.
+func napInKernel(d time.Duration) {
+	if d > 0 {
 		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d)))) // waking early is harmless
 	}
 }
@@ -35,23 +42,19 @@ var nap = func(d time.Duration) {
 // sellOpen sends what falls due before closes, whether or not answers come.
 func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, closes moment) {
 	s, least := w.sale, tick
+	if p := w.poller(window); p != nil {
+		w.sellPolling(ctx, p, s.pollInterval(), func() (more, over bool) {
+			now := w.sendDue(&turns, window, closes)
+			return turns.due() <= now, turns.due() >= closes
+		})
+		return
+	}
 	if s.cfg.Rate >= busyRate {
 		least = busyTick
 	}
 	for turns.due() < closes && ctx.Err() == nil {
 		w.collect()
-		now := s.clock.now()
-		for n := 0; n < burst && turns.due() <= now && turns.due() < closes; n++ {
-			switch {
-			case !w.buyers.arrive(turns.due()):
-			case w.open < window && now < closes+s.cfg.Drain:
-				w.sellOne(turns.due(), now)
-			default:
-				w.drop(turns.due())
-			}
-			turns.advance()
-		}
-		if turns.due() > now {
+		if now := w.sendDue(&turns, window, closes); turns.due() > now {
 			nap(min(max(least, turns.due()-now), 50*tick) - (s.clock.now() - now))
 		} else {
 			runtime.Gosched() // or what it has sent would wait for the thread
@@ -59,15 +62,46 @@ func (w *worker) sellOpen(ctx context.Context, turns schedule, window int, close
 	}
 }
 
+// sendDue sends a burst of what has fallen due, and returns the time at which it began.
+func (w *worker) sendDue(turns *schedule, window int, closes moment) moment {
+	now := w.sale.clock.now()
+	for n := 0; n < burst && turns.due() <= now && turns.due() < closes; n++ {
+		switch {
+		case !w.buyers.arrive(turns.due()):
+		case w.open < window && now < closes+w.sale.cfg.Drain:
+			w.sellOne(turns.due(), now)
+		default:
+			w.drop(turns.due())
+		}
+		turns.advance()
+	}
+	return now
+}
+
 // sellClosed keeps window calls open until closes.
 func (w *worker) sellClosed(ctx context.Context, window int, closes moment) {
-	for now := w.sale.clock.now(); now < closes && ctx.Err() == nil; now = w.sale.clock.now() {
-		for w.open < window {
-			if w.buyers.arrive(now) {
-				w.sellOne(now, now)
+	if p := w.poller(window); p != nil {
+		w.sellPolling(ctx, p, w.sale.pollInterval(), func() (more, over bool) {
+			now := w.sale.clock.now()
+			if now < closes {
+				w.fill(min(window, w.open+burst), now)
 			}
-		}
+			return w.open < window, now >= closes
+		})
+		return
+	}
+	for now := w.sale.clock.now(); now < closes && ctx.Err() == nil; now = w.sale.clock.now() {
+		w.fill(window, now)
 		w.await(ctx, closes)
+	}
+}
+
+// fill sends until so many calls are open.
+func (w *worker) fill(open int, now moment) {
+	for w.open < open {
+		if w.buyers.arrive(now) {
+			w.sellOne(now, now)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ type Sale struct {
 }
 
 // workerRate is what one worker is given: with its client, half to three quarters of a core.
-const workerRate = 130_000
+const workerRate = 250_000
 
 // New sets up a sale.
 func New(target Target, cfg Config) (*Sale, error) {
@@ -70,7 +70,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 func (c *Config) WorkerCount() int {
 	n := c.Workers
 	if n == 0 && c.Rate == 0 {
-		n = min(1+c.InFlight/1000, max(1, runtime.NumCPU()/3))
+		n = min(1+c.InFlight/2500, max(1, runtime.NumCPU()/3))
 	} else if n == 0 {
 		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), max(1, runtime.NumCPU()/2))
 	}
@@ -80,7 +80,7 @@ func (c *Config) WorkerCount() int {
 // Threads returns the GOMAXPROCS that suits a process whose sale goes through
 // [Gateways]. With more, each of its clients' goroutines wakes a thread of its own
 // every millisecond, which takes a third more processor time.
-func (c *Config) Threads() int { return min(max(c.WorkerCount(), 4), runtime.GOMAXPROCS(0)) }
+func (c *Config) Threads() int { return min(max(2*c.WorkerCount(), 4), runtime.GOMAXPROCS(0)) }
 
 // Stock writes this part's share of the venue as a sale opens, over whatever an
 // earlier sale has left. Run needs all parts to have done so, though it may have

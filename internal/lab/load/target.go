@@ -103,7 +103,10 @@ func (c *Call) NotApplied(after time.Duration) { c.refused = c.sent + after }
 
 // Finish ends the call, which the target must not use again.
 func (c *Call) Finish(a Answer) {
-	c.answer, c.finished = a, c.worker.sale.clock.now()
+	c.answer, c.finished = a, 0
+	if !c.worker.inbox.polled.Load() {
+		c.finished = c.worker.sale.clock.now()
+	}
 	c.worker.inbox.put(c)
 }
 

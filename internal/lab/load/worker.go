@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -44,6 +46,9 @@ type inbox struct {
 	mu    sync.Mutex
 	calls []*Call
 	bell  chan struct{} // rings when calls ceases to be empty
+
+	// While the worker polls, it collects right after the answers, and one reading of the clock dates them all.
+	polled atomic.Bool
 }
 
 func (in *inbox) put(c *Call) {
@@ -95,13 +100,15 @@ func (w *worker) send(o order, p phase, due, now moment) {
 // collect deals with the answers that have come.
 func (w *worker) collect() {
 	w.batch = w.inbox.swap(w.batch)
-	if now := w.sale.clock.now(); now >= w.meter.published+publishEvery {
+	now := w.sale.clock.now()
+	if now >= w.meter.published+publishEvery {
 		w.meter.publish(now)
 	}
 	for i, c := range w.batch {
 		last := len(w.batch) - 1
 		prefetch.Object(w.batch[min(i+6, last)])
 		w.sale.ledger.expect(w.batch[min(i+3, last)].seats)
+		c.finished = cmp.Or(c.finished, now)
 		w.meter.finished(c)
 		w.review(c)
 		if c.recorded {

@@ -69,6 +69,7 @@ type Client struct {
 	epoch       time.Time
 	witnesses   witnesses // only if Encoded
 	groups      []*group
+	polls       polls
 	directory   atomic.Pointer[directory]
 	lastMap     atomic.Pointer[cluster.Map] // that the directory was made from; only if Encoded
 	stale       chan struct{}               // holds a token when the directory needs refreshing

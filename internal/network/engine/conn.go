@@ -24,7 +24,8 @@ import (
 //     order of their tags.
 //  2. Nothing is written before the handshake is over, so if that fails, every
 //     command is known to be unsent.
-//  3. Each exchange is answered or lost exactly once, by run's goroutine.
+//  3. Each exchange is answered or lost exactly once, by run's goroutine or by a poll that it has lent c to.
+//  4. One writer at a time uses the socket: flush while flushing is set, or else the holder of mu.
 type conn struct {
 	node    *node
 	place   *atomic.Pointer[conn]
@@ -32,15 +33,16 @@ type conn struct {
 	socket  *socket
 	openErr error
 
-	mu       sync.Mutex
-	out      []byte
-	spare    []byte
-	queued   []exchange
-	taken    int64 // bytes that flush has taken from out
-	uploads  []upload
-	flushing bool
-	dead     bool
-	full     bool // as counted in the node's total
+	mu        sync.Mutex
+	out       []byte
+	spare     []byte
+	queued    []exchange
+	taken     int64 // bytes that flush has taken from out
+	uploads   []upload
+	flushing  bool
+	nextWrite settle.Time // by a poll
+	dead      bool
+	full      bool // as counted in the node's total
 
 	isOpen     atomic.Bool
 	quietSince atomic.Int64 // since when it has owed a reply and brought none; zero if it owes none
@@ -50,7 +52,9 @@ type conn struct {
 	pinged     settle.Time  // the monitor's own
 	left       int64        // the monitor's own: the bytes that it has seen leave
 
-	awaited tagTable // run's own
+	loan atomic.Pointer[loan] // nil unless polls read and write it
+
+	awaited tagTable // the reader's own
 	pace    pace
 }
 
@@ -83,13 +87,33 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 	if n := len(c.queued) + 1; n < cap(c.queued) {
 		prefetch.Object(&c.queued[:n+1][n])
 	}
-	idle := !c.flushing
-	c.flushing = true
+	c.startFlush()
 	c.mu.Unlock()
-	if idle {
+	return true
+}
+
+// startFlush sees to it that what is in out will be written. The lock is held.
+func (c *conn) startFlush() {
+	if !c.flushing && len(c.out) > 0 && c.loan.Load() == nil {
+		c.flushing = true
 		go c.flush()
 	}
-	return true
+}
+
+// offer writes as much of out as the socket takes at once. The lock is held, and flush is not running.
+func (c *conn) offer() {
+	n := c.socket.offer(c.out)
+	c.taken += int64(n)
+	c.written.Add(int64(n))
+	switch {
+	case n < len(c.out):
+		c.out = c.out[n:]
+	case cap(c.out) > keptBuffer:
+		c.out = nil
+	default:
+		c.out = c.out[:0]
+	}
+	c.countFull()
 }
 
 // setQuietSince keeps the node's count of connections that owe replies. The lock is held.
@@ -118,7 +142,8 @@ func (c *conn) flush() {
 	for {
 		c.mu.Lock()
 		batch := c.out
-		if c.flushing = len(batch) > 0; !c.flushing {
+		c.flushing = len(batch) > 0 && c.loan.Load() == nil
+		if !c.flushing {
 			c.mu.Unlock()
 			return
 		}
@@ -255,6 +280,9 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 		r, err := c.socket.next()
 		if err == nil {
 			err = c.receiveBatch(rc, r)
+		}
+		if err == nil {
+			err = c.lend(rc)
 		}
 		if err != nil {
 			return err

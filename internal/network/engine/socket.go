@@ -44,7 +44,7 @@ func (s *socket) next() (resp.Reply, error) {
 			if hasRead && s.partial != nil {
 				s.partial(len(s.unread))
 			}
-			err = s.fill()
+			err = s.fill(s.Read)
 		}
 		if err != nil {
 			return nil, err
@@ -63,7 +63,30 @@ func (s *socket) buffered() resp.Reply {
 	return reply
 }
 
-func (s *socket) fill() error {
+// arrived is next with one read, which does not wait. It returns nil if that completes no reply. The socket is plain TCP.
+func (s *socket) arrived() (resp.Reply, error) {
+	before := s.received
+	if err := s.fill(s.Conn.(*rawsocket.Conn).ReadArrived); err != nil || s.received == before {
+		return nil, err
+	}
+	reply := s.buffered()
+	if reply != nil {
+		return reply, nil
+	}
+	s.partial(len(s.unread))
+	_, err := resp.ReplySize(s.unread)
+	return nil, err
+}
+
+// offer writes as much of b as the socket takes without waiting. That is nothing, unless it is plain TCP.
+func (s *socket) offer(b []byte) int {
+	if tcp, plain := s.Conn.(*rawsocket.Conn); plain {
+		return tcp.Offer(b)
+	}
+	return 0
+}
+
+func (s *socket) fill(read func([]byte) (int, error)) error {
 	held := len(s.unread)
 	switch {
 	case held == len(s.buf) || s.filled && len(s.buf) < ampleReadBuffer:
@@ -72,7 +95,7 @@ func (s *socket) fill() error {
 		s.buf = make([]byte, ampleReadBuffer)
 	}
 	copy(s.buf, s.unread)
-	n, err := s.Read(s.buf[held:])
+	n, err := read(s.buf[held:])
 	s.unread, s.filled = s.buf[:held+n], held+n == len(s.buf)
 	s.received += int64(n)
 	if n > 0 {

@@ -1,0 +1,153 @@
+package engine
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
+	"github.com/tallyhoe/verdict/internal/settle"
+)
+
+// This file lets a caller's loop read and write the connections, in place of their own goroutines.
+// A request then stays in one processor's cache from its start to its callback, and no thread is woken for it.
+//
+// A connection's goroutine lends it after a batch of replies, and takes it back when the polls stop or one meets an error.
+
+const (
+	// pollLapse is the time without a poll after which connections are taken back.
+	// It is less than a node may be quiet before it is pinged.
+	pollLapse = 5 * time.Millisecond
+
+	// readsPerPoll bounds the time that one connection takes from the others.
+	readsPerPoll = 4
+)
+
+// polls tracks whether a Client is being polled.
+type polls struct {
+	mu     sync.Mutex
+	timer  *time.Timer
+	lapsed atomic.Pointer[chan struct{}] // closed when the polls stop; nil while there are none
+}
+
+func (p *polls) renew() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.lapsed.Load() == nil {
+		p.lapsed.Store(new(make(chan struct{})))
+	}
+	if p.timer == nil {
+		p.timer = time.AfterFunc(pollLapse, p.lapse)
+	} else {
+		p.timer.Reset(pollLapse)
+	}
+}
+
+func (p *polls) lapse() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if lapsed := p.lapsed.Swap(nil); lapsed != nil {
+		close(*lapsed)
+	}
+}
+
+// A loan is a connection's reading side, while polls have it. Its lock is taken before a group's.
+type loan struct {
+	mu     sync.Mutex
+	rc     *receiver     // nil once the loan has ended
+	err    error         // that a poll has met
+	failed chan struct{} // closed when err is set
+}
+
+// Poll handles the replies that have arrived, calls step, and writes the commands that wait.
+func (c *Client) Poll(step func()) {
+	c.polls.renew()
+	for conn := range c.conns {
+		if conn.readLent() {
+			c.polls.renew()
+		}
+	}
+	step()
+	now := c.Now()
+	for conn := range c.conns {
+		conn.writeLent(now)
+	}
+	c.polls.renew()
+}
+
+// conns yields every connection.
+func (c *Client) conns(yield func(*conn) bool) {
+	for _, n := range c.directory.Load().nodes {
+		for i := range n.conns {
+			if conn := n.conns[i].Load(); conn != nil && !yield(conn) {
+				return
+			}
+		}
+	}
+}
+
+// lend leaves c to the polls for as long as they go on, and returns any error that they have met.
+// Only plain TCP can be read without waiting.
+func (c *conn) lend(rc *receiver) error {
+	lapsed := rc.client.polls.lapsed.Load()
+	tcp, plain := c.socket.Conn.(*rawsocket.Conn)
+	if lapsed == nil || !plain {
+		return nil
+	}
+	l := &loan{rc: rc, failed: make(chan struct{})}
+	tcp.WakeAt(ampleReadBuffer)
+	c.loan.Store(l)
+	select {
+	case <-*lapsed:
+	case <-l.failed:
+	}
+	c.loan.Store(nil)
+	tcp.WakeAt(1)
+	c.mu.Lock()
+	c.startFlush()
+	c.mu.Unlock()
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.rc = nil
+	return l.err
+}
+
+// readLent handles the replies that have arrived, if c is lent, and reports whether there were any bytes.
+func (c *conn) readLent() bool {
+	l := c.loan.Load()
+	if l == nil || !l.mu.TryLock() {
+		return false
+	}
+	defer l.mu.Unlock()
+	if l.rc == nil || l.err != nil {
+		return false
+	}
+	before := c.socket.received
+	for more, reads := true, 0; more && reads < readsPerPoll; reads++ {
+		r, err := c.socket.arrived()
+		if r != nil {
+			err = c.receiveBatch(l.rc, r)
+		}
+		if err != nil {
+			l.err = err
+			close(l.failed)
+			break
+		}
+		more = c.socket.filled
+	}
+	return c.socket.received > before
+}
+
+// writeLent writes what waits, if c is lent and its pace allows.
+func (c *conn) writeLent(now settle.Time) {
+	if c.loan.Load() == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.out) > 0 && !c.flushing && now >= c.nextWrite {
+		c.nextWrite = now + c.pace.linger()
+		c.offer()
+	}
+}
