@@ -1,9 +1,6 @@
 package load
 
-import (
-	"math/rand/v2"
-	"time"
-)
+import "time"
 
 // An order is a Command in brief.
 type order struct {
@@ -20,7 +17,7 @@ type order struct {
 type buyers struct {
 	sale   *Sale
 	worker int
-	rand   *rand.Rand
+	rand   dice
 	latest moment   // of the last token
 	show   *section // that the next operation is for, or nil
 
@@ -43,7 +40,7 @@ const (
 // arrive draws where the operation that falls due goes. It reports false if that is a show which has yet to open.
 func (b *buyers) arrive(due moment) bool {
 	sinceOpening := due - b.sale.begins
-	b.show = b.sale.venue.crowded(b.rand, sinceOpening)
+	b.show = b.sale.venue.crowded(&b.rand, sinceOpening)
 	return b.show == nil || sinceOpening >= 0
 }
 
@@ -54,11 +51,11 @@ func (b *buyers) nextRead() order {
 	n := 1
 	if b.rand.Float64() < b.sale.cfg.MapShare {
 		if b.show != nil {
-			return order{kind: Read, seats: showMap(b.rand, b.show)}
+			return order{kind: Read, seats: showMap(&b.rand, b.show)}
 		}
 		n = mapSeats
 	}
-	return order{kind: Read, seats: adjacent(b.rand, b.sale.venue.pick(b.rand, b.show), n)}
+	return order{kind: Read, seats: adjacent(&b.rand, b.sale.venue.pick(&b.rand, b.show), n)}
 }
 
 func (b *buyers) nextWrite(now moment) order {
@@ -76,7 +73,7 @@ func (b *buyers) nextWrite(now moment) order {
 	if b.rand.Float64() < b.sale.cfg.PartyShare {
 		n = 2 + b.rand.IntN(maxParty-1)
 	}
-	return order{kind: Hold, seats: adjacent(b.rand, b.sale.venue.pick(b.rand, b.show), n), token: b.newToken(now, false)}
+	return order{kind: Hold, seats: adjacent(&b.rand, b.sale.venue.pick(&b.rand, b.show), n), token: b.newToken(now, false)}
 }
 
 // newToken dates tokens a microsecond apart at least, to keep them distinct.

@@ -2,7 +2,6 @@ package load
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -45,7 +44,7 @@ func newShows(groups int) []section {
 }
 
 // crowded draws the show that an operation is for, if it falls due so long after the opening. It returns nil for the quiet sale.
-func (v *venue) crowded(r *rand.Rand, sinceOpening time.Duration) *section {
+func (v *venue) crowded(r *dice, sinceOpening time.Duration) *section {
 	if len(v.shows) == 0 || r.Float64() < quietShare {
 		return nil
 	}
@@ -53,7 +52,7 @@ func (v *venue) crowded(r *rand.Rand, sinceOpening time.Duration) *section {
 }
 
 // showMap draws the seats of a map of a show.
-func showMap(r *rand.Rand, show *section) seats {
+func showMap(r *dice, show *section) seats {
 	s := wholeBlock(show.first + r.IntN(show.blocks-showMapSeats/blockSeats))
 	s.beyond = showMapSeats - blockSeats
 	return s

@@ -57,7 +57,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 	for i := range cfg.WorkerCount() {
 		s.workers = append(s.workers, &worker{
 			sale: s, index: i,
-			buyers:  buyers{sale: s, worker: i, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
+			buyers:  buyers{sale: s, worker: i, rand: dice{rand.Uint64()}},
 			speller: speller{venue: s.venue, workload: &s.cfg.Workload},
 			meter:   meter{sale: s, tallies: map[int]*Tally{}},
 			inbox:   inbox{bell: make(chan struct{}, 1)},

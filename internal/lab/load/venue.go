@@ -5,8 +5,6 @@ import (
 	"iter"
 	"math"
 	"math/bits"
-	"math/rand/v2"
-	"slices"
 	"strconv"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -19,8 +17,8 @@ type venue struct {
 	keys       int
 	perSection int // blocks
 	sections   []section
-	popularity []float64 // of each section and all before it, up to 1
-	shows      []section // their blocks come last; see [OnSale]
+	popularity popularity // of the sections
+	shows      []section  // their blocks come last; see [OnSale]
 }
 
 type section struct {
@@ -50,7 +48,7 @@ func newVenue(w Workload, groups int) *venue {
 	for i := range v.shows {
 		v.shows[i].first, v.shows[i].blocks = sections*v.perSection+i*showBlocks, showBlocks
 	}
-	total := 0.0
+	var weights []float64
 	for name := 0; len(v.sections) < sections; name++ {
 		s := newSection(fmt.Sprintf("seat:{s%d}:", name), groups)
 		besideShow := int(s.group) < len(v.shows) && groups > 1
@@ -59,12 +57,9 @@ func newVenue(w Workload, groups int) *venue {
 		}
 		s.first, s.blocks = len(v.sections)*v.perSection, v.perSection
 		v.sections = append(v.sections, s)
-		total += math.Pow(float64(len(v.sections)), -w.Skew)
-		v.popularity = append(v.popularity, total)
+		weights = append(weights, math.Pow(float64(len(v.sections)), -w.Skew))
 	}
-	for i := range v.popularity {
-		v.popularity[i] /= total
-	}
+	v.popularity = newPopularity(weights)
 	return v
 }
 
@@ -79,7 +74,7 @@ func (v *venue) section(block int) *section {
 	if v.inShow(block) {
 		return &v.shows[(block-v.usualBlocks())/showBlocks]
 	}
-	return &v.sections[block/v.perSection]
+	return &v.sections[uint32(block)/uint32(v.perSection)]
 }
 
 // across returns the i-th block in an order that goes across the sections, not along them, and so keeps all groups busy.
@@ -92,12 +87,11 @@ func (v *venue) across(i int) (block int) {
 }
 
 // pick draws any block of show or, if that is nil, of a section that it draws by its popularity.
-func (v *venue) pick(r *rand.Rand, show *section) (block int) {
+func (v *venue) pick(r *dice, show *section) (block int) {
 	if show != nil {
 		return show.first + r.IntN(show.blocks)
 	}
-	section, _ := slices.BinarySearch(v.popularity, r.Float64())
-	return section*v.perSection + r.IntN(v.perSection)
+	return v.popularity.draw(r.Uint64())*v.perSection + r.IntN(v.perSection)
 }
 
 // seatsAround returns the range of seats in block's section.
@@ -142,7 +136,7 @@ func oneSeat(seat int) seats { return seats{block: seat / blockSeats, mask: 1 <<
 func wholeBlock(block int) seats { return seats{block: block, mask: math.MaxUint32} }
 
 // adjacent draws n neighbouring seats of block.
-func adjacent(r *rand.Rand, block, n int) seats {
+func adjacent(r *dice, block, n int) seats {
 	return seats{block: block, mask: (1<<n - 1) << r.IntN(blockSeats-n+1)}
 }
 
