@@ -20,6 +20,7 @@ type buyers struct {
 	rand   dice
 	latest moment   // of the last token
 	show   *section // that the next operation is for, or nil
+	ahead  order    // the next read
 
 	// followUps go before any new hold, so there are at most a few for each call
 	// that can be in flight. One that expects no token is a refund in its section.
@@ -47,7 +48,18 @@ func (b *buyers) arrive(due moment) bool {
 // reads draws whether the next operation is a read.
 func (b *buyers) reads() bool { return b.rand.Float64()*(b.sale.cfg.ReadsPerWrite+1) >= 1 }
 
+// nextRead returns the read that it drew last time, so that the ledger has had time to reach the cache.
 func (b *buyers) nextRead() order {
+	if b.ahead.kind != Read {
+		b.ahead = b.drawRead()
+	}
+	o := b.ahead
+	b.ahead = b.drawRead()
+	b.sale.ledger.expect(b.ahead.seats)
+	return o
+}
+
+func (b *buyers) drawRead() order {
 	n := 1
 	if b.rand.Float64() < b.sale.cfg.MapShare {
 		if b.show != nil {

@@ -35,7 +35,7 @@ func (f fact) isSale() bool { return f&gone == 0 && f.token().isSale() }
 func (l *ledger) get(seat int) fact { return fact(l.facts[seat].Load()) }
 
 // expect prefetches the fact of the first of s.
-func (l *ledger) expect(s seats) { prefetch.Object(&l.facts[s.nth(0)]) }
+func (l *ledger) expect(s seats) { prefetch.Shared(&l.facts[s.nth(0)]) }
 
 // enter notes a fact, unless a sale stands. It returns that sale, or absent.
 func (l *ledger) enter(seat int, f fact) token {

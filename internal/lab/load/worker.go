@@ -74,7 +74,9 @@ func (in *inbox) swap(used []*Call) []*Call {
 }
 
 func (w *worker) send(o order, p phase, due, now moment) {
-	w.sale.ledger.expect(o.seats)
+	if o.kind == Hold {
+		w.sale.ledger.expect(o.seats)
+	}
 	cmd := w.speller.command(o)
 	if len(w.spare) == 0 {
 		w.calls = append(w.calls, newCall(w))

@@ -16,6 +16,9 @@ const most = 512
 // Object prefetches *p, to be changed.
 func Object[T any](p *T) { own(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// Shared prefetches *p, to be read. Other processors keep their copies.
+func Shared[T any](p *T) { share(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
 // Bytes prefetches b, to be read.
 func Bytes(b []byte) { share(unsafe.Pointer(unsafe.SliceData(b)), uintptr(min(len(b), most))) }
 
