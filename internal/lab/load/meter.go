@@ -10,29 +10,56 @@ import (
 // timeline. Adding each under the timeline's lock would make workers queue for it.
 type meter struct {
 	sale      *Sale
-	tallies   map[int]*Tally // by interval
+	sheets    map[int]*sheet // by interval
+	recent    [2]*sheet      // those of the latest due time and the latest answer, as a rule
+	spare     []*sheet
 	published moment
 }
 
-const publishEvery = 50 * time.Millisecond
+const (
+	publishEvery = 50 * time.Millisecond
+	keptSheets   = 64
+)
 
-func (m *meter) at(at moment) *Tally {
-	i := m.sale.timeline.index(at)
-	t := m.tallies[i]
-	if t == nil {
-		t = new(Tally)
-		if m.sale.cfg.Name == OnSale {
-			t.Split = new(Split)
+func (m *meter) at(at moment) *sheet {
+	for _, s := range m.recent {
+		if s != nil && s.from <= at && at < s.till {
+			return s
 		}
-		m.tallies[i] = t
 	}
-	return t
+	i := m.sale.timeline.index(at)
+	s := m.sheets[i]
+	if s == nil {
+		s = m.newSheet(i)
+		m.sheets[i] = s
+	}
+	m.recent = [2]*sheet{s, m.recent[0]}
+	return s
+}
+
+func (m *meter) newSheet(interval int) *sheet {
+	if len(m.spare) == 0 {
+		m.spare = append(m.spare, new(sheet))
+	}
+	s, l := m.spare[len(m.spare)-1], &m.sale.timeline
+	m.spare = m.spare[:len(m.spare)-1]
+	s.Tally, s.from = Tally{}, l.origin+time.Duration(interval)*l.step
+	s.till = s.from + l.step
+	if m.sale.cfg.Name == OnSale {
+		s.Split = new(Split)
+	}
+	return s
 }
 
 func (m *meter) publish(now moment) {
-	m.sale.timeline.add(m.tallies)
-	clear(m.tallies)
-	m.published = now
+	for i, s := range m.sheets {
+		m.sale.timeline.add(i, s.complete())
+		if len(m.spare) < keptSheets {
+			m.spare = append(m.spare, s)
+		}
+	}
+	clear(m.sheets)
+	m.recent, m.published = [2]*sheet{}, now
 }
 
 func (m *meter) finished(c *Call) {
@@ -65,8 +92,8 @@ func (m *meter) finished(c *Call) {
 	}
 }
 
-func (t *Tally) countRead(c *Call, took time.Duration) {
-	t.Read.Record(took)
+func (t *sheet) countRead(c *Call, took time.Duration) {
+	t.read.record(took, &t.Read)
 	for _, seen := range c.seen {
 		if t.SeatsRead++; seen != absent {
 			t.SeatsFound++
@@ -74,12 +101,12 @@ func (t *Tally) countRead(c *Call, took time.Duration) {
 	}
 }
 
-func (t *Tally) countWrite(c *Call, took time.Duration) {
+func (t *sheet) countWrite(c *Call, took time.Duration) {
 	if c.refused != 0 {
 		t.NotApplied++
 		took = c.refused - c.due
 	}
-	t.Verdict.Record(took)
+	t.verdict.record(took, &t.Verdict)
 	if c.answer.Won {
 		t.Won++
 	}
@@ -94,14 +121,14 @@ func (t *Tally) countWrite(c *Call, took time.Duration) {
 	}
 }
 
-func (m *meter) split(t *Tally, o order, took time.Duration) {
+func (m *meter) split(t *sheet, o order, took time.Duration) {
 	if t.Split != nil {
 		t.Split.record(m.sale.venue.inShow(o.seats.block), o.kind, took)
 	}
 }
 
-func (m *meter) settled(t *Tally, o order, took time.Duration) {
-	t.Settle.Record(took)
+func (m *meter) settled(t *sheet, o order, took time.Duration) {
+	t.settle.record(took, &t.Settle)
 	if m.sale.cfg.ByGroup {
 		t.group(m.sale.venue.section(o.seats.block).group).Record(took)
 	}

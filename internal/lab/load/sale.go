@@ -59,7 +59,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 			sale: s, index: i,
 			buyers:  buyers{sale: s, worker: i, rand: dice{rand.Uint64()}},
 			speller: speller{venue: s.venue, workload: &s.cfg.Workload},
-			meter:   meter{sale: s, tallies: map[int]*Tally{}},
+			meter:   meter{sale: s, sheets: map[int]*sheet{}},
 			inbox:   inbox{bell: make(chan struct{}, 1)},
 		})
 	}

@@ -30,12 +30,10 @@ func (l *timeline) interval(i int) *Tally {
 	return l.intervals[i]
 }
 
-func (l *timeline) add(tallies map[int]*Tally) {
+func (l *timeline) add(interval int, t *Tally) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i, t := range tallies {
-		l.interval(i).addWithGroups(t)
-	}
+	l.interval(interval).addWithGroups(t)
 }
 
 // glance returns the sum of the intervals between two moments, and the counts of all.
