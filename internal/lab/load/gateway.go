@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A Gateway is the Target that reaches Verdict through the Go client.
@@ -41,7 +40,11 @@ func (gs Gateways) Send(cmd *Command, call *Call) {
 	if w.index+w.gateway >= len(gs) {
 		w.gateway = 0
 	}
-	gs[(w.index+w.gateway)%len(gs)].Send(cmd, call)
+	i := w.index + w.gateway
+	if i >= len(gs) { // there are more workers than gateways
+		i %= len(gs)
+	}
+	gs[i].Send(cmd, call)
 }
 
 // Close closes the clients.
@@ -57,12 +60,15 @@ type errand struct {
 	gateway *Gateway
 	call    *Call
 	resends int
-
-	write client.Command
-	keys  [][]byte // of a read that may be sent again
+	kept    *keptCommand // only if it may be sent again
 
 	wrote func(client.Outcome)
 	read  client.ReadFunc
+}
+
+type keptCommand struct {
+	write client.Command
+	keys  [][]byte // of a read
 }
 
 // Send implements [Target].
@@ -70,23 +76,36 @@ func (g *Gateway) Send(cmd *Command, call *Call) {
 	e := &call.errand
 	if e.call == nil {
 		e.call = call
-		e.wrote = func(o client.Outcome) { prefetch.Object(call); e.onWrite(o) }
-		e.read = func(items []client.Item, err error) { prefetch.Object(call); e.onRead(items, err) }
+		e.wrote = func(o client.Outcome) { call.prefetch(); e.onWrite(&o) }
+		e.read = func(items []client.Item, err error) { call.prefetch(); e.onRead(items, err) }
 	}
 	e.gateway, e.resends = g, 0
-	if cmd.Kind != Read {
-		id := client.NewID()
-		call.ID = history.ID(id)
-		g.Client.Start(e.translate(cmd), e.wrote, client.WithFreshID(id))
+	keep := g.Resends > 0 || g.UntilServed
+	if keep && e.kept == nil {
+		e.kept = new(keptCommand)
+	}
+	if cmd.Kind == Read {
+		if keep {
+			e.kept.setKeys(cmd.Keys)
+		}
+		e.startRead(cmd.Keys)
 		return
 	}
-	if g.Resends > 0 || g.UntilServed {
-		e.keys = slices.Grow(e.keys[:0], len(cmd.Keys))[:len(cmd.Keys)]
-		for i, key := range cmd.Keys {
-			e.keys[i] = append(e.keys[i][:0], key...)
-		}
+	t := &call.worker.translator
+	write := &t.write
+	if keep {
+		write = &e.kept.write
 	}
-	e.startRead(cmd.Keys)
+	id := client.NewID()
+	call.ID = history.ID(id)
+	g.Client.Start(t.translate(cmd, write), e.wrote, client.WithFreshID(id))
+}
+
+func (k *keptCommand) setKeys(keys [][]byte) {
+	k.keys = slices.Grow(k.keys[:0], len(keys))[:len(keys)]
+	for i, key := range keys {
+		k.keys[i] = append(k.keys[i][:0], key...)
+	}
 }
 
 func (e *errand) startRead(keys [][]byte) {
@@ -95,33 +114,6 @@ func (e *errand) startRead(keys [][]byte) {
 	} else {
 		e.gateway.Client.StartMGet(keys, e.read)
 	}
-}
-
-func (e *errand) translate(cmd *Command) *client.Command {
-	switch single := len(cmd.Keys) == 1; {
-	case single && cmd.Kind == Hold:
-		return e.write.Hold(cmd.Keys[0], cmd.Values[0], cmd.TTL)
-	case single && cmd.Kind == Confirm:
-		return e.write.Confirm(cmd.Keys[0], cmd.Expected[0], cmd.Values[0])
-	case single && cmd.Kind == Release:
-		return e.write.Release(cmd.Keys[0], cmd.Expected[0])
-	}
-	var conditions []client.Condition
-	var effects []client.Effect
-	for i, k := range cmd.Keys {
-		key := string(k)
-		if cmd.Kind == Hold {
-			conditions = append(conditions, client.Absent(key))
-		} else if cmd.Kind != Stock {
-			conditions = append(conditions, client.Equal(key, string(cmd.Expected[i])))
-		}
-		if cmd.Deletes(i) {
-			effects = append(effects, client.Delete(key))
-		} else {
-			effects = append(effects, client.Put(key, string(cmd.Values[i]), cmd.TTL))
-		}
-	}
-	return e.write.Txn(conditions, effects)
 }
 
 func (e *errand) resend(err error) bool {
@@ -146,9 +138,9 @@ func (e *errand) retryLater(retry func()) {
 func (e *errand) onRead(items []client.Item, err error) {
 	switch {
 	case err != nil && e.mayRetry(err):
-		e.retryLater(func() { e.startRead(e.keys) })
+		e.retryLater(func() { e.startRead(e.kept.keys) })
 	case e.resend(err):
-		e.startRead(e.keys)
+		e.startRead(e.kept.keys)
 	case err != nil:
 		e.call.Finish(Answer{Kind: history.Failed, Reason: err.Error()})
 	default:
@@ -159,7 +151,7 @@ func (e *errand) onRead(items []client.Item, err error) {
 	}
 }
 
-func (e *errand) onWrite(o client.Outcome) {
+func (e *errand) onWrite(o *client.Outcome) {
 	if o.Refusals > 0 && e.resends == 0 {
 		e.call.NotApplied(o.FirstVerdict)
 	} else if o.Status == client.NotApplied && e.call.refused == 0 { // the client itself refused it
@@ -172,9 +164,9 @@ func (e *errand) onWrite(o client.Outcome) {
 			Position: history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}})
 	case e.mayRetry(o.Err):
 		id := o.ID
-		e.retryLater(func() { e.gateway.Client.Start(&e.write, e.wrote, client.WithID(id)) })
+		e.retryLater(func() { e.gateway.Client.Start(&e.kept.write, e.wrote, client.WithID(id)) })
 	case e.resend(o.Err):
-		e.gateway.Client.Start(&e.write, e.wrote, client.WithID(o.ID))
+		e.gateway.Client.Start(&e.kept.write, e.wrote, client.WithID(o.ID))
 	case o.Status == client.NotApplied:
 		e.call.Finish(Answer{Kind: history.NotApplied, Reason: o.Reason.String()})
 	case o.Err != nil: // the client gave up, which is not a node saying unknown

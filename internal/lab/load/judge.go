@@ -15,7 +15,7 @@ func (s *Sale) judge(c *Call) {
 		s.judgeRead(c)
 	case Hold:
 		for i, seat := range c.seats.all() {
-			if owner := s.ledger.owner(seat, c.known[i], c.finished); c.answer.Won && owner != absent {
+			if owner := s.ledger.owner(seat, c.marks[i].known, c.finished); c.answer.Won && owner != absent {
 				s.wrong(seat, "%v won it, though %v had it", c.token, owner)
 			}
 		}
@@ -31,14 +31,14 @@ func (s *Sale) judge(c *Call) {
 }
 
 func (s *Sale) judgeRead(c *Call) {
-	if len(c.seen) != c.seats.len() {
-		s.wrong(c.seats.nth(0), "a read of %d seats gave %d values", c.seats.len(), len(c.seen))
+	if c.seen != c.seats.len() {
+		s.wrong(c.seats.nth(0), "a read of %d seats gave %d values", c.seats.len(), c.seen)
 		return
 	}
 	// A lone process with no write in doubt knows of every sale.
 	knowsAll := c.phase == auditing && s.cfg.Parts == 1 && s.doubts.Load() == 0
 	for i, seat := range c.seats.all() {
-		seen, known := c.seen[i], c.known[i]
+		seen, known := c.marks[i].seen, c.marks[i].known
 		switch owner := s.ledger.owner(seat, known, c.finished); {
 		case owner != absent && seen != owner:
 			s.wrong(seat, "a read saw %v, though %v had it", seen, owner)

@@ -94,8 +94,9 @@ func (m *meter) finished(c *Call) {
 
 func (t *sheet) countRead(c *Call, took time.Duration) {
 	t.read.record(took, &t.Read)
-	for _, seen := range c.seen {
-		if t.SeatsRead++; seen != absent {
+	for _, m := range c.seenMarks() {
+		t.SeatsRead++
+		if m.seen != absent {
 			t.SeatsFound++
 		}
 	}

@@ -51,9 +51,10 @@ type Audit struct {
 	Sold     int64 `json:"sold"`
 }
 
-func (a *Audit) count(seen []token) {
-	for _, t := range seen {
-		if a.Seats++; t.isSale() {
+func (a *Audit) count(marks []mark) {
+	for _, m := range marks {
+		a.Seats++
+		if m.seen.isSale() {
 			a.Sold++
 		}
 	}

@@ -2,8 +2,10 @@ package load
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A Target is a store under load. It is used by several goroutines at once.
@@ -51,45 +53,64 @@ type Answer struct {
 // A Call is how a Target reports on one Command. Its methods may be called from
 // any goroutine, one at a time, and do not block.
 type Call struct {
-	// ID is a write's request ID, for the history. Send sets it, if the store has them.
-	ID history.ID
-
-	// Scratch is the target's. Calls are used again and again, and it stays with them.
-	Scratch any
-
 	// The worker's, and fixed while the call is open.
 	worker *worker
 	order
 	due, sent moment
-	known     []fact // what the ledger said of each seat before the command was sent
 	recorded  bool
 
 	// The worker's alone.
 	phase phase // zero once the answer has been dealt with
 
 	// The target's until Finish, then the worker's.
-	answer   Answer
+	seen     int    // how many of marks have their seen
 	refused  moment // of the first not-applied, or zero
 	finished moment
-	seen     []token
-	items    []history.Item
+	answer   Answer
 
-	// Room for known and seen, and a Gateway's scratch, so that a call is in one piece.
-	knownRoom [mapSeats]fact
-	seenRoom  [mapSeats]token
-	errand    errand
+	errand errand         // a Gateway's
+	marks  []mark         // of each seat, if it is a read or a hold
+	room   [mapSeats]mark // for marks
+
+	// A read that is not recorded touches nothing from here on.
+
+	// ID is a write's request ID, for the history. Send sets it, if the store has them.
+	ID history.ID
+
+	// Scratch is the target's. Calls are used again and again, and it stays with them.
+	Scratch any
+
+	items []history.Item
 }
+
+// A mark is what a call knows of one seat.
+type mark struct {
+	known fact  // what the ledger said before the command was sent
+	seen  token // what a read found
+}
+
+// prefetch asks for as much of c as a call for one seat touches.
+func (c *Call) prefetch() {
+	const size = unsafe.Offsetof(c.room) + unsafe.Sizeof(mark{})
+	prefetch.Object((*[size]byte)(unsafe.Pointer(c)))
+}
+
+// seenMarks returns the marks of the seats that a read has reported.
+func (c *Call) seenMarks() []mark { return c.marks[:min(c.seen, len(c.marks))] }
 
 func newCall(w *worker) *Call {
 	c := &Call{worker: w}
-	c.known, c.seen = c.knownRoom[:0], c.seenRoom[:0]
+	c.marks = c.room[:0]
 	return c
 }
 
 // Saw reports the value of a Read's next key, empty if the key is absent. It
 // keeps nothing of value.
 func (c *Call) Saw(value []byte) {
-	c.seen = append(c.seen, tokenIn(value, c.seats.nth(len(c.seen))))
+	if c.seen < len(c.marks) {
+		c.marks[c.seen].seen = tokenIn(value, c.seats.nth(c.seen))
+	}
+	c.seen++
 	if c.recorded && len(value) == 0 {
 		c.items = append(c.items, history.Nil())
 	} else if c.recorded {

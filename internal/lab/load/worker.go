@@ -8,19 +8,19 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A worker is one goroutine's share of a sale: it sends commands, and deals
 // with their answers in batches.
 type worker struct {
-	sale    *Sale
-	index   int
-	gateway int // the last that it used, less index; see Gateways
-	buyers  buyers
-	speller speller
-	meter   meter
-	inbox   inbox
+	sale       *Sale
+	index      int
+	gateway    int // the last that it used, less index; see Gateways
+	buyers     buyers
+	speller    speller
+	translator translator
+	meter      meter
+	inbox      inbox
 
 	calls, spare []*Call // all that it ever made; those not in use
 	open         int     // calls that it is waiting for
@@ -85,14 +85,17 @@ func (w *worker) send(o order, p phase, due, now moment) {
 	s, c := w.sale, w.spare[len(w.spare)-1]
 	w.spare = w.spare[:len(w.spare)-1]
 	if n := len(w.spare); n > 1 {
-		prefetch.Object(w.spare[n-2])
+		w.spare[n-2].prefetch()
 	}
-	c.ID, c.order, c.phase, c.due, c.sent, c.refused = history.ID{}, o, p, due, now, 0
-	c.known, c.seen, c.items = c.known[:0], c.seen[:0], c.items[:0]
+	c.order, c.phase, c.due, c.sent, c.refused = o, p, due, now, 0
+	c.marks, c.seen = c.marks[:0], 0
 	c.recorded = s.cfg.History != nil && (o.kind != Read || p == auditing || s.venue.sampled(o.seats.block, s.cfg.Sample))
+	if c.recorded {
+		c.ID, c.items = history.ID{}, c.items[:0]
+	}
 	if o.kind == Read || o.kind == Hold {
 		for _, seat := range o.seats.all() {
-			c.known = append(c.known, s.ledger.get(seat))
+			c.marks = append(c.marks, mark{known: s.ledger.get(seat)})
 		}
 	}
 	w.open++
@@ -108,7 +111,7 @@ func (w *worker) collect() {
 	}
 	for i, c := range w.batch {
 		last := len(w.batch) - 1
-		prefetch.Object(w.batch[min(i+6, last)])
+		w.batch[min(i+6, last)].prefetch()
 		w.sale.ledger.expect(w.batch[min(i+3, last)].seats)
 		c.finished = cmp.Or(c.finished, now)
 		w.meter.finished(c)
@@ -131,7 +134,7 @@ func (w *worker) review(c *Call) {
 		w.failure = c.answer.Kind.String() + ": " + c.answer.Reason
 	}
 	if c.phase == auditing {
-		w.audit.count(c.seen)
+		w.audit.count(c.seenMarks())
 	}
 	switch {
 	case c.phase == stocking || c.phase == auditing:
