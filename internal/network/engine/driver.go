@@ -85,15 +85,16 @@ func (d *driver) Finish(r *Request) {
 	if r.Outcome.Status == outcome.Committed {
 		d.client.noteServed(d.now)
 	}
-	o := Report{Outcome: r.Outcome, ID: r.ID, Unapplied: r.Unapplied(), Err: cause, Attempts: r.Attempts, Refusals: r.Refusals}
+	d.finished = append(d.finished, finished{caller: r.Data.Caller})
+	o := &d.finished[len(d.finished)-1].report
+	o.Outcome, o.ID, o.Unapplied, o.Err, o.Attempts, o.Refusals = r.Outcome, r.ID, r.Unapplied(), cause, r.Attempts, r.Refusals
 	if r.FirstVerdict != 0 {
 		o.FirstVerdict = r.FirstVerdict - r.Started
 	}
 	if r.Outcome.Status == outcome.Unknown {
 		o.Term, o.Since = r.OpenTerm(), r.Since
 	}
-	d.finished = append(d.finished, finished{o, r.Data.Caller})
-	r.Data = Job{Body: r.Data.Body}
+	r.Data.Caller = nil
 	if cap(r.Data.Body) > keptBody {
 		r.Data.Body = nil
 	}

@@ -61,6 +61,7 @@ type receiver struct {
 	node   *node
 	now    settle.Time
 	items  []Item
+	ready  []finished // lent to each event
 
 	grant     flow.Grant    // the node's latest
 	roundTrip time.Duration // the least that an exchange has taken, which no queue lengthens
@@ -69,7 +70,7 @@ type receiver struct {
 // begin begins the event for a reply to one of g's requests.
 func (rc *receiver) begin(g *group, cause error) {
 	g.lock(rc.now, cause)
-	g.granted = true
+	g.granted, g.finished = true, rc.ready
 	g.logic.Granted(flow.Grant{Allowance: rc.grant.Allowance, Span: rc.grant.Span + rc.roundTrip})
 }
 
@@ -117,7 +118,7 @@ func (rc *receiver) answer(x *exchange, t settle.Ticket, id outcome.ID, a answer
 		g.logic.Answer(g.now, t, a.Outcome, a.retryAfter)
 	}
 	rc.items = append(rc.items[:0], Item{Value: a.text})
-	g.unlock(rc.items)
+	rc.ready = g.unlock(rc.items)
 }
 
 // answerAll gives one answer to everything that waits for x.
@@ -169,7 +170,7 @@ func (rc *receiver) read(x *exchange, r resp.Reply) error {
 	g := x.group
 	rc.begin(g, nil)
 	g.logic.Served(g.now, x.ticket)
-	g.unlock(rc.items)
+	rc.ready = g.unlock(rc.items)
 	return nil
 }
 

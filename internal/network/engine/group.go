@@ -105,10 +105,12 @@ func (g *group) lock(now settle.Time, cause error) {
 }
 
 // unlock ends an event. Any read that it served is given the items.
-func (g *group) unlock(items []Item) {
+// It returns the emptied list of callbacks, which the caller may lend to its next event as g.finished.
+func (g *group) unlock(items []Item) []finished {
 	g.endEvent()
-	var one [1]finished // the usual case, kept off the heap
-	callBack(g.release(one[:0]), items)
+	ready := g.release()
+	callBack(ready, items)
+	return ready[:0]
 }
 
 func (g *group) endEvent() {
@@ -129,22 +131,23 @@ func (g *group) endEvent() {
 	g.wakeWaiter()
 }
 
-// release releases the lock, and appends the callbacks that are to run to ready.
-func (g *group) release(ready []finished) []finished {
-	ready = append(ready, g.finished...)
-	clear(g.finished)
-	g.finished = g.finished[:0]
+// release releases the lock, and returns the callbacks that are to run.
+func (g *group) release() []finished {
+	ready := g.finished
+	g.finished = nil
 	g.mu.Unlock()
 	return ready
 }
 
 func callBack(ready []finished, items []Item) {
 	for i := range ready {
-		if f := &ready[i]; f.report.Status == outcome.Committed {
+		f := &ready[i]
+		if f.report.Status == outcome.Committed {
 			f.caller.Finished(f.report, items)
 		} else {
 			f.caller.Finished(f.report, nil)
 		}
+		f.caller = nil
 	}
 }
 
@@ -237,8 +240,7 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 		h.ticket = g.logic.Submit(g.now, r)
 	}
 	g.endEvent()
-	var one [1]finished
-	if ready := g.release(one[:0]); len(ready) > 0 {
+	if ready := g.release(); len(ready) > 0 {
 		g.client.callBackInStart(ready)
 	}
 	return h
@@ -258,7 +260,7 @@ func (c *Client) callBackInStart(ready []finished) {
 	const maxNested, maxFrames = 100, 400
 	defer c.nested.Add(-1)
 	if c.nested.Add(1) > maxNested && runtime.Callers(maxFrames, make([]uintptr, 1)) > 0 {
-		go callBack(append([]finished(nil), ready...), nil)
+		go callBack(ready, nil)
 	} else {
 		callBack(ready, nil)
 	}

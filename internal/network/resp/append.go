@@ -81,8 +81,13 @@ func (v Version) AppendText(dst []byte, text string) []byte {
 }
 
 func appendLine(dst []byte, kind byte, n int64) []byte {
-	if 0 <= n && n <= 9 {
-		return append(dst, kind, '0'+byte(n), '\r', '\n')
+	switch u := uint64(n); {
+	case u < 10:
+		return append(dst, kind, '0'+byte(u), '\r', '\n')
+	case u < 100:
+		return append(dst, kind, '0'+byte(u/10), '0'+byte(u%10), '\r', '\n')
+	case u < 1000:
+		return append(dst, kind, '0'+byte(u/100), '0'+byte(u/10%10), '0'+byte(u%10), '\r', '\n')
 	}
 	return append(strconv.AppendInt(append(dst, kind), n, 10), '\r', '\n')
 }
