@@ -22,6 +22,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -101,7 +102,8 @@ func (o Options) forEngine() engine.Options {
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough for a process.
 type Client struct {
-	engine *engine.Client
+	engine  *engine.Client
+	waiters sync.Pool
 }
 
 // Dial learns the cluster's layout from the first of addrs to answer.
@@ -112,7 +114,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{e}, nil
+	return &Client{engine: e}, nil
 }
 
 // Connect opens every connection to every node that leads a group, so that the

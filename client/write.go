@@ -44,50 +44,62 @@ func WithFreshID(id ID) WriteOption { return WriteOption{id: id, hasID: true, fr
 
 // Hold takes seat for token, if it is free, until ttl has passed.
 func (c *Client) Hold(ctx context.Context, seat, token string, ttl time.Duration, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).Hold([]byte(seat), []byte(token), ttl), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.Hold([]byte(seat), []byte(token), ttl), opts)
 }
 
 // HoldAll takes all of seats, or none if any is taken. They must share a {tag}.
 func (c *Client) HoldAll(ctx context.Context, seats []string, token string, ttl time.Duration, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).HoldAll(asBytes(seats), []byte(token), ttl), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.HoldAll(asBytes(seats), []byte(token), ttl), opts)
 }
 
 // Confirm replaces token's hold on seat with sold, which does not expire.
 func (c *Client) Confirm(ctx context.Context, seat, token, sold string, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).Confirm([]byte(seat), []byte(token), []byte(sold)), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.Confirm([]byte(seat), []byte(token), []byte(sold)), opts)
 }
 
 // Release frees seat, if token holds it.
 func (c *Client) Release(ctx context.Context, seat, token string, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).Release([]byte(seat), []byte(token)), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.Release([]byte(seat), []byte(token)), opts)
 }
 
 // Set stores value under key, for ttl if that is not zero.
 func (c *Client) Set(ctx context.Context, key, value string, ttl time.Duration, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).Set([]byte(key), []byte(value), ttl), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.Set([]byte(key), []byte(value), ttl), opts)
 }
 
 // Del removes key. Result.N is the number of keys removed.
 func (c *Client) Del(ctx context.Context, key string, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).Del([]byte(key)), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.Del([]byte(key)), opts)
 }
 
 // Incr adds to the integer under key. Result.N is the sum.
 func (c *Client) Incr(ctx context.Context, key string, by int64, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).Incr([]byte(key), by), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.Incr([]byte(key), by), opts)
 }
 
 // Txn applies all of the effects if all of the conditions hold, or else none.
 func (c *Client) Txn(ctx context.Context, conditions []Condition, effects []Effect, opts ...WriteOption) Outcome {
-	return c.Do(ctx, new(Command).Txn(conditions, effects), opts...)
+	w := c.newWaiter()
+	return c.do(ctx, w, w.command.Txn(conditions, effects), opts)
 }
 
 // Do makes a write and waits for its outcome. If ctx ends first, the outcome is
 // Unknown, or NotApplied if no attempt is open at that moment.
 func (c *Client) Do(ctx context.Context, cmd *Command, opts ...WriteOption) Outcome {
-	return await(ctx, func(refuse error, done func(Outcome)) engine.Handle {
-		return c.startWrite(ctx, cmd, refuse, done, opts)
-	})
+	return c.do(ctx, c.newWaiter(), cmd, opts)
+}
+
+func (c *Client) do(ctx context.Context, w *waiter, cmd *Command, opts []WriteOption) Outcome {
+	defer c.recycle(w)
+	w.wait(ctx, c.startWrite(ctx, cmd, ctx.Err(), (*writeWaiter)(w), opts))
+	return w.outcome
 }
 
 // Start makes a write, and calls done exactly once with its outcome, perhaps before
@@ -98,11 +110,11 @@ func (c *Client) Do(ctx context.Context, cmd *Command, opts ...WriteOption) Outc
 // That may be one that done starts before Start returns. So do not start one while holding
 // a lock that a callback needs, not even in a callback.
 func (c *Client) Start(cmd *Command, done func(Outcome), opts ...WriteOption) {
-	c.startWrite(context.Background(), cmd, nil, done, opts)
+	c.startWrite(context.Background(), cmd, nil, writeCaller(done), opts)
 }
 
 // startWrite submits cmd, unless refuse is a reason not to.
-func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, done func(Outcome), opts []WriteOption) engine.Handle {
+func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, caller engine.Caller, opts []WriteOption) engine.Handle {
 	var o WriteOption
 	for _, opt := range opts {
 		o.once, o.since = o.once || opt.once, cmp.Or(opt.since, o.since)
@@ -121,7 +133,7 @@ func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, don
 	}
 	fill := func(r *engine.Request) {
 		r.Kind, r.ID, r.Fresh, r.Once, r.Since = settle.Write, o.id, o.fresh, o.once, o.since
-		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Caller: writeCaller(done)}
+		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Caller: caller}
 	}
 	if o.fresh {
 		return c.engine.Submit(cmd.slot, c.engine.At(now), refuse, fill)
@@ -131,12 +143,14 @@ func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, don
 
 type writeCaller func(Outcome)
 
-func (f writeCaller) Finished(r engine.Report, items []engine.Item) {
+func (f writeCaller) Finished(r engine.Report, items []engine.Item) { f(publishWithBody(r, items)) }
+
+func publishWithBody(r engine.Report, items []engine.Item) Outcome {
 	o := publish(r)
 	if o.Result.BodySize() > 0 {
 		o.body = string(items[0].Value)
 	}
-	f(o)
+	return o
 }
 
 // Cancel decides a write for good: Committed if it had taken effect, and otherwise
@@ -156,29 +170,18 @@ func (c *Client) Fate(ctx context.Context, key string, id ID, term uint64) Outco
 }
 
 func (c *Client) about(ctx context.Context, kind settle.Kind, key string, id ID, term uint64) Outcome {
-	return await(ctx, func(refuse error, done func(Outcome)) engine.Handle {
-		if !id.Valid() && !id.Brief() {
-			refuse = ErrBadID
-		}
-		cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())
-		return c.engine.SubmitSettling(ctx, cluster.Slot([]byte(key)), c.engine.Now(), refuse, func(r *engine.Request) {
-			r.Kind, r.ID, r.Term = kind, id, term
-			r.Data = engine.Job{Body: cmd.body, Words: cmd.n, Caller: writeCaller(done)}
-		})
-	})
-}
-
-// await starts a request and waits for it, abandoning it if ctx ends first.
-func await[T any](ctx context.Context, start func(refuse error, done func(T)) engine.Handle) T {
-	result := make(chan T, 1)
-	h := start(ctx.Err(), func(v T) { result <- v })
-	select {
-	case v := <-result:
-		return v
-	case <-ctx.Done():
-		h.Abandon(ctx.Err())
-		return <-result
+	refuse := ctx.Err()
+	if !id.Valid() && !id.Brief() {
+		refuse = ErrBadID
 	}
+	w := c.newWaiter()
+	defer c.recycle(w)
+	cmd := new(Command).begin("CANCEL").key([]byte(key)).word(id.String())
+	w.wait(ctx, c.engine.SubmitSettling(ctx, cluster.Slot([]byte(key)), c.engine.Now(), refuse, func(r *engine.Request) {
+		r.Kind, r.ID, r.Term = kind, id, term
+		r.Data = engine.Job{Body: cmd.body, Words: cmd.n, Caller: (*writeWaiter)(w)}
+	}))
+	return w.outcome
 }
 
 func asBytes(keys []string) [][]byte {
