@@ -73,7 +73,8 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 		c.mu.Unlock()
 		return false
 	}
-	if c.quietSince.Load() == 0 {
+	wasIdle := c.quietSince.Load() == 0
+	if wasIdle {
 		c.setQuietSince(x.sent)
 	}
 	before := len(c.out)
@@ -86,6 +87,9 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 	prefetch.Room(c.out[:len(c.out):min(cap(c.out), len(c.out)+192)])
 	if n := len(c.queued) + 1; n < cap(c.queued) {
 		prefetch.Object(&c.queued[:n+1][n])
+	}
+	if wasIdle && !c.flushing && c.pace.alone.Load() && len(c.out) <= bulky {
+		c.offer() // no other command is likely to share the packet
 	}
 	c.startFlush()
 	c.mu.Unlock()

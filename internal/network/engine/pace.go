@@ -14,6 +14,7 @@ import (
 type pace struct {
 	reply time.Duration // the time that one takes; the reader's own
 	wait  atomic.Int64
+	alone atomic.Bool // the latest reply was the only one owed
 }
 
 const (
@@ -42,6 +43,7 @@ func (p *pace) note(owed int, took time.Duration) {
 		wait = 0
 	}
 	p.wait.Store(int64(wait))
+	p.alone.Store(owed == 1)
 }
 
 func (p *pace) linger() time.Duration { return time.Duration(p.wait.Load()) }
