@@ -36,14 +36,15 @@ type Outcome struct {
 	Refusals     int           // how often it was not applied on the way
 	FirstVerdict time.Duration // from the start until an attempt was first committed or not applied
 
-	body string // of the reply
+	body    string // of the reply
+	zeroWon bool   // kept apart, so that equal numbers are equal Results
 }
 
 // Won reports whether the write is committed and its conditions held: the seat
 // was held, confirmed or released. A hold on a taken seat is Committed, but lost.
 // A transaction that another client sent with MULTI has won if it was executed.
 // An Incr wins whatever its sum, and a Del if it removed a key.
-func (o Outcome) Won() bool { return o.Status == Committed && o.Result.Won() }
+func (o Outcome) Won() bool { return o.Status == Committed && (o.zeroWon || o.Result.Won()) }
 
 // Reply returns a committed write's whole reply, such as the value that a GETDEL has removed.
 func (o Outcome) Reply() Value { return Value{Head: o.Result, Body: []byte(o.body)} }
@@ -152,9 +153,11 @@ func publish(r engine.Report) Outcome {
 			o.Status = NotApplied
 		}
 	}
+	zeroWon := o.Result.ZeroWon
+	o.Result.ZeroWon = false
 	return Outcome{
 		Status: o.Status, ID: r.ID, Position: o.Position, Result: o.Result, Reason: o.Reason, Term: r.Term, Since: r.Since, Err: err,
-		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict,
+		Attempts: r.Attempts, Refusals: r.Refusals, FirstVerdict: r.FirstVerdict, zeroWon: zeroWon,
 	}
 }
 
