@@ -81,6 +81,10 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 		}
 	}
 	f.noteDoubt(index)
+	if len(e) >= largeEntry {
+		f.eval.LetGo()
+		f.effects = nil
+	}
 	return out, writes
 }
 
