@@ -48,7 +48,10 @@ The worst p99 of any second after the first, of writes, in ms:
 | Syncs of 50 ms | 21 | 35 | not changed | never |
 
 In the second fault before the change, an older test found the node after 0.4 s, and 33 elections followed while the fault lasted. The slowest operation now takes 301 ms, in the time before the node is shed; it was 1,574.
-Twice the usual is met, with little to spare, since four nodes then do the work of five. A slow disk needs no shedding: a leader does not wait for its own disk.
+That misses the benchmark's limit of 250 ms for a slow node. Twice the usual p99 is met, with little to spare, since four nodes then do the work of five. A slow disk needs no shedding: a leader does not wait for its own disk.
+
+No election came in 60 s without a fault, in 4 s with one hot group, or in 4 s at three times capacity. Another such surge, which began only 4 s after the load did, had two;
+we take those for the balancer's first handovers, but did not record that. Each row of the table above is one run, and ten quiet minutes were not run on that machine.
 
 ## What is left
 
