@@ -29,6 +29,8 @@ var lateRounds = flag.Int("late-rounds", 1, "how often each fault strikes plain 
 var plainWrites = []string{
 	"set K 8", "setnx K2 8", "setex K 9000 8", "psetex K 9000000 8", "mset K 8", "msetex 1 K 8", "del K", "delifeq K 7",
 	"incr K", "decr K", "incrby K 2", "decrby K 2", "append K 8", "expire K 0", "pexpire K 0", "persist K", "getdel K", "txn if K present then del K",
+	"msetnx K2 8", "unlink K", "delex K ifeq 7", "getset K 8", "getex K persist", "setrange K 0 8", "incrbyfloat K 2", "increx K",
+	"expireat K 1", "pexpireat K 1", "rename K K2", "renamenx K K2", "copy K K2",
 	"multi; get K; del K; exec",
 	"watch K3; multi; del K; exec",
 	"get K; incr K; get K; incr K; get K; del K",

@@ -20,7 +20,7 @@ func randomTransaction(rnd *rand.Rand) (commands [][]any) {
 	some := func(most int) {
 		for range rnd.IntN(most + 1) {
 			form := pick(rnd, sharedCommands)
-			if form == "DBSIZE" || strings.Contains(form, "TTL key") { // not allowed inside, or not the same twice
+			if form == "DBSIZE" || strings.Contains(form, "TTL key") || strings.Contains(form, "TIME key") { // not allowed inside, or not the same twice
 				form = pick(rnd, []string{"GET key", "GET key", "GET", "UNWATCH", "WATCH key"})
 			}
 			add(form)

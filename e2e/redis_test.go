@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +62,11 @@ var (
 		"DEL key", "DEL key key key", "INCR key", "DECR key", "INCRBY key value", "DECRBY key value", "APPEND key value",
 		"EXPIRE key secs", "PEXPIRE key millis", "PERSIST key",
 		"GET key", "MGET key key key", "EXISTS key key", "TTL key", "PTTL key", "STRLEN key", "DBSIZE",
+		"MSETNX key value key value", "UNLINK key key", "TOUCH key key", "TYPE key", "GETDEL key", "GETSET key value",
+		"GETEX key", "GETEX key option", "GETEX key option option", "GETRANGE key index index", "SUBSTR key index index", "SETRANGE key index value",
+		"INCRBYFLOAT key value", "INCRBYFLOAT key float", "SET key float", "RENAME key key", "RENAMENX key key", "COPY key key", "COPY key key how",
+		"EXPIREAT key date", "PEXPIREAT key instant", "EXPIRETIME key", "PEXPIRETIME key",
+		"EXPIRE key otherSecs when", "EXPIRE key otherSecs when when", "PEXPIREAT key otherDate when", "PEXPIRE key -1 when", "EXPIREAT key 1",
 		"PING", "PING value", "ECHO value",
 	}
 	oddTimes     = []string{"0", "-1", "1.5", "", "9223372036854775807", "-9223372036854775808"}
@@ -71,9 +77,21 @@ var (
 		},
 		"secs":   slices.Concat(slices.Repeat([]string{"3600", "7200"}, 6), oddTimes),
 		"millis": slices.Concat(slices.Repeat([]string{"3600000", "7200000"}, 6), oddTimes),
-		"option": {"NX", "nx", "XX", "KEEPTTL", "EX secs", "ex secs", "PX millis", "nonsense"},
+		"option": {"NX", "nx", "XX", "KEEPTTL", "EX secs", "ex secs", "PX millis", "nonsense", "GET", "EXAT date", "PXAT instant", "PERSIST"},
+
+		"date":    slices.Concat(slices.Repeat([]string{hoursAhead(3, 1), hoursAhead(4, 1)}, 6), oddTimes),
+		"instant": {hoursAhead(3, 1000), hoursAhead(4, 1000), "0", "-1", "1.5"},
+		"when":    {"NX", "XX", "GT", "lt", "nonsense"},
+		"how":     {"REPLACE", "DB 0", "DB 0 replace", "nonsense"},
+		"index":   {"0", "1", "2", "9", "-1", "-2", "-9", "x", ""},
+		"float":   {"0.1", "10.5", "-.25", "3.", "5.0e3", "1e-20", "-1e-18", "1e300", "1e4932", "1e5000", "inf", "-Infinity", "nan", "1p3", "1_0"},
 	}
 )
+
+// hoursAhead returns a Unix time, in so many units a second.
+func hoursAhead(hours, units int64) string {
+	return fmt.Sprint((time.Now().Unix() + hours*3600) * units)
+}
 
 func pick[T any](rnd *rand.Rand, from []T) T { return from[rnd.IntN(len(from))] }
 
@@ -85,12 +103,21 @@ func randomCommand(rnd *rand.Rand) []any {
 	return args
 }
 
+// distinctHours returns a number that it never has before, so that no comparison of deadlines depends on milliseconds.
+func distinctHours(rnd *rand.Rand) int64 { return 10 + rnd.Int64N(100)*100_000 + drawnHours.Add(1) }
+
+var drawnHours atomic.Int64
+
 func expand(rnd *rand.Rand, tag, form string) (args []any) {
 	for word := range strings.FieldsSeq(form) {
 		switch choices := placeholders[word]; {
 		case word == "key":
 			args = append(args, fmt.Sprint(tag, rnd.IntN(3)))
-		case word == "option":
+		case word == "otherSecs":
+			args = append(args, distinctHours(rnd)*3600)
+		case word == "otherDate":
+			args = append(args, hoursAhead(distinctHours(rnd), 1000))
+		case word == "option" || word == "how":
 			args = append(args, expand(rnd, tag, pick(rnd, choices))...)
 		case choices != nil:
 			args = append(args, pick(rnd, choices))
@@ -125,6 +152,11 @@ func typedReplies(c *conn, commands [][]any) (replies []typedReply) {
 				reply.Value = (left + hour/2) / hour
 			}
 		}
+		if units := map[any]int64{"EXPIRETIME": 1, "PEXPIRETIME": 1000}[args[0]]; units > 0 {
+			if at, ok := reply.Value.(int64); ok && at > 0 {
+				reply.Value = (at/units - time.Now().Unix() + 1800) / 3600
+			}
+		}
 		replies = append(replies, reply)
 	}
 	return replies
@@ -152,7 +184,7 @@ func TestRepliesAreThoseOfRedis(t *testing.T) {
 	for _, protocol := range []int{2, 3} {
 		redis.do("HELLO", protocol)
 		verdict.do("HELLO", protocol)
-		for range 50 {
+		for range 150 {
 			commands := make([][]any, 60)
 			for i := range commands {
 				commands[i] = randomCommand(rnd)

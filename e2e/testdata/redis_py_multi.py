@@ -15,7 +15,7 @@ assert r.pipeline().decr(stock).get(stock).execute() == [4, b"4"]
 assert r.pipeline().get(stock).exists(stock).execute() == [b"4", 1]
 
 # One that is refused has no effect, so it is safe to try again.
-for refused in (("NOSUCH", stock), ("SET", "{elsewhere}", 1), ("SET", stock, 1, "GET")):
+for refused in (("NOSUCH", stock), ("SET", "{elsewhere}", 1), ("SET", stock, 1, "IFDEQ", 0)):
     try:
         r.pipeline().decr(stock).execute_command(*refused).execute()
         raise AssertionError("%s was accepted" % (refused,))

@@ -12,7 +12,7 @@ const replies = await client.multi().set(seat, "ann", "NX").incr(seat).incr(sold
 assert.match(replies[1][0].message, /not an integer/);
 assert.deepEqual([replies[0], replies[2], replies[3]], [[null, "OK"], [null, 1], [null, "ann"]]);
 
-await assert.rejects(client.multi().incr(sold).set(seat, "bob", "GET").exec(), /EXECABORT/);
+await assert.rejects(client.multi().incr(sold).set(seat, "bob", "IFDEQ", "0").exec(), /EXECABORT/);
 
 await client.watch(seat);
 await client.del(seat);

@@ -165,7 +165,9 @@ func drawLine(t *rapid.T) string {
 	key := func() string { return rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "key") }
 	form := rapid.SampledFrom([]string{
 		"SET K 7", "SET K x NX PX 50", "SET K 8 IFEQ 7 KEEPTTL", "MSET K 1 K 2", "DEL K K", "INCR K", "APPEND K 1", "PEXPIRE K 9",
-		"PEXPIRE K 0", "PERSIST K", "GETDEL K", "TYPE K", "GETV K", "MGET K K", "EXISTS K K", "TXN IF K VERSION V THEN SET K y",
+		"PEXPIRE K 0", "PERSIST K", "GETDEL K", "TYPE K", "GETV K", "MGET K K",
+		"RENAME K K", "COPY K d REPLACE", "RENAMENX d K", "GETSET K 3", "GETEX K PX 70", "SETRANGE K 1 4", "INCREX K UBOUND 9", "PEXPIRE K 60 GT", "SET K 5 NX GET",
+		"EXISTS K K", "TXN IF K VERSION V THEN SET K y",
 	}).Draw(t, "command")
 	for strings.Contains(form, " K ") || strings.HasSuffix(form, " K") {
 		form = strings.TrimSpace(strings.Replace(form+" ", " K ", " "+key()+" ", 1))

@@ -65,34 +65,41 @@ func (t *Tx) check(w command.Write) (holds bool, failure value.Kind) {
 		if _, ok := t.Deadline(step.N); !ok && (step.Op == command.Set || step.Op == command.Expire) {
 			return false, value.Overflow
 		}
-		if holds && needsString(step.Op) && t.get(step.Key).Type != effect.String {
-			return false, value.WrongType
+		switch {
+		case !holds:
+		case step.Op.IsCondition():
+			holds, failure = t.test(step)
+		case needsString(step.Op) && t.get(step.Key).Type != effect.String:
+			failure = value.WrongType
 		}
-		if holds && step.Op.IsCondition() {
-			holds = t.test(step)
+		if failure != 0 {
+			return false, failure
 		}
 	}
 	return holds, 0
 }
 
 func needsString(op command.Op) bool {
-	return op == command.IfEqual || op == command.Set || op == command.Add || op == command.Append
+	return op == command.Set || op == command.Add || op == command.Append
 }
 
-func (t *Tx) test(step command.Step) bool {
+// test evaluates a condition.
+func (t *Tx) test(step command.Step) (holds bool, failure value.Kind) {
 	k := t.get(step.Key)
-	switch step.Op {
-	case command.IfAbsent:
-		return !k.Present()
-	case command.IfPresent:
-		return k.Present()
-	case command.IfEqual:
-		return k.Present() && bytes.Equal(k.Value, step.Value)
+	switch {
+	case step.Op == command.IfAbsent:
+		return !k.Present(), 0
+	case step.Op == command.IfPresent:
+		return k.Present(), 0
+	case step.Op == command.IfVersion && step.N < 0:
+		return !k.Present() && t.lastCreation(step.Key) < uint64(-step.N), 0
+	case step.Op == command.IfVersion:
+		return k.Version == uint64(step.N), 0
+	case k.Type != effect.String:
+		return false, value.WrongType
 	}
-	if step.N < 0 {
-		return !k.Present() && t.lastCreation(step.Key) < uint64(-step.N)
-	}
-	return k.Version == uint64(step.N)
+	equal := k.Present() && bytes.Equal(k.Value, step.Value)
+	return equal == (step.Op == command.IfEqual), 0
 }
 
 // perform adds a step's effect, and returns what it yields.

@@ -3,7 +3,6 @@ package eval
 import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/command"
-	"github.com/tallyhoe/verdict/internal/model/effect"
 )
 
 // Worth returns w's worth, judged by the keys that are as they were at version. For one write and
@@ -12,8 +11,8 @@ func (e *Evaluator) Worth(view kv.View, w command.Write, version uint64) kv.Wort
 	t := &e.tx
 	t.begin(view, 0)
 	switch w.Kind() {
-	case command.Txn:
-		return t.worthOfTxn(w, version, false)
+	case command.Txn, command.General:
+		return t.worthOfWrite(w, version, false)
 	case command.Multi:
 		return t.worthOfMulti(w, version)
 	case command.Void:
@@ -22,6 +21,25 @@ func (e *Evaluator) Worth(view kv.View, w command.Write, version uint64) kv.Wort
 		return kv.Releases
 	}
 	return kv.Ordinary
+}
+
+// A judge is Worth for a command in the general form, whose words are those of a [function].
+type judge func(t *Tx, args [][]byte, version uint64) kv.Worth
+
+func (t *Tx) worthOfWrite(w command.Write, version uint64, tested bool) kv.Worth {
+	if w.Kind() == command.Txn {
+		return t.worthOfTxn(w, version, tested)
+	}
+	f := &functions[w.Call().Number()]
+	if f.worth == nil {
+		return kv.Ordinary
+	}
+	return f.worth(t, w.Call().AppendWords([][]byte{f.name}), version)
+}
+
+// stayed reports whether key, which is now k, has been present ever since version.
+func (t *Tx) stayed(key []byte, k kv.Key, version uint64) bool {
+	return k.Present() && (k.Version <= version || t.lastCreation(key) <= version)
 }
 
 func deletes(step command.Step) bool {
@@ -33,15 +51,14 @@ func (t *Tx) worthOfTxn(w command.Write, version uint64, tested bool) (most kv.W
 	for step := range w.Steps() {
 		k := t.get(step.Key)
 		same := k.Present() && k.Version <= version
-		stayed := same || k.Present() && t.lastCreation(step.Key) <= version
 		switch {
 		case step.Op.IsCondition():
-			if !same || k.Type != effect.String && needsString(step.Op) || !t.test(step) {
+			if holds, _ := t.test(step); !same || !holds {
 				return kv.Ordinary
 			}
 			tested = true
 		case deletes(step):
-			if stayed {
+			if t.stayed(step.Key, k, version) {
 				most = kv.Releases
 			}
 		case !tested || !same || step.Op == command.Add || step.Op == command.Append || len(step.Value) > len(k.Value):
@@ -65,10 +82,10 @@ func (t *Tx) worthOfMulti(w command.Write, version uint64) (most kv.Worth) {
 		tested = true
 	}
 	for q := range queue.All() {
-		if q.Write == nil || q.Write.Kind() != command.Txn {
+		if q.Write == nil {
 			return kv.Ordinary
 		}
-		own := t.worthOfTxn(q.Write, version, tested)
+		own := t.worthOfWrite(q.Write, version, tested)
 		if own == kv.Ordinary && !onlyDeletes(q.Write) {
 			return kv.Ordinary
 		}
@@ -78,6 +95,9 @@ func (t *Tx) worthOfMulti(w command.Write, version uint64) (most kv.Worth) {
 }
 
 func onlyDeletes(w command.Write) bool {
+	if w.Kind() == command.General {
+		return string(functions[w.Call().Number()].name) == "getdel"
+	}
 	for step := range w.Steps() {
 		if !step.Op.IsCondition() && !deletes(step) {
 			return false

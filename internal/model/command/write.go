@@ -88,6 +88,8 @@ const (
 	Append  // append Value; yields the new length
 	Expire  // expire in N milliseconds, or now if N <= 0; yields 1 if the key was present
 	Persist // yields 1 if the key had a time to live
+
+	IfUnequal // the key is absent, or holds another value than Value
 )
 
 // Special times to live for Set.
@@ -97,10 +99,10 @@ const (
 )
 
 // Known reports whether op is one of this release's operations.
-func (op Op) Known() bool { return IfAbsent <= op && op <= Persist }
+func (op Op) Known() bool { return IfAbsent <= op && op <= IfUnequal }
 
 // IsCondition reports whether op tests a key rather than changes it.
-func (op Op) IsCondition() bool { return op < Set }
+func (op Op) IsCondition() bool { return op < Set || op >= IfUnequal }
 
 // NewTxn starts a Txn in buf's memory. Add its steps with [Write.With].
 func NewTxn(buf []byte, reply Reply) Write { return append(buf[:0], byte(Txn), byte(reply)) }

@@ -107,7 +107,7 @@ func TestBadCommandsReachNoGroup(t *testing.T) {
 		SET a 1 NX XX                   -> -ERR syntax error
 		SET a 1 IFEQ 0 NX               -> -ERR syntax error
 		SET a 1 PX 0                    -> -ERR invalid expire time in 'set' command
-		SET a 1 GET                     -> -ERR … does not support the option 'GET'
+		SET a 1 IFDEQ 0                 -> -ERR … does not support the option 'IFDEQ'
 		MSETEX 2 a 1 NX                 -> -ERR MSETEX takes …
 		MSETEX 1 a 1 IFEQ 0             -> -ERR syntax error
 		TXN IF a ABSENT THEN            -> -ERR syntax error; …

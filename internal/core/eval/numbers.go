@@ -1,0 +1,105 @@
+package eval
+
+import (
+	"bytes"
+	"math/big"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+func init() {
+	define("incrbyfloat", incrByFloat)
+	define("increx", incrEx)
+}
+
+var errNotFinite = value.ErrorOf("ERR increment would produce NaN or Infinity")
+
+// numberIn returns the text of the number in k. An absent key counts as 0.
+func numberIn(k kv.Key) []byte {
+	if !k.Present() {
+		return []byte("0")
+	}
+	return k.Value
+}
+
+// floatText writes f as Redis does: to 17 decimal places, without an exponent or trailing zeros.
+func floatText(f *big.Float) []byte {
+	const belowLastPlace = -64
+	if f.MantExp(nil) < belowLastPlace { // whose thousands of digits would take long to work out
+		return []byte("0")
+	}
+	text := bytes.TrimSuffix(bytes.TrimRight(f.Append(nil, 'f', 17), "0"), []byte("."))
+	if string(text) == "-0" {
+		return text[1:]
+	}
+	return text
+}
+
+// INCRBYFLOAT key x
+func incrByFloat(t *Tx, args [][]byte) value.Value {
+	k := t.Get(args[1])
+	old, badOld := syntax.ParseFloat(numberIn(k))
+	by, badBy := syntax.ParseFloat(args[2])
+	switch {
+	case k.Type != effect.String:
+		return value.Of(value.WrongType)
+	case badOld != nil || badBy != nil:
+		return failure(syntax.ErrNotFloat)
+	case old.IsInf() || by.IsInf():
+		return errNotFinite
+	}
+	sum := old.Add(old, by)
+	if sum.MantExp(nil) > syntax.MaxExponent {
+		return errNotFinite
+	}
+	k.Value = floatText(sum)
+	t.Put(args[1], k)
+	return value.BytesOf(k.Value)
+}
+
+// INCREX replies with the new value, and what was added. A float's mantissa holds the sum of any two 64-bit integers.
+func incrEx(t *Tx, args [][]byte) value.Value {
+	o, _ := syntax.ParseIncrEx(args)
+	k := t.Get(args[1])
+	if k.Type != effect.String {
+		return value.Of(value.WrongType)
+	}
+	old, err := o.Number(numberIn(k))
+	if err != nil {
+		return failure(err)
+	}
+	sum, bound := new(big.Float).Add(old, o.By), o.Upper
+	if sum.Cmp(o.Lower) < 0 {
+		bound = o.Lower
+	}
+	if bound == o.Lower || sum.Cmp(o.Upper) > 0 {
+		if !o.Saturate {
+			return value.ArrayOf(numberReply(old, o.Float), numberReply(new(big.Float), o.Float))
+		}
+		sum = bound
+	}
+	added := numberReply(old.Sub(sum, old), o.Float)
+	if added.Failed() {
+		return added
+	}
+	k.Value = floatText(sum)
+	if !o.ENX || k.Deadline == 0 {
+		k.Deadline = t.deadlineOf(o.Lifetime, k.Deadline)
+	}
+	t.Put(args[1], k)
+	return value.ArrayOf(numberReply(sum, o.Float), added)
+}
+
+func numberReply(f *big.Float, float bool) value.Value {
+	if float {
+		return value.BytesOf(floatText(f))
+	}
+	n, accuracy := f.Int64()
+	if accuracy != big.Exact {
+		return value.Of(value.Overflow)
+	}
+	return value.Int(n)
+}
