@@ -92,6 +92,8 @@ var scenarios = []*scenario{
 	{name: "backlog", length: 2500 * time.Millisecond, measure: measureBacklog, loopback: true, help: "writes gather during a cold start; timed from the election"},
 	storm("storm", true, "one group at 80% of capacity, a slow failover, and gateways that resend"),
 	storm("storm-plain", false, "the same, on ordinary connections"),
+	commands("commands-kill", kill, "what 1,000 Go clients send for each call in the 2s after a kill"),
+	commands("commands-freeze", freeze, "the same after a freeze"),
 	{name: "pending", measure: measurePending, loopback: true, help: "a leader is killed with 20,000 holds pending; timed from the election"},
 	{name: "forwarded", measure: measurePending, loopback: true, forwarded: true, help: "the same, with the holds sent through its followers"},
 	{name: "seat-maps", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
