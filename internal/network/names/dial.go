@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/network/socket"
 	"github.com/tallyhoe/verdict/internal/sys/stagger"
 )
 
@@ -26,7 +27,7 @@ type Dialer[C any] struct {
 
 // TCP connects to a record.
 func TCP(ctx context.Context, record string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", Target(record))
+	return (&net.Dialer{Control: socket.Prepare}).DialContext(ctx, "tcp", Target(record))
 }
 
 // Dial returns the first connection that one of addr's records gives. If it fails

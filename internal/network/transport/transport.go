@@ -127,7 +127,7 @@ type peer struct {
 
 // Listen opens the peer port. Calls are answered at once, frames after [Transport.Join].
 func Listen(cfg Config) (*Transport, error) {
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := socket.Listen(cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("opening the peer port: %w", err)
 	}

@@ -10,13 +10,14 @@ import (
 	"syscall"
 
 	"github.com/tallyhoe/verdict/internal/network/access"
+	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
 // listen opens HOST:PORT or unix:PATH. It replaces a socket file that a killed proxy has left behind.
 func listen(addr string) (net.Listener, error) {
 	path, isFile := strings.CutPrefix(addr, "unix:")
 	if !isFile {
-		return net.Listen("tcp", addr)
+		return socket.Listen(addr)
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
 		conn, err := net.Dial("unix", path)
