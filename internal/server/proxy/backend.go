@@ -59,7 +59,7 @@ func (b *backend) Submit(reqs []*request.Request) {
 	}
 	table.mu.Unlock()
 	for _, l := range begun {
-		l.next()
+		l.begin(now)
 	}
 	for _, r := range splits {
 		b.Submit(split(r, up.engine.Groups()))
@@ -70,28 +70,32 @@ func (b *backend) Submit(reqs []*request.Request) {
 type lineTable struct {
 	mu    sync.Mutex
 	lines map[lineKey]*line
+	spare []*line // at most keptLines
 }
 
-type lineKey struct {
-	source int64
-	slot   int64
-}
+const keptLines = 1024
+
+// A lineKey is a source and a slot in one word, which a map finds faster than two.
+type lineKey int64
+
+func keyOf(source int64, slot int) lineKey { return lineKey(source<<16 | int64(uint16(slot))) }
 
 // enter puts r last in its line. If that is new, it is appended to begun, and the caller must start it.
 // A request that has no order to keep gets a line to itself, which is not in the table.
 func (t *lineTable) enter(r *request.Request, up *upstream, begun []*line) []*line {
-	key := lineKey{r.Source, int64(r.Slot)}
+	slot := int(r.Slot)
 	if r.Kind == request.Fate {
-		key.slot = request.NoSlot
+		slot = request.NoSlot
 	}
+	key := keyOf(r.Source, slot)
 	l := t.lines[key]
 	if l == nil {
-		l = newLine(up, t, key, r.Group)
+		l = t.newLine(up, key, r.Group)
 		begun = append(begun, l)
 		if t.lines == nil {
 			t.lines = map[lineKey]*line{}
 		}
-		if key.slot != request.NoSlot {
+		if slot != request.NoSlot {
 			t.lines[key] = l
 		}
 	}

@@ -36,37 +36,37 @@ type batch struct {
 type step func(b *batch, report engine.Report, body []byte)
 
 // start sends the batch, once it has a date for any ID that it needs.
-func (b *batch) start() {
+func (b *batch) start(now time.Duration) {
 	switch dates := b.up.dates; {
 	case !b.needsID():
 	case !dates.known(b.group):
-		dates.read(b.group, b.deadline, b.sendAll)
+		dates.read(b.group, b.deadline, func() { b.sendAll(b.up.engine.Now()) })
 		return
 	default:
-		dates.refresh(b.group, b.up.engine.Now())
+		dates.refresh(b.group, now)
 	}
-	b.sendAll()
+	b.sendAll(now)
 }
 
 func (b *batch) needsID() bool {
 	return slices.ContainsFunc(b.reqs, isWrite) && (len(b.reqs) > 1 || b.reqs[0].ID.IsZero())
 }
 
-func (b *batch) sendAll() {
+func (b *batch) sendAll(now time.Duration) {
 	switch {
 	case len(b.reqs) == 1:
-		b.send(b.reqs[0], (*batch).endSingle)
+		b.send(now, b.reqs[0], (*batch).endSingle)
 	case slices.ContainsFunc(b.reqs, isWrite):
-		b.send(request.Sequence(b.reqs), (*batch).endSequence)
+		b.send(now, request.Sequence(b.reqs), (*batch).endSequence)
 	default:
-		b.send(joinReads(b.reqs), (*batch).endReads)
+		b.send(now, joinReads(b.reqs), (*batch).endReads)
 	}
 }
 
 // send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
-func (b *batch) send(r *request.Request, then step) {
+func (b *batch) send(now time.Duration, r *request.Request, then step) {
 	b.lease, b.then = r.Lease, then
-	e, now := b.up.engine, b.up.engine.Now()
+	e := b.up.engine
 	var refuse error
 	if now >= b.deadline {
 		refuse = engine.ErrTimeout

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -29,58 +28,73 @@ type line struct {
 	moved   time.Duration // when a batch last committed, by the engine's clock
 }
 
-var linePool = sync.Pool{New: func() any { return new(line) }}
-
-func newLine(up *upstream, t *lineTable, key lineKey, g cluster.GroupID) *line {
-	l := linePool.Get().(*line)
+// newLine returns a line that is not in the table yet. The lock is held.
+func (t *lineTable) newLine(up *upstream, key lineKey, g cluster.GroupID) (l *line) {
+	if last := len(t.spare) - 1; last >= 0 {
+		l, t.spare = t.spare[last], t.spare[:last]
+	} else {
+		l = new(line)
+	}
 	l.table, l.key, l.most, l.queue = t, key, maxParts, l.first[:0]
 	l.batch = batch{up: up, line: l, group: g}
 	l.batch.reqs = l.batch.first[:0]
 	return l
 }
 
-// next sends the next batch, or ends the line.
-func (l *line) next() { l.advance(0) }
-
-// advance is next, after the first n requests have finished.
-func (l *line) advance(n int) {
-	t, b := l.table, &l.batch
-	t.mu.Lock()
-	l.queue = l.queue[n:]
-	if len(l.queue) == 0 {
-		delete(t.lines, l.key)
-		t.mu.Unlock()
+// remove ends a line that is empty. The lock is held.
+func (t *lineTable) remove(l *line) {
+	delete(t.lines, l.key)
+	if len(t.spare) < keptLines {
 		*l = line{}
-		linePool.Put(l)
-		return
+		t.spare = append(t.spare, l)
 	}
+}
+
+// begin sends the first batch.
+func (l *line) begin(now time.Duration) {
+	l.table.mu.Lock()
+	l.sendNext(now)
+}
+
+// sendNext sends the next batch. The table's lock is held, and it releases that.
+func (l *line) sendNext(now time.Duration) {
+	b := &l.batch
 	recall := l.recalls > 0
 	if recall {
 		l.recalls, l.most = l.recalls-1, 1
 	}
 	b.reqs = append(b.reqs[:0], l.queue[:together(l.queue, l.most)]...)
-	t.mu.Unlock()
+	l.table.mu.Unlock()
 
 	// The time in a line that moves does not count, or a long pipeline would run out of it.
 	b.deadline = max(b.reqs[0].Came, l.moved) + b.up.timeout
 	if recall {
 		b.recall()
 	} else {
-		b.start()
+		b.start(now)
 	}
 }
 
 // done is told that the batch has ended, and has finished its first n requests. Whatever
 // stopped it there may stop the next one too, so that has a single request, and later ones grow again.
 func (l *line) done(n int, committed bool) {
+	t := l.table
+	t.mu.Lock()
+	l.queue = l.queue[n:]
+	if len(l.queue) == 0 {
+		t.remove(l)
+		t.mu.Unlock()
+		return
+	}
+	now := l.batch.up.engine.Now()
 	if committed {
-		l.moved = l.batch.up.engine.Now()
+		l.moved = now
 	}
 	l.most = min(2*l.most, maxParts)
 	if n < len(l.batch.reqs) {
 		l.most = 1
 	}
-	l.advance(n)
+	l.sendNext(now)
 }
 
 // skipFromWrite hands the first write in the queue, and all behind it, back to the Server, which will
@@ -110,6 +124,9 @@ const (
 
 // together returns how many requests at the front of queue can form a batch: from one up to most.
 func together(queue []*request.Request, most int) int {
+	if len(queue) == 1 {
+		return 1
+	}
 	n, writes, queries := 0, 0, 0
 	for _, r := range queue[:min(most, len(queue))] {
 		writes, queries = writes+len(r.Write), queries+len(r.Query)

@@ -20,7 +20,7 @@ func (b *batch) endSequence(report engine.Report, transcript []byte) {
 		b.abandon(report.ID)
 	case len(transcript) == 0 && report.Result.N > 0: // as in the answer to FATE, which has little room
 		b.sequence, b.deadline = report.Outcome, b.up.engine.Now()+b.up.timeout
-		b.send(lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).recite)
+		b.send(b.up.engine.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).recite)
 	default:
 		b.sequence = report.Outcome
 		b.recite(report, transcript)
@@ -80,7 +80,7 @@ func (b *batch) recall() {
 		b.line.done(1, false)
 		return
 	}
-	b.send(lookUp(part.ID, 0), func(b *batch, report engine.Report, _ []byte) {
+	b.send(b.up.engine.Now(), lookUp(part.ID, 0), func(b *batch, report engine.Report, _ []byte) {
 		report.Err = nil // it is not about the write
 		b.endSingle(report, nil)
 	})
