@@ -11,7 +11,7 @@
 //	preamble again            ->                    authenticates it; the dialler is still there
 //	                          <-       frame        only from a successor, which then closes
 //	lane:  frame…             ->
-//	                          <-       beat…        one byte a tick, while bytes arrive
+//	                          <-       beat…        two bytes a tick, while bytes arrive
 //	       goodbye            ->                    if the lane is idle; the listener then closes
 //	call:  verb, body frames  ->
 //	                          <-       error, reply frames    both empty if the verb is
@@ -50,8 +50,12 @@ const (
 	Calls
 )
 
-// tick paces beats, and the check for connections that have gone silent.
+// tick paces the check for connections that have gone silent.
 const tick = 200 * time.Millisecond
+
+// A link may call its peer silent, and drop frames, as soon as one whole tick has passed without a beat.
+// So beats must come well within that, or a healthy link loses frames whenever both nodes tick at the same moment.
+const beatsPerTick = 2
 
 // reservedFiles is enough for two lanes each way to each of a thousand nodes.
 const reservedFiles = 4096
@@ -283,9 +287,9 @@ func (t *Transport) Close() {
 
 // watch sends the beats that are due, and looks for links that are idle or silent.
 func (t *Transport) watch() {
-	ticker := time.NewTicker(tick)
+	ticker := time.NewTicker(tick / beatsPerTick)
 	defer ticker.Stop()
-	for {
+	for beats := 1; ; beats++ {
 		select {
 		case <-t.ctx.Done():
 			return
@@ -296,6 +300,9 @@ func (t *Transport) watch() {
 			in.beat()
 		}
 		t.mu.Unlock()
+		if beats%beatsPerTick != 0 {
+			continue
+		}
 		for _, l := range t.outbound.Range {
 			l.(*link).checkIdle()
 			l.(*link).checkPulse()
