@@ -15,6 +15,7 @@ func (c *Client) monitor() {
 	var checked settle.Time
 	p := prober{client: c}
 	for c.awaitBusyGroup() {
+		c.doze.look()
 		now, d := c.Now(), c.directory.Load()
 		if c.opts.Connections > 1 && now-checked >= d.settings.ElectionTimeout/4 {
 			checked = now
@@ -35,8 +36,22 @@ func (c *Client) monitor() {
 				g.unlock(nil)
 			}
 		}
-		time.Sleep(settle.PollInterval)
+		c.doze.wait(calm(now, links, view))
 	}
+}
+
+// calm reports whether no node owes anything, and there is no hurry to reach those that are silent.
+func calm(now settle.Time, links []settle.Link, view settle.View) bool {
+	silent, answering := false, false
+	for i := range links {
+		l := &links[i]
+		if l.Owes || l.Connecting {
+			return false
+		}
+		silent = silent || view[l.Node].Silent
+		answering = answering || l.Serves(now)
+	}
+	return !silent || answering
 }
 
 // awaitBusyGroup returns false if the client is closed first.
@@ -128,6 +143,7 @@ func (n *node) noteClosed(c *conn, now settle.Time, broken bool) {
 	if broken && (wasOpen || n.open.Load() == 0) {
 		n.broke.Store(int64(now))
 	}
+	n.client.doze.rouse()
 }
 
 // beginReplies and endReplies enclose the handling of the replies that one read brought.
