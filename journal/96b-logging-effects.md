@@ -35,7 +35,7 @@ The sale is `flash-sale` with 20,000 in flight. The crowd is `--workload hot-gro
 | B, with all below and other work on the log | 233; 287; 250 | 27; 22; 27 | 35 | 136-139 |
 
 **B is kept.** It serves a crowd 30% faster than A, with a fifth of the bytes, and it also decides transactions, sequences and the general form.
-On the sale these runs cannot rank the rates: A was ahead in all three, but runs of one binary differed by a quarter. B writes fewer bytes there too.
+The quiet 32-core machine was not free, so the prototype's 38% is not confirmed. On the sale these runs cannot rank the rates: A was ahead in all three, but runs of one binary differed by a quarter. B writes fewer bytes there too.
 
 The log misses its bar of about 160 bytes. With one write in three storing a value, the IDs, hashes, keys and values alone take about 156.
 A shorter length field would save 2 or 3 of the other 19, and was not built. Each disk takes 247 to 260 bytes a write, now that large batches have no second copy.
@@ -87,4 +87,5 @@ Pipelined transactions, plain `SET`s and values of 16 KiB and 1 MiB did not diff
 - `TestDecidedWritesDoWhatWholeOnesWould` gives one machine a leader's entries, up to 30 late, and another the whole writes. It has repeated, expired and early IDs, shortages, seals, elections and refused proposals.
 - The proof has no new step. [Its README](../proof/README.md) argues why; that is not machine-checked.
 
-No test was removed, renamed or loosened.
+No test was removed, renamed or loosened. The new check of sequences was itself wrong at first: it recorded a refusal for lack of room as an outcome,
+which the check of other writes does not, and so took a second refusal for a second decision (seeds 5163, 5280 and 5525).

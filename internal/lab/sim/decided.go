@@ -51,8 +51,12 @@ func (c *chronicle) performWhole(id outcome.ID, logged command.Write, offset uin
 	m.Watcher = func(at outcome.Position, kind effect.Kind, key []byte, k kv.Key) {
 		done[at.Offset] = append(done[at.Offset], describeEffect(effect.Effect{Kind: kind, Key: key, Value: k.Value, Deadline: k.Deadline}))
 	}
-	c.outcomes[id], _ = m.Write(id, sent[0], offset)
-	c.performed(id, sent[0])
+	if o, fresh := m.Write(id, sent[0], offset); fresh {
+		c.outcomes[id] = o
+		c.performed(id, sent[0])
+	} else { // as for any write, a refusal for lack of room is no outcome; and no part may then be decided
+		c.s.mark("log.barred")
+	}
 	for i, p := range logged.Parts() {
 		if p.Write == nil || p.Write.Kind() != command.Decided {
 			continue
