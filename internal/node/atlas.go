@@ -88,11 +88,9 @@ func (n *Node) Map() (m *cluster.Map, changed <-chan struct{}) {
 func (n *Node) SetMap(m *cluster.Map) {
 	n.atlas.set(m)
 	n.setPeers(m)
-	n.loop.inbox.post(func() {
-		n.settings.Adopt(m.Settings)
-		n.timeout.Store(int64(n.settings.ElectionTimeout))
-		for _, s := range n.loop.shards {
-			s.host.SetMap(m)
-		}
+	n.sender.between(func() {
+		n.sender.settings.Adopt(m.Settings)
+		n.timeout.Store(int64(n.sender.settings.ElectionTimeout))
 	})
+	n.postToEach(func(s *shard) { s.host.SetMap(m) })
 }

@@ -15,7 +15,7 @@ const (
 	contentionWork     = 20 * time.Millisecond
 )
 
-// contention tells the monitor how much processor time the node is denied. It measures beside the loop.
+// contention tells the monitor how much processor time the node is denied. It measures beside the loops.
 type contention struct {
 	looked, used time.Duration // when it last looked at the time used, and that time at the last lap
 
@@ -35,6 +35,6 @@ func (c *contention) check(n *Node, elapsed time.Duration, m *health.Monitor) {
 	c.looked = elapsed
 	if used := cputime.Used(); used-c.used >= contentionWork {
 		c.used = used
-		c.lap = n.startTask(func() { c.ran, c.denied = c.meter.Lap() })
+		c.lap = n.startTask(n.sender.task, func() { c.ran, c.denied = c.meter.Lap() })
 	}
 }

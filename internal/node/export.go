@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -18,7 +19,8 @@ type Export struct {
 	At message.EntryID
 
 	node   *Node
-	source *kv.Snapshot // touched only between turns
+	group  cluster.GroupID
+	source *kv.Snapshot // touched only between that group's turns
 	own    *kv.State    // unless a replica has it
 }
 
@@ -60,19 +62,21 @@ func (n *Node) write(ctx context.Context, g cluster.GroupID, w command.Write) ou
 }
 
 // Freeze is [host.Host.Freeze] for each of groups. To make it last, give them in [Config] at every later start.
-func (n *Node) Freeze(groups []cluster.GroupID) { n.between(func() { n.freeze(groups) }) }
-
-func (n *Node) freeze(groups []cluster.GroupID) {
-	for _, g := range groups {
-		n.hostOf(g).Freeze(g)
-	}
+func (n *Node) Freeze(groups []cluster.GroupID) {
+	n.each(func(s *shard) {
+		for _, g := range groups {
+			if n.shardFor(g) == s {
+				s.host.Freeze(g)
+			}
+		}
+	})
 }
 
 // exportFrom waits until this node's replica of g has applied index.
 func (n *Node) exportFrom(ctx context.Context, g cluster.GroupID, index uint64) (*Export, error) {
-	x := &Export{node: n}
+	x := &Export{node: n, group: g}
 	for {
-		n.between(func() { x.source, x.At = n.hostOf(g).Snapshot(g, index) })
+		n.between(g, func(h *host.Host) { x.source, x.At = h.Snapshot(g, index) })
 		if x.source != nil {
 			return x, nil
 		}
@@ -86,8 +90,8 @@ func (n *Node) exportFrom(ctx context.Context, g cluster.GroupID, index uint64) 
 
 // ExportApplied opens a copy of what this node's replica of g has applied, which may not be current. It returns nil if that is nothing.
 func (n *Node) ExportApplied(g cluster.GroupID) *Export {
-	x := &Export{node: n}
-	n.between(func() { x.source, x.At = n.hostOf(g).Snapshot(g, 1) })
+	x := &Export{node: n, group: g}
+	n.between(g, func(h *host.Host) { x.source, x.At = h.Snapshot(g, 1) })
 	if x.source == nil {
 		return nil
 	}
@@ -103,7 +107,7 @@ func (n *Node) ExportState(state *kv.State, at message.EntryID) *Export {
 func (x *Export) Next() (chunk []byte, last bool, err error) {
 	buf := make([]byte, 0, kv.ChunkSize)
 	err = errors.New("the replica has been stopped or replaced")
-	x.node.between(func() {
+	x.node.between(x.group, func(*host.Host) {
 		if !x.source.Closed() {
 			chunk, last = x.source.Next(buf)
 			err = nil
@@ -114,7 +118,7 @@ func (x *Export) Next() (chunk []byte, last bool, err error) {
 
 // Close abandons the copy, if it has not ended.
 func (x *Export) Close() {
-	x.node.between(x.source.Close)
+	x.node.between(x.group, func(*host.Host) { x.source.Close() })
 	if x.own != nil {
 		x.own.Close()
 	}

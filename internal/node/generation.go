@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -26,13 +27,13 @@ var errSetAside = errors.New("it could not read the group's files at its last st
 // RetireReplica moves g's replica to a file, if its generation has ended.
 func (n *Node) RetireReplica(g cluster.GroupID) error {
 	var remains *replica.Remains
-	n.between(func() { remains = n.hostOf(g).Remains(g) })
+	n.between(g, func(h *host.Host) { remains = h.Remains(g) })
 	if remains == nil {
 		return nil
 	}
 	var x *Export
 	if remains.State != nil {
-		x = &Export{node: n, source: remains.State}
+		x = &Export{node: n, group: g, source: remains.State}
 		defer x.Close()
 	}
 	if n.store.MayComeBack(g) {
@@ -43,19 +44,19 @@ func (n *Node) RetireReplica(g cluster.GroupID) error {
 			return err
 		}
 	}
-	n.between(func() { n.hostOf(g).Release(g) })
+	n.between(g, func(h *host.Host) { h.Release(g) })
 	return nil
 }
 
 // Vacate retires g's replica for an unfinished generation that has been committed.
 // It returns once no start on this disk can run a replica of an earlier one.
 func (n *Node) Vacate(g cluster.GroupID, generation cluster.Generation) error {
-	n.between(func() { n.hostOf(g).Learn(g, generation) })
+	n.between(g, func(h *host.Host) { h.Learn(g, generation) })
 	if err := n.RetireReplica(g); err != nil {
 		return err
 	}
 	err := errStopping
-	n.between(func() { err = n.hostOf(g).CheckVacant(g, generation) })
+	n.between(g, func(h *host.Host) { err = h.CheckVacant(g, generation) })
 	if err != nil {
 		return err
 	}
@@ -65,7 +66,7 @@ func (n *Node) Vacate(g cluster.GroupID, generation cluster.Generation) error {
 // Plant durably makes a replica of state, which it takes over. The replica runs once the unfinished generation is published.
 func (n *Node) Plant(generation cluster.Generation, meta disk.SnapshotMeta, state *kv.State) error {
 	err := errStopping
-	n.between(func() { err = n.hostOf(meta.Group).Reserve(meta.Group, generation, meta.Replica) })
+	n.between(meta.Group, func(h *host.Host) { err = h.Reserve(meta.Group, generation, meta.Replica) })
 	if err != nil {
 		state.Close()
 		return err
@@ -75,6 +76,6 @@ func (n *Node) Plant(generation cluster.Generation, meta disk.SnapshotMeta, stat
 		state.Close()
 	}
 	planted.Group = meta.Group
-	n.between(func() { n.hostOf(meta.Group).Plant(planted.Saved, planted.KV) })
+	n.between(meta.Group, func(h *host.Host) { h.Plant(planted.Saved, planted.KV) })
 	return err
 }

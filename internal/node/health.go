@@ -1,6 +1,9 @@
 package node
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // stallTimeouts is how many election timeouts a sync may take before the whole
 // node is unfit to lead. A leader whose followers' disks are faster hands over sooner.
@@ -11,16 +14,16 @@ func (n *Node) Trouble() error { return n.store.Trouble(stallTimeouts * n.electi
 
 // condition tells the core, once a tick, how the node as a whole is doing.
 type condition struct {
-	due     time.Duration
-	trouble error
+	due      time.Duration
+	trouble  error
+	troubled atomic.Bool // for the shards
 }
 
-func (h *condition) check(l *loop) {
-	n := l.node
-	if l.now.Running < h.due {
+func (h *condition) check(n *Node, now, tick time.Duration) {
+	if now < h.due {
 		return
 	}
-	h.due = l.now.Running + n.settings.Tick()
+	h.due = now + tick
 
 	trouble := n.Trouble()
 	if trouble != nil && h.trouble == nil {
@@ -29,8 +32,5 @@ func (h *condition) check(l *loop) {
 		n.cfg.Logger.Info("the disk has recovered")
 	}
 	h.trouble = trouble
-
-	for _, s := range l.shards {
-		s.world.Unfit = trouble != nil || n.retiring.Load()
-	}
+	h.troubled.Store(trouble != nil)
 }

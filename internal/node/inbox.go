@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 
@@ -11,68 +12,75 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
-// maxInboxBytes is how much of one lane may wait for the loop before the
+// maxInboxBytes is how much of one lane may wait for the shards before the
 // connections that deliver it must wait too. It also bounds a turn, so each write
 // that is forwarded or asked about counts for more than its size.
 const maxInboxBytes = 16 << 20
 
-// An inbox is where other goroutines leave work for the loop. It takes every request:
+// An inbox is where work is left for the shards. It takes every request:
 // their senders are bounded by credit (package flow).
 type inbox struct {
-	wake chan struct{} // holds one token
+	wake func(shard int) // is called without the mutex
 
-	mu    sync.Mutex
-	room  sync.Cond
-	mail  []mail // by shard
-	bytes [message.Lanes]int
-	delivery
+	mu     sync.Mutex
+	room   sync.Cond
+	mail   []mail // by shard
+	bytes  [message.Lanes]int
+	news   news
+	closed bool
 }
 
-// A delivery is what the loop gets from its inbox besides the shards' mail.
-type delivery struct {
-	messages, requests int
-	heldBack           bool // there are requests, and they were left
-	downs              []cluster.NodeID
-	pings              []timedPing      // and pongs
-	dataFrom           []cluster.NodeID // the sender of each frame of data
-	calls              []func()
-	closed             bool
+// mail is what has come for a shard.
+type mail struct {
+	messages [message.Lanes][]message.Message
+	bytes    [message.Lanes]int
+	downs    []cluster.NodeID
+	requests []*request.Request
+	calls    []func()
 }
 
-func newInbox(shards int) *inbox {
-	in := &inbox{wake: make(chan struct{}, 1), mail: make([]mail, shards)}
+// news is what has come for the node's monitor.
+type news struct {
+	pings    []timedPing      // and pongs
+	dataFrom []cluster.NodeID // the sender of each frame of data
+	downs    []cluster.NodeID
+}
+
+// A shardSet has a bit for each shard.
+type shardSet uint64
+
+func newInbox(shards int, wake func(shard int)) *inbox {
+	in := &inbox{wake: wake, mail: make([]mail, shards)}
 	in.room.L = &in.mu
 	return in
 }
 
-func (in *inbox) signal() {
-	select {
-	case in.wake <- struct{}{}:
-	default:
-	}
-}
+func (in *inbox) everyShard() shardSet { return 1<<len(in.mail) - 1 }
 
-// put runs add under the lock, unless the inbox is closed, and reports whether it did.
-func (in *inbox) put(add func()) bool {
+// put runs add under the lock, unless the inbox is closed, and reports whether it did. It wakes the shards that add returns.
+func (in *inbox) put(add func() shardSet) bool {
 	in.mu.Lock()
-	defer in.mu.Unlock()
-	if !in.closed {
-		add()
+	if in.closed {
+		in.mu.Unlock()
+		return false
 	}
-	return !in.closed
+	given := add()
+	in.mu.Unlock()
+	for ; given != 0; given &= given - 1 {
+		in.wake(bits.TrailingZeros64(uint64(given)))
+	}
+	return true
 }
 
 // submit is [Node.Submit].
 func (in *inbox) submit(reqs []*request.Request) {
-	open := in.put(func() {
-		if in.requests == 0 { // otherwise the loop knows to come back
-			in.signal()
-		}
+	open := in.put(func() (given shardSet) {
 		for _, r := range reqs {
-			m := &in.mail[shardOf(r.Group, len(in.mail))]
-			m.requests = append(m.requests, r)
-			in.requests += 1 + len(r.Parts)
+			i := shardOf(r.Group, len(in.mail))
+			in.mail[i].requests = append(in.mail[i].requests, r)
+			given |= 1 << i
 		}
+		return given
 	})
 	if !open {
 		turnAway(reqs)
@@ -92,26 +100,26 @@ func turnAway(reqs []*request.Request) {
 
 // deliver takes the messages of a frame, waiting for room if need be.
 func (in *inbox) deliver(from cluster.NodeID, lane message.Lane, messages []message.Message, bytes int) {
-	in.put(func() {
+	in.put(func() (given shardSet) {
 		for in.bytes[lane] > maxInboxBytes && !in.closed {
 			in.room.Wait()
 		}
-		before := in.messages
 		for _, m := range messages {
 			if m.ForMonitor() {
-				in.pings = append(in.pings, timedPing{m, time.Now()})
+				in.news.pings = append(in.news.pings, timedPing{m, time.Now()})
 				continue
 			}
-			list := &in.mail[shardOf(m.Group, len(in.mail))].messages[lane]
-			*list = append(*list, m)
-			in.messages++
-			bytes += world.BytesPerWrite * writesIn(m.Body)
+			i := shardOf(m.Group, len(in.mail))
+			mail, size := &in.mail[i], bytes/len(messages)+world.BytesPerWrite*writesIn(m.Body)
+			mail.messages[lane] = append(mail.messages[lane], m)
+			mail.bytes[lane] += size
+			in.bytes[lane] += size
+			given |= 1 << i
 		}
-		if lane == message.Data && in.messages > before {
-			in.dataFrom = append(in.dataFrom, from)
+		if lane == message.Data && given != 0 {
+			in.news.dataFrom = append(in.news.dataFrom, from)
 		}
-		in.bytes[lane] += bytes
-		in.signal()
+		return given
 	})
 }
 
@@ -126,39 +134,48 @@ func writesIn(body message.Body) int {
 }
 
 func (in *inbox) down(node cluster.NodeID) {
-	in.put(func() { in.downs = append(in.downs, node); in.signal() })
+	in.put(func() shardSet {
+		in.news.downs = append(in.news.downs, node)
+		for i := range in.mail {
+			in.mail[i].downs = append(in.mail[i].downs, node)
+		}
+		return in.everyShard()
+	})
 }
 
-// post has the loop run f while no shard is at work, and reports whether it will.
-func (in *inbox) post(f func()) bool {
-	return in.put(func() { in.calls = append(in.calls, f); in.signal() })
+// post has a shard run f at the end of its next turn, and reports whether it will.
+func (in *inbox) post(shard int, f func()) bool {
+	return in.put(func() shardSet {
+		in.mail[shard].calls = append(in.mail[shard].calls, f)
+		return 1 << shard
+	})
 }
 
 func (in *inbox) close() {
-	in.put(func() { in.closed = true; in.room.Broadcast(); in.signal() })
+	in.put(func() shardSet {
+		in.closed = true
+		in.room.Broadcast()
+		return in.everyShard()
+	})
 }
 
-// take exchanges the inbox's mail for the shards', which is empty. It leaves the requests unless requestsToo.
-func (in *inbox) take(shards []*shard, requestsToo bool) delivery {
+// take exchanges a shard's mail for m, whose lists are empty. It reports whether that is the last.
+func (in *inbox) take(shard int, m *mail) (closed bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	select {
-	case <-in.wake: // for something that this turn deals with
-	default:
+	m.bytes = [message.Lanes]int{}
+	*m, in.mail[shard] = in.mail[shard], *m
+	for lane, size := range m.bytes {
+		in.bytes[lane] -= size
 	}
-
-	got, requestsToo := in.delivery, requestsToo || in.closed
-	in.delivery, in.bytes = delivery{closed: in.closed}, [message.Lanes]int{}
-	for i, s := range shards {
-		m := &in.mail[i]
-		if m.messages, s.mail.messages = s.mail.messages, m.messages; requestsToo {
-			m.requests, s.mail.requests = s.mail.requests, m.requests
-		}
-	}
-	if !requestsToo {
-		in.requests, got.requests = got.requests, 0
-	}
-	got.heldBack = in.requests > 0
 	in.room.Broadcast()
-	return got
+	return in.closed
+}
+
+// takeNews replaces n, and uses its memory again.
+func (in *inbox) takeNews(n *news) {
+	used := news{pings: emptied(n.pings), dataFrom: n.dataFrom[:0]}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	*n, in.news = in.news, used
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/host"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/sys/cputime"
 )
 
@@ -14,14 +16,16 @@ func TestALongTurnCountsAsRunningTime(t *testing.T) {
 		t.Skip("this system cannot tell work from a pause")
 	}
 	nodes, _ := startNodes(t, 1, 1)
-	l, work := &nodes[0].loop, nodes[0].settings.ElectionTimeout/2
+	n, work := nodes[0], nodes[0].electionTimeout()/2
 	counted := make(chan time.Duration, 1)
-	l.inbox.post(func() {
-		before := l.now.Running
-		for began, used := time.Now(), cputime.Used(); time.Since(began) < work || cputime.Used()-used < work; {
-		}
-		l.readClocks()
-		counted <- l.now.Running - before
+	n.sender.between(func() { // so that nothing else reads the clock
+		n.between(0, func(*host.Host) {
+			w := n.shards[0].world
+			for began, used := time.Now(), cputime.Used(); time.Since(began) < work || cputime.Used()-used < work; {
+			}
+			_, now := n.clock.read(&w.Settings)
+			counted <- now.Running - w.Now.Running
+		})
 	})
 	if got := <-counted; got < work {
 		t.Errorf("a turn that worked for %v counted as %v of running time", work, got)
@@ -29,11 +33,9 @@ func TestALongTurnCountsAsRunningTime(t *testing.T) {
 }
 
 func TestAPauseInATurnDoesNotCountAsRunningTime(t *testing.T) {
-	l := &loop{node: new(Node), started: time.Now()}
-	l.node.settings.ElectionTimeout = time.Hour
-	l.work.used = cputime.Used()
-	l.started = l.started.Add(-time.Hour)
-	if l.readClocks(); l.now.Running != 2*l.node.settings.Tick() {
-		t.Errorf("an hour without work counted as %v", l.now.Running)
+	c, settings := &clock{started: time.Now().Add(-time.Hour)}, &world.Settings{ElectionTimeout: time.Hour}
+	c.work.used = cputime.Used()
+	if _, now := c.read(settings); now.Running != 2*settings.Tick() {
+		t.Errorf("an hour without work counted as %v", now.Running)
 	}
 }

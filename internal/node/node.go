@@ -1,8 +1,11 @@
 // Package node runs the core on real clocks, disks and sockets.
 //
 // A node divides the groups among shards, each a [host.Host] that one goroutine
-// works on at a time, so the core needs no locks. One loop takes all the shards
-// through their turns together, and calls in more threads as the load rises.
+// works on at a time, so the core needs no locks. Each shard is a task of the process's
+// [reactor.Pool], and takes its turns without waiting for the others:
+//
+//	peers   ─▶ receiver ─┐          ┌─▶ outbox ─▶ sender ─▶ peers, and the disk
+//	clients ─▶ Submit ───┴▶ inbox ─▶ shard ─▶ each request's owner
 package node
 
 import (
@@ -17,7 +20,6 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
-	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -26,8 +28,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/storage/store"
-	"github.com/tallyhoe/verdict/internal/sys/sleep"
-	"github.com/tallyhoe/verdict/internal/sys/uptime"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 // Defaults for the Config fields of the same names.
@@ -38,8 +39,9 @@ const (
 )
 
 const (
-	maxHands      = 4 // threads at work on the shards
-	shardsPerHand = 4 // so that uneven shards still divide evenly
+	// So many shards for each further processor still divide evenly, though their loads differ.
+	shardsPerProcessor = 4
+	maxShards          = 13
 
 	logTail = 4 << 20
 )
@@ -67,19 +69,32 @@ type Config struct {
 
 // A Node is safe for use by several goroutines.
 type Node struct {
-	cfg      Config
-	store    *store.Store
-	peers    *transport.Transport
-	loop     loop
-	settings world.Settings
-	atlas    atlas
-	roster   roster
+	cfg    Config
+	store  *store.Store
+	peers  *transport.Transport
+	loops  *reactor.Pool
+	atlas  atlas
+	roster roster
+
+	shards     []*shard
+	inbox      *inbox
+	outbox     outbox
+	clock      clock
+	sender     sender
+	neighbours *neighbours // the sender drives these four
+	condition  condition
+	gauge      gauge
+	pacer      pacer
+
+	// What one shard finds out holds for all.
+	wasReplaced, staleDisk atomic.Bool
 
 	replaced chan struct{}
 	timeout  atomic.Int64 // see electionTimeout
 	retiring atomic.Bool
-	fetches  atomic.Int32 // see [world.World.Fetches]
-	running  sync.WaitGroup
+	fetches  atomic.Int32   // see [world.World.Fetches]
+	open     sync.WaitGroup // shards
+	running  sync.WaitGroup // tasks beside them
 
 	questions atomic.Int64 // asked through Do
 }
@@ -112,59 +127,73 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	cfg.Watch = cmp.Or(cfg.Watch, arrival.NewWatch())
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 
-	n := &Node{cfg: cfg, store: st, peers: tr, replaced: make(chan struct{})}
+	n := &Node{cfg: cfg, store: st, peers: tr, loops: reactor.Shared(), replaced: make(chan struct{})}
 	n.atlas.set(m)
-	cores := min(runtime.GOMAXPROCS(0), maxHands)
-	hands := min(cores, len(m.Groups))
-	groups := make([][]cluster.GroupID, min(shardsPerHand*(hands-1)+1, len(m.Groups)))
+	groups := make([][]cluster.GroupID, min(shardsPerProcessor*(runtime.GOMAXPROCS(0)-1)+1, maxShards, len(m.Groups)))
 	for _, g := range m.GroupIDs() {
 		i := shardOf(g, len(groups))
 		groups[i] = append(groups[i], g)
 	}
-	n.settings = world.Settings{
+	settings := world.Settings{
 		Self: cfg.Self, Incarnation: cfg.Incarnation, ElectionTimeout: cfg.ElectionTimeout, Grace: cfg.Grace, Retention: cfg.Retention,
 		MinElectionTimeout: cfg.MinElectionTimeout, LogTail: logTail, ChunkSize: kv.ChunkSize,
 	}
+	settings.Adopt(m.Settings)
+	n.timeout.Store(int64(settings.ElectionTimeout))
 
-	n.settings.Adopt(m.Settings)
-	n.timeout.Store(int64(n.settings.ElectionTimeout))
-
-	l := &n.loop
-	*l = loop{node: n, inbox: newInbox(len(groups)), outbox: outbox{peers: tr, parts: map[destination][][]byte{}}, started: time.Now()}
-	l.outbox.keep = int(cmp.Or(cfg.Plan.Frames(), math.MaxInt32))
-	l.neighbours, l.poller = newNeighbours(n), sleep.NewPoller()
-	l.now.Boot, l.now.Uptime = uptime.Boot(), uptime.Millis()
-	l.readClocks()
-	for _, ids := range groups {
-		l.shards = append(l.shards, newShard(n, l.now, ids))
+	n.clock.started = time.Now()
+	n.inbox = newInbox(len(groups), func(i int) { n.shards[i].task.Wake() })
+	n.outbox = outbox{peers: tr, lanes: map[destination]*outLane{}}
+	n.sender = sender{node: n, settings: settings, task: n.loops.NewTask(reactor.Send, n.sender.run)}
+	n.neighbours = newNeighbours(n)
+	n.gauge.limits.Store(new(worldLimits))
+	for i, ids := range groups {
+		n.shards = append(n.shards, newShard(n, i, settings, ids))
 	}
 	for _, r := range saved {
-		n.hostOf(r.Group).Start(r.Saved, r.KV)
+		n.shardFor(r.Group).host.Start(r.Saved, r.KV)
 	}
-	n.freeze(cfg.Frozen)
-	for _, s := range l.shards {
+	for _, g := range cfg.Frozen {
+		n.shardFor(g).host.Freeze(g)
+	}
+	for _, s := range n.shards {
+		s.keep = int(cmp.Or(cfg.Plan.Frames(), math.MaxInt32)) / len(n.shards)
 		s.host.SetMap(m)
+		s.measure()
 	}
-	l.crew = newCrew(l.shards, hands)
 
 	n.setPeers(m)
-	st.Notify(l.inbox.signal)
-	n.running.Go(l.run)
-	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{l.inbox, tr, l.started})
+	n.open.Add(len(n.shards))
+	st.Notify(n.wakeForDisk)
+	n.sender.run() // so that the first turns know of the node's room and its disk
+	n.wakeShards()
+	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{n.inbox, tr, n.sender.task, n.clock.started})
 	return n
 }
 
-// electionTimeout returns the one in n.settings, which only the loop may read.
+// electionTimeout returns the present one. Any goroutine may call it.
 func (n *Node) electionTimeout() time.Duration { return time.Duration(n.timeout.Load()) }
 
 func shardOf(g cluster.GroupID, shards int) int { return int(g) % shards }
 
-func (n *Node) hostOf(g cluster.GroupID) *host.Host {
-	return n.loop.shards[shardOf(g, len(n.loop.shards))].host
+func (n *Node) shardFor(g cluster.GroupID) *shard { return n.shards[shardOf(g, len(n.shards))] }
+
+func (n *Node) wakeShards() {
+	for _, s := range n.shards {
+		s.task.Wake()
+	}
+}
+
+func (n *Node) wakeForDisk() {
+	for _, s := range n.shards {
+		if s.awaitsDisk.Load() {
+			s.task.Wake()
+		}
+	}
 }
 
 // Submit hands over requests of one source, and never blocks. The caller must bound how many it has outstanding.
-func (n *Node) Submit(reqs []*request.Request) { n.loop.inbox.submit(reqs) }
+func (n *Node) Submit(reqs []*request.Request) { n.inbox.submit(reqs) }
 
 // Do submits one request and waits for its answer. If ctx ends first, the
 // request may still take effect. A question is then withdrawn, or a group that waits would gather them.
@@ -195,6 +224,8 @@ func (w waiter) Finished(*request.Request) { close(w) }
 // Close stops the node. Requests that it still holds are answered unknown, so a
 // graceful stop lets them finish first.
 func (n *Node) Close() {
-	n.loop.inbox.close()
+	n.inbox.close()
+	n.open.Wait()
+	n.sender.stop()
 	n.running.Wait()
 }

@@ -26,6 +26,11 @@ func startNodes(t *testing.T, count, replicas int) (nodes []*Node, stop []func()
 
 // startNodesOn is startNodes with a node for each of disks.
 func startNodesOn(t *testing.T, disks []vfs.FS, replicas int, logTo io.Writer) (nodes []*Node, stop []func()) {
+	return startGroups(t, 1, disks, replicas, logTo)
+}
+
+// startGroups is startNodesOn with so many data groups.
+func startGroups(t *testing.T, groups int, disks []vfs.FS, replicas int, logTo io.Writer) (nodes []*Node, stop []func()) {
 	log := slog.New(slog.NewTextHandler(logTo, nil))
 	m := &cluster.Map{Cluster: "test", Version: 1, Replicas: replicas}
 	var ids []cluster.NodeID
@@ -39,7 +44,7 @@ func startNodesOn(t *testing.T, disks []vfs.FS, replicas int, logTo io.Writer) (
 		m.Nodes = append(m.Nodes, cluster.Node{ID: id + 1, Peer: tr.Addr()})
 	}
 	m.Placement.Members = cluster.Founders(ids[:replicas])
-	m.Groups = []cluster.Group{m.Placement}
+	m.Groups = slices.Repeat([]cluster.Group{m.Placement}, groups)
 
 	for i, tr := range transports {
 		st, _, err := store.Open(t.TempDir(), store.Options{FS: disks[i], Logger: log})
@@ -116,12 +121,12 @@ func TestALoneNodeServesUntilClosed(t *testing.T) {
 
 // The status page's lookup asks every group, and a reader may hang up at once, again and again.
 func TestAQuestionThatNobodyWaitsForIsWithdrawn(t *testing.T) {
-	n := &Node{loop: loop{inbox: newInbox(1)}} // whose loop does not run
+	n := &Node{inbox: newInbox(1, func(int) {})} // whose shard does not run
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
 	n.Do(gone, &request.Request{Kind: request.Fate, Term: request.EndlessTerm})
 	n.Do(gone, &request.Request{Kind: request.Write})
-	got := n.loop.inbox.mail[0].requests
+	got := n.inbox.mail[0].requests
 	if len(got) != 3 || got[1].Kind != request.Withdraw || got[1].Source != got[0].Source || got[2].Source == got[0].Source {
 		t.Errorf("of the %d requests submitted, none withdraws the question alone", len(got))
 	}
@@ -133,7 +138,7 @@ func TestEveryTurnKnowsTheMachinesBootAndTheTimeSince(t *testing.T) {
 	before := uptime.Millis()
 	increment(t, nodes[0])
 	stop[0]()
-	now := nodes[0].loop.shards[0].world.Now
+	now := nodes[0].shards[0].world.Now
 	if now.Boot != uptime.Boot() || now.Uptime < before || now.Uptime > uptime.Millis() {
 		t.Errorf("the last turn had boot %d and uptime %d, want %d and at least %d", now.Boot, now.Uptime, uptime.Boot(), before)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -18,35 +19,44 @@ type gauge struct {
 	due     time.Duration
 	logMost int64
 	report  atomic.Pointer[room.Report]
+	limits  atomic.Pointer[worldLimits]
 
 	logged   room.Shortage
 	loggedAt time.Duration
 }
 
+// worldLimits are the fields of [world.World] that a gauge sets.
+type worldLimits struct {
+	short    room.Shortage
+	overfull bool
+	headroom int64
+	logMost  int
+}
+
 // Room describes what the node holds, and may hold.
 func (n *Node) Room() room.Report {
-	if r := n.loop.gauge.report.Load(); r != nil {
+	if r := n.gauge.report.Load(); r != nil {
 		return *r
 	}
 	return room.Report{}
 }
 
-func (g *gauge) check(l *loop) {
-	if l.now.Running < g.due {
+func (g *gauge) check(n *Node, now time.Duration) {
+	if now < g.due {
 		return
 	}
-	g.due = l.now.Running + roomInterval
+	g.due = now + roomInterval
 
-	cfg := &l.node.cfg
+	cfg := &n.cfg
 	var use room.Use
 	var logs int64
-	for _, s := range l.shards {
-		own, log := s.host.Use()
-		use.Add(own)
-		logs += log
+	for _, s := range n.shards {
+		own := s.holdings.Load()
+		use.Add(own.use)
+		logs += own.log
 	}
 	limits := room.Limits{Memory: cfg.MemoryLimit, Process: cfg.Plan}
-	limits.Disk, use.DiskShort = l.node.store.Room()
+	limits.Disk, use.DiskShort = n.store.Room()
 	var allocated int64
 	if cfg.Plan > 0 {
 		allocated = cfg.Allocated()
@@ -54,11 +64,9 @@ func (g *gauge) check(l *loop) {
 	short, headroom := limits.Shortage(use), limits.Headroom(use, allocated)
 	overfull := allocated > cfg.Plan.Ceiling()
 	g.fitLogs(logs, cfg.Plan.Log())
-	for _, s := range l.shards {
-		s.world.Short, s.world.Overfull, s.world.Headroom, s.world.LogMost = short, overfull, headroom, int(g.logMost)
-	}
+	g.limits.Store(&worldLimits{short, overfull, headroom, int(g.logMost)})
 	g.report.Store(new(limits.Report(use)))
-	g.log(l, short.Refusing())
+	g.log(cfg.Logger, now, short.Refusing())
 }
 
 // fitLogs lowers the limit on each group's log while all together are over budget, and else raises it.
@@ -72,12 +80,12 @@ func (g *gauge) fitLogs(bytes, budget int64) {
 }
 
 // log tells of a change, at most once a second, since a node at its limit may have many.
-func (g *gauge) log(l *loop, short room.Shortage) {
-	if short == g.logged || l.now.Running-g.loggedAt < time.Second {
+func (g *gauge) log(logger *slog.Logger, now time.Duration, short room.Shortage) {
+	if short == g.logged || now-g.loggedAt < time.Second {
 		return
 	}
-	g.logged, g.loggedAt = short, l.now.Running
-	r, logger := g.report.Load(), l.node.cfg.Logger
+	g.logged, g.loggedAt = short, now
+	r := g.report.Load()
 	if short == 0 {
 		logger.Info("there is room again")
 		return

@@ -2,49 +2,88 @@ package node
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
-	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/model/room"
+	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/sys/heap"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
+	"github.com/tallyhoe/verdict/internal/sys/uptime"
 )
 
-// slice is how long a shard goes on with work that can wait, such as a
-// snapshot, before it lets the turn end.
-const slice = 200 * time.Microsecond
+const (
+	// slice is how long a shard goes on with work that can wait, such as a snapshot, before it ends its turn.
+	slice = 200 * time.Microsecond
 
-// A shard is a host and its mail. Only one goroutine at a time works on it.
+	// recheck is how soon a shard looks again at what gives no notice, such as room in a lane.
+	recheck = time.Millisecond
+)
+
+// A shard is a host, and the task that takes it through its turns. It waits for no other shard.
 type shard struct {
+	node  *Node
+	index int
+	task  *reactor.Task
 	world *world.World
 	host  *host.Host
-	atlas *atlas
-	peers *transport.Transport
 
 	mail   mail
-	downs  []cluster.NodeID
 	frames frames
-	more   bool   // it has work left
-	wrote  uint64 // a bit for each group that its last turn took writes for, as far as 64 tell them apart
+	keep   int // bytes of frames between turns
+	disk   shardDisk
+	health healthCopy
+	alarm  time.Duration // the elapsed time for which the task's alarm is set
+	closed bool
+
+	measuredAt time.Duration
+	rejoining  []cluster.GroupID
+
+	// For other goroutines:
+	awaitsDisk atomic.Bool
+	rejoined   atomic.Bool // it has caught up with every group since the start
+	holdings   atomic.Pointer[holdings]
 }
 
-// mail is what has come for a shard.
-type mail struct {
-	messages [message.Lanes][]message.Message
-	requests []*request.Request
+// holdings are what [host.Host.Use] has last returned.
+type holdings struct {
+	use room.Use
+	log int64
 }
 
-func newShard(n *Node, now world.Now, groups []cluster.GroupID) *shard {
-	s := &shard{atlas: &n.atlas, peers: n.peers}
-	s.world = &world.World{
-		Settings: n.settings, Now: now,
-		Health: n.loop.neighbours.monitor, Disk: n.store, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, Go: n.startTask,
-		Buffer: heap.Buffer,
-		Lanes:  s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+// A shardDisk notes what one shard appends.
+type shardDisk struct {
+	disk.Disk
+	last  disk.Ticket
+	wrote groupBits // the groups that have had entries in this turn
+}
+
+func (d *shardDisk) Append(r disk.Record) disk.Ticket {
+	if len(r.Entries) > 0 {
+		d.wrote.add(r.Group)
 	}
+	d.last = d.Disk.Append(r)
+	return d.last
+}
+
+func newShard(n *Node, index int, settings world.Settings, groups []cluster.GroupID) *shard {
+	s := &shard{node: n, index: index, disk: shardDisk{Disk: n.store}}
+	s.task = n.loops.NewTask(reactor.Work, s.turn)
+	s.world = &world.World{
+		Settings: settings, Now: world.Now{Boot: uptime.Boot()},
+		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches,
+		Go: func(work func()) world.Task { return n.startTask(s.task, work) }, Buffer: heap.Buffer,
+		Lanes: s.backlog, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+	s.health.monitor = s.world.Health
+	s.look()
 	s.host = host.New(s.world, s, groups)
 	return s
 }
@@ -54,47 +93,128 @@ func (s *shard) Transmit(to cluster.NodeID, m message.Message) {
 	s.frames.to(destination{to, m.Lane()}).Add(&m)
 }
 
-// backlog is [world.Lanes]. It does not know what the other shards have sent in this turn.
+// Changed implements [host.Outside].
+func (s *shard) Changed(g cluster.GroupID, view cluster.Group) { s.node.atlas.update(g, view) }
+
+// backlog is [world.Lanes]. It does not know what other shards are about to send.
 func (s *shard) backlog(to cluster.NodeID, lane message.Lane) world.Backlog {
-	taken, waiting := s.peers.Backlog(to, transport.Lane(lane))
-	unsent := s.frames.size(destination{to, lane})
-	if waiting == 0 && unsent < 64<<10 { // so little leaves with this turn
-		unsent = 0
-	}
-	return world.Backlog{Taken: taken + uint64(unsent), Waiting: waiting + unsent}
+	dest := destination{to, lane}
+	return s.node.outbox.backlog(dest, s.frames.size(dest))
 }
 
-// Changed implements [host.Outside].
-func (s *shard) Changed(g cluster.GroupID, view cluster.Group) { s.atlas.update(g, view) }
+// turn hands the host its mail, and passes on what comes of that.
+func (s *shard) turn() {
+	if s.closed {
+		return
+	}
+	n := s.node
+	s.closed = n.inbox.take(s.index, &s.mail)
+	began, durable := s.look(), n.store.Durable() // nothing that was taken may have come after the turn's time
 
-// turn hands the host its mail, and returns how long all that took.
-func (s *shard) turn() time.Duration {
-	start := time.Now()
+	s.deliver()
+	more := s.host.Flush()
+	for more && time.Since(began) < slice {
+		more = s.host.Flush()
+	}
+	s.host.AlignTimers()
+	for _, call := range s.mail.calls {
+		call()
+		more = true
+	}
+	s.mail.calls = emptied(s.mail.calls)
+
+	n.outbox.post(&s.frames, s.keep)
+	s.report()
+	n.sender.task.Wake()
+	if s.closed {
+		s.host.Close()
+		n.open.Done()
+		return
+	}
+	s.planNextTurn(more, durable)
+}
+
+// look brings the world up to date, and returns the time.
+func (s *shard) look() time.Time {
+	n, w := s.node, s.world
+	boot, up := w.Now.Boot, uptime.Millis()
+	t, now := n.clock.read(&w.Settings)
+	arrival.At(t) // notices a suspension
+	n.neighbours.copyTo(&s.health)
+	now.Boot, now.Uptime = boot, up
+	now.Process = arrival.Elapsed() + w.Health.Missed() // the two must agree on what the clock has missed
+	now.Contact = n.cfg.Watch.Contact(now.Process)
+	w.Now = now
+
+	limits := n.gauge.limits.Load()
+	w.Short, w.Overfull, w.Headroom, w.LogMost = limits.short, limits.overfull, limits.headroom, limits.logMost
+	w.Unfit = n.condition.troubled.Load() || n.retiring.Load()
+	w.Replaced, w.StaleDisk = w.Replaced || n.wasReplaced.Load(), w.StaleDisk || n.staleDisk.Load()
+	return t
+}
+
+func (s *shard) deliver() {
 	for lane, messages := range s.mail.messages {
 		for i := range messages {
 			s.host.Receive(&messages[i])
 		}
 		s.mail.messages[lane] = emptied(messages)
 	}
-	for _, node := range s.downs {
+	for _, node := range s.mail.downs {
 		s.host.Down(node)
 	}
-	s.wrote = 0
+	s.mail.downs = nil
 	for i, req := range s.mail.requests {
 		last := len(s.mail.requests) - 1
 		request.Expect(s.mail.requests[min(i+4, last)], s.mail.requests[min(i+8, last)])
-		if req.Kind == request.Write {
-			s.wrote |= 1 << (req.Group % 64)
-		}
 		s.host.Submit(req)
 	}
 	s.mail.requests = emptied(s.mail.requests)
+}
 
-	for {
-		s.more = s.host.Flush()
-		if took := time.Since(start); !s.more || took >= slice {
-			return took
-		}
+// report tells the rest of the node what the turn has shown.
+func (s *shard) report() {
+	n, w := s.node, s.world
+	n.neighbours.wish(&w.Wishes)
+	n.pacer.note(s.disk.wrote)
+	s.disk.wrote = 0
+	if w.Replaced && !n.wasReplaced.Swap(true) {
+		n.wakeShards()
+		close(n.replaced)
+	}
+	if w.StaleDisk && !n.staleDisk.Swap(true) {
+		n.wakeShards()
+	}
+	if !s.rejoined.Load() {
+		s.rejoining = s.host.Rejoining(s.rejoining[:0])
+		s.rejoined.Store(len(s.rejoining) == 0)
+	}
+	if w.Since(s.measuredAt) >= roomInterval/2 {
+		s.measure()
+	}
+}
+
+func (s *shard) measure() {
+	use, log := s.host.Use()
+	s.holdings.Store(&holdings{use, log})
+	s.measuredAt = s.world.Now.Running
+}
+
+// planNextTurn is given how far the disk had come when the turn began.
+func (s *shard) planNextTurn(more bool, durable disk.Ticket) {
+	now, waits := s.world.Now, s.host.Due()
+	wait := s.host.NextTick() - now.Running
+	if waits {
+		wait = min(wait, recheck)
+	}
+	if alarm := now.Elapsed + wait; alarm != s.alarm {
+		s.alarm = alarm
+		s.task.WakeAt(s.node.clock.started.Add(alarm))
+	}
+	unsynced := s.disk.last > durable
+	s.awaitsDisk.Store(unsynced || waits)
+	if more || unsynced && s.node.store.Durable() > durable {
+		s.task.Wake()
 	}
 }
 

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/tallyhoe/verdict/internal/core/world"
+import (
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
+)
 
 // A task is work on a goroutine of its own, which [Node.Close] waits for.
 type task struct {
@@ -8,13 +11,13 @@ type task struct {
 	done chan struct{}
 }
 
-// startTask is [world.World.Go].
-func (n *Node) startTask(work func()) world.Task {
+// startTask is [world.World.Go]. It wakes owner when the work is done.
+func (n *Node) startTask(owner *reactor.Task, work func()) world.Task {
 	t := &task{n, make(chan struct{})}
 	n.running.Go(func() {
 		work()
 		close(t.done)
-		n.loop.inbox.signal()
+		owner.Wake()
 	})
 	return t
 }

@@ -139,7 +139,7 @@ func (s *server) tripTo(addr string) time.Duration {
 	return min(slowest, longestTrip)
 }
 
-// A neighbourCache lets all the calls of a survey interrupt the loop once.
+// A neighbourCache lets all the calls of a survey interrupt the node's sender once.
 type neighbourCache struct {
 	mu      sync.Mutex
 	reports []health.Report

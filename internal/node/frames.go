@@ -1,0 +1,73 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// maxFrame is the size beyond which a turn's messages go in several frames.
+const maxFrame = 1 << 20
+
+type destination struct {
+	node cluster.NodeID
+	lane message.Lane
+}
+
+// frames holds the messages that a shard has sent in one turn, encoded.
+type frames struct {
+	filled []*frame
+	open   map[destination]*frame
+	spare  []*frame
+}
+
+type frame struct {
+	destination
+	message.Encoder
+}
+
+// to returns the frame for the next message to dest.
+func (fs *frames) to(dest destination) *frame {
+	f := fs.open[dest]
+	if f != nil && len(f.Frame()) < maxFrame {
+		return f
+	}
+	if n := len(fs.spare); n > 0 {
+		f = fs.spare[n-1]
+		fs.spare = slices.Delete(fs.spare, n-1, n)
+	} else {
+		f = new(frame)
+	}
+	if fs.open == nil {
+		fs.open = map[destination]*frame{}
+	}
+	f.destination, fs.open[dest], fs.filled = dest, f, append(fs.filled, f)
+	return f
+}
+
+// size returns the bytes of the messages for dest.
+func (fs *frames) size(dest destination) (bytes int) {
+	for _, f := range fs.filled {
+		if f.destination == dest {
+			bytes += len(f.Frame())
+		}
+	}
+	return bytes
+}
+
+// reset keeps some frames to be used again, of up to keep bytes in all.
+func (fs *frames) reset(keep int) {
+	for _, f := range fs.spare {
+		keep -= cap(f.Frame())
+	}
+	for _, f := range fs.filled {
+		f.Reset()
+		if size := cap(f.Frame()); len(fs.spare) < 16 && size <= keep {
+			keep -= size
+			fs.spare = append(fs.spare, f)
+		}
+	}
+	fs.filled = emptied(fs.filled)
+	clear(fs.open)
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
+)
+
+// groupBits has a bit for each group, as far as 64 tell them apart.
+type groupBits uint64
+
+func (b *groupBits) add(g cluster.GroupID) { *b |= 1 << (g % 64) }
+
+// paceWindow is the time in which a pacer counts groups.
+const paceWindow = 2 * time.Millisecond
+
+// paces lists the pace for at least so many groups written to in a window, the slowest first.
+// Each period divides the longer ones, so nodes that choose differently still keep in step.
+var paces = []struct {
+	groups float64
+	reactor.Pace
+}{
+	{24, reactor.Pace{Round: 500 * time.Microsecond, Intake: 2 * time.Millisecond}},
+	{12, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond}},
+	{0, reactor.Pace{}},
+}
+
+// A pacer chooses how long work gathers. What gathering saves is rounds of Raft, one for each
+// group that is written to, so it goes by the number of those. A lone client has no wait,
+// nor has one hot group. Followers count the same groups as their leaders.
+type pacer struct {
+	wrote atomic.Uint64 // groupBits, since the window began
+
+	began  time.Duration
+	groups float64 // in a window, of late
+	pace   reactor.Pace
+}
+
+// note may be called by any goroutine.
+func (p *pacer) note(wrote groupBits) {
+	if uint64(wrote)&^p.wrote.Load() != 0 {
+		p.wrote.Or(uint64(wrote))
+	}
+}
+
+// update reports whether the pace has changed.
+func (p *pacer) update(now time.Duration) (changed bool) {
+	windows := float64(now-p.began) / float64(paceWindow)
+	if windows < 1 {
+		return false
+	}
+	const smoothing = 8 // windows
+	weight := min(windows/smoothing, 1)
+	p.groups += weight * (float64(bits.OnesCount64(p.wrote.Swap(0)))/windows - p.groups)
+	p.began = now
+
+	for _, choice := range paces {
+		keeps := choice.Pace == p.pace && p.groups >= choice.groups*3/4
+		if keeps || p.groups >= choice.groups {
+			changed, p.pace = choice.Pace != p.pace, choice.Pace
+			break
+		}
+	}
+	return changed
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
+)
+
+// A receiver is the node as its transport sees it.
+type receiver struct {
+	inbox   *inbox
+	peers   *transport.Transport
+	sender  *reactor.Task // it drives the monitor
+	started time.Time     // the node's clock
+}
+
+// messageLists holds the lists into which frames are decoded.
+var messageLists = sync.Pool{New: func() any { return new([]message.Message) }}
+
+func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte) error {
+	list := messageLists.Get().(*[]message.Message)
+	messages, err := message.Decode(*list, frame)
+	if err != nil {
+		return err
+	}
+	if lane == transport.Control {
+		answerPings(r.peers, messages, time.Since(r.started))
+	}
+	r.inbox.deliver(from, message.Lane(lane), messages, len(frame))
+	r.sender.Wake()
+	*list = emptied(messages)
+	messageLists.Put(list)
+	return nil
+}
+
+func (r receiver) Down(from cluster.NodeID) { r.inbox.down(from) }

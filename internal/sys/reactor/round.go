@@ -1,0 +1,165 @@
+package reactor
+
+import (
+	"slices"
+	"time"
+)
+
+// intakeFor is for how long a round starts tasks that read from clients. The others keep their places for the next.
+const intakeFor = 2 * time.Millisecond
+
+const longestWait = time.Minute
+
+// A Pace lets work gather. Both periods are counted by the wall clock, so the nodes of a cluster
+// keep in step, and one round meets what all peers have sent. A wrong clock costs only speed.
+// The zero Pace has no waits.
+type Pace struct {
+	Round  time.Duration // at most one round begins in each such period
+	Intake time.Duration // and at most one of them reads from clients
+}
+
+// SetPace sets the pace from the next round on.
+func (p *Pool) SetPace(pace Pace) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pace = pace
+}
+
+// A schedule says which task is next.
+type schedule struct {
+	ready    [stages]queue
+	deferred queue // until the next round
+	pace     Pace
+
+	round       uint64
+	began       time.Duration // the round, by the wall clock
+	emptied     time.Duration // the beginning of the last round that read all clients, likewise
+	intakeOpen  bool
+	intakeUntil time.Duration // 0 until the round's first such task
+}
+
+func (s *schedule) add(t *Task) {
+	if t.round == s.round && t.stage.oncePerRound() {
+		s.deferred.push(t)
+	} else {
+		s.ready[t.stage].push(t)
+	}
+}
+
+// take returns nil if the round has no task left to start.
+func (s *schedule) take(now time.Duration) *Task {
+	for stage := range stages {
+		if stage == Intake && !s.keepIntakeOpen(now) {
+			continue
+		}
+		if t := s.ready[stage].pop(); t != nil {
+			t.round = s.round
+			return t
+		}
+	}
+	return nil
+}
+
+// keepIntakeOpen reports whether the round is to read from another client.
+func (s *schedule) keepIntakeOpen(now time.Duration) bool {
+	switch {
+	case !s.intakeOpen:
+	case s.ready[Intake].head == nil:
+		s.intakeOpen = false
+		if s.intakeUntil != 0 {
+			s.emptied = s.began
+		}
+	case s.intakeUntil == 0:
+		s.intakeUntil = now + intakeFor
+	default:
+		s.intakeOpen = now < s.intakeUntil
+	}
+	return s.intakeOpen
+}
+
+func (s *schedule) hasReady() bool {
+	for stage := range stages {
+		if s.ready[stage].head != nil && (stage != Intake || s.intakeOpen) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *schedule) hasDeferred() bool { return s.deferred.head != nil || s.ready[Intake].head != nil }
+
+// backlog returns how long the round's remaining tasks should take.
+func (s *schedule) backlog() (cost time.Duration) {
+	for stage := range stages {
+		if stage != Intake || s.intakeOpen {
+			cost += s.ready[stage].cost
+		}
+	}
+	return cost
+}
+
+func (s *schedule) beginRound(wall time.Duration) {
+	s.round, s.began = s.round+1, wall
+	s.intakeOpen, s.intakeUntil = restOfPeriod(s.emptied, wall, s.pace.Intake) == 0, 0
+	for t := s.deferred.pop(); t != nil; t = s.deferred.pop() {
+		s.add(t)
+	}
+}
+
+// restOfPeriod returns what is left at now of the period that includes then.
+func restOfPeriod(then, now, period time.Duration) time.Duration {
+	if period == 0 || then/period != now/period {
+		return 0
+	}
+	return period - now%period
+}
+
+func wallClock() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+// awaitRound rests as the pace demands, waits until there is work, and begins a round.
+func (p *Pool) awaitRound(now time.Duration) {
+	p.active--
+	if rest := restOfPeriod(p.began, wallClock(), p.pace.Round); rest > 0 {
+		p.polling = true
+		p.mu.Unlock()
+		p.source.rest(rest)
+		p.mu.Lock()
+		now = p.now()
+	}
+	wait := longestWait
+	for _, t := range p.alarms {
+		wait = min(wait, t.alarm-now)
+	}
+	if p.hasReady() || p.hasDeferred() {
+		wait = 0
+	}
+	if wait > 0 {
+		p.waitsUntil = now + wait
+	}
+	p.poll(max(wait, 0))
+	p.active++
+	p.beginRound(wallClock())
+}
+
+// poll wakes the tasks whose sockets are ready or whose time has come. It waits at most so long for one.
+func (p *Pool) poll(wait time.Duration) {
+	p.polling = true
+	p.mu.Unlock()
+	p.source.wait(wait)
+	p.mu.Lock()
+	p.waitsUntil, p.polled = 0, p.now()
+	p.mu.Unlock()
+	p.source.report()
+	p.mu.Lock()
+	p.polling = false
+	p.alarms = slices.DeleteFunc(p.alarms, func(t *Task) bool {
+		if t.alarm > p.polled {
+			return false
+		}
+		t.alarm = 0
+		if !t.woken.Swap(true) {
+			p.enqueue(t)
+		}
+		return true
+	})
+}
