@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -62,32 +61,57 @@ func writeFrames(w io.Writer, payloads ...[]byte) error {
 
 // readFrame returns the next payload, of at most limit bytes, in buf's memory if it fits.
 func readFrame(r io.Reader, buf []byte, limit int) ([]byte, error) {
-	var h [headerSize]byte
-	if _, err := io.ReadFull(r, h[:]); err != nil {
+	return (&frameReader{limit: limit, payload: buf[:0]}).next(r)
+}
+
+// A frameReader takes frames from a stream, and reads nothing beyond them. After a read has failed, it goes on where it was.
+type frameReader struct {
+	limit   int
+	header  [headerSize]byte
+	got     int // of the header
+	payload []byte
+}
+
+// next returns a payload, which is good until the next call.
+func (f *frameReader) next(r io.Reader) ([]byte, error) {
+	n, err := io.ReadFull(r, f.header[f.got:])
+	f.got += n
+	if err != nil {
 		return nil, err
 	}
-	if h == goodbye {
+	if f.header == goodbye {
 		return nil, errGoodbye
 	}
-	size := binary.LittleEndian.Uint32(h[:])
-	if size > uint32(limit) {
-		return nil, fmt.Errorf("%w: %d bytes long, where the limit is %d", errDamaged, size, limit)
+	size := binary.LittleEndian.Uint32(f.header[:])
+	if size > uint32(f.limit) {
+		return nil, fmt.Errorf("%w: %d bytes long, where the limit is %d", errDamaged, size, f.limit)
 	}
-	trusted := int(min(size, trustedSize))
-	payload := slices.Grow(buf[:0], trusted)[:trusted]
-	if _, err := io.ReadFull(r, payload); err != nil {
+	if err := f.fill(r, int(size)); err != nil {
 		return nil, err
 	}
-	if rest := int(size) - len(payload); rest > 0 {
-		whole := bytes.NewBuffer(payload)
-		whole.Grow(rest + bytes.MinRead)
-		if _, err := io.CopyN(whole, r, int64(rest)); err != nil {
-			return nil, err
-		}
-		payload = whole.Bytes()
+	payload := f.payload
+	f.got, f.payload = 0, payload[:0]
+	if cap(payload) > keptBuffer {
+		f.payload = nil
 	}
-	if checksum(payload) != binary.LittleEndian.Uint32(h[4:]) {
+	if checksum(payload) != binary.LittleEndian.Uint32(f.header[4:]) {
 		return nil, fmt.Errorf("%w: wrong checksum", errDamaged)
 	}
 	return payload, nil
+}
+
+func (f *frameReader) fill(r io.Reader, size int) error {
+	for have := len(f.payload); have < size; have = len(f.payload) {
+		want := size
+		if have < trustedSize {
+			want = min(size, trustedSize)
+		}
+		f.payload = slices.Grow(f.payload, want-have)
+		n, err := io.ReadFull(r, f.payload[have:want])
+		f.payload = f.payload[:have+n]
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

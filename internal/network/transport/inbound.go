@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -11,12 +12,15 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 const (
 	greetTimeout = 5 * time.Second // for the handshake, and a call's request
 	lobbySize    = 512             // or less, under a low limit on open files
 	readBuffer   = 32 << 10
+	roundBytes   = 2 << 20 // of one lane's frames
 )
 
 func (t *Transport) accept() {
@@ -34,7 +38,8 @@ func (t *Transport) accept() {
 
 func (t *Transport) serve(tcp *net.TCPConn, leave func()) {
 	defer tcp.Close()
-	defer context.AfterFunc(t.ctx, func() { tcp.Close() })()
+	stopWatching := context.AfterFunc(t.ctx, func() { tcp.Close() })
+	defer stopWatching()
 	defer leave()
 
 	tcp.SetDeadline(time.Now().Add(greetTimeout))
@@ -45,6 +50,7 @@ func (t *Transport) serve(tcp *net.TCPConn, leave func()) {
 		err = t.answer(c, leave)
 	default:
 		leave()
+		stopWatching()
 		err = t.receive(c)
 	}
 	if err != nil && !hungUp(err) && !errors.Is(err, errNotJoined) {
@@ -64,6 +70,12 @@ type source struct {
 // An inbound is the receiving end of a lane.
 type inbound struct {
 	*conn
+	handler  Handler
+	task     *reactor.Task
+	input    *bufio.Reader
+	frames   frameReader
+	ended    chan error // gets the reason, once
+	stopped  bool
 	done     chan struct{} // closed after the last call of the Handler
 	replaced atomic.Bool
 	heard    atomic.Bool // bytes have come since the last beat
@@ -72,7 +84,9 @@ type inbound struct {
 
 func (in *inbound) Read(b []byte) (int, error) {
 	n, err := in.conn.Read(b)
-	in.heard.Store(true)
+	if n > 0 {
+		in.heard.Store(true)
+	}
 	return n, err
 }
 
@@ -89,38 +103,69 @@ func (in *inbound) beat() {
 	}
 }
 
-// receive delivers a lane's frames until the connection ends.
+// receive has the loops deliver a lane's frames, until the connection ends.
 func (t *Transport) receive(c *conn) error {
 	c.SetDeadline(time.Time{})
-	from := source{c.preamble.From, c.preamble.Lane}
-	in := &inbound{conn: c, done: make(chan struct{})}
-	defer t.takeOver(from, in)()
+	c.tcp.Attach(reactor.Shared())
+	defer c.Close()
+	defer context.AfterFunc(t.ctx, func() { c.Close() })()
 
-	handler := t.self.Load().handler
-	r := bufio.NewReaderSize(in, readBuffer)
-	var buf []byte
-	for {
-		frame, err := readFrame(r, buf, MaxFrame)
-		if errors.Is(err, errGoodbye) {
-			return nil
-		} else if errors.Is(err, errDamaged) {
-			return err
-		} else if err != nil {
-			if !in.replaced.Load() && !t.superseded(c.preamble) && t.ctx.Err() == nil {
-				handler.Down(from.node)
-			}
-			return nil
-		}
-		if cap(frame) <= keptBuffer {
-			buf = frame
-		}
-		in.busy.Store(true)
-		err = handler.Deliver(from.node, from.lane, frame)
-		in.busy.Store(false)
-		if err != nil {
-			return err
-		}
+	from := source{c.preamble.From, c.preamble.Lane}
+	in := &inbound{conn: c, handler: t.self.Load().handler, frames: frameReader{limit: MaxFrame}, ended: make(chan error, 1), done: make(chan struct{})}
+	in.input, in.task = bufio.NewReaderSize(in, readBuffer), reactor.Shared().NewTask(stageOf(from.lane, reactor.Receive), in.run)
+	defer t.takeOver(from, in)()
+	c.tcp.SetReader(in.task)
+
+	err := <-in.ended
+	switch {
+	case errors.Is(err, errGoodbye):
+	case errors.Is(err, errDamaged) || errors.Is(err, errUnwanted):
+		return err
+	case !in.replaced.Load() && !t.superseded(c.preamble) && t.ctx.Err() == nil:
+		in.handler.Down(from.node)
 	}
+	return nil
+}
+
+// stageOf returns usual, except for the lane that carries pings.
+func stageOf(lane Lane, usual reactor.Stage) reactor.Stage {
+	if lane == Control {
+		return reactor.Urgent
+	}
+	return usual
+}
+
+var errUnwanted = errors.New("a frame was refused")
+
+// run delivers the frames that have come, or as many as one round should have.
+func (in *inbound) run() {
+	for left := roundBytes; !in.stopped; {
+		if left <= 0 {
+			in.task.Wake()
+			return
+		}
+		size, err := in.deliverNext()
+		if err == socket.ErrNoInput {
+			return
+		} else if err != nil {
+			in.stopped = true
+			in.ended <- err
+		}
+		left -= headerSize + size
+	}
+}
+
+func (in *inbound) deliverNext() (size int, err error) {
+	frame, err := in.frames.next(in.input)
+	if err != nil {
+		return 0, err
+	}
+	in.busy.Store(true)
+	defer in.busy.Store(false)
+	if err := in.handler.Deliver(in.preamble.From, in.preamble.Lane, frame); err != nil {
+		return 0, fmt.Errorf("%w: %w", errUnwanted, err)
+	}
+	return len(frame), nil
 }
 
 // takeOver makes in the connection of its lane, once the one before has ended.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 // queueLimit is how many bytes may wait on each lane before frames are dropped.
@@ -28,7 +29,7 @@ const (
 const keptBuffer = 2 << 20
 
 // A link is the sending end of a lane. A frame normally goes to the socket on
-// the sender's own goroutine; a goroutine is started only for what does not fit.
+// the sender's own goroutine; a task takes what does not fit, and all with TLS.
 //
 // Invariants:
 //  1. If out is nil, queue holds whole frames, and is empty unless dialling.
@@ -64,6 +65,7 @@ type link struct {
 
 type outbound struct {
 	*conn
+	flusher      *reactor.Task // runs flush once each time that flushing is set
 	flushing     bool
 	unwritten    atomic.Int64 // bytes that flush has taken from the queue, and has yet to write
 	last         []byte       // what ends the stream, once the link has released it
@@ -124,11 +126,13 @@ func (l *link) stalled() bool { return l.out != nil && l.silent() }
 func (l *link) startFlushing() {
 	if out := l.out; !out.flushing && len(l.queue) > 0 {
 		out.flushing = true
-		l.t.wg.Go(func() { l.flush(out) })
+		l.t.wg.Add(1)
+		out.flusher.Wake()
 	}
 }
 
 func (l *link) flush(out *outbound) {
+	defer l.t.wg.Done()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.out == out && len(l.queue) > 0 {

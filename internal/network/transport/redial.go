@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 // After a partition heals, TCP may wait as long again before it tries anything.
@@ -186,6 +188,8 @@ func (l *link) adopt(c *conn) {
 	}
 	c.tcp.path.Store(l.path)
 	out := &outbound{conn: c}
+	out.flusher = reactor.Shared().NewTask(stageOf(l.lane, reactor.Send), func() { l.flush(out) })
+	c.tcp.SetWriter(out.flusher)
 	l.out, l.retryAfter = out, 0
 	l.idle.Store(0)
 	l.excused.Store(0)

@@ -82,8 +82,8 @@ type Config struct {
 
 // A Handler receives frames. For one sender and lane, calls never overlap.
 type Handler interface {
-	// Deliver takes a frame, and must not keep it. It may block, which slows the sender. An
-	// error closes the connection.
+	// Deliver takes a frame, and must not keep it. It runs on a loop of package reactor, and may block only seldom,
+	// which slows the sender. An error closes the connection.
 	Deliver(from cluster.NodeID, lane Lane, frame []byte) error
 
 	// Down says that from has closed or reset a connection without a goodbye. Its
