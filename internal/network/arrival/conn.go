@@ -32,6 +32,8 @@ const (
 // Input comes in bursts, each of which ends when the socket is empty. All of a burst has the date of its first byte.
 type Conn struct {
 	net.Conn
+	BeforeWait func() // is called before the reader waits for anything but input
+
 	watch  *Watch
 	kernel socket.Inspector
 
@@ -39,12 +41,14 @@ type Conn struct {
 	advance bool          // the next read may change it
 	burst   burst
 
-	empty    time.Duration // when the socket was last known to be empty
-	segments uint32        // so many had been read by then, at least
-	lastRead time.Duration // that brought input
-	awaited  time.Duration // when Read was first called after that, or 0
-	lull     lull
-	stale    time.Duration // until then, input may be the rest of what has crossed a cut
+	empty      time.Duration // when the socket was last known to be empty
+	segments   uint32        // so many had been read by then, at least
+	lastRead   time.Duration // that brought input
+	awaited    time.Duration // when Read was first called after that, or 0
+	unattended bool          // input had come by then
+	delay      time.Duration // see [Conn.SetDelay]
+	lull       lull
+	stale      time.Duration // until then, input may be the rest of what has crossed a cut
 
 	reading      atomic.Bool // a Read waits at the end of the input, and would notice a hang-up
 	ended        atomic.Bool
@@ -67,7 +71,7 @@ type lull struct{ from, to time.Duration }
 
 // Wrap returns a Conn for a connection that has just been accepted.
 func (w *Watch) Wrap(sock net.Conn) *Conn {
-	c := &Conn{Conn: sock, watch: w, kernel: socket.Inspect(sock)}
+	c := &Conn{Conn: sock, BeforeWait: func() {}, watch: w, kernel: socket.Inspect(sock)}
 	c.seenAt.Store(int64(lease.Past))
 	now, in := Now(), c.kernel.Input()
 	c.lastRead = now
@@ -84,15 +88,23 @@ func (w *Watch) Wrap(sock net.Conn) *Conn {
 // Advance says that no date will be needed any more for what has been read.
 func (c *Conn) Advance() { c.advance = true }
 
+// SetDelay says for how long the reader may have waited to run, since input woke it.
+func (c *Conn) SetDelay(d time.Duration) { c.delay = d }
+
+// Read takes a reader that gets [socket.ErrNoInput] to wait from then on.
 func (c *Conn) Read(b []byte) (int, error) {
-	began := Now()
-	unattended := c.awaited == 0 && !c.burst.open && began-c.lastRead > precision && c.kernel.Unread() > 0
 	if c.awaited == 0 {
-		c.awaited = began
+		c.awaited = Now()
+		c.unattended = !c.burst.open && c.awaited-c.lastRead > precision && c.kernel.Unread() > 0
 	}
+	unattended := c.unattended
 	c.reading.Store(!c.burst.open && !unattended)
 	n, err := c.Conn.Read(b)
+	if err == socket.ErrNoInput {
+		return 0, err
+	}
 	c.reading.Store(false)
+	c.unattended = false
 	switch {
 	case n > 0:
 		c.noteInput(n, n == len(b), unattended)
@@ -143,7 +155,7 @@ func (c *Conn) firstArrival(now time.Duration, unattended bool) time.Duration {
 	}
 	earliest := c.empty
 	if !unattended {
-		earliest = max(earliest, c.watch.Pulse(now).Unnoticed(now))
+		earliest = max(earliest, min(c.watch.Pulse(now).Unnoticed(now), now-c.delay))
 	}
 	if now-earliest <= precision {
 		return earliest
@@ -175,6 +187,7 @@ func (c *Conn) awaitMore() bool {
 	if c.burst.bytes+before >= segmentFull { // the sender may pace the next
 		wait = min(8*trip, 2*trip+100*time.Millisecond)
 	}
+	c.BeforeWait()
 	time.Sleep(wait + min(4*trip, time.Millisecond))
 	return c.kernel.Unread() > before
 }

@@ -70,7 +70,7 @@ func (k *call) kind() request.Kind { return k.request().Kind }
 // Finished implements [request.Owner]. Of a burst of calls only the first wakes anybody.
 func (k *call) Finished(*request.Request) {
 	if c := k.conn; c.finished.push(k) {
-		c.wakeWriter.raise()
+		c.writing.Wake()
 		c.wakeReader.raise()
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/network/socket"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 // A conn is one client's connection. Its three parts cannot see each other:
@@ -37,9 +38,20 @@ func newConn(s *Server, sock net.Conn) *conn {
 			server: s, id: s.lastID.Add(1), slots: newSlotOrder(), guess: minGuess,
 			account: account{budget: &s.budget}, intake: intake{gate: &s.gate},
 		},
-		wire: wire{sock: socket.Wrap(sock), mu: workMutex{cores: &s.cores}, wakeReader: make(signal, 1), wakeWriter: make(signal, 1)},
+		wire: wire{sock: socket.Wrap(sock), mu: workMutex{cores: &s.cores}, wakeReader: make(signal, 1)},
 	}
 	c.encoder = &c.mu
+
+	var loops *reactor.Pool
+	if tcp, ok := c.sock.(*socket.Conn); ok {
+		loops, c.polled = reactor.Shared(), tcp
+		tcp.Attach(loops)
+	}
+	r := &reader{conn: c, parser: resp.Parser{MaxArgs: maxArgs}}
+	c.reading, c.writing = loops.NewTask(reactor.Intake, r.run), loops.NewTask(reactor.Reply, c.runWriter)
+	if c.polled != nil {
+		c.polled.SetWriter(c.writing)
+	}
 	return c
 }
 
@@ -133,12 +145,15 @@ func (c *conn) await(done func() bool) {
 			c.account.lookahead = lookaheadCost
 		}
 		c.mu.Unlock()
+		c.reading.Leave()
 		if needsInput {
+			c.makeReadsWait(true)
 			c.traffic.Add(c.lookahead.fillDuring(wait, c.source(), c.wakeReader))
+			c.makeReadsWait(false)
 		} else {
 			wait()
 		}
-		c.mu.Lock()
+		c.mu.lockFor(c.reading)
 		c.account.lookahead = int64(c.lookahead.size())
 		c.inputWaits = c.lookahead.full()
 		if long {
@@ -148,11 +163,11 @@ func (c *conn) await(done func() bool) {
 	}
 }
 
-// flush is the reader's advance, which leaves the sending to the writer.
+// flush is an advance that leaves the sending to the writer's next run.
 func (c *conn) flush() {
 	c.advance()
 	if c.out.waiting() {
-		c.wakeWriter.raise()
+		c.writing.Wake()
 	}
 }
 

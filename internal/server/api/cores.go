@@ -7,12 +7,13 @@ import (
 	"time"
 
 	buffers "github.com/tallyhoe/verdict/internal/sys/heap"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 // Go's scheduler has no priorities, and looks at the network only when a processor is idle, or
 // every 10 ms. So connections that are all busy with large commands or replies would keep the
-// node's loop and its peers' pings waiting, and the node would seem to have failed.
-// Such work therefore needs one of a few cores, and the others stay free. Small work never waits for one.
+// node's loops and its peers' pings waiting, and the node would seem to have failed.
+// Such work therefore leaves its loop, and needs one of a few cores, and the others stay free. Small work never waits for one.
 
 const (
 	// smallWork is the size below which a command or a reply is not counted.
@@ -150,8 +151,18 @@ func (q *coreQueue) Pop() any {
 type workMutex struct {
 	sync.Mutex
 	cores   *cores
+	holder  *reactor.Task // nil if that is none of the connection's tasks
 	hasCore bool
 	worked  int // counted bytes, since it was locked or last got a core
+}
+
+// lockFor locks m for one of the connection's tasks. The other may be waiting for a core, and no loop is to wait for that.
+func (m *workMutex) lockFor(t *reactor.Task) {
+	if !m.TryLock() {
+		t.Leave()
+		m.Lock()
+	}
+	m.holder = t
 }
 
 // work must come before the holder handles a command or a reply of the given size.
@@ -166,6 +177,9 @@ func (m *workMutex) work(size int) (hasCore bool) {
 	if m.hasCore {
 		m.cores.give()
 	}
+	if m.holder != nil {
+		m.holder.Leave()
+	}
 	m.cores.take(m.worked)
 	m.hasCore, m.worked = true, size
 	return true
@@ -175,7 +189,7 @@ func (m *workMutex) Unlock() {
 	if m.hasCore {
 		m.cores.give()
 	}
-	m.hasCore, m.worked = false, 0
+	m.hasCore, m.worked, m.holder = false, 0, nil
 	m.Mutex.Unlock()
 }
 

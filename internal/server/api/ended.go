@@ -67,7 +67,7 @@ func (p *places) giveUp(c *conn) {
 	p.free(c)
 	c.rawSock.Close() // first, for no client may hear what a withdrawn request is answered
 	c.givenUp.Store(true)
-	c.wakeWriter.raise()
+	c.writing.Wake()
 }
 
 // sweep gives up ended connections whenever memory is short, for as long as there are any.

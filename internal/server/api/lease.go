@@ -9,7 +9,7 @@ func (c *conn) newLease() lease.Lease {
 	if c.arrivals.MayWait() {
 		c.flush()
 		c.mu.Unlock()
-		defer c.mu.Lock()
+		defer c.mu.lockFor(c.reading)
 	}
 	return c.arrivals.Lease()
 }

@@ -92,7 +92,7 @@ func (c *client) expectSmallCommandsToGoOn() {
 func TestThirtyThousandStalledConnectionsStayBelowTheHardLimit(t *testing.T) {
 	mark.Large(t)
 	const conns = 30_000
-	// Besides what is counted, a connection has two goroutines here, and its client a third.
+	// Besides what is counted, a connection may have two goroutines here, and its client a third.
 	const bound = hardLimit + conns*(smallShare+32<<10)
 	r := start(t)
 	other := r.dial()

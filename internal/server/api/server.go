@@ -5,7 +5,7 @@
 // the [Backend]: every write is one [command.Write], every read one [command.Query].
 // Those that alternate on a slot travel together, as a [request.Sequence].
 //
-//	        reader goroutine                          writer goroutine
+//	           reader task                                writer task
 //	socket ─▶ parse ─▶ slotOrder ─▶ Backend ─▶ finished ─▶ queue ─▶ encode ─▶ socket
 //	                       ▲                       │
 //	                       └─ what was held back ──┘
@@ -162,14 +162,10 @@ func (s *Server) open(sock net.Conn) {
 	if !admitted {
 		c.leaveLobby()
 		s.places.release(c)
-		sock.Close()
+		c.rawSock.Close()
 		return
 	}
-	go c.readLoop()
-	go func() {
-		c.writeLoop()
-		s.forget(c)
-	}()
+	go c.begin()
 }
 
 func (s *Server) forget(c *conn) {

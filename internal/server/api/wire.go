@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/socket"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 const (
@@ -32,8 +33,10 @@ type wire struct {
 	lookahead lookahead
 
 	mu         workMutex
-	wakeReader signal
-	wakeWriter signal
+	reading    *reactor.Task // the reader
+	writing    *reactor.Task
+	polled     *socket.Conn // rawSock, if the loops watch it. If not, both tasks may block as they like
+	wakeReader signal       // while it waits within a command
 
 	// Other goroutines set these, and then wake the connection's own.
 	revoked   atomic.Bool // see Server.EndRevoked
@@ -43,6 +46,7 @@ type wire struct {
 
 	awaitsInput bool // the reader has executed all that it can
 	readDone    bool
+	writeDone   bool
 	willRecheck bool
 	patience    time.Time // how long the commands just read may wait for Attach
 
@@ -82,6 +86,7 @@ func (w *wire) send(replies []byte, large bool) error {
 // offerWithCore waits for a core, and sends what the socket takes at once. With TLS
 // it only waits, since any write may block there, and a slow client would keep the core.
 func (w *wire) offerWithCore(piece []byte, whole int) (sent int) {
+	w.writing.Leave()
 	w.mu.cores.takeForPiece(len(piece), whole)
 	defer w.mu.cores.give()
 	if tcp, ok := w.sock.(*socket.Conn); ok {
@@ -94,6 +99,7 @@ func (w *wire) offerWithCore(piece []byte, whole int) (sent int) {
 // it, which can destroy replies on their way, so the client closes first.
 func (w *wire) hangUp() {
 	defer w.sock.Close()
+	w.makeReadsWait(true)
 	if half, ok := w.sock.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
 		return
 	}
@@ -127,6 +133,17 @@ func (w *wire) source() net.Conn {
 	return w.sock // TLS, which reads from that
 }
 
+// makeReadsWait has reads block, rather than return [socket.ErrNoInput], or undoes that.
+func (w *wire) makeReadsWait(wait bool) {
+	switch {
+	case w.polled == nil:
+	case wait:
+		w.polled.SetReader(nil)
+	default:
+		w.polled.SetReader(w.reading)
+	}
+}
+
 // wakeSoon has the writer advance again after recheckEvery.
 func (w *wire) wakeSoon() {
 	if w.willRecheck {
@@ -137,7 +154,7 @@ func (w *wire) wakeSoon() {
 		w.mu.Lock()
 		w.willRecheck = false
 		w.mu.Unlock()
-		w.wakeWriter.raise()
+		w.writing.Wake()
 	})
 }
 
