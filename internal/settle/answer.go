@@ -22,6 +22,9 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		g.buryServed(now, t.Node)
 	case r == nil:
 		g.bury(now, t.Node)
+	case t.serial <= r.renamed: // it is about an ID that is void
+	case o.Reason == outcome.Cancelled && r.OwnID && !r.Once:
+		g.rename(now, r)
 	case o.Status == outcome.Committed:
 		g.succeed(now, t.Node, r, o)
 		if o.Position.Term > g.route.term {
@@ -54,6 +57,16 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		g.conclude(now, t.Node, r, o)
 	}
 	g.ask()
+}
+
+// rename starts r again under a new ID, since the old one is void. A node does that to a backlog that cannot commit in time.
+// The date stays, since the group has just found it valid.
+func (g *Group[T]) rename(now Time, r *Request[T]) {
+	r.ID, r.renamed = outcome.NewID(r.ID.Time(), g.rand.Uint64(), g.rand.Uint64()), g.serial
+	r.state, r.refusal, g.busy = unopened, outcome.Overloaded, now
+	r.Refusals++
+	r.noteVerdict(now)
+	g.park(now, r, 0)
 }
 
 // notApplied handles the news that one attempt is dead.

@@ -21,6 +21,7 @@ type Request[T any] struct {
 	Kind     Kind
 	ID       outcome.ID // Write, Cancel, Fate
 	Fresh    bool       // Write: no attempt under ID is open or committed
+	OwnID    bool       // Write: the client made the ID, and may take another if a node cancels it
 	Once     bool       // Write: finish at the first verdict, even not-applied
 	Term     uint64     // Fate: zero if no term bounds the attempts. Write, with Fresh and Once: its only attempt's fence, or zero
 	Lease    Lease      // Write: nil if it may take effect at any time
@@ -51,8 +52,8 @@ type Request[T any] struct {
 	tried   Time           // when that attempt was sent
 	refusal outcome.Reason // why the latest attempt came to nothing
 
-	// Serials of the submission, the latest attempt, and the latest attempt or question.
-	born, attempt, latest uint64
+	// Serials of the submission, the latest change of ID, the latest attempt, and the latest attempt or question.
+	born, renamed, attempt, latest uint64
 
 	at      cluster.NodeID // where it is out; zero if it is parked
 	since   Time           // when it went out
