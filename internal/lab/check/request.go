@@ -68,9 +68,10 @@ func (s *slot) rulesOut(by, attempt *history.Op) bool {
 	if by.Answer != history.NotApplied {
 		return false
 	}
-	switch by.Form {
-	case history.Cancel:
+	if by.Form == history.Cancel || by.Reason == "cancelled" { // a node may have cancelled it
 		return true
+	}
+	switch by.Form {
 	case history.Fate:
 		return attempt.Term != 0 && attempt.Term <= by.Term
 	case history.FailFast: // for the others, it has only the caller's word

@@ -77,6 +77,10 @@ func named(name string) (id history.ID) {
 }
 
 func setAnswer(op *history.Op, words []string) {
+	if words[0] == "cancelled" {
+		op.Answer, op.Reason = history.NotApplied, words[0]
+		return
+	}
 	var ok bool
 	if op.Answer, ok = answers[words[0]]; ok {
 		return
