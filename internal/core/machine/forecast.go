@@ -56,7 +56,7 @@ type Log interface {
 // maxGrowth is by how many bytes a write may be longer once it is decided. If it has more effects or a longer reply, it goes whole.
 const maxGrowth = 128
 
-// Decide returns the entry to propose at index in place of e, which is stamped and follows log, and how many of e's writes that has.
+// Decide returns the entry to propose at index in place of e, which is stamped and follows log, and how many of e's writes that deals with.
 // If those are none, the log must be applied further first. The entry is in buf's memory, which must not change
 // until m has applied it. If it does not enter the log, call Retract.
 func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out Entry, writes int) {
@@ -71,10 +71,7 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	f.begin(index, e)
 	out = append(buf[:0], e.header()...)
 	for id, w := range e.Writes() {
-		out = out.With(id, nil)
-		start := len(out)
-		out, _ = f.write(out, id, w)
-		binary.LittleEndian.PutUint32(out[start-4:], uint32(len(out)-start))
+		out = f.appendWrite(out, id, w)
 		writes++
 		if f.surplus > maxSurplus {
 			break
@@ -86,6 +83,20 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 		f.effects = nil
 	}
 	return out, writes
+}
+
+// appendWrite appends w to an entry as the log is to hold it. It leaves out a write that surely would not be executed, such as a resend.
+func (f *Forecast) appendWrite(e Entry, id outcome.ID, w command.Write) Entry {
+	switch {
+	case f.overlay.Admit(id):
+		e = e.With(id, nil)
+		start := len(e)
+		e, _ = f.admitted(e, id, w)
+		binary.LittleEndian.PutUint32(e[start-4:], uint32(len(e)-start))
+	case !f.overlay.Sure():
+		e = e.With(id, w)
+	}
+	return e
 }
 
 // Retract is told that the entry from Decide has not entered the log.
@@ -146,6 +157,11 @@ func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write) (_ []byte, 
 	if !f.overlay.Admit(id) {
 		return append(dst, w...), 0
 	}
+	return f.admitted(dst, id, w)
+}
+
+// admitted is write for an ID that the overlay has admitted.
+func (f *Forecast) admitted(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
 	switch w.Kind() {
 	case command.Txn, command.General, command.Multi, command.Watch:
 		return f.evaluate(dst, w)

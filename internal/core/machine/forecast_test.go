@@ -52,8 +52,29 @@ func (tw *twin) propose(e Entry) Entry {
 	}
 	entry := func(data []byte) *raftpb.Entry { return &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: data} }
 	tw.log, tw.buffers = append(tw.log, entry(logged)), append(tw.buffers, buf)
-	tw.truth = append(tw.truth, describe(tw.whole, tw.whole.Apply(entry(e))))
+	e, kept := leftOutLast(e, logged)
+	res := tw.whole.Apply(entry(e))
+	res.Outcomes = res.Outcomes[:kept]
+	tw.truth = append(tw.truth, describe(tw.whole, res))
 	return logged
+}
+
+// leftOutLast moves the writes that logged lacks to the end of e, so that the others have the same offsets in both.
+// One that is executed there shows in the count of outcomes.
+func leftOutLast(e, logged Entry) (_ Entry, kept int) {
+	var ids []outcome.ID
+	for id := range logged.Writes() {
+		ids = append(ids, id)
+	}
+	front, back := Entry(slices.Clone(e.header())), Entry(nil)
+	for id, w := range e.Writes() {
+		if kept < len(ids) && ids[kept] == id {
+			front, kept = front.With(id, w), kept+1
+		} else {
+			back = back.With(id, w)
+		}
+	}
+	return append(front, back...), kept
 }
 
 // apply applies the leader's entries, but for the last so many.
@@ -76,7 +97,7 @@ func describe(m *Machine, res Result) (text []byte) {
 	for _, key := range "abcde" {
 		q = q.With([]byte{byte(key)})
 	}
-	return fmt.Appendf(text, "version %d, keys %x", m.KV.Version(), xxh3.Hash(m.KV.Read(nil, q, 0)))
+	return fmt.Appendf(text, "%d outcomes, version %d, keys %x", m.KV.Stats().Outcomes, m.KV.Version(), xxh3.Hash(m.KV.Read(nil, q, 0)))
 }
 
 func parsed(words ...string) command.Write {
