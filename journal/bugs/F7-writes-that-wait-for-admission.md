@@ -1,6 +1,6 @@
 # F7. Writes that wait for admission miss the two election timeouts
 
-Close to [W3](W3-a-resend-adds-to-the-backlog.md). **Mended for the brief's 20,000 writes, and open for larger backlogs.**
+Close to [W3](W3-a-resend-adds-to-the-backlog.md). **Mended** in [journal 104](../104-a-backlog-in-time.md), up to a count that the guarantees state. What follows is from before that.
 
 **How it showed.** 20,000 writes without `FAILFAST` waited at a node with one core when the leader died. A round trip took 24 ms. Two timeouts after the election, 6,896 were still open.
 And `bench faults backlog` called its target met, though it judged only the writes that had been taken, an eighth of all.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -213,7 +214,8 @@ type Answers struct {
 	Term   uint64
 	List   []Answer
 
-	AppliedTime int64 // the time of an entry that the sender has applied, or 0
+	AppliedTime int64      // the time of an entry that the sender has applied, or 0
+	Grant       flow.Grant // from the leader of Term, or zero
 
 	// MayBar says that an attempt which seems open may have been refused without an outcome. Only its write can tell.
 	MayBar bool
@@ -238,6 +240,8 @@ func (as *Answers) fields(c *codec) {
 	number(c, &as.Stream)
 	number(c, &as.Term)
 	number(c, &as.AppliedTime)
+	number(c, &as.Grant.Allowance)
+	number(c, &as.Grant.Span)
 	flag(c, &as.MayBar)
 	list(c, &as.List, func(a *Answer, c *codec) {
 		o := &a.Outcome

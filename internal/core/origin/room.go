@@ -71,7 +71,6 @@ func (ws *writes) refuseWaiting(t time.Duration) {
 		if ws.view.Leader == 0 || req.Came < ws.view.elected {
 			why = outcome.NoLeader // it was an outage that kept it waiting
 		}
-		ws.undecided -= sizeOf(req)
 		ws.refuse(req, why)
 	})
 }

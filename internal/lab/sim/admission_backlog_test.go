@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 // Nothing is busy here: the simulator's nodes take no time to work, so only rounds count.
@@ -53,11 +51,10 @@ func TestAFarLargerBacklogIsDecidedWithinTwoTimeoutsOfANewLeader(t *testing.T) {
 	})
 }
 
-// No node can decide a backlog of any size in two timeouts.
 func TestABacklogOfLargeWritesIsDecidedWithinTwoTimeoutsOfANewLeader(t *testing.T) {
 	value := strings.Repeat("x", 64<<10)
 	large := func(s *stage, n *node, _ *job) *call { return s.req(n, s.set(0, key(0, 0), value)) }
-	tellTimes(mark.OpenBug(t, "F7", "expected that no write is still open two timeouts after the election"), 1, 5, func(s *stage) {
+	tellTimes(t, 1, 5, func(s *stage) {
 		s.backlogOf(1000, large)
 	})
 }

@@ -15,8 +15,22 @@ import (
 
 // Stories with more in flight than a seed can afford.
 
+// earnCredit has each node commit 12 MB, so that for a moment it may have about as much at the leader.
+func (s *stage) earnCredit(nodes ...*node) {
+	var writes []*call
+	for _, n := range nodes {
+		for range 12 {
+			writes = append(writes, s.req(n, s.set(0, key(0, 0), strings.Repeat("x", command.MaxValue))))
+		}
+	}
+	for _, w := range writes {
+		s.expect(w, outcome.Committed)
+	}
+}
+
 func TestTwentyThousandPendingWritesAreSettledByOneEntry(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) {
+		s.earnCredit(s.a, s.b, s.outsider)
 		var writes []*call
 		half := func() {
 			for range 10_000 {
@@ -63,7 +77,7 @@ func TestAFailFastWriteThatNoNodeTakesIsRefusedInTimeAndOthersWait(t *testing.T)
 	tellTimes(t, 1, 5, func(s *stage) {
 		s.expect(s.plain(s.a, s.incr(0)), outcome.Committed)
 		s.loseRaft(raftpb.MsgApp)
-		for range 13 { // they fill the window at the leader
+		for range 13 { // they use up its credit
 			s.req(s.a, s.set(0, key(0, 0), strings.Repeat("x", command.MaxValue)))
 		}
 		s.moment()
@@ -86,8 +100,9 @@ func TestAFloodIsRefusedWhileAReplicaRejoinsBehindIt(t *testing.T) {
 		for range 20 {
 			writes = append(writes, s.once(s.outsider, s.set(0, key(0, 0), strings.Repeat("x", command.MaxValue))))
 		}
-		s.moment()
-		s.must(slices.ContainsFunc(writes, func(c *call) bool { return c.Outcome.Reason == outcome.Overloaded }), "some are refused")
+		s.within(timeout, "some are refused", func() bool {
+			return slices.ContainsFunc(writes, func(c *call) bool { return c.Outcome.Reason == outcome.Overloaded })
+		})
 
 		s.a.crash(false)
 		s.heal()

@@ -269,9 +269,11 @@ func TestABacklogInNarrowLanesEndsUnderOneLeader(t *testing.T) {
 }
 
 // A follower takes 150 kB at once. Its lane needs three seconds for that, and the leader dies meanwhile.
-// The writes lack FAILFAST, so they cannot be refused, and must cross the lanes again.
-func TestVerdictsArePromptThoughLanesAreFull(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N6", "each write has its verdict"), 1, 3, func(s *stage) {
+// These lanes are below the promise's limit: a first credit needs over three timeouts to cross one. The verdicts
+// are late by its way to the leader and from there, and not by the size of the backlog.
+func TestVerdictsWaitOnlyForOneCreditThoughLanesAreFull(t *testing.T) {
+	const firstCredit = 128*256 + 3000 // bytes, with the write that passes it
+	tellTimes(t, 3, 3, func(s *stage) {
 		s.narrowLanes(20 * time.Microsecond)
 		var writes []*call
 		for i := range 50 {
@@ -280,7 +282,7 @@ func TestVerdictsArePromptThoughLanesAreFull(t *testing.T) {
 		}
 		s.leader.crash(false)
 		s.successor()
-		s.within(2*timeout, "each write has its verdict", func() bool {
+		s.within(2*timeout+2*firstCredit*20*time.Microsecond, "each write has its verdict", func() bool {
 			return !slices.ContainsFunc(writes, func(w *call) bool { return !w.answered() })
 		})
 	})
@@ -436,9 +438,10 @@ func TestTheFloorWaitsForABacklogAndThenCatchesUp(t *testing.T) {
 			s.pass(time.Millisecond)
 		}
 		s.pass(3 * s.settings.Retention / 2)
+		s.must(writes[0].committed() && !writes[len(writes)-1].answered(), "the backlog moves, and is still there")
 		s.leader.crash(false)
 		for _, w := range writes {
-			s.within(2*time.Minute, "the write commits", w.committed)
+			s.within(2*time.Minute, "the write commits or is cancelled", func() bool { return w.committed() || w.Outcome.Reason == outcome.Cancelled })
 		}
 		s.reached("floor.held-for-backlog")
 		s.pass(s.settings.Retention/2 + 10*timeout)

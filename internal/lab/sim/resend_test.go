@@ -34,7 +34,8 @@ func TestAResendOfACommittedWriteDoesNotWaitInABacklog(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.a) })
 }
 
-// A node without a replica cannot tell a resend from a new write. But it keeps no backlog for the resend to wait in.
+// A node without a replica cannot tell a resend from a new write. But it keeps no backlog for the resend
+// to wait in, if it has been served as much as its connections would need to bring so many writes.
 func TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider) })
 }
@@ -45,6 +46,9 @@ func (s *stage) resendBehindABacklog(n *node) {
 	hold := s.hold(0, key(0, 1), "ann", 50*timeout)
 	s.expect(s.req(s.b, hold), outcome.Committed)
 	s.pass(timeout)
+	if n == s.outsider {
+		s.earnCredit(n)
+	}
 	for i := range 30_000 {
 		s.req(n, s.hold(0, key(0, seats+i), "mine", 50*timeout))
 	}

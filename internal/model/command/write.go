@@ -25,7 +25,7 @@ const (
 //
 //	Txn       kind | reply | step…         step = op | len key | len value | varint n
 //	General   kind | call                  see [Call]
-//	Void      kind | reason
+//	Void      kind | reason | [uint64 hash of the write that it replaces]
 //	Change    kind | change op | uint32 node | [uint32 node that a promotion replaces]
 //	Seal      kind | 0
 //	Sequence  kind | uint16 count | part…  see sequence.go
@@ -118,6 +118,11 @@ func (w Write) With(s Step) Write {
 // NewVoid returns the Write that voids its request ID for the given reason.
 func NewVoid(why outcome.Reason) Write { return Write{byte(Void), byte(why)} }
 
+// Cancellation returns the Void that can go in w's place. It has w's hash, so an ID that belongs to another command still shows as reused.
+func (w Write) Cancellation() Write {
+	return binary.LittleEndian.AppendUint64(append(make(Write, 0, 10), byte(Void), byte(outcome.Cancelled)), uint64(w.Hash()))
+}
+
 // ChangeOp is a single step of membership change.
 type ChangeOp uint8
 
@@ -189,13 +194,16 @@ func (w Write) Steps() iter.Seq[Step] {
 // A Hash tells two commands under one request ID apart. Zero matches any command.
 type Hash uint64
 
-// Hash returns w's hash. A Void is about whatever command has its ID, so its
+// Hash returns w's hash. A Void from [NewVoid] is about whatever command has its ID, so its
 // hash is zero; no other is. A Multi's leaves out the watches, which differ
 // when it is sent again on another connection.
 func (w Write) Hash() Hash {
 	switch w.Kind() {
 	case Void:
-		return 0
+		if len(w) == 2 {
+			return 0
+		}
+		return Hash(binary.LittleEndian.Uint64(w[2:]))
 	case Decided, DecidedParts:
 		return Hash(binary.LittleEndian.Uint64(w[1:]))
 	case Multi:
@@ -216,7 +224,7 @@ func (w Write) Valid() bool {
 	case General:
 		return w.Call().valid()
 	case Void:
-		return len(w) == 2 && outcome.Cancelled <= w.Reason() && w.Reason() <= outcome.ChangeUnsafe
+		return (len(w) == 2 || len(w) == 10) && outcome.Cancelled <= w.Reason() && w.Reason() <= outcome.ChangeUnsafe
 	case Change:
 		isSwap := w.Replaces() != 0 && ChangeOp(w[1]) == Promote
 		return isSwap || len(w) == changeSize && AddLearner <= ChangeOp(w[1]) && ChangeOp(w[1]) <= Remove

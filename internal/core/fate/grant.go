@@ -1,0 +1,50 @@
+package fate
+
+import (
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/flow"
+)
+
+// A granter names the origins' credit, from how long their proposals stay in a ledger.
+type granter struct {
+	w        *world.World
+	governor *flow.Governor
+
+	outstanding int // the cost of the unanswered proposals
+	senders     int // the streams that have any
+}
+
+func (g *granter) take(s *stream, cost int) {
+	if s.open == 0 {
+		g.senders++
+	}
+	s.open++
+	g.outstanding += cost
+}
+
+// serve takes off a batch that has been applied.
+func (g *granter) serve(b *Batch) {
+	var served flow.Sample
+	cost := 0
+	for i := range b.claims {
+		cost += b.claims[i].cost
+	}
+	served.Add(cost, g.w.Since(b.taken), true)
+	g.governor.SetElectionTimeout(g.w.ElectionTimeout)
+	g.governor.Observe(g.w.Now.Running, served, g.outstanding, g.senders)
+
+	g.outstanding -= cost
+	for i := range b.claims {
+		s := b.claims[i].stream
+		s.open--
+		if s.open == 0 {
+			g.senders--
+		}
+	}
+}
+
+// newGranter gives a group its share of what a node takes on trust.
+func newGranter(w *world.World) granter {
+	own := flow.Grant{Allowance: flow.Trust}.PerGroup(w.Groups, len(w.Nodes))
+	return granter{w: w, governor: flow.NewGovernor(own.Allowance)}
+}

@@ -1,0 +1,57 @@
+package origin
+
+import (
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/request"
+)
+
+// The writes that an origin held at an election, its backlog, are owed their verdicts within two election timeouts.
+// One without FAILFAST may have other attempts anywhere, so only the log can call it not applied. The origin
+// forwards them for as long as it can. For the rest it forwards cancellations, which are small and need no credit.
+// See journal/104-a-backlog-in-time.md.
+
+const (
+	// cancelCost is the work in a cancellation, as package flow counts it.
+	cancelCost = 2
+
+	// A shorter election timeout cancels no sooner, since a credit's span does not shrink with it.
+	leastBacklogTimeout = 200 * time.Millisecond
+)
+
+// watchBacklog begins to cancel at the last moment at which that gives every verdict in time.
+func (ws *writes) watchBacklog() {
+	if !ws.cancelling && ws.backlogIsDue() {
+		ws.cancelling = true
+		ws.room.removeIf(ws.inBacklog, func(req *request.Request) { ws.enqueue(req, req.Came) })
+	}
+}
+
+// backlogIsDue reports whether one more round, and the cancellation of all that is unsent, would leave less than a quarter
+// of a timeout to spare. It goes by the speed since the election, and first gives the leader time to show that.
+func (ws *writes) backlogIsDue() bool {
+	timeout, since := max(ws.w.ElectionTimeout, leastBacklogTimeout), ws.w.Since(ws.view.elected)
+	if ws.credit.served == 0 || since < 3*timeout/4 {
+		return since >= 5*timeout/4
+	}
+	unsent := int(ws.first+uint64(len(ws.queue))-ws.next) + len(ws.room.waiting)
+	cancelling := since * time.Duration(unsent*cancelCost) / time.Duration(ws.credit.served)
+	return since+ws.credit.round+cancelling >= 7*timeout/4
+}
+
+func (ws *writes) inBacklog(req *request.Request) bool { return req.Came < ws.view.elected }
+
+// cancelIfDue gives up forwarding p if it is of a backlog that is due, and would have to wait any longer.
+// The parts of a cancelled sequence would only be sent again, and the node's own kinds of write are few.
+func (ws *writes) cancelIfDue(p *proposal) {
+	if !ws.cancelling || !ws.inBacklog(p.req) || p.once() || p.cancelled {
+		return
+	}
+	kind := p.req.Write.Kind()
+	mustWait := ws.credit.spent(ws.w.Now.Running) || ws.inFlight+overhead+int(p.room) >= window
+	if mustWait && (kind == command.Txn || kind == command.General || kind == command.Multi) {
+		ws.w.Mark("write.backlog-cancelled")
+		p.cancelled, p.room = true, 0 // if an earlier attempt has committed, its response is fetched
+	}
+}
