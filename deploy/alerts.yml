@@ -94,6 +94,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days."
 
+      - alert: VerdictBackupIsOld
+        expr: min(verdict_backup_age_seconds) > 26 * 3600 < +Inf
+        labels: {severity: ticket}
+        annotations:
+          summary: "The last whole backup is over 26 hours old. See why 'verdict backup' fails."
+
       - alert: VerdictReloadRefused
         expr: verdict_reload_refused == 1
         for: 5m

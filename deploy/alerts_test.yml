@@ -74,3 +74,12 @@ tests:
       - {series: 'verdict_outcome_after_election_seconds_bucket{instance="late",le="+Inf"}', values: 0x4 100x15}
     promql_expr_test:
       - {expr: count by (instance) (ALERTS), eval_time: 4m, exp_samples: [{labels: '{instance="late"}', value: 1}]}
+
+  - name: a backup is old only if no node knows of a newer one
+    interval: 1m
+    input_series:
+      - {series: 'verdict_backup_age_seconds{instance="n1"}', values: 100000x10}
+      - {series: 'verdict_backup_age_seconds{instance="n2"}', values: 60x2 100000x7}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 6m, exp_samples: [{labels: '{}', value: 1}]}

@@ -56,7 +56,7 @@ type container struct {
 
 func renderChart(t *testing.T, values string) map[string][]workload {
 	if _, err := exec.LookPath("helm"); err != nil {
-		t.Skip("install Helm to run this")
+		missing(t, "helm", "see helm.sh")
 	}
 	if out, err := exec.Command("helm", "lint", "--strict", "../deploy/chart", "--set", values).CombinedOutput(); err != nil {
 		t.Fatalf("helm lint: %v\n%s", err, out)

@@ -163,7 +163,7 @@ func restoreThroughKills(t *testing.T, path string) loneNode {
 				if piece, loads := arg.(server.Piece); verb == step && (!loads || piece.Group > 0) {
 					kill()
 				}
-			}), server.InitRequest{})
+			}), server.InitRequest{}, func(int, int) {})
 			same(t, errors.Is(err, context.Canceled), true)
 		})
 	}

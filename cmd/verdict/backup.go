@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +9,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
 
@@ -24,6 +23,7 @@ func init() {
 		Long: `Copy every key and every remembered outcome to a new file, while the cluster serves.
 Each group is copied as it was at one instant, with every write that was acknowledged
 before the backup began. The command must be able to reach every node's client port.
+With - for FILE it writes to standard output, or verifies standard input.
 
 --salvage is the last resort for a cluster that has lost the majority of its placement
 group. IT ENDS THE CLUSTER FOR GOOD, so that 'verdict restore' can found its successor.
@@ -40,43 +40,86 @@ are changed or deleted. After any failure, run it again.`,
 	var gone []string
 	addGoneFlag(cmd, &gone)
 	cmd.MarkFlagsMutuallyExclusive("verify", "salvage")
-	take := func(ctx context.Context, path string, progress func(done, groups int)) error {
-		if !*salvage {
-			return backup.Take(ctx, r.adminAt, path, progress)
-		}
-		if !cmd.Flags().Changed("timeout") {
-			r.timeout = salvageTimeout
-		}
-		return backup.Salvage(ctx, r.adminAt, path, gone, progress)
-	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(gone) > 0 && !*salvage {
+		ctx, path, out, began := cmd.Context(), args[0], cmd.OutOrStdout(), time.Now()
+		progress := groupProgress(cmd, "copied")
+		var s backup.Summary
+		var err error
+		switch {
+		case len(gone) > 0 && !*salvage:
 			return errors.New("--gone goes only with --salvage")
-		}
-		if !*verify {
-			notes := rate.Sometimes{Interval: 5 * time.Second}
-			notes.Do(func() {}) // a short backup needs none
-			err := take(cmd.Context(), args[0], func(done, groups int) {
-				notes.Do(func() { fmt.Fprintf(cmd.ErrOrStderr(), "%d of %d groups copied\n", done, groups) })
-			})
-			if err != nil {
-				return err
+		case *salvage && path == "-":
+			return errors.New("--salvage needs a file, since a stream cannot be taken back")
+		case *salvage:
+			if !cmd.Flags().Changed("timeout") {
+				r.timeout = salvageTimeout
 			}
+			err = backup.Salvage(ctx, r.adminAt, path, gone, progress)
+		case *verify && path == "-":
+			s, err = backup.Verify(cmd.InOrStdin())
+			if err != nil {
+				return fmt.Errorf("the input is not a usable backup: %w", err)
+			}
+		case *verify:
+		case path == "-":
+			counted := &countingWriter{Writer: out}
+			s.Header, err = backup.TakeStream(ctx, r.adminAt, counted, progress)
+			s.Bytes, out = counted.bytes, cmd.ErrOrStderr()
+		default:
+			err = backup.Take(ctx, r.adminAt, path, progress)
 		}
-		f, err := backup.Open(args[0])
+		if err == nil && path != "-" {
+			s, err = verifyFile(path)
+		}
 		if err != nil {
 			return err
 		}
-		defer f.Close()
-		if r.json {
-			return printJSON(cmd.OutOrStdout(), f)
+		if !*verify && !*salvage {
+			noteBackup(cmd, *r, server.BackedUp{Cluster: s.Cluster, Took: time.Since(began)})
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%s is whole: %d groups of cluster %s, %s, with %s\n",
-			args[0], f.Groups, f.Cluster, humanize.IBytes(uint64(f.Bytes)), contentsOf(f.Header))
-		printLosses(cmd.OutOrStdout(), f.Header)
+		if r.json {
+			return printJSON(out, s)
+		}
+		fmt.Fprintf(out, "%s is whole: %d groups of cluster %s, %s, with %s\n",
+			path, s.Groups, s.Cluster, humanize.IBytes(uint64(s.Bytes)), contentsOf(s.Header))
+		printLosses(out, s.Header)
 		return nil
 	}
 	root.AddCommand(cmd)
+}
+
+func verifyFile(path string) (backup.Summary, error) {
+	f, err := backup.Open(path)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	return f.Summary, f.Close()
+}
+
+// noteBackup tells the cluster of a whole backup. That needs the placement group, which the backup did not.
+func noteBackup(cmd *cobra.Command, r remote, b server.BackedUp) {
+	r.timeout = min(r.timeout, 2*time.Second)
+	if err := r.admin(cmd.Context(), "backed-up", b, new(struct{})); err != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "verdict_backup_age_seconds may not count this backup:", err)
+	}
+}
+
+func groupProgress(cmd *cobra.Command, verb string) backup.Progress {
+	notes := newNotes()
+	return func(done, groups int) {
+		notes.Do(func() { fmt.Fprintf(cmd.ErrOrStderr(), "%d of %d groups %s\n", done, groups, verb) })
+	}
+}
+
+type countingWriter struct {
+	io.Writer
+	bytes int64
+}
+
+func (w *countingWriter) Write(b []byte) (int, error) {
+	n, err := w.Writer.Write(b)
+	w.bytes += int64(n)
+	return n, err
 }
 
 // salvageTimeout allows for the waits of a large cluster, and for a survivor that must first read a group from its disk.

@@ -17,7 +17,8 @@ func init() {
 		Long: `Found a new cluster from a backup, on any number of running, empty nodes, in place of
 'verdict init'. It has as many groups as the old one. A damaged backup is refused
 before anything is sent. A setting that neither this command nor the nodes' flags give
-is taken from the backup.
+is taken from the backup. With - for FILE it reads standard input; damage is then found
+on the way, but still before any node has written anything.
 
 Stop the old cluster first. Writes made after the backup are lost, and their request
 IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.
@@ -32,13 +33,8 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 	addFoundingFlags(cmd, &req)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		f, err := backup.Open(args[0])
-		if err != nil {
-			return err
-		}
-		defer f.Close()
 		req.Settings = chosenSettings(cmd.Flags())
-		c, err := f.Restore(cmd.Context(), r.adminAt, req)
+		f, c, err := restoreFrom(cmd, r, args[0], req)
 		if err != nil {
 			return err
 		}
@@ -53,4 +49,18 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 		return nil
 	}
 	root.AddCommand(cmd)
+}
+
+func restoreFrom(cmd *cobra.Command, r *remote, path string, req server.InitRequest) (backup.Summary, *server.Charter, error) {
+	progress := groupProgress(cmd, "sent")
+	if path == "-" {
+		return backup.RestoreStream(cmd.Context(), r.adminAt, cmd.InOrStdin(), req, progress)
+	}
+	f, err := backup.Open(path)
+	if err != nil {
+		return backup.Summary{}, nil, err
+	}
+	defer f.Close()
+	c, err := f.Restore(cmd.Context(), r.adminAt, req, progress)
+	return f.Summary, c, err
 }

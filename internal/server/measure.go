@@ -39,7 +39,7 @@ func (s *server) Measure() admin.Measures {
 	m.Flow = s.api.Flow()
 	if s.isMember() {
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
-		m.Room = s.node.Room()
+		m.Room, m.BackedUp = s.node.Room(), s.cached().BackedUp
 	}
 	return m
 }

@@ -33,6 +33,7 @@ func (s *server) adminVerbs() verbs {
 		"change":    memberVerb(s, s.change),
 		"recover":   memberVerb(s, s.recoverGroups),
 		"backup":    memberVerb(s, s.forwardBackup),
+		"backed-up": memberVerb(s, s.noteBackup),
 		"salvage":   memberVerb(s, s.salvage),
 
 		"restore-plan":  verb(s.planRestore),

@@ -2,10 +2,13 @@ package admin
 
 import (
 	"errors"
-	"github.com/tallyhoe/verdict/internal/server/api"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/server/api"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -35,6 +38,7 @@ type Measures struct {
 	ElectionTimeout float64 // seconds
 	MemoryLimit     int64   // 0 if there is none
 	Room            room.Report
+	BackedUp        int64 // see cluster.Map
 }
 
 func metrics(own []prometheus.Collector) http.Handler {
@@ -100,6 +104,11 @@ func (s sheet) node(m *Measures) {
 	s.gauge("ready", "Whether /readyz says ok.", bit(m.Ready))
 	s.gauge("election_timeout_seconds", "The configured election timeout.", m.ElectionTimeout)
 	s.counter("paused_seconds_total", "Time for which the process was paused or starved. Other durations leave it out.", m.Paused.Seconds())
+	backupAge := math.Inf(1)
+	if m.BackedUp != 0 {
+		backupAge = time.Since(time.Unix(m.BackedUp, 0)).Seconds()
+	}
+	s.gauge("backup_age_seconds", "Time since the cluster's last whole backup began; +Inf before the first.", backupAge)
 	for name, n := range m.Marks {
 		s.counter("marks_total", "Rare paths taken, such as election.won.", float64(n), "mark", name)
 	}

@@ -2,9 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,42 +17,57 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
 
-// uploads is how many nodes are sent data at once.
+// uploads is how many replicas are sent data at once.
 const uploads = 16
 
-// Restore founds a cluster as req asks, with f's groups. The nodes keep what they
-// are sent in memory, and write nothing until every one of them has it all.
-func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest) (*server.Charter, error) {
-	req.Groups, req.Succeeds, req.Clock = f.Groups, f.Ends, time.Now().UnixMilli()
-	if f.Settings.Version != 0 {
-		req.BackedUp = f.Settings.Choices()
+// restore founds a cluster from the groups that read gives, which it asks for in order. The nodes
+// keep what they are sent in memory, and write nothing until every one of them has it all.
+func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, read groupReader, progress Progress) (*server.Charter, error) {
+	req.Groups, req.Succeeds, req.Clock = h.Groups, h.Ends, time.Now().UnixMilli()
+	if h.Settings.Version != 0 {
+		req.BackedUp = h.Settings.Choices()
 	}
 	c := new(server.Charter)
 	if err := ask(ctx, "", "restore-plan", req, c); err != nil {
 		return nil, err
 	}
-	work, workCtx := errgroup.WithContext(ctx)
-	work.SetLimit(uploads)
-	for _, n := range c.Map.Nodes {
-		work.Go(func() error {
-			addr, err := wayTo(workCtx, ask, c, n)
-			if err != nil {
-				return fmt.Errorf("nothing was restored: reaching %s: %w", n.Name, err)
-			}
-			for g, group := range c.Map.Groups {
-				if _, member := group.Members.On(n.ID); !member {
-					continue
-				} else if err := f.upload(workCtx, ask, c, cluster.GroupID(g), n, addr); err != nil {
-					return fmt.Errorf("nothing was restored: sending group %d to %s: %w", g, n.Name, err)
-				}
-			}
-			return nil
-		})
-	}
-	if err := work.Wait(); err != nil {
-		return nil, err
+	if err := uploadAll(ctx, ask, c, read, progress); err != nil {
+		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}
 	return c, ask(ctx, "", "restore-found", c, new(cluster.Map))
+}
+
+type groupReader func(cluster.GroupID) (io.ReaderAt, error)
+
+func uploadAll(ctx context.Context, ask Ask, c *server.Charter, read groupReader, progress Progress) error {
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(uploads)
+	ways := map[cluster.NodeID]func() (string, error){}
+	for _, n := range c.Map.Nodes {
+		ways[n.ID] = sync.OnceValues(func() (string, error) { return wayTo(ctx, ask, c, n) })
+	}
+	for i, group := range c.Map.Groups {
+		g := cluster.GroupID(i)
+		data, err := read(g)
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(err, work.Wait(), ctx.Err())
+		}
+		for _, member := range group.Members.List {
+			n, _ := c.Map.Node(member.Node)
+			work.Go(func() error {
+				addr, err := ways[n.ID]()
+				if err != nil {
+					return fmt.Errorf("reaching %s: %w", n.Name, err)
+				}
+				if err := upload(ctx, ask, c, data, n, addr); err != nil {
+					return fmt.Errorf("sending group %d to %s: %w", g, n.Name, err)
+				}
+				return nil
+			})
+		}
+		progress(i, len(c.Map.Groups))
+	}
+	return work.Wait()
 }
 
 // wayTo returns the address at which to send n's pieces: its own if that works, or else the operator's choice.
@@ -66,13 +84,13 @@ func wayTo(ctx context.Context, ask Ask, c *server.Charter, n cluster.Node) (str
 	return "", nil
 }
 
-func (f *File) upload(ctx context.Context, ask Ask, c *server.Charter, g cluster.GroupID, n cluster.Node, addr string) error {
-	r, err := snapshot.NewReader(f.from(f.starts[g]))
+func upload(ctx context.Context, ask Ask, c *server.Charter, data io.ReaderAt, n cluster.Node, addr string) error {
+	r, err := snapshot.NewReader(io.NewSectionReader(data, 0, math.MaxInt64))
 	if err != nil {
 		return err
 	}
 	var rest []byte // of the chunk that was read last
-	for p := (server.Piece{Cluster: c.Map.Cluster, Group: g, Term: r.Meta.Term, Index: r.Meta.Index, To: n.Peer}); !p.Last; p.Chunks = nil {
+	for p := (server.Piece{Cluster: c.Map.Cluster, Group: r.Meta.Group, Term: r.Meta.Term, Index: r.Meta.Index, To: n.Peer}); !p.Last; p.Chunks = nil {
 		rest, err = fill(&p, r, rest)
 		if err != nil {
 			return err

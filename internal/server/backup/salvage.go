@@ -16,13 +16,13 @@ import (
 
 // Salvage is [Take] for a cluster that has lost majorities, and ends that cluster for good. gone names the nodes
 // that do not answer. It changes no survivor's keys, so it can be run any number of times.
-func Salvage(ctx context.Context, ask Ask, path string, gone []string, progress func(done, groups int)) error {
+func Salvage(ctx context.Context, ask Ask, path string, gone []string, progress Progress) error {
 	return create(path, func(file *os.File) error {
 		var plan server.Salvageable
 		if err := ask(ctx, "", "salvage", server.SalvageRequest{Gone: gone}, &plan); err != nil {
 			return err
 		}
-		t := taker{ask: ask, file: file, status: plan.Status, failures: map[string]int{}, sealed: true}
+		t := taker{ask: ask, out: &fileSink{File: file}, status: plan.Status, failures: map[string]int{}, sealed: true}
 		err := t.salvage(ctx, plan.Lost, progress)
 		if err == nil {
 			err = checkStillGone(ctx, ask, gone)
@@ -34,10 +34,10 @@ func Salvage(ctx context.Context, ask Ask, path string, gone []string, progress 
 	})
 }
 
-func (t *taker) salvage(ctx context.Context, lost []placement.LostGroup, progress func(done, groups int)) error {
+func (t *taker) salvage(ctx context.Context, lost []placement.LostGroup, progress Progress) error {
 	h := headerOf(t.status)
 	h.Lost, h.Ends = lost, append(t.status.Succeeds, h.Cluster)
-	if err := writeHeader(t.file, h); err != nil {
+	if err := writeHeader(t.out, h); err != nil {
 		return err
 	}
 	for g := range h.Groups {
@@ -73,7 +73,7 @@ func (t *taker) copyLost(ctx context.Context, lost placement.LostGroup) error {
 func (t *taker) writeEmpty(g cluster.GroupID) error {
 	state := kv.New(g, kv.Heap, 0)
 	defer state.Close()
-	source, w := state.Snapshot(), snapshot.NewWriter(t.file, disk.SnapshotMeta{Group: g})
+	source, w := state.Snapshot(), snapshot.NewWriter(t.out, disk.SnapshotMeta{Group: g})
 	for !source.Closed() {
 		chunk, _ := source.Next(nil)
 		if err := w.Write(chunk); err != nil {

@@ -32,25 +32,39 @@ func IsFirstContact(arg any) bool {
 	return false
 }
 
+// A Progress is told how many groups are done.
+type Progress func(done, groups int)
+
 // Take backs a cluster up to a new file, one group after another.
-func Take(ctx context.Context, ask Ask, path string, progress func(done, groups int)) error {
+func Take(ctx context.Context, ask Ask, path string, progress Progress) error {
 	return create(path, func(file *os.File) error {
-		var status server.Status
-		if err := ask(ctx, "", "status", nil, &status); err != nil {
-			return err
-		}
-		if err := writeHeader(file, headerOf(status)); err != nil {
-			return err
-		}
-		t := taker{ask: ask, file: file, status: status, failures: map[string]int{}}
-		for i, g := range status.Groups {
-			if err := t.follow(ctx, i); err != nil {
-				return fmt.Errorf("no backup was made: group %d: %w", g.ID, err)
-			}
-			progress(i+1, len(status.Groups))
-		}
-		return nil
+		_, err := takeInto(ctx, ask, &fileSink{File: file}, progress)
+		return err
 	})
+}
+
+// TakeStream is [Take] for a pipe. After a failure, what it has written is not a whole backup.
+func TakeStream(ctx context.Context, ask Ask, out io.Writer, progress Progress) (Header, error) {
+	return takeInto(ctx, ask, &pipeSink{out: out}, progress)
+}
+
+func takeInto(ctx context.Context, ask Ask, out sink, progress Progress) (Header, error) {
+	var status server.Status
+	if err := ask(ctx, "", "status", nil, &status); err != nil {
+		return Header{}, err
+	}
+	h := headerOf(status)
+	if err := writeHeader(out, h); err != nil {
+		return h, err
+	}
+	t := taker{ask: ask, out: out, status: status, failures: map[string]int{}}
+	for i, g := range status.Groups {
+		if err := t.follow(ctx, i); err != nil {
+			return h, fmt.Errorf("no backup was made: group %d: %w", g.ID, err)
+		}
+		progress(i+1, len(status.Groups))
+	}
+	return h, out.keep()
 }
 
 func headerOf(status server.Status) Header {
@@ -76,7 +90,7 @@ func create(path string, write func(*os.File) error) error {
 
 type taker struct {
 	ask       Ask
-	file      *os.File
+	out       sink
 	status    server.Status
 	failures  map[string]int // by the node's name
 	sealed    bool           // the groups that serve are
@@ -107,8 +121,7 @@ func (t *taker) follow(ctx context.Context, i int) error {
 
 // group copies g from one of its voters, and starts over at the next if that one fails.
 func (t *taker) group(ctx context.Context, g server.GroupStatus) error {
-	start, err := t.file.Seek(0, io.SeekCurrent)
-	if err != nil {
+	if err := t.out.keep(); err != nil {
 		return err
 	}
 	failure := errors.New("it has no voters")
@@ -119,9 +132,7 @@ func (t *taker) group(ctx context.Context, g server.GroupStatus) error {
 		}
 		t.failures[n.Name]++
 		failure = fmt.Errorf("none of its voters could give it; the last, %s: %w", n.Name, err)
-		if _, err := t.file.Seek(start, io.SeekStart); err != nil {
-			return err
-		} else if err := t.file.Truncate(start); err != nil {
+		if err := t.out.drop(); err != nil {
 			return err
 		}
 	}
@@ -175,7 +186,7 @@ func (t *taker) copy(ctx context.Context, req server.BackupRequest, n server.Nod
 	if err != nil {
 		return err
 	}
-	w := snapshot.NewWriter(t.file, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
+	w := snapshot.NewWriter(t.out, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
 	for {
 		for _, chunk := range p.Chunks {
 			if err := w.Write(chunk); err != nil {

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
+)
+
+// A Summary describes a backup that has been read or written.
+type Summary struct {
+	Header
+	Bytes int64 `json:"bytes"`
+}
+
+// A scanner checks a backup from start to end, a group at a time.
+type scanner struct {
+	Summary // Bytes is how many it has read
+	in      io.Reader
+	next    int // group
+}
+
+// newScanner reads the header. The scanner is never nil.
+func newScanner(in io.Reader) (*scanner, error) {
+	s := &scanner{in: bufio.NewReader(in)}
+	err := s.snapshot(headerMeta.Group, io.Discard, func(text []byte) error { return json.Unmarshal(text, &s.Header) })
+	return s, err
+}
+
+func (s *scanner) Read(b []byte) (int, error) {
+	n, err := s.in.Read(b)
+	s.Bytes += int64(n)
+	return n, err
+}
+
+// group checks the next group, and copies its bytes to w. After the last, the input must end.
+func (s *scanner) group(w io.Writer) error {
+	if err := s.snapshot(cluster.GroupID(s.next), w, checkFormat); err != nil {
+		return fmt.Errorf("group %d: %w", s.next, err)
+	}
+	s.next++
+	if s.next < s.Groups {
+		return nil
+	}
+	if n, _ := io.ReadFull(s.in, make([]byte, 1)); n > 0 {
+		return errors.New("it goes on after its last group")
+	}
+	return nil
+}
+
+func (s *scanner) snapshot(g cluster.GroupID, w io.Writer, use func(chunk []byte) error) error {
+	r, err := snapshot.NewReader(io.TeeReader(s, w))
+	if err != nil {
+		return err
+	}
+	if r.Meta.Group != g {
+		return fmt.Errorf("group %d is out of place", r.Meta.Group)
+	}
+	for {
+		chunk, err := r.Next()
+		if err == io.EOF {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if err := use(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+func checkFormat(chunk []byte) error {
+	if err := kv.CheckFormat(chunk); err != nil {
+		return fmt.Errorf("%w; use a newer release", err)
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+// Verify reads a backup to its end, and fails if any byte is wrong, missing or extra, or if its format is too new.
+func Verify(in io.Reader) (Summary, error) {
+	s, err := newScanner(in)
+	for err == nil && s.next < s.Groups {
+		err = s.group(io.Discard)
+	}
+	return s.Summary, err
+}
+
+// RestoreStream is [File.Restore] for a backup that can be read only once. It holds a few
+// groups in memory. Damage is found only on the way, but before any node has written anything.
+func RestoreStream(ctx context.Context, ask Ask, in io.Reader, req server.InitRequest, progress Progress) (Summary, *server.Charter, error) {
+	s, err := newScanner(in)
+	if err != nil {
+		return s.Summary, nil, fmt.Errorf("the input is not a usable backup: %w", err)
+	}
+	read := func(cluster.GroupID) (io.ReaderAt, error) {
+		var copied bytes.Buffer
+		if err := s.group(&copied); err != nil {
+			return nil, fmt.Errorf("the input is not a usable backup: %w", err)
+		}
+		return bytes.NewReader(copied.Bytes()), nil
+	}
+	c, err := restore(ctx, ask, s.Header, req, read, progress)
+	return s.Summary, c, err
+}
