@@ -51,7 +51,8 @@ In the second fault before the change, an older test found the node after 0.4 s,
 That misses the benchmark's limit of 250 ms for a slow node. Twice the usual p99 is met, with little to spare, since four nodes then do the work of five. A slow disk needs no shedding: a leader does not wait for its own disk.
 
 No election came in 60 s without a fault, in 4 s with one hot group, or in 4 s at three times capacity. Another such surge, which began only 4 s after the load did, had two;
-we take those for the balancer's first handovers, but did not record that. Each row of the table above is one run, and ten quiet minutes were not run on that machine.
+we take those for the balancer's first handovers, but did not record that. Each row of the table above is one run.
+Ten minutes without a fault were run once, on a busy machine: three nodes with a core each, at 150,000 operations a second. They had no election.
 
 ## What is left
 
