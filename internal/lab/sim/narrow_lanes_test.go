@@ -404,6 +404,9 @@ func TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit(t *testing.T) 
 }
 
 func (s *stage) backlogAtTheMemoryLimit(otherWrites int) {
+	for i := range 5 { // so that no write of the backlog grows, which package check could not judge at the limit
+		s.expect(s.req(s.leader, s.set(0, key(0, i), strings.Repeat("x", 10_000))), outcome.Committed)
+	}
 	s.narrowLanes(20 * time.Microsecond)
 	var last *call
 	for i := range 100 {
