@@ -32,7 +32,7 @@ type epollSource struct {
 	yielded     time.Time
 
 	mu     sync.Mutex
-	notify map[int32]func(Events) // by file descriptor
+	notify []func(Events) // by file descriptor
 }
 
 func newEpollSource() (*epollSource, error) {
@@ -40,7 +40,7 @@ func newEpollSource() (*epollSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &epollSource{epoll: epoll, notify: map[int32]func(Events){}}
+	s := &epollSource{epoll: epoll}
 	if s.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		unix.Close(epoll)
 		return nil, err
@@ -59,11 +59,12 @@ func (s *epollSource) watch(f File, notify func(Events)) File {
 		return watchByRuntime(f, notify)
 	}
 	unix.SetNonblock(fd, false) // by which NewFile decides
-	own := &epollFile{File: os.NewFile(uintptr(fd), "socket"), source: s, fd: int32(fd)}
+	own := &epollFile{File: os.NewFile(uintptr(fd), "socket"), source: s, fd: fd}
 	unix.SetNonblock(fd, true)
 
 	s.mu.Lock()
-	s.notify[own.fd] = notify
+	s.notify = append(s.notify, make([]func(Events), max(fd+1-len(s.notify), 0))...)
+	s.notify[fd] = notify
 	s.mu.Unlock()
 	if s.add(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLPRI) != nil {
 		own.Close()
@@ -87,7 +88,7 @@ func duplicate(f File) (fd int, err error) {
 type epollFile struct {
 	*os.File
 	source *epollSource
-	fd     int32
+	fd     int
 	forget sync.Once
 }
 
@@ -95,7 +96,7 @@ func (f *epollFile) Close() error {
 	f.forget.Do(func() {
 		f.source.mu.Lock()
 		defer f.source.mu.Unlock()
-		delete(f.source.notify, f.fd)
+		f.source.notify[f.fd] = nil
 	})
 	return f.File.Close()
 }
@@ -146,8 +147,8 @@ func (s *epollSource) report() {
 		if e.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 { // an end, an error or urgent data
 			events |= Readable | Writable | Unsure
 		}
-		if notify := s.notify[e.Fd]; notify != nil {
-			notify(events)
+		if int(e.Fd) < len(s.notify) && s.notify[e.Fd] != nil {
+			s.notify[e.Fd](events)
 		}
 	}
 }
