@@ -227,7 +227,9 @@ func (c *Conn) lullMayBeCut() bool {
 // Seen implements [lease.Client]. A client that has closed only its own half goes on taking
 // replies, while the machine of one that has hung up answers the first with a reset.
 func (c *Conn) Seen(now time.Duration) time.Duration {
-	if c.reading.Load() && !c.ended.Load() {
+	sock, _ := c.Conn.(*socket.Conn)
+	readerIsLate := sock != nil && sock.Unattended()
+	if c.reading.Load() && !c.ended.Load() && !readerIsLate {
 		return now
 	}
 	if now-time.Duration(c.seenAt.Load()) <= precision {
