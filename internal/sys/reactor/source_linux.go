@@ -133,7 +133,19 @@ func (s *epollSource) wait(most time.Duration) {
 	}
 }
 
+// report goes on to the end of the kernel's list, or a ping would wait there behind a crowd of clients.
 func (s *epollSource) report() {
+	const mostPolls = 128
+	for polls := 1; ; polls++ {
+		s.notifyFound()
+		if s.found < len(s.events) || polls == mostPolls {
+			return
+		}
+		s.wait(0)
+	}
+}
+
+func (s *epollSource) notifyFound() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range s.events[:s.found] {
