@@ -69,6 +69,7 @@ Two limits are in the guarantees: the count, and one credit's time on a link. N6
 | TestAFloodIsRefusedWhileAReplicaRejoinsBehindIt | It demanded a refusal within 10 ms, which the 16 MiB gave. It now allows the promised election timeout. |
 | TestTwentyThousandPendingWritesAreSettledByOneEntry, TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica | They relied on 12 MiB of trust. Their origins now earn credit first, and the checks are the same. A resend does wait in a burst from idle. |
 | TestNoWriteExpiresInALongBacklogAtTheMemoryLimit, TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit | Their five keys are now written beforehand. The fifth write had begun to wait for credit until the limit was reached, and got a true `OOM`, which the check of histories does not know. |
+| TestAQueueEndsAPlainWriteOnlyIfItsClientHangsUp | Its write had come to wait at the origin, so it missed a planted bug. It now also runs with credit, and so with the write in the lane. |
 | The tests that use `newBusy` or `expectEmpty` in `origin`, and the one in `withdraw_test.go` | The origin gets a wide grant first. They check that no credit is held at the end, in place of the count of bytes that is gone. |
 | TestDecidedWritesDoWhatWholeOnesWould | The machine that takes writes whole gets those that were left out last, and must end with the same count of outcomes too. |
 

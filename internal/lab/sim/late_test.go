@@ -95,10 +95,13 @@ func TestAPlainWriteOutlastsAFailover(t *testing.T) {
 	})
 }
 
-// The write waits for two seconds behind others, in a lane that moves.
+// The write waits for two seconds behind others, in a lane that moves: at its origin, or in the lane if that has credit.
 func TestAQueueEndsAPlainWriteOnlyIfItsClientHangsUp(t *testing.T) {
 	tellTimes(t, 2, 3, func(s *stage) {
-		queued := func(stays time.Duration) *call {
+		queued := func(stays time.Duration, inLane bool) *call {
+			if inLane {
+				s.earnCredit(s.outsider)
+			}
 			s.warm(s.outsider)
 			end := s.lasting(s.dragFrom(s.outsider, drag{perLaneByte: 2 * time.Microsecond}))
 			defer end()
@@ -113,8 +116,10 @@ func TestAQueueEndsAPlainWriteOnlyIfItsClientHangsUp(t *testing.T) {
 			s.must(c.finished-c.submitted > 4*lease.Bound, c.String()+" has waited")
 			return c
 		}
-		s.expectNeverApplied(queued(2 * lease.Bound))
-		s.expect(queued(0), outcome.Committed)
+		for _, inLane := range []bool{false, true} {
+			s.expectNeverApplied(queued(2*lease.Bound, inLane))
+			s.expect(queued(0, inLane), outcome.Committed)
+		}
 	})
 }
 
