@@ -68,55 +68,6 @@ func (c *Command) Raw(name string, key []byte, args ...[]byte) *Command {
 	return c
 }
 
-// Txn applies all of the effects if all of the conditions hold, or else none.
-func (c *Command) Txn(conditions []Condition, effects []Effect) *Command {
-	c.begin("TXN")
-	for _, cond := range conditions {
-		c.word("IF").key([]byte(cond.key)).word(cond.test)
-		if cond.test == "EQ" || cond.test == "VERSION" {
-			c.value([]byte(cond.operand))
-		}
-	}
-	c.word("THEN")
-	for _, e := range effects {
-		c.word(e.verb).key([]byte(e.key))
-		if e.verb == "SET" {
-			c.value([]byte(e.value)).ttl(e.ttl)
-		}
-	}
-	return c
-}
-
-// A Condition is a test in a transaction.
-type Condition struct{ key, test, operand string }
-
-// Absent holds if key does not exist.
-func Absent(key string) Condition { return Condition{key, "ABSENT", ""} }
-
-// Present holds if key exists.
-func Present(key string) Condition { return Condition{key, "PRESENT", ""} }
-
-// Equal holds if key has value.
-func Equal(key, value string) Condition { return Condition{key, "EQ", value} }
-
-// Version holds if key has not been written since [Client.GetV] gave v. If the key was absent
-// then, it may also fail because another key has been created: read again, and retry. 0 means [Absent].
-func Version(key string, v uint64) Condition {
-	return Condition{key, "VERSION", strconv.FormatInt(int64(v), 10)}
-}
-
-// An Effect is a change in a transaction.
-type Effect struct {
-	verb, key, value string
-	ttl              time.Duration
-}
-
-// Put stores value under key, for ttl if that is not zero.
-func Put(key, value string, ttl time.Duration) Effect { return Effect{"SET", key, value, ttl} }
-
-// Delete removes key.
-func Delete(key string) Effect { return Effect{verb: "DEL", key: key} }
-
 func (c *Command) begin(name string) *Command {
 	*c = Command{body: c.body[:0]}
 	return c.word(name)
@@ -159,11 +110,15 @@ func (c *Command) ttl(d time.Duration) *Command {
 	if d == 0 {
 		return c
 	}
+	return c.word("PX").millis(d)
+}
+
+func (c *Command) millis(d time.Duration) *Command {
 	ms := d.Milliseconds()
 	if d%time.Millisecond > 0 {
 		ms++
 	}
-	return c.word("PX").number(ms)
+	return c.number(ms)
 }
 
 // check returns why c cannot be sent. The node enforces the other limits.

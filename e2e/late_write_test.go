@@ -31,6 +31,7 @@ var plainWrites = []string{
 	"incr K", "decr K", "incrby K 2", "decrby K 2", "append K 8", "expire K 0", "pexpire K 0", "persist K", "getdel K", "txn if K present then del K",
 	"msetnx K2 8", "unlink K", "delex K ifeq 7", "getset K 8", "getex K persist", "setrange K 0 8", "incrbyfloat K 2", "increx K",
 	"expireat K 1", "pexpireat K 1", "rename K K2", "renamenx K K2", "copy K K2",
+	"reserve K2 ann 1 px 9000000 limit 5", "poollimit K2 5", "claim K2 ann", "unreserve K2 ann", "refund K2 1",
 	"multi; get K; del K; exec",
 	"watch K3; multi; del K; exec",
 	"get K; incr K; get K; incr K; get K; del K",

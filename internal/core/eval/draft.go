@@ -18,6 +18,8 @@ type draft struct {
 	effects effect.List
 	taken   uint64 // versions, by the effects
 
+	heldChanges []heldChange // in the order of the effects
+
 	states []state
 	index  map[string]int
 
@@ -49,9 +51,10 @@ func (d *draft) reset(view kv.View) {
 		d.states, d.index, d.searched, d.creations = d.states[:0], nil, 0, nil
 	}
 	if cap(d.effects) > maxReusedEffects {
-		d.effects, d.states = nil, nil
+		d.effects, d.states, d.heldChanges = nil, nil, nil
 	}
 	d.view, d.effects, d.taken, d.read = view, d.effects[:0], 0, false
+	d.heldChanges = d.heldChanges[:0]
 }
 
 func (d *draft) add(e effect.Effect) {
@@ -75,6 +78,9 @@ func (d *draft) undo(n int) {
 		}
 	}
 	d.effects, d.states = d.effects[:n], d.states[:min(n, len(d.states))]
+	for last := len(d.heldChanges) - 1; last >= 0 && d.heldChanges[last].effects > n; last-- {
+		d.heldChanges = d.heldChanges[:last]
+	}
 	if d.searched > n {
 		d.searched, d.creations = 0, nil
 	}
@@ -175,7 +181,7 @@ func (d *draft) lastCreation(key []byte) uint64 {
 func (d *draft) grows() bool {
 	return slices.ContainsFunc(d.effects, func(e effect.Effect) bool {
 		if e.Kind == effect.Put {
-			return outgrows(d.original(e.Key), len(e.Value))
+			return e.Type != effect.DeletedPool && outgrows(d.original(e.Key), len(e.Value))
 		}
 		return e.Kind == effect.Append && len(e.Value) > 0
 	})

@@ -166,6 +166,7 @@ func drawLine(t *rapid.T) string {
 	form := rapid.SampledFrom([]string{
 		"SET K 7", "SET K x NX PX 50", "SET K 8 IFEQ 7 KEEPTTL", "MSET K 1 K 2", "DEL K K", "INCR K", "APPEND K 1", "PEXPIRE K 9",
 		"PEXPIRE K 0", "PERSIST K", "GETDEL K", "TYPE K", "GETV K", "MGET K K",
+		"RESERVE K t 2 PX 50 LIMIT 5", "RESERVE K u 3 PX 50", "CLAIM K t", "UNRESERVE K u", "REFUND K 1", "POOL K", "TXN THEN INCRBY K 1 CLAIM K t RESERVE K u 2 PX 9",
 		"RENAME K K", "COPY K d REPLACE", "RENAMENX d K", "GETSET K 3", "GETEX K PX 70", "SETRANGE K 1 4", "INCREX K UBOUND 9", "PEXPIRE K 60 GT", "SET K 5 NX GET",
 		"EXISTS K K", "TXN IF K VERSION V THEN SET K y",
 	}).Draw(t, "command")
@@ -188,7 +189,7 @@ func TestATransactionDoesWhatItsCommandsWouldOneByOne(t *testing.T) {
 			if got := whole.exec(lines...); got != fmt.Sprint(want) {
 				t.Fatalf("got %s, want %s", got, want)
 			}
-			for _, line := range []string{"GETV a", "GETV b", "GETV c"} {
+			for _, line := range []string{"GETV a", "GETV b", "GETV c", "POOL a", "POOL b", "POOL c"} {
 				if got, want := whole.do(line), single.do(line); got != want {
 					t.Fatalf("%s: got %s, want %s", line, got, want)
 				}

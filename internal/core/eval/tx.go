@@ -15,9 +15,10 @@ type Tx struct {
 	rules kv.Rules
 	asOf  int64 // from which times to live count
 
-	words   [][]byte // of the calls under way
-	copies  []byte   // of keys and values in effects
-	fetched command.Items
+	words    [][]byte // of the calls under way
+	copies   []byte   // of keys and values in effects
+	holdName []byte
+	fetched  command.Items
 }
 
 func (t *Tx) begin(view kv.View, asOf int64) {
@@ -72,11 +73,14 @@ func (t *Tx) Delete(key []byte) (present bool) {
 
 // change adds e if its key is present.
 func (t *Tx) change(e effect.Effect) (present bool) {
-	present = t.get(e.Key).Present()
-	if present {
+	k := t.get(e.Key)
+	if k.Present() {
 		t.add(e)
 	}
-	return present
+	if k.Type == effect.Pool && e.Kind == effect.Delete {
+		t.dropHolds(k)
+	}
+	return k.Present()
 }
 
 func (t *Tx) due(deadline int64) bool { return deadline != 0 && deadline <= t.rules.Stopwatch }

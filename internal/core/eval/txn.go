@@ -22,16 +22,20 @@ func (t *Tx) txn(w command.Write) value.Value {
 		return lost(w)
 	}
 	var sum int64
-	steps, isSum := 0, false
+	before, steps, isSum := len(t.effects), 0, false
 	for step := range w.Steps() {
 		steps++
 		if step.Op.IsCondition() {
 			continue
 		}
-		// A step that can still fail is the only one that has an effect.
 		n, failure := t.perform(step)
 		if failure != 0 {
+			t.undo(before)
 			return value.Of(failure)
+		}
+		if n == 0 && (step.Op == command.Reserve || step.Op == command.Claim) {
+			t.undo(before)
+			return lost(w)
 		}
 		sum, isSum = sum+n, step.Op == command.Add || step.Op == command.Append
 	}
@@ -98,6 +102,13 @@ func (t *Tx) test(step command.Step) (holds bool, failure value.Kind) {
 	case k.Type != effect.String:
 		return false, value.WrongType
 	}
+	if step.Op == command.IfAtLeast || step.Op == command.IfAtMost {
+		n, err := syntax.ParseInt(numberIn(k))
+		if err != nil {
+			return false, value.NotInteger
+		}
+		return n == step.N || (n > step.N) == (step.Op == command.IfAtLeast), 0
+	}
 	equal := k.Present() && bytes.Equal(k.Value, step.Value)
 	return equal == (step.Op == command.IfEqual), 0
 }
@@ -106,6 +117,12 @@ func (t *Tx) test(step command.Step) (holds bool, failure value.Kind) {
 func (t *Tx) perform(step command.Step) (int64, value.Kind) {
 	e := effect.Effect{Kind: effect.Delete, Key: step.Key}
 	switch {
+	case len(t.heldChanges) > 0 && needsString(step.Op) && t.get(step.Key).Type != effect.String:
+		return 0, value.WrongType // an earlier step has made it a pool
+	case step.Op == command.Reserve:
+		return t.reserve(step)
+	case step.Op == command.Claim || step.Op == command.Unreserve:
+		return t.endHold(step)
 	case step.Op == command.Set:
 		t.set(step)
 		return 1, 0

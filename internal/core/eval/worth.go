@@ -46,6 +46,10 @@ func deletes(step command.Step) bool {
 	return step.Op == command.Delete || step.Op == command.Expire && step.N <= 0
 }
 
+func endsHold(step command.Step) bool {
+	return step.Op == command.Claim || step.Op == command.Unreserve
+}
+
 // worthOfTxn is Worth for a Txn, which may have been tested by a transaction's watches.
 func (t *Tx) worthOfTxn(w command.Write, version uint64, tested bool) (most kv.Worth) {
 	for step := range w.Steps() {
@@ -61,6 +65,15 @@ func (t *Tx) worthOfTxn(w command.Write, version uint64, tested bool) (most kv.W
 			if t.stayed(step.Key, k, version) {
 				most = kv.Releases
 			}
+		case endsHold(step):
+			p, _ := t.pool(step.Key)
+			if hold := t.hold(p, step.Value); hold.Present() && hold.Version <= version {
+				most = kv.Releases
+			} else if step.Op == command.Claim { // which may make all of the Txn lose
+				return kv.Ordinary
+			}
+		case step.Op == command.Reserve:
+			return kv.Ordinary
 		case !tested || !same || step.Op == command.Add || step.Op == command.Append || len(step.Value) > len(k.Value):
 			return kv.Ordinary
 		default:
@@ -99,7 +112,7 @@ func onlyDeletes(w command.Write) bool {
 		return string(functions[w.Call().Number()].name) == "getdel"
 	}
 	for step := range w.Steps() {
-		if !step.Op.IsCondition() && !deletes(step) {
+		if !step.Op.IsCondition() && !deletes(step) && !endsHold(step) {
 			return false
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // A keyspace holds the keys, expired ones too until they are reclaimed.
 //
-//  1. Every record is in the index once, and has a timer if it has a deadline.
+//  1. Every record is in the index once, and has a timer if it has a deadline. A hidden one is among the holds.
 //  2. Every write gives its record a version above all before it.
 //  3. Open snapshots hear of a record before it changes, moves or goes.
 type keyspace struct {
@@ -20,6 +20,7 @@ type keyspace struct {
 	index     index
 	records   slabs
 	timers    timers
+	holds     sumTree
 	absent    absentKeys
 	creations creations
 	snapshots []*Snapshot
@@ -31,6 +32,7 @@ type keyspace struct {
 func (k *keyspace) init(mem Memory) {
 	k.index.mem, k.records.mem = mem, mem
 	k.timers = timers{heap: newArray(mem, timerSize, timerPage), records: &k.records}
+	k.holds = newSumTree(mem)
 }
 
 // A place is where a key is stored, or would be. It is good until the next change.
@@ -97,6 +99,9 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 	if e.deadline != 0 {
 		k.timers.add(timer{e.deadline, r})
 	}
+	if e.of.Hidden() {
+		k.holds.insert(entryOf(rec, k.salt))
+	}
 	k.count++
 	k.bytes += int64(size)
 
@@ -132,6 +137,9 @@ func (k *keyspace) retire(r ref) {
 	if rec.deadline() != 0 {
 		k.timers.remove(rec.timer())
 	}
+	if rec.keyType().Hidden() {
+		k.holds.remove(entryOf(rec, k.salt))
+	}
 	k.count--
 	k.bytes -= int64(len(rec.used()))
 }
@@ -157,4 +165,5 @@ func (k *keyspace) free() {
 	k.index.free()
 	k.records.free()
 	k.timers.heap.free()
+	k.holds.free()
 }

@@ -26,6 +26,7 @@ type Overlay struct {
 	unsure  bool
 
 	young, old layer
+	holds      pendingHolds
 }
 
 // A layer holds the keys and the request IDs of consecutive entries.
@@ -56,6 +57,7 @@ const (
 func (o *Overlay) Reset(s *State) {
 	o.young.empty()
 	o.old.empty()
+	o.holds.reset()
 	o.state, o.clocks, o.version, o.applied = s, s.clocks, s.keys.version, 0
 	o.unsure = s.sealed || s.keys.salt == 0 || !s.keys.creations.kept
 }
@@ -79,6 +81,7 @@ func (o *Overlay) Begin(index uint64, at Stamp) {
 // Applied must be told how far the State has come, whenever that has moved, before the next entry begins.
 func (o *Overlay) Applied(index uint64) {
 	o.applied = index
+	o.holds.applied(index)
 	for range 2 {
 		full := len(o.young.ids) >= layerIDs || o.young.bytes >= layerBytes
 		if o.old.last > o.applied || !full && o.old.bytes < layerBytes {
@@ -128,6 +131,9 @@ func (o *Overlay) Do(e *effect.Effect) {
 	case effect.TakeToken, effect.WatchAbsent: // see AbsentSince
 		return
 	case effect.Put, effect.Delete:
+		if effect.Reserved(e.Key) {
+			o.noteHold(e)
+		}
 	case effect.Append, effect.SetDeadline:
 		k = o.Get(e.Key)
 		o.young.copied += len(k.Value)

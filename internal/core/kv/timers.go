@@ -80,6 +80,20 @@ func (t *timers) due(now int64) ref {
 	return t.get(0).ref
 }
 
+// dueKeys counts the keys that are due and not hidden, from timer i down.
+func (t *timers) dueKeys(i uint32, now int64) (due int64) {
+	if i >= t.heap.len || t.get(i).deadline > now {
+		return 0
+	}
+	if !t.records.at(t.get(i).ref).keyType().Hidden() {
+		due++
+	}
+	for c, end := t.children(i); c < end; c++ {
+		due += t.dueKeys(c, now)
+	}
+	return due
+}
+
 // survey counts the timers that are due, and finds the earliest deadline of the
 // others (0 if none). Once the count reaches limit it gives up on both.
 func (t *timers) survey(now int64, limit int) (due int, next int64) {

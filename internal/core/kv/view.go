@@ -14,6 +14,9 @@ type View interface {
 	// Get returns key's present state. Its Value is good until the next change, and must not be modified.
 	Get(key []byte) Key
 
+	// Held returns the sum of the holds of the pool with that ID.
+	Held(pool uint64) int64
+
 	// Version returns the latest version that has been taken.
 	Version() uint64
 

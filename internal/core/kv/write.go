@@ -72,7 +72,7 @@ func (s *State) ReportExpired(since int64, report func(key []byte, was Key)) {
 	}
 	var all []expired
 	for r := s.keys.timers.due(s.stopwatch); r != 0; r = s.keys.timers.due(s.stopwatch) {
-		if rec := s.keys.records.at(r); rec.deadline() > since {
+		if rec := s.keys.records.at(r); rec.deadline() > since && !rec.keyType().Hidden() {
 			all = append(all, expired{slices.Clone(rec.key()), Key{Version: rec.version(), Deadline: rec.deadline(), Type: rec.keyType()}})
 		}
 		s.keys.reclaim(s.stopwatch)

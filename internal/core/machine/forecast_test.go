@@ -181,8 +181,21 @@ func (l writeSource) anyWrite(version uint64) command.Write {
 		read := command.NewQuery(nil, command.Values).With(l.key())
 		read.SetLimit(oneOf(l, 20, 400, command.MaxReply))
 		return command.NewSequence(nil).WithPart(command.Part{Query: read}).WithPart(command.Part{Write: l.txn(version)})
+	case n < 2000:
+		return l.poolWrite()
 	}
 	return l.write(version)
+}
+
+func (l writeSource) poolWrite() command.Write {
+	pool, token, n, ttl := oneOf(l, "p", "p", "q", "a"), oneOf(l, "r", "s", "t", "u"), oneOf(l, "1", "2", "3"), oneOf(l, "1", "3", "25", "5000")
+	reserve := []string{"reserve", pool, token, n, "px", ttl, "limit", "6"}
+	return parsed(oneOf(l,
+		reserve, reserve, reserve, reserve, reserve,
+		[]string{"claim", pool, token}, []string{"unreserve", pool, token}, []string{"refund", pool, "9"},
+		oneOf(l, []string{"del", pool}, []string{"pexpire", pool, ttl}, []string{"poollimit", pool, n}),
+		append([]string{"txn", "then", "unreserve", pool, "r", "incrby", "b", "1"}, reserve...),
+	)...)
 }
 
 func TestOnlyTheWinnerOfACrowdCarriesItsValue(t *testing.T) {

@@ -71,7 +71,7 @@ func (m *Machine) do(effects effect.List, at outcome.Position) {
 	for i := range effects {
 		e := &effects[i]
 		switch {
-		case m.Watcher == nil || !e.Kind.ChangesKey():
+		case m.Watcher == nil || !e.Kind.ChangesKey() || effect.Reserved(e.Key):
 			m.KV.Do(e)
 		case e.Kind == effect.Delete:
 			was := m.KV.Get(e.Key)

@@ -19,6 +19,7 @@ const (
 	MaxValue = 1 << 20
 	MaxBytes = 4 << 20 // a whole command
 	MaxKeys  = 1 << 10
+	MaxTTL   = 1 << 62 // milliseconds; it keeps deadlines far from overflow
 )
 
 // A Write is an encoded command that goes through the log:
@@ -74,8 +75,7 @@ type Step struct {
 // Op is the operation of a Step.
 type Op uint8
 
-// Conditions come before effects. Add and Append can fail, so either is the
-// only effect of its Txn.
+// Conditions come before effects. If an effect fails, or a Reserve or a Claim yields 0, the whole Txn changes nothing.
 const (
 	IfAbsent  Op = iota + 1
 	IfPresent    //
@@ -90,6 +90,12 @@ const (
 	Persist // yields 1 if the key had a time to live
 
 	IfUnequal // the key is absent, or holds another value than Value
+	IfAtLeast // the key holds an integer of at least N; an absent key counts as 0
+	IfAtMost  // likewise
+
+	Reserve   // hold N units of a pool, as the [Reservation] in Value says; yields 1, or 0 if there are too few
+	Claim     // sell the units that the token in Value holds; yields their number
+	Unreserve // return them; likewise
 )
 
 // Special times to live for Set.
@@ -99,10 +105,10 @@ const (
 )
 
 // Known reports whether op is one of this release's operations.
-func (op Op) Known() bool { return IfAbsent <= op && op <= IfUnequal }
+func (op Op) Known() bool { return IfAbsent <= op && op <= Unreserve }
 
 // IsCondition reports whether op tests a key rather than changes it.
-func (op Op) IsCondition() bool { return op < Set || op >= IfUnequal }
+func (op Op) IsCondition() bool { return op < Set || IfUnequal <= op && op <= IfAtMost }
 
 // NewTxn starts a Txn in buf's memory. Add its steps with [Write.With].
 func NewTxn(buf []byte, reply Reply) Write { return append(buf[:0], byte(Txn), byte(reply)) }
@@ -241,10 +247,10 @@ func (w Write) Valid() bool {
 }
 
 func validSteps(b []byte) bool {
-	effects, fallible := 0, false
+	effects := 0
 	for len(b) > 0 {
 		s, rest, ok := cutStep(b)
-		if !ok || !s.Op.Known() || len(s.Key) > MaxKey || len(s.Value) > MaxValue {
+		if !ok || !s.Op.Known() || len(s.Key) > MaxKey || len(s.Value) > MaxValue || !s.validOperands() {
 			return false
 		}
 		if !s.Op.IsCondition() {
@@ -252,10 +258,9 @@ func validSteps(b []byte) bool {
 		} else if effects > 0 {
 			return false
 		}
-		fallible = fallible || s.Op == Add || s.Op == Append
 		b = rest
 	}
-	return !fallible || effects == 1
+	return true
 }
 
 func cutStep(b []byte) (s Step, rest []byte, ok bool) {

@@ -43,12 +43,19 @@ type Type uint8
 const (
 	String Type = iota
 	Pool
+	Hold        // of a pool; see pool.go
+	DeletedPool // a note that a pool's holds are to be freed
 )
 
-func (t Type) String() string { return [...]string{String: "string", Pool: "pool"}[t] }
+func (t Type) String() string {
+	return [...]string{String: "string", Pool: "pool", Hold: "hold", DeletedPool: "deleted pool"}[t]
+}
 
 // Known reports whether t is one of this release's types.
-func (t Type) Known() bool { return t <= Pool }
+func (t Type) Known() bool { return t <= DeletedPool }
+
+// Hidden reports whether keys of type t are [Reserved], and so are no keys to a client.
+func (t Type) Hidden() bool { return t == Hold || t == DeletedPool }
 
 // A List is the effects of one write, in the order in which they are applied.
 type List []Effect

@@ -15,12 +15,9 @@ const (
 	Seconds      Unit = 1000
 )
 
-// maxTTL keeps deadlines far from overflow. It is some 146 million years.
-const maxTTL = 1 << 62
-
 // parseTime returns, in milliseconds, a time to live for the named command that is at least so many units.
 func parseTime(name, word []byte, u Unit, least int64) (int64, error) {
-	return parseTimeUpTo(name, word, u, least, maxTTL)
+	return parseTimeUpTo(name, word, u, least, command.MaxTTL)
 }
 
 func parseTimeUpTo(name, word []byte, u Unit, least, mostMillis int64) (int64, error) {
@@ -69,7 +66,7 @@ type Lifetime struct {
 // TTL returns the milliseconds that a Lifetime with a time has left at the Unix millisecond now. If none, it is 0.
 func (l Lifetime) TTL(now int64) int64 {
 	if l.Absolute() {
-		return min(max(l.Millis, now)-now, maxTTL)
+		return min(max(l.Millis, now)-now, command.MaxTTL)
 	}
 	return max(l.Millis, 0)
 }

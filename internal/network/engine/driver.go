@@ -15,7 +15,7 @@ func (d *driver) Send(t settle.Ticket, r *Request, fence uint64) {
 	x := exchange{group: (*group)(d), kind: r.Kind, ticket: t, id: r.ID}
 	if r.Kind == settle.Read {
 		x.items = r.Data.Items
-		x.versioned = r.Data.Versioned
+		x.versioned, x.whole = r.Data.Versioned, r.Data.Whole
 	} else {
 		x.group.observe(Attempted, t, r.ID, fence, Report{})
 	}

@@ -18,6 +18,7 @@ type exchange struct {
 	group     *group
 	kind      settle.Kind
 	versioned bool  // Read
+	whole     bool  // see [Job]
 	items     int32 // Read: how many to expect
 	sent      settle.Time
 	ticket    settle.Ticket
@@ -159,12 +160,18 @@ func (rc *receiver) fates(x *exchange, r resp.Reply) error {
 }
 
 func (rc *receiver) read(x *exchange, r resp.Reply) error {
+	whole := r
 	head := r.Next()
 	if head.IsError() {
 		rc.answerAll(x, errorAnswer(ServerError(head.Text)))
 		return nil
 	}
-	if rc.items = decodeItems(rc.items[:0], head, &r, x.versioned); len(rc.items) != int(x.items) {
+	if x.whole {
+		rc.items = append(rc.items[:0], Item{Found: true, Value: decodeValue(&whole, 0).Append(nil)})
+	} else {
+		rc.items = decodeItems(rc.items[:0], head, &r, x.versioned)
+	}
+	if len(rc.items) != int(x.items) {
 		return errMalformed
 	}
 	g := x.group

@@ -26,6 +26,7 @@ type Job struct {
 	Words     int
 	Items     int32 // that a read's reply must have
 	Versioned bool  // it is a GETV
+	Whole     bool  // its one item is to have the whole reply, as an encoded value
 	Caller    Caller
 }
 
