@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/server/admin"
+	"github.com/tallyhoe/verdict/internal/server/api"
 )
 
 // syncTimes is written once for each batch of the log, so it can afford a lock.
@@ -42,6 +43,26 @@ func (s *server) Measure() admin.Measures {
 		m.Room, m.BackedUp = s.node.Room(), s.cached().BackedUp
 	}
 	return m
+}
+
+// figures is [api.Config.Figures].
+func (s *server) figures() api.Figures {
+	f := api.Figures{MemoryLimit: s.cfg.MemoryLimit}
+	if !s.isMember() {
+		return f
+	}
+	for _, r := range s.node.Replicas() {
+		f.Memory += r.KV.Bytes
+		if r.Leading && r.Group != cluster.PlacementGroup {
+			f.Keys, f.Expiring = f.Keys+r.KV.Keys, f.Expiring+r.KV.Expiring
+		}
+	}
+	for _, n := range s.node.Neighbours() {
+		if n.Silent {
+			f.Silent = append(f.Silent, n.Node)
+		}
+	}
+	return f
 }
 
 // Lookup implements [admin.Node].

@@ -249,7 +249,7 @@ func TestAClientThatMayAddUpSizesGetsAnError(t *testing.T) {
 		m.Nodes = append(slices.Clone(m.Nodes), cluster.Node{ID: 3, Addr: "127.0.0.1:7003", Peer: "127.0.0.1:8003"})
 		m.Groups[0].Leader, m.Groups[2].Leader = 3, 3
 	})
-	for _, introduction := range []string{"READONLY", "READWRITE", "HELLO 2", "CLIENT SETINFO LIB-NAME x", "CLUSTER SLOTS", "CLUSTER NODES"} {
+	for _, introduction := range []string{"READONLY", "READWRITE", "HELLO 2", "CLIENT SETINFO LIB-NAME x", "CLUSTER SLOTS", "CLUSTER SHARDS"} {
 		c := r.dial()
 		c.expect("DBSIZE", "20")
 		c.send(introduction)

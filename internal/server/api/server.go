@@ -58,6 +58,9 @@ type Config struct {
 	// Proxy makes the Server look like a standalone Redis. Its Backend must split reads that name several slots.
 	Proxy bool
 
+	// Figures describes the node, for INFO and CLUSTER. It is nil at a proxy.
+	Figures func() Figures
+
 	// Admin answers the command VERDICT, with JSON.
 	Admin func(ctx context.Context, verb string, arg []byte) ([]byte, error)
 }
@@ -73,6 +76,9 @@ type Server struct {
 	watch   *arrival.Watch
 	lastID  atomic.Int64 // of a connection
 	gate    gate
+
+	commandsRun spreadCounter // commands
+	recent      recentFigures
 
 	attached chan struct{} // closed once the next four are set
 	self     cluster.NodeID

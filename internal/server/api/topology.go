@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -92,41 +93,101 @@ func clusterSlots(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
 	return dst
 }
 
-// slotRanges returns each master's slots, as CLUSTER NODES writes them.
-func slotRanges(m *cluster.Map, self cluster.NodeID) map[cluster.NodeID]string {
-	ranges := map[cluster.NodeID]string{}
-	for g := range m.Groups {
-		first, last := cluster.SlotRange(cluster.GroupID(g), len(m.Groups))
-		ranges[masterOf(m, g, self).ID] += fmt.Sprintf(" %d-%d", first, last)
+// healthReply is mapReply for a command that also tells which nodes are silent.
+func healthReply(f func(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte) func(*conn, [][]byte) error {
+	return func(c *conn, args [][]byte) error {
+		if err := c.needNode(); err != nil {
+			return err
+		}
+		silent := c.server.figures().Silent
+		return c.replyIfRoom(func(dst []byte) []byte { return f(dst, c, c.clusterMap(), silent) })
 	}
-	return ranges
 }
 
-func clusterNodes(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
-	c.maySum = true
+// groupsByMaster returns the groups for which each node is listed.
+func groupsByMaster(m *cluster.Map, self cluster.NodeID) map[cluster.NodeID][]cluster.GroupID {
+	groups := map[cluster.NodeID][]cluster.GroupID{}
+	for g := range m.Groups {
+		master := masterOf(m, g, self).ID
+		groups[master] = append(groups[master], cluster.GroupID(g))
+	}
+	return groups
+}
+
+func clusterNodes(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte {
 	var text strings.Builder
-	ranges := slotRanges(m, c.server.self)
+	groups := groupsByMaster(m, c.server.self)
+	c.ownGroups = append([]cluster.GroupID{}, groups[c.server.self]...)
 	for _, n := range m.Nodes {
-		flags := "master"
+		flags, link := "master", "connected"
 		if n.ID == c.server.self {
 			flags = "myself,master"
+		} else if slices.Contains(silent, n.ID) {
+			flags, link = "master,fail", "disconnected"
 		}
 		host, port := splitAddr(n.Addr)
 		_, peerPort := splitAddr(n.Peer)
-		fmt.Fprintf(&text, "%s %s:%d@%d %s - 0 0 %d connected%s\n", redisName(m, n.ID), host, port, peerPort, flags, n.ID, ranges[n.ID])
+		fmt.Fprintf(&text, "%s %s:%d@%d %s - 0 0 %d %s", redisName(m, n.ID), host, port, peerPort, flags, n.ID, link)
+		for _, g := range groups[n.ID] {
+			first, last := cluster.SlotRange(g, len(m.Groups))
+			fmt.Fprintf(&text, " %d-%d", first, last)
+		}
+		text.WriteByte('\n')
 	}
 	return c.version.AppendText(dst, text.String())
 }
 
-func clusterInfo(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
+func clusterShards(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte {
+	c.maySum = true
+	groups := groupsByMaster(m, c.server.self)
+	dst = resp.AppendArray(dst, len(m.Nodes))
+	for _, n := range m.Nodes {
+		dst = resp.AppendArray(resp.AppendBulk(c.version.AppendMap(dst, 2), "slots"), 2*len(groups[n.ID]))
+		for _, g := range groups[n.ID] {
+			first, last := cluster.SlotRange(g, len(m.Groups))
+			dst = appendInts(dst, int64(first), int64(last))
+		}
+		health := "online"
+		if slices.Contains(silent, n.ID) {
+			health = "fail"
+		}
+		host, port := splitAddr(n.Addr)
+		texts := [][2]string{{"id", redisName(m, n.ID)}, {"ip", host}, {"endpoint", host}, {"role", "master"}, {"health", health}}
+		dst = c.version.AppendMap(resp.AppendArray(resp.AppendBulk(dst, "nodes"), 1), len(texts)+2)
+		for _, field := range texts {
+			dst = resp.AppendBulk(resp.AppendBulk(dst, field[0]), field[1])
+		}
+		dst = resp.AppendInt(resp.AppendBulk(dst, "port"), port)
+		dst = resp.AppendInt(resp.AppendBulk(dst, "replication-offset"), 0)
+	}
+	return dst
+}
+
+func clusterMyID(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {
+	return resp.AppendBulk(dst, redisName(m, c.server.self))
+}
+
+// clusterInfo counts the slots of a group without a leader as failed. The state is fail only if most are,
+// as in a Redis Cluster that does not require full coverage, since ioredis will not connect while it is.
+func clusterInfo(dst []byte, c *conn, m *cluster.Map, silent []cluster.NodeID) []byte {
+	state, failed := "ok", 0
+	for id, g := range m.Groups {
+		if g.Leader == 0 || slices.Contains(silent, g.Leader) {
+			first, last := cluster.SlotRange(cluster.GroupID(id), len(m.Groups))
+			failed += last - first + 1
+		}
+	}
+	if failed > cluster.Slots/2 {
+		state = "fail"
+	}
 	return c.version.AppendText(dst, fields(
-		"cluster_state", "ok",
+		"cluster_state", state,
 		"cluster_slots_assigned", cluster.Slots,
-		"cluster_slots_ok", cluster.Slots,
+		"cluster_slots_ok", cluster.Slots-failed,
 		"cluster_slots_pfail", 0,
-		"cluster_slots_fail", 0,
+		"cluster_slots_fail", failed,
 		"cluster_known_nodes", len(m.Nodes),
-		"cluster_size", len(slotRanges(m, c.server.self)),
+		"cluster_size", len(groupsByMaster(m, c.server.self)),
 		"cluster_current_epoch", m.Version,
 	))
 }
