@@ -30,6 +30,9 @@ func (b *buyer) next() (args []string, write bool) {
 	if b.IntN(5) < 2 {
 		return b.section.write(b), true
 	}
+	if b.section.pool && b.IntN(2) == 0 {
+		return []string{"POOL", b.tag.pool()}, false
+	}
 	seat := b.tag.seat(b.IntN(seats))
 	switch b.IntN(12) {
 	case 0, 1, 2:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -33,8 +34,10 @@ func (c *conn) exchange(ops ...*history.Op) bool {
 	err := c.send(ops)
 	for _, op := range ops {
 		var reply any
-		if err == nil {
-			reply, err = readReply(c.replies)
+		for range commandsOf(op) { // only the last reply counts
+			if err == nil {
+				reply, err = readReply(c.replies)
+			}
 		}
 		if op.Return = history.Now(); err == nil {
 			interpret(op, reply)
@@ -61,7 +64,9 @@ func (c *conn) send(ops []*history.Op) error {
 	for _, op := range ops {
 		c.seq++
 		op.Node, op.Conn, op.Seq, op.Call = c.node.Name, c.number, c.seq, history.Now()
-		out = appendCommand(out, wire(op))
+		for _, args := range commandsOf(op) {
+			out = appendCommand(out, args)
+		}
 	}
 	if err == nil {
 		_, err = c.socket.Write(out)
@@ -98,6 +103,16 @@ func (c *conn) close() {
 		c.socket.Close()
 		c.socket = nil
 	}
+}
+
+// commandsOf returns the commands that op is sent as. A transaction has several.
+func commandsOf(op *history.Op) [][]string {
+	if op.Args[0] != "MULTI" {
+		return [][]string{wire(op)}
+	}
+	exec := *op
+	exec.Args = []string{"EXEC"}
+	return slices.Concat([][]string{{"MULTI"}}, history.Queued(op.Args[1:]), [][]string{wire(&exec)})
 }
 
 // wire spells out op as the contract does.
@@ -198,6 +213,8 @@ func interpret(op *history.Op, reply any) {
 		op.Answer, op.Reason = history.Failed, fmt.Sprint("malformed ", reply)
 	} else if op.Answer != history.Committed {
 		op.Reason = text(reply, 1)
+	} else if err := field[error](reply, 5); err != nil && strings.HasPrefix(err.Error(), "COMMITTED") {
+		op.Answer, op.Reason = history.Failed, err.Error() // the reply is out of this node's reach, so the buyer asks again
 	} else {
 		number := func(i int) int64 { return field[int64](reply, i) }
 		op.Position = history.Position{Group: uint32(number(1)), Term: uint64(number(2)), Index: uint64(number(3)), Offset: uint32(number(4))}

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -38,7 +39,10 @@ func (b *libraryBuyer) read(args []string) {
 	defer cancel()
 	op := &history.Op{Args: args, Call: history.Now()}
 	found, err := make([]client.Item, 1), error(nil)
+	var pool client.Pool
 	switch args[0] {
+	case "POOL":
+		pool, err = b.client.Pool(ctx, args[1])
 	case "GETV":
 		found[0], err = b.client.GetV(ctx, args[1])
 	case "MGET", "EXISTS":
@@ -51,6 +55,9 @@ func (b *libraryBuyer) read(args []string) {
 	if op.Return = history.Now(); err == nil {
 		op.Answer, op.Result = history.Served, readResult(args[0], found)
 		b.learn(args, op.Result)
+	}
+	if pool.Found {
+		op.Result = []history.Item{history.Int(pool.Limit), history.Int(pool.Sold), history.Int(pool.Held)}
 	}
 	b.record(op)
 }
@@ -147,19 +154,62 @@ func command(args []string) *client.Command {
 		ttl, _ := time.ParseDuration(args[last] + "ms")
 		return new(client.Command).HoldAll([][]byte{raw[2], raw[4]}, raw[3], ttl)
 	case "TXN":
-		return new(client.Command).Txn(conditions(args), []client.Effect{client.Put(args[last-3], args[last-2], 0), client.Delete(args[last])})
+		then := slices.Index(args, "THEN")
+		return new(client.Command).Txn(conditions(args[1:then]), effects(args[then+1:]))
 	}
 	return new(client.Command).Raw(args[0], raw[1], raw[2:]...)
 }
 
-func conditions(txn []string) []client.Condition {
-	if txn[3] == "VERSION" {
-		version, _ := strconv.ParseUint(txn[4], 10, 64)
-		return []client.Condition{client.Version(txn[2], version)}
+func number(word string) int64 {
+	n, _ := strconv.ParseInt(word, 10, 64)
+	return n
+}
+
+// conditions reads words of the form IF key test, as far as they go.
+func conditions(words []string) (all []client.Condition) {
+	for len(words) > 0 {
+		var c client.Condition
+		key, used := words[1], 4
+		switch words[2] {
+		case "ABSENT":
+			c, used = client.Absent(key), 3
+		case "PRESENT":
+			c, used = client.Present(key), 3
+		case "EQ":
+			c = client.Equal(key, words[3])
+		case "VERSION":
+			c = client.Version(key, uint64(number(words[3])))
+		case "GE":
+			c = client.AtLeast(key, number(words[3]))
+		case "LE":
+			c = client.AtMost(key, number(words[3]))
+		}
+		all, words = append(all, c), words[used:]
 	}
-	second := client.Absent(txn[6])
-	if txn[7] == "PRESENT" {
-		second = client.Present(txn[6])
+	return all
+}
+
+// effects reads the effects that buyers put in a TXN.
+func effects(words []string) (all []client.Effect) {
+	millis := func(i int) time.Duration { return time.Duration(number(words[i])) * time.Millisecond }
+	for len(words) > 0 {
+		var e client.Effect
+		key, used := words[1], 3
+		switch verb := words[0]; {
+		case verb == "DEL":
+			e, used = client.Delete(key), 2
+		case verb == "SET" && len(words) > 3 && words[3] == "PX":
+			e, used = client.Put(key, words[2], millis(4)), 5
+		case verb == "SET":
+			e = client.Put(key, words[2], 0)
+		case verb == "INCRBY":
+			e = client.Add(key, number(words[2]))
+		case verb == "CLAIM":
+			e = client.Claim(key, words[2])
+		case verb == "RESERVE":
+			e, used = client.ReserveWithin(key, words[2], number(words[3]), millis(5), number(words[7])), 8
+		}
+		all, words = append(all, e), words[used:]
 	}
-	return []client.Condition{client.Equal(txn[2], txn[4]), second}
+	return all
 }

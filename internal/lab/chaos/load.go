@@ -146,6 +146,9 @@ func (l *load) readBack(ctx context.Context) error {
 			for edition := range s.edition + 1 {
 				t := s.tagOf(edition)
 				ops := []*history.Op{{Args: t.readSeats("MGET")}, {Args: []string{"GETV", t.counter()}}, {Args: []string{"GETV", t.text()}}}
+				if s.pool {
+					ops = append(ops, &history.Op{Args: []string{"POOL", t.pool()}})
+				}
 				for _, op := range ops {
 					op.Final = true
 				}

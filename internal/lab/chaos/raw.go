@@ -153,6 +153,9 @@ func (r *rawBuyer) followUp(of *history.Op, fence uint64) *history.Op {
 }
 
 func keyOf(args []string) string {
+	if args[0] == "MULTI" {
+		args = args[1:]
+	}
 	if args[0] == "TXN" || args[0] == "MSETEX" {
 		return args[2]
 	}

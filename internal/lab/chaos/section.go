@@ -28,6 +28,7 @@ type section struct {
 type style struct {
 	write func(*buyer) []string
 	plain bool // some writes go without REQ, and so have no position
+	pool  bool // it has one
 }
 
 var styles = []style{
@@ -36,6 +37,8 @@ var styles = []style{
 	{write: (*buyer).anything},
 	{write: (*buyer).anything, plain: true},
 	{write: (*buyer).sale, plain: true},
+	{write: (*buyer).standing, pool: true},
+	{write: (*buyer).transactions},
 }
 
 func (s *section) tag() tag {
@@ -63,6 +66,7 @@ type tag string
 
 func (t tag) seat(i int) string { return string(t) + string(rune('a'+i%seats)) }
 func (t tag) counter() string   { return string(t) + "n" }
+func (t tag) pool() string      { return string(t) + "p" }
 func (t tag) text() string      { return string(t) + "t" }
 
 func (t tag) readSeats(verb string) []string {

@@ -21,6 +21,7 @@ func (w *witness) blameWrite(e *event, before []cell) {
 	}
 	blame(Expiry, w.step(slices.Clone(before), &e.action, timeless))
 	blame(Versions, e.has(isVersion))
+	blame(Transactions, e.parts != nil)
 	text := fmt.Sprintf("a write's result does not follow from the writes before it:\n%v", e)
 	for i, key := range e.keys {
 		tl := w.timelines[key]
@@ -31,6 +32,7 @@ func (w *witness) blameWrite(e *event, before []cell) {
 			missed := w.possibleWith(e, before, i, earlier)
 			blame(Expiry, missed && len(writer.updates) == 0)
 			blame(Durable, missed && len(writer.updates) > 0)
+			blame(Transactions, missed && writer.parts != nil)
 			blame(AllOrNone, missed && len(writer.updates) > 1)
 			blame(AtMostOnce, w.possibleWith(e, before, i, w.twice(tl[n-1])))
 		}
@@ -71,6 +73,7 @@ func (w *witness) blameRead(e *event, in window) {
 		older, _, _ := tl.match(t, e.span, 0, in.lo)
 		blamed[Durable] = blamed[Durable] || older >= 0 && !blamed[Expiry]
 		blamed[AllOrNone] = blamed[AllOrNone] || s.writer != nil && len(s.writer.updates) > 1
+		blamed[Transactions] = blamed[Transactions] || s.writer != nil && s.writer.parts != nil
 		blamed[AtMostOnce] = blamed[AtMostOnce] || w.twice(s) != s.cell && t.mayHold(w.twice(s), e.span)
 		blamed[Versions] = blamed[Versions] || t.kind == isVersion
 		blamed[Expiry] = blamed[Expiry] || s.present && s.soonest != never && t.kind == isAbsent

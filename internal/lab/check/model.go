@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -63,6 +64,8 @@ const (
 	isLength            // n; an absent key has none
 	isNumber            // n; an absent key is 0
 	isNoNumber          // to which n can be added
+	isAtLeast           // the number n
+	isAtMost            // likewise
 	isLasting           // present, with no deadline
 	isExpiring          // present, with a deadline
 	isLeftWith          // about n ms to live
@@ -80,6 +83,9 @@ func (t test) mayHold(c cell, at span) bool {
 	case isNumber:
 		n, ok := c.number()
 		return ok && n == t.n
+	case isAtLeast, isAtMost:
+		n, ok := c.number()
+		return ok && (n == t.n || (n > t.n) == (t.kind == isAtLeast))
 	}
 	return c.present && t.mayHoldOfPresent(c, at)
 }
@@ -150,6 +156,12 @@ type action struct {
 	tests       []test
 	least, most int
 	updates     []update
+
+	// A transaction has no tests of its own, and its updates only list those of its parts.
+	parts   []action
+	mayLose bool // the results of the parts are not known
+
+	pools []poolStep // which the cells have no part in
 }
 
 // A model applies actions to cells, within its tolerances for expiry.
@@ -174,6 +186,9 @@ func (m model) deadline(from, ms int64) int64 {
 // step applies a to cells, which are those of a.keys, and reports whether its
 // result is possible. If not, the cells are spoilt.
 func (m model) step(cells []cell, a *action, at span) bool {
+	if a.parts != nil {
+		return m.stepParts(cells, a, at)
+	}
 	for i, c := range cells {
 		if c.overdue(at) {
 			cells[i] = c.gone()
@@ -266,7 +281,7 @@ func (m model) update(old cell, u update, a *action, at span) (c cell, ok bool) 
 		}
 	} else if old.present {
 		c.soonest, c.latest = old.soonest, old.latest
-		if old.mayExpire(at) && allHold([]cell{old.gone()}, a.tests, at) {
+		if old.mayExpire(at) && !slices.ContainsFunc(a.tests, func(t test) bool { return t.key == u.key && !t.mayHold(old.gone(), at) }) {
 			c.latest = never // it may have expired first, and been made anew
 		}
 	}

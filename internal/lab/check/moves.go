@@ -84,7 +84,7 @@ func withoutImplied(moves []*move) []*move {
 	tightest := map[string]kept{}
 	var signature []byte
 	for i, m := range slices.Backward(moves) {
-		if len(m.action.updates) > 0 || m.after != nil || m.isNext || m.end == endless {
+		if len(m.action.updates) > 0 || m.action.parts != nil || m.after != nil || m.isNext || m.end == endless {
 			continue
 		}
 		signature = m.action.appendSignature(signature[:0])

@@ -83,6 +83,9 @@ func (a *action) on(i int) *action {
 	if len(a.keys) == 1 {
 		return a
 	}
+	if a.parts != nil {
+		return a.partsOn(i)
+	}
 	part := &action{keys: a.keys[i : i+1]}
 	for _, t := range a.tests {
 		if t.key == i && a.least == len(a.tests) {
@@ -113,7 +116,8 @@ func (s *slot) searchKeys(keys []int, moves []*move) {
 		names = append(names, s.keys[key])
 	}
 	text := fmt.Sprintf("%s\n%v", strings.Join(names, " "), f)
-	if f.undecided {
+	// Of an open transaction, the search tries only one of the ways in which it may have gone.
+	if f.undecided || slices.ContainsFunc(moves, func(m *move) bool { return m.action.mayLose }) {
 		s.report.Results[Porcupine].Undecided++
 		s.report.Results[Porcupine].cite("the search ran out of budget on %s", text)
 	} else if s.search(keys, moves, false) == nil {

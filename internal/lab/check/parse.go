@@ -19,6 +19,8 @@ type parser struct {
 	result []history.Item
 	open   bool // the result is not known: the action is that of a win
 	err    error
+
+	keyless bool // the action may have no keys
 }
 
 var (
@@ -29,15 +31,24 @@ var (
 // parse interprets args with its result, which is nil for an open write.
 func parse(args []string, result []history.Item, number func(string) int) (action, error) {
 	p := parser{number: number, args: args, result: result, open: result == nil}
+	p.whole()
+	return p.action, p.err
+}
+
+// whole parses one command, which must use up the words.
+func (p *parser) whole() {
 	verb := p.word()
-	p.command(verb)
-	if len(p.args) > 0 || len(p.keys) == 0 {
+	if step, ok := p.poolStep(verb); ok {
+		p.poolCommand(step)
+	} else {
+		p.command(verb)
+	}
+	if len(p.args) > 0 || len(p.keys) == 0 && !p.keyless {
 		p.err = errSyntax
 	}
-	if !p.open && len(result) == 1 && result[0].Type == history.ErrorType {
-		p.failed(result[0].Text)
+	if !p.open && len(p.result) == 1 && p.result[0].Type == history.ErrorType {
+		p.failed(verb, p.result[0].Text)
 	}
-	return p.action, p.err
 }
 
 func (p *parser) command(verb string) {
@@ -59,6 +70,8 @@ func (p *parser) command(verb string) {
 		p.guarded([]test{{key: key, kind: isValue, value: p.word()}}, update{key: key, kind: remove})
 	case "TXN":
 		p.txn()
+	case "MULTI":
+		p.multi()
 	case "DEL":
 		p.del()
 	case "INCR", "DECR", "INCRBY", "DECRBY":
@@ -160,31 +173,65 @@ func (p *parser) txn() {
 			t.kind, t.value = isValue, p.word()
 		case "VERSION":
 			t = versionTest(t.key, p.int())
+		case "GE":
+			t.kind, t.n = isAtLeast, p.int()
+		case "LE":
+			t.kind, t.n = isAtMost, p.int()
 		default:
 			p.err = errSyntax
 		}
 		tests = append(tests, t)
 	}
+	if !p.accept("THEN") {
+		p.err = errSyntax
+	}
 	var updates []update
-	for more := p.accept("THEN"); more; {
-		if p.accept("DEL") {
-			updates = append(updates, update{key: p.key(), kind: remove})
-		} else if more = p.accept("SET"); more {
-			u := update{key: p.key(), value: p.word()}
-			if p.accept("PX") {
-				u.n = p.int()
-			}
-			updates = append(updates, u)
+	var steps []poolStep
+	for len(p.args) > 0 && p.err != errSyntax {
+		verb := p.word()
+		if step, ok := p.poolStep(verb); ok {
+			steps = append(steps, step)
+		} else {
+			updates = append(updates, p.effect(verb))
 		}
 	}
-	p.guarded(tests, updates...)
+	if steps == nil {
+		p.guarded(tests, updates...)
+	} else {
+		p.guardedWithPools(tests, updates, steps)
+	}
+}
+
+// effect reads an effect of a TXN. The result does not tell whether the key had expired,
+// so the checker knows no PEXPIRE or PERSIST there, and an INCRBY's key must not expire.
+func (p *parser) effect(verb string) update {
+	u := update{key: p.key()}
+	switch verb {
+	case "DEL":
+		u.kind = remove
+	case "INCRBY":
+		u.kind, u.n = add, p.int()
+	case "SET":
+		u.value = p.word()
+		if p.accept("PX") {
+			u.n = p.int()
+		} else if p.accept("KEEPTTL") {
+			u.kind = replace
+		}
+	default:
+		p.err = errSyntax
+	}
+	return u
 }
 
 func (p *parser) del() {
+	var keys []int
 	for len(p.args) > 0 {
-		p.key()
+		if key := p.key(); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
 	}
-	for key := range p.keys {
+	for _, key := range keys {
 		p.updates = append(p.updates, update{key: key, kind: remove})
 		if !p.open {
 			p.tests = append(p.tests, test{key: key, kind: isPresent})
@@ -239,14 +286,15 @@ func (p *parser) exactly(n int64) {
 }
 
 // failed makes the action that of a write whose result is an error.
-func (p *parser) failed(text string) {
+func (p *parser) failed(verb, text string) {
 	updates := p.updates
 	p.action = action{keys: p.keys}
 	if p.err == errResult {
 		p.err = nil
 	}
-	if len(updates) == 1 && updates[0].kind == add && (strings.Contains(text, "integer") || strings.Contains(text, "overflow")) {
-		p.observe(test{kind: isNoNumber, n: updates[0].n})
+	alone := verb != "TXN" && verb != "MULTI"
+	if alone && len(updates) == 1 && updates[0].kind == add && (strings.Contains(text, "integer") || strings.Contains(text, "overflow")) {
+		p.observe(test{key: updates[0].key, kind: isNoNumber, n: updates[0].n})
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	Prompt
 	Membership
 	SafeErrors
+	Transactions
+	Pools
 	numChecks
 )
 
@@ -54,6 +56,8 @@ var checks = [numChecks]struct{ name, cases string }{
 	Prompt:          {"prompt", "writes pending across an election"},
 	Membership:      {"membership", "membership changes"},
 	SafeErrors:      {"safe-errors", "error replies"},
+	Transactions:    {"transactions", "transactions"},
+	Pools:           {"pools", "operations on pools"},
 }
 
 // All returns every check but the given ones.

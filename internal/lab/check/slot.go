@@ -40,10 +40,11 @@ func (e *event) String() string {
 type slot struct {
 	*judge
 	model
-	numbers map[string]int
-	keys    []string
-	events  []*event // by call
-	group   int64    // -1 until a position has shown it
+	numbers    map[string]int
+	keys       []string
+	events     []*event // by call
+	poolEvents []*event // those with steps on pools; they are among the events too if they have keys
+	group      int64    // -1 until a position has shown it
 }
 
 func newSlot(j *judge) *slot {
@@ -68,6 +69,7 @@ func (s *slot) judgeOps(ops []*history.Op) {
 	clusters := s.clusters()
 	s.witness(clusters)
 	s.secondOpinion(clusters)
+	s.judgePools()
 }
 
 // gather makes the events, and returns the writes that were called not applied.
@@ -122,7 +124,12 @@ func (s *slot) add(e *event) {
 		s.fail(Record, "%v:\n%v", err, e)
 		return
 	}
-	s.events = append(s.events, e)
+	if len(e.keys) > 0 {
+		s.events = append(s.events, e)
+	}
+	if len(e.pools) > 0 {
+		s.poolEvents = append(s.poolEvents, e)
+	}
 }
 
 func (s *slot) number(key string) int {
@@ -144,6 +151,9 @@ func (s *slot) countCases() {
 		}
 		if len(e.updates) > 1 {
 			s.saw(AllOrNone, 1)
+		}
+		if e.parts != nil {
+			s.saw(Transactions, 1)
 		}
 		if e.isHold() {
 			s.saw(OneOwner, 1)
@@ -215,6 +225,9 @@ func (s *slot) clusters() (all []*cluster) {
 // slotOf is the hash slot of op's first key.
 func slotOf(op *history.Op) uint16 {
 	args := op.Args
+	if len(args) > 1 && args[0] == "MULTI" {
+		args = args[1:]
+	}
 	switch {
 	case len(args) == 0:
 		return 0

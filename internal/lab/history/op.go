@@ -16,7 +16,7 @@ type Op struct {
 
 	// Args is the data command as Redis would spell it, with its words in upper
 	// case and without REQ: {"SET", "seat", Value(token), "NX", "PX", "500"}.
-	// For Fate and Cancel it is the key alone.
+	// For Fate and Cancel it is the key alone. For a transaction, see [Multi].
 	Args []string
 
 	Node string // who was asked; empty if a library chose
@@ -44,7 +44,7 @@ func (op *Op) IsRead() bool {
 		return false
 	}
 	switch op.Args[0] {
-	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV":
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV", "POOL":
 		return true
 	}
 	return false

@@ -49,7 +49,7 @@ func (s *sim) newConn() *conn {
 
 // newCall returns the call that does j in the given form. The term is a fence, or the one asked about.
 func newCall(j *job, form history.Form, term uint64) *call {
-	c := &call{job: j, form: form, Request: request.Request{Kind: request.Write, Group: j.group, ID: j.id, Term: term}}
+	c := &call{job: j, form: form, Request: request.Request{Kind: request.Write, Group: j.group, ID: j.id, Term: term, ResponseRoom: j.room}}
 	switch {
 	case j.query != nil:
 		c.Kind, c.Query = request.Read, bytes.Clone(j.query)

@@ -19,6 +19,7 @@ type job struct {
 	query command.Query
 	args  []string
 	key   string // any of its keys; empty for a membership change
+	room  int32  // for the body of its reply
 }
 
 const seats = 4 // of each group; so few that every write meets others

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-// Stories of transactions. Package check does not know them, so they use keys of their
+// Stories of transactions. Package check does not know watches, so they use keys of their
 // own and are left out of the history. Their outcomes are still held against the log.
 
 const soldKey, watchedKey = "{0}sold", "{0}watched"

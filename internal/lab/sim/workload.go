@@ -15,7 +15,7 @@ type buyer func(*sim, cluster.GroupID)
 var buyers = []buyer{
 	(*sim).glance, (*sim).glance, (*sim).readBack, (*sim).pipeline, (*sim).alternate,
 	(*sim).failFast, (*sim).failFast, (*sim).resend, (*sim).regret, (*sim).misdate,
-	(*sim).useLibrary, (*sim).useLibrary, (*sim).useLibrary,
+	(*sim).useLibrary, (*sim).useLibrary, (*sim).useLibrary, (*sim).stand, (*sim).transact,
 }
 
 // openSale lets buyers arrive, whatever the cluster's state, until closeSale.

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// This file has the buyers who use pools and transactions.
+
+// replyRoom is enough for the reply of any transaction here.
+const replyRoom = 4 << 10
+
+func commandNamed(name string) *syntax.Command {
+	return syntax.Commands[slices.IndexFunc(syntax.Commands, func(c *syntax.Command) bool { return strings.EqualFold(name, c.Name) })]
+}
+
+// spelt returns the job of a command that is given in words.
+func (s *sim) spelt(g cluster.GroupID, format string, args ...any) *job {
+	j := &job{group: g, key: key(g, "pool"), args: strings.Fields(fmt.Sprintf(format, args...))}
+	var words [][]byte
+	for _, word := range j.args {
+		words = append(words, []byte(word))
+	}
+	c := commandNamed(j.args[0])
+	var err error
+	if c.Reads {
+		j.query, err = c.Query(nil, words)
+	} else {
+		j.id = s.newID(0)
+		j.write, err = c.Write(nil, words)
+	}
+	if err != nil {
+		panic(err)
+	}
+	return j
+}
+
+func (s *sim) anyPoolWrite(g cluster.GroupID) *job {
+	pool, seat, token := key(g, "pool"), key(g, s.rand.IntN(seats)), fmt.Sprint("c", s.rand.IntN(4))
+	ttl := s.between(timeout/4, 16*timeout).Milliseconds()
+	reserve := fmt.Sprintf("RESERVE %s %s %d PX %d LIMIT 6", pool, token, 1+s.rand.IntN(3), ttl)
+	switch s.rand.IntN(12) {
+	case 0:
+		return s.spelt(g, "POOLLIMIT %s %d", pool, 4+s.rand.IntN(4))
+	case 1:
+		return s.spelt(g, "REFUND %s 4", pool)
+	case 2, 3:
+		return s.spelt(g, "CLAIM %s %s", pool, token)
+	case 4:
+		return s.spelt(g, "UNRESERVE %s %s", pool, token)
+	case 5:
+		s.serial++
+		return s.spelt(g, "TXN IF %s ABSENT THEN SET %[1]s t%d PX %d %s", seat, s.serial, ttl, reserve)
+	case 6:
+		return s.spelt(g, "TXN IF %s GE 1 THEN INCRBY %[1]s 1 CLAIM %s %s", key(g, "count"), pool, token)
+	}
+	return s.spelt(g, "%s", reserve)
+}
+
+// stand makes a few writes to the group's pool, and reads it.
+func (s *sim) stand(g cluster.GroupID) {
+	for range 3 {
+		s.later(timeout/2, func() { s.attemptSomehow(s.anyPoolWrite(g)) })
+	}
+	s.later(timeout, func() { s.send(s.anyNode(), newCall(s.spelt(g, "POOL %s", key(g, "pool")), history.Plain, 0), nil) })
+}
+
+// transact sends writes and a read as one transaction.
+func (s *sim) transact(g cluster.GroupID) {
+	look := readAll(g)
+	parts := []*job{s.anyWrite(g), pick(s.rand, s.anyWrite, s.anyPoolWrite)(g), look, s.anyWrite(g)}
+	var queue command.Queue
+	var commands [][]string
+	for _, part := range parts {
+		q := command.Queued{Write: part.write}
+		if part == look {
+			q = command.Queued{Query: part.query, Format: commandNamed("MGET").Number}
+		}
+		queue, commands = queue.With(q), append(commands, part.args)
+	}
+	s.attemptSomehow(&job{group: g, id: s.newID(0), key: look.key, room: replyRoom, write: command.NewMulti(nil, nil, queue), args: history.Multi(commands...)})
+}
+
+// attemptSomehow makes single attempts at j, or sends it twice.
+func (s *sim) attemptSomehow(j *job) {
+	if s.chance(0.5) {
+		s.attemptOnce(j, 3)
+		return
+	}
+	s.send(s.anyNode(), newCall(j, history.Resendable, 0), nil)
+	s.later(4*timeout, func() { s.send(s.anyNode(), newCall(j, history.Resendable, 0), nil) })
+}
+
+// spell returns a reply as the history has it.
+func spell(v value.Value) (items []history.Item) {
+	switch {
+	case v.Failed():
+		return []history.Item{history.Error(v.Message())}
+	case v.Kind == value.Array:
+		for e := range v.Elements() {
+			items = append(items, spell(e)...)
+		}
+		return items
+	case v.Kind == value.Bytes:
+		return []history.Item{history.Bulk(v.Body)}
+	case v.Kind == value.Integer:
+		return []history.Item{history.Int(v.N)}
+	case v.Kind == value.OK:
+		return []history.Item{history.Won(true)}
+	}
+	return []history.Item{history.Nil()}
+}
