@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -133,6 +134,28 @@ func TestPoolsInEveryForm(t *testing.T) {
 		}
 	}
 	same(t, []any{len(pools), c.do("DBSIZE")}, "[2 3]")
+}
+
+func TestAPoolOutlivesARestartAndARestore(t *testing.T) {
+	t.Parallel()
+	old, path := operate(t, local.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
+	n := old.Node("n1")
+	c := dial(t, n.Addr)
+	for _, token := range []string{"ann", "bob", "cy"} {
+		c.expect(1, "RESERVE", "floor", token, 2, "PX", 3600_000, "LIMIT", 7)
+	}
+	c.expect(2, "CLAIM", "floor", "ann")
+	n.Kill()
+	must(t, n.Start())
+	must(t, old.WaitReady(bounded(t)))
+	same(t, dial(t, n.Addr).served("POOL", "floor"), "[7 2 4]")
+	old.run("backup", path)
+	old.Close()
+
+	c = dial(t, operate(t, local.Config{Nodes: 1, Backup: path}).Node("n1").Addr)
+	same(t, c.served("POOL", "floor"), "[7 2 4]")
+	c.expect(0, "RESERVE", "floor", "di", 2, "PX", 3600_000)
+	c.expect(2, "CLAIM", "floor", "bob")
 }
 
 var reserveFor = flag.Duration("reserve-for", 0, "how long TestTheRateOfOnePool runs; it only reports")

@@ -125,6 +125,38 @@ func TestHoldsAreNoKeysAndGoWithTheirPool(t *testing.T) {
 	}
 }
 
+// A replica that is behind gets only the holds that it lacks, also while a deleted pool's are being freed.
+func TestADifferenceLeavesOutTheHoldsThatAReplicaHas(t *testing.T) {
+	const holds = 3000
+	behind, ahead := newGroup(), newGroup()
+	for _, g := range []*group{behind, ahead} {
+		for i := range holds {
+			g.do(fmt.Sprint("RESERVE p", i%2, " ", strings.Repeat("t", 200), i, " 1 PX 9000 LIMIT 9999"))
+		}
+		g.do("DEL p1")
+		g.pass(1)
+	}
+	behind.KV.Tidy()
+	ahead.pass(1)
+	ahead.do("RESERVE p0 new 5 PX 9000")
+
+	differ, loader, size := kv.NewDiffer(kv.Base{Index: behind.KV.Entry().Index, Version: behind.KV.Version()}), kv.NewLoader(0, kv.Heap, 2), 0
+	for snapshot, last := ahead.KV.Snapshot(), false; !last; {
+		var chunk []byte
+		chunk, last = snapshot.Next(nil)
+		diff := differ.Diff(nil, chunk)
+		patched, err := behind.KV.Patch(nil, diff)
+		if size += len(diff); err != nil || loader.Load(patched) != nil {
+			t.Fatalf("the difference does not fit: %v", err)
+		}
+	}
+	if size > holds*20 {
+		t.Errorf("the difference takes %d bytes", size)
+	}
+	behind.KV, _ = loader.Finish()
+	behind.expect(t, "POOL p0 -> [:9999 :0 :1505]")
+}
+
 // Reclaiming and snapshots come at random times, as they do on different replicas.
 func TestPoolsAgreeWithAListOfHolds(t *testing.T) {
 	type hold struct{ units, deadline int64 }
