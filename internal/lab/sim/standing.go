@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -13,6 +14,16 @@ import (
 )
 
 // This file has the buyers who use pools and transactions.
+
+var poolBuyers = []buyer{(*sim).stand, (*sim).transact}
+
+func drawPoolShape(dice *rand.Rand) shape {
+	sh := drawShape(dice)
+	sh.pools, sh.buyerGap = true, 2*sh.buyerGap
+	return sh
+}
+
+func (s *sim) playPools() { pick(s.rand, s.play, s.play, s.play, s.playShortage)() }
 
 // replyRoom is enough for the reply of any transaction here.
 const replyRoom = 4 << 10

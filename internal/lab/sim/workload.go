@@ -15,7 +15,7 @@ type buyer func(*sim, cluster.GroupID)
 var buyers = []buyer{
 	(*sim).glance, (*sim).glance, (*sim).readBack, (*sim).pipeline, (*sim).alternate,
 	(*sim).failFast, (*sim).failFast, (*sim).resend, (*sim).regret, (*sim).misdate,
-	(*sim).useLibrary, (*sim).useLibrary, (*sim).useLibrary, (*sim).stand, (*sim).transact,
+	(*sim).useLibrary, (*sim).useLibrary, (*sim).useLibrary,
 }
 
 // openSale lets buyers arrive, whatever the cluster's state, until closeSale.
@@ -34,7 +34,11 @@ func (s *sim) openSale() {
 
 func (s *sim) crowd(size int) {
 	for range size {
-		pick(s.rand, buyers...)(s, pick(s.rand, s.groups...).id)
+		kinds := buyers
+		if s.pools && s.chance(0.5) {
+			kinds = poolBuyers
+		}
+		pick(s.rand, kinds...)(s, pick(s.rand, s.groups...).id)
 	}
 }
 
