@@ -53,6 +53,7 @@ type poolJudge struct {
 	name   string
 	state  poolState
 	writes []*event
+	open   *event   // a write that may have taken effect, and is left out
 	reads  []*event // by call; those that have no cut yet
 }
 
@@ -67,9 +68,12 @@ func (s *slot) judgePools() {
 				j = &poolJudge{slot: s, name: step.pool, state: poolState{holds: map[string]poolHold{}}}
 				judges[step.pool] = j
 			}
-			if e.read {
+			switch {
+			case e.read:
 				j.reads = append(j.reads, e)
-			} else if i == slices.IndexFunc(e.pools, j.concerns) {
+			case e.answer == nil:
+				j.open = e
+			case i == slices.IndexFunc(e.pools, j.concerns):
 				j.writes = append(j.writes, e)
 			}
 		}
@@ -85,8 +89,7 @@ func (j *poolJudge) run() {
 	_, alsoString := j.numbers[j.name]
 	unplaced := slices.ContainsFunc(j.writes, func(e *event) bool { return e.position() == history.Position{} })
 	if alsoString && j.touched(j.numbers[j.name]) || unplaced {
-		j.report.Results[Pools].Undecided++
-		j.report.Results[Pools].cite("the pool %s has a write without a position, or other commands than those of pools", j.name)
+		j.undecided("the pool %s has a committed write without a position, or other commands than those of pools", j.name)
 		return
 	}
 	j.saw(Pools, len(j.writes)+len(j.reads))
@@ -97,11 +100,25 @@ func (j *poolJudge) run() {
 		maps.DeleteFunc(j.state.holds, func(_ string, h poolHold) bool { return e.call > h.latest })
 		for i, step := range e.pools {
 			if j.concerns(step) && !j.write(step, e.span, cut, lives[&e.pools[i]]) {
-				j.fail(Pools, "the result of %s does not follow from the writes before it, which leave %s as %s, and the token's hold as %+v:\n%v",
+				j.unexplained("the result of %s does not follow from the writes before it, which leave %s as %s, and the token's hold as %+v:\n%v",
 					step.verb, j.name, j.state.describe(e.span, cut), j.state.holds[step.token], e)
 				return
 			}
 		}
+	}
+}
+
+func (j *poolJudge) undecided(format string, args ...any) {
+	j.report.Results[Pools].Undecided++
+	j.report.Results[Pools].cite(format, args...)
+}
+
+// unexplained reports a violation, unless a write that was left out may be the explanation.
+func (j *poolJudge) unexplained(format string, args ...any) {
+	if j.open == nil {
+		j.fail(Pools, format, args...)
+	} else {
+		j.undecided("%s\nbut this write is open: %v", fmt.Sprintf(format, args...), j.open)
 	}
 }
 
@@ -187,7 +204,7 @@ func (j *poolJudge) placeReads(cut int, bounds func(span) window) bool {
 		switch {
 		case e.call <= firstReturn && j.state.shows(e.pools[0].result, e.span, cut):
 		case bounds(e.span).hi <= cut:
-			j.fail(Pools, "no cut explains a read; at the last that it can have, %s is %s:\n%v", j.name, j.state.describe(e.span, cut), e)
+			j.unexplained("no cut explains a read; at the last that it can have, %s is %s:\n%v", j.name, j.state.describe(e.span, cut), e)
 			return false
 		default:
 			waiting, firstReturn = append(waiting, e), min(firstReturn, e.ret)
