@@ -19,6 +19,7 @@ type Failover struct {
 	Across    int    `json:"across"`           // writes that were open at an election of their group
 	Late      int    `json:"late"`             // of those: their callers had no answer by the limit
 	Slowest   Millis `json:"slowest_ms"`       // of those, from the first such election
+	SendDelay Millis `json:"send_delay_ms"`    // the longest for which the generator itself kept one of those; it counts in Slowest
 }
 
 // JudgeFailover times each write from the first election that found it open.
@@ -42,6 +43,7 @@ func JudgeFailover(writes []load.Write, fault time.Time, elections Elections, li
 		}
 		f.Across++
 		f.Slowest = max(f.Slowest, MillisOf(waited))
+		f.SendDelay = max(f.SendDelay, MillisOf(w.SendDelay))
 		if waited > limit {
 			f.Late++
 		}
@@ -50,6 +52,6 @@ func JudgeFailover(writes []load.Write, fault time.Time, elections Elections, li
 }
 
 func (f *Failover) String() string {
-	return fmt.Sprintf("%d of %d late, the last at %v; %d%% of %d caught commit",
-		f.Late, f.Across, f.Slowest, 100*f.Committed/max(1, f.Caught), f.Caught)
+	return fmt.Sprintf("%d of %d late, the last at %v (the generator was %v behind); %d%% of %d caught commit",
+		f.Late, f.Across, f.Slowest, f.SendDelay, 100*f.Committed/max(1, f.Caught), f.Caught)
 }

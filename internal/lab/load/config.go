@@ -70,6 +70,7 @@ type Write struct {
 	Term      uint64 // of its position, if the store tells it
 	Due       time.Time
 	Took      time.Duration // until its last answer of any kind, or Never
+	SendDelay time.Duration // the part of that for which the generator was behind its schedule
 }
 
 // A Surge multiplies the rate by Factor for a while. At counts from the end of the warm-up.

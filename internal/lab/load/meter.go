@@ -88,7 +88,7 @@ func (m *meter) finished(c *Call) {
 	} else {
 		t.countWrite(c, took)
 		m.settled(t, c.order, took)
-		m.observe(c.order, c.due, c.finished-c.due, c.answer)
+		m.observe(c.order, c.due, c.sent-c.due, c.finished-c.due, c.answer)
 	}
 }
 
@@ -135,11 +135,11 @@ func (m *meter) settled(t *sheet, o order, took time.Duration) {
 	}
 }
 
-func (m *meter) observe(o order, due moment, took time.Duration, a Answer) {
+func (m *meter) observe(o order, due moment, sendDelay, took time.Duration, a Answer) {
 	if s := m.sale; s.cfg.Observe != nil {
 		s.observing.Lock()
 		defer s.observing.Unlock()
-		s.cfg.Observe(Write{s.venue.section(o.seats.block).group, a.Kind == history.Committed, a.Position.Term, s.clock.time(due), took})
+		s.cfg.Observe(Write{s.venue.section(o.seats.block).group, a.Kind == history.Committed, a.Position.Term, s.clock.time(due), took, sendDelay})
 	}
 }
 
@@ -156,6 +156,6 @@ func (m *meter) unanswered(o order, due moment, dropped bool) {
 	} else {
 		t.Verdict.Record(Never)
 		m.settled(t, o, Never)
-		m.observe(o, due, Never, Answer{})
+		m.observe(o, due, 0, Never, Answer{})
 	}
 }

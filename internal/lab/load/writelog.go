@@ -12,7 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-const writeLogHeader = "group,due_unix_us,took_us,committed"
+const writeLogHeader = "group,due_unix_us,took_us,committed,send_delay_us"
 
 // A WriteLog is a CSV file with a line for each [Write]. One that was never answered took -1.
 type WriteLog struct {
@@ -33,18 +33,18 @@ func CreateWriteLog(path string) (*WriteLog, error) {
 
 // Add suits Config.Observe. Close reports any error.
 func (l *WriteLog) Add(w Write) {
-	took, committed := w.Took.Microseconds(), byte('0')
+	took, committed := w.Took.Microseconds(), int64(0)
 	if w.Took == Never {
 		took = -1
 	}
 	if w.Committed {
-		committed = '1'
+		committed = 1
 	}
 	line := l.out.AvailableBuffer()
-	for _, n := range []int64{int64(w.Group), w.Due.UnixMicro(), took} {
+	for _, n := range []int64{int64(w.Group), w.Due.UnixMicro(), took, committed} {
 		line = append(strconv.AppendInt(line, n, 10), ',')
 	}
-	l.out.Write(append(line, committed, '\n'))
+	l.out.Write(append(strconv.AppendInt(line, w.SendDelay.Microseconds(), 10), '\n'))
 }
 
 // Close completes the file.
@@ -57,7 +57,7 @@ func ReadWriteLog(path string) (writes []Write, err error) {
 		return nil, err
 	}
 	for line := range strings.Lines(strings.TrimPrefix(string(text), writeLogHeader+"\n")) {
-		var n [4]int64
+		var n [5]int64
 		rest := strings.TrimSpace(line)
 		for i := range n {
 			var field string
@@ -67,6 +67,7 @@ func ReadWriteLog(path string) (writes []Write, err error) {
 			}
 		}
 		w := Write{Group: cluster.GroupID(n[0]), Due: time.UnixMicro(n[1]), Took: time.Duration(n[2]) * time.Microsecond, Committed: n[3] == 1}
+		w.SendDelay = time.Duration(n[4]) * time.Microsecond
 		if n[2] < 0 {
 			w.Took = Never
 		}

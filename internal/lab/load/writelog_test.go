@@ -14,7 +14,7 @@ func TestAWriteLogIsReadBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	due := time.UnixMicro(1_900_000_000_000_001)
-	want := []Write{{Group: 63, Committed: true, Due: due, Took: 1500 * time.Microsecond}, {Due: due, Took: Never}}
+	want := []Write{{Group: 63, Committed: true, Due: due, Took: 1500 * time.Microsecond, SendDelay: time.Millisecond}, {Due: due, Took: Never}}
 	for _, w := range want {
 		log.Add(w)
 	}
