@@ -1,0 +1,269 @@
+package settle
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+)
+
+const (
+	capacity  = 120 // requests a millisecond, of which one in six is a write
+	writeCost = 7
+	meanCost  = (5 + writeCost) / 6
+	ms        = time.Millisecond
+)
+
+// A fleet is clients with the real logic, and nodes with real governors, in front of one bottleneck.
+// That serves at a fixed rate and in order, whether or not anyone still waits for the answers.
+type fleet struct {
+	now       Time
+	rand      *rand.Rand
+	timeout   time.Duration // the election timeout
+	governors []*flow.Governor
+	leaders   []cluster.NodeID // by group
+	term      uint64
+	gateways  []*gateway
+
+	delay time.Duration // from serving a request until its answer leaves the node, as for a disk
+	lag   time.Duration // of every answer, on its way to the client
+	dead  cluster.NodeID
+
+	queue, served, replies []visit
+	budget                 int   // the cost that the bottleneck may still serve
+	holds                  []int // cost, by node
+	elected                Time
+}
+
+// A visit is one attempt or question. One without a caller is work that is nobody's.
+type visit struct {
+	caller     *caller
+	ticket     Ticket
+	cost       int
+	write, ask bool
+	sent, left Time
+	grant      flow.Grant
+}
+
+// A gateway is one client.
+type gateway struct {
+	callers  []*caller // by group
+	deadline time.Duration
+	rate     int // requests a millisecond, if it is not its part of the offer
+	tally
+}
+
+type tally struct {
+	served, failed int
+	slowest        time.Duration // until a request finished in any way
+
+	caught, caughtServed int           // writes that were open at the failure
+	lastVerdict          time.Duration // after the election
+}
+
+// A caller is a gateway's logic for one group.
+type caller struct {
+	*Group[bool] // whether the failure has caught the request
+	f            *fleet
+	gateway      *gateway
+	group        int
+}
+
+func newFleet(nodes, groups int) *fleet {
+	f := &fleet{now: time.Hour, rand: rand.New(rand.NewPCG(1, 2)), timeout: electionTimeout, term: 3, holds: make([]int, nodes+1)}
+	for range nodes + 1 {
+		f.governors = append(f.governors, flow.NewGovernor(flow.Trust))
+	}
+	for g := range groups {
+		f.leaders = append(f.leaders, cluster.NodeID(1+g%nodes))
+	}
+	return f
+}
+
+// join adds a client with the given timeout, or with the defaults if that is zero.
+func (f *fleet) join(timeout time.Duration) *gateway {
+	gw := &gateway{deadline: timeout}
+	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Refused: new(ownTime)}
+	if timeout == 0 {
+		gw.deadline, cfg.Impatient = 10*time.Second, true
+	}
+	var nodes []cluster.NodeID
+	for id, g := range f.governors[1:] {
+		g.SetElectionTimeout(f.timeout)
+		nodes = append(nodes, cluster.NodeID(1+id))
+	}
+	for group, leader := range f.leaders {
+		c := &caller{f: f, gateway: gw, group: group}
+		c.Group = New(cfg, nodes, Driver[bool](c))
+		c.Granted(f.grant(leader))
+		c.Leader(f.now, leader, f.term, leader)
+		gw.callers = append(gw.callers, c)
+	}
+	f.gateways = append(f.gateways, gw)
+	return gw
+}
+
+func (f *fleet) grant(node cluster.NodeID) flow.Grant {
+	return f.governors[node].Grant().PerGroup(len(f.leaders), len(f.governors)-1)
+}
+
+func (c *caller) Send(t Ticket, r *Request[bool], _ uint64) {
+	c.f.take(visit{caller: c, ticket: t, cost: r.Cost, write: r.Kind == Write})
+}
+
+func (c *caller) Ask(_ cluster.NodeID, _ uint64, _ []outcome.ID, tickets []Ticket) {
+	for _, t := range tickets {
+		c.f.take(visit{caller: c, ticket: t, cost: 1, ask: true})
+	}
+}
+
+func (*caller) Locate(cluster.NodeID) {}
+
+func (c *caller) Finish(r *Request[bool]) {
+	t, now := &c.gateway.tally, c.f.now
+	t.slowest = max(t.slowest, now-r.Started)
+	served := r.Outcome.Status == outcome.Committed
+	if served {
+		t.served++
+	} else {
+		t.failed++
+	}
+	if r.Data && served {
+		t.caughtServed++
+	}
+	if r.Kind == Write && r.elected != 0 {
+		t.lastVerdict = max(t.lastVerdict, now-c.f.elected)
+	}
+}
+
+// submit makes n requests, more of them to the lower groups.
+func (gw *gateway) submit(n int) {
+	for range n {
+		random := gw.callers[0].f.rand
+		c := gw.callers[random.IntN(1+random.IntN(len(gw.callers)))]
+		r := c.NewRequest()
+		r.Kind, r.Deadline, r.Data = Read, c.f.now+gw.deadline, false
+		if random.IntN(6) == 0 {
+			r.Kind, r.Fresh, r.Cost = Write, true, writeCost
+		}
+		c.Submit(c.f.now, r)
+	}
+}
+
+func (f *fleet) take(v visit) {
+	if v.sent = f.now; v.ticket.Node != f.dead {
+		f.queue = append(f.queue, v)
+		f.holds[v.ticket.Node] += v.cost
+	}
+}
+
+// stall keeps the bottleneck from the clients' requests for so long.
+func (f *fleet) stall(d time.Duration) { f.budget -= int(d/ms) * capacity * meanCost }
+
+// offer makes so many requests a millisecond, at random clients. It returns what became
+// of all that ended meanwhile, and the longest queue, in milliseconds of work.
+func (f *fleet) offer(rate int, d time.Duration) (all tally, longest int) {
+	for _, gw := range f.gateways {
+		gw.tally = tally{}
+	}
+	for end := f.now + d; f.now < end; {
+		for _, gw := range f.gateways {
+			gw.submit(gw.rate)
+		}
+		for range rate {
+			if gw := f.gateways[f.rand.IntN(len(f.gateways))]; gw.rate == 0 {
+				gw.submit(1)
+			}
+		}
+		f.now += ms
+		longest = max(longest, len(f.queue)/capacity)
+		f.serve()
+		f.reply()
+	}
+	for _, gw := range f.gateways {
+		all.add(gw.tally)
+	}
+	return all, longest
+}
+
+func (t *tally) add(u tally) {
+	t.served, t.failed, t.caughtServed = t.served+u.served, t.failed+u.failed, t.caughtServed+u.caughtServed
+	t.slowest, t.lastVerdict = max(t.slowest, u.slowest), max(t.lastVerdict, u.lastVerdict)
+}
+
+func (f *fleet) serve() {
+	f.budget = min(f.budget, 0) + capacity*meanCost
+	for ; f.budget > 0 && len(f.queue) > 0; f.queue = f.queue[1:] {
+		v := f.queue[0]
+		f.budget, v.left = f.budget-v.cost, f.now+f.delay
+		f.served = append(f.served, v)
+	}
+	samples := make([]flow.Sample, len(f.governors))
+	for ; len(f.served) > 0 && f.served[0].left <= f.now; f.served = f.served[1:] {
+		v := f.served[0]
+		samples[v.ticket.Node].Add(v.cost, f.now-v.sent, v.write)
+		f.holds[v.ticket.Node] -= v.cost
+		if v.grant = f.grant(v.ticket.Node); v.ticket.Node != f.dead {
+			f.replies = append(f.replies, v)
+		}
+	}
+	for node, s := range samples {
+		if !s.Empty() {
+			f.governors[node].Observe(f.now, s, f.holds[node], len(f.gateways))
+		}
+	}
+}
+
+func (f *fleet) reply() {
+	for ; len(f.replies) > 0 && f.replies[0].left+f.lag <= f.now; f.replies = f.replies[1:] {
+		v := f.replies[0]
+		v.grant.Span += f.lag
+		v.caller.Granted(v.grant)
+		switch {
+		case v.ask:
+			v.caller.Answer(f.now, v.ticket, termClosed, 0)
+		case v.write:
+			v.caller.Answer(f.now, v.ticket, committed, 0)
+		default:
+			v.caller.Served(f.now, v.ticket)
+		}
+	}
+	for _, gw := range f.gateways {
+		for _, c := range gw.callers {
+			if due := c.Due(); due != 0 && f.now >= due {
+				c.Tick(f.now)
+			}
+		}
+	}
+}
+
+// failover freezes the first node while the offer goes on, and later gives its groups to the others.
+func (f *fleet) failover(rate int, outage time.Duration) (all tally) {
+	f.dead = 1
+	for _, gw := range f.gateways {
+		for _, c := range gw.callers {
+			for r := range c.pending.all() {
+				if r.Data = r.Kind == Write; r.Data {
+					all.caught++
+				}
+			}
+		}
+	}
+	before, _ := f.offer(rate, outage)
+	f.elected, f.term = f.now, f.term+1
+	for group, leader := range f.leaders {
+		if leader != f.dead {
+			continue
+		}
+		leader = cluster.NodeID(2 + group%(len(f.governors)-2))
+		for _, gw := range f.gateways {
+			gw.callers[group].Leader(f.now, leader, f.term, leader)
+		}
+	}
+	after, _ := f.offer(rate, time.Second)
+	all.add(before)
+	all.add(after)
+	return all
+}

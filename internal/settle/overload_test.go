@@ -1,0 +1,186 @@
+package settle
+
+import (
+	"testing"
+	"time"
+)
+
+// most returns so many percent of what the fleet can serve in d.
+func most(percent int, d time.Duration) int { return capacity * int(d/ms) * percent / 100 }
+
+// holdsNothing reports whether gw sends a burst of a usual size all at once.
+func (gw *gateway) holdsNothing() bool {
+	gw.submit(1500)
+	return gw.callers[0].held.len == 0
+}
+
+func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
+	f := newFleet(1, 1)
+	gw := f.join(250 * ms)
+	f.offer(capacity/2, time.Second)
+	if got, _ := f.offer(3*capacity, 5*time.Second); got.served < most(90, 5*time.Second) {
+		t.Errorf("in the surge: %+v", got)
+	}
+	f.offer(capacity/2, time.Second)
+	if got, _ := f.offer(capacity/2, time.Second); got.failed > 0 || !gw.holdsNothing() {
+		t.Errorf("after the surge: %+v, and %d of a burst are held", got, gw.callers[0].held.len)
+	}
+	f.offer(capacity/2, 2*time.Second)
+
+	f.stall(time.Second) // so long that every answer is for a caller who has left
+	if _, longest := f.offer(3*capacity, 3*time.Second); longest > 1200 {
+		t.Errorf("callers who gave up lengthened the queue to %d ms", longest)
+	}
+	if got, _ := f.offer(3*capacity, 2*time.Second); got.served < most(80, 2*time.Second) {
+		t.Errorf("after a stall: %+v", got)
+	}
+}
+
+func TestClientsShareAnOverloadedGroup(t *testing.T) {
+	f := newFleet(1, 1)
+	for range 2 { // the second ten have never seen the group at ease
+		for range 10 {
+			f.join(time.Second).rate = capacity / 2
+			f.offer(0, 300*ms)
+		}
+		f.offer(0, 3*time.Second)
+		if _, longest := f.offer(0, time.Second); longest > 300 {
+			t.Errorf("the queue reached %d ms", longest)
+		}
+		for i, gw := range f.gateways {
+			if gw.served < most(75, time.Second)/len(f.gateways) {
+				t.Errorf("client %d of %d: %+v", i, len(f.gateways), gw.tally)
+			}
+		}
+	}
+}
+
+func TestASlowGroupIsNotTakenForAnOverloadedOne(t *testing.T) {
+	for _, timeout := range []time.Duration{0, 250 * ms, 10 * time.Second} {
+		f := newFleet(1, 1)
+		f.join(timeout)
+		f.offer(capacity/2, time.Second)
+		f.delay = 150 * ms
+		f.offer(capacity/2, 2*time.Second)
+		if got, _ := f.offer(capacity/2, time.Second); got.failed > 0 || got.slowest > f.delay+5*ms {
+			t.Errorf("with a timeout of %v: %+v", timeout, got)
+		}
+	}
+}
+
+// A gateway that is short of processor time is late whatever it sends.
+func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
+	f := newFleet(1, 1)
+	f.join(10 * time.Second)
+	f.offer(capacity/4, time.Second)
+	f.lag = 90 * ms
+	f.offer(capacity/4, 4*time.Second)
+	if got, _ := f.offer(capacity/4, time.Second); got.served < most(90, time.Second)/4 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
+	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {
+		f := newFleet(1, 1)
+		f.timeout = timeout
+		f.join(0)
+		f.offer(capacity/2, time.Second)
+		if got, _ := f.offer(3*capacity, 10*time.Second); got.served < most(95, 10*time.Second) || got.slowest > 2*timeout {
+			t.Errorf("with an election timeout of %v: %+v", timeout, got)
+		}
+	}
+}
+
+func TestASurgeIsRefusedLongBeforeABacklogWouldBe(t *testing.T) {
+	f := newFleet(1, 1)
+	f.join(0)
+	f.offer(capacity/2, time.Second)
+	if got, _ := f.offer(3*capacity, 500*ms); got.failed == 0 {
+		t.Error("nothing has been refused after half a second")
+	}
+}
+
+func TestNothingIsRefusedAfterAStallBelowCapacity(t *testing.T) {
+	f := newFleet(1, 1)
+	gw := f.join(0)
+	f.offer(capacity*8/10, time.Second)
+	f.stall(300 * ms)
+	if got, _ := f.offer(capacity*8/10, 3*time.Second); got.failed > 0 || !gw.holdsNothing() {
+		t.Errorf("%+v, and then %d of a burst are held", got, gw.callers[0].held.len)
+	}
+}
+
+func TestCapacityDoesNotDependOnTheElectionTimeout(t *testing.T) {
+	for _, timeout := range []time.Duration{30 * ms, 2 * time.Second} {
+		f := newFleet(1, 1)
+		f.timeout, f.delay = timeout, 10*ms
+		f.join(0)
+		if got, _ := f.offer(capacity*95/100, 5*time.Second); got.failed > 0 {
+			t.Errorf("with an election timeout of %v: %+v", timeout, got)
+		}
+	}
+}
+
+func TestABurstAndTheBacklogOfAFailoverAreServed(t *testing.T) {
+	f := newFleet(1, 1)
+	f.join(0).submit(100 * capacity)
+	if got, _ := f.offer(capacity/2, time.Second); got.failed > 0 {
+		t.Errorf("after a burst: %+v", got)
+	}
+	f.stall(30 * ms)
+	if got, _ := f.offer(capacity*8/10, time.Second); got.failed > 0 {
+		t.Errorf("after a failover: %+v", got)
+	}
+}
+
+func TestAHotGroupLeavesAnotherItsShare(t *testing.T) {
+	f := newFleet(1, 1)
+	hot, cold := f.join(0), f.join(0)
+	cold.rate = capacity / 10
+	f.offer(capacity/2, time.Second)
+	hot.rate = 10 * capacity
+	f.offer(0, 3*time.Second)
+	if cold.failed > 0 || cold.slowest > electionTimeout || hot.failed == 0 {
+		t.Errorf("the cold one: %+v; the hot one: %+v", cold.tally, hot.tally)
+	}
+}
+
+// sale returns five nodes with 64 groups, and so many default clients.
+func sale(clients int, delay time.Duration) *fleet {
+	f := newFleet(5, 64)
+	f.delay = delay
+	for range clients {
+		f.join(0)
+	}
+	f.offer(capacity/2, 1500*ms)
+	return f
+}
+
+func TestNothingIsRefusedThroughAFailoverBelowCapacity(t *testing.T) {
+	for _, clients := range []int{4, 200} {
+		for _, delay := range []time.Duration{10 * ms, 40 * ms, 100 * ms} {
+			f := sale(clients, delay)
+			before, _ := f.offer(capacity*7/10, time.Second)
+			got := f.failover(capacity*7/10, 100*ms)
+			t.Log(clients, delay, before, got)
+			if before.failed+got.failed > 0 || got.lastVerdict > 2*electionTimeout {
+				t.Errorf("%d clients, a delay of %v: %+v, and then %+v", clients, delay, before, got)
+			}
+		}
+	}
+}
+
+func TestAFailoverInASurgeHasItsVerdictsInTime(t *testing.T) {
+	for _, clients := range []int{4, 200} {
+		for _, times := range []int{3, 10} {
+			f := sale(clients, 10*ms)
+			_, l := f.offer(times*capacity, time.Second)
+			got := f.failover(times*capacity, 100*ms)
+			t.Log(clients, times, l, got)
+			if got.lastVerdict > 2*electionTimeout || got.served < most(90, 1100*ms) || got.caughtServed < got.caught*8/10 {
+				t.Errorf("%d clients, %d times the capacity: %+v", clients, times, got)
+			}
+		}
+	}
+}
