@@ -65,6 +65,8 @@ type Config struct {
 	Allocated func() int64 // the bytes that Memory has lent; needed with a Plan
 
 	Frozen []cluster.GroupID // see [Node.Freeze]
+
+	NoteWriteTime func(time.Duration) // if set, is often told [health.Monitor.WriteTime]; it must be quick
 }
 
 // A Node is safe for use by several goroutines.

@@ -211,6 +211,7 @@ func (f *fleet) serve() {
 	}
 	for node, s := range samples {
 		if !s.Empty() {
+			f.governors[node].SetWriteTime(max(f.delay, ms))
 			f.governors[node].Observe(f.now, s, f.holds[node], len(f.gateways))
 		}
 	}

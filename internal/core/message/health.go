@@ -19,6 +19,8 @@ type Ping struct {
 	LaneStuck    bool             // or has a queue, and has long carried nothing
 
 	StarvedPermille uint16 // the processor time that it has lately been denied, as a share of what it has had
+
+	Sync time.Duration // the quickest of its recent syncs
 }
 
 func (*Ping) kind() kind { return kindPing }
@@ -28,6 +30,7 @@ func (p *Ping) fields(c *codec) {
 	number(c, &p.Stamp)
 	number(c, &p.LossPermille)
 	number(c, &p.StarvedPermille)
+	number(c, &p.Sync)
 	flag(c, &p.LaneFull)
 	flag(c, &p.LaneStuck)
 	if n := length(c, len(p.Suspects), 1); c.decoding && n > 0 {

@@ -55,6 +55,7 @@ func least(a, b time.Duration) time.Duration {
 // may wait for the round before its own. A standing queue would pass for a base, and lengthen itself. So the base
 // rises only while the receiver holds little more than the allowances, to which a span that is too short soon leads.
 // It falls with the quickest write, which a standing queue hides until the overload eases.
+// On a slow processor the allowances alone are a queue, so a receiver that can should name its write time too.
 type Governor struct {
 	usual, trust int // the sum of the allowances at the default election timeout, and at the present one
 
@@ -64,6 +65,7 @@ type Governor struct {
 	served     Credit
 
 	base     time.Duration
+	ceiling  time.Duration // of the base
 	measured time.Duration // what the last period would make it, or zero if that was loaded
 	began    time.Duration // the period
 	quickest time.Duration // of the writes in it
@@ -71,10 +73,15 @@ type Governor struct {
 }
 
 // NewGovernor returns a Governor whose allowances add up to trust. See [Trust].
-func NewGovernor(trust int) *Governor { return &Governor{usual: trust, trust: trust} }
+func NewGovernor(trust int) *Governor {
+	return &Governor{usual: trust, trust: trust, ceiling: longestBase}
+}
 
 // SetElectionTimeout raises the allowances for a longer timeout than the default.
 func (g *Governor) SetElectionTimeout(timeout time.Duration) { g.trust = Scale(g.usual, timeout) }
+
+// SetWriteTime bounds the base by what disks and links alone make a write take. Zero is not known.
+func (g *Governor) SetWriteTime(d time.Duration) { g.ceiling = least(2*d, longestBase) }
 
 // Scale returns what may be taken on trust at the given election timeout, if trust may at the default
 // of 200 ms. That work must fit in what is left of a timeout beside the work that has been earned.
@@ -97,7 +104,7 @@ func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int
 	if now-g.began < basePeriod || g.quickest == 0 {
 		return
 	}
-	measured := min(2*g.quickest, longestBase)
+	measured := min(2*g.quickest, g.ceiling)
 	g.base = min(g.base, measured)
 	if g.loaded {
 		measured = 0

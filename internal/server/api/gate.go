@@ -18,6 +18,7 @@ type gate struct {
 	outstanding, senders   atomic.Int64 // cost, and the connections that have any
 	allowance, span, total atomic.Int64
 	paused, shed           atomic.Int64 // see [Flow]
+	writeTime              atomic.Int64
 
 	mu       sync.Mutex
 	governor *flow.Governor
@@ -59,6 +60,7 @@ func (g *gate) observe(now time.Duration, served flow.Sample, counted *int64, st
 	if storms {
 		g.governor.NoteLoad()
 	}
+	g.governor.SetWriteTime(time.Duration(g.writeTime.Load()))
 	g.governor.Observe(now, served, int(g.outstanding.Load()), max(int(g.senders.Load()), g.served, g.servedBefore))
 	g.publish()
 }
@@ -76,6 +78,13 @@ func (g *gate) sawBefore(id outcome.ID) bool {
 	hash := (binary.BigEndian.Uint64(id[:8])*mixer ^ binary.BigEndian.Uint64(id[8:])) * mixer
 	fingerprint := uint32(hash>>16) | 1
 	return g.recentIDs[hash>>48].Swap(fingerprint) == fingerprint
+}
+
+// NoteWriteTime says what disks and links alone make a write take. See [flow.Governor.SetWriteTime].
+func (s *Server) NoteWriteTime(d time.Duration) {
+	if int64(d) != s.gate.writeTime.Load() {
+		s.gate.writeTime.Store(int64(d))
+	}
 }
 
 // Flow is what a node has done about its load.

@@ -119,7 +119,7 @@ func (in *intake) finish(now, took time.Duration, r *request.Request, cost int) 
 	if !wrote && (r.Kind != request.Read || r.Refused) {
 		return
 	}
-	in.served.Add(cost, took, wrote)
+	in.served.Add(cost, took, wrote && !r.Resent) // a resend may need no disk
 	if !in.clientKeeps {
 		in.credit.Served(now, took, cost, in.gate.grant())
 	}

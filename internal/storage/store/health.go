@@ -54,6 +54,7 @@ type Stats struct {
 type meters struct {
 	syncs, snapshots                      atomic.Uint64
 	syncTime, logWritten, snapshotWritten atomic.Int64
+	latestSync                            atomic.Int64 // how long it took
 	logRate                               atomic.Int64 // bytes a second, of late
 	eroding                               atomic.Int64 // bytes of files that have no name, and are not yet freed
 	space                                 atomic.Pointer[space]
@@ -75,11 +76,15 @@ func (s *Store) Stats() Stats {
 	}
 }
 
+// LatestSync returns how long the latest batch of the log took to write and sync.
+func (s *Store) LatestSync() time.Duration { return time.Duration(s.latestSync.Load()) }
+
 func (s *Store) synced(bytes int, took time.Duration) {
 	s.noRoom.Store(nil)
 	s.notify()
 	s.syncs.Add(1)
 	s.syncTime.Add(int64(took))
+	s.latestSync.Store(int64(took))
 	s.logWritten.Add(int64(bytes))
 	if s.opts.ObserveSync != nil {
 		s.opts.ObserveSync(took)
