@@ -139,7 +139,7 @@ func (g *Group[T]) conclude(now Time, node cluster.NodeID, r *Request[T], o outc
 	if p := g.route.peer(node); p != nil {
 		p.crowded = 0
 	}
-	g.credit.Served(now, now-r.since, r.Cost, g.grant)
+	g.earn(now, now-r.since, r.Cost)
 	g.finish(now, r, o)
 	g.release(now)
 }

@@ -61,6 +61,9 @@ type Config struct {
 	// One group alone may see too little of a surge to tell it from a backlog.
 	Refused SharedTime
 
+	// Pools is shared by the client's groups, or nil.
+	Pools *Pools
+
 	// QueueFull reports whether so much waits to be written to a node that requests for it
 	// are to be held. It may be nil. It is called as the Driver's methods are.
 	QueueFull func(cluster.NodeID) bool
@@ -94,6 +97,7 @@ type Group[T any] struct {
 
 	credit      flow.Credit
 	grant       flow.Grant
+	member      member
 	outstanding int           // the cost of the requests that are out, or parked
 	orphanCost  int           // that of the latest orphan, which stands for all
 	round       time.Duration // the longest for which a request that was lately served had been out

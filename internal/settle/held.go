@@ -77,9 +77,30 @@ func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.nodeIsLoaded() }
 // mayGo reports whether the credit and the driver have room for r. An orphan, a request whose caller has
 // left, uses credit until it is answered: the group must still work through it.
 func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
-	outstanding := g.outstanding + g.route.orphans()*g.orphanCost
 	refusable := r.Once && r.Unapplied() && !g.route.led() // no work for a node, and its caller wants to hear so
-	return (refusable || outstanding < g.credit.Limit(now, g.grant)) && !g.queueFull()
+	return (refusable || g.used() < g.credit.Limit(now, g.grant) || g.route.led() && g.post(now)) && !g.queueFull()
+}
+
+// used returns the cost that counts against the credit.
+func (g *Group[T]) used() int { return g.outstanding + g.route.orphans()*g.orphanCost }
+
+// post brings the leader's pool up to date, and reports whether that has credit to spare.
+func (g *Group[T]) post(now Time) bool { return g.member.post(now, g.used(), g.round, g.grant) }
+
+// earn counts a request that was served after it had been out for took.
+func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
+	g.credit.Served(now, took, cost, g.grant)
+	g.member.served += cost
+}
+
+// moveCredit takes the credit to a new leader. The wait for that has cost none, since its backlog is now to be sent.
+func (g *Group[T]) moveCredit(now Time) {
+	if oldest := g.pending.first; oldest != nil {
+		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
+	}
+	if g.cfg.Pools != nil {
+		g.member.join(g.cfg.Pools.at(g.route.leader))
+	}
 }
 
 // queueFull reports whether the link to the best node is behind.
@@ -132,6 +153,9 @@ func (g *Group[T]) release(now Time) {
 	g.serveLoose(now)
 	g.serve(now, &g.held.resent)
 	g.serve(now, &g.held.unsent)
+	if now-g.member.at >= postInterval {
+		g.post(now)
+	}
 	g.ask()
 }
 
@@ -313,6 +337,6 @@ func (g *Group[T]) bury(now Time, node cluster.NodeID) {
 
 // buryServed is bury for a request that node has served.
 func (g *Group[T]) buryServed(now Time, node cluster.NodeID) {
-	g.credit.Served(now, g.round, g.orphanCost, g.grant)
+	g.earn(now, g.round, g.orphanCost)
 	g.bury(now, node)
 }

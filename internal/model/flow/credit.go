@@ -55,6 +55,11 @@ func (c *Credit) Served(now, took time.Duration, cost int, g Grant) {
 	c.earned, c.at = c.left(now, g.Span)+earned, max(now, c.at)
 }
 
+// Skip leaves out the time from one instant to another, in which nothing could be served.
+func (c *Credit) Skip(from, to time.Duration, g Grant) {
+	c.earned, c.at = c.left(from, g.Span), max(to, c.at)
+}
+
 // Limit returns the cost at which the sender must wait. Below it, one more request of any cost may go.
 func (c *Credit) Limit(now time.Duration, g Grant) int { return g.Allowance + int(c.left(now, g.Span)) }
 

@@ -56,10 +56,11 @@ const defaultTimeout = 10 * time.Second
 
 // A Client talks to one cluster. It is safe for concurrent use.
 // Each consensus group and each connection has a lock of its own;
-// requests share nothing else but records of refusals and successes, and a count.
+// requests share nothing else but spare credit, records of refusals and successes, and a count.
 type Client struct {
 	opts        Options
 	refused     atomic.Int64 // see [settle.Config.Refused]
+	pools       settle.Pools
 	nested      atomic.Int32 // callbacks that are running inside a Start
 	settling    atomic.Int64 // pending requests that settle a write, in all groups
 	served      atomic.Int64 // when a request last succeeded, roughly

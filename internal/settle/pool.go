@@ -1,0 +1,81 @@
+package settle
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
+)
+
+// postInterval is how often a busy group brings its pool up to date, so that groups rarely meet at its lock.
+const postInterval = time.Millisecond
+
+// Pools lets a client's groups use each other's spare credit at a node. With hundreds of clients, a group's
+// own is one or two requests, which chance alone often exceeds. It is safe for concurrent use.
+//
+// A group may always use its own credit, so none can hold up another, and none has to wake another.
+// A node then has at most twice the sum of the credits.
+type Pools struct {
+	mu     sync.Mutex
+	byNode map[cluster.NodeID]*pool
+}
+
+func (ps *Pools) at(node cluster.NodeID) *pool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.byNode == nil {
+		ps.byNode = map[cluster.NodeID]*pool{}
+	}
+	if ps.byNode[node] == nil {
+		ps.byNode[node] = new(pool)
+	}
+	return ps.byNode[node]
+}
+
+// A pool is the credit of all groups that one node leads, taken together.
+type pool struct {
+	mu                  sync.Mutex
+	credit              flow.Credit
+	groups, outstanding int
+}
+
+// A member is a group's side of its leader's pool.
+type member struct {
+	pool   *pool // nil if there is none
+	posted int   // the outstanding cost that the pool counts
+	served int   // the cost that it has yet to count
+	at     Time  // of the latest post
+}
+
+// join leaves the member's pool for p.
+func (m *member) join(p *pool) {
+	if old := m.pool; old != nil {
+		old.add(-1, -m.posted)
+	}
+	*m = member{pool: p}
+	p.add(1, 0)
+}
+
+func (p *pool) add(groups, outstanding int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.groups, p.outstanding = p.groups+groups, p.outstanding+outstanding
+}
+
+// post brings the pool up to date, and reports whether it has credit to spare. What was served took up to round.
+func (m *member) post(now Time, outstanding int, round time.Duration, grant flow.Grant) (spare bool) {
+	p := m.pool
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if m.served > 0 {
+		p.credit.Served(now, round, m.served, grant)
+	}
+	p.outstanding += outstanding - m.posted
+	m.posted, m.served, m.at = outstanding, 0, now
+	grant.Allowance *= p.groups
+	return p.outstanding < p.credit.Limit(now, grant)
+}
