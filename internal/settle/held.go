@@ -228,10 +228,13 @@ func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	timeout := g.timeout()
 	limit := timeout // while the new leader has served nothing
 	if g.progress > r.elected {
-		limit = max(timeout*7/4-2*g.round, timeout/2)
+		limit = max(g.slack(), timeout/2)
 	}
 	return g.cfg.Impatient && r.elected != 0 && now-r.elected > limit
 }
+
+// slack returns what is left of the time for a verdict after two rounds. An eighth of that time is kept for news of the election.
+func (g *Group[T]) slack() time.Duration { return g.timeout()*7/4 - 2*g.round }
 
 // endFailover ends the writes that need their verdict after an election, and are parked or blocked.
 func (g *Group[T]) endFailover(now Time) {

@@ -9,8 +9,8 @@ type earlierAttempt struct{ fence, serial uint64 }
 
 // overlap sends the fenced writes of the term that has just ended to the new leader. The questions about them must have been raised.
 func (g *Group[T]) overlap(now Time) {
-	// The verdict now waits for the resend. So the group must be known to serve quickly, and not only to refuse.
-	quick := g.round != 0 && g.round < g.timeout()/4 && !g.loaded()
+	// The verdict now waits for the resend, and for another question if that fails. Both rounds must be known to fit.
+	quick := g.round != 0 && g.slack() > 0 && !g.nodeIsLoaded()
 	if !quick || !g.route.direct() {
 		return
 	}
