@@ -11,12 +11,14 @@ import (
 // A patient client's request may wait for half of its time, and by default for [Group.longestHold].
 // Time without a leader does not count, so an outage is not taken for an overload.
 //
-// For overloadMemory after a refusal, the overload counts as lasting. A request then
-// joins only a queue that is no older than shortWait, and stays for lastingWait at most.
+// For overloadMemory after a refusal, the overload counts as lasting. A request then joins only a
+// queue that is no older than shortWait, and no more work than a part of the credit. So what joins is soon sent.
+// It stays for lastingWait at most, and for two rounds more unless a node has already refused it.
 const (
 	overloadMemory = 500 * time.Millisecond
 	shortWait      = 10 * time.Millisecond
 	lastingWait    = 40 * time.Millisecond
+	queuePart      = 8
 
 	// A busy node answers no sooner if the election timeout is below this.
 	shortestTimeout = 200 * time.Millisecond
@@ -30,11 +32,11 @@ const (
 
 // held is the requests that wait for credit, or for a leader. They go out in turn.
 type held struct {
-	loose  line // what may have taken effect, and so cannot be refused; it goes first
-	resent line // what has been sent before
-	unsent line
-	len    int
-	excess int // the weighted cost of what was refused, less that of what has been served since
+	loose     line // what may have taken effect, and so cannot be refused; it goes first
+	resent    line // what has been sent before
+	unsent    line
+	len, cost int
+	excess    int // the weighted cost of what was refused, less that of what has been served since
 
 	forQueue bool // the driver's queue has been full since the latest Submit
 }
@@ -137,7 +139,7 @@ func (g *Group[T]) hold(r *Request[T]) {
 	}
 	*l = append(*l, Ticket{slot: r.slot, serial: r.born})
 	r.held = true
-	g.held.len++
+	g.held.len, g.held.cost = g.held.len+1, g.held.cost+r.Cost
 }
 
 // stillHeld returns the request of one of held's tickets, or nil.
@@ -214,7 +216,11 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	case g.route.led() && (g.nodeIsLoaded() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
 		overloaded, waited = max(g.busy, now-g.timeout()/4)-since, now-since
 	}
-	tooLong := g.lastingOverload(now) && overloaded > lastingWait || g.cfg.Impatient && overloaded > g.longestHold(r)
+	lasting := lastingWait
+	if r.Attempts == 0 {
+		lasting += 2 * g.round
+	}
+	tooLong := g.lastingOverload(now) && overloaded > lasting || g.cfg.Impatient && overloaded > g.longestHold(r)
 	if tooLong && r.elected == 0 { // what a failover has caught has until failoverIsDue
 		return true
 	}
@@ -266,7 +272,8 @@ func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 	if g.held.len == 0 || !g.lastingOverload(now) || r.state == loose {
 		return false
 	}
-	if oldest := g.oldest(&g.held.unsent); oldest == nil || now-oldest.Started <= shortWait {
+	oldest := g.oldest(&g.held.unsent)
+	if oldest == nil || now-oldest.Started <= shortWait && queuePart*g.held.cost < g.credit.Limit(now, g.grant) {
 		return false
 	}
 	g.noteRefusal(now, r)

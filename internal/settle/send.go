@@ -97,7 +97,7 @@ func (g *Group[T]) knownTerm() uint64 {
 // recall takes r from where it waits, at a node, for credit or for a usable node.
 func (g *Group[T]) recall(r *Request[T]) {
 	if r.held {
-		g.held.len--
+		g.held.len, g.held.cost = g.held.len-1, g.held.cost-r.Cost
 	} else if r.blocked {
 		g.blocked--
 	} else if p := g.route.peer(r.at); p != nil {

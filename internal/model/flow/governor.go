@@ -18,6 +18,9 @@ const (
 	shortestSpan = target / 2
 	longestSpan  = 5 * target / 2
 
+	// mostHalvings bounds the shrinking of the allowances.
+	mostHalvings = 3
+
 	basePeriod  = 100 * time.Millisecond // over which the quickest write is taken
 	longestBase = 500 * time.Millisecond
 )
@@ -56,6 +59,7 @@ func least(a, b time.Duration) time.Duration {
 // rises only while the receiver holds little more than the allowances, to which a span that is too short soon leads.
 // It falls with the quickest write, which a standing queue hides until the overload eases.
 // On a slow processor the allowances alone are a queue, so a receiver that can should name its write time too.
+// What is beyond that is known to be a queue. If even the shortest span leaves it too long, the allowances shrink.
 type Governor struct {
 	usual, trust int // the sum of the allowances at the default election timeout, and at the present one
 
@@ -64,24 +68,25 @@ type Governor struct {
 	senders    float64       // the most that have lately had requests outstanding
 	served     Credit
 
-	base     time.Duration
-	ceiling  time.Duration // of the base
-	measured time.Duration // what the last period would make it, or zero if that was loaded
-	began    time.Duration // the period
-	quickest time.Duration // of the writes in it
-	loaded   bool          // much was outstanding in it
+	base      time.Duration
+	halvings  int           // of the allowances
+	writeTime time.Duration // zero if it is not known
+	measured  time.Duration // what the last period would make it, or zero if that was loaded
+	began     time.Duration // the period
+	quickest  time.Duration // of the writes in it
+	loaded    bool          // much was outstanding in it
 }
 
 // NewGovernor returns a Governor whose allowances add up to trust. See [Trust].
 func NewGovernor(trust int) *Governor {
-	return &Governor{usual: trust, trust: trust, ceiling: longestBase}
+	return &Governor{usual: trust, trust: trust}
 }
 
 // SetElectionTimeout raises the allowances for a longer timeout than the default.
 func (g *Governor) SetElectionTimeout(timeout time.Duration) { g.trust = Scale(g.usual, timeout) }
 
 // SetWriteTime bounds the base by what disks and links alone make a write take. Zero is not known.
-func (g *Governor) SetWriteTime(d time.Duration) { g.ceiling = least(2*d, longestBase) }
+func (g *Governor) SetWriteTime(d time.Duration) { g.writeTime = d }
 
 // Scale returns what may be taken on trust at the given election timeout, if trust may at the default
 // of 200 ms. That work must fit in what is left of a timeout beside the work that has been earned.
@@ -104,13 +109,26 @@ func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int
 	if now-g.began < basePeriod || g.quickest == 0 {
 		return
 	}
-	measured := min(2*g.quickest, g.ceiling)
+	g.fitAllowances()
+	measured := min(2*least(g.quickest, g.writeTime), longestBase)
 	g.base = min(g.base, measured)
 	if g.loaded {
 		measured = 0
 	}
 	g.base, g.measured = max(g.base, min(measured, g.measured)), measured // one period may have been an outage
 	g.began, g.quickest, g.loaded = now, 0, false
+}
+
+// fitAllowances halves or doubles the allowances, once a period.
+func (g *Governor) fitAllowances() {
+	switch queued := g.Stay() - 2*g.writeTime; {
+	case queued > target+shortestSpan && g.writeTime != 0:
+		g.halvings = min(g.halvings+1, mostHalvings)
+	case queued < shortestSpan:
+		g.halvings = 0
+	case queued < target:
+		g.halvings = max(g.halvings-1, 0)
+	}
 }
 
 // NoteLoad says that the receiver is busy, however little it holds, as when it refuses a flood.
@@ -126,12 +144,12 @@ func (g *Governor) span() time.Duration {
 
 // Grant returns each sender's grant. It is rounded, so that it seldom changes.
 func (g *Governor) Grant() Grant {
-	halvings := bits.Len(uint(max(g.senders, 1) - 1))
+	halvings := g.halvings + bits.Len(uint(max(g.senders, 1)-1))
 	return Grant{Allowance: max(g.trust>>halvings, 1), Span: g.span().Round(5 * time.Millisecond)}
 }
 
 // Total returns the most that the receiver should hold for all senders together. Senders that keep
 // their credits stay well below it, unless they are so many that one request from each is too much.
 func (g *Governor) Total() int {
-	return g.served.Limit(g.at, Grant{Allowance: g.trust + 3*g.usual, Span: 2 * g.span()})
+	return g.served.Limit(g.at, Grant{Allowance: (g.trust + 3*g.usual) >> g.halvings, Span: 2 * g.span()})
 }
