@@ -181,7 +181,7 @@ func TestASurgeInOneGroupKeepsTheQueuesOfOthersShort(t *testing.T) {
 	s := narrowed(t)
 	s.inLastingOverload()
 	s.submit('b', settled)
-	s.waitBehindOthers(3 * (electionTimeout / 5))
+	s.waitBehindOthers(3 * lastingWait)
 	s.expect("b is not-applied overloaded")
 }
 
@@ -283,7 +283,7 @@ func TestWhatSettlesAWriteIsNeverRefused(t *testing.T) {
 		check := func(s *story, when string) {
 			r.Deadline = s.now + 10*time.Second
 			s.submit('b', r)
-			if s.wait(2 * (electionTimeout / 5)); s.hasEnded("b") {
+			if s.wait(2 * lastingWait); s.hasEnded("b") {
 				t.Errorf("%s, %s, with ten seconds left: %q", name, when, s.withoutLocates())
 			}
 		}

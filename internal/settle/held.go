@@ -101,7 +101,7 @@ func (g *Group[T]) moveCredit(now Time) {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
 	}
 	if g.cfg.Pools != nil {
-		g.member.join(g.cfg.Pools.at(g.route.leader))
+		g.round = max(g.round, g.member.join(g.cfg.Pools.at(g.route.leader)))
 	}
 }
 

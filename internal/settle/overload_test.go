@@ -163,7 +163,6 @@ func TestNothingIsRefusedThroughAFailoverBelowCapacity(t *testing.T) {
 			f := sale(clients, delay)
 			before, _ := f.offer(capacity*7/10, time.Second)
 			got := f.failover(capacity*7/10, 100*ms)
-			t.Log(clients, delay, before, got)
 			if before.failed+got.failed > 0 || got.lastVerdict > 2*electionTimeout {
 				t.Errorf("%d clients, a delay of %v: %+v, and then %+v", clients, delay, before, got)
 			}
@@ -175,9 +174,8 @@ func TestAFailoverInASurgeHasItsVerdictsInTime(t *testing.T) {
 	for _, clients := range []int{4, 200} {
 		for _, times := range []int{3, 10} {
 			f := sale(clients, 10*ms)
-			_, l := f.offer(times*capacity, time.Second)
+			f.offer(times*capacity, time.Second)
 			got := f.failover(times*capacity, 100*ms)
-			t.Log(clients, times, l, got)
 			if got.lastVerdict > 2*electionTimeout || got.served < most(90, 1100*ms) || got.caughtServed < got.caught*8/10 {
 				t.Errorf("%d clients, %d times the capacity: %+v", clients, times, got)
 			}

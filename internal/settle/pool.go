@@ -38,6 +38,7 @@ type pool struct {
 	mu                  sync.Mutex
 	credit              flow.Credit
 	groups, outstanding int
+	round               time.Duration // of the group that was last served
 }
 
 // A member is a group's side of its leader's pool.
@@ -48,19 +49,20 @@ type member struct {
 	at     Time  // of the latest post
 }
 
-// join leaves the member's pool for p.
-func (m *member) join(p *pool) {
+// join leaves the member's pool for p, and returns how long a round takes there.
+func (m *member) join(p *pool) time.Duration {
 	if old := m.pool; old != nil {
 		old.add(-1, -m.posted)
 	}
 	*m = member{pool: p}
-	p.add(1, 0)
+	return p.add(1, 0)
 }
 
-func (p *pool) add(groups, outstanding int) {
+func (p *pool) add(groups, outstanding int) (round time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.groups, p.outstanding = p.groups+groups, p.outstanding+outstanding
+	return p.round
 }
 
 // post brings the pool up to date, and reports whether it has credit to spare. What was served took up to round.
@@ -73,6 +75,7 @@ func (m *member) post(now Time, outstanding int, round time.Duration, grant flow
 	defer p.mu.Unlock()
 	if m.served > 0 {
 		p.credit.Served(now, round, m.served, grant)
+		p.round = round
 	}
 	p.outstanding += outstanding - m.posted
 	m.posted, m.served, m.at = outstanding, 0, now
