@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -87,7 +88,9 @@ func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
 func (g *Group[T]) used() int { return g.outstanding + g.route.orphans()*g.orphanCost }
 
 // post brings the leader's pool up to date, and reports whether that has credit to spare.
-func (g *Group[T]) post(now Time) bool { return g.member.post(now, g.used(), g.round, g.grant) }
+func (g *Group[T]) post(now Time) bool {
+	return g.member.post(now, g.used(), service{g.grant, g.round})
+}
 
 // earn counts a request that was served after it had been out for took.
 func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
@@ -101,7 +104,8 @@ func (g *Group[T]) moveCredit(now Time) {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
 	}
 	if g.cfg.Pools != nil {
-		g.round = max(g.round, g.member.join(g.cfg.Pools.at(g.route.leader)))
+		there := g.member.join(g.cfg.Pools.at(g.route.leader))
+		g.grant, g.round = cmp.Or(there.grant, g.grant), max(there.round, g.round)
 	}
 }
 

@@ -15,6 +15,7 @@ func (gw *gateway) holdsNothing() bool {
 }
 
 func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
+	t.Parallel()
 	f := newFleet(1, 1)
 	gw := f.join(250 * ms)
 	f.offer(capacity/2, time.Second)
@@ -37,6 +38,7 @@ func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
 }
 
 func TestClientsShareAnOverloadedGroup(t *testing.T) {
+	t.Parallel()
 	f := newFleet(1, 1)
 	for range 2 { // the second ten have never seen the group at ease
 		for range 10 {
@@ -56,6 +58,7 @@ func TestClientsShareAnOverloadedGroup(t *testing.T) {
 }
 
 func TestASlowGroupIsNotTakenForAnOverloadedOne(t *testing.T) {
+	t.Parallel()
 	for _, timeout := range []time.Duration{0, 250 * ms, 10 * time.Second} {
 		f := newFleet(1, 1)
 		f.join(timeout)
@@ -70,6 +73,7 @@ func TestASlowGroupIsNotTakenForAnOverloadedOne(t *testing.T) {
 
 // A gateway that is short of processor time is late whatever it sends.
 func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
+	t.Parallel()
 	f := newFleet(1, 1)
 	f.join(10 * time.Second)
 	f.offer(capacity/4, time.Second)
@@ -81,6 +85,7 @@ func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
 }
 
 func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
+	t.Parallel()
 	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {
 		f := newFleet(1, 1)
 		f.timeout = timeout
@@ -93,6 +98,7 @@ func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 }
 
 func TestASurgeIsRefusedLongBeforeABacklogWouldBe(t *testing.T) {
+	t.Parallel()
 	f := newFleet(1, 1)
 	f.join(0)
 	f.offer(capacity/2, time.Second)
@@ -102,6 +108,7 @@ func TestASurgeIsRefusedLongBeforeABacklogWouldBe(t *testing.T) {
 }
 
 func TestNothingIsRefusedAfterAStallBelowCapacity(t *testing.T) {
+	t.Parallel()
 	f := newFleet(1, 1)
 	gw := f.join(0)
 	f.offer(capacity*8/10, time.Second)
@@ -112,6 +119,7 @@ func TestNothingIsRefusedAfterAStallBelowCapacity(t *testing.T) {
 }
 
 func TestCapacityDoesNotDependOnTheElectionTimeout(t *testing.T) {
+	t.Parallel()
 	for _, timeout := range []time.Duration{30 * ms, 2 * time.Second} {
 		f := newFleet(1, 1)
 		f.timeout, f.delay = timeout, 10*ms
@@ -123,6 +131,7 @@ func TestCapacityDoesNotDependOnTheElectionTimeout(t *testing.T) {
 }
 
 func TestABurstAndTheBacklogOfAFailoverAreServed(t *testing.T) {
+	t.Parallel()
 	f := newFleet(1, 1)
 	f.join(0).submit(100 * capacity)
 	if got, _ := f.offer(capacity/2, time.Second); got.failed > 0 {
@@ -135,6 +144,7 @@ func TestABurstAndTheBacklogOfAFailoverAreServed(t *testing.T) {
 }
 
 func TestAHotGroupLeavesAnotherItsShare(t *testing.T) {
+	t.Parallel()
 	f := newFleet(1, 1)
 	hot, cold := f.join(0), f.join(0)
 	cold.rate = capacity / 10
@@ -158,6 +168,7 @@ func sale(clients int, delay time.Duration) *fleet {
 }
 
 func TestNothingIsRefusedThroughAFailoverBelowCapacity(t *testing.T) {
+	t.Parallel()
 	for _, clients := range []int{4, 200} {
 		for _, delay := range []time.Duration{10 * ms, 40 * ms, 100 * ms} {
 			f := sale(clients, delay)
@@ -171,6 +182,10 @@ func TestNothingIsRefusedThroughAFailoverBelowCapacity(t *testing.T) {
 }
 
 func TestAFailoverInASurgeHasItsVerdictsInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes six million requests")
+	}
+	t.Parallel()
 	for _, clients := range []int{4, 200} {
 		for _, times := range []int{3, 10} {
 			f := sale(clients, 10*ms)

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -38,7 +39,20 @@ type pool struct {
 	mu                  sync.Mutex
 	credit              flow.Credit
 	groups, outstanding int
-	round               time.Duration // of the group that was last served
+	latest              service // of the group that was last served; zero if none was
+}
+
+// A service is how a node has lately served a group.
+type service struct {
+	grant flow.Grant
+	round time.Duration
+}
+
+func (p *pool) add(groups, outstanding int) (latest service) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.groups, p.outstanding = p.groups+groups, p.outstanding+outstanding
+	return p.latest
 }
 
 // A member is a group's side of its leader's pool.
@@ -49,24 +63,17 @@ type member struct {
 	at     Time  // of the latest post
 }
 
-// join leaves the member's pool for p, and returns how long a round takes there.
-func (m *member) join(p *pool) time.Duration {
-	if old := m.pool; old != nil {
-		old.add(-1, -m.posted)
+// join leaves the member's pool for p, and returns what to expect there.
+func (m *member) join(p *pool) service {
+	if m.pool != nil {
+		m.pool.add(-1, -m.posted)
 	}
 	*m = member{pool: p}
 	return p.add(1, 0)
 }
 
-func (p *pool) add(groups, outstanding int) (round time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.groups, p.outstanding = p.groups+groups, p.outstanding+outstanding
-	return p.round
-}
-
-// post brings the pool up to date, and reports whether it has credit to spare. What was served took up to round.
-func (m *member) post(now Time, outstanding int, round time.Duration, grant flow.Grant) (spare bool) {
+// post brings the pool up to date, and reports whether it has credit to spare.
+func (m *member) post(now Time, outstanding int, own service) (spare bool) {
 	p := m.pool
 	if p == nil {
 		return false
@@ -74,11 +81,12 @@ func (m *member) post(now Time, outstanding int, round time.Duration, grant flow
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if m.served > 0 {
-		p.credit.Served(now, round, m.served, grant)
-		p.round = round
+		p.credit.Served(now, own.round, m.served, own.grant)
+		p.latest = own
 	}
 	p.outstanding += outstanding - m.posted
 	m.posted, m.served, m.at = outstanding, 0, now
+	grant := cmp.Or(p.latest.grant, own.grant)
 	grant.Allowance *= p.groups
 	return p.outstanding < p.credit.Limit(now, grant)
 }

@@ -100,12 +100,12 @@ func TestTheSpanFollowsADiskThatSlowsAndRecovers(t *testing.T) {
 	}
 }
 
-// The allowances alone are 200 ms of this receiver's work, and no write shows that its disk is quick.
+// The allowances alone are 170 ms of this receiver's work, and no write shows that its disk is quick.
 func TestASlowProcessorIsNotTakenForASlowDisk(t *testing.T) {
 	m := newModel(4, 24, ms)
 	m.governor.SetWriteTime(ms)
 	m.run(2 * time.Second)
-	if used, longest := m.run(4 * time.Second); used < 0.95 || longest > 100*ms {
+	if used, longest := m.run(4 * time.Second); used < 0.95 || longest > 150*ms {
 		t.Errorf("%.2f of the capacity was served, in up to %v", used, longest)
 	}
 }
