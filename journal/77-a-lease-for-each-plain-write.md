@@ -125,3 +125,9 @@ It is a proof about what a node must be able to serve, and not about every netwo
 | A node without neighbours, whose leader is new to it | Ending all leases at each new leader. Then every failover fails that node's plain writes. |
 | A leader that wakes in office | A round to its majority before each append of a plain write, which doubles its latency. |
 | A proxy, until its next sample of a known node's clock | A round trip before each attempt, and still the first case at a node that is new to it. |
+
+## A clock that had not stood still
+
+Seeds 461, 1196 and 5592 cancelled a plain write with no fault left. A restarted node had taken a late answer to its *earlier* process's ping for a timely reading of a neighbour's clock.
+The next true reading then looked like a leap, so it moved its own clock of leases on, by up to 1.8 s. That only ends leases early, so no answer was false.
+Stamps began at zero in each process, and an old one was told from a new one only by being too large. They now begin at the process's time of day.
