@@ -39,7 +39,7 @@ type Sale struct {
 }
 
 // workerRate is what one worker is given: with its client, half to three quarters of a core.
-const workerRate = 250_000
+const workerRate = 160_000
 
 // New sets up a sale.
 func New(target Target, cfg Config) (*Sale, error) {
@@ -70,7 +70,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 func (c *Config) WorkerCount() int {
 	n := c.Workers
 	if n == 0 && c.Rate == 0 {
-		n = min(1+c.InFlight/2500, max(1, runtime.NumCPU()/3))
+		n = min(1+c.InFlight/1500, max(1, runtime.NumCPU()*2/5))
 	} else if n == 0 {
 		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), max(1, runtime.NumCPU()/2))
 	}
