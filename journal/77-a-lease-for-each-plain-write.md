@@ -131,3 +131,5 @@ It is a proof about what a node must be able to serve, and not about every netwo
 Seeds 461, 1196 and 5592 cancelled a plain write with no fault left. A restarted node had taken a late answer to its *earlier* process's ping for a timely reading of a neighbour's clock.
 The next true reading then looked like a leap, so it moved its own clock of leases on, by up to 1.8 s. That only ends leases early, so no answer was false.
 Stamps began at zero in each process, and an old one was told from a new one only by being too large. They now begin at the process's time of day.
+A scratch check of 300 seeds found such a false leap in 9 before that, and in 6 after. In the two that were traced, a replaced process had woken, and answered under the same node's number with another clock.
+That is left: it needs that rare fault, and costs one true `NOTREADY` for the plain writes in flight.
