@@ -21,7 +21,8 @@ type bucket struct {
 	rows    array
 	runs    []run
 	index   index
-	readers int // snapshots that have yet to copy it
+	saved   uint32 // rows at the last State.MarkSaved
+	readers int    // snapshots that have yet to copy it
 }
 
 // A run is a stretch of rows of one term, whose log indexes lie a little above

@@ -10,7 +10,7 @@ import (
 //
 //  1. Every record is in the index once, and has a timer if it has a deadline. A hidden one is among the holds.
 //  2. Every write gives its record a version above all before it.
-//  3. Open snapshots hear of a record before it changes, moves or goes.
+//  3. Open snapshots hear of a record before it changes, moves or goes, and saved before it changes or goes.
 type keyspace struct {
 	// salt seeds the hash of keys. It decides the order of a Scan, so it is
 	// replicated; and it comes from the first request, so it is not public.
@@ -24,6 +24,7 @@ type keyspace struct {
 	absent    absentKeys
 	creations creations
 	snapshots []*Snapshot
+	saved     savepoint
 
 	count int64
 	bytes int64 // of records, without their unused ends
@@ -84,7 +85,7 @@ func (k *keyspace) write(p place, key []byte, e edit) {
 func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 	size := recordHeader + len(key) + e.keep + len(e.tail)
 	if p.ref != 0 {
-		k.retire(p.ref)
+		k.retire(p)
 	}
 	r := p.ref
 	if class := classOf(size); class != r.class() {
@@ -104,6 +105,7 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 	}
 	k.count++
 	k.bytes += int64(size)
+	k.saved.newBytes += int64(size)
 
 	if p.ref == 0 {
 		k.index.insert(p.hash, r)
@@ -114,7 +116,7 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 }
 
 func (k *keyspace) remove(p place) {
-	k.retire(p.ref)
+	k.retire(p)
 	k.index.remove(p.hash, p.ref)
 	k.vacate(p.ref)
 }
@@ -128,12 +130,13 @@ func (k *keyspace) reclaim(now int64) bool {
 	return r != 0
 }
 
-// retire takes r's content off the books, ready for r to be overwritten.
-func (k *keyspace) retire(r ref) {
-	rec := k.records.at(r)
+// retire takes the record at p off the books, ready to be overwritten.
+func (k *keyspace) retire(p place) {
+	rec := k.records.at(p.ref)
 	for _, snap := range k.snapshots {
-		snap.leaving(rec, r, 0)
+		snap.leaving(rec, p.ref, 0)
 	}
+	k.saved.retire(rec, p.hash, k.count-1)
 	if rec.deadline() != 0 {
 		k.timers.remove(rec.timer())
 	}
@@ -166,4 +169,5 @@ func (k *keyspace) free() {
 	k.records.free()
 	k.timers.heap.free()
 	k.holds.free()
+	k.saved.drop()
 }

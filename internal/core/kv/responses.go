@@ -40,8 +40,9 @@ func (s *State) responsesOf(id outcome.ID) *responses {
 //  2. Entries and data are only appended, so a copy of the blocks is a snapshot.
 type responses struct {
 	blocks     []responseBlock
-	bytes      int64 // of all responses, with their entries
-	largeBytes int   // of those over command.SmallResponse
+	saved      logPlace // of the last response at the last State.MarkSaved
+	bytes      int64    // of all responses, with their entries
+	largeBytes int      // of those over command.SmallResponse
 }
 
 // A responseBlock holds consecutive responses, in two objects that have no pointers.

@@ -103,6 +103,15 @@ func (d *drive) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
 	return &draft{d: d, snapshot: snapshot{SnapshotMeta: meta}}
 }
 
+// BeginDelta takes a delta whatever its size, up to a few in a row.
+func (d *drive) BeginDelta(meta disk.SnapshotMeta, delta disk.Delta) disk.SnapshotWriter {
+	base := d.written[meta.Group].snapshot
+	if base.Replica != meta.Replica || base.Index != delta.Since || base.Index == 0 || base.deltas == 3 {
+		return nil
+	}
+	return &draft{d: d, snapshot: snapshot{meta, slices.Clip(base.chunks), base.deltas + 1}}
+}
+
 // A draft is a snapshot on its way to a drive. It implements [disk.SnapshotWriter].
 type draft struct {
 	snapshot

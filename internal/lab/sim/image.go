@@ -26,6 +26,7 @@ type shelf struct {
 type snapshot struct {
 	disk.SnapshotMeta
 	chunks [][]byte
+	deltas int // among those
 }
 
 func (im image) clone() image {
@@ -122,5 +123,6 @@ func (snap snapshot) load(mem kv.Memory, seed uint64) *kv.State {
 	if err != nil {
 		panic(err)
 	}
+	state.MarkSaved(snap.Index)
 	return state
 }

@@ -147,7 +147,7 @@ func (p *Participant) Plant(ctx context.Context, c PlantCall) (done struct{}, er
 	if !ok || c.Start != p.start {
 		return done, errors.New("it has restarted since the recovery began")
 	}
-	state, err := p.store.Load(g, &download{ctx: ctx, peers: p.peers, source: c.Source})
+	state, err := p.store.Load(g, c.Source.Index, &download{ctx: ctx, peers: p.peers, source: c.Source})
 	if err != nil {
 		return done, fmt.Errorf("it cannot fetch the group: %w", err)
 	}

@@ -13,6 +13,16 @@
 // frames cannot be dropped, reordered or taken from another snapshot. The
 // preamble is the same in every version, and has a sum of its own so that a
 // flipped bit is not taken for a newer format. Version 1 had no epoch-term.
+//
+// From version 8 a replica's file is a chain: a whole snapshot, and then any deltas.
+//
+//	chain = part...
+//	part  = head  snapshot  padding
+//	head  = preamble  0xffffffff:4  length(snapshot):8  last-sum(snapshot):8  sum:8  padding
+//
+// Heads start on multiples of [HeadSize], so a torn write cannot harm the part before. A head's sum is seeded with that of
+// the head before. A chain ends where no such head follows, and what lies beyond is ignored. Only
+// the log can tell that from a chain that has lost its end.
 package snapshot
 
 import (

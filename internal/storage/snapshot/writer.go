@@ -12,9 +12,10 @@ import (
 // A Writer writes one snapshot. After an error it writes nothing more, and
 // every call returns that error.
 type Writer struct {
-	w   io.Writer
-	sum uint64
-	err error
+	w      io.Writer
+	length int64
+	sum    uint64
+	err    error
 }
 
 // NewWriter starts a snapshot on w.
@@ -54,5 +55,6 @@ func (s *Writer) summed(b []byte) {
 func (s *Writer) put(b []byte) {
 	if s.err == nil {
 		_, s.err = s.w.Write(b)
+		s.length += int64(len(b))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
@@ -28,7 +29,9 @@ var errAborted = errors.New("snapshot was given up")
 type draft struct {
 	store   *Store
 	meta    disk.SnapshotMeta
-	paced   bool // it was asked for by the planner, so only the log waits for it
+	base    *shelved // the file that it is a delta to, or nil
+	most    int64    // about how large it may get
+	paced   bool     // it was asked for by the planner, so only the log waits for it
 	encoder *snapshot.Writer
 	pages   pageWriter
 	work    chan struct{} // for the goroutine: queue, committed or err has changed
@@ -42,11 +45,14 @@ type draft struct {
 }
 
 // BeginSnapshot implements [disk.Disk].
-func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter { return s.begin(meta) }
+func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
+	return s.beginDraft(meta, nil, math.MaxInt64)
+}
 
-func (s *Store) begin(meta disk.SnapshotMeta) *draft {
-	d := &draft{store: s, meta: meta, work: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
+func (s *Store) beginDraft(meta disk.SnapshotMeta, base *shelved, most int64) *draft {
+	d := &draft{store: s, meta: meta, base: base, most: most, work: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
 	d.pages.full, d.paced = d.push, s.planner.wants(meta.Group)
+	_, _ = d.pages.Write(make([]byte, snapshot.HeadSize)) // it cannot fail
 	d.encoder = snapshot.NewWriter(&d.pages, meta)
 	s.planner.begin(meta.Group)
 	if !s.spawn(func() { d.end(d.save()) }) {
@@ -147,18 +153,32 @@ func (d *draft) save() error {
 	if err := s.log.Err(); err != nil {
 		return err
 	}
-	name := s.shelf.newDraft()
-	size, err := d.writeFile(name)
+	save := d.saveWhole
+	if d.base != nil {
+		save = d.saveDelta
+	}
+	err := save()
+	if err != nil && (!errors.Is(err, errAborted) && err != errSuperseded || vfs.NoRoom(err) && d.succeeds()) {
+		s.log.Fail(err)
+	}
+	return err
+}
+
+func (d *draft) owner() owner { return owner{d.meta.Group, d.meta.Replica} }
+
+// saveWhole writes a new file, which then takes the name of the old one.
+func (d *draft) saveWhole() error {
+	shelf := d.store.shelf
+	name := shelf.newDraft()
+	chain, err := d.writeFile(name)
+	err = abortIfNoRoom(err)
 	if err == nil {
-		err = d.install(name, size)
-	} else {
-		err = abortIfNoRoom(err)
+		err = d.install(chain, func() error {
+			return shelf.unlink(shelf.path(d.owner()), func(path string) error { return abortIfNoRoom(shelf.fs.Rename(name, path)) })
+		})
 	}
 	if err != nil {
-		_ = s.opts.FS.Remove(name) // or else the next start does
-		if !errors.Is(err, errAborted) && err != errSuperseded || vfs.NoRoom(err) && d.succeeds() {
-			s.log.Fail(err)
-		}
+		_ = shelf.fs.Remove(name) // or else the next start does
 	}
 	return err
 }
@@ -178,38 +198,48 @@ func (d *draft) succeeds() bool {
 	return old.Replica != 0 && old.Replica < d.meta.Replica && !old.Removed
 }
 
-func (d *draft) writeFile(name string) (size int64, err error) {
+func (d *draft) writeFile(name string) (chain snapshot.Chain, err error) {
 	file, err := d.store.opts.FS.Create(name)
 	if err != nil {
-		return 0, err
+		return chain, err
 	}
 	defer file.Close()
-	for {
+	if chain, err = d.writePart(file, chain); err != nil {
+		return chain, err
+	}
+	return chain, cmp.Or(writeHead(file, chain), file.Sync())
+}
+
+// writePart writes the draft as the next part of a chain, with zeros for its head, and ends the file there.
+func (d *draft) writePart(file vfs.File, chain snapshot.Chain) (snapshot.Chain, error) {
+	for written := int64(0); ; {
 		p, err := d.next()
 		if err != nil {
-			return 0, err
+			return chain, err
 		} else if p == nil {
-			return size, finish(file, size)
+			chain = chain.With(d.encoder)
+			return chain, file.Truncate(chain.Size)
 		}
-		if err := d.writePage(file, p.data, size); err != nil {
-			return 0, err
+		if err := d.writePage(file, p.data, chain.NextHead(), written); err != nil {
+			return chain, err
 		}
-		size += int64(len(p.data))
+		written += int64(len(p.data))
 		pages.Put(p)
 	}
 }
 
-func (d *draft) writePage(file vfs.File, data []byte, at int64) error {
+// writePage adds data to the written bytes of the part that begins at start.
+func (d *draft) writePage(file vfs.File, data []byte, start, written int64) error {
 	if d.paced && !d.store.brake.on.Load() {
 		d.store.pacer.wait(len(data))
 	}
-	if at%stretch == pageSize { // a snapshot of one page needs neither
-		ahead := min(stretch, d.store.space.Load().free/16)
-		if err := cmp.Or(file.Sync(), file.Allocate(at+ahead)); err != nil {
+	ahead := min(stretch, d.store.space.Load().free/16, d.most-written)
+	if written%stretch == pageSize && ahead > 0 { // a part of one page needs neither
+		if err := cmp.Or(file.Sync(), file.Allocate(start+written+ahead)); err != nil {
 			return err
 		}
 	}
-	n, err := file.WriteAt(vfs.Pad(data), at)
+	n, err := file.WriteAt(vfs.Pad(data), start+written)
 	d.store.snapshotWritten.Add(int64(n))
 	return err
 }
@@ -222,14 +252,14 @@ func finish(file vfs.File, size int64) error {
 	return file.Sync()
 }
 
-// install takes the three steps of the package comment. Without the first, a
+// install takes the three steps of the package comment, of which commit is the second. Without the first, a
 // crash could keep a replica's snapshot and lose the record that made it Blank.
-func (d *draft) install(name string, size int64) error {
+func (d *draft) install(chain snapshot.Chain, commit func() error) error {
 	s, m := d.store, d.meta
 	if err := s.log.SyncReplica(m.Group, m.Replica); err != nil {
 		return err
 	}
-	if err := s.shelf.put(name, m, size, func() { s.log.Release(m.Group, m.Replica, m.Index) }); err != nil {
+	if err := s.shelf.put(m, chain, commit, func() { s.log.Release(m.Group, m.Replica, m.Index) }); err != nil {
 		return err
 	}
 	s.snapshots.Add(1)

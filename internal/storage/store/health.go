@@ -55,7 +55,6 @@ type meters struct {
 	syncs, snapshots                      atomic.Uint64
 	syncTime, logWritten, snapshotWritten atomic.Int64
 	latestSync                            atomic.Int64 // how long it took
-	logRate                               atomic.Int64 // bytes a second, of late
 	eroding                               atomic.Int64 // bytes of files that have no name, and are not yet freed
 	space                                 atomic.Pointer[space]
 	noRoom                                atomic.Pointer[error] // why the log's writer waits for room, if it does
@@ -103,14 +102,11 @@ func (s *Store) copyFailed(err error) {
 func (s *Store) watch() {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	for written := s.logWritten.Load(); ; {
+	for {
 		select {
 		case <-tick.C:
 			s.measureSpace()
 			s.keepReserve()
-			before := written
-			written = s.logWritten.Load()
-			s.logRate.Store((7*s.logRate.Load() + written - before) / 8)
 		case <-s.closed:
 			return
 		}

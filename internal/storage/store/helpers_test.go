@@ -86,14 +86,16 @@ func beginWith(s *Store, m disk.SnapshotMeta) disk.SnapshotWriter {
 	w := s.BeginSnapshot(m)
 	state := stateAt(m)
 	defer state.Close()
-	source := state.Snapshot()
-	defer source.Close()
+	copyInto(w, state.Snapshot())
+	return w
+}
+
+func copyInto(w disk.SnapshotWriter, source *kv.Snapshot) {
 	for last := false; !last; {
 		var chunk []byte
 		chunk, last = source.Next(make([]byte, 0, 4096))
 		w.Write(chunk)
 	}
-	return w
 }
 
 func outcomeOf(t testing.TB, w disk.SnapshotWriter) (err error) {

@@ -147,7 +147,10 @@ func (d *driver) append(g cluster.GroupID, v version, first uint64) {
 }
 
 func (d *driver) beginSnapshot(m *model, meta disk.SnapshotMeta) {
-	m.taking, m.writer = meta, beginWith(d.store, meta)
+	m.taking, m.writer = meta, d.beginDelta(m.saved, meta)
+	if m.writer == nil {
+		m.writer = beginWith(d.store, meta)
+	}
 	m.writer.Commit()
 }
 

@@ -13,8 +13,8 @@ const idlePace = 32 << 20
 // A pacer spreads out the snapshots that only serve to cut the log. At full speed
 // they would fill the disk's queue, and every sync would wait in it.
 //
-// They earn three bytes for every four that the log writes. With
-// idlePace, that is more than any budget asks for. What is not spent at once is lost.
+// They earn three bytes for every four that the log writes, and idlePace. What is not spent at once is lost.
+// If the budget asks for more, the log runs over it, up to about four thirds of the state.
 type pacer struct {
 	earned func() int64 // never falls
 	closed <-chan struct{}

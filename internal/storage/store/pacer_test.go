@@ -24,15 +24,14 @@ func TestPacerSavesNoCredit(t *testing.T) {
 
 func TestBudgetWeighsWritingAgainstReplay(t *testing.T) {
 	const mib = 1 << 20
-	for _, c := range []struct{ snapshots, rate, want int64 }{
-		{100, 0, 400},
-		{500, 200, 1024},
-		{2000, 10, 2000},
-		{2000, 48, 3000},
-		{2000, 200, 4000},
+	for _, c := range []struct{ snapshots, want int64 }{
+		{100, 400},
+		{500, 512},
+		{2000, 512},
+		{20000, 2500},
 	} {
-		if got := budgetFor(c.snapshots*mib, c.rate*mib) / mib; got != c.want {
-			t.Errorf("%d MiB of snapshots at %d MiB/s got a budget of %d, want %d", c.snapshots, c.rate, got, c.want)
+		if got := budgetFor(c.snapshots*mib) / mib; got != c.want {
+			t.Errorf("%d MiB of snapshots got a budget of %d, want %d", c.snapshots, got, c.want)
 		}
 	}
 }

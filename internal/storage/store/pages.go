@@ -1,8 +1,11 @@
 package store
 
 import (
+	"io"
 	"sync"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
@@ -53,6 +56,7 @@ func (w *pageWriter) flush() {
 type pageReader struct {
 	file   vfs.File
 	page   *page
+	step   int // bytes that are read at a time
 	rest   []byte
 	offset int64
 	err    error
@@ -63,13 +67,13 @@ func openPages(fs vfs.FS, name string) (*pageReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pageReader{file: file, page: newPage()}, nil
+	return &pageReader{file: file, page: newPage(), step: pageSize}, nil
 }
 
 func (r *pageReader) Read(b []byte) (int, error) {
 	if len(r.rest) == 0 && r.err == nil {
 		var n int
-		n, r.err = r.file.ReadAt(r.page.data[:pageSize], r.offset)
+		n, r.err = r.file.ReadAt(r.page.data[:r.step], r.offset)
 		r.rest, r.offset = r.page.data[:n], r.offset+int64(n)
 	}
 	if len(r.rest) == 0 {
@@ -78,6 +82,13 @@ func (r *pageReader) Read(b []byte) (int, error) {
 	n := copy(b, r.rest)
 	r.rest = r.rest[n:]
 	return n, nil
+}
+
+// lastMeta returns the meta of the file's last part. r is then good only for closing.
+func (r *pageReader) lastMeta() (disk.SnapshotMeta, error) {
+	return snapshot.LastMeta(func(offset int64) io.Reader {
+		return &pageReader{file: r.file, page: r.page, step: 2 * snapshot.HeadSize, offset: offset}
+	})
 }
 
 func (r *pageReader) close() {

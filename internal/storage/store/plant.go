@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -27,13 +28,14 @@ func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) 
 	if err != nil {
 		return Replica{}, fmt.Errorf("cannot plant group %d in %s: %w", meta.Group, s.dir, err)
 	}
+	state.MarkSaved(meta.Index)
 	return Replica{saved, state}, nil
 }
 
 func (s *Store) saveNow(meta disk.SnapshotMeta, state *kv.State) error {
 	source := state.Snapshot()
 	defer source.Close()
-	d := s.begin(meta)
+	d := s.beginDraft(meta, nil, math.MaxInt64)
 	var chunk []byte
 	for last := false; !last; {
 		for !d.Ready() {

@@ -227,7 +227,7 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	replica, loss := combine(id, f, l, logDamaged)
 	unreadable := vfs.Unreadable(l.damage)
 	if l.state != nil {
-		r.shelf.note(l.owner, shelved{l.meta.Index, l.size})
+		r.shelf.note(l.owner, shelved{l.meta.Index, l.size, l.chain})
 	} else if unreadable {
 		r.shelf.note(l.owner, shelved{}) // it stays until a peer's snapshot takes its place
 	}
@@ -321,7 +321,7 @@ func (r *recovery) removeUnused() (err error) {
 // log's replica may be all that another copy of the log relies on. An older one is, if that replica has none.
 func (r *recovery) mayBeLast(o owner) bool {
 	state := (*r.shelf.heads.Load())[o.group].State
-	hasOwn := r.shelf.files[owner{o.group, state.Replica}].index > 0
+	hasOwn := r.shelf.file(owner{o.group, state.Replica}).index > 0
 	return o.replica > state.Replica || o.replica < state.Replica && !state.Removed && !hasOwn
 }
 

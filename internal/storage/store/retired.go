@@ -79,10 +79,14 @@ func (f *retiredFiles) adopt(path, stem string) error {
 }
 
 func (f *retiredFiles) add(name string) {
-	_ = f.read(name, func(r *snapshot.Reader) error { // which logs a failure
+	_ = f.read(name, func(file *pageReader) error { // which logs a failure
+		meta, err := file.lastMeta()
+		if err != nil {
+			return err
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.files = append(f.files, Retired{name, r.Meta})
+		f.files = append(f.files, Retired{name, meta})
 		return nil
 	})
 }
@@ -99,12 +103,14 @@ func (f *retiredFiles) forget(name string) {
 	f.files = slices.DeleteFunc(f.files, func(r Retired) bool { return r.Name == name })
 }
 
-// check fails unless name is listed. A name may come from another node, so no other is made a path.
-func (f *retiredFiles) check(name string) error {
-	if !slices.ContainsFunc(f.list(), func(r Retired) bool { return r.Name == name }) {
-		return fmt.Errorf("this node has no retired replica %.80q", name)
+// lookup fails unless name is listed. A name may come from another node, so no other is made a path.
+func (f *retiredFiles) lookup(name string) (Retired, error) {
+	for _, r := range f.list() {
+		if r.Name == name {
+			return r, nil
+		}
 	}
-	return nil
+	return Retired{}, fmt.Errorf("this node has no retired replica %.80q", name)
 }
 
 // covers reports whether some file has o's state at index, or later.
@@ -113,7 +119,7 @@ func (f *retiredFiles) covers(o owner, index uint64) bool {
 }
 
 // read passes a file to use. If that fails the file is kept, but not listed until the next start.
-func (f *retiredFiles) read(name string, use func(*snapshot.Reader) error) (err error) {
+func (f *retiredFiles) read(name string, use func(*pageReader) error) (err error) {
 	path := filepath.Join(f.dir, name)
 	defer func() {
 		if err != nil {
@@ -126,11 +132,7 @@ func (f *retiredFiles) read(name string, use func(*snapshot.Reader) error) (err 
 		return err
 	}
 	defer file.close()
-	r, err := snapshot.NewReader(file)
-	if err != nil {
-		return err
-	}
-	return use(r)
+	return use(file)
 }
 
 // Retired lists the retired replicas. It reads only memory.
@@ -223,11 +225,12 @@ func (s *Store) writeChunks(name string, meta disk.SnapshotMeta, next func() ([]
 
 // LoadRetired returns a retired replica's state.
 func (s *Store) LoadRetired(name string) (state *kv.State, err error) {
-	if err := s.shelf.retired.check(name); err != nil {
+	listed, err := s.shelf.retired.lookup(name)
+	if err != nil {
 		return nil, err
 	}
-	err = s.shelf.retired.read(name, func(r *snapshot.Reader) (err error) {
-		state, err = s.stateOf(r)
+	err = s.shelf.retired.read(name, func(file *pageReader) (err error) {
+		state, err = s.Load(listed.Group, listed.Index, file)
 		return err
 	})
 	return state, err
@@ -235,12 +238,17 @@ func (s *Store) LoadRetired(name string) (state *kv.State, err error) {
 
 // VerifyRetired reads all of a listed file, and reports whether it is whole.
 func (s *Store) VerifyRetired(name string) bool {
-	err := s.shelf.retired.read(name, func(r *snapshot.Reader) (err error) {
+	listed, err := s.shelf.retired.lookup(name)
+	if err != nil {
+		return false
+	}
+	err = s.shelf.retired.read(name, func(file *pageReader) error {
+		r, err := snapshot.NewReader(file)
 		for err == nil {
 			_, err = r.Next()
 		}
 		if err == io.EOF {
-			return nil
+			return endsAt(r, listed.Index)
 		}
 		return err
 	})
@@ -249,7 +257,7 @@ func (s *Store) VerifyRetired(name string) bool {
 
 // ReadRetired returns size bytes of a retired replica's file, or fewer at its end. Both numbers must be whole blocks.
 func (s *Store) ReadRetired(name string, offset int64, size int) ([]byte, error) {
-	if err := s.shelf.retired.check(name); err != nil {
+	if _, err := s.shelf.retired.lookup(name); err != nil {
 		return nil, err
 	}
 	file, err := s.opts.FS.Open(filepath.Join(s.shelf.dir, name))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
@@ -20,7 +22,7 @@ var errSuperseded = errors.New("snapshot is out of date: its replica is gone, or
 // A shelf is the folder of snapshots.
 //
 // Invariants:
-//  1. A replica's file is only ever replaced by one with no lower index.
+//  1. A replica's file only ever gains a part, or is replaced by one with no lower index.
 //  2. It is removed only when the log durably says that the replica is gone.
 //  3. If a recovery has ended the replica, a retired file then has at least as much.
 type shelf struct {
@@ -31,10 +33,11 @@ type shelf struct {
 	drafts atomic.Uint64
 	heads  atomic.Pointer[map[cluster.GroupID]wal.Head] // durable
 
-	retired *retiredFiles
+	retired    *retiredFiles
+	extensible sync.Map // of owner and *shelved: the files that may take a delta
 
 	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
-	files map[owner]shelved
+	files map[owner]*shelved
 	needs needs
 }
 
@@ -44,15 +47,17 @@ type owner struct {
 	replica cluster.ReplicaID
 }
 
+// A shelved is one state of a file. It is never changed.
 type shelved struct {
 	index uint64
 	size  int64
+	chain snapshot.Chain // zero in the formats that had none
 }
 
 const draftSuffix = ".tmp"
 
 func newShelf(fs vfs.FS, dir string, erode func(vfs.File)) *shelf {
-	return &shelf{fs: fs, dir: dir, erode: erode, files: map[owner]shelved{}}
+	return &shelf{fs: fs, dir: dir, erode: erode, files: map[owner]*shelved{}}
 }
 
 func (s *shelf) path(o owner) string {
@@ -85,19 +90,19 @@ func (s *shelf) list() (owners []owner, err error) {
 
 func (s *shelf) superseded(o owner) bool { return (*s.heads.Load())[o.group].Supersedes(o.replica) }
 
-// put makes a synced draft its replica's snapshot, and calls then before any
+// put has commit durably make a snapshot its replica's, and calls then before any
 // other can take its place.
-func (s *shelf) put(draft string, meta disk.SnapshotMeta, size int64, then func()) error {
+func (s *shelf) put(meta disk.SnapshotMeta, chain snapshot.Chain, commit func() error, then func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := owner{meta.Group, meta.Replica}
-	if s.superseded(o) || s.files[o].index > meta.Index {
+	if s.superseded(o) || s.file(o).index > meta.Index {
 		return errSuperseded
 	}
-	if err := s.unlink(s.path(o), func(path string) error { return abortIfNoRoom(s.fs.Rename(draft, path)) }); err != nil {
+	if err := commit(); err != nil {
 		return err
 	}
-	s.note(o, shelved{meta.Index, size})
+	s.note(o, shelved{meta.Index, chain.Size, chain})
 	if err := s.needs.add(o); err != nil {
 		return err
 	}
@@ -122,9 +127,15 @@ func (s *shelf) unlink(path string, change func(path string) error) error {
 }
 
 func (s *shelf) note(o owner, f shelved) {
-	s.bytes.Add(f.size - s.files[o].size)
-	s.files[o] = f
+	s.bytes.Add(f.size - s.file(o).size)
+	s.files[o] = &f
+	if f.chain.Parts > 0 {
+		s.extensible.Store(o, &f)
+	}
 }
+
+// file returns the zero value if o has none.
+func (s *shelf) file(o owner) shelved { return *cmp.Or(s.files[o], &shelved{}) }
 
 // sweep removes the snapshots of replicas that are gone.
 func (s *shelf) sweep() error {
@@ -140,6 +151,7 @@ func (s *shelf) sweep() error {
 			}
 			s.bytes.Add(-f.size)
 			delete(s.files, o)
+			s.extensible.Delete(o)
 		}
 	}
 	for o := range s.needs.owners { // of snapshots that were lost

@@ -10,7 +10,7 @@
 //	log/old-tokens                   says the same of earlier tokens, one a line
 //	log/run-<token>                  says that the running process uses this log
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
-//	snapshots/<group>-<replica>.snap a replica's snapshot (package snapshot)
+//	snapshots/<group>-<replica>.snap a replica's snapshot, and the deltas since (package snapshot)
 //	snapshots/<name>.retired         the state of a replica whose history a recovery has ended; only an operator removes it
 //	snapshots/<name>.unapplied       the entries in that replica's log that it did not know to be committed
 //	snapshots/<group>.spare          a retired replica, as older releases named it
@@ -20,7 +20,7 @@
 //	<name>                           small files, such as the node's identity
 //
 // A snapshot takes effect in three durable steps. The records that say what its replica is
-// reach the log; its file gets its name; and the log notes its index, ahead of any entries that wait.
+// reach the log; its file gets its name, or a delta its head; and the log notes its index, ahead of any entries that wait.
 // Only the last lets the log drop entries, so a start always finds a snapshot
 // at least as new as the log expects, or knows that one has been lost.
 package store
@@ -52,7 +52,7 @@ type Options struct {
 	Logger *slog.Logger
 
 	// LogBudget is the size to which the log may grow before snapshots cut it
-	// back. It is raised as the snapshots grow, to between one and four times their size,
+	// back. It is raised as the snapshots grow,
 	// and lowered if the disk has no room for it.
 	LogBudget int64
 
