@@ -102,6 +102,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		f := groups[id]
+		if err := r.keepReturnedEntries(id, f); err != nil {
+			return nil, err
+		}
 		replica := r.reconcile(id, &f, damage != nil)
 		r.applyGivenUp(&replica, &f)
 		replicas = append(replicas, replica)

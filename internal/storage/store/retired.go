@@ -162,9 +162,19 @@ func (s *Store) KeepRetired(meta disk.SnapshotMeta, size int64, next func() (chu
 		return fmt.Errorf("%w: %s has %d MiB left, and needs %d", ErrFull, s.shelf.dir, free>>20, need>>20+1)
 	}
 	draft, stem := s.shelf.newDraft(), retiredStem(owner{meta.Group, meta.Replica})
-	err := s.writeChunks(draft, meta, next)
+	err := s.writeChunks(draft, meta, func(write func([]byte) error) error {
+		for {
+			chunk, last, err := next()
+			if err != nil {
+				return err
+			}
+			if err := write(chunk); err != nil || last {
+				return err
+			}
+		}
+	})
 	if err == nil && len(unapplied) > 0 {
-		err = s.keepUnapplied(stem, meta, unapplied)
+		err = s.keepUnapplied(stem, meta, func(keep func([]*raftpb.Entry) error) error { return keep(unapplied) })
 	}
 	if err == nil {
 		err = retired.adopt(draft, stem)
@@ -175,13 +185,22 @@ func (s *Store) KeepRetired(meta disk.SnapshotMeta, size int64, next func() (chu
 	return err
 }
 
-// keepUnapplied leaves the sync of the folder to its caller.
-func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, entries []*raftpb.Entry) error {
+// keepUnapplied saves the entries that read passes to keep. It leaves the sync of the folder to its caller.
+func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, read func(keep func([]*raftpb.Entry) error) error) error {
 	draft := s.shelf.newDraft()
-	err := s.writeChunks(draft, meta, func() ([]byte, bool, error) {
-		chunk, err := proto.Marshal(entries[0])
-		entries = entries[1:]
-		return chunk, len(entries) == 0, err
+	err := s.writeChunks(draft, meta, func(write func([]byte) error) error {
+		return read(func(entries []*raftpb.Entry) error {
+			for _, e := range entries {
+				chunk, err := proto.Marshal(e)
+				if err != nil {
+					return err
+				}
+				if err := write(chunk); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	})
 	if err == nil {
 		err = s.opts.FS.Rename(draft, filepath.Join(s.shelf.dir, stem+unappliedSuffix))
@@ -192,7 +211,8 @@ func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, entries []*ra
 	return err
 }
 
-func (s *Store) writeChunks(name string, meta disk.SnapshotMeta, next func() ([]byte, bool, error)) error {
+// writeChunks makes a synced file of the chunks that fill passes to write.
+func (s *Store) writeChunks(name string, meta disk.SnapshotMeta, fill func(write func([]byte) error) error) error {
 	file, err := s.opts.FS.Create(name)
 	if err != nil {
 		return err
@@ -206,14 +226,12 @@ func (s *Store) writeChunks(name string, meta disk.SnapshotMeta, next func() ([]
 		pages.Put(p)
 	}}
 	encoder := snapshot.NewWriter(&out, meta)
-	for last := false; !last && failure == nil; {
-		var chunk []byte
-		if chunk, last, err = next(); err != nil {
-			return err
-		}
-		if err := encoder.Write(chunk); err != nil {
-			return err
-		}
+	err = fill(func(chunk []byte) error {
+		err := encoder.Write(chunk)
+		return cmp.Or(failure, err)
+	})
+	if err != nil {
+		return err
 	}
 	err = encoder.Close()
 	out.flush()

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
 func keepRetired(s *Store, m disk.SnapshotMeta, size int64) error {
@@ -63,5 +65,36 @@ func TestTheSnapshotOfAnEndedGenerationIsNeverRemoved(t *testing.T) {
 			t.Fatalf("crash before %s: got %s, and the files %v", crash.at, summary(replicas[0]), s.Retired())
 		}
 		must(t, s.Close())
+	}
+}
+
+// The replica was retired with its snapshot alone, and then the log's volume came back. That start crashes at any point.
+func TestALogThatWasAwayWhenItsReplicaWasRetiredKeepsItsEntries(t *testing.T) {
+	mem, s, state := planted(t)
+	state.Commit = 11
+	write(t, s, disk.Record{Group: 7, State: state})
+	must(t, keepRetired(s, metaAt(7, 1, 1, 9), 0))
+	must(t, s.Close())
+	must(t, mem.Remove(files(mem, "snapshots", ".snap")[0]))
+	must(t, mem.SyncDir(s.shelf.dir))
+
+	c := crashEverywhere(mem, 1, func() promise { return promise{} })
+	s, _ = open(t, mem)
+	must(t, s.Close())
+	for _, crash := range c.cut(c.promised) {
+		s, _ := open(t, crash.image)
+		write(t, s, disk.Record{Group: 7, State: disk.State{Replica: 101, Removed: true, Generation: 101}})
+		must(t, s.Close())
+		kept := files(crash.image, "snapshots", unappliedSuffix)
+		if len(kept) == 0 {
+			t.Fatalf("crash before %s: no entries are kept", crash.at)
+		}
+		file, err := vfs.ReadFile(crash.image, kept[0], nil)
+		must(t, err)
+		for index := uint64(10); index <= 12; index++ {
+			if !bytes.Contains(file, payload(7, 1, index)) {
+				t.Fatalf("crash before %s: entry %d is not kept", crash.at, index)
+			}
+		}
 	}
 }

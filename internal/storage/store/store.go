@@ -12,7 +12,7 @@
 //	log/needs-<group>-<replica>      says that the log relies on that snapshot
 //	snapshots/<group>-<replica>.snap a replica's snapshot, and the deltas since (package snapshot)
 //	snapshots/<name>.retired         the state of a replica whose history a recovery has ended; only an operator removes it
-//	snapshots/<name>.unapplied       the entries in that replica's log that it did not know to be committed
+//	snapshots/<name>.unapplied       the entries in that replica's log that it did not know to be committed, or that were away when it was retired
 //	snapshots/<group>.spare          a retired replica, as older releases named it
 //	current-<group>-<token>          says which log is the group's current one; its replica is blank in any other
 //	start-<number>                   also in log; says when that folder last gave up other logs
