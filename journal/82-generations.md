@@ -56,7 +56,7 @@ On real processes, seven parties are each killed at five steps; one more run mus
 
 - L3 and M80 behind a true partition are [limits](../docs/fault-model.md#limits). M121 ended with the support for going back to 2cad112.
 - A commit that is under way when the command gives up may still land. The first only stops a group; the second publishes only the latest attempt.
-- A node whose `log` volume is away retires its snapshot alone. If that volume comes back later, its entries are dropped; see below.
+- A node whose `log` volume is away retires its snapshot alone. If that volume comes back later, its entries are dropped; see below. [Journal 107](107-snapshots-of-what-has-changed.md) keeps them.
 - A lost placement group needs a salvage even if every data group serves.
 
 ## The independent check

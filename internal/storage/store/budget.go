@@ -1,8 +1,8 @@
 package store
 
-// quickReplay is a size of log that a start gets through in about a second, even
+// quickReplay is a size of log that a start gets through within a second, even
 // if it is all of one group.
-const quickReplay = 512 << 20
+const quickReplay = 256 << 20
 
 // leastBudget is the log's budget on a disk that is full.
 const leastBudget = 1 << 20

@@ -25,9 +25,9 @@ func TestPacerSavesNoCredit(t *testing.T) {
 func TestBudgetWeighsWritingAgainstReplay(t *testing.T) {
 	const mib = 1 << 20
 	for _, c := range []struct{ snapshots, want int64 }{
-		{100, 400},
-		{500, 512},
-		{2000, 512},
+		{50, 200},
+		{500, 256},
+		{2000, 256},
 		{20000, 2500},
 	} {
 		if got := budgetFor(c.snapshots*mib) / mib; got != c.want {
