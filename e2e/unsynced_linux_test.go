@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +75,41 @@ func TestPowerCutsUnderLoadAndDuringTheStartLoseNothing(t *testing.T) {
 	}
 	loads[0].check(o.Addrs()[1])
 	finishSale()
+}
+
+// Most keys never change, so the log is cut by deltas. Each round deletes some keys, and cuts the power just as a delta begins.
+func TestPowerCutsAmongDeltasLoseNothing(t *testing.T) {
+	mark.Large(t)
+	const maps, deltas = 1000, `marks_total{mark="snapshot.delta"}`
+	v := newVolume(t)
+	o := operate(t, local.Config{Dir: v.dir, Groups: 4, Grace: time.Second})
+	n, filler := o.Nodes()[0], strings.Repeat("x", 16<<10)
+	c := dial(t, n.Addr)
+	for i := range maps {
+		c.commit(newID(), "SET", fmt.Sprint("map", i), fmt.Sprint(i, filler))
+	}
+	for round := range *powerCuts {
+		ws, id := o.startWriters(), newID()
+		deleted := c.commit(id, "DEL", fmt.Sprint("map", round))
+		for i := 0; metric(t, n, deltas) < 6; i++ {
+			c.commit(newID(), "SET", fmt.Sprint("flood", i%8), floodValue())
+			if i > 4000 {
+				t.Fatal("the log has not been cut by deltas")
+			}
+		}
+		v.cutPower(o.Nodes())
+		must(t, o.WaitReady(bounded(t)))
+		ws.check(n.Addr)
+		c = dial(t, n.Addr)
+		if again := c.commit(id, "DEL", fmt.Sprint("map", round)); !reflect.DeepEqual(again, deleted) {
+			t.Errorf("the deletion got %v at first, and now %v", deleted, again)
+		}
+		for i := range maps {
+			if got := c.served("GET", fmt.Sprint("map", i)); i <= round && got != nil || i > round && got != fmt.Sprint(i, filler) {
+				t.Fatalf("in round %d, map %d is %.20v", round, i, got)
+			}
+		}
+	}
 }
 
 // One missing node returns too. With a survivor that had forgotten the freeze, it would be a majority of the lost groups.

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -163,4 +164,23 @@ func TestDeletingMostKeysFreesTheListOfThem(t *testing.T) {
 	if since, _, _ := d.Unsaved(); since != 0 || len(d.keys.saved.gone.pages) > 0 {
 		t.Errorf("a delta would follow index %d, and list %d keys", since, d.keys.saved.gone.len)
 	}
+}
+
+func TestTheSumOfAPoolsHoldsOutlastsDeltas(t *testing.T) {
+	const pool = 1
+	d := stocked(1, 0)
+	hold := func(token byte, units, ttl int64) {
+		key := effect.AppendHoldKey(nil, pool, []byte{token})
+		d.Do(&effect.Effect{Kind: effect.Put, Key: key, Value: effect.AppendUnits(nil, units), Deadline: epoch + ttl, Type: effect.Hold})
+	}
+	hold(1, 1, 9000) // it stays
+	hold(2, 10, 500) // it expires
+	hold(3, 100, 9000)
+	chain := chunksOf(d.State, ChunkSize)
+	d.MarkSaved(d.index)
+	d.begin(Stamp{Time: epoch + 1000})
+	hold(3, 1000, 9000)
+	s, err := load(Heap, append(chain, deltaOf(d, ChunkSize)...))
+	must(t, err)
+	equal(t, "held", s.Held(pool), 1001)
 }
