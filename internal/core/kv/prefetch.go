@@ -19,13 +19,15 @@ const (
 )
 
 // ExpectRead says that q is about to be read. Announcing a whole batch before
-// the first Read makes it faster, and changes no answer.
-func (s *State) ExpectRead(q command.Query) {
+// the first Read makes it faster, and changes no answer. It returns the number of q's keys.
+func (s *State) ExpectRead(q command.Query) (keys int) {
 	if q.HasKeys() {
 		for key := range q.Keys() {
 			s.Expect(key)
+			keys++
 		}
 	}
+	return keys
 }
 
 // Prefetch brings the keys that have been announced into the cache.

@@ -22,9 +22,12 @@ type Histogram struct {
 }
 
 // Observe counts d, which must not be negative.
-func (h *Histogram) Observe(d time.Duration) {
-	h.Counts[min(bits.Len64(uint64((d-1)/firstBound)), Bounds)]++
-	h.Seconds += float64(d) * 1e-9
+func (h *Histogram) Observe(d time.Duration) { h.ObserveMany(d, 1) }
+
+// ObserveMany counts d n times.
+func (h *Histogram) ObserveMany(d time.Duration, n int) {
+	h.Counts[min(bits.Len64(uint64((d-1)/firstBound)), Bounds)] += uint64(n)
+	h.Seconds += float64(d) * 1e-9 * float64(n)
 }
 
 func (h *Histogram) add(other *Histogram) {

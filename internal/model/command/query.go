@@ -50,12 +50,15 @@ func (q Query) HasKeys() bool {
 	return q.Kind() == Values || q.Kind() == Facts || q.Kind() == Mixed || q.Kind() == Evaluated
 }
 
+// ValuesHeader is the length of a query of the kind Values that has no keys.
+const ValuesHeader = 5
+
 // keysAt returns where q's keys start.
 func (q Query) keysAt() int {
 	if q.Kind() == Mixed {
 		return 9
 	}
-	return 5
+	return ValuesHeader
 }
 
 // WantsValue reports whether q asks for the value of its key number i, from 0.

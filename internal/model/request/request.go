@@ -37,6 +37,7 @@ type Request struct {
 	Term     uint64        // Write with FailFast: the fence, or 0 for any one term. Fate: the term asked about
 	Since    uint64        // Write: a term that the caller knew before the first attempt under ID, or 0
 	Query    command.Query // Read
+	Joined   int32         // Read: how many commands share the query, besides the first
 	Parts    []*Request    // Write, if it is a sequence
 	Lease    lease.Lease   // Write, if its client has given it no ID
 
@@ -86,11 +87,14 @@ type nobody struct{}
 
 func (nobody) Finished(*Request) {}
 
+// Commands returns how many commands r stands for, if it is no sequence.
+func (r *Request) Commands() int { return 1 + int(r.Joined) }
+
 // Cost returns the work in r, as package flow counts it.
 func (r *Request) Cost() int {
 	switch {
 	case r.Kind != Write:
-		return flow.ReadCost(len(r.Query))
+		return int(r.Joined) + flow.ReadCost(len(r.Query))
 	case len(r.Write) > 0 && r.Write.Kind() == command.Sequence:
 		return flow.WriteCost(int(r.Write.Width()), len(r.Write))
 	}

@@ -41,7 +41,7 @@ type adversary struct {
 	stallsFetches bool
 	fetches       []*request.Request // that are stalled
 
-	submits, submitted, executed, itemBytes, sequences, skipped int
+	submits, requests, submitted, executed, itemBytes, sequences, skipped int
 }
 
 func newAdversary(t testing.TB) *adversary {
@@ -94,7 +94,7 @@ func (a *adversary) Submit(reqs []*request.Request) {
 				a.withdraw(r)
 				continue
 			}
-			a.submitted++
+			a.requests, a.submitted = a.requests+1, a.submitted+r.Commands()
 			if a.stallsFetches && r.Term == request.EndlessTerm {
 				a.fetches = append(a.fetches, r)
 				continue
@@ -192,7 +192,7 @@ func (a *adversary) step() bool {
 		return true
 	}
 	a.execute(r)
-	a.executed++
+	a.executed += r.Commands()
 	a.untold = append(a.untold, r)
 	return true
 }

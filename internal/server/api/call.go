@@ -41,6 +41,8 @@ type call struct {
 	fetched int64         // bytes of responses that it has asked for, which are part of its cost
 	class   int           // of the pool that it came from
 
+	bundle *bundle // if other reads have joined it
+
 	queued      bool
 	nextInQueue *call
 	nextInSlot  *call
@@ -176,6 +178,9 @@ func (p *pipeline) dropUpcoming() {
 func (k *call) recycle() {
 	if k.queued || k.lacking != nil {
 		panic("api: a call that is still queued was recycled")
+	}
+	if k.bundle != nil {
+		k.endBundle()
 	}
 	buf, items, class := k.buf[:0], k.one[0].Items[:0], k.class
 	if cap(buf)+cap(items) > maxPooled<<class {

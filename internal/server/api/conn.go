@@ -113,7 +113,7 @@ func (c *conn) advance() {
 
 // post charges what the connection holds and does not use, and posts the account.
 func (c *conn) post() {
-	spare := c.out.spare() + (c.mostCalls-c.calls)*tableCost + len(c.loads)*groupLoadCost
+	spare := c.out.spare() + (c.mostCalls-c.calls)*tableCost + len(c.loads)*groupLoadCost + len(c.open.byGroup)*openReadCost
 	if c.tx != nil {
 		spare += cap(c.tx.queue) - len(c.tx.queue)
 	}

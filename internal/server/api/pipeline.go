@@ -29,11 +29,12 @@ type pipeline struct {
 	lastTag int64
 	told    *cluster.Map // as of the last push
 
-	calls      int
+	calls      int // each read in a bundle counts
 	mostCalls  int // since its tables were new
 	upcoming   upcoming
 	slots      slotOrder
 	batch      []*request.Request // run, but not yet submitted
+	open       openReads          // in that
 	usedGroups groupSet
 	finished   finishedList // the one field that the Backend's goroutines touch
 	collected  []*call      // the last that were taken from finished
@@ -102,6 +103,7 @@ func (p *pipeline) step(now time.Duration) {
 		p.advanceQueue()
 	}
 	if len(p.batch) > 0 {
+		p.open.closeAll()
 		p.server.backend.Submit(p.batch)
 		clear(p.batch)
 		p.batch = p.batch[:0]
@@ -153,6 +155,7 @@ func (p *pipeline) advanceQueue() {
 func (p *pipeline) dropTables() {
 	p.finished.swap(nil)
 	p.batch, p.collected, p.loads, p.slots, p.mostCalls = nil, nil, nil, newSlotOrder(), 0
+	p.open = openReads{}
 }
 
 // headMayGrow reports whether the head of the queue may take all the room it needs.
@@ -211,6 +214,8 @@ func (p *pipeline) settle(k *call) {
 	switch {
 	case k.slot != noSlot:
 		p.run(p.slots.leave(k))
+	case k.state == truncated && k.bundle != nil:
+		p.split(k)
 	case k.state == truncated:
 		p.queue.push(k)
 	case k.queued:
@@ -250,7 +255,7 @@ func (p *pipeline) emit(k *call) {
 	if len(k.request().Query)+len(k.request().Write) == 0 {
 		size += len(k.buf) // which is the reply
 	}
-	p.out.large = p.encoder.work(size) || p.out.large
+	p.out.large = p.encoder.work(size/k.request().Commands()) || p.out.large
 	if size > smallRoom || len(dst) > copyStep {
 		dst = grow(dst, size+len(k.reqs)*verdictRoom) // at once, since growing by steps would leave a quarter unused
 	}
@@ -259,6 +264,6 @@ func (p *pipeline) emit(k *call) {
 	}
 	p.account.add(p.out.extend(k.form(dst, k)) - k.cost)
 	prefetch.Room(p.out.buffer(&p.account))
-	p.calls--
+	p.calls -= k.request().Commands()
 	k.recycle()
 }
