@@ -47,7 +47,7 @@ func (c *Conn) Unattended() bool { return c.polled != nil && c.polled.in.ready.L
 // A polled is a socket whose readiness comes from a [reactor.Pool]. A read that leaves room in
 // its buffer has emptied the socket, so the next needs no system call to find that there is no input.
 type polled struct {
-	file          reactor.File
+	file          reactor.Watched
 	control       syscall.RawConn
 	local, remote net.Addr
 
@@ -148,6 +148,9 @@ func (p *polled) do(d *direction, attempt func(fd uintptr) bool) error {
 		}
 		if d.task.Load() != nil {
 			return ErrNoInput
+		}
+		if d == &p.out {
+			p.file.WatchOutput()
 		}
 		d.waiting.Store(true)
 		if !d.ready.Load() && !d.expired.Load() && !p.closed.Load() {

@@ -57,6 +57,7 @@ type Pool struct {
 
 	watchdog *time.Timer
 	barksAt  time.Duration
+	idled    bool // the last round came after a long wait
 }
 
 // A loop is a goroutine that runs tasks.
@@ -231,6 +232,14 @@ func (p *Pool) setWatchdog(now time.Duration) {
 	if p.barksAt-now < overdue/2 {
 		p.barksAt = now + overdue
 		p.watchdog.Reset(overdue)
+	}
+}
+
+// restWatchdog stops the timer if the pool seems to be idle, or it would wake a thread after each round.
+func (p *Pool) restWatchdog() {
+	if p.idled && len(p.running) == 0 {
+		p.barksAt = 0
+		p.watchdog.Stop()
 	}
 }
 

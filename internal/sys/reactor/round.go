@@ -135,8 +135,10 @@ func (p *Pool) awaitRound(now time.Duration) {
 	}
 	if wait > 0 {
 		p.waitsUntil = now + wait
+		p.restWatchdog()
 	}
 	p.poll(max(wait, 0))
+	p.idled = p.polled-now > overdue/2
 	p.active++
 	p.beginRound(wallClock())
 }

@@ -2,7 +2,7 @@ package reactor
 
 import (
 	"io"
-	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,13 +26,20 @@ type File interface {
 	io.Closer
 }
 
-// Watch takes f over, and returns what is to be used in its place. Of that file's
-// [syscall.RawConn], only Control may be called. notify must not block.
-func (p *Pool) Watch(f File, notify func(Events)) File { return p.source.watch(f, notify) }
+// A Watched is a File whose events are told. Of its [syscall.RawConn], only Control may be called.
+type Watched interface {
+	File
+
+	// WatchOutput must come before any wait for [Writable].
+	WatchOutput()
+}
+
+// Watch takes f over, and returns what is to be used in its place. notify must not block.
+func (p *Pool) Watch(f File, notify func(Events)) Watched { return p.source.watch(f, notify) }
 
 // A source tells which sockets are ready. It is the only part that differs between systems.
 type source interface {
-	watch(f File, notify func(Events)) File
+	watch(f File, notify func(Events)) Watched
 
 	// These three are for the loop that polls.
 	rest(time.Duration)
@@ -54,14 +61,24 @@ func newRuntimeSource() *runtimeSource {
 	return &runtimeSource{bell: make(chan struct{}, 1), timer: time.NewTimer(0), poller: sleep.NewPoller()}
 }
 
-func (*runtimeSource) watch(f File, notify func(Events)) File { return watchByRuntime(f, notify) }
+func (*runtimeSource) watch(f File, notify func(Events)) Watched { return watchByRuntime(f, notify) }
 
-func watchByRuntime(f File, notify func(Events)) File {
-	if raw, err := f.SyscallConn(); err == nil { // both end when f is closed
-		go raw.Read(func(uintptr) bool { notify(Readable | Unsure); return false })
-		go raw.Write(func(uintptr) bool { notify(Writable); return false })
-	}
-	return f
+func watchByRuntime(f File, notify func(Events)) Watched {
+	raw, _ := f.SyscallConn() // fails only for a zero value
+	go raw.Read(func(uintptr) bool { notify(Readable | Unsure); return false })
+	return &runtimeFile{File: f, raw: raw, notify: notify}
+}
+
+// A runtimeFile's goroutines end when it is closed.
+type runtimeFile struct {
+	File
+	raw    syscall.RawConn
+	notify func(Events)
+	output sync.Once // most sockets are never full, and all input would wake that goroutine too
+}
+
+func (f *runtimeFile) WatchOutput() {
+	f.output.Do(func() { go f.raw.Write(func(uintptr) bool { f.notify(Writable); return false }) })
 }
 
 func (*runtimeSource) rest(d time.Duration) { time.Sleep(d) }
@@ -74,7 +91,6 @@ func (s *runtimeSource) wait(most time.Duration) {
 		case <-s.bell:
 		case <-s.timer.C:
 		}
-		runtime.Gosched() // behind the goroutines of other sockets
 	case time.Since(s.yielded) >= pollEvery:
 		s.poller.Yield()
 	default:

@@ -53,7 +53,7 @@ func (s *epollSource) add(fd int, events uint32) error {
 }
 
 // watch replaces f with a copy that the runtime does not watch, or each packet would still wake one of its threads.
-func (s *epollSource) watch(f File, notify func(Events)) File {
+func (s *epollSource) watch(f File, notify func(Events)) Watched {
 	fd, err := duplicate(f)
 	if err != nil {
 		return watchByRuntime(f, notify)
@@ -91,6 +91,8 @@ type epollFile struct {
 	fd     int
 	forget sync.Once
 }
+
+func (*epollFile) WatchOutput() {}
 
 func (f *epollFile) Close() error {
 	f.forget.Do(func() {
