@@ -75,5 +75,9 @@ func TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory(t *testing.T) {
 	for _, n := range late {
 		must(t, n.Start())
 	}
+	// This write is at the end of a backlog of 500 MiB, so it may be cancelled. One that follows it may not.
+	if reply := watcher.do("REQ", newID(), "SET", "plan", "small"); verdictOf(reply) != "committed" {
+		same(t, fmt.Sprint(reply), "[not-applied cancelled 0]")
+	}
 	watcher.commit(newID(), "SET", "plan", "small")
 }

@@ -28,16 +28,29 @@ The Go client takes a new ID if it made the old one. The proxy did so already.
 
 ## When to begin
 
-An origin forwards until one more round, and the cancellation of all that is unsent, would end after 1.75 timeouts. It goes by its own speed since the election, so it assumes none, but for a cancellation costing half a small write.
+An origin forwards for as long as the rest may yet commit in time, and then until one more round, and the cancellation of all that is unsent, would end after 1.625 timeouts. It goes by its own speed since the election, so it assumes none, but for a cancellation costing half a small write.
 
 | Tried | Result |
 |---|---|
 | A fixed time for each write, as in the prototype | Argued only. An origin sees one group, and not the 63 others that share the processors. |
 | Time for what is outstanding: the credit's span | Of 20,000, only 16,897 and 19,608 committed in two runs of four. An idle leader's span is far longer than its rounds. |
 | The same by the average speed | 19,178 in one run of six. While a credit doubles, half of all work is outstanding. |
-| **The latest round** | All 20,000 in every run. |
+| The latest round, and 1.75 timeouts | All 20,000 in 8 runs of 8. But on the loaded machine below, 17,400 to 18,700 in five runs of six, where all had committed in time in four before. |
+| **The same, unless the rest may yet commit** | Chosen. With two busy loops on the four cores, all 20,000 committed in two runs of six, and 9,958 in the worst; no verdict was late. It was not compared with the row above under one load. |
 | Cancel whatever is unsent then | A lone plain write that waited for a recovered group's date was refused. Now only a write that lacks credit or room is. |
 | Decide anew at each resend | A grant arrived, and 500 kB of cancelled writes were sent whole, which filled a narrow lane for ten seconds. The decision now stays. |
+
+On four cores of a 32-core machine whose other cores ran two overloads, three runs each, before that last change:
+
+| | Before | After | Committed |
+|---|--:|--:|--:|
+| 20,000, one group; 64 groups | 251-751; 214-851 | 235-265; 263-335 | 17,422-20,000; 18,070-18,738 |
+| 100,000 | 1,075-1,148; 1,463-2,367 | 381-472; 467-584 | 12,170-20,259; 17,365-30,879 |
+| 4,000 of 64 KiB | 1,970-3,429; 2,545-2,640 | 368-402; 368-416 | 425-541; 516-857 |
+| Beside them, a kill at three times capacity: late verdicts | 0, 1,336, 214 | 0, 0, 0 | |
+| A closed loop, 1,000 a second (six runs) | 257-427 | 317-412 | |
+
+**So the bars hold only if the four cores are free.** A slow first 150 ms is taken for the leader's speed, and then writes are cancelled that could have committed. The cutoff by date would leave more margin, and is the next thing to try.
 
 ## Credit from the leader
 
@@ -70,6 +83,7 @@ Two limits are in the guarantees: the count, and one credit's time on a link. N6
 | TestTwentyThousandPendingWritesAreSettledByOneEntry, TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica | They relied on 12 MiB of trust. Their origins now earn credit first, and the checks are the same. A resend does wait in a burst from idle. |
 | TestNoWriteExpiresInALongBacklogAtTheMemoryLimit, TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit | Their five keys are now written beforehand. The fifth write had begun to wait for credit until the limit was reached, and got a true `OOM`, which the check of histories does not know. |
 | TestAQueueEndsAPlainWriteOnlyIfItsClientHangsUp | Its write had come to wait at the origin, so it missed a planted bug. It now also runs with credit, and so with the write in the lane. |
+| TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory | Its last write is at the end of a backlog, and may now be cancelled. A further one must commit. |
 | The tests that use `newBusy` or `expectEmpty` in `origin`, and the one in `withdraw_test.go` | The origin gets a wide grant first. They check that no credit is held at the end, in place of the count of bytes that is gone. |
 | TestDecidedWritesDoWhatWholeOnesWould | The machine that takes writes whole gets those that were left out last, and must end with the same count of outcomes too. |
 

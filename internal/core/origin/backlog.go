@@ -28,16 +28,19 @@ func (ws *writes) watchBacklog() {
 	}
 }
 
-// backlogIsDue reports whether one more round, and the cancellation of all that is unsent, would leave less than a quarter
-// of a timeout to spare. It goes by the speed since the election, and first gives the leader time to show that.
+// backlogIsDue reports whether the rest cannot commit in time, and there is only just time to cancel it.
+// It goes by the speed since the election, and first gives the leader time to show that.
 func (ws *writes) backlogIsDue() bool {
 	timeout, since := max(ws.w.ElectionTimeout, leastBacklogTimeout), ws.w.Since(ws.view.elected)
 	if ws.credit.served == 0 || since < 3*timeout/4 {
 		return since >= 5*timeout/4
 	}
-	unsent := int(ws.first+uint64(len(ws.queue))-ws.next) + len(ws.room.waiting)
-	cancelling := since * time.Duration(unsent*cancelCost) / time.Duration(ws.credit.served)
-	return since+ws.credit.round+cancelling >= 7*timeout/4
+	sent := time.Duration(max(ws.next-ws.firstInTerm, 1))
+	unsent := time.Duration(ws.first+uint64(len(ws.queue))-ws.next) + time.Duration(len(ws.room.waiting))
+	allSent := since + since*unsent/sent
+	allCancelled := since + ws.credit.round + since*unsent*cancelCost/time.Duration(ws.credit.served)
+	mayCommit := allSent < 2*timeout && since < 3*timeout/2
+	return !mayCommit && allCancelled >= 13*timeout/8
 }
 
 func (ws *writes) inBacklog(req *request.Request) bool { return req.Came < ws.view.elected }
