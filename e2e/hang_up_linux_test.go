@@ -67,7 +67,10 @@ func TestClientsThatHangUpDuringAnOutageDoNotExhaustMemory(t *testing.T) {
 	eventually(t, "the node has let go of what does not fit", func() bool {
 		var clients, held int
 		_, info, _ := strings.Cut(fmt.Sprint(watcher.do("INFO", "clients")), "connected_clients:")
-		_, err := fmt.Sscanf(info, "%d\r\nheld_bytes:%d", &clients, &held)
+		_, err := fmt.Sscan(info, &clients)
+		must(t, err)
+		_, info, _ = strings.Cut(info, "held_bytes:")
+		_, err = fmt.Sscan(info, &held)
 		must(t, err)
 		return clients <= fit+1 && held <= (fit+1)*size
 	})
