@@ -223,6 +223,19 @@ func TestADeltaIsAddedOnlyToTheFileThatItFollows(t *testing.T) {
 	}
 }
 
+// A peer's snapshot was saved, but the replica went on with its own state.
+func TestADeltaIsRefusedAfterASnapshotOfAnotherState(t *testing.T) {
+	s := newSeller(t)
+	s.index++
+	other := s.store.BeginSnapshot(s.meta())
+	s.put(0)
+	copyInto(other, s.state.Snapshot())
+	other.Commit()
+	must(t, outcomeOf(t, other))
+	s.mustSell(3, false)
+	s.expectFrom(s.index, s.mem, "after a whole snapshot")
+}
+
 func TestADeltaThatFindsNoRoomIsFollowedByAWholeSnapshot(t *testing.T) {
 	for step, failed := 0, true; failed; step++ {
 		s := newSeller(t)
