@@ -52,7 +52,7 @@ func TestTransactionsReplyAsInRedis(t *testing.T) {
 	for _, protocol := range []int{2, 3} {
 		redis.do("HELLO", protocol)
 		verdict.do("HELLO", protocol)
-		for range 400 {
+		for range 800 {
 			commands := randomTransaction(rnd)
 			want := typedReplies(redis, commands)
 			for i, got := range typedReplies(verdict, commands) {

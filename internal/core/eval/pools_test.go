@@ -225,7 +225,7 @@ func FuzzWords(f *testing.F) {
 					t.Fatalf("a node would refuse the encoding of %q", line)
 				}
 			}
-			if err != nil && err != syntax.ErrCrossSlot {
+			if err != nil && (err != syntax.ErrCrossSlot || !q.Write.Valid()) { // here, keys need not share a slot
 				continue
 			}
 			g.do(line)
