@@ -47,3 +47,4 @@ None was removed or renamed.
 | `TestNewerOptionsOfSetAbortTheTransaction` | It no longer lists `IFNE`, which works. | The same test for the other two; `TestCommandsOfLaterRedisReleases` for `IFNE`. |
 | `TestAClientThatMayAddUpSizesGetsAnError` | `CLUSTER SHARDS` has taken the place of `CLUSTER NODES`, after which `DBSIZE` is no longer an error. | `TestRedisToolsAreToldTheTruth` requires that the sum is then right. |
 | `TestRepliesAreThoseOfRedis`, `TestTransactionsReplyAsInRedis`, `TestProxyRepliesAsANodeDoes`, `TestATransactionDoesWhatItsCommandsWouldOneByOne`, `TestALatePlainWriteDoesNotOutliveAFreeze` | They send the new commands too. The first has three times the rounds and the second twice, so that the old commands are drawn as often. | The same tests. |
+| `TestTheCoreHasNoIOClocksOrGoroutines` | It allows four names of `math/big`, which is arithmetic alone. | The same test. |
