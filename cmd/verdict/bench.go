@@ -113,7 +113,7 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 
 	f.DurationVar(&b.Interval, "interval", b.Interval, "resolution of the timeline in the JSON result")
 	f.BoolVar(&b.ByGroup, "by-group", false, "put each group's settle times in the timeline")
-	f.StringVar(&b.writes, "writes", "", "write each write's group, due time, latency and outcome to this CSV `file`")
+	f.StringVar(&b.writes, "writes", "", "write each write's group, due time, latency, outcome and send delay to this CSV `file`")
 	f.StringVar(&b.record, "record", "", "write a history to this `file`, for 'verdict check'")
 	f.IntVar(&b.Sample, "sample", b.Sample, "record every write, but the reads of only one in `N` keys, among them the hottest")
 	f.StringVar(&b.clock, "clock", "", "`address` of a 'verdict bench clock', by which to correct the history's times")
