@@ -1,6 +1,9 @@
 package resp
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // AppendSimple appends a simple string, which must not hold CR or LF.
 func AppendSimple(dst []byte, s string) []byte {
@@ -10,14 +13,8 @@ func AppendSimple(dst []byte, s string) []byte {
 // AppendError appends an error, whose first word is its code. The text may
 // quote a client, so line breaks in it become spaces.
 func AppendError(dst []byte, text string) []byte {
-	dst = append(dst, '-')
-	for _, b := range []byte(text) {
-		if b == '\r' || b == '\n' {
-			b = ' '
-		}
-		dst = append(dst, b)
-	}
-	return append(dst, '\r', '\n')
+	text = strings.ReplaceAll(strings.ReplaceAll(text, "\r", " "), "\n", " ")
+	return append(append(append(dst, '-'), text...), '\r', '\n')
 }
 
 // AppendInt appends an integer.

@@ -49,7 +49,8 @@ type pipeline struct {
 	account   account
 	guess     guess
 	loads     []groupLoad // if tagged
-	overfull  bool        // the command that is being executed found the account full
+	stalled   stalledSum
+	overfull  bool // the command that is being executed found the account full
 	exemption exemption
 	shortage  shortage
 

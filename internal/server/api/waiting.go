@@ -73,14 +73,25 @@ func (p *pipeline) waitingCost() (sum int64) {
 	return sum
 }
 
+// A stalledSum is a result of stalledWork, and what it was computed from.
+type stalledSum struct {
+	now              time.Duration
+	outstanding, sum int
+}
+
 // stalledWork returns how much of what the intake counts is for groups that wait.
+// That visits every group, so it is done once for a run of commands that are shed.
 func (p *pipeline) stalledWork() (sum int) {
+	if last := p.stalled; last.now == p.now && last.outstanding == p.intake.outstanding {
+		return last.sum
+	}
 	p.waitingCost()
 	for g, load := range p.loads {
 		if load.waits || p.told.Groups[g].Leader == 0 {
 			sum += int(load.work)
 		}
 	}
+	p.stalled = stalledSum{p.now, p.intake.outstanding, sum}
 	return sum
 }
 
