@@ -42,7 +42,7 @@ func TestClientsShareAnOverloadedGroup(t *testing.T) {
 	f := newFleet(1, 1)
 	for range 2 { // the second ten have never seen the group at ease
 		for range 10 {
-			f.join(time.Second).rate = capacity / 2
+			f.join(time.Second).rate = capacity
 			f.offer(0, 300*ms)
 		}
 		f.offer(0, 3*time.Second)
@@ -145,8 +145,9 @@ func TestABurstAndTheBacklogOfAFailoverAreServed(t *testing.T) {
 
 func TestAHotGroupLeavesAnotherItsShare(t *testing.T) {
 	t.Parallel()
-	f := newFleet(1, 1)
+	f := newFleet(1, 2)
 	hot, cold := f.join(0), f.join(0)
+	hot.callers, cold.callers = hot.callers[:1], cold.callers[1:]
 	cold.rate = capacity / 10
 	f.offer(capacity/2, time.Second)
 	hot.rate = 10 * capacity
