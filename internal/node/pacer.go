@@ -18,12 +18,12 @@ func (b *groupBits) add(g cluster.GroupID) { *b |= 1 << (g % 64) }
 const paceWindow = 2 * time.Millisecond
 
 // paces lists the pace for at least so many groups written to in a window, the slowest first.
-// Each period divides the longer ones, so nodes that choose differently still keep in step.
+// The shorter periods divide the longer ones, so nodes that choose differently still keep in step.
 var paces = []struct {
 	groups float64
 	reactor.Pace
 }{
-	{24, reactor.Pace{Round: 500 * time.Microsecond, Intake: 2 * time.Millisecond}},
+	{24, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond}},
 	{12, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond}},
 	{0, reactor.Pace{}},
 }

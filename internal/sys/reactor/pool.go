@@ -19,7 +19,7 @@ import (
 
 const (
 	// share is the waiting work for each loop that is worth waking another for.
-	share = time.Millisecond
+	share = 2 * time.Millisecond
 
 	// pollEvery is how often the sockets are polled within a long round, for the sake of urgent tasks.
 	pollEvery = time.Millisecond

@@ -180,4 +180,8 @@ func TestClientsAreReadOnceInEachPeriodOfTheWallClock(t *testing.T) {
 			s.add(client)
 		}
 	}
+	s.unread = true
+	if s.beginRound(51); s.take(1) != client {
+		t.Error("input that was left unread waits for the next period")
+	}
 }

@@ -34,6 +34,7 @@ type schedule struct {
 	round       uint64
 	began       time.Duration // the round, by the wall clock
 	emptied     time.Duration // the beginning of the last round that read all clients, likewise
+	unread      bool          // see [Task.Continue]
 	intakeOpen  bool
 	intakeUntil time.Duration // 0 until the round's first such task
 }
@@ -100,7 +101,8 @@ func (s *schedule) backlog() (cost time.Duration) {
 
 func (s *schedule) beginRound(wall time.Duration) {
 	s.round, s.began = s.round+1, wall
-	s.intakeOpen, s.intakeUntil = restOfPeriod(s.emptied, wall, s.pace.Intake) == 0, 0
+	s.intakeOpen = s.unread || restOfPeriod(s.emptied, wall, s.pace.Intake) == 0
+	s.unread, s.intakeUntil = false, 0
 	for t := s.deferred.pop(); t != nil; t = s.deferred.pop() {
 		s.add(t)
 	}

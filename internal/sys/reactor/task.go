@@ -65,6 +65,16 @@ func (t *Task) Wake() {
 	p.ringIfUnattended()
 }
 
+// Continue is Wake for a running task that has left input unread. Waiting for more would gain nothing, so the next round reads from clients whatever the pace.
+func (t *Task) Continue() {
+	if p := t.pool; p != nil {
+		p.mu.Lock()
+		p.unread = true
+		p.mu.Unlock()
+	}
+	t.Wake()
+}
+
 func (t *Task) runAlone() {
 	for owed := true; owed; owed = t.runs.Add(-1) > 0 {
 		t.woken.Store(false)
