@@ -38,3 +38,45 @@ Chosen by argument, and not built:
 | Coroutines, as in `poll` | A stack for each connection, which is cold memory with 10,000 |
 | The `epoll` set inside the runtime's | Each packet would wake an idle thread of the runtime, though the loop rests. For the same reason a socket is duplicated and the original closed |
 
+## What each step gains
+
+Five nodes with six processors each, `flash-sale`, 200,000 keys, fsync, on a quiet 32-core EPYC virtual machine. **Runs were only 2 s, and most cells are one or two runs**; the machine drifts by 15%.
+The peak is a closed loop of 30,000 from three generators, and a tenth is 240,000 a second. The generator checked every answer, and none was wrong.
+
+| | Before (86fef4b4) | Shards (7bb30172) | And peers (1e7aef7b) | And clients (00a1932b) |
+|---|---|---|---|---|
+| A tenth: cores | 10.6; 10.6 | 10.9 | 9.1 | 7.1; 6.8 |
+| thread switches a second | 104,000; 112,000 | 109,000 | 83,000 | 54,000; 57,000 |
+| write median, ms | 7.5; 6.7 | 6.6 | 6.3 | 7.1; 6.7 |
+| Lone client: read; write, ms | 0.66; 1.62 | 0.63; 1.54 | 0.61; 1.63 | 0.39; 1.35 |
+| cores | 3.6 | 2.6 | 2.2 | 2.3 |
+| Peak, thousands a second | 1,546 (busy host); 1,794 | 1,550 (busy) | 1,541 (busy) | 1,880; 1,889 |
+| for each core-second | 100; 106 | 90 | 90 | 109; 107 |
+
+The first step alone is no gain, and at the peak it cost a tenth. It was kept because the others need it.
+
+## How long work gathers
+
+What gathering saves is rounds of Raft, one for each group that is written to. So the pace goes by the number of such groups in 2 ms, which followers count as their leaders do.
+Below 12 there is none. The last step, with other values for the slowest pace:
+
+| Round; intake; `share`, ms | Peak, thousands a second | For each core-second | Write p99 there | A tenth: cores | Write median there |
+|---|---|---|---|---|---|
+| 0.5; 2; 1 | 1,880; 1,889 | 109; 107 | 43; 41 | 7.1; 6.8 | 7.1; 6.7 |
+| 0.25; 3; 2 | | | | 6.1 | 6.7 |
+| 0.5; 4; 2 | 1,987 | 126 | 30 | 5.9; 5.4 | 8.3; 7.7 |
+| 1; 4; 2 | 1,851; 1,955 | 118; 122 | 34; 32 | 5.6 | 9.4 |
+| 1; 4; 4 | 1,700 | 129 | 33 | | |
+| 1; 4; 2, each node held to four cores | 1,873 | 136 | 57 | | |
+
+We keep 0.5, 3 and 2: an intake of 4 ms saves half a core more, but makes a tenth slower than it was. On another machine, no pace at all took 9.5 cores at a tenth against 7.2, for 0.6 ms less;
+and Go's own poller in place of `epoll` took 11.7. At the peak neither made a difference that we could measure.
+
+## What we guessed wrong
+
+- **That hand-offs held the peak back.** Scheduling fell to 4.5% of it, and it rose by only a twentieth. Servers and generators use 26 of 32 virtual processors, and the profile is cache misses:
+  connections 24%, the state 14%. Fewer loops are more efficient, probably because a request changes cores less often.
+- **That a tenth would come to 4 cores.** What is left is not waking. It is Raft and the confirmation of reads, for 64 groups in every intake: 30 allocations an operation.
+- **That a connection's two stacks were its cost.** 10,000 ordinary connections went from 18,000 to 20,000 a core-second, though their system calls fell by a third. The kernel's sockets are 28%, and the connection's cold memory as much.
+- **That a thread in `epoll_wait` is left alone.** A goroutine that only runs and makes system calls looks like a hog to Go's runtime after 10 ms. A yield every 4 ms saves a seventh of a lone client's thread switches, and nothing at a tenth.
+
