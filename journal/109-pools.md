@@ -36,14 +36,16 @@ On four cores of a busy machine, with all nodes and the client on them.
 
 | | Result | Method |
 |---|---|---|
-| `RESERVE`s a second on one pool of five replicas, each a new hold, up to half a million holds | 129,948 (one run) | `go test ./e2e -run RateOfOnePool -v -reserve-for 4s` |
+| `RESERVE`s a second on one pool of five replicas, each a new hold, up to half a million holds | 129,948; later 106,621, 100,887 and 107,677 | `go test ./e2e -run RateOfOnePool -v -reserve-for 4s` |
 | Evaluating and applying a `CLAIM` of a random hold and a `RESERVE`, among 100, 50,000 and 2 million holds | 2.1, 3.1 and 6.3 µs, with no allocation | `BenchmarkReserveAndClaim` |
 | Memory | 128 bytes for a hold, plus its token. Other keys grow by nothing. | the same |
 | 200 buyers, 5,000 tickets, a limit for each buyer, and a leader killed halfway | 5,200 writes to reserve: one for each ticket, and one loss for each buyer | `TestBuyersSellOutAPool` |
 | `flash-sale`, operations a core-second, without the work of this entry and of 108 | 173,346; 162,758; 141,031 | closed loop, three nodes, 5 s, in turn |
 | and with it | 159,581; 159,789; 156,381 | |
+| The same at a fixed 150,000 a second, without | 71,326; 69,326; 69,697; 72,351 | four pairs, in turn |
+| and with | 70,752; 68,315; 69,333; 73,786 | |
 
-The medians differ by 2%, and the runs of the old code by 20%, so this shows no more than that the cost is not large.
+The closed loop is too noisy to judge by. At the fixed rate, the pairs differ by between -1.5% and +2.0%. None of this was repeated on a quiet machine.
 
 ## Checking
 
