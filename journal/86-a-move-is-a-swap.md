@@ -89,3 +89,8 @@ d6876b1 was also killed with a learner, with four voters and with six. This rele
 | Test | Now |
 |---|---|
 | TestEveryGroupServesThoughAZoneIsLostInTheMiddleOfAMove, TestSwapsEndThoughPlacementIsPaused | On overloaded cores the first failed before its fault: `status` took so long that all eight swaps ended between two calls. Both now wait for a swap in the nodes' maps. Their faults and checks are unchanged. |
+
+## The planted bugs
+
+Random seeds hardly reach a swap's short joint state: the first of its four planted bugs needed 4,520 seeds for five catches, and the second had too few after five minutes. Three are now held against the stories, which catch them at once.
+No story catches the fourth, a Raft that restarts without the old voters, because the gate counts the shared vote too. It is no longer planted. TestRaftIsToldOfBothSetsOfVotersInASwap checks that function directly.
