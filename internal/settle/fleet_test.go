@@ -85,7 +85,7 @@ func newFleet(nodes, groups int) *fleet {
 // join adds a client with the given timeout, or with the defaults if that is zero.
 func (f *fleet) join(timeout time.Duration) *gateway {
 	gw := &gateway{deadline: timeout}
-	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Refused: new(ownTime), Pools: new(Pools)}
+	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Refused: new(ownTime), Pool: newPools()}
 	if timeout == 0 {
 		gw.deadline, cfg.Impatient = 10*time.Second, true
 	}

@@ -61,8 +61,8 @@ type Config struct {
 	// One group alone may see too little of a surge to tell it from a backlog.
 	Refused SharedTime
 
-	// Pools is shared by the client's groups, or nil.
-	Pools *Pools
+	// Pool returns the one that the client's groups share at a node. It may be nil.
+	Pool func(cluster.NodeID) *Pool
 
 	// QueueFull reports whether so much waits to be written to a node that requests for it
 	// are to be held. It may be nil. It is called as the Driver's methods are.

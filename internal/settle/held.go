@@ -103,8 +103,8 @@ func (g *Group[T]) moveCredit(now Time) {
 	if oldest := g.pending.first; oldest != nil {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
 	}
-	if g.cfg.Pools != nil {
-		there := g.member.join(g.cfg.Pools.at(g.route.leader))
+	if g.cfg.Pool != nil {
+		there := g.member.join(g.cfg.Pool(g.route.leader))
 		g.grant, g.round = cmp.Or(there.grant, g.grant), max(there.round, g.round)
 	}
 }

@@ -2,45 +2,34 @@ package settle
 
 import (
 	"cmp"
-	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/flow"
 )
 
 // postInterval is how often a busy group brings its pool up to date, so that groups rarely meet at its lock.
 const postInterval = time.Millisecond
 
-// Pools lets a client's groups use each other's spare credit at a node. With hundreds of clients, a group's
-// own is one or two requests, which chance alone often exceeds. It is safe for concurrent use.
+// A Pool is the credit of all of a client's groups that one node leads, so that each can use what the
+// others have to spare. With hundreds of clients, a group's own is one or two requests, which chance often exceeds.
 //
 // A group may always use its own credit, so none can hold up another, and none has to wake another.
 // A node then has at most twice the sum of the credits.
-type Pools struct {
-	mu     sync.Mutex
-	byNode map[cluster.NodeID]*pool
-}
-
-func (ps *Pools) at(node cluster.NodeID) *pool {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	if ps.byNode == nil {
-		ps.byNode = map[cluster.NodeID]*pool{}
-	}
-	if ps.byNode[node] == nil {
-		ps.byNode[node] = new(pool)
-	}
-	return ps.byNode[node]
-}
-
-// A pool is the credit of all groups that one node leads, taken together.
-type pool struct {
-	mu                  sync.Mutex
+type Pool struct {
+	mu                  Locker
 	credit              flow.Credit
 	groups, outstanding int
 	latest              service // of the group that was last served; zero if none was
 }
+
+// A Locker guards what groups share. A *sync.Mutex is one.
+type Locker interface {
+	Lock()
+	Unlock()
+}
+
+// NewPool returns an empty Pool, which groups use only under mu.
+func NewPool(mu Locker) *Pool { return &Pool{mu: mu} }
 
 // A service is how a node has lately served a group.
 type service struct {
@@ -48,7 +37,7 @@ type service struct {
 	round time.Duration
 }
 
-func (p *pool) add(groups, outstanding int) (latest service) {
+func (p *Pool) add(groups, outstanding int) (latest service) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.groups, p.outstanding = p.groups+groups, p.outstanding+outstanding
@@ -57,14 +46,14 @@ func (p *pool) add(groups, outstanding int) (latest service) {
 
 // A member is a group's side of its leader's pool.
 type member struct {
-	pool   *pool // nil if there is none
+	pool   *Pool // nil if there is none
 	posted int   // the outstanding cost that the pool counts
 	served int   // the cost that it has yet to count
 	at     Time  // of the latest post
 }
 
 // join leaves the member's pool for p, and returns what to expect there.
-func (m *member) join(p *pool) service {
+func (m *member) join(p *Pool) service {
 	if m.pool != nil {
 		m.pool.add(-1, -m.posted)
 	}

@@ -1,13 +1,28 @@
 package settle
 
-import "testing"
+import (
+	"sync"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func newPools() func(cluster.NodeID) *Pool {
+	pools := map[cluster.NodeID]*Pool{}
+	return func(node cluster.NodeID) *Pool {
+		if pools[node] == nil {
+			pools[node] = NewPool(new(sync.Mutex))
+		}
+		return pools[node]
+	}
+}
 
 // pooled returns two groups of one client, with one leader and a narrow credit each.
 func pooled(t *testing.T) (a, b *story) {
-	pools := new(Pools)
+	pools := newPools()
 	a, b = newStory(t), newStory(t)
 	for _, s := range []*story{a, b} {
-		s.cfg.Pools = pools
+		s.cfg.Pool = pools
 		s.narrow()
 		s.Leader(s.now, 1, 4, 1)
 	}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +61,7 @@ const defaultTimeout = 10 * time.Second
 type Client struct {
 	opts        Options
 	refused     atomic.Int64 // see [settle.Config.Refused]
-	pools       settle.Pools
+	pools       sync.Map     // a *settle.Pool for each node that has led a group
 	nested      atomic.Int32 // callbacks that are running inside a Start
 	settling    atomic.Int64 // pending requests that settle a write, in all groups
 	served      atomic.Int64 // when a request last succeeded, roughly
@@ -151,6 +152,11 @@ func (c *Client) Close() {
 }
 
 func (c *Client) groupOf(slot int) *group { return c.groups[cluster.GroupOf(slot, len(c.groups))] }
+
+func (c *Client) pool(node cluster.NodeID) *settle.Pool {
+	p, _ := c.pools.LoadOrStore(node, settle.NewPool(new(sync.Mutex)))
+	return p.(*settle.Pool)
+}
 
 func (c *Client) electionTimeout() time.Duration { return c.directory.Load().settings.ElectionTimeout }
 

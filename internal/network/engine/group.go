@@ -76,7 +76,7 @@ type finished struct {
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	g := &group{client: c, id: id, voters: voters(members), key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
 	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Refused: &c.refused, Seed: rand.Uint64()}
-	cfg.QueueFull, cfg.Pools = c.queueFull, &c.pools
+	cfg.QueueFull, cfg.Pool = c.queueFull, c.pool
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
 }
