@@ -207,15 +207,16 @@ func TestAnotherClusterAtTheAddressIsNotBelieved(t *testing.T) {
 	}
 }
 
-// overload calls send a thousand times, while the node gives one late answer for each. It then waits for open.
+// overload calls send a thousand times, while the node gives one late answer for every two. It then waits for open.
 // An answer makes room for the next request, which may by then have waited too long.
 func (r *rig) overload(open *sync.WaitGroup, send func()) {
 	const rounds = 1000
 	queue := make(chan *request.Request, 100*rounds)
 	r.overloaded.Store(&queue)
-	for range rounds {
+	for round := range rounds {
 		send()
-		if time.Sleep(200 * time.Microsecond); len(queue) > 0 {
+		time.Sleep(200 * time.Microsecond)
+		if round%2 == 0 && len(queue) > 0 {
 			next := <-queue
 			next.Owner.Finished(next)
 		}
@@ -236,13 +237,13 @@ func TestARefusedReadIsNotGivenAnothersValue(t *testing.T) {
 		refused atomic.Int64
 	)
 	r.overload(&open, func() {
-		for _, key := range []string{"n", "absent", "absent"} {
+		for _, key := range slices.Repeat([]string{"n", "absent", "absent"}, 20) { // far more than the credit
 			open.Add(1)
 			r.StartGet([]byte(key), func(items []client.Item, err error) {
 				defer open.Done()
-				if err != nil {
+				if errors.Is(err, client.ErrOverloaded) {
 					refused.Add(1)
-				} else if len(items) != 1 || (len(items[0].Value) > 0) != (key == "n") {
+				} else if err == nil && (len(items) != 1 || (len(items[0].Value) > 0) != (key == "n")) {
 					t.Errorf("a read of %s found %+v", key, items)
 				}
 			})
