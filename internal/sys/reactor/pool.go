@@ -174,7 +174,9 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 	p.mu.Unlock()
 	t.run()
 	took := p.now() - now
-	if crowded && t.stage >= Work && took >= share/8 {
+	if took >= pollEvery {
+		p.source.yield()
+	} else if crowded && t.stage >= Work && took >= share/8 {
 		runtime.Gosched() // the log's writer, for one, may be waiting for a processor
 	}
 	p.mu.Lock()

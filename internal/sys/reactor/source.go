@@ -47,14 +47,19 @@ type source interface {
 	report()                 // notifies the sockets that wait has found
 
 	ring()
+
+	// yield follows a long task. All processors may be busy, and it lets the loop that polls have one.
+	yield()
 }
 
 // A runtimeSource works wherever Go does. It has goroutines wait for each socket.
 type runtimeSource struct {
-	bell    chan struct{}
-	timer   *time.Timer
-	poller  *sleep.Poller
-	yielded time.Time
+	bell   chan struct{}
+	timer  *time.Timer
+	waited time.Time
+
+	yielding sync.Mutex
+	poller   *sleep.Poller
 }
 
 func newRuntimeSource() *runtimeSource {
@@ -91,12 +96,19 @@ func (s *runtimeSource) wait(most time.Duration) {
 		case <-s.bell:
 		case <-s.timer.C:
 		}
-	case time.Since(s.yielded) >= pollEvery:
-		s.poller.Yield()
+	case time.Since(s.waited) >= pollEvery:
+		s.yield()
 	default:
 		return
 	}
-	s.yielded = time.Now()
+	s.waited = time.Now()
+}
+
+// yield waits until the runtime has looked at the sockets. While it is busy, it does so only every 10 to 20 ms.
+func (s *runtimeSource) yield() {
+	s.yielding.Lock()
+	defer s.yielding.Unlock()
+	s.poller.Yield()
 }
 
 func (*runtimeSource) report() {}

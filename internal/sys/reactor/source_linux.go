@@ -167,6 +167,8 @@ func (s *epollSource) notifyFound() {
 	}
 }
 
+func (*epollSource) yield() { runtime.Gosched() }
+
 // ring makes a new edge each time, so the count need never be read.
 func (s *epollSource) ring() {
 	one := uint64(1)
