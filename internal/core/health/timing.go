@@ -30,7 +30,7 @@ const (
 	baseTripCreep = 1000 // a base trip rises by a millisecond in a second
 	stallLimit    = 0.25
 	stallWindow   = time.Second
-	idleCores     = 0.25 // see starvation.share
+	idleCores     = 1 // see starvation.share
 	lossLimit     = 0.015
 	minResent     = 6 // fewer segments prove nothing
 	lossWindow    = 300 * time.Millisecond
