@@ -80,3 +80,29 @@ and Go's own poller in place of `epoll` took 11.7. At the peak neither made a di
 - **That a connection's two stacks were its cost.** 10,000 ordinary connections went from 18,000 to 20,000 a core-second, though their system calls fell by a third. The kernel's sockets are 28%, and the connection's cold memory as much.
 - **That a thread in `epoll_wait` is left alone.** A goroutine that only runs and makes system calls looks like a hog to Go's runtime after 10 ms. A yield every 4 ms saves a seventh of a lone client's thread switches, and nothing at a tenth.
 
+## What it costs elsewhere
+
+| | Before | After | |
+|---|---|---|---|
+| TLS on every port: processor time at the peak | +10% | +11% | one run each |
+| One hot group, thousands a second | 521 | 522; 569 | one thread, as before. Groups that share its shard, four of 64, still wait for it |
+| Values of 64 KiB: thousands a second; cores | 7.8; 8.5 | 8.0; 6.1 | one run each, early version |
+| 50 in flight: thousands a second; cores | 25.9; 9.3 | 30.3; 6.6 | the same |
+| Five idle nodes, cores | 0.68 to 0.79 | 0.43 to 0.71 | four cores of a busy Xeon, as are the next two |
+| 80 idle nodes with two processors each, cores | 2.15 to 2.32 | **2.4 to 2.5** | they use Go's poller. Stopping the timer while idle took switches from 190,000 a second to 165,000; before, 126,000 |
+| A frozen leader: the slowest write of three faults, ms | 57; 72; 53 | **129; 79; 71** | in the last two runs, single faults took 48 to 79 against 42 to 72, and learnt timeouts were longer in one. The first was not traced |
+
+**A busy leader was deposed.** `TestALeaderIsNotDeposedForMakingManyLargeReplies` failed in most runs on four cores, and never before the change. We first blamed late pings, and made a loop yield after a long task; that changed nothing.
+The leader sent a fifth more, which filled the cores, and it then reported that it was denied processor time before its idle followers did. A node now counts as having used one core at least, not a quarter; ten runs of ten passed.
+The price is that a node which is denied less than a quarter of a core keeps its leaderships.
+
+`api/cores.go` stays: large commands and replies leave the loops, and it still keeps them from taking every processor.
+
+## Tests that were changed
+
+None was removed, renamed or loosened. These named the old loop, and now name what replaced it:
+
+| | |
+|---|---|
+| `TestALongTurnCountsAsRunningTime`, `TestAPauseInATurnDoesNotCountAsRunningTime` | read the shards' `clock`, with the same limits |
+| `TestManySmallForwardsFillALane`, `TestAQuestionThatNobodyWaitsForIsWithdrawn`, `TestEveryTurnKnowsTheMachinesBootAndTheTimeSince` | only how the inbox is made, or a shard is found |
