@@ -30,7 +30,7 @@ func (g *Group[T]) Answer(now Time, t Ticket, o outcome.Outcome, retryAfter time
 		if o.Position.Term > g.route.term {
 			g.catchUp(now, t.Node)
 		}
-	case g.overlapFailed(now, t, r):
+	case o.Status != outcome.Expired && g.overlapFailed(now, t, r): // an expired attempt may have committed
 	case r.Kind == Fate:
 		if r.Term == 0 && o.Status == outcome.NotApplied && o.Reason < outcome.Cancelled {
 			o = outcome.Outcome{Status: outcome.Open} // a later term may yet take it

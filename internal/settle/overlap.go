@@ -26,8 +26,8 @@ func (g *Group[T]) overlap(now Time) {
 	}
 }
 
-// overlapFailed handles any news but a commit of an attempt that went beside an earlier one, and reports
-// whether t was such an attempt's. The write is then as it was before that, and is asked about again.
+// overlapFailed handles the news that t's attempt was not executed, and reports whether that
+// attempt went beside an earlier one. The write is then as it was before that, and is asked about again.
 func (g *Group[T]) overlapFailed(now Time, t Ticket, r *Request[T]) bool {
 	if r.state != fenced || r.earlier == (earlierAttempt{}) || t.serial != r.attempt {
 		return false

@@ -77,3 +77,10 @@ func TestACaughtWriteIsOnlyAskedAboutIfAResendCouldDoHarm(t *testing.T) {
 	s.Leader(s.now, 2, 4, 2)
 	s.expect("n2 FATE TERM 3 a")
 }
+
+// The resend may have committed and been forgotten. A replica that lags would still deny the attempt before it.
+func TestAnExpiredResendHasNotFailed(t *testing.T) {
+	s := overlapped(t)
+	s.answer("n2 REQ a", outcome.Outcome{Status: outcome.Expired})
+	s.expect("a is expired")
+}
