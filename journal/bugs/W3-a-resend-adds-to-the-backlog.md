@@ -1,6 +1,6 @@
 # W3. A resend added to the backlog
 
-**Mended by [credit](../95-credit.md): a node keeps no backlog for a resend to wait in.** What follows is from before that.
+**Mended by [credit](../95-credit.md), but for one case that [the leader's credit](../104-a-backlog-in-time.md) brought back:** a burst from idle at a node without a replica ([journal 116](../116-a-check-of-changed-tests.md)). What follows is from before both.
 
 **Partly mended.** The backlog itself is [F7](F7-writes-that-wait-for-admission.md).
 

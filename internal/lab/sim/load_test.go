@@ -100,7 +100,7 @@ func TestAFloodIsRefusedWhileAReplicaRejoinsBehindIt(t *testing.T) {
 		for range 20 {
 			writes = append(writes, s.once(s.outsider, s.set(0, key(0, 0), strings.Repeat("x", command.MaxValue))))
 		}
-		s.within(timeout, "some are refused", func() bool {
+		s.within(timeout/2+timeout/10, "some are refused", func() bool {
 			return slices.ContainsFunc(writes, func(c *call) bool { return c.Outcome.Reason == outcome.Overloaded })
 		})
 

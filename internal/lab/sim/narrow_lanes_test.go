@@ -452,6 +452,29 @@ func TestTheFloorWaitsForABacklogAndThenCatchesUp(t *testing.T) {
 	})
 }
 
+// The same burst, with no election to cancel it.
+func TestABacklogOfSeveralRetentionPeriodsCommitsUnderOneLeader(t *testing.T) {
+	tellTimes(t, 2, 3, func(s *stage) {
+		old := s.incr(0)
+		s.expect(s.req(s.a, old), outcome.Committed)
+		s.withoutSuspicion()
+		s.narrowLanes(20 * time.Microsecond)
+		var writes []*call
+		for i := range 300 {
+			writes = append(writes, s.req(s.a, s.set(0, key(0, i%5), strings.Repeat("x", 5000))))
+			s.pass(time.Millisecond)
+		}
+		for _, w := range writes {
+			s.within(2*time.Minute, "the write commits", w.committed)
+		}
+		last := writes[len(writes)-1]
+		s.must(last.finished-last.submitted > 2*s.settings.Retention, "the last write has waited for two retention periods")
+		s.reached("floor.held-for-backlog")
+		s.pass(s.settings.Retention/2 + 10*timeout)
+		s.expect(s.req(s.a, old), outcome.Expired)
+	})
+}
+
 // The origin is never idle, and each ID is about to expire when it comes.
 func TestIDsThatComeOldDoNotHoldTheFloor(t *testing.T) {
 	tellTimes(t, 1, 3, func(s *stage) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -31,22 +32,27 @@ func TestResendsDoNotDelayTheVerdictsOfABacklog(t *testing.T) {
 
 // The node's own replica knows the outcome, so the resend need not wait behind new writes.
 func TestAResendOfACommittedWriteDoesNotWaitInABacklog(t *testing.T) {
-	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.a) })
+	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.a, false) })
 }
 
 // A node without a replica cannot tell a resend from a new write. But it keeps no backlog for the resend
 // to wait in, if it has been served as much as its connections would need to bring so many writes.
-func TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica(t *testing.T) {
-	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider) })
+func TestAResendOfACommittedWriteDoesNotWaitAtABusyNodeWithoutAReplica(t *testing.T) {
+	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider, true) })
 }
 
-func (s *stage) resendBehindABacklog(n *node) {
+// The burst comes from idle, so most of it waits for the leader's credit, and the resend waits behind that.
+func TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica(t *testing.T) {
+	tellTimes(mark.OpenBug(t, "W3", "the resend is answered"), 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider, false) })
+}
+
+func (s *stage) resendBehindABacklog(n *node, withCredit bool) {
 	nearby := setFor(&s.latency, 16*time.Millisecond)
 	s.pass(10 * timeout)
 	hold := s.hold(0, key(0, 1), "ann", 50*timeout)
 	s.expect(s.req(s.b, hold), outcome.Committed)
 	s.pass(timeout)
-	if n == s.outsider {
+	if withCredit {
 		s.earnCredit(n)
 	}
 	for i := range 30_000 {
