@@ -72,6 +72,22 @@ Below 12 there is none. The last step, with other values for the slowest pace:
 We keep 0.5, 3 and 2: an intake of 4 ms saves half a core more, but makes a tenth slower than it was. On another machine, no pace at all took 9.5 cores at a tenth against 7.2, for 0.6 ms less;
 and Go's own poller in place of `epoll` took 11.7. At the peak neither made a difference that we could measure.
 
+## Where it ends
+
+The same machine, **one run each** of 2 to 8 s. "After" is 59ee0027, which also has other changes made since 86fef4b4, so not all of the difference is the loops'.
+
+| | Before | After | Aim |
+|---|---|---|---|
+| Peak: thousands a second; for each core-second; write p99 | 1,779; 105; 43 ms | 2,125; 145; 28 ms | |
+| The same with 5M keys | | 1,948; 126; 32 ms | 2,000; 175 |
+| Offered 2.4M: served; for each core-second; write p99 | | 2,401; 162; 46 ms | 2,400; 250; 25 ms |
+| A tenth: cores; write median and p99 | 10.4; 6.3 and 11.6 ms | 5.2; 6.8 and **13.7 ms** | 4; p99 6 ms |
+| Lone client: read; write | 0.66; 1.62 ms | 0.36; 1.24 ms, of which the sync is 0.5 | 0.3; 0.75 ms |
+| Each node held to four cores, one generator: thousands a second; for each core-second | 1,297; 100 | 1,534; 196 | |
+| The same with busy loops on one node's cores | 1,255; 112 | 1,471; 191 | |
+
+Not measured: a closed loop of a few hundred to a few thousand against the old loop, where the intake of 3 ms matters most (1,000 in flight now give 210,000 a second); real networks; long runs.
+
 ## What we guessed wrong
 
 - **That hand-offs held the peak back.** Scheduling fell to 4.5% of it, and it rose by only a twentieth. Servers and generators use 26 of 32 virtual processors, and the profile is cache misses:
