@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -30,13 +31,10 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	peak, writesPath := cfg.Overload*cfg.Capacity, filepath.Join(t.dir, "writes.csv")
 	flags := []string{
 		fmt.Sprint("--surge=", peak/cfg.rate()), fmt.Sprint("--surge-at=", cfg.Usual), fmt.Sprint("--surge-for=", k.length),
-		"--in-flight=5000000",
+		"--in-flight=5000000", fmt.Sprint("--workers=", cfg.surgeWorkers(peak)),
 	}
 	if k.harm != nil {
 		flags = append(flags, "--writes="+writesPath)
-	}
-	if cfg.Record {
-		flags = append(flags, fmt.Sprint("--workers=", 1+int(peak/recordingRate)))
 	}
 	f := impact.Fault{Kind: k.label}
 	var struck time.Time
@@ -63,6 +61,14 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	}
 	t.faults = []impact.Fault{f}
 	return t.row(result, void)
+}
+
+// surgeWorkers returns enough of the generator's workers for a rate, as far as the clients have cores.
+// It makes each value, even of a write that is then refused.
+func (cfg *Config) surgeWorkers(rate float64) int {
+	const bytesAsCostly = 4 << 10 // as the rest of an operation
+	needed := 1 + int(rate/recordingRate)*(1+cfg.ValueSize/bytesAsCostly)
+	return min(needed, runtime.NumCPU()-len(cfg.nodeCores))
 }
 
 // strikeForGood does the kind's harm to the hottest group's leader, and returns when it did.
