@@ -79,7 +79,7 @@ The client sends nothing so long after an election, so the generator, on two cor
 TestALeaderIsNotDeposedForAnsweringSeatMaps failed once, while other large tests shared its cores, and passed four times alone. A read's cost counts the bytes of its keys, and not its reply.
 Only the quota's removal was measured by itself, in the figures at the top.
 
-**What is left.** With hundreds of clients the queue is in the sockets, where the node does not time it, and each client may have one request for each group whatever the grant. A credit for each connection, shared by its groups, would bound that.
+**What was left** is taken up in [journal 110](110-credit-in-a-surge.md), which also checks the table below. With hundreds of clients the queue is in the sockets, where the node does not time it, and each client may have one request for each group whatever the grant. A credit for each connection, shared by its groups, would bound that.
 
 **Code.** Without tests, flow control had 2,666 lines, and has 1,967. Before: `admission`, `window`, `node/{inbox,loop,quota}.go`, `origin/{admit,resend}.go`, `settle/held.go` and `api/{park,lot,throttle,room,waiting,large}.go`. After: what is left of those, `flow`, `origin/room.go` and `api/{gate,intake,credit}.go`.
 `api/{room,waiting,large}.go` stay. They bound bytes, which credit does not: a read of 20 bytes may have a reply of 64 MiB, and a client may never take it.
