@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 )
@@ -19,10 +20,12 @@ type Tx struct {
 	copies   []byte   // of keys and values in effects
 	holdName []byte
 	fetched  command.Items
+	scripts  lua.Budget
 }
 
 func (t *Tx) begin(view kv.View, asOf int64) {
 	t.reset(view)
+	t.scripts.Reset()
 	t.rules = view.Rules()
 	t.asOf, t.copies = max(asOf, t.rules.Stopwatch), reuse(t.copies)
 }

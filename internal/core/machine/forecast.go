@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/lua"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -24,6 +25,7 @@ import (
 //  1. The overlay is the result of the log up to through, if it is sure. If not it is an estimate, and writes go whole.
 //  2. An unsure overlay is built again once the state has applied all that it held when that was found.
 //  3. The unapplied entries make the state grow by at most maxSurplus more than their own size, and by one write.
+//  4. Their scripts took about as many steps as one may, at most, and those of one write more.
 type Forecast struct {
 	overlay kv.Overlay
 	built   bool
@@ -35,10 +37,11 @@ type Forecast struct {
 
 	eval    eval.Evaluator
 	effects effect.List
-	room    int // the least that the current entry's reads may yet yield
+	room    int  // the least that the current entry's reads may yet yield
+	inParts bool // of a sequence
 }
 
-// A surplus is the bytes by which an entry's effects and replies exceed its commands.
+// A surplus is the bytes by which an entry's effects and replies exceed its commands. A step of a script counts as stepWeight.
 type surplus struct {
 	index uint64
 	bytes int
@@ -47,6 +50,8 @@ type surplus struct {
 // A command of 50 bytes can store a reply of a megabyte. A shortage of memory stops only the entries
 // that are stamped after it is noticed, so the leader keeps those before it small.
 const maxSurplus = 16 << 20
+
+const stepWeight = maxSurplus / lua.MaxSteps
 
 // A Log gives the entries that are not applied yet. Their data must not change.
 type Log interface {
@@ -152,7 +157,7 @@ func (f *Forecast) noteSurplus(bytes int) {
 }
 
 // write takes in a write, and appends it as the log is to hold it. The overlay keeps parts of what it appends.
-// It also returns the size of the body of the reply, if the write is executed.
+// It also returns the room that the write takes as a part of a sequence, if it is executed.
 func (f *Forecast) write(dst []byte, id outcome.ID, w command.Write) (_ []byte, body int) {
 	if !f.overlay.Admit(id) {
 		return append(dst, w...), 0
@@ -187,9 +192,14 @@ func (f *Forecast) evaluate(dst []byte, w command.Write) (_ []byte, body int) {
 	if growth > maxGrowth {
 		f.noteSurplus(growth)
 	}
-	if growth > maxGrowth || !f.overlay.Sure() {
+	steps := f.eval.Scripts().Steps()
+	if steps > 0 {
+		f.noteSurplus(stepWeight * f.eval.Scripts().Work())
+	}
+	mustBeCounted := f.inParts && steps > 0 // every replica ends a sequence by its scripts' steps
+	if growth > maxGrowth || mustBeCounted || !f.overlay.Sure() {
 		f.keep(effects)
-		return append(dst, w...), len(reply.Body)
+		return append(dst, w...), len(reply.Body) + steps
 	}
 	start := len(dst)
 	dst = command.AppendDecided(dst, w.Hash(), effects, reply)
@@ -223,6 +233,8 @@ func (f *Forecast) sequence(dst []byte, id outcome.ID, w command.Write) []byte {
 	o, stopped := &f.overlay, false
 	logged := make([]byte, 0, len(w)) // the writes, in memory that the overlay may keep
 	dst = command.StartDecidedParts(dst, w)
+	f.inParts = true
+	defer func() { f.inParts = false }()
 	for i, p := range w.Parts() {
 		partID := cmp.Or(p.ID, command.PartID(id, i))
 		switch {

@@ -170,6 +170,9 @@ func (l writeSource) anyWrite(version uint64) command.Write {
 		return command.NewSeal()
 	case n < 200:
 		return command.NewVoid(outcome.Cancelled)
+	case n < 300:
+		const source = "local n = redis.call('append', KEYS[1], math.random(9)) return {n, redis.call('getdel', KEYS[1])}"
+		return parsed("eval", oneOf(l, source, "return redis.call('incr', KEYS[1])"), "1", string(l.key()))
 	case n < 600:
 		return parsed("getdel", string(l.key()))
 	case n < 650:
@@ -221,4 +224,33 @@ func TestOnlyTheWinnerOfACrowdCarriesItsValue(t *testing.T) {
 		t.Error("the hold shows before it is applied")
 	}
 	tw.apply(0)
+}
+
+func TestALeaderBoundsTheScriptsOfAnEntry(t *testing.T) {
+	tw, runaway := newTwin(t), parsed("eval", "while true do end", "1", "a")
+	entry := func(writes ...command.Write) Entry {
+		e := NewEntry(nil, 1)
+		for i, w := range writes {
+			e = e.With(outcome.NewID(epoch, uint64(len(tw.log)), uint64(i)<<20), w)
+		}
+		e.SetStamp(kv.Stamp{Time: epoch, MarksSums: true, Level: cluster.NewestLevel})
+		return e
+	}
+	tw.propose(entry(parsed("incr", "a")))
+	tw.apply(0)
+	tw.propose(entry(slices.Repeat([]command.Write{runaway}, 20)...))
+	if tw.all > 1+2 {
+		t.Errorf("an entry had %d runaway scripts", tw.all-1)
+	}
+	tw.apply(0)
+
+	sequence, before := command.NewSequence(nil), tw.leader.KV.Stats().Outcomes
+	for range 20 {
+		sequence = sequence.WithPart(command.Part{Write: runaway})
+	}
+	tw.propose(entry(sequence))
+	tw.apply(0)
+	if ran := tw.leader.KV.Stats().Outcomes - before - 1; ran != 3 {
+		t.Errorf("a sequence ran %d runaway scripts", ran)
+	}
 }

@@ -152,7 +152,7 @@ func (m *Machine) Expect(id outcome.ID, w command.Write) {
 }
 
 // perform carries out the sequence w, whose outcome will be at the given position,
-// and returns how many parts it performed. It stops at a read, or a write that may have a long reply, that has no room. It
+// and returns how many parts it performed. It stops at a read, or a write that may have a long reply or be a script, that has no room. It
 // also stops at an ID that is too far ahead, since that leaves no outcome: were the
 // transcript lost, the write might be tried again, and take effect after later parts.
 func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
@@ -169,6 +169,9 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 			}
 			if fresh {
 				m.KV.TakeRoomForItems(int(o.Result.BodySize()))
+			}
+			if fresh && o.Status == outcome.Committed && p.Write.Kind() == command.General {
+				m.KV.TakeRoomForItems(m.eval.Scripts().Steps()) // a leader cannot cut a sequence, so this bounds its time
 			}
 			transcript = transcript.WithOutcome(o)
 		} else {

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/value"
 )
 
-// This file has the buyers who use pools and transactions.
+// This file has the buyers who use pools, transactions and scripts.
 
 var poolBuyers = []buyer{(*sim).stand, (*sim).transact}
 
@@ -32,7 +32,7 @@ func commandNamed(name string) *syntax.Command {
 	return syntax.Commands[slices.IndexFunc(syntax.Commands, func(c *syntax.Command) bool { return strings.EqualFold(name, c.Name) })]
 }
 
-// spelt returns the job of a command that is given in words.
+// spelt returns the job of a command that is given in words. It sends one write in three as a script.
 func (s *sim) spelt(g cluster.GroupID, format string, args ...any) *job {
 	j := &job{group: g, key: key(g, "pool"), args: strings.Fields(fmt.Sprintf(format, args...))}
 	var words [][]byte
@@ -45,6 +45,10 @@ func (s *sim) spelt(g cluster.GroupID, format string, args ...any) *job {
 		j.query, err = c.Query(nil, words)
 	} else {
 		j.id = s.newID(0)
+		if j.id[len(j.id)-2]%3 == 0 { // a script that makes the one call must do just what the command does
+			c, j.room = commandNamed("EVAL"), replyRoom
+			words = append([][]byte{[]byte(c.Name), []byte("return redis.call(unpack(ARGV))"), []byte("1"), []byte(j.key)}, words...)
+		}
 		j.write, err = c.Write(nil, words)
 	}
 	if err != nil {

@@ -76,6 +76,7 @@ type Server struct {
 	watch   *arrival.Watch
 	lastID  atomic.Int64 // of a connection
 	gate    gate
+	scripts scriptCache
 
 	commandsRun spreadCounter // commands
 	recent      recentFigures

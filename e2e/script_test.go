@@ -1,0 +1,202 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+const countScript = "return redis.call('incr', KEYS[1])"
+
+func TestAScriptRunsOnceForAnID(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withoutElections)
+	for name, addr := range map[string]string{"node": c.Addrs()[0], "proxy": startSidecar(t, c).addr} {
+		conn, other, id := dial(t, addr), dial(t, c.Addrs()[1]), newID()
+		sha := conn.do("SCRIPT", "LOAD", countScript)
+		same(t, conn.do("SCRIPT", "EXISTS", sha, "none"), []any{1, 0})
+		same(t, resultOf(conn.commit(id, "EVALSHA", sha, 1, name)), 1)
+		same(t, resultOf(other.commit(id, "EVAL", countScript, 1, name)), 1)
+		same(t, resultOf(conn.do("CANCEL", name, id)), 1)
+		conn.expectError("IDREUSED", "REQ", id, "EVAL", "return 1", 1, name)
+
+		cancelled := newID()
+		conn.do("CANCEL", name, cancelled)
+		same(t, verdictOf(conn.do("REQ", cancelled, "EVALSHA", sha, 1, name)), "not-applied")
+		same(t, resultOf(conn.commitExec(newID(), []any{"EVALSHA", sha, 1, name}, []any{"GET", name})), []any{2, "2"})
+		same(t, conn.served("EVAL_RO", "return {redis.call('get', KEYS[1]), {ARGV[1]}}", 1, name, "a"), []any{"2", []any{"a"}})
+		same(t, conn.served("EVAL", "return 7", 0), 7)
+		same(t, conn.do("COMMAND", "GETKEYS", "EVALSHA", sha, 1, name, "a"), []any{name})
+
+		conn.expectError("CROSSSLOT", "EVALSHA", sha, 2, "a", "b")
+		conn.expectError("ERR", "EVALSHA", sha, 2, "a")
+		conn.expectError("ERR", "SCRIPT", "LOAD", "return return")
+		conn.expectError("ERR", "EVAL", strings.Repeat(" ", 40<<10), 1, name)
+		conn.expect("OK", "SCRIPT", "FLUSH")
+		conn.expectError("NOSCRIPT", "EVALSHA", sha, 1, name)
+	}
+}
+
+func TestLockAndRateLimitLibraries(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withoutElections)
+	proxy, program := startSidecar(t, c).addr, filepath.Join(t.TempDir(), "libraries")
+	output(t, "", "go", "build", "-C", "testdata/go", "-buildvcs=false", "-o", program)
+	for name, library := range map[string]stockClient{
+		"go": func(t *testing.T, addr string, clustered bool) {
+			same(t, output(t, "", program, scriptArgs(t, "", addr, clustered)[1:]...), "ok\n")
+		},
+		"node": nodeScript("libraries"),
+		"python": func(t *testing.T, addr string, clustered bool) {
+			same(t, output(t, "", needRedisPy(t), scriptArgs(t, "testdata/redis_py_lock.py", addr, clustered)...), "ok\n")
+		},
+	} {
+		t.Run(name+"/proxy", func(t *testing.T) { library(t, proxy, false) })
+		t.Run(name+"/plain", func(t *testing.T) { library(t, c.Addrs()[0], false) })
+		t.Run(name+"/cluster", func(t *testing.T) { library(t, c.Addrs()[0], true) })
+	}
+}
+
+func TestAScriptLoadedAtAProxyRunsInOrderThroughAFailover(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Groups: 1, ElectionTimeout: time.Second})
+	conn := dial(t, startSidecar(t, c).addr)
+	sha := conn.do("SCRIPT", "LOAD", countScript)
+	const pipelined = 3000
+	for round := range 2 {
+		leader, _ := roles(t, c, "n")
+		for range pipelined {
+			conn.send("EVALSHA", sha, 1, "n")
+		}
+		must(t, conn.flush())
+		for i := range pipelined {
+			if i == 1 && round == 0 {
+				leader.Kill()
+			}
+			reply, err := conn.receive()
+			must(t, err)
+			same(t, reply, round*pipelined+i+1)
+		}
+	}
+}
+
+// bestSeats returns the script in the gateway guide.
+func bestSeats(t *testing.T) client.Script {
+	guide, err := os.ReadFile("../docs/gateways.md")
+	must(t, err)
+	_, rest, _ := strings.Cut(string(guide), "```lua\n")
+	source, _, _ := strings.Cut(rest, "```")
+	return client.Script(source)
+}
+
+func TestBuyersSellOutTheBestSeatsByScript(t *testing.T) {
+	t.Parallel()
+	const rows, width, buyers = 20, 24, 200
+	c, script := dialLibrary(t, startCluster(t, withoutElections), client.Options{Timeout: patience}), bestSeats(t)
+	var (
+		crowd  sync.WaitGroup
+		owners sync.Map
+		writes atomic.Int64
+	)
+	began := time.Now()
+	for buyer := range buyers {
+		crowd.Go(func() {
+			for order := 0; ; order++ {
+				token := fmt.Sprint(buyer, "-", order)
+				o := c.Eval(t.Context(), script, []string{"{gig:7}"}, []string{token, "2", "600000", fmt.Sprint(rows), fmt.Sprint(width)})
+				writes.Add(1)
+				if o.Status != client.Committed || o.Err != nil {
+					t.Error(o)
+				}
+				if !o.Won() {
+					return
+				}
+				for seat := range o.Reply().Elements() {
+					if earlier, taken := owners.Swap(string(seat.Body), token); taken {
+						t.Errorf("%s went to %s and %s", seat.Body, earlier, token)
+					}
+				}
+			}
+		})
+	}
+	crowd.Wait()
+	t.Logf("sold out in %v", time.Since(began))
+	same(t, writes.Load(), rows*width/2+buyers)
+	for i := range rows * width {
+		seat := fmt.Sprintf("{gig:7}:%d:%d", 1+i/width, 1+i%width)
+		item, err := c.GetV(t.Context(), seat)
+		must(t, err)
+		owner, _ := owners.Load(seat)
+		same(t, string(item.Value), owner)
+	}
+}
+
+var runawayGroups = flag.Int("runaway-groups", 1, "the groups that TestRunawayScriptsCauseNoElection floods")
+
+// Were they run in one turn, these would take several election timeouts.
+func TestRunawayScriptsCauseNoElection(t *testing.T) {
+	heavy(t)
+	o := operate(t, local.Config{Groups: *runawayGroups})
+	terms := func() (terms []uint64) {
+		for _, g := range o.awaitSettled().Groups {
+			terms = append(terms, g.Term)
+		}
+		return terms
+	}
+	before := terms()
+	const scripts, runaway = 150, "redis.call('set', KEYS[1], 1) while true do local t = {a = 1} end"
+	for _, addr := range []string{o.Addrs()[0], startSidecar(t, o.Cluster).addr} {
+		conn := dial(t, addr)
+		for i := range scripts {
+			conn.send("REQ", newID(), "EVAL", runaway, 1, i%*runawayGroups)
+		}
+		for i := range scripts { // these travel as sequences
+			conn.send("REQ", newID(), "EVAL", runaway, 1, i%*runawayGroups)
+			conn.send("EXISTS", i%*runawayGroups)
+		}
+		must(t, conn.flush())
+		for i := range 3 * scripts {
+			reply, err := conn.receive()
+			must(t, err)
+			if i >= scripts && (i-scripts)%2 == 1 {
+				same(t, reply, 0)
+			} else if !strings.Contains(fmt.Sprint(reply), "the script was stopped") {
+				t.Fatalf("reply %d is %v", i, reply)
+			}
+		}
+	}
+	same(t, terms(), before)
+}
+
+// BenchmarkLockScripts takes and releases locks in one group.
+func BenchmarkLockScripts(b *testing.B) {
+	const toggle client.Script = `if redis.call("get", KEYS[1]) == ARGV[1] then return redis.call("del", KEYS[1]) end
+		return redis.call("set", KEYS[1], ARGV[1], "nx", "px", 30000)`
+	c := dialLibrary(b, startCluster(b, local.Config{Groups: 1}), client.Options{})
+	var cmd client.Command
+	open := make(chan struct{}, 2000)
+	done := func(o client.Outcome) {
+		if !o.Won() {
+			b.Error(o)
+		}
+		<-open
+	}
+	b.ResetTimer()
+	for i := range b.N {
+		open <- struct{}{}
+		c.Start(cmd.Eval(toggle, [][]byte{fmt.Append(nil, "lock:", i%10000)}, []byte("0123456789abcdef")), done)
+	}
+	for range cap(open) {
+		open <- struct{}{}
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "scripts/s")
+}

@@ -1,0 +1,134 @@
+package lua
+
+// The limits of one write. The scripts of a transaction share them.
+const (
+	MaxSteps   = 500_000  // a step is about one operator, or 64 bytes of text
+	maxMemory  = 16 << 20 // bytes allocated, whether or not they are still in use
+	maxWritten = 4 << 20  // bytes of effects
+)
+
+// The limits of one script.
+const (
+	maxDepth   = 200  // of calls, of JSON and of a pattern
+	maxNesting = 200  // of syntax
+	maxLocals  = 200  // in scope, in one function
+	maxResults = 8000 // of unpack and string.byte
+	maxError   = 1024 // bytes; the rest is cut off
+)
+
+// Costs, in steps. Each is set so that a step takes some 10 to 20 ns.
+const (
+	runSteps     = 50
+	sourceSteps  = 8 // a byte that is compiled
+	callSteps    = 4
+	commandSteps = 25
+	hashSteps    = 2
+	numberSteps  = 12   // to or from text
+	extremeSteps = 3000 // the same, where that may need long arithmetic
+	catchSteps   = 200
+	bytesPerStep = 64
+)
+
+// Sizes, in bytes.
+const (
+	valueSize  = 16
+	stringSize = 16
+	tableSize  = 96
+	entrySize  = 128 // of a table's hash part, with its growth
+)
+
+// A Budget counts what the scripts of one write have used. The zero value is a whole budget.
+type Budget struct {
+	steps, memory, written int
+
+	exceeded string              // says which limit, once one is
+	programs map[string]*program // that have been paid for, by source
+	spared   int                 // steps that were charged for compiling what the cache had
+}
+
+// Reset makes b whole.
+func (b *Budget) Reset() {
+	if b.steps == 0 {
+		return
+	}
+	programs := b.programs
+	if len(programs) > 8 {
+		programs = nil
+	}
+	clear(programs)
+	*b = Budget{programs: programs}
+}
+
+// Steps returns how many have been charged, which is the same on every replica.
+func (b *Budget) Steps() int { return min(b.steps, MaxSteps) }
+
+// Work returns how many steps this process has really taken.
+func (b *Budget) Work() int { return max(b.Steps()-b.spared, 0) }
+
+// stop ends the script. No pcall catches that.
+func (b *Budget) stop(why string) {
+	if b.exceeded == "" {
+		b.exceeded = why
+	}
+	b.steps = MaxSteps + 1
+	panic(b)
+}
+
+func (b *Budget) step(n int) {
+	b.steps += n
+	if b.steps > MaxSteps {
+		b.stop("it took over 500,000 steps")
+	}
+}
+
+// scan charges for comparing, hashing or copying so many bytes.
+func (b *Budget) scan(bytes int) { b.step(bytes / bytesPerStep) }
+
+// allocate is called before so many bytes are.
+func (b *Budget) allocate(bytes int) {
+	b.memory += bytes
+	if b.memory > maxMemory {
+		b.stop("it allocated over 16 MiB")
+	}
+	b.step(1 + bytes/bytesPerStep)
+}
+
+func (b *Budget) charge(c Cost) {
+	b.written += c.Written
+	if b.written > maxWritten {
+		b.stop("it wrote over 4 MiB")
+	}
+	b.step(c.Steps)
+	b.scan(c.Written)
+}
+
+// load returns the program of a source. Its first use in a write is charged as if no cache had it.
+func (b *Budget) load(source []byte) *program {
+	b.scan(len(source))
+	if p := b.programs[string(source)]; p != nil {
+		return p
+	}
+	b.step(sourceSteps * len(source))
+	p, cached := programs.get(source)
+	if cached {
+		b.spared += sourceSteps * len(source)
+	}
+	if b.programs == nil {
+		b.programs = map[string]*program{}
+	}
+	b.programs[p.source] = p
+	return p
+}
+
+// A buffer builds a string within a budget.
+type buffer struct {
+	budget *Budget
+	bytes  []byte
+}
+
+func (b *buffer) add(s string) {
+	b.budget.allocate(2 * len(s)) // for its growth, and the string
+	b.bytes = append(b.bytes, s...)
+}
+
+func (b *buffer) String() string { return string(b.bytes) }
