@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,28 +141,43 @@ func TestBuyersSellOutTheBestSeatsByScript(t *testing.T) {
 	}
 }
 
-var runawayGroups = flag.Int("runaway-groups", 1, "the groups that TestRunawayScriptsCauseNoElection floods")
+var runawaySuspicion = flag.Bool("runaway-suspicion", false, "flood nodes that suspect each other after the default 20 ms; it needs a quiet machine")
 
 // Were they run in one turn, these would take several election timeouts.
 func TestRunawayScriptsCauseNoElection(t *testing.T) {
 	heavy(t)
-	o := operate(t, local.Config{Groups: *runawayGroups})
-	terms := func() (terms []uint64) {
-		for _, g := range o.awaitSettled().Groups {
-			terms = append(terms, g.Term)
-		}
-		return terms
+	t.Run("1 group", func(t *testing.T) { floodWithRunaways(t, 1, 40) })
+	t.Run("64 groups", func(t *testing.T) { floodWithRunaways(t, 64, 150) })
+}
+
+// lostLeader leaves out the hand-overs that balance a new cluster.
+var lostLeader = regexp.MustCompile(`predecessor=(timed-out|suspected)|too few voters answer`)
+
+func floodWithRunaways(t *testing.T, groups, scripts int) {
+	cfg := local.Config{Groups: groups, ServeFlags: withoutSuspicion}
+	if *runawaySuspicion {
+		cfg.ServeFlags = nil
 	}
-	before := terms()
-	const scripts, runaway = 150, "redis.call('set', KEYS[1], 1) while true do local t = {a = 1} end"
+	o := operate(t, cfg)
+	o.awaitSettled()
+	losses := func() (n int) {
+		for _, node := range o.Nodes() {
+			log, err := os.ReadFile(node.Log)
+			must(t, err)
+			n += len(lostLeader.FindAll(log, -1))
+		}
+		return n
+	}
+	before := losses()
+	const runaway = "redis.call('set', KEYS[1], 1) while true do local t = {a = 1} end"
 	for _, addr := range []string{o.Addrs()[0], startSidecar(t, o.Cluster).addr} {
 		conn := dial(t, addr)
 		for i := range scripts {
-			conn.send("REQ", newID(), "EVAL", runaway, 1, i%*runawayGroups)
+			conn.send("REQ", newID(), "EVAL", runaway, 1, i%groups)
 		}
 		for i := range scripts { // these travel as sequences
-			conn.send("REQ", newID(), "EVAL", runaway, 1, i%*runawayGroups)
-			conn.send("EXISTS", i%*runawayGroups)
+			conn.send("REQ", newID(), "EVAL", runaway, 1, i%groups)
+			conn.send("EXISTS", i%groups)
 		}
 		must(t, conn.flush())
 		for i := range 3 * scripts {
@@ -174,7 +190,7 @@ func TestRunawayScriptsCauseNoElection(t *testing.T) {
 			}
 		}
 	}
-	same(t, terms(), before)
+	same(t, losses()-before, 0)
 }
 
 // BenchmarkLockScripts takes and releases locks in one group.

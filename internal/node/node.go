@@ -94,7 +94,8 @@ type Node struct {
 	replaced chan struct{}
 	timeout  atomic.Int64 // see electionTimeout
 	retiring atomic.Bool
-	fetches  atomic.Int32   // see [world.World.Fetches]
+	fetches  atomic.Int32 // see [world.World.Fetches]
+	restEnds atomic.Int64
 	open     sync.WaitGroup // shards
 	running  sync.WaitGroup // tasks beside them
 

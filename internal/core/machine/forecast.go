@@ -39,6 +39,11 @@ type Forecast struct {
 	effects effect.List
 	room    int  // the least that the current entry's reads may yet yield
 	inParts bool // of a sequence
+
+	// Resting says that the node has lately run long scripts. Decide then stops before a script, unless the group's last was short.
+	Resting      bool
+	lastWasShort bool
+	work         Work
 }
 
 // A surplus is the bytes by which an entry's effects and replies exceed its commands. A step of a script counts as stepWeight.
@@ -62,12 +67,19 @@ type Log interface {
 const maxGrowth = 128
 
 // Decide returns the entry to propose at index in place of e, which is stamped and follows log, and how many of e's writes that deals with.
-// If those are none, the log must be applied further first. The entry is in buf's memory, which must not change
+// If those are none, the log must be applied further first, or a rest must end. The entry is in buf's memory, which must not change
 // until m has applied it. If it does not enter the log, call Retract.
 func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out Entry, writes int) {
+	f.work = Work{}
 	f.catchUp(m, log, index-1)
 	if f.surplus > maxSurplus {
 		return buf, 0
+	}
+	for _, w := range e.Writes() {
+		if f.mustRest(w) {
+			return buf, 0
+		}
+		break
 	}
 	for id, w := range e.Writes() {
 		m.Expect(id, w)
@@ -76,6 +88,9 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	f.begin(index, e)
 	out = append(buf[:0], e.header()...)
 	for id, w := range e.Writes() {
+		if f.mustRest(w) {
+			break
+		}
 		out = f.appendWrite(out, id, w)
 		writes++
 		if f.surplus > maxSurplus {
@@ -192,14 +207,15 @@ func (f *Forecast) evaluate(dst []byte, w command.Write) (_ []byte, body int) {
 	if growth > maxGrowth {
 		f.noteSurplus(growth)
 	}
-	steps := f.eval.Scripts().Steps()
-	if steps > 0 {
-		f.noteSurplus(stepWeight * f.eval.Scripts().Work())
+	scripts := f.eval.Scripts()
+	if scripts.Steps() > 0 {
+		f.lastWasShort = !f.work.add(scripts)
+		f.noteSurplus(stepWeight * scripts.Work())
 	}
-	mustBeCounted := f.inParts && steps > 0 // every replica ends a sequence by its scripts' steps
+	mustBeCounted := f.inParts && scripts.Steps() > 0 // every replica ends a sequence by its scripts' steps
 	if growth > maxGrowth || mustBeCounted || !f.overlay.Sure() {
 		f.keep(effects)
-		return append(dst, w...), len(reply.Body) + steps
+		return append(dst, w...), len(reply.Body) + roomOf(scripts)
 	}
 	start := len(dst)
 	dst = command.AppendDecided(dst, w.Hash(), effects, reply)

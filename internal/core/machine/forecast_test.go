@@ -239,7 +239,7 @@ func TestALeaderBoundsTheScriptsOfAnEntry(t *testing.T) {
 	tw.propose(entry(parsed("incr", "a")))
 	tw.apply(0)
 	tw.propose(entry(slices.Repeat([]command.Write{runaway}, 20)...))
-	if tw.all > 1+2 {
+	if tw.all != 1+1 {
 		t.Errorf("an entry had %d runaway scripts", tw.all-1)
 	}
 	tw.apply(0)
@@ -250,7 +250,7 @@ func TestALeaderBoundsTheScriptsOfAnEntry(t *testing.T) {
 	}
 	tw.propose(entry(sequence))
 	tw.apply(0)
-	if ran := tw.leader.KV.Stats().Outcomes - before - 1; ran != 3 {
+	if ran := tw.leader.KV.Stats().Outcomes - before - 1; ran != 1 {
 		t.Errorf("a sequence ran %d runaway scripts", ran)
 	}
 }

@@ -43,6 +43,7 @@ func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcom
 	case command.Txn, command.General, command.Multi, command.Watch:
 		var effects effect.List
 		effects, reply = m.eval.Run(s, w)
+		m.work.add(m.eval.Scripts())
 		m.do(effects, o.Position)
 	case command.Decided:
 		var effects effect.Encoded
@@ -171,7 +172,7 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 				m.KV.TakeRoomForItems(int(o.Result.BodySize()))
 			}
 			if fresh && o.Status == outcome.Committed && p.Write.Kind() == command.General {
-				m.KV.TakeRoomForItems(m.eval.Scripts().Steps()) // a leader cannot cut a sequence, so this bounds its time
+				m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
 			}
 			transcript = transcript.WithOutcome(o)
 		} else {
