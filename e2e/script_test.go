@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
 const countScript = "return redis.call('incr', KEYS[1])"
@@ -145,7 +146,7 @@ var runawaySuspicion = flag.Bool("runaway-suspicion", false, "flood nodes that s
 
 // Were they run in one turn, these would take several election timeouts.
 func TestRunawayScriptsCauseNoElection(t *testing.T) {
-	heavy(t)
+	mark.Large(t)
 	t.Run("1 group", func(t *testing.T) { floodWithRunaways(t, 1, 40) })
 	t.Run("64 groups", func(t *testing.T) { floodWithRunaways(t, 64, 150) })
 }
