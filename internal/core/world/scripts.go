@@ -8,9 +8,9 @@ type SharedTime interface {
 	CompareAndSwap(old, new int64) bool
 }
 
-// restPerStep keeps a node's long scripts to about a quarter of one processor. With more,
+// restPerStep, in nanoseconds, keeps a node's long scripts to about a quarter of one processor. With more,
 // a flood of them in many groups keeps the node from answering its peers: see journal/113-scripts.md.
-const restPerStep = 80 * time.Nanosecond
+const restPerStep time.Duration = 80
 
 // RanScripts is told the steps that scripts have taken, and how many of those were of long ones.
 func (w *World) RanScripts(steps, long int) {
