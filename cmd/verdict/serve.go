@@ -89,6 +89,7 @@ those files again when they change, and on SIGHUP.`,
 	f.DurationVar(&cfg.MinElectionTimeout, "min-election-timeout", 0, "lengthen this node's election timeout to this, if the cluster's is too short to elect a leader")
 	f.Var((*memoryLimit)(&cfg.MemoryLimit), "memory-limit", "data, such as 8GiB, at which this node's groups stop growing, or none (default: just under half of the process's memory)")
 	f.Var((*byteSize)(&cfg.ProcessMemory), "process-memory", "memory that the process may use, if it shares its machine (default: the least of the machine's, its cgroup's and its ulimits)")
+	f.Var((*byteSize)(&cfg.FeedSize), "feed-size", "memory for the latest changes, which CHANGES reads; at most a quarter of the process's (default: 64MiB, or a 64th of that if less)")
 	// TLS keeps strangers from reading the traffic and from passing for nodes (a gain in safety, not measured). It
 	// is off because it needs certificates; it also takes about 9% more server CPU an operation
 	// (results/speed.md). Turn it on to listen beyond loopback. See journal/40-shutting-the-doors.md.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/feed"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -44,6 +45,9 @@ const (
 	maxShards          = 13
 
 	logTail = 4 << 20
+
+	// DefaultFeedSize holds about 800,000 changes of seats.
+	DefaultFeedSize = 64 << 20
 )
 
 // Config configures a Node. All but Self have defaults. The three durations count
@@ -55,6 +59,7 @@ type Config struct {
 	Grace           time.Duration // how long a cold start waits for every voter
 	Retention       time.Duration // how long outcomes are remembered
 	MemoryLimit     int64         // see [room.Limits]; 0 for no limit
+	FeedSize        int64         // bytes of changes that all replicas together keep
 	Memory          kv.Memory
 	Logger          *slog.Logger
 	Watch           *arrival.Watch // of the process's pauses and cuts
@@ -96,6 +101,7 @@ type Node struct {
 	retiring atomic.Bool
 	fetches  atomic.Int32 // see [world.World.Fetches]
 	restEnds atomic.Int64
+	feeds    feed.Budget
 	open     sync.WaitGroup // shards
 	running  sync.WaitGroup // tasks beside them
 
@@ -131,6 +137,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 
 	n := &Node{cfg: cfg, store: st, peers: tr, loops: reactor.Shared(), replaced: make(chan struct{})}
+	n.feeds = feed.Budget{Size: cmp.Or(cfg.FeedSize, DefaultFeedSize), Feeds: len(m.Groups), Used: new(atomic.Int64)}
 	n.atlas.set(m)
 	groups := make([][]cluster.GroupID, min(shardsPerProcessor*(runtime.GOMAXPROCS(0)-1)+1, maxShards, len(m.Groups)))
 	for _, g := range m.GroupIDs() {

@@ -41,6 +41,9 @@ func (n *Node) Room() room.Report {
 	return room.Report{}
 }
 
+// FeedBytes returns the memory that the feeds of its replicas take.
+func (n *Node) FeedBytes() int64 { return n.feeds.Used.Load() }
+
 func (g *gauge) check(n *Node, now time.Duration) {
 	if now < g.due {
 		return

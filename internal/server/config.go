@@ -28,6 +28,7 @@ type Config struct {
 	Settings cluster.Choices
 
 	MinElectionTimeout time.Duration // 0 for none
+	FeedSize           int64         // 0 for the default
 	MemoryLimit        int64         // 0 for the default, or NoMemoryLimit
 	ProcessMemory      int64         // 0 for all that the process can get
 

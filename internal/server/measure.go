@@ -51,6 +51,7 @@ func (s *server) figures() api.Figures {
 	if !s.isMember() {
 		return f
 	}
+	f.Memory = s.node.FeedBytes()
 	for _, r := range s.node.Replicas() {
 		f.Memory += r.KV.Bytes
 		if r.Leading && r.Group != cluster.PlacementGroup {

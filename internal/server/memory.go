@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tallyhoe/verdict/internal/model/room"
+	"github.com/tallyhoe/verdict/internal/node"
 	"github.com/tallyhoe/verdict/internal/sys/capacity"
 )
 
@@ -23,6 +24,8 @@ func (c Config) checkMemory() error {
 	switch {
 	case c.MemoryLimit > 0 && c.MemoryLimit < minMemoryLimit:
 		return fmt.Errorf("--memory-limit must be at least 1MiB, not %d bytes; give a unit, as in 8GiB", c.MemoryLimit)
+	case c.FeedSize != 0 && c.FeedSize < minMemoryLimit:
+		return fmt.Errorf("--feed-size must be at least 1MiB, not %d bytes; give a unit, as in 256MiB", c.FeedSize)
 	case c.ProcessMemory != 0 && c.ProcessMemory < minProcessMemory:
 		return fmt.Errorf("--process-memory must be at least 64MiB, not %d bytes; give a unit, as in 16GiB", c.ProcessMemory)
 	}
@@ -33,7 +36,10 @@ func (c Config) checkMemory() error {
 func (c Config) withMemory() Config {
 	found := max(capacity.Own(), minProcessMemory)
 	c.ProcessMemory = min(cmp.Or(c.ProcessMemory, found), found)
-	c.MemoryLimit = max(cmp.Or(c.MemoryLimit, c.plan().Limit()), 0)
+	usualFeed := min(node.DefaultFeedSize, c.ProcessMemory/64)
+	c.FeedSize = min(cmp.Or(c.FeedSize, usualFeed), c.ProcessMemory/4)
+	forData := c.plan().Limit() - max(c.FeedSize-usualFeed, 0)
+	c.MemoryLimit = max(cmp.Or(c.MemoryLimit, max(forData, minMemoryLimit)), 0)
 
 	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 	if c.MemoryLimit == 0 || c.MemoryLimit > c.ProcessMemory/4*3 {

@@ -18,6 +18,7 @@ type keyspace struct {
 	version uint64 // the latest given out
 
 	index     index
+	tags      tagIndex
 	records   slabs
 	timers    timers
 	holds     sumTree
@@ -31,7 +32,7 @@ type keyspace struct {
 }
 
 func (k *keyspace) init(mem Memory) {
-	k.index.mem, k.records.mem = mem, mem
+	k.index.mem, k.tags.mem, k.records.mem = mem, mem, mem
 	k.timers = timers{heap: newArray(mem, timerSize, timerPage), records: &k.records}
 	k.holds = newSumTree(mem)
 }
@@ -109,6 +110,7 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 
 	if p.ref == 0 {
 		k.index.insert(p.hash, r)
+		k.tags.update(key, p.hash, 1)
 	} else if p.ref != r {
 		k.index.replace(p.hash, p.ref, r)
 		k.vacate(p.ref)
@@ -118,6 +120,7 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 func (k *keyspace) remove(p place) {
 	k.retire(p)
 	k.index.remove(p.hash, p.ref)
+	k.tags.update(k.records.at(p.ref).key(), p.hash, -1)
 	k.vacate(p.ref)
 }
 
@@ -166,6 +169,7 @@ func (k *keyspace) vacate(r ref) {
 
 func (k *keyspace) free() {
 	k.index.free()
+	k.tags.free()
 	k.records.free()
 	k.timers.heap.free()
 	k.holds.free()

@@ -64,8 +64,13 @@ func (g *segment) locate(s slot) int {
 	return i
 }
 
+// insert adds s, even if an equal slot is there.
 func (g *segment) insert(s slot) {
-	g.set(g.locate(s), s)
+	i := g.home(s.hash())
+	for g.get(i) != 0 {
+		i = g.next(i)
+	}
+	g.set(i, s)
 	g.count++
 }
 

@@ -94,6 +94,17 @@ func (t *timers) dueKeys(i uint32, now int64) (due int64) {
 	return due
 }
 
+// eachDue visits the timers that are due, from timer i down.
+func (t *timers) eachDue(i uint32, now int64, visit func(timer)) {
+	if t.get(i).deadline > now {
+		return
+	}
+	visit(t.get(i))
+	for c, end := t.children(i); c < end; c++ {
+		t.eachDue(c, now, visit)
+	}
+}
+
 // survey counts the timers that are due, and finds the earliest deadline of the
 // others (0 if none). Once the count reaches limit it gives up on both.
 func (t *timers) survey(now int64, limit int) (due int, next int64) {

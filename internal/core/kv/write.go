@@ -63,24 +63,38 @@ func (s *State) Record(id outcome.ID, h command.Hash, o outcome.Outcome, body []
 // NoteChange adds a committed change of members to the latest ones.
 func (s *State) NoteChange(c Change) { s.changes = s.changes.with(c) }
 
+// maxWave is how many keys may expire at once and be reported. That takes about 50 ms.
+const maxWave = 100_000
+
 // ReportExpired tells of the keys that have expired since the stopwatch read since, by deadline and then version,
-// which is the same on every replica. It reclaims them all, however many. Nothing may be reclaimed between Begin and this call.
-func (s *State) ReportExpired(since int64, report func(key []byte, was Key)) {
-	type expired struct {
-		key []byte
-		was Key
+// which is the same on every replica, and reclaims them. Nothing may be reclaimed between Begin and this call.
+// If too many are due for one turn, it leaves them all to Tidy, and reports false.
+func (s *State) ReportExpired(since int64, report func(key []byte, was Key)) (ok bool) {
+	k := &s.keys
+	if k.timers.due(s.stopwatch) == 0 {
+		return true
 	}
-	var all []expired
-	for r := s.keys.timers.due(s.stopwatch); r != 0; r = s.keys.timers.due(s.stopwatch) {
-		if rec := s.keys.records.at(r); rec.deadline() > since && !rec.keyType().Hidden() {
-			all = append(all, expired{slices.Clone(rec.key()), Key{Version: rec.version(), Deadline: rec.deadline(), Type: rec.keyType()}})
+	if due, _ := k.timers.survey(s.stopwatch, maxWave); due >= maxWave {
+		return false
+	}
+	type expiry struct {
+		timer
+		version uint64
+	}
+	all := make([]expiry, 0, 64)
+	k.timers.eachDue(0, s.stopwatch, func(t timer) {
+		if rec := k.records.at(t.ref); t.deadline > since && !rec.keyType().Hidden() {
+			all = append(all, expiry{t, rec.version()})
 		}
-		s.keys.reclaim(s.stopwatch)
-	}
-	slices.SortFunc(all, func(a, b expired) int {
-		return cmp.Or(cmp.Compare(a.was.Deadline, b.was.Deadline), cmp.Compare(a.was.Version, b.was.Version))
+	})
+	slices.SortFunc(all, func(a, b expiry) int {
+		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.version, b.version))
 	})
 	for _, e := range all {
-		report(e.key, e.was)
+		rec := k.records.at(e.ref)
+		report(rec.key(), Key{Version: e.version, Deadline: e.deadline, Type: rec.keyType()})
 	}
+	for k.reclaim(s.stopwatch) {
+	}
+	return true
 }

@@ -74,6 +74,9 @@ func (m *Machine) do(effects effect.List, at outcome.Position) {
 		switch {
 		case m.Watcher == nil || !e.Kind.ChangesKey() || effect.Reserved(e.Key):
 			m.KV.Do(e)
+		case e.Kind == effect.Put:
+			m.KV.Do(e)
+			m.Watcher(at, e.Kind, e.Key, kv.Key{}.After(*e, m.KV.Version()))
 		case e.Kind == effect.Delete:
 			was := m.KV.Get(e.Key)
 			was.Value = nil
@@ -90,8 +93,12 @@ func (m *Machine) do(effects effect.List, at outcome.Position) {
 func (m *Machine) begin(stamp kv.Stamp) {
 	before := m.KV.Stopwatch()
 	m.KV.Begin(m.Applied.Term, m.Applied.Index, stamp)
-	if m.Watcher != nil {
-		m.KV.ReportExpired(before, func(key []byte, was kv.Key) { m.Watcher(m.KV.Entry(), effect.Expire, key, was) })
+	if m.Watcher == nil {
+		return
+	}
+	reported := m.KV.ReportExpired(before, func(key []byte, was kv.Key) { m.Watcher(m.KV.Entry(), effect.Expire, key, was) })
+	if !reported {
+		m.Overrun()
 	}
 }
 

@@ -109,6 +109,8 @@ const (
 	kindRenewal
 	kindRenewed
 	kindIntroduction
+	kindFeedRequest
+	kindFeedReply
 	kinds
 )
 
@@ -159,6 +161,8 @@ var table = [kinds]struct {
 	kindReaffirm:        {Control, func() Body { return new(Reaffirm) }},
 	kindMembersRequest:  {Control, func() Body { return new(MembersRequest) }},
 	kindMembersReply:    {Control, func() Body { return new(MembersReply) }},
+	kindFeedRequest:     {Control, func() Body { return new(FeedRequest) }},
+	kindFeedReply:       {Bulk, func() Body { return new(FeedReply) }},
 	kindPing:            {Control, func() Body { return new(Ping) }},
 	kindPong:            {Control, func() Body { return new(Pong) }},
 }

@@ -8,13 +8,24 @@ const Slots = 16384
 // Slot returns key's hash slot. If key has a non-empty {tag}, only the first
 // such tag is hashed.
 func Slot(key []byte) int {
+	tag, _ := Tag(key)
+	return SlotOfTag(tag)
+}
+
+// Tag returns the part of key that decides its slot: its tag if it is tagged, and else all of it.
+func Tag(key []byte) (tag []byte, tagged bool) {
 	if open := bytes.IndexByte(key, '{'); open >= 0 {
 		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
-			key = key[open+1:][:n]
+			return key[open+1:][:n], true
 		}
 	}
+	return key, false
+}
+
+// SlotOfTag returns the slot of the keys for which [Tag] gives tag.
+func SlotOfTag(tag []byte) int {
 	var crc uint16
-	for _, b := range key {
+	for _, b := range tag {
 		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
 	}
 	return int(crc % Slots)

@@ -14,6 +14,7 @@ import (
 //	Evaluated      kind | uint32 limit | call
 //	Scan           kind | uint64 cursor | uint32 count
 //	Size           kind
+//	List, Changes  see [Page]
 //
 // The accessors assume a Query that is [Query.Valid].
 type Query []byte
@@ -29,6 +30,11 @@ const (
 	Size                           // one item, whose Size is the number of keys
 	Mixed                          // an item for each key, with the values of only the first so many
 	Evaluated                      // one item, whose Value is the encoded reply of a [Call]
+
+	// List has two items for each key found: one whose Value is the key, and the key's own. Then comes one whose Size
+	// is the next cursor, or 0, and last an [IndexItem].
+	List
+	Changes // one item, whose Value is a page of package feed
 )
 
 // NewQuery starts a Query in buf's memory. Add any keys with [Query.With].
@@ -69,13 +75,13 @@ func (q Query) WantsValue(i int) bool {
 // Limit returns how large the answer to q may be. One that would be larger is
 // answered with no items at all.
 func (q Query) Limit() int {
-	if !q.HasKeys() {
+	if !q.HasKeys() && !q.IsPage() {
 		return MaxReply
 	}
 	return int(min(binary.LittleEndian.Uint32(q[1:]), MaxReply))
 }
 
-// SetLimit sets the limit of a query that has keys. With it, an asker can
+// SetLimit sets the limit of a query that has keys, or of a page. With it, an asker can
 // have many queries open and still bound the memory that their answers take.
 func (q Query) SetLimit(n int) { binary.LittleEndian.PutUint32(q[1:], uint32(n)) }
 
@@ -130,6 +136,8 @@ func (q Query) Valid() bool {
 		return ok
 	case Evaluated:
 		return len(q) > q.keysAt() && q.Call().valid()
+	case List, Changes:
+		return len(q) >= pageHeader && len(q) <= pageHeader+MaxKey
 	case Scan:
 		return len(q) == 13
 	}

@@ -90,7 +90,7 @@ const (
 
 // rejects reports whether e is the command's own fault, so that any node would repeat it.
 func (e ServerError) rejects() bool {
-	return slices.Contains([]string{"ERR", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGTYPE"}, e.Code())
+	return slices.Contains([]string{"ERR", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGTYPE", "TRIMMED"}, e.Code())
 }
 
 // Rejected reports whether the request ended because a node would not take the command. Err is then that node's error.

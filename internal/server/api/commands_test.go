@@ -264,12 +264,12 @@ func TestMatch(t *testing.T) {
 		"": false, "*": true, "a*": true, "*b": false, "*b*": true, "a?b/c": true, "a?b/": false, "**c": true,
 		"[a-c]*": true, "[c-a]*": true, "[^a]*": false, `a\**`: true, `a[\*]b/[c`: true, "a[]*": false,
 	} {
-		if match([]byte(pattern), []byte("a*b/c")) != want {
+		if Match([]byte(pattern), []byte("a*b/c")) != want {
 			t.Errorf("%q: want %v", pattern, want)
 		}
 	}
 	// A matcher that backtracks at every star would never finish this.
-	if match([]byte(strings.Repeat("a*", 500)+"b"), []byte(strings.Repeat("a", 1000))) {
+	if Match([]byte(strings.Repeat("a*", 500)+"b"), []byte(strings.Repeat("a", 1000))) {
 		t.Error("matched a b that is not there")
 	}
 }

@@ -193,6 +193,10 @@ func encodedRead(c *conn, args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if q.IsPage() {
+		c.start(c.newPageCall(g, q, min(q.Limit(), command.PageBytes), encodedItemsForm))
+		return nil
+	}
 	if !q.HasKeys() {
 		return c.startEncodedSurvey(g, q)
 	}

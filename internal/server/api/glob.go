@@ -1,12 +1,12 @@
 package api
 
-// match reports whether key fits a pattern of Redis's kind: * for any bytes,
+// Match reports whether key fits a pattern of Redis's kind: * for any bytes,
 // ? for one, [a-c] or [^a-c] for one of a set, and \ to take the next literally.
 // Unlike path.Match, it has no separator and no invalid patterns.
 //
 // Only the latest * is ever tried again, so the time is at most the product of
 // the two lengths.
-func match(pattern, key []byte) bool {
+func Match(pattern, key []byte) bool {
 	var afterStar, starKey []byte
 	starred := false
 	for len(pattern) > 0 || len(key) > 0 {

@@ -175,7 +175,7 @@ func (c *client) want(replies ...string) {
 
 // fits lets each … in want stand for any text.
 func fits(got, want string) bool {
-	return got == want || match([]byte(toPattern.Replace(want)), []byte(got))
+	return got == want || Match([]byte(toPattern.Replace(want)), []byte(got))
 }
 
 var toPattern = strings.NewReplacer("…", "*", "[", `\[`, "*", `\*`, "?", `\?`)

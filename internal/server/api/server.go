@@ -77,6 +77,7 @@ type Server struct {
 	lastID  atomic.Int64 // of a connection
 	gate    gate
 	scripts scriptCache
+	tails   tails
 
 	commandsRun spreadCounter // commands
 	recent      recentFigures

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/value"
+)
+
+// ErrTrimmed says that the changes after a cursor are no longer kept. List the keys again.
+var ErrTrimmed = errors.New("verdict: the changes after this cursor are no longer kept")
+
+// A Scope is the keys that are listed or followed together.
+type Scope struct {
+	key        string
+	wholeGroup bool
+}
+
+// Tag returns the Scope of the keys that have a {tag}, which is given without its braces.
+func Tag(tag string) Scope { return Scope{key: "{" + tag + "}"} }
+
+// WholeGroup returns the Scope of all keys in a group, from 0 up to [Client.Groups].
+func (c *Client) WholeGroup(group int) Scope {
+	if group < 0 || group >= c.Groups() {
+		panic("verdict: there is no group " + strconv.Itoa(group))
+	}
+	for i := 0; ; i++ {
+		if key := strconv.Itoa(i); c.Group([]byte(key)) == group {
+			return Scope{key, true}
+		}
+	}
+}
+
+// A Change is what has happened to a key. After a "del" or an "expired", the Version is the one that the key had.
+type Change struct {
+	Kind    string // "set", "del" or "expired"
+	Key     string
+	Value   []byte // of a "set"; nil for a pool
+	Version uint64
+	TTL     time.Duration // only in a listing; zero if the key does not expire
+}
+
+// A Page is some changes, and the cursor from which [Client.Changes] goes on once they have been dealt with.
+type Page struct {
+	Changes []Change
+	Cursor  string
+}
+
+// Now is the cursor of the moment at which [Client.Changes] first reads.
+const Now = "$"
+
+// feedPause is the wait after a read that has found little, or has failed.
+const feedPause = 15 * time.Millisecond
+
+// List yields the keys of a scope, each as a "set". It yields at least one page, and all have the same Cursor: the keys
+// of all pages, and then the changes after that cursor, give a true map. After an error it tries again, unless the loop ends or ctx has.
+func (c *Client) List(ctx context.Context, s Scope) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		next, first := "0", ""
+		for {
+			cmd := new(Command).begin("SCANV").word(next)
+			if s.wholeGroup {
+				cmd.word("GROUP").key([]byte(s.key))
+			} else {
+				cmd.word("MATCH").word(globEscaper.Replace(s.key) + "*")
+				cmd.slot, cmd.keys = cluster.Slot([]byte(s.key)), 1
+			}
+			reply, err := c.readParts(ctx, cmd, 3)
+			if err != nil {
+				if !yield(Page{}, err) || !mayRetry(ctx, err) {
+					return
+				}
+				continue
+			}
+			if next = string(reply[0].Body); first == "" {
+				first = string(reply[1].Body)
+			}
+			page := Page{Cursor: first}
+			for row := range rowsOf(reply[2]) {
+				ttl := time.Duration(max(row[3].N, 0)) * time.Millisecond
+				page.Changes = append(page.Changes, Change{"set", string(row[0].Body), bytesOrNil(row[1]), uint64(row[2].N), ttl})
+			}
+			if !yield(page, nil) || next == "0" {
+				return
+			}
+		}
+	}
+}
+
+var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
+
+// Changes yields the committed changes to a scope after cursor, once each and in the log's order, through elections and moves.
+// A page may be empty, and then only moves the cursor. After [ErrTrimmed] or the end of ctx it stops.
+// After any other error it tries again from the same place, unless the loop ends.
+func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[Page, error] {
+	const manyChanges, manyBytes = 100, 16 << 10
+	return func(yield func(Page, error) bool) {
+		for cursor := cursor; ; {
+			cmd := new(Command).begin("CHANGES").key([]byte(s.key)).word(cursor)
+			if s.wholeGroup {
+				cmd.word("GROUP")
+			}
+			reply, err := c.readParts(ctx, cmd, 2)
+			if err != nil {
+				if !yield(Page{}, err) || !mayRetry(ctx, err) {
+					return
+				}
+				continue
+			}
+			page := Page{Cursor: string(reply[0].Body)}
+			for row := range rowsOf(reply[1]) {
+				page.Changes = append(page.Changes, Change{Kind: string(row[0].Body), Key: string(row[1].Body), Value: bytesOrNil(row[2]), Version: uint64(row[3].N)})
+			}
+			if page.Cursor != cursor && !yield(page, nil) {
+				return
+			}
+			if cursor = page.Cursor; len(page.Changes) < manyChanges && len(reply[1].Body) < manyBytes {
+				pause(ctx)
+			}
+		}
+	}
+}
+
+// readParts makes a read whose reply is an array of n elements.
+func (c *Client) readParts(ctx context.Context, cmd *Command, n int) ([]Value, error) {
+	reply, err := c.readReply(ctx, cmd)
+	parts := slices.Collect(reply.Elements())
+	switch {
+	case err != nil && strings.HasPrefix(err.Error(), "TRIMMED"):
+		return nil, ErrTrimmed
+	case err == nil && len(parts) < n:
+		return nil, errors.New("verdict: the node's reply is malformed")
+	}
+	return parts, err
+}
+
+func rowsOf(array Value) iter.Seq[[4]Value] {
+	return func(yield func([4]Value) bool) {
+		for e := range array.Elements() {
+			var row [4]Value
+			for i := range row {
+				row[i], e.Body = value.Cut(e.Body)
+			}
+			if !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+func bytesOrNil(v Value) []byte {
+	if v.Kind != value.Bytes {
+		return nil
+	}
+	return v.Body
+}
+
+// mayRetry reports whether a read that has failed is worth making again, and if so waits a little.
+func mayRetry(ctx context.Context, err error) bool {
+	if ctx.Err() != nil || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrClosed) {
+		return false
+	}
+	pause(ctx)
+	return true
+}
+
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(feedPause):
+	}
+}

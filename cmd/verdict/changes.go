@@ -1,0 +1,285 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/server/api"
+	"github.com/tallyhoe/verdict/internal/sys/textfile"
+)
+
+func init() {
+	e := new(exporter)
+	cmd := &cobra.Command{
+		Use:   "changes --cursor-file FILE",
+		Short: "Print every change to the keys, as JSON lines",
+		Long: `Print the keys that match, and then all changes to them, until interrupted.
+
+Each change is printed at least once, and those of one key in order. The cursor
+file says how far the output has come, so a later run goes on from there.
+A line has a "kind" and a "group":
+
+  set, del, expired   a change, with "key" and "version"; a set has "value" too
+  trimmed             changes to this group were missed, as they are no longer kept
+  listing             all of this group's keys follow, as sets
+  listed              they have all been printed; any other key of the group is gone
+
+A key or value that is not UTF-8 comes as "key_base64" or "value_base64".`,
+		Example: `  verdict changes --match '{gig:*}:seat*' --cursor-file sales.cursor >> sales.jsonl`,
+		Args:    cobra.NoArgs,
+	}
+	r := newRemote(cmd)
+	cmd.Flags().StringVar(&e.state.Match, "match", "*", "a `pattern`, as for SCAN, that the keys must match")
+	cmd.Flags().StringVar(&e.path, "cursor-file", "", "the `file` that keeps the place in each group's changes")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if e.path == "" {
+			return errors.New("give --cursor-file, so that a later run can go on where this one ends")
+		}
+		c, err := r.dial(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		e.client, e.out, e.log = c, cmd.OutOrStdout(), cmd.ErrOrStderr()
+		return e.run(cmd.Context())
+	}
+	root.AddCommand(cmd)
+}
+
+// An exporter follows every group. A cursor is saved only after the lines before it have been written, and synced if they go to a file.
+type exporter struct {
+	client   *client.Client
+	path     string
+	out, log io.Writer
+
+	mu    sync.Mutex // guards the writers too
+	state exportState
+}
+
+// An exportState is the content of a cursor file.
+type exportState struct {
+	Match   string   `json:"match"`
+	Cursors []string `json:"cursors"` // by group; empty until the group has been listed
+}
+
+const saveCursorsEvery = 200 * time.Millisecond
+
+func (e *exporter) run(ctx context.Context) error {
+	if err := e.load(); err != nil {
+		return fmt.Errorf("--cursor-file %s: %w", e.path, err)
+	}
+	saved := slices.Clone(e.state.Cursors)
+	if err := e.save(saved); err != nil {
+		return err
+	}
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var groups sync.WaitGroup
+	defer groups.Wait()
+	for g, cursor := range saved {
+		groups.Go(func() { stop(e.follow(running, g, cursor)) })
+	}
+	for running.Err() == nil {
+		select {
+		case <-running.Done():
+			groups.Wait()
+		case <-time.After(saveCursorsEvery):
+		}
+		e.mu.Lock()
+		cursors := slices.Clone(e.state.Cursors)
+		e.mu.Unlock()
+		if slices.Equal(cursors, saved) {
+			continue
+		}
+		if err := e.save(cursors); err != nil {
+			stop(err)
+			return err
+		}
+		saved = cursors
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func (e *exporter) load() error {
+	e.state.Cursors = make([]string, e.client.Groups())
+	text, err := textfile.Read(e.path)
+	if errors.Is(err, os.ErrNotExist) || err == nil && len(bytes.TrimSpace(text)) == 0 {
+		return nil
+	}
+	var old exportState
+	if err == nil {
+		err = json.Unmarshal(text, &old)
+	}
+	switch {
+	case err != nil:
+		return err
+	case old.Match != e.state.Match:
+		return fmt.Errorf("it was written for --match %q; give that, or another file", old.Match)
+	case len(old.Cursors) != len(e.state.Cursors):
+		return fmt.Errorf("it is of a cluster with %d groups, and this one has %d; give another file", len(old.Cursors), len(e.state.Cursors))
+	}
+	e.state = old
+	return nil
+}
+
+// save replaces the cursor file. If a power cut undoes that, lines are only repeated.
+func (e *exporter) save(cursors []string) error {
+	if out, ok := e.out.(*os.File); ok {
+		if info, err := out.Stat(); err == nil && info.Mode().IsRegular() {
+			if err := out.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	f, err := os.Create(filepath.Clean(e.path) + ".new")
+	if err == nil {
+		err = errors.Join(printJSON(f, exportState{e.state.Match, cursors}), f.Sync(), f.Close())
+	}
+	if err == nil {
+		err = os.Rename(f.Name(), e.path)
+	}
+	if err != nil {
+		return fmt.Errorf("--cursor-file: %w", err)
+	}
+	return nil
+}
+
+// follow prints one group's changes, and returns why it has stopped.
+func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error) {
+	scope := e.client.WholeGroup(g)
+	for {
+		if cursor == "" {
+			if cursor, err = e.list(ctx, g, scope); err != nil {
+				return err
+			}
+		}
+		for page, failure := range e.client.Changes(ctx, scope, cursor) {
+			switch {
+			case errors.Is(failure, client.ErrTrimmed):
+				err = e.print(g, "", client.Change{Kind: "trimmed"})
+			case failure != nil:
+				err = e.endure(ctx, g, failure)
+			default:
+				err = e.print(g, page.Cursor, e.matching(page)...)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if cursor = ""; ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// list prints one group's keys, and returns the cursor that goes with them.
+func (e *exporter) list(ctx context.Context, g int, scope client.Scope) (cursor string, err error) {
+	if err := e.print(g, "", client.Change{Kind: "listing"}); err != nil {
+		return "", err
+	}
+	for page, err := range e.client.List(ctx, scope) {
+		if err != nil {
+			err = e.endure(ctx, g, err)
+		} else {
+			cursor, err = page.Cursor, e.print(g, "", e.matching(page)...)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	if ctx.Err() != nil { // the listing may have been cut short
+		return "", ctx.Err()
+	}
+	return cursor, e.print(g, cursor, client.Change{Kind: "listed"})
+}
+
+// endure reports a read that has failed, and returns an error if another try would fail too.
+func (e *exporter) endure(ctx context.Context, g int, failure error) error {
+	code, _, _ := strings.Cut(failure.Error(), " ")
+	if ctx.Err() != nil || slices.Contains([]string{"ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code) {
+		return fmt.Errorf("group %d: %w", g, failure)
+	}
+	e.mu.Lock()
+	fmt.Fprintf(e.log, "verdict: group %d: %v; trying again\n", g, failure)
+	e.mu.Unlock()
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Second):
+	}
+	return nil
+}
+
+func (e *exporter) matching(page client.Page) []client.Change {
+	pattern := []byte(e.state.Match)
+	return slices.DeleteFunc(page.Changes, func(c client.Change) bool { return !api.Match(pattern, []byte(c.Key)) })
+}
+
+// An exportLine is one line of the output.
+type exportLine struct {
+	Kind        string  `json:"kind"`
+	Group       int     `json:"group"`
+	Key         *string `json:"key,omitempty"`
+	KeyBase64   []byte  `json:"key_base64,omitempty"`
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	Version     uint64  `json:"version,omitempty"`
+}
+
+// textOrBytes returns b in the one of two fields that can hold it.
+func textOrBytes(b []byte) (*string, []byte) {
+	if utf8.Valid(b) {
+		return new(string(b)), nil
+	}
+	return nil, b
+}
+
+// atomicWrite is how much a pipe takes whole or not at all, so that a kill leaves no part of a line in it.
+const atomicWrite = 4096
+
+// print writes changes, and then moves the group's cursor, unless that is empty.
+func (e *exporter) print(g int, cursor string, changes ...client.Change) error {
+	var lines bytes.Buffer
+	for _, c := range changes {
+		line := exportLine{Kind: c.Kind, Group: g, Version: c.Version}
+		if c.Version != 0 {
+			line.Key, line.KeyBase64 = textOrBytes([]byte(c.Key))
+		}
+		if c.Value != nil {
+			line.Value, line.ValueBase64 = textOrBytes(c.Value)
+		}
+		if err := printJSON(&lines, line); err != nil {
+			return err
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for rest := lines.Bytes(); len(rest) > 0; {
+		n := bytes.LastIndexByte(rest[:min(len(rest), atomicWrite)], '\n') + 1
+		n = max(n, bytes.IndexByte(rest, '\n')+1)
+		if _, err := e.out.Write(rest[:n]); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	if cursor != "" {
+		e.state.Cursors[g] = cursor
+	}
+	return nil
+}

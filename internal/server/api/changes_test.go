@@ -1,0 +1,38 @@
+package api
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/tallyhoe/verdict/internal/core/feed"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+func FuzzFeedCursor(f *testing.F) {
+	for _, word := range []string{"$", "3-17-0", "4-17-0", "3-18446744073709551615-0", "3--1-0", "3-1-4294967296", "3-1-2-3", ""} {
+		f.Add(word)
+	}
+	f.Fuzz(func(t *testing.T, word string) {
+		p, err := parseCursor(word, 3)
+		if err != nil || word == "$" {
+			return
+		}
+		text := string(bytes.Fields(appendCursor(nil, 3, p))[1])
+		_, elsewhere := parseCursor(word, 4)
+		if again, err := parseCursor(text, 3); err != nil || again != p || p == feed.Now || elsewhere == nil {
+			t.Errorf("%q is %v, which is written %q; in another group it gives %v", word, p, text, elsewhere)
+		}
+	})
+}
+
+func FuzzTagOfPattern(f *testing.F) {
+	for _, pair := range [][2]string{{"{a}*", "{a}{b}"}, {"*{a}*", "{b}{a}"}, {`x\{a\*}?`, "x{a*}1"}, {"{}{a}*", "{}{a}"}, {"{a*}", "{ab}"}, {`{a}\`, `{a}\`}} {
+		f.Add([]byte(pair[0]), []byte(pair[1]))
+	}
+	f.Fuzz(func(t *testing.T, pattern, key []byte) {
+		want, fixed := tagOfPattern(pattern)
+		if got, tagged := cluster.Tag(key); fixed && Match(pattern, key) && (!tagged || !bytes.Equal(got, want)) {
+			t.Errorf("%q matches %q, which would be looked for under the tag %q", key, pattern, want)
+		}
+	})
+}

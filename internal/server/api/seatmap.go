@@ -1,0 +1,119 @@
+package api
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/tallyhoe/verdict/internal/core/feed"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// This file has the listing of one tag: SCANV, and a SCAN whose pattern fixes a tag.
+
+const errNoTag failure = "ERR SCANV needs a MATCH pattern that fixes a whole {tag} before any wildcard, such as {gig:sec7}:*"
+
+// tagOfPattern returns the tag that all keys that match pattern have, if there is one.
+func tagOfPattern(pattern []byte) (tag []byte, fixed bool) {
+	var literal []byte
+	for ; len(pattern) > 0 && bytes.IndexByte([]byte("*?["), pattern[0]) < 0; pattern = pattern[1:] {
+		if pattern[0] == '\\' && len(pattern) > 1 {
+			pattern = pattern[1:]
+		}
+		literal = append(literal, pattern[0])
+	}
+	return cluster.Tag(literal)
+}
+
+// SCANV cursor [MATCH pattern] [COUNT n] [TYPE type] [GROUP key]
+func scanV(c *conn, args [][]byte) error {
+	s, err := parseScan(args, true)
+	if err != nil {
+		return err
+	}
+	if s.groupOf != nil {
+		return c.startList(s, cluster.Slot(s.groupOf), command.Page{WholeGroup: true})
+	}
+	tag, fixed := tagOfPattern(s.pattern)
+	if !fixed {
+		return errNoTag
+	}
+	return c.startList(s, cluster.SlotOfTag(tag), command.Page{Tag: tag})
+}
+
+func (c *conn) startList(s scanStep, slot int, p command.Page) error {
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	p.Cursor, p.Count = s.cursor, s.count
+	c.barrier()
+	k := c.newPageCall(c.groupOf(slot), command.NewPage(nil, command.List, p), command.PageBytes, s.listForm)
+	k.kept = len(s.pattern)
+	c.startAlone(k)
+	return nil
+}
+
+// newPageCall returns the call for a List or a Changes. Its page ends early if it cannot have the room that it wants.
+func (c *conn) newPageCall(g cluster.GroupID, q command.Query, want int, f form) *call {
+	reserve := c.claimAnswer(want)
+	k := c.newCall(len(q), f)
+	k.buf, k.values, k.reserve = append(k.buf[:0], q...), 1, reserve
+	r := k.request()
+	r.Kind, r.Group, r.Query = request.Read, g, k.buf
+	return k
+}
+
+func (s scanStep) listForm(dst []byte, k *call) []byte {
+	r := k.request()
+	if err := readFailure(r); err != "" {
+		return appendFailure(dst, err)
+	}
+	var rows []byte
+	var found int
+	var previous, last command.Item
+	for it := range r.Items.All() {
+		previous, last = last, it
+		if it.Version != 0 && s.wants(previous.Value, it.Type) {
+			rows, found = s.appendRow(rows, k.version, previous.Value, it), found+1
+		}
+	}
+	if s.withValues {
+		dst = resp.AppendBulk(resp.AppendArray(dst, 3), strconv.FormatUint(previous.Size, 10))
+		dst = appendCursor(dst, r.Group, feed.After(last.Index()))
+	} else {
+		dst = resp.AppendBulk(resp.AppendArray(dst, 2), strconv.FormatUint(previous.Size, 10))
+	}
+	return append(resp.AppendArray(dst, found), rows...)
+}
+
+func (s scanStep) appendRow(dst []byte, v resp.Version, key []byte, it command.Item) []byte {
+	if !s.withValues {
+		return resp.AppendBulk(dst, key)
+	}
+	ttl := it.TTL
+	if ttl == 0 {
+		ttl = -1
+	}
+	dst = appendBulkOrNull(resp.AppendBulk(resp.AppendArray(dst, 4), key), v, it.Value, it.Type == effect.String)
+	return resp.AppendInt(resp.AppendInt(dst, int64(it.Version)), ttl)
+}
+
+func appendBulkOrNull(dst []byte, v resp.Version, b []byte, present bool) []byte {
+	if !present {
+		return v.AppendNull(dst)
+	}
+	return resp.AppendBulk(dst, b)
+}
+
+// parseCount parses the word after COUNT.
+func parseCount(word []byte, most int64) (uint32, error) {
+	n, err := syntax.ParseInt(word)
+	if err == nil && n < 1 {
+		err = syntax.ErrSyntax
+	}
+	return uint32(min(n, most)), err
+}
