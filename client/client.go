@@ -64,12 +64,13 @@ type Options struct {
 	// Those to a node that leads no group are closed again when they are idle.
 	Connections int
 
-	// SpreadReads shares reads among a group's replicas instead of sending
-	// them to its leader. They stay linearizable. It helps when one group is hot.
+	// SpreadReads always shares reads among a group's replicas instead of sending them to its
+	// leader. They stay linearizable. Without it, the client does so for a group that is hot: one
+	// that has most of the client's reads, while they queue.
 	// The leader takes a share only while it has fewer than three followers.
 	//
-	// One hot group served 1.3 to 1.7 times as many operations with it. It is off because a flash sale over all
-	// groups served only 0.79 times as many. See journal/35-reads-at-leader-or-followers.md.
+	// It is off because a flash sale over all groups served only 0.79 times as many operations with it. Set it if
+	// leaders' links are the limit in every group. See journal/35-reads-at-leader-or-followers.md and journal/111-the-read-path.md.
 	SpreadReads bool
 
 	// TLS and a password protect the traffic (a gain in safety, not measured). They are off because a node on

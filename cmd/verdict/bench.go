@@ -46,7 +46,7 @@ one read in a hundred is a map of 100 seats. A twentieth of the rate is a quiet
 sale on the other groups, which also runs before the opening. At --rate 710000,
 the show gets 150,000 holds and 500,000 reads a second.`,
 		Example: `  verdict bench --rate 300000 --keys 5000000 --duration 90s --local verdict-data
-  verdict bench --workload hot-group --reads-per-write 50 --spread-reads
+  verdict bench --workload hot-group --reads-per-write 50
   verdict bench --workload on-sale --rate 710000 --warmup 4s --duration 60s
   verdict bench --plain --connections 10000 --rate 0
   verdict bench --surge 3 --surge-at 5s --surge-for 10s --duration 20s --timeout 250ms --resends 20
@@ -102,9 +102,9 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	// --until-served counts a fault's whole cost as waiting time (a workload, with no gain to measure). It is off
 	// because it hides refusals. Use it to time faults. See journal/36-changed-fault-tests.md.
 	f.BoolVar(&b.untilServed, "until-served", false, "send a request again after any refusal or timeout, until it is served (not with --plain)")
-	// --spread-reads served 1.3 to 1.7 times as much on one hot group. It is off because a flash sale served 0.79
-	// times as much. Use it for a hot group. See journal/35-reads-at-leader-or-followers.md.
-	f.BoolVar(&b.spreadReads, "spread-reads", false, "read from followers")
+	// --spread-reads does for all groups what the client does by itself for a hot one. It is off because a flash sale served 0.79
+	// times as much. Use it to load followers. See journal/35-reads-at-leader-or-followers.md.
+	f.BoolVar(&b.spreadReads, "spread-reads", false, "always read from followers")
 	f.IntVar(&b.Workers, "workers", 0, "goroutines that generate load (default: to suit the rate)")
 
 	f.StringVar(&b.part, "part", "1/1", "this process's part in a sale by several, as `I/N`")

@@ -128,6 +128,9 @@ func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outco
 	if p := g.route.peer(node); p != nil {
 		p.leaderless = false
 	}
+	if r.Kind == Read && g.cfg.Reads != nil {
+		g.heat.served(now, now-r.since, g.route.leader, g.cfg.Reads)
+	}
 	g.noteProgress(now, now-r.since)
 	g.route.server, g.held.excess = node, max(g.held.excess-r.Cost, 0)
 	g.conclude(now, node, r, o)

@@ -64,6 +64,9 @@ type Config struct {
 	// Pool returns the one that the client's groups share at a node. It may be nil.
 	Pool func(cluster.NodeID) *Pool
 
+	// Reads counts those that all the client's groups have served. If it is nil, no group is ever found to be hot.
+	Reads SharedCount
+
 	// QueueFull reports whether so much waits to be written to a node that requests for it
 	// are to be held. It may be nil. It is called as the Driver's methods are.
 	QueueFull func(cluster.NodeID) bool
@@ -94,6 +97,7 @@ type Group[T any] struct {
 	askAgain  Time // see askElsewhere; zero once it has
 	questions []question
 	held      held
+	heat      heat
 
 	credit      flow.Credit
 	grant       flow.Grant

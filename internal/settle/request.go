@@ -26,7 +26,7 @@ type Request[T any] struct {
 	Term     uint64     // Fate: zero if no term bounds the attempts. Write, with Fresh and Once: its only attempt's fence, or zero
 	Lease    Lease      // Write: nil if it may take effect at any time
 	Since    uint64     // Write: no attempt that may have taken effect is from an earlier term. If zero, the Group fills it in
-	Spread   bool       // Read: at any replica, not only the leader
+	Spread   bool       // Read: at any replica, even if the group is not hot
 	Deadline Time       // when to abandon it; zero for never
 	Cost     int        // see package flow; at least 1
 	Data     T

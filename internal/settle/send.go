@@ -39,7 +39,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 		return
 	}
 	var p *peer
-	if r.Spread {
+	if r.Spread || r.Kind == Read && g.heat.spreads(now) {
 		p = g.route.reader(now, g.rand)
 	} else {
 		p = g.route.best()

@@ -1,0 +1,60 @@
+package settle
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// readInRounds keeps n reads out at a time for d. Each takes took, and the client's other groups serve
+// others meanwhile. It returns how many of the last round went to followers.
+func (s *story) readInRounds(d time.Duration, n int, took time.Duration, others int64) (spread int) {
+	for end := s.now + d; s.now < end; {
+		var out []Ticket
+		for range n {
+			s.submit('r', read)
+			out = append(out, s.ticket(s.lines[len(s.lines)-1]))
+		}
+		s.now += took
+		s.cfg.Reads.Add(others)
+		spread, s.lines = 0, nil
+		for _, t := range out {
+			if t.Node != 1 {
+				spread++
+			}
+			s.Served(s.now, t)
+		}
+	}
+	return spread
+}
+
+func TestReadsAreSpreadOnlyWhileAGroupIsHot(t *testing.T) {
+	const ms = time.Millisecond
+	type phase struct {
+		what   string
+		lasts  time.Duration
+		reads  int
+		took   time.Duration
+		others int64
+		spread bool
+	}
+	quick := phase{"a leader without a queue", 200 * ms, 100, ms, 0, false}
+	hot := phase{"a queue, and most of the reads", 200 * ms, 600, 6 * ms, 100, true}
+	for _, phases := range [][]phase{
+		{quick, {"a queue in an even load", 300 * ms, 600, 6 * ms, 3000, false}},
+		{quick, {"one slow round", 30 * ms, 600, 30 * ms, 0, false}, quick},
+		{quick, {"few slow reads", 3000 * ms, 1, 10 * ms, 0, false}},
+		{{"a distant leader", 1000 * ms, 600, 50 * ms, 0, false}},
+		{quick, hot, {"the same load, spread", 500 * ms, 100, ms, 0, true}, {"less load", 200 * ms, 10, ms, 0, false}},
+		{quick, hot, {"load on other groups", 200 * ms, 600, 6 * ms, 3000, false}},
+		{quick, hot, {"no queue for long", heatLasts + 200*ms, 40, ms, 0, false}},
+	} {
+		s := newStory(t)
+		s.cfg.Reads = new(atomic.Int64)
+		for _, p := range phases {
+			if spread := s.readInRounds(p.lasts, p.reads, p.took, p.others); (spread > 0) != p.spread {
+				t.Errorf("after %s, %d of %d reads went to followers", p.what, spread, p.reads)
+			}
+		}
+	}
+}
