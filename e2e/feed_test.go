@@ -87,7 +87,7 @@ func TestListingAndChangesAtANodeAndAProxy(t *testing.T) {
 	}
 }
 
-// A cursor is used first after every replica that had its changes as they were applied has restarted or gone.
+// Each node in turn restarts, and must then get the changes from another.
 func TestACursorOutlivesRestartsAndIsTrimmedOnceTooOld(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, local.Config{Groups: 1, Env: []string{"VERDICT_FEED_SIZE=1MiB"}})
@@ -114,6 +114,25 @@ func TestACursorOutlivesRestartsAndIsTrimmedOnceTooOld(t *testing.T) {
 	}
 	if reply := c.do("CHANGES", "{s}", cursor); !isError(reply, "TRIMMED") {
 		t.Errorf("a cursor that is 3 MB old gave %.80v", fmt.Sprint(reply))
+	}
+}
+
+func TestACursorFromBeforeARestoreIsTrimmed(t *testing.T) {
+	t.Parallel()
+	o, path := operate(t, local.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
+	c := dial(t, o.Node("n1").Addr)
+	c.served("SET", "{s}a", "kept")
+	earlier, _ := c.changesAfter("{s}", "$")
+	o.run("backup", path)
+	c.served("SET", "{s}b", "lost")
+	later, _ := c.changesAfter("{s}", "$")
+	o.Close()
+
+	c = dial(t, operate(t, local.Config{Groups: 1, Backup: path}).Node("n1").Addr)
+	for _, cursor := range []any{earlier, later} {
+		if reply := c.served("CHANGES", "{s}", cursor, "BLOCK", 0); !isError(reply, "TRIMMED") {
+			t.Errorf("the cursor %v gave %v", cursor, reply)
+		}
 	}
 }
 

@@ -40,9 +40,29 @@ From 100,000 on, the replica now leaves them to the usual tidying and restarts i
 ## Waiting
 
 No replica knows of a waiting reader. Parking reads there would hold up the reads behind them, since a node's reads of a group are answered in order.
-Instead a node or proxy that has waiting readers reads the group's feed every 10 ms into a copy, and serves them all from that.
+Instead a node or proxy that has waiting readers reads the group's feed every 20 ms into a copy, and serves them all from that.
 An empty page always comes from a replica, so a node that is cut off says `REFUSED`, and never that nothing has changed.
 The Go iterator polls every 15 ms and does not block, because its connections take a slow reply for a slow node.
+
+## Figures
+
+Three nodes and the load shared four cores of a busy machine.
+
+1,000 readers with `BLOCK`, each on its own connection, followed a section of 500 seats under 40,000 holds a second, of which 570 won. Times run from the sending of a hold to its arrival at a reader.
+
+| The copy is filled every | p50, ms | p99, ms | An idle group's expiry, worst, ms |
+|---|---|---|---|
+| 10 ms | 32, 22, 23 | 61, 59, 49 | 31 |
+| **20 ms** | 22, 23, 22 | 51, 50, 46 | 36 |
+
+The shorter interval was expected to be faster. It was not: the cores were full of replies, and a longer one puts more changes in each.
+With 10 ms, when all seats expired and were taken together, p99 was 220 ms. With 5,000 seats, and 3 million changes delivered a second, it was 461 ms, and 38% of the holds did not commit, since the readers took the cores.
+Encoding a page once for all readers at one cursor was not tried.
+
+`flash-sale` in a closed loop served 171, 226 and 258 thousand operations a second before, and 188, 262 and 242 after, in turn; that noise hides 5%.
+In a profile of one node, the feed took 1.3% of the samples, reporting expiries 0.7%, and the index of tags 0.7%.
+
+`BenchmarkListSection` listed 500 seats in 327 µs among 20,000 keys and 215 µs among 20 million, in one run beside other tests. The index took 12.3 and 10.9 bytes a key.
 
 ## What went wrong
 

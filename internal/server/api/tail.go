@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	tailInterval = 10 * time.Millisecond // between two reads of a feed that has been read to its end
+	tailInterval = 20 * time.Millisecond // between two reads of a feed that has been read to its end
 	tailLinger   = time.Second           // for which a tail outlasts its readers
 	tailsSize    = 16 << 20              // bytes of all tails, at most; and an eighth of the server's budget
 )
