@@ -54,8 +54,25 @@ From the sixth second, 99% and 99% of the calls were then prompt. Before it they
 
 ## Where the bars stand
 
-**They have not been run at their own scale,** with four cores for the nodes on a quiet machine, nor ten times each. So P1 stays open.
-These runs of the final code had four cores in all, on a machine with twice as much work as cores. Each history was checked, and none had a wrong answer or a loss.
+**They do not all hold, and none has had ten runs.** So P1 stays open. These are single runs of the final code on a quiet 32-core machine, with the nodes on four cores. Four histories were checked, and passed.
+
+| Case | The last verdict, ms | The generator's delay, ms | Served, of C | Caught writes that commit |
+|---|---|---|---|---|
+| 3 C, 4 clients, a freeze | 232 | 119 | 105% | **49%** |
+| 3 C, 200 clients, a kill | 384 | 164 | 168% | 84% |
+| 10 C, 4 clients; a freeze, a kill | **1,011, 1,622** | 938, 1,461 | 94%, **81%** | **14%, 17%** |
+| 10 C, 200 clients; a kill, a freeze | **508, 518** | 200, 137 | **82%**, 97% | 90%, 88% |
+| 10 C, 16 KiB, 4 clients; a kill, a freeze | 289, 281 | 5 | 104%, 170% | 88%, 95% |
+| 10 C, 16 KiB, 200 clients; a freeze, a kill | **1,016, 1,072** | 211, 79 | **49%**, 113% | **33%, 36%** |
+
+With 4 clients at 10 C the generator is the limit: 28 workers on four clients made 3.4 of the 4.7 million a second, and the client's own last verdict came at 253 ms. What holds them back was not profiled.
+With 200 clients the lateness is the product's. Requests took 100 ms and more with the span and the allowances at their least, so one request for each group is still too many. A bound for each connection is the next thing to try.
+
+At 0.7 C with 4 clients, nothing was refused through a kill, a freeze or a cut, with syncs of 50 ms, or with 20 ms between zones. With 200 clients, a kill had **1** refused, a cut **470** (some before it), and a freeze none.
+Two at once miss: a kill with slow syncs had 223,679 refused and a verdict at 517 ms, and a freeze with zones 2,502, which `failoverIsDue` refused at 100 to 130 ms.
+Both storms had 100% prompt from the sixth second.
+
+The next runs of the final code had four cores in all, on a machine with twice as much work as cores. Each history was checked, and none had a wrong answer or a loss.
 
 | Nodes' cores; case | The last verdict, ms | The generator's delay, ms | Caught writes that commit |
 |---|---|---|---|

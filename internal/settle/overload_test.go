@@ -5,6 +5,14 @@ import (
 	"time"
 )
 
+// long marks a test that makes up to millions of requests, which is slow under the race detector.
+func long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes many requests")
+	}
+	t.Parallel()
+}
+
 // most returns so many percent of what the fleet can serve in d.
 func most(percent int, d time.Duration) int { return capacity * int(d/ms) * percent / 100 }
 
@@ -15,7 +23,7 @@ func (gw *gateway) holdsNothing() bool {
 }
 
 func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
-	t.Parallel()
+	long(t)
 	f := newFleet(1, 1)
 	gw := f.join(250 * ms)
 	f.offer(capacity/2, time.Second)
@@ -38,7 +46,7 @@ func TestImpatientCallersStillGetMostOfAnOverloadedGroup(t *testing.T) {
 }
 
 func TestClientsShareAnOverloadedGroup(t *testing.T) {
-	t.Parallel()
+	long(t)
 	f := newFleet(1, 1)
 	for range 2 { // the second ten have never seen the group at ease
 		for range 10 {
@@ -58,7 +66,7 @@ func TestClientsShareAnOverloadedGroup(t *testing.T) {
 }
 
 func TestASlowGroupIsNotTakenForAnOverloadedOne(t *testing.T) {
-	t.Parallel()
+	long(t)
 	for _, timeout := range []time.Duration{0, 250 * ms, 10 * time.Second} {
 		f := newFleet(1, 1)
 		f.join(timeout)
@@ -73,7 +81,7 @@ func TestASlowGroupIsNotTakenForAnOverloadedOne(t *testing.T) {
 
 // A gateway that is short of processor time is late whatever it sends.
 func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
-	t.Parallel()
+	long(t)
 	f := newFleet(1, 1)
 	f.join(10 * time.Second)
 	f.offer(capacity/4, time.Second)
@@ -85,7 +93,7 @@ func TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs(t *testing.T) {
 }
 
 func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
-	t.Parallel()
+	long(t)
 	for _, timeout := range []time.Duration{electionTimeout, 2 * time.Second} {
 		f := newFleet(1, 1)
 		f.timeout = timeout
@@ -98,7 +106,7 @@ func TestOverloadIsServedOrRefusedWithinTwoTimeouts(t *testing.T) {
 }
 
 func TestASurgeIsRefusedLongBeforeABacklogWouldBe(t *testing.T) {
-	t.Parallel()
+	long(t)
 	f := newFleet(1, 1)
 	f.join(0)
 	f.offer(capacity/2, time.Second)
@@ -108,7 +116,7 @@ func TestASurgeIsRefusedLongBeforeABacklogWouldBe(t *testing.T) {
 }
 
 func TestNothingIsRefusedAfterAStallBelowCapacity(t *testing.T) {
-	t.Parallel()
+	long(t)
 	f := newFleet(1, 1)
 	gw := f.join(0)
 	f.offer(capacity*8/10, time.Second)
@@ -119,7 +127,7 @@ func TestNothingIsRefusedAfterAStallBelowCapacity(t *testing.T) {
 }
 
 func TestCapacityDoesNotDependOnTheElectionTimeout(t *testing.T) {
-	t.Parallel()
+	long(t)
 	for _, timeout := range []time.Duration{30 * ms, 2 * time.Second} {
 		f := newFleet(1, 1)
 		f.timeout, f.delay = timeout, 10*ms
@@ -131,7 +139,7 @@ func TestCapacityDoesNotDependOnTheElectionTimeout(t *testing.T) {
 }
 
 func TestABurstAndTheBacklogOfAFailoverAreServed(t *testing.T) {
-	t.Parallel()
+	long(t)
 	f := newFleet(1, 1)
 	f.join(0).submit(100 * capacity)
 	if got, _ := f.offer(capacity/2, time.Second); got.failed > 0 {
@@ -144,7 +152,7 @@ func TestABurstAndTheBacklogOfAFailoverAreServed(t *testing.T) {
 }
 
 func TestAHotGroupLeavesAnotherItsShare(t *testing.T) {
-	t.Parallel()
+	long(t)
 	f := newFleet(1, 2)
 	hot, cold := f.join(0), f.join(0)
 	hot.callers, cold.callers = hot.callers[:1], cold.callers[1:]
@@ -169,7 +177,7 @@ func sale(clients int, delay time.Duration) *fleet {
 }
 
 func TestNothingIsRefusedThroughAFailoverBelowCapacity(t *testing.T) {
-	t.Parallel()
+	long(t)
 	for _, clients := range []int{4, 200} {
 		for _, delay := range []time.Duration{10 * ms, 40 * ms, 100 * ms} {
 			f := sale(clients, delay)
@@ -183,10 +191,7 @@ func TestNothingIsRefusedThroughAFailoverBelowCapacity(t *testing.T) {
 }
 
 func TestAFailoverInASurgeHasItsVerdictsInTime(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it makes six million requests")
-	}
-	t.Parallel()
+	long(t)
 	for _, clients := range []int{4, 200} {
 		for _, times := range []int{3, 10} {
 			f := sale(clients, 10*ms)
