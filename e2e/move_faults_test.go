@@ -16,6 +16,7 @@ import (
 // A shuttle is a cluster in three zones with one spare node, whose data groups move to the spare and back.
 type shuttle struct {
 	operator
+	slowed   []func() // each ends the delay of one disk
 	network  *chaos.Network
 	from, to *local.Node
 }
@@ -52,9 +53,14 @@ func (s *shuttle) moveThrough(step func(m cluster.Members, to cluster.NodeID) bo
 	s.from, s.to = s.to, s.from
 }
 
+// slowDisks replaces any earlier delay.
 func (s *shuttle) slowDisks(delay time.Duration) {
+	for _, release := range s.slowed {
+		release()
+	}
+	s.slowed = nil
 	for _, n := range s.Nodes() {
-		n.SlowDisk(delay)
+		s.slowed = append(s.slowed, n.SlowDisk(delay))
 	}
 }
 

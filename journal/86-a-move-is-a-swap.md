@@ -94,3 +94,8 @@ d6876b1 was also killed with a learner, with four voters and with six. This rele
 
 Random seeds hardly reach a swap's short joint state: the first of its four planted bugs needed 4,520 seeds for five catches, and the second had too few after five minutes. Three are now held against the stories, which catch them at once.
 No story catches the fourth, a Raft that restarts without the old voters, because the gate counts the shared vote too. It is no longer planted. TestRaftIsToldOfBothSetsOfVotersInASwap checks that function directly.
+
+## A test whose disks never recovered
+
+TestAMoveOutlivesEachFaultAtEachStep failed on a busy machine: learners were not promoted for two minutes. The test means to slow each sync by 60 ms until the fault, and then to stop. But delays add up, and adding zero ends none.
+By the seventh fault a sync took 420 ms more, and a large batch now takes two. That is over the test's election timeout of 500 ms, so the leader rightly found that the learner did not keep up. The test now ends each delay, as its comment said.
