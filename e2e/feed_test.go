@@ -77,7 +77,7 @@ func TestListingAndChangesAtANodeAndAProxy(t *testing.T) {
 		same(t, len(c.served("SCANV", 0, "MATCH", tag+"c", "COUNT", 1).([]any)), "3")
 
 		for code, args := range map[string][]any{
-			"TRIMMED": {"CHANGES", tag, "0-99999999999-0", "BLOCK", 0}, "ERR invalid": {"CHANGES", tag, "1-5-0"},
+			"TRIMMED": {"CHANGES", tag, "0-99999999999-0-" + cluster.Name(), "BLOCK", 0}, "ERR invalid": {"CHANGES", tag, "1-5-0"},
 			"ERR SCANV": {"SCANV", 0, "MATCH", "*" + tag}, "ERR syntax": {"CHANGES", tag, "$", "COUNT", 0},
 		} {
 			if reply := c.do(args...); !strings.HasPrefix(fmt.Sprint(reply), code) {
@@ -348,7 +348,7 @@ func TestAnExporterThatIsKilledMissesNoSale(t *testing.T) {
 
 func savedCursors(path string) int {
 	text, _ := os.ReadFile(path)
-	return strings.Count(string(text), "-") / 2
+	return strings.Count(string(text), "-") / 3
 }
 
 // askOnce sends one command on a connection of its own, and gives up soon on a node that is down or frozen.

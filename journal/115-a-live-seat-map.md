@@ -29,7 +29,7 @@ It reuses the main index's type. Its updates wait in a batch of 32, so that thei
 | **The same, and a replica fetches older changes from another when a reader wants them** | It costs nothing without readers. If every replica is replaced while a reader is away, the reader must list again. |
 
 A cursor is a group, a log index and a count of changes within that entry. A restore or a recovery resumes far above all old indexes, so old cursors are too old with no rule of their own.
-A cursor does not name its cluster: one from a cluster that was founded anew is taken if the new log has passed its index.
+A cursor at first did not name its cluster, so one from before a new founding was taken once the new log had passed its index, and changes were skipped. It now ends with the cluster's random name, and any other gets `TRIMMED`.
 
 The feeds of a node share one budget. The gauge that limits logs was considered for it and dropped: it lowers one limit every 10 ms until the total fits, and idle groups
 shrink only at a tick, so it would have cut a busy group's feed to nothing. A counter that all feeds share stops exactly at the budget.

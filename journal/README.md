@@ -31,7 +31,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [26. What a slow node was sent twice](26-sent-twice.md)
 - [27. Reads between writes](27-reads-between-writes.md)
 - [28. When every disk is slow](28-when-every-disk-is-slow.md)
-- [30. Bugs found](30-bugs-found.md)
+- [Bugs found](30-bugs-found.md)
 - [31. The simulator](31-the-simulator.md)
 - [32. A fair comparison with etcd](32-a-fair-shot-for-etcd.md)
 - [33. State in memory, or in Pebble](33-state-in-memory-or-pebble.md)
@@ -68,3 +68,45 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [74. A replaced process that wakes](74-a-replaced-process-that-wakes.md)
 - [75. The promise in a surge](75-the-promise-in-a-surge.md)
 - [76. One level for every format](76-one-level.md)
+- [77. A lease for each plain write](77-a-lease-for-each-plain-write.md)
+- [78. A proxy for stock clients](78-the-proxy.md)
+- [79. Keys age only by witnessed time](79-witnessed-time.md)
+- [80. Forward a write only once its ID is known to be valid](80-forward-only-valid-ids.md)
+- [81. Say only what is known of an ID](81-say-only-what-is-known-of-an-id.md)
+- [82. A lost group beside a placement group that serves: generations](82-generations.md)
+- [83. A lost placement group: name the dead, salvage, and found a successor](83-salvage.md)
+- [84. One rule for empty folders](84-one-rule-for-empty-folders.md)
+- [85. Nothing grows with the cluster's age](85-nothing-grows-with-age.md)
+- [86. A move swaps one voter for another, under joint consensus](86-a-move-is-a-swap.md)
+- [87. A group keeps its last 64 changes of members](87-a-group-keeps-its-changes.md)
+- [88. Reloading certificates and users, and reading what people type](88-reloading-keys.md)
+- [89. The version of an absent key](89-the-version-of-an-absent-key.md)
+- [90. Streaming the log at a start](90-streaming-the-log-at-a-start.md)
+- [91. A full disk](91-a-full-disk.md)
+- [92. A memory limit by default](92-a-memory-limit-by-default.md)
+- [93. A budget for outcomes](93-a-budget-for-outcomes.md)
+- [94. Names and addresses](94-names.md)
+- [95. Credit, in place of admission, quotas, marks and parking](95-credit.md)
+- [96. Commands make effects, and only effects change the state](96-commands-make-effects.md)
+- [96b. The log holds effects, which the leader computes over its unapplied entries](96b-logging-effects.md)
+- [97. A budget for searching](97-a-budget-for-searching.md)
+- [98. Judging every write that was offered](98-the-bars-of-overload.md)
+- [99. Packages and a chart](99-packages-and-a-chart.md)
+- [100. A node that is denied processor time](100-slow-nodes.md)
+- [101. A failover with fewer rounds](101-a-failover-with-fewer-rounds.md)
+- [101b. Five known issues that are limits](101b-five-limits.md)
+- [102. The promises, checked again after the withdrawals](102-the-promises-checked-again.md)
+- [103. Loops that own their sockets, and no barriers](103-loops-without-barriers.md)
+- [104. A backlog has its verdicts in time](104-a-backlog-in-time.md)
+- [105. A cheaper Go client and generator](105-a-cheaper-client.md)
+- [106. No copy of a large batch](106-no-copy-of-a-large-batch.md)
+- [107. Snapshots of what has changed](107-snapshots-of-what-has-changed.md)
+- [108. The rest of Redis's string, expiry and key commands](108-the-rest-of-the-commands.md)
+- [109. Pools: each hold is a hidden key, and a tree gives their sum](109-pools.md)
+- [110. Credit in a surge: a base that crept, and credits too thin](110-credit-in-a-surge.md)
+- [111. The read path: bundles, and a hot group](111-the-read-path.md)
+- [112. Backups in pipes, and importing from Redis](112-data-in-and-out.md)
+- [113. Scripts are deterministic and metered, on gopher-lua's parser](113-scripts.md)
+- [114. Five machines, with credit and the new node](114-five-machines-with-credit-and-the-new-node.md)
+- [115. A live seat map](115-a-live-seat-map.md)
+- [116. A check of changed tests](116-a-check-of-changed-tests.md)

@@ -17,7 +17,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A13. A write of 20 KB waited for all of a burst of large replies to other clients](A13-a-write-waited-for-a-burst-of-replies.md)
 - [A19. A write whose ID was dated ahead took effect after later writes of its connection](A19-a-write-that-was-ahead-took-effect-late.md)
 - [A22. After a pause of the whole cluster, `FATE` said `IDAHEAD` of an ID that was dated now](A22-fate-called-a-current-id-ahead.md)
-- [A23. A cluster client's `SCAN` and `DBSIZE` missed whole groups](A23-a-cluster-client-missed-groups.md) **open**
+- [A23. A cluster client's `SCAN` and `DBSIZE` missed whole groups](A23-a-cluster-client-missed-groups.md)
 - [A24. A large reply to `FATE` took more room than it had asked for](A24-a-reply-took-more-room-than-it-asked-for.md)
 - [A25. After the fix of A19, a valid ID got `IDAHEAD` because of a resend behind it](A25-a-resend-made-a-valid-id-ahead.md)
 - [A26. At a node without a current replica, a valid ID could still get `IDAHEAD`](A26-a-valid-id-is-called-ahead-without-a-replica.md)
@@ -26,9 +26,9 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A41. A `WATCH` that had no room left parked commands unanswered](A41-parked-commands-behind-a-refused-watch.md)
 - [A42. At the hard limit on memory, a large write waits for room, also in a failover](A42-a-large-write-waits-for-room.md) **open**
 - [A50. After one refused `WATCH`, a pooled connection said `CROSSSLOT` for good](A50-a-refused-watch-kept-its-slot.md)
-- [A51. A `FAILFAST` write is not refused by a node that cannot bound the floor](A51-no-refusal-without-a-known-floor.md) **open**
+- [A51. A `FAILFAST` write is not refused by a node that cannot bound the floor](A51-no-refusal-without-a-known-floor.md)
 - [A60. Old news of group time was taken for current, and made answers wrong](A60-old-news-of-group-time.md)
-- [A61. A slow clock can hide that a node's news of group time is old](A61-a-slow-clock-hides-old-news.md) **open**
+- [A61. A slow clock can hide that a node's news of group time is old](A61-a-slow-clock-hides-old-news.md)
 - [A62. After the fix of A26, one client with a fast clock could fill a group's memory](A62-traces-filled-the-memory.md)
 - [A70. At the hard limit, a small `WATCH` was refused](A70-a-small-watch-was-refused.md)
 - [A80. A write that was ahead took effect after a later one whose ID had expired](A80-a-later-write-that-expired.md)
@@ -40,16 +40,16 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [A92. A clock that was set back hid that news of group time was old](A92-a-clock-that-was-set-back-hid-old-news.md)
 - [A100. A node with a fast clock still let a valid resend share an `IDAHEAD`](A100-a-fast-clock-shared-an-idahead.md)
 - [A101. An estimate of group time hid that a write had been ahead, and it took effect late](A101-an-estimate-hid-that-a-write-was-ahead.md)
-- [A102. A write whose ID is over three minutes ahead can take effect after later ones](A102-a-write-far-ahead-takes-effect-late.md) **open**
+- [A102. A write whose ID is over three minutes ahead can take effect after later ones](A102-a-write-far-ahead-takes-effect-late.md)
 - [A110. `FATE` said `not-applied` of an expired ID at a leader that had slept and had its clock set back](A110-fate-at-a-leader-whose-clock-was-set-back.md)
 - [A111. A follower's estimate passed for a reading of group time, and a write took effect late](A111-a-followers-estimate-passed-for-a-reading.md)
 - [A112. A replica forgot its sleep while group time ran at half speed](A112-a-sleep-forgotten-at-half-speed.md)
 - [A113. A node spun while it waited for group time after an election](A113-a-node-spun-while-it-waited-for-the-time.md)
 - [A114. The bound on the floor rose without any sleep](A114-a-bound-rose-without-a-sleep.md)
 - [A115. A deposed leader's estimate passed for a reading of group time](A115-a-deposed-leaders-estimate.md)
-- [A120. A cut-off node among outdated voters does not say `unknown`, and its writes can expire](A120-a-cut-off-node-among-outdated-voters.md) **open**
-- [A130. The present leader's estimate passes for a reading of group time, and a write takes effect late](A130-the-present-leaders-estimate.md) **open**
-- [A131. A pause at a replica's first reading of group time counts as a sleep](A131-a-pause-at-the-first-reading.md) **open**
+- [A120. A cut-off node among outdated voters does not say `unknown`, and its writes can expire](A120-a-cut-off-node-among-outdated-voters.md)
+- [A130. The present leader's estimate passes for a reading of group time, and a write takes effect late](A130-the-present-leaders-estimate.md)
+- [A131. A pause at a replica's first reading of group time counts as a sleep](A131-a-pause-at-the-first-reading.md)
 - [C1. After a power cut, one large write kept a group down with every node up](C1-a-large-write-before-the-barrier.md)
 - [C2. A leader whose disk had failed stayed in office if the other disks were nearly full](C2-a-dead-disk-among-full-ones.md)
 - [C3. Group time that had once been ahead stayed ahead](C3-group-time-stayed-ahead.md)
@@ -62,40 +62,40 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [C10. Late votes let a paused leader's hold end early](C10-late-votes-and-a-lone-hold.md)
 - [C11. A voter could get a paused leader's hold without learning of the pause](C11-a-hold-that-came-without-a-reading.md)
 - [C12. A voter that started during a leader's pause did not report that pause](C12-a-pause-before-the-first-reading.md)
-- [C13. One clock that jumps in two outages in a row can make holds late](C13-a-clock-that-jumps-in-two-outages.md) **open**
+- [C13. One clock that jumps in two outages in a row can make holds late](C13-a-clock-that-jumps-in-two-outages.md)
 - [C18. A voter that had no report yet did not report a leader's pause](C18-a-voter-without-a-report.md)
 - [C22. A follower's short pause before a restart made holds late](C22-a-paused-follower-made-holds-late.md)
-- [C23. Delayed messages before an election make holds late, and that adds up](C23-delays-before-elections-add-up.md) **open**
+- [C23. Delayed messages before an election make holds late, and that adds up](C23-delays-before-elections-add-up.md)
 - [C24. A first reading that had waited in a pause made holds late](C24-a-first-reading-that-waited-in-a-pause.md)
 - [C25. A first reading that had waited in the network made holds late](C25-a-first-reading-that-waited-in-the-network.md)
 - [C40. One heartbeat of a successor let a paused leader's hold end early](C40-a-successor-that-lacked-the-hold.md)
 - [C41. Voters that had heard a later epoch ignored their leader's pause](C41-a-leader-with-an-earlier-epoch.md)
 - [C42. A leader that was paused before it had rejoined ended its own hold early](C42-a-leader-paused-before-it-had-rejoined.md)
-- [C43. A paused leader's hold ends early if no follower that has it can tell of the pause](C43-a-pause-that-no-follower-can-tell-of.md) **open**
+- [C43. A paused leader's hold ends early if no follower that has it can tell of the pause](C43-a-pause-that-no-follower-can-tell-of.md)
 - [C44. A paused leader's hold ended early if its follower's clock jumped ahead](C44-a-follower-whose-clock-jumped-ahead.md)
 - [C50. A hold ended early though one voter had measured the outage](C50-a-voter-whose-machine-stayed-up.md)
-- [C55. One slow follower makes holds late at each restart of all processes](C55-one-slow-follower-and-restarts.md) **open**
-- [C56. A hold is late by a whole outage if the new leader has writes that nobody else has](C56-a-leader-with-writes-that-only-it-has.md) **open**
+- [C55. One slow follower makes holds late at each restart of all processes](C55-one-slow-follower-and-restarts.md)
+- [C56. A hold is late by a whole outage if the new leader has writes that nobody else has](C56-a-leader-with-writes-that-only-it-has.md)
 - [C110. A lossy recovery ended holds early by the time that it took](C110-a-slow-recovery-ended-holds-early.md)
 - [C111. While commits stalled, reads showed an expired hold for up to an election timeout](C111-a-stalled-log-showed-an-expired-hold.md)
-- [E2. A write without `REQ` is not told its position](E2-a-plain-write-has-no-position.md) **open**
-- [E3. `not-applied` can be untrue if a caller of `FAILFAST` vouches wrongly](E3-a-caller-that-vouches-wrongly.md) **open**
-- [E7. A node that its machine does not run gives no verdicts](E7-a-frozen-node-gives-no-verdicts.md) **open**
-- [E9. A request ID is known to its key's group alone](E9-an-id-is-known-to-one-group.md) **open**
+- [E2. A write without `REQ` is not told its position](E2-a-plain-write-has-no-position.md)
+- [E3. `not-applied` can be untrue if a caller of `FAILFAST` vouches wrongly](E3-a-caller-that-vouches-wrongly.md)
+- [E7. A node that its machine does not run gives no verdicts](E7-a-frozen-node-gives-no-verdicts.md)
+- [E9. A request ID is known to its key's group alone](E9-an-id-is-known-to-one-group.md)
 - [F1. A test allowed too little for the socket](F1-a-test-allowed-too-little-for-the-socket.md)
 - [F2. A test waited for commands that are rightly not read](F2-a-test-waited-for-commands-that-were-rightly-not-read.md)
 - [F3 (also M14). `config set` accepted an election timeout that the links cannot keep](F3-a-round-trip-was-measured-too-short.md)
 - [F4. The tests of `recover` raced with the balancer](F4-tests-of-recover-raced-with-the-balancer.md)
 - [F5. A test took a refused read for a lost write](F5-a-refused-read-was-taken-for-a-lost-write.md)
 - [F6. A node said `unknown` to new writes for up to 200 ms after its cut had healed](F6-unknown-just-after-a-heal.md)
-- [F7. Writes that wait for admission miss the two election timeouts](F7-writes-that-wait-for-admission.md) **open**
+- [F7. Writes that wait for admission miss the two election timeouts](F7-writes-that-wait-for-admission.md)
 - [F8. Four tests failed on a starved machine](F8-tests-that-failed-on-a-starved-machine.md)
 - [F9. CI measured the two election timeouts on a machine that its host was not running](F9-timed-steps-on-a-machine-that-is-not-run.md)
 - [F15. The simulator dropped one kind of message, and blamed the node for `EXPIRED`](F15-a-filter-dropped-the-hold-on-the-floor.md)
 - [F16. A node with four cores took more writes than it could decide in two timeouts](F16-a-node-took-more-than-it-could-decide.md)
 - [F17. Tests of recoveries planned before their survivors had caught up](F17-survivors-that-had-yet-to-agree.md)
 - [G1. Clients that hung up made a group's wait permanent](G1-hung-up-clients-prolong-an-outage.md)
-- [G2. A large value on a narrow link set off a retry storm in the Go client](G2-large-value-on-a-narrow-link.md) **open**
+- [G2. A large value on a narrow link set off a retry storm in the Go client](G2-large-value-on-a-narrow-link.md)
 - [G3. `Fate` without a term said `Open` of an acknowledged write](G3-fate-without-a-term.md)
 - [G4. In the Node example, one waiting group stopped the writes of all groups](G4-node-example-one-waiting-group.md)
 - [G5. After an election, the default client sent a refused write again and again](G5-sent-again-after-an-election.md)
@@ -123,14 +123,14 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G27. Resumed writes with `Once` were all sent to a node that had no leader](G27-resumed-writes-with-once.md)
 - [G28. Resumed writes were all sent to a leader that had restarted, and knew of none](G28-a-restarted-leader-was-not-asked.md)
 - [G29. The Go client's time to live wrapped round above 292 years](G29-a-long-time-to-live-wrapped-round.md)
-- [G30. `Version` holds for a key that was absent, was written, and is absent again](G30-the-version-of-an-absent-key.md) **open**
+- [G30. `Version` holds for a key that was absent, was written, and is absent again](G30-the-version-of-an-absent-key.md)
 - [G31. With the guide's settings, a lost connection between `WATCH` and `EXEC` sold a seat twice](G31-a-watch-lost-in-a-reconnect.md)
 - [G32. The guide advised running a transaction again whose reply was lost](G32-the-guide-advised-a-second-run.md)
-- [G33. Writes with `Once` were sent to nodes that forwarded them to a lost leader](G33-once-was-forwarded-to-a-lost-leader.md) **open**
+- [G33. Writes with `Once` were sent to nodes that forwarded them to a lost leader](G33-once-was-forwarded-to-a-lost-leader.md)
 - [G40. With `SpreadReads`, writes with `Once` went to a follower that had served before the outage](G40-once-trusted-an-old-read.md)
 - [G41. The guide called a counter that reached zero a loss](G41-the-guide-called-a-count-of-zero-a-loss.md)
 - [G50. A Go client without a connection missed a change of the settings for good](G50-a-missed-change-of-the-settings.md)
-- [G51. If one caller gave up in an outage, the Go client refused later writes as overloaded](G51-one-caller-left-in-an-outage.md) **open**
+- [G51. If one caller gave up in an outage, the Go client refused later writes as overloaded](G51-one-caller-left-in-an-outage.md)
 - [G52. Threads that shared the Python example kept returning to a frozen node](G52-python-threads-turned-back.md)
 - [G53. With the guide's settings, three libraries waited many seconds for a lost node](G53-the-guides-settings-did-not-bound-an-attempt.md)
 - [G60. After a change of the map, idle Go clients opened further connections at their first request](G60-a-changed-map-fed-a-storm-of-connections.md)
@@ -142,10 +142,10 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [G104. The probe of dead connections left the idle ones open](G104-a-probe-left-idle-connections-open.md)
 - [G110. After two changes in a row, the Go client kept the old settings for five old timeouts](G110-two-changes-of-the-map-in-a-row.md)
 - [G120. A Go client that only wrote stayed with a cut-off replica](G120-a-writer-stayed-with-a-cut-off-replica.md)
-- [L1. Holds end early if the voters' clocks jump ahead while they are down](L1-clocks-that-jump-in-an-outage.md) **open**
-- [L2. An empty node beside an old copy can lose a write while a third voter is away](L2-an-empty-node-beside-an-old-copy.md) **open**
-- [L3. Old members that return after a lossy recovery can revive the old group](L3-old-members-after-a-lossy-recovery.md) **open**
-- [L4. A cluster that was founded with one replica serves from an old copy of its disk](L4-one-replica-on-an-old-copy.md) **open**
+- [L1. Holds end early if the voters' clocks jump ahead while they are down](L1-clocks-that-jump-in-an-outage.md)
+- [L2. An empty node beside an old copy can lose a write while a third voter is away](L2-an-empty-node-beside-an-old-copy.md)
+- [L3. Old members that return after a lossy recovery can revive the old group](L3-old-members-after-a-lossy-recovery.md)
+- [L4. A cluster that was founded with one replica serves from an old copy of its disk](L4-one-replica-on-an-old-copy.md)
 - [M1. At the memory limit no node could join, and no replica could move](M1-no-orders-at-the-memory-limit.md)
 - [M2. Nodes that started on empty folders by mistake ended their intact disks](M2-empty-folders-ended-intact-disks.md)
 - [M3. Membership changes that committed were reported as `expired`](M3-committed-changes-were-reported-as-expired.md)
@@ -192,15 +192,15 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [M77. Nodes that had all moved never met, if `--join` had only other nodes](M77-moved-nodes-never-met.md)
 - [M78. After a short stall of the first address, a command acted on another cluster](M78-a-command-went-to-another-cluster.md)
 - [M79. A copy of a folder was not refused while its original ran at an unlisted address](M79-a-copy-beside-a-moved-node.md)
-- [M80. `recover` accepts loss at a node that is cut off from all that know better](M80-a-recovery-at-a-node-that-is-cut-off.md) **open**
+- [M80. `recover` accepts loss at a node that is cut off from all that know better](M80-a-recovery-at-a-node-that-is-cut-off.md)
 - [M86. `recover` advised `--accept-data-loss` where that did not help](M86-recover-advised-a-flag-that-did-not-help.md)
 - [M90. `recover` accepted loss at a node that a controller was calling](M90-a-controllers-calls-were-no-sign.md)
 - [M91. Moved nodes met slowly if most of `--join` was old, and a recovery meanwhile lost writes](M91-moved-nodes-met-slowly.md)
-- [M100. A move's change can lack its true outcome if it expired and an operator made another](M100-an-expired-change-beside-an-operators.md) **open**
-- [M101. A survivor that has no record of a lossy recovery lets a second one begin](M101-a-survivor-forgets-a-recovery.md) **open**
-- [M102. An empty node can end a copy of the placement group that has moved to it unseen](M102-an-unseen-move-of-the-placement-group.md) **open**
+- [M100. A move's change can lack its true outcome if it expired and an operator made another](M100-an-expired-change-beside-an-operators.md)
+- [M101. A survivor that has no record of a lossy recovery lets a second one begin](M101-a-survivor-forgets-a-recovery.md)
+- [M102. An empty node can end a copy of the placement group that has moved to it unseen](M102-an-unseen-move-of-the-placement-group.md)
 - [M110. A rebalance gave one zone a majority on the way](M110-a-move-gave-a-zone-a-majority.md)
-- [M111. During a move, one zone can hold half of a group's voters](M111-a-zone-has-half-during-a-move.md) **open**
+- [M111. During a move, one zone can hold half of a group's voters](M111-a-zone-has-half-during-a-move.md)
 - [M120. `can-stop` said yes for a leader whose followers could not reach each other](M120-can-stop-missed-a-cut-between-followers.md)
 - [M121. Going back to 2cad112 can set terms and indexes back](M121-going-back-sets-positions-back.md)
 - [N1. Groups that all needed one lagging node never served again](N1-every-group-needs-one-laggard.md)
@@ -215,7 +215,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [N10. A write that had waited for admission was told `unknown` late](N10-a-late-unknown-after-admission.md)
 - [N11. A follower's writes were silent for ever behind a stuck lane](N11-writes-silent-behind-a-stuck-lane.md)
 - [N12. A leader whose lanes were stuck could not be deposed](N12-a-stuck-leader-kept-its-office.md)
-- [N13. Writes are silent behind a stuck lane that their node cannot go round](N13-a-stuck-lane-with-no-way-round.md) **open**
+- [N13. Writes are silent behind a stuck lane that their node cannot go round](N13-a-stuck-lane-with-no-way-round.md)
 - [N14. A detour kept to bad relays, though the direct lane had healed](N14-a-detour-kept-to-bad-relays.md)
 - [N15. Two nodes with stuck lanes succeeded each other as leader](N15-two-stuck-nodes-succeeded-each-other.md)
 - [N16. Two nodes that lost their large packets at once could silence a healthy majority](N16-two-stuck-nodes-at-once.md)
@@ -230,7 +230,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [P3. Writes that waited through a long outage got `EXPIRED` or `UNKNOWN`](P3-writes-expired-in-an-outage.md)
 - [P4. When a majority's disks stalled, connected nodes said `unknown`](P4-unknown-beside-stalled-disks.md)
 - [P5. If the majority needs a voter that is far behind, verdicts wait for its whole catch-up](P5-verdicts-wait-for-a-laggard.md) **open**
-- [P6. On an ordinary connection, a verdict waits for the commands before it](P6-a-verdict-waits-in-line.md) **open**
+- [P6. On an ordinary connection, a verdict waits for the commands before it](P6-a-verdict-waits-in-line.md)
 - [P7. A member that was starting said that it belonged to no cluster](P7-a-starting-member-said-it-had-no-cluster.md)
 - [S1. A second `recover --accept-data-loss` voided the first, and lost writes that were acknowledged after it](S1-a-second-recovery-voided-the-first.md)
 - [S2. Going back to an older release silently dropped every write since the upgrade](S2-going-back-dropped-writes.md)
@@ -272,14 +272,14 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [S91. A data folder with no room for a name fails the disk at a start](S91-no-room-to-name-the-log.md)
 - [S92. Each start leaves a file in the log, and a crash loop can use up the inodes](S92-tokens-pile-up.md)
 - [S110. Versions repeated after a second restore or lossy recovery](S110-versions-outran-the-clock.md)
-- [S120. A write that was lost with a site whose clocks were fast can be denied, and executed again](S120-a-lost-write-of-a-fast-site.md) **open**
+- [S120. A write that was lost with a site whose clocks were fast can be denied, and executed again](S120-a-lost-write-of-a-fast-site.md)
 - [S130. A copy of the data folder from the middle of a run let an old log count](S130-a-copy-taught-an-old-log-a-token.md)
 - [S140. A lossy recovery that had failed took effect at its source's next start](S140-a-failed-recovery-took-effect.md)
-- [S141. A lossy recovery that says `failed` can still have taken effect](S141-a-failed-recovery-can-still-bind.md) **open**
+- [S141. A lossy recovery that says `failed` can still have taken effect](S141-a-failed-recovery-can-still-bind.md)
 - [S142. A start on an old log removed the snapshot of a recovery that had served](S142-a-start-removed-a-recovery-that-had-served.md)
-- [S143. After an unfinished recovery, a start on an old log can cost both snapshots](S143-two-starts-remove-both-snapshots.md) **open**
+- [S143. After an unfinished recovery, a start on an old log can cost both snapshots](S143-two-starts-remove-both-snapshots.md)
 - [S150. At a start, a sync that found no room was tried again](S150-a-failed-sync-at-a-start.md)
-- [Storm. A hot group does not recover from a failover while its clients resend](Storm-resends-swamp-a-hot-group.md) **open**
+- [Storm. A hot group does not recover from a failover while its clients resend](Storm-resends-swamp-a-hot-group.md)
 - [W1. A leader that answered many large reads fell silent and was deposed, and so was its successor](W1-a-backlog-of-reads-in-one-turn.md)
 - [W3. A resend added to the backlog](W3-a-resend-adds-to-the-backlog.md) **open**
 - [W4. Writes for a group that waited filled a tagged connection, and held up all other groups](W4-a-waiting-group-filled-a-connection.md) **open**
@@ -295,6 +295,6 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [X9. A starting node could serve a call from another cluster](X9-a-starting-node-served-another-cluster.md)
 - [X10. A node at another's address answered calls for it](X10-a-call-did-not-name-its-receiver.md)
 - [X11. An empty node of the same name was taken for a twin](X11-an-empty-namesake-was-taken-for-a-twin.md)
-- [X12. An empty node joined another cluster](X12-an-empty-node-joined-another-cluster.md) **open**
+- [X12. An empty node joined another cluster](X12-an-empty-node-joined-another-cluster.md)
 - [X13. With TLS, a wrong wall clock kept a node from starting](X13-a-wrong-clock-with-tls.md) **open**
 - [X14. A flood on the peer port could still use up a node's files for a moment](X14-the-peer-port-accepted-faster-than-it-counted.md)

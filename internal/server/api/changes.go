@@ -28,34 +28,40 @@ const (
 	fetchPatience = 5 * time.Second
 )
 
-// appendCursor appends a feed cursor: group-index-skip.
-func appendCursor(dst []byte, g cluster.GroupID, p feed.Position) []byte {
+// appendCursor appends a feed cursor: group-index-skip-cluster.
+func appendCursor(dst []byte, clusterID string, g cluster.GroupID, p feed.Position) []byte {
 	text := strconv.AppendUint(make([]byte, 0, 48), uint64(g), 10)
 	text = strconv.AppendUint(append(text, '-'), p.Index, 10)
-	return resp.AppendBulk(dst, strconv.AppendUint(append(text, '-'), uint64(p.Skip), 10))
+	text = strconv.AppendUint(append(text, '-'), uint64(p.Skip), 10)
+	return resp.AppendBulk(dst, append(append(text, '-'), clusterID...))
 }
 
-func parseCursor(word string, g cluster.GroupID) (feed.Position, error) {
+func parseCursor(word, clusterID string, g cluster.GroupID) (feed.Position, error) {
 	if word == "$" {
 		return feed.Now, nil
 	}
 	group, rest, _ := strings.Cut(word, "-")
-	first, second, _ := strings.Cut(rest, "-")
+	first, rest, _ := strings.Cut(rest, "-")
+	second, issuer, _ := strings.Cut(rest, "-")
 	index, badIndex := strconv.ParseUint(first, 10, 63)
 	skip, badSkip := strconv.ParseUint(second, 10, 32)
 	if badIndex != nil || badSkip != nil || group != strconv.Itoa(int(g)) {
 		return feed.Position{}, errFeedCursor
+	}
+	if issuer != clusterID {
+		return feed.Position{}, errTrimmed
 	}
 	return feed.Position{Index: index, Skip: uint32(skip)}, nil
 }
 
 // A follower is one CHANGES, which runs on a goroutine of its own.
 type follower struct {
-	server *Server
-	group  cluster.GroupID
-	page   command.Page // its cursor moves on over changes of other tags
-	limit  int          // of its answer
-	block  time.Duration
+	server    *Server
+	clusterID string
+	group     cluster.GroupID
+	page      command.Page // its cursor moves on over changes of other tags
+	limit     int          // of its answer
+	block     time.Duration
 }
 
 // CHANGES key cursor [COUNT n] [BLOCK ms] [GROUP]
@@ -66,7 +72,8 @@ func changes(c *conn, args [][]byte) error {
 	}
 	tag, _ := cluster.Tag(args[1])
 	f := &follower{server: c.server, group: c.groupOf(slot), page: command.Page{Tag: bytes.Clone(tag), Count: maxScanCount}}
-	from, err := parseCursor(string(args[2]), f.group)
+	f.clusterID = c.clusterMap().Cluster
+	from, err := parseCursor(string(args[2]), f.clusterID, f.group)
 	if err == nil {
 		err = f.parseOptions(args[3:])
 	}
@@ -80,7 +87,7 @@ func changes(c *conn, args [][]byte) error {
 	}
 
 	c.barrier()
-	k := c.newPageCall(f.group, command.NewPage(nil, command.Changes, f.page), room, changesForm)
+	k := c.newPageCall(f.group, command.NewPage(nil, command.Changes, f.page), room, f.form)
 	k.state, f.limit = running, k.reserve
 	c.admit(k)
 	go func() {
@@ -177,7 +184,7 @@ type awaited chan struct{}
 
 func (a awaited) Finished(*request.Request) { a <- struct{}{} }
 
-func changesForm(dst []byte, k *call) []byte {
+func (f *follower) form(dst []byte, k *call) []byte {
 	r := k.request()
 	if err := readFailure(r); err != "" {
 		return appendFailure(dst, err)
@@ -190,7 +197,7 @@ func changesForm(dst []byte, k *call) []byte {
 	for range page.Changes().All() {
 		count++
 	}
-	dst = resp.AppendArray(appendCursor(resp.AppendArray(dst, 2), r.Group, page.Next()), count)
+	dst = resp.AppendArray(appendCursor(resp.AppendArray(dst, 2), f.clusterID, r.Group, page.Next()), count)
 	for change := range page.Changes().All() {
 		value, hasValue := change.Value()
 		dst = resp.AppendBulk(resp.AppendBulk(resp.AppendArray(dst, 4), change.Kind().String()), change.Key())

@@ -9,17 +9,20 @@ import (
 )
 
 func FuzzFeedCursor(f *testing.F) {
-	for _, word := range []string{"$", "3-17-0", "4-17-0", "3-18446744073709551615-0", "3--1-0", "3-1-4294967296", "3-1-2-3", ""} {
+	for _, word := range []string{"$", "3-17-0-ours", "3-17-0-theirs", "3-17-0", "4-17-0-ours", "3-18446744073709551615-0-ours", "3--1-0", "3-1-4294967296", "3-1-2-3", ""} {
 		f.Add(word)
 	}
 	f.Fuzz(func(t *testing.T, word string) {
-		p, err := parseCursor(word, 3)
+		p, err := parseCursor(word, "ours", 3)
 		if err != nil || word == "$" {
 			return
 		}
-		text := string(bytes.Fields(appendCursor(nil, 3, p))[1])
-		_, elsewhere := parseCursor(word, 4)
-		if again, err := parseCursor(text, 3); err != nil || again != p || p == feed.Now || elsewhere == nil {
+		text := string(bytes.Fields(appendCursor(nil, "ours", 3, p))[1])
+		if _, err := parseCursor(word, "another", 3); err != errTrimmed {
+			t.Errorf("in another cluster, %q gives %v", word, err)
+		}
+		_, elsewhere := parseCursor(word, "ours", 4)
+		if again, err := parseCursor(text, "ours", 3); err != nil || again != p || p == feed.Now || elsewhere == nil {
 			t.Errorf("%q is %v, which is written %q; in another group it gives %v", word, p, text, elsewhere)
 		}
 	})

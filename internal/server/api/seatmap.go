@@ -50,6 +50,7 @@ func (c *conn) startList(s scanStep, slot int, p command.Page) error {
 		return err
 	}
 	p.Cursor, p.Count = s.cursor, s.count
+	s.clusterID = c.clusterMap().Cluster
 	c.barrier()
 	k := c.newPageCall(c.groupOf(slot), command.NewPage(nil, command.List, p), command.PageBytes, s.listForm)
 	k.kept = len(s.pattern)
@@ -83,7 +84,7 @@ func (s scanStep) listForm(dst []byte, k *call) []byte {
 	}
 	if s.withValues {
 		dst = resp.AppendBulk(resp.AppendArray(dst, 3), strconv.FormatUint(previous.Size, 10))
-		dst = appendCursor(dst, r.Group, feed.After(last.Index()))
+		dst = appendCursor(dst, s.clusterID, r.Group, feed.After(last.Index()))
 	} else {
 		dst = resp.AppendBulk(resp.AppendArray(dst, 2), strconv.FormatUint(previous.Size, 10))
 	}
