@@ -147,12 +147,12 @@ var runawaySuspicion = flag.Bool("runaway-suspicion", false, "flood nodes that s
 // Were they run in one turn, these would take several election timeouts.
 func TestRunawayScriptsCauseNoElection(t *testing.T) {
 	mark.Large(t)
-	t.Run("1 group", func(t *testing.T) { floodWithRunaways(t, 1, 40) })
+	t.Run("1 group", func(t *testing.T) { floodWithRunaways(t, 1, 150) })
 	t.Run("64 groups", func(t *testing.T) { floodWithRunaways(t, 64, 150) })
 }
 
 // lostLeader leaves out the hand-overs that balance a new cluster.
-var lostLeader = regexp.MustCompile(`predecessor=(timed-out|suspected)|too few voters answer`)
+var lostLeader = regexp.MustCompile(`predecessor=(timed-out|suspected)|too few voters answer|nothing commits`)
 
 func floodWithRunaways(t *testing.T, groups, scripts int) {
 	cfg := local.Config{Groups: groups, ServeFlags: withoutSuspicion}

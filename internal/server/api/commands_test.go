@@ -332,3 +332,17 @@ func dialPipe(t *testing.T) *client {
 	s.open(far)
 	return &client{Conn: near, t: t}
 }
+
+func TestAShareOfTheKeysMustBeCurrentAndAddUp(t *testing.T) {
+	m := &cluster.Map{Nodes: []cluster.Node{{ID: 1}, {ID: 2}}, Groups: []cluster.Group{{Leader: 1}, {}}}
+	for leader, want := range []bool{0: false, 1: false, 2: true} {
+		m.Groups[1].Leader = cluster.NodeID(leader)
+		if got := isShare(m, 1, []cluster.GroupID{0}); got != want {
+			t.Errorf("with node %d leading the other group: %v", leader, got)
+		}
+	}
+	m.Groups[1].Leader = 0
+	if isShare(m, 1, []cluster.GroupID{0, 1}) {
+		t.Error("a group without a leader is in the share of every node")
+	}
+}
