@@ -88,3 +88,17 @@ Two limits are in the guarantees: the count, and one credit's time on a link. N6
 | TestDecidedWritesDoWhatWholeOnesWould | The machine that takes writes whole gets those that were left out last, and must end with the same count of outcomes too. |
 
 `verdict check` now holds any `cancelled` to be void for good, and the audit's `cancel-cause` asks for its cause.
+
+## A new leader's own origin started from nothing
+
+Timed in turn with d6876b1 at 700,000 a second, failovers had become slower: the slowest write after a freeze took 131 to 146 ms, against 100 to 105. Writes trailed reads by 20 to 35 ms, which they had not before.
+Clients turn to a new leader at once, but its origin had earned no credit as a follower. It began with 36 writes, and doubled that in each round.
+
+| Slowest write, ms; the worse of two faults in each run | Killed | Frozen |
+|---|---|---|
+| Before (six runs) | 115, 100, 133, 128, 106, 90 | 173, 163, 180, 169, 165, 149 |
+| A fixed 8,192 more for the origin at the leader | 77, 92, 80 | 132, 106, 119 |
+| **It inherits what its replica has lately applied, up to 8,192** | 79, 80, 88 | 108, 135, 113 |
+
+The fixed amount rested on a wrong guess, that such writes cross no link. They are replicated, and TestVerdictsWaitOnlyForOneCreditThoughLanesAreFull failed at once. What the group has lately carried is evidence of what it can carry.
+Reads are now the slowest, at 117 to 137 ms after a freeze, where d6876b1 had 99 to 112. The client's own credit may start as slowly at a new leader; that was not traced.

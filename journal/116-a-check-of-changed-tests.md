@@ -26,3 +26,19 @@ and whether a limit, a timing or a workload was changed where the system should 
 - The rest follow a changed mechanism, or correct a wrong expectation. They were read, and not run. Of 96, the renamed result kinds were only sampled.
 
 All 113 tests that are gone since d6876b1 are named in the journal, each with its successor or the reason for none. The successors that are named exist. Those outside the entries above were not compared here.
+
+## The last changes
+
+Another model read the changes that came after this check, and ran nothing.
+
+| Change | Finding |
+|---|---|
+| TestRunawayScriptsCauseNoElection | **Weaker, and changed to pass:** it runs without suspicion, though default settings lost leaders in one flood of six. That stays a known issue. One group again gets 150 scripts, and a leader that steps down now counts |
+| `DBSIZE` after `CLUSTER NODES` | **Could be silently wrong,** after a hand-over or beside a group without a leader. It is now an error then |
+| TestAMoveOutlivesEachFaultAtEachStep | The test was wrong, and its assertions are the same |
+| The planted bugs of a swap; the simulator without the race detector | Each slightly weaker |
+| `health.idleCores`, from a quarter to one | A tuned threshold, which no unit test pins |
+| TestARefusedReadIsNotGivenAnothersValue, api's fake backend, the feed's tests | As strict |
+| The pool checker leaves open writes out | Sound. But an open `TXN` can count as applied for its strings, and not for its pool |
+
+It found no lost write in snapshots of changes, and no stale read in bundles.
