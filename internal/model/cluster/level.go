@@ -5,7 +5,7 @@ import "fmt"
 // A Level names a set of formats: those of logs, entries, snapshots, backups and peer
 // messages. A cluster has one level, which is in its [Map] and only rises. A node writes
 // and sends nothing above that level, so releases that share it can serve together.
-// Each file carries the level at which it was written, and every later release reads it.
+// Each file carries the lowest level that can read it, and every later release reads it.
 //
 // Below level 8, each format had a number of its own, and none was above 7.
 type Level uint8
@@ -13,7 +13,15 @@ type Level uint8
 // A release can be a member of a cluster at any level from OldestLevel to NewestLevel.
 const (
 	OldestLevel Level = 8
-	NewestLevel Level = 8
+	NewestLevel Level = 9
+)
+
+// Each format is named here with the level that brought it. The core compares that with
+// its world's Level, and the rest with [Map.CurrentLevel]. Both rise while a node runs.
+const (
+	LogLevel      Level = 8 // batches of the log
+	SnapshotLevel Level = 8 // snapshot files
+	StateLevel    Level = 8 // a group's state in snapshots and backups
 )
 
 // firstLevel is that of a cluster whose map was written before there were levels.

@@ -39,8 +39,8 @@ const (
 	magic = "VSNP"
 
 	// Version is the format that is written, and the newest that can be read.
-	// After 2 comes 8, from which on it is the cluster's level.
-	Version = uint32(cluster.NewestLevel)
+	// After 2 comes 8, from which on it is a level.
+	Version = uint32(cluster.SnapshotLevel)
 
 	metaSize   = 42
 	memberSize = 13
