@@ -116,6 +116,9 @@ func (b *bench) addFlags(cmd *cobra.Command) {
 	f.StringVar(&b.writes, "writes", "", "write each write's group, due time, latency, outcome and send delay to this CSV `file`")
 	f.StringVar(&b.record, "record", "", "write a history to this `file`, for 'verdict check'")
 	f.IntVar(&b.Sample, "sample", b.Sample, "record every write, but the reads of only one in `N` keys, among them the hottest")
+	// --sample-writes makes a history --sample times smaller. It is off because 'verdict check' then judges
+	// fewer writes. Use it when a long sale's history must be copied between machines. See journal/135-one-acceptance-command.md.
+	f.BoolVar(&b.SampleWrites, "sample-writes", false, "record the writes, too, of only those keys")
 	f.StringVar(&b.clock, "clock", "", "`address` of a 'verdict bench clock', by which to correct the history's times")
 }
 

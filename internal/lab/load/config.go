@@ -54,9 +54,10 @@ type Config struct {
 	ByGroup  bool          // keep each group's settle times in the timeline; see [Result.Impact]
 
 	// History, if set, gets every write, and the reads of one in Sample blocks of
-	// seats. Such blocks are in the hottest section too.
-	History *history.Writer `json:"-"`
-	Sample  int
+	// seats. Such blocks are in the hottest section too. With SampleWrites, it gets nothing of the other blocks.
+	History      *history.Writer `json:"-"`
+	Sample       int
+	SampleWrites bool
 
 	Progress    func(Progress)                         `json:"-"` // if set, is called every second
 	ServerUsage func() (cpuSeconds float64, rss int64) `json:"-"` // if set, tells what the target has cost so far

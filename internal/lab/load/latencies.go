@@ -68,6 +68,17 @@ func (l *Latencies) Add(other *Latencies) {
 // Count returns the number of latencies, Never included.
 func (l *Latencies) Count() int64 { return l.finite + l.never }
 
+// Above returns how many latencies are longer than d, Never included.
+func (l *Latencies) Above(d time.Duration) int64 {
+	above := l.never
+	l.buckets(func(micros, n int64) {
+		if micros > d.Microseconds() {
+			above += n
+		}
+	})
+	return above
+}
+
 // Max returns the longest latency.
 func (l *Latencies) Max() time.Duration { return l.Quantile(1) }
 

@@ -89,7 +89,7 @@ func (w *worker) send(o order, p phase, due, now moment) {
 	}
 	c.order, c.phase, c.due, c.sent, c.refused = o, p, due, now, 0
 	c.marks, c.seen = c.marks[:0], 0
-	c.recorded = s.cfg.History != nil && (o.kind != Read || p == auditing || s.venue.sampled(o.seats.block, s.cfg.Sample))
+	c.recorded = s.cfg.History != nil && s.records(o, p)
 	if c.recorded {
 		c.ID, c.items = history.ID{}, c.items[:0]
 	}
@@ -100,6 +100,15 @@ func (w *worker) send(o order, p phase, due, now moment) {
 	}
 	w.open++
 	s.target.Send(cmd, c)
+}
+
+// records reports whether an order belongs in the history.
+func (s *Sale) records(o order, p phase) bool {
+	sampled := s.venue.sampled(o.seats.block, s.cfg.Sample)
+	if s.cfg.SampleWrites {
+		return sampled && o.seats.beyond == 0
+	}
+	return sampled || o.kind != Read || p == auditing
 }
 
 // collect deals with the answers that have come.

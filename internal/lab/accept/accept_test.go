@@ -1,0 +1,76 @@
+package accept
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/impact"
+)
+
+var fifteen = &Fleet{Servers: names(15, serverName), Zones: []string{"a", "b", "c"}}
+
+func TestBuiltInPlansParse(t *testing.T) {
+	for _, name := range []string{"sale", "power", "fleet", "capacity", "compare"} {
+		text, err := PlanText(name)
+		if err == nil {
+			_, err = ParsePlan(text, fifteen, time.Now())
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestABadPlanIsRefusedWithItsCause(t *testing.T) {
+	for settings, want := range map[string]string{
+		`rat = 5`:                               "run.rat is not a setting",
+		`length = 20`:                           "with its unit",
+		`name = "/"`:                            "only letters",
+		`fault = [{kind = "flood", at = "2s"}]`: "the kinds are",
+		`fault = [{kind = "kill", at = "2s", for = "1s", zone = "d"}]`:     "one of the fleet's zones",
+		`fault = [{kind = "kill", at = "2s", for = "1s", servers = [15]}]`: "from 0 to 14",
+		`fault = [{kind = "move", at = "1m"}]`:                             "end before the sale",
+		`fault = [{kind = "move", at = "5s"}, {kind = "move", at = "2s"}]`: "the fault before it",
+	} {
+		_, err := ParsePlan([]byte("[[run]]\n"+settings), fifteen, time.Now())
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", settings, err, want)
+		}
+	}
+}
+
+func TestEachBarCanBeMissed(t *testing.T) {
+	never := impact.Millis(math.Inf(1))
+	for want, spoil := range map[string]func(r *Report, cut, move *FaultReport){
+		"":                  func(r *Report, _, _ *FaultReport) { r.P99, r.FloorP99 = 40, 20 },
+		"as planned":        func(r *Report, _, _ *FaultReport) { r.Problems = []string{"a node ended"} },
+		"nothing wrong":     func(r *Report, _, _ *FaultReport) { r.Wrong = 1 },
+		"nothing refused":   func(r *Report, _, _ *FaultReport) { r.Refused = 1 },
+		"no verdict late":   func(r *Report, _, _ *FaultReport) { r.Late = 1 },
+		"p99 within 25":     func(r *Report, _, _ *FaultReport) { r.P99, r.FloorP99 = 26, never },
+		"writes settle":     func(_ *Report, cut, _ *FaultReport) { cut.Slowest.Write = 201 },
+		"at most doubles":   func(_ *Report, cut, _ *FaultReport) { cut.OthersDuring = 21 },
+		"pending holds":     func(_ *Report, cut, _ *FaultReport) { cut.Burst.Committed-- },
+		"attached readers":  func(_ *Report, cut, _ *FaultReport) { cut.Readers.Refused = 0 },
+		"within the sale":   func(_ *Report, _, move *FaultReport) { move.Order.Took = time.Minute },
+		"change of members": func(_ *Report, _, move *FaultReport) { move.Order.Groups-- },
+	} {
+		r := &Report{Offered: 1, Groups: 4, Seconds: 20, P99: 25, Timeline: []Span{{}}, Faults: []FaultReport{
+			{Kind: Cut, plan: Fault{Leaders: 1, Pending: 100}, OthersBefore: 10, OthersDuring: 20,
+				Burst: Burst{Sent: 100, Committed: 100, Pending: 95}, Readers: Readers{Writes: 1, Served: 1, Refused: 1}},
+			{Kind: Move, Order: Order{Took: time.Second, Groups: 4, Changes: 12}},
+		}}
+		spoil(r, &r.Faults[0], &r.Faults[1])
+		r.judge()
+		if r.Passed() != (want == "") {
+			t.Errorf("%q: passed is %v", want, r.Passed())
+		}
+		for _, b := range r.Bars {
+			if !b.Met && !strings.Contains(b.Name, want) {
+				t.Errorf("%q: also missed %q", want, b.Name)
+			}
+		}
+	}
+}

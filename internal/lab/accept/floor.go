@@ -1,0 +1,211 @@
+package accept
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhoe/verdict/internal/lab/load"
+)
+
+// A floor is the latencies of probes, one in six of them a write, while no node runs.
+type floor struct {
+	Bare   load.Latencies `json:"bare"`   // each has the bytes of one operation
+	Loaded load.Latencies `json:"loaded"` // together they have the bytes of the sale, spread evenly
+}
+
+// The floor's time has four equal stages. Each leaves its last quarter for late replies.
+const (
+	connectStage = iota
+	bareStage
+	loadedStage
+	linkStage // all servers send to their followers as fast as they can
+	stages
+)
+
+func (r *Run) stage(n int) (start time.Time, length time.Duration) {
+	return r.Start.Add(r.Floor * time.Duration(n) / stages), r.Floor / stages * 3 / 4
+}
+
+const (
+	replicas   = 5
+	probeEvery = 500 * time.Microsecond // at each generator
+
+	// About what an operation of the sale has on the wire.
+	valueBytes, plainBytes = 450, 50
+)
+
+// dialProbes connects to the servers that follow the given one, going round them if there are fewer than n.
+func dialProbes(ctx context.Context, p *part, after, n int) ([]*probeConn, error) {
+	conns := make([]*probeConn, n)
+	var dials errgroup.Group
+	for i := range conns {
+		dials.Go(func() error {
+			return retry(ctx, p.run.nodesStart(), func() error {
+				conn, err := p.dial(ctx, p.fleet.addr(p.run, (after+1+i)%len(p.fleet.Servers), probePort))
+				if err != nil {
+					return fmt.Errorf("measuring the floor: %w", err)
+				}
+				conns[i] = newProbeConn(ctx, conn)
+				go conns[i].receive(conns[i].replied)
+				return nil
+			})
+		})
+	}
+	return conns, dials.Wait()
+}
+
+// measureFloor is a generator's side.
+func measureFloor(ctx context.Context, p *part, me int) error {
+	r, generators := p.run, len(p.fleet.Generators)
+	ctx, cancel := context.WithDeadline(ctx, r.nodesStart())
+	defer cancel()
+	conns, err := dialProbes(ctx, p, me, max(r.Connections/generators, len(p.fleet.Servers)))
+	if err != nil {
+		return err
+	}
+	f := &floor{Bare: sendProbes(ctx, r, bareStage, conns, 1)}
+	if r.Rate > 0 {
+		f.Loaded = sendProbes(ctx, r, loadedStage, conns, max(1, r.Rate/float64(generators)*probeEvery.Seconds()))
+	}
+	p.note(event{Floor: f})
+	return nil
+}
+
+// sendProbes sends probes that each stand for so many operations, and times them from when they fell due.
+func sendProbes(ctx context.Context, r *Run, stage int, conns []*probeConn, operations float64) (l load.Latencies) {
+	start, length := r.stage(stage)
+	next, _ := r.stage(stage + 1)
+	if late := time.Since(start); late > 0 { // connecting is no part of the floor
+		start, length = start.Add(late), max(0, length-late)
+	}
+	long, short := uint32(min(operations*valueBytes, maxProbeSize)), uint32(min(operations*plainBytes, maxProbeSize))
+	took := make([]atomic.Int64, length/probeEvery)
+	for i := range took {
+		due, p := start.Add(time.Duration(i)*probeEvery), probe{Relay: true, Size: short, ReplySize: long}
+		if i%6 == 0 {
+			p = probe{Relay: true, Sync: true, Size: long, ReplySize: short}
+		}
+		took[i].Store(int64(load.Never))
+		sleepUntil(ctx, due)
+		go conns[rand.N(len(conns))].call(p, func() { took[i].Store(int64(time.Since(due))) })
+	}
+	sleepUntil(ctx, next)
+	for i := range took {
+		l.Record(time.Duration(took[i].Load()))
+	}
+	return l
+}
+
+// answerProbes is a server's side. It lasts until the nodes are to start.
+func answerProbes(ctx context.Context, p *part, me int, dir string) error {
+	ctx, cancel := context.WithDeadline(ctx, p.run.nodesStart())
+	defer cancel()
+	file, err := os.Create(filepath.Join(dir, "probe"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	listener, err := net.Listen("tcp", listenAddr(p.fleet.Servers[me], p.fleet.port(p.run, probePort)))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if p.listener != nil {
+		listener = tls.NewListener(listener, p.listener)
+	}
+	a := &answerer{file: file, connected: make(chan struct{})}
+	go a.accept(ctx, listener)
+	a.followers, err = dialProbes(ctx, p, me, min(replicas, len(p.fleet.Servers))-1)
+	if err != nil {
+		return err
+	}
+	close(a.connected)
+	p.note(event{Link: fillLinks(ctx, p.run, a.followers)})
+	<-ctx.Done()
+	return nil
+}
+
+// An answerer answers probes, as a leader and as a follower.
+type answerer struct {
+	file      *os.File
+	connected chan struct{} // closed once followers is set
+	followers []*probeConn
+}
+
+func (a *answerer) accept(ctx context.Context, listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		c := newProbeConn(ctx, conn)
+		go c.receive(func(p probe) { go a.answer(ctx, c, p) })
+	}
+}
+
+func (a *answerer) answer(ctx context.Context, c *probeConn, p probe) {
+	acks, needed := make(chan struct{}, replicas), 0
+	if p.Relay && await(ctx, a.connected) {
+		relayed := probe{Sync: p.Sync}
+		if p.Sync {
+			relayed.Size = p.Size
+		}
+		for _, follower := range a.followers {
+			go follower.call(relayed, func() { acks <- struct{}{} })
+		}
+		needed = (len(a.followers) + 1) / 2
+	}
+	if p.Sync {
+		_, err := a.file.WriteAt(filler[:p.Size], 0)
+		if err != nil || a.file.Sync() != nil {
+			return
+		}
+	}
+	for range needed {
+		await(ctx, acks)
+	}
+	c.send(probe{ID: p.ID, Size: p.ReplySize})
+}
+
+func await(ctx context.Context, c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// fillLinks returns how many MB a second arrive at the followers together.
+func fillLinks(ctx context.Context, r *Run, followers []*probeConn) float64 {
+	const size, inFlight = 256 << 10, 8
+	start, length := r.stage(linkStage)
+	sleepUntil(ctx, start)
+	ctx, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	var arrived atomic.Int64
+	var senders sync.WaitGroup
+	for i := range inFlight * len(followers) {
+		senders.Go(func() {
+			acks := make(chan struct{}, 1)
+			for ctx.Err() == nil {
+				followers[i%len(followers)].call(probe{Size: size}, func() { acks <- struct{}{} })
+				if await(ctx, acks) {
+					arrived.Add(size)
+				}
+			}
+		})
+	}
+	senders.Wait()
+	return float64(arrived.Load()) / 1e6 / length.Seconds()
+}

@@ -1,0 +1,108 @@
+package accept
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/load"
+)
+
+// generate is a generator's role: it measures the floor, and runs its part of the sale with the run's own binary and so its own client.
+func generate(ctx context.Context, p *part, me int) error {
+	r := p.run
+	p.problem(measureFloor(ctx, p, me))
+	sleepUntil(ctx, r.nodesStart())
+	for i := range min(len(p.fleet.Servers), 3*seeds) {
+		err := retry(ctx, r.warms(), func() error {
+			_, err := p.page(ctx, (me+i)%len(p.fleet.Servers), "/readyz")
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("the cluster was not ready within the run's setup: %w", err)
+		}
+	}
+
+	log, err := appendTo(p.path(logFile))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "ready after %.1f s\n", time.Since(r.nodesStart()).Seconds())
+	var result bytes.Buffer
+	bench := p.command(ctx, me, benchArgs(p, me)...)
+	bench.Stdout, bench.Stderr = &result, log
+	if err := bench.Start(); err != nil {
+		return err
+	}
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() { p.noteUsage(ctx, r, func() int { return bench.Process.Pid }) })
+	for i, f := range r.Faults {
+		if f.Pending > 0 {
+			others.Go(func() { p.problem(sendBurst(ctx, p, me, i)) })
+		}
+	}
+	err = bench.Wait()
+	if err != nil {
+		err = fmt.Errorf("bench failed, or outlasted the run's audit: %w: %s", err, p.lastLogged())
+	}
+	if result.Len() == 0 {
+		return err
+	}
+	return errors.Join(err, saveResult(p, result.Bytes()))
+}
+
+func benchArgs(p *part, me int) []string {
+	r, parts := p.run, len(p.fleet.Generators)
+	args := []string{"bench", "--json"}
+	flag := func(name string, value any) { args = append(args, fmt.Sprintf("--%s=%v", name, value)) }
+	flag("part", fmt.Sprintf("%d/%d", me+1, parts))
+	flag("workload", r.Workload)
+	flag("keys", r.Keys)
+	flag("start-at", r.warms().UTC().Format(time.RFC3339Nano))
+	flag("warmup", r.Warmup)
+	flag("duration", r.Length)
+	flag("drain", drainTime)
+	flag("interval", interval)
+	flag("by-group", len(r.Faults) > 0)
+	flag("rate", fmt.Sprintf("%.2f", r.Rate/float64(parts)))
+	flag("connections", (r.Connections+parts-1)/parts)
+	if r.Rate == 0 {
+		flag("in-flight", max(1, r.InFlight*len(p.fleet.Servers)/parts))
+	}
+	if r.History > 0 {
+		flag("record", p.path("sale.history"))
+		flag("sample", r.History)
+		flag("sample-writes", true)
+		flag("clock", p.fleet.clockAddr())
+	}
+	return append(args, r.Bench...)
+}
+
+// saveResult keeps each group's settle times only where the report compares them. They are nine tenths of a result.
+func saveResult(p *part, text []byte) error {
+	var result load.Result
+	if err := json.Unmarshal(text, &result); err != nil {
+		return err
+	}
+	for i, t := range result.Timeline {
+		at := time.Duration(i) * interval
+		compared := func(f Fault) bool {
+			return f.Leaders > 0 && f.At-baseline-interval <= at && at <= f.At+f.For+aftermath
+		}
+		if !slices.ContainsFunc(p.run.Faults, compared) {
+			t.Groups = nil
+		}
+	}
+	text, err := json.Marshal(&result)
+	if err != nil {
+		return err
+	}
+	return p.saveCompressed(resultFile, text)
+}

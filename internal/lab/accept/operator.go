@@ -1,0 +1,118 @@
+package accept
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// An Order is what became of one of the operator's commands.
+type Order struct {
+	Fault     int           `json:"fault"`
+	Took      time.Duration `json:"took_ns"`
+	Failure   string        `json:"failure,omitempty"`
+	Groups    int           `json:"groups"`  // that committed a change of members
+	Changes   int           `json:"changes"` // of members
+	Undecided int           `json:"changes_without_verdict"`
+}
+
+// operate is the operator's role: it founds the cluster, and gives the run's orders.
+func operate(ctx context.Context, p *part) error {
+	r := p.run
+	p.note(event{Setup: &setup{r, p.fleet}})
+	log, err := appendTo(p.path(logFile))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	sleepUntil(ctx, r.nodesStart())
+	args := []string{"init", "--groups", strconv.Itoa(r.Groups), "--nodes", commas(p.fleet.addrs(r, 0, len(p.fleet.Servers), peerPort))}
+	if r.Retention > 0 {
+		args = append(args, "--retention", r.Retention.String())
+	}
+	err = retry(ctx, r.warms(), func() error {
+		cmd := p.command(ctx, 0, args...)
+		cmd.Stdout, cmd.Stderr = log, log
+		return cmd.Run()
+	})
+	if err != nil {
+		return fmt.Errorf("the cluster was not founded: %w: %s", err, p.lastLogged())
+	}
+
+	var orders sync.WaitGroup
+	for i, f := range r.Faults {
+		if f.Kind.byOperator() && sleepUntil(ctx, r.At(f.At)) {
+			orders.Go(func() { p.note(event{Order: giveOrder(ctx, p, i, log)}) })
+		}
+	}
+	sleepUntil(ctx, r.closes())
+	status, err := p.command(ctx, 0, "status", "--json").Output()
+	if err != nil {
+		err = fmt.Errorf("status after the sale: %w", err)
+	}
+	orders.Wait()
+	<-ctx.Done() // the audit needs the clock
+	return errors.Join(err, p.saveCompressed("status.json.gz", status))
+}
+
+func giveOrder(ctx context.Context, p *part, index int, log io.Writer) *Order {
+	f, o, began := p.run.Faults[index], &Order{Fault: index}, time.Now()
+	var err error
+	switch f.Kind {
+	case Drain:
+		err = o.follow(p.command(ctx, 0, "drain", serverName(f.Servers[0]), "--json"), log)
+	case Move:
+		err = o.follow(p.command(ctx, 0, "move", "--all", "--json"), log)
+	case Backup:
+		err = pipe(p.command(ctx, 0, "backup", "-"), exec.CommandContext(ctx, p.binary, "backup", "--verify", "-"), log)
+	}
+	o.Took = time.Since(began)
+	if err != nil {
+		o.Failure = err.Error()
+	}
+	return o
+}
+
+// follow runs a command that prints changes of members, and counts them.
+func (o *Order) follow(cmd *exec.Cmd, log io.Writer) error {
+	var lines bytes.Buffer
+	cmd.Stdout, cmd.Stderr = io.MultiWriter(&lines, log), log
+	err := cmd.Run()
+	changed := map[string]bool{}
+	for line := range bytes.Lines(lines.Bytes()) {
+		var change struct {
+			Group   json.RawMessage
+			Outcome string
+		}
+		err = errors.Join(err, json.Unmarshal(line, &change))
+		o.Changes++
+		if change.Outcome == "committed" {
+			changed[string(change.Group)] = true
+		} else if change.Outcome != "not-applied" {
+			o.Undecided++
+		}
+	}
+	o.Groups = len(changed)
+	return err
+}
+
+// pipe runs two commands, with the output of the first as the input of the second.
+func pipe(from, to *exec.Cmd, log io.Writer) error {
+	input, err := to.StdinPipe()
+	if err != nil {
+		return err
+	}
+	from.Stdout, from.Stderr, to.Stdout, to.Stderr = input, log, log, log
+	if err := to.Start(); err != nil {
+		return err
+	}
+	return errors.Join(from.Run(), input.Close(), to.Wait())
+}

@@ -1,0 +1,215 @@
+package accept
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/check"
+	"github.com/tallyhoe/verdict/internal/lab/impact"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+)
+
+// A Report is the figures of one run, and its bars. In JSON, a latency of null is infinite.
+type Report struct {
+	Run         string  `json:"run"`
+	Servers     int     `json:"servers"`
+	Generators  int     `json:"generators"`
+	Groups      int     `json:"groups"`
+	Workload    string  `json:"workload"`
+	Keys        int     `json:"keys"`
+	TLS         bool    `json:"tls"`
+	Connections int     `json:"connections"` // as the nodes counted them
+	Offered     float64 `json:"offered_per_s"`
+	Seconds     float64 `json:"duration_s"`
+
+	Writes    float64       `json:"writes_per_s"`
+	Reads     float64       `json:"reads_per_s"`
+	P50       impact.Millis `json:"p50_ms"`
+	P99       impact.Millis `json:"p99_ms"`
+	SettleMax impact.Millis `json:"settle_max_ms"`
+	Usual     Span          `json:"before_faults"`
+
+	Wrong      int64    `json:"wrong_answers"` // as the generators and readers found
+	Examples   []string `json:"wrong_examples,omitempty"`
+	Violations int      `json:"violations"` // in the history
+	Refused    int64    `json:"refused"`    // or never answered
+	Failure    string   `json:"example_failure,omitempty"`
+	Late       int64    `json:"late_verdicts"`
+
+	FloorP50       impact.Millis `json:"floor_p50_ms"`
+	FloorP99       impact.Millis `json:"floor_p99_ms"`
+	LoadedFloorP99 impact.Millis `json:"loaded_floor_p99_ms"`
+
+	Bars     []Bar          `json:"bars"`
+	Problems []string       `json:"problems,omitempty"` // why the figures cannot be relied on
+	Faults   []FaultReport  `json:"faults,omitempty"`
+	Check    *check.Report  `json:"check,omitempty"`
+	Machines []MachineUsage `json:"machines"`
+	Timeline []Span         `json:"timeline,omitempty"` // by the second
+}
+
+// A Span describes the operations that fell due in some part of a sale.
+type Span struct {
+	At        float64       `json:"at_s"`
+	Done      int64         `json:"done"`
+	P50       impact.Pair   `json:"p50_ms"`
+	P99       impact.Pair   `json:"p99_ms"`
+	Slowest   impact.Pair   `json:"slowest_ms"`
+	Verdict   impact.Millis `json:"slowest_verdict_ms"`
+	Refused   int64         `json:"refused"`
+	SendDelay impact.Millis `json:"send_delay_ms"` // the generators' own, on average
+	Elections int           `json:"elections"`     // handovers included
+}
+
+// A MachineUsage is what a sale took of one machine. Shares are in percent of all of its cores.
+type MachineUsage struct {
+	Name        string  `json:"name"`
+	Busy        float64 `json:"busy"`
+	Stolen      float64 `json:"stolen"`
+	MostStolen  float64 `json:"most_stolen"` // in a second
+	Cores       float64 `json:"cores"`       // that the node or generator used
+	RSS         int64   `json:"rss_bytes"`   // its most
+	Retransmits float64 `json:"retransmits"`
+	Link        float64 `json:"link_mb_per_s,omitempty"` // that it could send, while all servers did
+}
+
+// Reports judges each run whose machines' folders are anywhere under root.
+func Reports(root string) (reports []*Report, err error) {
+	runs, err := findRecords(root)
+	if err != nil {
+		return nil, err
+	}
+	if len(runs) == 0 {
+		return nil, fmt.Errorf("%s holds no records; copy each machine's --out into it", root)
+	}
+	for _, title := range slices.Sorted(maps.Keys(runs)) {
+		if runs[title].Run == nil || runs[title].Fleet == nil {
+			return nil, fmt.Errorf("the operator's records of %s are missing", title)
+		}
+		reports = append(reports, newReport(runs[title]))
+	}
+	return reports, nil
+}
+
+func newReport(rec *records) *Report {
+	run := rec.Run
+	r := &Report{
+		Run: run.Name, Servers: len(rec.Fleet.Servers), Generators: len(rec.Fleet.Generators), Groups: run.Groups,
+		Workload: run.Workload, Keys: run.Keys, TLS: run.TLS, Offered: run.Rate, Seconds: run.Length.Seconds(),
+	}
+	r.addEvents(rec)
+	result, err := rec.sale()
+	if err == nil {
+		r.addSale(rec, sale{result, rec.elections()})
+	}
+	if err == nil && run.History > 0 {
+		r.Check, err = checkHistory(rec, r.Faults)
+	}
+	if err != nil {
+		r.Problems = append(r.Problems, err.Error())
+	}
+	if r.Check != nil {
+		r.Violations = r.Check.Violations()
+	}
+	r.judge()
+	return r
+}
+
+func (r *Report) addEvents(rec *records) {
+	var probes floor
+	rec.each(func(name string, e event) {
+		r.Connections += e.Clients
+		if e.Floor != nil {
+			probes.Bare.Add(&e.Floor.Bare)
+			probes.Loaded.Add(&e.Floor.Loaded)
+		}
+		if e.Problem != "" {
+			r.Problems = append(r.Problems, name+": "+e.Problem)
+		}
+	})
+	r.FloorP50, r.FloorP99, r.LoadedFloorP99 = quantile(&probes.Bare, 0.5), quantile(&probes.Bare, 0.99), quantile(&probes.Loaded, 0.99)
+	for _, name := range rec.roles() {
+		if !slices.ContainsFunc(rec.events[name], func(e event) bool { return e.Finished }) {
+			r.Problems = append(r.Problems, name+": its records are missing or unfinished")
+		}
+		if name != operatorName {
+			r.Machines = append(r.Machines, machineUsage(name, rec.events[name]))
+		}
+	}
+}
+
+func quantile(l *load.Latencies, q float64) impact.Millis { return impact.MillisOf(l.Quantile(q)) }
+
+func machineUsage(name string, events []event) MachineUsage {
+	m := MachineUsage{Name: name}
+	var last event
+	var all, seconds float64
+	for _, e := range events {
+		m.Link += math.Round(e.Link)
+		if e.Usage == nil {
+			continue
+		}
+		now, then := e.Usage, last.Usage
+		if then != nil && now.total() > then.total() { // a restart sets the counts back
+			all, seconds = all+now.total()-then.total(), seconds+e.At.Sub(last.At).Seconds()
+			m.Busy += now.Busy - then.Busy
+			m.Stolen += now.Stolen - then.Stolen
+			m.MostStolen = max(m.MostStolen, math.Round(100*(now.Stolen-then.Stolen)/(now.total()-then.total())))
+			m.Cores += max(0, now.CPUSeconds-then.CPUSeconds)
+			m.Retransmits += now.Retransmits - then.Retransmits
+		}
+		m.RSS, last = max(m.RSS, now.RSS), e
+	}
+	if seconds > 0 {
+		m.Busy, m.Stolen, m.Cores = math.Round(100*m.Busy/all), math.Round(100*m.Stolen/all), math.Round(100*m.Cores/seconds)/100
+	}
+	return m
+}
+
+func (u *usage) total() float64 { return u.Busy + u.Idle + u.Stolen }
+
+func (r *Report) addSale(rec *records, s sale) {
+	r.Writes, r.Reads = math.Round(s.WritesPerSecond), math.Round(s.ReadsPerSecond)
+	r.P50, r.P99, r.SettleMax = quantile(&s.Latency, 0.5), quantile(&s.Latency, 0.99), quantile(&s.Total.Settle, 1)
+	r.Wrong, r.Examples = s.Violations.Count, s.Violations.Examples
+	r.Refused, r.Failure, r.Late = impact.Unserved(s.Result), s.Failure, s.Total.Verdict.Above(lateVerdict)
+	r.Usual = s.span(0, rec.Run.usual())
+	if !s.Audit.Complete {
+		r.Problems = append(r.Problems, "the audit was not completed, so lost writes may have gone unseen")
+	}
+	for at := time.Duration(0); at < s.Duration; at += time.Second {
+		r.Timeline = append(r.Timeline, s.span(at, at+time.Second))
+	}
+	for i := range rec.Run.Faults {
+		f := newFaultReport(rec, s, i)
+		r.Faults = append(r.Faults, f)
+		r.Wrong += int64(f.Burst.Wrong) + f.Readers.Stale
+		if !f.happened {
+			r.Problems = append(r.Problems, f.title()+" was not inflicted as planned")
+		}
+	}
+}
+
+// A sale is what the generators measured, beside the elections that the nodes logged.
+type sale struct {
+	*load.Result
+	elections []election
+}
+
+func (s sale) span(from, to time.Duration) Span {
+	t := s.Between(s.Start.Add(from), s.Start.Add(to))
+	span := Span{
+		At: from.Seconds(), Done: t.ReadsDone + t.WritesDone, Refused: t.Unknown + t.Failed + t.Unanswered + t.Dropped,
+		P50: impact.Quantile(t, 0.5), P99: impact.Quantile(t, 0.99), Slowest: impact.Quantile(t, 1), Verdict: quantile(&t.Verdict, 1),
+		SendDelay: impact.Millis(t.SendDelaySum/max(1, t.Read.Count()+t.Settle.Count())) / 1000,
+	}
+	for _, e := range s.elections {
+		if at := e.Time.Sub(s.Start); from <= at && at < to {
+			span.Elections++
+		}
+	}
+	return span
+}
