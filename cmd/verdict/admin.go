@@ -53,6 +53,8 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	switch {
 	case err == nil:
 		return server.Decode(answer, reply)
+	case refused && strings.HasPrefix(string(refusal), "ERR unknown verb"):
+		return errors.New("the node that was asked runs an earlier release, which lacks this command; give --addr a node that has been upgraded")
 	case refused && refusal.Code() != "NOTREADY":
 		return errors.New(strings.TrimPrefix(string(refusal), "ERR "))
 	case errors.Is(err, client.ErrNotSent):

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,16 +25,22 @@ has the new value; the others get it when they are back. A new retention must al
 in force in every group: a longer one is at once, a shorter one after ten seconds.
 
 A shorter election-timeout is refused if it is under four round trips of any link within
-a group. If the timeout is too short already, see --min-election-timeout of 'verdict serve'.`,
-		Example: "  verdict config\n  verdict config set retention 15m",
+a group. If the timeout is too short already, see --min-election-timeout of 'verdict serve'.
+
+'set replicas N' grows or shrinks every group, and follows the moves as 'rebalance' does.
+The number must be at least 3, before and after.`,
+		Example: "  verdict config\n  verdict config set retention 15m\n  verdict config set replicas 5",
 	}
 	r := newSlowRemote(cmd, 2*time.Minute)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 3 && args[0] == "set" && args[1] == "replicas" {
+			return setReplicas(cmd, r, args[2])
+		}
 		req, err := parseConfigArgs(args)
 		if err != nil {
 			return err
 		}
-		var settings cluster.Settings
+		var settings server.Configuration
 		if err := r.admin(cmd.Context(), "config", req, &settings); err != nil {
 			return err
 		}
@@ -46,6 +53,15 @@ a group. If the timeout is too short already, see --min-election-timeout of 'ver
 	root.AddCommand(cmd)
 }
 
+func setReplicas(cmd *cobra.Command, r *remote, value string) error {
+	replicas, err := strconv.Atoi(value)
+	if err != nil {
+		return fmt.Errorf("replicas %q: give a whole number such as 5", value)
+	}
+	o := orderer{remote: r, Order: server.Order{Replicas: replicas}}
+	return o.send(cmd, "resize")
+}
+
 func parseConfigArgs(args []string) (req server.ConfigRequest, err error) {
 	if len(args) == 0 {
 		return req, nil
@@ -54,7 +70,7 @@ func parseConfigArgs(args []string) (req server.ConfigRequest, err error) {
 		return req, fmt.Errorf("unexpected arguments %q; give none, or 'set NAME VALUE'", strings.Join(args, " "))
 	}
 	if _, err := cluster.SettingNamed(args[1]); err != nil {
-		return req, err
+		return req, fmt.Errorf("%w, replicas", err)
 	}
 	if err := checkSeparators(args[2]); err != nil {
 		return req, fmt.Errorf("%s %q: %w", args[1], args[2], err)
@@ -67,10 +83,13 @@ func parseConfigArgs(args []string) (req server.ConfigRequest, err error) {
 	return req, nil
 }
 
-func printSettings(w io.Writer, s cluster.Settings) {
+func printSettings(w io.Writer, s server.Configuration) {
 	table := newTable(w, "SETTING\tVALUE\tMEANING")
 	for _, x := range cluster.AllSettings {
-		fmt.Fprintf(table, "%s\t%v\t%s\n", x.Name, x.Get(s), x.Help)
+		fmt.Fprintf(table, "%s\t%v\t%s\n", x.Name, x.Get(s.Settings), x.Help)
+	}
+	if s.Replicas != 0 {
+		fmt.Fprintf(table, "replicas\t%d\thow many nodes keep each group\n", s.Replicas)
 	}
 	table.Flush()
 	if s.Version == 0 {

@@ -44,9 +44,11 @@ func newOrderer(cmd *cobra.Command) *orderer {
 }
 
 // run sends the order as the verb that is cmd's name.
-func (o *orderer) run(cmd *cobra.Command) error {
+func (o *orderer) run(cmd *cobra.Command) error { return o.send(cmd, cmd.Name()) }
+
+func (o *orderer) send(cmd *cobra.Command, verb string) error {
 	var plan server.Plan
-	if err := o.admin(cmd.Context(), cmd.Name(), o.Order, &plan); err != nil {
+	if err := o.admin(cmd.Context(), verb, o.Order, &plan); err != nil {
 		return err
 	}
 	out, notes := cmd.OutOrStdout(), cmd.ErrOrStderr()

@@ -53,7 +53,7 @@ func printStatus(w io.Writer, s server.Status) {
 	groups.Flush()
 
 	fmt.Fprintln(w)
-	nodes := newTable(w, "NODE\tSTATE\tZONE\tREPLICAS\tLEADERS\tADDR\tPEER\tADMIN")
+	nodes := newTable(w, "NODE\tSTATE\tZONE\tREPLICAS\tLEADERS\tADDR\tPEER\tADMIN\tRELEASE")
 	for _, n := range s.Nodes {
 		state := "DOWN"
 		if n.Up {
@@ -75,12 +75,15 @@ func printStatus(w io.Writer, s server.Status) {
 		if n.Draining {
 			state += ", draining"
 		}
-		fmt.Fprintf(nodes, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", n.Name, state, cmp.Or(n.Zone, "-"), n.Replicas, n.Leaders, n.Addr, n.Peer, n.Admin)
+		fmt.Fprintf(nodes, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", n.Name, state, cmp.Or(n.Zone, "-"), n.Replicas, n.Leaders, n.Addr, n.Peer, n.Admin, cmp.Or(n.Release.Name, "-"))
 	}
 	nodes.Flush()
 
 	if s.Settings.Version != 0 {
 		fmt.Fprintf(w, "\nsettings: %s", settingsLine(s.Settings))
+	}
+	if s.Level != 0 {
+		fmt.Fprintf(w, "\nlevel: %d", s.Level)
 	}
 	fmt.Fprintf(w, "\ncluster %s: %d of %d nodes up, %d of %d groups led\n", s.Cluster, up, len(s.Nodes), led, len(s.Groups))
 	if s.Salvaged {
@@ -89,6 +92,9 @@ func printStatus(w io.Writer, s server.Status) {
 		fmt.Fprintln(w, "The placement group has no leader. Reads and writes do not need it; joins and moves do.")
 	} else if s.Paused {
 		fmt.Fprintln(w, "Placement is paused. 'verdict pause --undo' resumes it.")
+	}
+	if slices.ContainsFunc(s.Nodes, func(n server.NodeStatus) bool { return n.Release.Newest > s.Level }) {
+		fmt.Fprintln(w, "An upgrade is not finalized yet. See 'verdict upgrade status'.")
 	}
 	printFailures(w, s)
 	printRoom(w, s.Nodes)

@@ -50,6 +50,7 @@ func (r *roster) update(m *cluster.Map, now time.Time) map[cluster.NodeID]string
 
 // setPeers tells the transport where m's nodes are, and which of their processes have been replaced.
 func (n *Node) setPeers(m *cluster.Map) {
+	n.peers.SetLevel(m.CurrentLevel())
 	n.peers.SetPeers(n.roster.update(m, time.Now()))
 	for _, node := range m.Nodes {
 		n.peers.NoteIncarnation(node.ID, node.Incarnation)

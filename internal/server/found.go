@@ -69,6 +69,8 @@ type description struct {
 	Wanted  string       `json:"wanted,omitempty"` // its --cluster
 	Clock   int64        `json:"clock"`            // Unix milliseconds
 
+	Levels cluster.Levels `json:"levels"`
+
 	Restoring bool `json:"restoring,omitempty"` // see [record.Restoring]
 
 	Flags cluster.Choices `json:"flags,omitempty"` // that it was given for the cluster's settings
@@ -77,6 +79,7 @@ type description struct {
 func (s *server) describe(context.Context, none) (description, error) {
 	r := s.record.Load()
 	d := description{Node: s.listing(), Folder: r.Folder, Wanted: s.cfg.Cluster, Clock: time.Now().UnixMilli(), Flags: s.cfg.Settings, Restoring: r.Restoring}
+	d.Levels = cluster.OwnLevels()
 	if r.Map != nil {
 		d.Cluster, d.Name = r.Map.Cluster, r.Map.Name
 	}
@@ -257,6 +260,9 @@ func (s *server) giveCharter(context.Context, none) (*Charter, error) {
 }
 
 func drawUp(nodes []description, req InitRequest) (c *Charter, err error) {
+	if err := checkFounders(nodes); err != nil {
+		return nil, err
+	}
 	c = &Charter{Folders: map[string]string{}}
 	var listings []cluster.Node
 	for _, d := range nodes {

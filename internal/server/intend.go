@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// An Order is the argument of the verbs drain, move, rebalance, remove and pause.
+// An Order is the argument of the verbs drain, move, rebalance, resize, remove and pause.
 type Order struct {
 	DryRun bool              `json:"dry_run"`
 	Node   string            `json:"node"`   // drain, remove
@@ -19,6 +19,7 @@ type Order struct {
 	From   string            `json:"from"`   // move; by default the busiest
 	To     string            `json:"to"`     // move; by default the idlest
 
+	Replicas   int  `json:"replicas,omitempty"`    // resize
 	CrowdZones bool `json:"crowd_zones,omitempty"` // drain: also if more of a group's replicas then share a zone
 }
 
@@ -113,6 +114,12 @@ func (s *server) move(ctx context.Context, o Order) (Plan, error) {
 func (s *server) rebalance(ctx context.Context, o Order) (Plan, error) {
 	return s.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
 		return placement.Rebalance(m, v), nil
+	}, func(*cluster.Map, *cluster.Group) bool { return true })
+}
+
+func (s *server) resize(ctx context.Context, o Order) (Plan, error) {
+	return s.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
+		return placement.Resize(m, v, o.Replicas)
 	}, func(*cluster.Map, *cluster.Group) bool { return true })
 }
 

@@ -30,6 +30,8 @@ type application struct {
 	// For an empty folder:
 	Folder  string `json:"folder,omitempty"`
 	Cluster string `json:"cluster,omitempty"` // its --cluster
+
+	Levels cluster.Levels `json:"levels,omitzero"`
 }
 
 type admission struct {
@@ -111,7 +113,7 @@ func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes) (
 		return admission{Wait: fmt.Sprintf("--join leads to different clusters that are both named %s: %s and %s; correct --join, or give one of those two as --cluster",
 			name, d.Cluster, found.rival(d))}, nil
 	}
-	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder, Cluster: d.Cluster})
+	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder, Cluster: d.Cluster, Levels: cluster.OwnLevels()})
 }
 
 // namesakes keeps the last answer of each address in --join, since two clusters may have been given one name.

@@ -28,3 +28,41 @@ func TestAFolderIsAcceptedOnlyAtALevelThatTheReleaseSupports(t *testing.T) {
 		}
 	}
 }
+
+func TestAPinShutsOutEarlierReleasesAndLeavesTheLevel(t *testing.T) {
+	var w recordWriter
+	var stored []byte
+	before := record{Map: &cluster.Map{Cluster: "c", Level: cluster.OldestLevel}}
+	pinned := before
+	pinned.pin = cluster.NewestLevel
+	for _, r := range []record{pinned, before} { // a save of the map may come late
+		if err := w.write(func(_ string, text []byte) error { stored = text; return nil }, mapFile, func() *record { return &r }); err != nil {
+			t.Fatal(err)
+		}
+		var byEarlier record
+		if err := json.Unmarshal(stored, &byEarlier); err != nil || byEarlier.Map.Level != cluster.NewestLevel {
+			t.Errorf("a release that knows of no pins would start on %s: %v", stored, err)
+		}
+		got, err := decodeRecord(stored)
+		if err != nil || got.Map.Level != cluster.OldestLevel || got.pin != cluster.NewestLevel {
+			t.Errorf("%s reads as %+v, %v", stored, got, err)
+		}
+	}
+}
+
+func TestTheLevelRisesOnlyIfEveryListedFolderIsPinned(t *testing.T) {
+	pinned := []folderID{{1, 0}, {2, 5}}
+	for n, rises := range map[cluster.Node]bool{{ID: 2, Incarnation: 5}: true, {ID: 2, Incarnation: 6}: false, {ID: 3}: false} {
+		m, err := withLevel(&cluster.Map{Nodes: []cluster.Node{{ID: 1}, n}}, cluster.NewestLevel, pinned)
+		if rises != (err == nil) || rises && m.Level != cluster.NewestLevel {
+			t.Errorf("with %+v: %+v, %v", n, m, err)
+		}
+	}
+}
+
+func TestAClusterIsNotFoundedOnMixedReleases(t *testing.T) {
+	nodes := []description{{Node: cluster.Node{Name: "new"}, Levels: cluster.OwnLevels()}, {Node: cluster.Node{Name: "old"}}}
+	if _, err := drawUp(nodes, InitRequest{Groups: 1}); err == nil || !strings.Contains(err.Error(), "release of old") {
+		t.Errorf("got %v", err)
+	}
+}

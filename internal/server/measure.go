@@ -37,8 +37,9 @@ func (s *server) Measure() admin.Measures {
 		Ready: s.Ready() == nil, Store: s.store.Stats(), Syncs: s.syncs.read(),
 		ElectionTimeout: s.electionTimeout().Seconds(), MemoryLimit: s.cfg.MemoryLimit,
 	}
-	m.Flow = s.api.Flow()
+	m.Flow, m.Release = s.api.Flow(), s.release()
 	if s.isMember() {
+		m.Level = s.cached().CurrentLevel()
 		m.Sum, m.Marks, m.Replicas, m.Trouble = s.node.Measure(), s.node.Marks(), s.node.Replicas(), s.node.Trouble()
 		m.Room, m.BackedUp = s.node.Room(), s.cached().BackedUp
 	}

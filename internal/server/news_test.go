@@ -168,7 +168,7 @@ func TestAnEmptyNodeIsNotAdmittedInThePlaceOfOneThatHasBeenRemoved(t *testing.T)
 
 	empty := removed
 	empty.ID = 0
-	a := ask[admission](r, 0, "join", application{Node: empty, Folder: "empty", Cluster: m.Cluster})
+	a := ask[admission](r, 0, "join", application{Node: empty, Folder: "empty", Cluster: m.Cluster, Levels: cluster.OwnLevels()})
 	if a.Map == nil {
 		return // it would ask again
 	}

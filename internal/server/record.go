@@ -1,9 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,6 +45,8 @@ type record struct {
 	Replacements []cluster.Node `json:"replacements,omitempty"` // that Map lacks; see [server.publishReplacements]
 
 	current *cluster.Map // Map with Replacements in it; see [record.setMap]
+
+	pin cluster.Level // see [storedRecord]
 
 	moves map[cluster.NodeID]move // never stored; see [server.noteAddress]
 }
@@ -114,7 +116,7 @@ func (s *server) loadRecord() error {
 func readRecord(readFile func(string) ([]byte, error), file string) (r record, err error) {
 	text, err := readFile(file)
 	if err == nil {
-		err = json.Unmarshal(text, &r)
+		r, err = decodeRecord(text)
 	}
 	if err == nil && r.Map != nil {
 		r.setMap(r.Map, r.Replacements)
@@ -123,11 +125,7 @@ func readRecord(readFile func(string) ([]byte, error), file string) (r record, e
 }
 
 func (s *server) writeRecord(r *record, file string) error {
-	text, err := json.Marshal(r)
-	if err != nil {
-		return err
-	}
-	return s.store.WriteFile(file, text)
+	return s.records.write(s.store.WriteFile, file, func() *record { return r })
 }
 
 // setRecord makes r the record, once it is durable in both files.
@@ -269,7 +267,7 @@ func (s *server) whyStop(r *record) error {
 	} else if r.replaced() {
 		return s.errReplaced()
 	}
-	return r.Map.CurrentLevel().Check()
+	return cmp.Or(r.Map.CurrentLevel().Check(), max(r.Map.CurrentLevel(), r.pin).Check())
 }
 
 // keepMap saves each new map, apart from [server.adopt] so that a stalled disk

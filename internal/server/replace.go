@@ -26,6 +26,9 @@ func (s *server) admitEmpty(ctx context.Context, app application) (admission, er
 	case r.Charter != nil && r.Charter.Folders[n.Name] == n.Folder:
 		return admission{Map: r.Map, Charter: r.Charter}, nil
 	}
+	if err := app.Levels.Check(r.Map.CurrentLevel()); err != nil {
+		return admission{Refusal: err.Error()}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, workTimeout) // so that no survey is acted on after a long pause
 	defer cancel()
 
@@ -40,6 +43,9 @@ func (s *server) admitEmpty(ctx context.Context, app application) (admission, er
 		}
 	}
 	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+		if err := app.Levels.Check(m.CurrentLevel()); err != nil {
+			return nil, err
+		}
 		if old, listed := m.Named(n.Name); listed && old.Folder != n.Folder {
 			if err := s.checkReplacement(ctx, surveyed, m, reports, n); err != nil {
 				return nil, err

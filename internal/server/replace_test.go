@@ -37,7 +37,7 @@ func (r *rig) empty(i int, through ...int) {
 // applicationOf returns what node i would send to the member, if its folder were empty.
 func (r *rig) applicationOf(i, member int) application {
 	d := ask[description](r, i, "describe", nil)
-	return application{Node: d.Node, Folder: d.Folder, Cluster: ask[description](r, member, "describe", nil).Cluster}
+	return application{Node: d.Node, Levels: d.Levels, Folder: d.Folder, Cluster: ask[description](r, member, "describe", nil).Cluster}
 }
 
 // admitted applies at the member until that gives a map, and returns the applicant's listing.

@@ -113,9 +113,20 @@ func withSettings(m *cluster.Map, c cluster.Choices) *cluster.Map {
 	return m
 }
 
-// A ConfigRequest is the argument of the verb config, whose reply is the [cluster.Settings].
+// A ConfigRequest is the argument of the verb config, whose reply is a [Configuration].
 type ConfigRequest struct {
 	Set cluster.Choices `json:"set"` // empty to change nothing
+}
+
+// A Configuration is the settings, and the number of replicas, which the verb resize changes.
+type Configuration struct {
+	cluster.Settings
+	Replicas int `json:"replicas,omitempty"`
+}
+
+func (s *server) config(ctx context.Context, req ConfigRequest) (Configuration, error) {
+	settings, err := s.configure(ctx, req)
+	return Configuration{settings, s.cached().Replicas}, err
 }
 
 // configure returns the settings. If it changes any, it returns once the change holds.

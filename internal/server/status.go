@@ -19,6 +19,7 @@ type Status struct {
 	Cluster   string        `json:"cluster"`
 	Name      string        `json:"name,omitempty"` // if one was chosen
 	Version   uint64        `json:"version"`
+	Level     cluster.Level `json:"level"`
 	Succeeds  []string      `json:"succeeds,omitempty"` // see [cluster.Map]
 	Salvaged  bool          `json:"salvaged,omitempty"` // a salvage of this cluster has begun
 	Paused    bool          `json:"paused"`
@@ -39,6 +40,8 @@ type NodeStatus struct {
 	Leaders  int    `json:"leaders"`
 
 	Room room.Report `json:"room,omitzero"`
+
+	Release cluster.Release `json:"release,omitzero"` // if it is up
 
 	Suspected bool `json:"suspected,omitempty"` // most of its neighbours find it silent or slow
 	Avoided   bool `json:"avoided,omitempty"`   // it is suspected, or was lately, and gets no leaderships
@@ -77,6 +80,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 	v := found.view(m)
 	status := Status{Cluster: m.Cluster, Name: m.Name, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
 	status.Settings, status.Succeeds, status.Salvaged = m.Settings, m.Succeeds, v.SalvageBegun()
+	status.Level = m.CurrentLevel()
 	status.Outages = describeOutages(m, placement.Outages(m, v))
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for g := range cluster.GroupID(len(m.Groups)) {
@@ -97,6 +101,9 @@ func statusOf(m *cluster.Map, found findings) Status {
 		node := NodeStatus{
 			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Room: report.Room,
 			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,
+		}
+		if up {
+			node.Release = cluster.Release{Name: report.Release.Name, Levels: report.Release.Explicit()}
 		}
 		if err := found.failures[n.ID]; err != nil {
 			node.Failure = err.Error()

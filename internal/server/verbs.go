@@ -26,15 +26,19 @@ func (s *server) adminVerbs() verbs {
 		"drain":     memberVerb(s, s.drain),
 		"move":      memberVerb(s, s.move),
 		"rebalance": memberVerb(s, s.rebalance),
+		"resize":    memberVerb(s, s.resize),
 		"remove":    memberVerb(s, s.remove),
 		"pause":     memberVerb(s, s.pause),
-		"config":    memberVerb(s, s.configure),
+		"config":    memberVerb(s, s.config),
 		"progress":  memberVerb(s, s.progress),
 		"change":    memberVerb(s, s.change),
 		"recover":   memberVerb(s, s.recoverGroups),
 		"backup":    memberVerb(s, s.forwardBackup),
 		"backed-up": memberVerb(s, s.noteBackup),
 		"salvage":   memberVerb(s, s.salvage),
+
+		"upgrade-status":   memberVerb(s, s.upgradeStatus),
+		"upgrade-finalize": memberVerb(s, s.finalizeUpgrade),
 
 		"restore-plan":  verb(s.planRestore),
 		"restore-load":  verb(s.forwardPiece),
@@ -60,6 +64,7 @@ func (s *server) peerVerbs() verbs {
 		"transfer": memberVerb(s, s.transfer),
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
+		"pin-level":    memberVerb(s, s.pinLevel),
 		"whereabouts":  memberVerb(s, s.whereabouts),
 		"backup":       memberVerb(s, s.backup),
 		"restore-load": verb(s.loadPiece),

@@ -38,10 +38,12 @@ func (d *draft) intends(g cluster.GroupID, node cluster.NodeID) bool {
 	return slices.Contains(d.Group(g).Intended, node)
 }
 
-// swap intends g for to in place of from. If from is zero, g grows.
+// swap intends g for to in place of from. If from is zero, g grows, and if to is, it shrinks.
 func (d *draft) swap(g cluster.GroupID, from, to cluster.NodeID) {
 	nodes := slices.DeleteFunc(slices.Clone(d.Group(g).Intended), func(n cluster.NodeID) bool { return n == from })
-	nodes = append(nodes, to)
+	if to != 0 {
+		nodes = append(nodes, to)
+	}
 	slices.Sort(nodes)
 	d.Group(g).Intended = nodes
 	if g != cluster.PlacementGroup {

@@ -44,6 +44,8 @@ type Config struct {
 	MaxDisk  int64         // bytes in Dir beyond which the run stops and fails
 	Check    check.Options
 	Progress io.Writer
+
+	UpgradeFrom string // an earlier release's binary to begin with; the faults then come twice, see [run.upgrade]
 }
 
 // A Result is what a run did and found.
@@ -107,7 +109,7 @@ type run struct {
 
 func start(ctx context.Context, cfg Config) (_ *run, err error) {
 	r := &run{Config: cfg, network: NewNetwork()}
-	cfg.Cluster.Advertise = r.network.front
+	cfg.Cluster.Advertise, cfg.Cluster.NodeBinary = r.network.front, cfg.UpgradeFrom
 	if r.cluster, err = local.Start(ctx, cfg.Cluster); err != nil {
 		r.network.Close()
 		return nil, err
@@ -148,7 +150,19 @@ func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
 	}
 	defer l.close()
 	r.began = time.Now()
-	result.Faults, err = r.torment(ctx, deck, l)
+	result.Faults = map[string]int{}
+	torment := func() error {
+		struck, err := r.torment(ctx, deck, l)
+		for name, n := range struck {
+			result.Faults[name] += n
+		}
+		return err
+	}
+	if r.UpgradeFrom == "" {
+		err = torment()
+	} else {
+		err = r.upgrade(ctx, torment)
+	}
 	result.Seconds, result.Answered = time.Since(r.began).Seconds(), l.answered()
 	if err == nil {
 		r.logf("settling open requests, and reading every key back")

@@ -71,7 +71,8 @@ func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[st
 	struck = map[string]int{}
 	rng := rand.New(rand.NewPCG(r.Seed, 0))
 	var hand []fault
-	for err == nil && (time.Since(r.began) < r.Duration || r.Duration == 0 && len(struck) < len(deck)) {
+	began := time.Now()
+	for err == nil && (time.Since(began) < r.Duration || r.Duration == 0 && len(struck) < len(deck)) {
 		if len(hand) == 0 {
 			hand = slices.Clone(deck)
 			rng.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })

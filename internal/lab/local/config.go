@@ -17,6 +17,8 @@ type Config struct {
 	Dir    string
 	Binary string // the verdict command; by default, this process's own
 
+	NodeBinary string // the one that nodes run, if it is another
+
 	// The shape. A Dir that already holds a cluster keeps the shape that it has.
 	Nodes    int  // 5
 	Groups   int  // 64

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ type Node struct {
 	AdvertisedAddr    string // see Config.Advertise
 	AdvertisedPeer    string
 	Data              string // its data folder
+	Binary            string // the verdict command of its next start; by default, the cluster's
 	Log               string // the file that all its processes write to
 
 	cluster *Cluster
@@ -111,7 +113,7 @@ const leastMemory = 128 << 20
 func (n *Node) serveArgv() []string {
 	cfg := &n.cluster.cfg
 	argv := []string{
-		cfg.Binary, "serve", "--name", n.Name, "--data", n.Data,
+		cmp.Or(n.Binary, cfg.NodeBinary, cfg.Binary), "serve", "--name", n.Name, "--data", n.Data,
 		"--addr", n.Addr, "--peer", n.Peer, "--admin", n.Admin,
 	}
 	if n.cluster.name != "" { // an older layout lacks it

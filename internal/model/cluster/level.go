@@ -1,7 +1,5 @@
 package cluster
 
-import "fmt"
-
 // A Level names a set of formats: those of logs, entries, snapshots, backups and peer
 // messages. A cluster has one level, which is in its [Map] and only rises. A node writes
 // and sends nothing above that level, so releases that share it can serve together.
@@ -28,15 +26,7 @@ const (
 const firstLevel Level = 8
 
 // Check returns an error if this release cannot be a member of a cluster at level l.
-func (l Level) Check() error {
-	switch {
-	case l > NewestLevel:
-		return fmt.Errorf("the cluster is at level %d, and this release supports only up to level %d; run a newer release", l, NewestLevel)
-	case l < OldestLevel:
-		return fmt.Errorf("the cluster is at level %d, and this release needs level %d; upgrade through the releases in between", l, OldestLevel)
-	}
-	return nil
-}
+func (l Level) Check() error { return OwnLevels().Check(l) }
 
 // CurrentLevel returns the cluster's level.
 func (m *Map) CurrentLevel() Level { return max(m.Level, firstLevel) }

@@ -53,7 +53,7 @@ func (t *Transport) dialWatched(ctx context.Context, addr string, to cluster.Nod
 		Resolver:    t.cfg.Names,
 		AwaitLookup: lane == Calls,
 		Connect: func(ctx context.Context, record string) (*conn, error) {
-			return t.dialRecord(ctx, record, Preamble{Lane: lane, TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}, reached)
+			return t.dialRecord(ctx, record, Preamble{Lane: lane, Levels: t.levels(lane), TLS: t.cfg.TLS != nil, From: self.node, To: to, Cluster: self.cluster, Incarnation: self.incarnation}, reached)
 		},
 		Close: func(c *conn) { c.Close() },
 	}.Dial(ctx, addr)
@@ -190,6 +190,8 @@ func (t *Transport) vet(p Preamble) error {
 		return errStranger
 	case p.Lane != Calls && t.superseded(p): // by a call it can still find that out
 		return errSuperseded
+	case p.Levels.Newest < t.levels(p.Lane).Oldest:
+		return fmt.Errorf("the cluster is at level %d, which the caller does not support; upgrade it", t.level.Load())
 	}
 	return nil
 }

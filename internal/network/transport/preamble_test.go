@@ -22,3 +22,18 @@ func TestReleasesTalkIfTheyShareALevel(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleaseBelowTheClustersLevelGetsCallsButNoLane(t *testing.T) {
+	_, b := pair(t, Config{})
+	earlier := cluster.Levels{Oldest: cluster.OldestLevel, Newest: cluster.OldestLevel}
+	for _, level := range []cluster.Level{cluster.OldestLevel, cluster.NewestLevel} {
+		b.SetLevel(level)
+		for lane := range Calls + 1 {
+			welcome := lane == Calls || level == cluster.OldestLevel
+			err := b.vet(Preamble{Lane: lane, From: 1, To: 2, Cluster: "c", Levels: earlier})
+			if offered := b.levels(lane).Oldest <= earlier.Newest; welcome != (err == nil) || welcome != offered {
+				t.Errorf("at level %d, lane %d is offered at %v, and its caller gets %v", level, lane, b.levels(lane), err)
+			}
+		}
+	}
+}

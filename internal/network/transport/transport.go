@@ -107,6 +107,7 @@ type Transport struct {
 	warnings   rate.Sometimes
 	renewed    atomic.Pointer[tls.Config] // as of the last RenewTLS
 
+	level        atomic.Uint32 // see [Transport.SetLevel]
 	predecessors atomic.Pointer[[]string]
 
 	mu           sync.Mutex

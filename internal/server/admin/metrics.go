@@ -39,6 +39,9 @@ type Measures struct {
 	MemoryLimit     int64   // 0 if there is none
 	Room            room.Report
 	BackedUp        int64 // see cluster.Map
+
+	Release cluster.Release
+	Level   cluster.Level // 0 until the node is a member
 }
 
 func metrics(own []prometheus.Collector) http.Handler {
@@ -102,6 +105,9 @@ func (s sheet) outcomes(request string, counts *tally.Outcomes) {
 
 func (s sheet) node(m *Measures) {
 	s.gauge("ready", "Whether /readyz says ok.", bit(m.Ready))
+	s.gauge("build_info", "Always 1. Its label names the node's release.", 1, "release", m.Release.Name)
+	s.gauge("newest_level", "The newest level that this node's release supports.", float64(m.Release.Newest))
+	s.gauge("cluster_level", "The cluster's level, as this node knows it; 0 until it is a member.", float64(m.Level))
 	s.gauge("election_timeout_seconds", "The configured election timeout.", m.ElectionTimeout)
 	s.counter("paused_seconds_total", "Time for which the process was paused or starved. Other durations leave it out.", m.Paused.Seconds())
 	backupAge := math.Inf(1)

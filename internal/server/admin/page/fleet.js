@@ -27,7 +27,7 @@ function nodeCell(n, groups) {
     tone: !n.up ? 'bad' : n.trouble ? 'warn' : n.draining ? 'move' : n.leaders ? 'good lead' : 'good',
     content: [html('b', {}, n.name), html('span', {}, n.addr), html('span', {}, state)],
     related: groups.filter(g => g.related.includes(`node ${n.name}`)).map(g => g.key),
-    detail: [n.name, n.zone, n.addr, state, n.draining && 'draining', n.trouble].filter(Boolean).join(' · '),
+    detail: [n.name, n.zone, n.addr, n.release?.name, state, n.draining && 'draining', n.trouble].filter(Boolean).join(' · '),
   };
 }
 

@@ -30,10 +30,17 @@ function duration(ns) {
   return `${ns / size} ${unit}`;
 }
 
-function drawSettings({settings: s}) {
+// releases counts the nodes that run each release.
+function releases(nodes) {
+  const names = nodes.filter(n => n.release).map(n => n.release.name ?? 'an earlier release');
+  return [...new Set(names)].map(name => `${name} on ${count(names.filter(other => other === name).length, 'node')}`);
+}
+
+function drawSettings({settings: s, level, nodes}) {
   $('#settings').textContent = s ? [
     `election timeout ${duration(s.election_timeout_ns)}`, `grace ${duration(s.grace_ns)}`, `retention ${duration(s.retention_ns)}`,
     s.replace_after_ns ? `dead nodes replaced after ${duration(s.replace_after_ns)}` : 'dead nodes never replaced',
+    `level ${level}`, ...releases(nodes),
   ].join(' · ') : '';
 }
 

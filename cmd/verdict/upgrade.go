@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhoe/verdict/internal/server"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "upgrade status|finalize",
+		Short: "Show the nodes' releases, or finish an upgrade",
+		Long: `A cluster has one level, which fixes its formats on disk and between nodes. Releases that
+support that level serve together, so nodes are upgraded one at a time, and can go back.
+
+'status' shows each node's release, the cluster's level, and what keeps it from rising.
+
+'finalize' raises the level to the newest that the nodes support, while the cluster serves.
+It needs an answer from every node. Afterwards the earlier release refuses to start, and
+that cannot be undone. If the level is the newest already, it changes nothing.`,
+		Example:   "  verdict upgrade status\n  verdict upgrade finalize",
+		ValidArgs: []string{"status", "finalize"},
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+	}
+	r := newSlowRemote(cmd, 2*time.Minute)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var u server.Upgrade
+		if err := r.admin(cmd.Context(), "upgrade-"+args[0], nil, &u); err != nil {
+			return err
+		}
+		if r.json {
+			return printJSON(cmd.OutOrStdout(), u)
+		}
+		printUpgrade(cmd.OutOrStdout(), u)
+		return nil
+	}
+	root.AddCommand(cmd)
+}
+
+func printUpgrade(w io.Writer, u server.Upgrade) {
+	table := newTable(w, "NODE\tRELEASE\tLEVELS")
+	for _, n := range u.Nodes {
+		if n.Up {
+			fmt.Fprintf(table, "%s\t%s\t%d to %d\n", n.Name, cmp.Or(n.Release.Name, "-"), n.Release.Oldest, n.Release.Newest)
+		} else {
+			fmt.Fprintf(table, "%s\tDOWN\t-\n", n.Name)
+		}
+	}
+	table.Flush()
+	fmt.Fprintf(w, "\nThe cluster is at level %d", u.Level)
+	switch {
+	case u.Target == u.Level:
+		fmt.Fprintln(w, ", the newest that its nodes support.")
+	case len(u.Obstacles) == 0:
+		fmt.Fprintf(w, ". 'verdict upgrade finalize' raises it to %d, after which the earlier release cannot return.\n", u.Target)
+	default:
+		fmt.Fprintf(w, ", and cannot rise to %d yet:\n", u.Target)
+	}
+	for _, obstacle := range u.Obstacles {
+		fmt.Fprintf(w, "  %s.\n", obstacle)
+	}
+}

@@ -1,0 +1,41 @@
+package chaos
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+)
+
+// upgrade takes the cluster from the earlier release to its own. It calls torment while
+// both releases serve, goes back, upgrades every node, finalizes, and calls torment again.
+func (r *run) upgrade(ctx context.Context, torment func() error) error {
+	nodes := r.cluster.Nodes()
+	half := nodes[:len(nodes)/2]
+	return inTurn(
+		func() error { return r.restartWith(ctx, "upgrade", r.Cluster.Binary, half) },
+		torment,
+		func() error { return r.restartWith(ctx, "upgrade", r.Cluster.Binary, nodes[len(half):]) },
+		func() error { return r.restartWith(ctx, "roll back", r.UpgradeFrom, nodes) },
+		func() error { return r.restartWith(ctx, "upgrade", r.Cluster.Binary, nodes) },
+		func() error {
+			r.logf("finalize")
+			_, err := r.cluster.Run(ctx, "upgrade", "finalize")
+			return err
+		},
+		torment,
+	)
+}
+
+// restartWith restarts nodes one at a time, with another binary.
+func (r *run) restartWith(ctx context.Context, why, binary string, nodes []*local.Node) error {
+	rng := rand.New(rand.NewPCG(r.Seed, 1))
+	for _, n := range nodes {
+		n.Binary = binary
+		s := &strike{r, rng, fault{name: why, victims: 1}, ctx, []*local.Node{n}}
+		if err := s.restart(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
