@@ -123,6 +123,14 @@ func (in *inbox) deliver(from cluster.NodeID, lane message.Lane, messages []mess
 	})
 }
 
+// noteData tells the monitor of a frame of data that has left nothing for the shards.
+func (in *inbox) noteData(from cluster.NodeID) {
+	in.put(func() shardSet {
+		in.news.dataFrom = append(in.news.dataFrom, from)
+		return 0
+	})
+}
+
 func writesIn(body message.Body) int {
 	switch body := body.(type) {
 	case *message.Forward:

@@ -86,6 +86,7 @@ type Node struct {
 	shards     []*shard
 	inbox      *inbox
 	outbox     outbox
+	responders responders
 	clock      clock
 	sender     sender
 	neighbours *neighbours // the sender drives these four
@@ -153,6 +154,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	n.clock.started = time.Now()
 	n.inbox = newInbox(len(groups), func(i int) { n.shards[i].task.Wake() })
+	n.responders = newResponders(m.GroupIDs())
 	n.outbox = outbox{peers: tr, lanes: map[destination]*outLane{}}
 	n.sender = sender{node: n, settings: settings, task: n.loops.NewTask(reactor.Send, n.sender.run)}
 	n.neighbours = newNeighbours(n)
@@ -177,7 +179,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	st.Notify(n.wakeForDisk)
 	n.sender.run() // so that the first turns know of the node's room and its disk
 	n.wakeShards()
-	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{n.inbox, tr, n.sender.task, n.clock.started})
+	tr.Join(m.Cluster, cfg.Self, cfg.Incarnation, receiver{n.inbox, n.responders, tr, n.sender.task, n.clock.started})
 	return n
 }
 

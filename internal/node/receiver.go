@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -12,10 +13,11 @@ import (
 
 // A receiver is the node as its transport sees it.
 type receiver struct {
-	inbox   *inbox
-	peers   *transport.Transport
-	sender  *reactor.Task // it drives the monitor
-	started time.Time     // the node's clock
+	inbox      *inbox
+	responders responders
+	peers      *transport.Transport
+	sender     *reactor.Task // it drives the monitor
+	started    time.Time     // the node's clock
 }
 
 // messageLists holds the lists into which frames are decoded.
@@ -30,11 +32,17 @@ func (r receiver) Deliver(from cluster.NodeID, lane transport.Lane, frame []byte
 	if lane == transport.Control {
 		answerPings(r.peers, messages, time.Since(r.started))
 	}
-	r.inbox.deliver(from, message.Lane(lane), messages, len(frame))
+	rest := r.responders.answer(r.peers, from, messages)
+	if len(rest) < len(messages) && !slices.ContainsFunc(rest, forShard) {
+		r.inbox.noteData(from)
+	}
+	r.inbox.deliver(from, message.Lane(lane), rest, len(frame))
 	r.sender.Wake()
 	*list = emptied(messages)
 	messageLists.Put(list)
 	return nil
 }
+
+func forShard(m message.Message) bool { return !m.ForMonitor() }
 
 func (r receiver) Down(from cluster.NodeID) { r.inbox.down(from) }

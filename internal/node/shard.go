@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/readindex"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -95,6 +96,11 @@ func (s *shard) Transmit(to cluster.NodeID, m message.Message) {
 
 // Changed implements [host.Outside].
 func (s *shard) Changed(g cluster.GroupID, view cluster.Group) { s.node.atlas.update(g, view) }
+
+// SetResponder implements [host.Outside].
+func (s *shard) SetResponder(g cluster.GroupID, r readindex.Responder) {
+	s.node.responders[g].Store(&r)
+}
 
 // backlog is [world.Lanes]. It does not know what other shards are about to send.
 func (s *shard) backlog(to cluster.NodeID, lane message.Lane) world.Backlog {

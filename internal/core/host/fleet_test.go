@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/readindex"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -26,6 +27,8 @@ func (v *void) Transmit(to cluster.NodeID, _ message.Message) {
 	v.peers[to] = true
 	v.messages++
 }
+
+func (*void) SetResponder(cluster.GroupID, readindex.Responder) {}
 
 func (*void) Changed(cluster.GroupID, cluster.Group) {}
 

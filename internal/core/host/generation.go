@@ -82,6 +82,7 @@ func (g *group) hold(r *replica.Replica, generation cluster.Generation) {
 		g.replica, g.halted = r, halted{}
 	}
 	g.generation, g.touched = generation, true
+	g.updateResponder()
 }
 
 func (g *group) beginRetiring(r *replica.Replica) {
