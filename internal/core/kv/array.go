@@ -24,6 +24,8 @@ func (a *array) at(i uint32) []byte {
 	return a.pages[i/a.perPage][start : start+a.size]
 }
 
+func (a *array) pageOf(i uint32) *[]byte { return &a.pages[i/a.perPage] }
+
 // push adds an element of undefined content, and returns its number.
 func (a *array) push() uint32 {
 	switch used := a.len * a.size; {

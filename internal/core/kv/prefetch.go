@@ -11,6 +11,7 @@ import (
 // be waited for at once.
 type prefetcher struct {
 	hashes []hash // of the expected keys
+	refs   []ref  // of those that have a record
 }
 
 const (
@@ -57,14 +58,23 @@ func (p *prefetcher) fetch(k *keyspace) {
 	p.hashes = p.hashes[:0]
 }
 
+// fetchRecords has a pass for each link of the chain: the segment, its slots, the page and the record.
 func (p *prefetcher) fetchRecords(k *keyspace) {
+	for _, h := range p.hashes {
+		prefetch.Shared(k.index.segment(h))
+	}
 	for _, h := range p.hashes {
 		prefetch.Bytes(k.index.near(h))
 	}
+	p.refs = p.refs[:0]
 	for _, h := range p.hashes {
 		for r := range k.index.find(h) {
-			prefetch.Bytes(k.records.at(r))
+			prefetch.Shared(k.records.classes[r.class()].pageOf(r.number()))
+			p.refs = append(p.refs, r)
 			break
 		}
+	}
+	for _, r := range p.refs {
+		prefetch.Bytes(k.records.at(r))
 	}
 }

@@ -123,7 +123,7 @@ func (s *State) List(dst command.Items, q command.Query, asOf int64, index uint6
 	hashes, next := s.keys.hashesFrom(p)
 	for i, h := range hashes {
 		if i%maxExpected == 0 {
-			ahead := prefetcher{hashes[i:min(i+maxExpected, len(hashes))]}
+			ahead := prefetcher{hashes: hashes[i:min(i+maxExpected, len(hashes))]}
 			ahead.fetch(&s.keys)
 		}
 		before := len(dst)
