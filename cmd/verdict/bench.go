@@ -65,7 +65,7 @@ the show gets 150,000 holds and 500,000 reads a second.`,
 		}
 		return b.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}
-	cmd.AddCommand(newBenchMerge(), newBenchClock(), newBenchFaults(), newBenchImpact())
+	cmd.AddCommand(newBenchMerge(), newBenchClock(), newBenchFaults(), newBenchFleet(), newBenchImpact())
 	root.AddCommand(cmd)
 }
 

@@ -195,21 +195,35 @@ func (c *Cluster) enlist(s site) (n *Node, err error) {
 
 // Add starts a new node, and waits until it has joined. Calls must not overlap.
 func (c *Cluster) Add(ctx context.Context) (*Node, error) {
-	s, err := c.freeSite(len(c.sites))
+	nodes, err := c.AddMany(ctx, 1)
 	if err != nil {
 		return nil, err
 	}
-	n, err := c.enlist(s)
-	if err != nil {
+	return nodes[0], nil
+}
+
+// AddMany is Add for nodes that start all at once.
+func (c *Cluster) AddMany(ctx context.Context, count int) (nodes []*Node, err error) {
+	for range count {
+		s, err := c.freeSite(len(c.sites))
+		if err != nil {
+			return nil, err
+		}
+		n, err := c.enlist(s)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, n)
+	}
+	for _, n := range nodes {
+		if err := n.Start(); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.await(ctx, nodes, "/readyz"); err != nil {
 		return nil, err
 	}
-	if err := n.Start(); err != nil {
-		return nil, err
-	}
-	if err := n.WaitReady(ctx); err != nil {
-		return nil, err
-	}
-	return n, errors.Join(c.writeLayout(), c.writeManifest())
+	return nodes, errors.Join(c.writeLayout(), c.writeManifest())
 }
 
 // Config returns the cluster's configuration, with the defaults filled in.

@@ -1,0 +1,118 @@
+package fleetbench
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// counters are what the nodes have spent so far. Those of the network are the whole machine's, and zero without /proc.
+type counters struct {
+	at                         time.Time
+	cpu, packets, bytes, dials float64
+}
+
+func readCounters(u local.Usage) counters {
+	c := counters{at: time.Now(), cpu: u.CPUSeconds}
+	self, err := procfs.Self()
+	if err != nil {
+		return c
+	}
+	devices, _ := self.NetDev()
+	c.packets, c.bytes = float64(devices["lo"].TxPackets), float64(devices["lo"].TxBytes)
+	if snmp, _ := self.Snmp(); snmp.ActiveOpens != nil {
+		c.dials = *snmp.ActiveOpens
+	}
+	return c
+}
+
+func (c counters) since(b counters) string {
+	s := c.at.Sub(b.at).Seconds()
+	return fmt.Sprintf("%.1f s, %.1f cores, %.0f packets/s, %.1f MB/s, %.0f dials/s",
+		s, (c.cpu-b.cpu)/s, (c.packets-b.packets)/s, (c.bytes-b.bytes)/s/1e6, (c.dials-b.dials)/s)
+}
+
+// phase runs f, and prints what that cost. A transfer of leadership counts as an election.
+func (t *trial) phase(name string, f func() error) error {
+	was, err := t.cluster.Status(t.ctx)
+	if err != nil {
+		return err
+	}
+	wait := t.profile(name, was)
+	defer wait()
+	before := readCounters(t.cluster.Usage())
+	if err := f(); err != nil {
+		return err
+	}
+	cost := readCounters(t.cluster.Usage()).since(before)
+	is, err := t.cluster.Status(t.ctx)
+	if err != nil {
+		return err
+	}
+	t.printf("%s: %s, %d elections, %d maps", name, cost, sumOfTerms(is)-sumOfTerms(was), is.Version-was.Version)
+	return nil
+}
+
+func sumOfTerms(m *cluster.Map) (sum uint64) {
+	for _, g := range m.GroupIDs() {
+		sum += m.Group(g).Term
+	}
+	return sum
+}
+
+// waitFor returns a function that waits for so many windows.
+func (t *trial) waitFor(windows time.Duration) func() error {
+	return func() error {
+		sleep.For(t.ctx, windows*t.Window)
+		return t.ctx.Err()
+	}
+}
+
+// profiledNodes is about how many nodes give a profile, besides the controller.
+const profiledNodes = 40
+
+// profile begins to take profiles for one window, if they are wanted.
+func (t *trial) profile(phase string, m *cluster.Map) (wait func()) {
+	if t.Profiles == "" {
+		return func() {}
+	}
+	var wg sync.WaitGroup
+	controller, _ := m.Node(m.Placement.Leader)
+	nodes := t.cluster.Running()
+	for i, n := range nodes {
+		name := n.Name
+		if name == controller.Name {
+			name = "controller"
+		} else if i%max(len(nodes)/profiledNodes, 1) != 0 {
+			continue
+		}
+		wg.Go(func() { t.saveProfile(n, fmt.Sprintf("%s-%s-%s.pprof", t.name, phase, name)) })
+	}
+	return wg.Wait
+}
+
+// saveProfile leaves no file if the node dies meanwhile.
+func (t *trial) saveProfile(n *local.Node, file string) {
+	res, err := http.Get(n.URL(fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(t.Window.Seconds(), 1))))
+	if err != nil {
+		return
+	}
+	defer res.Body.Close()
+	profile, err := io.ReadAll(res.Body)
+	if err == nil {
+		err = os.WriteFile(filepath.Join(t.Profiles, file), profile, 0o644)
+	}
+	if err != nil {
+		t.printf("no profile of %s: %v", n.Name, err)
+	}
+}
