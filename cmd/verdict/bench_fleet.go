@@ -32,6 +32,9 @@ the whole machine. The full size is meant for 32 cores and 64 GB. The cases:
 	f.Float64Var(&cfg.Size, "size", 1, "the `fraction` of the case's nodes, groups, connections and load")
 	f.DurationVar(&cfg.Window, "window", 5*time.Second, "the unit of time for the steady phases")
 	f.StringVar(&cfg.Profiles, "profiles", "", "write CPU profiles of some nodes in each phase to this `folder`")
+	// --exact-timers gains nothing: nodes then take half as much processor time again. It is off because 'verdict local'
+	// does not start a crowded cluster so. Use it to stand for another launcher. See journal/134-a-fleet-that-is-short-of-cores.md.
+	f.BoolVar(&cfg.ExactTimers, "exact-timers", false, "do not let the timers of nodes that share cores be a millisecond late")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := fleetbench.Find(args[0])
 		if err != nil {

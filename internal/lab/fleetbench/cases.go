@@ -16,6 +16,9 @@ func found(t *trial) error {
 	if err := t.start(local.Config{Nodes: t.scaled(1000, 5), Groups: t.scaled(200, 1), ElectionTimeout: time.Second}); err != nil {
 		return err
 	}
+	if err := t.phase("settling", t.waitFor(2)); err != nil {
+		return err
+	}
 	if err := t.phase("idle", t.waitFor(2)); err != nil {
 		return err
 	}
@@ -50,13 +53,12 @@ func (t *trial) underLoad(name string, f func() error) error {
 
 func join(t *trial) error {
 	cfg := t.customer()
-	all := cfg.Nodes
-	cfg.Nodes, cfg.Env = t.scaled(80, 5), []string{"GOMAXPROCS=1"} // as a cluster has that is founded with them all
+	cfg.Nodes, cfg.GrowsTo = t.scaled(80, 5), cfg.Nodes
 	if err := t.start(cfg); err != nil {
 		return err
 	}
 	err := t.underLoad("joining", func() error {
-		_, err := t.cluster.AddMany(t.ctx, all-cfg.Nodes)
+		_, err := t.cluster.AddMany(t.ctx, cfg.GrowsTo-cfg.Nodes)
 		return err
 	})
 	if err != nil {

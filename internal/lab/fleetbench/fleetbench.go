@@ -23,6 +23,8 @@ type Config struct {
 	Window   time.Duration // for which a steady state is measured
 	Profiles string        // if set, a folder for CPU profiles of some nodes during each phase
 	Out      io.Writer
+
+	ExactTimers bool // see [local.Config]
 }
 
 // scaled returns the part of full that cfg asks for, and no less than least.
@@ -94,7 +96,7 @@ func (t *trial) printf(format string, args ...any) {
 
 // start founds the trial's cluster.
 func (t *trial) start(cfg local.Config) (err error) {
-	cfg.Dir, cfg.Binary = t.dir, t.Server
+	cfg.Dir, cfg.Binary, cfg.ExactTimers = t.dir, t.Server, t.ExactTimers
 	before := readCounters(local.Usage{})
 	if t.cluster, err = local.Start(t.ctx, cfg); err != nil {
 		return err

@@ -59,7 +59,7 @@ func (t *trial) phase(name string, f func() error) error {
 	if err != nil {
 		return err
 	}
-	t.printf("%s: %s, %d elections, %d maps", name, cost, sumOfTerms(is)-sumOfTerms(was), is.Version-was.Version)
+	t.printf("%s: %s, %d elections, map +%d", name, cost, sumOfTerms(is)-sumOfTerms(was), is.Version-was.Version)
 	return nil
 }
 

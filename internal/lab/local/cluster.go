@@ -303,7 +303,7 @@ func (c *Cluster) path(name string) string { return filepath.Join(c.cfg.Dir, nam
 func (c *Cluster) nodeEnv() []string {
 	cores := runtime.GOMAXPROCS(0)
 	share := max(2, cores/c.cfg.Nodes)
-	if c.cfg.Nodes > 4*cores {
+	if c.cfg.crowded() {
 		share = 1 // a second thread would only be woken to find nothing to do
 	}
 	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, c.env())

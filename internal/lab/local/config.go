@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
@@ -53,7 +54,13 @@ type Config struct {
 
 	// SlowDisks allows [Node.SlowDisk]. Each sync then waits for this process to let it go on.
 	SlowDisks bool
+
+	GrowsTo     int  // how many nodes it will have, if more than Nodes; see [Config.crowded]
+	ExactTimers bool // even if the cluster is crowded; see coarsenTimers
 }
+
+// crowded reports whether many nodes share each core.
+func (cfg *Config) crowded() bool { return max(cfg.Nodes, cfg.GrowsTo) > 4*runtime.GOMAXPROCS(0) }
 
 // DefaultElectionTimeout is the election timeout of a Config that gives none.
 const DefaultElectionTimeout = 200 * time.Millisecond

@@ -59,6 +59,9 @@ func (n *Node) startProcess(cmd *exec.Cmd) error {
 				return err
 			}
 		}
+		if cfg.crowded() && !cfg.ExactTimers {
+			coarsenTimers()
+		}
 		if cfg.SlowDisks {
 			if err := delaySyncs(func() time.Duration { return time.Duration(n.syncDelay.Load()) }); err != nil {
 				return err

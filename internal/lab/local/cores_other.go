@@ -6,3 +6,5 @@ import "errors"
 
 // Confine needs Linux.
 func (c *Cluster) Confine(int) error { return errors.New("only Linux can hold nodes to some cores") }
+
+func coarsenTimers() {}

@@ -1,6 +1,8 @@
 package local
 
 import (
+	"time"
+
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -28,4 +30,11 @@ func (c *Cluster) Confine(cores int) error {
 		}
 	}
 	return nil
+}
+
+// coarsenTimers lets the timers of the calling thread, and of the processes that it starts, be a millisecond late.
+// Each time that a Go process wakes, its monitor thread polls every 20 µs. In a crowded cluster those polls are
+// most of all wake-ups, and take a third of the processor time (journal/134-a-fleet-that-is-short-of-cores.md).
+func coarsenTimers() {
+	unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0) // without it, nodes only cost more
 }
