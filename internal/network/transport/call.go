@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -19,6 +22,10 @@ type Callee struct {
 
 	// Connected, if set, is called between the handshake and the request, by the caller's goroutine.
 	Connected func()
+
+	// Keep leaves the connection open for the next such call, which saves its handshake. If a kept
+	// connection turns out to be closed, the call is made again on a new one. So it must be safe to repeat.
+	Keep bool
 }
 
 // Call asks the Serve function of the node at addr, over a connection of its
@@ -29,22 +36,38 @@ func (t *Transport) Call(ctx context.Context, addr, verb string, body []byte) ([
 
 // CallTo is Call with more said about the receiver.
 func (t *Transport) CallTo(ctx context.Context, to Callee, verb string, body []byte) ([]byte, error) {
+	if to.Keep {
+		if c := t.kept.take(to); c != nil {
+			reply, err := t.callOn(ctx, c, to, verb, body)
+			if !errors.Is(err, errNoAnswer) || ctx.Err() != nil {
+				return reply, err
+			}
+		}
+	}
 	c, err := t.dial(ctx, to.Addr, to.Node, Calls)
 	if err != nil {
 		return nil, err
 	}
-	defer c.Close()
-	defer context.AfterFunc(ctx, func() { c.Close() })()
+	c.confirm() // an empty socket takes so little at once; if it fails, so does the request
+	return t.callOn(ctx, c, to, verb, body)
+}
+
+var errNoAnswer = errors.New("no answer")
+
+// callOn makes a call on c, and then keeps or closes c.
+func (t *Transport) callOn(ctx context.Context, c *conn, to Callee, verb string, body []byte) ([]byte, error) {
+	stop := context.AfterFunc(ctx, func() { c.Close() })
 	if to.Connected != nil {
 		to.Connected()
 	}
-
 	failure, reply, err := c.exchange(verb, body)
+	if open := stop(); open && err == nil && to.Keep {
+		t.kept.put(to, c)
+	} else {
+		c.Close()
+	}
 	if err != nil {
-		if ctx.Err() != nil {
-			err = ctx.Err()
-		}
-		return nil, fmt.Errorf("no answer from %s: %w", to.Addr, err)
+		return nil, fmt.Errorf("%w from %s: %w", errNoAnswer, to.Addr, cmp.Or(ctx.Err(), err))
 	}
 	if len(failure) > 0 {
 		return nil, errors.New(string(failure))
@@ -53,9 +76,6 @@ func (t *Transport) CallTo(ctx context.Context, to Callee, verb string, body []b
 }
 
 func (c *conn) exchange(verb string, body []byte) (failure, reply []byte, err error) {
-	if err := c.confirm(); err != nil {
-		return nil, nil, err
-	}
 	if err := writeFrames(c, []byte(verb), body); err != nil {
 		return nil, nil, err
 	}
@@ -81,21 +101,35 @@ func (t *Transport) Vet(ctx context.Context) error {
 	return nil
 }
 
-// answer serves one call, which leaves the lobby once its request has come.
+// answer serves the calls that come on c, one after the other. c leaves the lobby once the first request has come.
 func (t *Transport) answer(c *conn, leave func()) error {
 	verb, body, err := c.readPair(maxRequest)
 	if err != nil {
 		return err
 	}
 	leave()
-	c.SetDeadline(time.Time{})
+	var serving sync.WaitGroup
+	defer serving.Wait()
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
-	t.wg.Go(func() {
-		c.Read(make([]byte, 1)) // returns when either side hangs up
-		cancel()
-	})
+	for {
+		c.SetDeadline(time.Time{})
+		thisVerb, thisBody := verb, body
+		serving.Go(func() {
+			if t.answerOne(ctx, c, thisVerb, thisBody) != nil {
+				c.Close()
+			}
+			c.SetReadDeadline(time.Now().Add(idleLimit))
+		})
+		verb, body, err = c.readPair(maxRequest) // it also returns when either side hangs up
+		if err != nil || c.preamble.TLS && !stillTrusted(c.Conn.(*tls.Conn), t.tls().ClientCAs) {
+			return nil
+		}
+		serving.Wait()
+	}
+}
 
+func (t *Transport) answerOne(ctx context.Context, c *conn, verb, body []byte) (err error) {
 	ctx = context.WithValue(ctx, callerKey{}, c.preamble)
 	var failure, reply []byte
 	if err = t.Vet(ctx); err == nil && len(verb) > 0 { // see passesLargePackets

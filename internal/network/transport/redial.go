@@ -30,12 +30,29 @@ const (
 	maxExcused = 50
 )
 
-// oneOfMany reports whether l is such a link.
-func (l *link) oneOfMany() bool { return len(*l.t.peers.Load()) > meshed && !l.toNeighbour() }
+// A node whose own timer is so late is short of processor time, and counts as that for so many beats.
+const (
+	lateAfter    = tick / 4
+	starvedBeats = 20
+)
+
+// noteLateness is called at each beat, with the time since that was due.
+func (t *Transport) noteLateness(late time.Duration) {
+	if late >= lateAfter {
+		t.starved.Store(starvedBeats)
+	} else if t.starved.Load() > 0 {
+		t.starved.Add(-1)
+	}
+}
+
+// patient reports whether l is such a link. So is a neighbour's while this node is short of processor time, which explains the silence.
+func (l *link) patient() bool {
+	return len(*l.t.peers.Load()) > meshed && (l.t.starved.Load() > 0 || !l.toNeighbour())
+}
 
 // excuseTick reports whether this tick does not count as silence, because the peer's machine has acknowledged all, or more than before.
 func (l *link) excuseTick() bool {
-	if !l.oneOfMany() || l.excused.Load() >= maxExcused {
+	if !l.patient() || l.excused.Load() >= maxExcused {
 		return false
 	}
 	l.mu.Lock()
@@ -111,7 +128,7 @@ func (l *link) redial(ctx context.Context) {
 		select {
 		case failed = <-ended:
 		case <-time.After(dialInterval):
-			if reached.Load() && l.oneOfMany() {
+			if reached.Load() && l.patient() {
 				failed = <-ended
 			}
 		}

@@ -14,6 +14,7 @@ func (t *Transport) RenewTLS() {
 	if t.renewed.Swap(cfg) == cfg {
 		return
 	}
+	t.kept.close()
 	for _, l := range t.outbound.Range {
 		l.(*link).renew()
 	}

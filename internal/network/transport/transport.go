@@ -14,7 +14,7 @@
 //	                          <-       beat…        two bytes a tick, while bytes arrive
 //	       goodbye            ->                    if the lane is idle; the listener then closes
 //	call:  verb, body frames  ->
-//	                          <-       error, reply frames    both empty if the verb is
+//	                          <-       error, reply frames    both empty if the verb is; another call may follow
 //
 //	preamble   "VRDT" | version | lane | tls | name length | uint32 from | uint32 to | uint64 incarnation |
 //	           oldest level | newest level | [30] cluster name | CR LF
@@ -104,6 +104,8 @@ type Transport struct {
 	neighbours atomic.Pointer[[]cluster.NodeID]
 	lobby      lobby.Lobby // handshakes, and calls until their requests have come
 	outbound   sync.Map    // each link's connection, to the link; most peers have none
+	kept       keptConns
+	starved    atomic.Int32 // see noteLateness
 	warnings   rate.Sometimes
 	renewed    atomic.Pointer[tls.Config] // as of the last RenewTLS
 
@@ -280,6 +282,7 @@ func (t *Transport) Close() {
 	t.cancel()
 	t.mu.Unlock()
 	t.listener.Close()
+	t.kept.close()
 	for _, p := range *t.peers.Load() {
 		p.close()
 	}
@@ -294,7 +297,8 @@ func (t *Transport) watch() {
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-ticker.C:
+		case due := <-ticker.C:
+			t.noteLateness(time.Since(due))
 		}
 		t.mu.Lock()
 		for _, in := range t.inbound {
