@@ -84,6 +84,11 @@ func (n *Node) Map() (m *cluster.Map, changed <-chan struct{}) {
 	return e.m, e.replaced
 }
 
+// HearLeaders takes another node's account of some groups. It keeps the map.
+func (n *Node) HearLeaders(groups map[cluster.GroupID]cluster.Group) {
+	n.postToEach(func(s *shard) { s.host.HearLeaders(groups) })
+}
+
 // SetMap takes a newer map.
 func (n *Node) SetMap(m *cluster.Map) {
 	n.atlas.set(m)

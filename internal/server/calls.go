@@ -44,8 +44,12 @@ func call[Reply any](ctx context.Context, s *server, timeout time.Duration, addr
 
 // callNode asks n, and no other node that may have taken its address. Only a member can use it.
 func callNode[Reply any](ctx context.Context, s *server, timeout time.Duration, n cluster.Node, verb string, arg any) (Reply, error) {
-	reply, _, err := timedCall[Reply](ctx, s, timeout, transport.Callee{Addr: s.addrOf(n), Node: n.ID}, verb, arg)
+	reply, _, err := timedCall[Reply](ctx, s, timeout, s.callee(n), verb, arg)
 	return reply, err
+}
+
+func (s *server) callee(n cluster.Node) transport.Callee {
+	return transport.Callee{Addr: s.addrOf(n), Node: n.ID}
 }
 
 // timedCall also returns when the request was sent, which is after the connection was made.
@@ -84,7 +88,11 @@ func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transpo
 	began := time.Now()
 	to.Connected = func() {
 		sent = time.Now()
-		limit.Reset(timeout + replyFactor*min(sent.Sub(began), connectTrips*longestTrip))
+		toAnswer := timeout + replyFactor*min(sent.Sub(began), connectTrips*longestTrip)
+		if to.Keep { // there may have been no handshake to time the link by
+			toAnswer = max(toAnswer, timeout+replyFactor*(toConnect-timeout))
+		}
+		limit.Reset(toAnswer)
 	}
 	reply, err = s.peers.CallTo(ctx, to, verb, body)
 	if errors.Is(err, context.Canceled) {

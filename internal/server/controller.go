@@ -112,7 +112,7 @@ func (c *controller) round(ctx context.Context) error {
 		m = placement.Replace(m, v, c.isDead)
 		steps = c.nextSteps(a.m, v)
 	}
-	c.watch.request.Successors = c.balancer.Successors(a.m, v)
+	c.watch.request.hints = c.watch.request.hints.next(a.m, m, c.balancer.Successors(a.m, v))
 	if len(steps) > 0 || c.handovers.Waiting() || c.balancer.Waiting() || v.Recovering() {
 		c.stepped = time.Now()
 	}
@@ -168,6 +168,7 @@ func (c *controller) publish(ctx context.Context, a *atlas, m *cluster.Map) erro
 		members = members || was.Members.Epoch != is.Members.Epoch
 		leaders = leaders || was.Leader != is.Leader && len(m.Nodes) > m.Replicas // else all nodes see for themselves
 	}
+	leaders = leaders && m.CurrentLevel() < cluster.DifferenceLevel // from then on, all nodes take [hints]
 	age := time.Since(c.wroteMap)
 	if !a.lost() && !intent && !(members && age > membersDelay) && !(leaders && age > leadersDelay) {
 		return nil

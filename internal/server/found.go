@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -161,12 +162,21 @@ func (s *server) confirmFounding(ctx context.Context, c *Charter, nodes []descri
 	return m, nil
 }
 
+// foundingCalls is how many nodes are called at a time. With a thousand handshakes under way, each would take too long.
+const foundingCalls = 128
+
 func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
-	timeout := workTimeout
+	timeout, atOnce := workTimeout, foundingCalls
 	if c.Restored != 0 {
-		timeout = restoreTimeout
+		timeout, atOnce = restoreTimeout, len(nodes) // each waits for its own disk
 	}
-	found := func(d description) (none, error) { return call[none](ctx, s, timeout, d.Node.Peer, "found", c) }
+	text, err := Encode(c)
+	if err != nil {
+		return nil, err
+	}
+	found := func(d description) (none, error) {
+		return call[none](ctx, s, timeout, d.Node.Peer, "found", json.RawMessage(text))
+	}
 
 	begun := slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster != "" })
 
@@ -175,7 +185,7 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 	founders := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return c.Folders[d.Node.Name] != d.Folder })
 	emptied := slices.DeleteFunc(nodes, func(d description) bool { return c.Folders[d.Node.Name] == d.Folder })
 	for i, stage := range [][]description{founders[:min(1, len(founders))], founders, emptied} {
-		_, errs := each(stage, found)
+		_, errs := eachOf(atOnce, stage, found)
 		if err := cmp.Or(errs...); err != nil && i == 0 && c.Restored != 0 && !begun {
 			return nil, fmt.Errorf("%s may not have written the backup, so empty its folder, start it, and run restore again: %w", stage[0].Node.Name, err)
 		} else if err != nil {
@@ -200,7 +210,7 @@ func (s *server) meet(ctx context.Context, addrs []string) ([]description, error
 	} else if len(addrs) > placement.MaxNodes {
 		return nil, fmt.Errorf("a cluster has at most %d nodes", placement.MaxNodes)
 	}
-	nodes, errs := each(addrs, func(addr string) (description, error) {
+	nodes, errs := eachOf(foundingCalls, addrs, func(addr string) (description, error) {
 		if err := checkDialable("--nodes", addr); err != nil {
 			return description{}, err
 		}
@@ -216,6 +226,9 @@ func (s *server) meet(ctx context.Context, addrs []string) ([]description, error
 		return d, nil
 	})
 	if err := cmp.Or(errs...); err != nil {
+		if i := slices.IndexFunc(nodes, func(d description) bool { return d.Cluster != "" }); i >= 0 {
+			err = fmt.Errorf("%s already belongs to cluster %s, so empty no folder; %w", nodes[i].Node.Name, nodes[i].Cluster, err)
+		}
 		return nil, err
 	}
 	seen := map[string]string{}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/network/transport"
+	"github.com/tallyhoe/verdict/internal/server/mapdiff"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -39,6 +40,8 @@ type admission struct {
 	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
 	Refusal string       `json:"refusal,omitempty"` // asking again will not help
 	Wait    string       `json:"wait,omitempty"`    // why an empty folder is not admitted yet
+
+	Difference *mapdiff.Difference `json:"difference,omitempty"` // for a member, in place of Map
 }
 
 // enter returns once the node runs as a member.
@@ -53,8 +56,9 @@ func (s *server) enter(ctx context.Context) error {
 	s.log.Info("waiting for 'verdict init', or for one of --join to admit this node", "join", s.cfg.Join)
 	if s.cfg.Cluster != "" {
 		var found namesakes
+		turn := rate.NewLimiter(rate.Every(waitInterval), 1) // one admission is enough, and each brings a whole map
 		go followRecords(ctx, s.names, s.cfg.Join, s.admitted, func(ctx context.Context, addr string) {
-			s.apply(ctx, addr, &found)
+			s.apply(ctx, addr, &found, turn)
 			found.answers.Delete(addr)
 		})
 	} else if len(s.cfg.Join) > 0 {
@@ -69,12 +73,12 @@ func (s *server) enter(ctx context.Context) error {
 }
 
 // apply asks the node at addr for admission, until it comes from anywhere.
-func (s *server) apply(ctx context.Context, addr string, found *namesakes) {
+func (s *server) apply(ctx context.Context, addr string, found *namesakes, turn *rate.Limiter) {
 	complaints := rate.Sometimes{Interval: 30 * time.Second}
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for !s.isMember() {
 		pause := joinInterval
-		a, err := s.askToJoin(ctx, addr, found)
+		a, err := s.askToJoin(ctx, addr, found, turn)
 		if a.Refusal != "" && !s.isMember() {
 			s.fail(fmt.Errorf("cannot join through %s: %s", addr, a.Refusal))
 			return
@@ -95,7 +99,7 @@ func (s *server) apply(ctx context.Context, addr string, found *namesakes) {
 }
 
 // askToJoin applies once, if the node at addr is of the cluster that --cluster names.
-func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes) (admission, error) {
+func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes, turn *rate.Limiter) (admission, error) {
 	d, err := call[description](ctx, s, askTimeout, addr, "describe", nil)
 	if err != nil {
 		return admission{}, err
@@ -112,6 +116,12 @@ func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes) (
 	case found.rival(d) != "":
 		return admission{Wait: fmt.Sprintf("--join leads to different clusters that are both named %s: %s and %s; correct --join, or give one of those two as --cluster",
 			name, d.Cluster, found.rival(d))}, nil
+	}
+	// Nodes that start together should apply at the same member, which then admits them together.
+	rank := slices.Index(s.names.Expand(s.cfg.Join), addr)
+	sleep.For(ctx, min(time.Duration(rank)*joinInterval/4, joinInterval))
+	if err := turn.Wait(ctx); err != nil || s.isMember() {
+		return admission{}, err
 	}
 	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder, Cluster: d.Cluster, Levels: cluster.OwnLevels()})
 }
@@ -173,14 +183,17 @@ func (s *server) join(ctx context.Context, app application) (a admission, err er
 		}
 	}
 	if m := s.published(); m.Version > app.Version {
-		a.Map = m
+		a.Difference = s.recent.difference(app.Version, m)
+		if a.Difference == nil {
+			a.Map = m
+		}
 	}
 	return a, err
 }
 
 // relist commits a member's listing, unless it has been removed or replaced.
 func (s *server) relist(ctx context.Context, n cluster.Node) error {
-	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+	change := func(m *cluster.Map) (*cluster.Map, error) {
 		old, _ := m.Named(n.Name)
 		if old.ID != n.ID {
 			return m, nil
@@ -188,8 +201,8 @@ func (s *server) relist(ctx context.Context, n cluster.Node) error {
 			n.Folder = old.Folder
 		}
 		return placement.Enrol(m, n)
-	})
-	return err
+	}
+	return s.enrolments.submit(ctx, func(*cluster.Map) mapChange { return change })
 }
 
 func (s *server) refuseTwin(listed cluster.Node) admission {

@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/health"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/transport"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 	"github.com/tallyhoe/verdict/internal/sys/stagger"
 )
@@ -20,6 +22,9 @@ import (
 
 // newsPeers is how many peers a node asks in one interval, at most.
 const newsPeers = 16
+
+// enoughAnswers ends an interval's questions in a cluster that is too large to ask every node. News still triples in each.
+const enoughAnswers = 2
 
 // newsInterval is how often a node looks whether a controller has been in touch.
 func newsInterval(m *cluster.Map) time.Duration { return idleInterval(m) * 3 / 2 }
@@ -48,9 +53,13 @@ var errNoNews = errors.New("no newer map")
 // seekNews asks some peers in turn, until the node has a newer map than m. If it asked all at
 // once, each would send the map, and a fleet that is too slow for its controller would stay so.
 func (s *server) seekNews(ctx context.Context, m *cluster.Map) {
+	var answers atomic.Int32
 	stagger.First(ctx, s.somePeers(m, newsPeers), newsInterval(m)/newsPeers, func(ctx context.Context, addr string) (none, error) {
-		s.askForNews(ctx, addr)
-		if s.cached().Version == m.Version {
+		if s.exchangeNews(ctx, addr) {
+			answers.Add(1)
+		}
+		askedEnough := len(m.Nodes) > newsPeers && answers.Load() >= enoughAnswers
+		if s.cached().Version == m.Version && !askedEnough {
 			return none{}, errNoNews
 		}
 		return none{}, nil
@@ -80,23 +89,22 @@ func (s *server) greetNeighbours(ctx context.Context) {
 	}
 }
 
-// fetchMap takes in the map of n, which has said that it has a newer one.
-func (s *server) fetchMap(ctx context.Context, n cluster.Node) {
-	if m, err := callNode[cluster.Map](ctx, s, askTimeout, n, "map", nil); err == nil {
-		s.adopt(&m)
-	}
-}
-
 // askForNews takes in the map of the node at addr. If its map is older, it fetches this one.
-func (s *server) askForNews(ctx context.Context, addr string) {
+func (s *server) askForNews(ctx context.Context, addr string) { s.exchangeNews(ctx, addr) }
+
+// exchangeNews is askForNews, and reports whether the node has answered.
+func (s *server) exchangeNews(ctx context.Context, addr string) (answered bool) {
 	self := s.listing()
 	self.ID = s.self
-	a, _ := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
+	a, err := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
 	if a.Map != nil {
 		s.adopt(a.Map)
+	} else if a.Difference != nil {
+		s.amendOrFetch(ctx, transport.Callee{Addr: addr}, a.Difference)
 	} else if a.Refusal != "" {
 		s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
 	}
+	return err == nil
 }
 
 // somePeers returns up to count addresses of other nodes, at random. If it knows of none, it returns this node's.

@@ -238,6 +238,7 @@ func (s *server) adopt(m *cluster.Map) {
 		return
 	}
 	changed := m.Settings != r.Map.Settings
+	s.recent.add(r.Map)
 	r.setMap(m, r.current.Nodes) // a map that lacks a replacement does not undo it
 	s.useRecord(&r)
 	if changed {

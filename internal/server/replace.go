@@ -42,16 +42,20 @@ func (s *server) admitEmpty(ctx context.Context, app application) (admission, er
 			return admission{Wait: err.Error()}, nil
 		}
 	}
-	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
-		if err := app.Levels.Check(m.CurrentLevel()); err != nil {
-			return nil, err
-		}
-		if old, listed := m.Named(n.Name); listed && old.Folder != n.Folder {
-			if err := s.checkReplacement(ctx, surveyed, m, reports, n); err != nil {
+	err := s.enrolments.submit(ctx, func(read *cluster.Map) mapChange {
+		// A late application, from a process that has stopped, must not end the folder that runs now.
+		runs := replaces(read, n) && s.runsAsListed(ctx, n)
+		return func(m *cluster.Map) (*cluster.Map, error) {
+			if err := app.Levels.Check(m.CurrentLevel()); err != nil {
 				return nil, err
 			}
+			if replaces(m, n) {
+				if err := checkReplacement(surveyed, m, reports, n, runs); err != nil {
+					return nil, err
+				}
+			}
+			return placement.Admit(m, n)
 		}
-		return placement.Admit(m, n)
 	})
 	if err != nil {
 		return admission{Wait: err.Error()}, nil
@@ -59,8 +63,19 @@ func (s *server) admitEmpty(ctx context.Context, app application) (admission, er
 	return admission{Map: s.published()}, nil
 }
 
+// replaces reports whether m lists another folder under n's name.
+func replaces(m *cluster.Map, n cluster.Node) bool {
+	old, listed := m.Named(n.Name)
+	return listed && old.Folder != n.Folder
+}
+
+func (s *server) runsAsListed(ctx context.Context, n cluster.Node) bool {
+	d, _ := call[description](ctx, s, askTimeout, n.Peer, "describe", nil)
+	return d.Folder == n.Folder
+}
+
 // checkReplacement judges n's application by m, on which the commit depends. The reports were gathered after the map surveyed.
-func (s *server) checkReplacement(ctx context.Context, surveyed, m *cluster.Map, reports []placement.Report, n cluster.Node) error {
+func checkReplacement(surveyed, m *cluster.Map, reports []placement.Report, n cluster.Node, runs bool) error {
 	replacedSince := func(id cluster.NodeID) bool {
 		was, _ := surveyed.Node(id)
 		is, _ := m.Node(id)
@@ -74,9 +89,7 @@ func (s *server) checkReplacement(ctx context.Context, surveyed, m *cluster.Map,
 	if err := checkFolderUnneeded(m, reports, old); err != nil {
 		return err
 	}
-	// A late application, from a process that has stopped, must not end the folder that runs now.
-	d, _ := call[description](ctx, s, askTimeout, n.Peer, "describe", nil)
-	if d.Folder != n.Folder {
+	if !runs {
 		return fmt.Errorf("the members do not find this node at %s; check --advertise-peer, and the firewall", n.Peer)
 	}
 	return nil

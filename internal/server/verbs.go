@@ -65,6 +65,8 @@ func (s *server) peerVerbs() verbs {
 		"vouch":    memberVerb(s, s.vouchForReplica),
 
 		"pin-level":    memberVerb(s, s.pinLevel),
+		"difference":   memberVerb(s, s.giveDifference),
+		"amend":        memberVerb(s, s.takeDifference),
 		"whereabouts":  memberVerb(s, s.whereabouts),
 		"backup":       memberVerb(s, s.backup),
 		"restore-load": verb(s.loadPiece),
@@ -113,6 +115,9 @@ func (s *server) serveAdmin(ctx context.Context, name string, arg []byte) ([]byt
 // Encode returns a verb's argument or reply as it travels: in JSON, except that
 // a [Piece] is in gob, because JSON is too slow for gigabytes.
 func Encode(v any) ([]byte, error) {
+	if text, encoded := v.(json.RawMessage); encoded {
+		return text, nil
+	}
 	if _, bulk := v.(Piece); !bulk {
 		return json.Marshal(v)
 	}
@@ -162,10 +167,20 @@ func memberVerb[Arg, Reply any](s *server, f func(context.Context, Arg) (Reply, 
 
 // each runs f on all items at once, and returns the results in their order.
 func each[Item, Result any](items []Item, f func(Item) (Result, error)) ([]Result, []error) {
+	return eachOf(len(items), items, f)
+}
+
+// eachOf is each, with at most so many items under way at a time.
+func eachOf[Item, Result any](atOnce int, items []Item, f func(Item) (Result, error)) ([]Result, []error) {
+	underWay := make(chan none, atOnce)
 	results, errs := make([]Result, len(items)), make([]error, len(items))
 	var wg sync.WaitGroup
 	for i, item := range items {
-		wg.Go(func() { results[i], errs[i] = f(item) })
+		underWay <- none{}
+		wg.Go(func() {
+			results[i], errs[i] = f(item)
+			<-underWay
+		})
 	}
 	wg.Wait()
 	return results, errs

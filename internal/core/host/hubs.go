@@ -1,6 +1,8 @@
 package host
 
 import (
+	"math/bits"
+
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -24,7 +26,8 @@ func (g *group) hubTurn(attempt int) (hub, round int) {
 func (g *group) hub(attempt int) cluster.NodeID {
 	nodes := g.w.Nodes
 	hub, round := g.hubTurn(attempt)
-	return nodes[(hub*len(nodes)/hubs+round)%len(nodes)]
+	span := 1 << (bits.Len(uint(len(nodes))) - 1) // so that nodes which join together agree, though their maps differ
+	return nodes[(hub*span/hubs+round)%len(nodes)]
 }
 
 // throughHub returns an attempt's route to one of members. A hub is asked for the same member by all nodes.

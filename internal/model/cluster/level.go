@@ -20,6 +20,8 @@ const (
 	LogLevel      Level = 8 // batches of the log
 	SnapshotLevel Level = 8 // snapshot files
 	StateLevel    Level = 8 // a group's state in snapshots and backups
+
+	DifferenceLevel Level = 9 // maps travel as differences, and a new leader makes no new map
 )
 
 // firstLevel is that of a cluster whose map was written before there were levels.
