@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"archive/zip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,14 +11,7 @@ import (
 // oldRecovery unpacks folders that d6876b1 has written. Five nodes sold a seat to ann, and lost n3, n4 and n5, which are
 // in "missing". A recovery of group 0 from n1 was killed once n2 had its spare ("claimed"), once n1 had its new snapshot
 // ("written"), or after n1 had sold "later" to bob and n2 had destroyed its replica ("served"). The backup is from after that.
-func oldRecovery(t *testing.T) (dir string) {
-	dir = t.TempDir()
-	folders, err := zip.OpenReader("testdata/old-recovery.zip")
-	must(t, err)
-	defer folders.Close()
-	must(t, os.CopyFS(dir, folders))
-	return dir
-}
+func oldRecovery(t *testing.T) (dir string) { return unzip(t, "testdata/old-recovery.zip") }
 
 // upgradeIn starts a range of the nodes on the folders of a stage. All addresses have changed since.
 func upgradeIn(t *testing.T, stage string, from, to int) operator {
