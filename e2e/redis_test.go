@@ -33,13 +33,15 @@ func needProgram(t testing.TB, program, debianPackage string) {
 }
 
 // startRedis starts a redis-server that lasts as long as the test.
-func startRedis(t testing.TB) (addr string) {
+func startRedis(t testing.TB, flags ...string) (addr string) {
 	t.Helper()
 	needProgram(t, "redis-server", "redis-server")
 	addrs, claim, err := local.ClaimPorts()
 	must(t, err)
 	host, port, _ := net.SplitHostPort(addrs[0])
 	server := exec.CommandContext(t.Context(), "redis-server", "--bind", host, "--port", port, "--save", "", "--dir", t.TempDir())
+	_, bus, _ := net.SplitHostPort(addrs[1])
+	server.Args = append(append(server.Args, "--cluster-port", bus), flags...)
 	must(t, server.Start())
 	t.Cleanup(func() {
 		server.Wait()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -48,16 +47,7 @@ func Scan(ctx context.Context, url string, visit Visit) error {
 	if !strings.Contains(info, "cluster_enabled:1") {
 		return scanNode(ctx, first, visit)
 	}
-	all := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: []string{options.Addr}, Username: options.Username, Password: options.Password, TLSConfig: options.TLSConfig,
-	})
-	defer all.Close()
-	var inTurn sync.Mutex
-	return all.ForEachMaster(ctx, func(ctx context.Context, master *redis.Client) error {
-		inTurn.Lock()
-		defer inTurn.Unlock()
-		return scanNode(ctx, master, visit)
-	})
+	return scanCluster(ctx, options, visit)
 }
 
 // scanNode reads each page while visit takes none, so a key's time to live is at most one page old.
