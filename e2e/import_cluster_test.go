@@ -49,7 +49,7 @@ func TestImportFromARedisCluster(t *testing.T) {
 	const seats, password = 3000, "sesame"
 	addrs, nodes := startRedisCluster(t, password)
 	url := func(node int) string { return "redis://:" + password + "@" + addrs[node] }
-	all := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs[:1], Password: password})
+	all := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addrs[0]}, Password: password})
 	defer all.Close()
 	_, err := all.Pipelined(t.Context(), func(p redis.Pipeliner) error {
 		for i := range seats {
