@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
@@ -72,6 +72,7 @@ func printFounded(w io.Writer, m *cluster.Map) {
 	fmt.Fprintf(w, "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
 	fmt.Fprintln(w, "settings:", settingsLine(m.Settings))
 	fmt.Fprintf(w, "From now on, give '--cluster %s' to every node that has --join. An empty node joins only a cluster that it names.\n", cmp.Or(m.Name, m.Cluster))
+	printMajorities(w, placement.ZoneMajorities(m, placement.See(m, nil)))
 }
 
 func printExpiredUntil(w io.Writer, fence time.Time) {
@@ -80,13 +81,8 @@ func printExpiredUntil(w io.Writer, fence time.Time) {
 
 // printUnnamed warns of the members that would not mend themselves after losing a disk. A lone node never could.
 func printUnnamed(w io.Writer, s server.Status) {
-	var names []string
-	for _, n := range s.Nodes {
-		if n.Unnamed {
-			names = append(names, n.Name)
-		}
-	}
-	if len(names) > 0 && len(s.Nodes) > 1 {
-		fmt.Fprintf(w, "These nodes run without '--cluster %s', and would not join again on an empty folder: %s.\n", cmp.Or(s.Name, s.Cluster), strings.Join(names, ", "))
+	names := namesWhere(s.Nodes, func(n server.NodeStatus) bool { return n.Unnamed })
+	if names != "" && len(s.Nodes) > 1 {
+		fmt.Fprintf(w, "These nodes run without '--cluster %s', and would not join again on an empty folder: %s.\n", cmp.Or(s.Name, s.Cluster), names)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/server"
+	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 	"github.com/tallyhoe/verdict/internal/sys/logging"
 	"github.com/tallyhoe/verdict/internal/sys/undertaker"
 )
@@ -46,6 +47,9 @@ those files again when they change, and on SIGHUP.`,
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return fromEnvAndFile(cmd.Flags()) },
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg.Version, cfg.Settings = release(), chosenSettings(cmd.Flags())
+			if cfg.Marks == "none" {
+				cfg.Marks = ""
+			}
 			var err error
 			signal.Ignore(syscall.SIGPIPE) // or the node would end with the reader of its log
 			signal.Ignore(syscall.SIGHUP)  // until the node has started, and takes it as an order to reload
@@ -74,6 +78,7 @@ those files again when they change, and on SIGHUP.`,
 	f.String("config", "", "a TOML `file` of settings, named as these flags are")
 	f.StringVar(&cfg.Name, "name", "n1", "the node's `name`, unique in its cluster")
 	f.StringVar(&cfg.Data, "data", "verdict-data", "the node's data `folder`")
+	f.StringVar(&cfg.Marks, "marks", syncmark.DefaultPlace, "a `folder` in memory (tmpfs) for the mark by which a restarted process proves that its data is current, or none")
 	f.StringVar(&cfg.Addr, "addr", "127.0.0.1:7400", "`address` to listen on for clients (RESP)")
 	f.StringVar(&cfg.Peer, "peer", "127.0.0.1:7500", "`address` to listen on for other nodes")
 	f.StringVar(&cfg.Admin, "admin", "127.0.0.1:7600", "`address` to listen on for HTTP")

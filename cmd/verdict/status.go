@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/server"
 )
@@ -99,9 +100,34 @@ func printStatus(w io.Writer, s server.Status) {
 	printFailures(w, s)
 	printRoom(w, s.Nodes)
 	printUnnamed(w, s)
+	printUnmarked(w, s.Nodes)
+	printMajorities(w, s.Majorities)
 	for _, o := range s.Outages {
 		fmt.Fprintf(w, "\nNo leader in %s.\n  Why: %s.\n  What to do: %s\n", o.Label, o.Why, o.Advice)
 	}
+}
+
+// printMajorities warns of the zones that some groups cannot do without.
+func printMajorities(w io.Writer, zones []placement.ZoneMajority) {
+	for _, z := range zones {
+		fmt.Fprintf(w, "Zone %s holds a majority, or half, of the voters of %s, which would stop with it. Add nodes to other zones; it takes at least three.\n", z.Zone, placement.GroupNames(z.Groups))
+	}
+}
+
+func printUnmarked(w io.Writer, nodes []server.NodeStatus) {
+	if names := namesWhere(nodes, func(n server.NodeStatus) bool { return n.Unmarked }); names != "" && len(nodes) > 1 {
+		fmt.Fprintf(w, "These nodes keep no sync mark, so a restart of the process counts as one of the machine (see --marks): %s.\n", names)
+	}
+}
+
+func namesWhere(nodes []server.NodeStatus, match func(server.NodeStatus) bool) string {
+	var names []string
+	for _, n := range nodes {
+		if match(n) {
+			names = append(names, n.Name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // printFailures says why nodes did not answer.

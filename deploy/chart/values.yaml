@@ -41,3 +41,8 @@ backup:
 gateway:
   image: ""
   replicas: 2
+
+# A tmpfs folder on the hosts, such as /dev/shm, for the sync marks. With it, a pod that is deleted and returns to
+# its host proves that its disk is current; without it, only a restarted container does. It is off because
+# restricted namespaces forbid a hostPath. Set it where they allow one. See journal/132-the-sync-mark.md.
+hostMarks: ""

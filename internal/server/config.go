@@ -17,6 +17,7 @@ import (
 type Config struct {
 	Name, Zone string
 	Data       string
+	Marks      string // the place for the sync mark; empty for none
 
 	Addr, Peer, Admin            string
 	AdvertiseAddr, AdvertisePeer string

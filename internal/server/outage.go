@@ -117,32 +117,48 @@ func (s *server) checkLoss(ctx context.Context, gone []string) error {
 // A StopRequest is the argument of the verb can-stop.
 type StopRequest struct {
 	Node string `json:"node"`
+	Zone string `json:"zone,omitempty"` // in place of Node
 }
 
 // A StopAnswer is the reply to the verb can-stop.
 type StopAnswer struct {
 	Node    string            `json:"node"`
+	Zone    string            `json:"zone,omitempty"`
 	CanStop bool              `json:"can_stop"`
 	Groups  []cluster.GroupID `json:"groups"` // that would not serve without it
+
+	Majorities []placement.ZoneMajority `json:"zone_majorities,omitempty"`
 }
 
 // canStop looks a second time before it says no. A leader learns that a replica
 // has rejoined up to a heartbeat after /readyz says so.
 func (s *server) canStop(ctx context.Context, req StopRequest) (StopAnswer, error) {
-	answer, err := s.canStopNow(ctx, req.Node)
+	answer, err := s.canStopNow(ctx, req)
 	if err == nil && !answer.CanStop && sleep.For(ctx, s.electionTimeout()) {
-		return s.canStopNow(ctx, req.Node)
+		return s.canStopNow(ctx, req)
 	}
 	return answer, err
 }
 
-func (s *server) canStopNow(ctx context.Context, name string) (StopAnswer, error) {
+func (s *server) canStopNow(ctx context.Context, req StopRequest) (StopAnswer, error) {
 	reports := s.sharedSurvey(ctx)
 	m := s.cached()
-	n, err := placement.Find(m, name)
+	nodes, err := req.nodes(m)
 	if err != nil {
 		return StopAnswer{}, err
 	}
-	groups := placement.GroupsThatNeed(m, placement.See(m, reports), n.ID)
-	return StopAnswer{name, len(groups) == 0, append([]cluster.GroupID{}, groups...)}, nil
+	v := placement.See(m, reports)
+	groups := placement.GroupsThatNeed(m, v, nodes...)
+	return StopAnswer{req.Node, req.Zone, len(groups) == 0, append([]cluster.GroupID{}, groups...), placement.ZoneMajorities(m, v)}, nil
+}
+
+func (req StopRequest) nodes(m *cluster.Map) ([]cluster.NodeID, error) {
+	if req.Zone == "" {
+		n, err := placement.Find(m, req.Node)
+		return []cluster.NodeID{n.ID}, err
+	}
+	if req.Node != "" {
+		return nil, errors.New("give a node or a zone, not both")
+	}
+	return placement.FindZone(m, req.Zone)
 }

@@ -28,6 +28,8 @@ type Status struct {
 	Placement GroupStatus   `json:"placement"`
 	Outages   []Outage      `json:"outages,omitempty"` // of the groups that have no leader
 
+	Majorities []placement.ZoneMajority `json:"zone_majorities,omitempty"`
+
 	Settings cluster.Settings `json:"settings,omitzero"`
 }
 
@@ -50,7 +52,8 @@ type NodeStatus struct {
 	Unresolved  bool   `json:"unresolved,omitempty"`  // the look-up of its name fails, so it may be up
 	Failure     string `json:"failure,omitempty"`     // of the call to it, if it is not up
 
-	Unnamed bool `json:"lacks_cluster_flag,omitempty"` // its --cluster is missing or wrong, so it would not join again on an empty folder
+	Unnamed  bool `json:"lacks_cluster_flag,omitempty"` // its --cluster is missing or wrong, so it would not join again on an empty folder
+	Unmarked bool `json:"lacks_sync_mark,omitempty"`    // so a restart of its process counts as one of its machine
 }
 
 // A GroupStatus describes a group, naming nodes by name.
@@ -82,6 +85,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 	status.Settings, status.Succeeds, status.Salvaged = m.Settings, m.Succeeds, v.SalvageBegun()
 	status.Level = m.CurrentLevel()
 	status.Outages = describeOutages(m, placement.Outages(m, v))
+	status.Majorities = placement.ZoneMajorities(m, v)
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for g := range cluster.GroupID(len(m.Groups)) {
 		status.Groups = append(status.Groups, groupStatus(m, v, g))
@@ -101,6 +105,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 		node := NodeStatus{
 			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Room: report.Room,
 			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,
+			Unmarked: report.Unmarked,
 		}
 		if up {
 			node.Release = cluster.Release{Name: report.Release.Name, Levels: report.Release.Explicit()}

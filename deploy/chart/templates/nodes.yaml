@@ -65,6 +65,9 @@ spec:
             - --zone={{ $zone }}
             {{- end }}
             - --data=/var/lib/verdict/data
+            {{- if $.Values.hostMarks }}
+            - --marks=/run/marks
+            {{- end }}
             - --addr=[$(POD_IP)]:7400
             - --peer=[$(POD_IP)]:7500
             - --admin=[$(POD_IP)]:7600
@@ -101,7 +104,13 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/verdict}
             - {name: keys, mountPath: /etc/verdict, readOnly: true}
+            {{- if $.Values.hostMarks }}
+            - {name: marks, mountPath: /run/marks}
+            {{- end }}
       volumes:
+        {{- with $.Values.hostMarks }}
+        - {name: marks, hostPath: {path: {{ quote . }}, type: Directory}}
+        {{- end }}
         - {name: keys, secret: {secretName: {{ $.Values.secrets.nodes | quote }}, defaultMode: 288}} # 0440
   volumeClaimTemplates:
     - metadata:

@@ -61,11 +61,27 @@ func (b *Ballot) CountAsBlank(voter cluster.ReplicaID) {
 	}
 }
 
+// Disprove strikes the proofs of the votes so far, which were judged by an earlier fence.
+func (b *Ballot) Disprove() {
+	for _, id := range b.voters() {
+		v := b.votes[id]
+		v.doubt.Proved = false
+		b.votes[id] = v
+	}
+}
+
+// HasUnproved reports whether a start without a [Proof] has voted.
+func (b *Ballot) HasUnproved() bool {
+	return slices.ContainsFunc(b.voters(), func(id cluster.ReplicaID) bool { return b.votes[id].counted().Unproved() })
+}
+
 // Recount returns the question for each voter, if nothing else stands in the way of winning term.
 func (b *Ballot) Recount(term uint64, members cluster.Members, wait Wait) (questions []message.Recount) {
 	if term == b.term && !b.warm(members) && b.enough(members, 0, wait) {
 		for _, id := range b.voters() {
-			questions = append(questions, message.Recount{To: id, Term: term, Round: b.round, Doubt: b.votes[id].doubt})
+			q := message.Recount{To: id, Term: term, Round: b.round, Doubt: b.votes[id].doubt}
+			q.Doubt.Proved = false
+			questions = append(questions, q)
 		}
 	}
 	return questions

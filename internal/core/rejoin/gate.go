@@ -18,6 +18,7 @@ type Gate struct {
 	w       *world.World
 	seekers []*Seeker
 	latest  uint64 // of all barriers so far
+	fence   uint64 // of those for starts without a [Proof]
 
 	electors []cluster.ReplicaID // those that voted for this leader, and are not known to have started again
 }
@@ -52,6 +53,9 @@ func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 			s.Witnessed = barrier
 		}
 	}
+	if b.HasUnproved() {
+		g.raiseFence()
+	}
 	return g
 }
 
@@ -68,7 +72,47 @@ func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Se
 	}
 	g.electors = slices.DeleteFunc(g.electors, func(elector cluster.ReplicaID) bool { return elector == id })
 	g.latest = max(g.latest+1, next)
+	if doubt.Unproved() {
+		g.raiseFence()
+	}
 	return g.add(id, doubt)
+}
+
+// raiseFence makes the latest barrier a fence. That ends the proofs of the seekers that wait, so it becomes their barrier too.
+func (g *Gate) raiseFence() {
+	g.fence = g.latest
+	for _, s := range g.seekers {
+		if s.waitsWithProof() {
+			s.Doubt.Proved, s.Barrier = false, g.fence
+		}
+	}
+}
+
+func (s *Seeker) waitsWithProof() bool { return s.Doubt.Proved && !s.Admitted }
+
+// Disprove ends the proofs of the seekers that wait, since the leader has heard of a later fence.
+func (g *Gate) Disprove(next uint64) {
+	if slices.ContainsFunc(g.seekers, (*Seeker).waitsWithProof) {
+		g.w.Mark("rejoin.disproved")
+		g.latest = max(g.latest+1, next)
+		g.raiseFence()
+	}
+}
+
+// Fence returns the latest barrier that is a fence, or 0.
+func (g *Gate) Fence() uint64 { return g.fence }
+
+// Proving reports whether a start with a proof has been waiting, for less than limit.
+func (g *Gate) Proving(limit time.Duration) bool {
+	return slices.ContainsFunc(g.seekers, func(s *Seeker) bool { return s.waitsWithProof() && g.w.Since(s.heard) < limit })
+}
+
+// HasFenceIn reports whether a seeker waits for a fence that is above known, and no further than held.
+func (g *Gate) HasFenceIn(known, held message.EntryID) bool {
+	return slices.ContainsFunc(g.seekers, func(s *Seeker) bool {
+		barrier := message.EntryID{Term: held.Term, Index: s.Barrier}
+		return !s.Admitted && s.Doubt.Unproved() && barrier.After(known) && !barrier.After(held)
+	})
 }
 
 // IsNew reports whether Knock would take the sender for a new start, and so move the latest barrier.

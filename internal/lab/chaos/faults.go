@@ -15,12 +15,16 @@ var faults = []fault{
 	{name: "kill-two", victims: 2, do: (*strike).kill},
 	{name: "kill-three", victims: 3, do: (*strike).kill},
 	{name: "kill-all", victims: everyone, do: (*strike).kill},
+	{name: "kill-process", victims: 1, keepMarks: true, do: (*strike).kill},
+	{name: "kill-three-processes", victims: 3, keepMarks: true, do: (*strike).kill},
+	{name: "kill-all-processes", victims: everyone, keepMarks: true, do: (*strike).kill},
 	{name: "restart", victims: 1, do: (*strike).restart},
 	{name: "pause", victims: 1, do: (*strike).pause},
 	{name: "pause-two", victims: 2, do: (*strike).pause},
 
 	{name: "wiped-disk", victims: 1, badDisk: true, do: func(s *strike) error { return s.killAnd(s.wipe) }},
 	{name: "old-disk", victims: 1, badDisk: true, do: (*strike).oldDisk},
+	{name: "old-disk-beside-mark", victims: 1, badDisk: true, keepMarks: true, do: (*strike).oldDisk},
 	{name: "damaged-disk", victims: 1, badDisk: true, do: func(s *strike) error { return s.killAnd(s.damage) }},
 	{name: "kill-all-wipe-one", victims: everyone, badDisk: true, do: func(s *strike) error { return s.killAnd(s.wipe) }},
 
@@ -49,7 +53,11 @@ func (s *strike) kill() error { return s.killAnd(func() error { return nil }) }
 // killAnd crashes the victims at once, and calls meanwhile before they return.
 func (s *strike) killAnd(meanwhile func() error) error {
 	return s.outage(func(victims []*local.Node) error {
-		local.Kill(victims...)
+		if s.keepMarks {
+			local.KillProcesses(victims...)
+		} else {
+			local.Kill(victims...)
+		}
 		return meanwhile()
 	})
 }

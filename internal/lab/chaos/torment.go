@@ -16,13 +16,14 @@ import (
 
 // A fault is one kind of harm. It is done, held for a while, and undone.
 type fault struct {
-	name     string
-	victims  int // nodes whose processes it needs for itself; everyone for all
-	badDisk  bool
-	slowDisk bool // it needs [local.CanSlowDisks]
-	spare    bool // it needs a node beyond a group's replicas
-	byHand   bool // it needs the placement controller to keep still
-	do       func(*strike) error
+	name      string
+	victims   int // nodes whose processes it needs for itself; everyone for all
+	badDisk   bool
+	keepMarks bool // it kills only processes, and their machines stay up
+	slowDisk  bool // it needs [local.CanSlowDisks]
+	spare     bool // it needs a node beyond a group's replicas
+	byHand    bool // it needs the placement controller to keep still
+	do        func(*strike) error
 }
 
 const everyone = -1

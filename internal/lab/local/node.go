@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 )
 
 // A Node is one member of a Cluster, across all the processes that run it.
@@ -201,11 +203,22 @@ func (n *Node) Pause() {
 // Resume wakes a paused node.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
 
-// Kill crashes the node, and waits until it is gone.
+// Kill crashes the node as if with its machine, and waits until it is gone.
 func (n *Node) Kill() { Kill(n) }
 
-// Kill crashes nodes all at once, and waits until they are gone.
+// Kill is [KillProcesses] as if the machines had gone down too, so the nodes lose their sync marks.
 func Kill(nodes ...*Node) {
+	KillProcesses(nodes...)
+	for _, n := range nodes {
+		os.Remove(n.SyncMark()) // it may have none
+	}
+}
+
+// SyncMark returns the file of the node's sync mark.
+func (n *Node) SyncMark() string { return syncmark.Path(syncmark.DefaultPlace, n.Data) }
+
+// KillProcesses crashes nodes all at once, and waits until they are gone. They keep their sync marks.
+func KillProcesses(nodes ...*Node) {
 	for _, n := range nodes {
 		n.signal(syscall.SIGKILL)
 	}
@@ -233,7 +246,7 @@ func (n *Node) Stop(ctx context.Context) error {
 	}
 }
 
-// Restart crashes the node if it is up, and starts it again.
+// Restart crashes the node if it is up, drops its sync mark, and starts it again.
 func (n *Node) Restart() error {
 	n.Kill()
 	return n.Start()

@@ -6,7 +6,7 @@ import "slices"
 
 // copyDisk keeps the disk as it is now, for the node to come back with later.
 func (n *node) copyDisk() {
-	n.copies = append(n.copies, contents{n.image.clone(), n.atlas, n.incarnation})
+	n.copies = append(n.copies, contents{n.image.clone(), n.atlas, n.incarnation, n.log})
 }
 
 // amnesia crashes n. If no other node is making up for a lost disk, n loses its own.
@@ -44,19 +44,19 @@ func (s *sim) spoilDisk(n *node) {
 func (n *node) wipe() {
 	n.s.note("disk.empty", n)
 	n.noteReplicas(n.image)
-	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyCurrentNode().atlas, n.incarnation}, true
+	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyCurrentNode().atlas, n.incarnation, logEnd{}}, true
 }
 
 func (n *node) rollBack(old contents) {
 	n.s.note("disk.old", n)
 	n.noteReplicas(n.image)
-	n.contents, n.forgetful = contents{old.image.clone(), old.atlas, old.incarnation}, true
+	n.contents, n.forgetful = contents{old.image.clone(), old.atlas, old.incarnation, old.log}, true
 }
 
 // damage loses the end of each log, and perhaps the snapshot, in a way that the store notices.
 func (n *node) damage() {
 	n.s.note("disk.damaged", n)
-	n.forgetful = true
+	n.forgetful, n.log = true, logEnd{}
 	for g := range n.image {
 		sh := &n.image[g]
 		if sh.reconcile(); sh.state.Replica == 0 || sh.state.Removed {
@@ -105,10 +105,7 @@ func (s *sim) betrayal() {
 	}
 	s.note("spell.betrayal")
 	g := pick(s.rand, s.groups...)
-	var voters []*node
-	for _, id := range shuffled(s.rand, nodesOf(g.members)) {
-		voters = append(voters, s.node(id))
-	}
+	voters := s.shuffledVoters(g)
 	traitor, knowing, ignorant := voters[0], voters[1:g.members.Majority()], voters[g.members.Majority():]
 
 	traitor.copyDisk()

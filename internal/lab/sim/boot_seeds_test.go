@@ -14,6 +14,11 @@ var bootScript = script{"boot-clocks", 3, func(dice *rand.Rand) shape {
 }, (*sim).play}
 
 func TestRandomRunsWithBootClocks(t *testing.T) {
+	runSeedsOf(t, []script{bootScript}, "clock.rebooted", "clock.jumped", "spell.outage")
+}
+
+// runSeedsOf plays list under each seed, and demands that some seed reaches each of marks.
+func runSeedsOf(t *testing.T, list []script, marks ...string) {
 	count := *seeds
 	if testing.Short() {
 		count = min(count, 20)
@@ -24,7 +29,7 @@ func TestRandomRunsWithBootClocks(t *testing.T) {
 		for _, r := range results {
 			total.add(r)
 		}
-		for _, name := range []string{"clock.rebooted", "clock.jumped", "spell.outage"} {
+		for _, name := range marks {
 			t.Log(total.Marks[name], name)
 			if total.Marks[name] == 0 && count >= defaultSeeds {
 				t.Errorf("no seed reached %s", name)
@@ -35,9 +40,9 @@ func TestRandomRunsWithBootClocks(t *testing.T) {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			results[i] = runScripts(seed, []script{bootScript}, trace)
+			results[i] = runScripts(seed, list, trace)
 			if failure := results[i].Failure; failure != nil {
-				t.Errorf("%v\nfor a trace: go test ./internal/lab/sim -run TestRandomRunsWithBootClocks -seed %d -seeds 1 -trace-to $PWD/trace.txt", failure, seed)
+				t.Errorf("%v\nfor a trace: go test ./internal/lab/sim -run %s -seed %d -seeds 1 -trace-to $PWD/trace.txt", failure, t.Name(), seed)
 			}
 		})
 	}

@@ -34,6 +34,7 @@ func (p *process) checkDoubt(r *replica.Report) {
 	if barrier := n.witnessed[r.Group]; r.Trusted && !p.trusted[r.Group] && barrier.After(last) {
 		n.s.fail("witness", "%v is trusted in group %d with a log that ends at %+v, though it has witnessed %+v", n, r.Group, last, barrier)
 	}
+	n.checkProof(r)
 	p.trusted[r.Group] = r.Trusted
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 )
 
 // A drive is a node's disk during one start. It implements [disk.Disk].
@@ -16,6 +17,8 @@ import (
 // Invariant: written is the node's image, with the pending records on top.
 type drive struct {
 	n       *node
+	mark    *syncmark.Mark
+	chain   uint64 // of that
 	written image
 	pending []pendingRecord
 	durable disk.Ticket
@@ -42,6 +45,8 @@ func (d *drive) Append(r disk.Record) disk.Ticket {
 
 func (d *drive) Durable() disk.Ticket { return d.durable }
 
+func (d *drive) SetProof(g cluster.GroupID, p disk.Proof) { d.mark.SetProof(g, p) }
+
 // kick starts a sync of all that is pending, unless one is running.
 func (d *drive) kick() {
 	batch := len(d.pending)
@@ -51,6 +56,7 @@ func (d *drive) kick() {
 	d.syncing = d.n.s.now
 	d.work(func() {
 		d.keep(batch)
+		d.synced()
 		d.syncing = idle
 		d.kick()
 	})
@@ -76,6 +82,9 @@ func (d *drive) keep(records int) {
 	for _, r := range d.pending[:records] {
 		d.n.image[r.Group].record(r.Record)
 		d.n.image[r.Group].tenure = r.tenure
+	}
+	if records > 0 {
+		d.n.log.extend(d.n.s.now)
 	}
 	d.pending, d.durable = d.pending[records:], d.durable+disk.Ticket(records)
 }
@@ -139,6 +148,8 @@ func (dr *draft) Commit() {
 			return
 		}
 		d.written[dr.Group].shelve(dr.snapshot)
+		d.n.log.extend(d.n.s.now)
+		d.synced()
 		d.n.s.groups[dr.Group].checkSnapshot(d.n, dr.snapshot)
 		if stored := d.n.image[dr.Group].state; stored.Replica == dr.Replica {
 			d.n.s.groups[dr.Group].requireIncarnations(d.n, message.EntryID{Term: dr.Term, Index: dr.Index}, stored.Incarnations)

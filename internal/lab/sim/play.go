@@ -15,13 +15,18 @@ const patience = 50 * timeout
 
 // play is the script of a seed.
 func (s *sim) play() {
+	s.playSpells(s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.longWait, s.betrayal, s.interruptedSwap, s.twoLostDisks, s.outage)
+}
+
+// playSpells runs a sale through four of spells.
+func (s *sim) playSpells(spells ...func()) {
 	for _, n := range s.nodes {
 		s.after(s.upTo(timeout), n.start)
 	}
 	s.openSale()
 	s.pass(timeout)
 	for range 4 {
-		pick(s.rand, s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.longWait, s.betrayal, s.interruptedSwap, s.twoLostDisks, s.outage)()
+		pick(s.rand, spells...)()
 		s.calm()
 	}
 	s.closeSale()

@@ -61,6 +61,9 @@ func (p *process) Incarnation() uint64 { return p.world.Incarnation }
 // DiskLost implements [invariant.Process].
 func (p *process) DiskLost() bool { return p.n.forgetful }
 
+// Chain implements [invariant.Process].
+func (p *process) Chain() uint64 { return p.drive.chain }
+
 // Term implements [invariant.Process].
 func (p *process) Term(g cluster.GroupID) uint64 { return p.drive.written[g].state.Term }
 

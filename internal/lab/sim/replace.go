@@ -10,7 +10,7 @@ import (
 func (s *sim) replace(old *node) *node {
 	s.note("fault.replaced", old)
 	n := &node{s: s, id: old.id, skew: old.skew, predecessor: old, forgetful: true}
-	n.contents = contents{make(image, len(old.image)), s.anyCurrentNode().atlas, old.incarnation + 1}
+	n.contents = contents{make(image, len(old.image)), s.anyCurrentNode().atlas, old.incarnation + 1, logEnd{}}
 	n.noteReplicas(old.image)
 	n.copyDisk()
 	s.nodes[n.id-1] = n

@@ -42,6 +42,7 @@ func (s *Store) WriteFile(name string, data []byte) error {
 		return err
 	}
 	path := filepath.Join(s.dir, name)
+	s.mark.Replacing(name, data)
 	err := s.swapIn(path, append(checksumLine(data), data...))
 	if vfs.NoRoom(err) {
 		return err
@@ -50,8 +51,10 @@ func (s *Store) WriteFile(name string, data []byte) error {
 	}
 	if err != nil {
 		s.log.Fail(err)
+		return err
 	}
-	return err
+	s.mark.Replaced(name, data)
+	return nil
 }
 
 func (s *Store) replace(path string, data []byte) error {

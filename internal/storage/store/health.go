@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 )
 
 // The kinds of [Store.Trouble].
@@ -92,6 +94,7 @@ func (s *Store) synced(bytes int, took time.Duration) {
 
 func (s *Store) failed(err error) {
 	s.opts.Logger.Error("the disk has failed, and this node will store nothing more; mend it and restart the node", "err", err)
+	s.mark.Drop()
 	s.notify()
 }
 
@@ -107,6 +110,7 @@ func (s *Store) watch() {
 		case <-tick.C:
 			s.measureSpace()
 			s.keepReserve()
+			s.mark.SetBooted(syncmark.Booted())
 		case <-s.closed:
 			return
 		}

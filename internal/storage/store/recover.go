@@ -78,6 +78,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	if err := r.inspect(); err != nil {
 		return nil, err
 	}
+	if err := r.openMark(); err != nil {
+		return nil, err
+	}
 	if err := r.addLabels(r.labels); err != nil {
 		return nil, err
 	}
@@ -122,7 +125,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	}
 	r.log, err = r.found.Start(groups, wal.Options{
 		Counts: r.makeOwnOrWait, AwaitRoom: r.awaitRoom, Hold: r.holdLog, Budget: r.budget,
-		Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed,
+		Ended: r.mark.Synced, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed,
 	})
 	if err != nil {
 		return nil, err
@@ -145,6 +148,9 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())
+	}
+	for i := range replicas {
+		replicas[i].Proof = r.mark.Proof(replicas[i].Group)
 	}
 	r.givenUp.whole = counting(replicas)
 	r.givenUp.mayWait.Store(true)

@@ -17,6 +17,7 @@
 //	current-<group>-<token>          says which log is the group's current one; its replica is blank in any other
 //	start-<number>                   also in log; says when that folder last gave up other logs
 //	folder-<label>                   also in log and snapshots; says that the three belong together
+//	chain-<number>                   also in log; ties the two to the node's sync mark (package syncmark)
 //	<name>                           small files, such as the node's identity
 //
 // A snapshot takes effect in three durable steps. The records that say what its replica is
@@ -38,6 +39,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/wal"
 )
@@ -60,6 +62,9 @@ type Options struct {
 	// returned as they are, whatever their format, and must all fit in memory.
 	Apply bool
 
+	// Marks is the place for the sync mark. Without one, no start can prove that its folder is current.
+	Marks string
+
 	// ObserveSync is told how long each batch took to write and sync. It must not block.
 	ObserveSync func(time.Duration)
 
@@ -81,6 +86,7 @@ type Store struct {
 	byPath  vfs.FS      // sees what is mounted now; opts.FS keeps to the data folder and the log's folder of the start
 	held    []io.Closer // the pins of those two, and the lock
 	log     *wal.Log
+	mark    *syncmark.Mark
 	shelf   *shelf
 	planner planner
 	pacer   *pacer
@@ -112,7 +118,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
-	s := &Store{opts: o, dir: dir, byPath: o.FS, closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
+	s := &Store{opts: o, dir: dir, byPath: o.FS, mark: new(syncmark.Mark), closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
 	if err := s.claim(); err != nil {
 		s.release()
 		return nil, nil, err
@@ -161,7 +167,8 @@ func (s *Store) claim() error {
 	return nil
 }
 
-func (s *Store) release() (err error) {
+func (s *Store) release() error {
+	err := s.mark.Close()
 	for _, c := range s.held {
 		err = errors.Join(err, c.Close())
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
@@ -26,6 +27,9 @@ type Options struct {
 
 	// Budget returns the size within which snapshots are meant to keep the log.
 	Budget func() int64
+
+	// Ended, if set, is told where each durable batch ends, before anyone can learn that it is durable.
+	Ended func(syncmark.End)
 
 	// Synced is told of each batch once it is durable.
 	Synced func(bytes int, took time.Duration)

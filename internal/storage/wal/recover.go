@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/storage/syncmark"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
@@ -34,6 +35,8 @@ type Recovery struct {
 	oldest    uint64
 	end       position // where the next intact batch should be
 	endSum    uint64   // of the records before end
+	prior     position // end, before the last batch
+	priorSum  uint64
 	notes     []endNote
 	noted     endNote // the furthest that is of this log
 	copied    []byte  // the last batch, if only that note has it
@@ -42,6 +45,18 @@ type Recovery struct {
 type position struct {
 	segment uint64
 	offset  int64
+}
+
+func (p position) marked(salt, sum uint64) syncmark.End {
+	return syncmark.End{Salt: salt, Segment: p.segment, Offset: uint64(p.offset), Sum: sum}
+}
+
+// Ends returns where an intact log ends, and where it did before its last batch.
+func (r *Recovery) Ends() []syncmark.End {
+	if r.Empty || r.Damage != nil {
+		return nil
+	}
+	return []syncmark.End{r.end.marked(r.salt, r.endSum), r.prior.marked(r.salt, r.priorSum)}
 }
 
 // A Found is one group's part of a log.
@@ -164,6 +179,7 @@ func (r *Recovery) replayBatch(b batch) {
 	for i := range b.records {
 		r.replayRecord(&b.records[i], b.segment)
 	}
+	r.prior, r.priorSum = r.end, r.endSum
 	r.end, r.endSum = position{b.segment, b.end()}, b.sum
 	if b.last {
 		r.end = position{segment: b.segment + 1}

@@ -203,6 +203,9 @@ func (w *writer) commit(tickets, releases int) error {
 	if len(w.batch) > largestCopy {
 		w.noter.write(w.end, nil)
 	}
+	if w.log.opts.Ended != nil {
+		w.log.opts.Ended(w.end.position.marked(w.salt, w.end.before))
+	}
 	w.log.size.Add(int64(size))
 	if w.changed {
 		w.changed = false

@@ -37,6 +37,9 @@ type Process interface {
 	// DiskLost reports whether the node has yet to make up for a lost disk.
 	DiskLost() bool
 
+	// Chain names the sync mark that its disk runs with. A start that does not go on with a mark begins another chain.
+	Chain() uint64
+
 	// Term returns the term of its replica of g.
 	Term(g cluster.GroupID) uint64
 

@@ -22,6 +22,7 @@ type process struct{ incarnation uint64 }
 
 func (p *process) Incarnation() uint64                    { return p.incarnation }
 func (*process) DiskLost() bool                           { return false }
+func (*process) Chain() uint64                            { return 0 }
 func (*process) Term(cluster.GroupID) uint64              { return 1 }
 func (*process) ChangesAfter(cluster.GroupID, uint64) int { return 0 }
 

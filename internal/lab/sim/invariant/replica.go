@@ -17,6 +17,9 @@ type history struct {
 	lost         bool            // its disk was lost, and it has not been trusted since
 	acknowledged message.EntryID // the newest entry of a leader's own term
 	backed       message.EntryID // the newest that it has held or witnessed while intact; at least the proof's safe_entry
+
+	admittedIn     uint64                     // the chain of the start that was admitted last
+	acknowledgedIn map[uint64]message.EntryID // acknowledged, by chain
 }
 
 // A start is one start of a replica.
@@ -43,6 +46,9 @@ func (g *Group) begin(p Process, r *replica.Report) *start {
 	hasRun := slices.ContainsFunc(g.histories, func(h *history) bool { return h.id == r.Replica })
 	s := &start{history: g.historyOf(r.Replica, p.Incarnation()), process: p, position: g.newest, earlier: len(g.candidacies)}
 	s.lost = s.lost || hasRun && p.DiskLost()
+	if s.lost && r.Doubt.Proved && p.Chain() == s.admittedIn { // all that it lacks was said by starts that were not admitted
+		s.lost, s.acknowledged = false, s.acknowledgedIn[p.Chain()]
+	}
 	s.beganLost = s.lost
 	g.starts[startKey{p, r.Replica}], g.byNonce[r.Doubt.Nonce] = s, s
 	return s
@@ -62,7 +68,7 @@ func (g *Group) historyOf(id cluster.ReplicaID, incarnation uint64) *history {
 			return h
 		}
 	}
-	h := &history{id: id, incarnation: incarnation}
+	h := &history{id: id, incarnation: incarnation, acknowledgedIn: map[uint64]message.EntryID{}}
 	g.histories = append(g.histories, h)
 	return h
 }
@@ -101,6 +107,7 @@ func (g *Group) admit(s *start, leader *candidacy) {
 		g.passBarrier(leader, s)
 	}
 	s.admitted, s.backed = true, newer(s.backed, s.peak)
+	s.admittedIn = s.process.Chain()
 }
 
 func (g *Group) becomeTrusted(s *start, r *replica.Report) {
@@ -137,6 +144,7 @@ func (g *Group) checkGrant(s *start, r *replica.Report) {
 func (g *Group) acknowledge(s *start, entry message.EntryID) {
 	if leader := g.leaderOf(entry.Term); leader != nil && entry.Index > leader.last.Index {
 		s.acknowledged = newer(s.acknowledged, entry)
+		s.acknowledgedIn[s.process.Chain()] = newer(s.acknowledgedIn[s.process.Chain()], entry)
 	}
 }
 

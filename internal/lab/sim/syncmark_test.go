@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/command"
+)
+
+func withSyncMarks(draw func(*rand.Rand) shape) func(*rand.Rand) shape {
+	return func(dice *rand.Rand) shape {
+		sh := draw(dice)
+		sh.bootClocks, sh.syncMarks = true, true
+		return sh
+	}
+}
+
+func TestRandomRunsWithSyncMarks(t *testing.T) {
+	runSeedsOf(t, []script{
+		{"sync-marks", 132, withSyncMarks(drawShape), (*sim).playSyncMarks},
+		{"long-pause-with-sync-marks", 133, withSyncMarks(drawLongPauseShape), (*sim).playLongPause},
+	}, "mark.resumed", "rejoin.disproved", "spell.run-elsewhere", "spell.bare-restarts")
+}
+
+// tellWithMarks is tell on machines that stay up, and keep sync marks.
+func tellWithMarks(t *testing.T, replicas int, story func(*stage)) {
+	tellFromFounding(t, 10, replicas, replicas+1, func(s *stage) {
+		s.syncMarks = true
+		s.publish(1)
+		s.raiseCurtain()
+		s.commit(s.leader)
+		s.moment()
+		story(s)
+	})
+}
+
+func (s *stage) restartProcesses(nodes ...*node) {
+	for _, n := range nodes {
+		n.crash(false)
+	}
+	s.start(nodes...)
+}
+
+func TestABareMajorityServesThroughRestartsOfItsProcesses(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		s.c.crash(true)
+		s.d.crash(true)
+		for _, nodes := range [][]*node{{s.a}, {s.leader}, {s.a, s.b}, {s.leader, s.a, s.b}} {
+			s.req(s.b, s.incr(0))
+			s.pass(s.upTo(3 * s.latency))
+			s.restartProcesses(nodes...)
+			s.restartProcesses(nodes...)
+			if len(nodes) > 1 {
+				s.pass(grace + timeout)
+			}
+			s.commit(s.b)
+		}
+	})
+}
+
+// None of the three knows the fence, and the others are back within the grace period.
+func TestTwoFoldersThatHaveRunElsewhereTogetherWaitForTheOthers(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		moved := []*node{s.a, s.b}
+		s.c.crash(true)
+		for _, n := range moved {
+			n.crash(false)
+			n.copyDisk()
+			n.changePlace()
+		}
+		s.start(moved...)
+		s.pass(grace + timeout)
+		s.commit(s.leader)
+		s.isolate(s.leader, s.d)
+		for _, n := range moved {
+			n.crash(false)
+			n.changePlace()
+			n.rollBack(n.copies[0])
+		}
+		term := s.group.term
+		s.start(s.a, s.b, s.c)
+		s.pass(grace - timeout)
+		s.must(s.group.term == term, "the three elect nobody")
+	})
+}
+
+// The machine goes back to when its process was down: its disk, its memory and its clock.
+func TestAMachineThatIsResumedFromASnapshotHasNoProof(t *testing.T) {
+	tellWithMarks(t, 3, func(s *stage) {
+		s.b.crash(true)
+		s.a.crash(false)
+		s.a.copyDisk()
+		memory, then := s.a.place, s.now
+		memory.file = slices.Clone(memory.file)
+		s.start(s.a)
+		s.commit(s.leader)
+		s.pass(6 * time.Second)
+		s.leader.crash(true)
+		s.a.crash(true)
+		s.a.rollBack(s.a.copies[0])
+		s.a.place, s.a.skew, s.a.wasSlow = memory, then-s.now, true
+		s.start(s.a, s.b)
+		s.a.process.drive.chain = 0 // so the invariants take its disk for a lost one
+		s.noSuccessor()
+		s.a.skew = 0
+	})
+}
+
+func TestALearnerThatStartsDoesNotEndAVotersProof(t *testing.T) {
+	tellWithMarks(t, 3, func(s *stage) {
+		s.alter(command.AddLearner, s.outsider)
+		s.outsider.crash(true)
+		s.outsider.reboot()
+		s.b.crash(true)
+		s.restartProcesses(s.leader, s.outsider)
+		s.commit(s.a)
+	})
+}
+
+func TestARestartedMachineHasNoProof(t *testing.T) {
+	tellWithMarks(t, 3, func(s *stage) {
+		s.leader.crash(true)
+		s.a.crash(true)
+		s.a.reboot()
+		s.a.start()
+		s.noSuccessor()
+	})
+}
+
+// The write is on a and the leader. Then a meets the voter that lacks it, on a copy from before.
+func TestAnOldCopyHasNoProofAtAnyStart(t *testing.T) {
+	tellWithMarks(t, 3, func(s *stage) {
+		mend := s.isolate(s.b)
+		s.a.copyDisk()
+		s.commit(s.leader)
+		s.leader.crash(true)
+		s.a.crash(false)
+		s.a.rollBack(s.a.copies[0])
+		mend()
+		for range 2 {
+			s.restartProcesses(s.a)
+			s.noSuccessor()
+		}
+	})
+}
+
+func TestACopyThatLacksOneSyncHasNoProof(t *testing.T) {
+	tellWithMarks(t, 3, func(s *stage) {
+		s.b.crash(true)
+		s.pass(timeout / 2)
+		s.a.copyDisk()
+		s.req(s.leader, s.incr(0))
+		s.passUntil(timeout, func() bool { return s.a.log != s.a.copies[0].log })
+		s.a.crash(false)
+		s.a.rollBack(s.a.copies[0])
+		s.start(s.a)
+		s.moment()
+		s.must(s.a.replica(0).Doubt.Unproved(), "the copy has no proof")
+	})
+}
+
+// Of those that the original meets, only b has heard of the other run, and it lacks that run's write.
+func TestPeersCatchAMarkWhoseFolderHasRunElsewhere(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		s.c.crash(true)
+		s.a.crash(false)
+		s.a.copyDisk()
+		s.a.changePlace()
+		s.a.start()
+		s.passUntil(timeout, func() bool { return s.a.replica(0).Trusted })
+		s.b.crash(true)
+		s.commit(s.leader)
+		for _, n := range []*node{s.leader, s.d, s.a} {
+			n.crash(true)
+		}
+		s.a.changePlace()
+		s.a.rollBack(s.a.copies[0])
+		s.start(s.a)
+		s.moment()
+		s.must(s.a.replica(0).Doubt.Proved, "the mark alone cannot tell")
+		s.start(s.b, s.c)
+		s.noSuccessor()
+		s.restartProcesses(s.a)
+		s.noSuccessor()
+	})
+}
+
+// The winner counts these voters as witnesses of a start without a proof, and they never hear from it again.
+func TestAWitnessOfAnElectionKnowsItsFence(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		s.d.crash(true)
+		s.c.crash(true)
+		s.a.crash(true)
+		s.a.reboot()
+		s.b.crash(true)
+		s.b.reboot()
+		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			standing, ok := m.Body.(*message.Standing)
+			return isFromLeader(m) || ok && standing.Fence.Index == 0
+		}
+		voters := []*node{s.leader, s.a, s.b, s.c}
+		s.restartProcesses(voters...)
+		term := s.group.term
+		s.passUntil(2*grace, func() bool { return s.group.term > term })
+		for _, n := range voters {
+			s.must(n.process.drive.mark.Proof(0).Fence.Term > term, "each voter has the new fence in its mark")
+		}
+		s.net.censor = nil
+	})
+}
+
+// These are the cases in which a lost voter delays verdicts after a restart of the machines.
+func TestVerdictsDoNotWaitForALostVoterAfterARestartOfProcesses(t *testing.T) {
+	t.Run("it had a write under way", func(t *testing.T) { tellWithMarks(t, 5, (*stage).loseAVoterWithAWriteUnderWay) })
+	t.Run("the first barrier is slow", func(t *testing.T) { tellWithMarks(t, 5, (*stage).loseAVoterAtASlowBarrier) })
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package syncmark
+
+import "errors"
+
+func checkInMemory(string) error { return errors.ErrUnsupported }
