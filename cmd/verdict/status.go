@@ -69,6 +69,8 @@ func printStatus(w io.Writer, s server.Status) {
 			state += ", slow"
 		} else if n.Up && n.Avoided {
 			state += ", on probation"
+		} else if n.Up && n.WeakFor > 0 {
+			state += ", lately slow"
 		}
 		if n.Trouble != "" {
 			state += ", " + n.Trouble
@@ -96,6 +98,9 @@ func printStatus(w io.Writer, s server.Status) {
 	}
 	if slices.ContainsFunc(s.Nodes, func(n server.NodeStatus) bool { return n.Release.Newest > s.Level }) {
 		fmt.Fprintln(w, "An upgrade is not finalized yet. See 'verdict upgrade status'.")
+	}
+	if s.LeaderZone != "" {
+		fmt.Fprintf(w, "Zone %q is preferred for leaders. 'verdict prefer --undo' ends that.\n", s.LeaderZone)
 	}
 	printFailures(w, s)
 	printRoom(w, s.Nodes)

@@ -9,15 +9,16 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// An Order is the argument of the verbs drain, move, rebalance, resize, remove and pause.
+// An Order is the argument of the verbs drain, move, rebalance, resize, remove, pause and prefer.
 type Order struct {
 	DryRun bool              `json:"dry_run"`
-	Node   string            `json:"node"`   // drain, remove
-	Undo   bool              `json:"undo"`   // drain, pause
-	Groups []cluster.GroupID `json:"groups"` // move
-	All    bool              `json:"all"`    // move: every data group that can go that way
-	From   string            `json:"from"`   // move; by default the busiest
-	To     string            `json:"to"`     // move; by default the idlest
+	Node   string            `json:"node"`           // drain, remove
+	Undo   bool              `json:"undo"`           // drain, pause
+	Groups []cluster.GroupID `json:"groups"`         // move
+	All    bool              `json:"all"`            // move: every data group that can go that way
+	From   string            `json:"from"`           // move; by default the busiest
+	To     string            `json:"to"`             // move; by default the idlest
+	Zone   string            `json:"zone,omitempty"` // prefer; empty for none
 
 	Replicas   int  `json:"replicas,omitempty"`    // resize
 	CrowdZones bool `json:"crowd_zones,omitempty"` // drain: also if more of a group's replicas then share a zone
@@ -129,6 +130,12 @@ func (s *server) remove(ctx context.Context, o Order) (Plan, error) {
 			return nil, errors.New("a node that is removed stops, and could not answer; send this to another node with --addr")
 		}
 		return placement.Remove(m, o.Node)
+	}, nil)
+}
+
+func (s *server) prefer(ctx context.Context, o Order) (Plan, error) {
+	return s.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) {
+		return placement.PreferLeaders(m, o.Zone)
 	}, nil)
 }
 

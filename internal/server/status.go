@@ -29,6 +29,7 @@ type Status struct {
 	Outages   []Outage      `json:"outages,omitempty"` // of the groups that have no leader
 
 	Majorities []placement.ZoneMajority `json:"zone_majorities,omitempty"`
+	LeaderZone string                   `json:"leader_zone,omitempty"`
 
 	Settings cluster.Settings `json:"settings,omitzero"`
 }
@@ -47,6 +48,8 @@ type NodeStatus struct {
 
 	Suspected bool `json:"suspected,omitempty"` // most of its neighbours find it silent or slow
 	Avoided   bool `json:"avoided,omitempty"`   // it is suspected, or was lately, and gets no leaderships
+
+	WeakFor time.Duration `json:"weak_for_ns,omitempty"` // it has been slow, so others are favoured as leaders for so much longer
 
 	Unreachable bool   `json:"unreachable,omitempty"` // it is not up, but is heard from
 	Unresolved  bool   `json:"unresolved,omitempty"`  // the look-up of its name fails, so it may be up
@@ -81,7 +84,7 @@ func (s *server) status(ctx context.Context, _ none) (Status, error) {
 
 func statusOf(m *cluster.Map, found findings) Status {
 	v := found.view(m)
-	status := Status{Cluster: m.Cluster, Name: m.Name, Version: m.Version, Paused: m.Paused, Placement: groupStatus(m, v, cluster.PlacementGroup)}
+	status := Status{Cluster: m.Cluster, Name: m.Name, Version: m.Version, Paused: m.Paused, LeaderZone: m.LeaderZone, Placement: groupStatus(m, v, cluster.PlacementGroup)}
 	status.Settings, status.Succeeds, status.Salvaged = m.Settings, m.Succeeds, v.SalvageBegun()
 	status.Level = m.CurrentLevel()
 	status.Outages = describeOutages(m, placement.Outages(m, v))
@@ -106,6 +109,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 			Node: n, Up: up, Trouble: report.Trouble, Replicas: replicas[n.ID], Leaders: leaders[n.ID], Room: report.Room,
 			Suspected: v.Suspected(n.ID), Avoided: v.Avoided(n.ID), Unreachable: v.Unreachable(n.ID), Unnamed: report.Unnamed,
 			Unmarked: report.Unmarked,
+			WeakFor:  v.WeakFor(n.ID),
 		}
 		if up {
 			node.Release = cluster.Release{Name: report.Release.Name, Levels: report.Release.Explicit()}

@@ -29,6 +29,7 @@ func (s *server) adminVerbs() verbs {
 		"resize":    memberVerb(s, s.resize),
 		"remove":    memberVerb(s, s.remove),
 		"pause":     memberVerb(s, s.pause),
+		"prefer":    memberVerb(s, s.prefer),
 		"config":    memberVerb(s, s.config),
 		"progress":  memberVerb(s, s.progress),
 		"change":    memberVerb(s, s.change),

@@ -61,3 +61,23 @@ func TestWaitsForACoreThatNoOtherLeaderWouldBeSparedDeposeNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestEachSpellOfStarvationDemotesANodeAndItIsWeakBetweenThem(t *testing.T) {
+	m, healthy := newMesh(), coreUse{1, 0.05}
+	m.echoing = true
+	well, starved := firstAndRest(healthy, healthy), firstAndRest(coreUse{1, 1}, healthy)
+	strong := func() bool { return m.monitors[2].Reports(nil)[0].WeakFor == 0 }
+	m.work(time.Second, well, m.anyAgreed)
+	var weakFor time.Duration
+	for spell := range 3 {
+		if m.work(time.Second, starved, m.agreed) == never {
+			t.Fatalf("it is not demoted in spell %d", spell)
+		}
+		m.work(3*time.Second, well, func() bool { return !m.agreed() })
+		took := m.work(time.Minute, well, strong)
+		if took == never || took < max(3*time.Second, 3*weakFor/2) {
+			t.Fatalf("after spell %d it is weak for %v, and was for %v after the last", spell, took, weakFor)
+		}
+		weakFor = took
+	}
+}

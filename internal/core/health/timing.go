@@ -50,6 +50,10 @@ const (
 	minProbation = time.Second
 	maxProbation = 8 * time.Second
 
+	// See weakness.
+	weakFactor  = 10
+	maxWeakness = 5 * time.Minute
+
 	// A node that is no longer slow within recoversIn of its demotion was slowed by its
 	// load, which has gone to another node. For a while, slowness then deposes nobody.
 	recoversIn = 2 * time.Second

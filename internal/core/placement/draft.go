@@ -10,25 +10,34 @@ import (
 // A draft is a map whose intentions are being changed.
 //
 // Invariants:
-//  1. load counts the data groups that are intended for each node. The
+//  1. load sums the weights of the data groups that are intended for each node. The
 //     placement group is too light to count.
 //  2. No group is intended for a node twice.
 type draft struct {
 	*cluster.Map
-	load  map[cluster.NodeID]int
-	hosts []cluster.NodeID // the nodes that may be given a replica, in order of ID
+	weights []float64 // by data group
+	load    map[cluster.NodeID]float64
+	hosts   []cluster.NodeID // the nodes that may be given a replica, in order of ID
 }
 
-func newDraft(m *cluster.Map, fit func(cluster.NodeID) bool) *draft {
-	d := &draft{Map: m.Clone(), load: map[cluster.NodeID]int{}}
+// leastGain is how far below its giver's load a move must leave its receiver. A move copies a
+// replica, so the gap must be more than the noise in the weights.
+const leastGain = 0.5
+
+func newDraft(m *cluster.Map, v View) *draft {
+	return newWeightedDraft(m, v.replicaWeights(len(m.Groups)), v.Fit)
+}
+
+func newWeightedDraft(m *cluster.Map, weights []float64, fit func(cluster.NodeID) bool) *draft {
+	d := &draft{Map: m.Clone(), weights: weights, load: map[cluster.NodeID]float64{}}
 	for _, n := range m.Nodes {
 		if fit(n.ID) && !n.Draining {
 			d.hosts = append(d.hosts, n.ID)
 		}
 	}
-	for _, g := range m.Groups {
-		for _, n := range g.Intended {
-			d.load[n]++
+	for g, group := range m.Groups {
+		for _, n := range group.Intended {
+			d.load[n] += weights[g]
 		}
 	}
 	return d
@@ -47,8 +56,8 @@ func (d *draft) swap(g cluster.GroupID, from, to cluster.NodeID) {
 	slices.Sort(nodes)
 	d.Group(g).Intended = nodes
 	if g != cluster.PlacementGroup {
-		d.load[from]--
-		d.load[to]++
+		d.load[from] -= d.weights[g]
+		d.load[to] += d.weights[g]
 	}
 }
 
@@ -76,12 +85,12 @@ func (d *draft) zoneCost(g cluster.GroupID, from, to cluster.NodeID) int {
 // zone, with the data already if possible, and with the least load. It returns
 // zero if there is none.
 func (d *draft) bestHost(g cluster.GroupID, from cluster.NodeID) (best cluster.NodeID) {
-	var lowest [3]int
+	var lowest [3]float64
 	for _, n := range d.hosts {
 		if d.intends(g, n) {
 			continue
 		}
-		cost := [3]int{d.crowding(g, n, from), 1, d.load[n]}
+		cost := [3]float64{float64(d.crowding(g, n, from)), 1, d.load[n]}
 		if _, ok := d.Group(g).Members.On(n); ok {
 			cost[1] = 0
 		}
@@ -118,11 +127,12 @@ func (d *draft) even(groups []cluster.GroupID) {
 // evenOnce sends the group that it moves to the back, so that moves are spread
 // over the groups and can run side by side.
 func (d *draft) evenOnce(groups []cluster.GroupID) bool {
-	hosts := d.busiestFirst(d.hosts)
+	hosts, lightest := d.busiestFirst(d.hosts), slices.Min(d.weights)
 	for _, from := range hosts {
 		closed := map[string]bool{} // the zones to which none of from's replicas may go
 		for _, to := range slices.Backward(hosts) {
-			if d.load[from]-d.load[to] < 2 {
+			heaviest := d.load[from] - d.load[to] - leastGain
+			if heaviest < lightest {
 				break
 			}
 			target, _ := d.Node(to)
@@ -135,7 +145,7 @@ func (d *draft) evenOnce(groups []cluster.GroupID) bool {
 					continue
 				}
 				open = true
-				if !d.intends(g, to) {
+				if !d.intends(g, to) && d.weights[g] <= heaviest {
 					d.swap(g, from, to)
 					copy(groups[i:], groups[i+1:])
 					groups[len(groups)-1] = g

@@ -24,8 +24,8 @@ func drain(m *cluster.Map, v View, name string, mayCrowd bool) (*cluster.Map, er
 	if err != nil {
 		return nil, err
 	}
-	d := newDraft(setDraining(m, name, true), v.Fit)
-	for _, g := range d.GroupIDs() {
+	d := newDraft(setDraining(m, name, true), v)
+	for _, g := range append(heaviestFirst(d.weights), cluster.PlacementGroup) {
 		if !d.intends(g, n.ID) {
 			continue
 		}
@@ -55,7 +55,7 @@ func Move(m *cluster.Map, v View, groups []cluster.GroupID, from, to string) (*c
 		}
 		ends[i] = n.ID
 	}
-	d := newDraft(m, v.Fit)
+	d := newDraft(m, v)
 	if to != "" && !slices.Contains(d.hosts, ends[1]) {
 		return nil, fmt.Errorf("%s is down or draining, or has disk trouble, and cannot take a replica", to)
 	}
@@ -112,7 +112,7 @@ func (d *draft) move(g cluster.GroupID, from, to cluster.NodeID) error {
 // Rebalance spreads replicas evenly over the zones, and then over the nodes
 // that are up. Groups without a leader stay where they are.
 func Rebalance(m *cluster.Map, v View) *cluster.Map {
-	d := newDraft(m, v.Fit)
+	d := newDraft(m, v)
 	groups := ledGroups(m, v)
 	d.spreadZones(groups)
 	d.even(groups)
@@ -122,7 +122,7 @@ func Rebalance(m *cluster.Map, v View) *cluster.Map {
 // Replace intends the replicas of dead nodes for spares: nodes that are up,
 // lack the group, and do not crowd it into fewer zones.
 func Replace(m *cluster.Map, v View, dead func(cluster.NodeID) bool) *cluster.Map {
-	d := newDraft(m, v.Fit)
+	d := newDraft(m, v)
 	for _, g := range ledGroups(m, v) {
 		for _, from := range d.Group(g).Intended {
 			if !dead(from) || v.Group(g).Healthy(from) { // it may be hidden from the observer alone

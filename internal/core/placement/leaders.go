@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -10,16 +9,12 @@ import (
 )
 
 const (
-	// Below this much work a second in the whole cluster, only numbers count.
-	idleRate = 2000
-
 	// Under load, a transfer must narrow a gap by this share of a node's mean
 	// weight before any is made. Rates wander by far less.
 	tolerance = 0.5
 
 	patience        = 3 * time.Second        // how long an imbalance must last
 	vacancyPatience = 100 * time.Millisecond // the same, during a fault and after it: see hasVacancy
-	smoothing       = 5 * time.Second        // the time constant of a group's rate
 )
 
 // A Balancer spreads the leaders of the data groups.
@@ -28,34 +23,31 @@ const (
 // averages one. Every transfer stalls a group for a moment, so a Balancer acts
 // only on a large and lasting imbalance, but then removes all that it can. The
 // distance between those two marks is what keeps a steady load free of elections.
+// After replicas have moved, any imbalance counts once. Only the favoured [candidates] receive a group.
 // It waits while many disks are slow: an election takes four writes in a row.
 type Balancer struct {
-	meters         []meter
+	meters         []leaderMeter
 	last           time.Duration  // the previous call
 	uneven, vacant onset          // of the imbalance, and of one with a vacancy
 	receiver       cluster.NodeID // of the best transfer, at the previous call
 	started        bool
-}
-
-// A meter follows one group's rate of work.
-type meter struct {
-	leader cluster.NodeID
-	work   uint64
-	rate   float64
+	replicasMoved  bool // since the leaders were last level
 }
 
 // Transfers takes the view at time now, on any steady clock, and returns the
 // transfers to make.
 func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	if !b.started {
-		b.meters, b.last, b.started = make([]meter, len(m.Groups)), now, true
+		b.meters, b.last, b.started = make([]leaderMeter, len(m.Groups)), now, true
 	}
 	elapsed := now - b.last
 	b.last = now
 	strained := 0
 	for g := range b.meters {
 		seen := v.Group(cluster.GroupID(g))
-		if b.meters[g].update(seen, elapsed); seen.Lead.Strained {
+		moved := b.meters[g].update(seen, elapsed)
+		b.replicasMoved = b.replicasMoved || moved
+		if seen.Lead.Strained {
 			strained++
 		}
 	}
@@ -63,6 +55,7 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	s := b.weigh(m, v)
 	best, gain := s.bestTransfer()
 	uneven := gain > s.slack && 4*strained <= len(b.meters)
+	b.replicasMoved = b.replicasMoved && (gain > s.slack || v.Recovering())
 	lasted := b.uneven.note(now, uneven) >= patience
 	if best.Node != b.receiver {
 		b.receiver, b.vacant = best.Node, 0
@@ -71,7 +64,7 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	if !lasted && !vacancyLasted {
 		return nil
 	}
-	b.uneven, b.vacant = 0, 0
+	b.uneven, b.vacant, b.replicasMoved = 0, 0, false
 	return s.level()
 }
 
@@ -99,86 +92,112 @@ func (b *Balancer) Successors(m *cluster.Map, v View) [][]cluster.NodeID {
 		return nil
 	}
 	s := b.weigh(m, v)
-	heaviestFirst := slices.DeleteFunc(m.GroupIDs(), func(g cluster.GroupID) bool { return int(g) >= len(m.Groups) })
-	slices.SortStableFunc(heaviestFirst, func(a, b cluster.GroupID) int { return cmp.Compare(s.weights[b], s.weights[a]) })
-
 	type inheritance struct{ from, to cluster.NodeID }
 	inherited := map[inheritance]float64{}
 	successors := make([][]cluster.NodeID, len(m.Groups))
-	for _, g := range heaviestFirst {
-		seen := v.Group(g)
-		nodes := slices.DeleteFunc(slices.Clone(m.Group(g).Intended), func(n cluster.NodeID) bool {
-			return n == seen.Leader || !seen.couldLead(v, n)
+	for _, g := range heaviestFirst(s.weights) {
+		l := s.groups[g]
+		nodes := slices.DeleteFunc(l.nodes, func(n cluster.NodeID) bool { return n == l.leader })
+		load := func(n cluster.NodeID) float64 { return s.nodes[n] + inherited[inheritance{l.leader, n}] }
+		slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int {
+			return cmp.Or(cmp.Compare(l.rank(a), l.rank(b)), cmp.Compare(load(a), load(b)))
 		})
-		load := func(n cluster.NodeID) float64 { return s.nodes[n] + inherited[inheritance{seen.Leader, n}] }
-		slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return cmp.Compare(load(a), load(b)) })
 		successors[g] = nodes
 		if len(nodes) > 0 {
-			inherited[inheritance{seen.Leader, nodes[0]}] += s.weights[g]
+			inherited[inheritance{l.leader, nodes[0]}] += s.weights[g]
 		}
 	}
 	return successors
 }
 
-func (t *meter) update(g *GroupView, elapsed time.Duration) {
-	if g.Leader != 0 && g.Leader == t.leader && g.Lead.Work >= t.work && elapsed > 0 {
-		rate := float64(g.Lead.Work-t.work) / elapsed.Seconds()
-		t.rate += (rate - t.rate) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds()))
+// A leaderMeter follows the work of one group's leader. The rate outlasts a change of that.
+type leaderMeter struct {
+	meter
+	leader cluster.NodeID
+	epoch  uint64 // of the members
+}
+
+// update reports whether the group's members have changed.
+func (t *leaderMeter) update(g *GroupView, elapsed time.Duration) (moved bool) {
+	if g.Leader != 0 && g.Leader == t.leader {
+		t.advance(g.Lead.Work, elapsed)
 	}
-	t.leader, t.work = g.Leader, g.Lead.Work
+	moved = elapsed > 0 && t.epoch != g.Members.Epoch
+	t.leader, t.work, t.epoch = g.Leader, g.Lead.Work, g.Members.Epoch
+	return moved
 }
 
 // A scale weighs each node's leaderships.
 type scale struct {
 	m       *cluster.Map
 	v       View
+	groups  []leadership
 	weights []float64 // by group
-	moved   []bool    // by group
 	nodes   map[cluster.NodeID]float64
 	slack   float64
+}
+
+// A leadership is one data group on a scale.
+type leadership struct {
+	candidates
+	leader    cluster.NodeID
+	receivers []cluster.NodeID // to which it may go
+	misplaced bool             // they have a lower rank than its leader
 }
 
 // noise is the least gain that is worth a transfer.
 const noise = 0.1
 
 func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
-	s := &scale{m: m, v: v, moved: make([]bool, len(m.Groups)), nodes: map[cluster.NodeID]float64{}, slack: noise}
-	groups, total := float64(len(m.Groups)), 0.0
-	for _, t := range b.meters {
-		total += t.rate
+	rates := make([]float64, len(b.meters))
+	for g, t := range b.meters {
+		rates[g] = t.rate
 	}
-	for _, t := range b.meters {
-		weight := 1.0
-		if total >= idleRate {
-			weight = (1 + groups*t.rate/total) / 2
-		}
-		s.weights = append(s.weights, weight)
-		s.nodes[t.leader] += weight
+	weights, loaded := weigh(len(rates), measure{rates, idleRate})
+	s := &scale{m: m, v: v, weights: weights, nodes: map[cluster.NodeID]float64{}, slack: noise}
+	for g := range weights {
+		id := cluster.GroupID(g)
+		l := leadership{candidates: v.candidates(m, id), leader: v.Group(id).Leader}
+		l.receivers = slices.DeleteFunc(l.favoured(), func(n cluster.NodeID) bool { return l.rank(n) > l.rank(l.leader) })
+		l.misplaced = len(l.receivers) > 0 && l.rank(l.receivers[0]) < l.rank(l.leader)
+		s.groups = append(s.groups, l)
+		s.nodes[l.leader] += weights[g]
 	}
-	if total >= idleRate {
-		s.slack = tolerance * max(1, groups/float64(len(m.Nodes)))
+	if loaded && !b.replicasMoved {
+		s.slack = tolerance * max(1, float64(len(m.Groups))/float64(len(m.Nodes)))
 	}
 	return s
 }
 
 // hasVacancy reports whether a node leads less than half of its share, as one does that is lost or has just come back.
+// One that could lead, and is favoured for no group, has no share.
 func (s *scale) hasVacancy() bool {
+	able, favoured := map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
+	for _, l := range s.groups {
+		for _, n := range l.nodes {
+			able[n], favoured[n] = true, favoured[n] || slices.Contains(l.receivers, n)
+		}
+	}
 	share := float64(len(s.m.Groups)) / float64(len(s.m.Nodes))
-	return slices.ContainsFunc(s.m.Nodes, func(n cluster.Node) bool { return s.nodes[n.ID] < share/2 })
+	return slices.ContainsFunc(s.m.Nodes, func(n cluster.Node) bool {
+		return s.nodes[n.ID] < share/2 && (favoured[n.ID] || !able[n.ID])
+	})
 }
 
 // bestTransfer returns the transfer after which its receiver is furthest below
-// where its giver was, and by how much.
+// where its giver was, and by how much. A lower rank counts as more than all weights together.
 func (s *scale) bestTransfer() (best Step, gain float64) {
-	for i, weight := range s.weights {
-		g := cluster.GroupID(i)
-		seen := s.v.Group(g)
-		if s.moved[g] || seen.Leader == 0 || !s.v.Fit(seen.Leader) {
+	for g, l := range s.groups {
+		if l.leader == 0 || !s.v.Fit(l.leader) {
 			continue
 		}
-		for _, to := range s.m.Group(g).Intended {
-			if gap := s.nodes[seen.Leader] - s.nodes[to] - weight; gap > gain && seen.couldLead(s.v, to) {
-				best, gain = Step{Group: g, Node: to}, gap
+		for _, to := range l.receivers {
+			gap := s.nodes[l.leader] - s.nodes[to] - s.weights[g]
+			if l.misplaced {
+				gap += 3 * float64(len(s.groups))
+			}
+			if gap > gain {
+				best, gain = Step{Group: cluster.GroupID(g), Node: to}, gap
 			}
 		}
 	}
@@ -191,9 +210,10 @@ func (s *scale) level() (steps []Step) {
 		if gain <= noise {
 			return steps
 		}
-		s.nodes[s.v.Group(step.Group).Leader] -= s.weights[step.Group]
+		l := &s.groups[step.Group]
+		s.nodes[l.leader] -= s.weights[step.Group]
 		s.nodes[step.Node] += s.weights[step.Group]
-		s.moved[step.Group] = true
+		l.receivers = nil
 		steps = append(steps, step)
 	}
 }

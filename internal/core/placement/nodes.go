@@ -36,7 +36,8 @@ func Found(name string, nodes []cluster.Node, groups, replicas int) (*cluster.Ma
 		}
 	}
 
-	d := newDraft(m, func(cluster.NodeID) bool { return true })
+	equal, _ := weigh(groups)
+	d := newWeightedDraft(m, equal, func(cluster.NodeID) bool { return true })
 	for _, g := range d.GroupIDs() {
 		for range replicas {
 			d.swap(g, 0, d.bestHost(g, 0))

@@ -58,7 +58,7 @@ var ErrOvertaken = errors.New("another recovery of the group has taken over; see
 // BeginRecoveries ends the present history of each attempt's group, unless another recovery has changed
 // it since the plan. It sets the members of those that begin, with other nodes in place of any that are not fit.
 func BeginRecoveries(m *cluster.Map, v View, attempts []*Attempt) *cluster.Map {
-	d := newDraft(m, v.Fit)
+	d := newDraft(m, v)
 	for _, a := range attempts {
 		group := d.Group(a.Group)
 		a.Members = nil

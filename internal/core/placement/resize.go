@@ -22,7 +22,7 @@ func Resize(m *cluster.Map, v View, replicas int) (*cluster.Map, error) {
 	case replicas < leastResizable || replicas > cluster.MaxReplicas:
 		return nil, fmt.Errorf("replicas can be set from %d to %d, not to %d", leastResizable, cluster.MaxReplicas, replicas)
 	}
-	d := newDraft(m, v.Fit)
+	d := newDraft(m, v)
 	d.Replicas = replicas
 	for _, g := range d.GroupIDs() {
 		if err := checkLed(v, g); err != nil {
@@ -44,11 +44,11 @@ func Resize(m *cluster.Map, v View, replicas int) (*cluster.Map, error) {
 
 // leastNeeded returns the node that g should leave first: of its fullest zone, not healthy, and with the most load.
 func (d *draft) leastNeeded(g cluster.GroupID, seen *GroupView) cluster.NodeID {
-	rank := func(n cluster.NodeID) []int {
+	rank := func(n cluster.NodeID) []float64 {
 		if seen.Healthy(n) {
-			return []int{d.crowding(g, n, n), 0, d.load[n]}
+			return []float64{float64(d.crowding(g, n, n)), 0, d.load[n]}
 		}
-		return []int{d.crowding(g, n, n), 1, d.load[n]}
+		return []float64{float64(d.crowding(g, n, n)), 1, d.load[n]}
 	}
 	return slices.MaxFunc(d.Group(g).Intended, func(a, b cluster.NodeID) int {
 		return cmp.Or(slices.Compare(rank(a), rank(b)), cmp.Compare(a, b))

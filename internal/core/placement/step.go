@@ -33,7 +33,7 @@ func NextStep(m *cluster.Map, v View, g cluster.GroupID) (Step, bool) {
 	step.Group = g
 	removesLeader := step.Op == command.Remove && step.Node == seen.Leader
 	if removesLeader || step.Replaces == seen.Leader {
-		if heir := seen.heir(v, intended); heir != 0 {
+		if heir := v.heir(m, g); heir != 0 {
 			return Step{Group: g, Node: heir}, true
 		}
 	}
@@ -140,17 +140,11 @@ func (mv mover) sameZone(a, b cluster.NodeID) bool {
 	return a == b || x.Zone != "" && x.Zone == y.Zone
 }
 
-// heir returns an intended voter that could lead, or zero. Different groups
-// prefer different ones.
-func (g *GroupView) heir(v View, intended []cluster.NodeID) cluster.NodeID {
-	heirs := slices.DeleteFunc(slices.Clone(intended), func(n cluster.NodeID) bool { return !g.couldLead(v, n) })
+// heir returns a node that should lead g, or zero. Different groups prefer different ones.
+func (v View) heir(m *cluster.Map, g cluster.GroupID) cluster.NodeID {
+	heirs := v.candidates(m, g).favoured()
 	if len(heirs) == 0 {
 		return 0
 	}
-	return heirs[int(g.Lead.Group)%len(heirs)]
-}
-
-func (g *GroupView) couldLead(v View, node cluster.NodeID) bool {
-	x, ok := g.Members.On(node)
-	return ok && !x.Learner && g.Healthy(node) && v.Fit(node) && !v.Avoided(node) && !v.catchingUp(node)
+	return heirs[int(g)%len(heirs)]
 }

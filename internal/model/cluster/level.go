@@ -24,6 +24,7 @@ const (
 	SyncMarkLevel Level = 9 // fences on peer messages, without which no sync mark counts
 
 	DifferenceLevel Level = 9 // maps travel as differences, and a new leader makes no new map
+	LeaderZoneLevel Level = 9 // [Map.LeaderZone]
 )
 
 // firstLevel is that of a cluster whose map was written before there were levels.

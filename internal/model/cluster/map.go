@@ -19,9 +19,11 @@ type Map struct {
 	// Succeeds names the clusters that were salvaged to found this one. Their nodes stop if they meet it.
 	Succeeds []string `json:"succeeds,omitempty"`
 
-	LastNode NodeID `json:"last_node"`           // the highest ever given out; none is given twice
-	Paused   bool   `json:"paused,omitempty"`    // no replica or leader is moved
-	BackedUp int64  `json:"backed_up,omitempty"` // when the last whole backup began, in Unix seconds
+	LastNode NodeID `json:"last_node"`        // the highest ever given out; none is given twice
+	Paused   bool   `json:"paused,omitempty"` // no replica or leader is moved
+
+	LeaderZone string `json:"leader_zone,omitempty"` // whose nodes lead if they can
+	BackedUp   int64  `json:"backed_up,omitempty"`   // when the last whole backup began, in Unix seconds
 
 	Nodes     []Node  `json:"nodes"`  // in order of ID
 	Groups    []Group `json:"groups"` // data groups, indexed by ID
