@@ -33,6 +33,7 @@ type conn struct {
 	net.Conn // tcp, or TLS over it
 	tcp      *wire
 	preamble Preamble
+	dialled  *tls.Config // the settings of the handshake, if this end dialled
 }
 
 // Close does not say goodbye in TLS, which could block.
@@ -67,7 +68,7 @@ func (t *Transport) dialRecord(ctx context.Context, addr string, p Preamble, rea
 	}
 	reached()
 	sock := &wire{Conn: socket.New(tcp.(*net.TCPConn))}
-	c := &conn{sock, sock, p}
+	c := &conn{Conn: sock, tcp: sock, preamble: p}
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.introduce(addr, t.tls())
 	if err == errSucceeded && t.cfg.Succeeded != nil {
@@ -121,7 +122,7 @@ func (c *conn) secure(addr string, cfg *tls.Config) error {
 		cfg.ServerName = names.Host(addr)
 	}
 	secure := tls.Client(c.tcp, cfg)
-	c.Conn = secure
+	c.Conn, c.dialled = secure, cfg
 	if err := secure.Handshake(); err != nil {
 		return fmt.Errorf("%w: TLS with %s: %w", errRefused, addr, err)
 	}
@@ -152,7 +153,7 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 		return nil, err
 	}
 	sock := &wire{Conn: socket.New(tcp)}
-	c := &conn{sock, sock, p}
+	c := &conn{Conn: sock, tcp: sock, preamble: p}
 	if p.TLS {
 		c.Conn = tls.Server(lobby.NewRation(sock), t.tls())
 	}
