@@ -32,8 +32,9 @@ func Tend(ctx context.Context) {
 // Limit is the part of [Tend] that keeps garbage from taking the heap past size bytes.
 func Limit(ctx context.Context, size int64) { limitGarbage(ctx, uint64(min(size, limitFloor))) }
 
-// Tune is the rest of [Tend]. It suits the collector to the load.
+// Tune is the rest of [Tend]. It suits the collector and the size of pages to the load.
 func Tune(ctx context.Context) {
+	go useHugePages(ctx)
 	t := tender{percent: 100, rest: time.Second}
 	every := time.NewTicker(2 * gcPeriod)
 	defer every.Stop()

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package heap
+
+type hugePages struct{}
+
+func (*hugePages) extend() {}
