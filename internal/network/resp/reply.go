@@ -1,9 +1,6 @@
 package resp
 
-import (
-	"bytes"
-	"math"
-)
+import "math"
 
 // A Reply is a cursor over whole replies, as [ReplySize] finds them. It copies
 // nothing.
@@ -21,21 +18,25 @@ func (t Token) IsError() bool { return t.Kind == '-' || t.Kind == '!' }
 
 // elements returns the number of values that belong to t.
 func (t Token) elements() int64 {
-	switch t.Kind {
-	case '*', '>', '%', '~':
+	if shapes[t.Kind] == aggregate {
 		return t.N
 	}
 	return 0
 }
 
 // Next returns the next token, in the order of the wire.
-func (r *Reply) Next() (t Token) {
-	n, _ := t.cut(*r)
-	if n == 0 {
+func (r *Reply) Next() Token {
+	buf := *r
+	kind, v, n := cut(buf)
+	if n <= 0 {
 		return Token{}
 	}
 	*r = (*r)[n:]
-	return t
+	if shapes[kind] >= integer {
+		return Token{Kind: kind, N: v}
+	}
+	end := n - 2
+	return Token{Kind: kind, Text: buf[end-int(v) : end : end]}
 }
 
 // Skip passes over the elements of t, which Next has just returned.
@@ -50,13 +51,16 @@ func (r *Reply) Skip(t Token) {
 func ReplySize(buf []byte) (int, error) {
 	size := 0
 	for wanted := int64(1); wanted > 0; wanted-- {
-		var t Token
-		n, err := t.cut(buf[size:])
-		if n == 0 {
-			return 0, err
+		kind, v, n := cut(buf[size:])
+		if n == malformed {
+			return 0, errReply
+		} else if n == 0 {
+			return 0, nil
 		}
 		size += n
-		wanted += t.elements()
+		if shapes[kind] == aggregate {
+			wanted += v
+		}
 	}
 	return size, nil
 }
@@ -67,55 +71,21 @@ const MinusZero = ":-0\r\n"
 
 const errReply = ProtocolError("the peer's reply is not RESP; check that the address is a node's RESP port")
 
-// cut reads the token that buf starts with, and returns its length, or zero if
-// it is incomplete or malformed.
-func (t *Token) cut(buf []byte) (n int, err error) {
-	if len(buf) == 0 {
-		return 0, nil
-	}
-	switch t.Kind = buf[0]; t.Kind {
-	case '+', '-', '_', '#', ',', '(':
-		end := bytes.Index(buf, []byte("\r\n"))
-		if end < 0 {
-			return 0, nil
-		}
-		t.Text = buf[1:end:end]
-		return end + 2, nil
-	case ':':
-		t.N, n, err = number(buf)
-		return n, err
-	case '$', '=', '!', '*', '>', '%', '~':
-		return t.cutSized(buf)
-	}
-	return 0, errReply
-}
-
-func (t *Token) cutSized(buf []byte) (int, error) {
-	size, n, err := number(buf)
-	switch {
-	case n == 0:
-		return 0, err
-	case size == -1:
-		t.Kind = '_'
-	case size < 0 || size > maxLength:
-		return 0, errReply
-	case t.Kind == '%':
-		t.N = 2 * size
-	case t.Kind == '$' || t.Kind == '=' || t.Kind == '!':
-		end := n + int(size)
-		if len(buf) < end+2 {
-			return 0, nil
-		}
-		t.Text, n = buf[n:end:end], end+2
-	default:
-		t.N = size
-	}
-	return n, nil
-}
-
-// number reads the line that buf starts with as a kind and an integer.
-func number(buf []byte) (v int64, n int, err error) {
+// cut reads the token that buf starts with. It returns that token's length, or zero if it is incomplete, or [malformed].
+// The number v is an integer, or how many elements follow, or the length of a text, which ends before the last CRLF.
+func cut(buf []byte) (kind byte, v int64, n int) {
 	const maxDigits = 19
+	if len(buf) == 0 {
+		return 0, 0, 0
+	}
+	kind = buf[0]
+	shape := shapes[kind]
+	if shape == 0 {
+		return 0, 0, malformed
+	} else if shape == line {
+		return cutLine(buf)
+	}
+
 	start, limit := 1, uint64(math.MaxInt64)
 	if len(buf) > 1 && buf[1] == '-' {
 		start, limit = 2, limit+1
@@ -126,13 +96,55 @@ func number(buf []byte) (v int64, n int, err error) {
 	}
 	switch {
 	case n-start > maxDigits || u > limit:
-		return 0, 0, errReply
+		return 0, 0, malformed
 	case len(buf) < n+2:
-		return 0, 0, nil
+		return 0, 0, 0
 	case n == start || buf[n] != '\r' || buf[n+1] != '\n':
-		return 0, 0, errReply
+		return 0, 0, malformed
 	case start == 2:
 		u = -u
 	}
-	return int64(u), n + 2, nil
+	v, n = int64(u), n+2
+
+	switch {
+	case shape == integer:
+	case v == -1:
+		return '_', 0, n
+	case v < 0 || v > maxLength:
+		return 0, 0, malformed
+	case shape == blob:
+		n += int(v) + 2
+	case kind == '%':
+		v *= 2
+	}
+	if n > len(buf) {
+		return 0, 0, 0
+	}
+	return kind, v, n
+}
+
+func cutLine(buf []byte) (kind byte, v int64, n int) {
+	for n = 3; n <= len(buf); n++ {
+		if buf[n-2] == '\r' && buf[n-1] == '\n' {
+			return buf[0], int64(n - 3), n
+		}
+	}
+	return 0, 0, 0
+}
+
+const malformed = -1
+
+// The shapes of tokens.
+const (
+	line = iota + 1 // text up to CRLF
+	blob            // a length, and so many bytes
+	integer
+	aggregate // a count of the elements that follow
+)
+
+var shapes = [256]uint8{
+	'+': line, '-': line, '_': line, '#': line, ',': line, '(': line,
+	'$': blob, '=': blob, '!': blob,
+	':': integer,
+	'*': aggregate, '>': aggregate, '%': aggregate, '~': aggregate,
 }
