@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -28,33 +27,17 @@ func (c gatedConn) Write(p []byte) (int, error) {
 func TestAFullQueueIsNotTakenForAFailedNode(t *testing.T) {
 	const writes = 80
 	f := startFake(3, 1)
-	t.Cleanup(f.stop)
 	f.editMap(func(m *cluster.Map) {
 		m.Settings = cluster.Settings{ElectionTimeout: time.Minute, SuspectAfter: time.Minute}
 	})
-	var gate sync.RWMutex
 	var sent atomic.Int64
 	o := client.Options{Patient: true, Timeout: 5 * time.Minute}
-	o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		c, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-		if err != nil {
-			return nil, err
-		}
-		return gatedConn{c, &gate}, nil
-	}
 	o.Observe = func(e client.Event) {
 		if e.Kind == client.Attempted || e.Kind == client.Asked {
 			sent.Add(1)
 		}
 	}
-	c, err := client.Dial(ctx, f.addrs, o)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	if err := c.Connect(ctx); err != nil {
-		t.Fatal(err)
-	}
+	c, gate := dialGated(t, f, o)
 
 	outcomes := make(chan client.Outcome, writes)
 	cmd := new(client.Command).Set([]byte("map"), make([]byte, 1<<20), 0)

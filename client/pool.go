@@ -92,7 +92,7 @@ func (c *Client) readReply(ctx context.Context, cmd *Command) (Value, error) {
 	w.items = w.one[:0]
 	w.wait(ctx, c.engine.Submit(cmd.slot, c.engine.Now(), cmp.Or(ctx.Err(), cmd.check()), func(r *engine.Request) {
 		r.Kind = settle.Read
-		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Items: 1, Whole: true, Caller: (*readWaiter)(w)}
+		r.Data = engine.Job{Body: cmd.body, Borrowed: true, Words: cmd.n, Items: 1, Whole: true, Caller: (*readWaiter)(w)}
 	}))
 	if w.err != nil {
 		return Value{}, w.err

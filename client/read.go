@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -56,12 +57,19 @@ func (f readCaller) Finished(r engine.Report, items []Item) { f(items, r.Err) }
 
 // StartGet is [Client.Get] with a callback.
 func (c *Client) StartGet(key []byte, done ReadFunc) {
-	startRead(c, "GET", [][]byte{key}, nil, readCaller(done))
+	c.startOne("GET", key, done)
 }
 
 // StartGetV is [Client.GetV] with a callback.
 func (c *Client) StartGetV(key []byte, done ReadFunc) {
-	startRead(c, "GETV", [][]byte{key}, nil, readCaller(done))
+	c.startOne("GETV", key, done)
+}
+
+// startOne is not inlined: in the caller's package, the compiler would put the list of keys on the heap.
+//
+//go:noinline
+func (c *Client) startOne(name string, key []byte, done ReadFunc) {
+	startRead(c, name, [][]byte{key}, nil, readCaller(done))
 }
 
 // StartMGet is [Client.MGet] with a callback.
@@ -70,16 +78,9 @@ func (c *Client) StartMGet(keys [][]byte, done ReadFunc) {
 }
 
 func startRead[K string | []byte](c *Client, name string, keys []K, refuse error, caller engine.Caller) engine.Handle {
-	slot := 0
-	if len(keys) > 0 {
-		slot = cluster.Slot([]byte(keys[0]))
-	} else {
-		refuse = ErrLimit
-	}
-	for i := 1; i < len(keys); i++ {
-		if cluster.Slot([]byte(keys[i])) != slot {
-			refuse = ErrCrossSlot
-		}
+	slot, err := slotOfAll(keys)
+	if err != nil {
+		refuse = err
 	}
 	return c.engine.Submit(slot, c.engine.Now(), refuse, func(r *engine.Request) {
 		body := resp.AppendBulk(r.Data.Body[:0], name)
@@ -87,6 +88,28 @@ func startRead[K string | []byte](c *Client, name string, keys []K, refuse error
 			body = resp.AppendBulk(body, key)
 		}
 		r.Kind = settle.Read
-		r.Data = engine.Job{Body: body, Words: 1 + len(keys), Items: int32(len(keys)), Versioned: name == "GETV", Caller: caller}
+		job := &r.Data // filled in place, since a copy would wait for the stores to body
+		job.Body, job.Words, job.Items, job.Caller = body, 1+len(keys), int32(len(keys)), caller
+		job.Versioned, job.Whole = name == "GETV", false
 	})
+}
+
+func slotOfAll[K string | []byte](keys []K) (slot int, err error) {
+	if len(keys) == 0 {
+		return 0, ErrLimit
+	}
+	first := []byte(keys[0])
+	tag, tagged := cluster.Tag(first)
+	slot = cluster.SlotOfTag(tag)
+	var throughTag []byte // a key that begins with it has the same tag
+	if tagged && len(keys) > 1 {
+		throughTag = first[:bytes.IndexByte(first, '{')+len(tag)+2]
+	}
+	for _, key := range keys[1:] {
+		sameTag := tagged && bytes.HasPrefix([]byte(key), throughTag)
+		if !sameTag && cluster.Slot([]byte(key)) != slot {
+			return slot, ErrCrossSlot
+		}
+	}
+	return slot, nil
 }

@@ -20,7 +20,7 @@ type waiter struct {
 }
 
 // keptCommand is the size of the largest command whose buffer a waiter keeps.
-const keptCommand = 16 << 10
+const keptCommand = 40 << 10
 
 func (c *Client) newWaiter() *waiter {
 	if w, ok := c.waiters.Get().(*waiter); ok {

@@ -133,7 +133,7 @@ func (c *Client) startWrite(ctx context.Context, cmd *Command, refuse error, cal
 	}
 	fill := func(r *engine.Request) {
 		r.Kind, r.ID, r.OwnID, r.Fresh, r.Once, r.Since = settle.Write, o.id, !o.hasID, o.fresh, o.once, o.since
-		r.Data = engine.Job{Body: append(r.Data.Body[:0], cmd.body...), Words: cmd.n, Caller: caller}
+		r.Data = engine.Job{Body: cmd.body, Borrowed: true, Words: cmd.n, Caller: caller}
 	}
 	if o.fresh {
 		return c.engine.Submit(cmd.slot, c.engine.At(now), refuse, fill)

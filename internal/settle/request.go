@@ -19,14 +19,14 @@ const (
 // A Request is one thing that the client's caller wants.
 type Request[T any] struct {
 	Kind     Kind
-	ID       outcome.ID // Write, Cancel, Fate
 	Fresh    bool       // Write: no attempt under ID is open or committed
 	OwnID    bool       // Write: the client made the ID, and may take another if a node cancels it
 	Once     bool       // Write: finish at the first verdict, even not-applied
+	Spread   bool       // Read: at any replica, even if the group is not hot
+	ID       outcome.ID // Write, Cancel, Fate
 	Term     uint64     // Fate: zero if no term bounds the attempts. Write, with Fresh and Once: its only attempt's fence, or zero
 	Lease    Lease      // Write: nil if it may take effect at any time
 	Since    uint64     // Write: no attempt that may have taken effect is from an earlier term. If zero, the Group fills it in
-	Spread   bool       // Read: at any replica, even if the group is not hot
 	Deadline Time       // when to abandon it; zero for never
 	Cost     int        // see package flow; at least 1
 	Data     T

@@ -305,16 +305,15 @@ func (c *conn) receiveBatch(rc *receiver, r resp.Reply) error {
 			c.node.endReplies(c, served)
 		}
 	}()
-	for ; r != nil; r = c.socket.buffered() {
-		if r.Next().Kind == '>' {
-			rc.push(r)
+	for f := range c.socket.frames(r, &c.awaited) {
+		if f.push {
+			rc.push(f.body)
 			continue
 		}
-		tag := r.Next().N
-		if c.awaited.beyond(tag) {
+		if c.awaited.beyond(f.tag) {
 			c.collect()
 		}
-		x := c.awaited.find(tag)
+		x := c.awaited.find(f.tag)
 		if x == nil {
 			return errMalformed
 		}
@@ -327,10 +326,10 @@ func (c *conn) receiveBatch(rc *receiver, r resp.Reply) error {
 		served = served || x.kind < locate
 		if x.kind == receipt {
 			c.endUpload()
-		} else if err := rc.reply(x, r); err != nil {
+		} else if err := rc.reply(x, f.body); err != nil {
 			return err
 		}
-		c.awaited.remove(tag)
+		c.awaited.remove(f.tag)
 	}
 	return nil
 }

@@ -135,22 +135,23 @@ func (a *answer) sortError(reply value.Value) error {
 func decodeItems(items []Item, head resp.Token, r *resp.Reply, versioned bool) []Item {
 	switch {
 	case head.Kind != '*':
-		return append(items, decodeItem(head))
+		return appendItem(items, head)
 	case versioned:
-		it := decodeItem(r.Next())
+		items = appendItem(items, r.Next())
+		it := &items[len(items)-1]
 		it.Version = uint64(r.Next().N)
 		it.TTL = time.Duration(min(max(r.Next().N, 0), math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
-		return append(items, it)
+		return items
 	}
 	for range head.N {
-		items = append(items, decodeItem(r.Next()))
+		items = appendItem(items, r.Next())
 	}
 	return items
 }
 
-func decodeItem(t resp.Token) Item {
-	if t.Kind == '_' {
-		return Item{}
-	}
-	return Item{Found: true, Value: t.Text}
+func appendItem(items []Item, t resp.Token) []Item {
+	items = append(items, Item{})
+	it := &items[len(items)-1]
+	it.Found, it.Value = t.Kind != '_', t.Text
+	return items
 }

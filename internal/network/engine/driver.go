@@ -6,13 +6,14 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/settle"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A driver is a group as its logic sees it. The group's lock is held.
 type driver group
 
 func (d *driver) Send(t settle.Ticket, r *Request, fence uint64) {
-	x := exchange{group: (*group)(d), kind: r.Kind, ticket: t, id: r.ID}
+	x := exchange{group: (*group)(d), kind: r.Kind, ticket: t, id: r.ID, request: prefetch.At(r), caller: prefetch.Behind(r.Data.Caller)}
 	if r.Kind == settle.Read {
 		x.items = r.Data.Items
 		x.versioned, x.whole = r.Data.Versioned, r.Data.Whole
@@ -69,7 +70,7 @@ func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte)
 }
 
 // keptBody is the largest command buffer that is worth keeping for reuse.
-const keptBody = 16 << 10
+const keptBody = 40 << 10
 
 func (d *driver) Finish(r *Request) {
 	cause := d.cause

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/settle"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // An exchange is a command that awaits its reply on a connection.
@@ -24,6 +25,8 @@ type exchange struct {
 	ticket    settle.Ticket
 	id        outcome.ID
 	question  *question // Fate and getTopology, instead of ticket and id
+
+	request, caller prefetch.Hint // see [stride]
 }
 
 // The kinds of exchange that serve no request.

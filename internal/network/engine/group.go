@@ -27,7 +27,19 @@ type Job struct {
 	Items     int32 // that a read's reply must have
 	Versioned bool  // it is a GETV
 	Whole     bool  // its one item is to have the whole reply, as an encoded value
+	Borrowed  bool // Body is the caller's, so Submit copies it unless the request is refused
 	Caller    Caller
+}
+
+// keepBody moves a borrowed Body to own. A job that has finished has no Caller, and needs no Body.
+func (j *Job) keepBody(own []byte) {
+	if !j.Borrowed {
+		return
+	}
+	if j.Caller != nil {
+		own = append(own, j.Body...)
+	}
+	j.Body, j.Borrowed = own, false
 }
 
 // A group runs the logic for one consensus group on real time and real sockets.
@@ -220,6 +232,7 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 	if next := g.logic.Upcoming(); next != nil {
 		prefetch.Room(next.Body[:0:min(cap(next.Body), 64)])
 	}
+	own := r.Data.Body[:0]
 	fill(r)
 	r.Cost = costOf(r)
 	r.Spread = r.Kind == settle.Read && g.client.opts.SpreadReads
@@ -241,11 +254,23 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 		}
 		h.ticket = g.logic.Submit(g.now, r)
 	}
+	r.Data.keepBody(own)
 	g.endEvent()
-	if ready := g.release(); len(ready) > 0 {
-		g.client.callBackInStart(ready)
+	if len(g.finished) == 0 {
+		g.mu.Unlock()
+	} else {
+		g.unlockInStart()
 	}
 	return h
+}
+
+// unlockInStart runs the callbacks from a copy on the stack, so that a refusal allocates nothing.
+func (g *group) unlockInStart() {
+	ready := append(make([]finished, 0, 1), g.finished...)
+	clear(g.finished)
+	g.finished = g.finished[:0]
+	g.mu.Unlock()
+	g.client.callBackInStart(ready)
 }
 
 func costOf(r *Request) int {
@@ -262,7 +287,7 @@ func (c *Client) callBackInStart(ready []finished) {
 	const maxNested, maxFrames = 100, 400
 	defer c.nested.Add(-1)
 	if c.nested.Add(1) > maxNested && runtime.Callers(maxFrames, make([]uintptr, 1)) > 0 {
-		go callBack(ready, nil)
+		go callBack(append([]finished(nil), ready...), nil)
 	} else {
 		callBack(ready, nil)
 	}

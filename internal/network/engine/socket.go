@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/network/resp"
@@ -20,6 +21,7 @@ type socket struct {
 	unread   []byte // the end of what buf holds
 	received int64  // bytes, in all
 	filled   bool   // the latest read had no room to spare
+	needed time.Time // when more than ampleReadBuffer was last in use
 
 	partial func(size int) // if set, it is told when a read leaves a reply incomplete
 }
@@ -91,17 +93,26 @@ func (s *socket) fill(read func([]byte) (int, error)) error {
 	switch {
 	case held == len(s.buf) || s.filled && len(s.buf) < ampleReadBuffer:
 		s.buf = make([]byte, max(2*len(s.buf), leastReadBuffer))
-	case held == 0 && len(s.buf) > ampleReadBuffer:
+	case held == 0 && len(s.buf) > ampleReadBuffer && !s.keepsLargeBuffer():
 		s.buf = make([]byte, ampleReadBuffer)
 	}
 	copy(s.buf, s.unread)
 	n, err := read(s.buf[held:])
 	s.unread, s.filled = s.buf[:held+n], held+n == len(s.buf)
 	s.received += int64(n)
+	if len(s.unread) > ampleReadBuffer {
+		s.needed = time.Now()
+	}
 	if n > 0 {
 		return nil
 	}
 	return err
+}
+
+// keepsLargeBuffer reports whether another large value is likely. Growing the buffer again would cost more than reading it.
+func (s *socket) keepsLargeBuffer() bool {
+	const largest, keptFor = 4 << 20, time.Second
+	return len(s.buf) <= largest && time.Since(s.needed) < keptFor
 }
 
 // open connects to a node, introduces the client, and sends any further commands.

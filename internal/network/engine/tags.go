@@ -4,6 +4,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
+
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A tagTable finds an exchange by its tag. Tags count from one and are answered
@@ -65,6 +67,13 @@ func (t *tagTable) setOldestAside() {
 
 // beyond reports whether tag has yet to be added.
 func (t *tagTable) beyond(tag int64) bool { return tag > t.added }
+
+// expect prefetches the exchange that awaits tag.
+func (t *tagTable) expect(tag int64) {
+	if len(t.ring) > 0 {
+		prefetch.Object(t.at(tag))
+	}
+}
 
 // find returns the exchange that awaits tag, or nil.
 func (t *tagTable) find(tag int64) *exchange {

@@ -14,17 +14,48 @@ import "unsafe"
 const most = 512
 
 // Object prefetches *p, to be changed.
-func Object[T any](p *T) { own(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+func Object[T any](p *T) { own(At(p), unsafe.Sizeof(*p)) }
 
 // Shared prefetches *p, to be read. Other processors keep their copies.
-func Shared[T any](p *T) { share(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+func Shared[T any](p *T) { share(At(p), unsafe.Sizeof(*p)) }
 
 // Bytes prefetches b, to be read.
-func Bytes(b []byte) { share(unsafe.Pointer(unsafe.SliceData(b)), uintptr(min(len(b), most))) }
+func Bytes(b []byte) { share(At(unsafe.SliceData(b)), uintptr(min(len(b), most))) }
 
 // Room prefetches the spare capacity of b, to be appended to.
 func Room(b []byte) {
 	if room := b[len(b):cap(b)]; len(room) > 0 {
-		own(unsafe.Pointer(&room[0]), uintptr(min(len(room), most)))
+		own(At(&room[0]), uintptr(min(len(room), most)))
+	}
+}
+
+// A Hint is the address of something that will be used later. It does not keep that from being collected.
+type Hint uintptr
+
+// At returns a Hint of *p.
+func At[T any](p *T) Hint { return Hint(unsafe.Pointer(p)) }
+
+// Behind returns a Hint of what an interface holds, such as a function's captured variables.
+func Behind(v any) Hint { return (*[2]Hint)(unsafe.Pointer(&v))[1] }
+
+// Own prefetches size bytes at h, to be changed.
+func (h Hint) Own(size uintptr) { own(h, size) }
+
+// Share prefetches size bytes at h, to be read.
+func (h Hint) Share(size uintptr) { share(h, size) }
+
+// A Span is an object that will be changed later. The zero Span is none.
+type Span struct {
+	at   Hint
+	size uintptr
+}
+
+// SpanOf returns the Span of *p.
+func SpanOf[T any](p *T) Span { return Span{At(p), unsafe.Sizeof(*p)} }
+
+// Own prefetches s.
+func (s Span) Own() {
+	if s.size > 0 {
+		own(s.at, s.size)
 	}
 }

@@ -2,10 +2,8 @@
 
 package prefetch
 
-import "unsafe"
+//go:noescape
+func own(p Hint, size uintptr)
 
 //go:noescape
-func own(p unsafe.Pointer, size uintptr)
-
-//go:noescape
-func share(p unsafe.Pointer, size uintptr)
+func share(p Hint, size uintptr)

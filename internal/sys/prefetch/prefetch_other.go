@@ -2,7 +2,5 @@
 
 package prefetch
 
-import "unsafe"
-
-func own(unsafe.Pointer, uintptr)   {}
-func share(unsafe.Pointer, uintptr) {}
+func own(Hint, uintptr)   {}
+func share(Hint, uintptr) {}

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"iter"
+	"unsafe"
+
+	"github.com/tallyhoe/verdict/internal/network/resp"
+)
+
+// strideLength is how many replies are looked at before the first of them is handled.
+const strideLength = 16
+
+// callerHead is how much of a caller is fetched: a closure with three variables.
+const callerHead = 32
+
+// A frame is a reply or a push, without its head.
+type frame struct {
+	body resp.Reply
+	tag  int64
+	push bool
+}
+
+// A stride is the next few frames of a connection. Their exchanges, requests and callers have left the
+// cache since they were sent. Fetching those for many frames at once takes little longer than for one.
+type stride [strideLength]frame
+
+// frames yields first, and the frames that s has buffered after it.
+func (s *socket) frames(first resp.Reply, awaited *tagTable) iter.Seq[frame] {
+	return func(yield func(frame) bool) {
+		var st stride
+		for r := first; r != nil; r = s.buffered() {
+			for _, f := range st.fill(r, s, awaited) {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// fill returns first, and the frames that s has buffered after it, as far as there is room.
+func (st *stride) fill(first resp.Reply, s *socket, awaited *tagTable) []frame {
+	frames := st[:0]
+	for r := first; r != nil; r = s.buffered() {
+		f := frame{push: r.Next().Kind == '>'}
+		if !f.push {
+			f.tag = r.Next().N
+			awaited.expect(f.tag)
+		}
+		f.body = r
+		frames = append(frames, f)
+		if len(frames) == strideLength {
+			break
+		}
+	}
+	for i := 1; i < len(frames); i++ {
+		if x := awaited.find(frames[i].tag); x != nil && x.request != 0 {
+			x.request.Own(unsafe.Sizeof(Request{}))
+			x.caller.Share(callerHead)
+		}
+	}
+	return frames
+}
