@@ -90,7 +90,7 @@ func TestValuesDoNotCompress(t *testing.T) {
 
 func TestValueBelongsToItsSeat(t *testing.T) {
 	value := appendValue(nil, presale, 7, 100)
-	if tokenIn(value, 7) != presale || tokenIn(value, 8) != garbled || tokenIn(value[:99], 7) != garbled || tokenIn(value[:3], 7) != garbled {
+	if sight(value).at(7) != presale || sight(value).at(8) != garbled || sight(value[:99]).at(7) != garbled || sight(value[:3]).at(7) != garbled {
 		t.Error("a value is accepted other than whole and in its own seat")
 	}
 }

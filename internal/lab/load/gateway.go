@@ -63,7 +63,7 @@ type errand struct {
 	kept    *keptCommand // only if it may be sent again
 
 	wrote func(client.Outcome)
-	read  client.ReadFunc
+	sight client.ReadFunc // for a read that is not recorded; it does not touch the call if that is served
 }
 
 type keptCommand struct {
@@ -77,7 +77,8 @@ func (g *Gateway) Send(cmd *Command, call *Call) {
 	if e.call == nil {
 		e.call = call
 		e.wrote = func(o client.Outcome) { call.prefetch(); e.onWrite(&o) }
-		e.read = func(items []client.Item, err error) { call.prefetch(); e.onRead(items, err) }
+		in := &call.worker.inbox
+		e.sight = func(items []client.Item, err error) { sightAll(in, call, items, err) }
 	}
 	e.gateway, e.resends = g, 0
 	keep := g.Resends > 0 || g.UntilServed
@@ -109,11 +110,27 @@ func (k *keptCommand) setKeys(keys [][]byte) {
 }
 
 func (e *errand) startRead(keys [][]byte) {
-	if len(keys) == 1 {
-		e.gateway.Client.StartGet(keys[0], e.read)
-	} else {
-		e.gateway.Client.StartMGet(keys, e.read)
+	done := e.sight
+	if e.call.recorded {
+		done = e.onRead
 	}
+	if len(keys) == 1 {
+		e.gateway.Client.StartGet(keys[0], done)
+	} else {
+		e.gateway.Client.StartMGet(keys, done)
+	}
+}
+
+func sightAll(in *inbox, call *Call, items []client.Item, err error) {
+	if err != nil || len(items) == 0 {
+		call.errand.onRead(items, err)
+		return
+	}
+	seen := make([]sighting, 0, mapSeats)
+	for i := range items {
+		seen = append(seen, sight(items[i].Value))
+	}
+	in.put(call, seen)
 }
 
 func (e *errand) resend(err error) bool {

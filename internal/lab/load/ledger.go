@@ -34,8 +34,8 @@ func (f fact) isSale() bool { return f&gone == 0 && f.token().isSale() }
 
 func (l *ledger) get(seat int) fact { return fact(l.facts[seat].Load()) }
 
-// expect prefetches the fact of the first of s.
-func (l *ledger) expect(s seats) { prefetch.Shared(&l.facts[s.nth(0)]) }
+// expect prefetches the facts of s, if those are neighbours.
+func (l *ledger) expect(s seats) { prefetch.At(&l.facts[s.nth(0)]).Share(uintptr(8 * s.len())) }
 
 // enter notes a fact, unless a sale stands. It returns that sale, or absent.
 func (l *ledger) enter(seat int, f fact) token {

@@ -10,6 +10,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -60,7 +61,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 			buyers:  buyers{sale: s, worker: i, rand: dice{rand.Uint64()}},
 			speller: speller{venue: s.venue, workload: &s.cfg.Workload},
 			meter:   meter{sale: s, sheets: map[int]*sheet{}},
-			inbox:   inbox{bell: make(chan struct{}, 1)},
+			inbox:   inbox{clock: s.clock, bell: make(chan struct{}, 1)},
 		})
 	}
 	return s, nil
@@ -161,9 +162,7 @@ func (s *Sale) Finish() *Result {
 	for _, w := range s.workers {
 		r.Audit.Seats += w.audit.Seats
 		r.Audit.Sold += w.audit.Sold
-		if w.failure != "" {
-			r.Failure = w.failure
-		}
+		r.Failure = cmp.Or(w.whyFailed(), r.Failure)
 	}
 	r.summarize()
 	return r

@@ -21,17 +21,17 @@ func (s *sheet) complete() *Tally {
 	return &s.Tally
 }
 
-// A counter has the buckets of [Latencies] up to 131 ms: one for each of the first 256 µs, and then 128 for each doubling.
+// A counter has the buckets of [Latencies] up to 16 s: one for each of the first 256 µs, and then 128 for each doubling.
 type counter struct {
 	least, most time.Duration
 	used        []uint16 // the buckets that are not empty
-	counts      [11 * 128]uint32
+	counts      [18 * 128]uint32
 }
 
 // record counts d, or records it in l if it is too long.
 func (c *counter) record(d time.Duration, l *Latencies) {
 	micros := uint64(d) / 1000
-	if micros >= 1<<17 {
+	if micros >= 1<<24 {
 		l.Record(d)
 		return
 	}

@@ -17,7 +17,8 @@ type speller struct {
 
 func (p *speller) command(o order) *Command {
 	cmd := &p.cmd
-	*cmd = Command{Kind: o.kind, Keys: cmd.Keys[:0], Values: cmd.Values[:0], Expected: cmd.Expected[:0]}
+	cmd.Kind, cmd.TTL = o.kind, 0
+	cmd.Keys, cmd.Values, cmd.Expected = cmd.Keys[:0], cmd.Values[:0], cmd.Expected[:0]
 	p.bytes = p.bytes[:0]
 	filled := o.seats
 	if o.kind == Stock {

@@ -26,7 +26,7 @@ func (s *Sale) sweep(ctx context.Context, p phase, doing string, orderFor func(b
 	s.each(func(w *worker) { w.runSweep(ctx, p, orderFor) })
 	for _, w := range s.workers {
 		if w.sweep.broken {
-			return errors.Join(fmt.Errorf("%s failed (%s); see whether every group has a leader", doing, w.failure), ctx.Err())
+			return errors.Join(fmt.Errorf("%s failed (%s); see whether every group has a leader", doing, w.whyFailed()), ctx.Err())
 		}
 	}
 	return nil

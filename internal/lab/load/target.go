@@ -107,15 +107,19 @@ func newCall(w *worker) *Call {
 // Saw reports the value of a Read's next key, empty if the key is absent. It
 // keeps nothing of value.
 func (c *Call) Saw(value []byte) {
-	if c.seen < len(c.marks) {
-		c.marks[c.seen].seen = tokenIn(value, c.seats.nth(c.seen))
-	}
-	c.seen++
+	c.see(sight(value))
 	if c.recorded && len(value) == 0 {
 		c.items = append(c.items, history.Nil())
 	} else if c.recorded {
 		c.items = append(c.items, history.Bulk(value))
 	}
+}
+
+func (c *Call) see(s sighting) {
+	if c.seen < len(c.marks) {
+		c.marks[c.seen].seen = s.at(c.seats.nth(c.seen))
+	}
+	c.seen++
 }
 
 // NotApplied reports that, so long after Send, a write was first found not to
@@ -124,11 +128,8 @@ func (c *Call) NotApplied(after time.Duration) { c.refused = c.sent + after }
 
 // Finish ends the call, which the target must not use again.
 func (c *Call) Finish(a Answer) {
-	c.answer, c.finished = a, 0
-	if !c.worker.inbox.polled.Load() {
-		c.finished = c.worker.sale.clock.now()
-	}
-	c.worker.inbox.put(c)
+	c.answer = a
+	c.worker.inbox.put(c, nil)
 }
 
 // succeeded reports whether a finished call got the answer that it was after.

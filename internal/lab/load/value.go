@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -65,16 +66,29 @@ func appendValue(dst []byte, t token, seat, size int) []byte {
 	return dst[:len(dst)+size]
 }
 
-// tokenIn returns the token of a value that was read from seat.
-func tokenIn(value []byte, seat int) token {
+// A sighting is what a value says of itself. It can be taken without knowing the seat.
+type sighting struct {
+	token token
+	seed  uint64
+}
+
+func sight(value []byte) sighting {
 	if len(value) == 0 {
-		return absent
+		return sighting{}
 	}
-	if len(value) >= valueHeader {
-		t := token(binary.LittleEndian.Uint64(value))
-		if binary.LittleEndian.Uint64(value[8:]) == seedOf(t, seat)^xxh3.Hash(value[valueHeader:]) {
-			return t
-		}
+	if len(value) < valueHeader {
+		return sighting{token: garbled}
+	}
+	return sighting{
+		token: cmp.Or(token(binary.LittleEndian.Uint64(value)), garbled),
+		seed:  binary.LittleEndian.Uint64(value[8:]) ^ xxh3.Hash(value[valueHeader:]),
+	}
+}
+
+// at returns the token of a value that was read from seat.
+func (s sighting) at(seat int) token {
+	if s.token == absent || s.seed == seedOf(s.token, seat) {
+		return s.token
 	}
 	return garbled
 }

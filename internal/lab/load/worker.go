@@ -3,8 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
@@ -24,9 +22,9 @@ type worker struct {
 
 	calls, spare []*Call // all that it ever made; those not in use
 	open         int     // calls that it is waiting for
-	batch        []*Call
+	batch        endings
 
-	failure string // the latest reason why a call did not succeed
+	failure Answer // of the latest call that did not succeed
 	sweep   sweep
 	audit   Audit
 }
@@ -40,38 +38,6 @@ const (
 	auditing
 	overdue // no longer waited for, and already counted as unanswered
 )
-
-// An inbox holds finished calls, at most as many as are in flight.
-type inbox struct {
-	mu    sync.Mutex
-	calls []*Call
-	bell  chan struct{} // rings when calls ceases to be empty
-
-	// While the worker polls, it collects right after the answers, and one reading of the clock dates them all.
-	polled atomic.Bool
-}
-
-func (in *inbox) put(c *Call) {
-	in.mu.Lock()
-	in.calls = append(in.calls, c)
-	first := len(in.calls) == 1
-	in.mu.Unlock()
-	if first {
-		select {
-		case in.bell <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// swap returns the finished calls, and takes the memory of an earlier batch.
-func (in *inbox) swap(used []*Call) []*Call {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	calls := in.calls
-	in.calls = used[:0]
-	return calls
-}
 
 func (w *worker) send(o order, p phase, due, now moment) {
 	if o.kind == Hold {
@@ -118,11 +84,18 @@ func (w *worker) collect() {
 	if now >= w.meter.published+publishEvery {
 		w.meter.publish(now)
 	}
-	for i, c := range w.batch {
-		last := len(w.batch) - 1
-		w.batch[min(i+6, last)].prefetch()
-		w.sale.ledger.expect(w.batch[min(i+3, last)].seats)
-		c.finished = cmp.Or(c.finished, now)
+	calls, seen := w.batch.calls, w.batch.sightings
+	for i, e := range calls {
+		c, last := e.call, len(calls)-1
+		calls[min(i+8, last)].call.prefetch()
+		w.sale.ledger.expect(calls[min(i+4, last)].call.seats)
+		c.finished = cmp.Or(e.at, now)
+		for _, s := range seen[:e.sightings] {
+			c.see(s)
+		}
+		if e.sightings > 0 {
+			c.answer, seen = Answer{Kind: history.Served}, seen[e.sightings:]
+		}
 		w.meter.finished(c)
 		w.review(c)
 		if c.recorded {
@@ -132,15 +105,15 @@ func (w *worker) collect() {
 			w.open--
 		}
 		c.phase = 0
+		w.spare = append(w.spare, c)
 	}
-	w.spare = append(w.spare, w.batch...)
 }
 
 func (w *worker) review(c *Call) {
 	if c.succeeded() {
 		w.sale.judge(c)
 	} else {
-		w.failure = c.answer.Kind.String() + ": " + c.answer.Reason
+		w.failure = c.answer
 	}
 	if c.phase == auditing {
 		w.audit.count(c.seenMarks())
@@ -156,6 +129,14 @@ func (w *worker) review(c *Call) {
 	case c.answer.Won:
 		w.buyers.won(c.order)
 	}
+}
+
+// whyFailed words the latest failure. It is empty if there was none.
+func (w *worker) whyFailed() string {
+	if w.failure == (Answer{}) {
+		return ""
+	}
+	return w.failure.Kind.String() + ": " + w.failure.Reason
 }
 
 // record puts a call in the history. It reads only what the target cannot be
@@ -203,7 +184,7 @@ func (w *worker) giveUp() {
 				w.sale.doubts.Add(1)
 			}
 		}
-		c.phase, w.failure = overdue, "no answer"
+		c.phase, w.failure = overdue, Answer{Kind: history.NoAnswer, Reason: "no answer"}
 	}
 	w.open = 0
 }
