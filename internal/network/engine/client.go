@@ -114,6 +114,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
 		witnesses:   witnesses{clocks: map[string]lease.Witness{}},
 		groups:      make([]*group, len(t.Groups)),
+		polls:       polls{ticks: make([]atomic.Int64, len(t.Groups))},
 		behind:      make(chan struct{}, 1),
 		stale:       make(chan struct{}, 1),
 	}

@@ -69,9 +69,6 @@ func (d *driver) send(to cluster.NodeID, x exchange, encode func([]byte) []byte)
 	}
 }
 
-// keptBody is the largest command buffer that is worth keeping for reuse.
-const keptBody = 40 << 10
-
 func (d *driver) Finish(r *Request) {
 	cause := d.cause
 	inDoubt := r.Kind != settle.Read && r.Outcome.Status == outcome.Unknown
@@ -96,9 +93,7 @@ func (d *driver) Finish(r *Request) {
 		o.Term, o.Since = r.OpenTerm(), r.Since
 	}
 	r.Data.Caller = nil
-	if cap(r.Data.Body) > keptBody {
-		r.Data.Body = nil
-	}
+	d.buffers.release(&r.Data)
 }
 
 func (g *group) observe(kind EventKind, t settle.Ticket, id outcome.ID, term uint64, answer Report) {

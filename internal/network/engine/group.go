@@ -27,19 +27,10 @@ type Job struct {
 	Items     int32 // that a read's reply must have
 	Versioned bool  // it is a GETV
 	Whole     bool  // its one item is to have the whole reply, as an encoded value
-	Borrowed  bool // Body is the caller's, so Submit copies it unless the request is refused
+	Borrowed  bool  // Body is the caller's, so Submit copies it unless the request is refused
+	copied    bool  // Body is that copy; see [buffers]
 	Caller    Caller
-}
-
-// keepBody moves a borrowed Body to own. A job that has finished has no Caller, and needs no Body.
-func (j *Job) keepBody(own []byte) {
-	if !j.Borrowed {
-		return
-	}
-	if j.Caller != nil {
-		own = append(own, j.Body...)
-	}
-	j.Body, j.Borrowed = own, false
+	own       []byte
 }
 
 // A group runs the logic for one consensus group on real time and real sockets.
@@ -64,7 +55,9 @@ type group struct {
 	closed  bool
 	granted bool // a node has answered it, and so named its grant
 	timer   *time.Timer
-	armed   settle.Time // when the timer fires; zero if it is idle
+	armed   settle.Time // when the next tick is due; zero if none is
+
+	buffers buffers
 
 	settling int           // as counted in the client's total
 	waiters  int           // callers in awaitRoom
@@ -174,10 +167,11 @@ func (g *group) arm() {
 		g.client.groupBusy()
 	}
 	g.armed = due
+	wait := due - g.now + g.client.polls.expectTick(g.id, due)
 	if g.timer == nil {
-		g.timer = time.AfterFunc(due-g.now, g.tick)
+		g.timer = time.AfterFunc(wait, g.tick)
 	} else {
-		g.timer.Reset(due - g.now)
+		g.timer.Reset(wait)
 	}
 }
 
@@ -254,7 +248,7 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 		}
 		h.ticket = g.logic.Submit(g.now, r)
 	}
-	r.Data.keepBody(own)
+	g.buffers.keep(&r.Data, own)
 	g.endEvent()
 	if len(g.finished) == 0 {
 		g.mu.Unlock()

@@ -18,10 +18,10 @@ import (
 type socket struct {
 	net.Conn
 	buf      []byte
-	unread   []byte // the end of what buf holds
-	received int64  // bytes, in all
-	filled   bool   // the latest read had no room to spare
-	needed time.Time // when more than ampleReadBuffer was last in use
+	unread   []byte    // the end of what buf holds
+	received int64     // bytes, in all
+	filled   bool      // the latest read had no room to spare
+	needed   time.Time // when more than ampleReadBuffer was last in use
 
 	partial func(size int) // if set, it is told when a read leaves a reply incomplete
 }
