@@ -13,7 +13,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/sys/heap"
 )
 
 // bench holds the flags of the bench command.
@@ -196,7 +195,7 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 		return err
 	}
 	defer target.Close()
-	go heap.Tend(ctx)
+	go b.TendHeap(ctx)
 	if b.record != "" {
 		if b.History, err = history.Create(b.record, history.Facts{}); err != nil {
 			return err

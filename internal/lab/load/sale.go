@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/sys/heap"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -40,7 +41,7 @@ type Sale struct {
 }
 
 // workerRate is what one worker is given: with its client, half to three quarters of a core.
-const workerRate = 160_000
+const workerRate = 200_000
 
 // New sets up a sale.
 func New(target Target, cfg Config) (*Sale, error) {
@@ -71,7 +72,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 func (c *Config) WorkerCount() int {
 	n := c.Workers
 	if n == 0 && c.Rate == 0 {
-		n = min(1+c.InFlight/1500, max(1, runtime.NumCPU()*2/5))
+		n = min(1+c.InFlight/2500, max(1, runtime.NumCPU()*2/5))
 	} else if n == 0 {
 		n = min(1+int(c.Rate*max(1, c.Surge.Factor)/workerRate), max(1, runtime.NumCPU()/2))
 	}
@@ -82,6 +83,17 @@ func (c *Config) WorkerCount() int {
 // [Gateways]. With more, each of its clients' goroutines wakes a thread of its own
 // every millisecond, which takes a third more processor time.
 func (c *Config) Threads() int { return min(max(2*c.WorkerCount(), 4), runtime.GOMAXPROCS(0)) }
+
+// TendHeap suits the collector to a process that runs this sale, until ctx ends. Nearly all that busy workers allocate is for
+// the calls that a backlog adds, and stays. So a collection frees little, and stops them all when they are behind already.
+func (c *Config) TendHeap(ctx context.Context) {
+	const manyWorkers, heapPerWorker = 3, 160 << 20
+	if n := c.WorkerCount(); n >= manyWorkers {
+		heap.CollectRarely(ctx, uint64(n)*heapPerWorker)
+	} else {
+		heap.Tend(ctx)
+	}
+}
 
 // Stock writes this part's share of the venue as a sale opens, over whatever an
 // earlier sale has left. Run needs all parts to have done so, though it may have

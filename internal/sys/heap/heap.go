@@ -29,6 +29,15 @@ func Tend(ctx context.Context) {
 	Tune(ctx)
 }
 
+// CollectRarely is [Tend] for a process with memory to spare. Below size bytes, its heap may grow fivefold between collections.
+func CollectRarely(ctx context.Context, size uint64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+	go useHugePages(ctx)
+	limitGarbage(ctx, max(size, limitFloor))
+}
+
 // Limit is the part of [Tend] that keeps garbage from taking the heap past size bytes.
 func Limit(ctx context.Context, size int64) { limitGarbage(ctx, uint64(min(size, limitFloor))) }
 
