@@ -20,8 +20,8 @@ Growing from one or two is refused. Such a group trusts its own disks after a re
 
 ## Importing from a Redis Cluster
 
-A cluster at rest was copied whole, also through a replica's address. But masters are read one after the other, so a slot that moves to one that has been read would be missed without a word.
-And just after a replica was added, the client library listed it among the masters in three runs of four.
+A cluster at rest was copied whole, also through a replica's address. But masters are read one after the other, so a slot that moves to one that has been read would be missed without a word. That was argued; the test shows the refusal.
+And just after a replica was added, the client library listed it among the masters in two runs of three.
 
 Following moves would need a scan by slot, 16,384 times. Instead every master names its own slots before and after, and the import fails if they differ, are moving, or are none.
 `startRedis` now takes flags, and claims a port for the cluster's bus.

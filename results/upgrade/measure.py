@@ -43,6 +43,7 @@ class Cluster:
         self.both.write_text((self.keys / "ca.crt").read_text() + (self.next / "ca.crt").read_text())
         self.flags = ["--addr", ",".join(n["addr"] for n in self.nodes), "--tls-ca", str(self.both),
                       "--user", manifest["user"], "--secret-file", manifest["secret_file"]]
+        self.trust = ssl.create_default_context(cafile=self.both)
         self.started: list[subprocess.Popen[bytes]] = []
 
     def run(self, *args: str) -> bool:
@@ -50,7 +51,7 @@ class Cluster:
 
     def ready(self, node: dict[str, Any]) -> bool:
         try:
-            urllib.request.urlopen(f"https://{node['admin']}/readyz", context=ssl.create_default_context(cafile=self.both))
+            urllib.request.urlopen(f"https://{node['admin']}/readyz", context=self.trust)
         except OSError:
             return False
         return True

@@ -10,14 +10,14 @@ import (
 // upgrade takes the cluster from the earlier release to its own. It calls torment while
 // both releases serve, goes back, upgrades every node, finalizes, and calls torment again.
 func (r *run) upgrade(ctx context.Context, torment func() error) error {
-	nodes := r.cluster.Nodes()
+	nodes, own := r.cluster.Nodes(), r.cluster.Config().Binary
 	half := nodes[:len(nodes)/2]
 	return inTurn(
-		func() error { return r.restartWith(ctx, "upgrade", r.Cluster.Binary, half) },
+		func() error { return r.restartWith(ctx, "upgrade", own, half) },
 		torment,
-		func() error { return r.restartWith(ctx, "upgrade", r.Cluster.Binary, nodes[len(half):]) },
+		func() error { return r.restartWith(ctx, "upgrade", own, nodes[len(half):]) },
 		func() error { return r.restartWith(ctx, "roll back", r.UpgradeFrom, nodes) },
-		func() error { return r.restartWith(ctx, "upgrade", r.Cluster.Binary, nodes) },
+		func() error { return r.restartWith(ctx, "upgrade", own, nodes) },
 		func() error {
 			r.logf("finalize")
 			_, err := r.cluster.Run(ctx, "upgrade", "finalize")
