@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
@@ -29,15 +30,46 @@ func expectBlankOrUpTo(t *testing.T, at string, r Replica, last uint64) {
 }
 
 func TestALargeBatchIsWrittenOnce(t *testing.T) {
-	mem, s, state := planted(t)
-	for first := uint64(13); first < 500; first += largeBatch {
-		writeLarge(t, s, state, first)
-	}
-	notes, err := vfs.ReadFile(mem, testDir+"/log/end", nil)
-	must(t, err)
-	if len(notes) > 4*vfs.Block {
-		t.Errorf("the notes take %d bytes", len(notes))
-	}
+	synctest.Test(t, func(t *testing.T) { // so that no sync seems slow
+		mem, s, state := planted(t)
+		for first := uint64(13); first < 500; first += largeBatch {
+			writeLarge(t, s, state, first)
+		}
+		notes, err := vfs.ReadFile(mem, testDir+"/log/end", nil)
+		must(t, err)
+		if len(notes) > 4*vfs.Block {
+			t.Errorf("the notes take %d bytes", len(notes))
+		}
+	})
+}
+
+func TestOnASlowDiskALargeBatchWaitsForOneSyncAndSurvivesZeros(t *testing.T) {
+	const syncTime = 50 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		mem, s, state := planted(t)
+		mem.SetHook(func(op crashfs.Op, name string) error {
+			if op == crashfs.Sync {
+				time.Sleep(syncTime)
+			}
+			return nil
+		})
+		writeLarge(t, s, state, 13)
+		quick := 0
+		for i := range uint64(8) {
+			before, began := mem.Kill(), time.Now()
+			first := 13 + (i+1)*largeBatch
+			writeLarge(t, s, state, first)
+			if time.Since(began) <= syncTime {
+				quick++
+			}
+			image := mem.PowerLoss(rand.New(rand.NewPCG(i, 1)), 0)
+			zeroWhatChanged(image, before)
+			expectBlankOrUpTo(t, "after the write", reopen(t, image)[0], first+largeBatch-1)
+		}
+		if quick < 4 { // the others may begin a segment
+			t.Errorf("%d of 8 batches took one sync", quick)
+		}
+	})
 }
 
 func TestALargeBatchIsNotDurableBeforeItsNote(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,8 +33,12 @@ const (
 	endFile  = "end"
 	noteSize = 48
 
-	// largestCopy is the size of the largest batch that is copied. See journal 106.
-	largestCopy = 4*vfs.Block - noteSize
+	// A batch is small up to alwaysCopied bytes (journal 106). On a disk with slow syncs it is small
+	// up to largestCopy, if a copy at copyRate bytes a second would be quicker than a second sync (journal 121).
+	alwaysCopied = 4*vfs.Block - noteSize
+	largestCopy  = 1<<20 - noteSize
+	copyRate     = 20 << 20
+	slowSync     = 5 * time.Millisecond
 )
 
 // An endNote says that a log has been durable up to a position. The zero value says nothing.
@@ -130,7 +135,8 @@ func (r *Recovery) putBackCopy() error {
 type noter struct {
 	file     vfs.File // nil until the log has started
 	buf      []byte
-	from, to int64 // where the last note is
+	from, to int64         // where the last note is
+	took     time.Duration // to write it
 	failed   func(error)
 	failing  bool
 }
@@ -145,10 +151,15 @@ func (n *noter) start(f folder, e endNote) {
 		}
 		n.report(f.fs.SyncDir(f.dir))
 	}
-	n.file, n.buf = file, vfs.Buffer(noteSize+largestCopy)
+	n.file = file
 	if n.write(e, nil); !n.failing {
 		n.report(file.Truncate(n.to))
 	}
+}
+
+// copies reports whether a batch of so many bytes is small.
+func (n *noter) copies(size int) bool {
+	return size <= alwaysCopied || n.took >= slowSync && size <= min(int(n.took.Seconds()*copyRate), largestCopy)
 }
 
 // write makes e durable, with a copy of batch.
@@ -157,6 +168,9 @@ func (n *noter) write(e endNote, batch []byte) {
 		return
 	}
 	size := vfs.RoundUp(noteSize + len(batch))
+	if size > len(n.buf) {
+		n.buf = vfs.Buffer(2 * size)
+	}
 	b := n.buf[:0]
 	for _, field := range []uint64{e.salt, e.oldest, e.segment, uint64(e.offset), e.before} {
 		b = le.AppendUint64(b, field)
@@ -166,12 +180,15 @@ func (n *noter) write(e endNote, batch []byte) {
 	if int64(size) <= n.from {
 		at = 0
 	}
+	began := time.Now()
 	_, err := n.file.WriteAt(vfs.Pad(b), at)
 	if err == nil {
 		err = n.file.Sync()
 	}
-	if n.report(err); err == nil {
-		n.from, n.to = at, at+int64(size)
+	n.report(err)
+	n.took = 0 // a large copy may be what failed
+	if err == nil {
+		n.from, n.to, n.took = at, at+int64(size), time.Since(began)
 	}
 }
 

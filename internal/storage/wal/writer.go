@@ -192,7 +192,8 @@ func (w *writer) commit(tickets, releases int) error {
 	if w.changed && !w.keepAll {
 		w.oldest = w.oldestNeeded()
 	}
-	size, err := w.flush(last)
+	small := w.noter.copies(len(w.batch))
+	size, err := w.flush(last, small)
 	if last {
 		err = errors.Join(err, w.rotate(next))
 	}
@@ -200,7 +201,7 @@ func (w *writer) commit(tickets, releases int) error {
 		return err
 	}
 	w.end = endNote{salt: w.salt, oldest: w.oldest, position: position{w.current.number, w.current.size}, before: recordsSum(w.batch)}
-	if len(w.batch) > largestCopy {
+	if !small || w.noter.failing && len(w.batch) > alwaysCopied { // a full disk may still have room for a note
 		w.noter.write(w.end, nil)
 	}
 	if w.log.opts.Ended != nil {
@@ -219,10 +220,10 @@ func (w *writer) commit(tickets, releases int) error {
 	return nil
 }
 
-func (w *writer) flush(last bool) (size int, err error) {
+func (w *writer) flush(last, small bool) (size int, err error) {
 	c := &w.current
 	header{salt: w.salt, segment: c.number, offset: c.size, oldest: w.oldest, capacity: c.capacity, last: last}.seal(w.batch)
-	if headerSize < len(w.batch) && len(w.batch) <= largestCopy { // nothing is lost with an empty batch
+	if headerSize < len(w.batch) && small { // nothing is lost with an empty batch
 		var copying sync.WaitGroup
 		copying.Go(func() { w.noter.write(w.end, w.batch) })
 		defer copying.Wait()
