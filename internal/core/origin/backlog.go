@@ -35,8 +35,9 @@ func (ws *writes) backlogIsDue() bool {
 	if ws.credit.served == 0 || since < 3*timeout/4 {
 		return since >= 5*timeout/4
 	}
-	sent := time.Duration(max(ws.next-ws.firstInTerm, 1))
-	unsent := time.Duration(ws.first+uint64(len(ws.queue))-ws.next) + time.Duration(len(ws.room.waiting))
+	next := max(ws.next, ws.reached) // what is only being repeated is on its way
+	sent := time.Duration(max(next-ws.firstInTerm, 1))
+	unsent := time.Duration(ws.first+uint64(len(ws.queue))-next) + time.Duration(len(ws.room.waiting))
 	allSent := since + since*unsent/sent
 	allCancelled := since + ws.credit.round + since*unsent*cancelCost/time.Duration(ws.credit.served)
 	mayCommit := allSent < 2*timeout && since < 3*timeout/2

@@ -8,6 +8,7 @@ import (
 
 // A credit bounds the work that an origin has at the leader. The rest waits at the origin, where it can
 // still be cancelled for little. Questions and cancellations are free, since they end work.
+// A write that its client's own credit has let through is counted, and waits for no second one.
 type credit struct {
 	earned      flow.Credit   // it outlasts a failover, as the load does
 	witnessed   flow.Credit   // the whole group's, as the node's own replica has seen it

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -41,9 +40,9 @@ func TestAResendOfACommittedWriteDoesNotWaitAtABusyNodeWithoutAReplica(t *testin
 	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider, true) })
 }
 
-// The burst comes from idle, so most of it waits for the leader's credit, and the resend waits behind that.
+// The burst comes from idle, so most of it waits for the leader's credit. Only the leader can tell which of those is a resend.
 func TestAResendOfACommittedWriteDoesNotWaitAtANodeWithoutAReplica(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "W3", "the resend is answered"), 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider, false) })
+	tellTimes(t, 1, 5, func(s *stage) { s.resendBehindABacklog(s.outsider, false) })
 }
 
 func (s *stage) resendBehindABacklog(n *node, withCredit bool) {

@@ -57,6 +57,7 @@ func (c *conn) awaitCredit(k *call) bool {
 		k.work = int32(len(k.reqs) * r.Cost())
 		in.outstanding += int(k.work)
 	}
+	r.Credited = in.clientKeeps && r.FailFast
 	return free || next == take
 }
 
