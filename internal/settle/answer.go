@@ -132,7 +132,7 @@ func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outco
 		g.heat.served(now, now-r.since, g.route.leader, g.cfg.Reads)
 	}
 	g.noteProgress(now, now-r.since)
-	g.route.server, g.held.excess = node, max(g.held.excess-r.Cost, 0)
+	g.route.server = node
 	g.conclude(now, node, r, o)
 }
 
@@ -182,7 +182,7 @@ func (g *Group[T]) Shed(now Time, t Ticket) {
 		if r.state == unopened {
 			r.refusal = outcome.Overloaded
 		}
-		g.park(now, r, g.tickEvery())
+		g.park(now, r, min(g.round, g.tickEvery())) // the node's total grows with each round
 	}
 }
 

@@ -107,8 +107,9 @@ func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.
 	s.waitBehindOthers(electionTimeout / 2)
 	s.expect("b is not-applied overloaded", "c is not-applied overloaded")
 
-	s.submit('d', settled)
-	s.now += 2 * shortWait
+	for range narrowCredit / queuePart {
+		s.submit('d', settled)
+	}
 	s.submit('e', settled)
 	s.expect("e is not-applied overloaded")
 	s.answer("n1 REQ a", committed)
@@ -174,7 +175,8 @@ func (s *story) inLastingOverload() {
 	if other.count("x is not-applied overloaded") == 0 {
 		s.t.Fatal("the other group refused nothing")
 	}
-	s.now = other.now
+	s.now, s.member.pool.refused = other.now, other.member.pool.refused
+	s.post(s.now, false)
 }
 
 func TestASurgeInOneGroupKeepsTheQueuesOfOthersShort(t *testing.T) {

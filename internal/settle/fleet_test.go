@@ -69,6 +69,7 @@ type caller struct {
 	f            *fleet
 	gateway      *gateway
 	group        int
+	woken        bool
 }
 
 func newFleet(nodes, groups int) *fleet {
@@ -85,7 +86,7 @@ func newFleet(nodes, groups int) *fleet {
 // join adds a client with the given timeout, or with the defaults if that is zero.
 func (f *fleet) join(timeout time.Duration) *gateway {
 	gw := &gateway{deadline: timeout}
-	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Refused: new(ownTime), Pool: newPools()}
+	cfg := Config{ElectionTimeout: f.timeout, MaxPending: 1 << 20, Pool: newPools()}
 	if timeout == 0 {
 		gw.deadline, cfg.Impatient = 10*time.Second, true
 	}
@@ -96,6 +97,7 @@ func (f *fleet) join(timeout time.Duration) *gateway {
 	}
 	for group, leader := range f.leaders {
 		c := &caller{f: f, gateway: gw, group: group}
+		cfg.Wake = func() { c.woken = true }
 		c.Group = New(cfg, nodes, Driver[bool](c))
 		c.Granted(f.grant(leader))
 		c.Leader(f.now, leader, f.term, leader)
@@ -233,7 +235,8 @@ func (f *fleet) reply() {
 	}
 	for _, gw := range f.gateways {
 		for _, c := range gw.callers {
-			if due := c.Due(); due != 0 && f.now >= due {
+			if due := c.Due(); due != 0 && f.now >= due || c.woken {
+				c.woken = false
 				c.Tick(f.now)
 			}
 		}

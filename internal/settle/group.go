@@ -57,12 +57,12 @@ type Config struct {
 	Impatient       bool          // refuse what has had no credit for most of two election timeouts, and sooner in a lasting overload
 	Seed            uint64        // for jitter, and the choice among replicas
 
-	// Refused is when any of the client's groups last refused a request for overload, or nil.
-	// One group alone may see too little of a surge to tell it from a backlog.
-	Refused SharedTime
-
 	// Pool returns the one that the client's groups share at a node. It may be nil.
 	Pool func(cluster.NodeID) *Pool
+
+	// Wake asks for a Tick soon, since the pool has a place for the group. Any of the client's groups
+	// may call it, as they call their Drivers. If it is nil, the group finds out when its Tick is due.
+	Wake func()
 
 	// Reads counts those that all the client's groups have served. If it is nil, no group is ever found to be hot.
 	Reads SharedCount
@@ -102,7 +102,8 @@ type Group[T any] struct {
 	credit      flow.Credit
 	grant       flow.Grant
 	member      member
-	outstanding int           // the cost of the requests that are out, or parked
+	outstanding load          // the requests that are out, or parked
+	owed        Time          // when the first of those went out
 	orphanCost  int           // that of the latest orphan, which stands for all
 	round       time.Duration // the longest for which a request that was lately served had been out
 
@@ -117,12 +118,11 @@ type Group[T any] struct {
 
 // New returns a Group whose replicas are on the given nodes, at least one.
 func New[T any](cfg Config, replicas []cluster.NodeID, d Driver[T]) *Group[T] {
-	if cfg.Refused == nil {
-		cfg.Refused = new(ownTime)
-	}
 	g := &Group[T]{cfg: cfg, driver: d, grant: flow.Initial(), rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
 	g.route = route{term: cluster.FoundingTerm, turn: g.rand.IntN(len(replicas))}
 	g.route.setReplicas(replicas)
+	g.member.wake = cfg.Wake
+	g.member.join(0, NewPool(unshared{}), 0)
 	return g
 }
 
@@ -174,16 +174,16 @@ func (g *Group[T]) Submit(now Time, r *Request[T]) Ticket {
 	g.wakeBy(now + min(g.tickEvery(), g.stallTime()))
 	g.wakeBy(cmp.Or(r.Deadline, never))
 	r.refusal = outcome.Overloaded // should it never be sent
-	if g.held.forQueue {
-		g.held.forQueue = false
-		g.release(now) // no event tells that the queue has room again, and r must not overtake
-	}
 	if tooMany || g.turnAway(now, r) {
 		g.giveUp(now, r)
-	} else {
-		g.offer(now, r)
-		g.ask()
+		return t
 	}
+	g.held.forQueue = false
+	if g.held.len > 0 {
+		g.release(now) // there may be room again, and r must not overtake
+	}
+	g.offer(now, r)
+	g.ask()
 	return t
 }
 

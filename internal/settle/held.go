@@ -12,14 +12,11 @@ import (
 // A patient client's request may wait for half of its time, and by default for [Group.longestHold].
 // Time without a leader does not count, so an outage is not taken for an overload.
 //
-// For overloadMemory after a refusal, the overload counts as lasting. A request then joins only a
-// queue that is no older than shortWait, and no more work than a part of the credit. So what joins is soon sent.
+// While an overload lasts, a request joins only a queue that is no more work than a part of the credit. So what joins is soon sent.
 // It stays for lastingWait at most, and for two rounds more unless a node has already refused it.
 const (
-	overloadMemory = 500 * time.Millisecond
-	shortWait      = 10 * time.Millisecond
-	lastingWait    = 40 * time.Millisecond
-	queuePart      = 8
+	lastingWait = 40 * time.Millisecond
+	queuePart   = 2
 
 	// A busy node answers no sooner if the election timeout is below this.
 	shortestTimeout = 200 * time.Millisecond
@@ -37,32 +34,8 @@ type held struct {
 	resent    line // what has been sent before
 	unsent    line
 	len, cost int
-	excess    int // the weighted cost of what was refused, less that of what has been served since
 
 	forQueue bool // the driver's queue has been full since the latest Submit
-}
-
-// A SharedTime is a [Time] that a client's groups share. An *atomic.Int64 is one.
-type SharedTime interface {
-	Load() int64
-	Store(int64)
-}
-
-type ownTime int64
-
-func (t *ownTime) Load() int64   { return int64(*t) }
-func (t *ownTime) Store(v int64) { *t = ownTime(v) }
-
-// noteRefusal records that r has waited in vain, or was turned away. A short queue refuses a few requests at
-// any load, so that alone must not make the overload last. It does if a fifth of the work goes on being refused.
-func (g *Group[T]) noteRefusal(now Time, r *Request[T]) {
-	const weight = 4
-	enough := weight * g.credit.Limit(now, g.grant)
-	g.held.excess = min(g.held.excess+weight*r.Cost, 2*enough)
-	lasts := g.held.excess >= enough || !g.lastingOverload(now)
-	if lasts && now-Time(g.cfg.Refused.Load()) > shortWait { // so that groups rarely write it
-		g.cfg.Refused.Store(int64(now))
-	}
 }
 
 // A line is tickets, oldest first. Some of their requests may have moved on since.
@@ -81,30 +54,76 @@ func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.nodeIsLoaded() }
 // left, uses credit until it is answered: the group must still work through it.
 func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
 	refusable := r.Once && r.Unapplied() && !g.route.led() // no work for a node, and its caller wants to hear so
-	return (refusable || g.used() < g.credit.Limit(now, g.grant) || g.route.led() && g.post(now)) && !g.queueFull()
+	return !g.queueFull() && (refusable || g.hasCredit(now) && g.hasPlace(now))
 }
 
-// used returns the cost that counts against the credit.
-func (g *Group[T]) used() int { return g.outstanding + g.route.orphans()*g.orphanCost }
+func (g *Group[T]) hasCredit(now Time) bool {
+	if g.used().cost < g.credit.Limit(now, g.grant) {
+		return true
+	}
+	if !g.pooled(now) || !g.member.spare && now-g.member.at < postInterval {
+		return false
+	}
+	g.post(now, g.member.spare)
+	return g.member.spare
+}
 
-// post brings the leader's pool up to date, and reports whether that has credit to spare.
-func (g *Group[T]) post(now Time) bool {
-	return g.member.post(now, g.used(), service{g.grant, g.round})
+func (g *Group[T]) hasPlace(now Time) bool {
+	if g.member.places > 0 || !g.pooled(now) {
+		return true
+	}
+	g.post(now, true)
+	return g.member.places > 0
+}
+
+// used returns what counts against the credit.
+func (g *Group[T]) used() load {
+	orphans := g.route.orphans()
+	return load{g.outstanding.requests + orphans, g.outstanding.cost + orphans*g.orphanCost}
+}
+
+// pooled reports whether the group counts in its leader's pool. One that does not serve must hold up no other.
+func (g *Group[T]) pooled(now Time) bool {
+	stuck := g.outstanding.requests > 0 && now-max(g.busy, g.owed) > g.timeout()
+	return g.route.led() && !stuck
+}
+
+// post brings the leader's pool up to date.
+func (g *Group[T]) post(now Time, wantsPlace bool) {
+	var used load
+	if g.pooled(now) && g.pending.len > 0 {
+		used = load{g.outstanding.requests, g.used().cost}
+	}
+	latest := g.member.post(now, used, service{g.grant, g.round, g.busy}, wantsPlace)
+	if latest.at > g.busy && g.outstanding.requests == 0 && g.route.led() { // it waits only for the others
+		g.grant, g.round, g.busy = latest.grant, latest.round, latest.at
+	}
+}
+
+// postIfDue is post for a group that keeps its turn if it has something to send.
+func (g *Group[T]) postIfDue(now Time) {
+	if now-g.member.at >= postInterval || g.pending.len == 0 {
+		hasCredit := g.member.spare || g.used().cost < g.credit.Limit(now, g.grant)
+		g.post(now, g.held.len > 0 && hasCredit && g.pooled(now))
+	}
 }
 
 // earn counts a request that was served after it had been out for took.
 func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
 	g.credit.Served(now, took, cost, g.grant)
-	g.member.served += cost
+	g.member.served.add(1, cost)
+	g.member.took += took
 }
 
-// moveCredit takes the credit to a new leader. The wait for that has cost none, since its backlog is now to be sent.
+// moveCredit takes the credit to a new leader. The outage has cost none, and has earned what
+// the group would have been served in it, up to a span's worth. So its backlog goes in one round.
 func (g *Group[T]) moveCredit(now Time) {
 	if oldest := g.pending.first; oldest != nil {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
 	}
 	if g.cfg.Pool != nil {
-		there := g.member.join(g.cfg.Pool(g.route.leader))
+		places := min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span})) / 2
+		there := g.member.join(now, g.cfg.Pool(g.route.leader), places)
 		g.grant, g.round = cmp.Or(there.grant, g.grant), max(there.round, g.round)
 	}
 }
@@ -146,6 +165,13 @@ func (g *Group[T]) hold(r *Request[T]) {
 	g.held.len, g.held.cost = g.held.len+1, g.held.cost+r.Cost
 }
 
+// promote lets a held write that a failover has caught pass the reads, since only its verdict has a deadline.
+func (g *Group[T]) promote(r *Request[T]) {
+	if r.held && r.Unapplied() && r.Attempts == 0 {
+		g.held.resent = append(g.held.resent, Ticket{slot: r.slot, serial: r.born})
+	}
+}
+
 // stillHeld returns the request of one of held's tickets, or nil.
 func (g *Group[T]) stillHeld(t Ticket) *Request[T] {
 	if r := g.pending.find(t); r != nil && r.held {
@@ -159,9 +185,7 @@ func (g *Group[T]) release(now Time) {
 	g.serveLoose(now)
 	g.serve(now, &g.held.resent)
 	g.serve(now, &g.held.unsent)
-	if now-g.member.at >= postInterval {
-		g.post(now)
-	}
+	g.postIfDue(now)
 	g.ask()
 }
 
@@ -224,8 +248,8 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	if r.Attempts == 0 {
 		lasting += 2 * g.round
 	}
-	tooLong := g.lastingOverload(now) && overloaded > lasting || g.cfg.Impatient && overloaded > g.longestHold(r)
-	if tooLong && r.elected == 0 { // what a failover has caught has until failoverIsDue
+	tooLong := g.lastingOverload() && overloaded > lasting || g.cfg.Impatient && overloaded > g.longestHold(r)
+	if tooLong && (r.elected == 0 || r.Kind == Read) { // a write that a failover has caught has until failoverIsDue
 		return true
 	}
 	// A node may need an election timeout to take a request and serve it.
@@ -233,18 +257,18 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 }
 
 // failoverIsDue reports whether r has met a change of leader, and is to be sent no more. Its verdict
-// is promised within two election timeouts, and twice a recent round must fit before then.
+// is promised within two election timeouts, and the slowest recent round must fit before then, with half as much to spare.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	timeout := g.timeout()
 	limit := timeout // while the new leader has served nothing
 	if g.progress > r.elected {
-		limit = max(g.slack(), timeout/2)
+		limit = max(g.timeForVerdict()-3*g.round/2, timeout/2)
 	}
 	return g.cfg.Impatient && r.elected != 0 && now-r.elected > limit
 }
 
-// slack returns what is left of the time for a verdict after two rounds. An eighth of that time is kept for news of the election.
-func (g *Group[T]) slack() time.Duration { return g.timeout()*7/4 - 2*g.round }
+// timeForVerdict is two election timeouts, less an eighth of that for the news of the election.
+func (g *Group[T]) timeForVerdict() time.Duration { return g.timeout() * 7 / 4 }
 
 // endFailover ends the writes that need their verdict after an election, and are parked or blocked.
 func (g *Group[T]) endFailover(now Time) {
@@ -261,26 +285,24 @@ func (g *Group[T]) endFailover(now Time) {
 
 // expired reports whether r is to be refused, and not sent.
 func (g *Group[T]) expired(now Time, r *Request[T]) bool {
-	return g.waitedTooLong(now, r) || g.failoverIsDue(now, r)
+	return g.waitedTooLong(now, r) || r.Kind != Read && g.failoverIsDue(now, r)
 }
 
 // lastingOverload reports whether an impatient client's requests have lately waited
 // in vain. A burst may wait, but then a long queue would only delay the refusals.
 // As in CoDel, it is kept short.
-func (g *Group[T]) lastingOverload(now Time) bool {
-	return g.cfg.Impatient && now-Time(g.cfg.Refused.Load()) <= overloadMemory
-}
+func (g *Group[T]) lastingOverload() bool { return g.cfg.Impatient && g.member.overload }
 
 // turnAway reports whether a new request is refused at once.
 func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
-	if g.held.len == 0 || !g.lastingOverload(now) || r.state == loose {
+	g.postIfDue(now)
+	if !g.lastingOverload() || r.state == loose {
 		return false
 	}
-	oldest := g.oldest(&g.held.unsent)
-	if oldest == nil || now-oldest.Started <= shortWait && queuePart*g.held.cost < g.credit.Limit(now, g.grant) {
+	if queuePart*g.held.cost < g.credit.Limit(now, g.grant) && !(g.member.crowded && g.pooled(now)) {
 		return false
 	}
-	g.noteRefusal(now, r)
+	g.member.refused++
 	return true
 }
 
@@ -310,7 +332,7 @@ func (g *Group[T]) shedResent(now Time) {
 // refuse ends r, which has expired.
 func (g *Group[T]) refuse(now Time, r *Request[T]) {
 	if g.waitedTooLong(now, r) {
-		g.noteRefusal(now, r)
+		g.member.refused++
 	}
 	r.refusal, r.Shed = outcome.Overloaded, true
 	g.giveUp(now, r)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,15 +66,14 @@ func TestImpatientBurstsGetNoWrongAnswer(t *testing.T) {
 	refused := 0
 	for seed := range uint64(300) {
 		m := &impatientModel{model: &model{rand: rand.New(rand.NewPCG(seed, 3)), now: time.Hour, term: 1}}
-		shared := new(atomic.Int64)
-		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 9999, Seed: seed, Impatient: true, Refused: shared}, []cluster.NodeID{1, 2, 3}, Driver[int](m))
+		m.Group = New(Config{ElectionTimeout: electionTimeout, MaxPending: 9999, Seed: seed, Impatient: true}, []cluster.NodeID{1, 2, 3}, Driver[int](m))
 		m.SetFallbacks([]cluster.NodeID{5, 8, 9})
 		for end := m.now + time.Minute; !m.calm || m.pending.len > 0; m.calm = len(m.writes) >= 200 {
 			m.step()
 			if !m.calm {
 				m.disturb()
 				if m.fault(200) {
-					shared.Store(int64(m.now)) // another group has refused a request
+					m.member.refused += 100 // as if another group had refused those
 				}
 				if m.fault(10) {
 					r := m.NewRequest()

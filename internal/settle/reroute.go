@@ -97,12 +97,14 @@ func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
 	for r := range g.pending.all() {
 		if r.elected == 0 && r.Started < now {
 			r.elected = now
+			g.promote(r)
 		}
 	}
 	g.reclaim(now, func(p *peer) bool {
 		return p == nil || p.node != g.route.leader && (p.node == deposed || p.Silent)
 	})
 	g.overlap(now)
+	g.release(now)
 	if g.pending.len > 0 {
 		g.graceEnds = now + g.redirectGrace()
 		g.wakeBy(g.graceEnds)

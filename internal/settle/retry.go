@@ -8,7 +8,7 @@ import "time"
 func (g *Group[T]) park(now Time, r *Request[T], atLeast time.Duration) {
 	const maxDoublings = 16
 	g.recall(r)
-	g.count(r)
+	g.count(now, r)
 	wait := max(atLeast, min(2*resolution<<r.parked, g.cfg.ElectionTimeout))
 	r.parked = min(r.parked+1, maxDoublings)
 	r.until = now + wait + time.Duration(g.rand.Int64N(int64(wait)))

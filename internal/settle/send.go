@@ -65,7 +65,7 @@ func (g *Group[T]) dispatch(now Time, r *Request[T]) {
 // send takes r's next step at p.
 func (g *Group[T]) send(now Time, r *Request[T], p *peer) {
 	r.at, p.out = p.node, p.out+1
-	g.count(r)
+	g.count(now, r)
 	g.serial++
 	r.latest, r.since = g.serial, now
 	t := Ticket{Node: r.at, slot: r.slot, serial: r.latest}
@@ -104,15 +104,19 @@ func (g *Group[T]) recall(r *Request[T]) {
 		p.out--
 	}
 	if r.counted {
-		g.outstanding -= r.Cost
+		g.outstanding.add(-1, -r.Cost)
 	}
 	r.at, r.held, r.blocked, r.counted = 0, false, false, false
 }
 
 // count makes r, which has been recalled, use credit.
-func (g *Group[T]) count(r *Request[T]) {
+func (g *Group[T]) count(now Time, r *Request[T]) {
 	r.counted = true
-	g.outstanding += r.Cost
+	if g.outstanding.requests == 0 {
+		g.owed = now
+	}
+	g.outstanding.add(1, r.Cost)
+	g.member.places--
 }
 
 func (g *Group[T]) attempt(t Ticket, r *Request[T], fence uint64) {

@@ -55,9 +55,10 @@ func (c *Credit) Served(now, took time.Duration, cost int, g Grant) {
 	c.earned, c.at = c.left(now, g.Span)+earned, max(now, c.at)
 }
 
-// Skip leaves out the time from one instant to another, in which nothing could be served.
+// Skip passes over an outage. The credit loses nothing by it, and gains what would have been served in it, up to a span's worth.
 func (c *Credit) Skip(from, to time.Duration, g Grant) {
-	c.earned, c.at = c.left(from, g.Span), max(to, c.at)
+	missed := float64(min(max(to-max(from, c.at), 0), g.Span)) / float64(g.Span)
+	c.earned, c.at = c.left(from, g.Span)*(1+missed), max(to, c.at)
 }
 
 // Limit returns the cost at which the sender must wait. Below it, one more request of any cost may go.

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 )
@@ -12,11 +13,17 @@ const (
 	// target is how long requests should queue in an overload. Much less would cost the batches their size.
 	target = 50 * time.Millisecond
 
-	// The span is target while requests queue for that long, and changes by gain for each unit that they
+	// The span is the target while requests queue for that long, and changes by gain for each unit that they
 	// differ. An idle receiver so names longestSpan, and a sender that is only slow itself is not held back.
 	gain         = 3
 	shortestSpan = target / 2
 	longestSpan  = 5 * target / 2
+
+	// spread is how many times longer than the quickest write an average request stays in a standing queue, at most.
+	spread = 3
+
+	// totalSpans is how many spans of work a receiver holds at most. A client may borrow a second, and has twice that after a failover.
+	totalSpans = 4
 
 	// mostHalvings bounds the shrinking of the allowances.
 	mostHalvings = 3
@@ -27,6 +34,9 @@ const (
 
 // A Sample is some requests that a receiver has served.
 type Sample struct {
+	// SenderRefuses is whether their sender gives up what waits too long for its credit.
+	SenderRefuses bool
+
 	cost     int
 	time     time.Duration // that they took, each multiplied by its cost
 	quickest time.Duration // of the writes; zero if there is none
@@ -54,27 +64,31 @@ func least(a, b time.Duration) time.Duration {
 
 // A Governor is a receiver's half of the rule: it names the grant, from how long requests stay.
 //
-// Syncs and round trips are no queue, so the span includes a base: twice the quickest write, since a write
-// may wait for the round before its own. A standing queue would pass for a base, and lengthen itself. So the base
-// rises only while the receiver holds little more than the allowances, to which a span that is too short soon leads.
-// It falls with the quickest write, which a standing queue hides until the overload eases.
-// On a slow processor the allowances alone are a queue, so a receiver that can should name its write time too.
-// What is beyond that is known to be a queue. If even the shortest span leaves it too long, the allowances shrink.
+// Syncs and round trips are no queue, so the span includes a base: twice the write time, since a write may wait
+// for the round before its own. If the receiver names none, the quickest write stands for it.
+// A queue lengthens either, and would so lengthen itself. So the base is learnt while the receiver holds
+// little more than the allowances, to which a span that is too short soon leads.
+// If even the shortest span leaves the queue too long, the allowances shrink.
+//
+// A span that is shorter than a round starves the receiver, and costs a sender that refuses its excess those requests.
+// While most work is from such senders, requests may therefore queue twice as long, and their stay counts only as far as the
+// quickest write bears it out. A standing queue delays every write, but a host that takes the processor away delays only some.
 type Governor struct {
 	usual, trust int // the sum of the allowances at the default election timeout, and at the present one
 
-	at         time.Duration // of the latest observation
-	cost, time float64       // the sums of the samples, decayed with target as time constant
-	senders    float64       // the most that have lately had requests outstanding
-	served     Credit
+	at                    time.Duration // of the latest observation
+	cost, refusable, time float64       // the sums of the samples, decayed with target as time constant
+	senders               float64       // the most that have lately had requests outstanding
+	served                Credit
 
-	base      time.Duration
 	halvings  int           // of the allowances
 	writeTime time.Duration // zero if it is not known
-	measured  time.Duration // what the last period would make it, or zero if that was loaded
-	began     time.Duration // the period
-	quickest  time.Duration // of the writes in it
-	loaded    bool          // much was outstanding in it
+	learnt    time.Duration // the base without load
+	measured  time.Duration // what the last period would make that, or zero if it was loaded
+
+	began            time.Duration // the period
+	quickest, before time.Duration // of the writes in it, and in the last
+	loaded           bool          // much was outstanding in it
 }
 
 // NewGovernor returns a Governor whose allowances add up to trust. See [Trust].
@@ -85,7 +99,7 @@ func NewGovernor(trust int) *Governor {
 // SetElectionTimeout raises the allowances for a longer timeout than the default.
 func (g *Governor) SetElectionTimeout(timeout time.Duration) { g.trust = Scale(g.usual, timeout) }
 
-// SetWriteTime bounds the base by what disks and links alone make a write take. Zero is not known.
+// SetWriteTime says what disks and links alone make a write take. Zero is not known.
 func (g *Governor) SetWriteTime(d time.Duration) { g.writeTime = d }
 
 // Scale returns what may be taken on trust at the given election timeout, if trust may at the default
@@ -102,31 +116,45 @@ func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int
 	g.at = now
 	g.cost = g.cost*kept + float64(s.cost)
 	g.time = g.time*kept + float64(s.time)
+	g.refusable *= kept
+	if s.SenderRefuses {
+		g.refusable += float64(s.cost)
+	}
 	g.senders = max(g.senders*kept, float64(senders))
-	g.served.Served(now, 0, s.cost, Grant{Span: 2 * g.span()})
+	g.served.Served(now, 0, s.cost, Grant{Span: totalSpans * g.span()})
 
 	g.quickest, g.loaded = least(g.quickest, s.quickest), g.loaded || outstanding > 2*g.trust
 	if now-g.began < basePeriod || g.quickest == 0 {
 		return
 	}
 	g.fitAllowances()
-	measured := min(2*least(g.quickest, g.writeTime), longestBase)
-	g.base = min(g.base, measured)
+	g.learnBase()
+	g.began, g.before, g.quickest, g.loaded = now, g.quickest, 0, false
+}
+
+func (g *Governor) learnBase() {
+	measured := min(2*cmp.Or(g.writeTime, g.quickest), longestBase)
+	g.learnt = min(g.learnt, measured)
 	if g.loaded {
 		measured = 0
 	}
-	g.base, g.measured = max(g.base, min(measured, g.measured)), measured // one period may have been an outage
-	g.began, g.quickest, g.loaded = now, 0, false
+	g.learnt, g.measured = max(g.learnt, min(measured, g.measured)), measured // one period may have been an outage
+}
+
+// base may be twice what was learnt, since a large batch takes two syncs where a small one takes one.
+func (g *Governor) base() time.Duration {
+	return max(g.learnt, 2*min(g.writeTime, g.learnt, longestBase/2))
 }
 
 // fitAllowances halves or doubles the allowances, once a period.
 func (g *Governor) fitAllowances() {
-	switch queued := g.Stay() - 2*g.writeTime; {
-	case queued > target+shortestSpan && g.writeTime != 0:
+	stay, wanted := g.queue()
+	switch over := stay - 2*g.writeTime - wanted; {
+	case over > shortestSpan && g.writeTime != 0:
 		g.halvings = min(g.halvings+1, mostHalvings)
-	case queued < shortestSpan:
+	case over < -shortestSpan:
 		g.halvings = 0
-	case queued < target:
+	case over < 0:
 		g.halvings = max(g.halvings-1, 0)
 	}
 }
@@ -137,9 +165,17 @@ func (g *Governor) NoteLoad() { g.loaded = true }
 // Stay returns how long requests have lately stayed at the receiver, on average.
 func (g *Governor) Stay() time.Duration { return time.Duration(g.time / max(g.cost, 1)) }
 
+// queue returns how long requests are taken to stay, and for how long they should queue.
+func (g *Governor) queue() (stay, wanted time.Duration) {
+	if 2*g.refusable <= g.cost {
+		return g.Stay(), target
+	}
+	return least(g.Stay(), spread*least(g.quickest, g.before)), 2 * target
+}
+
 func (g *Governor) span() time.Duration {
-	queued := g.Stay() - g.base
-	return g.base + min(max(target+gain*(target-queued), shortestSpan), longestSpan)
+	stay, wanted := g.queue()
+	return g.base() + min(max(wanted+gain*(wanted+g.base()-stay), shortestSpan), longestSpan)
 }
 
 // Grant returns each sender's grant. It is rounded, so that it seldom changes.
@@ -149,7 +185,7 @@ func (g *Governor) Grant() Grant {
 }
 
 // Total returns the most that the receiver should hold for all senders together. Senders that keep
-// their credits stay well below it, unless they are so many that one request from each is too much.
+// their credits stay below it, unless they are so many that one request from each is too much.
 func (g *Governor) Total() int {
-	return g.served.Limit(g.at, Grant{Allowance: (g.trust + 3*g.usual) >> g.halvings, Span: 2 * g.span()})
+	return g.served.Limit(g.at, Grant{Allowance: (g.trust + 3*g.usual) >> g.halvings, Span: totalSpans * g.span()})
 }

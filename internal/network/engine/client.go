@@ -60,7 +60,6 @@ const defaultTimeout = 10 * time.Second
 // requests share nothing else but spare credit, records of refusals and successes, and a count.
 type Client struct {
 	opts        Options
-	refused     atomic.Int64 // see [settle.Config.Refused]
 	reads       atomic.Int64 // see [settle.Config.Reads]
 	pools       sync.Map     // a *settle.Pool for each node that has led a group
 	nested      atomic.Int32 // callbacks that are running inside a Start

@@ -80,9 +80,9 @@ type finished struct {
 // newGroup returns a group that is ready once [Client.adopt] has given it the topology.
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	g := &group{client: c, id: id, voters: voters(members), key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
-	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Refused: &c.refused, Seed: rand.Uint64()}
+	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Seed: rand.Uint64()}
 	cfg.QueueFull, cfg.Pool = c.queueFull, c.pool
-	cfg.Reads = &c.reads
+	cfg.Reads, cfg.Wake = &c.reads, func() { go g.tick() }
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
 }

@@ -15,6 +15,7 @@ import (
 func refuses(c *Client, id cluster.GroupID, now settle.Time, wait time.Duration) bool {
 	g := newGroup(c, id, cluster.Founders([]cluster.NodeID{1, 2, 3}))
 	g.logic.SetElectionTimeout(200 * time.Millisecond)
+	g.logic.Leader(now, 1, 3, 1)
 	g.logic.Granted(flow.Grant{Allowance: 1, Span: time.Millisecond})
 	for range 2 {
 		r := g.logic.NewRequest()
@@ -23,7 +24,10 @@ func refuses(c *Client, id cluster.GroupID, now settle.Time, wait time.Duration)
 	}
 	g.logic.Shed(now+wait, g.unsent[0])
 	g.logic.Tick(now + wait)
-	return len(g.finished) > 0
+	refused := len(g.finished) > 0
+	g.logic.AbandonAll(now + wait)
+	g.logic.Tick(now + wait) // which frees its place at the node
+	return refused
 }
 
 func TestAClientsGroupsShareTheirRefusals(t *testing.T) {
