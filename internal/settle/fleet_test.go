@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -25,11 +26,16 @@ type fleet struct {
 	governors []*flow.Governor
 	leaders   []cluster.NodeID // by group
 	term      uint64
+	writeCost int // if it is not the usual one
 	gateways  []*gateway
 
 	delay time.Duration // from serving a request until its answer leaves the node, as for a disk
 	lag   time.Duration // of every answer, on its way to the client
 	dead  cluster.NodeID
+
+	// The clients, or the nodes, run only in the second half of each such period.
+	clientsRest, nodesRest time.Duration
+	owed                   int // requests that have fallen due meanwhile
 
 	queue, served, replies []visit
 	budget                 int   // the cost that the bottleneck may still serve
@@ -148,7 +154,7 @@ func (gw *gateway) submit(n int) {
 		r := c.NewRequest()
 		r.Kind, r.Deadline, r.Data = Read, c.f.now+gw.deadline, false
 		if random.IntN(6) == 0 {
-			r.Kind, r.Fresh, r.Cost = Write, true, writeCost
+			r.Kind, r.Fresh, r.Cost = Write, true, cmp.Or(c.f.writeCost, writeCost)
 		}
 		c.Submit(c.f.now, r)
 	}
@@ -174,21 +180,27 @@ func (f *fleet) offer(rate int, d time.Duration) (all tally, longest int) {
 		for _, gw := range f.gateways {
 			gw.submit(gw.rate)
 		}
-		for range rate {
+		for f.owed += rate; f.owed > 0 && f.runs(f.clientsRest); f.owed-- {
 			if gw := f.gateways[f.rand.IntN(len(f.gateways))]; gw.rate == 0 {
 				gw.submit(1)
 			}
 		}
 		f.now += ms
 		longest = max(longest, len(f.queue)/capacity)
-		f.serve()
-		f.reply()
+		if f.runs(f.nodesRest) {
+			f.serve()
+		}
+		if f.runs(f.clientsRest) {
+			f.reply()
+		}
 	}
 	for _, gw := range f.gateways {
 		all.add(gw.tally)
 	}
 	return all, longest
 }
+
+func (f *fleet) runs(period time.Duration) bool { return period == 0 || f.now%period >= period/2 }
 
 func (t *tally) add(u tally) {
 	t.served, t.failed, t.caughtServed = t.served+u.served, t.failed+u.failed, t.caughtServed+u.caughtServed

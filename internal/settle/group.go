@@ -105,6 +105,7 @@ type Group[T any] struct {
 	outstanding load          // the requests that are out, or parked
 	owed        Time          // when the first of those went out
 	orphanCost  int           // that of the latest orphan, which stands for all
+	lag         time.Duration // see noteLag; it fades with each Tick
 	round       time.Duration // the longest for which a request that was lately served had been out
 
 	due      Time // of the next Tick

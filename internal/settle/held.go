@@ -42,13 +42,23 @@ type held struct {
 type line []Ticket
 
 // Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
-func (g *Group[T]) Granted(grant flow.Grant) { g.grant = grant }
+// While the node has no queue, the client's own lag is added too, for each way: to send less would not shorten that.
+func (g *Group[T]) Granted(grant flow.Grant) {
+	g.grant = grant
+	if !g.grant.Shortened() {
+		g.grant.Span += min(2*g.lag, g.timeout())
+	}
+}
 
-// nodeIsLoaded reports whether the node has shortened the span, as it does when requests queue there.
-func (g *Group[T]) nodeIsLoaded() bool { return g.grant.Span < flow.Initial().Span }
+// noteLag measures for how long the client has lately been kept from running, by how overdue its Tick is.
+func (g *Group[T]) noteLag(now Time) {
+	if g.due != 0 {
+		g.lag = max(g.lag, min(now-g.due, g.timeout()))
+	}
+}
 
 // loaded reports whether requests queue, here or at the node.
-func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.nodeIsLoaded() }
+func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.grant.Shortened() }
 
 // mayGo reports whether the credit and the driver have room for r. An orphan, a request whose caller has
 // left, uses credit until it is answered: the group must still work through it.
@@ -110,6 +120,7 @@ func (g *Group[T]) postIfDue(now Time) {
 
 // earn counts a request that was served after it had been out for took.
 func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
+	g.noteLag(now)
 	g.credit.Served(now, took, cost, g.grant)
 	g.member.served.add(1, cost)
 	g.member.took += took
@@ -221,7 +232,7 @@ func (g *Group[T]) timeout() time.Duration { return max(g.cfg.ElectionTimeout, s
 // answers within the span, a burst waits only for its credit to grow, or for the link, and is given more time.
 func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	switch {
-	case g.nodeIsLoaded():
+	case g.grant.Shortened():
 		return g.timeout() * 3 / 2
 	case r.Once || g.held.forQueue:
 		return g.timeout() * 5 / 4
@@ -241,7 +252,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	switch {
 	case r.Once:
 		overloaded, waited = now-r.Started, now-r.Started
-	case g.route.led() && (g.nodeIsLoaded() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
+	case g.route.led() && (g.grant.Shortened() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
 		overloaded, waited = max(g.busy, now-g.timeout()/4)-since, now-since
 	}
 	lasting := lastingWait
@@ -356,7 +367,7 @@ func (g *Group[T]) orphan(r *Request[T]) {
 
 // noteProgress notes that the group has served a request that was out for took.
 func (g *Group[T]) noteProgress(now Time, took time.Duration) {
-	if now-g.busy > g.cfg.ElectionTimeout {
+	if now-g.busy > g.cfg.ElectionTimeout && !g.lastingOverload() {
 		g.resumed = now
 	}
 	g.round = max(took, g.round-(now-g.progress)/2)

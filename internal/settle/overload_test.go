@@ -203,3 +203,37 @@ func TestAFailoverInASurgeHasItsVerdictsInTime(t *testing.T) {
 		}
 	}
 }
+
+// A host takes half of a machine's time, in spells. Seven tenths of what is left are offered.
+func TestNothingIsRefusedOnNoisyHosts(t *testing.T) {
+	long(t)
+	for _, period := range []time.Duration{100 * ms, 300 * ms} {
+		f := sale(4, 20*ms)
+		f.nodesRest = period
+		if got, _ := f.offer(capacity*35/100, 3*time.Second); got.failed > 0 {
+			t.Errorf("the nodes rest for half of each %v: %+v", period, got)
+		}
+		f.nodesRest, f.clientsRest = 0, 2*period
+		if got, _ := f.offer(capacity*35/100, 3*time.Second); got.failed > 0 {
+			t.Errorf("the clients rest for half of each %v: %+v", 2*period, got)
+		}
+	}
+}
+
+// One request for each client and group is over a second of the nodes' work.
+func TestHundredsOfClientsWithLargeValuesHaveTheirVerdictsInTime(t *testing.T) {
+	long(t)
+	const largeWrite, rate = 132, 10 // the cost of 16 KiB, and the capacity with that
+	f := newFleet(5, 64)
+	f.delay, f.writeCost = 10*ms, largeWrite
+	for range 200 {
+		f.join(0)
+	}
+	f.offer(rate/2, time.Second)
+	f.offer(10*rate, 2*time.Second)
+	got := f.failover(10*rate, 100*ms)
+	if got.lastVerdict > 2*electionTimeout || got.served < rate*1000 {
+		t.Errorf("%+v", got)
+	}
+	t.Logf("%+v", got)
+}

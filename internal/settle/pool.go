@@ -122,8 +122,7 @@ func (m *member) post(now Time, outstanding load, own service, wants bool) (late
 		grant = cmp.Or(p.latest.grant, grant)
 	}
 	earned := p.places.Limit(now, flow.Grant{Span: grant.Span})
-	allowance := (grant.Allowance-1)*p.groups + 1 // the node has rounded each group's up
-	p.offer(2*(earned+allowance), m)
+	p.offer(2*(earned+(grant.Allowance-1)*p.groups)+leastPlaces(grant), m) // the node has rounded each allowance up
 	m.places, m.posted.requests, m.offered = m.places+m.offered, m.posted.requests+m.offered, 0
 
 	memory := flow.Grant{Span: overloadMemory}
@@ -132,6 +131,14 @@ func (m *member) post(now Time, outstanding load, own service, wants bool) (late
 	m.spare = p.groups > 1 && p.outstanding.cost < p.credit.Limit(now, grant)
 	m.overload = servedPerRefusal*p.refused.Limit(now, memory) > p.served.Limit(now, memory)
 	return p.latest
+}
+
+// leastPlaces is how many requests a client may always have at a node.
+func leastPlaces(grant flow.Grant) int {
+	if grant.Shortened() {
+		return 1
+	}
+	return 3
 }
 
 // report tells the pool what has become of the member's requests since the latest post.

@@ -30,6 +30,8 @@ func (g *Group[T]) wakeBy(t Time) {
 
 // Tick reports that time has passed.
 func (g *Group[T]) Tick(now Time) {
+	g.lag -= g.lag / 16
+	g.noteLag(now)
 	g.due = 0
 	for r := g.pending.first; r != nil && r.Deadline != 0 && now >= r.Deadline; r = g.pending.first {
 		g.giveUp(now, r)

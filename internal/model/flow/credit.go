@@ -32,6 +32,9 @@ type Grant struct {
 // Initial returns the grant that a sender assumes until its receiver has named one.
 func Initial() Grant { return Grant{Allowance: 256, Span: longestSpan} }
 
+// Shortened reports whether the receiver has shortened the span, as it does when requests queue there.
+func (g Grant) Shortened() bool { return g.Span < longestSpan }
+
 // PerGroup divides the allowance among the groups that a node leads on average, for a client with a credit for each.
 func (g Grant) PerGroup(groups, nodes int) Grant {
 	g.Allowance = max(g.Allowance/max(groups/max(nodes, 1), 1), 1)

@@ -19,7 +19,7 @@ func refuses(c *Client, id cluster.GroupID, now settle.Time, wait time.Duration)
 	g.logic.Granted(flow.Grant{Allowance: 1, Span: time.Millisecond})
 	for range 2 {
 		r := g.logic.NewRequest()
-		r.Kind, r.Fresh = settle.Write, true
+		r.Kind, r.Fresh, r.Cost = settle.Write, true, flow.WriteCost(1, 0)
 		g.logic.Submit(now, r)
 	}
 	g.logic.Shed(now+wait, g.unsent[0])

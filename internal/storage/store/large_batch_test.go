@@ -43,31 +43,30 @@ func TestALargeBatchIsWrittenOnce(t *testing.T) {
 	})
 }
 
-func TestOnASlowDiskALargeBatchWaitsForOneSyncAndSurvivesZeros(t *testing.T) {
-	const syncTime = 50 * time.Millisecond
+func TestOnASlowDiskALargeBatchIsCopiedAndItsLossNoticed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mem, s, state := planted(t)
 		mem.SetHook(func(op crashfs.Op, name string) error {
-			if op == crashfs.Sync {
-				time.Sleep(syncTime)
+			if op == crashfs.Sync && filepath.Base(name) == "end" {
+				time.Sleep(50 * time.Millisecond)
 			}
 			return nil
 		})
-		writeLarge(t, s, state, 13)
-		quick := 0
-		for i := range uint64(8) {
-			before, began := mem.Kill(), time.Now()
-			first := 13 + (i+1)*largeBatch
-			writeLarge(t, s, state, first)
-			if time.Since(began) <= syncTime {
-				quick++
+		for first := uint64(13); first < 500; first += largeBatch {
+			before := mem.Kill()
+			s.Append(disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, first, largeBatch)})
+			must(t, s.Sync())
+			image := mem.PowerLoss(rand.New(rand.NewPCG(first, 1)), 0)
+			if reopen(t, image.Kill())[0].State.Blank {
+				t.Fatal("a power cut passed for damage")
 			}
-			image := mem.PowerLoss(rand.New(rand.NewPCG(i, 1)), 0)
 			zeroWhatChanged(image, before)
 			expectBlankOrUpTo(t, "after the write", reopen(t, image)[0], first+largeBatch-1)
 		}
-		if quick < 4 { // the others may begin a segment
-			t.Errorf("%d of 8 batches took one sync", quick)
+		notes, err := vfs.ReadFile(mem, testDir+"/log/end", nil)
+		must(t, err)
+		if len(notes) <= 4*vfs.Block {
+			t.Errorf("the notes take %d bytes, so each batch waited for two syncs", len(notes))
 		}
 	})
 }
