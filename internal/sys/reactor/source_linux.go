@@ -11,7 +11,7 @@ import (
 )
 
 // A loop keeps its processor while it waits in epoll. With fewer than leastProcessors, other goroutines would lack it.
-const leastProcessors = 3
+const leastProcessors = 2
 
 const yieldEvery = 4 * time.Millisecond // see yieldIfDue
 
