@@ -99,6 +99,9 @@ func (c *Client) Poll(step func()) {
 	c.polls.renew()
 }
 
+// EndPolls has the connections taken back at once.
+func (c *Client) EndPolls() { c.polls.lapse() }
+
 // conns yields every connection.
 func (c *Client) conns(yield func(*conn) bool) {
 	for _, n := range c.directory.Load().nodes {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/server/admin"
 	"github.com/tallyhoe/verdict/internal/server/api"
 	"github.com/tallyhoe/verdict/internal/sys/heap"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 // Config is a proxy's settings.
@@ -134,6 +135,9 @@ func (p *proxy) follow(ctx context.Context) {
 	defer e.Close()
 	b := &backend{upstream: upstream{e, o.Timeout, watchLeases(ctx, p.server.Watch(), e), readDates(e, o.Timeout), &p.counts}}
 	p.server.Attach(0, b)
+	if o.TLS == nil { // only plain TCP can be polled
+		go pollWhileBusy(ctx, reactor.Shared(), e, &p.counts)
+	}
 	go e.Connect(ctx) // so that a sale's first requests wait for no handshake
 	for every := time.Tick(checkEvery); ctx.Err() == nil; <-every {
 		p.note(e.Check())

@@ -37,6 +37,12 @@ type Watched interface {
 // Watch takes f over, and returns what is to be used in its place. notify must not block.
 func (p *Pool) Watch(f File, notify func(Events)) Watched { return p.source.watch(f, notify) }
 
+// RestsExactly reports whether p can keep a [Pace] of under a millisecond.
+func (p *Pool) RestsExactly() bool {
+	_, coarse := p.source.(*runtimeSource)
+	return !coarse
+}
+
 // A source tells which sockets are ready. It is the only part that differs between systems.
 type source interface {
 	watch(f File, notify func(Events)) Watched
