@@ -118,8 +118,10 @@ func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes, t
 			name, d.Cluster, found.rival(d))}, nil
 	}
 	// Nodes that start together should apply at the same member, which then admits them together.
-	rank := slices.Index(s.names.Expand(s.cfg.Join), addr)
-	sleep.For(ctx, min(time.Duration(rank)*joinInterval/4, joinInterval))
+	sleep.For(ctx, joinInterval/4)
+	if !found.isFirst(addr, d) {
+		sleep.For(ctx, joinInterval)
+	}
 	if err := turn.Wait(ctx); err != nil || s.isMember() {
 		return admission{}, err
 	}
@@ -130,6 +132,16 @@ func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes, t
 type namesakes struct{ answers sync.Map }
 
 func (n *namesakes) note(addr string, d description) { n.answers.Store(addr, d) }
+
+// isFirst reports whether addr, which gave d, is the lowest address of d's cluster that has answered.
+func (n *namesakes) isFirst(addr string, d description) bool {
+	for other, answer := range n.answers.Range {
+		if answer.(description).Cluster == d.Cluster && other.(string) < addr {
+			return false
+		}
+	}
+	return true
+}
 
 // rival returns another cluster that has the chosen name of d's, if one has answered.
 func (n *namesakes) rival(d description) string {
