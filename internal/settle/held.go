@@ -57,6 +57,9 @@ func (g *Group[T]) noteLag(now Time) {
 	}
 }
 
+// overloaded reports whether the node says so, or refusals have shown it.
+func (g *Group[T]) overloaded() bool { return g.grant.Shortened() || g.lastingOverload() }
+
 // loaded reports whether requests queue, here or at the node.
 func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.grant.Shortened() }
 
@@ -128,8 +131,9 @@ func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
 
 // moveCredit takes the credit to a new leader. The outage has cost none, and has earned what
 // the group would have been served in it, up to a span's worth. So its backlog goes in one round.
+// In an overload the new leader has no time for that, and the credit has decayed as usual.
 func (g *Group[T]) moveCredit(now Time) {
-	if oldest := g.pending.first; oldest != nil {
+	if oldest := g.pending.first; oldest != nil && !g.lastingOverload() {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
 	}
 	if g.cfg.Pool != nil {
@@ -232,7 +236,7 @@ func (g *Group[T]) timeout() time.Duration { return max(g.cfg.ElectionTimeout, s
 // answers within the span, a burst waits only for its credit to grow, or for the link, and is given more time.
 func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	switch {
-	case g.grant.Shortened():
+	case g.overloaded():
 		return g.timeout() * 3 / 2
 	case r.Once || g.held.forQueue:
 		return g.timeout() * 5 / 4
@@ -252,7 +256,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 	switch {
 	case r.Once:
 		overloaded, waited = now-r.Started, now-r.Started
-	case g.route.led() && (g.grant.Shortened() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
+	case g.route.led() && (g.overloaded() || g.held.forQueue): // a leader that serves nothing has a moment in which to be found out
 		overloaded, waited = max(g.busy, now-g.timeout()/4)-since, now-since
 	}
 	lasting := lastingWait
@@ -367,7 +371,7 @@ func (g *Group[T]) orphan(r *Request[T]) {
 
 // noteProgress notes that the group has served a request that was out for took.
 func (g *Group[T]) noteProgress(now Time, took time.Duration) {
-	if now-g.busy > g.cfg.ElectionTimeout && !g.lastingOverload() {
+	if now-g.busy > g.cfg.ElectionTimeout && !g.overloaded() { // or else the gap was only a long round
 		g.resumed = now
 	}
 	g.round = max(took, g.round-(now-g.progress)/2)
