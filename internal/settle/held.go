@@ -129,12 +129,14 @@ func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
 	g.member.took += took
 }
 
-// moveCredit takes the credit to a new leader. The outage has cost none, and has earned what
-// the group would have been served in it, up to a span's worth. So its backlog goes in one round.
-// In an overload the new leader has no time for that, and the credit has decayed as usual.
+// moveCredit takes the credit to a new leader, with enough for the backlog to go in a round or two: what the group would have been
+// served in the outage, and some of the rest on trust. In an overload there is no time for that, and the credit has decayed as usual.
 func (g *Group[T]) moveCredit(now Time) {
 	if oldest := g.pending.first; oldest != nil && !g.lastingOverload() {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
+	}
+	if !g.overloaded() {
+		g.credit.Served(now, 0, min(g.held.cost, flow.Trust), g.grant)
 	}
 	if g.cfg.Pool != nil {
 		places := min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span})) / 2

@@ -237,3 +237,20 @@ func TestHundredsOfClientsWithLargeValuesHaveTheirVerdictsInTime(t *testing.T) {
 	}
 	t.Logf("%+v", got)
 }
+
+// Each of these clients has earned nothing, and shares the allowances with hundreds.
+func TestAFailoverCommitsTheBacklogOfNewClients(t *testing.T) {
+	long(t)
+	f := sale(200, 30*ms)
+	f.dead = 1
+	for range 4 {
+		gw := f.join(0)
+		all := gw.callers
+		gw.callers = all[:1]
+		gw.submit(2500)
+		gw.callers = all
+	}
+	if got := f.failover(capacity/10, 50*ms); got.failed > 0 || got.lastVerdict > electionTimeout {
+		t.Errorf("%+v", got)
+	}
+}
