@@ -242,7 +242,7 @@ func TestARollingUpgradeUnderFaults(t *testing.T) {
 	result, err := chaos.Run(t.Context(), chaos.Config{
 		Cluster:     local.Config{Dir: dir, Binary: binary(t), Nodes: 6, Groups: 4},
 		UpgradeFrom: earlierRelease(t),
-		Faults:      []string{"kill", "kill-all", "pause", "isolate", "wiped-disk", "move", "change"},
+		Faults:      []string{"kill", "kill-all", "pause", "isolate", "split", "kill-three", "wiped-disk", "move", "change"},
 		Seed:        1,
 		Rate:        2000,
 		MaxDisk:     2 << 30,

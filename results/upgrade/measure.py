@@ -2,7 +2,7 @@
 
 Runs a sale on five local nodes with TLS and 64 groups, and prints its latencies.
 A scenario is what happens meanwhile: quiet, upgrade or rotate. The sale ends with it:
-after SECONDS, or when the upgrade is finalized.
+after SECONDS, or when the upgrade is finalized. $PAUSE gives seconds to wait after each restart.
 """
 import json
 import os
@@ -66,6 +66,7 @@ class Cluster:
                 [binary, *node["argv"][1:]], stderr=subprocess.DEVNULL, env={**os.environ, "GOMAXPROCS": cores}))
             node["pid"] = self.started[-1].pid
             until(lambda: self.ready(node))
+            time.sleep(float(os.environ.get("PAUSE", 0)))
 
     def quiet(self) -> None:
         time.sleep(float(SECONDS))
