@@ -15,8 +15,7 @@ func (r *run) upgrade(ctx context.Context, torment func() error) error {
 	return inTurn(
 		func() error { return r.restartWith(ctx, "upgrade", own, half) },
 		torment,
-		func() error { return r.restartWith(ctx, "upgrade", own, nodes[len(half):]) },
-		func() error { return r.restartWith(ctx, "roll back", r.UpgradeFrom, nodes) },
+		func() error { return r.restartWith(ctx, "roll back", r.UpgradeFrom, half) },
 		func() error { return r.restartWith(ctx, "upgrade", own, nodes) },
 		func() error {
 			r.logf("finalize")
