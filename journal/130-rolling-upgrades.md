@@ -20,6 +20,7 @@ The price: if a node fails between the pins and the commit, some folders refuse 
 Two ways in remained. An empty folder was admitted by a commit, which ended its node's real folder, and only then refused the map; its application now names its levels.
 A copy of a folder from before the pin starts at level 8; lanes are now opened only at the cluster's level, and calls at any, so it learns the map and stops.
 Until a node has the new map, it still talks to such a copy.
+A recovery of the placement group from nodes that never got the new map would bring back level 8. Every folder is pinned by then, and `finalize` raises it again. That was argued, not run.
 
 ## p99
 
@@ -32,6 +33,17 @@ The sale is measured only while the procedure runs, about 4 s. No call failed in
 | upgrade from 7ce2934a: nine restarts with no pause between them, two of them back, and `finalize` | 20.4 | 24.6 | 18.4 |
 
 The first try measured 12 s around an upgrade of 4 s, and gave a flattering 14.7 against 8.7.
+**The target, at most double, is missed.** Later runs, each as quiet → upgrade:
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| the same, with a cheaper readiness probe in the script | 9.3 → 21.5 | 10.3 → 23.2 | 9.0 → 19.7 |
+| 2 s after each restart | 6.7 → 11.5 | 6.7 → 22.5 | 10.2 → 16.8 |
+| no pause, a tenth of the load | 4.9 → 15.9 | 15.2 → 12.9 | 6.4 → 25.1 |
+| no pause, folders in memory | 6.0 → 19.1 | 5.6 → 14.0 | 4.5 → 17.9 |
+
+So the cause is neither the load nor the disk, but a fixed cost of each restart: handing over a fifth of the groups, and a new process with its TLS handshakes on the same four cores.
+Which of those two weighs more was not measured. It needs nodes with cores of their own.
 
 | Rotating the authority and every certificate, and revoking a user | 1 | 2 | 3 |
 |---|---|---|---|
@@ -49,3 +61,7 @@ Without history, the earlier release is today's source built with `-overlay` and
 - `applicationOf` and one application in `news_test.go` now name their levels, as real nodes do. One without levels stands for 7ce2934a, and is refused at level 9.
 - TestALaneOutlivesARenewalButNotItsAuthority renewed with equal settings, which now dials nothing. It adds an authority and then changes the certificate, and checks which of them dials.
 - The new TestARollingUpgradeUnderFaults first failed with no case for the check `membership`, since its faults lacked `change`. That fault was added.
+  It then had no case for `cut-off-only`: two isolations of a second made no answer `unknown`. `split` and `kill-three` were added, and every check still needs a case. No promise was broken in either run.
+  To stay under a minute, it now rolls back only the half that it had upgraded; the test without faults rolls back from all five.
+
+`verdict chaos --upgrade-from` with 7ce2934a, and every fault once before `finalize` and once after, passed on 542,902 answered operations, with `prompt` skipped.
