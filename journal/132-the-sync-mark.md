@@ -37,6 +37,18 @@ That one knows the fence, or has lost its mark and counts for nothing, or has re
 **Cost.** One `pwrite` to memory for each batch: 0.46 µs, beside a sync. A mapped file would save that, but turns a full tmpfs into a signal. Raft messages grow by the fence and a flag, usually 4 to 6 bytes.
 Releases of level 8 skip that tail and keep no fence, so no proof is made below level 9.
 
+Five nodes and their load on four cores of a busy machine, in turn; p50 and p99 of a write, in ms. Fences are sent in both columns.
+
+| | `--marks none` | With marks |
+|---|---|---|
+| Data in memory, 20,000 operations a second | 1.9, 6.5; 1.8, 6.3; 2.0, 7.3 | 2.0, 7.8; 1.9, 6.9; 1.9, 7.5 |
+| On a shared disk, 5,000 a second | 1.2, 4.9; 1.2, 4.9; 1.3, 7.1 | 1.4, 5.0; 1.2, 5.5; 1.1, 112 |
+
+The p99 is higher with marks in each pair, by more than half a microsecond explains. Marks always ran second. The cause of the 112 ms was not found.
+
+**On real processes.** With two of five nodes down and 64 groups under load, a third was killed 40 times, and each time twice more during its start. It was always ready again, in 179 to 480 ms.
+The audit's `bare-restarts`, `power-cuts` and `disks` had 266,000 calls, none wrong or late. A minute of chaos with the new faults passed every check that had a case.
+
 ## Wrong guesses
 
 - **That the log's position is enough.** An old copy that is started grows, and every graceful stop ends with the same empty batches. So the folder has a random *chain* number, which any start that does not go on with the mark removes first.
@@ -58,10 +70,11 @@ Both side cases are gone where all the restarts were of processes: the same two 
 ## The simulator
 
 It runs the real mark over a file in memory, and keeps the truth beside it; the check `proof` compares the two. Ten planted bugs are each caught by a story.
-Two new scripts play the old faults and the long pause with marks, and add restarts in a bare majority and runs elsewhere. Their first 3,000 seeds failed in two ways, both in the simulator:
+Two new scripts play the old faults and the long pause with marks, and add restarts in a bare majority and runs elsewhere. Their first 5,000 seeds failed in three ways, all in the simulator:
 
 - Its invariants called every disk that is put back lost, even the very disk that the node had left. Now a start with a proof is intact if its chain is the last that was admitted. The fence's planted bugs are caught by just that condition.
 - `late-write`, at seeds 309 and 987: a process that was paused before its first turn had no pulse, and so missed the pause. A real one beats in `Watch.Start`. The simulated one now beats at its start too.
+- `liveness`, at seed 3158: the long pause sprang while its script waited for every node to run. It is now disarmed before that wait.
 
 ## Tests that changed
 
@@ -71,4 +84,4 @@ Two new scripts play the old faults and the long pause with marks, and add resta
 | TestRecoverAfterOneRestartTooManyLosesNothing | The restart drops the mark | Otherwise there is nothing to recover. |
 | TestCanStopTellsBeforehand, TestEnough, the codec's samples | New fields, and new cases | |
 | P2's two stories, TestRandomRunsWithBootClocks | Their bodies are shared with new tests | The steps are the same. |
-| The simulator's invariants and pulse | As above | Runs without marks have no proofs, so their invariants are as they were. |
+| The simulator's invariants, pulse and `pauseOne` | As above | Runs without marks have no proofs, so their invariants are as they were. |

@@ -93,10 +93,9 @@ func (l *longPause) pauseOne() {
 			return
 		}
 	}
+	l.ambush = nil // or calm could wait for a node that it has paused
 	l.calm()
-	if l.paused == nil {
-		pause(l.victim())
-	}
+	pause(l.victim())
 }
 
 var (
