@@ -42,9 +42,10 @@ Five nodes and their load on four cores of a busy machine, in turn; p50 and p99 
 | | `--marks none` | With marks |
 |---|---|---|
 | Data in memory, 20,000 operations a second | 1.9, 6.5; 1.8, 6.3; 2.0, 7.3 | 2.0, 7.8; 1.9, 6.9; 1.9, 7.5 |
+| The same, with marks first | 1.9, 7.2; 2.0, 7.9; 1.9, 6.9 | 1.9, 6.8; 1.9, 7.0; 1.7, 6.3 |
 | On a shared disk, 5,000 a second | 1.2, 4.9; 1.2, 4.9; 1.3, 7.1 | 1.4, 5.0; 1.2, 5.5; 1.1, 112 |
 
-The p99 is higher with marks in each pair, by more than half a microsecond explains. Marks always ran second. The cause of the 112 ms was not found.
+Whichever runs second has the higher p99. The cause of the 112 ms was not found.
 
 **On real processes.** With two of five nodes down and 64 groups under load, a third was killed 40 times, and each time twice more during its start. It was always ready again, in 179 to 480 ms.
 The audit's `bare-restarts`, `power-cuts` and `disks` had 266,000 calls, none wrong or late. A minute of chaos with the new faults passed every check that had a case.
@@ -75,6 +76,9 @@ Two new scripts play the old faults and the long pause with marks, and add resta
 - Its invariants called every disk that is put back lost, even the very disk that the node had left. Now a start with a proof is intact if its chain is the last that was admitted. The fence's planted bugs are caught by just that condition.
 - `late-write`, at seeds 309 and 987: a process that was paused before its first turn had no pulse, and so missed the pause. A real one beats in `Watch.Start`. The simulated one now beats at its start too.
 - `liveness`, at seed 3158: the long pause sprang while its script waited for every node to run. It is now disarmed before that wait.
+
+A later run found a bug of the product that has nothing to do with marks. A node started while it was cut off from its leader, so the first round trip that it timed had waited through the cut.
+Leases allowed for that distance, and a plain write was executed after 764 ms. They now allow for no more than a quarter of the election timeout, which is the longest trip that the fault model has.
 
 ## Tests that changed
 

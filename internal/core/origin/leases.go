@@ -121,13 +121,13 @@ func (c *leaseClock) allowance() time.Duration {
 }
 
 // trip returns the least round trip to node. Only neighbours' are timed. Another is no
-// longer than a renewal takes, nor than the election timeout allows.
+// longer than a renewal takes. None is longer than the election timeout allows: the only one timed may have waited through a cut.
 func (c *leaseClock) trip(node cluster.NodeID) time.Duration {
 	if node == 0 || node == c.w.Self {
 		return 0
 	}
 	most := c.w.ElectionTimeout / 4
-	return cmp.Or(c.w.Health.Lag(node), min(c.lastTrip, most), most)
+	return min(cmp.Or(c.w.Health.Lag(node), c.lastTrip, most), most)
 }
 
 // deadline returns the end of l, by this node's clock.
