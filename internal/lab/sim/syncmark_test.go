@@ -23,7 +23,7 @@ func TestRandomRunsWithSyncMarks(t *testing.T) {
 	runSeedsOf(t, []script{
 		{"sync-marks", 132, withSyncMarks(drawShape), (*sim).playSyncMarks},
 		{"long-pause-with-sync-marks", 133, withSyncMarks(drawLongPauseShape), (*sim).playLongPause},
-	}, "mark.resumed", "rejoin.disproved", "spell.run-elsewhere", "spell.bare-restarts")
+	}, "mark.resumed", "spell.run-elsewhere", "spell.bare-restarts")
 }
 
 // tellWithMarks is tell on machines that stay up, and keep sync marks.
@@ -118,6 +118,21 @@ func TestALearnerThatStartsDoesNotEndAVotersProof(t *testing.T) {
 		s.b.crash(true)
 		s.restartProcesses(s.leader, s.outsider)
 		s.commit(s.a)
+	})
+}
+
+func TestALeaderThatHearsOfAFenceEndsTheProofOfAStartThatWaits(t *testing.T) {
+	tellWithMarks(t, 3, func(s *stage) {
+		s.b.crash(true)
+		s.a.diskStalled = true
+		s.restartProcesses(s.a)
+		s.pass(timeout / 3)
+		s.a.skew, s.a.wasSlow = -6*time.Second, true
+		s.pass(timeout / 3)
+		s.a.skew, s.a.diskStalled = 0, false
+		s.pass(timeout)
+		s.reached("rejoin.disproved")
+		s.must(!s.a.replica(0).Trusted, "a bare majority does not admit it")
 	})
 }
 
