@@ -35,12 +35,9 @@ func (s starvation) share(now time.Duration) float64 {
 
 // stalled returns, from 0 to 1, how much the neighbour has lately had work and not run. Its kernel
 // counts the many short waits for a core, and only its neighbours see the long ones of a stopped process.
-func (p *peer) stalled(now time.Duration) float64 { return max(p.absence, p.starvation(now)) }
-
-// starvation returns the neighbour's own word on that, if it is recent.
-func (p *peer) starvation(now time.Duration) float64 {
+func (p *peer) stalled(now time.Duration) float64 {
 	if now-p.starvedAt > stallWindow {
-		return 0
+		return p.absence
 	}
-	return p.starved
+	return max(p.absence, p.starved)
 }

@@ -66,18 +66,25 @@ func TestEachSpellOfStarvationDemotesANodeAndItIsWeakBetweenThem(t *testing.T) {
 	m, healthy := newMesh(), coreUse{1, 0.05}
 	m.echoing = true
 	well, starved := firstAndRest(healthy, healthy), firstAndRest(coreUse{1, 1}, healthy)
-	strong := func() bool { return m.monitors[2].Reports(nil)[0].WeakFor == 0 }
+	weakFor := func() time.Duration { return m.monitors[2].Reports(nil)[0].WeakFor }
+	forever := func() bool { return false }
 	m.work(time.Second, well, m.anyAgreed)
-	var weakFor time.Duration
+	var added time.Duration
 	for spell := range 3 {
-		if m.work(time.Second, starved, m.agreed) == never {
+		before := weakFor()
+		m.work(time.Second, starved, forever)
+		if !m.agreed() {
 			t.Fatalf("it is not demoted in spell %d", spell)
 		}
 		m.work(3*time.Second, well, func() bool { return !m.agreed() })
-		took := m.work(time.Minute, well, strong)
-		if took == never || took < max(3*time.Second, 3*weakFor/2) {
-			t.Fatalf("after spell %d it is weak for %v, and was for %v after the last", spell, took, weakFor)
+		after := weakFor()
+		if after-before < max(10*time.Second, 3*added/2) {
+			t.Fatalf("spell %d makes it weak for %v more, and the last did for %v", spell, after-before, added)
 		}
-		weakFor = took
+		added = after - before
+		m.work(5*time.Second, well, forever)
+		if fallen := after - weakFor(); fallen < 4*time.Second || fallen > 6*time.Second {
+			t.Fatalf("after 5 s in good health it is weak for %v less", fallen)
+		}
 	}
 }

@@ -29,6 +29,7 @@ const (
 	leastPeriod   = 75 * time.Millisecond
 	baseTripCreep = 1000 // a base trip rises by a millisecond in a second
 	stallLimit    = 0.25
+	starvingLimit = 0.35
 	stallWindow   = time.Second
 	idleCores     = 1 // see starvation.share
 	lossLimit     = 0.015

@@ -23,7 +23,8 @@ func (t *Tracker) Beat() bool {
 		return false
 	}
 	ws.renewer.looked = now
-	if t.view.Leader == t.w.Self || t.idle() && !t.inUse() {
+	leads := t.view.Leader == t.w.Self && t.local.Leader == t.w.Self // old news may name an earlier start of this node
+	if leads || t.idle() && !t.inUse() {
 		ws.leases.confirm(!t.idle())
 	}
 	refused := ws.refuseLate()
