@@ -12,7 +12,7 @@ import (
 // after contentionInterval, and once it has used contentionWork of processor time.
 const (
 	contentionInterval = 100 * time.Millisecond
-	contentionWork     = 20 * time.Millisecond
+	contentionWork     = 60 * time.Millisecond
 )
 
 // contention tells the monitor how much processor time the node is denied. It measures beside the loops.

@@ -26,6 +26,9 @@ const (
 
 	// recheck is how soon a shard looks again at what gives no notice, such as room in a lane.
 	recheck = time.Millisecond
+
+	// failoverTime is how long an election and its backlog should take at most.
+	failoverTime = 100 * time.Millisecond
 )
 
 // A shard is a host, and the task that takes it through its turns. It waits for no other shard.
@@ -95,7 +98,12 @@ func (s *shard) Transmit(to cluster.NodeID, m message.Message) {
 }
 
 // Changed implements [host.Outside].
-func (s *shard) Changed(g cluster.GroupID, view cluster.Group) { s.node.atlas.update(g, view) }
+func (s *shard) Changed(g cluster.GroupID, view cluster.Group) {
+	if view.Leader == 0 {
+		s.node.loops.ExpectBurst(failoverTime)
+	}
+	s.node.atlas.update(g, view)
+}
 
 // SetResponder implements [host.Outside].
 func (s *shard) SetResponder(g cluster.GroupID, r readindex.Responder) {

@@ -55,6 +55,8 @@ type Pool struct {
 	polled     time.Duration // when the last poll ended
 	waitsUntil time.Duration // the poll that is under way, unless it is rung; otherwise 0
 
+	burstEnds time.Duration // see ExpectBurst
+
 	watchdog *time.Timer
 	barksAt  time.Duration
 	idled    bool // the last round came after a long wait
@@ -85,6 +87,14 @@ func newPool(processors int, s source) *Pool {
 }
 
 func (p *Pool) now() time.Duration { return time.Since(p.started) }
+
+// ExpectBurst says that for so long, a task may take far more than it has before.
+// No task then waits behind another while there is a processor for it, which costs more waking.
+func (p *Pool) ExpectBurst(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.burstEnds = p.now() + d
+}
 
 // enqueue takes a task that has just been woken.
 func (p *Pool) enqueue(t *Task) {
@@ -162,7 +172,7 @@ func (p *Pool) step(l *loop) bool {
 func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 	t.loop, t.waited = l, now-t.wokenAt
 	t.woken.Store(false)
-	l.since, l.slow = now, t.cost > share
+	l.since, l.slow = now, t.cost > share || now < p.burstEnds
 	p.running = append(p.running, l)
 	if l.slow {
 		p.slow++
