@@ -36,7 +36,7 @@ class Group(runs.Run):
         return c
 
     def begin_campaign(self, candidate, term, parent, config=0, changes=None):
-        self.campaign(candidate, term, parent, config, config if changes is None else changes)
+        self.campaign(self.s.last[candidate].term, self.s.last[candidate].index, term, parent, config, config if changes is None else changes)
 
     def elect(self, candidate, term, *voters, **members):
         """Elects a leader by trusted votes, and returns it."""

@@ -26,13 +26,13 @@ def lose_disk(s, r, term, vote, last_term, last_index):
 
 
 @action
-def campaign(s, r, term, parent):
+def campaign(s, last_term, last_index, term, parent):
     """A candidate knows what the leader knew that appended its last entry.
 
     The list comes with every append, tail and chunk of a snapshot, and reaches the disk first.
     """
-    base.campaign(s, r, term, parent, 0, 0)
-    knows = And(s.has_rule("entries carry incarnations"), s.was_informed_by(parent, s.last[r].index))
+    base.campaign(s, last_term, last_index, term, parent, 0, 0)
+    knows = And(s.has_rule("entries carry incarnations"), s.was_informed_by(parent, last_index))
     s.informed_at[s.now] = choose(knows, FROM_THE_START, 0)
 
 

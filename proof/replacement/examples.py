@@ -23,7 +23,7 @@ class Five(Group):
         self.wipe(NEW)
 
     def begin_campaign(self, candidate, term, parent):
-        self.campaign(candidate, term, parent)
+        self.campaign(self.s.last[candidate].term, self.s.last[candidate].index, term, parent)
 
     def rejoin_new_process(self):
         self.learn(self.leader)

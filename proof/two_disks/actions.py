@@ -33,8 +33,8 @@ def _all_five_answer_in_time(s):
 
 
 @action
-def campaign(s, r, term, parent):
-    base.campaign(s, r, term, parent, 0, 0)
+def campaign(s, last_term, last_index, term, parent):
+    base.campaign(s, last_term, last_index, term, parent, 0, 0)
 
 
 @action

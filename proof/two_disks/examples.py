@@ -28,7 +28,7 @@ class Five(Group):
             self.s.overdue[self.s.start[r]] = True
 
     def begin_campaign(self, candidate, term, parent):
-        self.campaign(candidate, term, parent)
+        self.campaign(self.s.last[candidate].term, self.s.last[candidate].index, term, parent)
 
     def cut_power(self):
         for r in FIVE:

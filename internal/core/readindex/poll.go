@@ -18,7 +18,7 @@ type Poll struct {
 	acked map[cluster.ReplicaID]uint64
 }
 
-// A Round is a round's number and the leader's commit index when it began.
+// A Round is a round's number and an index that covers all that was committed when it began.
 type Round struct{ Number, Index uint64 }
 
 // Open records a round that is about to be sent.

@@ -50,6 +50,12 @@ func (b *Ballot) Cast(term uint64, voter cluster.ReplicaID, doubt message.Doubt,
 	}
 }
 
+// Has reports whether voter's vote is among those of the latest term.
+func (b *Ballot) Has(voter cluster.ReplicaID) bool {
+	_, ok := b.votes[voter]
+	return ok
+}
+
 // Discard drops voter's vote, which came from a process that has since been replaced.
 func (b *Ballot) Discard(voter cluster.ReplicaID) { delete(b.votes, voter) }
 

@@ -16,6 +16,14 @@ func (p *process) checkSent(m *message.Message) {
 	if m.From != p.n.id {
 		return // it only relays it
 	}
+	// A candidate may have applied a change of members earlier in this turn.
+	if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
+		for _, r := range p.host.Replicas(nil) {
+			if r.Group == m.Group {
+				c.invariants.Observe(p, &r)
+			}
+		}
+	}
 	c.invariants.Sent(p, m.Body)
 	if answers, ok := m.Body.(*message.Answers); ok {
 		for _, a := range answers.List {

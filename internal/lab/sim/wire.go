@@ -25,9 +25,8 @@ func (s *sim) watchWire(p *process, g cluster.GroupID, m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		s.groups[g].leads(p, term)
-	case raftpb.MsgVote:
 		if !later && !(current && state.Vote == from) {
-			s.fail("durable-vote", "%v asks for votes in term %d of group %d, with %+v on its disk", p.n, term, g, state)
+			s.fail("durable-vote", "%v leads term %d of group %d, with %+v on its disk", p.n, term, g, state)
 		}
 	case raftpb.MsgVoteResp:
 		if !later && !(current && uint64(state.Vote) == m.GetTo()) {
