@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
@@ -40,11 +39,6 @@ func (c *Conn) SetReader(t *reactor.Task) {
 	if t != nil {
 		t.Wake()
 	}
-}
-
-// State returns the objects that each read and write of an attached c uses.
-func (c *Conn) State() []prefetch.Span {
-	return []prefetch.Span{prefetch.SpanOf(c), prefetch.SpanOf(c.polled)}
 }
 
 // Unattended reports whether input, or its end, may have come that the reader has yet to look at. Any goroutine may call it.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/network/socket"
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
@@ -52,9 +51,6 @@ func newConn(s *Server, sock net.Conn) *conn {
 	c.reading, c.writing = loops.NewTask(reactor.Intake, r.run), loops.NewTask(reactor.Reply, c.runWriter)
 	if c.polled != nil {
 		c.polled.SetWriter(c.writing)
-		state := append(c.polled.State(), prefetch.SpanOf(c))
-		c.writing.Touches(state...)
-		c.reading.Touches(append(state, prefetch.SpanOf(r))...)
 	}
 	return c
 }

@@ -43,19 +43,3 @@ func (h Hint) Own(size uintptr) { own(h, size) }
 
 // Share prefetches size bytes at h, to be read.
 func (h Hint) Share(size uintptr) { share(h, size) }
-
-// A Span is an object that will be changed later. The zero Span is none.
-type Span struct {
-	at   Hint
-	size uintptr
-}
-
-// SpanOf returns the Span of *p.
-func SpanOf[T any](p *T) Span { return Span{At(p), unsafe.Sizeof(*p)} }
-
-// Own prefetches s.
-func (s Span) Own() {
-	if s.size > 0 {
-		own(s.at, s.size)
-	}
-}

@@ -180,10 +180,8 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 	p.callIfNeeded()
 	p.setWatchdog(now)
 	crowded := p.active >= p.limit
-	next := p.ready[t.stage].upcoming()
 
 	p.mu.Unlock()
-	next.prefetch()
 	t.run()
 	took := p.now() - now
 	if took >= pollEvery {

@@ -3,8 +3,6 @@ package reactor
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A Stage says when in a round a task runs. Of the tasks that are ready, those of the earliest stage start first.
@@ -42,26 +40,11 @@ type Task struct {
 	alarm   time.Duration // see WakeAt
 
 	runs atomic.Int32 // that are owed, if there is no pool
-
-	touches [4]prefetch.Span
 }
 
 // NewTask returns a task that has not been woken. If p is nil, the task may block as it likes.
 func (p *Pool) NewTask(stage Stage, run func()) *Task {
 	return &Task{pool: p, run: run, stage: stage}
-}
-
-// Touches names a few objects that each run uses. They are prefetched while the task before it runs,
-// since with thousands of tasks they have left the cache. It must come before the first Wake.
-func (t *Task) Touches(objects ...prefetch.Span) { copy(t.touches[:], objects) }
-
-// prefetch asks for the objects of t, which may be nil.
-func (t *Task) prefetch() {
-	if t != nil {
-		for _, object := range t.touches {
-			object.Own()
-		}
-	}
 }
 
 // Wake has t run. It never blocks.
@@ -143,14 +126,6 @@ func (q *queue) push(t *Task) {
 		q.tail.next = t
 	}
 	q.tail, q.cost = t, q.cost+t.cost
-}
-
-// upcoming returns the first task, or nil, and prefetches the second.
-func (q *queue) upcoming() *Task {
-	if q.head != nil && q.head.next != nil {
-		prefetch.Object(q.head.next)
-	}
-	return q.head
 }
 
 // pop returns nil if q is empty.
