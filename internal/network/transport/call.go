@@ -36,9 +36,10 @@ func (t *Transport) Call(ctx context.Context, addr, verb string, body []byte) ([
 
 // CallTo is Call with more said about the receiver.
 func (t *Transport) CallTo(ctx context.Context, to Callee, verb string, body []byte) ([]byte, error) {
+	key := t.keyFor(to)
 	if to.Keep {
-		if c := t.kept.take(to); c != nil {
-			reply, err := t.callOn(ctx, c, to, verb, body)
+		if c := t.kept.take(key); c != nil {
+			reply, err := t.callOn(ctx, c, key, to, verb, body)
 			if !errors.Is(err, errNoAnswer) || ctx.Err() != nil {
 				return reply, err
 			}
@@ -49,20 +50,20 @@ func (t *Transport) CallTo(ctx context.Context, to Callee, verb string, body []b
 		return nil, err
 	}
 	c.confirm() // an empty socket takes so little at once; if it fails, so does the request
-	return t.callOn(ctx, c, to, verb, body)
+	return t.callOn(ctx, c, key, to, verb, body)
 }
 
 var errNoAnswer = errors.New("no answer")
 
 // callOn makes a call on c, and then keeps or closes c.
-func (t *Transport) callOn(ctx context.Context, c *conn, to Callee, verb string, body []byte) ([]byte, error) {
+func (t *Transport) callOn(ctx context.Context, c *conn, key keptKey, to Callee, verb string, body []byte) ([]byte, error) {
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	if to.Connected != nil {
 		to.Connected()
 	}
 	failure, reply, err := c.exchange(verb, body)
 	if open := stop(); open && err == nil && to.Keep {
-		t.kept.put(to, c)
+		t.kept.put(key, c)
 	} else {
 		c.Close()
 	}

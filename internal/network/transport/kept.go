@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"sync"
 	"time"
 
@@ -16,7 +17,10 @@ type keptConns struct{ conns sync.Map } // from keptKey to *keptConn
 type keptKey struct {
 	addr string
 	node cluster.NodeID
+	tls  *tls.Config // so that no connection outlasts the certificates that it was made with
 }
+
+func (t *Transport) keyFor(to Callee) keptKey { return keptKey{to.Addr, to.Node, t.tls()} }
 
 type keptConn struct {
 	*conn
@@ -24,16 +28,16 @@ type keptConn struct {
 }
 
 // take returns the connection to a callee, or nil.
-func (k *keptConns) take(to Callee) *conn {
-	kept, ok := k.conns.LoadAndDelete(keptKey{to.Addr, to.Node})
+func (k *keptConns) take(key keptKey) *conn {
+	kept, ok := k.conns.LoadAndDelete(key)
 	if !ok || !kept.(*keptConn).expiry.Stop() {
 		return nil
 	}
 	return kept.(*keptConn).conn
 }
 
-func (k *keptConns) put(to Callee, c *conn) {
-	key, kept := keptKey{to.Addr, to.Node}, &keptConn{conn: c}
+func (k *keptConns) put(key keptKey, c *conn) {
+	kept := &keptConn{conn: c}
 	kept.expiry = time.AfterFunc(keptFor, func() {
 		k.conns.CompareAndDelete(key, kept)
 		c.Close()

@@ -15,8 +15,8 @@ func TestKeptCallsShareAConnectionAndOutliveIt(t *testing.T) {
 		if reply, err := a.CallTo(t.Context(), to, "echo", []byte(text)); err != nil || string(reply) != text {
 			t.Fatalf("%q got %q, %v", text, reply, err)
 		}
-		c := a.kept.take(to)
-		a.kept.put(to, c)
+		c := a.kept.take(a.keyFor(to))
+		a.kept.put(a.keyFor(to), c)
 		return c
 	}
 	if call("first") != call("second") {

@@ -24,7 +24,6 @@ func (t *Transport) RenewTLS() {
 	if t.renewed.Swap(cfg) == cfg {
 		return
 	}
-	t.kept.close()
 	t.closeUntrusted(cfg.ClientCAs)
 	var links []*link
 	for _, l := range t.outbound.Range {
