@@ -94,16 +94,14 @@ func starve(t *trial) error {
 		return err
 	}
 	var held, freed time.Time
-	err = t.phase("held", func() error {
+	// It is one phase, since a cluster that is held cannot say how it is.
+	err = t.phase("held-and-freed", func() error {
 		held = time.Now()
-		err := cmp.Or(t.cluster.Confine(t.scaled(4, 1)), t.waitFor(4)())
+		cost, err := t.costOf(func() error { return cmp.Or(t.cluster.Confine(t.scaled(4, 1)), t.waitFor(4)()) })
+		t.printf("held: %s", cost)
 		freed = time.Now()
-		return cmp.Or(err, t.cluster.Confine(0))
+		return cmp.Or(err, t.cluster.Confine(0), t.waitFor(2)())
 	})
-	if err != nil {
-		return err
-	}
-	err = t.phase("freed", t.waitFor(2))
 	w.stop()
 	t.printf("writes before: %s", w.summary(held.Add(-t.Window*6/5), held.Add(-t.Window/5)))
 	t.printf("writes while held: %s", w.summary(held, freed))

@@ -1,6 +1,7 @@
 package fleetbench
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,7 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -44,18 +45,17 @@ func (c counters) since(b counters) string {
 
 // phase runs f, and prints what that cost. A transfer of leadership counts as an election.
 func (t *trial) phase(name string, f func() error) error {
-	was, err := t.cluster.Status(t.ctx)
+	was, err := t.status()
 	if err != nil {
 		return err
 	}
-	wait := t.profile(name, was)
+	wait := t.profile(name, was.Placement.Leader)
 	defer wait()
-	before := readCounters(t.cluster.Usage())
-	if err := f(); err != nil {
+	cost, err := t.costOf(f)
+	if err != nil {
 		return err
 	}
-	cost := readCounters(t.cluster.Usage()).since(before)
-	is, err := t.cluster.Status(t.ctx)
+	is, err := t.status()
 	if err != nil {
 		return err
 	}
@@ -63,11 +63,27 @@ func (t *trial) phase(name string, f func() error) error {
 	return nil
 }
 
-func sumOfTerms(m *cluster.Map) (sum uint64) {
-	for _, g := range m.GroupIDs() {
-		sum += m.Group(g).Term
+func (t *trial) costOf(f func() error) (string, error) {
+	before := readCounters(t.cluster.Usage())
+	err := f()
+	return readCounters(t.cluster.Usage()).since(before), err
+}
+
+// status disturbs a large cluster less than asking each node for its map would.
+func (t *trial) status() (s server.Status, err error) {
+	out, err := t.cluster.Run(t.ctx, "status", "--json")
+	if json.Unmarshal(out, &s) == nil {
+		return s, nil // its exit status may only say that a group has no leader
 	}
-	return sum
+	return s, fmt.Errorf("no status: %w", err)
+}
+
+func sumOfTerms(s server.Status) int64 {
+	sum := s.Placement.Term
+	for _, g := range s.Groups {
+		sum += g.Term
+	}
+	return int64(sum)
 }
 
 // waitFor returns a function that waits for so many windows.
@@ -82,16 +98,15 @@ func (t *trial) waitFor(windows time.Duration) func() error {
 const profiledNodes = 40
 
 // profile begins to take profiles for one window, if they are wanted.
-func (t *trial) profile(phase string, m *cluster.Map) (wait func()) {
+func (t *trial) profile(phase, controller string) (wait func()) {
 	if t.Profiles == "" {
 		return func() {}
 	}
 	var wg sync.WaitGroup
-	controller, _ := m.Node(m.Placement.Leader)
 	nodes := t.cluster.Running()
 	for i, n := range nodes {
 		name := n.Name
-		if name == controller.Name {
+		if name == controller {
 			name = "controller"
 		} else if i%max(len(nodes)/profiledNodes, 1) != 0 {
 			continue
