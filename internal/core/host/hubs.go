@@ -26,7 +26,9 @@ func (g *group) hubTurn(attempt int) (hub, round int) {
 func (g *group) hub(attempt int) cluster.NodeID {
 	nodes := g.w.Nodes
 	hub, round := g.hubTurn(attempt)
-	span := 1 << (bits.Len(uint(len(nodes))) - 1) // so that nodes which join together agree, though their maps differ
+	// Only the two highest bits of the size count, so nodes that join together mostly agree, though their maps differ.
+	low := bits.Len(uint(len(nodes) / 4))
+	span := len(nodes) >> low << low
 	return nodes[(hub*span/hubs+round)%len(nodes)]
 }
 
