@@ -108,3 +108,46 @@ func TestOldMembersLearnOfALossyRecoveryFromAHub(t *testing.T) {
 
 // fleetSize is enough nodes for a cluster to count as large.
 const fleetSize = 24
+
+// If every origin asked every member at each tick, a fleet that is short of processor time would stay so.
+func TestASlowLeadersFollowersAreSeldomProbed(t *testing.T) {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
+		s.commit(s.outsider)
+		probes := 0
+		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+			switch m.Body.(type) {
+			case *message.Probe:
+				if from == s.outsider.id && to != s.leader.id {
+					probes++
+				}
+			case *message.Answers:
+				return true
+			}
+			return false
+		}
+		s.delayFrom(s.outsider, timeout/8)
+		write := s.req(s.outsider, s.incr(0))
+		s.pass(5 * timeout)
+		s.must(probes > 0 && probes <= 5*2*4, fmt.Sprint("each follower is asked twice in a timeout at most, and all got ", probes))
+		s.net.censor = nil
+		s.expect(write, outcome.Committed)
+	})
+}
+
+func TestAnOriginInAFleetGoesRoundACutToTheLeader(t *testing.T) {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
+		s.commit(s.outsider)
+		s.sever([]*node{s.outsider}, []*node{s.leader})
+		write := s.req(s.outsider, s.incr(0))
+		s.within(2*timeout, "the write is answered", func() bool { return write.returned != 0 })
+		s.expect(write, outcome.Committed)
+	})
+}
+
+func TestAReadInAFleetGoesRoundACutToTheLeader(t *testing.T) {
+	tellAmong(t, 5, fleetSize, func(s *stage) {
+		s.commit(s.outsider)
+		s.sever([]*node{s.outsider}, []*node{s.leader})
+		s.expectValue(s.outsider, "count", "1")
+	})
+}
