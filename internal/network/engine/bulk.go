@@ -45,7 +45,7 @@ func (c *conn) write(batch []byte, uploading bool) error {
 		most = bulky
 	}
 	for piece := range slices.Chunk(batch, most) {
-		if _, err := c.socket.Write(piece); err != nil {
+		if err := rawsocket.Write(c.socket.Conn, piece); err != nil {
 			return err
 		}
 		c.written.Add(int64(len(piece)))

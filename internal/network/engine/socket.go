@@ -183,7 +183,7 @@ func dial(ctx context.Context, addr string, o *Options) (nc net.Conn, err error)
 		config = config.Clone()
 		config.ServerName = names.Host(addr)
 	}
-	return tls.Client(nc, config), nil
+	return tls.Client(&rawsocket.Gatherer{Conn: rawsocket.Wrap(nc)}, config), nil
 }
 
 // converse sends commands together, and returns the first token of the last reply.

@@ -1,10 +1,11 @@
 package lobby
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync/atomic"
+
+	"github.com/tallyhoe/verdict/internal/network/socket"
 )
 
 // rationSize is room for a TLS handshake and one full record, which may hold commands after AUTH.
@@ -43,10 +44,7 @@ func (r *Ration) Read(b []byte) (int, error) {
 
 // Lift ends the rationing of c, which may be a [Ration], or TLS over one.
 func Lift(c net.Conn) {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
-	if r, ok := c.(*Ration); ok {
+	if r, ok := socket.Unwrap(c).(*Ration); ok {
 		r.left.Store(lifted)
 	}
 }

@@ -121,7 +121,7 @@ func (c *conn) secure(addr string, cfg *tls.Config) error {
 		cfg = cfg.Clone()
 		cfg.ServerName = names.Host(addr)
 	}
-	secure := tls.Client(c.tcp, cfg)
+	secure := tls.Client(&socket.Gatherer{Conn: c.tcp}, cfg)
 	c.Conn, c.dialled = secure, cfg
 	if err := secure.Handshake(); err != nil {
 		return fmt.Errorf("%w: TLS with %s: %w", errRefused, addr, err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/socket"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
@@ -154,7 +155,7 @@ func (l *link) flush(out *outbound) {
 
 func (out *outbound) writeInSteps(batch []byte) error {
 	for step := range slices.Chunk(batch, writeStep) {
-		if _, err := out.Write(step); err != nil {
+		if err := socket.Write(out.Conn, step); err != nil {
 			return err
 		}
 		out.unwritten.Add(-int64(len(step)))

@@ -74,7 +74,7 @@ func (w *wire) send(replies []byte, large bool) error {
 			sent = w.offerWithCore(piece, len(replies))
 		}
 		if sent < len(piece) {
-			if _, err := w.sock.Write(piece[sent:]); err != nil {
+			if err := socket.Write(w.sock, piece[sent:]); err != nil {
 				return err
 			}
 		}

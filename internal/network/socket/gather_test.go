@@ -1,0 +1,81 @@
+package socket_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/network/certs"
+	"github.com/tallyhoe/verdict/internal/network/socket"
+)
+
+// A countingConn counts writes. It has no deadlines, so a write that is stuck stays so.
+type countingConn struct {
+	net.Conn
+	writes atomic.Int64
+}
+
+func (c *countingConn) Write(b []byte) (int, error) {
+	c.writes.Add(1)
+	return c.Conn.Write(b)
+}
+
+func (c *countingConn) SetWriteDeadline(time.Time) error { return nil }
+
+func gatheringPair(t *testing.T) (writer, reader *tls.Conn, below *countingConn) {
+	dir := t.TempDir()
+	issued := certs.Issue(dir, "node", nil, certs.Year)
+	pair, loaded := tls.LoadX509KeyPair(certs.Paths(dir, "node"))
+	ca, _ := certs.Paths(dir, certs.Authority)
+	trust, trusted := certs.Trust(ca)
+	if err := errors.Join(issued, loaded, trusted); err != nil {
+		t.Fatal(err)
+	}
+	trust.ServerName = "127.0.0.1"
+	near, far := net.Pipe()
+	t.Cleanup(func() { far.Close() })
+	below = &countingConn{Conn: near}
+	writer = tls.Client(&socket.Gatherer{Conn: below}, trust)
+	reader = tls.Server(far, &tls.Config{Certificates: []tls.Certificate{pair}, SessionTicketsDisabled: true})
+	go reader.Handshake()
+	if err := writer.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	return writer, reader, below
+}
+
+func TestRecordsOfOneWriteAreSentTogether(t *testing.T) {
+	writer, reader, below := gatheringPair(t)
+	for size, want := range map[int]int64{10: 1, 5000: 1, 100 << 10: 1, 600 << 10: 3} {
+		sent, got, before := make([]byte, size), make([]byte, size), below.writes.Load()
+		rand.Read(sent)
+		done := make(chan error)
+		go func() { done <- socket.Write(writer, sent) }()
+		_, err := io.ReadFull(reader, got)
+		if err := errors.Join(err, <-done); err != nil || !bytes.Equal(got, sent) {
+			t.Fatalf("%d bytes did not arrive as they were sent: %v", size, err)
+		}
+		if writes := below.writes.Load() - before; writes != want {
+			t.Errorf("%d bytes took %d writes, want %d", size, writes, want)
+		}
+	}
+}
+
+func TestClosingEndsAGatheredWriteThatIsStuck(t *testing.T) {
+	writer, reader, _ := gatheringPair(t)
+	done := make(chan error)
+	go func() { done <- socket.Write(writer, make([]byte, 200<<10)) }()
+	if _, err := reader.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	writer.Close()
+	if <-done == nil {
+		t.Error("the write succeeded, though nobody read it")
+	}
+}
