@@ -68,6 +68,8 @@ type exporter struct {
 	mu     sync.Mutex
 	export *node.Export // nil if none is open
 	next   BackupRequest
+	ready  Piece // the answer to next, if it has chunks
+	failed error // in making that
 	idle   *time.Timer
 }
 
@@ -87,16 +89,33 @@ func (s *server) backup(ctx context.Context, req BackupRequest) (p Piece, err er
 
 	x.idle.Reset(exportIdle)
 	x.next.Piece++
-	p = Piece{Cluster: req.Cluster, Group: req.Group, Term: x.export.At.Term, Index: x.export.At.Index}
-	for err == nil && !p.Last && p.Room() > 0 {
-		var chunk []byte
-		chunk, p.Last, err = x.export.Next()
-		p.Chunks = append(p.Chunks, chunk)
-	}
+	x.prepare()
+	p, err = x.ready, x.failed
+	x.ready = Piece{}
 	if err != nil || p.Last {
 		x.close()
+		return p, err
 	}
-	return p, err
+	go func() { // each chunk waits for a turn of its group, which need not add to the piece's time on its way
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.prepare()
+	}()
+	return p, nil
+}
+
+// prepare makes the next piece, unless it is ready or no export is open.
+func (x *exporter) prepare() {
+	if x.export == nil || x.ready.Chunks != nil {
+		return
+	}
+	p := Piece{Cluster: x.next.Cluster, Group: x.next.Group, Term: x.export.At.Term, Index: x.export.At.Index}
+	for x.failed == nil && !p.Last && p.Room() > 0 {
+		var chunk []byte
+		chunk, p.Last, x.failed = x.export.Next()
+		p.Chunks = append(p.Chunks, chunk)
+	}
+	x.ready = p
 }
 
 func (s *server) export(ctx context.Context, req BackupRequest) (*node.Export, error) {
@@ -154,6 +173,6 @@ func (x *exporter) close() {
 	if x.export != nil {
 		x.idle.Stop()
 		x.export.Close()
-		x.export = nil
+		x.export, x.ready, x.failed = nil, Piece{}, nil
 	}
 }
