@@ -57,6 +57,7 @@ func dialProbes(ctx context.Context, p *part, after, n int) ([]*probeConn, error
 				}
 				conns[i] = newProbeConn(ctx, conn)
 				go conns[i].receive(conns[i].replied)
+				conns[i].call(probe{}, func() {}) // so that a handshake's lost last packet is sent again now
 				return nil
 			})
 		})

@@ -131,6 +131,9 @@ func (r *Report) addEvents(rec *records) {
 		}
 	})
 	r.FloorP50, r.FloorP99, r.LoadedFloorP99 = quantile(&probes.Bare, 0.5), quantile(&probes.Bare, 0.99), quantile(&probes.Loaded, 0.99)
+	if probes.Bare.Count() == 0 {
+		r.Problems = append(r.Problems, "the floor was not measured; give it more time")
+	}
 	for _, name := range rec.roles() {
 		if !slices.ContainsFunc(rec.events[name], func(e event) bool { return e.Finished }) {
 			r.Problems = append(r.Problems, name+": its records are missing or unfinished")
