@@ -169,6 +169,24 @@ func TestAVoterThatBecomesNeededIsSentEntriesAtOnce(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatIsOnlySlowMakesNoVoterNeeded(t *testing.T) {
+	tell(t, 5, func(s *stage) {
+		s.keepLongLogs()
+		other := except(s.nodes, s.leader, s.a, s.b)[0]
+		s.isolate(other)
+		rejoin := s.missWrites(0, 50)
+		s.lasting(s.dragFrom(s.b, drag{delay: timeout / 3}))
+		health := s.leader.process.world.Health
+		s.pass(10 * timeout)
+		s.must(health.Suspects(s.b.id), "the leader suspects the slow follower")
+
+		sent := s.countTraffic(s.a)
+		rejoin()
+		s.awaitCatchUp(s.a, 5*timeout)
+		s.must(sent.appended < seatSize, fmt.Sprintf("the leader appends none of the old entries: %+v", sent))
+	})
+}
+
 func TestANeededVoterDoesNotWaitForItsTurnToFetch(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		rejoin := s.missWrites(0, 20)
