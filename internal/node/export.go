@@ -31,6 +31,7 @@ func (n *Node) Export(ctx context.Context, g cluster.GroupID) (*Export, error) {
 	if o.Status != outcome.Committed {
 		return nil, errors.New("the group commits nothing, so no copy is known to be current; see 'verdict status'")
 	}
+	n.Commits(ctx, g) // a follower of an idle group would hear of the first commit only with the next heartbeat
 	return n.exportFrom(ctx, g, o.Position.Index)
 }
 
