@@ -59,10 +59,25 @@ Operations a second; for `load`, `scan`, `backup` and `restore`, keys a second, 
 | txn, ordinary | 11206; 9464; 7851 | 8941; 9310; 8015 |
 | txn, proxy |  | 7894; 7388; 6687 |
 
-**Still slower:** loading, by 15 to 30%, and a backup, by about a tenth. Transactions and writes of 16 KiB are within the noise, but probably a few percent behind.
+**Still slower:** loading, by 15 to 30%. Transactions and writes of 16 KiB are within the noise, but probably a few percent behind.
 The proxy adds a hop and copies, which costs most for reads of 1 MiB and for transactions: a fifth against a node.
 
 A new key costs about 17 µs more on five replicas, in no one place: the keys and their index of tags 2.6, applying and encoding effects 2.5, collection 0.9, the feed 0.7, and fresh memory 0.7.
-Neither huge pages nor running without a pace changed it. The backup was not profiled.
+Neither huge pages nor running without a pace changed it.
+
+## The backup
+
+It spent 40 ms on each group, nearly all of it idle. A follower makes the copy once it has applied an empty write. We guessed at its polling every 10 ms, but polling sooner changed nothing: 2.6 s.
+In an idle group it hears of that commit only with the next heartbeat. A second empty write now brings the news. Three more rounds in turn, with that and the day's other changes:
+
+| | d6876b1 | New |
+|---|---|---|
+| backup | 48656; 47881; 44778 | 175050; 155599; 184525 |
+| load, client | 113936; 175921; 158495 | 131083; 104250; 97497 |
+| load, ordinary | 151845; 210905; 161122 | 161882; 163308; 148313 |
+| load, proxy |  | 170355; 174641; 149356 |
+| restore | 18632; 17660; 17471 | 17543; 17729; 18040 |
+
+So loading through the Go client is still up to 40% slower. Larger groups, and those that are being written to, gain less from the backup's change.
 
 No test was changed.
