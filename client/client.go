@@ -127,7 +127,7 @@ func (c *Client) Connect(ctx context.Context) error { return c.engine.Connect(ct
 // and without waiting. That takes less processor time, most of all if each such loop has a Client of its own.
 //
 // While Poll is called, the Client's own goroutines leave that work to it, so any request may wait for the
-// next call. They take over again after 5 ms without one. With TLS they do all of it, as if Poll were not called.
+// next call. They take over again after 5 ms without one.
 // A callback may still run on another goroutine, as after a timeout.
 func (c *Client) Poll(step func()) { c.engine.Poll(step) }
 

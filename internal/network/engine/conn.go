@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/network/resp"
+	rawsocket "github.com/tallyhoe/verdict/internal/network/socket"
 	"github.com/tallyhoe/verdict/internal/settle"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
@@ -106,7 +107,7 @@ func (c *conn) startFlush() {
 
 // offer writes as much of out as the socket takes at once. The lock is held, and flush is not running.
 func (c *conn) offer() {
-	n := c.socket.offer(c.out)
+	n := rawsocket.Offer(c.socket.Conn, c.out)
 	c.taken += int64(n)
 	c.written.Add(int64(n))
 	switch {

@@ -114,11 +114,11 @@ func (c *Client) conns(yield func(*conn) bool) {
 }
 
 // lend leaves c to the polls for as long as they go on, and returns any error that they have met.
-// Only plain TCP can be read without waiting.
+// Only TCP, with or without TLS, can be read without waiting.
 func (c *conn) lend(rc *receiver) error {
 	lapsed := rc.client.polls.lapsed.Load()
-	tcp, plain := c.socket.Conn.(*rawsocket.Conn)
-	if lapsed == nil || !plain {
+	tcp := rawsocket.Below(c.socket.Conn)
+	if lapsed == nil || tcp == nil {
 		return nil
 	}
 	l := &loan{rc: rc, failed: make(chan struct{})}

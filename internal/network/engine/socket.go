@@ -65,10 +65,11 @@ func (s *socket) buffered() resp.Reply {
 	return reply
 }
 
-// arrived is next with one read, which does not wait. It returns nil if that completes no reply. The socket is plain TCP.
+// arrived is next with one read, which does not wait. It returns nil if that completes no reply.
 func (s *socket) arrived() (resp.Reply, error) {
 	before := s.received
-	if err := s.fill(s.Conn.(*rawsocket.Conn).ReadArrived); err != nil || s.received == before {
+	err := s.fill(func(b []byte) (int, error) { return rawsocket.ReadArrived(s.Conn, b) })
+	if err != nil || s.received == before {
 		return nil, err
 	}
 	reply := s.buffered()
@@ -76,16 +77,16 @@ func (s *socket) arrived() (resp.Reply, error) {
 		return reply, nil
 	}
 	s.partial(len(s.unread))
-	_, err := resp.ReplySize(s.unread)
+	_, err = resp.ReplySize(s.unread)
 	return nil, err
 }
 
-// offer writes as much of b as the socket takes without waiting. That is nothing, unless it is plain TCP.
-func (s *socket) offer(b []byte) int {
-	if tcp, plain := s.Conn.(*rawsocket.Conn); plain {
-		return tcp.Offer(b)
+// Close does not say goodbye in TLS if it can help it. That could wait for a full socket, and an offer would wait with it.
+func (s *socket) Close() error {
+	if tcp := rawsocket.Below(s.Conn); tcp != nil {
+		return tcp.Close()
 	}
-	return 0
+	return s.Conn.Close()
 }
 
 func (s *socket) fill(read func([]byte) (int, error)) error {

@@ -29,6 +29,13 @@ func (c *countingConn) Write(b []byte) (int, error) {
 func (c *countingConn) SetWriteDeadline(time.Time) error { return nil }
 
 func gatheringPair(t *testing.T) (writer, reader *tls.Conn, below *countingConn) {
+	near, far := net.Pipe()
+	below = &countingConn{Conn: near}
+	writer, reader = securePair(t, below, far)
+	return writer, reader, below
+}
+
+func securePair(t *testing.T, near, far net.Conn) (writer, reader *tls.Conn) {
 	dir := t.TempDir()
 	issued := certs.Issue(dir, "node", nil, certs.Year)
 	pair, loaded := tls.LoadX509KeyPair(certs.Paths(dir, "node"))
@@ -38,16 +45,14 @@ func gatheringPair(t *testing.T) (writer, reader *tls.Conn, below *countingConn)
 		t.Fatal(err)
 	}
 	trust.ServerName = "127.0.0.1"
-	near, far := net.Pipe()
-	t.Cleanup(func() { far.Close() })
-	below = &countingConn{Conn: near}
-	writer = tls.Client(&socket.Gatherer{Conn: below}, trust)
-	reader = tls.Server(far, &tls.Config{Certificates: []tls.Certificate{pair}, SessionTicketsDisabled: true})
+	t.Cleanup(func() { near.Close(); far.Close() })
+	writer = tls.Client(&socket.Gatherer{Conn: near}, trust)
+	reader = tls.Server(&socket.Gatherer{Conn: far}, &tls.Config{Certificates: []tls.Certificate{pair}, SessionTicketsDisabled: true})
 	go reader.Handshake()
 	if err := writer.Handshake(); err != nil {
 		t.Fatal(err)
 	}
-	return writer, reader, below
+	return writer, reader
 }
 
 func TestRecordsOfOneWriteAreSentTogether(t *testing.T) {
@@ -77,5 +82,44 @@ func TestClosingEndsAGatheredWriteThatIsStuck(t *testing.T) {
 	writer.Close()
 	if <-done == nil {
 		t.Error("the write succeeded, though nobody read it")
+	}
+}
+
+// One goroutine is both ends, so a call that waited would hang.
+func TestTLSIsOfferedAndReadWithoutWaiting(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, dialled := net.Dial("tcp", listener.Addr().String())
+	far, accepted := listener.Accept()
+	if err := errors.Join(dialled, accepted); err != nil {
+		t.Fatal(err)
+	}
+	writer, reader := securePair(t, socket.Wrap(near), socket.Wrap(far))
+	sent, got := make([]byte, 32<<20), make([]byte, 32<<20)
+	rand.Read(sent)
+	taken, read := socket.Offer(writer, sent), 0
+	if taken == 0 || taken == len(sent) {
+		t.Fatalf("a socket that nobody reads took %d of %d bytes", taken, len(sent))
+	}
+	for read < len(got) {
+		n, err := socket.ReadArrived(reader, got[read:min(read+30_000, len(got))])
+		if err != nil {
+			t.Fatal(err)
+		}
+		read += n
+		taken += socket.Offer(writer, sent[taken:])
+	}
+	if !bytes.Equal(got, sent) {
+		t.Error("the bytes did not arrive as they were sent")
+	}
+	writer.Close()
+	for err == nil {
+		_, err = socket.ReadArrived(reader, got)
+	}
+	if err != io.EOF {
+		t.Errorf("the end came as %v", err)
 	}
 }

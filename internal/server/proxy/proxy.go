@@ -135,9 +135,7 @@ func (p *proxy) follow(ctx context.Context) {
 	defer e.Close()
 	b := &backend{upstream: upstream{e, o.Timeout, watchLeases(ctx, p.server.Watch(), e), readDates(e, o.Timeout), &p.counts}}
 	p.server.Attach(0, b)
-	if o.TLS == nil { // only plain TCP can be polled
-		go pollWhileBusy(ctx, reactor.Shared(), e, &p.counts)
-	}
+	go pollWhileBusy(ctx, reactor.Shared(), e, &p.counts)
 	go e.Connect(ctx) // so that a sale's first requests wait for no handshake
 	for every := time.Tick(checkEvery); ctx.Err() == nil; <-every {
 		p.note(e.Check())
