@@ -6,3 +6,5 @@ A short run comes first, to size the stages and the generators, and to try the f
 
 **A second question, for five machines.** The median operation took 19 ms where the floor with the same bytes took 5.5. Which of the node's and the client's waits make up the rest?
 And why does the return of two replicas stall their groups? Fifteen servers form three sets of five, so one set with a third of the load is the least that shows both. One machine shows neither: its packets cost a tenth as much.
+
+**A third, for fifteen again, with 5M keys.** Have the changes to credit, suspicion and catching up ended the refusals in each fault? What does polling TLS gain?
