@@ -28,6 +28,20 @@ type conn struct {
 	seq     uint32
 }
 
+// connsToAll returns a conn to each node.
+func (l *load) connsToAll(timeout time.Duration) (conns []*conn) {
+	for _, n := range l.cluster.Nodes() {
+		conns = append(conns, &conn{load: l, node: n, timeout: timeout})
+	}
+	return conns
+}
+
+func closeAll(conns []*conn) {
+	for _, c := range conns {
+		c.close()
+	}
+}
+
 // exchange pipelines ops, fills in their answers and records them. It reports
 // whether the connection held.
 func (c *conn) exchange(ops ...*history.Op) bool {
@@ -107,12 +121,15 @@ func (c *conn) close() {
 
 // commandsOf returns the commands that op is sent as. A transaction has several.
 func commandsOf(op *history.Op) [][]string {
-	if op.Args[0] != "MULTI" {
-		return [][]string{wire(op)}
+	last := *op
+	switch op.Args[0] {
+	case "MULTI":
+		last.Args = []string{"EXEC"}
+		return slices.Concat([][]string{{"MULTI"}}, history.Queued(op.Args[1:]), [][]string{wire(&last)})
+	case "EVAL":
+		last.Args = append([]string{"EVAL", callInTurn, "1", keyOf(op.Args)}, op.Args[1:]...)
 	}
-	exec := *op
-	exec.Args = []string{"EXEC"}
-	return slices.Concat([][]string{{"MULTI"}}, history.Queued(op.Args[1:]), [][]string{wire(&exec)})
+	return [][]string{wire(&last)}
 }
 
 // wire spells out op as the contract does.

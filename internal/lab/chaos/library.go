@@ -119,7 +119,7 @@ func (b *libraryBuyer) call(op *history.Op, do func(context.Context) client.Outc
 	op.Return, op.ID = history.Now(), history.ID(o.ID)
 	switch p := o.Position; {
 	case o.Status == client.Committed:
-		op.Answer, op.Result = history.Committed, []history.Item{writeResult(o)}
+		op.Answer, op.Result = history.Committed, writeResult(o)
 		op.Position = history.Position{Group: uint32(p.Group), Term: p.Term, Index: p.Index, Offset: uint32(p.Offset)}
 	case o.Status == client.NotApplied:
 		op.Answer, op.Reason = history.NotApplied, o.Reason.String()
@@ -132,14 +132,35 @@ func (b *libraryBuyer) call(op *history.Op, do func(context.Context) client.Outc
 	return o
 }
 
-func writeResult(o client.Outcome) history.Item {
+func writeResult(o client.Outcome) []history.Item {
 	switch {
 	case o.Err != nil:
-		return history.Error(o.Err.Error())
+		return items(o.Err)
+	case o.Result.Kind == value.Array:
+		return items(replyOf(o.Reply()))
 	case o.Result.N != 0:
-		return history.Int(o.Result.N)
+		return items(o.Result.N)
 	}
-	return history.Won(o.Won() && o.Result.Kind != value.Integer)
+	return []history.Item{history.Won(o.Won() && o.Result.Kind != value.Integer)}
+}
+
+// replyOf returns a script's reply as [readReply] would.
+func replyOf(v value.Value) any {
+	switch v.Kind {
+	case value.Array:
+		var elements []any
+		for e := range v.Elements() {
+			elements = append(elements, replyOf(e))
+		}
+		return elements
+	case value.Bytes:
+		return string(v.Body)
+	case value.Integer:
+		return v.N
+	case value.OK:
+		return status("OK")
+	}
+	return nil
 }
 
 // command is the library's form of one of a buyer's writes.
@@ -153,6 +174,8 @@ func command(args []string) *client.Command {
 	case "MSETEX":
 		ttl, _ := time.ParseDuration(args[last] + "ms")
 		return new(client.Command).HoldAll([][]byte{raw[2], raw[4]}, raw[3], ttl)
+	case "EVAL":
+		return new(client.Command).Eval(callInTurn, [][]byte{[]byte(keyOf(args))}, raw[1:]...)
 	case "TXN":
 		then := slices.Index(args, "THEN")
 		return new(client.Command).Txn(conditions(args[1:then]), effects(args[then+1:]))

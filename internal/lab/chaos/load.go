@@ -36,6 +36,7 @@ type load struct {
 	*run
 	libraries []*client.Client
 	sections  []*section
+	followers []*follower // by section
 
 	buyers   sync.WaitGroup
 	stopping atomic.Bool        // buyers begin nothing new
@@ -62,6 +63,9 @@ func startLoad(ctx context.Context, r *run) (*load, error) {
 	for i := range sections {
 		s := &section{number: i, style: styles[i%len(styles)], opened: time.Now()}
 		l.sections = append(l.sections, s)
+		f := newFollower(l, s)
+		l.followers = append(l.followers, f)
+		l.buyers.Go(func() { f.work(ctx) })
 		first := time.Now().Add(beat * time.Duration(i) / time.Duration(sections))
 		for j := range rawBuyers + libraryBuyers {
 			b := &buyer{load: l, section: s, ctx: ctx, number: j, Rand: rand.New(rand.NewPCG(r.Seed, uint64(1+i<<8+j)))}
@@ -76,7 +80,7 @@ func (b *buyer) work(due time.Time) {
 	act := (&libraryBuyer{b, b.libraries[b.number%len(b.libraries)]}).act
 	if b.number < rawBuyers {
 		raw := newRawBuyer(b)
-		defer raw.close()
+		defer closeAll(raw.conns)
 		act = raw.act
 	}
 	for ; !b.stopping.Load() && b.ctx.Err() == nil; due = due.Add(beat) {
@@ -135,7 +139,7 @@ func (l *load) settle(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// readBack reads every key that was ever used, from a node chosen by turns.
+// readBack reads every key that was ever used, and the rest of the feed, from a node chosen by turns.
 func (l *load) readBack(ctx context.Context) error {
 	var readers errgroup.Group
 	nodes := l.cluster.Nodes()
@@ -159,7 +163,7 @@ func (l *load) readBack(ctx context.Context) error {
 					}
 				}
 			}
-			return nil
+			return l.followers[i].finish(c)
 		})
 	}
 	return readers.Wait()

@@ -31,18 +31,9 @@ func newRawBuyer(b *buyer) *rawBuyer {
 	if b.number == 0 {
 		timeout *= 4
 	}
-	r := &rawBuyer{buyer: b}
-	for _, n := range b.cluster.Nodes() {
-		r.conns = append(r.conns, &conn{load: b.load, node: n, timeout: timeout})
-	}
+	r := &rawBuyer{buyer: b, conns: b.connsToAll(timeout)}
 	r.move()
 	return r
-}
-
-func (r *rawBuyer) close() {
-	for _, c := range r.conns {
-		c.close()
-	}
 }
 
 // move goes to another node.
@@ -153,7 +144,7 @@ func (r *rawBuyer) followUp(of *history.Op, fence uint64) *history.Op {
 }
 
 func keyOf(args []string) string {
-	if args[0] == "MULTI" {
+	if history.HasParts(args[0]) {
 		args = args[1:]
 	}
 	if args[0] == "TXN" || args[0] == "MSETEX" {

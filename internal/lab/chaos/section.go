@@ -39,6 +39,7 @@ var styles = []style{
 	{write: (*buyer).sale, plain: true},
 	{write: (*buyer).standing, pool: true},
 	{write: (*buyer).transactions},
+	{write: (*buyer).scripts},
 }
 
 func (s *section) tag() tag {

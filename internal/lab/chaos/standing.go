@@ -36,6 +36,11 @@ func (b *buyer) transactions() []string {
 	if b.number >= rawBuyers || b.IntN(2) == 0 { // the Go client has no MULTI
 		return b.sale()
 	}
+	return history.Multi(b.parts()...)
+}
+
+// parts returns a few of a sale's writes and reads.
+func (b *buyer) parts() [][]string {
 	commands := make([][]string, 2+b.IntN(3))
 	for i := range commands {
 		switch b.IntN(5) {
@@ -47,5 +52,5 @@ func (b *buyer) transactions() []string {
 			commands[i] = b.sale()
 		}
 	}
-	return history.Multi(commands...)
+	return commands
 }

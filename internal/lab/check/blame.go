@@ -21,7 +21,8 @@ func (w *witness) blameWrite(e *event, before []cell) {
 	}
 	blame(Expiry, w.step(slices.Clone(before), &e.action, timeless))
 	blame(Versions, e.has(isVersion))
-	blame(Transactions, e.parts != nil)
+	blame(Transactions, e.isTransaction())
+	blame(Scripts, e.isScript())
 	text := fmt.Sprintf("a write's result does not follow from the writes before it:\n%v", e)
 	for i, key := range e.keys {
 		tl := w.timelines[key]
@@ -32,9 +33,10 @@ func (w *witness) blameWrite(e *event, before []cell) {
 			missed := w.possibleWith(e, before, i, earlier)
 			blame(Expiry, missed && len(writer.updates) == 0)
 			blame(Durable, missed && len(writer.updates) > 0)
-			blame(Transactions, missed && writer.parts != nil)
+			blame(Transactions, missed && writer.isTransaction())
+			blame(Scripts, writer.isScript())
 			blame(AllOrNone, missed && len(writer.updates) > 1)
-			blame(AtMostOnce, w.possibleWith(e, before, i, w.twice(tl[n-1])))
+			blame(AtMostOnce, w.possibleWith(e, before, i, w.twice(key, tl[n-1])))
 		}
 	}
 	w.breakKeys(e)
@@ -43,12 +45,17 @@ func (w *witness) blameWrite(e *event, before []cell) {
 	}
 }
 
-// twice returns what a state would be had its resent write been applied again.
-func (w *witness) twice(s state) cell {
-	if s.writer == nil || !s.writer.resent || len(s.writer.updates) != 1 {
+// twice returns what the state of a key would be had its resent write been applied again.
+func (w *witness) twice(key int, s state) cell {
+	if s.writer == nil || !s.writer.resent {
 		return s.cell
 	}
-	c, _ := w.update(s.cell, s.writer.updates[0], &action{}, s.writer.span)
+	c := s.cell
+	for _, u := range s.writer.updates {
+		if s.writer.keys[u.key] == key {
+			c, _ = w.update(c, u, &action{}, s.writer.span)
+		}
+	}
 	return c
 }
 
@@ -73,8 +80,9 @@ func (w *witness) blameRead(e *event, in window) {
 		older, _, _ := tl.match(t, e.span, 0, in.lo)
 		blamed[Durable] = blamed[Durable] || older >= 0 && !blamed[Expiry]
 		blamed[AllOrNone] = blamed[AllOrNone] || s.writer != nil && len(s.writer.updates) > 1
-		blamed[Transactions] = blamed[Transactions] || s.writer != nil && s.writer.parts != nil
-		blamed[AtMostOnce] = blamed[AtMostOnce] || w.twice(s) != s.cell && t.mayHold(w.twice(s), e.span)
+		blamed[Transactions] = blamed[Transactions] || s.writer.isTransaction()
+		blamed[Scripts] = blamed[Scripts] || s.writer.isScript()
+		blamed[AtMostOnce] = blamed[AtMostOnce] || w.twice(key, s) != s.cell && t.mayHold(w.twice(key, s), e.span)
 		blamed[Versions] = blamed[Versions] || t.kind == isVersion
 		blamed[Expiry] = blamed[Expiry] || s.present && s.soonest != never && t.kind == isAbsent
 	}

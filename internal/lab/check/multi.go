@@ -7,11 +7,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
-// multi parses a transaction into an action with a part for each of its commands.
+// multi parses a transaction or a script into an action with a part for each of its commands.
 func (p *parser) multi() {
 	discarded := len(p.result) == 1 && p.result[0].Type == history.ErrorType
 	results := p.result
 	for _, args := range history.Queued(p.args) {
+		if slices.Equal(args, []string{history.Fail}) {
+			p.abandon(discarded)
+			return
+		}
 		part := parser{number: p.number, args: args, open: p.open || discarded}
 		part.keys = p.keys // so that all parts number the keys alike
 		if part.open && (&history.Op{Args: args}).IsRead() {
@@ -22,7 +26,7 @@ func (p *parser) multi() {
 			part.result, results = results[:n], results[n:]
 		}
 		part.whole()
-		if len(args) > 0 && slices.Contains([]string{"MULTI", "GETV", "POOL"}, args[0]) { // whose replies have no fixed length
+		if len(args) > 0 && slices.Contains([]string{"MULTI", "EVAL", "GETV", "POOL"}, args[0]) { // whose replies have no fixed length
 			part.err = errSyntax
 		}
 		p.err = cmp.Or(p.err, part.err)
@@ -37,6 +41,20 @@ func (p *parser) multi() {
 	}
 	p.args, p.mayLose, p.keyless = nil, p.open, true // an open one may be left with no keys
 }
+
+// abandon makes the action that of a script which has to fail, and so changes nothing.
+func (p *parser) abandon(failed bool) {
+	if !failed && !p.open {
+		p.reject()
+	}
+	p.action, p.args, p.keyless = action{keys: p.keys}, nil, true
+}
+
+// isScript reports whether e, which may be nil, is one.
+func (e *event) isScript() bool { return e != nil && e.op.Args[0] == "EVAL" }
+
+// isTransaction is the same for a transaction that was executed, or may have been.
+func (e *event) isTransaction() bool { return e != nil && e.parts != nil && !e.isScript() }
 
 // itemsOf returns how many items of a transaction's result belong to one of its commands.
 func itemsOf(args []string) int {

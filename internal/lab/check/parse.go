@@ -70,7 +70,7 @@ func (p *parser) command(verb string) {
 		p.guarded([]test{{key: key, kind: isValue, value: p.word()}}, update{key: key, kind: remove})
 	case "TXN":
 		p.txn()
-	case "MULTI":
+	case "MULTI", "EVAL":
 		p.multi()
 	case "DEL":
 		p.del()
@@ -292,7 +292,7 @@ func (p *parser) failed(verb, text string) {
 	if p.err == errResult {
 		p.err = nil
 	}
-	alone := verb != "TXN" && verb != "MULTI"
+	alone := verb != "TXN" && !history.HasParts(verb)
 	if alone && len(updates) == 1 && updates[0].kind == add && (strings.Contains(text, "integer") || strings.Contains(text, "overflow")) {
 		p.observe(test{key: updates[0].key, kind: isNoNumber, n: updates[0].n})
 	}

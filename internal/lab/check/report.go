@@ -33,6 +33,8 @@ const (
 	SafeErrors
 	Transactions
 	Pools
+	Scripts
+	Feed
 	numChecks
 )
 
@@ -58,6 +60,8 @@ var checks = [numChecks]struct{ name, cases string }{
 	SafeErrors:      {"safe-errors", "error replies"},
 	Transactions:    {"transactions", "transactions"},
 	Pools:           {"pools", "operations on pools"},
+	Scripts:         {"scripts", "scripts"},
+	Feed:            {"feed", "changes compared with their writes"},
 }
 
 // All returns every check but the given ones.

@@ -42,9 +42,10 @@ type slot struct {
 	model
 	numbers    map[string]int
 	keys       []string
-	events     []*event // by call
-	poolEvents []*event // those with steps on pools; they are among the events too if they have keys
-	group      int64    // -1 until a position has shown it
+	events     []*event      // by call
+	poolEvents []*event      // those with steps on pools; they are among the events too if they have keys
+	pages      []*history.Op // of the feed, by call
+	group      int64         // -1 until a position has shown it
 }
 
 func newSlot(j *judge) *slot {
@@ -88,6 +89,8 @@ func (s *slot) gather(ops []*history.Op) (ghosts []ghost) {
 				byID[op.ID], requests = r, append(requests, r)
 			}
 			r.ops = append(r.ops, op)
+		case op.Answer == history.Served && op.Args[0] == "CHANGES":
+			s.pages = append(s.pages, op)
 		case op.Answer == history.Served || op.Answer == history.Committed:
 			s.add(&event{span: s.span(op), op: op, answer: op, read: op.IsRead(), ordered: op.Conn != 0})
 		case !op.IsRead():
@@ -152,7 +155,10 @@ func (s *slot) countCases() {
 		if len(e.updates) > 1 {
 			s.saw(AllOrNone, 1)
 		}
-		if e.parts != nil {
+		if e.isScript() {
+			s.saw(Scripts, 1)
+		}
+		if e.isTransaction() {
 			s.saw(Transactions, 1)
 		}
 		if e.isHold() {
@@ -225,7 +231,7 @@ func (s *slot) clusters() (all []*cluster) {
 // slotOf is the hash slot of op's first key.
 func slotOf(op *history.Op) uint16 {
 	args := op.Args
-	if len(args) > 1 && args[0] == "MULTI" {
+	if len(args) > 1 && history.HasParts(args[0]) {
 		args = args[1:]
 	}
 	switch {
@@ -241,13 +247,19 @@ func slotOf(op *history.Op) uint16 {
 	return keySlot(args[1])
 }
 
-// keySlot is a key's hash slot, as the Redis Cluster specification defines it.
-func keySlot(key string) uint16 {
+// tagOf is the part of a key that is hashed.
+func tagOf(key string) string {
 	if _, rest, ok := strings.Cut(key, "{"); ok {
 		if tag, _, ok := strings.Cut(rest, "}"); ok && tag != "" {
-			key = tag
+			return tag
 		}
 	}
+	return key
+}
+
+// keySlot is a key's hash slot, as the Redis Cluster specification defines it.
+func keySlot(key string) uint16 {
+	key = tagOf(key)
 	var crc uint16 // CRC-16/XMODEM
 	for i := range len(key) {
 		x := crc>>8 ^ uint16(key[i])

@@ -15,6 +15,7 @@ type witness struct {
 	*slot
 	writes    []*event   // by position
 	timelines []timeline // by key
+	placed    []bool     // by key: all its writes have positions
 	broken    []bool     // by key: a violation has been reported, and what follows would only echo it
 }
 
@@ -25,7 +26,7 @@ func (s *slot) witness(clusters []*cluster) {
 			placed[key] = !c.unplaced
 		}
 	}
-	w := &witness{slot: s, timelines: make([]timeline, len(s.keys)), broken: make([]bool, len(s.keys))}
+	w := &witness{slot: s, placed: placed, timelines: make([]timeline, len(s.keys)), broken: make([]bool, len(s.keys))}
 	for key := range w.timelines {
 		w.timelines[key] = timeline{{goneBy: never}}
 	}
@@ -52,6 +53,7 @@ func (s *slot) witness(clusters []*cluster) {
 	present, absent := w.place(reads)
 	w.versions(present)
 	w.absentVersions(absent)
+	w.judgeFeed()
 }
 
 func comparePositions(a, b history.Position) int {

@@ -16,7 +16,7 @@ type Op struct {
 
 	// Args is the data command as Redis would spell it, with its words in upper
 	// case and without REQ: {"SET", "seat", Value(token), "NX", "PX", "500"}.
-	// For Fate and Cancel it is the key alone. For a transaction, see [Multi].
+	// For Fate and Cancel it is the key alone. See also [Multi], [Script] and [Changes].
 	Args []string
 
 	Node string // who was asked; empty if a library chose
@@ -44,7 +44,7 @@ func (op *Op) IsRead() bool {
 		return false
 	}
 	switch op.Args[0] {
-	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV", "POOL":
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "STRLEN", "GETV", "POOL", "CHANGES":
 		return true
 	}
 	return false

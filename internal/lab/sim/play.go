@@ -135,6 +135,7 @@ func (s *sim) conclude() {
 			s.fail("liveness", "with no fault left, %v", c)
 		}
 	}
+	s.finishFollowers()
 	s.nameParts()
 	s.auditLog()
 	s.auditLeases()
