@@ -13,18 +13,25 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/lab/load"
 	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/stadium"
 )
 
 func init() {
-	root.AddCommand(&cobra.Command{
+	var web bool
+	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a short ticket sale on a local cluster, and kill a leader in the middle",
 		Long: `Start five nodes in a temporary folder, run a ticket sale, kill the busiest leader
 in the middle of it, and show what every buyer was told. It takes about 15 seconds,
-leaves nothing behind, and exits with status 1 if the final audit fails.`,
+leaves nothing behind, and exits with status 1 if the final audit fails.
+
+With --web, serve a page on loopback instead, until Ctrl-C. It shows a stadium that
+fills from the feed of changes, and has a button that kills the busiest leader.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runDemo(cmd.Context(), cmd.OutOrStdout()) },
-	})
+		RunE: func(cmd *cobra.Command, _ []string) error { return runDemo(cmd.Context(), cmd.OutOrStdout(), web) },
+	}
+	cmd.Flags().BoolVar(&web, "web", false, "show the sale on a web page, and let you kill the leader")
+	root.AddCommand(cmd)
 }
 
 // The demo is sized for a laptop with two cores.
@@ -46,7 +53,7 @@ type demo struct {
 	killErr error
 }
 
-func runDemo(ctx context.Context, out io.Writer) error {
+func runDemo(ctx context.Context, out io.Writer, web bool) error {
 	dir, err := os.MkdirTemp("", "verdict-demo-")
 	if err != nil {
 		return err
@@ -66,6 +73,9 @@ func runDemo(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
+	if web {
+		return stadium.Serve(ctx, d.cluster, c, func(url string) { d.say("\nThe sale is open at %s\nCtrl-C ends it.", url) })
+	}
 
 	cfg := load.Defaults()
 	cfg.Keys, cfg.Rate, cfg.ReadsPerWrite = 20_000, demoRate, 2
