@@ -127,6 +127,47 @@ func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[
 	}
 }
 
+// Follow yields a map of the keys that begin with prefix, which has a whole {tag}: at once, and whenever it has updated it.
+// It waits out any outage, and ends with ctx or the client. The map is good until the loop's next turn.
+func (c *Client) Follow(ctx context.Context, prefix string) iter.Seq[map[string][]byte] {
+	if _, rest, _ := strings.Cut(prefix, "{"); strings.Index(rest, "}") < 1 {
+		panic("verdict: the prefix to follow has no {tag}: " + prefix)
+	}
+	return func(yield func(map[string][]byte) bool) {
+		for c.followUntilTrimmed(ctx, prefix, yield) {
+		}
+	}
+}
+
+func (c *Client) followUntilTrimmed(ctx context.Context, prefix string, yield func(map[string][]byte) bool) (trimmed bool) {
+	values := map[string][]byte{}
+	var last Page
+	var err error
+	for last, err = range c.List(ctx, Scope{key: prefix}) {
+		last.applyTo(values, prefix)
+	}
+	if err != nil || !yield(values) {
+		return false
+	}
+	for last, err = range c.Changes(ctx, Scope{key: prefix}, last.Cursor) {
+		last.applyTo(values, prefix)
+		if len(last.Changes) > 0 && !yield(values) {
+			return false
+		}
+	}
+	return errors.Is(err, ErrTrimmed)
+}
+
+func (p Page) applyTo(values map[string][]byte, prefix string) {
+	for _, change := range p.Changes {
+		if change.Kind == "set" && strings.HasPrefix(change.Key, prefix) {
+			values[change.Key] = slices.Clone(change.Value) // so that it does not keep its page
+		} else {
+			delete(values, change.Key)
+		}
+	}
+}
+
 // readParts makes a read whose reply is an array of n elements.
 func (c *Client) readParts(ctx context.Context, cmd *Command, n int) ([]Value, error) {
 	reply, err := c.readReply(ctx, cmd)

@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -21,7 +19,7 @@ func TestExamples(t *testing.T) {
 	o := operate(t, local.Config{})
 	o.Node("n1").Kill()
 	o.awaitLeaders()
-	// The scripts start at a random node, so make it very likely to be the dead one.
+	// A client may start at any of its nodes, so make that very likely to be the dead one.
 	addrs := strings.Repeat(o.Node("n1").Addr+",", 8) + o.Node("n2").Addr
 	const story = `ann holds two seats: yes
 bob holds the second: no
@@ -29,13 +27,19 @@ ann buys the first: yes
 ann lets the second go: yes
 seats: sold:ann free
 `
-	t.Run("python", func(t *testing.T) {
-		same(t, output(t, "", needRedisPy(t), "../examples/python/seats.py", addrs), story)
-	})
-	t.Run("node", func(t *testing.T) {
-		needNodeModules(t, "examples/node")
-		same(t, output(t, "", "node", "../examples/node/seats.mjs", addrs), story)
-	})
+	proxy := newSidecar(t)
+	proxy.start([]string{addrs})
+	proxy.awaitPage("/readyz", "ok\n")
+	for name, program := range map[string]func(*testing.T) []string{
+		"python": func(t *testing.T) []string { return inPython(t, "../examples/python/seats.py") },
+		"node":   func(t *testing.T) []string { return inNode(t, "../examples/node/seats.mjs") },
+		"java":   func(t *testing.T) []string { return inJava(t, "Seats") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			argv := append(program(t), proxy.url(), cartScriptPath)
+			same(t, output(t, "", argv[0], argv[1:]...), story)
+		})
+	}
 	t.Run("gateway", func(t *testing.T) {
 		ask := startGateway(t, addrs)
 		id, held := strings.CutPrefix(ask("POST", "/gig/A1,A2/hold?buyer=ann"), "200 done ")
@@ -115,59 +119,35 @@ func stopOneGroup(o operator) (waiting, serving string) {
 }
 
 // A hold in a group that waits for a node must not stop the holds in all the other groups.
-func TestTheNodeExampleOutlivesOneWaitingGroup(t *testing.T) {
+func TestTheNodeClientOutlivesOneWaitingGroup(t *testing.T) {
 	mark.Large(t)
 	t.Parallel()
-	needNodeModules(t, "examples/node")
+	needNodeModules(t, "clients/node")
 	o := operate(t, local.Config{Nodes: 6, Groups: 16, Replicas: 3})
+	proxy := startSidecar(t, o.Cluster)
 	waiting, serving := stopOneGroup(o)
 
-	text, err := os.ReadFile("../examples/node/seats.mjs")
-	must(t, err)
-	class, _, _ := strings.Cut(string(text), "const seats = new Seats(")
-	addrs, _ := json.Marshal(o.Addrs())
-	cmd := exec.CommandContext(bounded(t), "node", "--input-type=module")
-	cmd.Dir = "../examples/node"
-	cmd.Stdin = strings.NewReader(class + fmt.Sprintf(`
-const seats = new Seats(%s), waiting = %q, serving = %q;
-const hold = (seat) => seats.hold([seat], "ann").then(String, (e) => e.constructor.name);
-console.log(await hold("{" + serving + "}1"), await hold(waiting), await hold("{" + serving + "}2"));
-process.exit(0);
-`, addrs, waiting, serving))
-	out, err := cmd.CombinedOutput()
-	if got, want := strings.TrimSpace(string(out)), "true Unknown true"; got != want || err != nil {
-		t.Errorf("holds in a sound group, in the waiting one and in the sound one again: %s (%v); want %s", got, err, want)
-	}
+	argv := inNode(t, tempFile(t, "holds.mjs", fmt.Sprintf(`
+import { Verdict } from "verdict-client";
+const v = new Verdict(%q), waiting = %q, serving = %q;
+const hold = (seat) => v.hold([seat], "ann", 600_000).then((o) => o.won ?? o.status);
+console.log(await hold("{" + serving + "}1"), ...await Promise.all([hold(waiting), hold("{" + serving + "}2")]), await hold("{" + serving + "}3"));
+v.close();
+`, proxy.url(), waiting, serving)))
+	same(t, output(t, "", argv[0], argv[1:]...), "true unknown true true\n")
 }
 
-// As many threads as there are nodes are caught by one frozen node. They must not turn all the way round to it.
-func TestThreadsThatShareThePythonExampleLeaveAFrozenNodeTogether(t *testing.T) {
+func TestThreadsThatShareThePythonClientAllOutliveAFrozenNode(t *testing.T) {
 	t.Parallel()
-	same(t, output(t, "", needRedisPy(t), "-B", "-c", `
-import sys, threading, time, redis
-sys.path.insert(0, "../examples/python")
-import seats
-
-caught, left = threading.Barrier(3), threading.Barrier(3)
-waits = []
-class Node:
-    def __init__(self, frozen): self.frozen = frozen
-    def execute_command(self, *command):
-        if not self.frozen:
-            return ["free"]
-        waits.append(1)
-        caught.wait(60)
-        if len(waits) > 3:
-            return ["again"]
-        raise redis.TimeoutError
-time.sleep = lambda _: left.wait(60)
-time.monotonic = lambda: 0
-
-s = seats.Seats(["127.0.0.1:1"] * 3)
-s.nodes, s.turn = [Node(True), Node(False), Node(False)], 0
-threads = [threading.Thread(target=s.look, args=(["seat"],)) for _ in range(3)]
-for t in threads: t.start()
-for t in threads: t.join()
-print(len(waits), "waits for the frozen node", end="")
-`), "3 waits for the frozen node")
+	argv := inPython(t, tempFile(t, "threads.py", `
+import sys, verdict
+from concurrent.futures import ThreadPoolExecutor
+v = verdict.Verdict(sys.argv[1], timeout=60)
+print(sorted(o.result for o in ThreadPoolExecutor(8).map(lambda _: v.write("INCR", "n"), range(200))) == list(range(1, 201)))
+`))
+	c := startCluster(t, local.Config{})
+	proxy := startSidecar(t, c)
+	leader, _ := roles(t, c, "n")
+	leader.Pause()
+	same(t, output(t, "", argv[0], append(argv[1:], proxy.url())...), "True\n")
 }

@@ -85,6 +85,30 @@ func (s *proxySite) cut(name string) (heal func()) {
 	return func() { must(s.t, undo()) }
 }
 
+// inflict kills, freezes and cuts off leaders in turn, and awaits progress before, during and after each fault.
+func (s *proxySite) inflict(t *testing.T, progress func()) {
+	progress()
+	for i := range 3 * *proxyFaults {
+		victim, _ := roles(t, s.Cluster, fmt.Sprint(i))
+		switch i % 3 {
+		case 0:
+			victim.Kill()
+			progress()
+			must(t, victim.Start())
+		case 1:
+			victim.Pause()
+			progress()
+			victim.Resume()
+		case 2:
+			heal := s.cut(victim.Name)
+			progress()
+			heal()
+		}
+		progress()
+		must(t, s.WaitReady(bounded(t)))
+	}
+}
+
 // A buyerGroup is one library's callers, which check every reply. It reports how many
 // rounds the one that is furthest behind has made, and the slowest call in milliseconds.
 type buyerGroup func() (rounds, slowest int)
@@ -212,26 +236,7 @@ func TestStockClientsBehindAProxyNoticeNoFault(t *testing.T) {
 			})
 		}
 	}
-	progress()
-	for i := range 3 * *proxyFaults {
-		victim, _ := roles(t, s.Cluster, fmt.Sprint(i))
-		switch i % 3 {
-		case 0:
-			victim.Kill()
-			progress()
-			must(t, victim.Start())
-		case 1:
-			victim.Pause()
-			progress()
-			victim.Resume()
-		case 2:
-			heal := s.cut(victim.Name)
-			progress()
-			heal()
-		}
-		progress()
-		must(t, s.WaitReady(bounded(t)))
-	}
+	s.inflict(t, progress)
 	for name, report := range groups {
 		rounds, slowest := report()
 		t.Logf("%s: at least %d calls, the slowest in %d ms", name, 4*buyersPerLibrary*rounds, slowest)

@@ -1,0 +1,102 @@
+-- One step of confirming a cart, for every language. It returns the next step's key and arguments, or
+-- 'sold' or 'void'. Any step may be repeated at any time. journal/140-the-cart.md argues why.
+local key, step, cart, call = KEYS[1], ARGV[1], ARGV[2], redis.call
+
+local function tagOf(name) return name:match('^[^{]*({[^}]+})') end
+
+-- Returns [[tag, [[key, units]...]]...] as JSON, sorted. A seat's units are 'seat'.
+local function describe()
+  local names, units, parts, byTag = {}, {}, {}, {}
+  for i = 3, #ARGV, 2 do
+    local name, n = ARGV[i], ARGV[i + 1]
+    if units[name] or #name > 800 or not tagOf(name) or not (n == 'seat' or n:match('^[1-9]%d*$')) then return end
+    names[#names + 1], units[name] = name, n
+  end
+  table.sort(names)
+  for _, name in ipairs(names) do
+    local tag = tagOf(name)
+    if not byTag[tag] then
+      byTag[tag] = {}
+      table.insert(parts, {tag, byTag[tag]})
+    end
+    table.insert(byTag[tag], {name, units[name]})
+  end
+  return cjson.encode(parts)
+end
+
+local function sell(items)
+  for _, item in ipairs(items) do
+    if item[2] == 'seat' then redis.pcall('SET', item[1], 'sold:' .. cart, 'IFEQ', 'lock:' .. cart) end
+  end
+end
+
+-- So many items are locked, and the rest may be held.
+local function release(items, locked)
+  for i, item in ipairs(items) do
+    local name, n = unpack(item)
+    if n == 'seat' then
+      redis.pcall('DELIFEQ', name, i <= locked and 'lock:' .. cart or cart)
+    elseif i <= locked then
+      redis.pcall('REFUND', name, n)
+    else
+      redis.pcall('UNRESERVE', name, cart)
+    end
+  end
+end
+
+local function lock(items)
+  for i, item in ipairs(items) do
+    local name, n = unpack(item)
+    local held
+    if n == 'seat' then
+      held = redis.pcall('GET', name) == cart and call('SET', name, 'lock:' .. cart)
+    else
+      local claimed = redis.pcall('CLAIM', name, cart)
+      held = claimed == tonumber(n)
+      if not held and type(claimed) == 'number' and claimed > 0 then call('REFUND', name, claimed) end
+    end
+    if not held then
+      release(items, i - 1)
+      return 'void'
+    end
+  end
+  return 'lock'
+end
+
+local order, open = key .. ':order:' .. cart, key .. ':open:' .. cart
+if step == 'open' then
+  local parts = #ARGV > 2 and #ARGV <= 402 and #cart <= 128 and cart:match('^[%w_.-]+$') and describe()
+  if not parts or #parts > 32768 then
+    return redis.error_reply('BADCART a cart needs a name of letters, digits and _.- and 1 to 200 different keys, each with a {tag}; units are above 0')
+  elseif call('SET', order, 'open ' .. parts, 'NX') then
+    call('SET', open, '')
+  elseif call('GET', order):sub(6) ~= parts then
+    return redis.error_reply('BADCART that name belongs to a cart with other contents')
+  end
+end
+if step == 'open' or step == 'resume' then
+  local record = call('GET', order)
+  if record:sub(1, 4) ~= 'open' then return record:sub(1, 4) end
+  return {cjson.decode(record:sub(6))[1][1], 'lock', cart, key, record:sub(6), '1'}
+elseif step == 'close' then
+  if call('DEL', open) == 1 then call('SETRANGE', order, 0, ARGV[3]) end
+  return ARGV[3]
+end
+
+-- A part's state goes from none to 'void', or from none to 'lock' and then to 'sold' or 'void'.
+local list, parts, at, mark = ARGV[3], cjson.decode(ARGV[4]), tonumber(ARGV[5]), key .. '/cart:' .. cart
+local items, state = parts[at][2], call('GET', mark)
+if step == 'lock' then
+  if not state then
+    state = lock(items)
+    call('SET', mark, state)
+  end
+  if state == 'void' then step, at = 'void', 0 elseif at == #parts then step, at = 'sold', 0 end
+else
+  if state ~= step then
+    if step == 'sold' then sell(items) else release(items, state and #items or 0) end
+    call('SET', mark, step)
+  end
+  if at == #parts then return {list, 'close', cart, step} end
+end
+return {parts[at + 1][1], step, cart, list, ARGV[4], tostring(at + 1)}

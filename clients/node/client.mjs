@@ -1,0 +1,286 @@
+// Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md.
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { Connections, Refused, Trimmed, Unavailable } from "./connection.mjs";
+
+export { Refused, Trimmed, Unavailable };
+
+/**
+ * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
+ * `won` says that the result is neither null nor 0, so a write's conditions held. For a counter, use `result`.
+ * @typedef {{status: "committed", id: string, won: boolean, result: unknown, error: string | null, position: Position}} Committed
+ */
+/**
+ * No attempt so far has taken effect, or ever will.
+ * @typedef {{status: "not-applied", id: string, won: false, reason: string}} NotApplied
+ */
+/**
+ * The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
+ * If `reason` begins with EXPIRED, it is too late for either: read the key.
+ * @typedef {{status: "unknown", id: string, won: null, reason: string}} Unknown
+ */
+/** @typedef {Committed | NotApplied | Unknown} Outcome */
+/** @typedef {{group: number, term: number, index: number, offset: number}} Position */
+/** @typedef {{id?: string}} WriteOptions */
+/** @typedef {"sold" | "void" | "pending"} CartState */
+/** @typedef {{kind: "set" | "del" | "expired", key: string, value: string | null, version: number}} Change */
+/** @typedef {{changes: Change[], cursor: string}} Page */
+
+const CART_SCRIPT = readFileSync(new URL("cart.lua", import.meta.url), "utf8");
+const CART_LISTS = Array.from({ length: 16 }, (_, i) => `{carts:${i}}`);
+
+/** Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default. */
+export function newId() {
+  const now = Date.now().toString(16).padStart(12, "0");
+  return `${now.slice(0, 8)}-${now.slice(8)}-7${randomUUID().slice(15)}`;
+}
+
+/** A client of `verdict proxy`, for a whole process. Each write takes an `id` from `newId`, for callers that store it first. */
+export class Verdict {
+  #proxy;
+  #blockMs;
+
+  /**
+   * A command is tried for `timeoutMs`, and its last attempt may take as long again. `redis` goes to ioredis.
+   * @param {string} url redis://…, rediss://… or a socket's path
+   * @param {{timeoutMs?: number, redis?: object}} options
+   */
+  constructor(url = "redis://127.0.0.1:6379", { timeoutMs = 5000, redis = {} } = {}) {
+    this.#proxy = new Connections(url, timeoutMs, redis);
+    this.#blockMs = Math.min(1000, Math.ceil(timeoutMs / 2));
+  }
+
+  close() {
+    this.#proxy.close();
+  }
+
+  /**
+   * Makes any write, which takes effect at most once for its ID.
+   * @param {(string | number)[]} command @param {WriteOptions} options @returns {Promise<Outcome>}
+   */
+  async write(command, { id } = {}) {
+    for (;;) {
+      const used = id || newId();
+      const outcome = await this.#settle(used, "REQ", used, ...command);
+      // A node cancels a long backlog after an election. An ID that nobody has stored can be replaced.
+      if (id || outcome.status !== "not-applied" || outcome.reason !== "cancelled") return outcome;
+    }
+  }
+
+  /**
+   * Makes the ID of a write to `key` void, unless that has committed.
+   * @param {string} key @param {string} id
+   */
+  cancel(key, id) {
+    return this.#settle(id, "CANCEL", key, id);
+  }
+
+  /** @param {string} id @param {string} name @param {(string | number)[]} args @returns {Promise<Outcome>} */
+  async #settle(id, name, ...args) {
+    try {
+      const verdict = await this.#proxy.ask(name, ...args);
+      if (verdict[0] === "not-applied") return { status: "not-applied", id, won: false, reason: verdict[1] };
+      const [, group, term, index, offset, reply] = verdict;
+      const [result, error] = reply instanceof Error ? [null, reply.message] : [reply, null];
+      return { status: "committed", id, won: result !== null && result !== 0, result, error, position: { group, term, index, offset } };
+    } catch (e) {
+      if (e instanceof Unavailable) return { status: "unknown", id, won: null, reason: e.message };
+      throw e;
+    }
+  }
+
+  /**
+   * Reads keys. Those of one tag are read at one instant.
+   * @param {string[]} keys @returns {Promise<(string | null)[]>}
+   */
+  get(...keys) {
+    return this.#proxy.ask("MGET", ...keys);
+  }
+
+  /**
+   * Returns the time that a key has left: -1 if it does not expire, and -2 if it is absent.
+   * @param {string} key @returns {Promise<number>}
+   */
+  ttlMs(key) {
+    return this.#proxy.ask("PTTL", key);
+  }
+
+  /**
+   * Takes seats of one tag, if all are free.
+   * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+   */
+  hold(seats, token, ttlMs, options) {
+    return this.write(["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, token]), "NX", "PX", ttlMs], options);
+  }
+
+  /**
+   * Gives seats of one tag a new time to live, if `token` holds them all.
+   * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+   */
+  extend(seats, token, ttlMs, options) {
+    return this.write(ifHeld(seats, token, "SET", token, "PX", ttlMs), options);
+  }
+
+  /**
+   * Gives seats of one tag the value `sold` for good, if `token` holds them all.
+   * @param {string[]} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
+   */
+  confirm(seats, token, sold, options) {
+    return this.write(ifHeld(seats, token, "SET", sold), options);
+  }
+
+  /**
+   * Frees seats of one tag, if `token` holds them all.
+   * @param {string[]} seats @param {string} token @param {WriteOptions} [options]
+   */
+  release(seats, token, options) {
+    return this.write(ifHeld(seats, token, "DEL"), options);
+  }
+
+  /**
+   * Creates a pool, or changes its limit.
+   * @param {string} pool @param {number} limit @param {WriteOptions} [options]
+   */
+  setPoolLimit(pool, limit, options) {
+    return this.write(["POOLLIMIT", pool, limit], options);
+  }
+
+  /**
+   * Makes, resizes or extends a hold on a pool. With `limit`, it creates a pool that is absent.
+   * @param {string} pool @param {string} token @param {number} units @param {number} ttlMs @param {WriteOptions & {limit?: number}} options
+   */
+  reserve(pool, token, units, ttlMs, { limit, id } = {}) {
+    return this.write(["RESERVE", pool, token, units, "PX", ttlMs, ...(limit === undefined ? [] : ["LIMIT", limit])], { id });
+  }
+
+  /**
+   * Sells the units that `token` holds. The result is their number.
+   * @param {string} pool @param {string} token @param {WriteOptions} [options]
+   */
+  claim(pool, token, options) {
+    return this.write(["CLAIM", pool, token], options);
+  }
+
+  /**
+   * Returns the units that `token` holds. The result is their number.
+   * @param {string} pool @param {string} token @param {WriteOptions} [options]
+   */
+  unreserve(pool, token, options) {
+    return this.write(["UNRESERVE", pool, token], options);
+  }
+
+  /**
+   * Takes back sold units. The result is how many.
+   * @param {string} pool @param {number} units @param {WriteOptions} [options]
+   */
+  refund(pool, units, options) {
+    return this.write(["REFUND", pool, units], options);
+  }
+
+  /** @param {string} pool @returns {Promise<{limit: number, sold: number, held: number} | null>} */
+  async pool(pool) {
+    const reply = await this.#proxy.ask("POOL", pool);
+    return reply && { limit: reply[0], sold: reply[1], held: reply[2] };
+  }
+
+  /**
+   * Returns the keys that begin with `prefix`, which has a whole {tag}. With the changes after its cursor, they give a true map.
+   * @param {string} prefix @returns {Promise<Page>}
+   */
+  async listing(prefix) {
+    const pattern = prefix.replace(/[\\*?[]/g, "\\$&") + "*";
+    /** @type {Change[]} */
+    const changes = [];
+    let position = "0", cursor;
+    do {
+      const page = await this.#proxy.ask("SCANV", position, "MATCH", pattern);
+      position = page[0];
+      cursor ??= page[1];
+      for (const [key, value, version] of page[2]) changes.push({ kind: "set", key, value, version });
+    } while (position !== "0");
+    return { changes, cursor };
+  }
+
+  /**
+   * Returns the next changes to those keys, in order. It waits up to a second for one.
+   * @param {string} prefix @param {string} cursor @returns {Promise<Page>}
+   */
+  async changes(prefix, cursor) {
+    const [next, rows] = await this.#proxy.ask("CHANGES", prefix, cursor, "BLOCK", this.#blockMs);
+    const changes = [];
+    for (const [kind, key, value, version] of rows) {
+      if (key.startsWith(prefix)) changes.push({ kind, key, value, version });
+    }
+    return { changes, cursor: next };
+  }
+
+  /**
+   * Yields a map of those keys, at once and whenever it has updated it. It waits out any outage.
+   * @param {string} prefix @returns {AsyncGenerator<ReadonlyMap<string, string | null>>}
+   */
+  async *follow(prefix) {
+    for (;;) {
+      try {
+        let page = await this.listing(prefix);
+        const values = new Map(page.changes.map(({ key, value }) => [key, value]));
+        yield values;
+        for (;;) {
+          page = await this.changes(prefix, page.cursor);
+          for (const { kind, key, value } of page.changes) {
+            if (kind === "set") values.set(key, value);
+            else values.delete(key);
+          }
+          if (page.changes.length) yield values;
+        }
+      } catch (e) {
+        if (!(e instanceof Trimmed || e instanceof Unavailable)) throw e;
+      }
+    }
+  }
+
+  /**
+   * Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
+   * Any gateway may repeat the call at any time, and should after "pending". "sold" and "void" are final.
+   * @param {string} cart @param {string[]} seats @param {Record<string, number>} units
+   */
+  confirmCart(cart, seats, units = {}) {
+    const home = CART_LISTS[Buffer.from(cart).reduce((sum, byte) => sum + byte, 0) % CART_LISTS.length];
+    return this.#runCart([home, "open", cart, ...seats.flatMap((seat) => [seat, "seat"]), ...Object.entries(units).flat()]);
+  }
+
+  /**
+   * Completes the carts that any gateway has begun to confirm, as far as their groups serve. Call it every second.
+   * @returns {Promise<Map<string, CartState>>}
+   */
+  async finishCarts() {
+    const states = new Map();
+    for (const home of CART_LISTS) {
+      const prefix = `${home}:open:`;
+      try {
+        for (const { key } of (await this.listing(prefix)).changes) {
+          const cart = key.slice(prefix.length);
+          states.set(cart, await this.#runCart([home, "resume", cart]));
+        }
+      } catch (e) {
+        if (!(e instanceof Unavailable)) throw e;
+      }
+    }
+    return states;
+  }
+
+  /** @param {any} step @returns {Promise<CartState>} */
+  async #runCart(step) {
+    while (Array.isArray(step)) {
+      const outcome = await this.write(["EVAL", CART_SCRIPT, 1, ...step]);
+      if (outcome.status !== "committed") return "pending";
+      if (outcome.error?.startsWith("BADCART")) throw new Refused(outcome.error);
+      step = outcome.result;
+    }
+    return step ?? "pending";
+  }
+}
+
+/** @param {string[]} seats @param {string} token @param {string} verb @param {(string | number)[]} args */
+function ifHeld(seats, token, verb, ...args) {
+  return ["TXN", ...seats.flatMap((seat) => ["IF", seat, "EQ", token]), "THEN", ...seats.flatMap((seat) => [verb, seat, ...args])];
+}

@@ -1,0 +1,171 @@
+/** Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default. */
+export function newId(): string;
+/** A client of `verdict proxy`, for a whole process. Each write takes an `id` from `newId`, for callers that store it first. */
+export class Verdict {
+    /**
+     * A command is tried for `timeoutMs`, and its last attempt may take as long again. `redis` goes to ioredis.
+     * @param {string} url redis://…, rediss://… or a socket's path
+     * @param {{timeoutMs?: number, redis?: object}} options
+     */
+    constructor(url?: string, { timeoutMs, redis }?: {
+        timeoutMs?: number;
+        redis?: object;
+    });
+    close(): void;
+    /**
+     * Makes any write, which takes effect at most once for its ID.
+     * @param {(string | number)[]} command @param {WriteOptions} options @returns {Promise<Outcome>}
+     */
+    write(command: (string | number)[], { id }?: WriteOptions): Promise<Outcome>;
+    /**
+     * Makes the ID of a write to `key` void, unless that has committed.
+     * @param {string} key @param {string} id
+     */
+    cancel(key: string, id: string): Promise<Outcome>;
+    /**
+     * Reads keys. Those of one tag are read at one instant.
+     * @param {string[]} keys @returns {Promise<(string | null)[]>}
+     */
+    get(...keys: string[]): Promise<(string | null)[]>;
+    /**
+     * Returns the time that a key has left: -1 if it does not expire, and -2 if it is absent.
+     * @param {string} key @returns {Promise<number>}
+     */
+    ttlMs(key: string): Promise<number>;
+    /**
+     * Takes seats of one tag, if all are free.
+     * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+     */
+    hold(seats: string[], token: string, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Gives seats of one tag a new time to live, if `token` holds them all.
+     * @param {string[]} seats @param {string} token @param {number} ttlMs @param {WriteOptions} [options]
+     */
+    extend(seats: string[], token: string, ttlMs: number, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Gives seats of one tag the value `sold` for good, if `token` holds them all.
+     * @param {string[]} seats @param {string} token @param {string} sold @param {WriteOptions} [options]
+     */
+    confirm(seats: string[], token: string, sold: string, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Frees seats of one tag, if `token` holds them all.
+     * @param {string[]} seats @param {string} token @param {WriteOptions} [options]
+     */
+    release(seats: string[], token: string, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Creates a pool, or changes its limit.
+     * @param {string} pool @param {number} limit @param {WriteOptions} [options]
+     */
+    setPoolLimit(pool: string, limit: number, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Makes, resizes or extends a hold on a pool. With `limit`, it creates a pool that is absent.
+     * @param {string} pool @param {string} token @param {number} units @param {number} ttlMs @param {WriteOptions & {limit?: number}} options
+     */
+    reserve(pool: string, token: string, units: number, ttlMs: number, { limit, id }?: WriteOptions & {
+        limit?: number;
+    }): Promise<Outcome>;
+    /**
+     * Sells the units that `token` holds. The result is their number.
+     * @param {string} pool @param {string} token @param {WriteOptions} [options]
+     */
+    claim(pool: string, token: string, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Returns the units that `token` holds. The result is their number.
+     * @param {string} pool @param {string} token @param {WriteOptions} [options]
+     */
+    unreserve(pool: string, token: string, options?: WriteOptions): Promise<Outcome>;
+    /**
+     * Takes back sold units. The result is how many.
+     * @param {string} pool @param {number} units @param {WriteOptions} [options]
+     */
+    refund(pool: string, units: number, options?: WriteOptions): Promise<Outcome>;
+    /** @param {string} pool @returns {Promise<{limit: number, sold: number, held: number} | null>} */
+    pool(pool: string): Promise<{
+        limit: number;
+        sold: number;
+        held: number;
+    } | null>;
+    /**
+     * Returns the keys that begin with `prefix`, which has a whole {tag}. With the changes after its cursor, they give a true map.
+     * @param {string} prefix @returns {Promise<Page>}
+     */
+    listing(prefix: string): Promise<Page>;
+    /**
+     * Returns the next changes to those keys, in order. It waits up to a second for one.
+     * @param {string} prefix @param {string} cursor @returns {Promise<Page>}
+     */
+    changes(prefix: string, cursor: string): Promise<Page>;
+    /**
+     * Yields a map of those keys, at once and whenever it has updated it. It waits out any outage.
+     * @param {string} prefix @returns {AsyncGenerator<ReadonlyMap<string, string | null>>}
+     */
+    follow(prefix: string): AsyncGenerator<ReadonlyMap<string, string | null>>;
+    /**
+     * Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
+     * Any gateway may repeat the call at any time, and should after "pending". "sold" and "void" are final.
+     * @param {string} cart @param {string[]} seats @param {Record<string, number>} units
+     */
+    confirmCart(cart: string, seats: string[], units?: Record<string, number>): Promise<CartState>;
+    /**
+     * Completes the carts that any gateway has begun to confirm, as far as their groups serve. Call it every second.
+     * @returns {Promise<Map<string, CartState>>}
+     */
+    finishCarts(): Promise<Map<string, CartState>>;
+    #private;
+}
+/**
+ * The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
+ * `won` says that the result is neither null nor 0, so a write's conditions held. For a counter, use `result`.
+ */
+export type Committed = {
+    status: "committed";
+    id: string;
+    won: boolean;
+    result: unknown;
+    error: string | null;
+    position: Position;
+};
+/**
+ * No attempt so far has taken effect, or ever will.
+ */
+export type NotApplied = {
+    status: "not-applied";
+    id: string;
+    won: false;
+    reason: string;
+};
+/**
+ * The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
+ * If `reason` begins with EXPIRED, it is too late for either: read the key.
+ */
+export type Unknown = {
+    status: "unknown";
+    id: string;
+    won: null;
+    reason: string;
+};
+export type Outcome = Committed | NotApplied | Unknown;
+export type Position = {
+    group: number;
+    term: number;
+    index: number;
+    offset: number;
+};
+export type WriteOptions = {
+    id?: string;
+};
+export type CartState = "sold" | "void" | "pending";
+export type Change = {
+    kind: "set" | "del" | "expired";
+    key: string;
+    value: string | null;
+    version: number;
+};
+export type Page = {
+    changes: Change[];
+    cursor: string;
+};
+import { Refused } from "./connection.mjs";
+import { Trimmed } from "./connection.mjs";
+import { Unavailable } from "./connection.mjs";
+export { Refused, Trimmed, Unavailable };

@@ -1,0 +1,20 @@
+/** The command is wrong or not allowed. This call changed nothing. */
+export class Refused extends Error {
+}
+/** The changes after a cursor are no longer kept. List the keys again. */
+export class Trimmed extends Refused {
+}
+/** A read got no answer in time. */
+export class Unavailable extends Error {
+}
+export class Connections {
+    /** @param {string} url @param {number} timeoutMs @param {object} options */
+    constructor(url: string, timeoutMs: number, options: object);
+    close(): void;
+    /**
+     * Sends a command that is safe to repeat, until it is answered or the time is up.
+     * @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
+     */
+    ask(name: string, ...args: (string | number)[]): Promise<any>;
+    #private;
+}

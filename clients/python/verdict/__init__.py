@@ -1,0 +1,12 @@
+"""Seats, pools, carts and the feed of a Verdict cluster, through `verdict proxy`. See docs/gateways.md."""
+
+from .client import Verdict
+from .model import (
+    CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Position,
+    Refused, Trimmed, Unavailable, Unknown, new_id,
+)
+
+__all__ = [
+    "CartState", "Change", "Committed", "NotApplied", "Outcome", "Page", "Pool", "Position",
+    "Refused", "Trimmed", "Unavailable", "Unknown", "Verdict", "new_id",
+]

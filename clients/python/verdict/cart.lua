@@ -1,0 +1,1 @@
+../../../client/cart.lua

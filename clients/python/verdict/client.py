@@ -1,0 +1,163 @@
+"""The client's calls."""
+
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from importlib.resources import files
+from typing import Any
+
+from .connection import Connections, Word
+from .model import CartState, Change, Committed, NotApplied, Outcome, Page, Pool, Refused, Trimmed, Unavailable, new_id
+
+_CART_SCRIPT = files(__package__).joinpath("cart.lua").read_bytes()
+_CART_LISTS = [f"{{carts:{i}}}" for i in range(16)]
+
+Seats = str | Sequence[str]
+
+
+def _each(seats: Seats) -> Sequence[str]:
+    return [seats] if isinstance(seats, str) else seats
+
+
+class Verdict:
+    """A client of `verdict proxy`, which all threads of a process may share.
+
+    `url` begins with redis://, rediss:// or unix://, and `options` go to redis-py. A command is tried for `timeout` seconds,
+    and its last attempt may take as long again. Each write takes an `id` from `new_id`, for callers that store it first.
+    """
+
+    def __init__(self, url: str = "redis://127.0.0.1:6379", *, timeout: float = 5, **options: Any) -> None:
+        self._proxy = Connections(url, timeout, options)
+        self._block_ms = max(1, min(1000, int(timeout * 500)))
+
+    def close(self) -> None:
+        self._proxy.close()
+
+    def write(self, *command: Word, id: str | None = None) -> Outcome:
+        """Makes any write, which takes effect at most once for its ID."""
+        while True:
+            used = id or new_id()
+            outcome = self._proxy.settle(used, "REQ", used, *command)
+            # A node cancels a long backlog after an election. An ID that nobody has stored can be replaced.
+            if id or not (isinstance(outcome, NotApplied) and outcome.reason == "cancelled"):
+                return outcome
+
+    def cancel(self, key: str, id: str) -> Outcome:
+        """Makes the ID of a write to `key` void, unless that has committed."""
+        return self._proxy.settle(id, "CANCEL", key, id)
+
+    def get(self, *keys: str) -> list[str | None]:
+        """Reads keys. Those of one tag are read at one instant."""
+        return self._proxy.ask("MGET", *keys)
+
+    def ttl_ms(self, key: str) -> int:
+        """Returns the time that a key has left: -1 if it does not expire, and -2 if it is absent."""
+        return self._proxy.ask("PTTL", key)
+
+    def hold(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Outcome:
+        """Takes seats of one tag, if all are free."""
+        pairs = [word for seat in _each(seats) for word in (seat, token)]
+        return self.write("MSETEX", len(pairs) // 2, *pairs, "NX", "PX", ttl_ms, id=id)
+
+    def extend(self, seats: Seats, token: str, ttl_ms: int, *, id: str | None = None) -> Outcome:
+        """Gives seats of one tag a new time to live, if `token` holds them all."""
+        return self._if_held(seats, token, id, "SET", token, "PX", ttl_ms)
+
+    def confirm(self, seats: Seats, token: str, sold: str, *, id: str | None = None) -> Outcome:
+        """Gives seats of one tag the value `sold` for good, if `token` holds them all."""
+        return self._if_held(seats, token, id, "SET", sold)
+
+    def release(self, seats: Seats, token: str, *, id: str | None = None) -> Outcome:
+        """Frees seats of one tag, if `token` holds them all."""
+        return self._if_held(seats, token, id, "DEL")
+
+    def _if_held(self, seats: Seats, token: str, id: str | None, verb: str, *args: Word) -> Outcome:
+        tests = [word for seat in _each(seats) for word in ("IF", seat, "EQ", token)]
+        effects = [word for seat in _each(seats) for word in (verb, seat, *args)]
+        return self.write("TXN", *tests, "THEN", *effects, id=id)
+
+    def set_pool_limit(self, pool: str, limit: int, *, id: str | None = None) -> Outcome:
+        """Creates a pool, or changes its limit."""
+        return self.write("POOLLIMIT", pool, limit, id=id)
+
+    def reserve(self, pool: str, token: str, units: int, ttl_ms: int, *, limit: int | None = None, id: str | None = None) -> Outcome:
+        """Makes, resizes or extends a hold on a pool. With `limit`, it creates a pool that is absent."""
+        create: list[Word] = [] if limit is None else ["LIMIT", limit]
+        return self.write("RESERVE", pool, token, units, "PX", ttl_ms, *create, id=id)
+
+    def claim(self, pool: str, token: str, *, id: str | None = None) -> Outcome:
+        """Sells the units that `token` holds. The result is their number."""
+        return self.write("CLAIM", pool, token, id=id)
+
+    def unreserve(self, pool: str, token: str, *, id: str | None = None) -> Outcome:
+        """Returns the units that `token` holds. The result is their number."""
+        return self.write("UNRESERVE", pool, token, id=id)
+
+    def refund(self, pool: str, units: int, *, id: str | None = None) -> Outcome:
+        """Takes back sold units. The result is how many."""
+        return self.write("REFUND", pool, units, id=id)
+
+    def pool(self, pool: str) -> Pool | None:
+        reply = self._proxy.ask("POOL", pool)
+        return Pool(*reply) if reply else None
+
+    def listing(self, prefix: str) -> Page:
+        """Returns the keys that begin with `prefix`, which has a whole {tag}. With the changes after its cursor, they give a true map."""
+        pattern = re.sub(r"[\\*?[]", r"\\\g<0>", prefix) + "*"
+        position, cursor, rows = self._proxy.ask("SCANV", 0, "MATCH", pattern)
+        while position != "0":
+            position, _, more = self._proxy.ask("SCANV", position, "MATCH", pattern)
+            rows += more
+        return Page([Change("set", *row[:3]) for row in rows], cursor)
+
+    def changes(self, prefix: str, cursor: str) -> Page:
+        """Returns the next changes to those keys, in order. It waits up to a second for one."""
+        cursor, rows = self._proxy.ask("CHANGES", prefix, cursor, "BLOCK", self._block_ms)
+        return Page([Change(*row) for row in rows if row[1].startswith(prefix)], cursor)
+
+    def follow(self, prefix: str) -> Iterator[Mapping[str, str | None]]:
+        """Yields a map of those keys, at once and whenever it has updated it. It waits out any outage."""
+        while True:
+            with suppress(Trimmed, Unavailable):
+                changes, cursor = self.listing(prefix)
+                values = {change.key: change.value for change in changes}
+                yield values
+                while True:
+                    changes, cursor = self.changes(prefix, cursor)
+                    for change in changes:
+                        if change.kind == "set":
+                            values[change.key] = change.value
+                        else:
+                            values.pop(change.key, None)
+                    if changes:
+                        yield values
+
+    def confirm_cart(self, cart: str, seats: Seats = (), units: Mapping[str, int] | None = None) -> CartState:
+        """Sells seats and pools' units of any tags, all or none. `cart` is the token of their holds, and serves one purchase.
+
+        Any gateway may repeat the call at any time, and should after "pending". "sold" and "void" are final.
+        """
+        items: list[tuple[str, Word]] = [(seat, "seat") for seat in _each(seats)]
+        items += (units or {}).items()
+        home = _CART_LISTS[sum(cart.encode()) % len(_CART_LISTS)]
+        return self._run_cart([home, "open", cart, *(word for item in items for word in item)])
+
+    def finish_carts(self) -> dict[str, CartState]:
+        """Completes the carts that any gateway has begun to confirm, as far as their groups serve. Call it every second."""
+        states = {}
+        for home in _CART_LISTS:
+            with suppress(Unavailable):
+                for entry in self.listing(f"{home}:open:").changes:
+                    cart = entry.key.removeprefix(f"{home}:open:")
+                    states[cart] = self._run_cart([home, "resume", cart])
+        return states
+
+    def _run_cart(self, step: Any) -> CartState:
+        while isinstance(step, list):
+            outcome = self.write("EVAL", _CART_SCRIPT, 1, *step)
+            if not isinstance(outcome, Committed):
+                return "pending"
+            if outcome.error and outcome.error.startswith("BADCART"):
+                raise Refused(outcome.error)
+            step = outcome.result
+        return step or "pending"

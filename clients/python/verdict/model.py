@@ -1,0 +1,96 @@
+"""Request IDs, and what the client's calls return and raise."""
+
+import time
+import uuid
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+
+def new_id() -> str:
+    """Returns a request ID, which is a UUIDv7. Settle its write within the retention period, five minutes by default."""
+    now = f"{time.time_ns() // 1_000_000:012x}"
+    return f"{now[:8]}-{now[8:]}-7{str(uuid.uuid4())[15:]}"
+
+
+@dataclass(frozen=True)
+class Position:
+    """A write's place in its group's log."""
+
+    group: int
+    term: int
+    index: int
+    offset: int
+
+
+@dataclass(frozen=True)
+class _Outcome:
+    id: str
+
+    def __bool__(self) -> bool:
+        raise TypeError("an outcome is neither true nor false: match on its type, or test its `won`")
+
+
+@dataclass(frozen=True)
+class Committed(_Outcome):
+    """The write is durable, and `result` is its reply. If that is an error, it is in `error`, and nothing changed.
+
+    `won` says that the result is neither None nor 0, so a write's conditions held. For a counter, use `result`.
+    """
+
+    position: Position
+    result: Any
+    error: str | None
+    won: bool
+
+
+@dataclass(frozen=True)
+class NotApplied(_Outcome):
+    """No attempt so far has taken effect, or ever will."""
+
+    reason: str
+    won: Literal[False] = False
+
+
+@dataclass(frozen=True)
+class Unknown(_Outcome):
+    """The write may have taken effect, or may yet. Send it again with this ID, or cancel it.
+
+    If `reason` begins with EXPIRED, it is too late for either: read the key.
+    """
+
+    reason: str
+    won: None = None
+
+
+Outcome = Committed | NotApplied | Unknown
+CartState = Literal["sold", "void", "pending"]
+
+
+class Pool(NamedTuple):
+    limit: int
+    sold: int
+    held: int
+
+
+class Change(NamedTuple):
+    kind: Literal["set", "del", "expired"]
+    key: str
+    value: str | None  # None for a pool, and for a key that has gone
+    version: int
+
+
+class Page(NamedTuple):
+    changes: list[Change]
+    cursor: str  # from which `Verdict.changes` goes on
+
+
+class Refused(Exception):
+    """The command is wrong or not allowed. This call changed nothing."""
+
+
+class Trimmed(Refused):
+    """The changes after a cursor are no longer kept. List the keys again."""
+
+
+class Unavailable(Exception):
+    """A read got no answer in time."""

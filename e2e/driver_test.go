@@ -1,0 +1,172 @@
+package e2e
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"maps"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhoe/verdict/client"
+)
+
+// A driver makes one call of a language's client, and describes the answer. An ID of "-" leaves it to the client.
+//
+//	hold ID token ms seat…     limit ID pool n                     incr ID key     cart name (seat | pool=n)…
+//	extend ID token ms seat    reserve ID pool token n ms limit    cancel ID key   finish
+//	confirm ID token sold seat claim | unreserve ID pool token     id              follow prefix
+//	release ID token seat      refund ID pool n                    pool pool       map
+//
+// An outcome is "won N", "lost", "failed", "not-applied REASON" or "unknown ID". A wrong call is "refused".
+type driver func(line string) string
+
+func (d driver) call(format string, args ...any) string { return d(fmt.Sprintf(format, args...)) }
+
+// startDrivers starts one for each language that is installed.
+func startDrivers(t *testing.T, s *proxySite, timeout time.Duration) map[string]driver {
+	inGo := &goDriver{t: t, c: dialLibrary(t, s.Cluster, client.Options{Timeout: timeout, Patient: true})}
+	drivers := map[string]driver{"go": inGo.call}
+	for name, program := range map[string]func(*testing.T) []string{
+		"python": func(t *testing.T) []string { return inPython(t, "testdata/conformance/driver.py") },
+		"node":   func(t *testing.T) []string { return inNode(t, "testdata/conformance/driver.mjs") },
+		"java":   func(t *testing.T) []string { return inJava(t, "Driver") },
+	} {
+		t.Run("start "+name, func(needs *testing.T) {
+			drivers[name] = startDriver(t, append(program(needs), s.proxy.url(), fmt.Sprint(timeout.Milliseconds()), cartScriptPath))
+		})
+	}
+	return drivers
+}
+
+func startDriver(t *testing.T, argv []string) driver {
+	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+	cmd.Stderr = t.Output()
+	in, err := cmd.StdinPipe()
+	must(t, err)
+	out, err := cmd.StdoutPipe()
+	must(t, errors.Join(err, cmd.Start()))
+	t.Cleanup(func() { cmd.Wait() })
+	answers := bufio.NewReader(out)
+	return func(line string) string {
+		fmt.Fprintln(in, line)
+		answer, err := answers.ReadString('\n')
+		if err != nil {
+			return "the driver has ended"
+		}
+		return strings.TrimSpace(answer)
+	}
+}
+
+type goDriver struct {
+	t     *testing.T
+	c     *client.Client
+	shown atomic.Value
+}
+
+func (d *goDriver) call(line string) string {
+	switch ctx, w := d.t.Context(), strings.Fields(line); w[0] {
+	case "id":
+		return client.NewID().String()
+	case "pool":
+		p, _ := d.c.Pool(ctx, w[1])
+		return fmt.Sprint(p.Limit, p.Sold, p.Held)
+	case "cart":
+		return d.cart(w[1], w[2:])
+	case "finish":
+		d.c.FinishCarts(ctx)
+		return "ok"
+	case "follow":
+		go d.follow(w[1])
+		return "ok"
+	case "map":
+		return fmt.Sprint(d.shown.Load())
+	default:
+		return describeOutcome(d.write(w))
+	}
+}
+
+func (d *goDriver) write(w []string) client.Outcome {
+	number := func(i int) int64 { n, _ := strconv.ParseInt(w[i], 10, 64); return n }
+	millis := func(i int) time.Duration { return time.Duration(number(i)) * time.Millisecond }
+	var with []client.WriteOption
+	id, err := client.ParseID(w[1])
+	if err == nil {
+		with = append(with, client.WithID(id))
+	}
+	switch ctx := d.t.Context(); w[0] {
+	case "hold":
+		return d.c.HoldAll(ctx, w[4:], w[2], millis(3), with...)
+	case "extend":
+		return d.c.Txn(ctx, []client.Condition{client.Equal(w[4], w[2])}, []client.Effect{client.Expire(w[4], millis(3))}, with...)
+	case "confirm":
+		return d.c.Confirm(ctx, w[4], w[2], w[3], with...)
+	case "release":
+		return d.c.Release(ctx, w[3], w[2], with...)
+	case "limit":
+		return d.c.SetPoolLimit(ctx, w[2], number(3), with...)
+	case "reserve":
+		return d.c.ReserveWithin(ctx, w[2], w[3], number(4), millis(5), number(6), with...)
+	case "claim":
+		return d.c.Claim(ctx, w[2], w[3], with...)
+	case "unreserve":
+		return d.c.Unreserve(ctx, w[2], w[3], with...)
+	case "refund":
+		return d.c.Refund(ctx, w[2], number(3), with...)
+	case "incr":
+		return d.c.Incr(ctx, w[2], 1, with...)
+	default:
+		return d.c.Cancel(ctx, w[2], id)
+	}
+}
+
+func (d *goDriver) cart(name string, items []string) string {
+	cart := client.Cart{Name: name, Units: map[string]int64{}}
+	for _, item := range items {
+		if pool, n, isPool := strings.Cut(item, "="); isPool {
+			cart.Units[pool], _ = strconv.ParseInt(n, 10, 64)
+		} else {
+			cart.Seats = append(cart.Seats, item)
+		}
+	}
+	state, err := d.c.ConfirmCart(d.t.Context(), cart)
+	if errors.Is(err, client.ErrBadCart) {
+		return "refused"
+	}
+	return string(state)
+}
+
+func (d *goDriver) follow(prefix string) {
+	for values := range d.c.Follow(d.t.Context(), prefix) {
+		d.shown.Store(describeMap(values))
+	}
+}
+
+func describeMap[V string | []byte](values map[string]V) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		pairs = append(pairs, key+"="+string(values[key]))
+	}
+	return strings.Join(pairs, " ")
+}
+
+func describeOutcome(o client.Outcome) string {
+	switch {
+	case errors.Is(o.Err, client.ErrIDReused), errors.Is(o.Err, client.ErrCrossSlot):
+		return "refused"
+	case o.Won():
+		return fmt.Sprint("won ", max(o.Result.N, 1))
+	case o.Status == client.Committed && o.Err != nil:
+		return "failed"
+	case o.Status == client.Committed:
+		return "lost"
+	case o.Status == client.NotApplied:
+		return fmt.Sprint("not-applied ", o.Reason)
+	}
+	return "unknown " + o.ID.String()
+}

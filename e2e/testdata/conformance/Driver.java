@@ -1,0 +1,72 @@
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Scanner;
+import java.util.function.Supplier;
+
+/** Makes the calls that e2e/driver_test.go describes. */
+final class Driver {
+    private static Supplier<Verdict> connect;
+    private static volatile String shown = "none";
+
+    public static void main(String[] args) throws Exception {
+        String script = Files.readString(Path.of(args[2]));
+        connect = () -> new Verdict(URI.create(args[0]), Integer.parseInt(args[1]), script);
+        Verdict v = connect.get();
+        for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
+            try {
+                System.out.println(describe(call(v, lines.nextLine().split(" "))));
+            } catch (IllegalArgumentException e) {
+                System.out.println("refused");
+            }
+        }
+        System.exit(0);
+    }
+
+    private static Object call(Verdict v, String[] w) throws Exception {
+        String id = w.length == 1 || w[1].equals("-") ? Verdict.newId() : w[1];
+        switch (w[0]) {
+            case "id": return id;
+            case "hold": return v.hold(id, List.of(w).subList(4, w.length), w[2], Long.parseLong(w[3]));
+            case "extend": return v.extend(id, w[4], w[2], Long.parseLong(w[3]));
+            case "confirm": return v.confirm(id, w[4], w[2], w[3]);
+            case "release": return v.release(id, w[3], w[2]);
+            case "limit": return v.write(id, List.of("POOLLIMIT", w[2], w[3]));
+            case "reserve": return v.reserve(id, w[2], w[3], Long.parseLong(w[4]), Long.parseLong(w[5]), Long.parseLong(w[6]));
+            case "claim", "unreserve", "refund": return v.write(id, List.of(w[0], w[2], w[3]));
+            case "incr": return v.write(id, List.of("INCRBY", w[2], 1));
+            case "cancel": return v.cancel(w[2], id);
+            case "pool": return "%s %s %s".formatted(((List<?>) v.ask(List.of("POOL", w[1]))).toArray());
+            case "cart": return cart(v, w);
+            case "finish":
+                v.finishCarts();
+                return "ok";
+            case "follow":
+                new Thread(() -> connect.get().follow(w[1], values -> shown = String.join(" ", values.entrySet().stream().map(Object::toString).toList()))).start();
+                return "ok";
+            default: return shown;
+        }
+    }
+
+    private static String cart(Verdict v, String[] w) {
+        var seats = new ArrayList<String>();
+        var units = new HashMap<String, Long>();
+        for (String item : List.of(w).subList(2, w.length)) {
+            String[] halves = item.split("=");
+            if (halves.length == 1) seats.add(item);
+            else units.put(halves[0], Long.parseLong(halves[1]));
+        }
+        return v.confirmCart(w[1], seats, units);
+    }
+
+    private static Object describe(Object answer) {
+        if (answer instanceof Verdict.Committed o) {
+            return o.result() instanceof Connection.ErrorReply ? "failed" : o.won() ? "won " + (o.result().equals("OK") ? 1 : o.result()) : "lost";
+        }
+        if (answer instanceof Verdict.NotApplied o) return "not-applied " + o.reason();
+        return answer instanceof Verdict.Unknown o ? "unknown " + o.id() : answer;
+    }
+}

@@ -1,0 +1,206 @@
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** A client of `verdict proxy`, for one thread. It follows the Python package, which docs/gateways.md describes. */
+final class Verdict {
+    sealed interface Outcome {}
+
+    /** The write is durable. If its result is an ErrorReply, it changed nothing. */
+    record Committed(String id, Object result) implements Outcome {
+        /** Whether a write's conditions held. For a counter, use the result. */
+        boolean won() {
+            return result != null && !result.equals(0L) && !(result instanceof Connection.ErrorReply);
+        }
+    }
+
+    /** No attempt so far has taken effect, or ever will. */
+    record NotApplied(String id, String reason) implements Outcome {}
+
+    /** The write may have taken effect, or may yet. Send it again with this ID, or cancel it. */
+    record Unknown(String id, String reason) implements Outcome {}
+
+    /** A read got no answer in time. */
+    @SuppressWarnings("serial")
+    static final class Unavailable extends Exception {
+        Unavailable(Object problem) {
+            super(problem.toString());
+        }
+    }
+
+    private static final int CART_LISTS = 16;
+    private final Connection proxy;
+    private final int timeoutMs;
+    private final String cartScript;
+
+    /** cartScript is the text of client/cart.lua. */
+    Verdict(URI proxy, int timeoutMs, String cartScript) {
+        this.proxy = new Connection(proxy, timeoutMs);
+        this.timeoutMs = timeoutMs;
+        this.cartScript = cartScript;
+    }
+
+    /** Returns a request ID, which is a UUIDv7. */
+    static String newId() {
+        long now = System.currentTimeMillis();
+        return "%08x-%04x-7%s".formatted(now >> 16, now & 0xffff, UUID.randomUUID().toString().substring(15));
+    }
+
+    /** Makes any write, which takes effect at most once for its ID. */
+    Outcome write(String id, List<?> command) {
+        return settle(id, join(List.of("REQ", id), command));
+    }
+
+    /** Makes the ID of a write to key void, unless that has committed. */
+    Outcome cancel(String key, String id) {
+        return settle(id, List.of("CANCEL", key, id));
+    }
+
+    Outcome hold(String id, List<String> seats, String token, long ttlMs) {
+        var command = new ArrayList<Object>(List.of("MSETEX", seats.size()));
+        for (String seat : seats) Collections.addAll(command, seat, token);
+        return write(id, join(command, List.of("NX", "PX", ttlMs)));
+    }
+
+    Outcome extend(String id, String seat, String token, long ttlMs) {
+        return write(id, List.of("SET", seat, token, "IFEQ", token, "PX", ttlMs));
+    }
+
+    Outcome confirm(String id, String seat, String token, String sold) {
+        return write(id, List.of("SET", seat, sold, "IFEQ", token));
+    }
+
+    Outcome release(String id, String seat, String token) {
+        return write(id, List.of("DELIFEQ", seat, token));
+    }
+
+    /** Holds units of a pool, which it creates with that limit if it is absent. */
+    Outcome reserve(String id, String pool, String token, long units, long ttlMs, long limit) {
+        return write(id, List.of("RESERVE", pool, token, units, "PX", ttlMs, "LIMIT", limit));
+    }
+
+    /** Sells all that is named, or none. Returns "sold", "void" or, if it should be called again, "pending". */
+    String confirmCart(String cart, List<String> seats, Map<String, Long> units) {
+        var step = new ArrayList<Object>(List.of(cartList(cart.chars().sum() % CART_LISTS), "open", cart));
+        for (String seat : seats) Collections.addAll(step, seat, "seat");
+        units.forEach((pool, n) -> Collections.addAll(step, pool, n));
+        return runCart(step);
+    }
+
+    /** Completes the carts that any gateway has begun to confirm. Call it every second. */
+    void finishCarts() {
+        for (int i = 0; i < CART_LISTS; i++) {
+            String prefix = cartList(i) + ":open:";
+            var open = new TreeMap<String, String>();
+            try {
+                list(prefix, open);
+            } catch (Unavailable e) {
+                continue; // the next call tries this list again
+            }
+            for (String key : open.keySet()) runCart(List.of(cartList(i), "resume", key.substring(prefix.length())));
+        }
+    }
+
+    /** Shows a map of the keys that begin with prefix, whenever it may have changed. It never returns. */
+    void follow(String prefix, Consumer<Map<String, String>> show) {
+        while (true) {
+            var values = new TreeMap<String, String>();
+            try {
+                for (Object cursor = list(prefix, values); ; ) {
+                    show.accept(values);
+                    var page = (List<?>) ask(List.of("CHANGES", prefix, cursor, "BLOCK", Math.min(1000, timeoutMs / 2)));
+                    cursor = page.get(0);
+                    for (List<?> change : rows(page.get(1))) {
+                        String key = (String) change.get(1);
+                        if (change.get(0).equals("set") && key.startsWith(prefix)) values.put(key, (String) change.get(2));
+                        else values.remove(key);
+                    }
+                }
+            } catch (Unavailable e) {
+                continue; // list again
+            }
+        }
+    }
+
+    /** Sends a command that is safe to repeat, such as a read. Throws IllegalArgumentException if it is wrong or not allowed. */
+    Object ask(List<?> command) throws Unavailable {
+        long deadline = System.nanoTime() + timeoutMs * 1_000_000L;
+        boolean wantsVerdict = List.of("REQ", "CANCEL").contains(command.get(0));
+        for (boolean first = true; ; first = false) {
+            Object reply;
+            try {
+                reply = proxy.send(command);
+                if (!(reply instanceof Connection.ErrorReply error)) {
+                    if (!wantsVerdict || settles((List<?>) reply)) return reply;
+                } else if (!isError(reply, "NOTREADY", "REFUSED")) {
+                    // An error speaks only for its own attempt, and EXPIRED not even for that.
+                    if (first && !isError(reply, "EXPIRED", "TRIMMED")) throw new IllegalArgumentException(error.text());
+                    throw new Unavailable(error.text());
+                }
+            } catch (IOException e) {
+                reply = e;
+            }
+            if (System.nanoTime() - deadline >= 0) throw new Unavailable(reply);
+            LockSupport.parkNanos((long) (Math.random() * 100e6));
+        }
+    }
+
+    private Outcome settle(String id, List<?> command) {
+        try {
+            var verdict = (List<?>) ask(command);
+            return verdict.get(0).equals("committed") ? new Committed(id, verdict.get(5)) : new NotApplied(id, (String) verdict.get(1));
+        } catch (Unavailable e) {
+            return new Unknown(id, e.getMessage());
+        }
+    }
+
+    private String runCart(Object step) {
+        while (step instanceof List<?> words) {
+            if (!(write(newId(), join(List.of("EVAL", cartScript, 1), words)) instanceof Committed done)) return "pending";
+            step = done.result();
+        }
+        if (isError(step, "BADCART")) throw new IllegalArgumentException(step.toString());
+        return step instanceof String state ? state : "pending";
+    }
+
+    /** Adds the keys that begin with prefix to values, and returns the cursor of the feed. */
+    private Object list(String prefix, Map<String, String> values) throws Unavailable {
+        Object position = "0", cursor = null;
+        do {
+            var page = (List<?>) ask(List.of("SCANV", position, "MATCH", prefix.replaceAll("[\\\\*?\\[]", "\\\\$0") + "*"));
+            position = page.get(0);
+            if (cursor == null) cursor = page.get(1);
+            for (List<?> row : rows(page.get(2))) values.put((String) row.get(0), (String) row.get(1));
+        } while (!position.equals("0"));
+        return cursor;
+    }
+
+    private static boolean settles(List<?> verdict) {
+        return !verdict.get(0).equals("unknown") && !isError(verdict.get(verdict.size() - 1), "COMMITTED");
+    }
+
+    private static boolean isError(Object reply, String... codes) {
+        return reply instanceof Connection.ErrorReply error && List.of(codes).contains(error.text().split(" ")[0]);
+    }
+
+    private static String cartList(int i) {
+        return "{carts:" + i + "}";
+    }
+
+    private static List<List<?>> rows(Object array) {
+        return ((List<?>) array).stream().<List<?>>map(row -> (List<?>) row).toList();
+    }
+
+    private static List<Object> join(List<?> first, List<?> second) {
+        var all = new ArrayList<Object>(first);
+        all.addAll(second);
+        return all;
+    }
+}
