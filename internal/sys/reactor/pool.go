@@ -199,8 +199,8 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 	}
 	t.loop, t.cost = nil, (3*t.cost+min(took, overdue))/4
 	if t.again {
-		t.again = false
 		p.add(t)
+		t.again = false
 	}
 }
 

@@ -40,7 +40,7 @@ type schedule struct {
 }
 
 func (s *schedule) add(t *Task) {
-	if t.round == s.round && t.stage.oncePerRound() {
+	if t.round == s.round && t.stage.oncePerRound(t.again) {
 		s.deferred.push(t)
 	} else {
 		s.ready[t.stage].push(t)

@@ -19,7 +19,10 @@ const (
 )
 
 // oncePerRound reports whether a task that is woken again waits for the next round, so that its input gathers.
-func (s Stage) oncePerRound() bool { return s == Receive || s == Intake || s == Work }
+// A peer's input has gathered at the peer, and may hold checks that reads wait for. It waits only if it keeps coming.
+func (s Stage) oncePerRound(whileRunning bool) bool {
+	return s == Intake || s == Work || s == Receive && whileRunning
+}
 
 // A Task is a function that runs each time that it is woken, and never twice at once.
 // Wakes that come before it starts count as one.
