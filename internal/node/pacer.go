@@ -17,32 +17,42 @@ func (b *groupBits) add(g cluster.GroupID) { *b |= 1 << (g % 64) }
 // paceWindow is the time in which a pacer counts groups.
 const paceWindow = 2 * time.Millisecond
 
-// paces lists the pace for at least so many groups written to in a window, the slowest first.
-// The shorter periods divide the longer ones, so nodes that choose differently still keep in step.
+// paces lists the pace for at least so many groups written to and commands taken in a window, the slowest first.
+// All periods are multiples of the shortest, so the rounds of nodes that choose differently still keep in step.
 var paces = []struct {
-	groups float64
+	groups, commands float64
 	reactor.Pace
 }{
-	{24, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond}},
-	{12, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond}},
-	{0, reactor.Pace{}},
+	{12, 500, reactor.Pace{Round: 500 * time.Microsecond, Intake: 4500 * time.Microsecond}},
+	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond}},
+	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond}},
+	{0, 0, reactor.Pace{}},
 }
 
 // A pacer chooses how long work gathers. What gathering saves is rounds of Raft, one for each
 // group that is written to, so it goes by the number of those. A lone client has no wait,
 // nor has one hot group. Followers count the same groups as their leaders.
+// The slowest pace is for a node so busy that its rounds last milliseconds. Fewer of them then cost no latency.
 type pacer struct {
 	wrote atomic.Uint64 // groupBits, since the window began
+	taken atomic.Int64  // commands, likewise
 
-	began  time.Duration
-	groups float64 // in a window, of late
-	pace   reactor.Pace
+	began            time.Duration
+	groups, commands float64 // in a window, of late
+	pace             reactor.Pace
 }
 
 // note may be called by any goroutine.
 func (p *pacer) note(wrote groupBits) {
 	if uint64(wrote)&^p.wrote.Load() != 0 {
 		p.wrote.Or(uint64(wrote))
+	}
+}
+
+// noteCommands may be called by any goroutine.
+func (p *pacer) noteCommands(n int) {
+	if n > 0 {
+		p.taken.Add(int64(n))
 	}
 }
 
@@ -55,11 +65,15 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 	const smoothing = 8 // windows
 	weight := min(windows/smoothing, 1)
 	p.groups += weight * (float64(bits.OnesCount64(p.wrote.Swap(0)))/windows - p.groups)
+	p.commands += weight * (float64(p.taken.Swap(0))/windows - p.commands)
 	p.began = now
 
 	for _, choice := range paces {
-		keeps := choice.Pace == p.pace && p.groups >= choice.groups*3/4
-		if keeps || p.groups >= choice.groups {
+		needed := 1.0
+		if choice.Pace == p.pace {
+			needed = 0.75
+		}
+		if p.groups >= needed*choice.groups && p.commands >= needed*choice.commands {
 			changed, p.pace = choice.Pace != p.pace, choice.Pace
 			break
 		}

@@ -11,6 +11,7 @@ import (
 func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	var p pacer
 	var now time.Duration
+	commands := 0
 	write := func(groups cluster.GroupID, every time.Duration) reactor.Pace {
 		for range 100 {
 			var wrote groupBits
@@ -19,6 +20,7 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 			}
 			now += every
 			p.note(wrote)
+			p.noteCommands(commands)
 			p.update(now)
 		}
 		return p.pace
@@ -26,9 +28,17 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	if pace := write(1, 100*time.Microsecond); pace != (reactor.Pace{}) {
 		t.Errorf("one hot group has the pace %+v", pace)
 	}
-	if pace := write(40, time.Millisecond); pace != paces[0].Pace {
+	if pace := write(40, time.Millisecond); pace != paces[1].Pace {
 		t.Errorf("many groups have the pace %+v", pace)
 	}
+	commands = 400
+	if pace := write(40, time.Millisecond); pace != paces[0].Pace {
+		t.Errorf("a busy node has the pace %+v", pace)
+	}
+	if pace := write(1, time.Millisecond); pace != (reactor.Pace{}) {
+		t.Errorf("a node that is busy with one group has the pace %+v", pace)
+	}
+	write(40, time.Millisecond)
 	now += time.Second
 	if p.update(now); p.pace != (reactor.Pace{}) {
 		t.Errorf("after a quiet second, the pace is %+v", p.pace)

@@ -178,11 +178,14 @@ func (s *shard) deliver() {
 		s.host.Down(node)
 	}
 	s.mail.downs = nil
+	commands := 0
 	for i, req := range s.mail.requests {
 		last := len(s.mail.requests) - 1
 		request.Expect(s.mail.requests[min(i+4, last)], s.mail.requests[min(i+8, last)])
+		commands += req.Commands()
 		s.host.Submit(req)
 	}
+	s.node.pacer.noteCommands(commands)
 	s.mail.requests = emptied(s.mail.requests)
 }
 
