@@ -89,10 +89,11 @@ type Node struct {
 	responders responders
 	clock      clock
 	sender     sender
-	neighbours *neighbours // the sender drives these four
+	neighbours *neighbours // the sender drives these five
 	condition  condition
 	gauge      gauge
 	pacer      pacer
+	syncTimer  syncTimer
 
 	// What one shard finds out holds for all.
 	wasReplaced, staleDisk atomic.Bool

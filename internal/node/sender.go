@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/core/world"
@@ -26,14 +27,17 @@ func (s *sender) run() {
 		return
 	}
 	n := s.node
-	n.store.Kick()
-
 	n.inbox.takeNews(&s.news)
 	t, now := n.clock.read(&s.settings)
+	untilSync := n.syncTimer.wait(now.Elapsed, n.pacer.pace.Round)
+	if untilSync == 0 {
+		n.store.Kick()
+	}
+
 	n.neighbours.beginTurn(now.Elapsed, &s.settings, &s.news)
 	wait := n.neighbours.endTurn(n.outbox.waiting())
 	n.outbox.flush()
-	s.task.WakeAt(t.Add(wait))
+	s.task.WakeAt(t.Add(min(wait, cmp.Or(untilSync, wait))))
 
 	n.condition.check(n, now.Running, s.settings.Tick())
 	n.gauge.check(n, now.Running)

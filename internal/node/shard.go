@@ -65,6 +65,7 @@ type holdings struct {
 // A shardDisk notes what one shard appends.
 type shardDisk struct {
 	disk.Disk
+	timer *syncTimer
 	last  disk.Ticket
 	wrote groupBits // the groups that have had entries in this turn
 }
@@ -74,11 +75,12 @@ func (d *shardDisk) Append(r disk.Record) disk.Ticket {
 		d.wrote.add(r.Group)
 	}
 	d.last = d.Disk.Append(r)
+	d.timer.note(&r)
 	return d.last
 }
 
 func newShard(n *Node, index int, settings world.Settings, groups []cluster.GroupID) *shard {
-	s := &shard{node: n, index: index, disk: shardDisk{Disk: n.store}}
+	s := &shard{node: n, index: index, disk: shardDisk{Disk: n.store, timer: &n.syncTimer}}
 	s.task = n.loops.NewTask(reactor.Work, s.turn)
 	s.world = &world.World{
 		Settings: settings, Now: world.Now{Boot: uptime.Boot()},
