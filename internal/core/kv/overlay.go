@@ -83,11 +83,15 @@ func (o *Overlay) Applied(index uint64) {
 	o.applied = index
 	o.holds.applied(index)
 	for range 2 {
-		full := len(o.young.ids) >= layerIDs || o.young.bytes >= layerBytes
-		if o.old.last > o.applied || !full && o.old.bytes < layerBytes {
+		if o.old.last > o.applied {
 			return
 		}
-		o.old.empty()
+		if o.old.last != 0 {
+			o.old.empty() // so that looking in it costs nothing
+		}
+		if len(o.young.ids) < layerIDs && o.young.bytes < layerBytes {
+			return
+		}
 		o.young, o.old = o.old, o.young
 	}
 }

@@ -179,11 +179,11 @@ func (s Items) With(it Item) Items {
 // Cut splits s after n items, or at its end.
 func (s Items) Cut(n int) (first, rest Items) {
 	for rest = s; n > 0 && len(rest) > 0; n-- {
-		for range 3 {
-			_, size := binary.Uvarint(rest)
-			rest = rest[max(size, 0):]
+		at := 0
+		for numbers := 3; numbers > 0 && at < len(rest); at++ {
+			numbers -= int(^rest[at] >> 7) // a varint's last byte lacks the top bit
 		}
-		_, rest, _ = cutBytes(rest)
+		_, rest, _ = cutBytes(rest[at:])
 	}
 	return s[:len(s)-len(rest)], rest
 }
