@@ -190,7 +190,7 @@ func (r *recovery) readAll() (err error) {
 // eachSnapshot calls do, in parallel, for the snapshots not known to be damaged.
 func (r *recovery) eachSnapshot(do func(*loaded) error) error {
 	var all errgroup.Group
-	all.SetLimit(max(runtime.GOMAXPROCS(0), 4))
+	all.SetLimit(runtime.GOMAXPROCS(0) + 4) // so many may wait for the disk
 	for _, l := range r.snapshots {
 		if l.damage == nil {
 			all.Go(func() error { return do(l) })
