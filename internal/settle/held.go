@@ -18,8 +18,14 @@ const (
 	lastingWait = 40 * time.Millisecond
 	queuePart   = 2
 
+	// surgeSpan takes the place of an idle node's span in a surge.
+	surgeSpan = 70 * time.Millisecond
+
 	// A busy node answers no sooner if the election timeout is below this.
 	shortestTimeout = 200 * time.Millisecond
+
+	// longQueue is more requests than chance leaves waiting for a credit of one or two.
+	longQueue = 64
 
 	// largeCost is that of 128 KiB.
 	largeCost = 1024
@@ -42,11 +48,15 @@ type held struct {
 type line []Ticket
 
 // Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
-// While the node has no queue, the client's own lag is added too, for each way: to send less would not shorten that.
+// Unless the group is overloaded, the client's own lag is added too, for each way: to send less would not shorten that.
+// In a surge the client takes less than it may. A long span then saves no request, and a failover needs two short rounds.
 func (g *Group[T]) Granted(grant flow.Grant) {
 	g.grant = grant
-	if !g.grant.Shortened() {
+	switch {
+	case !g.overloaded():
 		g.grant.Span += min(2*g.lag, g.timeout())
+	case g.member.surge:
+		g.grant.Span = min(grant.Span, surgeSpan+max(grant.Span-flow.Initial().Span, 0))
 	}
 }
 
@@ -313,14 +323,25 @@ func (g *Group[T]) lastingOverload() bool { return g.cfg.Impatient && g.member.o
 // turnAway reports whether a new request is refused at once.
 func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 	g.postIfDue(now)
-	if !g.lastingOverload() || r.state == loose {
-		return false
-	}
-	if queuePart*g.held.cost < g.credit.Limit(now, g.grant) && !(g.member.crowded && g.pooled(now)) {
+	if r.state == loose || !g.queueIsLong(now, r) {
 		return false
 	}
 	g.member.refused++
 	return true
+}
+
+// queueIsLong reports whether r would wait too long. Before an overload has shown itself in refusals, that must be beyond doubt:
+// the group serves, so slowly that its credit hardly grows, and the queue would take twice as long as r may wait.
+func (g *Group[T]) queueIsLong(now Time, r *Request[T]) bool {
+	if g.lastingOverload() {
+		return queuePart*g.held.cost >= g.credit.Limit(now, g.grant) || g.member.crowded && g.pooled(now)
+	}
+	if !g.cfg.Impatient || g.held.len < longQueue {
+		return false
+	}
+	saturated := 2*g.round >= g.grant.Span && now-g.progress < g.round && now-g.resumed > 2*g.timeout()
+	rounds := g.held.cost / max(g.credit.Limit(now, g.grant), g.used().cost)
+	return saturated && time.Duration(rounds)*g.round > 2*g.longestHold(r)
 }
 
 // shed refuses the held requests that have waited too long.

@@ -84,6 +84,7 @@ type member struct {
 	places   int  // unused
 	spare    bool // the pool has credit to lend
 	overload bool // it lasts
+	surge    bool // and more is refused than served
 	crowded  bool // a further request would wait long for a place
 }
 
@@ -129,7 +130,8 @@ func (m *member) post(now Time, outstanding load, own service, wants bool) (late
 	grant.Allowance *= p.groups
 	m.at, m.crowded = now, 2*len(p.waiting) > earned+1
 	m.spare = p.groups > 1 && p.outstanding.cost < p.credit.Limit(now, grant)
-	m.overload = servedPerRefusal*p.refused.Limit(now, memory) > p.served.Limit(now, memory)
+	served, refused := p.served.Limit(now, memory), p.refused.Limit(now, memory)
+	m.overload, m.surge = servedPerRefusal*refused > served, refused > served
 	return p.latest
 }
 

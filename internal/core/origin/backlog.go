@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/command"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
@@ -25,6 +26,22 @@ func (ws *writes) watchBacklog() {
 	if !ws.cancelling && ws.backlogIsDue() {
 		ws.cancelling = true
 		ws.room.removeIf(ws.inBacklog, func(req *request.Request) { ws.enqueue(req, req.Came) })
+		ws.stretchLastRound()
+	}
+}
+
+// stretchLastRound doubles the credit if that lets all the rest go. Their cancellations would take the same round.
+func (ws *writes) stretchLastRound() {
+	now, c := ws.w.Now.Running, &ws.credit
+	limit, needed := c.earned.Limit(now, c.grant), c.outstanding
+	most := 2 * max(limit, flow.Initial().Allowance)
+	for serial := ws.next; serial < ws.first+uint64(len(ws.queue)) && needed <= most; serial++ {
+		if p := ws.at(serial); p != nil {
+			needed += p.req.Cost()
+		}
+	}
+	if c.served > 0 && needed <= most {
+		c.earned.Served(now, 0, max(needed-limit, 0), c.grant)
 	}
 }
 

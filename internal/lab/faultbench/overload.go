@@ -63,12 +63,18 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	return t.row(result, void)
 }
 
-// surgeWorkers returns enough of the generator's workers for a rate, as far as the clients have cores.
-// It makes each value, even of a write that is then refused.
+// surgeWorkers returns enough of the generator's workers for a rate. They leave half of
+// the clients' cores to the connections and timers, which would otherwise wait behind them.
 func (cfg *Config) surgeWorkers(rate float64) int {
-	const bytesAsCostly = 4 << 10 // as the rest of an operation
-	needed := 1 + int(rate/recordingRate)*(1+cfg.ValueSize/bytesAsCostly)
-	return min(needed, runtime.NumCPU()-len(cfg.nodeCores))
+	const (
+		workerRate    = 400_000
+		bytesAsCostly = 4 << 10 // of a value, as the rest of an operation
+	)
+	needed := 1 + int(rate*float64(1+cfg.ValueSize/bytesAsCostly)/workerRate)
+	if cfg.Record {
+		needed = max(needed, 1+int(rate/recordingRate))
+	}
+	return min(max(needed, cfg.Clients), (runtime.NumCPU()-len(cfg.nodeCores)+1)/2)
 }
 
 // strikeForGood does the kind's harm to the hottest group's leader, and returns when it did.
