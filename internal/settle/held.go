@@ -284,12 +284,15 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 }
 
 // failoverIsDue reports whether r has met a change of leader, and is to be sent no more. Its verdict
-// is promised within two election timeouts, and the slowest recent round must fit before then, with half as much to spare.
+// is promised within two election timeouts, so a round must fit before then, with some to spare.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
-	timeout := g.timeout()
-	limit := timeout // while the new leader has served nothing
-	if g.progress > r.elected {
-		limit = max(g.timeForVerdict()-3*g.round/2, timeout/2)
+	needed := 3 * g.round / 2
+	if g.overloaded() { // the new leader's rounds grow, and the client may have heard of it late
+		needed = 2*g.round + g.lag
+	}
+	limit := max(g.timeForVerdict()-needed, g.timeout()/2)
+	if g.progress <= r.elected { // the new leader has served nothing
+		limit = min(limit, g.timeout())
 	}
 	return g.cfg.Impatient && r.elected != 0 && now-r.elected > limit
 }

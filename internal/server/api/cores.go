@@ -1,12 +1,12 @@
 package api
 
 import (
-	"container/heap"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
-	buffers "github.com/tallyhoe/verdict/internal/sys/heap"
+	"github.com/tallyhoe/verdict/internal/sys/heap"
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
@@ -31,12 +31,11 @@ const (
 // lets nobody starve, but would make little work wait for all of a burst of large work that has
 // begun. So the other half goes to the smallest work.
 type cores struct {
-	mu       sync.Mutex
-	free     int
-	waiting  coreQueue // by rank
-	smallest coreQueue // the same, by the size of the whole work
-	now      int64     // the rank that was served last
-	lead     int64     // bytes that the smallest have had beyond their half
+	mu      sync.Mutex
+	free    int
+	waiting []*coreWaiter // a pass over them costs less than the work of one
+	now     int64         // the rank that was served last
+	lead    int64         // bytes that the smallest have had beyond their half
 
 	// With one or two processors, none is sure to be idle. The one core then rests now and then.
 	rests         bool
@@ -63,11 +62,8 @@ func (cs *cores) takeForPiece(size, whole int) {
 		cs.mu.Unlock()
 		return
 	}
-	w := &coreWaiter{size: int64(size), granted: make(chan struct{})}
-	w.byRank = corePlace{waiter: w, key: cs.now + w.size}
-	w.bySize = corePlace{waiter: w, key: int64(whole)}
-	heap.Push(&cs.waiting, &w.byRank)
-	heap.Push(&cs.smallest, &w.bySize)
+	w := &coreWaiter{size: int64(size), whole: int64(whole), rank: cs.now + int64(size), granted: make(chan struct{})}
+	cs.waiting = append(cs.waiting, w)
 	cs.mu.Unlock()
 	<-w.granted
 }
@@ -97,53 +93,21 @@ func (cs *cores) passOn() {
 		cs.free, cs.lead = cs.free+1, 0
 		return
 	}
-	w := cs.smallest[0].waiter
+	var w *coreWaiter
 	if cs.lead < 0 {
+		w = slices.MinFunc(cs.waiting, func(a, b *coreWaiter) int { return cmp.Compare(a.whole, b.whole) })
 		cs.lead += w.size
 	} else {
-		w = cs.waiting[0].waiter
-		cs.now, cs.lead = w.byRank.key, cs.lead-w.size
+		w = slices.MinFunc(cs.waiting, func(a, b *coreWaiter) int { return cmp.Compare(a.rank, b.rank) })
+		cs.now, cs.lead = w.rank, cs.lead-w.size
 	}
-	heap.Remove(&cs.waiting, w.byRank.index)
-	heap.Remove(&cs.smallest, w.bySize.index)
+	cs.waiting = slices.DeleteFunc(cs.waiting, func(other *coreWaiter) bool { return other == w })
 	close(w.granted)
 }
 
 type coreWaiter struct {
-	byRank, bySize corePlace
-	size           int64
-	granted        chan struct{}
-}
-
-// A corePlace is a waiter's place in one coreQueue.
-type corePlace struct {
-	waiter *coreWaiter
-	key    int64
-	index  int
-}
-
-// A coreQueue is a heap, with the lowest key first.
-type coreQueue []*corePlace
-
-func (q coreQueue) Len() int           { return len(q) }
-func (q coreQueue) Less(i, j int) bool { return q[i].key < q[j].key }
-
-func (q coreQueue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *coreQueue) Push(place any) {
-	p := place.(*corePlace)
-	p.index = len(*q)
-	*q = append(*q, p)
-}
-
-func (q *coreQueue) Pop() any {
-	last := len(*q) - 1
-	p := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return p
+	size, whole, rank int64
+	granted           chan struct{}
 }
 
 // A workMutex is a connection's mutex. Its holder may also have a core, until
@@ -212,7 +176,7 @@ func grow(buf []byte, n int) []byte {
 	}
 	size := max(need, cap(buf)+cap(buf)/4)
 	if n > largeReply {
-		return appendInSteps(buffers.Buffer(size), buf)
+		return appendInSteps(heap.Buffer(size), buf)
 	}
 	return appendInSteps(make([]byte, 0, size), buf)
 }
