@@ -32,6 +32,7 @@ func TestClientsOfAllLanguagesConform(t *testing.T) {
 	s := conformance{site, startDrivers(t, site, patience), dialClient(t, site.Cluster, client.Options{})}
 	t.Run("calls", s.calls)
 	t.Run("carts that were left at each step", s.interruptedCarts)
+	t.Run("a cart that outlasts its holds", s.lateCart)
 	t.Run("a sale under faults", s.saleUnderFaults)
 	t.Run("an outage", s.outage)
 }
@@ -123,6 +124,26 @@ func (s conformance) interruptedCarts(t *testing.T) {
 			}
 			same(t, paused[0], result)
 		}
+	}
+}
+
+// The holds' time runs out while a cart is half sold. It is void only if this machine was too slow to lock them.
+func (s conformance) lateCart(t *testing.T) {
+	d := s.drivers["go"]
+	for ms := 200; ; ms *= 2 {
+		name := fmt.Sprint("late", ms)
+		expectStory(t, name, d, fmt.Sprintf(`hold - @ %d {@:a}:1 -> won 1
+			reserve - {@:b} @ 2 %[1]d 9 -> won 1
+			hold - @ %[1]d {@:b}:1 {@:b}:spare -> won 1`, ms))
+		next := s.takeSteps(t, strings.Fields(strings.ReplaceAll("{carts:3} open @ {@:a}:1 seat {@:b} 2 {@:b}:1 seat", "@", name)), 4)
+		if s.valueOf(t, "{"+name+":a}:1") != "sold:"+name {
+			same(t, s.takeSteps(t, next, 9), []string{"void"})
+			continue
+		}
+		eventually(t, "a hold outside the cart expires", func() bool { return s.valueOf(t, "{"+name+":b}:spare") == "" })
+		expectStory(t, name, d, "hold - bob 1000 {@:b}:1 -> lost\nfinish -> ok\npool {@:b} -> 9 2 0")
+		same(t, s.valueOf(t, "{"+name+":b}:1"), "sold:"+name)
+		return
 	}
 }
 

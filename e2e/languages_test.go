@@ -62,7 +62,7 @@ func inPython(t *testing.T, path string) []string {
 func inNode(t *testing.T, path string) []string {
 	needNodeModules(t, "clients/node")
 	dir := installed(t, "node", `npm pack --offline "$0/clients/node"; tar -xf ./*.tgz
-		mkdir node_modules; mv package node_modules/verdict-client; ln -s "$0/clients/node/node_modules/ioredis" node_modules`)
+		mkdir node_modules; mv package node_modules/verdict-client; ln -s "$0"/clients/node/node_modules/* node_modules`)
 	program := filepath.Join(dir, newID().String()+".mjs")
 	must(t, os.WriteFile(program, []byte(textOf(t, path)), 0o600))
 	return []string{"node", program}

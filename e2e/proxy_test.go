@@ -241,18 +241,22 @@ func TestProxyStartsBeforeItsClusterAndStopsGracefully(t *testing.T) {
 	dial(t, node.Addr).expect(answered, "GET", "n")
 }
 
-func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
-	t.Parallel()
-	v := startVault(t)
-	var own []string // those of a node will do
+// listenFlags gives a proxy the certificate and the users of a node.
+func (v vault) listenFlags() (own []string) {
 	for i, arg := range v.node.Argv() {
 		if strings.HasPrefix(arg, "--tls-") || arg == "--users" {
 			own = append(own, strings.Replace(arg, "--tls-", "--listen-", 1), v.node.Argv()[i+1])
 		}
 	}
+	return own
+}
+
+func TestProxyHasTLSAndUsersOnBothSides(t *testing.T) {
+	t.Parallel()
+	v := startVault(t)
 	through := func(proxysRole auth.Role) vault {
 		p, front := newSidecar(t), v
-		p.start(v.Addrs(), append(v.Access(proxysRole).Flags(), own...)...)
+		p.start(v.Addrs(), append(v.Access(proxysRole).Flags(), v.listenFlags()...)...)
 		web := http.Client{Transport: &http.Transport{TLSClientConfig: v.trust, DisableKeepAlives: true}}
 		eventually(t, "the proxy is ready", func() bool {
 			reply, err := web.Head("https://" + p.admin + "/readyz")

@@ -1,5 +1,6 @@
 // Connections to the proxy. The proxy sees a command through nodes' failures, and this through the proxy's own.
 import { setTimeout as sleep } from "node:timers/promises";
+import slotOf from "cluster-key-slot";
 import { Redis } from "ioredis";
 
 /** The command is wrong or not allowed. This call changed nothing. */
@@ -11,11 +12,15 @@ export class Trimmed extends Refused {}
 /** A read got no answer in time. */
 export class Unavailable extends Error {}
 
-const MAX_IDLE = 1024;
+// Replies come in order, so a command whose group waits holds up all behind it. A group is a range of slots,
+// so each of 64 ranges has a connection. One for each command would not survive a burst (journal 141).
+const SLOTS = 16384, RANGES = 64;
 
 export class Connections {
-  /** @type {Redis[]} */
-  #idle = [];
+  /** @type {Redis[]} those of the ranges, and then those of CHANGES, which blocks */
+  #connections = [];
+  /** @type {Set<number>} */
+  #blocked = new Set();
   #closed = false;
   #connect;
   #timeoutMs;
@@ -30,7 +35,7 @@ export class Connections {
 
   close() {
     this.#closed = true;
-    for (const connection of this.#idle.splice(0)) connection.disconnect();
+    this.#connections.forEach((connection) => connection.disconnect());
   }
 
   /**
@@ -61,23 +66,43 @@ export class Connections {
     }
   }
 
-  /**
-   * Each command has a connection to itself. Replies come in order, so one whose group waits would hold up all behind it.
-   * @param {string} name @param {(string | number)[]} args @returns {Promise<any>}
-   */
+  /** @param {string} name @param {(string | number)[]} args @returns {Promise<any>} */
   async #send(name, args) {
-    while (this.#idle.at(-1)?.status === "end") this.#idle.pop();
-    const connection = this.#idle.pop() ?? this.#connect();
-    let keep = false;
+    const place = name === "CHANGES" ? this.#block() : Math.floor(slotOf(keyOf([name, ...args])) * RANGES / SLOTS);
+    if (this.#connections[place]?.status === "end") delete this.#connections[place];
+    const connection = this.#connections[place] ??= this.#connect();
     try {
-      const reply = await connection.call(name, args);
-      keep = !this.#closed && this.#idle.length < MAX_IDLE;
-      return reply;
+      return await connection.call(name, args);
+    } catch (e) {
+      const broken = /** @type {Error} */ (e).name !== "ReplyError";
+      if (broken && this.#connections[place] === connection) {
+        delete this.#connections[place];
+        connection.disconnect();
+      }
+      throw e;
     } finally {
-      if (keep) this.#idle.push(connection);
-      else connection.disconnect();
+      this.#blocked.delete(place);
     }
   }
+
+  /** Takes the place of a connection that no other command uses. */
+  #block() {
+    let place = RANGES;
+    while (this.#blocked.has(place)) place++;
+    this.#blocked.add(place);
+    return place;
+  }
+}
+
+/**
+ * Returns a command's first key. It only chooses a connection, so a wrong guess does no harm.
+ * @param {(string | number)[]} words @returns {string}
+ */
+function keyOf(words) {
+  const name = String(words[0]).toUpperCase();
+  if (name === "REQ") return keyOf(words.slice(2));
+  if (name.startsWith("EVAL") || name === "SCANV" || words[1] === "THEN") return String(words[3]);
+  return String(words[name === "TXN" || name === "MSETEX" ? 2 : 1]);
 }
 
 /** @param {unknown[]} verdict */

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/client"
+	"github.com/tallyhoe/verdict/internal/lab/load"
 )
 
 const (
@@ -64,7 +65,7 @@ func (s *sale) sellShow(ctx context.Context) error {
 	if err := s.audit(ctx); err != nil {
 		return err
 	}
-	s.setAudit(fmt.Sprintf("Sold out. All %d buyers who were told so have their seat.", len(s.sales)))
+	s.setAudit(fmt.Sprintf("Sold out, and read back: each of %s confirmed seats belongs to its buyer.", load.Commas(int64(len(s.sales)))))
 	sleep(ctx, betweenShows)
 	for !s.seats.allAre(free) && ctx.Err() == nil {
 		s.empty(ctx)
