@@ -21,13 +21,17 @@ const (
 // afterglow is how long after its last step a controller keeps up the quick pace.
 const afterglow = 5 * time.Second
 
-// A round costs a call to each node, so large clusters have fewer rounds.
+// A round costs a call to each node and a report on each replica, so large clusters have fewer rounds.
 func busyInterval(m *cluster.Map) time.Duration {
 	return time.Duration(50+len(m.Nodes)) * time.Millisecond
 }
 
+func roundInterval(m *cluster.Map) time.Duration {
+	return max(busyInterval(m), time.Duration(len(m.Groups)*m.Replicas/16)*time.Millisecond)
+}
+
 func idleInterval(m *cluster.Map) time.Duration {
-	return time.Duration(1000+4*len(m.Nodes)) * time.Millisecond
+	return time.Duration(max(1000+4*len(m.Nodes), len(m.Groups)*m.Replicas)) * time.Millisecond
 }
 
 // A controller brings the groups to where the map intends them, in rounds: ask
@@ -79,7 +83,7 @@ func (c *controller) run(ctx context.Context) {
 		if err := c.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errConflict) {
 			c.log.Warn("placement is held up", "err", err)
 		}
-		if !sleep.For(ctx, busyInterval(c.cached())) {
+		if !sleep.For(ctx, roundInterval(c.cached())) {
 			return
 		}
 		if time.Since(c.stepped) > afterglow {

@@ -9,6 +9,7 @@ import (
 // Wishes are what a host asks of the monitor, which it may only read itself.
 type Wishes struct {
 	Echoes     bool          // from the quiet neighbours, so that [Monitor.Unanswered] is current
+	Heartbeats bool          // echoes as often as heartbeats, for which they stand while groups sleep
 	Comparison time.Duration // a reading of some neighbour's clock at this time or later: see [Monitor.ComparedSince]
 }
 
@@ -17,15 +18,16 @@ func (m *Monitor) Grant(w *Wishes) {
 	witnesses := 0
 	if m.compared < w.Comparison {
 		witnesses = 3
-	} else if !w.Echoes {
+	} else if !w.Echoes && !w.Heartbeats {
 		return
 	}
 	for _, p := range m.peers {
-		quiet := p.asked == 0 && m.now-p.heard >= lease.Beat
-		p.pingNow = p.pingNow || w.Echoes && quiet
+		quiet := m.now - p.heard
+		wanted := w.Echoes && quiet >= lease.Beat || w.Heartbeats && quiet >= m.ceiling/8
+		p.pingNow = p.pingNow || wanted && p.asked == 0
 		if witnesses > 0 && !p.silent {
 			p.pingNow, witnesses = p.pingNow || p.witness.stamp == 0 || m.now-p.pinged >= lease.Beat, witnesses-1
 		}
 	}
-	w.Echoes = false
+	w.Echoes, w.Heartbeats = false, false
 }

@@ -21,6 +21,7 @@ const (
 	SnapshotLevel Level = 8 // snapshot files
 	StateLevel    Level = 8 // a group's state in snapshots and backups
 
+	SleepLevel    Level = 9 // offers to sleep on heartbeats
 	SyncMarkLevel Level = 9 // fences on peer messages, without which no sync mark counts
 
 	DifferenceLevel Level = 9 // maps travel as differences, and a new leader makes no new map

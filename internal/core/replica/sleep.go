@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyhoe/verdict/internal/core/world"
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+)
+
+// This file makes many groups cheap: the echoes between two nodes stand for the heartbeats of all their groups.
+//
+// A leader offers that in a heartbeat, and a follower agrees in its reply, each for about a second.
+// A replica whose peers are heard in this way is calm, and runs one tick in CalmTicks. A leader
+// whose followers also know that its whole log is committed is asleep, and sends no heartbeats.
+// The next entry ends that, so a write wakes the group without a message of its own.
+//
+// This only decides when a member counts as heard. No commit, vote or read rests on that.
+
+// CalmTicks is how many ticks are run as one for a replica that is [Replica.Calm].
+const CalmTicks = 5
+
+// A sleep is an agreement between a leader and one follower. The zero value is none.
+type sleep struct {
+	commit uint64 // the other's commit index
+	until  time.Duration
+}
+
+// agreeToSleep returns an agreement that lasts for so many election timeouts after the next idle stamp is due.
+// So a replica that stops while its node runs on is found out.
+func (r *Replica) agreeToSleep(commit uint64, timeouts time.Duration) sleep {
+	return sleep{commit, r.w.Now.Running + idleStamp + timeouts*r.w.ElectionTimeout}
+}
+
+func (r *Replica) holds(s sleep) bool { return s.commit != 0 && r.w.Now.Running < s.until }
+
+// sleepField returns [message.Raft.Sleep] for a heartbeat or its reply.
+func (r *Replica) sleepField() uint64 {
+	if r.w.GroupsSleep() && r.maySleep() && (r.lead != nil || r.holds(r.leader.sleep)) {
+		return r.state.Commit
+	}
+	return 0
+}
+
+// hearSleepOffer takes the offer in a heartbeat. A follower's agreement outlasts its leader's.
+func (r *Replica) hearSleepOffer(commit uint64) {
+	r.leader.sleep = sleep{}
+	if commit != 0 && r.maySleep() && r.w.Health.SinceEcho(r.nodeOf(r.leader.id)) < r.w.ElectionTimeout/2 {
+		r.leader.sleep = r.agreeToSleep(commit, 2)
+	}
+}
+
+// maySleep reports whether the replica has nothing to tell the others of itself.
+func (r *Replica) maySleep() bool { return r.doubt.Trusted() && r.w.Short == 0 && !r.unfit() }
+
+// everyFollower reports whether ok holds for all but those whose nodes are down.
+func (r *Replica) everyFollower(ok func(*peer) bool) bool {
+	for _, m := range r.sm.Members.List {
+		switch {
+		case m.Replica == r.id:
+		case r.active(m.Replica):
+			if !ok(r.lead.peer(m.Replica)) {
+				return false
+			}
+		case !r.w.Health.Silent(m.Node):
+			return false
+		}
+	}
+	return true
+}
+
+// Calm reports whether no timer needs the next CalmTicks ticks. Ask after each Flush.
+func (r *Replica) Calm() bool {
+	if !r.w.GroupsSleep() || !r.maySleep() || r.sender.Active() || r.replies.Busy() || r.behind() || len(r.reads.closing) > 0 {
+		return false
+	}
+	if r.lead == nil {
+		return r.holds(r.leader.sleep) && !r.w.Health.Silent(r.nodeOf(r.leader.id))
+	}
+	if !r.established() || r.sm.KV.VersionsAhead() || r.node.BasicStatus().LeadTransferee != 0 {
+		return false
+	}
+	return r.everyFollower(func(p *peer) bool {
+		return r.holds(p.sleep) && p.trusted && !r.w.Health.Silent(r.nodeOf(p.id)) && p.match >= r.horizon.index
+	})
+}
+
+// SkipTicks says that the next tick is the last of CalmTicks.
+func (r *Replica) SkipTicks() { r.ticks += CalmTicks - 1 - r.ticks%CalmTicks }
+
+// ExpiresSoon reports whether the replica leads, and a key may fall due between two calm ticks. It then needs a Flush at every tick.
+func (r *Replica) ExpiresSoon() bool {
+	if r.lead == nil {
+		return false
+	}
+	next := r.sm.KV.NextExpiry()
+	return next != 0 && next-r.stopwatch.Now() <= r.w.ElectionTimeout.Milliseconds()
+}
+
+// asleep reports whether the replica leads, and has no need of heartbeats.
+func (r *Replica) asleep() bool {
+	if r.lead == nil || r.reads.queue.Len() > 0 || !r.Calm() {
+		return false
+	}
+	last := r.log.last().Index
+	return r.everyFollower(func(p *peer) bool { return p.sleep.commit == last && p.match == last })
+}
+
+// hearEchoes counts the members that sleep as heard when their nodes were.
+func (r *Replica) hearEchoes() {
+	if r.lead == nil {
+		if r.holds(r.leader.sleep) {
+			r.leader.heard = max(r.leader.heard, r.lastEcho(r.leader.id))
+		}
+		return
+	}
+	for _, p := range r.lead.peers {
+		if r.holds(p.sleep) {
+			p.heard = max(p.heard, r.lastEcho(p.id))
+		}
+	}
+}
+
+func (r *Replica) lastEcho(id cluster.ReplicaID) time.Duration {
+	return max(r.w.Now.Running-r.w.Health.SinceEcho(r.nodeOf(id)), world.Never)
+}
+
+// keepSleepersClocks lets the clocks of the followers that sleep count for a stamp. Otherwise the leader's alone would move an idle group's time.
+func (r *Replica) keepSleepersClocks() {
+	for _, p := range r.lead.peers {
+		if r.holds(p.sleep) && r.active(p.id) {
+			r.clock.Keep(p.id)
+		}
+	}
+}
+
+// Wake has a sleeping follower ask for a heartbeat, and time out if none comes. Call it when some node doubts the leader.
+func (r *Replica) Wake() {
+	if !r.holds(r.leader.sleep) {
+		return
+	}
+	r.w.Mark("sleep.doubted")
+	r.hearEchoes()
+	r.leader.sleep = sleep{}
+	r.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.id)), To: new(uint64(r.leader.id)), Term: new(r.state.Term)})
+}
