@@ -54,6 +54,11 @@ func TestAFolderAndABackupOfEveryReleasedFormatOpenWhole(t *testing.T) {
 			c := startCluster(t, local.Config{Nodes: 1, Groups: 2, Backup: filepath.Join(dir, "backup")})
 			expectOldSale(t, c.Addrs()[0], format, 0)
 		})
+		run("regrouped backup", func(t *testing.T, dir string) {
+			heavy(t)
+			c := startCluster(t, local.Config{Nodes: 1, Groups: 1 + format%2*4, Regroup: true, Backup: filepath.Join(dir, "backup")})
+			expectOldSale(t, c.Addrs()[0], format, 0)
+		})
 		run("outcomes", func(t *testing.T, dir string) { expectOldOutcomes(t, dir, format) })
 	}
 }

@@ -32,7 +32,7 @@ A name that you choose as well can be in the nodes' settings from the start.`,
 	r := newSlowRemote(cmd, 2*time.Minute)
 	var req server.InitRequest
 	addFoundingFlags(cmd, &req)
-	cmd.Flags().IntVar(&req.Groups, "groups", 64, "consensus groups; this cannot be changed later")
+	cmd.Flags().IntVar(&req.Groups, "groups", 64, "consensus groups; only a restore can change this later")
 	cmd.Flags().BoolVar(&req.IfNeeded, "if-needed", false, "succeed, and change nothing, if the nodes already form the cluster that --cluster names")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -15,13 +15,16 @@ func init() {
 		Use:   "restore FILE",
 		Short: "Found a new cluster from a backup",
 		Long: `Found a new cluster from a backup, on any number of running, empty nodes, in place of
-'verdict init'. It has as many groups as the old one. A damaged backup is refused
+'verdict init'. It has as many groups as the old one, or --groups. A damaged backup is refused
 before anything is sent. A setting that neither this command nor the nodes' flags give
 is taken from the backup. With - for FILE it reads standard input; damage is then found
 on the way, but still before any node has written anything.
 
 Stop the old cluster first. Writes made after the backup are lost, and their request
 IDs get EXPIRED. So do new IDs for about a minute, since they look just the same.
+
+With another number of groups, keys keep their versions and the time that they had
+left, but no outcome is kept: every request ID of the old cluster gets EXPIRED.
 
 If the file was salvaged, the new cluster succeeds the old one: an old node that dials
 a new one stops for good. The restore of an ordinary backup stops nothing.`,
@@ -31,6 +34,7 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 	r := newSlowRemote(cmd, time.Hour)
 	var req server.InitRequest
 	addFoundingFlags(cmd, &req)
+	cmd.Flags().IntVar(&req.Groups, "groups", 0, "consensus groups (default: as in the backup)")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		req.Settings = chosenSettings(cmd.Flags())

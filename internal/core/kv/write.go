@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -88,7 +89,10 @@ func (s *State) ReportExpired(since int64, report func(key []byte, was Key)) (ok
 		}
 	})
 	slices.SortFunc(all, func(a, b expiry) int {
-		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.version, b.version))
+		if order := cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.version, b.version)); order != 0 {
+			return order
+		}
+		return bytes.Compare(k.records.at(a.ref).key(), k.records.at(b.ref).key()) // keys that a restore has merged may share a version
 	})
 	for _, e := range all {
 		rec := k.records.at(e.ref)

@@ -146,9 +146,12 @@ func (c *Cluster) found(ctx context.Context) error {
 	for _, n := range c.Nodes() {
 		peers = append(peers, n.AdvertisedPeer)
 	}
-	subcommand, source := "init", "--groups="+strconv.Itoa(c.cfg.Groups)
+	subcommand, args := "init", []string{"--nodes", strings.Join(peers, ","), "--replicas", strconv.Itoa(c.cfg.Replicas)}
 	if c.cfg.Backup != "" {
-		subcommand, source = "restore", c.cfg.Backup
+		subcommand, args = "restore", append(args, c.cfg.Backup)
+	}
+	if c.cfg.Backup == "" || c.cfg.Regroup {
+		args = append(args, "--groups", strconv.Itoa(c.cfg.Groups))
 	}
 	// The nodes record their addresses as soon as init reaches them, so the layout must come first.
 	interrupted := c.founding
@@ -156,7 +159,7 @@ func (c *Cluster) found(ctx context.Context) error {
 	if err := c.writeLayout(); err != nil {
 		return err
 	}
-	_, err := c.Run(ctx, subcommand, source, "--nodes", strings.Join(peers, ","), "--replicas", strconv.Itoa(c.cfg.Replicas))
+	_, err := c.Run(ctx, subcommand, args...)
 	finishedBefore := err != nil && interrupted && strings.Contains(err.Error(), "already belongs to cluster")
 	if err != nil && !finishedBefore {
 		return err

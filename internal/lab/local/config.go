@@ -31,7 +31,8 @@ type Config struct {
 
 	Memory int64 // bytes that the nodes divide among them; 0 lets each reckon with the whole machine
 
-	Backup string // a file to found the cluster from, which must have as many Groups
+	Backup  string // a file to found the cluster from, which must have as many Groups
+	Regroup bool   // unless this is set
 
 	// A cluster that is resumed keeps those of its settings that are zero here.
 	ElectionTimeout time.Duration // 200 ms

@@ -48,6 +48,9 @@ func AppendDeletedKey(dst []byte, pool uint64) []byte {
 // PoolOfHold returns the ID in the key of a Hold.
 func PoolOfHold(key []byte) uint64 { return number(key, len(reserved)) }
 
+// TokenOfHold returns the token in the key of a Hold.
+func TokenOfHold(key []byte) []byte { return key[min(len(key), len(reserved)+8):] }
+
 // PoolOfDeleted returns the ID in the key of a DeletedPool.
 func PoolOfDeleted(key []byte) uint64 { return number(key, len(reserved)+8) }
 

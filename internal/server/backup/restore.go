@@ -23,7 +23,7 @@ const uploads = 16
 // restore founds a cluster from the groups that read gives, which it asks for in order. The nodes
 // keep what they are sent in memory, and write nothing until every one of them has it all.
 func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, read groupReader, progress Progress) (*server.Charter, error) {
-	req.Groups, req.Succeeds, req.Clock = h.Groups, h.Ends, time.Now().UnixMilli()
+	req.Groups, req.Succeeds, req.Clock = cmp.Or(req.Groups, h.Groups), h.Ends, time.Now().UnixMilli()
 	if h.Settings.Version != 0 {
 		req.BackedUp = h.Settings.Choices()
 	}
@@ -31,6 +31,7 @@ func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, rea
 	if err := ask(ctx, "", "restore-plan", req, c); err != nil {
 		return nil, err
 	}
+	read = regroup(read, h.Groups, req.Groups, c.Restored)
 	if err := uploadAll(ctx, ask, c, read, progress); err != nil {
 		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}

@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/effect"
+)
+
+// This file builds the State of a group from those of a cluster that had another number of groups.
+//
+// Outcomes are not carried over. They name no key, and an ID may have different ones in two groups.
+// Every ID that they could have is fenced off instead.
+
+// NewRegrouped returns an empty State, with the arguments of [New], that is to [State.Inherit] from
+// groups which have ended by the Unix millisecond now. It must be reopened before it is used.
+func NewRegrouped(g cluster.GroupID, mem Memory, seed uint64, now int64) *State {
+	s := New(g, mem, seed)
+	s.keys.salt, s.stopwatch = seed|1, now
+	s.Reopen(now, 0)
+	return s
+}
+
+// Inherit readies s to take keys from old. Its time, fence and versions then lie above all that old can have given out.
+func (s *State) Inherit(old *State) {
+	s.fence, s.keys.version = max(s.fence, old.Floor()), max(s.keys.version, old.keys.version)
+	s.Reopen(old.time, 0)
+}
+
+// Distribute copies each key to the State that to returns for its slot, which must have inherited from s.
+// Keys keep their versions and the time that they have left, and holds go with their pools. It fails if to returns nil.
+func (s *State) Distribute(to func(slot int) *State) (ok bool) {
+	type movedPool struct {
+		to *State
+		id uint64
+	}
+	pools := map[uint64]movedPool{}
+	for rec := range s.liveRecords {
+		if rec.keyType().Hidden() {
+			continue
+		}
+		dst, k := to(cluster.Slot(rec.key())), rec.state()
+		if dst == nil {
+			return false
+		}
+		if k.Type == effect.Pool { // a pool from another group may have the same ID
+			pool := effect.PoolOf(k.Value)
+			moved := movedPool{dst, dst.takeVersion()}
+			pools[pool.ID] = moved
+			pool.ID = moved.id
+			k.Value = pool.Append(nil)
+		}
+		dst.adopt(rec.key(), k, s.stopwatch)
+	}
+	for rec := range s.liveRecords {
+		if rec.keyType() != effect.Hold {
+			continue
+		}
+		if pool, ok := pools[effect.PoolOfHold(rec.key())]; ok {
+			pool.to.adopt(effect.AppendHoldKey(nil, pool.id, effect.TokenOfHold(rec.key())), rec.state(), s.stopwatch)
+		}
+	}
+	return true
+}
+
+func (s *State) liveRecords(yield func(record) bool) {
+	for _, class := range s.keys.records.classes {
+		for i := range class.len {
+			if rec := record(class.at(i)); rec.liveAt(s.stopwatch) && !yield(rec) {
+				return
+			}
+		}
+	}
+}
+
+func (s *State) takeVersion() uint64 {
+	s.keys.version++
+	return s.keys.version
+}
+
+// adopt stores a key from a State whose stopwatch has the given reading.
+func (s *State) adopt(key []byte, k Key, reading int64) {
+	if k.Deadline != 0 {
+		k.Deadline += s.stopwatch - reading
+	}
+	p := s.keys.find(key, s.stopwatch)
+	for s.keys.withVersion(p.hash, k.Version) != 0 { // deltas and differences name a record by these two
+		k.Version = s.takeVersion()
+	}
+	s.keys.store(p, key, edit{tail: k.Value, deadline: k.Deadline, of: k.Type}, k.Version)
+}
