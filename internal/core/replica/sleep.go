@@ -12,8 +12,8 @@ import (
 // This file makes many groups cheap: the echoes between two nodes stand for the heartbeats of all their groups.
 //
 // A leader offers that in a heartbeat, and a follower agrees in its reply, each for about a second.
-// A replica whose peers are heard in this way is calm, and runs one tick in CalmTicks. A leader
-// whose followers also know that its whole log is committed is asleep, and sends no heartbeats.
+// A follower that hears its leader in this way is calm, and runs one tick in CalmTicks. So is a leader
+// whose followers know that its whole log is committed. That sends no heartbeats, and the group sleeps.
 // The next entry ends that, so a write wakes the group without a message of its own.
 //
 // This only decides when a member counts as heard. No commit, vote or read rests on that.
@@ -54,12 +54,13 @@ func (r *Replica) hearSleepOffer(commit uint64) {
 // maySleep reports whether the replica has nothing to tell the others of itself.
 func (r *Replica) maySleep() bool { return r.doubt.Trusted() && r.w.Short == 0 && !r.unfit() }
 
-// everyFollower reports whether ok holds for all but those whose nodes are down.
+// everyFollower reports whether ok holds for all but those whose nodes are down. One of those may still hear
+// the leader, so it counts for a timeout longer, in which heartbeats tell it that it is not heard.
 func (r *Replica) everyFollower(ok func(*peer) bool) bool {
 	for _, m := range r.sm.Members.List {
 		switch {
 		case m.Replica == r.id:
-		case r.active(m.Replica):
+		case r.w.Since(r.lead.peer(m.Replica).heard) < 2*r.w.ElectionTimeout:
 			if !ok(r.lead.peer(m.Replica)) {
 				return false
 			}
@@ -76,14 +77,26 @@ func (r *Replica) Calm() bool {
 		return false
 	}
 	if r.lead == nil {
-		return r.holds(r.leader.sleep) && !r.w.Health.Silent(r.nodeOf(r.leader.id))
+		return r.holds(r.leader.sleep) && r.heardLately(r.leader.id, r.leader.heard)
 	}
-	if !r.established() || r.sm.KV.VersionsAhead() || r.node.BasicStatus().LeadTransferee != 0 {
+	last := r.log.last().Index
+	if r.sm.Applied.Index < last || r.sm.KV.VersionsAhead() || !r.HearsFollowers() {
 		return false
 	}
-	return r.everyFollower(func(p *peer) bool {
-		return r.holds(p.sleep) && p.trusted && !r.w.Health.Silent(r.nodeOf(p.id)) && p.match >= r.horizon.index
+	informed := r.everyFollower(func(p *peer) bool { return p.sleep.commit == last && p.match == last })
+	return informed && r.node.BasicStatus().LeadTransferee == 0
+}
+
+// HearsFollowers reports whether the replica leads, and hears by echoes each follower that is not down.
+func (r *Replica) HearsFollowers() bool {
+	return r.w.GroupsSleep() && r.established() && r.everyFollower(func(p *peer) bool {
+		return r.holds(p.sleep) && p.trusted && r.heardLately(p.id, p.heard)
 	})
+}
+
+// heardLately reports whether a member that was last heard then cannot time out before the next calm tick.
+func (r *Replica) heardLately(id cluster.ReplicaID, heard time.Duration) bool {
+	return r.w.Since(heard) < r.w.ElectionTimeout-CalmTicks*r.w.Tick() && !r.w.Health.Silent(r.nodeOf(id))
 }
 
 // SkipTicks says that the next tick is the last of CalmTicks.
@@ -99,13 +112,7 @@ func (r *Replica) ExpiresSoon() bool {
 }
 
 // asleep reports whether the replica leads, and has no need of heartbeats.
-func (r *Replica) asleep() bool {
-	if r.lead == nil || r.reads.queue.Len() > 0 || !r.Calm() {
-		return false
-	}
-	last := r.log.last().Index
-	return r.everyFollower(func(p *peer) bool { return p.sleep.commit == last && p.match == last })
-}
+func (r *Replica) asleep() bool { return r.lead != nil && r.reads.queue.Len() == 0 && r.Calm() }
 
 // hearEchoes counts the members that sleep as heard when their nodes were.
 func (r *Replica) hearEchoes() {
