@@ -40,6 +40,24 @@ The placement group still stores each map whole, and each node still saves it wh
 At an eighth of the size on four cores, one run each: 30 nodes joined 10 in 1.1 s and 17 MB before, and in 0.5 s and 2.6 MB now.
 In the seconds after a kill, 125 nodes dialled 450 to 580 times a second before. Now it is 80, and none while idle.
 
+At full size, on 32 cores. The two columns are from different sittings, not in turn, and 2fe7d86b has other changes too. Each figure is one run.
+Nodes had the timer slack of [journal 134](134-a-fleet-that-is-short-of-cores.md) only in the second, unless it says "exact".
+
+| | 7ce2934a | 2fe7d86b | Bar |
+|---|---|---|---|
+| 240 nodes join 80: seconds | 40.8 | 3.3; exact 4.6 | 15 |
+| Maps; nodes counted as replaced | 242; 0 | 7; 0. Exact 14; 0 | none replaced |
+| Elections; failed writes | 127; 90 | 16; 0. Exact 37; 23 | no election: **missed** |
+| 64 groups move: seconds; failed writes; new terms | 10.1 (profiled); 49; 69 | 4.8; 1; 69 | |
+| 1,000 nodes are ready, seconds | failed | 18 | 30 |
+| Idle cores, 6 to 12 s later | | 16.3 | 6: **missed** |
+| Elections in those 6 s; in the 6 s after a kill | | 4; 2 | one for the kill: **missed** |
+| 30,000 TLS connections: seconds; elections | 2.9; 0 | 3.4; 24 | 10; no election: **missed** in the second |
+
+**The misses.** The host kept the cores waiting for 88 s in all during the 31 s of the joins, connections and moves. At a quarter of the size, the one election that was seen in a join's logs followed a suspicion while new processes took the cores.
+That is the likely cause here too, but was not checked, and the 24 may be a regression. The 1,000 nodes were not at rest: they sent 25 MB/s, where 125 send 0.6.
+Probably the elections kept the controller at its quick pace, at which it still asks every node each second. At rest, 125 nodes take 0.9 cores, which would be 7 for 1,000.
+
 ## Tests that changed
 
 None.

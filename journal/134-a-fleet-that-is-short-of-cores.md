@@ -44,6 +44,20 @@ An idle node with one thread woke about 710 times a second. 520 of those were Go
 `lab/local` sets this slack for more than four nodes a core, where it already gives each one thread. **It is the launcher's gain, not the node's:** a node with cores of its own should have exact timers.
 `bench fleet --exact-timers` leaves it out. What remains has no one cause: Go's scheduler 21%, its monitor 15%, the sender 15%, the shard 11%. Only fewer ticks and heartbeats would cut it much.
 
+## At full size
+
+320 nodes on 32 cores, held to 4 for 20 s, at 2fe7d86b. Median and p99 of the writes, in ms:
+
+| | Before | Sent 3 to 4 s after | 5 to 6 s after | 9 to 10 s after |
+|---|---|---|---|---|
+| Exact timers, a noisy host | 18.8, 52 | 35.8, 166 | 13.2, 56 | 8.4, 71 |
+| Exact timers | 13.5, 32 | 7.5, 28 | 5.8, 27 | 4.3, 25 |
+| With slack | 12.0, 27 | 6.4, 26 | 5.6, 25 | 4.2, 25 |
+| Exact, and a starved node asks only the leader for a timeout (not kept) | 13.2, 29 | 9.8, 30 | 7.7, 50 | 5.4, 27 |
+
+The bar holds, and no write that was sent after the fourth second failed. "Before" is 4 to 9 s after the load began, when many writes still need a dial.
+While the fleet is held it serves under 1% of the writes, and still dials 6,700 to 10,300 times a second. So the changes to dialling show no gain at this size. About 200 new terms follow.
+
 ## Tests that changed
 
 None.
