@@ -23,6 +23,7 @@ const (
 	manyClients     = 1000
 	manyClientsRate = 30_000
 	mostPerCall     = 1.2 // commands of any kind
+	leastPerCall    = 0.9 // or the clients did not keep up
 )
 
 // commands returns the kind that counts what many Go clients send after a fault.
@@ -105,6 +106,7 @@ func (t *trial) countAfterFaults(do harm, counter *commandCounter, rate float64)
 	}
 	row := &impact.Row{Count: t.Count, Note: fmt.Sprint("at worst ", worst)}
 	row.Require("commands", worst.perCall() <= mostPerCall)
+	row.Require("unserved", worst.perCall() >= leastPerCall)
 	return row, nil
 }
 
