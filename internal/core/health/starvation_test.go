@@ -88,3 +88,15 @@ func TestEachSpellOfStarvationDemotesANodeAndItIsWeakBetweenThem(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsMostlyStoppedStaysDemotedThoughTheOthersWaitForCoresToo(t *testing.T) {
+	m := newMesh()
+	m.echoing = true
+	crowded := firstAndRest(coreUse{1, 0.15}, coreUse{1, 0.15})
+	m.work(2*time.Second, crowded, m.anyAgreed)
+	m.stalled = func(id cluster.NodeID) bool { return id == 1 && m.now%(100*ms) < 70*ms }
+	m.work(2*time.Second, crowded, func() bool { return false })
+	if took := m.work(2*time.Second, crowded, func() bool { return !m.agreed() }); took != never {
+		t.Errorf("it is not suspected after %v", took)
+	}
+}
