@@ -48,7 +48,12 @@ func (r *remote) admin(ctx context.Context, verb string, arg, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	access := engine.Options{TLS: o.TLS, Username: o.Username, Password: o.Password, Names: resolver, ConnectTimeout: r.connectTimeout}
-	answer, err := engine.AdminAny(ctx, r.addrs, access, verb, func() []byte { return redate(arg, text) })
+	var answer []byte
+	if r.kept != nil {
+		answer, err = r.kept.Call(ctx, r.addrs[0], access, verb, text)
+	} else {
+		answer, err = engine.AdminAny(ctx, r.addrs, access, verb, func() []byte { return redate(arg, text) })
+	}
 	refusal, refused := errors.AsType[client.ServerError](err)
 	switch {
 	case err == nil:
@@ -88,6 +93,22 @@ func (r remote) adminAt(ctx context.Context, addr, verb string, arg, reply any) 
 		}
 	}
 	return r.admin(ctx, verb, arg, reply)
+}
+
+// askForPieces returns adminAt, but with one connection for the later pieces of each group's copy.
+func (r remote) askForPieces(kept *engine.AdminConn) backup.Ask {
+	later := r
+	later.kept = kept
+	return func(ctx context.Context, addr, verb string, arg, reply any) error {
+		req, isPiece := arg.(server.BackupRequest)
+		if req.Piece > 0 && addr != "" {
+			return later.adminAt(ctx, addr, verb, arg, reply)
+		}
+		if isPiece {
+			kept.Close()
+		}
+		return r.adminAt(ctx, addr, verb, arg, reply)
+	}
 }
 
 // parseGroups reads the values of --group.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
@@ -45,6 +46,9 @@ are changed or deleted. After any failure, run it again.`,
 		progress := groupProgress(cmd, "copied")
 		var s backup.Summary
 		var err error
+		var kept engine.AdminConn
+		defer kept.Close()
+		ask := r.askForPieces(&kept)
 		switch {
 		case len(gone) > 0 && !*salvage:
 			return errors.New("--gone goes only with --salvage")
@@ -54,7 +58,7 @@ are changed or deleted. After any failure, run it again.`,
 			if !cmd.Flags().Changed("timeout") {
 				r.timeout = salvageTimeout
 			}
-			err = backup.Salvage(ctx, r.adminAt, path, gone, progress)
+			err = backup.Salvage(ctx, ask, path, gone, progress)
 		case *verify && path == "-":
 			s, err = backup.Verify(cmd.InOrStdin())
 			if err != nil {
@@ -63,10 +67,10 @@ are changed or deleted. After any failure, run it again.`,
 		case *verify:
 		case path == "-":
 			counted := &countingWriter{Writer: out}
-			s.Header, err = backup.TakeStream(ctx, r.adminAt, counted, progress)
+			s.Header, err = backup.TakeStream(ctx, ask, counted, progress)
 			s.Bytes, out = counted.bytes, cmd.ErrOrStderr()
 		default:
-			err = backup.Take(ctx, r.adminAt, path, progress)
+			err = backup.Take(ctx, ask, path, progress)
 		}
 		if err == nil && path != "-" {
 			s, err = verifyFile(path)

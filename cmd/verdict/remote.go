@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/client"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/certs"
+	"github.com/tallyhoe/verdict/internal/network/engine"
 )
 
 // remote holds the flags of every command that talks to a cluster.
@@ -21,7 +22,8 @@ type remote struct {
 	json    bool
 	timeout time.Duration
 
-	connectTimeout time.Duration // of an administrative verb; zero for none but timeout
+	connectTimeout time.Duration     // of an administrative verb; zero for none but timeout
+	kept           *engine.AdminConn // if set, such verbs use it
 
 	tlsCA, user, secretFile string
 }

@@ -218,6 +218,10 @@ func (s *socket) converse(ctx context.Context, commands ...[]string) (last resp.
 // callOnce sends one command to the node at addr, returns its string reply, and closes the socket.
 func (s *socket) callOnce(ctx context.Context, addr string, words ...string) ([]byte, error) {
 	defer s.Close()
+	return s.call(ctx, addr, words)
+}
+
+func (s *socket) call(ctx context.Context, addr string, words []string) ([]byte, error) {
 	reply, err := s.converse(ctx, words)
 	if _, said := err.(ServerError); err != nil && !said {
 		return nil, fmt.Errorf("waiting for the node at %s: %w", addr, err)
