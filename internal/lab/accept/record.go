@@ -106,6 +106,7 @@ type usage struct {
 	Idle        float64 `json:"idle"`
 	Stolen      float64 `json:"stolen"`
 	Retransmits float64 `json:"retransmits"`
+	Sent        float64 `json:"sent"` // bytes, by the interface that has sent most
 	local.Usage
 }
 
@@ -127,6 +128,11 @@ func readUsage(pid int) *usage {
 	if stat, err := fs.Stat(); err == nil {
 		c := stat.CPUTotal
 		u.Busy, u.Idle, u.Stolen = c.User+c.Nice+c.System+c.IRQ+c.SoftIRQ, c.Idle+c.Iowait, c.Steal
+	}
+	interfaces, _ := fs.NetDev()
+	delete(interfaces, "lo")
+	for _, counts := range interfaces {
+		u.Sent = max(u.Sent, float64(counts.TxBytes))
 	}
 	if self, err := fs.Self(); err == nil {
 		if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {

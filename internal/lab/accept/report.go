@@ -73,6 +73,7 @@ type MachineUsage struct {
 	Cores       float64 `json:"cores"`       // that the node or generator used
 	RSS         int64   `json:"rss_bytes"`   // its most
 	Retransmits float64 `json:"retransmits"`
+	MostSent    float64 `json:"most_sent_mb"`            // in a second
 	Link        float64 `json:"link_mb_per_s,omitempty"` // that it could send, while all servers did
 }
 
@@ -162,6 +163,7 @@ func machineUsage(name string, events []event) MachineUsage {
 			m.Stolen += now.Stolen - then.Stolen
 			m.MostStolen = max(m.MostStolen, math.Round(100*(now.Stolen-then.Stolen)/(now.total()-then.total())))
 			m.Cores += max(0, now.CPUSeconds-then.CPUSeconds)
+			m.MostSent = max(m.MostSent, math.Round((now.Sent-then.Sent)/1e6/max(1, e.At.Sub(last.At).Seconds())))
 			m.Retransmits += now.Retransmits - then.Retransmits
 		}
 		m.RSS, last = max(m.RSS, now.RSS), e
