@@ -35,7 +35,7 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	if pace := write(40, time.Millisecond); pace != paces[0].Pace {
 		t.Errorf("a busy node has the pace %+v", pace)
 	}
-	if pace := write(1, time.Millisecond); pace != (reactor.Pace{}) {
+	if pace := write(1, time.Millisecond); pace.Round != 0 || pace.Intake != 0 {
 		t.Errorf("a node that is busy with one group has the pace %+v", pace)
 	}
 	write(40, time.Millisecond)

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// share is the waiting work for each loop that is worth waking another for.
+	// share is the waiting work for each loop that is worth waking another for, unless the [Pace] says otherwise.
 	share = 2 * time.Millisecond
 
 	// pollEvery is how often the sockets are polled within a long round, for the sake of urgent tasks.
@@ -172,7 +172,7 @@ func (p *Pool) step(l *loop) bool {
 func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 	t.loop, t.waited = l, now-t.wokenAt
 	t.woken.Store(false)
-	l.since, l.slow = now, t.cost > share || now < p.burstEnds
+	l.since, l.slow = now, t.cost > p.pace.share() || now < p.burstEnds
 	p.running = append(p.running, l)
 	if l.slow {
 		p.slow++
@@ -208,7 +208,7 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 func (p *Pool) callIfNeeded() {
 	backlog, quick := p.backlog(), p.active-p.slow
 	unattended := quick == 0 && (!p.polling || p.hasReady())
-	if p.active >= p.limit || !unattended && backlog <= share*time.Duration(quick) {
+	if p.active >= p.limit || !unattended && backlog <= p.pace.share()*time.Duration(quick) {
 		return
 	}
 	if p.waitsUntil != 0 {

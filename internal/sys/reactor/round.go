@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -16,7 +17,10 @@ const longestWait = time.Minute
 type Pace struct {
 	Round  time.Duration // at most one round begins in each such period
 	Intake time.Duration // and at most one of them reads from clients
+	Share  time.Duration // the waiting work for which a further loop is called; 0 for the usual
 }
+
+func (p Pace) share() time.Duration { return cmp.Or(p.Share, share) }
 
 // SetPace sets the pace from the next round on.
 func (p *Pool) SetPace(pace Pace) {
