@@ -167,6 +167,13 @@ func (p *pipeline) exchange(k *call) *call {
 	return first
 }
 
+// expectWrite prefetches all of the next call's buffer, where a read needs only its start.
+func (u *upcoming) expectWrite() {
+	if u[0] != nil {
+		prefetch.Room(u[0].buf)
+	}
+}
+
 func (p *pipeline) dropUpcoming() {
 	if p.upcoming[0] != nil {
 		p.upcoming = upcoming{}
