@@ -79,7 +79,7 @@ func TestASaleLeaksNothingInAHundredKillsOfGateways(t *testing.T) {
 			untold--
 		}
 	}
-	t.Log(untold, "were finished by another gateway")
+	t.Log(untold, "were sold, and their gateways killed before they could say so")
 	same(t, untold > 0, true)
 
 	eventually(t, "the abandoned holds have expired", func() bool { return standing().Held == 0 && readShow(t, witness).held == 0 })
