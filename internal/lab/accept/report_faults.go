@@ -48,6 +48,9 @@ func newFaultReport(rec *records, s sale, index int) FaultReport {
 	f.happened = f.Order.Took > 0 || len(f.Victims) >= max(1, len(plan.named(rec.Fleet)))
 
 	from, to := plan.At-interval, plan.At+max(plan.For, f.Order.Took)+aftermath
+	if later := rec.Run.Faults[index+1:]; len(later) > 0 {
+		to = min(to, later[0].At-interval) // the rest is judged with that fault
+	}
 	f.Span = s.span(from, to)
 	f.At = plan.At.Seconds()
 	hit := map[cluster.GroupID]bool{}
