@@ -21,15 +21,31 @@ Journal 114 guessed that the measure of starvation fades once a node leads nothi
 
 A neighbour counts as weak until it has been well for ten times as long as it was demoted, whatever the cause. Each relapse doubles the factor, up to 80, and five minutes is the most. So a node that is slow for over a tenth of the time never leads,
 and a false alarm of 0.3 s costs 3 s. The controller takes the neighbours' median. In each group only the weakest candidate is spared, and only if a majority is left. It also comes last among the successors.
-Starvation by the kernel's word no longer starts the hold-off, or heeds it.
+Starvation or absence that is 0.35 above twice the usual no longer starts the hold-off, or heeds it.
 
 ## Results
 
 Three nodes with a core each, 110,000 operations a second, and a busy loop on the first one's core for 1, 3, 1 and 3 s, once in 9 s.
 
-| | Elections in 36 s | Groups that it leads before each later spell, and at the end |
-|---|--:|---|
-| 7ce2934a | 121 | 22, 33, 33, 33 |
-| Now | 28 | 28, 0, 0, 0 |
+| Three runs in turn | Elections in 36 s | Groups that it leads at the end | Write p99, ms |
+|---|---|---|---|
+| 7ce2934a | 121, 118, 127 | 33, 32, 33 | 37, 74, 14 |
+| Now | 28, 29, 28 | 0, 0, 0 | 37, 42, 15 |
 
-No existing test was changed.
+Single runs on a quiet 32-core machine: a closed loop served 1.60M a second with a write p99 of 34 ms, and with busy loops on one node's four cores 1.63M and 32 ms. Nothing failed.
+With two cores a node and 500,000 a second, the worst p99 of a second after the first was 18 ms with half of one node's processor time, 26 with a slow disk, 25 with 5% loss and 33 with a narrow link. The usual was 19, and 39 in the last.
+
+## Two more holes, which fifteen machines showed
+
+**A node that was stopped for 70 ms of every 100 got its groups back after a second.** Its first pause became jitter, which made pings rarer, and only the wait after a ping counted as absence: 0.37 at most. Twice the others' starvation then excused that.
+Absence now counts from the shortest silence on, is also compared with the others' absence alone, and at half the limit keeps a node on probation. In `bench faults throttle` on four cores, the worst p99 fell from 78 ms to 14 by the first two, and elections from 42 to 27 by the third.
+
+**One node's stalls hid the failures of others,** since the longest gap on any link set every timeout. A link now goes by its own, or by one that two links have had. The price is one more needless election when load is the cause.
+
+## What is left
+
+- TestALeaderIsNotDeposedForAnsweringSeatMaps passes five times of five on four cores, and fails as often beside eight busy loops, with one to three leaders deposed. The logs show a first leader that is silent for 20 to 100 ms after a calm, which nobody can tell from a freeze in time.
+  The later ones are the price above. Counting the observer's own stalls as a second link's gap changed nothing: ten deposed in five runs, either way.
+- A node that pauses for 200 ms every two seconds is deposed once, and then waited out. It is absent too little to be slow.
+
+The only test that changed is this entry's own, of spells: they now last a fixed second, where they ended at the demotion.
