@@ -40,12 +40,13 @@ With two cores a node and 500,000 a second, the worst p99 of a second after the 
 **A node that was stopped for 70 ms of every 100 got its groups back after a second.** Its first pause became jitter, which made pings rarer, and only the wait after a ping counted as absence: 0.37 at most. Twice the others' starvation then excused that.
 Absence now counts from the shortest silence on, is also compared with the others' absence alone, and at half the limit keeps a node on probation. In `bench faults throttle` on four cores, the worst p99 fell from 78 ms to 14 by the first two, and elections from 42 to 27 by the third.
 
-**One node's stalls hid the failures of others,** since the longest gap on any link set every timeout. A link now goes by its own, or by one that two links have had. The price is one more needless election when load is the cause.
+**One node's stalls delay the suspicion of others,** since the longest gap on any link sets every timeout. That stays so. In bffb0d4d a link went by its own gaps, or by one that two links had had, and a second node was then suspected within 30 ms.
+But with every node short of cores (`bench fleet reconnect --size .6` on four), that had 143 and 224 needless elections, against 86 and 99. So it was taken out again, with its test. The figures for `throttle` and the quiet machine, and the last runs of [journal 117](117-where-a-failovers-time-goes.md), were taken with it.
 
 ## What is left
 
 - TestALeaderIsNotDeposedForAnsweringSeatMaps passes five times of five on four cores, and fails as often beside eight busy loops, with one to three leaders deposed. The logs show a first leader that is silent for 20 to 100 ms after a calm, which nobody can tell from a freeze in time.
-  The later ones are the price above. Counting the observer's own stalls as a second link's gap changed nothing: ten deposed in five runs, either way.
+  That was with the rule of two links. Counting the observer's own stalls as a second link's gap changed nothing: ten deposed in five runs, either way.
 - A node that pauses for 200 ms every two seconds is deposed once, and then waited out. It is absent too little to be slow.
 
-The only test that changed is this entry's own, of spells: they now last a fixed second, where they ended at the demotion.
+The only other test that changed is this entry's own, of spells: they now last a fixed second, where they ended at the demotion.

@@ -293,14 +293,3 @@ func TestAnIdleLinkIsSeldomPinged(t *testing.T) {
 		t.Errorf("%d messages in ten seconds", m.sent)
 	}
 }
-
-func TestOneNodesStallDoesNotDelayTheSuspicionOfAnother(t *testing.T) {
-	m := newMesh()
-	m.run(time.Second)
-	m.stall(3, 100*ms)
-	m.run(500 * ms)
-	m.stall(1, time.Second)
-	if took := m.until(time.Second, m.agreed); took > 30*ms {
-		t.Errorf("agreed after %v", took)
-	}
-}
