@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/tally"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/server/traffic"
 )
 
 // An overview is what the status page draws.
@@ -20,6 +21,7 @@ type overview struct {
 	Refresh int64             `json:"refresh_ms"`
 	Bounds  []float64         `json:"bounds_ms"` // of the latency buckets
 	Vitals  map[string]vitals `json:"vitals"`    // of the nodes that answered, by name
+	Top     Top               `json:"top"`
 }
 
 // vitals are one node's totals since it started.
@@ -39,8 +41,9 @@ type vitals struct {
 }
 
 type vitalsReply struct {
-	Report placement.Report `json:"report"`
-	Vitals vitals           `json:"vitals"`
+	Report  placement.Report `json:"report"`
+	Vitals  vitals           `json:"vitals"`
+	Traffic *traffic.Summary `json:"traffic"` // nil from an earlier release
 }
 
 func (s *server) vitals(ctx context.Context, _ none) (vitalsReply, error) {
@@ -52,7 +55,7 @@ func (s *server) vitals(ctx context.Context, _ none) (vitalsReply, error) {
 		Committed: answered(outcome.Committed), NotApplied: answered(outcome.NotApplied), Unknown: answered(outcome.Unknown),
 		Reads: sum.Reads, Refused: sum.Refused, Pending: sum.Pending, Oldest: sum.Oldest.Milliseconds(),
 		WriteLatency: sum.WriteLatency.Counts[:], ReadLatency: sum.ReadLatency.Counts[:], Events: sum.Events,
-	}}, err
+	}, new(s.api.Traffic())}, err
 }
 
 // An overviewCache lets any number of viewers cost the cluster what one does.
@@ -89,13 +92,15 @@ func (s *server) lookAround(ctx context.Context, m *cluster.Map) overview {
 		return callNode[vitalsReply](ctx, s, askTimeout, n, "vitals", nil)
 	})
 	found := findings{failures: map[cluster.NodeID]error{}}
+	summaries := map[cluster.NodeID]*traffic.Summary{}
 	for i, n := range m.Nodes {
 		if r := replies[i]; errs[i] != nil {
 			found.failures[n.ID] = errs[i]
 		} else if r.Report.Node == n.ID {
 			found.reports, o.Vitals[n.Name] = append(found.reports, r.Report), r.Vitals
+			summaries[n.ID] = r.Traffic
 		}
 	}
-	o.Status = statusOf(m, found)
+	o.Status, o.Top = statusOf(m, found), topOf(m, found.view(m), summaries)
 	return o
 }

@@ -22,6 +22,7 @@ func (s *server) adminVerbs() verbs {
 		"init":      verb(s.initCluster),
 		"status":    memberVerb(s, s.status),
 		"pending":   memberVerb(s, s.pending),
+		"top":       memberVerb(s, s.top),
 		"can-stop":  memberVerb(s, s.canStop),
 		"drain":     memberVerb(s, s.drain),
 		"move":      memberVerb(s, s.move),

@@ -2,6 +2,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -39,7 +40,7 @@ const renewalNotice = 30 * 24 * time.Hour
 func Open(f Files, log *slog.Logger, hosts ...string) (*Keys, error) {
 	k := &Keys{log: log}
 	if f.Users != "" {
-		k.Users = new(auth.Users)
+		k.Users = &auth.Users{Log: log}
 		if err := k.add("users", func(read textfile.Reader) error { return k.Users.Load(read, f.Users) }, f.Users); err != nil {
 			return nil, fmt.Errorf("--users: %w", err)
 		}
@@ -91,6 +92,8 @@ func (k *Keys) Usable() error {
 var (
 	expiry  = prometheus.NewDesc("verdict_certificate_expiry_seconds", "Time until the certificate in use, or its authority, expires; infinite without TLS.", nil, nil)
 	refused = prometheus.NewDesc("verdict_reload_refused", "Whether the certificates or users on disk were refused, so that earlier ones are in force.", nil, nil)
+	logins  = prometheus.NewDesc("verdict_failed_logins_total", "Wrong names or secrets, on the client and HTTP ports.", nil, nil)
+	denials = prometheus.NewDesc("verdict_denied_requests_total", "Commands and pages that were above their user's role.", nil, nil)
 )
 
 // Describe implements [prometheus.Collector].
@@ -107,4 +110,7 @@ func (k *Keys) Collect(ch chan<- prometheus.Metric) {
 	}
 	ch <- prometheus.MustNewConstMetric(expiry, prometheus.GaugeValue, left)
 	ch <- prometheus.MustNewConstMetric(refused, prometheus.GaugeValue, bad)
+	users := cmp.Or(k.Users, new(auth.Users))
+	ch <- prometheus.MustNewConstMetric(logins, prometheus.CounterValue, float64(users.FailedLogins.Total()))
+	ch <- prometheus.MustNewConstMetric(denials, prometheus.CounterValue, float64(users.Denials.Total()))
 }

@@ -17,6 +17,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
 	"slices"
@@ -54,7 +55,12 @@ const DefaultUser = "default"
 
 // Users is the content of a users file. A name may have several secrets, so
 // that one can be replaced without a gap. It may be loaded again while it is in use.
-type Users struct{ current atomic.Pointer[roles] }
+type Users struct {
+	Log                   *slog.Logger // for refusals, or nil
+	FailedLogins, Denials Refusals
+
+	current atomic.Pointer[roles]
+}
 
 type roles map[Credential]Role
 
@@ -68,6 +74,9 @@ type Credential struct {
 func NewCredential(name, secret []byte) Credential {
 	return Credential{string(name), sha256.Sum256(secret)}
 }
+
+// Name returns the user's name.
+func (c Credential) Name() string { return c.name }
 
 // Role returns Guest unless the file lists c. The time that it takes
 // can tell only of digests, from which no secret follows.

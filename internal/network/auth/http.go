@@ -41,8 +41,11 @@ func (u *Users) Guard(web *http.Server, need func(*http.Request) Role) {
 	web.DisableGeneralOptionsHandler = true // it would answer OPTIONS * before the guard
 	pages := web.Handler
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name, secret, _ := r.BasicAuth()
-		role := u.Role(NewCredential([]byte(name), []byte(secret)))
+		role := Guest
+		name, secret, given := r.BasicAuth()
+		if given {
+			role = u.LogIn(NewCredential([]byte(name), []byte(secret)), r.RemoteAddr, "HTTP")
+		}
 		if role == Guest {
 			w.Header().Set("Connection", "close") // before the lobby does, under a later request
 		} else {
@@ -55,6 +58,7 @@ func (u *Users) Guard(web *http.Server, need func(*http.Request) Role) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Verdict"`)
 			http.Error(w, "give a user's name and secret", http.StatusUnauthorized)
 		default:
+			u.Deny(Caller{name, r.RemoteAddr}, r.Method+" "+r.URL.Path)
 			http.Error(w, fmt.Sprintf("this needs the %s role, and %s is a %s", need, name, role), http.StatusForbidden)
 		}
 	})

@@ -66,6 +66,7 @@ const openReadCost = 20
 func (c *conn) startValuesRead(cmd *syntax.Command, slot int, keys [][]byte, f form) {
 	g := c.groupOf(slot)
 	if c.open.byGroup != nil && c.join(c.open.byGroup[g], cmd, keys) {
+		c.sampleJoined(g, keys)
 		return
 	}
 	k := c.newRead(slot, keys, nil, f)
@@ -193,7 +194,7 @@ func (p *pipeline) split(whole *call) {
 	b, start := whole.bundle, int32(command.ValuesHeader)
 	for _, m := range b.members {
 		k := &call{
-			conn: whole.conn, version: whole.version, tag: m.tag, slot: noSlot,
+			conn: whole.conn, command: whole.command, version: whole.version, tag: m.tag, slot: noSlot,
 			form: readForm(m.cmd), values: int(m.values), reserve: int(m.reserve),
 		}
 		k.reqs, k.buf = k.one[:], append(command.NewQuery(nil, command.Values), b.query[start:m.end]...)

@@ -24,6 +24,7 @@ type call struct {
 	tag        int64        // its number on a tagged connection, or 0
 	slot       int          // on which it must keep its turn, or noSlot
 	form       form
+	command    *spec
 
 	reqs []request.Request // mostly one[:]
 	one  [1]request.Request

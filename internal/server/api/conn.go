@@ -33,7 +33,7 @@ type conn struct {
 
 func newConn(s *Server, sock net.Conn) *conn {
 	c := &conn{
-		session: session{version: resp.V2},
+		session: session{version: resp.V2, client: newClientRecord(sock, s.uptime())},
 		pipeline: pipeline{
 			server: s, id: s.lastID.Add(1), slots: newSlotOrder(), guess: minGuess,
 			account: account{budget: &s.budget}, intake: intake{gate: &s.gate},
@@ -58,11 +58,13 @@ func newConn(s *Server, sock net.Conn) *conn {
 // admit makes k the connection's next call.
 func (c *conn) admit(k *call) {
 	k.version, k.minusZero = c.version, c.tagged && c.minusZero
+	k.command = c.client.command
 	c.add(k)
 }
 
 // start admits a call that has requests, and runs it when its slot allows.
 func (c *conn) start(k *call) {
+	c.sampleCall(k)
 	if !c.awaitCredit(k) {
 		c.shed(k)
 		return

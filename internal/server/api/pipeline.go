@@ -184,6 +184,7 @@ func (p *pipeline) collect(k *call) {
 		}
 		return
 	}
+	k.conn.logIfSlow(k)
 	if k.work > 0 && !k.request().Skipped {
 		p.repayCredit(k)
 	}

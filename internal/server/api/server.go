@@ -32,6 +32,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/server/traffic"
 )
 
 // A Backend is the node behind a [Server].
@@ -63,6 +64,8 @@ type Config struct {
 
 	// Admin answers the command VERDICT, with JSON.
 	Admin func(ctx context.Context, verb string, arg []byte) ([]byte, error)
+	// IsAction says which of those verbs are logged. If it is nil, none is.
+	IsAction func(verb string, arg []byte) bool
 }
 
 // A Server serves one node's clients.
@@ -81,6 +84,8 @@ type Server struct {
 
 	commandsRun spreadCounter // commands
 	recent      recentFigures
+	sampler     traffic.Sampler
+	slow        slowLog
 
 	attached chan struct{} // closed once the next four are set
 	self     cluster.NodeID
@@ -115,6 +120,8 @@ func New(cfg Config) *Server {
 	s.budget.stallAfter, s.budget.patience = stallAfter, roomPatience
 	s.cfg.TLS = s.limitWaiting(cfg.TLS)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.slow.after.Store(slowAfter.Microseconds())
+	s.slow.most.Store(slowEntries)
 	s.watch = arrival.NewWatch()
 	return s
 }

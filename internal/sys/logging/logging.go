@@ -29,6 +29,11 @@ func New(w io.Writer, format string) (*slog.Logger, error) {
 	return slog.New(throttle{h, &quotas{byMessage: map[string]*quota{}}}), nil
 }
 
+// Unlimited is the context for a line that is never dropped for its rate. Only an admin may be able to cause one.
+var Unlimited = context.WithValue(context.Background(), unlimitedKey{}, true)
+
+type unlimitedKey struct{}
+
 // A throttle drops a message that comes too often, and says how many times with
 // the next that it lets through. Messages are constants, so there are few.
 type throttle struct {
@@ -37,6 +42,9 @@ type throttle struct {
 }
 
 func (t throttle) Handle(ctx context.Context, r slog.Record) error {
+	if ctx.Value(unlimitedKey{}) != nil {
+		return t.Handler.Handle(ctx, r)
+	}
 	dropped, ok := t.admit(r)
 	if !ok {
 		return nil

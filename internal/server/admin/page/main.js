@@ -1,4 +1,5 @@
 import {$, html, count} from './dom.js';
+import {drawBusiest} from './busiest.js';
 import {drawEvents} from './events.js';
 import {drawFleet} from './fleet.js';
 import {drawTraffic} from './traffic.js';
@@ -64,7 +65,7 @@ async function refresh() {
     const overview = await get('overview');
     $('main').classList.remove('stale');
     $('#origin').textContent = `cluster ${overview.cluster}, as seen from ${overview.self}`;
-    for (const draw of [summarise, drawSettings, drawOutages, drawFleet, drawTraffic, drawEvents]) draw(overview);
+    for (const draw of [summarise, drawSettings, drawOutages, drawFleet, drawTraffic, drawBusiest, drawEvents]) draw(overview);
     wait = overview.refresh_ms;
   } catch (error) {
     $('main').classList.add('stale');
