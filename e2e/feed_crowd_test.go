@@ -18,6 +18,9 @@ import (
 
 var followFor = flag.Duration("follow-for", 0, "how long each case of TestACrowdFollowsTheFeed runs; it only reports")
 
+// openingTime is counted apart: in it, all seats are taken at once.
+const openingTime = 2 * time.Second
+
 // A feedCrowd follows one section, on which 40,000 holds a second are tried.
 type feedCrowd struct {
 	seats   int
@@ -64,12 +67,13 @@ func (f feedCrowd) measure(t *testing.T) {
 	c := dialLibrary(t, cluster, client.Options{})
 	first, _ := dial(t, cluster.Addrs()[0]).changesAfter("{s}", "$")
 	var (
-		holds, changes      millisHistogram
+		holds, changes      [2]millisHistogram // by phase
 		failed, greedyPages atomic.Int64
 		readers, open       sync.WaitGroup
 	)
 	ctx, stop := context.WithCancel(t.Context())
 	epoch := time.Now()
+	phase := func(sent time.Duration) int { return min(int(sent/openingTime), 1) }
 	for i := range f.readers + f.greedy {
 		conn := dial(t, cluster.Addrs()[i%3])
 		context.AfterFunc(ctx, func() { conn.Close() })
@@ -82,19 +86,19 @@ func (f feedCrowd) measure(t *testing.T) {
 				}
 				cursor = conn.skimPage("{s}", cursor, "BLOCK", func(value []byte) {
 					sent, _ := strconv.Atoi(string(value))
-					changes.add(time.Since(epoch) - time.Duration(sent))
+					changes[phase(time.Duration(sent))].add(time.Since(epoch) - time.Duration(sent))
 				})
 			}
 		})
 	}
 	var cmd client.Command
-	for sent, began := 0, time.Now(); time.Since(began) < *followFor; time.Sleep(time.Millisecond) {
+	for sent, began := 0, time.Now(); time.Since(began) < openingTime+*followFor; time.Sleep(time.Millisecond) {
 		for due := int(time.Since(began).Seconds() * 40_000); sent < due; sent++ {
 			at, ttl := time.Since(epoch), 500*time.Millisecond+rand.N(750*time.Millisecond)
 			open.Add(1)
 			c.Start(cmd.Hold(fmt.Append(nil, "{s}", rand.IntN(f.seats)), fmt.Append(nil, "@", int64(at)), ttl), func(o client.Outcome) {
 				defer open.Done()
-				holds.add(time.Since(epoch) - at)
+				holds[phase(at)].add(time.Since(epoch) - at)
 				if o.Status != client.Committed {
 					failed.Add(1)
 				}
@@ -104,7 +108,10 @@ func (f feedCrowd) measure(t *testing.T) {
 	open.Wait()
 	stop()
 	readers.Wait()
-	t.Logf("holds: %v, %d not committed; changes: %v; greedy pages: %d", &holds, failed.Load(), &changes, greedyPages.Load())
+	for i, name := range []string{"opening", "steady"} {
+		t.Logf("%s: holds %v; changes %v", name, &holds[i], &changes[i])
+	}
+	t.Logf("%d holds were not committed; greedy readers had %d pages", failed.Load(), greedyPages.Load())
 }
 
 // skimPage reads a page with little work, since the readers share the nodes' cores. It passes on the values that begin with @, and returns the next cursor.

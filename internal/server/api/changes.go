@@ -94,6 +94,7 @@ func changes(c *conn, args [][]byte) error {
 		// If the first change is too large, the pipeline finds room and runs the query once more.
 		r := k.request()
 		page, served := f.run()
+		f.server.feedShare.pay(pageTime + time.Duration(len(page))*pageByteTime)
 		r.Query, r.Refused, r.Items = command.NewPage(r.Query, command.Changes, f.page), !served, r.Items[:0]
 		r.Query.SetLimit(f.limit)
 		if page.Valid() && len(page)+command.ItemOverhead <= f.limit {
@@ -146,6 +147,9 @@ func (f *follower) run() (page feed.Page, served bool) {
 			}
 		}
 		page, served = f.readReplica()
+		if f.block > 0 && served && page.Valid() && page.Status() == feed.Complete {
+			f.server.tails.start(f.server, f.group, page.Next())
+		}
 		if !served || isAnswer(page) || page.Status() == feed.Fetching || !time.Now().Before(end) || f.server.stopping.Load() {
 			return page, served
 		}
@@ -156,6 +160,7 @@ func (f *follower) run() (page feed.Page, served bool) {
 func (f *follower) readReplica() (page feed.Page, served bool) {
 	for began := time.Now(); ; {
 		page, served = f.server.readFeed(f.group, f.page, f.limit)
+		f.server.feedShare.pay(pageTime + searchTime(feed.Start(f.page), page))
 		if !served || isAnswer(page) {
 			return page, served
 		}

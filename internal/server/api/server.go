@@ -70,17 +70,18 @@ type Config struct {
 
 // A Server serves one node's clients.
 type Server struct {
-	cfg     Config
-	started time.Time
-	budget  budget
-	cores   cores
-	lobby   lobby.Lobby
-	places  places
-	watch   *arrival.Watch
-	lastID  atomic.Int64 // of a connection
-	gate    gate
-	scripts scriptCache
-	tails   tails
+	cfg       Config
+	started   time.Time
+	budget    budget
+	cores     cores
+	feedShare feedShare
+	lobby     lobby.Lobby
+	places    places
+	watch     *arrival.Watch
+	lastID    atomic.Int64 // of a connection
+	gate      gate
+	scripts   scriptCache
+	tails     tails
 
 	commandsRun spreadCounter // commands
 	recent      recentFigures
@@ -112,6 +113,7 @@ func New(cfg Config) *Server {
 	}
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.cores.setUp(runtime.GOMAXPROCS(0))
+	s.feedShare.setUp(runtime.GOMAXPROCS(0))
 	s.lobby.Patience = auth.Patience
 	s.gate.setUp(flow.Trust)
 	s.shareFiles(lobby.FileLimit())

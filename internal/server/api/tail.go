@@ -36,24 +36,31 @@ type tail struct {
 
 	waking  sync.Mutex               // for those that hold mu only to read
 	waiting map[uint64]chan struct{} // by the hash of a tag, or wholeGroup; each is closed to wake its readers
+
+	pages sharedPages
 }
 
 const wholeGroup = 1 << 32
 
-// join returns the tail of f's group, or nil. It starts one at f's cursor only if that is known to be good.
-func (ts *tails) join(f *follower, known bool) *tail {
+// start gives g a tail unless it has one. A replica has just said that its feed ends at head.
+func (ts *tails) start(s *Server, g cluster.GroupID, head feed.Position) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.byGroup == nil {
 		ts.byGroup = map[cluster.GroupID]*tail{}
-		ts.budget = feed.Budget{Size: min(tailsSize, f.server.budget.total/8), Feeds: f.server.groups, Used: new(atomic.Int64)}
+		ts.budget = feed.Budget{Size: min(tailsSize, s.budget.total/8), Feeds: s.groups, Used: new(atomic.Int64)}
 	}
-	t := ts.byGroup[f.group]
-	if t == nil && known {
-		t = &tail{copy: feed.New(&ts.budget, kv.Heap, feed.Start(f.page)), waiting: map[uint64]chan struct{}{}}
-		ts.byGroup[f.group] = t
-		go ts.fill(t, f.server, f.group)
+	if ts.byGroup[g] == nil {
+		ts.byGroup[g] = &tail{copy: feed.New(&ts.budget, kv.Heap, head), waiting: map[uint64]chan struct{}{}}
+		go ts.fill(ts.byGroup[g], s, g)
 	}
+}
+
+// join returns the tail of g, or nil.
+func (ts *tails) join(g cluster.GroupID) *tail {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t := ts.byGroup[g]
 	if t != nil {
 		t.readers.Add(1)
 		t.used.Store(true)
@@ -63,16 +70,23 @@ func (ts *tails) join(f *follower, known bool) *tail {
 
 // await returns a page that has changes for f. It returns nil at end, or when f must ask a replica. A cursor that
 // no replica has just given, and that lies beyond the tail, may be of another history; known says that one has.
+// Any other gives the tail only a little time to reach it. Without that, the reader of a busy tag would stay ahead of the tail for ever.
 func (ts *tails) await(f *follower, end time.Time, known bool) feed.Page {
-	t := ts.join(f, known)
+	if feed.Start(f.page) == feed.Now {
+		return nil
+	}
+	t := ts.join(f.group)
 	if t == nil {
 		return nil
 	}
 	defer t.readers.Add(-1)
+	if soon := time.Now().Add(2 * tailInterval); !known && soon.Before(end) && t.isBehind(f) {
+		end = soon
+	}
 	timeout := time.NewTimer(time.Until(end))
 	defer timeout.Stop()
 	for over := false; ; {
-		page, woken := t.read(f, known)
+		page, woken := t.read(f)
 		if page != nil || woken == nil || over {
 			return page
 		}
@@ -84,16 +98,22 @@ func (ts *tails) await(f *follower, end time.Time, known bool) feed.Page {
 	}
 }
 
+func (t *tail) isBehind(f *follower) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.copy.Head().Before(feed.Start(f.page))
+}
+
 // read returns a page that has changes for f, or else a channel to wait on. It returns neither if it cannot serve f.
-func (t *tail) read(f *follower, known bool) (feed.Page, <-chan struct{}) {
+func (t *tail) read(f *follower) (feed.Page, <-chan struct{}) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	from := feed.Start(f.page)
-	if t.closed || from.Before(t.copy.Floor()) || !known && t.copy.Head().Before(from) {
+	if t.closed || from.Before(t.copy.Floor()) {
 		return nil, nil
 	}
 	for feed.Start(f.page).Before(t.copy.Head()) {
-		page := t.copy.Read(nil, f.page, f.limit-command.ItemOverhead)
+		page := t.pages.read(t.copy, f.page, f.limit-command.ItemOverhead)
 		if isAnswer(page) {
 			return page, nil
 		}
@@ -147,6 +167,7 @@ func (t *tail) append(page feed.Page, all bool) {
 		t.wakeAll()
 	}
 	t.copy.Append(page)
+	t.pages.clear()
 	for change := range page.Changes().All() {
 		t.wake(uint64(change.TagHash()))
 		t.wake(wholeGroup)
