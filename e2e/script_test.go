@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -142,35 +141,52 @@ func TestBuyersSellOutTheBestSeatsByScript(t *testing.T) {
 	}
 }
 
-var runawaySuspicion = flag.Bool("runaway-suspicion", false, "flood nodes that suspect each other after the default 20 ms; it needs a quiet machine")
+const runaway = "redis.call('set', KEYS[1], 1) while true do local t = {a = 1} end"
 
 // Were they run in one turn, these would take several election timeouts.
 func TestRunawayScriptsCauseNoElection(t *testing.T) {
 	mark.Large(t)
 	t.Run("1 group", func(t *testing.T) { floodWithRunaways(t, 1, 150) })
 	t.Run("64 groups", func(t *testing.T) { floodWithRunaways(t, 64, 150) })
+	t.Run("after short scripts", burstOfRunaways)
 }
 
 // lostLeader leaves out the hand-overs that balance a new cluster.
 var lostLeader = regexp.MustCompile(`predecessor=(timed-out|suspected)|too few voters answer|nothing commits`)
 
-func floodWithRunaways(t *testing.T, groups, scripts int) {
-	cfg := local.Config{Groups: groups, ServeFlags: withoutSuspicion}
-	if *runawaySuspicion {
-		cfg.ServeFlags = nil
+func lostLeaders(t *testing.T, c *local.Cluster) (n int) {
+	for _, node := range c.Nodes() {
+		log, err := os.ReadFile(node.Log)
+		must(t, err)
+		n += len(lostLeader.FindAll(log, -1))
 	}
-	o := operate(t, cfg)
+	return n
+}
+
+// A group whose last script was short does not wait for its node's rest, so all of them start at once.
+func burstOfRunaways(t *testing.T) {
+	const groups = 64
+	o := operate(t, local.Config{Groups: groups})
 	o.awaitSettled()
-	losses := func() (n int) {
-		for _, node := range o.Nodes() {
-			log, err := os.ReadFile(node.Log)
-			must(t, err)
-			n += len(lostLeader.FindAll(log, -1))
+	before, conn := lostLeaders(t, o.Cluster), dial(t, o.Addrs()[0])
+	for _, script := range []string{"return 1", runaway} {
+		for i := range groups {
+			conn.send("REQ", newID(), "EVAL", script, 1, i)
 		}
-		return n
+		must(t, conn.flush())
+		for range groups {
+			reply, err := conn.receive()
+			must(t, err)
+			same(t, verdictOf(reply), "committed")
+		}
 	}
-	before := losses()
-	const runaway = "redis.call('set', KEYS[1], 1) while true do local t = {a = 1} end"
+	same(t, lostLeaders(t, o.Cluster)-before, 0)
+}
+
+func floodWithRunaways(t *testing.T, groups, scripts int) {
+	o := operate(t, local.Config{Groups: groups})
+	o.awaitSettled()
+	before := lostLeaders(t, o.Cluster)
 	for _, addr := range []string{o.Addrs()[0], startSidecar(t, o.Cluster).addr} {
 		conn := dial(t, addr)
 		for i := range scripts {
@@ -191,7 +207,7 @@ func floodWithRunaways(t *testing.T, groups, scripts int) {
 			}
 		}
 	}
-	same(t, losses()-before, 0)
+	same(t, lostLeaders(t, o.Cluster)-before, 0)
 }
 
 // BenchmarkLockScripts takes and releases locks in one group.

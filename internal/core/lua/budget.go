@@ -37,9 +37,19 @@ const (
 	entrySize  = 128 // of a table's hash part, with its growth
 )
 
+const (
+	longSteps   = 50_000 // take about a millisecond
+	reportSteps = 10_000 // between two calls of [Budget.OnLong]
+)
+
 // A Budget counts what the scripts of one write have used. The zero value is a whole budget.
 type Budget struct {
+	// OnLong, unless it is nil, is called again and again once the work is long, with the steps that it has not been told of.
+	// If it returns false the script is stopped. Another replica would go on, so that reply must not be used.
+	OnLong func(steps int) (goOn bool)
+
 	steps, memory, written int
+	checkAt, reported      int // steps
 
 	exceeded string              // says which limit, once one is
 	programs map[string]*program // that have been paid for, by source
@@ -56,7 +66,7 @@ func (b *Budget) Reset() {
 		programs = nil
 	}
 	clear(programs)
-	*b = Budget{programs: programs}
+	*b = Budget{OnLong: b.OnLong, programs: programs}
 }
 
 // Steps returns how many have been charged, which is the same on every replica.
@@ -64,6 +74,9 @@ func (b *Budget) Steps() int { return min(b.steps, MaxSteps) }
 
 // Work returns how many steps this process has really taken.
 func (b *Budget) Work() int { return max(b.Steps()-b.spared, 0) }
+
+// Long reports whether the work is enough to delay other work.
+func (b *Budget) Long() bool { return b.Work() > longSteps }
 
 // stop ends the script. No pcall catches that.
 func (b *Budget) stop(why string) {
@@ -76,8 +89,21 @@ func (b *Budget) stop(why string) {
 
 func (b *Budget) step(n int) {
 	b.steps += n
+	if b.steps > b.checkAt {
+		b.check()
+	}
+}
+
+func (b *Budget) check() {
 	if b.steps > MaxSteps {
 		b.stop("it took over 500,000 steps")
+	}
+	b.checkAt = min(b.steps+reportSteps, MaxSteps)
+	if b.Long() && b.OnLong != nil {
+		if !b.OnLong(b.Work() - b.reported) {
+			b.stop("it has to wait")
+		}
+		b.reported = b.Work()
 	}
 }
 
@@ -108,10 +134,12 @@ func (b *Budget) load(source []byte) *program {
 	if p := b.programs[string(source)]; p != nil {
 		return p
 	}
-	b.step(sourceSteps * len(source))
+	cost := sourceSteps * len(source)
+	b.spared += cost // until the work is done
+	b.step(cost)
 	p, cached := programs.get(source)
-	if cached {
-		b.spared += sourceSteps * len(source)
+	if !cached {
+		b.spared -= cost
 	}
 	if b.programs == nil {
 		b.programs = map[string]*program{}

@@ -44,6 +44,7 @@ type Forecast struct {
 	Resting      bool
 	lastWasShort bool
 	work         Work
+	permit       permit
 }
 
 // A surplus is the bytes by which an entry's effects and replies exceed its commands. A step of a script counts as stepWeight.
@@ -86,12 +87,19 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	}
 	m.KV.Prefetch()
 	f.begin(index, e)
+	f.permit.needed = true
+	defer f.permit.end()
 	out = append(buf[:0], e.header()...)
 	for id, w := range e.Writes() {
 		if f.mustRest(w) {
 			break
 		}
 		out = f.appendWrite(out, id, w)
+		if f.permit.denied { // the script was cut short, so the entry and the overlay are wrong
+			f.Retract()
+			f.Resting, f.lastWasShort = true, false
+			return buf, 0
+		}
 		writes++
 		if f.surplus > maxSurplus {
 			break

@@ -6,22 +6,67 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
 
-// Work counts the steps that scripts have taken in this process.
+// Work is what scripts have taken in this process.
 type Work struct {
 	Steps int
-	Long  int // of those, the steps of writes that took over longSteps
+	long  bool // that of some write was
 }
 
-// longSteps take about a millisecond.
-const longSteps = 50_000
-
 func (w *Work) add(b *lua.Budget) (long bool) {
-	steps := b.Work()
-	w.Steps += steps
-	if steps > longSteps {
-		w.Long += steps
+	w.Steps, w.long = w.Steps+b.Work(), w.long || b.Long()
+	return b.Long()
+}
+
+// A Pacer limits the processor time that a node gives to long scripts.
+type Pacer interface {
+	// BeginLongScript reports whether a leader may go on with a script that has proved long. If so, EndLongScript follows.
+	BeginLongScript() bool
+	EndLongScript()
+
+	// NoteLongScript is called several times a millisecond while one runs, with its latest steps.
+	NoteLongScript(steps int)
+}
+
+// SetPacer has p told of the long scripts that m applies. Only the first call counts.
+func (m *Machine) SetPacer(p Pacer) {
+	if b := m.eval.Scripts(); b.OnLong == nil {
+		b.OnLong = func(steps int) bool {
+			p.NoteLongScript(steps)
+			return true
+		}
 	}
-	return steps > longSteps
+}
+
+// SetPacer lets p put off the long scripts that f is to decide. Only the first call counts.
+func (f *Forecast) SetPacer(p Pacer) {
+	if f.permit.pacer == nil {
+		f.permit.pacer, f.eval.Scripts().OnLong = p, f.permit.onLong
+	}
+}
+
+// A permit is the Pacer's consent to the long scripts of one new entry. It is asked for when the first proves long.
+type permit struct {
+	pacer           Pacer
+	needed          bool // not so for the scripts that are in the log already
+	granted, denied bool
+}
+
+func (p *permit) onLong(steps int) (goOn bool) {
+	if p.needed && !p.granted && !p.denied {
+		p.granted = p.pacer.BeginLongScript()
+		p.denied = !p.granted
+	}
+	if !p.denied {
+		p.pacer.NoteLongScript(steps)
+	}
+	return !p.denied
+}
+
+func (p *permit) end() {
+	if p.granted {
+		p.pacer.EndLongScript()
+	}
+	*p = permit{pacer: p.pacer}
 }
 
 // roomOf returns what a write's scripts take of the room for an entry's sequences. A leader cannot cut
@@ -54,5 +99,5 @@ func (f *Forecast) Work() Work { return f.work }
 
 // mustRest reports whether w has to wait, because it may have a long script, and the node has just run one.
 func (f *Forecast) mustRest(w command.Write) bool {
-	return (f.Resting || f.work.Long > 0) && !f.lastWasShort && hasScript(w)
+	return (f.Resting || f.work.long) && !f.lastWasShort && hasScript(w)
 }

@@ -12,12 +12,28 @@ type SharedTime interface {
 // a flood of them in many groups keeps the node from answering its peers: see journal/113-scripts.md.
 const restPerStep time.Duration = 80
 
-// RanScripts is told the steps that scripts have taken, and how many of those were of long ones.
-func (w *World) RanScripts(steps, long int) {
-	w.Scripted += steps
-	for done := long == 0 || w.RestEnds == nil; !done; {
+// restInAdvance keeps the node's other leaders from long scripts while one runs, even if that gets little of a processor.
+const restInAdvance = 200 * time.Millisecond
+
+// BeginLongScript implements machine.Pacer. It refuses during a rest, so a node's leaders run one long script at a time.
+func (w *World) BeginLongScript() bool {
+	if w.RestEnds == nil {
+		return true
+	}
+	end := w.RestEnds.Load()
+	return int64(w.Now.Elapsed) >= end && w.RestEnds.CompareAndSwap(end, int64(w.Now.Elapsed+restInAdvance))
+}
+
+// EndLongScript implements machine.Pacer.
+func (w *World) EndLongScript() { w.addRest(-restInAdvance) }
+
+// NoteLongScript implements machine.Pacer.
+func (w *World) NoteLongScript(steps int) { w.addRest(time.Duration(steps) * restPerStep) }
+
+func (w *World) addRest(d time.Duration) {
+	for done := w.RestEnds == nil; !done; {
 		end := w.RestEnds.Load()
-		done = w.RestEnds.CompareAndSwap(end, max(end, int64(w.Now.Elapsed))+int64(long)*int64(restPerStep))
+		done = w.RestEnds.CompareAndSwap(end, max(end, int64(w.Now.Elapsed))+int64(d))
 	}
 }
 

@@ -16,8 +16,8 @@ func (s *sim) playFeed() {
 		n.start()
 	}
 	for _, g := range s.groups {
-		f := &follower{s: s, group: g.id, cursor: feed.Now}
-		s.followers = append(s.followers, f)
+		f := &feedReader{s: s, group: g.id, cursor: feed.Now}
+		s.readers = append(s.readers, f)
 		f.tick()
 	}
 	s.openSale()
@@ -28,16 +28,16 @@ func (s *sim) playFeed() {
 	s.conclude()
 }
 
-// finishFollowers has each read to the end of its feed, once no more is written.
-func (s *sim) finishFollowers() {
-	for _, f := range s.followers {
+// finishReaders has each read to the end of its feed, once no more is written.
+func (s *sim) finishReaders() {
+	for _, f := range s.readers {
 		f.final, f.asking = true, nil
 		s.await("the end of the feed", func() bool { return f.done || s.groups[f.group].state.Sealed() })
 	}
 }
 
-// A follower asks any node for each page of a group's feed, and keeps the pages for the history.
-type follower struct {
+// A feedReader asks any node for each page of a group's feed, and keeps the pages for the history.
+type feedReader struct {
 	s      *sim
 	group  cluster.GroupID
 	cursor feed.Position
@@ -49,7 +49,7 @@ type follower struct {
 }
 
 // tick gives up on any page that is still awaited.
-func (f *follower) tick() {
+func (f *feedReader) tick() {
 	s := f.s
 	if f.done {
 		return
@@ -65,7 +65,7 @@ func (f *follower) tick() {
 }
 
 // Finished implements [request.Owner].
-func (f *follower) Finished(r *request.Request) {
+func (f *feedReader) Finished(r *request.Request) {
 	if r != f.asking || r.Refused {
 		return
 	}

@@ -135,7 +135,7 @@ func (s *sim) conclude() {
 			s.fail("liveness", "with no fault left, %v", c)
 		}
 	}
-	s.finishFollowers()
+	s.finishReaders()
 	s.nameParts()
 	s.auditLog()
 	s.auditLeases()
