@@ -5,6 +5,7 @@ tests:
   - name: each limit pages before it is reached, and again when writes are refused
     interval: 1m
     input_series:
+      - {series: 'up{job="verdict",instance="n2"}', values: 1x80}
       - {series: 'verdict_room_used_ratio{instance="n1",cause="keys"}', values: 0.5x4 0.95x4 1x9}
       - {series: 'verdict_room_used_ratio{instance="n2",cause="outcomes"}', values: 0.5x4 0.95x4 0.5x9}
       - {series: 'verdict_room_used_ratio{instance="n3",cause="disk"}', values: 0.5x4 0.85x4 0.5x9}
@@ -24,7 +25,7 @@ tests:
           - exp_labels: {severity: page, instance: n1, cause: keys}
             exp_annotations:
               summary: "n1 has no room (keys), and its groups refuse writes. Reads and releases go on. 'verdict status' says what to do."
-              runbook: docs/operations.md#running-out-of-room
+              runbook: docs/monitoring.md#verdictoutofroom
 
   - name: a node that is short only now and then pages too
     interval: 15s
@@ -53,6 +54,7 @@ tests:
   - name: a page comes when all replicas of one group are down, and not when a replica has moved
     interval: 15s
     input_series:
+      - {series: 'up{job="verdict",instance="n2"}', values: 1x80}
       - {series: 'verdict_replica_leading{instance="n1",group="0"}', values: 1x4 stale}
       - {series: 'verdict_replica_leading{instance="n1",group="1"}', values: 1x4 stale}
       - {series: 'verdict_replica_leading{instance="n2",group="1"}', values: 0x4 1x80}
@@ -60,10 +62,12 @@ tests:
       - expr: count by (group) (ALERTS{severity="page",alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{group="0"}', value: 1}]
+      - {expr: 'count(ALERTS{alertname="VerdictGroupHasNoReplicaUp"})', eval_time: 15m, exp_samples: [{value: 1}]}
 
   - name: verdicts are late only in a bucket that lies wholly past the promise
     interval: 15s
     input_series:
+      - {series: 'up{job="verdict",instance="n2"}', values: 1x80}
       - {series: 'verdict_election_timeout_seconds{instance="prompt"}', values: 0.2x20}
       - {series: 'verdict_outcome_after_election_seconds_bucket{instance="prompt",le="0.2048"}', values: 0x20}
       - {series: 'verdict_outcome_after_election_seconds_bucket{instance="prompt",le="0.4096"}', values: 0x4 100x15}
@@ -74,6 +78,7 @@ tests:
       - {series: 'verdict_outcome_after_election_seconds_bucket{instance="late",le="+Inf"}', values: 0x4 100x15}
     promql_expr_test:
       - {expr: count by (instance) (ALERTS), eval_time: 4m, exp_samples: [{labels: '{instance="late"}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="VerdictSlowOutcomesAfterElection"})', eval_time: 4m, exp_samples: [{value: 1}]}
 
   - name: a backup is old only if no node knows of a newer one
     interval: 1m
@@ -83,3 +88,209 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 2m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="VerdictBackupIsOld"})', eval_time: 6m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: a page comes when the last node that was up vanishes from discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="verdict",instance="n1"}', values: 1 0x20}
+      - {series: 'up{job="verdict",instance="n2"}', values: 1x4 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictClusterDown",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (severity) (ALERTS{alertname="VerdictClusterDown",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{severity="page"}', value: 1}]
+
+  - name: a page comes when every node has vanished from discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="n1",job="verdict"}', values: 1x4 stale}
+      - {series: 'up{instance="n2",job="verdict"}', values: 1x4 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictClusterDown",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (severity) (ALERTS{alertname="VerdictClusterDown",alertstate="firing"})
+        eval_time: 120m
+        exp_samples: [{labels: '{severity="page"}', value: 1}]
+
+  - name: a group without a leader pages, and one whose leader has moved does not
+    interval: 1m
+    input_series:
+      - {series: 'verdict_replica_leading{instance="n1",group="0"}', values: 1x4 0x9}
+      - {series: 'verdict_replica_leading{instance="n1",group="1"}', values: 1x4 0x9}
+      - {series: 'verdict_replica_leading{instance="n2",group="1"}', values: 0x4 1x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictGroupHasNoLeader",alertstate="firing"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (group) (ALERTS{alertname="VerdictGroupHasNoLeader",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{group="0"}', value: 1}]
+
+  - name: one new unknown pages, and old ones do not
+    interval: 1m
+    input_series:
+      - {series: 'verdict_outcomes_total{instance="n1",outcome="unknown"}', values: 0x4 1x9}
+      - {series: 'verdict_outcomes_total{instance="n2",outcome="unknown"}', values: 7x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictUnknownOutcomes",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictUnknownOutcomes",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a write is stuck after ten election timeouts
+    interval: 1m
+    input_series:
+      - {series: 'verdict_oldest_pending_proposal_seconds{instance="n1"}', values: 0x4 3x9}
+      - {series: 'verdict_oldest_pending_proposal_seconds{instance="n2"}', values: 0x4 3x9}
+      - {series: 'verdict_election_timeout_seconds{instance="n1"}', values: 0.2x14}
+      - {series: 'verdict_election_timeout_seconds{instance="n2"}', values: 1x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictProposalStuck",alertstate="firing"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictProposalStuck",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a bare majority pages if it lasts
+    interval: 1m
+    input_series:
+      - {series: 'verdict_group_spare_voters{instance="n1",group="0"}', values: 2x4 0x9}
+      - {series: 'verdict_group_spare_voters{instance="n1",group="1"}', values: 2x4 1x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictNoSpareVoter",alertstate="firing"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (group) (ALERTS{alertname="VerdictNoSpareVoter",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{group="0"}', value: 1}]
+
+  - name: a disk in trouble pages
+    interval: 1m
+    input_series:
+      - {series: 'verdict_disk_trouble{instance="n1",kind="stalled"}', values: 0x4 1x9}
+      - {series: 'verdict_disk_trouble{instance="n2",kind="stalled"}', values: 0x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictDiskTrouble",alertstate="firing"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictDiskTrouble",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a certificate is a ticket a month ahead, and none without TLS
+    interval: 1m
+    input_series:
+      - {series: 'verdict_certificate_expiry_seconds{instance="n1"}', values: 2592300-60x14}
+      - {series: 'verdict_certificate_expiry_seconds{instance="n2"}', values: Inf Inf Inf Inf Inf Inf Inf}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictCertificateExpiresSoon",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictCertificateExpiresSoon",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a certificate pages three days ahead
+    interval: 1m
+    input_series:
+      - {series: 'verdict_certificate_expiry_seconds{instance="n1"}', values: 259500-60x14}
+      - {series: 'verdict_certificate_expiry_seconds{instance="n2"}', values: 2000000-60x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictCertificateAboutToExpire",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictCertificateAboutToExpire",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a bad file that stays is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'verdict_reload_refused{instance="n1"}', values: 0x4 1x9}
+      - {series: 'verdict_reload_refused{instance="n2"}', values: 0x4 1 0x8}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictReloadRefused",alertstate="firing"}', eval_time: 8m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictReloadRefused",alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a stale secret is a ticket, and a mistyped one is not
+    interval: 1m
+    input_series:
+      - {series: 'verdict_failed_logins_total{instance="n1"}', values: 0+60x20}
+      - {series: 'verdict_failed_logins_total{instance="n2"}', values: 0 3x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictLoginsFailing",alertstate="firing"}', eval_time: 8m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictLoginsFailing",alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a node that stays down is a ticket, and a restart is not
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="n1",job="verdict"}', values: 1x4 0x9}
+      - {series: 'up{instance="n2",job="verdict"}', values: 1x4 0 1x8}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictNodeDown",alertstate="firing"}', eval_time: 6m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictNodeDown",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a refused read is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'verdict_refused_reads_total{instance="n1"}', values: 0x4 1x9}
+      - {series: 'verdict_refused_reads_total{instance="n2"}', values: 7x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictReadsRefused",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictReadsRefused",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: overload that lasts is a ticket, and a burst is not
+    interval: 15s
+    input_series:
+      - {series: 'verdict_outcomes_total{instance="n1",reason="overloaded"}', values: 0x19 0+100x40}
+      - {series: 'verdict_outcomes_total{instance="n2",reason="overloaded"}', values: 0x19 500x40}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictOverloaded",alertstate="firing"}', eval_time: 6m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictOverloaded",alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: many elections are a ticket, and those of a restart are not
+    interval: 1m
+    input_series:
+      - {series: 'verdict_replica_term{instance="n1",group="0"}', values: 1+1x14}
+      - {series: 'verdict_replica_term{instance="n1",group="1"}', values: 1 2 3x12}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictFrequentElections",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (group) (ALERTS{alertname="VerdictFrequentElections",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{group="0"}', value: 1}]
+
+  - name: a node that keeps stalling is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'verdict_paused_seconds_total{instance="n1"}', values: 0+3x14}
+      - {series: 'verdict_paused_seconds_total{instance="n2"}', values: 0+0.1x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictNodeStarved",alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictNodeStarved",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: slow syncs are a ticket
+    interval: 1m
+    input_series:
+      - {series: 'verdict_fsync_duration_seconds_bucket{instance="n1",le="0.0256"}', values: 0+900x20}
+      - {series: 'verdict_fsync_duration_seconds_bucket{instance="n2",le="0.0256"}', values: 0+999x20}
+      - {series: 'verdict_fsync_duration_seconds_bucket{instance="n1",le="0.1024"}', values: 0+1000x20}
+      - {series: 'verdict_fsync_duration_seconds_bucket{instance="n2",le="0.1024"}', values: 0+1000x20}
+      - {series: 'verdict_fsync_duration_seconds_bucket{instance="n1",le="+Inf"}', values: 0+1000x20}
+      - {series: 'verdict_fsync_duration_seconds_bucket{instance="n2",le="+Inf"}', values: 0+1000x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictSlowDisk",alertstate="firing"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertname="VerdictSlowDisk",alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{instance="n1"}', value: 1}]
+
+  - name: a replica that lags or rejoins for long is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'verdict_group_lag_entries{instance="n1",group="0"}', values: 20000x14}
+      - {series: 'verdict_group_lag_entries{instance="n1",group="1"}', values: 20000x4 0x9}
+      - {series: 'verdict_replica_rejoining{instance="n1",group="2"}', values: 1x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="VerdictReplicaBehind",alertstate="firing"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (group) (ALERTS{alertname="VerdictReplicaBehind",alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{group="0"}', value: 1}, {labels: '{group="2"}', value: 1}]

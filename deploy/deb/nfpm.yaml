@@ -13,6 +13,7 @@ contents:
   - {src: deploy/verdict-proxy.service, dst: /usr/lib/systemd/system/verdict-proxy.service}
   - {src: deploy/verdict.toml, dst: /etc/verdict/verdict.toml, type: config|noreplace}
   - {src: deploy/alerts.yml, dst: /usr/share/verdict/alerts.yml}
+  - {src: deploy/dashboard.json, dst: /usr/share/verdict/dashboard.json}
   - {src: LICENSE, dst: /usr/share/doc/verdict/copyright}
   - {src: CHANGELOG.md, dst: /usr/share/doc/verdict/CHANGELOG.md}
 scripts:

@@ -3,7 +3,10 @@
 Runs a sale on five local nodes with TLS and 64 groups, and prints its latencies.
 A scenario is what happens meanwhile: quiet, upgrade or rotate. The sale ends with it:
 after SECONDS, or when the upgrade is finalized. $PAUSE gives seconds to wait after each restart.
+An upgrade's writes are also listed by the step in which they were due.
 """
+import bisect
+import csv
 import json
 import os
 import signal
@@ -44,6 +47,7 @@ class Cluster:
         self.flags = ["--addr", ",".join(n["addr"] for n in self.nodes), "--tls-ca", str(self.both),
                       "--user", manifest["user"], "--secret-file", manifest["secret_file"]]
         self.trust = ssl.create_default_context(cafile=self.both)
+        self.steps: list[tuple[float, str]] = []
         self.started: list[subprocess.Popen[bytes]] = []
 
     def run(self, *args: str) -> bool:
@@ -60,12 +64,15 @@ class Cluster:
         cores = str(max(2, len(os.sched_getaffinity(0)) // len(self.nodes)))
         for node in self.nodes[:count]:
             until(lambda: self.run("can-stop", node["name"]))
+            self.steps.append((time.time(), "stopping"))
             os.kill(node["pid"], signal.SIGTERM)
             until(lambda: not running(node["pid"]))
+            self.steps.append((time.time(), "starting"))
             self.started.append(subprocess.Popen(
                 [binary, *node["argv"][1:]], stderr=subprocess.DEVNULL, env={**os.environ, "GOMAXPROCS": cores}))
             node["pid"] = self.started[-1].pid
             until(lambda: self.ready(node))
+            self.steps.append((time.time(), "ready"))
             time.sleep(float(os.environ.get("PAUSE", 0)))
 
     def quiet(self) -> None:
@@ -94,10 +101,21 @@ class Cluster:
             time.sleep(float(SECONDS) / len(steps))
 
 
+def print_steps(steps: list[tuple[float, str]], writes: Path) -> None:
+    took: dict[str, list[float]] = {step: [] for _, step in steps}
+    for write in csv.DictReader(writes.open()):
+        begun = bisect.bisect(steps, (int(write["due_unix_us"]) / 1e6, ""))
+        if begun:
+            bisect.insort(took[steps[begun - 1][1]], int(write["took_us"]) / 1000)
+    for step, ms in took.items():
+        print(f"  {step}: {len(ms)} writes, p50 {ms[len(ms) // 2]:.1f}, p99 {ms[len(ms) * 99 // 100]:.1f}", flush=True)
+
+
 def measure(cluster: Cluster, scenario: str) -> None:
+    writes = cluster.keys.parent / "writes.csv"
     with tempfile.TemporaryFile() as out:
         bench = subprocess.Popen([LATER, "bench", *cluster.flags, "--json", "--rate", RATE, "--keys", "50000",
-                                  "--warmup", "1s", "--duration", "10m"], stdout=out, stderr=subprocess.PIPE)
+                                  "--warmup", "1s", "--duration", "10m", "--writes", writes], stdout=out, stderr=subprocess.PIPE)
         cluster.started.append(bench)
         assert bench.stderr and any(b"stocked in" in line for line in bench.stderr)
         time.sleep(1)
@@ -111,6 +129,7 @@ def measure(cluster: Cluster, scenario: str) -> None:
     failed = sum(total[name] for name in ("unknown", "failed", "unanswered", "dropped"))
     latencies = {kind: {k: v for k, v in total[kind].items() if k.startswith(("p", "max"))} for kind in ("settle", "read")}
     print(f"{scenario}: took {took:.1f} s, exit {bench.returncode}, failed {failed}, {latencies}", flush=True)
+    print_steps(cluster.steps, writes)
 
 
 for name in sys.argv[5:]:
