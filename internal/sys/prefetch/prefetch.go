@@ -22,6 +22,12 @@ func Shared[T any](p *T) { share(At(p), unsafe.Sizeof(*p)) }
 // Bytes prefetches b, to be read.
 func Bytes(b []byte) { share(At(unsafe.SliceData(b)), uintptr(min(len(b), most))) }
 
+// mostOfAll is about half of a second-level cache.
+const mostOfAll = 256 << 10
+
+// All is Bytes for a reader that skips from one length field to the next, which the processor cannot foresee.
+func All(b []byte) { share(At(unsafe.SliceData(b)), uintptr(min(len(b), mostOfAll))) }
+
 // Room prefetches the spare capacity of b, to be appended to.
 func Room(b []byte) {
 	if room := b[len(b):cap(b)]; len(room) > 0 {
