@@ -23,9 +23,9 @@ var paces = []struct {
 	groups, commands float64
 	reactor.Pace
 }{
-	{12, 500, reactor.Pace{Round: 500 * time.Microsecond, Intake: 4500 * time.Microsecond}},
-	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond}},
-	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond}},
+	{20, 500, reactor.Pace{Round: 500 * time.Microsecond, Intake: 4500 * time.Microsecond}},
+	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}},
+	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
 	{0, 150, reactor.Pace{Share: 500 * time.Microsecond}},
 	{0, 0, reactor.Pace{}},
 }
@@ -34,7 +34,7 @@ var paces = []struct {
 // group that is written to, so it goes by the number of those. A lone client has no wait,
 // nor has one hot group. Followers count the same groups as their leaders.
 // The slowest pace is for a node so busy that its rounds last milliseconds. Fewer of them then cost no latency.
-// A node that is busy with few groups calls loops sooner, so that their shards need not take turns with the sockets.
+// The others call loops sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
 type pacer struct {
 	wrote atomic.Uint64 // groupBits, since the window began
 	taken atomic.Int64  // commands, likewise

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// intakeFor is for how long a round starts tasks that read from clients. The others keep their places for the next.
+// intakeFor is for how long a round starts tasks that read from clients, unless they have gathered for longer. The others keep their places for the next.
 const intakeFor = 2 * time.Millisecond
 
 const longestWait = time.Minute
@@ -75,7 +75,7 @@ func (s *schedule) keepIntakeOpen(now time.Duration) bool {
 			s.emptied = s.began
 		}
 	case s.intakeUntil == 0:
-		s.intakeUntil = now + intakeFor
+		s.intakeUntil = now + max(intakeFor, s.pace.Intake-2*s.pace.Round)
 	default:
 		s.intakeOpen = now < s.intakeUntil
 	}
