@@ -155,7 +155,7 @@ func (p *Pool) step(l *loop) bool {
 	if !p.polling && now-p.polled >= pollEvery && p.hasReady() {
 		p.poll(0)
 	}
-	if t := p.take(now); t != nil {
+	if t := p.take(now, l); t != nil {
 		p.run(l, t, now)
 		return true
 	}
@@ -170,7 +170,7 @@ func (p *Pool) step(l *loop) bool {
 }
 
 func (p *Pool) run(l *loop, t *Task, now time.Duration) {
-	t.loop, t.waited = l, now-t.wokenAt
+	t.loop, t.lastLoop, t.waited = l, l, now-t.wokenAt
 	t.woken.Store(false)
 	l.since, l.slow = now, t.cost > p.pace.share() || now < p.burstEnds
 	p.running = append(p.running, l)

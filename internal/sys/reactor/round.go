@@ -51,11 +51,14 @@ func (s *schedule) add(t *Task) {
 	}
 }
 
-// take returns nil if the round has no task left to start.
-func (s *schedule) take(now time.Duration) *Task {
+// take returns the next task for l, or nil if the round has no task left to start.
+func (s *schedule) take(now time.Duration, l *loop) *Task {
 	for stage := range stages {
 		if stage == Intake && !s.keepIntakeOpen(now) {
 			continue
+		}
+		if stage == Work { // its tasks are few, and each runs once a round, so none is passed over for long
+			s.ready[stage].prefer(l)
 		}
 		if t := s.ready[stage].pop(); t != nil {
 			t.round = s.round

@@ -33,14 +33,15 @@ type Task struct {
 	woken atomic.Bool // since it last started
 
 	// The pool's mutex guards the rest.
-	next    *Task // in a queue
-	loop    *loop // that runs it now
-	again   bool  // it was woken while it ran
-	round   uint64
-	cost    time.Duration // of a run, lately
-	wokenAt time.Duration
-	waited  time.Duration
-	alarm   time.Duration // see WakeAt
+	next     *Task // in a queue
+	loop     *loop // that runs it now
+	lastLoop *loop
+	again    bool // it was woken while it ran
+	round    uint64
+	cost     time.Duration // of a run, lately
+	wokenAt  time.Duration
+	waited   time.Duration
+	alarm    time.Duration // see WakeAt
 
 	runs atomic.Int32 // that are owed, if there is no pool
 }
@@ -129,6 +130,24 @@ func (q *queue) push(t *Task) {
 		q.tail.next = t
 	}
 	q.tail, q.cost = t, q.cost+t.cost
+}
+
+// prefer moves to the front the first task that l ran last time, since its memory may still be in that processor's cache.
+func (q *queue) prefer(l *loop) {
+	if q.head == nil || q.head.lastLoop == l {
+		return
+	}
+	for before := q.head; before.next != nil; before = before.next {
+		t := before.next
+		if t.lastLoop != l {
+			continue
+		}
+		if q.tail == t {
+			q.tail = before
+		}
+		before.next, t.next, q.head = t.next, q.head, t
+		return
+	}
 }
 
 // pop returns nil if q is empty.
