@@ -71,4 +71,4 @@ A read is four wake-ups of sleeping processors besides the client's own. A write
 
 ## Tests
 
-`TestOnlyWritesToManyGroupsAreMadeToWait` names the second pace where it named the first, which is the same one as before. It has two new cases. None was removed or loosened.
+`TestOnlyWritesToManyGroupsAreMadeToWait` names the second pace where it named the first, which is the same one as before. It has two new cases. The tests of the schedule pass it no loop. None was removed or loosened.

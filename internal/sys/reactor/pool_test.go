@@ -153,12 +153,12 @@ func TestARoundReadsFromClientsForOnlySoLong(t *testing.T) {
 	s.add(second)
 	s.add(work)
 	s.beginRound(1)
-	if s.take(1) != first || s.take(1+intakeFor) != work || s.take(1+intakeFor) != nil {
+	if s.take(1, nil) != first || s.take(1+intakeFor, nil) != work || s.take(1+intakeFor, nil) != nil {
 		t.Fatal("the work waited for more clients to be read")
 	}
 	s.add(first)
 	s.beginRound(2)
-	if s.take(1) != second || s.take(1) != first {
+	if s.take(1, nil) != second || s.take(1, nil) != first {
 		t.Error("the client that was left has lost its place")
 	}
 }
@@ -172,8 +172,8 @@ func TestClientsAreReadOnceInEachPeriodOfTheWallClock(t *testing.T) {
 		reads bool
 	}{{170, true}, {199, false}, {200, true}, {250, false}, {50, true}} {
 		s.beginRound(round.wall)
-		read := s.take(1) != nil
-		if read != round.reads || s.take(1) != nil {
+		read := s.take(1, nil) != nil
+		if read != round.reads || s.take(1, nil) != nil {
 			t.Fatalf("at %d: read %v", round.wall, read)
 		}
 		if read {
@@ -181,7 +181,7 @@ func TestClientsAreReadOnceInEachPeriodOfTheWallClock(t *testing.T) {
 		}
 	}
 	s.unread = true
-	if s.beginRound(51); s.take(1) != client {
+	if s.beginRound(51); s.take(1, nil) != client {
 		t.Error("input that was left unread waits for the next period")
 	}
 }
