@@ -15,6 +15,7 @@ type Wishes struct {
 
 // Grant has the next [Monitor.Flush] send the pings that w needs. It must be called after each turn.
 func (m *Monitor) Grant(w *Wishes) {
+	m.heartbeats = m.heartbeats || w.Heartbeats
 	witnesses := 0
 	if m.compared < w.Comparison {
 		witnesses = 3

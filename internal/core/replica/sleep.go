@@ -73,7 +73,10 @@ func (r *Replica) everyFollower(ok func(*peer) bool) bool {
 
 // Calm reports whether no timer needs the next CalmTicks ticks. Ask after each Flush.
 func (r *Replica) Calm() bool {
-	if !r.w.GroupsSleep() || !r.maySleep() || r.sender.Active() || r.replies.Busy() || r.behind() || len(r.reads.closing) > 0 {
+	if !r.w.GroupsSleep() || !r.maySleep() || r.commitUnsaved() {
+		return false
+	}
+	if r.sender.Active() || r.replies.Busy() || r.behind() || len(r.reads.closing) > 0 {
 		return false
 	}
 	if r.lead == nil {

@@ -89,3 +89,8 @@ func TestAGroupSleepsWithoutAMemberAndCatchesItUp(t *testing.T) {
 		s.within(3*timeout, "the member catches up", func() bool { return s.a.replica(s.group.id).Applied >= applied })
 	})
 }
+
+// If the follower timed out, its standing would carry its reading of the stopwatch to the others.
+func TestASleepingFollowersFastMonotonicClockEndsNoHold(t *testing.T) {
+	tellAsleep(t, 3, (*stage).holdWithAFastFollower)
+}
