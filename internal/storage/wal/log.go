@@ -31,6 +31,9 @@ type Options struct {
 	// Ended, if set, is told where each durable batch ends, before anyone can learn that it is durable.
 	Ended func(syncmark.End)
 
+	// Erode, if set, takes a large file that durably has no name, to free it by degrees and close it.
+	Erode func(vfs.File)
+
 	// Synced is told of each batch once it is durable.
 	Synced func(bytes int, took time.Duration)
 

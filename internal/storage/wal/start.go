@@ -17,7 +17,7 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	l.progress.L = &l.mu
 	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest, noter: noter{failed: o.CopyFailed}}
 	w.counted = map[cluster.GroupID]bool{}
-	w.supply = &supply{folder: r.folder, budget: o.Budget, ready: make(chan delivery, 1)}
+	w.supply = &supply{folder: r.folder, budget: o.Budget, erode: o.Erode, ready: make(chan delivery, 1)}
 	for w.salt == 0 {
 		w.salt = rand.Uint64()
 	}

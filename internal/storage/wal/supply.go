@@ -13,12 +13,16 @@ import (
 // to a busy log, which would rather have the bandwidth.
 const maxZeroFill = 4 << 20
 
+// largeSegment is the size beyond which freeing a file at once delays syncs by over a millisecond.
+const largeSegment = 4 << 20
+
 // A supply makes the next segment in the background, from a dropped one if it
 // can, so that the writer never waits for a change to the directory. Calls of
 // order and take alternate.
 type supply struct {
 	folder
 	budget func() int64
+	erode  func(vfs.File) // or nil
 	ready  chan delivery
 	busy   sync.WaitGroup
 
@@ -39,10 +43,17 @@ func (s *supply) order(number uint64, logSize int64) {
 		budget := s.budget()
 		// Segments are dropped in bursts, so keep enough to grow back to the
 		// budget, and to go on while the snapshot is written that is then due.
-		err := s.shed(max(budget+budget/2-logSize, budget/8))
+		removed, err := s.shed(max(budget+budget/2-logSize, budget/8))
 		d := delivery{number: number, capacity: capacityFor(logSize, budget), err: err}
 		if err == nil {
 			d.segment, d.err = s.prepare(number, d.capacity)
+		}
+		for _, file := range removed {
+			if d.err == nil { // so the folder has been synced
+				s.erode(file)
+			} else {
+				file.Close()
+			}
 		}
 		s.ready <- d
 	})
@@ -78,18 +89,24 @@ func (s *supply) pop(keep int64) (old segment, ok bool) {
 }
 
 // shed removes free segments beyond keep bytes, but only a few: the writer may
-// soon be waiting, and a file system can be slow to delete.
-func (s *supply) shed(keep int64) error {
+// soon be waiting, and a file system can be slow to delete. It returns the large ones
+// still open, since a disk that discards all their blocks at once stalls every sync.
+func (s *supply) shed(keep int64) (removed []vfs.File, err error) {
 	for range 4 {
 		old, ok := s.pop(keep)
 		if !ok {
 			break
 		}
+		if s.erode != nil && old.size > largeSegment {
+			if file, err := s.fs.Open(s.path(old.number)); err == nil {
+				removed = append(removed, file)
+			}
+		}
 		if err := s.fs.Remove(s.path(old.number)); err != nil {
-			return err
+			return removed, err
 		}
 	}
-	return nil
+	return removed, nil
 }
 
 // prepare makes a segment. The file has its full size before it has its name, and
