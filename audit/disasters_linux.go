@@ -39,11 +39,15 @@ func (c *cluster) makeRoom(nodes ...*node) {
 
 // failDisk shuts the node's file system down. Every write then fails, and what was not synced is gone.
 func (c *cluster) failDisk(n *node) {
+	c.mark(record.Stalled, n)
+	shutDown(n.disk)
+}
+
+func shutDown(disk string) {
 	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and its flag
-	root, err := os.Open(n.disk)
+	root, err := os.Open(disk)
 	must(err)
 	defer root.Close()
-	c.mark(record.Stalled, n)
 	must(unix.IoctlSetPointerInt(int(root.Fd()), shutdown, noLogFlush))
 }
 
@@ -60,12 +64,51 @@ func failedDisk(c *cluster) {
 		must(c.load.Probe(nodes[1].addr(), servesWithin))
 		must(c.load.Probe(nodes[0].addr(), servesWithin))
 		c.kill(nodes[0])
-		wait(0.5) // for its second process to end
-		_, err := command("sh", "-c", `umount "$0" && mount -o loop "$0.img" "$0"`, nodes[0].disk)
-		must(err)
+		c.remount(nodes[0])
 		c.restart(nodes[0])
 		wait(2)
 	}
+}
+
+// remount mounts the disks of nodes that are down again.
+func (c *cluster) remount(nodes ...*node) {
+	wait(0.5) // for a node's second process to end
+	for _, n := range nodes {
+		_, err := command("sh", "-c", `umount "$0" && mount -o loop "$0.img" "$0"`, n.disk)
+		must(err)
+	}
+}
+
+// unsynced cuts the power so that the disks drop what was not synced: of all nodes, of a majority while
+// the others are behind, and of two. At last only the disks of a bare majority lose it, and the sync marks stay.
+func unsynced(c *cluster) {
+	cutPower := func(kill func(...*node), nodes []*node) {
+		c.freeze(nodes...)
+		for _, n := range nodes {
+			shutDown(n.disk)
+		}
+		kill(nodes...)
+		c.remount(nodes...)
+	}
+	for _, cut := range []struct{ nodes, behind int }{{5, 0}, {3, 2}, {2, 0}, {5, 0}} {
+		nodes := c.pick()
+		behind := nodes[cut.nodes:][:cut.behind]
+		c.freeze(behind...)
+		wait(0.7)
+		cutPower(c.kill, nodes[:cut.nodes])
+		c.thaw(behind...)
+		c.restart(nodes[:cut.nodes]...)
+		wait(1)
+	}
+	nodes := c.pick()
+	c.kill(nodes[3:]...)
+	for _, count := range []int{1, 3} {
+		wait(1)
+		cutPower(c.killProcesses, nodes[:count])
+		c.restart(nodes[:count]...)
+	}
+	wait(1)
+	c.restart(nodes[3:]...)
 }
 
 // endSale settles the sale's writes, and lets every replica learn of them. No loss can then excuse a wrong answer about them.
@@ -166,15 +209,7 @@ func recoverTwice(c *cluster) {
 func restore(c *cluster) {
 	wait(2)
 	before, backup := c.endSale(), filepath.Join(c.dir, "data", "backup")
-	c.mustRun("backup", backup)
-	aboutLost, err := before.WriteToLose(c.members[0].addr())
-	must(err)
-	restored := c.beginLoss()
-	c.kill(c.members...)
-	for _, n := range c.members {
-		c.wipe(n)
-	}
-	c.start(c.members...)
+	aboutLost, restored := c.backUpAndLose(before, backup)
 	for _, n := range c.members {
 		n.doomed.Store(true)
 		c.fill(n, 128<<10) // enough to begin, but not for the backup
@@ -200,13 +235,34 @@ func restore(c *cluster) {
 		c.mustRun("restore", backup, "--nodes", peers, "--timeout", "20s")
 	}
 	restored()
+	c.sellAfterRestore()
+	c.askAgain(before, aboutLost)
+}
+
+// backUpAndLose takes a backup, makes some more writes, and starts every node on an empty folder.
+func (c *cluster) backUpAndLose(before *load.Recorder, backup string) (aboutLost func() error, restored func()) {
+	c.mustRun("backup", backup)
+	aboutLost, err := before.WriteToLose(c.members[0].addr())
+	must(err)
+	restored = c.beginLoss()
+	c.kill(c.members...)
+	for _, n := range c.members {
+		c.wipe(n)
+	}
+	c.start(c.members...)
+	return aboutLost, restored
+}
+
+// sellAfterRestore runs a sale on a restored cluster, through a power cut.
+func (c *cluster) sellAfterRestore() {
 	c.ready(c.members...)
+	c.stopProxies() // each stays with the first cluster that it finds
+	c.startProxies(len(c.record.Proxies))
 	c.sellAfterLoss()
 	wait(2)
 	c.kill(c.members...)
 	c.restart(c.members...)
 	wait(2)
-	c.askAgain(before, aboutLost)
 }
 
 // emptyFolders cuts the power while only three nodes have the latest writes. Those three start on empty folders by mistake,

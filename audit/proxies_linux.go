@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// startProxies starts so many proxies, which last for the whole plan, and directs the load's ordinary connections at them.
+// startProxies starts so many proxies, and directs the load's ordinary connections at them.
 func (c *cluster) startProxies(count int) {
 	for i := range count {
 		p := &node{name: fmt.Sprint("proxy", i+1), number: 200 + i, exited: make(chan struct{})}
@@ -23,12 +23,17 @@ func (c *cluster) startProxies(count int) {
 			p.cmd.Wait()
 			close(p.exited)
 		}()
-		c.undo = append(c.undo, func() {
-			p.cmd.Process.Signal(syscall.SIGTERM)
-			<-p.exited
-			c.observe("stays-up", p.cmd.ProcessState.Success(), "%s ended with %v", p.name, p.cmd.ProcessState)
-		})
+		c.proxies = append(c.proxies, p)
 		c.await(p, "/readyz")
-		c.record.Proxies = append(c.record.Proxies, p.addr())
 	}
+	c.record.Proxies = each(c.proxies, (*node).addr)
+}
+
+func (c *cluster) stopProxies() {
+	for _, p := range c.proxies {
+		p.cmd.Process.Signal(syscall.SIGTERM)
+		<-p.exited
+		c.observe("stays-up", p.cmd.ProcessState.Success(), "%s ended with %v", p.name, p.cmd.ProcessState)
+	}
+	c.proxies = nil
 }

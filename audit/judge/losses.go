@@ -19,10 +19,11 @@ func (j *judge) fenced(c *record.Call) bool {
 
 // checkOutcomesSurvive checks that a write which was not lost keeps its outcome. The plans let
 // every replica learn of the sale's writes before a loss, so only those under a LostTag are lost.
+// A restore with another number of groups keeps no outcome.
 func (j *judge) checkOutcomesSurvive(writes []*write) {
 	for _, w := range writes {
 		for _, c := range w.calls {
-			if w.hasPosition() && c.Sent > w.answer.Done && j.fenced(c) && !j.mayHaveExpired(record.Date(c.ID), c.Done) {
+			if j.FormerGroups == 0 && w.hasPosition() && c.Sent > w.answer.Done && j.fenced(c) && !j.mayHaveExpired(record.Date(c.ID), c.Done) {
 				j.expect("outcomes-survive", c.Detail != "EXPIRED", "EXPIRED for a write that was not lost", w.answer, c)
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+
+	"github.com/tallyhoe/verdict/audit/record"
 )
 
 // A history is every value that one tag's keys have had. Point p is the state
@@ -12,6 +14,7 @@ import (
 type history struct {
 	writes  []*write
 	changes map[string][]change
+	events  []event // as the feed must give them
 }
 
 type change struct {
@@ -38,7 +41,13 @@ type state struct {
 
 func (s state) get(key string) string { return s.last(key, s.point).value }
 
+// set writes a string, or deletes it if value is empty.
 func (s state) set(key, value string) {
+	s.store(key, value)
+	s.events = append(s.events, eventOf(s.writes[s.point-1], key, value))
+}
+
+func (s state) store(key, value string) {
 	s.changes[key] = append(s.changes[key], change{s.point, value})
 }
 
@@ -55,7 +64,12 @@ func (s state) run(commands [][]string, multi bool) string {
 }
 
 func (s state) execute(name string, args []string) string {
+	if slices.Contains(poolCommands, name) {
+		return s.executeOnPool(name, args[0], args[1:])
+	}
 	switch name {
+	case "EVAL":
+		return s.evaluate(args[0], args[2:])
 	case "GET", "GETV": // a GETV's version is judged apart
 		return text(s.get(args[0]))
 	case "STRLEN":
@@ -95,6 +109,24 @@ func (s state) execute(name string, args []string) string {
 		return s.setIf(s.get(args[1]) == args[3] && s.get(args[5]) == "", args[9], "", args[11], args[12])
 	}
 	panic("the judge does not know the command " + name)
+}
+
+// evaluate does what one of the load's scripts does. args has its keys, and then a token.
+func (s state) evaluate(script string, args []string) string {
+	switch script {
+	case record.AppendScript:
+		return s.execute("APPEND", args)
+	case record.FailingScript:
+		return "-SOLDOUT"
+	}
+	count := s.execute("INCR", args)
+	for _, seat := range args[1:3] {
+		if s.get(seat) == "" {
+			s.set(seat, args[3])
+			return list([]string{count, seat})
+		}
+	}
+	return list([]string{count, s.get(args[1])})
 }
 
 func (s state) setIf(condition bool, keysAndValues ...string) string {

@@ -33,7 +33,8 @@ func (j *judge) orderByTokens(calls []*record.Call, writes []*write) []*write {
 	}
 	byToken := map[string]*write{}
 	for _, w := range writes {
-		byToken[w.request().Commands[0][2]] = w
+		words := w.request().Commands[0]
+		byToken[words[len(words)-1]] = w
 	}
 	var order []*write
 	executions := map[*write]int{}
@@ -84,6 +85,10 @@ func resultCheck(request *record.Call) string {
 		return "transactions"
 	case name == "MSETEX" || name == "TXN":
 		return "all-or-none"
+	case name == "EVAL":
+		return "scripts"
+	case slices.Contains(poolCommands, name):
+		return "pools"
 	case name == "SET" || name == "DELIFEQ":
 		return "one-owner"
 	}
