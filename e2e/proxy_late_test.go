@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/lab/netns"
 	"github.com/tallyhoe/verdict/internal/model/lease"
+	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A client sends DEL through a proxy and gets no reply, so it may have the seat released and sold by another way.
@@ -152,5 +154,26 @@ func TestALateWriteDoesNotOutliveACutWithAMinority(t *testing.T) {
 			}
 			c.Close()
 		}
+	}
+}
+
+// IDAHEAD says that a write was not executed. Here a first copy waits in a frozen leader, and its ID may be valid when that wakes.
+func TestAProxyDoesNotSayIDAheadWhileACopyIsOpen(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, local.Config{Nodes: 3, Replicas: 3, Groups: 1})
+	conn := dial(t, startSidecar(t, c).addr)
+	writeAhead := func(form ...any) string {
+		id := outcome.NewID(time.Now().Add(time.Hour).UnixMilli(), rand.Uint64(), rand.Uint64())
+		return fmt.Sprint(typedReplies(conn, [][]any{slices.Concat([]any{"REQ", id}, form, []any{"INCR", "n"})})[0].Value)
+	}
+	eventually(t, "unknown for a write that was sent twice", func() bool { // on a busy machine, the election may come first
+		conn.commit(newID(), "INCR", "n")
+		leader, _ := roles(t, c, "n")
+		leader.Pause()
+		defer leader.Resume()
+		return writeAhead() == "[unknown cut-off]"
+	})
+	for _, form := range [][]any{nil, {"FAILFAST"}} {
+		eventually(t, "IDAHEAD for a write that was sent once", func() bool { return strings.HasPrefix(writeAhead(form...), "IDAHEAD") })
 	}
 }

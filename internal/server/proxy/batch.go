@@ -159,17 +159,17 @@ func (b *batch) finishRead(r *request.Request, served bool, pieces ...command.It
 
 // finishWrite finishes a write or a question.
 func (b *batch) finishWrite(r *request.Request, report engine.Report, response []byte) {
-	o := report.Outcome
+	// A node's error, IDAHEAD too, speaks for one attempt. So it is the answer only if no other is open.
+	o, alone := report.Outcome, report.Unapplied || !r.ID.IsZero() && !r.FailFast && report.Attempts <= 1
 	switch {
-	case o.Status == outcome.Unknown, o.Status == outcome.Ahead && r.ID.IsZero() && !report.Unapplied:
+	case o.Status == outcome.Unknown, o.Status == outcome.Ahead && r.Kind == request.Write && !alone:
 		o = outcome.Outcome{Status: outcome.Unknown, Reason: outcome.CutOff}
 	case o.Status == outcome.NotApplied:
 		o.Reason = cmp.Or(o.Reason, outcome.NoLeader)
 	case o.Result.BodySize() > 0 && len(response) <= int(r.ResponseRoom):
 		r.Response = slices.Clone(response)
 	}
-	// A node's error speaks for one attempt, so it is the answer only if no other is open.
-	if report.Rejected() && (report.Unapplied || !r.ID.IsZero() && !r.FailFast && report.Attempts <= 1) {
+	if report.Rejected() && alone {
 		r.Rejected = report.Err
 	}
 	r.ID, r.Outcome = report.ID, o
