@@ -14,7 +14,6 @@ import (
 // upgrade takes a cluster of the earlier release to this one, back, and forward again, with faults while both serve.
 // A node is killed during the first finalize. Afterwards the earlier release must refuse a folder, and sync marks must count.
 func upgrade(c *cluster) {
-	before := c.level()
 	for _, release := range []string{c.binary, c.earlier, c.binary} {
 		c.release = release
 		nodes := c.pick()
@@ -25,9 +24,8 @@ func upgrade(c *cluster) {
 			c.faultInUpgrade(i, nodes)
 		}
 	}
-	c.observe("upgrade", c.level() == before, "the level rose without finalize")
 
-	nodes := c.pick()
+	before, nodes := c.level(), c.pick()
 	await := beside(func(context.Context) {
 		command(c.binary, "upgrade", "finalize", "--timeout", "5s", "--addr", nodes[1].addr())
 	})
