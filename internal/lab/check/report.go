@@ -10,7 +10,7 @@ import (
 // A Check is one promise, as it can be judged from outside.
 type Check uint8
 
-// The checks; docs/guarantees.md ties them to the promises.
+// The checks; docs/testing.md ties them to the promises.
 const (
 	Record Check = iota
 	Linearizable
