@@ -66,7 +66,7 @@ Five nodes of one core, which carry 500,000 operations a second; 2.4 million off
 | The quota, and the first of those windows | 152,000, then 459,000 to 646,000 | 392,000 of 400,000 | 3.0 GB |
 
 With the last window, and 1.5 million offered, it was 548,000 to 674,000 from the first second on. That is above "capacity" because batches are larger.
-[The surge's own results](../results/failover.md) have a leader killed as well.
+The surge's own results (`results/failover.md` at 54ad0f1e) have a leader killed as well.
 
 ## The second look
 

@@ -44,5 +44,5 @@ An election still takes four writes in a row, so the balancer now waits while a 
 
 ## What is left
 
-The ten minutes now see [46 elections](../results/failover.md#ten-minutes-with-no-fault), which is still not none.
+The ten minutes now see 46 elections (`results/failover.md` at 54ad0f1e), which is still not none.
 A favourite whose disk has just stalled for good delays the election by half a timeout. A majority whose writes take over twenty timeouts is taken for absent.

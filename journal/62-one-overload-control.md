@@ -38,7 +38,7 @@ The stall rule exists because TestPendingHoldsAtFollowersGetVerdicts failed with
 
 ## Measured
 
-[The figures](../results/overload.md) are beside their raw output. A cold start now keeps the promise, and capacity is as before. **Several targets are still missed**:
+The figures (`results/overload.md` at 54ad0f1e) are beside their raw output. A cold start now keeps the promise, and capacity is as before. **Several targets are still missed**:
 in a surge the slowest verdict takes 420 to 760 ms, starved nodes can be late, and a timeout of 30 ms is not steady near capacity.
 
 ## It slowed failover
@@ -51,13 +51,13 @@ client's window closed and reopened slowly.
 |---|---|---|
 | As it was (87fd768) | 136, 233, 298 ms | 93% commit; slowest verdict 370 ms |
 | Mark only a queue that has stood for 100 ms, as CoDel does, and allow a larger burst after a new leader (9b829a7) | 103, 182, 206 ms | 88%; 648 ms |
-| **Do both only for 150 ms after a new leader or a change of suspicion, and not in an overload** | [see the results](../results/one-machine-fails.md) | |
+| **Do both only for 150 ms after a new leader or a change of suspicion, and not in an overload** | see the results (`results/one-machine-fails.md` at 54ad0f1e) | |
 
 The second is the more general rule, but it reacts later to a real surge, and there a promise is at stake. One run of each is thin evidence, so we took the one that leaves a surge as it was.
 
 That choice had a cost that we had not looked for, and CI found it. A cold start also brings a new leader, so the larger burst let new writes crowd those that
 had been taken. With 400,000 waiting, the slowest of them took 288 to 319 ms instead of 105 to 142, and once 402. A queue that has stood for two timeouts now gets no
-larger burst: 60 to 123 ms. That is four runs of `verdict bench faults backlog` for each ([output](../results/overload/backlog-after-outage.txt)).
+larger burst: 60 to 123 ms. That is four runs of `verdict bench faults backlog` for each (output (`results/overload/backlog-after-outage.txt` at 54ad0f1e)).
 
 ## What is left
 

@@ -32,5 +32,5 @@ The replies were stuck in TCP. That machine's default is BBR, which seems to kee
 suspicion off, the p99 was 440 ms with one batch and 216 ms with several, of which 200 are the two delayed hops. With BBR it was 7.1 s (one run of 8 s each).
 We left the choice to the operating system, since Reno and CUBIC do far worse under loss (argued).
 
-By default none of this shows, because a slow leader is now replaced ([figures](../results/overload.md)). Overlapping matters where no better leader exists,
+By default none of this shows, because a slow leader is now replaced (figures (`results/overload.md` at 54ad0f1e)). Overlapping matters where no better leader exists,
 as between distant zones.

@@ -36,7 +36,7 @@ lost entries now fetches them, and gets a snapshot only if they have left the lo
 
 ## What was measured
 
-The machines and the final figures are in [the results](../results/catch-up.md). Each figure is one run, and each variant had its own machines, so small differences mean nothing.
+The machines and the final figures are in the results (`results/catch-up.md` at 54ad0f1e). Each figure is one run, and each variant had its own machines, so small differences mean nothing.
 
 | Chunks queued | Seconds for a replacement | For 64 moves to one node |
 |---|--:|--:|

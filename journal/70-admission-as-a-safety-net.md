@@ -50,4 +50,4 @@ which outlasts the backlog of a failover or a stalled machine. It refuses sooner
 Letting an overloaded queue keep the whole burst (`overloadedPart = 1`) is simpler. In two closed loops on one machine its slowest write took 1.4 and 1.6 s,
 against 1.7 and 1.9 s, and 0.8 and 1.0 s at 218c404. But a node with a slow disk would then hold a burst's work for as long as a surge lasts, and break the promise. We kept the promise.
 
-[The results](../results/busy-cluster.md) have the final figures.
+The results (`results/busy-cluster.md` at 54ad0f1e) have the final figures.

@@ -13,7 +13,7 @@ and a failover sends a burst over a link that was quiet. Separately, a segment l
 | The machine's default, BBR | 1.27, 1.88, 1.75 million | 328, 165, 198 | 68 |
 | **Reno in place of BBR, and a least retransmission timeout of 20 ms** | 1.81, 1.90, 2.00 million | 184, 116, 107 | 52, 62 |
 
-[The raw output](../results/busy-cluster.md#earlier-runs) is of noisy machines: their hosts took 13 to 47% of the time in the closed loops.
+The raw output (`results/busy-cluster.md` at 54ad0f1e) is of noisy machines: their hosts took 13 to 47% of the time in the closed loops.
 One quieter pair showed no difference at all: 1.80 against 1.84 million, and a p99 of 138 against 137 ms. We did not measure the two settings apart.
 
 ## Why

@@ -48,5 +48,5 @@ Our load generator caught the first, before it was committed, and a reviewing mo
 
 ## What is left
 
-[The results](../results/busy-cluster.md) have the figures. A node that is too slow for 300 ms looks just like a surge of that length, and the client then refuses requests.
+The results (`results/busy-cluster.md` at 54ad0f1e) have the figures. A node that is too slow for 300 ms looks just like a surge of that length, and the client then refuses requests.
 A surge's first 200 ms still overshoot, since no mark has come back yet. Reads from that time can wait for seconds in a hot group's queue.

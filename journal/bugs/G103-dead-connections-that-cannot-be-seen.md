@@ -1,5 +1,7 @@
 # G103. If it cannot see that its connections are dead, the Go client still waits 2 to 4 s
 
+**Expected to fail:** TestAWriteCommitsPromptlyThoughItsDeadConnectionsHideTheirSockets.
+
 Open. It is the rest of [G102](G102-all-connections-died-silently.md).
 
 **How it showed.** In a test. All of a client's connections die silently, and `Options.Dial` hides their sockets. A write then has no verdict for seconds, though new connections work.

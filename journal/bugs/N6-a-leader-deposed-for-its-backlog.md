@@ -1,5 +1,7 @@
 # N6. A leader is deposed for the backlog in its own lanes
 
+**Expected to fail:** TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit, TestALeaderIsNotDeposedForAQueueThatItsLanesShare.
+
 **Partly mended, and still open.** The late verdicts ended with [journal 104](../104-a-backlog-in-time.md), but for the time that one credit needs to cross a link.
 
 **How it showed.** In the simulator, a group was sent 60 kB of writes a second for ten seconds, over lanes that carry 50. Nothing failed, yet leaders kept changing.

@@ -1,5 +1,7 @@
 # P1. In a surge, verdicts come up to 1.4 s after the election
 
+**Expected to fail:** TestVerdictsArePromptInASurge.
+
 **Narrowed by [credit](../95-credit.md), and still open for nodes with well under a core each, and for hundreds of clients.** What follows is from before that.
 
 **Mended for the three surges. Open for nodes that have less than a core each, or are flooded by clients that do not slow down.** It is the brief's main case: a leader fails in mid-sale.

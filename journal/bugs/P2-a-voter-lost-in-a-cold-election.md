@@ -1,5 +1,7 @@
 # P2. A voter that was lost in a cold election silenced its group for the grace period
 
+**Expected to fail:** TestVerdictsDoNotWaitForALostVoterThatHadAWriteUnderWay, TestVerdictsDoNotWaitForALostVoterIfTheFirstBarrierIsSlow.
+
 **Its main case is a stated limit**, and no longer a known issue. Its marked test is now TestVerdictsWaitOnlyForTheGracePeriodIfOneVoterIsLostInAColdElectionAndOthersRestart, which passes: see [journal 101b](../101b-five-limits.md).
 
 Partly mended. The wait is still needed in one case. It also remains in some where it may not be needed.

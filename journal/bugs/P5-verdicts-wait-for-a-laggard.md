@@ -1,5 +1,7 @@
 # P5. If the majority needs a voter that is far behind, verdicts wait for its whole catch-up
 
+**Expected to fail:** TestVerdictsDoNotWaitForAVotersSnapshot, TestVerdictsArePromptThoughTheSuccessorNeedsAVoterThatIsBehind.
+
 Also found as W2. **Partly mended, and still open.**
 
 **How it showed.** A node was cut off or frozen for a while. Just as it returned, others died, so that the majority needed it. It voted at once, and a leader was elected. Nothing was decided until it had fetched what it lacked:

@@ -1,5 +1,7 @@
 # X13. With TLS, a wrong wall clock kept a node from starting
 
+**Expected to fail:** TestANodeWhoseClockIsBehindAcceptsANewerCertificate.
+
 **How it showed.** A machine that comes back from a power cut with its clock in the past found its own certificate "not yet valid", and the node refused to start.
 The fault model allowed wall clocks to show any time, and did not mention certificates.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The jobs of results/busy-cluster.md that need one quiet machine with 32 cores, root and iproute2.
+# Load, faults and surges. These jobs need one quiet machine with 32 cores, root and iproute2.
 #
 #     one-machine.sh DRIVER BINARY JOB...
 #

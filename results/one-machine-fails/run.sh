@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs one job of results/one-machine-fails.md: NEW=BINARY OLD=BINARY run.sh JOB
+# Runs one job in which a node is lost, slow or catching up: NEW=BINARY OLD=BINARY run.sh JOB
 # It prints the table of 'verdict bench faults', and then each fault's own figures.
 set -u
 sale="--rate 700000 --keys 1000000 --warmup 5s --settle 4s"

@@ -15,7 +15,8 @@ const root = "../../.."
 var (
 	testName  = regexp.MustCompile(`\bTest[A-Z]\w*`)
 	bugMark   = regexp.MustCompile(`mark\.OpenBug(?:AtTimes)?\(\w+, "(\w+)"`)
-	issueLine = regexp.MustCompile(`(?m)^- \*\*(\w+)\.\*\* .*$`)
+	issueLink = regexp.MustCompile(`\[Details\]\(\.\./(journal/bugs/(\w+)-[^)]*)\)`)
+	openTests = regexp.MustCompile(`(?m)^\*\*Expected to fail:\*\* .*$`)
 )
 
 func read(t *testing.T, path string) string {
@@ -48,20 +49,21 @@ func markedTests(t *testing.T) map[string]string {
 	return marked
 }
 
+// A known issue links to its journal entry, which names the tests.
 func TestEachOpenBugHasItsTestItsLineAndItsJournalEntry(t *testing.T) {
 	page := read(t, filepath.Join(root, "docs", "known-issues.md"))
 	listed := map[string]string{}
-	for _, line := range issueLine.FindAllStringSubmatch(page, -1) {
-		bug, tests := line[1], testName.FindAllString(line[0], -1)
-		entries, _ := filepath.Glob(filepath.Join(root, "journal", "bugs", bug+"-*.md"))
-		if len(tests) == 0 || len(entries) != 1 {
-			t.Errorf("%s has %d tests in its line, and %d journal entries", bug, len(tests), len(entries))
+	for _, link := range issueLink.FindAllStringSubmatch(page, -1) {
+		entry, bug := link[1], link[2]
+		tests := testName.FindAllString(openTests.FindString(read(t, filepath.Join(root, entry))), -1)
+		if len(tests) == 0 {
+			t.Errorf("%s names no test that is expected to fail", entry)
 		}
 		for _, test := range tests {
 			listed[test] = bug
 		}
 	}
 	if marked := markedTests(t); !maps.Equal(marked, listed) {
-		t.Errorf("these tests are expected to fail:\n%v\nbut the known issues list:\n%v", marked, listed)
+		t.Errorf("these tests are expected to fail:\n%v\nbut the known issues' journal entries list:\n%v", marked, listed)
 	}
 }
