@@ -255,7 +255,7 @@ func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	case r.Cost >= largeCost:
 		return 10 * g.timeout()
 	case g.round > g.grant.Span:
-		return g.timeout() * 3 / 2
+		return max(g.timeout()*3/2, g.grant.Span*12/5) // the same, unless disks or links have lengthened the span
 	}
 	return max(g.timeout(), 4*g.grant.Span)
 }
