@@ -235,7 +235,6 @@ func TestHundredsOfClientsWithLargeValuesHaveTheirVerdictsInTime(t *testing.T) {
 	if got.lastVerdict > 2*electionTimeout || got.served < rate*1000 {
 		t.Errorf("%+v", got)
 	}
-	t.Logf("%+v", got)
 }
 
 // Each of these clients has earned nothing, and shares the allowances with hundreds.

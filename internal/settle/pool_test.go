@@ -3,8 +3,10 @@ package settle
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 )
 
 func newPools() func(cluster.NodeID) *Pool {
@@ -51,4 +53,39 @@ func TestAGroupDoesNotUseCreditAtAnotherNode(t *testing.T) {
 	if sent := a.count("GET"); sent != narrowCredit {
 		t.Errorf("%d were sent", sent)
 	}
+}
+
+// scarce returns two groups that have one place between them, which the first has taken.
+func scarce(t *testing.T) (a, b *story) {
+	a, b = pooled(t)
+	for _, s := range []*story{a, b} {
+		s.Granted(flow.Grant{Allowance: 1, Span: time.Millisecond})
+	}
+	a.submit('a', read)
+	b.submit('b', read)
+	a.submit('c', read)
+	a.expect("n1 GET a")
+	b.expect()
+	return a, b
+}
+
+func TestGroupsGetAPoolsPlacesInTurn(t *testing.T) {
+	a, b := scarce(t)
+	woken := false
+	b.member.wake = func() { woken = true }
+	a.now += 10 * time.Millisecond
+	a.Served(a.now, a.ticket("n1 GET a"))
+	a.expect("a is committed")
+	if !woken {
+		t.Fatal("the group that waited was not woken")
+	}
+	b.Tick(a.now)
+	b.expect("n1 GET b")
+}
+
+func TestAGroupThatDoesNotServeGivesUpItsPlaces(t *testing.T) {
+	a, b := scarce(t)
+	a.wait(electionTimeout * 9 / 8)
+	b.Tick(a.now)
+	b.expect("n1 GET b")
 }
