@@ -145,11 +145,12 @@ func (g *Group[T]) moveCredit(now Time) {
 	if oldest := g.pending.first; oldest != nil && !g.lastingOverload() {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
 	}
+	places := 0
 	if !g.overloaded() {
 		g.credit.Served(now, 0, min(g.held.cost, flow.Trust), g.grant)
+		places = min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span})) / 2
 	}
 	if g.cfg.Pool != nil {
-		places := min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span})) / 2
 		there := g.member.join(now, g.cfg.Pool(g.route.leader), places)
 		g.grant, g.round = cmp.Or(there.grant, g.grant), max(there.round, g.round)
 	}

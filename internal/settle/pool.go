@@ -14,6 +14,7 @@ const (
 
 	// An overload lasts while one request is refused for each servedPerRefusal that are served, over about overloadMemory.
 	servedPerRefusal = 8
+	servedInASurge   = 3 // it is a surge from this many down
 	overloadMemory   = 500 * time.Millisecond
 )
 
@@ -35,6 +36,7 @@ type Pool struct {
 
 	credit, places  flow.Credit // in cost, and in requests
 	served, refused flow.Credit // requests, over overloadMemory
+	servedCost      flow.Credit
 }
 
 // A Locker guards what groups share. A *sync.Mutex is one.
@@ -84,7 +86,7 @@ type member struct {
 	places   int  // unused
 	spare    bool // the pool has credit to lend
 	overload bool // it lasts
-	surge    bool // and more is refused than served
+	surge    bool // and is a surge
 	crowded  bool // a further request would wait long for a place
 }
 
@@ -122,25 +124,28 @@ func (m *member) post(now Time, outstanding load, own service, wants bool) (late
 	if p.groups > 1 {
 		grant = cmp.Or(p.latest.grant, grant)
 	}
+	memory := flow.Grant{Span: overloadMemory}
+	served, refused := p.served.Limit(now, memory), p.refused.Limit(now, memory)
+	m.overload, m.surge = servedPerRefusal*refused > served, servedInASurge*refused > served
+
 	earned := p.places.Limit(now, flow.Grant{Span: grant.Span})
-	p.offer(2*(earned+(grant.Allowance-1)*p.groups)+leastPlaces(grant), m) // the node has rounded each allowance up
+	p.offer(2*earned+p.unearnedPlaces(now, grant, m.overload), m)
 	m.places, m.posted.requests, m.offered = m.places+m.offered, m.posted.requests+m.offered, 0
 
-	memory := flow.Grant{Span: overloadMemory}
 	grant.Allowance *= p.groups
 	m.at, m.crowded = now, 2*len(p.waiting) > earned+1
 	m.spare = p.groups > 1 && p.outstanding.cost < p.credit.Limit(now, grant)
-	served, refused := p.served.Limit(now, memory), p.refused.Limit(now, memory)
-	m.overload, m.surge = servedPerRefusal*refused > served, refused > served
 	return p.latest
 }
 
-// leastPlaces is how many requests a client may always have at a node.
-func leastPlaces(grant flow.Grant) int {
-	if grant.Shortened() {
-		return 1
+// unearnedPlaces returns the places that the allowance gives. Until there is an overload, any request may be a small read.
+func (p *Pool) unearnedPlaces(now Time, grant flow.Grant, overload bool) int {
+	allowance := 2 * (grant.Allowance - 1) * p.groups // the node has rounded each group's up
+	if !overload && !grant.Shortened() {
+		return allowance + 3
 	}
-	return 3
+	memory := flow.Grant{Allowance: 1, Span: overloadMemory}
+	return allowance*p.served.Limit(now, memory)/p.servedCost.Limit(now, memory) + 1
 }
 
 // report tells the pool what has become of the member's requests since the latest post.
@@ -153,6 +158,7 @@ func (m *member) report(now Time, own service) {
 		p.latest = own
 	}
 	p.served.Served(now, 0, m.served.requests, memory)
+	p.servedCost.Served(now, 0, m.served.cost, memory)
 	p.refused.Served(now, 0, m.refused, memory)
 	m.served, m.took, m.refused = load{}, 0, 0
 }

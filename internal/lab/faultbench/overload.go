@@ -67,7 +67,7 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 // the clients' cores to the connections and timers, which would otherwise wait behind them.
 func (cfg *Config) surgeWorkers(rate float64) int {
 	const (
-		workerRate    = 400_000
+		workerRate    = 120_000
 		bytesAsCostly = 4 << 10 // of a value, as the rest of an operation
 	)
 	needed := 1 + int(rate*float64(1+cfg.ValueSize/bytesAsCostly)/workerRate)

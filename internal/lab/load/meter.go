@@ -14,6 +14,7 @@ type meter struct {
 	recent    [2]*sheet      // those of the latest due time and the latest answer, as a rule
 	spare     []*sheet
 	published moment
+	writes    []Write // since then
 }
 
 const (
@@ -52,6 +53,7 @@ func (m *meter) newSheet(interval int) *sheet {
 }
 
 func (m *meter) publish(now moment) {
+	m.passOnWrites()
 	for i, s := range m.sheets {
 		m.sale.timeline.add(i, s.complete())
 		if len(m.spare) < keptSheets {
@@ -137,10 +139,18 @@ func (m *meter) settled(t *sheet, o order, took time.Duration) {
 
 func (m *meter) observe(o order, due moment, sendDelay, took time.Duration, a Answer) {
 	if s := m.sale; s.cfg.Observe != nil {
-		s.observing.Lock()
-		defer s.observing.Unlock()
-		s.cfg.Observe(Write{s.venue.section(o.seats.block).group, a.Kind == history.Committed, a.Position.Term, s.clock.time(due), took, sendDelay})
+		m.writes = append(m.writes, Write{s.venue.section(o.seats.block).group, a.Kind == history.Committed, a.Position.Term, s.clock.time(due), took, sendDelay})
 	}
+}
+
+// passOnWrites gives them to Config.Observe together, since in a surge the workers would queue at its lock.
+func (m *meter) passOnWrites() {
+	m.sale.observing.Lock()
+	defer m.sale.observing.Unlock()
+	for _, w := range m.writes {
+		m.sale.cfg.Observe(w)
+	}
+	m.writes = m.writes[:0]
 }
 
 func (m *meter) unanswered(o order, due moment, dropped bool) {
