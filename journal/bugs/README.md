@@ -281,7 +281,7 @@ Some were found twice: A4 is P3, M11 is X8, M14 is F3, S3 is X1, W2 is P5, and W
 - [S150. At a start, a sync that found no room was tried again](S150-a-failed-sync-at-a-start.md)
 - [Storm. A hot group does not recover from a failover while its clients resend](Storm-resends-swamp-a-hot-group.md)
 - [W1. A leader that answered many large reads fell silent and was deposed, and so was its successor](W1-a-backlog-of-reads-in-one-turn.md)
-- [W3. A resend added to the backlog](W3-a-resend-adds-to-the-backlog.md) **open**
+- [W3. A resend added to the backlog](W3-a-resend-adds-to-the-backlog.md)
 - [W4. Writes for a group that waited filled a tagged connection, and held up all other groups](W4-a-waiting-group-filled-a-connection.md) **open**
 - [W6. A node that made many large replies at once fell silent, and lost its groups](W6-large-replies-depose-a-leader.md)
 - [X1. Running out of open files failed the disk until a restart](X1-out-of-open-files.md)

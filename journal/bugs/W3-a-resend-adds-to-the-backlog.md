@@ -1,6 +1,6 @@
 # W3. A resend added to the backlog
 
-**Mended by [credit](../95-credit.md), but for one case that [the leader's credit](../104-a-backlog-in-time.md) brought back:** a burst from idle at a node without a replica ([journal 116](../116-a-check-of-changed-tests.md)). What follows is from before both.
+**Mended** by [credit](../95-credit.md), and at a node without a replica by [asking the leader](../122-where-the-bars-of-overload-stand.md). What follows is from before both.
 
 **Partly mended.** The backlog itself is [F7](F7-writes-that-wait-for-admission.md).
 
