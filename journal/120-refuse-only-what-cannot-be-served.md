@@ -45,6 +45,7 @@ Groups get them in turn, and wake each other. One that has served nothing for a 
 
 ## Wrong guesses
 
+- **"The allowance may be counted in requests too."** With 16 KiB that gave each of 100 clients 27 places. In an overload it is now divided by the mean cost.
 - **"The quickest write can judge all senders."** Beside ten flooding connections, a calm client's p99 rose from 127–175 ms to 251 and more. Ordinary connections keep the mean and the 50 ms.
 - **"A long span costs a surge nothing."** Rounds took 140 ms, and doubled after an election, since the survivors had already taken up the dead node's share. A client that refuses a quarter now takes 70 ms, and brings no extra credit to a new leader.
 - **"Refusals alone can tell a surge."** That held its first 400 ms, over a million requests at 10 C. A queue that would take twice a request's patience, at a group whose credit has stopped growing, now turns requests away too.

@@ -1,11 +1,9 @@
 package settle
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
@@ -46,115 +44,6 @@ type held struct {
 
 // A line is tickets, oldest first. Some of their requests may have moved on since.
 type line []Ticket
-
-// Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
-// Unless the group is overloaded, the client's own lag is added too, for each way: to send less would not shorten that.
-// In a surge the client takes less than it may. A long span then saves no request, and a failover needs two short rounds.
-func (g *Group[T]) Granted(grant flow.Grant) {
-	g.grant = grant
-	switch {
-	case !g.overloaded():
-		g.grant.Span += min(2*g.lag, g.timeout())
-	case g.member.surge:
-		g.grant.Span = min(grant.Span, surgeSpan+max(grant.Span-flow.Initial().Span, 0))
-	}
-}
-
-// noteLag measures for how long the client has lately been kept from running, by how overdue its Tick is.
-func (g *Group[T]) noteLag(now Time) {
-	if g.due != 0 {
-		g.lag = max(g.lag, min(now-g.due, g.timeout()))
-	}
-}
-
-// overloaded reports whether the node says so, or refusals have shown it.
-func (g *Group[T]) overloaded() bool { return g.grant.Shortened() || g.lastingOverload() }
-
-// loaded reports whether requests queue, here or at the node.
-func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.grant.Shortened() }
-
-// mayGo reports whether the credit and the driver have room for r. An orphan, a request whose caller has
-// left, uses credit until it is answered: the group must still work through it.
-func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
-	refusable := r.Once && r.Unapplied() && !g.route.led() // no work for a node, and its caller wants to hear so
-	return !g.queueFull() && (refusable || g.hasCredit(now) && g.hasPlace(now))
-}
-
-func (g *Group[T]) hasCredit(now Time) bool {
-	if g.used().cost < g.credit.Limit(now, g.grant) {
-		return true
-	}
-	if !g.pooled(now) || !g.member.spare && now-g.member.at < postInterval {
-		return false
-	}
-	g.post(now, g.member.spare)
-	return g.member.spare
-}
-
-func (g *Group[T]) hasPlace(now Time) bool {
-	if g.member.places > 0 || !g.pooled(now) {
-		return true
-	}
-	g.post(now, true)
-	return g.member.places > 0
-}
-
-// used returns what counts against the credit.
-func (g *Group[T]) used() load {
-	orphans := g.route.orphans()
-	return load{g.outstanding.requests + orphans, g.outstanding.cost + orphans*g.orphanCost}
-}
-
-// pooled reports whether the group counts in its leader's pool. One that does not serve must hold up no other.
-func (g *Group[T]) pooled(now Time) bool {
-	stuck := g.outstanding.requests > 0 && now-max(g.busy, g.owed) > g.timeout()
-	return g.route.led() && !stuck
-}
-
-// post brings the leader's pool up to date.
-func (g *Group[T]) post(now Time, wantsPlace bool) {
-	var used load
-	if g.pooled(now) && g.pending.len > 0 {
-		used = load{g.outstanding.requests, g.used().cost}
-	}
-	latest := g.member.post(now, used, service{g.grant, g.round, g.busy}, wantsPlace)
-	if latest.at > g.busy && g.outstanding.requests == 0 && g.route.led() { // it waits only for the others
-		g.grant, g.round, g.busy = latest.grant, latest.round, latest.at
-	}
-}
-
-// postIfDue is post for a group that keeps its turn if it has something to send.
-func (g *Group[T]) postIfDue(now Time) {
-	if now-g.member.at >= postInterval || g.pending.len == 0 {
-		hasCredit := g.member.spare || g.used().cost < g.credit.Limit(now, g.grant)
-		g.post(now, g.held.len > 0 && hasCredit && g.pooled(now))
-	}
-}
-
-// earn counts a request that was served after it had been out for took.
-func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
-	g.noteLag(now)
-	g.credit.Served(now, took, cost, g.grant)
-	g.member.served.add(1, cost)
-	g.member.took += took
-}
-
-// moveCredit takes the credit to a new leader, with enough for the backlog to go in a round or two: what the group would have been
-// served in the outage, and some of the rest on trust. In an overload there is no time for that, and the credit has decayed as usual.
-func (g *Group[T]) moveCredit(now Time) {
-	if oldest := g.pending.first; oldest != nil && !g.lastingOverload() {
-		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
-	}
-	places := 0
-	if !g.overloaded() {
-		g.credit.Served(now, 0, min(g.held.cost, flow.Trust), g.grant)
-		places = min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span})) / 2
-	}
-	if g.cfg.Pool != nil {
-		there := g.member.join(now, g.cfg.Pool(g.route.leader), places)
-		g.grant, g.round = cmp.Or(there.grant, g.grant), max(there.round, g.round)
-	}
-}
 
 // queueFull reports whether the link to the best node is behind.
 func (g *Group[T]) queueFull() bool {
