@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,23 @@ func TestACrowdFollowsTheFeed(t *testing.T) {
 	t.Run("stand", feedCrowd{seats: 20_000, readers: 1000}.measure)
 	t.Run("greedy", feedCrowd{seats: 5000, readers: 10, greedy: 300, tag: "{s}"}.measure)
 	t.Run("searching", feedCrowd{seats: 20_000, readers: 10, greedy: 300, tag: "{quiet}"}.measure)
+	t.Run("idle", measureIdleExpiries)
+}
+
+func measureIdleExpiries(t *testing.T) {
+	const ttl = 100 * time.Millisecond
+	c := dial(t, startCluster(t, local.Config{Groups: 1}).Addrs()[0])
+	cursor, _ := c.changesAfter("{s}", "$")
+	var late millisHistogram
+	for began := time.Now(); time.Since(began) < *followFor; {
+		sent := time.Now()
+		c.served("SET", "{s}a", "ann", "PX", ttl.Milliseconds())
+		for lines := []string(nil); !slices.Contains(lines, "expired {s}a <nil>"); {
+			cursor, lines = c.changesAfter("{s}", cursor, "BLOCK", 0)
+		}
+		late.add(time.Since(sent) - ttl)
+	}
+	t.Logf("expiries: %v", &late)
 }
 
 // A millisHistogram counts durations by the millisecond, rounded up.

@@ -37,14 +37,12 @@ func TestAReplicaThatCatchesUpRunsFewLongScriptsInATurn(t *testing.T) {
 		for range 8 {
 			s.expect(s.req(s.leader, s.incrByScript(goesWhole)), outcome.Committed)
 		}
-		w, ran := behind.process.world, false
-		w.RestEnds = restWatcher(func() {
-			ran = true
-			s.must(!w.ScriptedEnough(), "no script begins once the turn has had enough")
-		})
+		w, ran, overran := behind.process.world, false, false
+		w.RestEnds = restWatcher(func() { ran, overran = true, overran || w.ScriptedEnough() })
 		mend()
 		s.await("the replica to catch up", func() bool { return behind.replica(0).Applied >= s.leader.replica(0).Applied })
 		s.must(ran, "the replica runs the scripts itself")
+		s.must(!overran, "no script begins once the turn has had enough")
 		s.expectValue(behind, "count", "8")
 	})
 }

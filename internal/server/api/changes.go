@@ -94,7 +94,7 @@ func changes(c *conn, args [][]byte) error {
 		// If the first change is too large, the pipeline finds room and runs the query once more.
 		r := k.request()
 		page, served := f.run()
-		f.server.feedShare.pay(pageTime + time.Duration(len(page))*pageByteTime)
+		f.server.feedShare.pay(pageTime+time.Duration(len(page))*pageByteTime, 1)
 		r.Query, r.Refused, r.Items = command.NewPage(r.Query, command.Changes, f.page), !served, r.Items[:0]
 		r.Query.SetLimit(f.limit)
 		if page.Valid() && len(page)+command.ItemOverhead <= f.limit {
@@ -160,7 +160,7 @@ func (f *follower) run() (page feed.Page, served bool) {
 func (f *follower) readReplica() (page feed.Page, served bool) {
 	for began := time.Now(); ; {
 		page, served = f.server.readFeed(f.group, f.page, f.limit)
-		f.server.feedShare.pay(pageTime + searchTime(feed.Start(f.page), page))
+		f.server.feedShare.pay(pageTime+searchTime(feed.Start(f.page), page), replicaWeight)
 		if !served || isAnswer(page) {
 			return page, served
 		}

@@ -22,6 +22,9 @@ const (
 
 	// feedBurst is for how long a share that was not used is kept.
 	feedBurst = 10 * tailInterval
+
+	// replicaWeight favours the readers that a tail serves. A read of a replica takes its time from the group's writes.
+	replicaWeight = 8
 )
 
 // A feedShare is the processor time for the feed's readers. When they want more, they
@@ -38,10 +41,10 @@ func (s *feedShare) setUp(processors int) {
 	s.processors, s.queue.free = feedFraction*float64(processors), 1
 }
 
-// pay returns once the share has had time for work that took cost.
-func (s *feedShare) pay(cost time.Duration) {
+// pay returns once the share has had time for work that took cost. In the queue, that counts weight times.
+func (s *feedShare) pay(cost time.Duration, weight int) {
 	if s.use(0) > -feedBurst/2 { // the other half is for the queue, so that no reader passes it while it is long
-		s.queue.take(int(cost))
+		s.queue.take(weight * int(cost))
 		defer s.queue.give()
 	}
 	if debt := s.use(cost); debt >= time.Millisecond {

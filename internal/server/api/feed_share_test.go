@@ -21,14 +21,14 @@ func TestGreedyReadersGetTheFeedsShareAndDelayNoModestOne(t *testing.T) {
 		for range greedy {
 			readers.Go(func() {
 				for ; time.Now().Before(end); pages.Add(1) {
-					share.pay(large)
+					share.pay(large, 1)
 				}
 			})
 		}
 		var longest time.Duration
 		for time.Sleep(time.Second); time.Now().Before(end); time.Sleep(tailInterval) {
 			began := time.Now()
-			share.pay(pageTime)
+			share.pay(pageTime, 1)
 			longest = max(longest, time.Since(began))
 		}
 		readers.Wait()
