@@ -1,7 +1,7 @@
 // Package invariant checks the invariants of the proof, in proof/rejoin/invariants.py,
 // on the states and messages of real replicas. Each check has its invariant's name.
 //
-// The proof is about a model that was written by hand. If the code takes a step
+// The proof is about a model, written apart from the code. If the code takes a step
 // that the model lacks, it may break an invariant, and usually long before any
 // client could tell.
 //
