@@ -123,7 +123,7 @@ func (b *buyers) won(o order) {
 	case Confirm:
 		for _, seat := range o.seats.all() {
 			if other := b.sale.ledger.enter(seat, fact(o.token)); other != absent {
-				b.sale.wrong(seat, "sold twice, in %v and in %v", other, o.token)
+				b.sale.wrong(givenTwice, seat, "sold twice, in %v and in %v", other, o.token)
 			}
 			b.followUps = append(b.followUps, order{kind: Release, seats: o.seats})
 		}
