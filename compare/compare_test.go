@@ -1,84 +1,102 @@
 package main
 
 import (
-	"bytes"
+	"errors"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/load"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/lab/netns"
 )
 
 func TestMain(m *testing.M) {
-	playPart()
+	if netns.Isolated() || len(os.Args) > 1 && os.Args[1] == asEtcd {
+		main()
+		return
+	}
 	m.Run()
 }
 
-// The long election timeout keeps a busy machine from deciding anything.
-func TestKillMeasuresVerdictAndCleansUp(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts a cluster")
+func need(t *testing.T, program string) {
+	t.Helper()
+	if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
+		t.Skip(err)
 	}
-	dir, out := t.TempDir(), t.TempDir()
-	var printed bytes.Buffer
-	args := "kill --runs 1 --faults 1 --outage 1s --warmup 0 --keys 1000 --rate 2000 --election-timeout 500ms"
-	if err := compare(t.Context(), append(strings.Fields(args), "--dir", dir, "--out", out), &printed); err != nil {
+}
+
+// The long timeouts keep a busy machine from deciding anything.
+func TestEachStoreIsMeasuredAndJudged(t *testing.T) {
+	t.Parallel()
+	need(t, "ip")
+	for _, c := range []struct {
+		setup, kind string
+		losesSeats  bool
+	}{
+		{"verdict", kill, false},
+		{"etcd --timeout 500ms --deadline 250ms", freeze, false},
+		{"valkey --timeout 3s", peak, false},
+		{"valkey --timeout 1s --no-wait", cut, true},
+	} {
+		t.Run(c.setup, func(t *testing.T) {
+			t.Parallel()
+			if strings.HasPrefix(c.setup, "valkey") {
+				need(t, "valkey-server")
+			}
+			dir := t.TempDir()
+			flags := strings.Fields("--runs 1 --keys 2000 --rate 1000 --warmup 3s --duration 1s --outage 4s --dir " + dir)
+			p, err := parsePlan(append(flags, "--trials", c.kind, c.setup+" --in-flight 16"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			results, err := p.measure(t.Context())
+			if errors.Is(err, netns.ErrUnavailable) {
+				t.Skip(err)
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			r := results[0]
+			if r.rate == 0 || r.failed > 0 || (r.lost > 0) != c.losesSeats || (r.wrong > 0) != c.losesSeats {
+				t.Errorf("%v; seats should be lost: %v", r, c.losesSeats)
+			}
+			if left, _ := os.ReadDir(dir); len(left) > 0 {
+				t.Errorf("left behind: %v", left)
+			}
+		})
+	}
+}
+
+func TestTableFromLines(t *testing.T) {
+	text := "A heading\n"
+	for _, r := range []result{
+		{name: "a", kind: peak, rate: 3000, cores: 2, p99: 7},
+		{name: "b", kind: kill, slowest: math.Inf(1), failed: 4},
+		{name: "a", kind: peak, rate: 1000, cores: 2, p99: 9, wrong: 1},
+		{name: "a", kind: peak, rate: 2000, cores: 2, p99: 8},
+		{name: "a", kind: cut, slowest: 30, lost: 1, twice: 2, wrong: 5},
+	} {
+		text += "    " + r.String() + "\n"
+	}
+	file := filepath.Join(t.TempDir(), "lines")
+	if err := os.WriteFile(file, []byte(text), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"histories that passed: 1", "settle max"} {
-		if !strings.Contains(printed.String(), want) {
-			t.Errorf("the summary lacks %q:\n%s", want, &printed)
-		}
-	}
-	for _, name := range []string{"kill.json", "kill.md", "kill.svg"} {
-		if _, err := os.Stat(filepath.Join(out, name)); err != nil {
-			t.Error(err)
-		}
-	}
-	if left, _ := os.ReadDir(dir); len(left) > 0 {
-		t.Errorf("left behind: %v", left)
+	results, err := readResults(file)
+	const want = "| a | 2,000 (1,000) | 1,000 (500) | 8 (9) | - | - | 30 | 0 | 1 | 2 | 6 |\n| b | - | - | - | never | - | - | 4 | 0 | 0 | 0 |\n"
+	if got := table(results); err != nil || !strings.HasSuffix(got, want) {
+		t.Errorf("got %v and\n%swant rows\n%s", err, got, want)
 	}
 }
 
-func TestImpactCountsExactlyTheWritesHit(t *testing.T) {
-	at := time.Now()
-	var writes writeLog
-	add := func(g cluster.GroupID, due, took time.Duration, term uint64) {
-		writes.add(load.Write{Group: g, Committed: term != 0, Term: term, Due: at.Add(due * time.Millisecond), Took: took * time.Millisecond})
-	}
-	add(0, -10, 2, 4)   // answered before
-	add(0, -1, 60, 5)   // hit
-	add(0, 1, 1, 4)     // hit, but slipped through in the old term
-	add(0, 10, 40, 5)   // hit; the group recovers at 50
-	add(0, 20, 70, 0)   // hit, and failed
-	add(0, 51, 900, 5)  // too late
-	add(1, -2000, 9, 1) // before the calm
-	add(1, -500, 3, 1)  // usual
-	add(1, 30, 7, 1)    // meanwhile
-	add(1, 60, 8, 1)    // too late
-
-	i := writes.impact(strike{At: at, Healed: at.Add(time.Second), Terms: map[cluster.GroupID]uint64{0: 4}})
-	got := [...]float64{float64(i.Settle.Count()), ms(i.Settle.Max()), ms(i.Reply.Max()), ms(i.Others.Max()), ms(i.Usual.Max())}
-	if want := [...]float64{4, math.Inf(1), 70, 7, 3}; got != want {
-		t.Errorf("writes hit, settle, reply, others and usual are %v, want %v", got, want)
-	}
-	if want := 900 * time.Millisecond; i.SlowestWrite != want {
-		t.Errorf("the slowest write, hit or not, took %v, want %v", i.SlowestWrite, want)
-	}
-}
-
-func TestOneBadRunMissesTheBar(t *testing.T) {
-	for _, bad := range []float64{11, math.Inf(1), math.NaN()} {
-		r := &run{sheet: new(sheet)}
-		for _, value := range []float64{1, bad, 2} {
-			r.atMost("ms", value, 10)
-		}
-		if f := r.sheet.Figures[0]; f.Verdict != missed || f.Worst.String() != number(bad).String() {
-			t.Errorf("runs of %v gave %v, %s", f.Runs, f.Worst, f.Verdict)
+func TestBadArguments(t *testing.T) {
+	for arg, want := range map[string]string{
+		"mongo": "name one store", "": "name one store", "valkey --copies 6": "between 1 and 5", "valkey --shards 0": "at least 1",
+		"etcd --deadline soon": "invalid duration", "--trials=pause": "choose among", "--runs=0": "above 0",
+	} {
+		if _, err := parsePlan([]string{arg}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gave %v, want %q", arg, err, want)
 		}
 	}
 }

@@ -16,8 +16,7 @@ type etcdRequest struct {
 	call         *load.Call
 	conditions   []clientv3.Cmp
 	keys, values []string // a write deletes the keys whose value is empty
-	resent       bool
-	recordKey    string // see writeOnce
+	recordKey    string   // see writeOnce
 }
 
 func newEtcdRequest(cmd *load.Command, call *load.Call) *etcdRequest {
@@ -57,21 +56,12 @@ func (r *etcdRequest) ops(holdLease clientv3.LeaseID) (ops []clientv3.Op) {
 }
 
 // write sends r as a transaction, which takes no account of earlier attempts.
-// misled means that a hold lost because its own earlier attempt has the seat.
-func (r *etcdRequest) write(ctx context.Context, c *clientv3.Client, holdLease clientv3.LeaseID) (a load.Answer, misled bool, err error) {
-	txn := c.Txn(ctx).If(r.conditions...).Then(r.ops(holdLease)...)
-	inspect := r.resent && r.kind == load.Hold
-	if inspect {
-		txn = txn.Else(clientv3.OpGet(r.keys[0]))
-	}
-	reply, err := txn.Commit()
+func (r *etcdRequest) write(ctx context.Context, c *clientv3.Client, holdLease clientv3.LeaseID) (load.Answer, error) {
+	reply, err := c.Txn(ctx).If(r.conditions...).Then(r.ops(holdLease)...).Commit()
 	if err != nil {
-		return load.Answer{}, false, err
+		return load.Answer{}, err
 	}
-	if inspect && !reply.Succeeded {
-		misled = string(valueAt(reply, 0)) == r.values[0]
-	}
-	return committed(reply, reply.Succeeded), misled, nil
+	return committed(reply, reply.Succeeded), nil
 }
 
 // writeOnce is the idempotent form of write. The first attempt to be applied

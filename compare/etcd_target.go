@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
@@ -19,29 +17,22 @@ import (
 
 // An etcdTarget is the [load.Target] that reaches etcd through its Go client.
 type etcdTarget struct {
-	access
-	clients []*clientv3.Client
-	idle    chan *clientv3.Client // if each client takes one request at a time
-	healthy *healthyMembers       // if HealthCheck
+	clients   []*clientv3.Client
+	holdLease sharedLease
 
-	holdLease, recordLease sharedLease
+	// With a deadline, requests are retried: through healthy members, and so that a write is applied once.
+	deadline    time.Duration
+	healthy     *healthyMembers
+	recordLease sharedLease
 
-	// selling is true between stocking and the audit. Those two send large
-	// batches, so they get maxDeadline. They are retried, because with a short
-	// election timeout their own load can cause an election.
-	selling atomic.Bool
-
-	// misled counts the holds that a blind retry reported lost, because its own
-	// earlier attempt had won.
-	misled atomic.Int64
+	// The deadline holds only during the sale. Stocking and the audit send large batches, so they get maxDeadline.
+	saleEnds time.Time
 }
 
 const (
-	etcdClients = 8                // each has a connection to every member
-	retryLimit  = 10 * time.Second // for all attempts of a request, as in Verdict's client
-	maxDeadline = time.Second      // of an attempt, where deadlines double
-
-	defaultRetryPause = 10 * time.Millisecond
+	etcdClients     = 8           // each has a connection to every member
+	maxDeadline     = time.Second // of an attempt
+	recordRetention = 30 * time.Second
 )
 
 // dialEtcd returns a client that finds a restarted member again soon.
@@ -52,51 +43,24 @@ func dialEtcd(addrs []string) (*clientv3.Client, error) {
 }
 
 // newEtcdTarget returns a target that lasts as long as its process.
-func newEtcdTarget(ctx context.Context, addrs []string, a access, holdTime time.Duration) (*etcdTarget, error) {
-	t := &etcdTarget{access: a}
-	if err := t.dial(ctx, addrs); err != nil {
-		return nil, err
+func newEtcdTarget(ctx context.Context, addrs []string, deadline time.Duration) (t *etcdTarget, err error) {
+	t = &etcdTarget{deadline: deadline}
+	for range etcdClients {
+		c, err := dialEtcd(addrs)
+		if err != nil {
+			return nil, err
+		}
+		t.clients = append(t.clients, c)
 	}
-	leases, err := dialEtcd(addrs)
-	if err != nil {
-		return nil, err
-	}
-	if a.HealthCheck {
-		if t.healthy, err = newHealthyMembers(addrs, a.RetryPause); err != nil {
+	if deadline > 0 {
+		if t.healthy, err = newHealthyMembers(addrs, retryPause); err != nil {
+			return nil, err
+		}
+		if err := t.recordLease.start(ctx, t.clients[0], recordRetention); err != nil {
 			return nil, err
 		}
 	}
-	if a.Retention > 0 {
-		if err := t.recordLease.start(ctx, leases, a.Retention); err != nil {
-			return nil, err
-		}
-	}
-	return t, t.holdLease.start(ctx, leases, holdTime)
-}
-
-func (t *etcdTarget) dial(ctx context.Context, addrs []string) error {
-	t.clients = make([]*clientv3.Client, etcdClients)
-	if t.Plain > 0 {
-		t.clients, t.idle = make([]*clientv3.Client, t.Plain), make(chan *clientv3.Client, t.Plain)
-	}
-	var dialers errgroup.Group
-	dialers.SetLimit(64)
-	for i := range t.clients {
-		dialers.Go(func() (err error) {
-			own := addrs
-			if t.idle != nil {
-				own = addrs[i%len(addrs):][:1]
-			}
-			if t.clients[i], err = dialEtcd(own); err == nil {
-				_, err = t.clients[i].Get(ctx, "hello")
-			}
-			if t.idle != nil {
-				t.idle <- t.clients[i]
-			}
-			return err
-		})
-	}
-	return dialers.Wait()
+	return t, t.holdLease.start(ctx, t.clients[0], load.Defaults().HoldTime)
 }
 
 // Groups implements [load.Target].
@@ -116,47 +80,36 @@ func (t *etcdTarget) Send(cmd *load.Command, call *load.Call) {
 
 // complete makes all attempts of r.
 func (t *etcdTarget) complete(r *etcdRequest) (load.Answer, error) {
-	c := t.clients[rand.N(len(t.clients))]
-	if t.idle != nil {
-		c = <-t.idle
-		defer func() { t.idle <- c }()
+	if t.deadline == 0 {
+		return t.attempt(context.Background(), t.clients[rand.N(len(t.clients))], r)
 	}
-	if t.Deadline == 0 {
-		return t.attempt(context.Background(), c, r)
-	}
-	began, deadline := time.Now(), t.Deadline
-	if !t.selling.Load() {
+	began, deadline := time.Now(), t.deadline
+	if began.After(t.saleEnds) {
 		deadline = maxDeadline
 	}
 	for {
-		answer, err := t.attemptWithin(deadline, c, r)
+		answer, err := t.attemptWithin(deadline, r)
 		if err == nil || time.Since(began) > retryLimit {
 			return answer, err
 		}
-		r.resent = true
-		if !errors.Is(err, context.DeadlineExceeded) {
-			time.Sleep(t.RetryPause)
-		} else if t.HealthCheck {
+		if errors.Is(err, context.DeadlineExceeded) {
 			// The next attempt waits for a healthy member, and then meets the
 			// whole backlog. It needs longer.
 			deadline = min(2*deadline, maxDeadline)
+		} else {
+			time.Sleep(retryPause)
 		}
 	}
 }
 
-// attemptWithin makes one attempt, through c or else through a healthy member.
-// A member that knows of no leader refuses it at once.
-func (t *etcdTarget) attemptWithin(deadline time.Duration, c *clientv3.Client, r *etcdRequest) (load.Answer, error) {
-	var member *memberClient
-	if t.HealthCheck {
-		member = t.healthy.await()
-		c = member.client
-	}
+// attemptWithin makes one attempt through a healthy member. One that knows of no leader refuses it at once.
+func (t *etcdTarget) attemptWithin(deadline time.Duration, r *etcdRequest) (load.Answer, error) {
+	member := t.healthy.await()
 	sent := time.Now()
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(context.Background()), deadline)
 	defer cancel()
-	answer, err := t.attempt(ctx, c, r)
-	if err != nil && member != nil {
+	answer, err := t.attempt(ctx, member.client, r)
+	if err != nil {
 		t.healthy.failed(member, sent)
 	}
 	return answer, err
@@ -166,12 +119,8 @@ func (t *etcdTarget) attempt(ctx context.Context, c *clientv3.Client, r *etcdReq
 	switch {
 	case r.kind == load.Read:
 		return load.Answer{Kind: history.Served}, r.read(ctx, c)
-	case t.Retention > 0 && r.kind != load.Stock:
+	case t.deadline > 0 && r.kind != load.Stock:
 		return r.writeOnce(ctx, c, t.holdLease.current(), t.recordLease.current())
 	}
-	answer, misled, err := r.write(ctx, c, t.holdLease.current())
-	if misled {
-		t.misled.Add(1)
-	}
-	return answer, err
+	return r.write(ctx, c, t.holdLease.current())
 }

@@ -1,70 +1,97 @@
 package main
 
 import (
-	"bytes"
-	"time"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
 
-	"github.com/tallyhoe/verdict/internal/sys/sleep"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/lab/netns"
 )
 
-func moves(r *run) error {
-	var from, to time.Time
-	var removed int
-	t := r.trial("moves")
-	t.Duration = 0
-	t.script = func(s *stage) error {
-		if _, err := s.awaitCalm(); err != nil {
-			return err
-		}
-		sleep.For(s.ctx, r.Warmup)
-		from = time.Now()
-		changes, err := s.store.(verdictStore).Run(s.ctx, "move", "--all", "--json")
-		to = time.Now()
-		for line := range bytes.Lines(changes) {
-			if bytes.Contains(line, []byte(`"remove"`)) && bytes.Contains(line, []byte(`"committed"`)) {
-				removed++
-			}
-		}
-		sleep.For(s.ctx, calm)
-		return err
-	}
-	o, err := r.play(t)
-	if err != nil {
-		return err
-	}
-	usual, during := p99(&o.Between(o.Start, from).Settle), p99(&o.Between(from, to).Settle)
-	r.held(o)
-	r.atLeast("groups moved", float64(removed), groups)
-	r.atMost("time for all, s", to.Sub(from).Seconds(), noBar)
-	r.atMost("write p99 meanwhile, ms", during, noBar)
-	r.atMost("write p99 / usual", during/usual, 2)
-	return nil
+const machineCount = 5
+
+// A fleet is the machines of one trial, and the network between them.
+type fleet struct {
+	machines []*machine
+	network  *netns.Network
 }
 
-func fleet(r *run) error {
-	t := r.trial("fleet")
-	t.Duration, t.proxied, t.script = 0, true, torment(delay, pause, cut)
-	// Clients that sent any key to any node would have every node connect to every
-	// leader, which is more connections than one process's proxies can hold.
-	t.access = access{Pooled: r.Connections}
-	t.idle = func(s *stage) error {
-		const watched = 5 * time.Second
-		r.atMost("ready after, s", s.startup.Seconds(), 30)
-		sleep.For(s.ctx, r.Warmup)
-		before := s.Usage()
-		sleep.For(s.ctx, watched)
-		after := s.Usage()
-		r.atMost("idle cores", (after.CPUSeconds-before.CPUSeconds)/watched.Seconds(), 4)
-		r.atMost("idle memory, GB", float64(after.RSS)/1e9, 16)
-		return nil
+func newFleet(dir string) (f fleet, err error) {
+	if f.network, err = netns.New(); err != nil {
+		return f, err
 	}
-	o, err := r.play(t)
-	if err != nil {
-		return err
+	for i := range machineCount {
+		name := fmt.Sprint("n", i+1)
+		m := &machine{name: name, dir: filepath.Join(dir, name)}
+		if m.host, err = f.network.Add(); err != nil {
+			return f, err
+		}
+		if err := os.MkdirAll(m.dir, 0o755); err != nil {
+			return f, err
+		}
+		f.machines = append(f.machines, m)
 	}
-	r.held(o)
-	r.atMost("p99 over the whole run, ms", p99(&o.Latency), noBar)
-	r.atMost("settle max over the writes hit, ms", o.most(func(i impact) float64 { return ms(i.Settle.Max()) }), noBar)
-	r.atMost("unknown or failed operations", unserved(o), noBar)
-	return nil
+	return f, nil
+}
+
+func (f fleet) close() {
+	for _, m := range f.machines {
+		m.kill()
+	}
+}
+
+func (f fleet) addrs(port int) (addrs []string) {
+	for _, m := range f.machines {
+		addrs = append(addrs, m.addr(port))
+	}
+	return addrs
+}
+
+func (f fleet) machineAt(addr string) (*machine, error) {
+	for _, m := range f.machines {
+		if strings.HasPrefix(addr, m.host.IP+":") {
+			return m, nil
+		}
+	}
+	return nil, fmt.Errorf("no machine has the address %q", addr)
+}
+
+// cpuSeconds returns what the running servers have used so far.
+func (f fleet) cpuSeconds() (sum float64) {
+	for _, m := range f.machines {
+		for _, cmd := range m.servers {
+			sum += local.ProcessUsage(cmd.Process.Pid).CPUSeconds
+		}
+	}
+	return sum
+}
+
+// logEnds returns the end of each machine's log.
+func (f fleet) logEnds() (text string) {
+	for _, m := range f.machines {
+		log, _ := os.ReadFile(m.logFile()) // absent if nothing was started
+		text += fmt.Sprintf("\n%s: ...%s", m.name, log[max(0, len(log)-300):])
+	}
+	return text
+}
+
+// strike begins a fault, and returns what ends it. Clients still reach a machine that is cut off.
+func (f fleet) strike(kind string, victim *machine) (heal func() error, err error) {
+	switch kind {
+	case kill:
+		return victim.kill(), nil
+	case freeze:
+		victim.signal(syscall.SIGSTOP)
+		return func() error { victim.signal(syscall.SIGCONT); return nil }, nil
+	}
+	var links []netns.Link
+	for _, m := range f.machines {
+		if m != victim {
+			links = append(links, netns.Link{From: m.host, To: victim.host}, netns.Link{From: victim.host, To: m.host})
+		}
+	}
+	return f.network.Cut(links)
 }

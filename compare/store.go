@@ -2,127 +2,62 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"strconv"
+	"time"
 
-	"github.com/tallyhoe/verdict/internal/lab/chaos"
-	"github.com/tallyhoe/verdict/internal/lab/local"
-	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
-// A store is a running cluster of either kind.
+// A store is a running cluster and its client. It lasts as long as the trial's process.
 type store interface {
-	Addrs() []string
-	Usage() local.Usage
-	Close()
+	stock(context.Context, load.Config) error
 
-	nodes() []node
-	leaders(context.Context) ([]leadership, error)             // by group; an error if one has none
-	healed(ctx context.Context, hottest cluster.GroupID) error // nil if every node serves
+	// sell runs the sale, and then reads every seat back.
+	sell(context.Context, load.Config) (*load.Result, error)
+
+	// leader returns the address of the server that takes the writes of key.
+	leader(ctx context.Context, key string) (string, error)
 }
 
-// A node is a process that faults can strike.
-type node struct {
-	name, addr string
-	process
+// stores start a cluster on a fleet, and return once it serves.
+var stores = map[string]func(context.Context, setup, fleet) (store, error){
+	"verdict": startVerdict, "etcd": startEtcd, "valkey": startValkey,
 }
 
-type process interface {
-	Start() error
-	Kill()
-	Pause()
-	Resume()
-}
-
-type leadership struct {
-	node string
-	term uint64
-}
-
-type verdictStore struct {
-	*local.Cluster
-	groups int
-}
-
-// groups is the number of groups in every scenario but equal.
-const groups = 64
-
-// startVerdict puts the traffic between nodes through network, unless that is nil.
-func startVerdict(ctx context.Context, r *run, dir string, network *chaos.Network) (store, error) {
-	cfg := local.Config{Dir: dir, Binary: r.binary, Nodes: r.Nodes, Groups: r.Groups, ElectionTimeout: r.Timeout, Retention: r.Retention}
-	if r.NodeCores > 0 {
-		cfg.Env = []string{"GOMAXPROCS=" + strconv.Itoa(r.NodeCores)}
-	}
-	if network != nil {
-		cfg.Advertise = func(n *local.Node) (addr, peer string, err error) {
-			peer, err = network.Relay(n.Name, n.Peer, network.Peer)
-			return n.Addr, peer, err
-		}
-	}
-	c, err := local.Start(ctx, cfg)
-	if err != nil || network == nil {
-		return verdictStore{c, r.Groups}, err
-	}
-	m, err := c.Status(ctx)
+// stockTarget and sellTarget do for a peer what 'verdict bench' does for Verdict, with the same buyers and the same judge.
+func stockTarget(ctx context.Context, target load.Target, cfg load.Config) error {
+	sale, err := load.New(target, cfg)
 	if err != nil {
-		c.Close()
-		return nil, err
+		return err
 	}
-	for _, n := range m.Nodes {
-		network.Name(uint32(n.ID), n.Name)
-	}
-	return verdictStore{c, r.Groups}, nil
+	return sale.Stock(ctx)
 }
 
-func (s verdictStore) nodes() (all []node) {
-	for _, n := range s.Nodes() {
-		all = append(all, node{n.Name, n.Addr, n})
-	}
-	return all
-}
-
-func (s verdictStore) leaders(ctx context.Context) (all []leadership, err error) {
-	m, err := s.Status(ctx)
+func sellTarget(ctx context.Context, target load.Target, cfg load.Config) (*load.Result, error) {
+	sale, err := load.New(target, cfg)
 	if err != nil {
 		return nil, err
 	}
-	for g, group := range m.Groups {
-		n, ok := m.Node(group.Leader)
-		if !ok {
-			return nil, fmt.Errorf("group %d has no leader", g)
-		}
-		all = append(all, leadership{n.Name, group.Term})
+	if err := sale.Run(ctx); err != nil {
+		return nil, err
 	}
-	return all, nil
+	err = sale.Audit(ctx)
+	return sale.Finish(), err
 }
 
-// healed also wants every node to lead again, where there are groups enough.
-// Leaders are spread by load, so the hottest group can be one node's whole share.
-func (s verdictStore) healed(ctx context.Context, hottest cluster.GroupID) error {
-	for _, n := range s.Nodes() {
-		if n.State() == local.Down {
-			return fmt.Errorf("%s ended by itself (%v):\n%s", n.Name, n.ExitError(), n.Tail(30))
-		}
-	}
-	failed := s.WaitReady(ctx)
-	leaders, err := s.leaders(ctx)
-	for _, n := range s.Nodes() {
-		led := ledBy(leaders, n.Name)
-		if _, hot := led[hottest]; err == nil && !hot && len(led) < s.groups/len(s.Nodes())/4 {
-			err = fmt.Errorf("%s leads only %d groups", n.Name, len(led))
-		}
-	}
-	return errors.Join(failed, err)
-}
+const (
+	retryLimit = 10 * time.Second // for all attempts of a request, as in Verdict's client
+	retryPause = time.Millisecond // after an error
+)
 
-// ledBy returns the terms of the groups that a node leads.
-func ledBy(leaders []leadership, node string) map[cluster.GroupID]uint64 {
-	terms := map[cluster.GroupID]uint64{}
-	for g, l := range leaders {
-		if l.node == node {
-			terms[cluster.GroupID(g)] = l.term
+// until calls try until it succeeds, for up to a minute.
+func until(ctx context.Context, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		err := try(ctx)
+		if err == nil || !sleep.For(ctx, 20*time.Millisecond) {
+			return err
 		}
 	}
-	return terms
 }
