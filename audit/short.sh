@@ -20,7 +20,7 @@ run() {
 run first $((seed % 2)) kills,pauses,disks,moves,drain,unsynced,copies,deposed,replicas,fewer-groups,carts &
 run second $((1 - seed % 2)) partitions,replace,jumble-changes,jumble-marks,sleepers,upgrade,more-groups &
 wait
-run overload 0 surge-two-cores
+run overload 0 overload,surge-two-cores
 run rush 1 rush
 
 cat "$dir"/*.txt

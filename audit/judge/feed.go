@@ -13,6 +13,7 @@ type event struct {
 	record.Change    // without a version
 	cause            *write
 	earliest, latest record.Time
+	due              record.Time // from then on, a page that lacks it is late
 }
 
 func eventOf(w *write, key, value string) event {
@@ -20,9 +21,10 @@ func eventOf(w *write, key, value string) event {
 	if value == "" {
 		change.Kind = "del"
 	}
-	e := event{change, w, w.suspects[0].Sent, math.MaxInt64}
+	e := event{change, w, w.suspects[0].Sent, math.MaxInt64, math.MaxInt64}
 	if w.answer != nil {
 		e.latest = w.firstAnswer().Done
+		e.due = e.latest + recoveryTime
 	}
 	return e
 }
@@ -31,7 +33,7 @@ func eventOf(w *write, key, value string) event {
 func holdEvents(holds []*hold) (events []event) {
 	for _, h := range holds {
 		words := h.request().Commands[0]
-		expiry := event{record.Change{Kind: "expired", Key: words[1]}, nil, h.earliest - expiryEarly, math.MaxInt64}
+		expiry := event{record.Change{Kind: "expired", Key: words[1]}, nil, h.earliest - expiryEarly, math.MaxInt64, h.latest + expiryLate}
 		events = append(events, eventOf(h.write, words[1], words[2]), expiry)
 	}
 	return events
@@ -99,26 +101,26 @@ func matching(pages []record.Page, events []event) (n int) {
 	return n
 }
 
-// checkPages checks that the feed's changes are the first of due, with the right versions.
-func (j *judge) checkPages(f record.Feed, due []event) {
+// checkPages checks that the feed's changes are the first of next, with the right versions.
+func (j *judge) checkPages(f record.Feed, next []event) {
 	versions := map[string]uint64{}
 	for _, c := range f.Listing.Changes {
 		versions[c.Key] = c.Version
 	}
 	for _, page := range f.Pages {
 		for _, c := range page.Changes {
-			if len(due) == 0 || !due[0].is(c) || due[0].earliest > page.Done {
-				j.expect("feed", false, fmt.Sprintf("%q gave %+v at %d, where the log has %+v", page.Node, c, page.Done, due[:min(2, len(due))]))
+			if len(next) == 0 || !next[0].is(c) || next[0].earliest > page.Done {
+				j.expect("feed", false, fmt.Sprintf("%q gave %+v at %d, where the log has %+v", page.Node, c, page.Done, next[:min(2, len(next))]))
 				return
 			}
 			j.expect("feed", true, "")
 			right := c.Kind == "set" && c.Version > versions[c.Key] || c.Kind != "set" && c.Version == versions[c.Key]
 			j.expect("feed-versions", right, fmt.Sprintf("%+v follows version %d", c, versions[c.Key]))
-			versions[c.Key], due = c.Version, due[1:]
+			versions[c.Key], next = c.Version, next[1:]
 		}
 		if len(page.Changes) == 0 {
-			current := len(due) == 0 || due[0].latest > page.Sent-recoveryTime
-			j.expect("feed-keeps-up", current, fmt.Sprintf("%q gave an empty page of %s at %d, a second after a change", page.Node, f.Tag, page.Sent))
+			current := len(next) == 0 || next[0].due > page.Sent
+			j.expect("feed-keeps-up", current, fmt.Sprintf("%q gave an empty page of %s at %d, long after a change", page.Node, f.Tag, page.Sent))
 		}
 	}
 }

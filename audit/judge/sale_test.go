@@ -81,6 +81,7 @@ var plantedInSale = []plant{
 	{"an expiry that the feed gives early", "feed", func(s *story) { s.Feeds[2].Pages[0].Done = s.Feeds[2].Listing.Done + ms }},
 	{"a deletion with another version", "feed-versions", func(s *story) { s.Feeds[0].Pages[1].Changes[0].Version++ }},
 	{"a feed that stands still", "feed-keeps-up", func(s *story) { s.Feeds[0].Pages[1].Changes = nil }},
+	{"an expiry that the feed never gives", "feed-keeps-up", func(s *story) { s.Feeds[2].Pages[0].Changes = nil }},
 	{"a cart with two results", "cart-result", func(s *story) { s.CartSales[0].Carts[0].Answers[1] = "void" }},
 	{"a cart that is sold without a hold", "cart-result", func(s *story) { s.CartSales[0].Carts[0].Lacking = true }},
 	{"a cart that is void for no cause", "cart-result", func(s *story) { s.CartSales[0].Carts[1].Held = true }},
