@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,9 @@ import (
 // A rollback is a way for a node to lose its latest writes while its machine stays up. It is begun on a running
 // node, which it may start again. The function that it returns takes the folder back, once the process has ended.
 type rollback func(*cluster, *node) (takeBack func())
+
+// rollbacksWithMark is how many of the first rollbacks let the node go on in a bare majority.
+const rollbacksWithMark = 5
 
 var rollbacks = []rollback{
 	(*cluster).copyDisk,
@@ -75,17 +79,20 @@ func (c *cluster) dropMarksFlag(n *node) (takeBack func()) {
 }
 
 // copies lets three nodes acknowledge writes that two miss. One of the three is rolled back, and is left with those two for
-// longer than the grace period. If they served, the writes would be lost. Every second time, all three are restarted once more.
+// longer than the grace period. If they served, the writes would be lost. Every second time, all three are restarted twice.
+// The two are cut off as early as possible, since a heartbeat would tell them how far the third had come.
 func copies(c *cluster) {
 	first := c.random.IntN(2)
 	for i, begin := range rollbacks {
 		nodes := c.pick()
 		spoiled, missed, holders := nodes[0], nodes[1:3], nodes[3:]
-		c.freeze(missed[0]) // it does not even learn of the next start
+		c.silence(missed[0])
+		if i < rollbacksWithMark {
+			c.silence(missed[1])
+		}
 		takeBack := begin(c, spoiled)
 		c.ready(spoiled)
-		c.freeze(missed[1])
-		block(nodes, missed) // or their sockets would keep the writes for them
+		c.silence(missed[1])
 		wait(0.8)
 		c.killProcesses(spoiled, holders[0], holders[1])
 		takeBack()
@@ -100,11 +107,19 @@ func copies(c *cluster) {
 			c.thaw(missed...)
 			c.start(spoiled)
 		}
-		wait(2)
+		wait(2.2)
 		c.restart(holders...)
 		c.ready(nodes...)
 		wait(0.5)
 	}
+}
+
+// silence freezes a node, and resets its peers' connections, so that no socket keeps their messages for it.
+func (c *cluster) silence(n *node) {
+	c.freeze(n)
+	block(nil, nil)
+	_, err := command("nft", fmt.Sprintf("add rule ip audit out ip daddr %s tcp dport 7500 reject with tcp reset", n.host()))
+	must(err)
 }
 
 // jumbleWithMarks keeps a changing pair of nodes away, and kills the processes of the others. In each round one node is rolled back.
