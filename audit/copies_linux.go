@@ -14,10 +14,11 @@ import (
 type rollback func(*cluster, *node) (takeBack func())
 
 // rollbacksWithMark is how many of the first rollbacks let the node go on in a bare majority.
-const rollbacksWithMark = 5
+const rollbacksWithMark = 6
 
 var rollbacks = []rollback{
 	(*cluster).copyDisk,
+	(*cluster).copyAllButLog,
 	func(c *cluster, n *node) func() { return c.copyPart(n, ".") },
 	func(c *cluster, n *node) func() { return c.copyPart(n, "log") },
 	whileDown(func(c *cluster, n *node) func() { return c.copyPart(n, ".") }),
@@ -43,6 +44,17 @@ func (c *cluster) copyPart(n *node, part string) (putBack func()) {
 	return func() {
 		must(os.RemoveAll(path))
 		must(os.Rename(old, path))
+	}
+}
+
+// copyAllButLog is copyPart for the small files and the snapshots.
+func (c *cluster) copyAllButLog(n *node) (putBack func()) {
+	putAllBack, log, kept := c.copyPart(n, "."), filepath.Join(c.folder(n), "log"), c.folder(n)+".log"
+	return func() {
+		must(os.Rename(log, kept))
+		putAllBack()
+		must(os.RemoveAll(log))
+		must(os.Rename(kept, log))
 	}
 }
 
