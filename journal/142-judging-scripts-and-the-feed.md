@@ -36,6 +36,7 @@ Nodes and clients shared four cores of a fully loaded machine.
 | 100,000 `RESERVE`s a second on one pool | met in three runs of four | 110,523; 97,883; 102,111; 121,892, with five replicas on those cores. The profile is flat: no function has over 6% of the nodes' time. |
 | 50,000 scripts a second in one group | met | 100,921; 84,424; 100,284 |
 | Sold plus held under faults | met | 18,496 operations on pools in that chaos run |
+| Fuzzers | met | Those of scripts, pools' words, transactions and cursors ran 8 s each, and found nothing. |
 | The five libraries | met | `TestLockAndRateLimitLibraries` |
 | A map equals `MGET`; an exporter killed 20 times | met | their tests in `e2e/feed_test.go` |
 | Changes within 50 ms at p99 | missed | [journal 144](144-the-feeds-share.md) |

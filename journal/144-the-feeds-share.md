@@ -38,9 +38,11 @@ Old and new ran in turn, before the weight was added. Times are p99 in ms, after
 | 1,000 readers of 20,000 seats: holds | 306, 309, 308 | 43, 50, 26 |
 | and holds that were not committed, of 200,000, opening included | 119,727; 119,115; 85,083 | 30,810; 26,292; 782 |
 
+With the weight, the 1,000 readers of 500 seats had 71, 66 and 66 ms, and five minutes later 52, 45 and 43. With 20,000 seats, 0, 0 and 14,851 holds were not committed.
+
 ## Left
 
-**The bar of 50 ms is missed here.** Up to 50,000 pages a second each take a read and a write at both ends, and those fill the four cores: the holds themselves had a p99 of 31 to 42 ms, and the interval adds 20.
+**The bar of 50 ms is missed here,** in four of those six runs. Up to 50,000 pages a second each take a read and a write at both ends, and those fill the four cores: the holds themselves had a p99 of 31 to 42 ms, and the interval adds 20.
 Journal 115 measured a shorter interval, which was worse. It was not measured with readers on cores of their own.
 
 Holds still fail in the last case. The readers share the sender's process and the nodes' cores there, and we have not separated that from what the nodes do.
