@@ -54,6 +54,9 @@ func (r *recovery) openMark() error {
 	if r.mark.Kept() && !r.found.Empty {
 		r.opts.Logger.Info("cannot prove that the data folder is current", "because", whyNot)
 	}
+	if r.opts.Marks != "" && folder.Chain != 0 {
+		syncmark.Revoke(r.opts.Marks, folder.Chain)
+	}
 	if err := r.removeChains(r.logDir(), logs); err != nil {
 		return err
 	}

@@ -187,3 +187,23 @@ func TestOnlyTheMarksOfFoldersThatAreGoneAreRemoved(t *testing.T) {
 		t.Fatal("a folder that is still there has lost its mark")
 	}
 }
+
+// Peers catch one such original. If two folders were moved together, a bare majority may not know of either move.
+func TestAFolderHasNoProofOnceItsCopyHasStartedOnTheSameMachine(t *testing.T) {
+	place := newPlace(t)
+	f, bystander := newMarkedFolder(t, place), newMarkedFolder(t, place)
+	bystander.Close()
+	f.Close()
+	original := f.dir
+	f.dir = filepath.Join(t.TempDir(), "moved")
+	must(t, os.CopyFS(f.dir, os.DirFS(original)))
+	f.restart()
+	f.vote()
+	f.dir = original
+	if f.restart() {
+		t.Error("the original has a proof, though it lacks its copy's vote")
+	}
+	if !bystander.restart() {
+		t.Error("another folder has lost its proof")
+	}
+}

@@ -2,6 +2,7 @@ package syncmark
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,11 @@ func (f markFile) Truncate(size int64) error               { return f.File.Trunc
 
 // Path returns the file in place for the mark of the data folder, whose path must be absolute.
 func Path(place, folder string) string {
-	return filepath.Join(place, fmt.Sprint("verdict-", os.Geteuid()), fmt.Sprintf("%016x", xxh3.HashString(folder)))
+	return filepath.Join(userFolder(place), fmt.Sprintf("%016x", xxh3.HashString(folder)))
+}
+
+func userFolder(place string) string {
+	return filepath.Join(place, fmt.Sprint("verdict-", os.Geteuid()))
 }
 
 // Booted returns [Machine.Booted] as it is now.
@@ -96,14 +101,28 @@ func openLocked(path string, flags int) (*os.File, error) {
 	return file, nil
 }
 
-// sweep removes the marks in dir that no process holds, and whose folders are gone. Errors leave a mark for the next start.
+// sweep removes the marks in dir whose folders are gone. Errors leave a mark for the next start.
 func sweep(dir string) {
+	removeMarks(dir, func(data []byte) bool {
+		folder, _, named := bytes.Cut(data, []byte{0})
+		_, err := os.Lstat(string(folder))
+		return named && errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// Revoke is for a start that ends a chain. If its folder is a copy, the original's mark in place is now out of date.
+func Revoke(place string, chain uint64) {
+	origin := binary.LittleEndian.AppendUint64(nil, chain)
+	removeMarks(userFolder(place), func(data []byte) bool { return bytes.HasPrefix(data[min(pathSize, len(data)):], origin) })
+}
+
+// removeMarks removes the marks in dir that no process holds, if their contents are obsolete.
+func removeMarks(dir string, obsolete func(data []byte) bool) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		data, _ := os.ReadFile(path)
-		folder, _, named := bytes.Cut(data, []byte{0})
-		if _, err := os.Lstat(string(folder)); !named || !errors.Is(err, fs.ErrNotExist) {
+		if !obsolete(data) {
 			continue
 		}
 		if file, err := openLocked(path, 0); err == nil {
