@@ -126,6 +126,26 @@ func copies(c *cluster) {
 	}
 }
 
+// movedTogether moves two folders at once, while a third node is away. Their originals are then left with only that node.
+func movedTogether(c *cluster) {
+	nodes := c.pick()
+	moved, missed, holders := nodes[:2], nodes[2], nodes[3:]
+	c.silence(missed)
+	c.killProcesses(moved...)
+	moveFirstBack, moveSecondBack := c.moveFolder(moved[0]), c.moveFolder(moved[1])
+	c.restart(moved...)
+	wait(1)
+	c.killProcesses(slices.Concat(moved, holders)...)
+	moveFirstBack()
+	moveSecondBack()
+	c.heal()
+	c.thaw(missed)
+	c.start(moved...)
+	wait(4)
+	c.restart(holders...)
+	c.ready(nodes...)
+}
+
 // silence freezes a node, and resets its peers' connections, so that no socket keeps their messages for it.
 func (c *cluster) silence(n *node) {
 	c.freeze(n)

@@ -18,7 +18,7 @@ run() {
 
 # The seed decides which half goes through a proxy.
 run first $((seed % 2)) kills,pauses,disks,moves,drain,unsynced,copies,deposed,replicas,fewer-groups,carts &
-run second $((1 - seed % 2)) partitions,replace,jumble-changes,jumble-marks,sleepers,upgrade,more-groups &
+run second $((1 - seed % 2)) partitions,replace,jumble-changes,jumble-marks,sleepers,upgrade,more-groups,moved-together &
 wait
 run overload 0 overload,surge-two-cores
 run rush 1 rush
