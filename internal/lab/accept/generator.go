@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,9 @@ func generate(ctx context.Context, p *part, me int) error {
 	return errors.Join(err, saveResult(p, result.Bytes()))
 }
 
+// workerRate is far below bench's own. One worker did not keep up with 160,000 a second over TLS while its host took half of its time.
+const workerRate = 90_000
+
 func benchArgs(p *part, me int) []string {
 	r, parts := p.run, len(p.fleet.Generators)
 	args := []string{"bench", "--json"}
@@ -75,9 +79,11 @@ func benchArgs(p *part, me int) []string {
 	flag("connections", (r.Connections+parts-1)/parts)
 	if r.Rate == 0 {
 		flag("in-flight", max(1, r.InFlight*len(p.fleet.Servers)/parts))
+	} else {
+		flag("workers", min(1+int(r.Rate/workerRate)/parts, max(1, runtime.NumCPU()/2)))
 	}
 	if r.History > 0 {
-		flag("record", p.path("sale.history"))
+		flag("record", p.path(saleHistory))
 		flag("sample", r.History)
 		flag("sample-writes", true)
 		flag("clock", p.fleet.clockAddr())

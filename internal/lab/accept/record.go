@@ -21,6 +21,7 @@ const (
 	eventsFile  = "events.jsonl"
 	logFile     = "log"
 	resultFile  = "result.json.gz"
+	saleHistory = "sale.history"
 	historyGlob = "*.history"
 )
 

@@ -1,8 +1,8 @@
 package accept
 
 import (
+	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -122,9 +122,9 @@ func checkHistory(rec *records, faults []FaultReport) (*check.Report, error) {
 	if err := h.Save(facts); err != nil {
 		return nil, err
 	}
-	paths := rec.generatorFiles(historyGlob)
-	if len(paths) == 0 {
-		return nil, fmt.Errorf("the generators' histories: %w", os.ErrNotExist)
+	if len(rec.generatorFiles(saleHistory)) < len(rec.Fleet.Generators) {
+		return nil, errors.New("the history was not checked: without one generator's writes, the others' answers would look wrong")
 	}
+	paths := rec.generatorFiles(historyGlob)
 	return check.Files(append(paths, facts), check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable}})
 }
