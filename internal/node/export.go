@@ -22,6 +22,9 @@ type Export struct {
 	group  cluster.GroupID
 	source *kv.Snapshot // touched only between that group's turns
 	own    *kv.State    // unless a replica has it
+
+	buffers, chunks [][]byte // empty; copied and not yet returned
+	ended           bool     // the last chunk has been copied
 }
 
 // Export opens a copy of this node's replica of g, with every write that was
@@ -104,17 +107,36 @@ func (n *Node) ExportState(state *kv.State, at message.EntryID) *Export {
 	return &Export{At: at, node: n, source: state.Snapshot(), own: state}
 }
 
+// A turn copies up to so many chunks, for up to so long. On a busy node, turns are milliseconds apart.
+const (
+	chunksInTurn = 4
+	exportSlice  = 500 * time.Microsecond
+)
+
 // Next returns the next chunk, as [kv.Snapshot.Next] does.
 func (x *Export) Next() (chunk []byte, last bool, err error) {
-	buf := make([]byte, 0, kv.ChunkSize)
-	err = errors.New("the replica has been stopped or replaced")
-	x.node.between(x.group, func(*host.Host) {
-		if !x.source.Closed() {
-			chunk, last = x.source.Next(buf)
-			err = nil
+	if len(x.chunks) == 0 {
+		for len(x.buffers) < chunksInTurn {
+			x.buffers = append(x.buffers, make([]byte, 0, kv.ChunkSize))
 		}
-	})
-	return chunk, last, err
+		x.node.between(x.group, x.copyChunks)
+	}
+	if len(x.chunks) == 0 {
+		return nil, false, errors.New("the replica has been stopped or replaced")
+	}
+	chunk, x.chunks = x.chunks[0], x.chunks[1:]
+	return chunk, x.ended && len(x.chunks) == 0, nil
+}
+
+func (x *Export) copyChunks(*host.Host) {
+	for began := time.Now(); len(x.buffers) > 0 && !x.source.Closed(); {
+		var chunk []byte
+		chunk, x.ended = x.source.Next(x.buffers[0])
+		x.chunks, x.buffers = append(x.chunks, chunk), x.buffers[1:]
+		if time.Since(began) >= exportSlice {
+			return
+		}
+	}
 }
 
 // Close abandons the copy, if it has not ended.
