@@ -117,7 +117,8 @@ func (c *controller) round(ctx context.Context) error {
 		steps = c.nextSteps(a.m, v)
 	}
 	c.watch.request.hints = c.watch.request.hints.next(a.m, m, c.balancer.Successors(a.m, v))
-	if len(steps) > 0 || c.handovers.Waiting() || c.balancer.Waiting() || v.Recovering() {
+	stepsAhead := len(steps) > 0 || c.handovers.Waiting() || c.balancer.Waiting() || v.Recovering()
+	if stepsAhead && !m.Paused { // quick rounds cost the nodes processor time, which a rolling restart needs
 		c.stepped = time.Now()
 	}
 	for _, step := range steps {
