@@ -145,7 +145,7 @@ func (v vault) testRoles(t *testing.T) {
 	for verb := range strings.SplitSeq(verbs, ", ") {
 		if verb == "can-stop" {
 			reader.expectError("ERR", "VERDICT", verb) // allowed, but it names no node
-		} else if verb != "status" && verb != "pending" {
+		} else if verb != "status" && verb != "pending" && verb != "top" && verb != "upgrade-status" {
 			writer.expectError("NOPERM", "VERDICT", verb)
 		} else if reply, ok := reader.do("VERDICT", verb).(errorReply); ok {
 			t.Errorf("%s: %s", verb, reply)
