@@ -137,17 +137,25 @@ v.close();
 	same(t, output(t, "", argv[0], argv[1:]...), "true unknown true true\n")
 }
 
+// The threads freeze the leader themselves, so that each has a write caught there.
 func TestThreadsThatShareThePythonClientAllOutliveAFrozenNode(t *testing.T) {
 	t.Parallel()
 	argv := inPython(t, tempFile(t, "threads.py", `
-import sys, verdict
+import os, signal, sys, threading, verdict
 from concurrent.futures import ThreadPoolExecutor
 v = verdict.Verdict(sys.argv[1], timeout=60)
-print(sorted(o.result for o in ThreadPoolExecutor(8).map(lambda _: v.write("INCR", "n"), range(200))) == list(range(1, 201)))
+freeze = threading.Barrier(8, lambda: os.kill(int(sys.argv[2]), signal.SIGSTOP))
+
+def count(_):
+    first = v.write("INCR", "n").result
+    freeze.wait(60)
+    return [first] + [v.write("INCR", "n").result for _ in range(24)]
+
+print(sorted(sum(ThreadPoolExecutor(8).map(count, range(8)), [])) == list(range(1, 201)))
 `))
-	c := startCluster(t, local.Config{})
+	c := startCluster(t, local.Config{ServeFlags: withoutSuspicion})
 	proxy := startSidecar(t, c)
 	leader, _ := roles(t, c, "n")
-	leader.Pause()
-	same(t, output(t, "", argv[0], append(argv[1:], proxy.url())...), "True\n")
+	defer leader.Resume()
+	same(t, output(t, "", argv[0], append(argv[1:], proxy.url(), fmt.Sprint(leader.PID()))...), "True\n")
 }

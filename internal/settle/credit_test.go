@@ -107,7 +107,7 @@ func TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort(t *testing.
 	s.waitBehindOthers(electionTimeout / 2)
 	s.expect("b is not-applied overloaded", "c is not-applied overloaded")
 
-	for range narrowCredit / queuePart {
+	for range narrowCredit / 2 {
 		s.submit('d', settled)
 	}
 	s.submit('e', settled)
