@@ -13,7 +13,7 @@ One cause is ours. A bulk load leaves the log far over its budget, and the spare
 | **A MiB at a time, as old snapshots are** | 1.2; 3.9 |
 
 One node with 40,000 writes a second of 2,000 bytes, after loading 1.2 GB, on a disk that other work shared: write p99 was 20.2, 12.1 and 11.5 ms before. After, it was 11.6 and 9.2,
-and **in the third run over 1% of the writes were not served**. That run's details were not kept.
+and **in the third run over 1% of the writes were not served**. That run's details were not kept, and its cause is unknown. Two more runs, made to find it, had 10.8 and 9.0 and served every write.
 
 **We guessed that this was the tail with 5M keys. It was not, or not alone:** the runs below have the change. Loading writes about 20 GB in a quarter of a minute, and the first snapshots follow in the measured time.
 We take the virtual disk's host to be behind then, but have not shown it. Holding snapshots back while syncs are slow is the next thing to try.
