@@ -157,23 +157,26 @@ func TestALateWriteDoesNotOutliveACutWithAMinority(t *testing.T) {
 	}
 }
 
-// IDAHEAD says that a write was not executed. Here a first copy waits in a frozen leader, and its ID may be valid when that wakes.
-func TestAProxyDoesNotSayIDAheadWhileACopyIsOpen(t *testing.T) {
+// IDAHEAD says that a write was not executed. So no copy may wait in a frozen leader, and be executed once its ID is valid.
+func TestAProxyLeavesNoCopyOfAWriteThatGotIDAhead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 3, Replicas: 3, Groups: 1})
 	conn := dial(t, startSidecar(t, c).addr)
-	writeAhead := func(form ...any) string {
-		id := outcome.NewID(time.Now().Add(time.Hour).UnixMilli(), rand.Uint64(), rand.Uint64())
-		return fmt.Sprint(typedReplies(conn, [][]any{slices.Concat([]any{"REQ", id}, form, []any{"INCR", "n"})})[0].Value)
-	}
-	eventually(t, "unknown for a write that was sent twice", func() bool { // on a busy machine, the election may come first
-		conn.commit(newID(), "INCR", "n")
+	eventually(t, "IDAHEAD while the leader is frozen", func() bool { // on a busy machine, the ID may become valid first
+		conn.commit(newID(), "DEL", "n")
 		leader, _ := roles(t, c, "n")
+		valid := time.Now().Add(time.Second)
+		id := outcome.NewID(valid.Add(time.Minute).UnixMilli(), rand.Uint64(), rand.Uint64())
 		leader.Pause()
-		defer leader.Resume()
-		return writeAhead() == "[unknown cut-off]"
+		reply := typedReplies(conn, [][]any{{"REQ", id, "INCR", "n"}})[0].Value
+		time.Sleep(time.Until(valid) + 200*time.Millisecond) // the length of the fault
+		leader.Resume()
+		if !strings.HasPrefix(fmt.Sprint(reply), "IDAHEAD") {
+			return false
+		}
+		woken := dial(t, leader.Addr)
+		woken.commit(newID(), "DEL", "{n}other")
+		woken.expect("[not-applied cancelled 0]", "CANCEL", "n", id)
+		return true
 	})
-	for _, form := range [][]any{nil, {"FAILFAST"}} {
-		eventually(t, "IDAHEAD for a write that was sent once", func() bool { return strings.HasPrefix(writeAhead(form...), "IDAHEAD") })
-	}
 }

@@ -8,6 +8,7 @@ A model that wrote none of those parts added them. It wrote the judge from the d
 **`IDAHEAD` for a write that was executed,** once in 3.5 million calls, through the proxy. The ID was 60.55 s ahead, and two nodes were frozen.
 The proxy sends a second copy when a node is silent. That got `IDAHEAD`, and the first could be executed once its node woke and the ID was valid.
 The proxy already passed on other errors only if no second copy was open. `IDAHEAD` now follows that rule, and is otherwise `unknown`. The Go client always said `Unknown`.
+That alone gave seven needless `unknown`s in the next run. So the proxy first asks about an ID that is over 30 s ahead, which leaves no copy.
 
 **Two moved folders lost writes.** One node is away. Two others go on with copies of their folders. Later the last two are down, and the two start on their originals, whose marks still fit.
 After the grace period they served with the first, and the nodes with the true history then panicked at each start. 7ce2934a waits, and loses nothing.

@@ -54,6 +54,8 @@ func (b *batch) needsID() bool {
 
 func (b *batch) sendAll(now time.Duration) {
 	switch {
+	case len(b.reqs) == 1 && b.mayBeAhead(now):
+		b.send(now, &request.Request{Kind: request.Fate, ID: b.reqs[0].ID}, (*batch).sendUnlessAhead)
 	case len(b.reqs) == 1:
 		b.send(now, b.reqs[0], (*batch).endSingle)
 	case slices.ContainsFunc(b.reqs, isWrite):
@@ -61,6 +63,23 @@ func (b *batch) sendAll(now time.Duration) {
 	default:
 		b.send(now, joinReads(b.reqs), (*batch).endReads)
 	}
+}
+
+// mayBeAhead reports whether a single write has an ID that its group could find too new.
+func (b *batch) mayBeAhead(now time.Duration) bool {
+	const lead = 30_000 // milliseconds: half of what a group allows
+	r := b.reqs[0]
+	return r.Kind == request.Write && !r.ID.IsZero() && r.ID.Time() > b.up.dates.at(b.group, now)+lead
+}
+
+// sendUnlessAhead takes the answer to a question about such an ID. Unlike a write, that leaves no copy in a silent node.
+func (b *batch) sendUnlessAhead(report engine.Report, _ []byte) {
+	if report.Status == outcome.Ahead {
+		report.Unapplied = true
+		b.endSingle(report, nil)
+		return
+	}
+	b.send(b.up.engine.Now(), b.reqs[0], (*batch).endSingle)
 }
 
 // send gives r to the engine. A write without an ID gets a new one, which r has only once it is finished.
