@@ -31,4 +31,7 @@ Eleven pages of results for older code were removed with their raw output. They 
 - **New:** `TestTheTutorialsCommands` and `TestTheOperatorsCommands` run the pages, and check exit statuses and the output that they show. A bare `verdict status` is repeated until it succeeds, since it fails during any election.
   `TestLinksLeadSomewhere` checks links and their headings, and `TestTheStepsOfAWriteNameRealFunctions` checks the architecture's table.
 
+**The rehearsal found a needless refusal.** Under the race detector, `drain` straight after `rebalance` failed in two runs of two, with "group 3 has no leader". Leaders were being handed over all the while,
+so probably each of its two surveys caught some group in between. An order now surveys for up to 3 s, until no group is electing. `status` still looks twice, so that it answers quickly. The unchanged test then passed four runs of four.
+
 The comparison with etcd and Redis states their well-known behaviour. Only its remark on failover time was measured.

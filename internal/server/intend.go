@@ -53,7 +53,7 @@ type decision func(*cluster.Map, placement.View) (*cluster.Map, error)
 // intend stores what decide makes of the map, and lists the moves that this starts.
 // It also lists those under way already whose group is of concern.
 func (s *server) intend(ctx context.Context, o Order, decide decision, concern func(*cluster.Map, *cluster.Group) bool) (plan Plan, err error) {
-	reports := s.patientSurvey(ctx).reports
+	reports := s.settledSurvey(ctx).reports
 	a, err := s.edit(ctx, func(was *cluster.Map) (*cluster.Map, error) {
 		v := placement.See(was, reports)
 		m, err := decide(placement.Observe(was, v), v)
