@@ -61,7 +61,7 @@ func parsePlan(args []string) (*plan, error) {
 	f.DurationVar(&p.Warmup, "warmup", time.Second, "unmeasured time at the start of a sale")
 	f.DurationVar(&p.Duration, "duration", 5*time.Second, "measured time of the trial peak")
 	f.Float64Var(&p.Rate, "rate", 6000, "operations a second in a trial with a fault")
-	f.DurationVar(&p.Outage, "outage", 2*time.Second, "how long a fault lasts")
+	f.DurationVar(&p.Outage, "outage", time.Second, "how long a fault lasts")
 	f.StringVar(&p.Dir, "dir", os.TempDir(), "`folder` on the disk to use; what is put there is removed")
 	f.StringVar(&p.from, "from", "", "measure nothing, and make the table from the trials' lines in this `file`")
 	f.Usage = func() {

@@ -15,9 +15,9 @@ import (
 var defaultSetups = []string{
 	"verdict",
 	"etcd --in-flight 4096",
-	"etcd --name etcd-quick --in-flight 256 --timeout 20ms --deadline 25ms",
+	"etcd --name etcd-quick --in-flight 256 --timeout 20ms --deadline 10ms",
 	"valkey --shards 15 --timeout 1s",
-	"valkey --name valkey-quick --timeout 50ms",
+	"valkey --name valkey-quick --timeout 100ms",
 }
 
 // A setup is a store and its settings: one row of the table.

@@ -36,6 +36,7 @@ type valkeyServer struct {
 	machine *machine
 	shard   int
 	primary string // the address of the shard's first primary
+	epoch   int
 }
 
 func (v valkeyServer) addr() string { return v.machine.addr(firstShardPort + v.shard) }
@@ -48,7 +49,12 @@ func startValkey(ctx context.Context, s setup, f fleet) (store, error) {
 	onePerMachine := map[*machine]string{}
 	for shard := range s.Shards {
 		for i := range s.Copies {
-			v := valkeyServer{f.machines[(shard+i)%machineCount], shard, f.machines[shard%machineCount].addr(firstShardPort + shard)}
+			v := valkeyServer{
+				machine: f.machines[(shard+i)%machineCount], shard: shard,
+				primary: f.machines[shard%machineCount].addr(firstShardPort + shard),
+				// Each has its own, and a primary the highest of its shard. Servers ignore a replica that once had a higher one.
+				epoch: (shard+1)*s.Copies - i,
+			}
 			if err := v.start(s); err != nil {
 				return nil, err
 			}
@@ -56,7 +62,7 @@ func startValkey(ctx context.Context, s setup, f fleet) (store, error) {
 		}
 	}
 	steps := []func(valkeyServer) error{
-		func(v valkeyServer) error { return v.claimSlots(ctx, s.Shards) },
+		func(v valkeyServer) error { return v.configure(ctx, s.Shards) },
 		func(v valkeyServer) error { return v.join(ctx, servers) },
 		func(v valkeyServer) error { return v.awaitCluster(ctx, len(servers)-s.Shards) },
 	}
@@ -102,9 +108,12 @@ func (v valkeyServer) await(ctx context.Context, want string, times int, command
 	})
 }
 
-// claimSlots waits for v to answer. If it is a primary, it gets its slots and an epoch that no other has.
-func (v valkeyServer) claimSlots(ctx context.Context, shards int) error {
-	err := v.await(ctx, "PONG", 1, "PING")
+// configure waits for v to answer, and gives it its epoch and, if it is a primary, its slots.
+func (v valkeyServer) configure(ctx context.Context, shards int) error {
+	if err := v.await(ctx, "PONG", 1, "PING"); err != nil {
+		return err
+	}
+	_, err := ask(ctx, v.addr(), "CLUSTER", "SET-CONFIG-EPOCH", strconv.Itoa(v.epoch))
 	if err != nil || v.addr() != v.primary {
 		return err
 	}
@@ -114,10 +123,7 @@ func (v valkeyServer) claimSlots(ctx context.Context, shards int) error {
 			command = append(command, strconv.Itoa(slot))
 		}
 	}
-	if _, err := ask(ctx, v.addr(), command...); err != nil {
-		return err
-	}
-	_, err = ask(ctx, v.addr(), "CLUSTER", "SET-CONFIG-EPOCH", strconv.Itoa(v.shard+1))
+	_, err = ask(ctx, v.addr(), command...)
 	return err
 }
 
