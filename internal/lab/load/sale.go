@@ -100,7 +100,9 @@ func (c *Config) TendHeap(ctx context.Context) {
 // been in earlier processes.
 func (s *Sale) Stock(ctx context.Context) error {
 	return s.sweep(ctx, stocking, "stocking the seats", func(block int) order {
-		if !s.stocks(block) {
+		// Once the other parts sell, stocking would overwrite their seats. Run then says that this part was late.
+		late := !s.cfg.StartAt.IsZero() && s.cfg.Duration > 0 && time.Now().After(s.cfg.StartAt)
+		if late || !s.stocks(block) {
 			return order{}
 		}
 		return order{kind: Stock, seats: wholeBlock(block), token: presale}
