@@ -22,7 +22,7 @@ func readPushes(t *testing.T, addr string) *pushReader {
 	conn, err := net.Dial("tcp", addr)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	must(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	_, err = io.WriteString(conn, "HELLO 3\r\nCLIENT TAGGED\r\n")
 	must(t, err)
 	return &pushReader{t: t, conn: conn}

@@ -56,7 +56,7 @@ func TestAnHTTPMethodIsNotTakenForACommand(t *testing.T) {
 	node := startCluster(t, local.Config{Nodes: 1, Groups: 1}).Nodes()[0]
 	browser := dial(t, node.Addr)
 	io.WriteString(browser, "SET /seat HTTP/1.1\r\nHost: site.example\r\n\r\n")
-	expectHangUp(t, browser, patience)
+	expectHangUp(t, browser, testTimeout)
 	dial(t, node.Addr).expect(nil, "GET", "/seat")
 }
 

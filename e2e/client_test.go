@@ -17,7 +17,7 @@ import (
 
 func dialClient(t testing.TB, c *local.Cluster, o client.Options) *client.Client {
 	t.Helper()
-	o.Timeout, o.Patient = patience, true
+	o.Timeout, o.Patient = testTimeout, true
 	cl, err := client.Dial(bounded(t), c.Addrs(), o)
 	must(t, err)
 	t.Cleanup(cl.Close)

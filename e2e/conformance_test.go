@@ -29,7 +29,7 @@ func TestClientsOfAllLanguagesConform(t *testing.T) {
 	if site == nil {
 		return
 	}
-	s := conformance{site, startDrivers(t, site, patience), dialClient(t, site.Cluster, client.Options{})}
+	s := conformance{site, startDrivers(t, site, testTimeout), dialClient(t, site.Cluster, client.Options{})}
 	t.Run("calls", s.calls)
 	t.Run("carts that were left at each step", s.interruptedCarts)
 	t.Run("a cart that outlasts its holds", s.lateCart)

@@ -36,7 +36,7 @@ func isError(reply any, code string) bool {
 // dial opens a connection that is closed with the test.
 func dial(t testing.TB, addr string) *conn {
 	t.Helper()
-	c, err := net.DialTimeout("tcp", addr, patience)
+	c, err := net.DialTimeout("tcp", addr, testTimeout)
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
 	return &conn{c, t, bufio.NewReader(c), bufio.NewWriter(c)}
@@ -62,7 +62,7 @@ func (c *conn) expect(want any, args ...any) {
 
 // send buffers a command, whose arguments are formatted as by [fmt.Sprint].
 func (c *conn) send(args ...any) {
-	c.SetWriteDeadline(time.Now().Add(patience))
+	c.SetWriteDeadline(time.Now().Add(testTimeout))
 	fmt.Fprintf(c.out, "*%d\r\n", len(args))
 	for _, arg := range args {
 		text := fmt.Sprint(arg)
@@ -73,7 +73,7 @@ func (c *conn) send(args ...any) {
 func (c *conn) flush() error { return c.out.Flush() }
 
 func (c *conn) receive() (any, error) {
-	c.SetReadDeadline(time.Now().Add(patience))
+	c.SetReadDeadline(time.Now().Add(testTimeout))
 	line, err := c.in.ReadString('\n')
 	if err != nil {
 		return nil, err

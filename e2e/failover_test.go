@@ -188,7 +188,7 @@ func (f *holdFlight) compare(n *local.Node) {
 	}
 }
 
-// With an election timeout of a minute, only suspicion can replace the leader within the test's patience.
+// With an election timeout of a minute, only suspicion can replace the leader within the test's timeout.
 func TestAFrozenLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, local.Config{Nodes: 5, Groups: 1, ElectionTimeout: time.Minute})

@@ -41,7 +41,7 @@ func TestEverythingWorksThroughOneForwardedPort(t *testing.T) {
 				}
 			}
 
-			gateway, err := client.Dial(bounded(t), []string{port}, client.Options{Timeout: patience})
+			gateway, err := client.Dial(bounded(t), []string{port}, client.Options{Timeout: testTimeout})
 			must(t, err)
 			defer gateway.Close()
 			proxy := newSidecar(t)

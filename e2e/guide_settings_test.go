@@ -30,14 +30,14 @@ func TestWithTheGuidesSettingsOneDeadlineBoundsAnAttemptOfGoRedis(t *testing.T) 
 	must(t, err)
 	defer frozen.Close()
 	c := redis.NewClient(&redis.Options{
-		Addr: frozen.Addr().String(), ReadTimeout: patience, MaxRetries: -1,
+		Addr: frozen.Addr().String(), ReadTimeout: testTimeout, MaxRetries: -1,
 		ContextTimeoutEnabled: guideSets(t, "go-redis", "ContextTimeoutEnabled: true"),
 	})
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	began := time.Now()
-	if c.Ping(ctx).Err() == nil || time.Since(began) >= patience {
+	if c.Ping(ctx).Err() == nil || time.Since(began) >= testTimeout {
 		t.Error("the attempt did not end with its context")
 	}
 }

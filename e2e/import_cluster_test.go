@@ -104,6 +104,6 @@ func TestImportFromARedisCluster(t *testing.T) {
 
 	nodes[1].send("SHUTDOWN", "NOSAVE")
 	must(t, nodes[1].flush())
-	expectHangUp(t, nodes[1], patience)
+	expectHangUp(t, nodes[1], testTimeout)
 	o.refuses(addrs[1], "import", url(0))
 }

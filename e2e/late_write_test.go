@@ -93,8 +93,8 @@ func (l lateTrial) run(t *testing.T) {
 
 	var buyers []lateBuyer
 	for _, commands := range plainWrites {
-		for _, wait := range []time.Duration{giveUpAfter, patience} {
-			if wait == patience && l.unnoticed {
+		for _, wait := range []time.Duration{giveUpAfter, testTimeout} {
+			if wait == testTimeout && l.unnoticed {
 				continue
 			}
 			client := redis.NewClient(&redis.Options{Addr: l.victim.Addr, Dialer: l.dial, ReadTimeout: wait, MaxRetries: -1, PoolSize: 1})
@@ -102,7 +102,7 @@ func (l lateTrial) run(t *testing.T) {
 			p.Ping(t.Context())
 			_, err := p.Exec(t.Context())
 			must(t, err)
-			buyers = append(buyers, lateBuyer{client, fmt.Sprintf("{%v}", newID()), commands, wait == patience})
+			buyers = append(buyers, lateBuyer{client, fmt.Sprintf("{%v}", newID()), commands, wait == testTimeout})
 		}
 	}
 	show := func(b lateBuyer) string {

@@ -19,9 +19,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
-// patience bounds every wait. It is there to end a test that hangs, so it is far
+// testTimeout bounds every wait. It is there to end a test that hangs, so it is far
 // longer than anything should take.
-const patience = 2 * time.Minute
+const testTimeout = 2 * time.Minute
 
 var binDir string
 
@@ -109,9 +109,9 @@ func reviewLogs(t testing.TB, dir string) {
 	}
 }
 
-// bounded returns a context that ends with the test or with its patience.
+// bounded returns a context that ends with the test or with its timeout.
 func bounded(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -120,7 +120,7 @@ func bounded(t testing.TB) context.Context {
 func eventually(t testing.TB, what string, happened func() bool) {
 	t.Helper()
 	for began := time.Now(); !happened(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > testTimeout {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}

@@ -65,7 +65,7 @@ func (c *conn) try(args ...any) (any, error) {
 // decide runs first, and then again for as long as no verdict is known.
 func (s *seller) decide(id outcome.ID, first, again func(*conn) (any, error)) {
 	var verdict any
-	for next, began := first, time.Now(); time.Since(began) < patience; next = again {
+	for next, began := first, time.Now(); time.Since(began) < testTimeout; next = again {
 		answered := s.exchange(func(c *conn) (err error) {
 			verdict, err = next(c)
 			return err

@@ -140,7 +140,7 @@ func TestTransactionKeepsItsAnswerAndItsWatch(t *testing.T) {
 	must(t, c.WaitReady(bounded(t)))
 	repeat("after a snapshot and a restart of all nodes")
 
-	library, err := client.Dial(bounded(t), c.Addrs(), client.Options{Timeout: patience, Patient: true})
+	library, err := client.Dial(bounded(t), c.Addrs(), client.Options{Timeout: testTimeout, Patient: true})
 	must(t, err)
 	defer library.Close()
 	same(t, library.Cancel(bounded(t), "sold", id).Won(), true)

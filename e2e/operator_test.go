@@ -170,7 +170,7 @@ func (o operator) tally(groups ...cluster.GroupID) *tally {
 			groups = append(groups, cluster.GroupID(g))
 		}
 	}
-	c, err := client.Dial(bounded(o.t), o.Addrs(), client.Options{Timeout: patience, Patient: true})
+	c, err := client.Dial(bounded(o.t), o.Addrs(), client.Options{Timeout: testTimeout, Patient: true})
 	must(o.t, err)
 	ty := &tally{o.t, make([]atomic.Int64, len(groups))}
 	var wg sync.WaitGroup

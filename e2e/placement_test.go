@@ -250,7 +250,7 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 		}
 	}
 	// For a minute, an ID dated by a client's clock could be from the lost history.
-	gateway, err := client.Dial(bounded(t), o.Addrs(), client.Options{Timeout: patience, Patient: true})
+	gateway, err := client.Dial(bounded(t), o.Addrs(), client.Options{Timeout: testTimeout, Patient: true})
 	must(t, err)
 	defer gateway.Close()
 	for g := range cluster.GroupID(4) {

@@ -179,7 +179,7 @@ func goBuyers(t *testing.T, name string, do func(args ...any) (any, error)) buye
 
 // goClientCommands is for comparison: the same commands through the Go client, with no proxy.
 func goClientCommands(t *testing.T, s *proxySite) func(args ...any) (any, error) {
-	c := dialClient(t, s.Cluster, client.Options{Patient: true, Timeout: patience, Dial: func(ctx context.Context, addr string) (conn net.Conn, err error) {
+	c := dialClient(t, s.Cluster, client.Options{Patient: true, Timeout: testTimeout, Dial: func(ctx context.Context, addr string) (conn net.Conn, err error) {
 		err = s.hosts["proxy"].Do(func() (err error) {
 			conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
 			return err

@@ -143,7 +143,7 @@ func typedReplies(c *conn, commands [][]any) (replies []typedReply) {
 	}
 	must(c.t, c.flush())
 	for _, args := range commands {
-		c.SetReadDeadline(time.Now().Add(patience))
+		c.SetReadDeadline(time.Now().Add(testTimeout))
 		kind, err := c.in.Peek(1)
 		must(c.t, err)
 		reply := typedReply{Kind: string(kind)}

@@ -97,7 +97,7 @@ func TestEveryKeyIsRotatedUnderLoad(t *testing.T) {
 		change("reloaded", "users", regexp.MustCompile(`(?m)^writer .*\n`).ReplaceAllString(users, ""))
 	})
 
-	expectHangUp(t, revoked, patience)
+	expectHangUp(t, revoked, testTimeout)
 	idle.expect("PONG", "PING")
 	v.trust = trusting(t, textOf(t, next, "ca.crt"))
 	v.dial(t, auth.Guest).expectError("WRONGPASS", "AUTH", "writer", v.secrets[auth.Writer])

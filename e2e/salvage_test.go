@@ -119,7 +119,7 @@ func TestASalvageUnderLoadKeepsEveryWriteOfTheGroupsThatServe(t *testing.T) {
 	c.expect("QUEUED", "GET", seat)
 	c.expect("QUEUED", "DEL", seat)
 	c.expectError("SEALED", "EXEC")
-	gateway, err := client.Dial(bounded(t), []string{d.survivors[0].Addr}, client.Options{Timeout: patience})
+	gateway, err := client.Dial(bounded(t), []string{d.survivors[0].Addr}, client.Options{Timeout: testTimeout})
 	must(t, err)
 	defer gateway.Close()
 	if o := gateway.Incr(t.Context(), "{"+seat+"}n", 1); o.Status != client.NotApplied || o.Reason != client.Sealed {

@@ -102,7 +102,7 @@ func bestSeats(t *testing.T) client.Script {
 func TestBuyersSellOutTheBestSeatsByScript(t *testing.T) {
 	t.Parallel()
 	const rows, width, buyers = 20, 24, 200
-	c, script := dialLibrary(t, startCluster(t, withoutElections), client.Options{Timeout: patience}), bestSeats(t)
+	c, script := dialLibrary(t, startCluster(t, withoutElections), client.Options{Timeout: testTimeout}), bestSeats(t)
 	var (
 		crowd  sync.WaitGroup
 		owners sync.Map

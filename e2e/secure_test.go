@@ -114,11 +114,11 @@ func (v vault) testGuests(t *testing.T) {
 	guest.expectError("WRONGPASS", "HELLO", 3, "AUTH", "admin", "guess")
 	guest.expectError("NOAUTH", "GET", "seat")
 
-	// Hung up on at once, and not merely when the node's patience ends.
+	// Hung up on at once, and not merely when the node's timeout ends.
 	for _, input := range []string{strings.Repeat("PING\r\n", 100), "*2\r\n$4\r\nAUTH\r\n$999999\r\n" + strings.Repeat("x", 5000)} {
 		guest := v.dial(t, auth.Guest)
 		io.WriteString(guest, input)
-		if said := expectHangUp(t, guest, auth.Patience*9/10); bytes.Count(said, []byte("\n")) > 16 {
+		if said := expectHangUp(t, guest, auth.GuestTimeout*9/10); bytes.Count(said, []byte("\n")) > 16 {
 			t.Errorf("a guest got %d bytes of replies", len(said))
 		}
 	}
@@ -234,7 +234,7 @@ func (v vault) testIdlers(t *testing.T) {
 	heavy(t)
 	member := v.dial(t, auth.Reader)
 	for _, idler := range []*conn{dial(t, v.node.Addr), dial(t, v.node.Peer), dial(t, v.node.Admin), v.dial(t, auth.Guest)} {
-		expectHangUp(t, idler, patience)
+		expectHangUp(t, idler, testTimeout)
 	}
 	member.expect("PONG", "PING")
 }

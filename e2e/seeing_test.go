@@ -81,7 +81,7 @@ func TestMetricsTellWhatClientsWereTold(t *testing.T) {
 
 func TestMetricsFollowAProposalThroughAnElection(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, local.Config{ElectionTimeout: patience / 40, ServeFlags: withoutSuspicion})
+	c := startCluster(t, local.Config{ElectionTimeout: testTimeout / 40, ServeFlags: withoutSuspicion})
 	leader, others := roles(t, c, "seat")
 	origin := others[0]
 	conn := dial(t, origin.Addr)
@@ -108,7 +108,7 @@ type tab struct {
 
 func openTab(t *testing.T, url string) tab {
 	needProgram(t, "chromium", "chromium")
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.WSURLReadTimeout(testTimeout))
 	ctx, stop := chromedp.NewExecAllocator(bounded(t), options...)
 	t.Cleanup(stop)
 	ctx, closeTab := chromedp.NewContext(ctx)

@@ -100,7 +100,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	preamble := transport.Preamble{Lane: transport.Calls}.Bytes()
 	preamble[4]++
 	peer.Write(preamble)
-	if said := expectHangUp(t, peer, patience); !bytes.Contains(said, []byte("upgrade the older")) {
+	if said := expectHangUp(t, peer, testTimeout); !bytes.Contains(said, []byte("upgrade the older")) {
 		t.Errorf("a newer peer was told %q", said)
 	}
 

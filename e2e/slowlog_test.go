@@ -17,7 +17,7 @@ func atNodeAndProxy(t *testing.T, test func(t *testing.T, addr string, library *
 	c := startCluster(t, withoutElections)
 	for name, addr := range map[string]string{"node": c.Addrs()[0], "proxy": startSidecar(t, c).addr} {
 		t.Run(name, func(t *testing.T) {
-			library := redis.NewClient(&redis.Options{Addr: addr, ClientName: "gateway", PoolSize: 1, ReadTimeout: patience})
+			library := redis.NewClient(&redis.Options{Addr: addr, ClientName: "gateway", PoolSize: 1, ReadTimeout: testTimeout})
 			defer library.Close()
 			test(t, addr, library)
 		})

@@ -36,7 +36,7 @@ func TestStalledClientsGrowANodeByLessThanTheManualAsksFor(t *testing.T) {
 				return sock.(*net.TCPConn)
 			}
 			writer, reply := dial(), ""
-			must(t, writer.SetDeadline(time.Now().Add(patience)))
+			must(t, writer.SetDeadline(time.Now().Add(testTimeout)))
 			writer.Write(set)
 			if fmt.Fscanln(writer, &reply); reply != "+OK" {
 				t.Fatalf("SET got %q", reply)

@@ -30,7 +30,7 @@ func goRedisTransactions(t *testing.T, addr string, clustered bool) {
 	for _, protocol := range []int{2, 3} {
 		ctx, key := bounded(t), seatKey(t, protocol)
 		c := redis.NewUniversalClient(&redis.UniversalOptions{
-			Addrs: []string{addr}, IsClusterMode: clustered, Protocol: protocol, ReadTimeout: patience,
+			Addrs: []string{addr}, IsClusterMode: clustered, Protocol: protocol, ReadTimeout: testTimeout,
 		})
 		defer c.Close()
 

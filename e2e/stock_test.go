@@ -99,7 +99,7 @@ func goRedis(t *testing.T, addr string, clustered bool) {
 	for _, protocol := range []int{2, 3} {
 		ctx := bounded(t)
 		c := redis.NewUniversalClient(&redis.UniversalOptions{
-			Addrs: []string{addr}, IsClusterMode: clustered, ReadOnly: clustered, Protocol: protocol, ClientName: "gateway", ReadTimeout: patience,
+			Addrs: []string{addr}, IsClusterMode: clustered, ReadOnly: clustered, Protocol: protocol, ClientName: "gateway", ReadTimeout: testTimeout,
 		})
 		defer c.Close()
 		for i := range stockSeats {

@@ -72,7 +72,7 @@ func TestGuestsCannotSendWithoutEnd(t *testing.T) {
 				return sock
 			}
 			const limit = 8 << 20 // more than the kernel's buffers hold
-			if sent := streamTo(connect(v.node), door.input, auth.Patience*9/10, limit); sent >= limit {
+			if sent := streamTo(connect(v.node), door.input, auth.GuestTimeout*9/10, limit); sent >= limit {
 				t.Errorf("the node has taken %d MiB from one guest", sent>>20)
 			}
 
@@ -145,7 +145,7 @@ func TestStrangersInTheTLSHandshakeDoNotExhaustMemory(t *testing.T) {
 		})
 	}
 	var peak int64
-	for began := time.Now(); time.Since(began) < auth.Patience; time.Sleep(20 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < auth.GuestTimeout; time.Sleep(20 * time.Millisecond) {
 		peak = max(peak, n.Usage().RSS)
 	}
 	wg.Wait()
@@ -155,7 +155,7 @@ func TestStrangersInTheTLSHandshakeDoNotExhaustMemory(t *testing.T) {
 	}
 }
 
-// Each is hung up on for what it has sent, before the port's patience ends.
+// Each is hung up on for what it has sent, before the port's timeout ends.
 func TestEachPortTakesLittleFromAStranger(t *testing.T) {
 	heavy(t)
 	const within = 4 * time.Second

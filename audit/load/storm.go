@@ -14,7 +14,7 @@ import (
 
 const (
 	stormGateways = 4
-	stormPatience = 120 * time.Millisecond
+	stormTimeout  = 120 * time.Millisecond
 	stormResends  = 5
 	stormUnsent   = 1 << 20 // bytes that may wait for a node that does not read; further attempts are dropped
 )
@@ -136,7 +136,7 @@ func (s *Storm) receive(raw *conn, c *stormConn) {
 		served := r.kind != '-' && (len(r.items) == 0 || r.items[0].text == "committed")
 		if call != nil && served && !call.answered.Swap(true) {
 			s.served.Add(1)
-			if time.Since(call.began) < stormPatience {
+			if time.Since(call.began) < stormTimeout {
 				s.prompt.Add(1)
 			}
 		}
@@ -162,7 +162,7 @@ func (s *Storm) send(ctx context.Context, conns []*stormConn) {
 			call.attempts++
 			s.attempt(conns[(call.node+call.attempts)%len(conns)], call)
 			if rate != 0 && call.attempts <= stormResends {
-				timers = append(timers, timer{call, now.Add(stormPatience)})
+				timers = append(timers, timer{call, now.Add(stormTimeout)})
 			}
 		}
 		for ; len(timers) > 0 && timers[0].due.Before(now); timers = timers[1:] {

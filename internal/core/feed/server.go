@@ -48,10 +48,10 @@ func (s *Server) Answer(dst command.Items, q command.Query) command.Items {
 	return dst.With(command.Item{Version: 1, Value: page})
 }
 
-// Fetch asks a member for older changes, if a reader waits for some. Each member has patience to reply.
-func (s *Server) Fetch(self cluster.NodeID, members cluster.Members, now, patience time.Duration) {
+// Fetch asks a member for older changes, if a reader waits for some. Each member must reply within timeout.
+func (s *Server) Fetch(self cluster.NodeID, members cluster.Members, now, timeout time.Duration) {
 	s.resting = s.resting && now < s.resumes
-	if s.asked != 0 && now-s.askedAt >= patience {
+	if s.asked != 0 && now-s.askedAt >= timeout {
 		s.asked, s.misses = 0, s.misses+1
 	}
 	s.lacking = s.lacking && s.wanted.Before(s.floor) && s.HasRoom()
@@ -62,7 +62,7 @@ func (s *Server) Fetch(self cluster.NodeID, members cluster.Members, now, patien
 		s.misses++
 	}
 	if s.misses >= len(members.List) {
-		s.lacking, s.misses, s.resting, s.resumes = false, 0, true, now+5*patience
+		s.lacking, s.misses, s.resting, s.resumes = false, 0, true, now+5*timeout
 		return
 	}
 	s.asked, s.askedAt = members.List[s.misses].Node, now

@@ -13,8 +13,8 @@ const (
 	// weight before any is made. Rates wander by far less.
 	tolerance = 0.5
 
-	patience        = 3 * time.Second        // how long an imbalance must last
-	vacancyPatience = 100 * time.Millisecond // the same, during a fault and after it: see hasVacancy
+	balanceDelay = 3 * time.Second        // how long an imbalance must last
+	vacancyDelay = 100 * time.Millisecond // the same, during a fault and after it: see hasVacancy
 )
 
 // A Balancer spreads the leaders of the data groups.
@@ -56,11 +56,11 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 	best, gain := s.bestTransfer()
 	uneven := gain > s.slack && 4*strained <= len(b.meters)
 	b.replicasMoved = b.replicasMoved && (gain > s.slack || v.Recovering())
-	lasted := b.uneven.note(now, uneven) >= patience
+	lasted := b.uneven.note(now, uneven) >= balanceDelay
 	if best.Node != b.receiver {
 		b.receiver, b.vacant = best.Node, 0
 	}
-	vacancyLasted := b.vacant.note(now, uneven && s.hasVacancy()) >= vacancyPatience
+	vacancyLasted := b.vacant.note(now, uneven && s.hasVacancy()) >= vacancyDelay
 	if !lasted && !vacancyLasted {
 		return nil
 	}

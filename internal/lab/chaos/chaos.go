@@ -27,8 +27,8 @@ import (
 const (
 	replicas = 5
 
-	// patience is how long the cluster may take to recover once nothing is wrong.
-	patience = time.Minute
+	// recoveryTimeout is how long the cluster may take to recover once nothing is wrong.
+	recoveryTimeout = time.Minute
 
 	// retention is short, so that outcomes are forgotten during a run.
 	retention = time.Minute

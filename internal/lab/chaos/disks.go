@@ -35,7 +35,7 @@ func (s *strike) startReplaced() error {
 	}
 	select {
 	case <-n.Exited():
-	case <-time.After(patience):
+	case <-time.After(recoveryTimeout):
 		n.Kill()
 	}
 	if !n.Removed() {

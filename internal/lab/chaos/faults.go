@@ -64,7 +64,7 @@ func (s *strike) killAnd(meanwhile func() error) error {
 
 func (s *strike) restart() error {
 	return s.outage(func(victims []*local.Node) error {
-		ctx, cancel := context.WithTimeout(s.ctx, patience)
+		ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
 		defer cancel()
 		if err := victims[0].Stop(ctx); err != nil {
 			return fmt.Errorf("%s did not stop gracefully: %w", victims[0].Name, err)
@@ -88,7 +88,7 @@ func (s *strike) outage(stop func(victims []*local.Node) error) error {
 	for _, n := range victims {
 		err = errors.Join(err, n.Start())
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
 	defer cancel()
 	for _, n := range victims {
 		if !s.badDisk && n.WaitUp(ctx) == nil { // a failure shows below

@@ -26,8 +26,8 @@ func (b *libraryBuyer) act() {
 	}
 }
 
-// patience is usually long, but now and then ends while the write is on its way.
-func (b *libraryBuyer) patience() (context.Context, context.CancelFunc) {
+// callContext is usually long, but now and then ends while the write is on its way.
+func (b *libraryBuyer) callContext() (context.Context, context.CancelFunc) {
 	if b.IntN(100) == 0 {
 		return context.WithTimeout(b.ctx, between(b.Rand, 0, 3*time.Millisecond))
 	}
@@ -35,7 +35,7 @@ func (b *libraryBuyer) patience() (context.Context, context.CancelFunc) {
 }
 
 func (b *libraryBuyer) read(args []string) {
-	ctx, cancel := b.patience()
+	ctx, cancel := b.callContext()
 	defer cancel()
 	op := &history.Op{Args: args, Call: history.Now()}
 	found, err := make([]client.Item, 1), error(nil)
@@ -112,7 +112,7 @@ func (b *libraryBuyer) write(args []string) {
 
 // call makes one call of the library, and records it as op.
 func (b *libraryBuyer) call(op *history.Op, do func(context.Context) client.Outcome) client.Outcome {
-	ctx, cancel := b.patience()
+	ctx, cancel := b.callContext()
 	defer cancel()
 	op.Call = history.Now()
 	o := do(ctx)

@@ -132,9 +132,9 @@ func (l *load) tally() map[string]int {
 // settle stops the load. Each buyer first learns the outcome of what it has begun.
 func (l *load) settle(ctx context.Context) error {
 	l.stopping.Store(true)
-	timer := time.AfterFunc(patience, l.abort)
+	timer := time.AfterFunc(recoveryTimeout, l.abort)
 	if l.buyers.Wait(); !timer.Stop() {
-		return fmt.Errorf("requests were still open %v after the last fault", patience)
+		return fmt.Errorf("requests were still open %v after the last fault", recoveryTimeout)
 	}
 	return ctx.Err()
 }
@@ -145,7 +145,7 @@ func (l *load) readBack(ctx context.Context) error {
 	nodes := l.cluster.Nodes()
 	for i, s := range l.sections {
 		readers.Go(func() error {
-			c := &conn{load: l, node: nodes[i%len(nodes)], timeout: patience}
+			c := &conn{load: l, node: nodes[i%len(nodes)], timeout: recoveryTimeout}
 			defer c.close()
 			for edition := range s.edition + 1 {
 				t := s.tagOf(edition)

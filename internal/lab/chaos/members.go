@@ -33,7 +33,7 @@ func (s *strike) move() error {
 // node. The controller is paused, so each answer can be held against the result.
 func (s *strike) change() error {
 	s.logf("%s the members of every group", s.name)
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
 	defer cancel()
 	errs := make([]error, len(s.members))
 	var groups sync.WaitGroup
@@ -145,10 +145,10 @@ func (r *run) movesDone(ctx context.Context) error {
 	})
 }
 
-// insist repeats try until it succeeds, or until patience is at an end.
+// insist repeats try until it succeeds, or until recoveryTimeout has passed.
 func (r *run) insist(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; sleep.For(ctx, 50*time.Millisecond) {
-		if err := try(); err == nil || ctx.Err() != nil || time.Since(began) > patience {
+		if err := try(); err == nil || ctx.Err() != nil || time.Since(began) > recoveryTimeout {
 			return err
 		}
 	}

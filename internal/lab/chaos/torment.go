@@ -135,7 +135,7 @@ func (r *run) episode(ctx context.Context, strikes []*strike) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if err := r.cluster.WaitReady(ctx); err != nil {
 		return errors.Join(fmt.Errorf("the cluster did not recover: %w", err), r.allRunning())

@@ -56,8 +56,8 @@ type Config struct {
 // DefaultRate is a rate that any machine can hold.
 const DefaultRate = 20_000
 
-// patience is how long a cluster may take to start, or a node to catch up.
-const patience = 3 * time.Minute
+// readyTimeout is how long a cluster may take to start, or a node to catch up.
+const readyTimeout = 3 * time.Minute
 
 // A Kind is a kind of fault, and how long each lasts.
 type Kind struct {

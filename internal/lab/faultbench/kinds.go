@@ -244,7 +244,7 @@ func moveAll(t *trial, _ *local.Node, f *impact.Fault) error {
 	f.Node, f.Led = "", 0
 	f.Start = time.Now()
 	f.End = f.Start
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	ctx, cancel := context.WithTimeout(t.ctx, readyTimeout)
 	defer cancel()
 	changes, err := t.cluster.Run(ctx, "move", "--all", "--json")
 	f.CaughtUp = time.Now()

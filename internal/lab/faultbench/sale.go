@@ -30,7 +30,7 @@ func (t *trial) sell(rate float64, flags []string, script func() error) (*load.R
 	var output bytes.Buffer
 	cmd := exec.CommandContext(ctx, t.Generator, slices.Concat(t.benchArgs(rate), flags, t.BenchFlags)...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // it then audits the seats, and reports
-	cmd.Stdout, cmd.WaitDelay = &output, patience
+	cmd.Stdout, cmd.WaitDelay = &output, readyTimeout
 	progress, err := cmd.StderrPipe()
 	if err != nil {
 		return nil, err

@@ -71,7 +71,7 @@ func (t *trial) start() (err error) {
 		shape.Env = append([]string{fmt.Sprint("GOMAXPROCS=", t.CoresEach)}, shape.Env...)
 	}
 	shape.PrepareThread = t.prepareThread
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	ctx, cancel := context.WithTimeout(t.ctx, readyTimeout)
 	defer cancel()
 	if t.cluster, err = local.Start(ctx, shape); err != nil {
 		return err
@@ -134,7 +134,7 @@ func (t *trial) recordFault(kind history.FaultKind, n *local.Node) (end func()) 
 
 // restart starts a node that is down and has kept its disk, and notes when it answers.
 func (t *trial) restart(n *local.Node) error {
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	ctx, cancel := context.WithTimeout(t.ctx, readyTimeout)
 	defer cancel()
 	if err := errors.Join(n.Start(), n.WaitUp(ctx)); err != nil {
 		return err
@@ -144,14 +144,14 @@ func (t *trial) restart(n *local.Node) error {
 }
 
 func (t *trial) hottestLeader() (*local.Node, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	ctx, cancel := context.WithTimeout(t.ctx, readyTimeout)
 	defer cancel()
 	n, _, err := t.cluster.Leader(ctx, t.cluster.GroupOf(t.hottest))
 	return n, err
 }
 
 func (t *trial) waitReady(nodes ...*local.Node) (err error) {
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	ctx, cancel := context.WithTimeout(t.ctx, readyTimeout)
 	defer cancel()
 	for _, n := range nodes {
 		err = errors.Join(err, n.WaitReady(ctx))

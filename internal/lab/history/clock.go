@@ -21,9 +21,9 @@ const (
 	// longer than the question, an answer is of no use for flooding others.
 	datagramSize = 16
 
-	readEvery    = 100 * time.Millisecond
-	readPatience = time.Second
-	firstTries   = 10
+	readEvery   = 100 * time.Millisecond
+	readTimeout = time.Second
+	firstTries  = 10
 )
 
 // ServeClock makes this process's [Now] the common clock, until conn is closed.
@@ -80,7 +80,7 @@ func ReadClock(conn net.Conn) (Reading, error) {
 	var b [datagramSize]byte
 	r := Reading{Asked: Now()}
 	binary.LittleEndian.PutUint64(b[:], uint64(r.Asked))
-	if err := conn.SetDeadline(time.Now().Add(readPatience)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(readTimeout)); err != nil {
 		return r, err
 	}
 	_, err := conn.Write(b[:])

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	sweepWindow   = 512              // blocks in flight, over all workers
-	sweepPatience = 30 * time.Second // with none of them succeeding
+	sweepWindow  = 512              // blocks in flight, over all workers
+	sweepTimeout = 30 * time.Second // with none of them succeeding
 )
 
 // A sweep is one worker's pass over its share of the blocks, to stock or audit them.
@@ -48,7 +48,7 @@ func (w *worker) runSweep(ctx context.Context, p phase, orderFor func(block int)
 		if w.open == 0 {
 			return
 		}
-		if !w.await(ctx, w.sweep.advanced+sweepPatience) || w.sweep.broken {
+		if !w.await(ctx, w.sweep.advanced+sweepTimeout) || w.sweep.broken {
 			w.sweep.broken = true
 			w.giveUp()
 			return

@@ -10,8 +10,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// patience is how long a cluster without faults may take over anything.
-const patience = 50 * timeout
+// livenessTimeout is how long a cluster without faults may take over anything.
+const livenessTimeout = 50 * timeout
 
 // play is the script of a seed.
 func (s *sim) play() {
@@ -77,8 +77,8 @@ func (s *sim) await(what string, done func() bool) {
 			published = s.now
 			s.publish(1)
 		}
-		if s.now-begun > patience {
-			s.fail("liveness", "waited %v for %s%s", patience, what, s.describe())
+		if s.now-begun > livenessTimeout {
+			s.fail("liveness", "waited %v for %s%s", livenessTimeout, what, s.describe())
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 // GuardWeb returns the listener that web must serve. The process knows itself by the hosts of addrs.
 func (k *Keys) GuardWeb(web *http.Server, l net.Listener, addrs ...string) net.Listener {
-	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = auth.Patience, time.Minute, 16<<10
+	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = auth.GuestTimeout, time.Minute, 16<<10
 	web.Handler = refuseOtherSites(web.Handler)
 	if k.Users == nil && k.Certs == nil {
 		web.Handler = refuseOtherHosts(web.Handler, hosts(addrs))

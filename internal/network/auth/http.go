@@ -12,15 +12,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/lobby"
 )
 
-// Patience is how long a connection may remain a guest.
-const Patience = 10 * time.Second
+// GuestTimeout is how long a connection may remain a guest.
+const GuestTimeout = 10 * time.Second
 
 // Guard makes web ask for Basic authentication, with the role that need gives
 // for each request. It lifts the [lobby.Ration] of a connection that authenticates.
 func (u *Users) Guard(web *http.Server, need func(*http.Request) Role) {
 	type admitKey struct{}
 	var leaves sync.Map // of each open connection
-	guests := &lobby.Lobby{Size: lobby.Share(lobby.FileLimit()).WebGuests, Patience: Patience}
+	guests := &lobby.Lobby{Size: lobby.Share(lobby.FileLimit()).WebGuests, Timeout: GuestTimeout}
 	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		tcp := c
 		if secure, ok := c.(*tls.Conn); ok {

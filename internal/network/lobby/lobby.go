@@ -12,8 +12,8 @@ import (
 // A Lobby holds at most Size connections. When it is full the oldest is closed,
 // so idlers cannot keep a newcomer out.
 type Lobby struct {
-	Size     int
-	Patience time.Duration // after which a connection is closed; 0 for never
+	Size    int
+	Timeout time.Duration // after which a connection is closed; 0 for never
 
 	mu    sync.Mutex
 	conns list.List
@@ -26,8 +26,8 @@ func (l *Lobby) Enter(c io.Closer) (leave func()) {
 	l.trim(l.Size - 1)
 	seat := l.conns.PushBack(c)
 	var timer *time.Timer
-	if l.Patience > 0 {
-		timer = time.AfterFunc(l.Patience, func() { c.Close() })
+	if l.Timeout > 0 {
+		timer = time.AfterFunc(l.Timeout, func() { c.Close() })
 	}
 	return func() {
 		l.mu.Lock()

@@ -31,8 +31,8 @@ func TestTheOldestMakesRoom(t *testing.T) {
 	}
 }
 
-func TestPatienceEnds(t *testing.T) {
-	l, idler := Lobby{Size: 1, Patience: time.Millisecond}, make(door)
+func TestAConnectionIsClosedAtTheTimeout(t *testing.T) {
+	l, idler := Lobby{Size: 1, Timeout: time.Millisecond}, make(door)
 	l.Enter(idler)
 	<-idler
 }

@@ -44,7 +44,7 @@ func connect(t testing.TB, addr string, input []byte) *net.TCPConn {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Close() })
-	c.SetDeadline(time.Now().Add(patience))
+	c.SetDeadline(time.Now().Add(testTimeout))
 	c.Write(input)
 	return c.(*net.TCPConn)
 }
@@ -168,7 +168,7 @@ func TestSilentConnectionIsReplacedWithoutAlarm(t *testing.T) {
 	proxy := connectThroughBlackhole(t, a, b)
 
 	proxy.era.Add(1)
-	for dials, deadline := 0, time.After(patience); dials < 2; {
+	for dials, deadline := 0, time.After(testTimeout); dials < 2; {
 		a.Send(2, Control, []byte("lost"))
 		select {
 		case <-proxy.swallowed:
@@ -302,7 +302,7 @@ func TestBytesThatNeverArriveDoNotCountAsDelivered(t *testing.T) {
 	a, b := pair(t, Config{})
 	b.Close()
 	a.Send(2, Data, make([]byte, 1<<20))
-	for deadline := time.Now().Add(patience); ; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
 		if taken, waiting := a.Undelivered(2); int(taken) > waiting {
 			t.Fatalf("the peer is down: %d bytes count as delivered", int(taken)-waiting)
 		} else if waiting == 0 {
@@ -329,13 +329,13 @@ func TestALargeClustersLinkIsPatientWithASlowPeerButNotForEver(t *testing.T) {
 
 	proxy.era.Add(1)
 	for began := time.Now(); l.excused.Load() < 2*silenceLimit; time.Sleep(10 * time.Millisecond) {
-		if a.Send(2, Control, []byte("lost")); l.silent() || time.Since(began) > patience {
+		if a.Send(2, Control, []byte("lost")); l.silent() || time.Since(began) > testTimeout {
 			t.Fatalf("silent is %v after %d excused ticks", l.silent(), l.excused.Load())
 		}
 	}
 	l.excused.Store(maxExcused)
 	for began := time.Now(); !l.silent(); time.Sleep(10 * time.Millisecond) {
-		if a.Send(2, Control, []byte("lost")); time.Since(began) > patience {
+		if a.Send(2, Control, []byte("lost")); time.Since(began) > testTimeout {
 			t.Fatal("the silence was not noticed")
 		}
 	}

@@ -24,7 +24,7 @@ func idleFor(l *link, d time.Duration) (connected bool) {
 
 func (n *testNode) awaitNoInbound(t *testing.T) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
 		n.mu.Lock()
 		open := len(n.inbound)
 		n.mu.Unlock()
@@ -90,13 +90,13 @@ func TestASilentPeerIsDialledOnlyWhileThereAreFramesForIt(t *testing.T) {
 
 	proxy.era.Add(1)
 	l := a.linkTo(Control)
-	for deadline := time.Now().Add(patience); len(proxy.swallowed) == 0; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); len(proxy.swallowed) == 0; time.Sleep(10 * time.Millisecond) {
 		a.Send(2, Control, []byte("lost"))
 		if time.Now().After(deadline) {
 			t.Fatal("the silence was not noticed")
 		}
 	}
-	for dialling, deadline := true, time.Now().Add(patience); dialling; time.Sleep(10 * time.Millisecond) {
+	for dialling, deadline := true, time.Now().Add(testTimeout); dialling; time.Sleep(10 * time.Millisecond) {
 		l.mu.Lock()
 		dialling = l.stopDialling != nil
 		l.mu.Unlock()

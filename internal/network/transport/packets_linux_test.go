@@ -40,7 +40,7 @@ func sendUntilWhole(t *testing.T, a, b *testNode, lane Lane) {
 	t.Helper()
 	frame := make([]byte, 2*leastBacklog)
 	rand.NewChaCha8([32]byte{byte(lane)}).Read(frame)
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 		if _, waiting := a.Backlog(2, lane); waiting == 0 {
 			a.Send(2, lane, frame)
 		}
@@ -75,7 +75,7 @@ func TestFramesCrossAPathThatDropsLargePackets(t *testing.T) {
 				t.Fatal("it went back to large packets while they were dropped")
 			}
 			mend()
-			for deadline := time.Now().Add(patience); l.path.small.Load(); {
+			for deadline := time.Now().Add(testTimeout); l.path.small.Load(); {
 				if time.Now().After(deadline) {
 					t.Fatal("it keeps to small packets after the path has been mended")
 				}
@@ -99,7 +99,7 @@ func TestAPeerThatIsSlowToReadOneLargeFrameIsNotSilent(t *testing.T) {
 	l.mu.Lock()
 	tcp := l.out.tcp
 	l.mu.Unlock()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		l.silence.Store(0)
 		l.idle.Store(silenceLimit)
 		l.checkPulse()

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-const patience = 20 * time.Second
+const testTimeout = 20 * time.Second
 
 // An event is a frame, or with none a call of Down.
 type event struct {
@@ -50,7 +50,7 @@ func (n *testNode) next(t testing.TB) event {
 	select {
 	case e := <-n.events:
 		return e
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatal("nothing arrived")
 		panic("unreachable")
 	}
@@ -94,7 +94,7 @@ func pair(t testing.TB, cfg Config) (a, b *testNode) {
 // sendUntilHeard repeats a frame until it arrives, and fails at any Down.
 func sendUntilHeard(t *testing.T, a, b *testNode, text string) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 		a.Send(2, Control, []byte(text))
 		select {
 		case e := <-b.events:
@@ -135,7 +135,7 @@ func TestAReplacedProcessWithAnOpenLaneHearsWhoRefusesIt(t *testing.T) {
 	}})
 	sendUntilHeard(t, old, b, "before")
 	b.NoteIncarnation(1, 5)
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 		old.Send(2, Control, []byte("after"))
 		select {
 		case addr := <-refusers:

@@ -31,7 +31,7 @@ const (
 type budget struct {
 	perConn, total int64
 	stallAfter     time.Duration
-	patience       time.Duration
+	maxWait        time.Duration
 	held           atomic.Int64
 	all            atomic.Int64 // that, and every buffer of the connections
 	lent           atomic.Int64 // to reads, beyond that

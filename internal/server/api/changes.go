@@ -24,8 +24,8 @@ const (
 	// tagPage is the room for a page of one tag's changes. Each reader that waits holds that much.
 	tagPage = 32 << 10
 
-	// fetchPatience is how long a CHANGES waits for a replica to get older changes, before it gives an empty page.
-	fetchPatience = 5 * time.Second
+	// fetchTimeout is how long a CHANGES waits for a replica to get older changes, before it gives an empty page.
+	fetchTimeout = 5 * time.Second
 )
 
 // appendCursor appends a feed cursor: group-index-skip-cluster.
@@ -165,7 +165,7 @@ func (f *follower) readReplica() (page feed.Page, served bool) {
 			return page, served
 		}
 		f.moveTo(page.Next())
-		if page.Status() == feed.Complete || time.Since(began) > fetchPatience || f.server.stopping.Load() {
+		if page.Status() == feed.Complete || time.Since(began) > fetchTimeout || f.server.stopping.Load() {
 			return page, true
 		}
 		if page.Status() == feed.Fetching {

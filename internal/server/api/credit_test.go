@@ -16,7 +16,7 @@ const smallTrust = 100
 
 // startNarrow returns a rig that grants little, and for which a group waits only if it has no leader.
 func startNarrow(t *testing.T) *rig {
-	return start(t, func(s *Server) { s.gate.setUp(smallTrust); s.cfg.ElectionTimeout = 2 * patience })
+	return start(t, func(s *Server) { s.gate.setUp(smallTrust); s.cfg.ElectionTimeout = 2 * testTimeout })
 }
 
 func (r *rig) dialWithCredit() *client {
@@ -214,7 +214,7 @@ func TestOnlyAConnectionThatResendsIsShed(t *testing.T) {
 
 // Other clients hold all the room that they may, and two groups wait.
 func TestAClientThatKeepsItsCreditHasRoomAtTheHardLimit(t *testing.T) {
-	r := start(t, func(s *Server) { s.cfg.ElectionTimeout, s.budget.patience = 2*patience, 2*patience })
+	r := start(t, func(s *Server) { s.cfg.ElectionTimeout, s.budget.maxWait = 2*testTimeout, 2*testTimeout })
 	c, other := r.dialWithCredit(), r.dial()
 	r.holdForOthers(t, r.budget.bytes(forAnswers))
 	large := " FAILFAST SET " + keyOf(2) + " " + strings.Repeat("v", 20_000)
@@ -225,6 +225,6 @@ func TestAClientThatKeepsItsCreditHasRoomAtTheHardLimit(t *testing.T) {
 	c.send(times(1000, "INCR "+keyOf(0))...)
 	c.send(times(1000, "INCR "+keyOf(1))...)
 	c.send("REQ " + testID(2) + large)
-	c.SetReadDeadline(time.Now().Add(patience / 2))
+	c.SetReadDeadline(time.Now().Add(testTimeout / 2))
 	c.wantTagged(1, "[committed …]")
 }

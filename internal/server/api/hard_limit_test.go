@@ -47,7 +47,7 @@ func TestALargeWriteHasAPromptVerdictAtTheHardLimit(t *testing.T) {
 }
 
 func TestASmallTransactionOfManyWatchesIsNotRefusedAtTheHardLimit(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.patience = 0 })
+	r := start(t, func(s *Server) { s.budget.maxWait = 0 })
 	c := r.dial()
 	defer r.takeAllRoom()()
 	for _, watched := range []int{49, 60, 99} {

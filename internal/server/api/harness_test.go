@@ -15,8 +15,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
-// patience ends a test that hangs.
-const patience = time.Minute
+// testTimeout ends a test that hangs.
+const testTimeout = time.Minute
 
 // ampleTrust is as much credit as a node that has been serving a great load grants, so that only memory stops a connection.
 const ampleTrust = 1 << 40
@@ -55,7 +55,7 @@ func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 	go func() { served <- r.Serve(l) }()
 	t.Cleanup(func() {
 		r.with(func() { r.stalled = [testGroups]bool{} })
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 		defer cancel()
 		must(t, errors.Join(r.Shutdown(ctx), <-served))
 		if held := r.budget.held.Load(); held != 0 {
@@ -82,7 +82,7 @@ func (r *rig) dial() *client {
 	sock, err := net.Dial("tcp", r.addr)
 	must(r.t, err)
 	r.t.Cleanup(func() { sock.Close() })
-	sock.SetDeadline(time.Now().Add(patience))
+	sock.SetDeadline(time.Now().Add(testTimeout))
 	return &client{Conn: sock, t: r.t}
 }
 
@@ -196,7 +196,7 @@ func times(n int, s string) []string { return slices.Repeat([]string{s}, n) }
 func eventually(t testing.TB, what string, happened func() bool) {
 	t.Helper()
 	for began := time.Now(); !happened(); time.Sleep(time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > testTimeout {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}

@@ -189,7 +189,7 @@ func playMixedRound(t *testing.T, rnd *rand.Rand) {
 	t.Logf("the budgets are %d and %d", total, perConn)
 	roomy := start(t)
 	r := roomy.startBeside(t, func(s *Server) {
-		s.budget.total, s.budget.perConn, s.budget.stallAfter, s.budget.patience = total, perConn, patience, recheckEvery
+		s.budget.total, s.budget.perConn, s.budget.stallAfter, s.budget.maxWait = total, perConn, testTimeout, recheckEvery
 		s.cfg.ElectionTimeout = 5 * time.Millisecond
 	})
 	var all []*mixedClient

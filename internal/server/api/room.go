@@ -70,7 +70,7 @@ func (p *pipeline) seek(n int, limit ceiling) grant {
 		p.shortage.began = now
 	}
 	p.shortage.latest = now
-	if now-p.shortage.began >= b.patience || p.broken || p.server.hurrying.Load() {
+	if now-p.shortage.began >= b.maxWait || p.broken || p.server.hurrying.Load() {
 		return refused
 	}
 	return notYet

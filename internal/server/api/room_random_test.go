@@ -65,9 +65,9 @@ func (c *hardLimitClient) randomStep() step {
 func TestRandomPipelinesAtTheHardLimit(t *testing.T) {
 	const clients, steps = 12, 40
 	for _, total := range []int64{64 << 10, 512 << 10, 3 << 20} {
-		// A connection that the test keeps waiting must not pass for stalled, so only the patience is short.
+		// A connection that the test keeps waiting must not pass for stalled, so only maxWait is short.
 		r := start(t, func(s *Server) {
-			s.budget.total, s.budget.stallAfter, s.budget.patience = total, patience, recheckEvery
+			s.budget.total, s.budget.stallAfter, s.budget.maxWait = total, testTimeout, recheckEvery
 		})
 		var running sync.WaitGroup
 		for i := range clients {

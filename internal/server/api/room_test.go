@@ -54,7 +54,7 @@ func (r *rig) dialUnbuffered() *client {
 	near, far := net.Pipe()
 	r.open(far)
 	r.t.Cleanup(func() { near.Close() })
-	near.SetDeadline(time.Now().Add(patience))
+	near.SetDeadline(time.Now().Add(testTimeout))
 	return &client{Conn: near, t: r.t}
 }
 
@@ -115,7 +115,7 @@ func TestThirtyThousandStalledConnectionsStayBelowTheHardLimit(t *testing.T) {
 		go r.dialUnbuffered().Write(wires[i%len(wires)])
 	}
 	var most, counted int64
-	for began := time.Now(); time.Since(began) < 2*r.budget.patience; time.Sleep(time.Second) {
+	for began := time.Now(); time.Since(began) < 2*r.budget.maxWait; time.Sleep(time.Second) {
 		other.expectSmallCommandsToGoOn()
 		most, counted = max(most, liveMemory()-before), max(counted, r.budget.all.Load())
 	}
@@ -133,7 +133,7 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 				heavy(t)
 			}
 			r := start(t, func(s *Server) {
-				s.budget.total, s.budget.stallAfter, s.budget.patience = total, 100*time.Millisecond, 150*time.Millisecond
+				s.budget.total, s.budget.stallAfter, s.budget.maxWait = total, 100*time.Millisecond, 150*time.Millisecond
 			})
 			other := r.dial()
 			wire := hoards(other)[name]
@@ -181,7 +181,7 @@ func TestStalledConnectionsAreClosedOnlyWhenTheirRoomIsNeeded(t *testing.T) {
 func TestAClientThatMakesProgressIsNotClosedAtTheHardLimit(t *testing.T) {
 	t.Parallel()
 	r := start(t, func(s *Server) {
-		s.budget.total, s.budget.stallAfter, s.budget.patience = 5<<20, 2*time.Second, 3*time.Second
+		s.budget.total, s.budget.stallAfter, s.budget.maxWait = 5<<20, 2*time.Second, 3*time.Second
 	})
 	other := r.dial()
 	other.expect("SET a "+millionBytes, "OK")
@@ -222,7 +222,9 @@ func TestAClientThatMakesProgressIsNotClosedAtTheHardLimit(t *testing.T) {
 // Together they need ten times the budget, and none stalls.
 func TestManyLargeCommandsTakeTurnsAtTheHardLimit(t *testing.T) {
 	const total, conns = 32 << 20, 40
-	r := start(t, func(s *Server) { s.budget.total, s.budget.stallAfter, s.budget.patience = total, patience, patience })
+	r := start(t, func(s *Server) {
+		s.budget.total, s.budget.stallAfter, s.budget.maxWait = total, testTimeout, testTimeout
+	})
 	var clients []*client
 	for range conns {
 		c := r.dial()

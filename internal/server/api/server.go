@@ -114,12 +114,12 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.cores.setUp(runtime.GOMAXPROCS(0))
 	s.feedShare.setUp(runtime.GOMAXPROCS(0))
-	s.lobby.Patience = auth.Patience
+	s.lobby.Timeout = auth.GuestTimeout
 	s.gate.setUp(flow.Trust)
 	s.shareFiles(lobby.FileLimit())
 	s.budget.total = min(max(cmp.Or(cfg.Memory, serverBudget), leastBudget), serverBudget)
 	s.budget.perConn = min(connBudget, s.budget.total/2)
-	s.budget.stallAfter, s.budget.patience = stallAfter, roomPatience
+	s.budget.stallAfter, s.budget.maxWait = stallAfter, maxRoomWait
 	s.cfg.TLS = s.limitWaiting(cfg.TLS)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.slow.after.Store(slowAfter.Microseconds())

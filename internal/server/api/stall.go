@@ -15,8 +15,8 @@ const (
 	// stallLooks is how often the node looks at a connection in that time. It must have done so, since
 	// a node that wakes from a pause has yet to read what came meanwhile.
 	stallLooks = 10
-	// roomPatience is how long a command waits for room: until those that had stalled when it came have been closed.
-	roomPatience = stallAfter * 3 / 2
+	// maxRoomWait is how long a command waits for room: until those that had stalled when it came have been closed.
+	maxRoomWait = stallAfter * 3 / 2
 )
 
 func (b *budget) noteShortage() {

@@ -40,7 +40,7 @@ func TestASlowSenderWithTLSIsNotClosedAtTheHardLimit(t *testing.T) {
 	must(t, err)
 	r := start(t, func(s *Server) {
 		s.cfg.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: private}}}
-		s.budget.total, s.budget.stallAfter, s.budget.patience = 3<<20, 2*time.Second, 3*time.Second
+		s.budget.total, s.budget.stallAfter, s.budget.maxWait = 3<<20, 2*time.Second, 3*time.Second
 	})
 	sender, other := r.dial(), r.dial()
 	link := &trickle{Conn: sender.Conn}
@@ -66,13 +66,13 @@ func TestASlowReaderOfASocketIsNotClosedAtTheHardLimit(t *testing.T) {
 	roomy := start(t)
 	roomy.dial().expect("SET a "+millionBytes, "OK")
 	r := roomy.startBeside(t, func(s *Server) {
-		s.budget.total, s.budget.stallAfter, s.budget.patience = 900_000, 300*time.Millisecond, recheckEvery
+		s.budget.total, s.budget.stallAfter, s.budget.maxWait = 900_000, 300*time.Millisecond, recheckEvery
 	})
 	reader := r.dial()
 	defer reader.Close()
 	reader.send(times(100, "GET a")...)
 	eventually(t, "it is served", func() bool { return r.get(&r.itemBytes) > 0 })
-	for began := time.Now(); time.Since(began) < patience/2; time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < testTimeout/2; time.Sleep(10 * time.Millisecond) {
 		r.budget.noteShortage() // as another client's large command does
 		if _, err := reader.Read(make([]byte, 100)); err != nil || r.budget.conns.Load() == 0 {
 			marked.Fatal("the client was closed while it read")

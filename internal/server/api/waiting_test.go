@@ -53,7 +53,7 @@ func TestCommandsForAWaitingGroupLeaveRoomForOthers(t *testing.T) {
 // The group has a leader and is only slow, so the connection is slowed and nothing is refused.
 func TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes(t *testing.T) {
 	const writes = 5000
-	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, patience })
+	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, testTimeout })
 	c := r.dialTagged()
 	r.stall("a", true)
 	c.flood(times(writes, "SET a 1")...)
@@ -63,7 +63,7 @@ func TestAFullTaggedConnectionIsOnlySlowedWhileItsGroupServes(t *testing.T) {
 }
 
 func TestAGroupWithoutALeaderWaitsAtOnce(t *testing.T) {
-	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, 2*patience })
+	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = 64<<10, 2*testTimeout })
 	r.editMap(func(m *cluster.Map) { m.Groups[cluster.GroupOf(cluster.Slot([]byte("a")), testGroups)].Leader = 0 })
 	c := r.dialTagged()
 	r.stall("a", true)
@@ -96,11 +96,11 @@ func TestAFetchThatWaitsHoldsUpNoOtherGroupOnATaggedConnection(t *testing.T) {
 	c.want("[1 [committed 3 7 1 0 [OK " + value + "]]]")
 }
 
-// Each response is small, but the two together are not. There is no room, and no patience to wait for any.
+// Each response is small, but the two together are not. There is no room, and no time to wait for any.
 func TestASmallResponseIsNotGivenUpWhileAnotherIsFetched(t *testing.T) {
 	roomy, id, value := start(t), testID(1), strings.Repeat("v", 3000)
 	roomy.dial().expectExec("[committed …]", "REQ "+id+" EXEC", "SET a "+value, "GET a")
-	r := roomy.startBeside(t, func(s *Server) { s.budget.total, s.budget.patience = 8<<10, 0 })
+	r := roomy.startBeside(t, func(s *Server) { s.budget.total, s.budget.maxWait = 8<<10, 0 })
 	r.budget.all.Add(1 << 20) // as if others held it
 	defer r.budget.all.Add(-1 << 20)
 	c := r.dialTagged()
@@ -139,7 +139,7 @@ func TestAnExecWhoseWatchWaitsHoldsUpNoOtherGroup(t *testing.T) {
 
 // An ordinary connection's replies are in order, so a refusal would free nothing.
 func TestAnExecWaitsForItsWatchIfTheGroupIsOnlySlowOrTheConnectionOrdinary(t *testing.T) {
-	for tagged, timeout := range map[bool]time.Duration{true: 2 * patience, false: time.Nanosecond} {
+	for tagged, timeout := range map[bool]time.Duration{true: 2 * testTimeout, false: time.Nanosecond} {
 		r := start(t, func(s *Server) { s.cfg.ElectionTimeout = timeout })
 		c, want := r.dial(), "[1]"
 		if tagged {
@@ -166,7 +166,7 @@ func keyOf(g cluster.GroupID) string {
 // Groups 0 and 1 wait, and group 2 serves. With the real limits, this takes seventeen groups.
 func TestGroupsThatHoldTwiceAConnectionsRoomHoldUpNoOther(t *testing.T) {
 	const room = 900_000 // one value fills it, whatever buffers its call has kept
-	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, 2*patience })
+	r := start(t, func(s *Server) { s.budget.perConn, s.cfg.ElectionTimeout = room, 2*testTimeout })
 	r.editMap(func(m *cluster.Map) { m.Groups[0].Leader, m.Groups[1].Leader = 0, 0 })
 	c, large := r.dialTagged(), " "+millionBytes
 	r.with(func() { r.stalled[0], r.stalled[1] = true, true })
@@ -187,7 +187,7 @@ func (r *rig) holdForOthers(t *testing.T, n int64) {
 func TestAGroupThatWaitsHoldsUpNoOtherAtTheHardLimit(t *testing.T) {
 	const waiting, later = 100, 500
 	for _, others := range []int64{hardLimit - maxStep/2, 2 * hardLimit} {
-		r := start(t, func(s *Server) { s.cfg.ElectionTimeout = 2 * patience })
+		r := start(t, func(s *Server) { s.cfg.ElectionTimeout = 2 * testTimeout })
 		r.editMap(func(m *cluster.Map) { m.Groups[0].Leader = 0 })
 		c := r.dialTagged()
 		r.with(func() { r.stalled[0] = true })
@@ -229,7 +229,7 @@ func (r *rig) heldByCalls() (sum int64) {
 }
 
 func TestGroupsThatBeginToWaitAtTheHardLimitShareOneSmallRoom(t *testing.T) {
-	r := start(t, func(s *Server) { s.cfg.ElectionTimeout = 2 * patience })
+	r := start(t, func(s *Server) { s.cfg.ElectionTimeout = 2 * testTimeout })
 	c := r.dialTagged()
 	r.with(func() { r.stalled[0], r.stalled[1], r.stalled[2] = true, true, true })
 	before := r.waitInTurnAtTheHardLimit(t, c)
@@ -248,8 +248,8 @@ func TestGroupsThatWaitNeverHoldUpAnother(t *testing.T) {
 		timeout time.Duration
 		prepare func(*testing.T, *rig, *client)
 	}{
-		"before an election timeout has passed": {patience, func(_ *testing.T, _ *rig, c *client) { c.send(fill...) }},
-		"when a second group begins to wait at the hard limit on memory": {2 * patience, func(t *testing.T, r *rig, c *client) {
+		"before an election timeout has passed": {testTimeout, func(_ *testing.T, _ *rig, c *client) { c.send(fill...) }},
+		"when a second group begins to wait at the hard limit on memory": {2 * testTimeout, func(t *testing.T, r *rig, c *client) {
 			r.waitInTurnAtTheHardLimit(t, c)
 		}},
 	} {

@@ -44,11 +44,11 @@ type wire struct {
 	wantsNews atomic.Bool
 	hasNews   atomic.Bool
 
-	awaitsInput bool // the reader has executed all that it can
-	readDone    bool
-	writeDone   bool
-	willRecheck bool
-	patience    time.Time // how long the commands just read may wait for Attach
+	awaitsInput    bool // the reader has executed all that it can
+	readDone       bool
+	writeDone      bool
+	willRecheck    bool
+	attachDeadline time.Time // how long the commands just read may wait for Attach
 
 	place      place
 	admitted   bool // it has been given a place

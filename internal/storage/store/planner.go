@@ -14,9 +14,9 @@ const (
 	// atOnce is the number of snapshots that are asked for or under way together.
 	atOnce = 2
 
-	// patience is the number of segments for which a group that is asked for a
+	// graceSegments is the number of segments for which a group that is asked for a
 	// snapshot, and begins none, keeps others waiting.
-	patience = 2
+	graceSegments = 2
 )
 
 // A planner chooses the groups that should take a snapshot now.
@@ -91,7 +91,7 @@ func (p *planner) choose() map[cluster.GroupID]uint64 {
 		case p.writing[h.Group] > 0:
 			slots--
 		case p.ended[h.Group] == now: // another so soon would free nothing more
-		case now-since >= patience:
+		case now-since >= graceSegments:
 			asked[h.Group] = since
 		case slots > 0:
 			asked[h.Group] = since
