@@ -17,7 +17,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 	"github.com/tallyhoe/verdict/internal/network/auth"
 	"github.com/tallyhoe/verdict/internal/network/certs"
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
 
 // Gateways return all at once to a node with TLS, whose limit on open files is the kernel's default. It has a place for each.
@@ -51,7 +51,7 @@ func TestACrowdGetsInUnderALowLimitOnFiles(t *testing.T) {
 	}
 	eventually(t, "the node is up", logIn)
 
-	gateways := lobby.Share(limit).Clients - 1
+	gateways := connlimit.Share(limit).Clients - 1
 	var in atomic.Int64
 	var wg sync.WaitGroup
 	for range gateways {

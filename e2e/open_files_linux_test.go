@@ -23,7 +23,7 @@ func openFiles(n *local.Node) int {
 }
 
 // Strangers open TCP connections to the client port of two nodes of three, say nothing, and leave. Those
-// nodes may have 4,096 files each, which is the kernel's default hard limit, and half of the lobby's size.
+// nodes may have 4,096 files each, which is the kernel's default hard limit, and half of the guest limiter's size.
 func TestIdleStrangersDoNotFailTheDisk(t *testing.T) {
 	mark.Large(t)
 	const files = 4096

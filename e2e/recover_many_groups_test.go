@@ -13,8 +13,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/server"
 )
 
-// recover makes one call for each group, all at once, and the peer port's lobby holds 512.
-func TestRecoverOfManyGroupsIsNotCutOffByTheLobby(t *testing.T) {
+// recover makes one call for each group, all at once, and the peer port's guest limiter holds 512.
+func TestRecoverOfManyGroupsIsNotCutOffByTheGuestLimit(t *testing.T) {
 	mark.Large(t)
 	o := operate(t, local.Config{Secure: true, Nodes: 3, Groups: 1024, Grace: time.Second, ElectionTimeout: time.Second})
 	o.cutPower(o.Nodes()[:2]...)

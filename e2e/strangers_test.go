@@ -125,7 +125,7 @@ func largeHandshake() []byte {
 }
 
 // docs/operations.md asks for 1 GiB for connections and logs, and docs/security.md says that
-// a flood of connections cannot exhaust a node's memory. These fill half of the lobby.
+// a flood of connections cannot exhaust a node's memory. These fill half of the guest limiter.
 func TestStrangersInTheTLSHandshakeDoNotExhaustMemory(t *testing.T) {
 	mark.Large(t)
 	const strangers, senders = 4096, 16

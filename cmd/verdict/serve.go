@@ -12,8 +12,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/syncmark"
+	"github.com/tallyhoe/verdict/internal/sys/fastexit"
 	"github.com/tallyhoe/verdict/internal/sys/logging"
-	"github.com/tallyhoe/verdict/internal/sys/undertaker"
 )
 
 func init() {
@@ -59,7 +59,7 @@ those files again when they change, and on SIGHUP.`,
 				return fmt.Errorf("--log-format: %w", err)
 			}
 			lines.ReportTo(cfg.Logger)
-			if _, err := undertaker.Hire(); err != nil && runtime.GOOS == "linux" {
+			if _, err := fastexit.Start(); err != nil && runtime.GOOS == "linux" {
 				cfg.Logger.Info("should this node be killed, its peers will notice only once its memory is freed", "err", err)
 			}
 			err = server.Run(cmd.Context(), cfg)

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -227,9 +227,9 @@ func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
 	}
 }
 
-// maxTelling keeps a recovery's calls, one for each group, well within the lobby and the open
+// maxTelling keeps a recovery's calls, one for each group, well within the guest limiter and the open
 // files of a peer that has this node's limit.
-func maxTelling() int { return max(lobby.Share(lobby.FileLimit()).PeerGuests/4, 1) }
+func maxTelling() int { return max(connlimit.Share(connlimit.FileLimit()).PeerGuests/4, 1) }
 
 // tell sends node a verb that has work to do, and no reply. It waits for its turn.
 func (s *server) tell(ctx context.Context, node cluster.NodeID, verb string, arg any) error {

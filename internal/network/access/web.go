@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
 
 // GuardWeb returns the listener that web must serve. The process knows itself by the hosts of addrs.
@@ -22,10 +22,10 @@ func (k *Keys) GuardWeb(web *http.Server, l net.Listener, addrs ...string) net.L
 	if k.Users == nil && k.Certs == nil {
 		web.Handler = refuseOtherHosts(web.Handler, hosts(addrs))
 	}
-	l = lobby.Bound(l.(*net.TCPListener), lobby.Share(lobby.FileLimit()).Web)
+	l = connlimit.Bound(l.(*net.TCPListener), connlimit.Share(connlimit.FileLimit()).Web)
 	if k.Users != nil {
 		k.Users.Guard(web, roleForPage)
-		l = lobby.RationedListener{Listener: l}
+		l = connlimit.LimitedListener{Listener: l}
 	}
 	if k.Certs != nil {
 		return tls.NewListener(l, k.Certs.Web())

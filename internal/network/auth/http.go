@@ -9,25 +9,25 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
 
 // GuestTimeout is how long a connection may remain a guest.
 const GuestTimeout = 10 * time.Second
 
 // Guard makes web ask for Basic authentication, with the role that need gives
-// for each request. It lifts the [lobby.Ration] of a connection that authenticates.
+// for each request. It lifts the [connlimit.LimitedConn] of a connection that authenticates.
 func (u *Users) Guard(web *http.Server, need func(*http.Request) Role) {
 	type admitKey struct{}
 	var leaves sync.Map // of each open connection
-	guests := &lobby.Lobby{Size: lobby.Share(lobby.FileLimit()).WebGuests, Timeout: GuestTimeout}
+	guests := &connlimit.Limiter{Size: connlimit.Share(connlimit.FileLimit()).WebGuests, Timeout: GuestTimeout}
 	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		tcp := c
 		if secure, ok := c.(*tls.Conn); ok {
 			tcp = secure.NetConn() // saying goodbye in TLS could block
 		}
 		leave := guests.Enter(tcp)
-		admit := func() { leave(); lobby.Lift(c) }
+		admit := func() { leave(); connlimit.Lift(c) }
 		leaves.Store(c, leave)
 		return context.WithValue(ctx, admitKey{}, admit)
 	}
@@ -47,7 +47,7 @@ func (u *Users) Guard(web *http.Server, need func(*http.Request) Role) {
 			role = u.LogIn(NewCredential([]byte(name), []byte(secret)), r.RemoteAddr, "HTTP")
 		}
 		if role == Guest {
-			w.Header().Set("Connection", "close") // before the lobby does, under a later request
+			w.Header().Set("Connection", "close") // before the guest limiter does, under a later request
 		} else {
 			r.Context().Value(admitKey{}).(func())()
 		}

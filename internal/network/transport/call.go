@@ -102,7 +102,7 @@ func (t *Transport) Vet(ctx context.Context) error {
 	return nil
 }
 
-// answer serves the calls that come on c, one after the other. c leaves the lobby once the first request has come.
+// answer serves the calls that come on c, one after the other. c leaves the guest limiter once the first request has come.
 func (t *Transport) answer(c *conn, leave func()) error {
 	verb, body, err := c.readPair(maxRequest)
 	if err != nil {

@@ -28,7 +28,7 @@ func TestStrangersCannotCutOffACallThatIsBeingServed(t *testing.T) {
 		ended <- err
 	}()
 	<-begun
-	for range lobbySize + 10 {
+	for range maxGuests + 10 {
 		connect(t, node.Addr(), nil)
 	}
 	time.Sleep(time.Second) // for the node to accept them

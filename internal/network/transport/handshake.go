@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
@@ -155,10 +155,10 @@ func (t *Transport) greet(tcp *net.TCPConn) (*conn, error) {
 	sock := &wire{Conn: socket.New(tcp)}
 	c := &conn{Conn: sock, tcp: sock, preamble: p}
 	if p.TLS {
-		c.Conn = tls.Server(lobby.NewRation(sock), t.tls())
+		c.Conn = tls.Server(connlimit.LimitInput(sock), t.tls())
 	}
 	again, err := ReadPreamble(c)
-	lobby.Lift(c.Conn)
+	connlimit.Lift(c.Conn)
 	sock.path.Store(new(path))
 	if err == nil && again != p {
 		err = errors.New("the preamble was altered on its way")

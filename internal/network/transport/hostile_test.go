@@ -83,11 +83,11 @@ func TestRefusals(t *testing.T) {
 
 func TestIdlersCannotKeepAPeerOut(t *testing.T) {
 	a, b := pair(t, Config{})
-	for range lobbySize + 10 {
+	for range maxGuests + 10 {
 		connect(t, b.Addr(), nil)
 	}
 	sendUntilHeard(t, a, b, "excuse me")
-	if n := b.lobby.Len(); n > lobbySize {
+	if n := b.guests.Len(); n > maxGuests {
 		t.Errorf("%d connections are held", n)
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	greetTimeout = 5 * time.Second // for the handshake, and a call's request
-	lobbySize    = 512             // or less, under a low limit on open files
+	maxGuests    = 512             // or less, under a low limit on open files
 	readBuffer   = 32 << 10
 	roundBytes   = 2 << 20 // of one lane's frames
 )
@@ -27,7 +27,7 @@ func (t *Transport) accept() {
 	for t.ctx.Err() == nil {
 		c, err := t.listener.Accept()
 		if err == nil {
-			leave := t.lobby.Enter(c) // here, or a flood is accepted faster than it is counted
+			leave := t.guests.Enter(c) // here, or a flood is accepted faster than it is counted
 			t.wg.Go(func() { t.serve(c.(*net.TCPConn), leave) })
 		} else if t.ctx.Err() == nil {
 			t.warn("cannot accept on the peer port", "err", err)

@@ -34,7 +34,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 	"github.com/tallyhoe/verdict/internal/network/names"
 	"github.com/tallyhoe/verdict/internal/network/socket"
 )
@@ -102,8 +102,8 @@ type Transport struct {
 	self       atomic.Pointer[identity]
 	peers      atomic.Pointer[map[cluster.NodeID]*peer] // replaced under mu, never modified
 	neighbours atomic.Pointer[[]cluster.NodeID]
-	lobby      lobby.Lobby // handshakes, and calls until their requests have come
-	outbound   sync.Map    // each link's connection, to the link; most peers have none
+	guests     connlimit.Limiter // handshakes, and calls until their requests have come
+	outbound   sync.Map          // each link's connection, to the link; most peers have none
 	kept       keptConns
 	starved    atomic.Int32 // see noteLateness
 	warnings   rate.Sometimes
@@ -148,7 +148,7 @@ func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg:          cfg,
 		listener:     listener,
-		lobby:        lobby.Lobby{Size: min(lobbySize, lobby.Share(lobby.FileLimit()).PeerGuests)},
+		guests:       connlimit.Limiter{Size: min(maxGuests, connlimit.Share(connlimit.FileLimit()).PeerGuests)},
 		inbound:      map[source]*inbound{},
 		incarnations: map[cluster.NodeID]uint64{},
 		warnings:     rate.Sometimes{First: 5, Interval: 5 * time.Second},

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
 
 // Clients hang up while their group waits. The operator must still get in, to run recover.
@@ -84,7 +84,7 @@ func TestTheOldestEndedConnectionGivesUpItsPlaceAndRunsNothingMore(t *testing.T)
 			oldest := r.halfClose(commands...)
 			r.waitEnded(1)
 			var others []*client
-			for len(others) < lobby.Share(files).Clients-1 {
+			for len(others) < connlimit.Share(files).Clients-1 {
 				others = append(others, r.halfClose("GET a"))
 				r.waitEnded(1 + len(others))
 			}

@@ -5,19 +5,19 @@ import (
 	"sync"
 
 	"github.com/tallyhoe/verdict/internal/network/auth"
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
 
 // Each connection is an open file, and the disk and the peers need files too. So a
-// connection either has one of the server's places, or is in its lobby, and both are bounded.
-// From the lobby it can still authenticate and send VERDICT, so an operator always gets in.
+// connection either has one of the server's places, or is in its guest limiter, and both are bounded.
+// From the guest limiter it can still authenticate and send VERDICT, so an operator always gets in.
 
 const errNoPlace failure = "NOTREADY this node has as many clients as its limit on open files allows, and did not execute the command; try another node"
 
 // places counts the connections that have been admitted.
 type places struct {
 	mu     sync.Mutex
-	shares lobby.Shares
+	shares connlimit.Shares
 	taken  int
 
 	ended    list.List // of the connections with a place, those that have ended; oldest first
@@ -33,19 +33,19 @@ type place struct {
 // shareFiles sets the server's bounds by the given limit on open files.
 func (s *Server) shareFiles(limit int) {
 	s.places.mu.Lock()
-	s.places.shares = lobby.Share(limit)
+	s.places.shares = connlimit.Share(limit)
 	s.places.makeRoom(s.places.shares.Clients)
 	s.places.mu.Unlock()
-	s.fitLobby()
+	s.resizeGuests()
 }
 
-// fitLobby suits the lobby's size to the places that are free.
-func (s *Server) fitLobby() { s.lobby.Resize(s.places.lobbySize()) }
+// resizeGuests suits the guest limiter's size to the places that are free.
+func (s *Server) resizeGuests() { s.guests.Resize(s.places.guestLimit()) }
 
-func (p *places) lobbySize() int {
+func (p *places) guestLimit() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.shares.Lobby(p.taken)
+	return p.shares.GuestLimit(p.taken)
 }
 
 // take gives c a place, if there is one. An operator may have one beyond the clients' share.
@@ -82,19 +82,19 @@ func (p *places) free(c *conn) {
 	c.place = place{closed: true}
 }
 
-// takePlace moves c out of the lobby, if it is no guest and there is a place for it.
+// takePlace moves c out of the guest limiter, if it is no guest and there is a place for it.
 func (c *conn) takePlace(operator bool) bool {
 	if c.role == auth.Guest {
 		return false
 	}
 	if c.admitted = c.admitted || c.server.places.take(c, operator); c.admitted {
-		c.leaveLobby()
+		c.leaveGuests()
 	}
 	return c.admitted
 }
 
-// mayRunFromLobby tries again to get c a place, and reports whether c may run a command.
-func (c *conn) mayRunFromLobby(s *spec) bool {
+// mayRunUnadmitted tries again to get c a place, and reports whether c may run a command.
+func (c *conn) mayRunUnadmitted(s *spec) bool {
 	verb := s.name == "verdict"
 	return c.takePlace(verb && c.role == auth.Admin) || verb || s.name == "auth" || s.name == "hello" || s.name == "quit"
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 )
 
 func (r *rig) placesTaken() int {
@@ -18,7 +18,7 @@ func (r *rig) placesTaken() int {
 
 func TestClientsLeaveFilesAndAnOperatorStillGetsIn(t *testing.T) {
 	const files = 64
-	shares := lobby.Share(files)
+	shares := connlimit.Share(files)
 	r := start(t, func(s *Server) {
 		s.shareFiles(files)
 		s.cfg.Admin = func(context.Context, string, []byte) ([]byte, error) { return []byte("{}"), nil }
@@ -60,7 +60,7 @@ func TestClientsLeaveFilesAndAnOperatorStillGetsIn(t *testing.T) {
 	r.dial().expect("SET a 1", "OK")
 }
 
-func TestHandshakesThatWaitLeaveHalfOfTheLobbyFree(t *testing.T) {
+func TestHandshakesThatWaitLeaveHalfOfTheGuestLimitFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turn := make(chan struct{})
 		s := New(Config{TLS: &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
@@ -68,9 +68,9 @@ func TestHandshakesThatWaitLeaveHalfOfTheLobbyFree(t *testing.T) {
 			return nil, nil
 		}}})
 		s.shareFiles(1024)
-		size := s.places.lobbySize()
-		if shares := lobby.Share(1024); size != shares.Guests+shares.Clients {
-			t.Errorf("with every place free, the lobby holds %d of %+v", size, shares)
+		size := s.places.guestLimit()
+		if shares := connlimit.Share(1024); size != shares.Guests+shares.Clients {
+			t.Errorf("with every place free, the guest limiter holds %d of %+v", size, shares)
 		}
 		var refused atomic.Int64
 		for range size {

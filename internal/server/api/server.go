@@ -31,7 +31,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
 	"github.com/tallyhoe/verdict/internal/network/auth"
-	"github.com/tallyhoe/verdict/internal/network/lobby"
+	"github.com/tallyhoe/verdict/internal/network/connlimit"
 	"github.com/tallyhoe/verdict/internal/server/traffic"
 )
 
@@ -75,7 +75,7 @@ type Server struct {
 	budget    budget
 	cores     cores
 	feedShare feedShare
-	lobby     lobby.Lobby
+	guests    connlimit.Limiter
 	places    places
 	watch     *arrival.Watch
 	lastID    atomic.Int64 // of a connection
@@ -114,9 +114,9 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.cores.setUp(runtime.GOMAXPROCS(0))
 	s.feedShare.setUp(runtime.GOMAXPROCS(0))
-	s.lobby.Timeout = auth.GuestTimeout
+	s.guests.Timeout = auth.GuestTimeout
 	s.gate.setUp(flow.Trust)
-	s.shareFiles(lobby.FileLimit())
+	s.shareFiles(connlimit.FileLimit())
 	s.budget.total = min(max(cmp.Or(cfg.Memory, serverBudget), leastBudget), serverBudget)
 	s.budget.perConn = min(connBudget, s.budget.total/2)
 	s.budget.stallAfter, s.budget.maxWait = stallAfter, maxRoomWait
@@ -161,7 +161,7 @@ func (s *Server) Serve(l net.Listener) error {
 		default:
 			s.cfg.Logger.Warn("cannot accept a client; if files have run out, raise ulimit -n", "err", err)
 			if errors.Is(err, syscall.EMFILE) {
-				s.shareFiles(lobby.FileLimit()) // it may have been lowered
+				s.shareFiles(connlimit.FileLimit()) // it may have been lowered
 			}
 			time.Sleep(250 * time.Millisecond)
 		}
@@ -177,7 +177,7 @@ func (s *Server) open(sock net.Conn) {
 		s.running.Add(1)
 	})
 	if !admitted {
-		c.leaveLobby()
+		c.leaveGuests()
 		s.places.release(c)
 		c.rawSock.Close()
 		return
@@ -186,7 +186,7 @@ func (s *Server) open(sock net.Conn) {
 }
 
 func (s *Server) forget(c *conn) {
-	c.leaveLobby()
+	c.leaveGuests()
 	s.places.release(c)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -50,11 +50,11 @@ type wire struct {
 	willRecheck    bool
 	attachDeadline time.Time // how long the commands just read may wait for Attach
 
-	place      place
-	admitted   bool // it has been given a place
-	leaveLobby func()
-	moved      int64 // its movement, as last seen at movedAt
-	movedAt    time.Time
+	place       place
+	admitted    bool // it has been given a place
+	leaveGuests func()
+	moved       int64 // its movement, as last seen at movedAt
+	movedAt     time.Time
 }
 
 // A signal wakes a goroutine, now or when it next waits.

@@ -1,4 +1,4 @@
-package lobby
+package connlimit
 
 import (
 	"errors"
@@ -15,21 +15,21 @@ const lifted = -1
 
 var errSpent = errors.New("too much input before authentication")
 
-// A Ration is a connection that yields only a little input until it is lifted. It belongs
+// A LimitedConn is a connection that yields only a little input until it is lifted. It belongs
 // below TLS, which would otherwise hold 256 KiB of a handshake, and update its keys without end.
-type Ration struct {
+type LimitedConn struct {
 	net.Conn
 	left atomic.Int64
 }
 
-// NewRation rations c.
-func NewRation(c net.Conn) *Ration {
-	r := &Ration{Conn: c}
+// LimitInput returns c with a limit on its input.
+func LimitInput(c net.Conn) *LimitedConn {
+	r := &LimitedConn{Conn: c}
 	r.left.Store(rationSize)
 	return r
 }
 
-func (r *Ration) Read(b []byte) (int, error) {
+func (r *LimitedConn) Read(b []byte) (int, error) {
 	switch left := r.left.Load(); left {
 	case lifted:
 		return r.Conn.Read(b)
@@ -42,21 +42,21 @@ func (r *Ration) Read(b []byte) (int, error) {
 	}
 }
 
-// Lift ends the rationing of c, which may be a [Ration], or TLS over one.
+// Lift ends the input limit of c, which may be a [LimitedConn], or TLS over one.
 func Lift(c net.Conn) {
-	if r, ok := socket.Unwrap(c).(*Ration); ok {
+	if r, ok := socket.Unwrap(c).(*LimitedConn); ok {
 		r.left.Store(lifted)
 	}
 }
 
-// A RationedListener gives each connection as a [Ration].
-type RationedListener struct{ net.Listener }
+// A LimitedListener gives each connection as a [LimitedConn].
+type LimitedListener struct{ net.Listener }
 
 // Accept implements [net.Listener].
-func (l RationedListener) Accept() (net.Conn, error) {
+func (l LimitedListener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return NewRation(c), nil
+	return LimitInput(c), nil
 }

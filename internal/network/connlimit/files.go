@@ -1,4 +1,4 @@
-package lobby
+package connlimit
 
 import (
 	"math"
@@ -16,13 +16,15 @@ type Shares struct {
 	PeerGuests int // on the peer port, that have yet to authenticate
 }
 
-// maxGuests bounds the memory that the client port's lobby can take.
+// maxGuests bounds the memory that the client port's guest limiter can take.
 const maxGuests = 8192
 
-// Lobby returns the size of the client port's lobby while so many clients have places.
+// GuestLimit returns the size of the client port's guest limiter while so many clients have places.
 // It may use the files of the free places too. Otherwise a crowd for which there are places
 // could overfill it, and each client would be pushed out before its turn for a handshake.
-func (s Shares) Lobby(clients int) int { return min(s.Guests+max(s.Clients-clients, 0), maxGuests) }
+func (s Shares) GuestLimit(clients int) int {
+	return min(s.Guests+max(s.Clients-clients, 0), maxGuests)
+}
 
 // Share divides a limit on open files.
 func Share(files int) Shares {

@@ -1,15 +1,15 @@
-package lobby
+package connlimit
 
 import (
 	"testing"
 	"time"
 )
 
-type door chan struct{}
+type fakeConn chan struct{}
 
-func (d door) Close() error { close(d); return nil }
+func (d fakeConn) Close() error { close(d); return nil }
 
-func (d door) closed() bool {
+func (d fakeConn) closed() bool {
 	select {
 	case <-d:
 		return true
@@ -19,12 +19,12 @@ func (d door) closed() bool {
 }
 
 func TestTheOldestMakesRoom(t *testing.T) {
-	l := Lobby{Size: 2}
-	admitted, oldest, older := make(door), make(door), make(door)
+	l := Limiter{Size: 2}
+	admitted, oldest, older := make(fakeConn), make(fakeConn), make(fakeConn)
 	l.Enter(admitted)()
 	leave := l.Enter(oldest)
 	l.Enter(older)
-	l.Enter(make(door))
+	l.Enter(make(fakeConn))
 	leave()
 	if admitted.closed() || !oldest.closed() || older.closed() || l.Len() != 2 {
 		t.Errorf("closed: %v, %v, %v; %d are held", admitted.closed(), oldest.closed(), older.closed(), l.Len())
@@ -32,7 +32,7 @@ func TestTheOldestMakesRoom(t *testing.T) {
 }
 
 func TestAConnectionIsClosedAtTheTimeout(t *testing.T) {
-	l, idler := Lobby{Size: 1, Timeout: time.Millisecond}, make(door)
+	l, idler := Limiter{Size: 1, Timeout: time.Millisecond}, make(fakeConn)
 	l.Enter(idler)
 	<-idler
 }

@@ -1,13 +1,13 @@
-package lobby
+package connlimit
 
 import "net"
 
 // Bound returns l with at most size open connections. It closes the oldest to admit another.
-func Bound(l *net.TCPListener, size int) net.Listener { return boundListener{l, &Lobby{Size: size}} }
+func Bound(l *net.TCPListener, size int) net.Listener { return boundListener{l, &Limiter{Size: size}} }
 
 type boundListener struct {
 	*net.TCPListener
-	lobby *Lobby
+	limiter *Limiter
 }
 
 func (l boundListener) Accept() (net.Conn, error) {
@@ -15,7 +15,7 @@ func (l boundListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &boundConn{c, l.lobby.Enter(c)}, nil
+	return &boundConn{c, l.limiter.Enter(c)}, nil
 }
 
 type boundConn struct {

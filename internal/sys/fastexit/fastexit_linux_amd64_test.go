@@ -1,4 +1,4 @@
-package undertaker
+package fastexit
 
 import (
 	"bytes"
@@ -18,10 +18,10 @@ const estate = 64 << 20
 
 // TestMain also plays the process that is to die.
 func TestMain(m *testing.M) {
-	if os.Getenv("UNDERTAKER_TEST") == "" {
+	if os.Getenv("FASTEXIT_TEST") == "" {
 		os.Exit(m.Run())
 	}
-	pid, err := Hire()
+	pid, err := Start()
 	if err != nil {
 		panic(err)
 	}
@@ -31,17 +31,17 @@ func TestMain(m *testing.M) {
 	runtime.KeepAlive(memory)
 }
 
-// A client is a process that has hired an undertaker.
+// A client is a process that has started a memory holder.
 type client struct {
 	*exec.Cmd
-	in         io.Closer // it exits when this is closed
-	out        io.Reader
-	undertaker procfs.Proc
+	in     io.Closer // it exits when this is closed
+	out    io.Reader
+	holder procfs.Proc
 }
 
 func start(t *testing.T) (c client) {
 	c.Cmd = exec.Command(os.Args[0])
-	c.Env, c.Stderr = append(os.Environ(), "UNDERTAKER_TEST=1"), os.Stderr
+	c.Env, c.Stderr = append(os.Environ(), "FASTEXIT_TEST=1"), os.Stderr
 	c.in, _ = c.StdinPipe()
 	c.out, _ = c.StdoutPipe()
 	if err := c.Start(); err != nil {
@@ -51,20 +51,20 @@ func start(t *testing.T) (c client) {
 	var pid int
 	_, err := fmt.Fscanln(c.out, &pid)
 	if err == nil {
-		c.undertaker, err = procfs.NewProc(pid)
+		c.holder, err = procfs.NewProc(pid)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	await(t, "the undertaker to hold only its pipe", func() bool {
-		files, _ := c.undertaker.FileDescriptorsLen()
+	await(t, "the memory holder to hold only its pipe", func() bool {
+		files, _ := c.holder.FileDescriptorsLen()
 		return files == 1
 	})
 	return c
 }
 
 func (c client) stat() procfs.ProcStat {
-	stat, _ := c.undertaker.Stat() // zero once it has gone
+	stat, _ := c.holder.Stat() // zero once it has gone
 	return stat
 }
 
@@ -81,40 +81,40 @@ func await(t *testing.T, what string, done func() bool) {
 
 func TestFilesCloseBeforeMemoryIsFreed(t *testing.T) {
 	c := start(t)
-	unix.Kill(c.undertaker.PID, unix.SIGSTOP)
-	await(t, "the undertaker to stop", func() bool { return c.stat().State == "T" })
+	unix.Kill(c.holder.PID, unix.SIGSTOP)
+	await(t, "the memory holder to stop", func() bool { return c.stat().State == "T" })
 
 	c.Process.Kill()
 	io.Copy(io.Discard, c.out)
 	if held := c.stat().ResidentMemory(); held < estate {
-		t.Errorf("the files are closed, and the undertaker holds %d bytes, not %d", held, estate)
+		t.Errorf("the files are closed, and the memory holder holds %d bytes, not %d", held, estate)
 	}
-	unix.Kill(c.undertaker.PID, unix.SIGCONT)
-	await(t, "the undertaker to exit", c.buried)
+	unix.Kill(c.holder.PID, unix.SIGCONT)
+	await(t, "the memory holder to exit", c.buried)
 }
 
-func TestUndertakerIgnoresSignalsAndFollowsACleanExit(t *testing.T) {
+func TestHolderIgnoresSignalsAndFollowsACleanExit(t *testing.T) {
 	c := start(t)
 	for _, sig := range []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGURG, unix.SIGSTOP} {
-		unix.Kill(c.undertaker.PID, sig)
+		unix.Kill(c.holder.PID, sig)
 	}
-	await(t, "the undertaker to live to be stopped", func() bool { return c.stat().State == "T" })
-	unix.Kill(c.undertaker.PID, unix.SIGCONT)
+	await(t, "the memory holder to live to be stopped", func() bool { return c.stat().State == "T" })
+	unix.Kill(c.holder.PID, unix.SIGCONT)
 	if stat := c.stat(); stat.Comm != Name || stat.PGRP != stat.PID {
-		t.Errorf("the undertaker is called %q, and is in process group %d", stat.Comm, stat.PGRP)
+		t.Errorf("the memory holder is called %q, and is in process group %d", stat.Comm, stat.PGRP)
 	}
 
 	c.in.Close()
 	if err := c.Wait(); err != nil {
 		t.Error(err)
 	}
-	await(t, "the undertaker to exit", c.buried)
+	await(t, "the memory holder to exit", c.buried)
 }
 
-func TestProcessOutlivesItsUndertaker(t *testing.T) {
+func TestProcessOutlivesItsHolder(t *testing.T) {
 	c := start(t)
-	unix.Kill(c.undertaker.PID, unix.SIGKILL)
-	await(t, "the undertaker to die", c.buried)
+	unix.Kill(c.holder.PID, unix.SIGKILL)
+	await(t, "the memory holder to die", c.buried)
 	c.in.Close()
 	if err := c.Wait(); err != nil {
 		t.Error(err)

@@ -1,6 +1,6 @@
-// Package lobby bounds the connections that have yet to show who they are,
+// Package connlimit bounds the connections that have yet to show who they are,
 // and divides a node's open files among its ports.
-package lobby
+package connlimit
 
 import (
 	"container/list"
@@ -9,9 +9,9 @@ import (
 	"time"
 )
 
-// A Lobby holds at most Size connections. When it is full the oldest is closed,
+// A Limiter holds at most Size connections. When it is full the oldest is closed,
 // so idlers cannot keep a newcomer out.
-type Lobby struct {
+type Limiter struct {
 	Size    int
 	Timeout time.Duration // after which a connection is closed; 0 for never
 
@@ -20,7 +20,7 @@ type Lobby struct {
 }
 
 // Enter seats c, whose Close must not block. leave may be called more than once.
-func (l *Lobby) Enter(c io.Closer) (leave func()) {
+func (l *Limiter) Enter(c io.Closer) (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.trim(l.Size - 1)
@@ -38,8 +38,8 @@ func (l *Lobby) Enter(c io.Closer) (leave func()) {
 	}
 }
 
-// Resize changes the Size of a lobby that is in use.
-func (l *Lobby) Resize(size int) {
+// Resize changes the Size of a Limiter that is in use.
+func (l *Limiter) Resize(size int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.Size = size
@@ -47,14 +47,14 @@ func (l *Lobby) Resize(size int) {
 }
 
 // trim closes the oldest connections, until at most n are left.
-func (l *Lobby) trim(n int) {
+func (l *Limiter) trim(n int) {
 	for l.conns.Len() > n {
 		l.conns.Remove(l.conns.Front()).(io.Closer).Close()
 	}
 }
 
 // Len returns the number of connections held.
-func (l *Lobby) Len() int {
+func (l *Limiter) Len() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.conns.Len()

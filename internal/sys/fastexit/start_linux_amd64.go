@@ -1,4 +1,4 @@
-package undertaker
+package fastexit
 
 import (
 	"math"
@@ -12,7 +12,7 @@ import (
 // A call is a system call's number and arguments.
 type call [4]uintptr
 
-// The undertaker has no thread of the Go runtime's and no stack, so it can run
+// The memory holder has no thread of the Go runtime's and no stack, so it can run
 // no Go. Its life is a list of system calls. All that it reads is here, where
 // nothing moves or is collected.
 var (
@@ -25,8 +25,8 @@ var (
 // on, the last of which must be exit. It returns its ID, or a negated errno.
 func spawn(first *call) int
 
-func hire() (int, error) {
-	// An undertaker that could not let go of our files would keep them open.
+func startHolder() (int, error) {
+	// A memory holder that could not let go of our files would keep them open.
 	if err := unix.CloseRange(math.MaxUint32, math.MaxUint32, 0); err != nil {
 		return 0, os.NewSyscallError("close_range", err)
 	}
