@@ -76,12 +76,12 @@ type Config struct {
 
 // A Node is safe for use by several goroutines.
 type Node struct {
-	cfg    Config
-	store  *store.Store
-	peers  *transport.Transport
-	loops  *reactor.Pool
-	atlas  atlas
-	roster roster
+	cfg      Config
+	store    *store.Store
+	peers    *transport.Transport
+	loops    *reactor.Pool
+	mapCache mapCache
+	peerSet  peerSet
 
 	shards     []*shard
 	inbox      *inbox
@@ -140,7 +140,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 
 	n := &Node{cfg: cfg, store: st, peers: tr, loops: reactor.Shared(), replaced: make(chan struct{})}
 	n.feeds = feed.Budget{Size: cmp.Or(cfg.FeedSize, DefaultFeedSize), Feeds: len(m.Groups), Used: new(atomic.Int64)}
-	n.atlas.set(m)
+	n.mapCache.set(m)
 	groups := make([][]cluster.GroupID, min(shardsPerProcessor*(runtime.GOMAXPROCS(0)-1)+1, maxShards, len(m.Groups)))
 	for _, g := range m.GroupIDs() {
 		i := shardOf(g, len(groups))

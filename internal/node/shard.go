@@ -104,7 +104,7 @@ func (s *shard) Changed(g cluster.GroupID, view cluster.Group) {
 	if view.Leader == 0 {
 		s.node.loops.ExpectBurst(failoverTime)
 	}
-	s.node.atlas.update(g, view)
+	s.node.mapCache.update(g, view)
 }
 
 // SetResponder implements [host.Outside].

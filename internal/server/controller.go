@@ -35,7 +35,7 @@ func idleInterval(m *cluster.Map) time.Duration {
 }
 
 // A controller brings the groups to where the map intends them, in rounds: ask
-// every node, read the atlas, take the next step in each group. What it
+// every node, read the placement state, take the next step in each group. What it
 // remembers only paces it, so it may end at any moment; and two at once do no
 // harm, because only one can enter a change in the ledger.
 type controller struct {
@@ -165,7 +165,7 @@ func (s *server) transfer(_ context.Context, step placement.Step) (none, error) 
 }
 
 // publish stores m in place of a's map, if the difference is worth it.
-func (c *controller) publish(ctx context.Context, a *atlas, m *cluster.Map) error {
+func (c *controller) publish(ctx context.Context, a *placementState, m *cluster.Map) error {
 	var intent, members, leaders bool
 	for _, g := range m.GroupIDs() {
 		was, is := a.m.Group(g), m.Group(g)

@@ -19,7 +19,7 @@ type enrolment func(read *cluster.Map) mapChange
 // enrolments commits all the enrolments that wait in one map. If each had a map of its own,
 // every node would be sent as many maps as there are applicants, and the edits would conflict.
 type enrolments struct {
-	edit func(context.Context, mapChange) (*atlas, error) // see [server.edit]
+	edit func(context.Context, mapChange) (*placementState, error) // see [server.edit]
 
 	mu      sync.Mutex
 	waiting []*applicant
@@ -65,8 +65,8 @@ func (q *enrolments) take() (batch []*applicant) {
 	return batch
 }
 
-// commit answers each applicant. It returns the atlas that it has edited, if any.
-func (q *enrolments) commit(batch []*applicant) *atlas {
+// commit answers each applicant. It returns the placement state that it has edited, if any.
+func (q *enrolments) commit(batch []*applicant) *placementState {
 	errs := make([]error, len(batch))
 	edited, err := q.edit(context.Background(), func(m *cluster.Map) (*cluster.Map, error) {
 		changes, _ := each(batch, func(a *applicant) (mapChange, error) { return a.enrol(m), nil })

@@ -16,8 +16,8 @@ import (
 func TestEnrolmentsShareAMapAndFailAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stored, edits := new(cluster.Map), 0
-		q := enrolments{edit: func(_ context.Context, change mapChange) (a *atlas, err error) {
-			a, edits = &atlas{m: stored}, edits+1
+		q := enrolments{edit: func(_ context.Context, change mapChange) (a *placementState, err error) {
+			a, edits = &placementState{m: stored}, edits+1
 			stored, err = change(stored)
 			return a, err
 		}}

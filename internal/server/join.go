@@ -55,7 +55,7 @@ func (s *server) enter(ctx context.Context) error {
 
 	s.log.Info("waiting for 'verdict init', or for one of --join to admit this node", "join", s.cfg.Join)
 	if s.cfg.Cluster != "" {
-		var found namesakes
+		var found joinAnswers
 		turn := rate.NewLimiter(rate.Every(waitInterval), 1) // one admission is enough, and each brings a whole map
 		go followRecords(ctx, s.names, s.cfg.Join, s.admitted, func(ctx context.Context, addr string) {
 			s.apply(ctx, addr, &found, turn)
@@ -73,7 +73,7 @@ func (s *server) enter(ctx context.Context) error {
 }
 
 // apply asks the node at addr for admission, until it comes from anywhere.
-func (s *server) apply(ctx context.Context, addr string, found *namesakes, turn *rate.Limiter) {
+func (s *server) apply(ctx context.Context, addr string, found *joinAnswers, turn *rate.Limiter) {
 	complaints := rate.Sometimes{Interval: 30 * time.Second}
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for !s.isMember() {
@@ -99,7 +99,7 @@ func (s *server) apply(ctx context.Context, addr string, found *namesakes, turn 
 }
 
 // askToJoin applies once, if the node at addr is of the cluster that --cluster names.
-func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes, turn *rate.Limiter) (admission, error) {
+func (s *server) askToJoin(ctx context.Context, addr string, found *joinAnswers, turn *rate.Limiter) (admission, error) {
 	d, err := call[description](ctx, s, askTimeout, addr, "describe", nil)
 	if err != nil {
 		return admission{}, err
@@ -128,13 +128,13 @@ func (s *server) askToJoin(ctx context.Context, addr string, found *namesakes, t
 	return call[admission](ctx, s, workTimeout, addr, "join", application{Node: s.listing(), Folder: s.record.Load().Folder, Cluster: d.Cluster, Levels: cluster.OwnLevels()})
 }
 
-// namesakes keeps the last answer of each address in --join, since two clusters may have been given one name.
-type namesakes struct{ answers sync.Map }
+// joinAnswers keeps the last answer of each address in --join, since two clusters may have been given one name.
+type joinAnswers struct{ answers sync.Map }
 
-func (n *namesakes) note(addr string, d description) { n.answers.Store(addr, d) }
+func (n *joinAnswers) note(addr string, d description) { n.answers.Store(addr, d) }
 
 // isFirst reports whether addr, which gave d, is the lowest address of d's cluster that has answered.
-func (n *namesakes) isFirst(addr string, d description) bool {
+func (n *joinAnswers) isFirst(addr string, d description) bool {
 	for other, answer := range n.answers.Range {
 		if answer.(description).Cluster == d.Cluster && other.(string) < addr {
 			return false
@@ -144,7 +144,7 @@ func (n *namesakes) isFirst(addr string, d description) bool {
 }
 
 // rival returns another cluster that has the chosen name of d's, if one has answered.
-func (n *namesakes) rival(d description) string {
+func (n *joinAnswers) rival(d description) string {
 	for _, answer := range n.answers.Range {
 		if other := answer.(description); other.Name == d.Name && other.Cluster != d.Cluster {
 			return other.Cluster

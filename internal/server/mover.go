@@ -23,18 +23,18 @@ type mover struct {
 	*server
 	outcomes  chan []Change
 	submitted map[outcome.ID][]Change // nil until collected; then the change with its outcome, and after a swap its removal
-	paces     map[cluster.GroupID]pace
+	paces     map[cluster.GroupID]changeBackoff
 }
 
-// A pace says when a group may have its next change.
-type pace struct {
+// A changeBackoff says when a group may have its next change.
+type changeBackoff struct {
 	epoch uint64 // not until the view has caught up with the last that committed
 	until time.Time
 	rest  time.Duration
 }
 
 func newMover(s *server) mover {
-	return mover{server: s, outcomes: make(chan []Change, maxOpen), submitted: map[outcome.ID][]Change{}, paces: map[cluster.GroupID]pace{}}
+	return mover{server: s, outcomes: make(chan []Change, maxOpen), submitted: map[outcome.ID][]Change{}, paces: map[cluster.GroupID]changeBackoff{}}
 }
 
 // collect takes the outcomes that have come in, for the next round to file.
@@ -50,9 +50,9 @@ func (mv *mover) collect() {
 }
 
 // after returns the pace that follows c's outcome.
-func (p pace) after(c Change) pace {
+func (p changeBackoff) after(c Change) changeBackoff {
 	if c.Position != nil {
-		return pace{epoch: c.Position.Index}
+		return changeBackoff{epoch: c.Position.Index}
 	}
 	p.rest = min(max(2*p.rest, firstRest), longestRest)
 	p.until = time.Now().Add(p.rest)
@@ -61,7 +61,7 @@ func (p pace) after(c Change) pace {
 
 // advance files the collected outcomes and enters a change for each step that
 // is due, in one write. Then it submits whatever is open and not yet under way.
-func (mv *mover) advance(ctx context.Context, a *atlas, v placement.View, steps []placement.Step) error {
+func (mv *mover) advance(ctx context.Context, a *placementState, v placement.View, steps []placement.Step) error {
 	l := &a.ledger
 	var filings []command.Step
 	for id, changes := range mv.submitted {

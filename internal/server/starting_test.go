@@ -19,13 +19,13 @@ func TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster(t *testing.T) {
 
 	cfg := r.cfgs[0]
 	r.must(cfg.check())
-	doors, err := cfg.doors()
+	guards, err := cfg.security()
 	r.must(err)
 	s := &server{cfg: cfg, log: slog.New(slog.DiscardHandler), wired: make(chan struct{}), admitted: make(chan struct{}), fail: func(error) {}}
 	s.store, _, err = store.Open(cfg.Data, store.Options{Memory: arena.New(), Logger: s.log})
 	r.must(err)
 	defer s.store.Close()
-	closePorts, err := s.open(doors)
+	closePorts, err := s.open(guards)
 	r.must(err)
 	defer closePorts()
 	defer s.stop(0)

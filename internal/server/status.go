@@ -92,7 +92,7 @@ func statusOf(m *cluster.Map, found findings) Status {
 	replicas, leaders := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for g := range cluster.GroupID(len(m.Groups)) {
 		status.Groups = append(status.Groups, groupStatus(m, v, g))
-		status.Groups[g].NoRoom = namesOf(m, placement.Cramped(m, v, g))
+		status.Groups[g].NoRoom = namesOf(m, placement.LackingRoom(m, v, g))
 		leaders[v.Group(g).Leader]++
 		for _, x := range v.Group(g).Members.List {
 			replicas[x.Node]++

@@ -8,8 +8,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
-// Cramped returns the nodes for which g is intended, and that cannot begin to learn it for lack of room.
-func Cramped(m *cluster.Map, v View, g cluster.GroupID) []cluster.NodeID {
+// LackingRoom returns the nodes for which g is intended, and that cannot begin to learn it for lack of room.
+func LackingRoom(m *cluster.Map, v View, g cluster.GroupID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(m.Group(g).Intended), func(n cluster.NodeID) bool {
 		_, member := v.Group(g).Members.On(n)
 		return member || hasRoom(m, v, n, g)
@@ -26,7 +26,7 @@ func CheckRoom(was, m *cluster.Map, v View) error {
 		}
 	}
 	for _, g := range m.GroupIDs() {
-		for _, n := range Cramped(m, v, g) {
+		for _, n := range LackingRoom(m, v, g) {
 			if !losing[n] && !slices.Contains(was.Group(g).Intended, n) {
 				return fmt.Errorf("%s has no room for %s besides what else it is to hold; give it more memory or disk, add a node, or choose the targets with 'verdict move'", NodeName(m, n), GroupName(g))
 			}

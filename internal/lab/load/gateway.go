@@ -54,9 +54,9 @@ func (gs Gateways) Close() {
 	}
 }
 
-// An errand is a Gateway's side of a Call. It is kept with the Call, so that
+// A gatewayCall is a Gateway's side of a Call. It is kept with the Call, so that
 // sending allocates nothing.
-type errand struct {
+type gatewayCall struct {
 	gateway *Gateway
 	call    *Call
 	resends int
@@ -73,7 +73,7 @@ type keptCommand struct {
 
 // Send implements [Target].
 func (g *Gateway) Send(cmd *Command, call *Call) {
-	e := &call.errand
+	e := &call.gatewayCall
 	if e.call == nil {
 		e.call = call
 		e.wrote = func(o client.Outcome) { call.prefetch(); e.onWrite(&o) }
@@ -109,7 +109,7 @@ func (k *keptCommand) setKeys(keys [][]byte) {
 	}
 }
 
-func (e *errand) startRead(keys [][]byte) {
+func (e *gatewayCall) startRead(keys [][]byte) {
 	done := e.sight
 	if e.call.recorded {
 		done = e.onRead
@@ -123,7 +123,7 @@ func (e *errand) startRead(keys [][]byte) {
 
 func sightAll(in *inbox, call *Call, items []client.Item, err error) {
 	if err != nil || len(items) == 0 {
-		call.errand.onRead(items, err)
+		call.gatewayCall.onRead(items, err)
 		return
 	}
 	seen := make([]sighting, 0, mapSeats)
@@ -133,7 +133,7 @@ func sightAll(in *inbox, call *Call, items []client.Item, err error) {
 	in.put(call, seen)
 }
 
-func (e *errand) resend(err error) bool {
+func (e *gatewayCall) resend(err error) bool {
 	if err == nil || e.resends == e.gateway.Resends || !errors.Is(err, client.ErrTimeout) {
 		return false
 	}
@@ -142,17 +142,17 @@ func (e *errand) resend(err error) bool {
 }
 
 // mayRetry reports whether a command that ended unserved, with err, is to be retried.
-func (e *errand) mayRetry(err error) bool {
+func (e *gatewayCall) mayRetry(err error) bool {
 	return e.gateway.UntilServed && !errors.Is(err, client.ErrClosed) && !errors.Is(err, client.ErrExpired)
 }
 
 // retryLater waits a millisecond longer each time, up to 50: a client that is full refuses at once.
-func (e *errand) retryLater(retry func()) {
+func (e *gatewayCall) retryLater(retry func()) {
 	e.resends++
 	time.AfterFunc(time.Duration(min(e.resends, 50))*time.Millisecond, retry)
 }
 
-func (e *errand) onRead(items []client.Item, err error) {
+func (e *gatewayCall) onRead(items []client.Item, err error) {
 	switch {
 	case err != nil && e.mayRetry(err):
 		e.retryLater(func() { e.startRead(e.kept.keys) })
@@ -168,7 +168,7 @@ func (e *errand) onRead(items []client.Item, err error) {
 	}
 }
 
-func (e *errand) onWrite(o *client.Outcome) {
+func (e *gatewayCall) onWrite(o *client.Outcome) {
 	if o.Refusals > 0 && e.resends == 0 {
 		e.call.NotApplied(o.FirstVerdict)
 	} else if o.Status == client.NotApplied && e.call.refused == 0 { // the client itself refused it

@@ -59,10 +59,10 @@ func New(target Target, cfg Config) (*Sale, error) {
 	for i := range cfg.WorkerCount() {
 		s.workers = append(s.workers, &worker{
 			sale: s, index: i,
-			buyers:  buyers{sale: s, worker: i, rand: dice{rand.Uint64()}},
-			speller: speller{venue: s.venue, workload: &s.cfg.Workload},
-			meter:   meter{sale: s, sheets: map[int]*sheet{}},
-			inbox:   inbox{clock: s.clock, bell: make(chan struct{}, 1)},
+			buyers:       buyers{sale: s, worker: i, rand: dice{rand.Uint64()}},
+			orderEncoder: orderEncoder{venue: s.venue, workload: &s.cfg.Workload},
+			meter:        meter{sale: s, sheets: map[int]*sheet{}},
+			inbox:        inbox{clock: s.clock, bell: make(chan struct{}, 1)},
 		})
 	}
 	return s, nil

@@ -6,8 +6,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/history"
 )
 
-// A speller writes orders out in full. It reuses its memory each time.
-type speller struct {
+// An orderEncoder writes orders out in full. It reuses its memory each time.
+type orderEncoder struct {
 	venue    *venue
 	workload *Workload
 	cmd      Command
@@ -15,7 +15,7 @@ type speller struct {
 	args     []string
 }
 
-func (p *speller) command(o order) *Command {
+func (p *orderEncoder) command(o order) *Command {
 	cmd := &p.cmd
 	cmd.Kind, cmd.TTL = o.kind, 0
 	cmd.Keys, cmd.Values, cmd.Expected = cmd.Keys[:0], cmd.Values[:0], cmd.Expected[:0]
@@ -41,14 +41,14 @@ func (p *speller) command(o order) *Command {
 }
 
 // keep takes p.bytes with something appended, and returns that something.
-func (p *speller) keep(grown []byte) []byte {
+func (p *orderEncoder) keep(grown []byte) []byte {
 	added := grown[len(p.bytes):]
 	p.bytes = grown
 	return added
 }
 
 // historyArgs returns o as a history holds it.
-func (p *speller) historyArgs(o order) []string {
+func (p *orderEncoder) historyArgs(o order) []string {
 	p.args = p.args[:0]
 	p.command(o).spell(
 		func(word string) { p.args = append(p.args, word) },

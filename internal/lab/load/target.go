@@ -68,9 +68,9 @@ type Call struct {
 	finished moment
 	answer   Answer
 
-	errand errand         // a Gateway's
-	marks  []mark         // of each seat, if it is a read or a hold
-	room   [mapSeats]mark // for marks
+	gatewayCall gatewayCall    // a Gateway's
+	marks       []mark         // of each seat, if it is a read or a hold
+	room        [mapSeats]mark // for marks
 
 	// A read that is not recorded touches nothing from here on.
 

@@ -11,14 +11,14 @@ import (
 // A worker is one goroutine's share of a sale: it sends commands, and deals
 // with their answers in batches.
 type worker struct {
-	sale       *Sale
-	index      int
-	gateway    int // the last that it used, less index; see Gateways
-	buyers     buyers
-	speller    speller
-	translator translator
-	meter      meter
-	inbox      inbox
+	sale         *Sale
+	index        int
+	gateway      int // the last that it used, less index; see Gateways
+	buyers       buyers
+	orderEncoder orderEncoder
+	translator   translator
+	meter        meter
+	inbox        inbox
 
 	calls, spare []*Call // all that it ever made; those not in use
 	open         int     // calls that it is waiting for
@@ -43,7 +43,7 @@ func (w *worker) send(o order, p phase, due, now moment) {
 	if o.kind == Hold {
 		w.sale.ledger.expect(o.seats)
 	}
-	cmd := w.speller.command(o)
+	cmd := w.orderEncoder.command(o)
 	if len(w.spare) == 0 {
 		w.calls = append(w.calls, newCall(w))
 		w.spare = append(w.spare, w.calls[len(w.calls)-1])
@@ -143,7 +143,7 @@ func (w *worker) whyFailed() string {
 // writing, unless the answer is that the call was served.
 func (w *worker) record(c *Call, a Answer, end moment) {
 	op := history.Op{
-		Args: w.speller.historyArgs(c.order), Final: c.phase == auditing,
+		Args: w.orderEncoder.historyArgs(c.order), Final: c.phase == auditing,
 		Call: history.At(w.sale.clock.time(c.sent)), Return: history.At(w.sale.clock.time(end)),
 		Answer: a.Kind, Reason: a.Reason, Position: a.Position,
 	}

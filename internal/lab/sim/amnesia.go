@@ -6,7 +6,7 @@ import "slices"
 
 // copyDisk keeps the disk as it is now, for the node to come back with later.
 func (n *node) copyDisk() {
-	n.copies = append(n.copies, contents{n.image.clone(), n.atlas, n.incarnation, n.log})
+	n.copies = append(n.copies, contents{n.image.clone(), n.clusterMap, n.incarnation, n.log})
 }
 
 // amnesia crashes n. If no other node is making up for a lost disk, n loses its own.
@@ -44,13 +44,13 @@ func (s *sim) spoilDisk(n *node) {
 func (n *node) wipe() {
 	n.s.note("disk.empty", n)
 	n.noteReplicas(n.image)
-	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyCurrentNode().atlas, n.incarnation, logEnd{}}, true
+	n.contents, n.forgetful = contents{make(image, len(n.image)), n.s.anyCurrentNode().clusterMap, n.incarnation, logEnd{}}, true
 }
 
 func (n *node) rollBack(old contents) {
 	n.s.note("disk.old", n)
 	n.noteReplicas(n.image)
-	n.contents, n.forgetful = contents{old.image.clone(), old.atlas, old.incarnation, old.log}, true
+	n.contents, n.forgetful = contents{old.image.clone(), old.clusterMap, old.incarnation, old.log}, true
 }
 
 // damage loses the end of each log, and perhaps the snapshot, in a way that the store notices.

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
 
-// audit holds an answer against the chronicle, at the moment that it is given.
+// audit holds an answer against the reference log, at the moment that it is given.
 func (s *sim) audit(c *call) {
 	if s.absorb(c.Items); s.trace != nil {
 		s.tracef("%v", c)

@@ -175,7 +175,7 @@ func TestAFollowerThatIsOnlySlowMakesNoVoterNeeded(t *testing.T) {
 		other := except(s.nodes, s.leader, s.a, s.b)[0]
 		s.isolate(other)
 		rejoin := s.missWrites(0, 50)
-		s.lasting(s.dragFrom(s.b, drag{delay: timeout / 3}))
+		s.lasting(s.dragFrom(s.b, linkDelay{delay: timeout / 3}))
 		health := s.leader.process.world.Health
 		s.pass(10 * timeout)
 		s.must(health.Suspects(s.b.id), "the leader suspects the slow follower")

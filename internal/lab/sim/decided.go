@@ -25,7 +25,7 @@ func (s sentWrites) note(w command.Write) {
 
 // whole returns the write that a leader has replaced with decided, which is about to be applied.
 // That write must have, on the committed state, the very effects and reply that the log holds.
-func (c *chronicle) whole(id outcome.ID, decided command.Write) command.Write {
+func (c *referenceLog) whole(id outcome.ID, decided command.Write) command.Write {
 	c.s.mark("log.decided")
 	var e eval.Evaluator
 	for _, w := range c.s.sent[decided.Hash()] {
@@ -42,7 +42,7 @@ func (c *chronicle) whole(id outcome.ID, decided command.Write) command.Write {
 
 // performWhole applies the sequence that a leader has replaced with logged. Each part
 // that is decided there must have the reply and the effects that the whole part has.
-func (c *chronicle) performWhole(id outcome.ID, logged command.Write, offset uint16) {
+func (c *referenceLog) performWhole(id outcome.ID, logged command.Write, offset uint16) {
 	sent := c.s.sent[logged.Hash()]
 	if len(sent) != 1 {
 		c.s.fail("decided-as-whole", "the log of group %d gives %v the hash of %d sequences", c.id, id, len(sent))

@@ -53,7 +53,7 @@ func (l *longPause) moveReplicas() {
 	l.publish(l.odds.publish)
 }
 
-func (l *longPause) moveOldest(g *chronicle) {
+func (l *longPause) moveOldest(g *referenceLog) {
 	from := l.node(g.members.List[l.rand.IntN(2)].Node) // the list is by age
 	spare := slices.DeleteFunc(l.currentNodes(), func(n *node) bool {
 		member, ok := g.members.On(n.id)
@@ -73,7 +73,7 @@ func (l *longPause) moveOldest(g *chronicle) {
 }
 
 // changeMembers asks for a change, and again if it is refused.
-func (l *longPause) changeMembers(g *chronicle, change func() *job) {
+func (l *longPause) changeMembers(g *referenceLog, change func() *job) {
 	epoch := g.members.Epoch
 	for tries := 0; tries < 3 && g.members.Epoch == epoch; tries++ {
 		answered := false

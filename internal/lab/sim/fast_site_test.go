@@ -74,7 +74,7 @@ func TestANewWriteThatIsFencedToATermFromBeforeARecoveryIsNotApplied(t *testing.
 	})
 }
 
-func (s *stage) runErrand(j *job, r settle.Request[*errand]) outcome.Status {
+func (s *stage) runErrand(j *job, r settle.Request[*clientCall]) outcome.Status {
 	e := s.libraries[0].run(j, r, nil)
 	s.within(2*grace, "the client finishes", func() bool { return e.returned != 0 })
 	return e.outcome.Status
@@ -83,9 +83,9 @@ func (s *stage) runErrand(j *job, r settle.Request[*errand]) outcome.Status {
 func TestTheClientDoesNotExecuteALostWriteOfAFastSiteAgain(t *testing.T) {
 	tellTimes(t, 1, 3, func(s *stage) {
 		lost, term := s.loseAWriteOfAFastSite()
-		fresh := s.runErrand(s.incr(0), settle.Request[*errand]{Kind: settle.Write, Fresh: true})
+		fresh := s.runErrand(s.incr(0), settle.Request[*clientCall]{Kind: settle.Write, Fresh: true})
 		s.must(fresh == outcome.Committed, "a new write commits")
-		resumed := s.runErrand(lost, settle.Request[*errand]{Kind: settle.Write, Since: term})
+		resumed := s.runErrand(lost, settle.Request[*clientCall]{Kind: settle.Write, Since: term})
 		s.must(resumed == outcome.Expired, "the lost write has expired")
 	})
 }

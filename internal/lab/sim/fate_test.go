@@ -263,7 +263,7 @@ func TestAWritePendingOnARemovedReplicaGetsItsAnswer(t *testing.T) {
 
 func TestTheClientSettlesAWriteWhoseLeaderWentSilent(t *testing.T) {
 	tell(t, 5, func(s *stage) {
-		client, fresh := s.libraries[0], settle.Request[*errand]{Kind: settle.Write, Fresh: true}
+		client, fresh := s.libraries[0], settle.Request[*clientCall]{Kind: settle.Write, Fresh: true}
 		client.run(s.incr(0), fresh, nil)
 		s.pass(timeout)
 

@@ -28,10 +28,10 @@ func TestTheFirstReadAfterAStartGoesOnlyToTheLeader(t *testing.T) {
 	tellAmong(t, 5, fleetSize, func(s *stage) {
 		s.commit(s.leader)
 		s.outsider.crash(false)
-		s.outsider.atlas = s.currentMap() // it names no leader
+		s.outsider.clusterMap = s.currentMap() // it names no leader
 		s.outsider.start()
 		s.within(5*timeout, "the node rejoins", func() bool { return len(s.outsider.process.host.Rejoining(nil)) == 0 })
-		s.must(s.outsider.atlas.Groups[0].Leader == 0, "no map has told it of the leader")
+		s.must(s.outsider.clusterMap.Groups[0].Leader == 0, "no map has told it of the leader")
 
 		contacts := s.contacts(s.outsider)
 		s.expectValue(s.outsider, "count", "1")

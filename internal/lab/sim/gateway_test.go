@@ -20,7 +20,7 @@ func TestTheClientGoesRoundABadLeaderWithoutWaitingForIt(t *testing.T) {
 				client := s.libraries[0]
 				client.hearLeader(s.leader.id, s.leader.process.views[0])
 				write := func() {
-					e := client.run(s.incr(0), settle.Request[*errand]{Kind: settle.Write, Fresh: true}, nil)
+					e := client.run(s.incr(0), settle.Request[*clientCall]{Kind: settle.Write, Fresh: true}, nil)
 					s.within(55*time.Millisecond, "the write commits", func() bool { return e.outcome.Status == outcome.Committed })
 				}
 				for range 50 {

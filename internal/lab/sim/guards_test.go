@@ -113,7 +113,7 @@ func TestAReplicaInDoubtDoesNotTakeACommitIndexFromAHeartbeat(t *testing.T) {
 
 		s.loseRaft(raftpb.MsgApp)
 		s.leader.restartFromCopy()
-		s.pass(timeout / 2) // the chronicle is watching what it commits
+		s.pass(timeout / 2) // the reference log is watching what it commits
 		s.must(s.leader.replica(0).Leader != 0 && s.leader.replica(0).Last >= s.group.last, "it has had a heartbeat for entries that it seems to hold")
 	})
 }

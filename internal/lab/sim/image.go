@@ -10,10 +10,10 @@ import (
 )
 
 // An image is what a disk holds, by group. It follows the rules of package store.
-type image []shelf
+type image []groupImage
 
-// A shelf is what a disk holds of one group.
-type shelf struct {
+// A groupImage is what a disk holds of one group.
+type groupImage struct {
 	state    disk.State
 	snapshot snapshot
 	tenure   tenure     // as of the last record
@@ -37,7 +37,7 @@ func (im image) clone() image {
 	return im
 }
 
-func (sh *shelf) record(r disk.Record) {
+func (sh *groupImage) record(r disk.Record) {
 	if r.State.Replica > sh.state.Replica || r.State.Removed {
 		sh.entries = nil
 	}
@@ -57,12 +57,12 @@ func (sh *shelf) record(r disk.Record) {
 	sh.entries = append(sh.entries, r.Entries...)
 }
 
-func (sh *shelf) supersedes(meta disk.SnapshotMeta) bool {
+func (sh *groupImage) supersedes(meta disk.SnapshotMeta) bool {
 	return sh.state.Replica > meta.Replica || sh.state.Replica == meta.Replica && sh.state.Removed
 }
 
 // shelve makes snap the group's snapshot, unless something newer has overtaken it.
-func (sh *shelf) shelve(snap snapshot) bool {
+func (sh *groupImage) shelve(snap snapshot) bool {
 	old := sh.snapshot
 	if sh.supersedes(snap.SnapshotMeta) || old.Replica > snap.Replica || old.Replica == snap.Replica && old.Index > snap.Index {
 		return false
@@ -71,7 +71,7 @@ func (sh *shelf) shelve(snap snapshot) bool {
 	return true
 }
 
-func (sh *shelf) entry(index uint64) *raftpb.Entry {
+func (sh *groupImage) entry(index uint64) *raftpb.Entry {
 	if len(sh.entries) > 0 {
 		if i := index - sh.entries[0].GetIndex(); i < uint64(len(sh.entries)) {
 			return sh.entries[i]
@@ -81,7 +81,7 @@ func (sh *shelf) entry(index uint64) *raftpb.Entry {
 }
 
 // reconcile drops what does not fit the snapshot, as a start does.
-func (sh *shelf) reconcile() {
+func (sh *groupImage) reconcile() {
 	snap := sh.snapshot
 	if snap.Replica > sh.state.Replica {
 		sh.state, sh.entries = disk.State{Replica: snap.Replica, Generation: sh.state.Generation}, nil

@@ -50,7 +50,7 @@ func (l *link) full(now time.Duration, lane message.Lane) bool {
 // The first such frame holds up all behind it, until the transport dials afresh.
 func (net *network) jams(l *link, size int) bool {
 	if l.jammed == 0 {
-		if l.drag.largest == 0 || size <= l.drag.largest {
+		if l.linkDelay.largest == 0 || size <= l.linkDelay.largest {
 			return false
 		}
 		net.s.after(net.s.between(400*time.Millisecond, 600*time.Millisecond), func() {
@@ -67,8 +67,8 @@ func (net *network) enqueue(l *link, lane message.Lane, size int) (delay time.Du
 	delay = l.dragged(now, size)
 	earliest := max(now, l.busyUntil)
 	switch {
-	case lane != message.Control && l.drag.perLaneByte > 0:
-		return q.add(size, earliest, time.Duration(size)*l.drag.perLaneByte) - now
+	case lane != message.Control && l.linkDelay.perLaneByte > 0:
+		return q.add(size, earliest, time.Duration(size)*l.linkDelay.perLaneByte) - now
 	case lane == message.Bulk:
 		q.add(size, earliest, net.bulkTime(size))
 	default:

@@ -208,7 +208,7 @@ func TestLargeRepliesArriveOverANarrowLink(t *testing.T) {
 // expectServedOverLanes sends reads of so many MB each, and gives them little more time than the lane needs.
 func (s *stage) expectServedOverLanes(perByte time.Duration, sizes ...int) {
 	readPlan := s.storePlan()
-	defer s.dragFrom(s.leader, drag{perLaneByte: perByte})()
+	defer s.dragFrom(s.leader, linkDelay{perLaneByte: perByte})()
 	var reads []*call
 	for _, size := range sizes {
 		reads = append(reads, s.plain(s.outsider, readPlan(size)))
@@ -260,7 +260,7 @@ func TestAReadWaitsForLostRepliesOnlyWhileTheyTravel(t *testing.T) {
 			megabytes int
 			perByte   time.Duration
 		}{{1, 1}, {6, 1}, {1, 200}, {6, 30}} {
-			widen, replies := s.dragFrom(s.leader, drag{perLaneByte: c.perByte}), 0
+			widen, replies := s.dragFrom(s.leader, linkDelay{perLaneByte: c.perByte}), 0
 			var travelled, firstPiece time.Duration
 			s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
 				switch body := m.Body.(type) {

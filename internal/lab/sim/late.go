@@ -43,8 +43,8 @@ func (c *call) giveLease(p *process) {
 	}
 }
 
-// A diary is a process's pulse, and the simulator's own record of when it was out of touch.
-type diary struct {
+// A contactLog is a process's pulse, and the simulator's own record of when it was out of touch.
+type contactLog struct {
 	pulse lease.Pulse
 	lags  []lag // one for each beat
 
@@ -59,7 +59,7 @@ type lag struct{ at, trip time.Duration }
 
 // beat runs at the start of each turn.
 func (p *process) beat() {
-	d, now, s := &p.diary, &p.world.Now, p.n.s
+	d, now, s := &p.contactLog, &p.world.Now, p.n.s
 	if len(d.lags) == 0 || s.now-d.lags[len(d.lags)-1].at >= lease.Beat {
 		d.pulse.Beat(now.Process, p.world.Health.Silence())
 		longest := timeout / 4
@@ -82,8 +82,8 @@ func (p *process) receiveForMonitor(m *message.Message) {
 	p.world.Health.Receive(m, 0)
 	if missed := p.world.Health.Missed() - before; missed > 0 {
 		now.Process += missed
-		p.diary.pulse.Beat(now.Process, missed)
-		now.Contact = p.diary.pulse.Contact()
+		p.contactLog.pulse.Beat(now.Process, missed)
+		now.Contact = p.contactLog.pulse.Contact()
 	}
 }
 
@@ -91,11 +91,11 @@ func (p *process) receiveForMonitor(m *message.Message) {
 func (p *process) noteLeader(m *message.Message) {
 	status, _ := m.Body.(*message.Status)
 	if m.From == p.views[m.Group].Leader || status != nil && status.Leader == m.From {
-		p.diary.hear(m.Group, p.n.s.now)
+		p.contactLog.hear(m.Group, p.n.s.now)
 	}
 }
 
-func (d *diary) hear(g cluster.GroupID, now time.Duration) {
+func (d *contactLog) hear(g cluster.GroupID, now time.Duration) {
 	if d.heard == nil {
 		d.heard, d.gaps = map[cluster.GroupID]time.Duration{}, map[cluster.GroupID][]gap{}
 	}
@@ -106,7 +106,7 @@ func (d *diary) hear(g cluster.GroupID, now time.Duration) {
 }
 
 // longestGap returns the longest time within a span for which the process heard no leader of g.
-func (d *diary) longestGap(g cluster.GroupID, within gap) time.Duration {
+func (d *contactLog) longestGap(g cluster.GroupID, within gap) time.Duration {
 	longest := within.to - max(within.from, d.heard[g])
 	for _, gap := range d.gaps[g] {
 		longest = max(longest, min(gap.to, within.to)-max(gap.from, within.from))
@@ -115,7 +115,7 @@ func (d *diary) longestGap(g cluster.GroupID, within gap) time.Duration {
 }
 
 // bound returns the longest gap that a write may outlast within a span. The way through a relay counts as three round trips.
-func (d *diary) bound(within gap) time.Duration {
+func (d *contactLog) bound(within gap) time.Duration {
 	var trip time.Duration
 	for _, l := range slices.Backward(d.lags) {
 		if l.at <= within.to+2*lease.Beat {
@@ -128,23 +128,23 @@ func (d *diary) bound(within gap) time.Duration {
 	return lease.Bound + 2*min(3*trip, lease.LongestTrip)
 }
 
-// An entrance records when writes entered any leader's log, which may be long before they reach its disk.
-type entrance struct {
+// An appendTimes records when writes entered any leader's log, which may be long before they reach its disk.
+type appendTimes struct {
 	at      map[message.EntryID]time.Duration
 	entries map[outcome.ID][]message.EntryID
 }
 
-func newEntrance() entrance {
-	return entrance{map[message.EntryID]time.Duration{}, map[outcome.ID][]message.EntryID{}}
+func newEntrance() appendTimes {
+	return appendTimes{map[message.EntryID]time.Duration{}, map[outcome.ID][]message.EntryID{}}
 }
 
-func (e entrance) noteLeader(r *replica.Report, now time.Duration) {
+func (e appendTimes) noteLeader(r *replica.Report, now time.Duration) {
 	for id := (message.EntryID{Term: r.Term, Index: r.Last}); id.Index > r.Commit && e.at[id] == 0; id.Index-- {
 		e.at[id] = now
 	}
 }
 
-func (e entrance) noteEntry(at message.EntryID, entry machine.Entry) {
+func (e appendTimes) noteEntry(at message.EntryID, entry machine.Entry) {
 	for id, w := range entry.Writes() {
 		if w.Kind() != command.Void {
 			e.entries[id] = append(e.entries[id], at)
@@ -158,7 +158,7 @@ func (s *sim) auditLeases() {
 		if !c.Lease.Held() {
 			continue
 		}
-		e, d := s.groups[c.Group].entrance, &c.sender.origin.diary
+		e, d := s.groups[c.Group].appendTimes, &c.sender.origin.contactLog
 		entries := e.entries[c.ID]
 		if c.whole != nil {
 			entries = slices.Concat(entries, e.entries[c.whole.ID])

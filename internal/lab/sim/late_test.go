@@ -103,7 +103,7 @@ func TestAQueueEndsAPlainWriteOnlyIfItsClientHangsUp(t *testing.T) {
 				s.earnCredit(s.outsider)
 			}
 			s.warm(s.outsider)
-			end := s.lasting(s.dragFrom(s.outsider, drag{perLaneByte: 2 * time.Microsecond}))
+			end := s.lasting(s.dragFrom(s.outsider, linkDelay{perLaneByte: 2 * time.Microsecond}))
 			defer end()
 			s.req(s.outsider, s.set(0, key(0, 1), strings.Repeat("x", 1e6)))
 			j := s.set(0, key(0, 0), "late")

@@ -17,21 +17,21 @@ type library struct {
 	s       *sim
 	gateway *gateway
 	group   cluster.GroupID
-	logic   *settle.Group[*errand]
+	logic   *settle.Group[*clientCall]
 	alarm   time.Duration
 }
 
-// An errand is one call of the Go client, however many attempts it takes.
-type errand struct {
+// A clientCall is one call of the Go client, however many attempts it takes.
+type clientCall struct {
 	job            *job
 	kind           settle.Kind
 	sent, returned time.Duration
 	outcome        outcome.Outcome
 	items          command.Items
-	then           func(*errand)
+	then           func(*clientCall)
 }
 
-func newLibrary(gw *gateway, g *chronicle) *library {
+func newLibrary(gw *gateway, g *referenceLog) *library {
 	s := gw.s
 	l := &library{s: s, gateway: gw, group: g.id}
 	gw.libraries = append(gw.libraries, l)
@@ -48,9 +48,9 @@ func nodesOf(members cluster.Members) (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// run starts an errand for j. Only the caller's choices in r are used.
-func (l *library) run(j *job, r settle.Request[*errand], then func(*errand)) *errand {
-	e := &errand{job: j, kind: r.Kind, sent: l.s.now, then: then}
+// run starts a call for j. Only the caller's choices in r are used.
+func (l *library) run(j *job, r settle.Request[*clientCall], then func(*clientCall)) *clientCall {
+	e := &clientCall{job: j, kind: r.Kind, sent: l.s.now, then: then}
 	l.s.errands = append(l.s.errands, e)
 	req := l.logic.NewRequest()
 	req.Kind, req.ID, req.Since, req.Data = r.Kind, j.id, r.Since, e
@@ -76,7 +76,7 @@ func (l *library) setAlarm() {
 	})
 }
 
-func (l *library) Send(t settle.Ticket, r *settle.Request[*errand], fence uint64) {
+func (l *library) Send(t settle.Ticket, r *settle.Request[*clientCall], fence uint64) {
 	form := history.Resendable
 	if r.Kind == settle.Cancel {
 		form = history.Cancel
@@ -97,7 +97,7 @@ func (l *library) Ask(_ cluster.NodeID, term uint64, ids []outcome.ID, tickets [
 	}
 }
 
-func (l *library) send(t settle.Ticket, e *errand, c *call) {
+func (l *library) send(t settle.Ticket, e *clientCall, c *call) {
 	c.inner = true
 	replied := l.gateway.expect(t.Node)
 	l.s.send(l.s.node(t.Node), c, func(c *call) {
@@ -136,7 +136,7 @@ func (l *library) hearLeader(from cluster.NodeID, view cluster.Group) {
 	l.setAlarm()
 }
 
-func (l *library) Finish(r *settle.Request[*errand]) {
+func (l *library) Finish(r *settle.Request[*clientCall]) {
 	e := r.Data
 	if e.returned, e.outcome = l.s.now, r.Outcome; e.then != nil {
 		l.s.after(0, func() { e.then(e) })

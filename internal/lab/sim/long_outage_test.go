@@ -170,7 +170,7 @@ func TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage(t *testing.T) {
 				client := s.libraries[0]
 				client.hearLeader(s.leader.id, s.leader.process.views[0])
 				s.loseRaft(raftpb.MsgAppResp)
-				e := client.run(s.incr(0), settle.Request[*errand]{Kind: settle.Write, Fresh: true, Once: once}, nil)
+				e := client.run(s.incr(0), settle.Request[*clientCall]{Kind: settle.Write, Fresh: true, Once: once}, nil)
 				s.moment()
 				s.blackout(nil)
 				s.net.censor = nil

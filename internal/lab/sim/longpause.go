@@ -155,7 +155,7 @@ func (l *longPause) knownToPaused(n *node) bool {
 // dispensable reports whether each group has a majority without n and the paused node.
 func (l *longPause) dispensable(n *node) bool {
 	remains := func(m cluster.Member) bool { return l.node(m.Node) != n && l.node(m.Node) != l.paused }
-	return !slices.ContainsFunc(l.groups, func(g *chronicle) bool { return g.members.Count(remains) < g.members.Majority() })
+	return !slices.ContainsFunc(l.groups, func(g *referenceLog) bool { return g.members.Count(remains) < g.members.Majority() })
 }
 
 // loseDisk restarts victim, and perhaps others. The

@@ -20,7 +20,7 @@ import (
 // narrowLanes has each byte occupy its data or bulk lane for so long.
 func (s *stage) narrowLanes(perByte time.Duration) {
 	for _, n := range s.nodes {
-		s.lasting(s.dragFrom(n, drag{perLaneByte: perByte}))
+		s.lasting(s.dragFrom(n, linkDelay{perLaneByte: perByte}))
 	}
 }
 
@@ -124,7 +124,7 @@ func TestALostForwardIsRepeatedInTimeThoughItsLaneIsBusy(t *testing.T) {
 			s.groups[g].leader().process.host.Transfer(g, leader.id)
 		}
 		s.pass(5 * timeout)
-		s.lasting(s.dragFrom(origin, drag{perLaneByte: 80 * time.Nanosecond}))
+		s.lasting(s.dragFrom(origin, linkDelay{perLaneByte: 80 * time.Nanosecond}))
 		lost := 0
 		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
 			if _, is := m.Body.(*message.Forward); !is || m.Group != 0 || lost == 2 {
@@ -164,7 +164,7 @@ func TestLargeWritesOfOtherGroupsKeepNoGroupOutOfTheLane(t *testing.T) {
 			s.groups[g].leader().process.host.Transfer(g, leader.id)
 		}
 		s.pass(5 * timeout)
-		s.lasting(s.dragFrom(origin, drag{perLaneByte: 80 * time.Nanosecond}))
+		s.lasting(s.dragFrom(origin, linkDelay{perLaneByte: 80 * time.Nanosecond}))
 
 		value := strings.Repeat("x", 500_000)
 		var writes [groups]*call
@@ -323,7 +323,7 @@ func TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced(t *testing.T) {
 		term := s.group.term
 		replaced := func() bool { return s.group.term > term }
 		s.writeSteadily(s.outsider, 2*timeout, replaced)
-		s.lasting(s.dragFrom(s.leader, drag{perLaneByte: 20 * time.Microsecond}))
+		s.lasting(s.dragFrom(s.leader, linkDelay{perLaneByte: 20 * time.Microsecond}))
 		s.writeSteadily(s.outsider, 2*timeout, replaced)
 		s.must(replaced(), "the leader is replaced within two timeouts")
 	})
@@ -332,7 +332,7 @@ func TestALeaderWhoseLanesAloneBecomeNarrowIsReplaced(t *testing.T) {
 // One lane carries half of what the leader's others do.
 func TestAFollowerBehindTheOnlyNarrowLaneIsFoundSlow(t *testing.T) {
 	tellTimes(t, 3, 5, func(s *stage) {
-		s.lasting(setFor(&s.net.links[s.leader.id][s.a.id].drag, drag{perLaneByte: 7 * time.Microsecond}))
+		s.lasting(setFor(&s.net.links[s.leader.id][s.a.id].linkDelay, linkDelay{perLaneByte: 7 * time.Microsecond}))
 		found := func() bool { return s.leader.process.world.Health.Suspects(s.a.id) }
 		s.writeSteadily(s.outsider, 3*timeout, found)
 		s.must(found(), "the leader finds it slow")
@@ -414,7 +414,7 @@ func (s *stage) backlogAtTheMemoryLimit(otherWrites int) {
 		s.pass(time.Millisecond)
 	}
 	if otherWrites > 0 {
-		s.lasting(s.dragFrom(s.leader, drag{}))
+		s.lasting(s.dragFrom(s.leader, linkDelay{}))
 	}
 	for i := range otherWrites {
 		s.req(s.leader, s.set(0, key(0, 5+i), "x"))
@@ -484,7 +484,7 @@ func TestIDsThatComeOldDoNotHoldTheFloor(t *testing.T) {
 			jobs = append(jobs, s.incr(0))
 		}
 		s.pass(9 * s.settings.Retention / 10)
-		s.lasting(s.dragFrom(s.a, drag{delay: timeout / 4}))
+		s.lasting(s.dragFrom(s.a, linkDelay{delay: timeout / 4}))
 		var last *call
 		for _, j := range jobs {
 			last = s.req(s.a, j)
@@ -498,7 +498,7 @@ func TestIDsThatComeOldDoNotHoldTheFloor(t *testing.T) {
 func TestALeaderIsNotDeposedForAQueueThatItsLanesShare(t *testing.T) {
 	tellTimes(mark.OpenBug(t, "N6", "the leader stays in office"), 1, 3, func(s *stage) {
 		for _, n := range s.nodes {
-			s.lasting(s.dragFrom(n, drag{perByte: 4 * time.Microsecond}))
+			s.lasting(s.dragFrom(n, linkDelay{perByte: 4 * time.Microsecond}))
 		}
 		term := s.group.term
 		s.writeSteadily(s.leader, 10*timeout, func() bool { return s.group.term > term })

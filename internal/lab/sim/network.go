@@ -40,7 +40,7 @@ type link struct {
 
 	queues [message.Lanes]laneQueue
 
-	drag      drag
+	linkDelay linkDelay
 	busyUntil time.Duration // with the frames that drag holds up
 
 	jammed    int    // the bytes that wait in the data lane, and will never arrive
@@ -69,7 +69,7 @@ func (net *network) send(from, to *node, lane message.Lane, frame []byte) {
 	switch {
 	case l.cuts > 0 && l.dam:
 		l.held = append(l.held, bytes.Clone(frame))
-	case l.cuts > 0 || s.chance(max(net.loss, l.drag.loss)):
+	case l.cuts > 0 || s.chance(max(net.loss, l.linkDelay.loss)):
 	case lane == message.Data && net.jams(l, len(frame)):
 	case l.full(s.now, lane):
 		s.mark("lane.full")

@@ -105,7 +105,7 @@ func (s *sim) whole() bool {
 func (s *sim) quiet() bool {
 	return s.plans == 0 &&
 		!slices.ContainsFunc(s.calls, func(c *call) bool { return c.returned == 0 }) &&
-		!slices.ContainsFunc(s.errands, func(e *errand) bool { return e.returned == 0 })
+		!slices.ContainsFunc(s.errands, func(e *clientCall) bool { return e.returned == 0 })
 }
 
 // conclude is the liveness phase: every request ends, removed replicas go, and

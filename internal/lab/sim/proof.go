@@ -35,7 +35,7 @@ func (p *process) checkSent(m *message.Message) {
 }
 
 // checkClosed checks an invariant of proof/fate, once c has observed the turn.
-func (c *chronicle) checkClosed() {
+func (c *referenceLog) checkClosed() {
 	if c.closed == 0 {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // and some by the new. A node is then in the majority, or cut off, only if it
 // is so by both. Nothing is promised about the rest.
 type reach struct {
-	*chronicle
+	*referenceLog
 	before cluster.Members
 }
 

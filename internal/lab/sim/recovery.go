@@ -11,12 +11,12 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// This file stands in for package server/recovery. The group's chronicle is its placement group.
+// This file stands in for package server/recovery. The group's reference log is its placement group.
 
 // A recovery is one attempt to start a new history of a group.
 type recovery struct {
 	s       *sim
-	g       *chronicle
+	g       *referenceLog
 	source  *node
 	members []*node
 	seed    replica.Seed
@@ -25,7 +25,7 @@ type recovery struct {
 }
 
 // beginRecovery commits an unfinished generation. now is the agreed time, in Unix milliseconds.
-func (s *sim) beginRecovery(g *chronicle, source *node, now int64, members ...*node) *recovery {
+func (s *sim) beginRecovery(g *referenceLog, source *node, now int64, members ...*node) *recovery {
 	s.note("operator.recover", source)
 	record, seen := &g.record, source.replica(g.id)
 	next := replica.NextGeneration(max(seen.Last, uint64(record.Generation)), now)
@@ -88,7 +88,7 @@ func (r *recovery) publish() {
 	g.record.Term = r.origin.Term
 	g.begin(r.origin)
 	for _, n := range r.members {
-		m := n.atlas.Clone()
+		m := n.clusterMap.Clone()
 		*m.Group(g.id) = cluster.Group{Members: g.members, Term: g.record.Term, Generation: g.record.Generation}
 		n.setMap(m)
 	}

@@ -10,7 +10,7 @@ import (
 func (s *sim) replace(old *node) *node {
 	s.note("fault.replaced", old)
 	n := &node{s: s, id: old.id, skew: old.skew, predecessor: old, forgetful: true}
-	n.contents = contents{make(image, len(old.image)), s.anyCurrentNode().atlas, old.incarnation + 1, logEnd{}}
+	n.contents = contents{make(image, len(old.image)), s.anyCurrentNode().clusterMap, old.incarnation + 1, logEnd{}}
 	n.noteReplicas(old.image)
 	n.copyDisk()
 	s.nodes[n.id-1] = n
@@ -43,14 +43,14 @@ func (s *sim) watchIncarnations(p *process, m *message.Message, raft *message.Ra
 }
 
 // noteIncarnations records what a leader knew when it first named an entry.
-func (c *chronicle) noteIncarnations(id message.EntryID, known cluster.Incarnations) {
+func (c *referenceLog) noteIncarnations(id message.EntryID, known cluster.Incarnations) {
 	if _, named := c.incarnations[id]; !named {
 		c.incarnations[id] = known
 	}
 }
 
 // requireIncarnations checks that known covers what the leader of entry id knew.
-func (c *chronicle) requireIncarnations(n *node, id message.EntryID, known cluster.Incarnations) {
+func (c *referenceLog) requireIncarnations(n *node, id message.EntryID, known cluster.Incarnations) {
 	for _, x := range c.incarnations[id] {
 		if x.Node != n.id && known.Of(x.Node) < x.Number {
 			c.s.fail("incarnation", "%v answers for %+v of group %d, and could forget %+v", n, id, c.id, x)

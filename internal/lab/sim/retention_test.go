@@ -16,7 +16,7 @@ const retentionNotice = kv.RetentionNotice * time.Millisecond
 // offerRetention gives some nodes a map with a new retention period.
 func (s *stage) offerRetention(version uint64, period time.Duration, nodes ...*node) {
 	for _, n := range nodes {
-		m := n.atlas.Clone()
+		m := n.clusterMap.Clone()
 		m.Settings = cluster.Settings{Version: version, ElectionTimeout: timeout, Grace: grace, Retention: period}
 		n.setMap(m)
 	}

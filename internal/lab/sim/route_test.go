@@ -12,11 +12,11 @@ import (
 func TestNoRelayIsTakenWhileTheLeaderAnswersEveryProbe(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.withoutSuspicion()
-		s.lasting(setFor(&s.net.links[s.leader.id][s.outsider.id].drag, drag{delay: 3 * time.Millisecond}))
+		s.lasting(setFor(&s.net.links[s.leader.id][s.outsider.id].linkDelay, linkDelay{delay: 3 * time.Millisecond}))
 		relayed := s.marks["route.relayed"]
 		for range 5 {
-			mend := s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].drag, drag{delay: 2 * timeout / 5}))
-			mendToo := s.lasting(setFor(&s.net.links[s.b.id][s.leader.id].drag, drag{delay: 2 * timeout / 5}))
+			mend := s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].linkDelay, linkDelay{delay: 2 * timeout / 5}))
+			mendToo := s.lasting(setFor(&s.net.links[s.b.id][s.leader.id].linkDelay, linkDelay{delay: 2 * timeout / 5}))
 			s.expect(s.req(s.outsider, s.incr(0)), outcome.Committed)
 			mend()
 			mendToo()
@@ -76,8 +76,8 @@ func TestALeaderIsReachedThroughTwoRelaysBesideASlowNode(t *testing.T) {
 		origin, peer, slow := s.outsider, s.a, s.b
 		s.commit(origin)
 		for _, n := range except(s.nodes, slow) {
-			s.lasting(setFor(&s.net.links[slow.id][n.id].drag, drag{delay: 2 * timeout / 5}))
-			s.lasting(setFor(&s.net.links[n.id][slow.id].drag, drag{delay: 2 * timeout / 5}))
+			s.lasting(setFor(&s.net.links[slow.id][n.id].linkDelay, linkDelay{delay: 2 * timeout / 5}))
+			s.lasting(setFor(&s.net.links[n.id][slow.id].linkDelay, linkDelay{delay: 2 * timeout / 5}))
 		}
 		s.pass(2 * timeout)
 		for _, n := range except(s.nodes, origin, peer) {
@@ -120,7 +120,7 @@ func TestTheFollowerThatAnswersFirstIsTriedAsASecondRelay(t *testing.T) {
 		s.unlink(peer, s.d)
 		for _, far := range []*node{s.b, s.c} {
 			s.unlink(s.leader, far)
-			s.lasting(setFor(&s.net.links[far.id][peer.id].drag, drag{delay: 5 * time.Millisecond}))
+			s.lasting(setFor(&s.net.links[far.id][peer.id].linkDelay, linkDelay{delay: 5 * time.Millisecond}))
 		}
 		for range 20 {
 			c := s.req(origin, s.incr(0))

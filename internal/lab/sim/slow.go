@@ -4,8 +4,8 @@ import "time"
 
 // This file makes one node slow, short of making it silent.
 
-// A drag is what slows the frames on one link.
-type drag struct {
+// A linkDelay is what slows the frames on one link.
+type linkDelay struct {
 	delay   time.Duration // for every frame
 	perByte time.Duration // for which a frame occupies the link, on whichever lane
 	loss    float64
@@ -18,26 +18,26 @@ type drag struct {
 // slowLinks gives every link from n one kind of drag.
 func (s *sim) slowLinks(n *node) func() {
 	return s.dragFrom(n, pick(s.rand,
-		drag{delay: s.between(timeout/20, timeout)},
-		drag{perByte: s.between(time.Microsecond, 20*time.Microsecond)},
-		drag{loss: 0.05},
+		linkDelay{delay: s.between(timeout/20, timeout)},
+		linkDelay{perByte: s.between(time.Microsecond, 20*time.Microsecond)},
+		linkDelay{loss: 0.05},
 	))
 }
 
-func (s *sim) dragFrom(n *node, d drag) (end func()) {
+func (s *sim) dragFrom(n *node, d linkDelay) (end func()) {
 	var ends []func()
 	for _, to := range s.nodes {
-		ends = append(ends, setFor(&s.net.links[n.id][to.id].drag, d))
+		ends = append(ends, setFor(&s.net.links[n.id][to.id].linkDelay, d))
 	}
 	return all(ends...)
 }
 
 // dragged returns how much longer a frame of the given size takes on l.
 func (l *link) dragged(now time.Duration, size int) time.Duration {
-	if l.drag.perByte == 0 {
-		return l.drag.delay
+	if l.linkDelay.perByte == 0 {
+		return l.linkDelay.delay
 	}
-	l.busyUntil = max(l.busyUntil, now) + time.Duration(size)*l.drag.perByte
+	l.busyUntil = max(l.busyUntil, now) + time.Duration(size)*l.linkDelay.perByte
 	return l.busyUntil - now
 }
 

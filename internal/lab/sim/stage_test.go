@@ -20,7 +20,7 @@ import (
 // All the simulator's checks watch it too.
 type stage struct {
 	*sim
-	group *chronicle
+	group *referenceLog
 
 	witnessed bool // some machine witnesses the outages; see [stage.expectAged]
 

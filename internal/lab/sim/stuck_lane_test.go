@@ -12,7 +12,7 @@ import (
 // dropLarge has the paths from one node to some others drop large packets, and pass small ones.
 func (s *stage) dropLarge(from *node, to ...*node) {
 	for _, n := range to {
-		s.lasting(setFor(&s.net.links[from.id][n.id].drag, drag{largest: 1400}))
+		s.lasting(setFor(&s.net.links[from.id][n.id].linkDelay, linkDelay{largest: 1400}))
 	}
 }
 
@@ -63,7 +63,7 @@ func TestAWriteGoesRoundARelayThatIsStuckToo(t *testing.T) {
 func TestALaneThatIsNarrowIsNotStuck(t *testing.T) {
 	tellTimes(t, 3, 3, func(s *stage) {
 		s.writeSteadily(s.a, 2*timeout, func() bool { return false })
-		s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].drag, drag{perLaneByte: time.Millisecond}))
+		s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].linkDelay, linkDelay{perLaneByte: time.Millisecond}))
 		c := s.setLarge(s.a)
 		s.within(50*timeout, "the write is answered", func() bool {
 			s.must(!s.a.process.world.Health.Stuck(s.leader.id), "the lane does not count as stuck")
@@ -118,7 +118,7 @@ func TestADetourEndsIfItsRelaysFailAndTheLaneHasHealed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 5, func(s *stage) {
 				s.withoutSuspicion()
-				mend := s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].drag, drag{largest: 1400}))
+				mend := s.lasting(setFor(&s.net.links[s.a.id][s.leader.id].linkDelay, linkDelay{largest: 1400}))
 				s.commitLarge(s.a, timeout, 3*timeout)
 				s.reached("route.relayed")
 				mend()
@@ -141,7 +141,7 @@ func TestAWriteFindsTheSlowestRelayIfTheOthersAreStuck(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 5, func(s *stage) {
 				s.withoutSuspicion()
-				s.lasting(setFor(&s.net.links[s.d.id][s.a.id].drag, drag{delay: 3 * time.Millisecond}))
+				s.lasting(setFor(&s.net.links[s.d.id][s.a.id].linkDelay, linkDelay{delay: 3 * time.Millisecond}))
 				strike(s)
 				s.commitLarge(s.a, 5*timeout, 15*timeout)
 			})

@@ -23,7 +23,7 @@ func (s *stage) keepBusy(d time.Duration) {
 
 // delayFrom makes all that n sends late.
 func (s *stage) delayFrom(n *node, d time.Duration) {
-	s.lasting(s.dragFrom(n, drag{delay: d}))
+	s.lasting(s.dragFrom(n, linkDelay{delay: d}))
 }
 
 func TestASilentLeaderIsReplacedLongBeforeTheTimeout(t *testing.T) {
@@ -176,7 +176,7 @@ func TestANodeThatKnowsNoOtherMemberAsksAround(t *testing.T) {
 		s.moveVoter(first, s.outsider)
 		s.within(20*timeout, "the removed replica is destroyed", func() bool { return first.replica(0).Replica == 0 })
 		first.crash(false)
-		first.atlas = founding
+		first.clusterMap = founding
 		first.start()
 		s.commit(first)
 	})

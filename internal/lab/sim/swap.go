@@ -49,7 +49,7 @@ func (s *sim) interruptedSwap() {
 var swapFaults = faultsNamed("kill", "power-cut", "blackout", "pause", "amnesia", "map")
 
 // addLearner returns a node that it has given a trusted learner of g, or nil.
-func (s *sim) addLearner(g *chronicle) *node {
+func (s *sim) addLearner(g *referenceLog) *node {
 	spare := slices.DeleteFunc(shuffled(s.rand, s.nodes), func(n *node) bool { return slices.Contains(nodesOf(g.members), n.id) })
 	if len(spare) == 0 {
 		return nil

@@ -90,7 +90,7 @@ func (s *sim) playSyncMarks() {
 }
 
 // shuffledVoters returns the nodes of a group's members in any order.
-func (s *sim) shuffledVoters(g *chronicle) (voters []*node) {
+func (s *sim) shuffledVoters(g *referenceLog) (voters []*node) {
 	for _, id := range shuffled(s.rand, nodesOf(g.members)) {
 		voters = append(voters, s.node(id))
 	}

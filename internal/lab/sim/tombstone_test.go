@@ -39,13 +39,13 @@ func (s *stage) loseTombstone(n *node, m *cluster.Map) {
 	s.within(20*timeout, "the removed replica is destroyed", func() bool { return n.replica(0).Replica == 0 })
 	n.crash(false)
 	n.wipe()
-	n.atlas = m
+	n.clusterMap = m
 	n.start()
 	s.within(20*timeout, "the node rejoins", func() bool { return !n.stillForgetful() })
 }
 
 func (s *stage) currentMap() *cluster.Map {
-	m := s.leader.atlas.Clone()
+	m := s.leader.clusterMap.Clone()
 	m.Groups[0] = cluster.Group{Members: s.group.members}
 	return m
 }
@@ -146,7 +146,7 @@ func TestANodeWhoseMapNamesOnlyRemovedMembersFindsTheGroup(t *testing.T) {
 		s.moveVoter(s.leader, heir)
 		s.leader.crash(true)
 		s.outsider.crash(true)
-		s.outsider.atlas = founding
+		s.outsider.clusterMap = founding
 		s.outsider.start()
 		s.commit(s.outsider)
 	})

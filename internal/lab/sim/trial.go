@@ -88,14 +88,14 @@ func (s *sim) timeAnswers(calls []*call, reaches []reach, struck time.Duration) 
 		case c.Outcome.Status == outcome.Unknown:
 			s.fail("cut-off-only", "%v, from a node in the majority%s", c, s.describe())
 		default:
-			s.timeProposal(c, g.chronicle, struck, end)
+			s.timeProposal(c, g.referenceLog, struck, end)
 		}
 	}
 }
 
 // timeProposal allows two election timeouts from the new leader. Where the old
 // one stays, they count from the fault.
-func (s *sim) timeProposal(c *call, g *chronicle, struck, end time.Duration) {
+func (s *sim) timeProposal(c *call, g *referenceLog, struck, end time.Duration) {
 	from, elected := max(c.submitted, struck), false
 	for _, at := range g.elections {
 		if at > struck && (!elected || at < from+2*timeout) {

@@ -13,7 +13,7 @@ func TestANodeWithoutAReplicaLearnsOfATermThatACallerNames(t *testing.T) {
 	for name, behind := range map[string]uint64{"the present term": 0, "a closed term": 1} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 3, func(s *stage) {
-				s.outsider.atlas = s.currentMap()
+				s.outsider.clusterMap = s.currentMap()
 				s.outsider.crash(true)
 				s.start(s.outsider)
 				s.pass(timeout)

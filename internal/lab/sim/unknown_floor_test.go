@@ -68,7 +68,7 @@ func TestTheClientDoesNotCallAResumedIDNotAppliedWithoutALeader(t *testing.T) {
 		s.b.crash(false)
 		s.pass(5 * timeout)
 		for _, once := range []bool{false, true} {
-			status := s.runErrand(j, settle.Request[*errand]{Kind: settle.Write, Once: once, Deadline: s.now + 5*timeout})
+			status := s.runErrand(j, settle.Request[*clientCall]{Kind: settle.Write, Once: once, Deadline: s.now + 5*timeout})
 			s.must(status == outcome.Unknown, "the write is unknown")
 		}
 	})

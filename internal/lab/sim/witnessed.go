@@ -46,7 +46,7 @@ func (p *process) learnHolding(g cluster.GroupID, h holding) {
 }
 
 // lastStamp names the last entry that has a stamp, or else the snapshot.
-func (sh shelf) lastStamp() message.EntryID {
+func (sh groupImage) lastStamp() message.EntryID {
 	if sh.entry(sh.snapshot.Index).GetTerm() != sh.snapshot.Term {
 		sh.reconcile()
 	}

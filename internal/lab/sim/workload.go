@@ -146,16 +146,16 @@ func (s *sim) misdate(g cluster.GroupID) {
 func (s *sim) useLibrary(g cluster.GroupID) {
 	l := s.libraries[int(g)+len(s.groups)*s.rand.IntN(len(s.libraries)/len(s.groups))]
 	if s.chance(0.25) {
-		l.run(s.anyRead(g), settle.Request[*errand]{Kind: settle.Read, Spread: s.chance(0.5)}, nil)
+		l.run(s.anyRead(g), settle.Request[*clientCall]{Kind: settle.Read, Spread: s.chance(0.5)}, nil)
 		return
 	}
-	r := settle.Request[*errand]{Kind: settle.Write, Fresh: s.chance(0.9), Once: s.chance(0.3)}
+	r := settle.Request[*clientCall]{Kind: settle.Write, Fresh: s.chance(0.9), Once: s.chance(0.3)}
 	if s.chance(0.5) {
 		r.Deadline = s.now + s.between(timeout/4, 4*timeout)
 	}
-	l.run(s.anyWrite(g), r, func(e *errand) {
+	l.run(s.anyWrite(g), r, func(e *clientCall) {
 		if e.outcome.Status == outcome.Unknown && s.chance(0.5) {
-			l.run(e.job, settle.Request[*errand]{Kind: settle.Cancel}, nil)
+			l.run(e.job, settle.Request[*clientCall]{Kind: settle.Cancel}, nil)
 		}
 	})
 }

@@ -78,7 +78,7 @@ type Client struct {
 	behind      chan struct{}               // holds a token when newestMap may be newer than the directory
 	newestMap   atomic.Pointer[mapNews]
 	busyGroups  atomic.Int32 // those whose timers are armed
-	doze        doze
+	pollTimer   pollTimer
 	wakeMonitor chan struct{} // holds a token when the first of them has become so
 
 	ctx   context.Context // ends at Close
@@ -108,7 +108,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		opts:        o,
 		maxSettling: 2 * int64(min(o.MaxPending, math.MaxInt32)) * int64(len(t.Groups)),
 		seeds:       append([]string(nil), addrs...),
-		doze:        doze{timer: time.NewTimer(dozeTime)},
+		pollTimer:   pollTimer{timer: time.NewTimer(dozeTime)},
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
 		witnesses:   witnesses{clocks: map[string]lease.Witness{}},

@@ -126,7 +126,7 @@ func (c *conn) setQuietSince(t settle.Time) {
 	switch was := c.quietSince.Swap(int64(t)); {
 	case was == 0 && t != 0:
 		c.node.owing.Add(1)
-		c.node.client.doze.rouse()
+		c.node.client.pollTimer.rouse()
 	case was != 0 && t == 0:
 		c.node.owing.Add(-1)
 	}

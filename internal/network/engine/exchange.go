@@ -26,7 +26,7 @@ type exchange struct {
 	id        outcome.ID
 	question  *question // Fate and getTopology, instead of ticket and id
 
-	request, caller prefetch.Hint // see [stride]
+	request, caller prefetch.Hint // see [frameBatch]
 }
 
 // The kinds of exchange that serve no request.
@@ -231,7 +231,7 @@ func (rc *receiver) push(r resp.Reply) {
 			nodes = append(nodes, cluster.NodeID(r.Next().N))
 		}
 		rc.node.avoids.Store(&nodes)
-		c.doze.rouse()
+		c.pollTimer.rouse()
 	case "credit":
 		allowance, span := int(r.Next().N), time.Duration(r.Next().N)*time.Millisecond
 		rc.grant = flow.Grant{Allowance: max(allowance, 1), Span: max(span, time.Millisecond)}

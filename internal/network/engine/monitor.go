@@ -15,7 +15,7 @@ func (c *Client) monitor() {
 	var checked settle.Time
 	p := prober{client: c}
 	for c.awaitBusyGroup() {
-		c.doze.look()
+		c.pollTimer.look()
 		now, d := c.Now(), c.directory.Load()
 		if c.opts.Connections > 1 && now-checked >= d.settings.ElectionTimeout/4 {
 			checked = now
@@ -36,7 +36,7 @@ func (c *Client) monitor() {
 				g.unlock(nil)
 			}
 		}
-		c.doze.wait(calm(now, links, view))
+		c.pollTimer.wait(calm(now, links, view))
 	}
 }
 
@@ -143,7 +143,7 @@ func (n *node) noteClosed(c *conn, now settle.Time, broken bool) {
 	if broken && (wasOpen || n.open.Load() == 0) {
 		n.broke.Store(int64(now))
 	}
-	n.client.doze.rouse()
+	n.client.pollTimer.rouse()
 }
 
 // beginReplies and endReplies enclose the handling of the replies that one read brought.

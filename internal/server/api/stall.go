@@ -38,8 +38,8 @@ func (c countedInput) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// A standstill is what was last seen of a connection that waits for its client.
-type standstill struct {
+// A stallState is what was last seen of a connection that waits for its client.
+type stallState struct {
 	traffic     int64
 	undelivered int
 	since       time.Time
@@ -53,7 +53,7 @@ func (s *Server) watchStalls() {
 	b := &s.budget
 	every := time.NewTicker(b.stallAfter / stallLooks)
 	defer every.Stop()
-	var still map[*conn]standstill
+	var still map[*conn]stallState
 	for {
 		select {
 		case <-every.C:
@@ -73,13 +73,13 @@ func (s *Server) watchStalls() {
 }
 
 // findStandstills returns the connections that hold more than their share and wait for their clients.
-func (s *Server) findStandstills(earlier map[*conn]standstill) map[*conn]standstill {
+func (s *Server) findStandstills(earlier map[*conn]stallState) map[*conn]stallState {
 	var conns []*conn
 	s.eachConn(func(c *conn) { conns = append(conns, c) })
-	still := map[*conn]standstill{}
+	still := map[*conn]stallState{}
 	for _, c := range conns {
 		c.mu.Lock()
-		if now, ok := c.standstill(earlier[c]); ok {
+		if now, ok := c.stallState(earlier[c]); ok {
 			still[c] = now
 		}
 		c.mu.Unlock()
@@ -87,16 +87,16 @@ func (s *Server) findStandstills(earlier map[*conn]standstill) map[*conn]standst
 	return still
 }
 
-// standstill reports whether c holds more than its share and waits for its client, and since when nothing has moved.
+// stallState reports whether c holds more than its share and waits for its client, and since when nothing has moved.
 // A client that is owed a reply may rightly wait for that before it sends more.
-func (c *conn) standstill(earlier standstill) (now standstill, ok bool) {
+func (c *conn) stallState(earlier stallState) (now stallState, ok bool) {
 	b := c.account.budget
 	share := max(b.total/max(b.conns.Load(), 1), smallShare)
 	waitsForClient := c.out.sending > 0 || c.awaitsInput && c.calls == 0
 	if c.broken || !waitsForClient || c.account.all() <= share {
 		return now, false
 	}
-	now = standstill{traffic: c.traffic.Load(), undelivered: c.undelivered(), since: time.Now(), holds: c.account.all()}
+	now = stallState{traffic: c.traffic.Load(), undelivered: c.undelivered(), since: time.Now(), holds: c.account.all()}
 	if !earlier.since.IsZero() && now.traffic == earlier.traffic && now.undelivered == earlier.undelivered {
 		now.since, now.looks = earlier.since, earlier.looks+1
 	}
@@ -104,7 +104,7 @@ func (c *conn) standstill(earlier standstill) (now standstill, ok bool) {
 }
 
 // closeStalled closes those that hold most, until the rest are within the budget.
-func (s *Server) closeStalled(still map[*conn]standstill) {
+func (s *Server) closeStalled(still map[*conn]stallState) {
 	b := &s.budget
 	var stalled []*conn
 	for c, seen := range still {
@@ -126,10 +126,10 @@ func (s *Server) closeStalled(still map[*conn]standstill) {
 }
 
 // closeIfStill closes c unless something has moved since it was seen.
-func (c *conn) closeIfStill(seen standstill) bool {
+func (c *conn) closeIfStill(seen stallState) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now, ok := c.standstill(seen); !ok || !now.since.Equal(seen.since) {
+	if now, ok := c.stallState(seen); !ok || !now.since.Equal(seen.since) {
 		return false
 	}
 	c.broken, c.quit = true, true

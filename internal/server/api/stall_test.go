@@ -86,7 +86,7 @@ func TestAPauseOfTheNodeIsNotAStallOfItsClient(t *testing.T) {
 	sender := r.dialUnbuffered()
 	_, err := sender.Write(largeMSet[:len(largeMSet)-1])
 	must(t, err)
-	var still map[*conn]standstill
+	var still map[*conn]stallState
 	eventually(t, "the node waits for the last byte", func() bool {
 		still = r.findStandstills(nil)
 		for _, seen := range still {

@@ -28,7 +28,7 @@ type asideLog struct {
 
 // SetAside lists the groups whose replicas are blank because a file could not be read. A restart may bring them back.
 func (s *Store) SetAside() (groups []cluster.GroupID) {
-	for id, head := range *s.shelf.heads.Load() {
+	for id, head := range *s.snapshotSet.heads.Load() {
 		if head.Aside != 0 {
 			groups = append(groups, id)
 		}
@@ -39,8 +39,8 @@ func (s *Store) SetAside() (groups []cluster.GroupID) {
 
 // MayComeBack reports whether a restart may bring back g's replica. One that was retired already has no snapshot to come back to.
 func (s *Store) MayComeBack(g cluster.GroupID) bool {
-	head := (*s.shelf.heads.Load())[g]
-	return head.Aside != 0 && !s.shelf.retired.covers(owner{g, head.State.Replica}, 0)
+	head := (*s.snapshotSet.heads.Load())[g]
+	return head.Aside != 0 && !s.snapshotSet.retired.covers(owner{g, head.State.Replica}, 0)
 }
 
 // keepCommitted takes from f the entries that are not known to be committed. The part of

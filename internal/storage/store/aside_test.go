@@ -337,8 +337,8 @@ func TestALogThatIsSetAsideForItsSnapshotsOutlastsAStartThatCannotRead(t *testin
 			mem, s, state := planted(t)
 			must(t, s.Close())
 			if !listed {
-				must(t, mem.Remove(s.shelf.needs.path(allListed)))
-				must(t, mem.Remove(s.shelf.needs.path(owner{7, 1})))
+				must(t, mem.Remove(s.snapshotSet.needs.path(allListed)))
+				must(t, mem.Remove(s.snapshotSet.needs.path(owner{7, 1})))
 			}
 			snap := files(mem, "snapshots", ".snap")[0]
 			unmounted := testDir + "/unmounted"

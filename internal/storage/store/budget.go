@@ -9,7 +9,7 @@ const leastBudget = 1 << 20
 
 // budget is at most a third of the log's room. The log keeps half as much again in free segments, and may run over.
 func (s *Store) budget() int64 {
-	wanted := max(s.opts.LogBudget, budgetFor(s.shelf.bytes.Load()))
+	wanted := max(s.opts.LogBudget, budgetFor(s.snapshotSet.bytes.Load()))
 	return min(wanted, max(s.space.Load().LogRoom()/3, leastBudget))
 }
 

@@ -26,29 +26,29 @@ const (
 
 // BeginDelta implements [disk.Disk]. Near the limit of its disk it takes none, since that limit leaves no room for stale data.
 func (s *Store) BeginDelta(meta disk.SnapshotMeta, delta disk.Delta) disk.SnapshotWriter {
-	base := s.shelf.claim(owner{meta.Group, meta.Replica})
+	base := s.snapshotSet.claim(owner{meta.Group, meta.Replica})
 	if base == nil || base.index != delta.Since || base.chain.Parts >= maxParts {
 		return nil
 	}
 	growth := 2*snapshot.HeadSize + delta.Bytes
-	if base.size+growth > delta.WholeBytes+delta.WholeBytes/staleShare || s.shelf.bytes.Load()+growth > s.space.Load().Limit() {
+	if base.size+growth > delta.WholeBytes+delta.WholeBytes/staleShare || s.snapshotSet.bytes.Load()+growth > s.space.Load().Limit() {
 		return nil
 	}
 	return s.beginDraft(meta, base, growth)
 }
 
 // claim returns o's file if it can take a delta. It can take no other until that one has been added.
-func (s *shelf) claim(o owner) *shelved {
+func (s *snapshotSet) claim(o owner) *snapshotFile {
 	f, _ := s.extensible.LoadAndDelete(o)
-	base, _ := f.(*shelved)
+	base, _ := f.(*snapshotFile)
 	return base
 }
 
 // saveDelta writes the delta behind its base, syncs it, and only then gives it the head that makes it count.
 // So a crash leaves no head, or a whole part.
 func (d *draft) saveDelta() error {
-	shelf := d.store.shelf
-	file, err := shelf.openBase(d.owner(), d.base)
+	snapshotSet := d.store.snapshotSet
+	file, err := snapshotSet.openBase(d.owner(), d.base)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (d *draft) saveDelta() error {
 		return abortIfNoRoom(err)
 	}
 	return d.install(chain, func() error {
-		if shelf.files[d.owner()] != d.base {
+		if snapshotSet.files[d.owner()] != d.base {
 			return errSuperseded
 		}
 		return abortIfNoRoom(cmp.Or(writeHead(file, chain), file.Sync()))
@@ -70,7 +70,7 @@ func (d *draft) saveDelta() error {
 }
 
 // openBase opens o's file, and checks that it still is base. A volume may have been mounted over it.
-func (s *shelf) openBase(o owner, base *shelved) (vfs.File, error) {
+func (s *snapshotSet) openBase(o owner, base *snapshotFile) (vfs.File, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.files[o] != base {

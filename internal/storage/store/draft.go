@@ -29,9 +29,9 @@ var errAborted = errors.New("snapshot was given up")
 type draft struct {
 	store   *Store
 	meta    disk.SnapshotMeta
-	base    *shelved // the file that it is a delta to, or nil
-	most    int64    // about how large it may get
-	paced   bool     // it was asked for by the planner, so only the log waits for it
+	base    *snapshotFile // the file that it is a delta to, or nil
+	most    int64         // about how large it may get
+	paced   bool          // it was asked for by the planner, so only the log waits for it
 	encoder *snapshot.Writer
 	pages   pageWriter
 	work    chan struct{} // for the goroutine: queue, committed or err has changed
@@ -49,7 +49,7 @@ func (s *Store) BeginSnapshot(meta disk.SnapshotMeta) disk.SnapshotWriter {
 	return s.beginDraft(meta, nil, math.MaxInt64)
 }
 
-func (s *Store) beginDraft(meta disk.SnapshotMeta, base *shelved, most int64) *draft {
+func (s *Store) beginDraft(meta disk.SnapshotMeta, base *snapshotFile, most int64) *draft {
 	d := &draft{store: s, meta: meta, base: base, most: most, work: make(chan struct{}, 1), moved: make(chan struct{}, 1)}
 	d.pages.full, d.paced = d.push, s.planner.wants(meta.Group)
 	_, _ = d.pages.Write(make([]byte, snapshot.HeadSize)) // it cannot fail
@@ -146,7 +146,7 @@ func (d *draft) next() (*page, error) {
 	}
 }
 
-// save writes the draft and puts it on the shelf. A fault of the disk fails the whole
+// save writes the draft and puts it in the snapshot folder. A fault of the disk fails the whole
 // store. A draft that finds no room does not: it is removed, so nothing is in doubt.
 func (d *draft) save() error {
 	s := d.store
@@ -168,17 +168,17 @@ func (d *draft) owner() owner { return owner{d.meta.Group, d.meta.Replica} }
 
 // saveWhole writes a new file, which then takes the name of the old one.
 func (d *draft) saveWhole() error {
-	shelf := d.store.shelf
-	name := shelf.newDraft()
+	snapshotSet := d.store.snapshotSet
+	name := snapshotSet.newDraft()
 	chain, err := d.writeFile(name)
 	err = abortIfNoRoom(err)
 	if err == nil {
 		err = d.install(chain, func() error {
-			return shelf.unlink(shelf.path(d.owner()), func(path string) error { return abortIfNoRoom(shelf.fs.Rename(name, path)) })
+			return snapshotSet.unlink(snapshotSet.path(d.owner()), func(path string) error { return abortIfNoRoom(snapshotSet.fs.Rename(name, path)) })
 		})
 	}
 	if err != nil {
-		_ = shelf.fs.Remove(name) // or else the next start does
+		_ = snapshotSet.fs.Remove(name) // or else the next start does
 	}
 	return err
 }
@@ -194,7 +194,7 @@ func abortIfNoRoom(err error) error {
 // succeeds reports whether the draft is of a recovery, whose node has ended the replica that the log still has.
 // If that fails, the log must not change until a start has loaded the replica again.
 func (d *draft) succeeds() bool {
-	old := (*d.store.shelf.heads.Load())[d.meta.Group].State
+	old := (*d.store.snapshotSet.heads.Load())[d.meta.Group].State
 	return old.Replica != 0 && old.Replica < d.meta.Replica && !old.Removed
 }
 
@@ -230,7 +230,7 @@ func (d *draft) writePart(file vfs.File, chain snapshot.Chain) (snapshot.Chain, 
 
 // writePage adds data to the written bytes of the part that begins at start.
 func (d *draft) writePage(file vfs.File, data []byte, start, written int64) error {
-	if d.paced && !d.store.brake.on.Load() {
+	if d.paced && !d.store.logThrottle.on.Load() {
 		d.store.pacer.wait(len(data))
 	}
 	ahead := min(stretch, d.store.space.Load().free/16, d.most-written)
@@ -259,7 +259,7 @@ func (d *draft) install(chain snapshot.Chain, commit func() error) error {
 	if err := s.log.SyncReplica(m.Group, m.Replica); err != nil {
 		return err
 	}
-	if err := s.shelf.put(m, chain, commit, func() { s.log.Release(m.Group, m.Replica, m.Index) }); err != nil {
+	if err := s.snapshotSet.put(m, chain, commit, func() { s.log.Release(m.Group, m.Replica, m.Index) }); err != nil {
 		return err
 	}
 	s.snapshots.Add(1)
@@ -268,5 +268,5 @@ func (d *draft) install(chain snapshot.Chain, commit func() error) error {
 	}
 	// An earlier replica's snapshot must be gone before anyone hears of this one.
 	// A start on an old log could otherwise go back to it; see dropUnrecorded.
-	return s.shelf.sweep()
+	return s.snapshotSet.sweep()
 }

@@ -72,7 +72,7 @@ func (s *Store) Stats() Stats {
 		SnapshotWritten: s.snapshotWritten.Load(),
 		LogSize:         s.log.Size(),
 		LogBudget:       s.budget(),
-		SnapshotSize:    s.shelf.bytes.Load(),
+		SnapshotSize:    s.snapshotSet.bytes.Load(),
 		Free:            s.space.Load().free,
 	}
 }

@@ -27,7 +27,7 @@ type loaded struct {
 
 // read opens l's file and passes it to use, which sets l.meta. Damage is noted, not returned.
 func (s *Store) read(l *loaded, use func(*pageReader) error) error {
-	path := s.shelf.path(l.owner)
+	path := s.snapshotSet.path(l.owner)
 	file, err := openPages(s.opts.FS, path)
 	if err == nil {
 		defer file.close()

@@ -19,7 +19,7 @@ func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) 
 		Snapshot: meta,
 	}
 	var err error
-	if old := (*s.shelf.heads.Load())[meta.Group].State; old.Replica == meta.Replica && old.Term > meta.Term {
+	if old := (*s.snapshotSet.heads.Load())[meta.Group].State; old.Replica == meta.Replica && old.Term > meta.Term {
 		err = fmt.Errorf("its replica here has already reached term %d", old.Term)
 	} else if err = s.saveNow(meta, state); err == nil {
 		s.Append(disk.Record{Group: meta.Group, State: saved.State})

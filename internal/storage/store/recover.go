@@ -42,7 +42,7 @@ func (s *Store) recover() ([]Replica, error) {
 		return nil, err
 	}
 	s.opts.Logger.Info("opened the data directory", "dir", s.dir, "replicas", len(replicas),
-		"log_bytes", s.log.Size(), "snapshot_bytes", s.shelf.bytes.Load(), "took", time.Since(start))
+		"log_bytes", s.log.Size(), "snapshot_bytes", s.snapshotSet.bytes.Load(), "took", time.Since(start))
 	return replicas, nil
 }
 
@@ -54,7 +54,7 @@ func (r *recovery) inspect() (err error) {
 	if err := r.readAll(); err != nil {
 		return err
 	}
-	if err := r.shelf.retired.find(); err != nil {
+	if err := r.snapshotSet.retired.find(); err != nil {
 		return err
 	}
 	if r.opts.Accept != nil {
@@ -159,7 +159,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 
 // readAll loads the snapshots, and streams the log through them.
 func (r *recovery) readAll() (err error) {
-	if r.owners, err = r.shelf.list(); err != nil {
+	if r.owners, err = r.snapshotSet.list(); err != nil {
 		return err
 	}
 	for _, o := range r.owners {
@@ -236,9 +236,9 @@ func (r *recovery) reconcile(id cluster.GroupID, f *wal.Found, logDamaged bool) 
 	replica, loss := combine(id, f, l, logDamaged)
 	unreadable := vfs.Unreadable(l.damage)
 	if l.state != nil {
-		r.shelf.note(l.owner, shelved{l.meta.Index, l.size, l.chain})
+		r.snapshotSet.note(l.owner, snapshotFile{l.meta.Index, l.size, l.chain})
 	} else if unreadable {
-		r.shelf.note(l.owner, shelved{}) // it stays until a peer's snapshot takes its place
+		r.snapshotSet.note(l.owner, snapshotFile{}) // it stays until a peer's snapshot takes its place
 	}
 
 	log := r.opts.Logger.With("group", id, "replica", f.Head.State.Replica, "err", loss)
@@ -312,25 +312,25 @@ func connect(f *wal.Found, snap disk.SnapshotMeta) (loss error) {
 // the log says what became of their replicas.
 func (r *recovery) removeUnused() (err error) {
 	for _, o := range r.owners {
-		switch _, used := r.shelf.files[o]; {
+		switch _, used := r.snapshotSet.files[o]; {
 		case used:
-		case r.mayBeLast(o) || r.shelf.mustRetire(o, r.indexOf(o)):
-			err = r.shelf.retired.adopt(r.shelf.path(o), retiredStem(o))
+		case r.mayBeLast(o) || r.snapshotSet.mustRetire(o, r.indexOf(o)):
+			err = r.snapshotSet.retired.adopt(r.snapshotSet.path(o), retiredStem(o))
 		default:
-			err = r.opts.FS.Remove(r.shelf.path(o))
+			err = r.opts.FS.Remove(r.snapshotSet.path(o))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return r.opts.FS.SyncDir(r.shelf.dir)
+	return r.opts.FS.SyncDir(r.snapshotSet.dir)
 }
 
 // mayBeLast reports whether an unused snapshot could be the last of its group. One that is newer than the
 // log's replica may be all that another copy of the log relies on. An older one is, if that replica has none.
 func (r *recovery) mayBeLast(o owner) bool {
-	state := (*r.shelf.heads.Load())[o.group].State
-	hasOwn := r.shelf.file(owner{o.group, state.Replica}).index > 0
+	state := (*r.snapshotSet.heads.Load())[o.group].State
+	hasOwn := r.snapshotSet.file(owner{o.group, state.Replica}).index > 0
 	return o.replica > state.Replica || o.replica < state.Replica && !state.Removed && !hasOwn
 }
 

@@ -136,7 +136,7 @@ func (f *retiredFiles) read(name string, use func(*pageReader) error) (err error
 }
 
 // Retired lists the retired replicas. It reads only memory.
-func (s *Store) Retired() []Retired { return s.shelf.retired.list() }
+func (s *Store) Retired() []Retired { return s.snapshotSet.retired.list() }
 
 // ForgetRemovedRetired takes note of the retired replicas that an operator has removed.
 func (s *Store) ForgetRemovedRetired() {
@@ -144,10 +144,10 @@ func (s *Store) ForgetRemovedRetired() {
 	if len(listed) == 0 {
 		return
 	}
-	names, err := s.opts.FS.List(s.shelf.dir)
+	names, err := s.opts.FS.List(s.snapshotSet.dir)
 	for _, r := range listed {
 		if _, there := slices.BinarySearch(names, r.Name); err == nil && !there {
-			s.shelf.retired.forget(r.Name)
+			s.snapshotSet.retired.forget(r.Name)
 		}
 	}
 }
@@ -155,13 +155,13 @@ func (s *Store) ForgetRemovedRetired() {
 // KeepRetired durably saves a replica: the chunks of its state, which come from next and to about
 // size bytes, and the entries that it has not applied. A failure does not fail the store.
 func (s *Store) KeepRetired(meta disk.SnapshotMeta, size int64, next func() (chunk []byte, last bool, err error), unapplied []*raftpb.Entry) error {
-	retired := s.shelf.retired
+	retired := s.snapshotSet.retired
 	need := retired.writing.Add(size) + retiredMargin
 	defer retired.writing.Add(-size)
-	if free, err := s.opts.FS.Free(s.shelf.dir); err == nil && free < need {
-		return fmt.Errorf("%w: %s has %d MiB left, and needs %d", ErrFull, s.shelf.dir, free>>20, need>>20+1)
+	if free, err := s.opts.FS.Free(s.snapshotSet.dir); err == nil && free < need {
+		return fmt.Errorf("%w: %s has %d MiB left, and needs %d", ErrFull, s.snapshotSet.dir, free>>20, need>>20+1)
 	}
-	draft, stem := s.shelf.newDraft(), retiredStem(owner{meta.Group, meta.Replica})
+	draft, stem := s.snapshotSet.newDraft(), retiredStem(owner{meta.Group, meta.Replica})
 	err := s.writeChunks(draft, meta, func(write func([]byte) error) error {
 		for {
 			chunk, last, err := next()
@@ -187,7 +187,7 @@ func (s *Store) KeepRetired(meta disk.SnapshotMeta, size int64, next func() (chu
 
 // keepUnapplied saves the entries that read passes to keep. It leaves the sync of the folder to its caller.
 func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, read func(keep func([]*raftpb.Entry) error) error) error {
-	draft := s.shelf.newDraft()
+	draft := s.snapshotSet.newDraft()
 	err := s.writeChunks(draft, meta, func(write func([]byte) error) error {
 		return read(func(entries []*raftpb.Entry) error {
 			for _, e := range entries {
@@ -203,7 +203,7 @@ func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, read func(kee
 		})
 	})
 	if err == nil {
-		err = s.opts.FS.Rename(draft, filepath.Join(s.shelf.dir, stem+unappliedSuffix))
+		err = s.opts.FS.Rename(draft, filepath.Join(s.snapshotSet.dir, stem+unappliedSuffix))
 	}
 	if err != nil {
 		_ = s.opts.FS.Remove(draft) // or else the next start does
@@ -243,11 +243,11 @@ func (s *Store) writeChunks(name string, meta disk.SnapshotMeta, fill func(write
 
 // LoadRetired returns a retired replica's state.
 func (s *Store) LoadRetired(name string) (state *kv.State, err error) {
-	listed, err := s.shelf.retired.lookup(name)
+	listed, err := s.snapshotSet.retired.lookup(name)
 	if err != nil {
 		return nil, err
 	}
-	err = s.shelf.retired.read(name, func(file *pageReader) (err error) {
+	err = s.snapshotSet.retired.read(name, func(file *pageReader) (err error) {
 		state, err = s.Load(listed.Group, listed.Index, file)
 		return err
 	})
@@ -256,11 +256,11 @@ func (s *Store) LoadRetired(name string) (state *kv.State, err error) {
 
 // VerifyRetired reads all of a listed file, and reports whether it is whole.
 func (s *Store) VerifyRetired(name string) bool {
-	listed, err := s.shelf.retired.lookup(name)
+	listed, err := s.snapshotSet.retired.lookup(name)
 	if err != nil {
 		return false
 	}
-	err = s.shelf.retired.read(name, func(file *pageReader) error {
+	err = s.snapshotSet.retired.read(name, func(file *pageReader) error {
 		r, err := snapshot.NewReader(file)
 		for err == nil {
 			_, err = r.Next()
@@ -275,10 +275,10 @@ func (s *Store) VerifyRetired(name string) bool {
 
 // ReadRetired returns size bytes of a retired replica's file, or fewer at its end. Both numbers must be whole blocks.
 func (s *Store) ReadRetired(name string, offset int64, size int) ([]byte, error) {
-	if _, err := s.shelf.retired.lookup(name); err != nil {
+	if _, err := s.snapshotSet.retired.lookup(name); err != nil {
 		return nil, err
 	}
-	file, err := s.opts.FS.Open(filepath.Join(s.shelf.dir, name))
+	file, err := s.opts.FS.Open(filepath.Join(s.snapshotSet.dir, name))
 	if err != nil {
 		return nil, err
 	}

@@ -76,7 +76,7 @@ func TestALogThatWasAwayWhenItsReplicaWasRetiredKeepsItsEntries(t *testing.T) {
 	must(t, keepRetired(s, metaAt(7, 1, 1, 9), 0))
 	must(t, s.Close())
 	must(t, mem.Remove(files(mem, "snapshots", ".snap")[0]))
-	must(t, mem.SyncDir(s.shelf.dir))
+	must(t, mem.SyncDir(s.snapshotSet.dir))
 
 	c := crashEverywhere(mem, 1, func() promise { return promise{} })
 	s, _ = open(t, mem)

@@ -198,7 +198,7 @@ func TestSnapshotsCutACrowdedLogAheadOfItsQueue(t *testing.T) {
 		}
 		s.Kick()
 		synctest.Wait()
-		if s.Durable() >= ticket || !s.brake.on.Load() {
+		if s.Durable() >= ticket || !s.logThrottle.on.Load() {
 			t.Fatalf("%d bytes of log have not been held", s.log.Size())
 		}
 		began, w := time.Now(), beginWith(s, metaAt(7, 1, 1, last-50))

@@ -81,19 +81,19 @@ type Replica struct {
 
 // A Store is safe for use by several goroutines.
 type Store struct {
-	opts    Options
-	dir     string
-	byPath  vfs.FS      // sees what is mounted now; opts.FS keeps to the data folder and the log's folder of the start
-	held    []io.Closer // the pins of those two, and the lock
-	log     *wal.Log
-	mark    *syncmark.Mark
-	shelf   *shelf
-	planner planner
-	pacer   *pacer
-	brake   brake
-	reserve *vfs.Reserve
-	givenUp givenUp
-	wake    atomic.Pointer[func()]
+	opts        Options
+	dir         string
+	byPath      vfs.FS      // sees what is mounted now; opts.FS keeps to the data folder and the log's folder of the start
+	held        []io.Closer // the pins of those two, and the lock
+	log         *wal.Log
+	mark        *syncmark.Mark
+	snapshotSet *snapshotSet
+	planner     planner
+	pacer       *pacer
+	logThrottle logThrottle
+	reserve     *vfs.Reserve
+	givenUp     givenUp
+	wake        atomic.Pointer[func()]
 
 	meters
 	filesMu sync.Mutex // one WriteFile at a time
@@ -123,13 +123,13 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 		s.release()
 		return nil, nil, err
 	}
-	s.shelf = newShelf(s.opts.FS, s.snapshotDir(), s.erode)
-	s.shelf.retired = &retiredFiles{fs: s.opts.FS, dir: s.shelf.dir, log: s.opts.Logger}
-	s.shelf.needs = needs{fs: s.opts.FS, dir: s.logDir()}
+	s.snapshotSet = newShelf(s.opts.FS, s.snapshotDir(), s.erode)
+	s.snapshotSet.retired = &retiredFiles{fs: s.opts.FS, dir: s.snapshotSet.dir, log: s.opts.Logger}
+	s.snapshotSet.needs = needs{fs: s.opts.FS, dir: s.logDir()}
 	s.pacer = s.newPacer()
 	s.measureSpace()
 	s.planner.init(s.budget)
-	s.planner.crowded = &s.brake.on
+	s.planner.crowded = &s.logThrottle.on
 	replicas, err := s.recover()
 	if err != nil {
 		s.release()

@@ -69,7 +69,7 @@ func (n *needs) remove(o owner) error {
 
 // checkNeeds fails if the log cannot be read, and may need a snapshot that is not there.
 func (r *recovery) checkNeeds() error {
-	n := &r.shelf.needs
+	n := &r.snapshotSet.needs
 	if err := n.load(); err != nil || !r.found.Unreadable {
 		return err
 	}
@@ -80,18 +80,18 @@ func (r *recovery) checkNeeds() error {
 	}
 	if missing {
 		return fmt.Errorf("the log cannot be read (%w), and snapshots are missing from %s. Mend either, and start again. "+
-			"If both are lost for good, empty the whole data directory", r.found.Damage, r.shelf.dir)
+			"If both are lost for good, empty the whole data directory", r.found.Damage, r.snapshotSet.dir)
 	}
 	if !n.owners[allListed] {
 		return fmt.Errorf("the log cannot be read (%w), and an older release kept no list of its snapshots. Mend the disk, and start again. "+
-			"If you cannot, check that %s is mounted and complete, and create the empty file %s", r.found.Damage, r.shelf.dir, n.path(allListed))
+			"If you cannot, check that %s is mounted and complete, and create the empty file %s", r.found.Damage, r.snapshotSet.dir, n.path(allListed))
 	}
 	return nil
 }
 
 // listNeeds brings the list up to date with what this start has found.
 func (r *recovery) listNeeds(groups map[cluster.GroupID]wal.Found) error {
-	n := &r.shelf.needs
+	n := &r.snapshotSet.needs
 	for o := range n.owners {
 		if o != allListed && groups[o.group].Head.Supersedes(o.replica) {
 			if err := n.remove(o); err != nil {
@@ -101,7 +101,7 @@ func (r *recovery) listNeeds(groups map[cluster.GroupID]wal.Found) error {
 	}
 	for _, o := range r.owners {
 		change := n.remove
-		if _, used := r.shelf.files[o]; used {
+		if _, used := r.snapshotSet.files[o]; used {
 			change = n.add
 		}
 		if err := change(o); err != nil {

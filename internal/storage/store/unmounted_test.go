@@ -56,8 +56,8 @@ func TestTheFirstStartAfterAnUpgradeKeepsALogThatItCannotRead(t *testing.T) {
 	_, err := s.Plant(other, stateAt(other))
 	must(t, err)
 	must(t, s.Close())
-	for o := range s.shelf.needs.owners {
-		must(t, mem.Remove(s.shelf.needs.path(o)))
+	for o := range s.snapshotSet.needs.owners {
+		must(t, mem.Remove(s.snapshotSet.needs.path(o)))
 	}
 	snap := files(mem, "snapshots", "7-1.snap")[0]
 	away := testDir + "/away"
@@ -74,8 +74,8 @@ func TestTheFirstStartAfterAnUpgradeKeepsALogThatItCannotRead(t *testing.T) {
 func TestAnOlderFolderStartsWithoutItsLogOnceTheOperatorDoesAsTold(t *testing.T) {
 	mem, s, state := planted(t)
 	must(t, s.Close())
-	for o := range s.shelf.needs.owners {
-		must(t, mem.Remove(s.shelf.needs.path(o)))
+	for o := range s.snapshotSet.needs.owners {
+		must(t, mem.Remove(s.snapshotSet.needs.path(o)))
 	}
 	failReads(mem, ".wal", syscall.EIO)
 	_, _, err := Open(testDir, Options{FS: mem})

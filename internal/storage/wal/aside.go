@@ -150,7 +150,7 @@ func (w *writer) releaseAside() {
 	last := w.groups.aside()
 	w.aside = slices.DeleteFunc(w.aside, func(s segment) bool {
 		if s.number > last {
-			w.supply.giveBack(s)
+			w.preallocator.giveBack(s)
 		}
 		return s.number > last
 	})

@@ -131,8 +131,8 @@ func (r *Recovery) putBackCopy() error {
 	return err
 }
 
-// A noter writes the notes. If it fails it says so, and the log goes on.
-type noter struct {
+// A noteWriter writes the notes. If it fails it says so, and the log goes on.
+type noteWriter struct {
 	file     vfs.File // nil until the log has started
 	buf      []byte
 	from, to int64         // where the last note is
@@ -142,7 +142,7 @@ type noter struct {
 }
 
 // start replaces all notes with e.
-func (n *noter) start(f folder, e endNote) {
+func (n *noteWriter) start(f folder, e endNote) {
 	file, err := f.fs.Open(f.endPath())
 	if err != nil {
 		if file, err = f.fs.Create(f.endPath()); err != nil {
@@ -158,12 +158,12 @@ func (n *noter) start(f folder, e endNote) {
 }
 
 // copies reports whether a batch of so many bytes is small.
-func (n *noter) copies(size int) bool {
+func (n *noteWriter) copies(size int) bool {
 	return size <= alwaysCopied || n.took >= slowSync && size <= min(int(n.took.Seconds()*copyRate), largestCopy)
 }
 
 // write makes e durable, with a copy of batch.
-func (n *noter) write(e endNote, batch []byte) {
+func (n *noteWriter) write(e endNote, batch []byte) {
 	if n.file == nil {
 		return
 	}
@@ -192,14 +192,14 @@ func (n *noter) write(e endNote, batch []byte) {
 	}
 }
 
-func (n *noter) report(err error) {
+func (n *noteWriter) report(err error) {
 	if err != nil && !n.failing && n.failed != nil {
 		n.failed(err)
 	}
 	n.failing = err != nil
 }
 
-func (n *noter) close() {
+func (n *noteWriter) close() {
 	if n.file != nil {
 		n.file.Close()
 	}

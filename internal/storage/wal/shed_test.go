@@ -11,7 +11,7 @@ import (
 func TestOnlyALargeSpareSegmentIsErodedAndOnlyOnceItHasNoName(t *testing.T) {
 	mem := crashfs.New()
 	must(t, mem.MkdirAll(dir))
-	s := &supply{folder: folder{mem, dir}, budget: func() int64 { return 0 }, ready: make(chan delivery, 1)}
+	s := &preallocator{folder: folder{mem, dir}, budget: func() int64 { return 0 }, ready: make(chan delivery, 1)}
 	for _, old := range []segment{{1, largeSegment + vfs.Block}, {2, minCapacity}} {
 		file, err := mem.Create(s.path(old.number))
 		must(t, err)

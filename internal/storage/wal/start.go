@@ -15,9 +15,9 @@ import (
 func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, error) {
 	l := &Log{opts: o, roles: map[cluster.GroupID]role{}, kick: make(chan struct{}, 1), done: make(chan struct{})}
 	l.progress.L = &l.mu
-	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest, noter: noter{failed: o.CopyFailed}}
+	w := &writer{log: l, salt: r.salt, groups: r.groups, oldest: r.oldest, noteWriter: noteWriter{failed: o.CopyFailed}}
 	w.counted = map[cluster.GroupID]bool{}
-	w.supply = &supply{folder: r.folder, budget: o.Budget, erode: o.Erode, ready: make(chan delivery, 1)}
+	w.preallocator = &preallocator{folder: r.folder, budget: o.Budget, erode: o.Erode, ready: make(chan delivery, 1)}
 	for w.salt == 0 {
 		w.salt = rand.Uint64()
 	}
@@ -39,7 +39,7 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 		l.size.Add(s.size)
 	}
 	l.size.Add(w.current.size)
-	w.supply.order(w.current.number+1, l.Size())
+	w.preallocator.order(w.current.number+1, l.Size())
 	err := r.endOlderSegment(w)
 	if err == nil {
 		err = restate(groups)
@@ -49,10 +49,10 @@ func (r *Recovery) Start(groups map[cluster.GroupID]Found, o Options) (*Log, err
 	}
 	if err != nil {
 		w.current.file.Close()
-		w.supply.close()
+		w.preallocator.close()
 		return nil, err
 	}
-	w.noter.start(r.folder, w.end) // not before the mark, which takes the notes of a log that is set aside
+	w.noteWriter.start(r.folder, w.end) // not before the mark, which takes the notes of a log that is set aside
 	for id, g := range w.groups {
 		l.noteRole(&disk.Record{Group: id, State: g.head.State}, 0)
 	}
@@ -151,7 +151,7 @@ func (r *Recovery) startAfresh(w *writer) (err error) {
 	if r.Empty {
 		w.oldest = number
 	}
-	w.current, err = w.supply.prepare(number, capacityFor(0, w.log.opts.Budget()))
+	w.current, err = w.preallocator.prepare(number, capacityFor(0, w.log.opts.Budget()))
 	return err
 }
 

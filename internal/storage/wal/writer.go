@@ -20,18 +20,18 @@ const (
 //  1. groups reflects all that is durable, and the batch being built.
 //  2. A segment is given up only after a durable batch has said so.
 type writer struct {
-	log    *Log
-	supply *supply
-	salt   uint64
-	groups groups
+	log          *Log
+	preallocator *preallocator
+	salt         uint64
+	groups       groups
 
-	sealed  []segment // oldest first
-	aside   []segment // no longer part of the log, but kept for a [Head.Aside]
-	current openSegment
-	oldest  uint64
-	end     endNote // of the last batch
-	noter   noter
-	keepAll bool // the log is being rewritten, and the old one must outlast that
+	sealed     []segment // oldest first
+	aside      []segment // no longer part of the log, but kept for a [Head.Aside]
+	current    openSegment
+	oldest     uint64
+	end        endNote // of the last batch
+	noteWriter noteWriter
+	keepAll    bool // the log is being rewritten, and the old one must outlast that
 
 	counted  map[cluster.GroupID]bool // the groups that Options.Counts has been told of, or is about to be
 	counting []cluster.GroupID        // the latter
@@ -45,8 +45,8 @@ func (w *writer) run() {
 	err := w.serve()
 	w.log.Fail(err)
 	w.current.file.Close()
-	w.noter.close()
-	w.supply.close()
+	w.noteWriter.close()
+	w.preallocator.close()
 }
 
 func (w *writer) serve() error {
@@ -61,7 +61,7 @@ func (w *writer) serve() error {
 			return err
 		}
 	}
-	w.noter.write(w.end, nil)
+	w.noteWriter.write(w.end, nil)
 	// An empty batch proves that the one before it was whole, so that damage
 	// to it will not be taken for a torn tail. The first is so close that one
 	// short run of damage can reach both, so there are two.
@@ -185,14 +185,14 @@ func (w *writer) commit(tickets, releases int) error {
 	last := w.room() < vfs.Block
 	if last {
 		var err error
-		if next, err = w.supply.take(w.log.opts.again); err != nil {
+		if next, err = w.preallocator.take(w.log.opts.again); err != nil {
 			return err
 		}
 	}
 	if w.changed && !w.keepAll {
 		w.oldest = w.oldestNeeded()
 	}
-	small := w.noter.copies(len(w.batch))
+	small := w.noteWriter.copies(len(w.batch))
 	size, err := w.flush(last, small)
 	if last {
 		err = errors.Join(err, w.rotate(next))
@@ -201,8 +201,8 @@ func (w *writer) commit(tickets, releases int) error {
 		return err
 	}
 	w.end = endNote{salt: w.salt, oldest: w.oldest, position: position{w.current.number, w.current.size}, before: recordsSum(w.batch)}
-	if !small || w.noter.failing && len(w.batch) > alwaysCopied { // a full disk may still have room for a note
-		w.noter.write(w.end, nil)
+	if !small || w.noteWriter.failing && len(w.batch) > alwaysCopied { // a full disk may still have room for a note
+		w.noteWriter.write(w.end, nil)
 	}
 	if w.log.opts.Ended != nil {
 		w.log.opts.Ended(w.end.position.marked(w.salt, w.end.before))
@@ -225,7 +225,7 @@ func (w *writer) flush(last, small bool) (size int, err error) {
 	header{salt: w.salt, segment: c.number, offset: c.size, oldest: w.oldest, capacity: c.capacity, last: last}.seal(w.batch)
 	if headerSize < len(w.batch) && small { // nothing is lost with an empty batch
 		var copying sync.WaitGroup
-		copying.Go(func() { w.noter.write(w.end, w.batch) })
+		copying.Go(func() { w.noteWriter.write(w.end, w.batch) })
 		defer copying.Wait()
 	}
 	padded := vfs.Pad(w.batch)
@@ -242,6 +242,6 @@ func (w *writer) flush(last, small bool) (size int, err error) {
 func (w *writer) rotate(next openSegment) error {
 	old := w.current
 	w.sealed, w.current = append(w.sealed, old.segment), next
-	w.supply.order(next.number+1, w.log.Size())
+	w.preallocator.order(next.number+1, w.log.Size())
 	return old.file.Close()
 }

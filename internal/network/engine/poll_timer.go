@@ -10,9 +10,9 @@ import (
 // dozeTime is the time between the monitor's polls while nothing happens.
 const dozeTime = 50 * time.Millisecond
 
-// A doze times the monitor's polls. A client that makes a few calls a second has nothing
+// A pollTimer times the monitor's polls. A client that makes a few calls a second has nothing
 // to watch between them, and would otherwise spend more on polling than on its calls.
-type doze struct {
+type pollTimer struct {
 	timer *time.Timer
 	state atomic.Int32
 }
@@ -24,10 +24,10 @@ const (
 )
 
 // look precedes a poll.
-func (d *doze) look() { d.state.Store(looking) }
+func (d *pollTimer) look() { d.state.Store(looking) }
 
 // wait returns when the next poll is due. Calm says that the last one found nothing to watch.
-func (d *doze) wait(calm bool) {
+func (d *pollTimer) wait(calm bool) {
 	d.timer.Reset(dozeTime)
 	if !calm || !d.state.CompareAndSwap(looking, dozing) {
 		d.timer.Reset(settle.PollInterval)
@@ -36,7 +36,7 @@ func (d *doze) wait(calm bool) {
 }
 
 // rouse follows a change that the monitor must see. It does so as soon as it would on average without dozing.
-func (d *doze) rouse() {
+func (d *pollTimer) rouse() {
 	if d.state.Load() != roused && d.state.Swap(roused) == dozing {
 		d.timer.Reset(settle.PollInterval / 2)
 	}

@@ -10,16 +10,16 @@ import (
 	"github.com/tallyhoe/verdict/internal/network/access"
 )
 
-// doors is what guards the three ports. Whatever is nil is open.
-type doors struct {
+// security is what guards the three ports. Whatever is nil is open.
+type security struct {
 	keys    *access.Keys
 	clients *tls.Config
 	peers   func() *tls.Config
 }
 
-// doors reads the certificates and the users.
-func (c Config) doors() (d doors, err error) {
-	if err := c.checkDoors(); err != nil {
+// security reads the certificates and the users.
+func (c Config) security() (d security, err error) {
+	if err := c.checkSecurity(); err != nil {
 		return d, err
 	}
 	addrHost, _, _ := net.SplitHostPort(cmp.Or(c.AdvertiseAddr, c.Addr))
@@ -34,7 +34,7 @@ func (c Config) doors() (d doors, err error) {
 	return d, nil
 }
 
-func (c Config) checkDoors() error {
+func (c Config) checkSecurity() error {
 	hasTLS := c.TLSCert != ""
 	switch {
 	case hasTLS != (c.TLSKey != "") || hasTLS != (c.TLSCA != ""):

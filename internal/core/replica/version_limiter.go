@@ -6,11 +6,11 @@ import "time"
 // That counts one a microsecond, so it catches up.
 const versionTime = 2 * time.Microsecond
 
-// A pace keeps a group's versions from outrunning the clock, from which [Reopen] resumes them.
+// A versionLimiter keeps a group's versions from outrunning the clock, from which [Reopen] resumes them.
 // They come near it only in a group that has been reopened before. While they are ahead, a leader
 // proposes one batch at a time, and waits for as long as the last one's versions take.
 // It does not wait for the clock itself, which an earlier release may have left far behind.
-type pace struct {
+type versionLimiter struct {
 	proposed time.Duration // when the last batch was
 	versions uint64        // that the last entry to take any took, if it was applied since
 }
@@ -20,6 +20,6 @@ func (r *Replica) paced() bool {
 	if !r.sm.KV.VersionsAhead() {
 		return false
 	}
-	p := r.lead.pace
+	p := r.lead.versionLimiter
 	return r.sm.Applied.Index < r.log.last().Index || r.w.Since(p.proposed) < time.Duration(p.versions)*versionTime
 }

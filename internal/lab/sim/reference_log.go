@@ -21,27 +21,27 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
-// A chronicle is the truth about one group. It takes each entry from the first
+// A referenceLog is the truth about one group. It takes each entry from the first
 // replica to commit it, and applies it to a state that never crashes or forgets.
-type chronicle struct {
+type referenceLog struct {
 	s  *sim
 	id cluster.GroupID
 
 	proposed  map[message.EntryID]proposal // every entry that has been in any log
-	committed map[uint64]chapter           // by index
+	committed map[uint64]committedEntry    // by index
 	last      uint64
 	lastIn    map[uint64]uint64 // by term: the last index that a replica in it was the first to commit
 
 	incarnations map[message.EntryID]cluster.Incarnations // that the leader knew, by entry or barrier
 	lists        map[uint64]cluster.Incarnations          // that have been sent, by digest
 
-	state    *kv.State
-	readAll  command.Query
-	pool     []byte // its key
-	members  cluster.Members
-	outcomes map[outcome.ID]outcome.Outcome
-	bodies   map[outcome.ID][]byte // of the replies that have one
-	entrance entrance
+	state       *kv.State
+	readAll     command.Query
+	pool        []byte // its key
+	members     cluster.Members
+	outcomes    map[outcome.ID]outcome.Outcome
+	bodies      map[outcome.ID][]byte // of the replies that have one
+	appendTimes appendTimes
 
 	leaders   map[uint64]*process // by term
 	term      uint64              // the latest that has had a leader
@@ -65,8 +65,8 @@ type proposal struct {
 	witnessed time.Duration // of the time since the stamp before, as far as that leader could know
 }
 
-// A chapter is a committed entry.
-type chapter struct {
+// A committedEntry is what a referenceLog keeps of an entry.
+type committedEntry struct {
 	term  uint64
 	epoch uint64 // of the members after it
 	at    time.Duration
@@ -79,43 +79,43 @@ type fingerprint struct {
 	outcomes, held int64
 }
 
-func (c *chronicle) fingerprintOf(state *kv.State) fingerprint {
+func (c *referenceLog) fingerprintOf(state *kv.State) fingerprint {
 	pool := state.Get(c.pool).Value
 	return fingerprint{xxh3.Hash(append(state.Read(nil, c.readAll, 0), pool...)), state.Version(), state.Stats().Outcomes, state.Held(effect.PoolOf(pool).ID)}
 }
 
 // checkSnapshot compares a snapshot that has reached a disk with the state that its entry left.
-func (c *chronicle) checkSnapshot(n *node, snap snapshot) {
+func (c *referenceLog) checkSnapshot(n *node, snap snapshot) {
 	truth, known := c.committed[snap.Index] // a recovery's is not known yet
 	if known && c.fingerprintOf(snap.load(kv.Heap, 0)) != truth.state {
 		c.s.fail("one-state", "%v stores a snapshot of group %d that is not the state at index %d", n, c.id, snap.Index)
 	}
 }
 
-func newChronicle(s *sim, origin snapshot) *chronicle {
-	c := &chronicle{
-		s: s, id: origin.Group, proposed: map[message.EntryID]proposal{}, committed: map[uint64]chapter{},
+func newChronicle(s *sim, origin snapshot) *referenceLog {
+	c := &referenceLog{
+		s: s, id: origin.Group, proposed: map[message.EntryID]proposal{}, committed: map[uint64]committedEntry{},
 		outcomes: map[outcome.ID]outcome.Outcome{}, leaders: map[uint64]*process{},
 		bodies:       map[outcome.ID][]byte{},
 		incarnations: map[message.EntryID]cluster.Incarnations{},
 		lists:        map[uint64]cluster.Incarnations{},
 	}
 	c.invariants = invariant.NewGroup(s, c.id)
-	c.entrance = newEntrance()
+	c.appendTimes = newEntrance()
 	c.readAll, c.pool = readAll(c.id).query, []byte(key(c.id, "pool"))
 	c.begin(origin)
 	return c
 }
 
 // begin starts the group's history, at its founding or after a recovery.
-func (c *chronicle) begin(origin snapshot) {
+func (c *referenceLog) begin(origin snapshot) {
 	c.state, c.members, c.last = origin.load(kv.Heap, 0), origin.Members, origin.Index
 	c.lastIn, c.stamp = map[uint64]uint64{}, stamp{at: c.s.now}
-	c.committed[c.last] = chapter{origin.Term, c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
+	c.committed[c.last] = committedEntry{origin.Term, c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
 }
 
 // leader returns the node that leads the latest term, if it still does.
-func (c *chronicle) leader() *node {
+func (c *referenceLog) leader() *node {
 	if p := c.leaders[c.term]; p != nil && p.n.process == p && p.n.replica(c.id).Leading {
 		return p.n
 	}
@@ -123,7 +123,7 @@ func (c *chronicle) leader() *node {
 }
 
 // leads checks that no other node, and no other start of p's, has led term.
-func (c *chronicle) leads(p *process, term uint64) {
+func (c *referenceLog) leads(p *process, term uint64) {
 	switch first := c.leaders[term]; {
 	case first == nil:
 		c.s.tracef("%v leads term %d of group %d", p.n, term, c.id)
@@ -135,7 +135,7 @@ func (c *chronicle) leads(p *process, term uint64) {
 }
 
 // checkComplete checks that the new leader of term holds all that was committed in earlier terms.
-func (c *chronicle) checkComplete(p *process, term uint64) {
+func (c *referenceLog) checkComplete(p *process, term uint64) {
 	var index uint64
 	for earlier, last := range c.lastIn {
 		if earlier < term {
@@ -148,7 +148,7 @@ func (c *chronicle) checkComplete(p *process, term uint64) {
 }
 
 // appended checks that a term and an index name one entry, and one log before it.
-func (c *chronicle) appended(n *node, r disk.Record) {
+func (c *referenceLog) appended(n *node, r disk.Record) {
 	prevTerm := r.PrevTerm
 	for _, e := range r.Entries {
 		id := message.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
@@ -156,7 +156,7 @@ func (c *chronicle) appended(n *node, r disk.Record) {
 			c.proposed[id] = proposal{prevTerm, bytes.Clone(e.Data), c.s.now, n.process.holding(c.id).length}
 			c.noteIncarnations(id, r.State.Incarnations)
 			if entry := machine.Contents(e); len(entry) > 0 {
-				c.entrance.noteEntry(id, entry)
+				c.appendTimes.noteEntry(id, entry)
 				c.stamped(n.process, entry.Stamp().Time)
 			}
 		} else if first.prevTerm != prevTerm || !bytes.Equal(first.data, e.Data) {
@@ -167,11 +167,11 @@ func (c *chronicle) appended(n *node, r disk.Record) {
 }
 
 // observe learns from a replica what is newly committed, and checks the rest.
-func (c *chronicle) observe(p *process, r *replica.Report) {
+func (c *referenceLog) observe(p *process, r *replica.Report) {
 	c.invariants.Observe(p, r)
 	if r.Leading {
 		c.leads(p, r.Term)
-		c.entrance.noteLeader(r, c.s.now)
+		c.appendTimes.noteLeader(r, c.s.now)
 	}
 	sh := &p.drive.written[c.id]
 	for c.last < r.Commit {
@@ -196,7 +196,7 @@ func (c *chronicle) observe(p *process, r *replica.Report) {
 	c.checkClosed()
 }
 
-func (c *chronicle) apply(e *raftpb.Entry) {
+func (c *referenceLog) apply(e *raftpb.Entry) {
 	c.last++
 	if entry := machine.Contents(e); len(entry) > 0 {
 		c.timed(message.EntryID{Term: e.GetTerm(), Index: c.last}, entry.Stamp().Reading())
@@ -210,10 +210,10 @@ func (c *chronicle) apply(e *raftpb.Entry) {
 			offset += w.Width()
 		}
 	}
-	c.committed[c.last] = chapter{e.GetTerm(), c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
+	c.committed[c.last] = committedEntry{e.GetTerm(), c.members.Epoch, c.s.now, c.fingerprintOf(c.state)}
 }
 
-func (c *chronicle) write(id outcome.ID, w command.Write, offset uint16) {
+func (c *referenceLog) write(id outcome.ID, w command.Write, offset uint16) {
 	next, valid := c.members, true
 	if w.Kind() == command.Change {
 		next, valid = c.changed(w)
@@ -259,7 +259,7 @@ func (c *chronicle) write(id outcome.ID, w command.Write, offset uint16) {
 }
 
 // performed notes what a sequence has just done with its writes.
-func (c *chronicle) performed(sequence outcome.ID, w command.Write) {
+func (c *referenceLog) performed(sequence outcome.ID, w command.Write) {
 	at := c.outcomes[sequence].Position
 	for i, p := range w.Parts() {
 		id := cmp.Or(p.ID, command.PartID(sequence, i))
@@ -276,7 +276,7 @@ func (c *chronicle) performed(sequence outcome.ID, w command.Write) {
 	}
 }
 
-func (c *chronicle) changed(w command.Write) (_ cluster.Members, valid bool) {
+func (c *referenceLog) changed(w command.Write) (_ cluster.Members, valid bool) {
 	op, id := w.Change()
 	var swap cluster.Swap
 	list := slices.Clone(c.members.List)

@@ -16,10 +16,10 @@ const maxZeroFill = 4 << 20
 // largeSegment is the size beyond which freeing a file at once delays syncs by over a millisecond.
 const largeSegment = 4 << 20
 
-// A supply makes the next segment in the background, from a dropped one if it
+// A preallocator makes the next segment in the background, from a dropped one if it
 // can, so that the writer never waits for a change to the directory. Calls of
 // order and take alternate.
-type supply struct {
+type preallocator struct {
 	folder
 	budget func() int64
 	erode  func(vfs.File) // or nil
@@ -38,7 +38,7 @@ type delivery struct {
 }
 
 // order starts to make the segment with the given number.
-func (s *supply) order(number uint64, logSize int64) {
+func (s *preallocator) order(number uint64, logSize int64) {
 	s.busy.Go(func() {
 		budget := s.budget()
 		// Segments are dropped in bursts, so keep enough to grow back to the
@@ -60,7 +60,7 @@ func (s *supply) order(number uint64, logSize int64) {
 }
 
 // take waits for the segment on order. If the disk had no room for it, take tries a small one, for as long as again says.
-func (s *supply) take(again func(error) bool) (openSegment, error) {
+func (s *preallocator) take(again func(error) bool) (openSegment, error) {
 	d := <-s.ready
 	for retry := vfs.NoRoom(d.err); retry; retry = again(d.err) {
 		d.segment, d.err = s.prepare(d.number, min(d.capacity, firstCapacity))
@@ -68,14 +68,14 @@ func (s *supply) take(again func(error) bool) (openSegment, error) {
 	return d.segment, d.err
 }
 
-func (s *supply) giveBack(old segment) {
+func (s *preallocator) giveBack(old segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.free = append(s.free, old)
 }
 
 // pop takes a free segment, if together they hold more than keep bytes.
-func (s *supply) pop(keep int64) (old segment, ok bool) {
+func (s *preallocator) pop(keep int64) (old segment, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.free {
@@ -91,7 +91,7 @@ func (s *supply) pop(keep int64) (old segment, ok bool) {
 // shed removes free segments beyond keep bytes, but only a few: the writer may
 // soon be waiting, and a file system can be slow to delete. It returns the large ones
 // still open, since a disk that discards all their blocks at once stalls every sync.
-func (s *supply) shed(keep int64) (removed []vfs.File, err error) {
+func (s *preallocator) shed(keep int64) (removed []vfs.File, err error) {
 	for range 4 {
 		old, ok := s.pop(keep)
 		if !ok {
@@ -114,7 +114,7 @@ func (s *supply) shed(keep int64) (removed []vfs.File, err error) {
 //
 // A free segment that this process has neither read nor written has no size, and is not reused.
 // A bad sector in it would cost the next start the log, and the writer cannot wait for it to be read.
-func (s *supply) prepare(number uint64, capacity int64) (openSegment, error) {
+func (s *preallocator) prepare(number uint64, capacity int64) (openSegment, error) {
 	temporary := filepath.Join(s.dir, "next.tmp")
 	name, open := temporary, s.fs.Create
 	if old, ok := s.pop(0); ok && old.size > 0 {
@@ -163,7 +163,7 @@ func resize(file vfs.File, capacity, most int64) error {
 	return file.Sync()
 }
 
-func (s *supply) close() {
+func (s *preallocator) close() {
 	s.busy.Wait()
 	select {
 	case d := <-s.ready:

@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-// leastPace is the bytes a second that the log gets from a brake, whatever the snapshots do.
+// leastPace is the bytes a second that the log gets from a throttle, whatever the snapshots do.
 const leastPace = 1 << 20
 
-// A brake keeps the log out of the room that snapshots need. Without it, writes that come faster
+// A logThrottle keeps the log out of the room that snapshots need. Without it, writes that come faster
 // than snapshots can cut the log would fill the disk, though the data does not grow.
 //
 // It is on while the log has over half of its room. Snapshots then go at full speed, and the log earns
 // one byte for every four of theirs. In case they cannot be written, it also earns its room once a minute.
-// Only the log's writer changes a brake.
-type brake struct {
+// Only the log's writer changes a throttle.
+type logThrottle struct {
 	on atomic.Bool
 
 	debt           int64 // bytes written beyond those earned
@@ -24,7 +24,7 @@ type brake struct {
 
 // holdLog reports whether the log's records are to wait.
 func (s *Store) holdLog() bool {
-	b, room, now := &s.brake, s.space.Load().LogRoom(), time.Now()
+	b, room, now := &s.logThrottle, s.space.Load().LogRoom(), time.Now()
 	log, snapshots := s.logWritten.Load(), s.snapshotWritten.Load()
 	wasOn := b.on.Swap(s.log.Size() > room/2+2*leastBudget)
 	if wasOn && b.on.Load() {

@@ -7,13 +7,13 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// farewell is far longer than a removed node takes to learn of it and stop.
-const farewell = time.Minute
+// removalGrace is far longer than a removed node takes to learn of it and stop.
+const removalGrace = time.Minute
 
-// A roster is the nodes that may be sent to. One that has left the map stays on
-// it for at least farewell: it is the last to know, and until it stops its
+// A peerSet is the nodes that may be sent to. One that has left the map stays on
+// it for at least removalGrace: it is the last to know, and until it stops its
 // clients' requests must be answered, or it would take itself for cut off.
-type roster struct {
+type peerSet struct {
 	mu    sync.Mutex
 	peers map[cluster.NodeID]listing
 }
@@ -23,8 +23,8 @@ type listing struct {
 	left time.Time // zero while it is in the map
 }
 
-// update takes a newer map, and returns the address of each node on the roster.
-func (r *roster) update(m *cluster.Map, now time.Time) map[cluster.NodeID]string {
+// update takes a newer map, and returns the address of each node in the peer set.
+func (r *peerSet) update(m *cluster.Map, now time.Time) map[cluster.NodeID]string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	peers := make(map[cluster.NodeID]listing, len(m.Nodes))
@@ -32,7 +32,7 @@ func (r *roster) update(m *cluster.Map, now time.Time) map[cluster.NodeID]string
 		if l.left.IsZero() {
 			l.left = now
 		}
-		if now.Sub(l.left) < farewell {
+		if now.Sub(l.left) < removalGrace {
 			peers[id] = l
 		}
 	}
@@ -51,7 +51,7 @@ func (r *roster) update(m *cluster.Map, now time.Time) map[cluster.NodeID]string
 // setPeers tells the transport where m's nodes are, and which of their processes have been replaced.
 func (n *Node) setPeers(m *cluster.Map) {
 	n.peers.SetLevel(m.CurrentLevel())
-	n.peers.SetPeers(n.roster.update(m, time.Now()))
+	n.peers.SetPeers(n.peerSet.update(m, time.Now()))
 	for _, node := range m.Nodes {
 		n.peers.NoteIncarnation(node.ID, node.Incarnation)
 	}

@@ -19,13 +19,13 @@ import (
 // errSuperseded ends a snapshot that something newer has overtaken.
 var errSuperseded = errors.New("snapshot is out of date: its replica is gone, or has a later one")
 
-// A shelf is the folder of snapshots.
+// A snapshotSet is the folder of snapshots.
 //
 // Invariants:
 //  1. A replica's file only ever gains a part, or is replaced by one with no lower index.
 //  2. It is removed only when the log durably says that the replica is gone.
 //  3. If a recovery has ended the replica, a retired file then has at least as much.
-type shelf struct {
+type snapshotSet struct {
 	fs     vfs.FS
 	dir    string
 	erode  func(vfs.File)
@@ -37,7 +37,7 @@ type shelf struct {
 	extensible sync.Map // of owner and *shelved: the files that may take a delta
 
 	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
-	files map[owner]*shelved
+	files map[owner]*snapshotFile
 	needs needs
 }
 
@@ -47,8 +47,8 @@ type owner struct {
 	replica cluster.ReplicaID
 }
 
-// A shelved is one state of a file. It is never changed.
-type shelved struct {
+// A snapshotFile is one state of a file. It is never changed.
+type snapshotFile struct {
 	index uint64
 	size  int64
 	chain snapshot.Chain // zero in the formats that had none
@@ -56,21 +56,21 @@ type shelved struct {
 
 const draftSuffix = ".tmp"
 
-func newShelf(fs vfs.FS, dir string, erode func(vfs.File)) *shelf {
-	return &shelf{fs: fs, dir: dir, erode: erode, files: map[owner]*shelved{}}
+func newShelf(fs vfs.FS, dir string, erode func(vfs.File)) *snapshotSet {
+	return &snapshotSet{fs: fs, dir: dir, erode: erode, files: map[owner]*snapshotFile{}}
 }
 
-func (s *shelf) path(o owner) string {
+func (s *snapshotSet) path(o owner) string {
 	return filepath.Join(s.dir, fmt.Sprintf("%d-%d.snap", o.group, o.replica))
 }
 
-func (s *shelf) newDraft() string {
+func (s *snapshotSet) newDraft() string {
 	return filepath.Join(s.dir, fmt.Sprint(s.drafts.Add(1), draftSuffix))
 }
 
 // list removes the drafts of an earlier run, and returns the owners of the
 // snapshots. Their names are then durable, whatever that run left undone.
-func (s *shelf) list() (owners []owner, err error) {
+func (s *snapshotSet) list() (owners []owner, err error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil {
 		return nil, err
@@ -88,11 +88,13 @@ func (s *shelf) list() (owners []owner, err error) {
 	return owners, s.fs.SyncDir(s.dir)
 }
 
-func (s *shelf) superseded(o owner) bool { return (*s.heads.Load())[o.group].Supersedes(o.replica) }
+func (s *snapshotSet) superseded(o owner) bool {
+	return (*s.heads.Load())[o.group].Supersedes(o.replica)
+}
 
 // put has commit durably make a snapshot its replica's, and calls then before any
 // other can take its place.
-func (s *shelf) put(meta disk.SnapshotMeta, chain snapshot.Chain, commit func() error, then func()) error {
+func (s *snapshotSet) put(meta disk.SnapshotMeta, chain snapshot.Chain, commit func() error, then func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := owner{meta.Group, meta.Replica}
@@ -102,7 +104,7 @@ func (s *shelf) put(meta disk.SnapshotMeta, chain snapshot.Chain, commit func() 
 	if err := commit(); err != nil {
 		return err
 	}
-	s.note(o, shelved{meta.Index, chain.Size, chain})
+	s.note(o, snapshotFile{meta.Index, chain.Size, chain})
 	if err := s.needs.add(o); err != nil {
 		return err
 	}
@@ -112,7 +114,7 @@ func (s *shelf) put(meta disk.SnapshotMeta, chain snapshot.Chain, commit func() 
 
 // unlink durably takes path from the file that has it, if any, by calling change.
 // The file is held open meanwhile, so that it is not freed all at once.
-func (s *shelf) unlink(path string, change func(path string) error) error {
+func (s *snapshotSet) unlink(path string, change func(path string) error) error {
 	old, absent := s.fs.Open(path)
 	err := change(path)
 	if err == nil {
@@ -126,7 +128,7 @@ func (s *shelf) unlink(path string, change func(path string) error) error {
 	return err
 }
 
-func (s *shelf) note(o owner, f shelved) {
+func (s *snapshotSet) note(o owner, f snapshotFile) {
 	s.bytes.Add(f.size - s.file(o).size)
 	s.files[o] = &f
 	if f.chain.Parts > 0 {
@@ -135,10 +137,10 @@ func (s *shelf) note(o owner, f shelved) {
 }
 
 // file returns the zero value if o has none.
-func (s *shelf) file(o owner) shelved { return *cmp.Or(s.files[o], &shelved{}) }
+func (s *snapshotSet) file(o owner) snapshotFile { return *cmp.Or(s.files[o], &snapshotFile{}) }
 
 // sweep removes the snapshots of replicas that are gone.
-func (s *shelf) sweep() error {
+func (s *snapshotSet) sweep() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for o, f := range s.files {
@@ -164,8 +166,8 @@ func (s *shelf) sweep() error {
 	return nil
 }
 
-// discard takes a snapshot that ends at index off the shelf.
-func (s *shelf) discard(o owner, index uint64) error {
+// discard takes a snapshot that ends at index out of the snapshot folder.
+func (s *snapshotSet) discard(o owner, index uint64) error {
 	if s.mustRetire(o, index) {
 		return s.retired.adopt(s.path(o), retiredStem(o))
 	}
@@ -174,13 +176,13 @@ func (s *shelf) discard(o owner, index uint64) error {
 
 // mustRetire reports whether a snapshot is of a replica that a recovery has ended, and has not been
 // saved. The node may have been unable to read it at the time, or its volume may have been away.
-func (s *shelf) mustRetire(o owner, index uint64) bool {
+func (s *snapshotSet) mustRetire(o owner, index uint64) bool {
 	return (*s.heads.Load())[o.group].State.Generation.Ended(o.replica) && !s.retired.covers(o, index)
 }
 
 // logChanged runs on the log's writer.
 func (s *Store) logChanged(v wal.View) {
-	s.shelf.heads.Store(&v.Heads)
+	s.snapshotSet.heads.Store(&v.Heads)
 	s.planner.see(v)
 	signal(s.sweep)
 }
@@ -189,7 +191,7 @@ func (s *Store) sweepSnapshots() {
 	for {
 		select {
 		case <-s.sweep:
-			if err := s.shelf.sweep(); err != nil {
+			if err := s.snapshotSet.sweep(); err != nil {
 				s.log.Fail(err)
 			}
 		case <-s.closed:

@@ -8,9 +8,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// An atlas is the cluster map with what the shards have since learned laid over it.
-type atlas struct {
-	current atomic.Pointer[edition] // nil when out of date
+// A mapCache is the cluster map with what the shards have since learned laid over it.
+type mapCache struct {
+	current atomic.Pointer[mergedMap] // nil when out of date
 
 	mu      sync.Mutex
 	base    *cluster.Map
@@ -18,12 +18,12 @@ type atlas struct {
 	avoided []cluster.NodeID
 }
 
-type edition struct {
+type mergedMap struct {
 	m        *cluster.Map
 	replaced chan struct{}
 }
 
-func (a *atlas) set(m *cluster.Map) {
+func (a *mapCache) set(m *cluster.Map) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.base = m; a.views == nil {
@@ -32,27 +32,27 @@ func (a *atlas) set(m *cluster.Map) {
 	a.invalidate()
 }
 
-func (a *atlas) update(g cluster.GroupID, view cluster.Group) {
+func (a *mapCache) update(g cluster.GroupID, view cluster.Group) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.views[g] = view
 	a.invalidate()
 }
 
-func (a *atlas) setAvoided(nodes []cluster.NodeID) {
+func (a *mapCache) setAvoided(nodes []cluster.NodeID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.avoided = nodes
 	a.invalidate()
 }
 
-func (a *atlas) invalidate() {
+func (a *mapCache) invalidate() {
 	if old := a.current.Swap(nil); old != nil {
 		close(old.replaced)
 	}
 }
 
-func (a *atlas) get() *edition {
+func (a *mapCache) get() *mergedMap {
 	if e := a.current.Load(); e != nil {
 		return e
 	}
@@ -72,7 +72,7 @@ func (a *atlas) get() *edition {
 			g.Term, g.Leader = view.Term, view.Leader
 		}
 	}
-	e := &edition{&m, make(chan struct{})}
+	e := &mergedMap{&m, make(chan struct{})}
 	a.current.Store(e)
 	return e
 }
@@ -80,7 +80,7 @@ func (a *atlas) get() *edition {
 // Map returns the cluster map with this node's freshest knowledge of members and
 // leaders, and a channel that is closed when that changes.
 func (n *Node) Map() (m *cluster.Map, changed <-chan struct{}) {
-	e := n.atlas.get()
+	e := n.mapCache.get()
 	return e.m, e.replaced
 }
 
@@ -91,7 +91,7 @@ func (n *Node) HearLeaders(groups map[cluster.GroupID]cluster.Group) {
 
 // SetMap takes a newer map.
 func (n *Node) SetMap(m *cluster.Map) {
-	n.atlas.set(m)
+	n.mapCache.set(m)
 	n.setPeers(m)
 	n.sender.between(func() {
 		n.sender.settings.Adopt(m.Settings)

@@ -30,12 +30,12 @@ var (
 	errPlacementDown = errors.New("the placement group has no leader that this node can reach; reads and writes do not need it, but changes of placement do. See 'verdict status'")
 )
 
-// An atlas is the content of the placement group at one instant.
+// A placementState is the content of the placement group at one instant.
 //
 // A map's version is one more than that of the key that holds it, so the
 // founding map, which is never stored, has version 1. Versions of keys keep
 // rising through a recovery, and so then do those of maps.
-type atlas struct {
+type placementState struct {
 	m      *cluster.Map
 	ledger ledger
 
@@ -43,15 +43,15 @@ type atlas struct {
 }
 
 // lost reports whether m is a cached map that the group has forgotten, in a recovery.
-func (a *atlas) lost() bool { return a.m.Version > a.mapVersion+1 }
+func (a *placementState) lost() bool { return a.m.Version > a.mapVersion+1 }
 
-func (s *server) load(ctx context.Context) (*atlas, error) {
+func (s *server) load(ctx context.Context) (*placementState, error) {
 	cached := s.published()
 	items, err := s.read(ctx, mapKey, ledgerKey)
 	if err != nil {
 		return nil, err
 	}
-	a := &atlas{m: cached, mapVersion: items[0].Version, ledgerVersion: items[1].Version}
+	a := &placementState{m: cached, mapVersion: items[0].Version, ledgerVersion: items[1].Version}
 	if version := a.mapVersion + 1; version > cached.Version {
 		a.m = new(cluster.Map)
 		if err := json.Unmarshal(items[0].Value, a.m); err != nil {
@@ -111,9 +111,9 @@ func setJSON(key []byte, value any, ttl time.Duration) command.Step {
 	return command.Step{Op: command.Set, Key: key, Value: text, N: ttl.Milliseconds()}
 }
 
-// edit replaces the map by what change makes of it, and returns the atlas that
+// edit replaces the map by what change makes of it, and returns the placement state that
 // the change was made to. change may be called several times.
-func (s *server) edit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*atlas, error) {
+func (s *server) edit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*placementState, error) {
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
 	for conflicts := 1; ; conflicts++ {

@@ -20,14 +20,14 @@ type frame struct {
 	push bool
 }
 
-// A stride is the next few frames of a connection. Their exchanges, requests and callers have left the
+// A frameBatch is the next few frames of a connection. Their exchanges, requests and callers have left the
 // cache since they were sent. Fetching those for many frames at once takes little longer than for one.
-type stride [strideLength]frame
+type frameBatch [strideLength]frame
 
 // frames yields first, and the frames that s has buffered after it.
 func (s *socket) frames(first resp.Reply, awaited *tagTable) iter.Seq[frame] {
 	return func(yield func(frame) bool) {
-		var st stride
+		var st frameBatch
 		for r := first; r != nil; r = s.buffered() {
 			for _, f := range st.fill(r, s, awaited) {
 				if !yield(f) {
@@ -39,7 +39,7 @@ func (s *socket) frames(first resp.Reply, awaited *tagTable) iter.Seq[frame] {
 }
 
 // fill returns first, and the frames that s has buffered after it, as far as there is room.
-func (st *stride) fill(first resp.Reply, s *socket, awaited *tagTable) []frame {
+func (st *frameBatch) fill(first resp.Reply, s *socket, awaited *tagTable) []frame {
 	frames := st[:0]
 	for r := first; r != nil; r = s.buffered() {
 		f := frame{push: r.Next().Kind == '>'}
