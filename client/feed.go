@@ -78,7 +78,8 @@ func (c *Client) List(ctx context.Context, s Scope) iter.Seq2[Page, error] {
 				}
 				continue
 			}
-			if next = string(reply[0].Body); first == "" {
+			next = string(reply[0].Body)
+			if first == "" {
 				first = string(reply[1].Body)
 			}
 			page := Page{Cursor: first}
@@ -120,7 +121,8 @@ func (c *Client) Changes(ctx context.Context, s Scope, cursor string) iter.Seq2[
 			if page.Cursor != cursor && !yield(page, nil) {
 				return
 			}
-			if cursor = page.Cursor; len(page.Changes) < manyChanges && len(reply[1].Body) < manyBytes {
+			cursor = page.Cursor
+			if len(page.Changes) < manyChanges && len(reply[1].Body) < manyBytes {
 				pause(ctx)
 			}
 		}

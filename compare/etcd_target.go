@@ -53,7 +53,8 @@ func newEtcdTarget(ctx context.Context, addrs []string, deadline time.Duration) 
 		t.clients = append(t.clients, c)
 	}
 	if deadline > 0 {
-		if t.healthy, err = newHealthyMembers(addrs, retryPause); err != nil {
+		t.healthy, err = newHealthyMembers(addrs, retryPause)
+		if err != nil {
 			return nil, err
 		}
 		if err := t.recordLease.start(ctx, t.clients[0], recordRetention); err != nil {

@@ -20,13 +20,15 @@ type fleet struct {
 }
 
 func newFleet(dir string) (f fleet, err error) {
-	if f.network, err = netns.New(); err != nil {
+	f.network, err = netns.New()
+	if err != nil {
 		return f, err
 	}
 	for i := range machineCount {
 		name := fmt.Sprint("n", i+1)
 		m := &machine{name: name, dir: filepath.Join(dir, name)}
-		if m.host, err = f.network.Add(); err != nil {
+		m.host, err = f.network.Add()
+		if err != nil {
 			return f, err
 		}
 		if err := os.MkdirAll(m.dir, 0o755); err != nil {

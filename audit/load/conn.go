@@ -38,7 +38,8 @@ func (r *Recorder) dial(node string, tagged bool, timeout time.Duration) (*conn,
 		_, err = c.ask("PING")
 	}
 	if tagged && err == nil {
-		if _, err = c.ask("HELLO", "3"); err == nil {
+		_, err = c.ask("HELLO", "3")
+		if err == nil {
 			_, err = c.ask("CLIENT", "TAGGED")
 		}
 	}

@@ -128,7 +128,8 @@ func (b *bench) configure(cmd *cobra.Command) (err error) {
 		return fmt.Errorf("--part is %q; give it as in 2/8", b.part)
 	}
 	if b.startAt != "" {
-		if b.StartAt, err = time.Parse(time.RFC3339, b.startAt); err != nil {
+		b.StartAt, err = time.Parse(time.RFC3339, b.startAt)
+		if err != nil {
 			return fmt.Errorf("--start-at is %q; give it as in %s", b.startAt, time.Now().UTC().Format(time.RFC3339))
 		}
 	}
@@ -153,7 +154,8 @@ func (b *bench) configure(cmd *cobra.Command) (err error) {
 	closedLoop := 1000
 	if b.plain {
 		b.connections = cmp.Or(b.connections, 1000)
-		if closedLoop = b.connections; !given("resends") {
+		closedLoop = b.connections
+		if !given("resends") {
 			b.resends = 100
 		}
 	}
@@ -197,7 +199,8 @@ func (b *bench) run(ctx context.Context, out, progress io.Writer) (err error) {
 	defer target.Close()
 	go b.TendHeap(ctx)
 	if b.record != "" {
-		if b.History, err = history.Create(b.record, history.Facts{}); err != nil {
+		b.History, err = history.Create(b.record, history.Facts{})
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, b.History.Close()) }()

@@ -44,7 +44,8 @@ the whole machine. The full size is meant for 32 cores and 64 GB. The cases:
 			return errors.New("--size must be above 0, and --window at least 1ms")
 		}
 		cfg.Out = cmd.OutOrStdout()
-		if cfg.Self, err = os.Executable(); err != nil {
+		cfg.Self, err = os.Executable()
+		if err != nil {
 			return err
 		}
 		return c.Run(cmd.Context(), cfg)

@@ -166,7 +166,8 @@ func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error)
 	scope := e.client.WholeGroup(g)
 	for {
 		if cursor == "" {
-			if cursor, err = e.list(ctx, g, scope); err != nil {
+			cursor, err = e.list(ctx, g, scope)
+			if err != nil {
 				return err
 			}
 		}
@@ -183,7 +184,8 @@ func (e *exporter) follow(ctx context.Context, g int, cursor string) (err error)
 				return err
 			}
 		}
-		if cursor = ""; ctx.Err() != nil {
+		cursor = ""
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

@@ -37,14 +37,17 @@ The faults are %v.`, chaos.Faults()),
   verdict chaos --seed 7 --faults pause,isolate --expect linearizable,not-applied`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Check.Expect, err = namedChecks(expect); err != nil {
+			cfg.Check.Expect, err = namedChecks(expect)
+			if err != nil {
 				return err
 			}
-			if cfg.Check.Skip, err = namedChecks(skip); err != nil {
+			cfg.Check.Skip, err = namedChecks(skip)
+			if err != nil {
 				return err
 			}
 			if expect == nil && cfg.Faults == nil {
-				if cfg.Check.Expect = check.All(); cfg.Cluster.Nodes == 5 {
+				cfg.Check.Expect = check.All()
+				if cfg.Cluster.Nodes == 5 {
 					cfg.Check.Expect = check.All(check.Membership)
 				}
 			}
@@ -52,7 +55,8 @@ The faults are %v.`, chaos.Faults()),
 				cfg.Seed = rand.Uint64N(1e9)
 			}
 			if cfg.Cluster.Dir == "" {
-				if cfg.Cluster.Dir, err = os.MkdirTemp("", "verdict-chaos-"); err != nil {
+				cfg.Cluster.Dir, err = os.MkdirTemp("", "verdict-chaos-")
+				if err != nil {
 					return err
 				}
 			}

@@ -47,10 +47,12 @@ The checks are %v.`, check.All()),
 			if dump {
 				return history.Dump(cmd.OutOrStdout(), paths, match)
 			}
-			if options.Expect, err = namedChecks(expect); err != nil {
+			options.Expect, err = namedChecks(expect)
+			if err != nil {
 				return err
 			}
-			if options.Skip, err = namedChecks(skip); err != nil {
+			options.Skip, err = namedChecks(skip)
+			if err != nil {
 				return err
 			}
 			report, err := check.Files(paths, options)

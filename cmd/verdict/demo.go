@@ -64,7 +64,8 @@ func runDemo(ctx context.Context, out io.Writer, web bool) error {
 	d.say("Starting five nodes, each its own process, with %d groups of five replicas...", demoGroups)
 	starting, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if d.cluster, err = local.Start(starting, local.Config{Dir: dir, Groups: demoGroups}); err != nil {
+	d.cluster, err = local.Start(starting, local.Config{Dir: dir, Groups: demoGroups})
+	if err != nil {
 		return err
 	}
 	defer d.cluster.Close()
@@ -81,7 +82,8 @@ func runDemo(ctx context.Context, out io.Writer, web bool) error {
 	cfg.Keys, cfg.Rate, cfg.ReadsPerWrite = 20_000, demoRate, 2
 	cfg.Warmup, cfg.Duration = 0, demoSeconds*time.Second
 	cfg.Progress = func(p load.Progress) { d.progress(ctx, p) }
-	if d.sale, err = load.New(&load.Gateway{Client: c}, cfg); err != nil {
+	d.sale, err = load.New(&load.Gateway{Client: c}, cfg)
+	if err != nil {
 		return err
 	}
 	return d.sell(ctx)

@@ -81,7 +81,8 @@ func runLocal(ctx context.Context, out io.Writer, cfg local.Config) error {
 
 	for _, n := range c.Nodes() {
 		go func() {
-			if <-n.Exited(); ctx.Err() == nil {
+			<-n.Exited()
+			if ctx.Err() == nil {
 				fmt.Fprintf(out, "%s has ended, and stays down until someone runs its argv. Its log is %s.\n", n.Name, n.Log)
 			}
 		}()

@@ -18,7 +18,8 @@ func init() {
 	f.StringVar(&o.From, "from", "", "the `node` to move from (default: the one with the most replicas)")
 	f.StringVar(&o.To, "to", "", "the `node` to move to (default: the one with the fewest)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if o.Groups, err = parseGroups(*groups); err != nil {
+		o.Groups, err = parseGroups(*groups)
+		if err != nil {
 			return err
 		}
 		return o.run(cmd)

@@ -112,7 +112,8 @@ func (o *orderer) follow(ctx context.Context, plan server.Plan, out, notes io.Wr
 				fmt.Fprintf(notes, "%d of %d groups have moved\n", len(plan.Moves)-len(p.Moves)-len(calledOff), len(plan.Moves))
 				noted = time.Now()
 			}
-			if left, cursor = p.Moves, p.Cursor; len(left) == 0 && !p.More {
+			left, cursor = p.Moves, p.Cursor
+			if len(left) == 0 && !p.More {
 				return errors.Join(calledOff...)
 			} else if p.Paused {
 				err = errors.New("placement is paused")

@@ -72,7 +72,8 @@ It is refused unless this machine's clock and those of the nodes agree within a 
 	addGoneFlag(cmd, &req.Gone)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if req.Groups, err = parseGroups(*groups); err != nil {
+		req.Groups, err = parseGroups(*groups)
+		if err != nil {
 			return err
 		}
 		if !cmd.Flags().Changed("timeout") {

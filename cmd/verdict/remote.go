@@ -58,12 +58,14 @@ func (r *remote) options() (o client.Options, err error) {
 	o.Timeout, o.Username = r.timeout, r.user
 	o.Patient = true // a write is tried until it commits, unless --once is given
 	if r.tlsCA != "" {
-		if o.TLS, err = certs.Trust(r.tlsCA); err != nil {
+		o.TLS, err = certs.Trust(r.tlsCA)
+		if err != nil {
 			return o, fmt.Errorf("--tls-ca: %w", err)
 		}
 	}
 	if r.secretFile != "" {
-		if o.Password, err = auth.ReadSecret(r.secretFile); err != nil {
+		o.Password, err = auth.ReadSecret(r.secretFile)
+		if err != nil {
 			return o, fmt.Errorf("--secret-file: %w", err)
 		}
 	}

@@ -55,7 +55,8 @@ those files again when they change, and on SIGHUP.`,
 			signal.Ignore(syscall.SIGHUP)  // until the node has started, and takes it as an order to reload
 			lines := logging.NewQueue(cmd.ErrOrStderr())
 			defer lines.Flush()
-			if cfg.Logger, err = logging.New(lines, logFormat); err != nil {
+			cfg.Logger, err = logging.New(lines, logFormat)
+			if err != nil {
 				return fmt.Errorf("--log-format: %w", err)
 			}
 			lines.ReportTo(cfg.Logger)

@@ -26,7 +26,8 @@ type mergedMap struct {
 func (a *mapCache) set(m *cluster.Map) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.base = m; a.views == nil {
+	a.base = m
+	if a.views == nil {
 		a.views = map[cluster.GroupID]cluster.Group{}
 	}
 	a.invalidate()

@@ -68,7 +68,8 @@ func (s *server) fetchMap(ctx context.Context, n cluster.Node) {
 	var d *mapdiff.Difference
 	if own := s.published(); own.CurrentLevel() >= cluster.DifferenceLevel {
 		var err error
-		if d, err = callNode[*mapdiff.Difference](ctx, s, askTimeout, n, "difference", own.Version); err != nil {
+		d, err = callNode[*mapdiff.Difference](ctx, s, askTimeout, n, "difference", own.Version)
+		if err != nil {
 			return
 		}
 	}

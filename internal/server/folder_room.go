@@ -14,7 +14,8 @@ const roomRetry = time.Second
 // openStore opens the data folder, and waits for as long as its disk is too full for that.
 func (s *server) openStore(ctx context.Context, o store.Options) (err error) {
 	for told := false; ; told = true {
-		if s.store, s.saved, err = store.Open(s.cfg.Data, o); !vfs.NoRoom(err) {
+		s.store, s.saved, err = store.Open(s.cfg.Data, o)
+		if !vfs.NoRoom(err) {
 			return err
 		}
 		if !told {

@@ -76,7 +76,8 @@ func (s *server) Overview(ctx context.Context) (_ []byte, err error) {
 	if time.Now().After(c.until) {
 		m := s.cached()
 		// If this viewer left, the others would be told that every node is down.
-		if c.text, err = json.Marshal(s.lookAround(context.WithoutCancel(ctx), m)); err == nil {
+		c.text, err = json.Marshal(s.lookAround(context.WithoutCancel(ctx), m))
+		if err == nil {
 			c.until = time.Now().Add(idleInterval(m))
 		}
 	}

@@ -162,7 +162,8 @@ func (in *intake) whole(m *cluster.Map, g cluster.GroupID) *arrival {
 
 func (in *intake) discard() {
 	for _, a := range in.groups {
-		if a.loader.Close(); a.state != nil {
+		a.loader.Close()
+		if a.state != nil {
 			a.state.Close()
 		}
 	}

@@ -38,7 +38,8 @@ func (s *server) salvage(ctx context.Context, req SalvageRequest) (reply Salvage
 	if err != nil {
 		return reply, fmt.Errorf("nothing was changed: %w", err)
 	}
-	if reply.Lost, err = s.freezeAndSeal(ctx, lost, req.Gone); err != nil {
+	reply.Lost, err = s.freezeAndSeal(ctx, lost, req.Gone)
+	if err != nil {
 		return reply, fmt.Errorf("the salvage is unfinished, so run it again: %w", err)
 	}
 	reply.Status, err = s.status(ctx, none{})

@@ -25,7 +25,8 @@ func (c Config) security() (d security, err error) {
 	addrHost, _, _ := net.SplitHostPort(cmp.Or(c.AdvertiseAddr, c.Addr))
 	peerHost, _, _ := net.SplitHostPort(cmp.Or(c.AdvertisePeer, c.Peer))
 	files := access.Files{CA: c.TLSCA, Cert: c.TLSCert, Key: c.TLSKey, Users: c.Users}
-	if d.keys, err = access.Open(files, c.Logger, addrHost, peerHost); err != nil {
+	d.keys, err = access.Open(files, c.Logger, addrHost, peerHost)
+	if err != nil {
 		return d, err
 	}
 	if n := d.keys.Certs; n != nil {

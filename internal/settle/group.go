@@ -210,7 +210,8 @@ func (g *Group[T]) admit(now Time, r *Request[T]) Ticket {
 	if g.pending.len == 0 {
 		g.horizon = 0
 	}
-	if r.hasty = r.Deadline != 0 && r.Deadline < g.horizon; r.hasty {
+	r.hasty = r.Deadline != 0 && r.Deadline < g.horizon
+	if r.hasty {
 		g.alarm = min(g.alarm, r.Deadline)
 	}
 	if r.Lease != nil {

@@ -201,7 +201,8 @@ func (r *route) mostReplicasSilent() bool {
 		if p.fallback {
 			continue
 		}
-		if replicas++; p.Silent {
+		replicas++
+		if p.Silent {
 			silent++
 		}
 	}

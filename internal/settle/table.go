@@ -25,7 +25,8 @@ const keptSlots = 1024
 func (t *table[T]) get() *Request[T] {
 	if n := len(t.free) - 1; n >= 0 {
 		r := t.free[n]
-		if t.free = t.free[:n]; n > 1 {
+		t.free = t.free[:n]
+		if n > 1 {
 			prefetch.Object(t.free[n-2])
 		}
 		*r = Request[T]{slot: r.slot, Data: r.Data}
@@ -37,7 +38,8 @@ func (t *table[T]) get() *Request[T] {
 }
 
 func (t *table[T]) add(r *Request[T]) {
-	if r.prev = t.last; r.prev == nil {
+	r.prev = t.last
+	if r.prev == nil {
 		t.first = r
 	} else {
 		r.prev.next = r

@@ -149,7 +149,8 @@ func (s *Sender) Flush(src Source) (more bool) {
 	for _, t := range s.transfers {
 		again := t.cursor < t.next.Seq
 		due := again || !t.next.Last && len(t.inFlight) < s.windowOf(src, t)
-		if t.held = due && !s.laneHasRoom(t); t.held || !due {
+		t.held = due && !s.laneHasRoom(t)
+		if t.held || !due {
 			continue
 		}
 		if t.received == t.cursor {

@@ -160,7 +160,8 @@ func (t *Tx) increment(step command.Step) (int64, value.Kind) {
 	var n int64
 	if k.Present() {
 		var err error
-		if n, err = syntax.ParseInt(k.Value); err != nil {
+		n, err = syntax.ParseInt(k.Value)
+		if err != nil {
 			return 0, value.NotInteger
 		}
 	}

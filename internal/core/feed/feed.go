@@ -184,7 +184,8 @@ func (f *Feed) Read(buf []byte, p command.Page, size int) Page {
 			}
 			page, left = append(page, c...), left-1
 		}
-		if searched += len(b.changes); searched >= maxSearch {
+		searched += len(b.changes)
+		if searched >= maxSearch {
 			return page.end(Partial, b.end)
 		}
 	}

@@ -55,15 +55,18 @@ func (m *Monitor) sampleLane(p *peer) {
 		m.bestRateAged = m.elapsed
 	}
 	m.bestRate = max(m.bestRate, o.rate)
-	if o.full = o.queued && rate > 0 && !m.narrow(o, rate); o.full {
+	o.full = o.queued && rate > 0 && !m.narrow(o, rate)
+	if o.full {
 		p.data.excuse(m.now + m.ceiling/2)
 		p.pingNow = true
 	}
 
-	if o.still += passed; !o.queued || rate > 0 || p.silent {
+	o.still += passed
+	if !o.queued || rate > 0 || p.silent {
 		o.still = 0
 	}
-	if o.stuck = o.still >= stuckAfter+stuckTrips*p.least.value(); o.stuck {
+	o.stuck = o.still >= stuckAfter+stuckTrips*p.least.value()
+	if o.stuck {
 		p.data.stuckUntil = m.now + m.ceiling/2
 		p.pingNow = true
 	}

@@ -125,7 +125,8 @@ func (l *Loader) beginDelta(chunk []byte) (items []byte, err error) {
 	*s = State{mem: s.mem, entry: s.entry, keys: k, outcomes: s.outcomes, responses: s.responses, briefResponses: s.briefResponses}
 	s.keys.absent, s.keys.creations = absentKeys{}, creations{}
 	*l = Loader{state: s, delta: true}
-	if items, err = l.header(b[deltaSize+1:]); err != nil {
+	items, err = l.header(b[deltaSize+1:])
+	if err != nil {
 		return nil, err
 	}
 	if s.keys.version < k.version || k.salt != 0 && s.keys.salt != k.salt {

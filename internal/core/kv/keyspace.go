@@ -55,7 +55,8 @@ func (k *keyspace) find(key []byte, now int64) place {
 	p := place{hash: hashOf(key, k.salt)}
 	for r := range k.index.find(p.hash) {
 		if rec := k.records.at(r); bytes.Equal(rec.key(), key) {
-			if p.ref = r; rec.liveAt(now) {
+			p.ref = r
+			if rec.liveAt(now) {
 				p.live = rec
 			}
 			break

@@ -39,7 +39,8 @@ func (g *segment) home(h hash) int {
 }
 
 func (g *segment) next(i int) int {
-	if i++; i == g.size() {
+	i++
+	if i == g.size() {
 		return 0
 	}
 	return i

@@ -163,7 +163,8 @@ func (t *sumTree) after(pool uint64, now int64) int64 {
 func (t *sumTree) sumUpTo(pool uint64, deadline int64) (sum int64) {
 	for l := t.root; l != 0; {
 		n := t.at(l)
-		if l = n.left; n.upTo(pool, deadline) {
+		l = n.left
+		if n.upTo(pool, deadline) {
 			sum, l = sum+n.sum-t.sum(n.right), n.right
 		}
 	}

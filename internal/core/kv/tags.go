@@ -110,7 +110,8 @@ func (k *keyspace) hashesFrom(p command.Page) (hashes []hash, next hash) {
 		}
 	}
 	slices.Sort(hashes)
-	if hashes = slices.Compact(hashes); len(hashes) > count {
+	hashes = slices.Compact(hashes)
+	if len(hashes) > count {
 		return hashes[:count], hashes[count]
 	}
 	return hashes, next

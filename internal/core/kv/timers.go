@@ -61,7 +61,8 @@ func (t *timers) settle(i uint32, x timer) {
 				at, earliest = c, child
 			}
 		}
-		if t.set(i, earliest); at == i {
+		t.set(i, earliest)
+		if at == i {
 			return
 		}
 		i = at

@@ -143,7 +143,8 @@ func toNumber(a arguments) []any {
 	}
 	s := a.string(0)
 	a.step(numberSteps + len(s))
-	if s = strings.Trim(s, spaces); base == 16 {
+	s = strings.Trim(s, spaces)
+	if base == 16 {
 		s = strings.TrimPrefix(s, "0x")
 	}
 	n, err := strconv.ParseUint(s, base, 64)

@@ -54,7 +54,8 @@ func (f *frame) declareAll(variables []*variable, values []any) {
 func (t *thread) call(callee any, args []any) (results []any) {
 	fn, ok := callee.(*function)
 	if !ok {
-		if fn, ok = metamethod(callee, "__call").(*function); !ok {
+		fn, ok = metamethod(callee, "__call").(*function)
+		if !ok {
 			t.fail("attempt to call a %s value", typeName(callee))
 		}
 		args = append([]any{callee}, args...)

@@ -110,7 +110,8 @@ func (m *matcher) quantified(s int, class string, p, depth int) (end int) {
 	quantifier := m.pattern[p]
 	if quantifier == '-' {
 		for ; ; s++ {
-			if end = m.match(s, p+1, depth+1); end >= 0 || !m.accepts(class, s) {
+			end = m.match(s, p+1, depth+1)
+			if end >= 0 || !m.accepts(class, s) {
 				return end
 			}
 		}
@@ -133,7 +134,8 @@ func (m *matcher) open(c span, p, depth int) (end int) {
 		m.fail("too many captures")
 	}
 	m.spans = append(m.spans, c)
-	if end = m.match(c.start, p, depth+1); end < 0 {
+	end = m.match(c.start, p, depth+1)
+	if end < 0 {
 		m.spans = m.spans[:len(m.spans)-1]
 	}
 	return end
@@ -148,7 +150,8 @@ func (m *matcher) close(s, p, depth int) (end int) {
 		m.fail("invalid pattern capture")
 	}
 	m.spans[i].length = s - m.spans[i].start
-	if end = m.match(s, p, depth+1); end < 0 {
+	end = m.match(s, p, depth+1)
+	if end < 0 {
 		m.spans[i].length = unfinished
 	}
 	return end

@@ -225,7 +225,8 @@ func (c *compiler) genericFor(s *ast.GenericForStmt) statement {
 		iterator, state, control := nth(start, 0), nth(start, 1), nth(start, 2)
 		for {
 			values := f.call(iterator, []any{state, control})
-			if control = first(values); control == nil {
+			control = first(values)
+			if control == nil {
 				return goesOn
 			}
 			f.declareAll(variables, values)

@@ -39,7 +39,8 @@ func (e *Encoder) Frame() []byte { return e.c.buf }
 // Reset empties the frame, and lets go of its memory if that has grown large.
 func (e *Encoder) Reset() {
 	e.c.digest = 0
-	if e.c.buf = e.c.buf[:0]; cap(e.c.buf) > 8<<20 {
+	e.c.buf = e.c.buf[:0]
+	if cap(e.c.buf) > 8<<20 {
 		e.c.buf = nil
 	}
 }
@@ -107,7 +108,8 @@ func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int32 | ~int64](c *
 		return
 	}
 	x, n := binary.Uvarint(c.buf)
-	if *v = T(x); n <= 0 || uint64(*v) != x {
+	*v = T(x)
+	if n <= 0 || uint64(*v) != x {
 		c.require(false)
 		return
 	}
@@ -128,7 +130,8 @@ func flag(c *codec, v *bool) {
 	if *v {
 		b = 1
 	}
-	if number(c, &b); c.decoding {
+	number(c, &b)
+	if c.decoding {
 		*v = b != 0
 	}
 }
@@ -136,7 +139,8 @@ func flag(c *codec, v *bool) {
 // length handles the count of things that each take at least size bytes.
 func length(c *codec, n, size int) int {
 	count := uint64(n)
-	if number(c, &count); c.decoding && count > uint64(len(c.buf)/size) {
+	number(c, &count)
+	if c.decoding && count > uint64(len(c.buf)/size) {
 		c.require(false)
 		return 0
 	}

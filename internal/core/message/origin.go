@@ -270,7 +270,8 @@ func (*Read) kind() kind { return kindRead }
 func (r *Read) fields(c *codec) {
 	number(c, &r.Stream)
 	number(c, &r.Serial)
-	if blob(c, &r.Queries); c.decoding {
+	blob(c, &r.Queries)
+	if c.decoding {
 		for q := range r.Queries.All() {
 			c.require(command.Query(q).Valid())
 		}
@@ -356,7 +357,8 @@ func (p Pack) With(fill func([]byte) []byte) Pack {
 func (p Pack) Cut(n int) (first, rest Pack) {
 	end := 0
 	for s := range p.All() {
-		if end += 4 + len(s); n == 1 {
+		end += 4 + len(s)
+		if n == 1 {
 			return p[:end], p[end:]
 		}
 		n--

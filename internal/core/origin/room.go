@@ -48,7 +48,8 @@ func (q *roomQueue) removeIf(leaves func(*request.Request) bool, then func(*requ
 }
 
 func (q *roomQueue) forget(req *request.Request) {
-	if q.sources[req.Source]--; q.sources[req.Source] == 0 {
+	q.sources[req.Source]--
+	if q.sources[req.Source] == 0 {
 		delete(q.sources, req.Source)
 	}
 }

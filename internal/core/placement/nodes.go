@@ -31,7 +31,8 @@ func Found(name string, nodes []cluster.Node, groups, replicas int) (*cluster.Ma
 			return nil, fmt.Errorf("the nodes at %s and %s are both named %q; give each a --name of its own", twin.Peer, n.Peer, n.Name)
 		}
 		var err error
-		if m, err = Enrol(m, n); err != nil {
+		m, err = Enrol(m, n)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -67,7 +67,8 @@ func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Se
 		s.Doubt.Blank = s.Doubt.Blank || doubt.Blank
 		return s
 	}
-	if g.Forget(id); doubt.Trusted() {
+	g.Forget(id)
+	if doubt.Trusted() {
 		return nil
 	}
 	g.electors = slices.DeleteFunc(g.electors, func(elector cluster.ReplicaID) bool { return elector == id })

@@ -143,7 +143,8 @@ func (b *buyer) learn(args []string, result []history.Item) {
 		if seat >= seats || i >= len(result) || result[i].Type != history.BulkType {
 			continue
 		}
-		if b.values[seat] = result[i].Text; args[0] == "GETV" && len(result) > 1 {
+		b.values[seat] = result[i].Text
+		if args[0] == "GETV" && len(result) > 1 {
 			b.version[seat] = result[1].Int
 		}
 	}

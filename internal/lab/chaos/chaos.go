@@ -88,10 +88,12 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	}
 
 	fmt.Fprintln(cfg.Progress, "checking the history")
-	if result.Report, err = check.Files([]string{result.History}, cfg.Check); err == nil {
+	result.Report, err = check.Files([]string{result.History}, cfg.Check)
+	if err == nil {
 		err = result.Report.Err()
 	}
-	if err = errors.Join(trouble, err); err == nil {
+	err = errors.Join(trouble, err)
+	if err == nil {
 		err = r.removeData()
 	}
 	return result, err
@@ -110,7 +112,8 @@ type run struct {
 func start(ctx context.Context, cfg Config) (_ *run, err error) {
 	r := &run{Config: cfg, network: NewNetwork()}
 	cfg.Cluster.Advertise, cfg.Cluster.NodeBinary = r.network.front, cfg.UpgradeFrom
-	if r.cluster, err = local.Start(ctx, cfg.Cluster); err != nil {
+	r.cluster, err = local.Start(ctx, cfg.Cluster)
+	if err != nil {
 		r.network.Close()
 		return nil, err
 	}

@@ -53,7 +53,8 @@ func (c *conn) exchange(ops ...*history.Op) bool {
 				reply, err = readReply(c.replies)
 			}
 		}
-		if op.Return = history.Now(); err == nil {
+		op.Return = history.Now()
+		if err == nil {
 			interpret(op, reply)
 		}
 		c.load.record(op)
@@ -215,18 +216,21 @@ func interpret(op *history.Op, reply any) {
 	var ok bool
 	if err, isError := reply.(error); isError && !strings.Contains(err.Error(), "not an integer") {
 		word, _, _ := strings.Cut(err.Error(), " ")
-		if op.Answer, ok = namedErrors[word]; !ok {
+		op.Answer, ok = namedErrors[word]
+		if !ok {
 			op.Answer, op.Reason = history.Failed, err.Error()
 		}
 		return
 	}
 	if op.Form == history.Plain {
-		if op.Answer, op.Result = history.Committed, items(reply); op.IsRead() {
+		op.Answer, op.Result = history.Committed, items(reply)
+		if op.IsRead() {
 			op.Answer = history.Served
 		}
 		return
 	}
-	if op.Answer, ok = verdicts[text(reply, 0)]; !ok {
+	op.Answer, ok = verdicts[text(reply, 0)]
+	if !ok {
 		op.Answer, op.Reason = history.Failed, fmt.Sprint("malformed ", reply)
 	} else if op.Answer != history.Committed {
 		op.Reason = text(reply, 1)

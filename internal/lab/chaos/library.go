@@ -52,7 +52,8 @@ func (b *libraryBuyer) read(args []string) {
 		args[0] = "GET"
 		found[0], err = b.client.Get(ctx, args[1])
 	}
-	if op.Return = history.Now(); err == nil {
+	op.Return = history.Now()
+	if err == nil {
 		op.Answer, op.Result = history.Served, readResult(args[0], found)
 		b.learn(args, op.Result)
 	}
@@ -89,8 +90,11 @@ func (b *libraryBuyer) write(args []string) {
 	var o client.Outcome
 	if b.IntN(2) == 0 {
 		o = do()
-	} else if o = do(client.Once()); o.Status == client.NotApplied && b.IntN(2) == 0 {
-		o = do(client.WithFreshID(o.ID))
+	} else {
+		o = do(client.Once())
+		if o.Status == client.NotApplied && b.IntN(2) == 0 {
+			o = do(client.WithFreshID(o.ID))
+		}
 	}
 
 	key, id := keyOf(args), o.ID

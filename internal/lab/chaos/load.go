@@ -107,7 +107,8 @@ func (l *load) record(op *history.Op) {
 		}
 	}
 	l.history.Record(&recorded)
-	if l.answers[op.Answer].Add(1); op.Answer == history.Failed {
+	l.answers[op.Answer].Add(1)
+	if op.Answer == history.Failed {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		word, _, _ := strings.Cut(op.Reason, " ")
@@ -133,7 +134,8 @@ func (l *load) tally() map[string]int {
 func (l *load) settle(ctx context.Context) error {
 	l.stopping.Store(true)
 	timer := time.AfterFunc(recoveryTimeout, l.abort)
-	if l.buyers.Wait(); !timer.Stop() {
+	l.buyers.Wait()
+	if !timer.Stop() {
 		return fmt.Errorf("requests were still open %v after the last fault", recoveryTimeout)
 	}
 	return ctx.Err()

@@ -59,7 +59,8 @@ func (r *run) takeSteps(ctx context.Context, rng *rand.Rand, steps []history.Cha
 		c := steps[0]
 		c.ID = history.ID(client.NewID())
 		for failFast := rng.IntN(2) == 0; c.Answer != history.Committed && c.Answer != history.NotApplied; failFast = false {
-			if c = r.submit(ctx, rng, c, failFast); ctx.Err() != nil {
+			c = r.submit(ctx, rng, c, failFast)
+			if ctx.Err() != nil {
 				return fmt.Errorf("a membership change got no definite answer: %v", c)
 			}
 		}

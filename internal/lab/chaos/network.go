@@ -192,7 +192,8 @@ func (n *Network) pipe(dst, src net.Conn, l Link) {
 		}
 	}()
 	for c := range chunks {
-		if time.Sleep(time.Until(c.due)); n.open(l) {
+		time.Sleep(time.Until(c.due))
+		if n.open(l) {
 			n.write(dst, c.data, l)
 		}
 	}

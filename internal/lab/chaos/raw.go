@@ -111,7 +111,8 @@ func (r *rawBuyer) settle(first *history.Op) {
 		if op != first {
 			sleep.For(r.ctx, between(r.Rand, 0, 2*beat))
 		}
-		if op = r.followUp(first, fence); op.Form == history.Resendable {
+		op = r.followUp(first, fence)
+		if op.Form == history.Resendable {
 			fence = 0
 		}
 		r.move().exchange(op)
@@ -172,7 +173,8 @@ func (r *rawBuyer) recall() {
 	r.memory = nil
 	op := &history.Op{Form: history.Cancel, ID: m.ID, Args: []string{keyOf(m.Args)}}
 	if m.Answer == history.Committed {
-		if op = r.followUp(m, m.Position.Term); r.IntN(4) == 0 {
+		op = r.followUp(m, m.Position.Term)
+		if r.IntN(4) == 0 {
 			op = &history.Op{Form: history.Resendable, ID: m.ID, Args: []string{"SET", keyOf(m.Args), r.value()}}
 		}
 	}

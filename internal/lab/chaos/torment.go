@@ -87,8 +87,11 @@ func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[st
 		episode := func() error { return r.episode(ctx, strikes) }
 		if slices.ContainsFunc(strikes, func(s *strike) bool { return s.byHand }) {
 			err = r.withoutController(ctx, episode)
-		} else if err = episode(); err == nil {
-			err = r.noteMembers(ctx, names(r.cluster.Nodes()))
+		} else {
+			err = episode()
+			if err == nil {
+				err = r.noteMembers(ctx, names(r.cluster.Nodes()))
+			}
 		}
 		err = errors.Join(err, r.withinDisk(), ctx.Err())
 		r.logf("healed; %.0f operations a second so far", float64(l.answered())/time.Since(r.began).Seconds())

@@ -83,7 +83,8 @@ func (j *judge) follow(then, now history.Members, changes []change) {
 	got, want := roles(then), roles(now)
 	story := then.String()
 	for _, c := range changes {
-		if story += "\n" + c.String(); slices.Contains(unsure, c.Node) {
+		story += "\n" + c.String()
+		if slices.Contains(unsure, c.Node) {
 			continue
 		}
 		j.saw(Membership, 1)
@@ -91,7 +92,8 @@ func (j *judge) follow(then, now history.Members, changes []change) {
 			continue
 		}
 		next, ok := got[c.Node].after(c.Step)
-		if got[c.Node] = next; !ok {
+		got[c.Node] = next
+		if !ok {
 			j.fail(Membership, "a change was committed that could not be made:\n%s", story)
 		}
 	}

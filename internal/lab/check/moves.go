@@ -57,7 +57,8 @@ func rank(moves []*move) {
 		m.start = now
 	}
 	for _, m := range byReturn {
-		if m.end = now; m.ret == never {
+		m.end = now
+		if m.ret == never {
 			m.end = endless
 		}
 	}

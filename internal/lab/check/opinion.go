@@ -99,7 +99,8 @@ func (a *action) on(i int) *action {
 			part.updates = append(part.updates, u)
 		}
 	}
-	if part.least, part.most = len(part.tests), len(part.tests); part.tests == nil && part.updates == nil {
+	part.least, part.most = len(part.tests), len(part.tests)
+	if part.tests == nil && part.updates == nil {
 		return nil
 	}
 	return part

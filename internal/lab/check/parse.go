@@ -111,7 +111,8 @@ func (p *parser) read(verb string) {
 		p.observe(ttlTest(p.key(), p.intResult(0), unit(verb)))
 	case "GETV":
 		t := p.valueTest(p.key(), 0)
-		if p.observe(t); t.kind == isValue {
+		p.observe(t)
+		if t.kind == isValue {
 			p.observe(test{key: t.key, kind: isVersion, n: p.intResult(1)})
 			p.observe(ttlTest(t.key, p.intResult(2), 1))
 		} else if len(p.result) > 1 && p.result[1].Int < 0 {
@@ -143,7 +144,8 @@ func (p *parser) options(puts []update) {
 			case "KEEPTTL":
 				u.kind = replace
 			case "EX", "PX":
-				if u.n = puts[0].n; i == 0 {
+				u.n = puts[0].n
+				if i == 0 {
 					u.n = p.int() * unit(word)
 				}
 			default:
@@ -266,7 +268,8 @@ func (p *parser) guarded(tests []test, updates ...update) {
 
 // counted is a write whose result tells what the key held before.
 func (p *parser) counted(before test, u update) {
-	if p.updates = []update{u}; !p.open {
+	p.updates = []update{u}
+	if !p.open {
 		p.observe(before)
 	}
 }

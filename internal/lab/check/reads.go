@@ -95,7 +95,8 @@ func (w *witness) firstCut(e *event, at span, in window) int {
 		if next < 0 {
 			return -1
 		}
-		if agreed++; next > cut {
+		agreed++
+		if next > cut {
 			cut, agreed = next, 1
 		}
 	}

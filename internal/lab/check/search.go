@@ -99,7 +99,8 @@ func (s *slot) search(keys []int, given []*move, ordered bool) *failure {
 		case stuck == nil:
 			stuck = &failure{deepest: sr.deepest, left: unmade(sr.deepest, open)}
 		}
-		if stuck.undecided = sr.budget < 0 || len(path) > 1 && len(open) > longest; stuck.undecided || len(path) == 1 {
+		stuck.undecided = sr.budget < 0 || len(path) > 1 && len(open) > longest
+		if stuck.undecided || len(path) == 1 {
 			return stuck
 		}
 		path, back = path[:max(len(path)-back, 1)], 2*back
@@ -129,7 +130,8 @@ func (sr *searcher) run(from *world, moves []*move, horizon int) {
 	moments := make([]moment, 0, 2*len(moves))
 	var late []int
 	for id, m := range moves {
-		if moments = append(moments, moment{m.start, 0, id}); m.end < horizon {
+		moments = append(moments, moment{m.start, 0, id})
+		if m.end < horizon {
 			moments = append(moments, moment{m.end, 1, id})
 		} else {
 			late = append(late, id)
@@ -164,7 +166,8 @@ func (sr *searcher) step(w *world, m *move) *world {
 	if w.over {
 		return w
 	}
-	if sr.budget--; sr.budget < 0 {
+	sr.budget--
+	if sr.budget < 0 {
 		return &world{over: true}
 	}
 	if m == nil {

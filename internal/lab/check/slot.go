@@ -118,12 +118,16 @@ func (s *slot) add(e *event) {
 	var result []history.Item
 	if e.answer == nil {
 		s.report.Open++
-	} else if result = e.answer.Result; len(result) == 0 {
-		s.fail(Record, "an answer without its result:\n%v", e)
-		return
+	} else {
+		result = e.answer.Result
+		if len(result) == 0 {
+			s.fail(Record, "an answer without its result:\n%v", e)
+			return
+		}
 	}
 	var err error
-	if e.action, err = parse(e.op.Args, result, s.number); err != nil {
+	e.action, err = parse(e.op.Args, result, s.number)
+	if err != nil {
 		s.fail(Record, "%v:\n%v", err, e)
 		return
 	}

@@ -42,7 +42,8 @@ func (s *slot) witness(clusters []*cluster) {
 			w.writes = append(w.writes, e)
 		}
 		if e.ordered {
-			if e.follows = last[e.op.Conn]; e.follows != nil {
+			e.follows = last[e.op.Conn]
+			if e.follows != nil {
 				e.follows.precedes = e
 			}
 			last[e.op.Conn] = e

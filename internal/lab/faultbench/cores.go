@@ -36,7 +36,8 @@ func shareCores(t *trial, victim *local.Node) (undo func() error, err error) {
 	}
 	for _, core := range t.coresOf(victim) {
 		loop := exec.CommandContext(t.ctx, "sh", "-c", busyLoop)
-		if err = loop.Start(); err == nil {
+		err = loop.Start()
+		if err == nil {
 			loops = append(loops, loop)
 			err = holdToCores(loop.Process.Pid, core)
 		}

@@ -78,7 +78,8 @@ func ParseKinds(args []string) (kinds []Kind, err error) {
 			k := Kind{s, s.name, s.length}
 			if hasLength {
 				k.label += "=" + length
-				if k.length, err = time.ParseDuration(length); err != nil || k.length <= 0 {
+				k.length, err = time.ParseDuration(length)
+				if err != nil || k.length <= 0 {
 					return nil, fmt.Errorf("%s: give a length as in %s=15s", arg, name)
 				}
 			}
@@ -102,7 +103,8 @@ func Run(ctx context.Context, cfg Config, kinds []Kind) (rows []*impact.Row, err
 		return nil, errors.New("give a positive --node-cores or --cores-each, not both")
 	}
 	if cores := cmp.Or(cfg.NodeCores, cfg.CoresEach*cfg.Cluster.Nodes); cores > 0 {
-		if cfg.nodeCores, err = setAsideCores(cores); err != nil {
+		cfg.nodeCores, err = setAsideCores(cores)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -11,12 +11,14 @@ const zones = 3
 
 // buildNetwork makes a host for the clients and one for each node. They take the zones in turn.
 func (t *trial) buildNetwork(nodes int) (err error) {
-	if t.network, err = netns.New(); err != nil {
+	t.network, err = netns.New()
+	if err != nil {
 		return err
 	}
 	hosts := make([]*netns.Host, 1+nodes)
 	for i := range hosts {
-		if hosts[i], err = t.network.Add(); err != nil {
+		hosts[i], err = t.network.Add()
+		if err != nil {
 			return err
 		}
 	}

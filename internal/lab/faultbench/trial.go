@@ -73,7 +73,8 @@ func (t *trial) start() (err error) {
 	shape.PrepareThread = t.prepareThread
 	ctx, cancel := context.WithTimeout(t.ctx, readyTimeout)
 	defer cancel()
-	if t.cluster, err = local.Start(ctx, shape); err != nil {
+	t.cluster, err = local.Start(ctx, shape)
+	if err != nil {
 		return err
 	}
 	workload := load.Defaults().Workload

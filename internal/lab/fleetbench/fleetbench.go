@@ -98,7 +98,8 @@ func (t *trial) printf(format string, args ...any) {
 func (t *trial) start(cfg local.Config) (err error) {
 	cfg.Dir, cfg.Binary, cfg.ExactTimers = t.dir, t.Server, t.ExactTimers
 	before := readCounters(local.Usage{})
-	if t.cluster, err = local.Start(t.ctx, cfg); err != nil {
+	t.cluster, err = local.Start(t.ctx, cfg)
+	if err != nil {
 		return err
 	}
 	t.printf("%d nodes, %d groups, ready: %s", cfg.Nodes, cfg.Groups, readCounters(t.cluster.Usage()).since(before))

@@ -42,12 +42,14 @@ func newOffsets(readings []Reading) (offsets, error) {
 	all := make(offsets, len(readings))
 	for i, r := range readings {
 		drift := (r.Heard - r.Asked) / maxDrift
-		if all[i] = (offset{r.Asked, r.Told - r.Heard - drift, r.Told - r.Asked}); i > 0 {
+		all[i] = (offset{r.Asked, r.Told - r.Heard - drift, r.Told - r.Asked})
+		if i > 0 {
 			all[i].narrow(all[i-1])
 		}
 	}
 	for i := len(all) - 2; i >= 0; i-- {
-		if all[i].narrow(all[i+1]); all[i].least > all[i].most {
+		all[i].narrow(all[i+1])
+		if all[i].least > all[i].most {
 			return nil, errDrift
 		}
 	}

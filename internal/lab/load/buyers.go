@@ -100,7 +100,8 @@ func (b *buyers) findRefund(o *order) bool {
 	start := b.rand.IntN(count)
 	for i := range count {
 		seat := first + (start+i)%count
-		if o.expected = b.sale.ledger.takeSale(seat); o.expected != absent {
+		o.expected = b.sale.ledger.takeSale(seat)
+		if o.expected != absent {
 			o.seats = oneSeat(seat)
 			return true
 		}

@@ -59,7 +59,8 @@ func (l *Latencies) buckets(visit func(micros, n int64)) {
 
 // Add adds all of other.
 func (l *Latencies) Add(other *Latencies) {
-	if l.never += other.never; other.finite > 0 {
+	l.never += other.never
+	if other.finite > 0 {
 		l.widen(other.min, other.max)
 		other.buckets(l.count)
 	}
@@ -134,7 +135,8 @@ func (l *Latencies) UnmarshalJSON(text []byte) error {
 	}
 	next := func() int64 {
 		v, n := binary.Uvarint(j.Histogram)
-		if j.Histogram = j.Histogram[max(n, 0):]; n <= 0 {
+		j.Histogram = j.Histogram[max(n, 0):]
+		if n <= 0 {
 			j.Histogram = nil
 		}
 		return int64(v)

@@ -119,7 +119,8 @@ func (t *sheet) countWrite(c *Call, took time.Duration) {
 			t.HoldsWon++
 		}
 	}
-	if t.ValuesSent += int64(c.seats.len()); c.kind == Confirm {
+	t.ValuesSent += int64(c.seats.len())
+	if c.kind == Confirm {
 		t.ValuesSent += int64(c.seats.len())
 	}
 }

@@ -116,7 +116,8 @@ func (s *Sale) stocks(block int) bool { return block%s.cfg.Parts == s.cfg.Part-1
 func (s *Sale) Run(ctx context.Context) error {
 	cfg, opens := &s.cfg, s.clock.now()
 	if !cfg.StartAt.IsZero() {
-		if opens = s.clock.moment(cfg.StartAt); opens < s.clock.now() {
+		opens = s.clock.moment(cfg.StartAt)
+		if opens < s.clock.now() {
 			return fmt.Errorf("the sale was ready %v after its start time; give a later one", (s.clock.now() - opens).Round(time.Millisecond))
 		}
 		sleep.For(ctx, opens-s.clock.now())

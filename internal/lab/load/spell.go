@@ -95,14 +95,16 @@ func (cmd *Command) spellTxn(word func(string), key, value func([]byte)) {
 		}
 		word("IF")
 		key(k)
-		if word(either(cmd.Kind == Hold, "ABSENT", "EQ")); cmd.Kind != Hold {
+		word(either(cmd.Kind == Hold, "ABSENT", "EQ"))
+		if cmd.Kind != Hold {
 			value(cmd.Expected[i])
 		}
 	}
 	word("THEN")
 	for i, k := range cmd.Keys {
 		word(either(cmd.Deletes(i), "DEL", "SET"))
-		if key(k); !cmd.Deletes(i) {
+		key(k)
+		if !cmd.Deletes(i) {
 			value(cmd.Values[i])
 			cmd.spellTTL(word)
 		}

@@ -42,7 +42,8 @@ func (l *timeline) glance(from, to moment) (recent *Tally, total Counts) {
 	defer l.mu.Unlock()
 	recent = new(Tally)
 	for i, t := range l.intervals {
-		if total.add(&t.Counts); l.index(from) <= i && i < l.index(to) {
+		total.add(&t.Counts)
+		if l.index(from) <= i && i < l.index(to) {
 			recent.add(t)
 		}
 	}

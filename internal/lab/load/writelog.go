@@ -62,7 +62,8 @@ func ReadWriteLog(path string) (writes []Write, err error) {
 		for i := range n {
 			var field string
 			field, rest, _ = strings.Cut(rest, ",")
-			if n[i], err = strconv.ParseInt(field, 10, 64); err != nil {
+			n[i], err = strconv.ParseInt(field, 10, 64)
+			if err != nil {
 				return nil, fmt.Errorf("%s: %q is not %s", path, line, writeLogHeader)
 			}
 		}

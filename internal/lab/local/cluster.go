@@ -73,7 +73,8 @@ func (c *Cluster) start(ctx context.Context) error {
 		c.chosen = c.cfg.chosenSettings() // now with the default election timeout
 	}
 	if c.cfg.Secure {
-		if c.keys, err = makeKeys(c.path("keys")); err != nil {
+		c.keys, err = makeKeys(c.path("keys"))
+		if err != nil {
 			return err
 		}
 	}
@@ -183,7 +184,8 @@ func (c *Cluster) enlist(s site) (n *Node, err error) {
 		cluster: c,
 	}
 	if c.cfg.Advertise != nil {
-		if n.AdvertisedAddr, n.AdvertisedPeer, err = c.cfg.Advertise(n); err != nil {
+		n.AdvertisedAddr, n.AdvertisedPeer, err = c.cfg.Advertise(n)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -84,11 +84,13 @@ func (cfg *Config) complete() (err error) {
 		return fmt.Errorf("%d nodes need %d ports, which do not fit between %d and 65535", cfg.Nodes, portsPerNode*cfg.Nodes, cfg.BasePort)
 	}
 	if cfg.Binary == "" {
-		if cfg.Binary, err = os.Executable(); err != nil {
+		cfg.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
-	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+	cfg.Dir, err = filepath.Abs(cfg.Dir)
+	if err != nil {
 		return err
 	}
 	return os.MkdirAll(cfg.Dir, 0o755)

@@ -61,8 +61,11 @@ func (c *Cluster) plan() (sites []site, resumed bool, err error) {
 	for i := range sites {
 		if port := c.cfg.BasePort + i; c.cfg.BasePort != 0 {
 			sites[i] = site{nodeName(i), loopback(port), loopback(port + len(sites)), loopback(port + 2*len(sites))}
-		} else if sites[i], err = c.freeSite(i); err != nil {
-			return nil, false, err
+		} else {
+			sites[i], err = c.freeSite(i)
+			if err != nil {
+				return nil, false, err
+			}
 		}
 	}
 	return sites, false, nil

@@ -129,7 +129,8 @@ func (c *Cluster) Status(ctx context.Context) (*cluster.Map, error) {
 			}
 		})
 	}
-	if wg.Wait(); newest == nil {
+	wg.Wait()
+	if newest == nil {
 		return nil, failed
 	}
 	return newest, nil

@@ -29,13 +29,15 @@ func ClaimPorts() (addrs [portsPerNode]string, claim io.Closer, err error) {
 	blocks := (portLimit(string(ephemeralRange)) - lowestPort) / blockSize
 	for _, block := range rand.Perm(blocks) {
 		first := lowestPort + block*blockSize
-		if claim, err = net.Listen("tcp", loopback(first)); err != nil {
+		claim, err = net.Listen("tcp", loopback(first))
+		if err != nil {
 			continue
 		}
 		for i := range addrs {
 			addrs[i] = loopback(first + 1 + i)
 		}
-		if err = checkFree(addrs[:]...); err == nil {
+		err = checkFree(addrs[:]...)
+		if err == nil {
 			return addrs, claim, nil
 		}
 		claim.Close()

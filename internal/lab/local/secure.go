@@ -55,13 +55,15 @@ func makeKeys(dir string) (k keys, err error) {
 	k.access = map[auth.Role]Access{}
 	for role := auth.Reader; role <= auth.Admin; role++ {
 		a := Access{ca, role.String(), filepath.Join(dir, role.String()+".secret")}
-		if k.access[role] = a; missing(a.SecretFile) {
+		k.access[role] = a
+		if missing(a.SecretFile) {
 			if err := auth.AddUser(users, a.User, role, a.SecretFile); err != nil {
 				return k, err
 			}
 		}
 	}
-	if k.tls, err = certs.Trust(ca); err != nil {
+	k.tls, err = certs.Trust(ca)
+	if err != nil {
 		return k, err
 	}
 	k.secret, err = auth.ReadSecret(k.access[auth.Reader].SecretFile)

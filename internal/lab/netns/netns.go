@@ -50,7 +50,8 @@ func (n *Network) Add() (*Host, error) {
 	router := fmt.Sprintf("127.77.%d.1", number)
 	h := &Host{IP: fmt.Sprintf("127.77.%d.2", number), port: fmt.Sprint("host", number)}
 	err := onOwnThread(func() (err error) {
-		if h.namespace, err = newNamespace(); err != nil {
+		h.namespace, err = newNamespace()
+		if err != nil {
 			return err
 		}
 		return configure()

@@ -29,7 +29,8 @@ type packet struct {
 
 func newRelay(table int) (r *relay, err error) {
 	r = &relay{name: fmt.Sprint("relay", table), table: table}
-	if r.device, err = openTUN(r.name); err != nil {
+	r.device, err = openTUN(r.name)
+	if err != nil {
 		return nil, fmt.Errorf("delay and loss need /dev/net/tun: %w", err)
 	}
 	r.impairment.Store(new(Impairment))

@@ -12,7 +12,8 @@ func (n *node) copyDisk() {
 // amnesia crashes n. If no other node is making up for a lost disk, n loses its own.
 func (s *sim) amnesia(n *node) func() {
 	others := s.othersForgetful(n)
-	if n.crash(s.chance(0.5)); !others && s.spare() {
+	n.crash(s.chance(0.5))
+	if !others && s.spare() {
 		s.spoilDisk(n)
 	}
 	return n.start
@@ -59,7 +60,8 @@ func (n *node) damage() {
 	n.forgetful, n.log = true, logEnd{}
 	for g := range n.image {
 		sh := &n.image[g]
-		if sh.reconcile(); sh.state.Replica == 0 || sh.state.Removed {
+		sh.reconcile()
+		if sh.state.Replica == 0 || sh.state.Removed {
 			continue
 		}
 		sh.state.Blank, sh.entries = true, slices.Clip(sh.entries[:n.s.rand.IntN(len(sh.entries)+1)])
@@ -88,7 +90,8 @@ func (s *sim) twoLostDisks() {
 	s.note("spell.two-lost-disks")
 	victims := shuffled(s.rand, s.nodes)[:2+s.rand.IntN(len(s.nodes)-1)]
 	for i, n := range victims {
-		if n.crash(s.chance(0.5)); i < 2 {
+		n.crash(s.chance(0.5))
+		if i < 2 {
 			s.spoilDisk(n)
 		}
 		n.startIn(s.between(0, s.settings.Grace/2))

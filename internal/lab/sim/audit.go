@@ -11,7 +11,8 @@ import (
 
 // audit holds an answer against the reference log, at the moment that it is given.
 func (s *sim) audit(c *call) {
-	if s.absorb(c.Items); s.trace != nil {
+	s.absorb(c.Items)
+	if s.trace != nil {
 		s.tracef("%v", c)
 	}
 	if c.Kind == request.Read {

@@ -126,7 +126,8 @@ func (c *call) arrive() {
 func (c *call) reply() {
 	s := c.node.s
 	s.after(s.clientLatency(), func() {
-		if c.returned = s.now; c.then != nil {
+		c.returned = s.now
+		if c.then != nil {
 			c.then(c)
 		}
 	})

@@ -92,7 +92,8 @@ func (d *drive) keep(records int) {
 // cutPower keeps any part of the work that was under way, and usually none.
 func (d *drive) cutPower() {
 	s := d.n.s
-	if d.lost = true; !d.n.diskStalled && s.chance(0.4) {
+	d.lost = true
+	if !d.n.diskStalled && s.chance(0.4) {
 		d.keep(s.rand.IntN(len(d.pending) + 1))
 		for _, dr := range d.drafts {
 			d.n.image[dr.Group].shelve(dr.snapshot)

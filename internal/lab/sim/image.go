@@ -42,7 +42,8 @@ func (sh *groupImage) record(r disk.Record) {
 		sh.entries = nil
 	}
 	r.State.Generation = max(r.State.Generation, sh.state.Generation)
-	if sh.state = r.State; sh.supersedes(sh.snapshot.SnapshotMeta) {
+	sh.state = r.State
+	if sh.supersedes(sh.snapshot.SnapshotMeta) {
 		sh.snapshot = snapshot{}
 	}
 	if len(r.Entries) == 0 {

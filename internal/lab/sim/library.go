@@ -138,7 +138,8 @@ func (l *library) hearLeader(from cluster.NodeID, view cluster.Group) {
 
 func (l *library) Finish(r *settle.Request[*clientCall]) {
 	e := r.Data
-	if e.returned, e.outcome = l.s.now, r.Outcome; e.then != nil {
+	e.returned, e.outcome = l.s.now, r.Outcome
+	if e.then != nil {
 		l.s.after(0, func() { e.then(e) })
 	}
 }

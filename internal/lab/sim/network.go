@@ -54,7 +54,8 @@ func (net *network) cut(from, to *node, dam bool) (mend func()) {
 	l := &net.links[from.id][to.id]
 	l.cuts, l.dam = l.cuts+1, dam
 	return func() {
-		if l.cuts--; l.cuts == 0 {
+		l.cuts--
+		if l.cuts == 0 {
 			for _, frame := range l.held {
 				net.send(from, to, message.Data, frame)
 			}

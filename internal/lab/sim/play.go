@@ -114,7 +114,8 @@ func (s *sim) conclude() {
 	s.await("every request to be answered", s.quiet)
 	s.await("removed replicas to go", func() bool { return s.whole() && !s.haunted() })
 	s.publish(1)
-	if s.pass(timeout); s.timeLagged {
+	s.pass(timeout)
+	if s.timeLagged {
 		s.pass(4 * timeout) // group time has leapt, and nodes without a replica hear of it late
 	}
 	first := len(s.calls)

@@ -25,14 +25,16 @@ func (s *sim) alternate(g cluster.GroupID) {
 	for i := range calls {
 		switch j := s.anyWrite(g); s.rand.IntN(4) {
 		case 0:
-			if calls[i] = newCall(j, history.Resendable, 0); s.chance(0.2) {
+			calls[i] = newCall(j, history.Resendable, 0)
+			if s.chance(0.2) {
 				s.send(s.anyNode(), newCall(j, pick(s.rand, history.Resendable, history.Cancel), 0), nil)
 			}
 		case 1:
 			j.id = outcome.ID{}
 			calls[i] = newCall(j, history.Plain, 0)
 		default:
-			if calls[i] = newCall(s.anyRead(g), history.Plain, 0); s.chance(0.1) {
+			calls[i] = newCall(s.anyRead(g), history.Plain, 0)
+			if s.chance(0.1) {
 				calls[i].Query.SetLimit(s.rand.IntN(32))
 			}
 		}
@@ -92,11 +94,13 @@ func (q *sequence) submit(p *process) {
 func (q *sequence) finished(c *call) bool {
 	if c.Skipped {
 		q.alone = q.alone || c.part == 0
-		if q.calls = append(q.calls, c); c.Kind == request.Read {
+		q.calls = append(q.calls, c)
+		if c.Kind == request.Read {
 			c.Query.SetLimit(command.MaxReply)
 		}
 	}
-	if q.running--; q.running == 0 && len(q.calls) > 0 {
+	q.running--
+	if q.running == 0 && len(q.calls) > 0 {
 		c.node.do(func(*host.Host) { q.submit(c.node.process) })
 	}
 	return !c.Skipped

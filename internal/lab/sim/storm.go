@@ -193,7 +193,8 @@ func (s *sim) fray(n *node) func() {
 	var mends []func()
 	for _, other := range shuffled(s.rand, s.nodes)[:1+s.rand.IntN(len(s.nodes))] {
 		ends := shuffled(s.rand, []*node{n, other})
-		if mends = append(mends, s.sever(ends[:1], ends[1:])); s.chance(0.5) {
+		mends = append(mends, s.sever(ends[:1], ends[1:]))
+		if s.chance(0.5) {
 			mends = append(mends, s.sever(ends[1:], ends[:1]))
 		}
 	}

@@ -112,7 +112,8 @@ func (q Query) Keys() iter.Seq[[]byte] {
 		}
 		for rest := []byte(q[q.keysAt():]); len(rest) > 0; {
 			var key []byte
-			if key, rest, _ = cutBytes(rest); !yield(key) {
+			key, rest, _ = cutBytes(rest)
+			if !yield(key) {
 				return
 			}
 		}
@@ -204,7 +205,8 @@ func (s Items) All() iter.Seq[Item] {
 			if it.Version == 0 {
 				it.TTL, it.NextVersion = 0, fields[1]
 			}
-			if it.Value, rest, _ = cutBytes(rest); !yield(it) {
+			it.Value, rest, _ = cutBytes(rest)
+			if !yield(it) {
 				return
 			}
 		}

@@ -78,7 +78,8 @@ func (w Write) Parts() iter.Seq2[int, Part] {
 	return func(yield func(int, Part) bool) {
 		for i, rest := 0, []byte(w.sequence()[partsAt:]); len(rest) > 0; i++ {
 			var p Part
-			if p, rest, _ = cutPart(rest); !yield(i, p) {
+			p, rest, _ = cutPart(rest)
+			if !yield(i, p) {
 				return
 			}
 		}
@@ -104,7 +105,8 @@ func (w Write) validSequence() bool {
 	n := 0
 	for rest := []byte(w[partsAt:]); len(rest) > 0; n++ {
 		var p Part
-		if p, rest, _ = cutPart(rest); !p.valid() {
+		p, rest, _ = cutPart(rest)
+		if !p.valid() {
 			return false
 		}
 	}

@@ -190,7 +190,8 @@ func (w Write) Steps() iter.Seq[Step] {
 	return func(yield func(Step) bool) {
 		for rest := []byte(w[2:]); len(rest) > 0; {
 			var s Step
-			if s, rest, _ = cutStep(rest); !yield(s) {
+			s, rest, _ = cutStep(rest)
+			if !yield(s) {
 				return
 			}
 		}
@@ -265,14 +266,17 @@ func validSteps(b []byte) bool {
 
 func cutStep(b []byte) (s Step, rest []byte, ok bool) {
 	s.Op = Op(b[0])
-	if s.Key, rest, ok = cutBytes(b[1:]); !ok {
+	s.Key, rest, ok = cutBytes(b[1:])
+	if !ok {
 		return s, nil, false
 	}
-	if s.Value, rest, ok = cutBytes(rest); !ok {
+	s.Value, rest, ok = cutBytes(rest)
+	if !ok {
 		return s, nil, false
 	}
 	var n int
-	if s.N, n = binary.Varint(rest); n <= 0 {
+	s.N, n = binary.Varint(rest)
+	if n <= 0 {
 		return s, nil, false
 	}
 	return s, rest[n:], true

@@ -116,7 +116,8 @@ func choose[T comparable](choice *T, v T) bool {
 // ParseGetEx reads the option of GETEX key [EX s | PX ms | EXAT s | PXAT ms | PERSIST].
 func ParseGetEx(args [][]byte) (o ExpiryOption, err error) {
 	for words, ok := args[2:], true; len(words) > 0; {
-		if words, ok = o.cut(words); !ok || o.Expiry == KeepTTL {
+		words, ok = o.cut(words)
+		if !ok || o.Expiry == KeepTTL {
 			return o, ErrSyntax
 		}
 	}

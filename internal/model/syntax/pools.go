@@ -30,10 +30,12 @@ func cutReserve(name []byte, words [][]byte) (s command.Step, rest [][]byte, err
 	if len(r.Token) > command.MaxToken {
 		return s, nil, errTokenTooLarge
 	}
-	if s.N, err = ParseInt(words[2]); err != nil || s.N < 1 {
+	s.N, err = ParseInt(words[2])
+	if err != nil || s.N < 1 {
 		return s, nil, Failure("ERR the number of units must be a positive integer")
 	}
-	if r.TTL, err = parseTime(name, words[4], Milliseconds, 1); err != nil {
+	r.TTL, err = parseTime(name, words[4], Milliseconds, 1)
+	if err != nil {
 		return s, nil, err
 	}
 	if len(rest) >= 2 && Is(rest[0], "limit") {

@@ -149,7 +149,8 @@ func AddUser(path, name string, role Role, secretPath string) error {
 // ReadSecret reads a file that [AddUser] wrote.
 func ReadSecret(path string) (string, error) {
 	text, err := textfile.Read(path)
-	if text = bytes.TrimSpace(text); err == nil && len(text) == 0 {
+	text = bytes.TrimSpace(text)
+	if err == nil && len(text) == 0 {
 		err = fmt.Errorf("%s is empty; 'verdict user' makes a secret", path)
 	}
 	return string(text), err

@@ -82,7 +82,8 @@ func vet(pair tls.Certificate, roots *x509.CertPool, hosts []string) (expires ti
 	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		o.KeyUsages = []x509.ExtKeyUsage{usage}
-		if chains, err = pair.Leaf.Verify(o); err != nil {
+		chains, err = pair.Leaf.Verify(o)
+		if err != nil {
 			return expires, err
 		}
 	}

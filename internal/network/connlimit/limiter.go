@@ -32,7 +32,8 @@ func (l *Limiter) Enter(c io.Closer) (leave func()) {
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.conns.Remove(seat); timer != nil {
+		l.conns.Remove(seat)
+		if timer != nil {
 			timer.Stop()
 		}
 	}

@@ -95,7 +95,8 @@ func AdminAny(ctx context.Context, addrs []string, o Options, verb string, arg f
 		if next < len(addrs) {
 			go func(index int, earlier []string) {
 				g := adminGreeting{index: index}
-				if g.socket, g.err = open(ctx, addrs[index], &o); g.err == nil && len(earlier) > 0 {
+				g.socket, g.err = open(ctx, addrs[index], &o)
+				if g.err == nil && len(earlier) > 0 {
 					g.listed, g.err = g.socket.listedAmong(ctx, o.Names, earlier)
 				}
 				greetings <- g
@@ -108,7 +109,8 @@ func AdminAny(ctx context.Context, addrs []string, o Options, verb string, arg f
 		select {
 		case <-tooLong:
 		case <-waited:
-			if waited, anyCluster = nil, verb == "status"; !anyCluster && len(ready) > 0 {
+			waited, anyCluster = nil, verb == "status"
+			if !anyCluster && len(ready) > 0 {
 				return nil, doubt()
 			}
 		case g := <-greetings:

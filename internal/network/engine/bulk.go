@@ -67,7 +67,8 @@ func (c *conn) watchUpload(now settle.Time) int {
 		return 0
 	}
 	left := c.written.Load() - int64(rawsocket.Unacknowledged(c.socket.Conn))
-	if left = min(left, oldest.end); left > c.left {
+	left = min(left, oldest.end)
+	if left > c.left {
 		c.left = left
 		c.moved.Store(int64(now))
 		c.node.uploaded = now

@@ -30,7 +30,8 @@ const (
 // note records a reply that took so long, while so many were owed.
 func (p *pace) note(owed int, took time.Duration) {
 	// Falling faster than it rises, it follows the quicker replies and forgets a failover.
-	if took = min(took, 2*lingerShare*mostLinger); took < p.reply {
+	took = min(took, 2*lingerShare*mostLinger)
+	if took < p.reply {
 		p.reply += (took - p.reply) / 2
 	} else {
 		p.reply += (took - p.reply) / 8

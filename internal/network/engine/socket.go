@@ -208,7 +208,8 @@ func (s *socket) converse(ctx context.Context, commands ...[]string) (last resp.
 		if err != nil {
 			return last, err
 		}
-		if last = reply.Next(); last.IsError() {
+		last = reply.Next()
+		if last.IsError() {
 			return last, ServerError(last.Text)
 		}
 	}

@@ -35,7 +35,8 @@ func (p *Parser) inline(args [][]byte, buf []byte) ([][]byte, int, error) {
 		if !ok {
 			return args, 0, ProtocolError("unbalanced quotes in an inline command")
 		}
-		if total += len(word); total > p.MaxBytes || len(args) == p.MaxArgs {
+		total += len(word)
+		if total > p.MaxBytes || len(args) == p.MaxArgs {
 			return args, end + 1, ErrTooLarge
 		}
 		args, line = append(args, word), bytes.TrimLeft(rest, blanks)

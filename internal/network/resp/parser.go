@@ -57,7 +57,8 @@ func (p *Parser) Next(args [][]byte, buf []byte) (_ [][]byte, n int, err error) 
 	switch {
 	case p.skipLine:
 		n = bytes.IndexByte(buf, '\n') + 1
-		if p.skipLine = n == 0; p.skipLine {
+		p.skipLine = n == 0
+		if p.skipLine {
 			n = len(buf)
 		}
 	case p.skipArgs > 0 || p.skipBytes > 0:
@@ -89,7 +90,8 @@ func (p *Parser) array(args [][]byte, buf []byte) ([][]byte, int, error) {
 			return args, 0, err
 		}
 		at += n
-		if total += size; total > p.MaxBytes {
+		total += size
+		if total > p.MaxBytes {
 			p.skipArgs, p.skipBytes = count-1, size+2
 			return args, at, ErrTooLarge
 		}

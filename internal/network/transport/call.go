@@ -85,7 +85,8 @@ func (c *conn) exchange(verb string, body []byte) (failure, reply []byte, err er
 
 // readPair reads a short text and then a body of at most limit bytes.
 func (c *conn) readPair(limit int) (text, body []byte, err error) {
-	if text, err = readFrame(c, nil, maxText); err == nil {
+	text, err = readFrame(c, nil, maxText)
+	if err == nil {
 		body, err = readFrame(c, nil, limit)
 	}
 	return text, body, err
@@ -133,7 +134,8 @@ func (t *Transport) answer(c *conn, leave func()) error {
 func (t *Transport) answerOne(ctx context.Context, c *conn, verb, body []byte) (err error) {
 	ctx = context.WithValue(ctx, callerKey{}, c.preamble)
 	var failure, reply []byte
-	if err = t.Vet(ctx); err == nil && len(verb) > 0 { // see passesLargePackets
+	err = t.Vet(ctx)
+	if err == nil && len(verb) > 0 { // see passesLargePackets
 		reply, err = t.cfg.Serve(ctx, string(verb), body)
 	}
 	if err != nil {

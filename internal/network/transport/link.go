@@ -105,7 +105,8 @@ func (l *link) send(parts [][]byte) {
 	l.taken += uint64(sizeOf(pieces))
 	sent := 0
 	if l.out != nil && !l.out.preamble.TLS && !l.out.flushing && !l.out.tcp.small() {
-		if sent = l.out.tcp.Offer(pieces...); sent == sizeOf(pieces) {
+		sent = l.out.tcp.Offer(pieces...)
+		if sent == sizeOf(pieces) {
 			return
 		}
 	}
@@ -167,7 +168,8 @@ func (out *outbound) writeInSteps(batch []byte) error {
 func (l *link) backlog() (taken uint64, waiting int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if waiting = l.waiting(); waiting < leastBacklog || l.stalled() {
+	waiting = l.waiting()
+	if waiting < leastBacklog || l.stalled() {
 		waiting = 0
 	}
 	return l.taken, waiting

@@ -20,7 +20,8 @@ func (s sheet) counter(name, help string, v float64, labels ...string) {
 func (s sheet) histogram(name, help string, h tally.Histogram, labels ...string) {
 	buckets, total := map[float64]uint64{}, uint64(0)
 	for i, n := range h.Counts {
-		if total += n; i < tally.Bounds {
+		total += n
+		if i < tally.Bounds {
 			buckets[float64(tally.Bound(i))/1e9] = total // Seconds would round twice
 		}
 	}

@@ -153,7 +153,8 @@ func (k *call) closeBundle() {
 	}
 	r.Query.SetLimit(k.reserve)
 	class := answerClass(k.reserve)
-	if b.answer, _ = answerPools[class].Get().(*command.Items); b.answer == nil {
+	b.answer, _ = answerPools[class].Get().(*command.Items)
+	if b.answer == nil {
 		b.answer = new(make(command.Items, 0, minGuess<<class))
 	}
 	b.own, r.Items = r.Items, *b.answer

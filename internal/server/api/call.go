@@ -230,7 +230,8 @@ func (q *callQueue) push(k *call) {
 
 func (q *callQueue) pop() *call {
 	k := q.head
-	if q.head = k.nextInQueue; q.head == nil {
+	q.head = k.nextInQueue
+	if q.head == nil {
 		q.tail = nil
 	}
 	if q.passed == k {

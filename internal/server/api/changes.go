@@ -119,7 +119,8 @@ func (f *follower) parseOptions(words [][]byte) (err error) {
 		case syntax.Is(words[0], "block") && more:
 			var ms int64
 			ms, err = parseBelow(words[1], 1<<62)
-			if f.block, words = maxBlock, words[2:]; ms > 0 && ms < maxBlock.Milliseconds() {
+			f.block, words = maxBlock, words[2:]
+			if ms > 0 && ms < maxBlock.Milliseconds() {
 				f.block = time.Duration(ms) * time.Millisecond
 			}
 		default:
@@ -142,7 +143,8 @@ func (f *follower) run() (page feed.Page, served bool) {
 	end := time.Now().Add(f.block)
 	for known := false; ; known = true {
 		if f.block > 0 {
-			if page = f.server.tails.await(f, end, known); page != nil {
+			page = f.server.tails.await(f, end, known)
+			if page != nil {
 				return page, true
 			}
 		}

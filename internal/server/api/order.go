@@ -70,7 +70,8 @@ func (o *slotOrder) enter(k *call) bool {
 	if l.open {
 		l.running++
 	} else {
-		if k.weight = k.cost; !k.fitsSequence() {
+		k.weight = k.cost
+		if !k.fitsSequence() {
 			k.weight += aloneWeight
 		}
 		o.backlog += k.weight
@@ -99,7 +100,8 @@ func (o *slotOrder) leave(k *call) (next round) {
 		return next
 	}
 	if l.running == 0 && l.head.state != truncated {
-		if next = l.releaseSequence(); next.n == 0 {
+		next = l.releaseSequence()
+		if next.n == 0 {
 			next = l.releaseAlike()
 		}
 	}

@@ -122,7 +122,8 @@ func (p *pipeline) run(l round) {
 	case l.sequence:
 		parts := make([]*request.Request, 0, l.n)
 		for k := range l.calls {
-			if parts = k.begin(parts); k.kind() != request.Write {
+			parts = k.begin(parts)
+			if k.kind() != request.Write {
 				k.request().Query.SetLimit(k.reserve)
 			}
 		}

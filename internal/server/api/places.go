@@ -87,7 +87,8 @@ func (c *conn) takePlace(operator bool) bool {
 	if c.role == auth.Guest {
 		return false
 	}
-	if c.admitted = c.admitted || c.server.places.take(c, operator); c.admitted {
+	c.admitted = c.admitted || c.server.places.take(c, operator)
+	if c.admitted {
 		c.leaveGuests()
 	}
 	return c.admitted

@@ -106,7 +106,8 @@ func (c *conn) claim(n int, limit ceiling) error {
 	got, large := notYet, c.account.claimed+int64(n) > smallRoom
 	c.await(func() bool {
 		c.exemptWaiting()
-		if got = granted; !c.isSmall(n) {
+		got = granted
+		if !c.isSmall(n) {
 			got = c.seek(n, limit)
 		}
 		return got == granted || got == refused && large

@@ -34,10 +34,12 @@ const (
 )
 
 func (r *recentSources) get(digest []byte) (source []byte, ok bool) {
-	if source, ok = r.young[string(digest)]; ok {
+	source, ok = r.young[string(digest)]
+	if ok {
 		return source, true
 	}
-	if source, ok = r.old[string(digest)]; ok {
+	source, ok = r.old[string(digest)]
+	if ok {
 		r.put(string(digest), source)
 	}
 	return source, ok
@@ -65,7 +67,8 @@ func (s *scriptCache) find(digest []byte) (source []byte, ok bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if source, ok = s.loaded.get(lower[:]); ok {
+	source, ok = s.loaded.get(lower[:])
+	if ok {
 		return source, true
 	}
 	return s.seen.get(lower[:])

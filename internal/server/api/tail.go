@@ -147,8 +147,10 @@ func (ts *tails) fill(t *tail, s *Server, g cluster.GroupID) {
 		unseen += len(page.Changes())
 		due := time.Since(checked) >= tailLinger
 		t.append(page, due || unseen >= command.PageBytes)
-		if unseen %= command.PageBytes; due {
-			if checked = time.Now(); !t.used.Swap(false) && t.readers.Load() == 0 {
+		unseen %= command.PageBytes
+		if due {
+			checked = time.Now()
+			if !t.used.Swap(false) && t.readers.Load() == 0 {
 				return
 			}
 		}

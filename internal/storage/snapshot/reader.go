@@ -49,7 +49,8 @@ func (s *Reader) preamble() (version, length uint32, err error) {
 	if string(b[:4]) != magic {
 		return 0, 0, fmt.Errorf("%w: it does not begin like a snapshot", ErrDamaged)
 	}
-	if version = le.Uint32(b[4:]); version > Version {
+	version = le.Uint32(b[4:])
+	if version > Version {
 		return 0, 0, fmt.Errorf("%w (format %d; this release reads %d)", ErrTooNew, version, Version)
 	}
 	length, err = s.length()
@@ -119,7 +120,8 @@ func (s *Reader) nextPart() error {
 func (s *Reader) Next() (chunk []byte, err error) {
 	for s.err == nil && len(chunk) == 0 {
 		var length uint32
-		if length, s.err = s.length(); s.err == nil {
+		length, s.err = s.length()
+		if s.err == nil {
 			chunk, s.err = s.frame(length)
 		}
 		if s.err == nil && length == 0 {
@@ -146,7 +148,8 @@ func (s *Reader) summed(n int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.sum = xxh3.HashSeed(b[:n], s.sum); s.sum != le.Uint64(b[n:]) {
+	s.sum = xxh3.HashSeed(b[:n], s.sum)
+	if s.sum != le.Uint64(b[n:]) {
 		return nil, fmt.Errorf("%w: wrong checksum before byte %d", ErrDamaged, s.offset)
 	}
 	return b[:n], nil

@@ -83,7 +83,8 @@ func (r *recovery) withPast(l *loaded, now history) (_ history, ok bool, err err
 		return now, false, nil
 	}
 	if !log.damaged && past.Head.Aside < last {
-		if past, _, err = r.withPast(l, past); err != nil {
+		past, _, err = r.withPast(l, past)
+		if err != nil {
 			return now, false, err
 		}
 	}

@@ -204,7 +204,8 @@ func (d *draft) writeFile(name string) (chain snapshot.Chain, err error) {
 		return chain, err
 	}
 	defer file.Close()
-	if chain, err = d.writePart(file, chain); err != nil {
+	chain, err = d.writePart(file, chain)
+	if err != nil {
 		return chain, err
 	}
 	return chain, cmp.Or(writeHead(file, chain), file.Sync())

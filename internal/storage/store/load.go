@@ -69,7 +69,8 @@ func (s *Store) loadState(l *loaded) error {
 		if err != nil {
 			return err
 		}
-		if l.state, err = s.stateOf(r); err != nil {
+		l.state, err = s.stateOf(r)
+		if err != nil {
 			return err
 		}
 		err = l.setMeta(r.Meta)

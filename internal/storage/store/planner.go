@@ -54,7 +54,8 @@ func (p *planner) begin(g cluster.GroupID) { p.update(func() { p.writing[g]++ })
 func (p *planner) end(g cluster.GroupID) {
 	p.update(func() {
 		p.ended[g] = p.view.Segment
-		if p.writing[g]--; p.writing[g] == 0 {
+		p.writing[g]--
+		if p.writing[g] == 0 {
 			delete(p.writing, g)
 		}
 	})

@@ -21,9 +21,12 @@ func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) 
 	var err error
 	if old := (*s.snapshotSet.heads.Load())[meta.Group].State; old.Replica == meta.Replica && old.Term > meta.Term {
 		err = fmt.Errorf("its replica here has already reached term %d", old.Term)
-	} else if err = s.saveNow(meta, state); err == nil {
-		s.Append(disk.Record{Group: meta.Group, State: saved.State})
-		err = s.log.Sync()
+	} else {
+		err = s.saveNow(meta, state)
+		if err == nil {
+			s.Append(disk.Record{Group: meta.Group, State: saved.State})
+			err = s.log.Sync()
+		}
 	}
 	if err != nil {
 		return Replica{}, fmt.Errorf("cannot plant group %d in %s: %w", meta.Group, s.dir, err)

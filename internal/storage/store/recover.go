@@ -48,7 +48,8 @@ func (s *Store) recover() ([]Replica, error) {
 
 // inspect reads the folder, and fails if it must not be used. It changes nothing, but for removing unfinished snapshots.
 func (r *recovery) inspect() (err error) {
-	if r.labels, err = r.checkLabels(); err != nil {
+	r.labels, err = r.checkLabels()
+	if err != nil {
 		return err
 	}
 	if err := r.readAll(); err != nil {
@@ -159,7 +160,8 @@ func (r *recovery) run() (replicas []Replica, err error) {
 
 // readAll loads the snapshots, and streams the log through them.
 func (r *recovery) readAll() (err error) {
-	if r.owners, err = r.snapshotSet.list(); err != nil {
+	r.owners, err = r.snapshotSet.list()
+	if err != nil {
 		return err
 	}
 	for _, o := range r.owners {

@@ -88,7 +88,8 @@ const HugePage = 2 << 20
 
 // Buffer returns zeroed whole blocks, enough for n bytes, aligned for direct I/O.
 func Buffer(n int) []byte {
-	if n = RoundUp(n); n < HugePage {
+	n = RoundUp(n)
+	if n < HugePage {
 		return aligned(n, Block)
 	}
 	b := aligned(n, HugePage)

@@ -74,7 +74,8 @@ func (r *Recovery) Aside(last uint64) (*Recovery, error) {
 	earlier, marked := slices.BinarySearch(r.marks, last)
 	if marked {
 		var err error
-		if notes, err = r.readNotes(r.numbered(last, markSuffix)); err != nil {
+		notes, err = r.readNotes(r.numbered(last, markSuffix))
+		if err != nil {
 			return nil, err
 		}
 	}

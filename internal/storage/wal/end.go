@@ -145,14 +145,16 @@ type noteWriter struct {
 func (n *noteWriter) start(f folder, e endNote) {
 	file, err := f.fs.Open(f.endPath())
 	if err != nil {
-		if file, err = f.fs.Create(f.endPath()); err != nil {
+		file, err = f.fs.Create(f.endPath())
+		if err != nil {
 			n.report(err)
 			return
 		}
 		n.report(f.fs.SyncDir(f.dir))
 	}
 	n.file = file
-	if n.write(e, nil); !n.failing {
+	n.write(e, nil)
+	if !n.failing {
 		n.report(file.Truncate(n.to))
 	}
 }

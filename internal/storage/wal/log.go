@@ -112,7 +112,8 @@ func (l *Log) enqueue(s step) disk.Ticket {
 func (l *Log) Kick() {
 	l.mu.Lock()
 	idle := len(l.queue) == 0
-	if l.mu.Unlock(); !idle {
+	l.mu.Unlock()
+	if !idle {
 		l.wake()
 	}
 }

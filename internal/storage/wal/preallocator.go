@@ -128,8 +128,10 @@ func (s *preallocator) prepare(number uint64, capacity int64) (openSegment, erro
 	if err != nil {
 		return openSegment{}, err
 	}
-	if err = resize(file, capacity, s.budget()/4); err == nil {
-		if err = s.fs.Rename(name, s.path(number)); err == nil {
+	err = resize(file, capacity, s.budget()/4)
+	if err == nil {
+		err = s.fs.Rename(name, s.path(number))
+		if err == nil {
 			err = s.fs.SyncDir(s.dir)
 		}
 	}

@@ -185,7 +185,8 @@ func (w *writer) commit(tickets, releases int) error {
 	last := w.room() < vfs.Block
 	if last {
 		var err error
-		if next, err = w.preallocator.take(w.log.opts.again); err != nil {
+		next, err = w.preallocator.take(w.log.opts.again)
+		if err != nil {
 			return err
 		}
 	}

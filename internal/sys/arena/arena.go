@@ -57,7 +57,8 @@ func (m *Memory) take(size int) (block []byte, dirty int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, r := range m.byAge {
-		if block, dirty = r.take(size); block != nil {
+		block, dirty = r.take(size)
+		if block != nil {
 			return block, dirty
 		}
 	}
@@ -87,7 +88,8 @@ func (m *Memory) give(at uintptr, size int) (surplus *region) {
 		i--
 	}
 	r := m.byAddress[i]
-	if r.give(int(at-address(r.data)), size); !r.empty() {
+	r.give(int(at-address(r.data)), size)
+	if !r.empty() {
 		return nil
 	}
 	for _, surplus := range m.byAge[slices.IndexFunc(m.byAge, (*region).empty)+1:] {

@@ -56,7 +56,8 @@ func (r *region) take(size int) (block []byte, dirty int) {
 			widest = max(widest, g.end-g.start)
 			continue
 		}
-		if r.gaps[i].start += size; r.gaps[i].start == g.end {
+		r.gaps[i].start += size
+		if r.gaps[i].start == g.end {
 			r.gaps = slices.Delete(r.gaps, i, i+1)
 		}
 		dirty = min(r.touched-g.start, size)

@@ -41,7 +41,8 @@ func newEpollSource() (*epollSource, error) {
 		return nil, err
 	}
 	s := &epollSource{epoll: epoll}
-	if s.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+	s.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
 		unix.Close(epoll)
 		return nil, err
 	}
@@ -130,7 +131,8 @@ func (s *epollSource) wait(most time.Duration) {
 		millis := (most + time.Millisecond - 1) / time.Millisecond
 		n, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(events), room, uintptr(millis), 0, 0)
 	}
-	if s.found = int(n); errno != 0 {
+	s.found = int(n)
+	if errno != 0 {
 		s.found = 0
 	}
 }

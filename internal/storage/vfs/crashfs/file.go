@@ -93,7 +93,8 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 		if !aligned(p, offset) {
 			return syscall.EINVAL
 		}
-		if n = f.node.now.read(p, offset); n < len(p) {
+		n = f.node.now.read(p, offset)
+		if n < len(p) {
 			return io.EOF
 		}
 		return nil
