@@ -11,7 +11,8 @@ As in [116](116-a-check-of-changed-tests.md), it asked whether each old test was
 | **TestThreadsThatShareThePythonClientAllOutliveAFrozenNode was weaker** (141). It froze the leader before Python had started, so the failover could be over before any thread wrote. | All eight threads write, freeze the leader, and write again at once. Without suspicion, it stays in office for a timeout. |
 | **TestByDefaultAHeldWriteWaitsOutABurstAndThenTheQueueIsKeptShort is looser** (120). Its 10 ms were the insides of a rule that is gone, and no document promised them. But its new limit followed the constant that it should check. | It says half a credit. The 40 ms for which a request may stay in that queue are unchanged. |
 | **Every old test that kills a node now drops its sync mark** (132), which a real `kill -9` does not. | Left, since they stage a machine's crash. Thirteen tests of kills, old copies and empty disks were run once with the marks kept, and passed. |
-| **The audit's `cut-off-only` is looser,** and no entry said so. A proxy may say `unknown` after its whole timeout, if no majority could serve. | Left. The old rule was wrong: 7ce2934a's manual says the same. Two planted answers hold both conditions. |
+| **The audit's `cut-off-only` is looser** (147). A proxy may say `unknown` after its whole timeout, if no majority could serve. | Left. The old rule was wrong: 7ce2934a's manual says the same. Two planted answers hold both conditions. |
+| **TestAProxyDoesNotSayIDAheadWhileACopyIsOpen was replaced** by TestAProxyLeavesNoCopyOfAWriteThatGotIDAhead, when the proxy began to ask first (147). | The new one checks the promise itself, and failed three times of three with both fixes taken out. But no test now aims at the first fix, `unknown` while a copy is open, which still serves if the question goes unanswered. |
 | **Eleven tests of `compare` were removed,** and no entry said so. | They are named below. |
 
 ## Asking for votes early is safe
@@ -36,6 +37,7 @@ Under today's rule, 65 of 500 timings see none. In all 500 the map becomes true,
 |---|---|
 | `durable-vote` and its planted bug | The old ones named the mechanism. The bug is caught 5 times in 25 seeds. |
 | The invariants take a disk with a proof for intact (132) | Only if its chain is the last that was admitted, which the simulator knows by itself. All ten planted bugs of marks are caught, and five older ones of rejoining and fences. |
+| The planted bugs as a whole | A run was cut short when 63 of 91 had been caught. None had been missed. |
 | The first pulse, and `pauseOne` (132) | The simulator was wrong: it lacked a real node's first beat, and waited for a node that it had paused. |
 | TestOnlyANewLeadersOriginInheritsWhatItsGroupWasServed, and the set-ups of 120 | The mechanisms are gone. The checks of the others are the same. |
 | TestALargeBatchIsWrittenOnce (121) | The same bound, on a clock by which no sync is slow. A new test has the slow disk. |
@@ -56,4 +58,5 @@ Under today's rule, 65 of 500 timings see none. In all 500 the map becomes true,
 | TestKillMeasuresVerdictAndCleansUp, TestEqualMeasuresBothStoresAndCanBeRedrawn, TestEqualMeasuresEtcdWithNoFault | TestEachStoreIsMeasuredAndJudged. It asks the sale's judge, and no longer for a checked history. |
 | TestOneBadRunMissesTheBar, TestReadoutsHideNoBadRun, TestScenariosShareTrialsAndAreMadeAgainFromReadouts | TestTableFromLines, whose table shows the worst run |
 | TestSetupsNameEtcdsTiming | TestBadArguments |
-| TestImpactCountsExactlyTheWritesHit, TestOnlyNewTermsAreCounted, TestAGeneratorOutlivesEndedThreads, TestOnlyTheIdempotentRetryOfAHoldIsToldThatItWon | None. Their code is gone. |
+| TestImpactCountsExactlyTheWritesHit, TestOnlyNewTermsAreCounted, TestAGeneratorOutlivesEndedThreads | None. Their code is gone. |
+| TestOnlyTheIdempotentRetryOfAHoldIsToldThatItWon | TestEtcdRetryGetsItsFirstResult |
