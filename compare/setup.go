@@ -16,7 +16,7 @@ var defaultSetups = []string{
 	"verdict",
 	"etcd --in-flight 4096",
 	"etcd --name etcd-quick --in-flight 256 --timeout 20ms --deadline 10ms",
-	"valkey --shards 15 --timeout 1s",
+	"valkey --shards 10 --pipelines 64 --in-flight 120000 --timeout 5s",
 	"valkey --name valkey-quick --timeout 100ms",
 }
 

@@ -1,7 +1,7 @@
 # A fair comparison with etcd
 
 Several of our targets are ratios to etcd, and a ratio is easily won by running the other store badly. We meant to make every choice in etcd's favour.
-A review found that the comparison of failovers was unfair all the same. This entry says how, and what replaced it. [results/etcd.md](../results/etcd.md) has the figures.
+A review found that the comparison of failovers was unfair all the same. This entry says how, and what replaced it. `results/etcd.md` at 7ce2934a has the figures.
 
 ## What was unfair
 
@@ -41,7 +41,7 @@ What remains is that Verdict needs no such client, and no deadline fitted to the
 
 Later, Verdict began to replace a leader after [20 ms of silence](61-one-view-of-health.md), while etcd still waited 200 ms. The setting was equal, but the wait was not, and
 our table showed Verdict six to nine times faster after a pause or a cut. One run of etcd with 20 ms closed most of that gap.
-So each etcd setup now names its own timeout, heartbeat, deadline and pause between retries. [results/etcd-timeouts.md](../results/etcd-timeouts.md) has the figures.
+So each etcd setup now names its own timeout, heartbeat, deadline and pause between retries. `results/etcd-timeouts.md` at 7ce2934a has the figures.
 
 | Question | Options | Choice |
 |---|---|---|
