@@ -45,7 +45,7 @@ The log is written past the page cache, and a loop device has no cache of its ow
 | Test | Change | Why |
 |---|---|---|
 | `cut-off-only` | Accepts `unknown` from a proxy after its whole timeout, if no majority could serve in the last second of that. | It held a proxy to a node's promise, and failed 712 answers that [the proxy's manual](../docs/proxy.md) describes. Two falsified records guard the excuse. **Its author made this change, and no other model has checked it yet.** |
-| The sale of every plan | A third of the seats' writes are to pools or are scripts, and twelve readers follow the feed. | So that every fault meets them. |
+| The sale of every plan | A third of the seats' writes are to pools or are scripts, and fifteen readers follow the feed. | So that every fault meets them. |
 | Connections that send less than once in 800 ms | They are opened anew each time. | In `sleepers`, one that a kill had closed 1.3 s before was taken for shedding. |
 | `restore` | Restarts the proxies. | The manual says to. |
 
