@@ -20,6 +20,7 @@ Every write was served, and no answer was wrong. These are one or two runs each,
 We take the cost to be that of the discards, but did not try a mount without them. On a lightly used disk, freeing 1, 4, 16 and 32 MiB took 0.7, 1.4, 4 and 8 ms, so fewer and larger steps cost less in all, and more each.
 
 Nothing is changed, since no remedy was measured three times in turn. Two are worth that: steps that grow when the last ones were slow, and whole files freed one at a time with a rest between them.
+The first (a MiB for each millisecond that the quicker of the last two steps took, up to 32) had one run, on another machine of the same kind: 1,729 thousand a second, a p99 of 54 ms and 17 slow batches.
 
 The unserved writes of entry 126 did not recur in the three runs here that freed segments. A reading of that change found no fault: a segment is cut only after it has left the free list and its removal is durable, and the log's writer does not wait for the cutting. Their cause stays unknown.
 One flaw was seen and left: segments that are being freed count as room on the snapshots' volume, even where the log has its own.
