@@ -105,7 +105,7 @@ func unsynced(c *cluster) {
 	for _, count := range []int{1, 3} {
 		wait(1)
 		cutPower(c.killProcesses, nodes[:count])
-		c.restart(nodes[:count]...)
+		c.restartInBareMajority(nodes[:count], nodes[3])
 	}
 	wait(1)
 	c.restart(nodes[3:]...)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,12 @@ func TestAZoneDownAndProcessesRestartedIsNoOutage(t *testing.T) {
 	for _, stop := range []func(){
 		func() { local.KillProcesses(left[0]) },
 		func() { must(t, left[1].Stop(bounded(t))) },
-		func() { local.KillProcesses(left...) },
+		func() { local.KillProcesses(left[2]) },
+		func() { // several at once need the third zone
+			local.KillProcesses(left...)
+			must(t, o.Node("n3").Start())
+			must(t, o.Node("n6").Start())
+		},
 	} {
 		writes.advance()
 		stop()
@@ -51,7 +57,8 @@ func TestAnOldCopyBesideASyncMarkDoesNotCount(t *testing.T) {
 			ignorant, n, knowing := o.Node("n1"), o.Node("n2"), o.Node("n3")
 			writes.advance()
 			local.KillProcesses(n)
-			old, oldMark := n.Data+".old", n.SyncMark()+".old"
+			// The mark is set aside where the node does not look, as if that ran on another machine.
+			old, oldMark := n.Data+".old", filepath.Dir(n.SyncMark())+"-"+filepath.Base(n.SyncMark())
 			must(t, os.CopyFS(old, os.DirFS(n.Data)))
 			if elsewhere {
 				must(t, os.Rename(n.SyncMark(), oldMark))

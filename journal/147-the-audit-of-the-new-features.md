@@ -20,7 +20,12 @@ After the grace period they served with the first, and the nodes with the true h
 | Name a mark for its chain, and not for its path (argued) | The same gain, and a moved folder would keep its proof. It changes how marks are found and swept. |
 | Never count two proofs in a bare majority (argued) | Also closes it for copies on other machines. But with a zone down, restarting two processes would need an operator again. |
 
-So it stays open for two copies that start together on other machines, or without marks. [The fault model](../docs/fault-model.md#limits) says so.
+That left it open for two copies that start together on other machines, or without marks. A sentence in the fault model is no fix for a loss that the release before did not have, so **the third option is now built too.**
+A bare majority counts one proof, however long it waits. Several processes that restart together while a zone is down need that zone or `recover --yes`, as they did at 7ce2934a.
+
+TestTwoFoldersThatHaveRunElsewhereTogetherWaitForTheOthers now waits for three grace periods, where it stopped short of one. Five checks demanded the withdrawn rule: a row of TestEnough, the last steps of
+TestABareMajorityServesThroughRestartsOfItsProcesses and TestAZoneDownAndProcessesRestartedIsNoOutage, and the audit's `bare-restarts` and `unsynced`. They keep their restarts, and now bring a further voter back.
+TestAnOldCopyBesideASyncMarkDoesNotCount now sets its mark aside where the first option cannot remove it.
 
 ## Whether the plans can fail
 

@@ -55,14 +55,17 @@ func TestABareMajorityServesThroughRestartsOfItsProcesses(t *testing.T) {
 			s.restartProcesses(nodes...)
 			s.restartProcesses(nodes...)
 			if len(nodes) > 1 {
+				s.start(s.c) // two proofs need one more than a majority
 				s.pass(grace + timeout)
+				s.commit(s.b)
+				s.c.crash(true)
 			}
 			s.commit(s.b)
 		}
 	})
 }
 
-// None of the three knows the fence, and the others are back within the grace period.
+// None of the three knows the fence, so no wait is long enough.
 func TestTwoFoldersThatHaveRunElsewhereTogetherWaitForTheOthers(t *testing.T) {
 	tellWithMarks(t, 5, func(s *stage) {
 		moved := []*node{s.a, s.b}
@@ -83,7 +86,7 @@ func TestTwoFoldersThatHaveRunElsewhereTogetherWaitForTheOthers(t *testing.T) {
 		}
 		term := s.group.term
 		s.start(s.a, s.b, s.c)
-		s.pass(grace - timeout)
+		s.pass(3 * grace)
 		s.must(s.group.term == term, "the three elect nobody")
 	})
 }
