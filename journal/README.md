@@ -110,3 +110,39 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [114. Five machines, with credit and the new node](114-five-machines-with-credit-and-the-new-node.md)
 - [115. A live seat map](115-a-live-seat-map.md)
 - [116. A check of changed tests](116-a-check-of-changed-tests.md)
+- [117. Where a failover's time goes](117-where-a-failovers-time-goes.md)
+- [118. A node that is slow in spells](118-a-node-that-is-slow-in-spells.md)
+- [119. Placement by load](119-placement-by-load.md)
+- [120. Refuse only what cannot be served](120-refuse-only-what-cannot-be-served.md)
+- [121. One sync for a batch on a slow disk](121-one-sync-on-a-slow-disk.md)
+- [122. A backlog's last round, a resend's question, and where the bars of overload stand](122-where-the-bars-of-overload-stand.md)
+- [123. A leader's checks are answered as they arrive](123-checks-answered-on-arrival.md)
+- [124. The pace by load](124-the-pace-by-load.md)
+- [125. A hot group, again](125-a-hot-group-again.md)
+- [126. Stalls of the disk, and where the peak stands](126-stalls-of-the-disk.md)
+- [127. One generator is enough](127-one-generator-is-enough.md)
+- [128. Huge pages, 10,000 connections, and the proxy](128-huge-pages-and-many-connections.md)
+- [129. The jobs besides the sale](129-the-jobs-besides-the-sale.md)
+- [130. Rolling upgrades](130-rolling-upgrades.md)
+- [131. Old formats, the number of replicas, and imports from a Redis Cluster](131-old-formats-replicas-and-imports.md)
+- [132. The sync mark](132-the-sync-mark.md)
+- [133. A control plane that grows with the change](133-a-control-plane-that-grows-with-the-change.md)
+- [134. A fleet that is short of cores](134-a-fleet-that-is-short-of-cores.md)
+- [135. One acceptance command](135-one-acceptance-command.md)
+- [136. The sale on fifteen machines](136-the-sale-on-fifteen-machines.md)
+- [137. Five, fifteen and forty-five machines](137-five-fifteen-and-forty-five-machines.md)
+- [138. Idle groups sleep](138-idle-groups-sleep.md)
+- [139. A restore to another number of groups](139-a-restore-to-other-groups.md)
+- [140. A cart that any gateway can finish](140-the-cart.md)
+- [141. Packages over the proxy](141-packages-over-the-proxy.md)
+- [142. Judging scripts and the feed, and the bars of a whole sale](142-judging-scripts-and-the-feed.md)
+- [143. One long script at a time](143-one-long-script-at-a-time.md)
+- [144. The feed's readers have a share of the processors](144-the-feeds-share.md)
+- [145. Seeing the traffic](145-seeing-the-traffic.md)
+- [146. What a restart costs](146-what-a-restart-costs.md)
+- [147. The audit of pools, scripts, the feed, upgrades and the sync mark](147-the-audit-of-the-new-features.md)
+- [148. A manual that a newcomer can read](148-the-manual.md)
+- [149. The peers at their best](149-the-peers-at-their-best.md)
+- [150. A second check of changed tests](150-a-second-check-of-changed-tests.md)
+- [151. Freeing files is what stalls the syncs](151-freeing-files-stalls-syncs.md)
+- [152. Plain names, and no work in an initialiser](152-plain-names.md)
