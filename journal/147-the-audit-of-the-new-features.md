@@ -55,3 +55,31 @@ The log is written past the page cache, and a loop device has no cache of its ow
 | `restore` | Restarts the proxies. | The manual says to. |
 
 The first `upgrade` also reported a level that rose by itself. The earlier release's `status` has no level, which the plan had read as 0.
+
+## The check of the last fix
+
+A model that wrote none of da4a2dc3 checked it, and [ran the audit](../results/audit.md) once more.
+
+**It closes the loss of two moved folders.** The quorum that admitted the copies had one more than a majority. So the originals and those who missed it are at most a bare majority, with two proofs.
+A swap's pair is one vote with the worse of its doubts, so the count is the same; that is argued, and was not run. The simulator's story was varied, outside the repository:
+
+| Moved | Before the fix | With it |
+|---|---|---|
+| Two of five, or of seven | Lost writes | No leader; whole once the others return |
+| Two of three | Lost writes | No wrong leader. Not whole 10 s after the third returns, since a majority has forgotten. |
+| **Three of five** | Lost writes | **Lost writes, within the grace period** |
+
+In the last, the three originals and the voter that was away are four proofs, which act at once. Three old copies are outside the fault model, but four starts without proofs would wait for the grace period.
+Taking `c.proved > majority` out of `provedEnough` restores that wait, and fails both stories of TestVerdictsDoNotWaitForALostVoterAfterARestartOfProcesses. It is left open. `proof/fences` has only one folder that moves.
+
+**The changed tests fit the promise that now holds.** The story of two folders is stricter, and fails without the fix. Every single restart must still recover unaided. Three gaps remain:
+
+- After several restarts the further voter returns at once. So none of them checks that the group stays without a leader, or that `status` and `recover --yes` then help.
+- TestAZoneDownAndProcessesRestartedIsNoOutage brings back the whole zone, and so shows nothing about proofs in that step.
+- `moved-together` moves within one machine, and passed before this fix. Only the simulator and TestEnough guard it.
+
+**No manual or command promises the withdrawn rule.** `status` asks `Count.Enough`, and `can-stop` counts only trusted voters. Journal 132's "more only after the grace period" no longer holds.
+
+**`restore` fails through the plan.** It fills the disks after the nodes have taken their reserve of 16 MiB. In one run with a listing added, a backup of 280 KB took 336 KiB of that reserve, and the listed node had all 17 snapshots.
+That run then made room and went on through the power cut, and nothing was lost. The judge objected only to 87 `OOM` refusals, all within 0.2 s as the sale began, before the nodes had seen the room.
+The plan should fill the disks before the nodes start, or use a backup that is larger than the reserve. Until then the audit has no failed restore.
