@@ -83,3 +83,6 @@ Taking `c.proved > majority` out of `provedEnough` restores that wait, and fails
 **`restore` fails through the plan.** It fills the disks after the nodes have taken their reserve of 16 MiB. In one run with a listing added, a backup of 280 KB took 336 KiB of that reserve, and the listed node had all 17 snapshots.
 That run then made room and went on through the power cut, and nothing was lost. The judge objected only to 87 `OOM` refusals, all within 0.2 s as the sale began, before the nodes had seen the room.
 The plan should fill the disks before the nodes start, or use a backup that is larger than the reserve. Until then the audit has no failed restore.
+
+The stricter rule hid three planted bugs, since their stories restarted two voters with proofs, and no longer needed the fence or the clock to refuse.
+One story now cuts a voter off where it crashed it, one gained a twin that does so, and that one also demands that the proof ends. All three bugs are caught again.

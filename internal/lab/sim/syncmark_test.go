@@ -94,7 +94,7 @@ func TestTwoFoldersThatHaveRunElsewhereTogetherWaitForTheOthers(t *testing.T) {
 // The machine goes back to when its process was down: its disk, its memory and its clock.
 func TestAMachineThatIsResumedFromASnapshotHasNoProof(t *testing.T) {
 	tellWithMarks(t, 3, func(s *stage) {
-		s.b.crash(true)
+		mend := s.isolate(s.b)
 		s.a.crash(false)
 		s.a.copyDisk()
 		memory, then := s.a.place, s.now
@@ -106,7 +106,8 @@ func TestAMachineThatIsResumedFromASnapshotHasNoProof(t *testing.T) {
 		s.a.crash(true)
 		s.a.rollBack(s.a.copies[0])
 		s.a.place, s.a.skew, s.a.wasSlow = memory, then-s.now, true
-		s.start(s.a, s.b)
+		mend()
+		s.start(s.a)
 		s.a.process.drive.chain = 0 // so the invariants take its disk for a lost one
 		s.noSuccessor()
 		s.a.skew = 0
@@ -202,7 +203,31 @@ func TestPeersCatchAMarkWhoseFolderHasRunElsewhere(t *testing.T) {
 		s.must(s.a.replica(0).Doubt.Proved, "the mark alone cannot tell")
 		s.start(s.b, s.c)
 		s.noSuccessor()
+		s.must(!s.a.replica(0).Doubt.Proved, "the fence in b's mark ends the proof")
 		s.restartProcesses(s.a)
+		s.noSuccessor()
+	})
+}
+
+// As above, but b and c never restart, so the original's proof would complete a majority.
+func TestTrustedPeersCatchAMarkWhoseFolderHasRunElsewhere(t *testing.T) {
+	tellWithMarks(t, 5, func(s *stage) {
+		mendC := s.isolate(s.c)
+		s.a.crash(false)
+		s.a.copyDisk()
+		s.a.changePlace()
+		s.a.start()
+		s.passUntil(timeout, func() bool { return s.a.replica(0).Trusted })
+		mendB := s.isolate(s.b)
+		s.commit(s.leader)
+		for _, n := range []*node{s.leader, s.d, s.a} {
+			n.crash(true)
+		}
+		s.a.changePlace()
+		s.a.rollBack(s.a.copies[0])
+		mendB()
+		mendC()
+		s.start(s.a)
 		s.noSuccessor()
 	})
 }
