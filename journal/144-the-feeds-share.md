@@ -49,3 +49,16 @@ Holds still fail in the last case. The readers share the sender's process and th
 `SCANV` pays nothing from the share.
 
 No test was removed, changed or loosened.
+
+## On 32 quiet cores
+
+The same command at c2570278, three times. Every hold committed. Times are the changes' p99, in ms.
+
+| 1,000 readers of | After two seconds | In the first two |
+|---|---|---|
+| 500 seats | **28, 29, 28** | 49, 49, 55 |
+| 20,000 seats | 1,547; 1,844; 1,909 | 784; 970; 1,021 |
+
+So a section meets the bar once it has cores, but for the opening of one run. The second row delivers 8 million changes a second, and its readers fall behind while the holds' p99 stays under 10 ms.
+
+On the same machine one pool of five replicas took 140,400, 140,351 and 140,449 `RESERVE`s a second, from `redis-benchmark -c 50 -P 64 -n 400000`.
