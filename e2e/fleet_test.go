@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// A cluster of over 16 nodes starts through hubs. results/one-machine-fails/fleet.py does this with 320.
+// A cluster of over 16 nodes starts through hubs. verdict bench fleet does this with hundreds.
 func TestAnyNodeOfALargeClusterServesAnyKeyOnceItIsReady(t *testing.T) {
 	heavy(t)
 	const groups = 8

@@ -31,7 +31,7 @@ the log, because the leader remembers the index.
 
 ## Witnesses
 
-[The audit](../results/audit.md) saw verdicts come up to 962 ms after an election that followed a cold start. We traced the leaders
+The audit (`results/audit.md` at 69a0d942) saw verdicts come up to 962 ms after an election that followed a cold start. We traced the leaders
 in its recorder's runs. The larger quorum includes the replica with the old or empty disk, so nothing committed until that one had taken a
 snapshot, along with those of all its other groups, or until the grace period had run out. With four nodes up there was no such end: the
 group stood still for the whole transfer. A second, smaller cost was that a follower's barrier was placed when it first replied, which was

@@ -48,6 +48,6 @@ silence that was its own.
 A node says `unknown` after two and a half timeouts of running time without a sign of a majority, for over two of which it has been asking. The last sign
 may precede a cut by as long as a reply takes, and the spare half covers that. Peers that all stay silent for longer look exactly like a cut, and no timer can tell them apart.
 
-[The audit](../results/audit.md) once saw `unknown` 309 ms after a fault began. Its record is gone, but its recorder showed the like again under overload, as early as 6 ms. In those 17 faults,
+The audit (`results/audit.md` at 69a0d942) once saw `unknown` 309 ms after a fault began. Its record is gone, but its recorder showed the like again under overload, as early as 6 ms. In those 17 faults,
 by their own traces, the nodes decided none sooner than 464 ms, and no tagged connection got one sooner. The early replies were on ordinary connections, to requests that were 10 to 29 s old. Each
 node had been cut off in an earlier fault, so we take them for answers of that time that had waited behind other replies. We changed nothing.

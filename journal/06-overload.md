@@ -92,7 +92,7 @@ Three runs each, alternately, on a quiet machine. The old shares are worked out 
 | Share of capacity that commits in the surge | about 41, 79 and 82% | 116, 102 and 115% |
 | Closed loop on all cores, million operations a second | 1.66, 1.68, 1.68 | 1.58, 1.68, 1.74 |
 
-**It has a price.** In [the audit's](../results/audit.md) overload, where ordinary connections with no window compete for the same nodes, Go clients now get a fifth to a half less done.
+**It has a price.** In the audit's (`results/audit.md` at 69a0d942) overload, where ordinary connections with no window compete for the same nodes, Go clients now get a fifth to a half less done.
 We take it that a window which no longer creeps up leaves more of the queue to those who have none; that was not shown.
 
 ## What is left

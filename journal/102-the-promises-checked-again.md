@@ -4,7 +4,7 @@ A model that wrote none of the code listed the promises, recorded the sale under
 
 ## The record
 
-[Seven runs](../results/audit.md) found no wrong answer. The audit's own power cuts only kill processes, so its judge had never seen unsynced data dropped.
+Seven runs (`results/audit.md` at 69a0d942) found no wrong answer. The audit's own power cuts only kill processes, so its judge had never seen unsynced data dropped.
 A second recorder can do that, but has a weaker judge and no proxy. So its machines were put under `audit -addr`, which gained `-proxy-addr`.
 
 Those two runs exit as late, by up to 14 s, and I first suspected the restart. But a machine without power sends no reset, so raw connections wait for their own timeouts, and the judge excuses a call only while its node is down.

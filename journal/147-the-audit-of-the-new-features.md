@@ -1,7 +1,7 @@
 # 147. The audit of pools, scripts, the feed, upgrades and the sync mark
 
 **The problem.** [The audit](../audit) sent no pools, scripts, feed or carts, had no upgrade, and dropped the sync mark at nearly every kill.
-A model that wrote none of those parts added them. It wrote the judge from the documents, and read the server only to aim the faults and to mend what they found. [The results](../results/audit.md) have the runs.
+A model that wrote none of those parts added them. It wrote the judge from the documents, and read the server only to aim the faults and to mend what they found. The results (`results/audit.md` at 69a0d942) have the runs.
 
 ## What it found
 
@@ -58,7 +58,7 @@ The first `upgrade` also reported a level that rose by itself. The earlier relea
 
 ## The check of the last fix
 
-A model that wrote none of da4a2dc3 checked it, and [ran the audit](../results/audit.md) once more.
+A model that wrote none of da4a2dc3 checked it, and ran the audit (`results/audit.md` at 69a0d942) once more.
 
 **It closes the loss of two moved folders.** The quorum that admitted the copies had one more than a majority. So the originals and those who missed it are at most a bare majority, with two proofs.
 A swap's pair is one vote with the worse of its doubts, so the count is the same; that is argued, and was not run. The simulator's story was varied, outside the repository:

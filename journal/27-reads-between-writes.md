@@ -3,7 +3,7 @@
 ## The problem
 
 On an ordinary connection, a pipelined `GET` sees the `SET` before it on its slot, and not the one after it. Reads and writes
-take different paths, so each change between them waited for a round of the group. [The audit](../results/audit.md) failed on that: its
+take different paths, so each change between them waited for a round of the group. The audit (`results/audit.md` at 69a0d942) failed on that: its
 long pipelines took over 20 s, and a stop under overload nearly ran out of time. A sale would meet it too, since clients such as
 ioredis put a whole gateway on one connection, and a show's seats share a tag.
 

@@ -56,12 +56,12 @@ None of these lost a committed write, applied one twice or wrongly said `not-app
 | Five of 28 transfers of leadership stalled for half a timeout. | News of a commit was given to Raft as a heartbeat, which ended a candidacy. | TestNewsOfACommitDoesNotEndACandidacy |
 | Followers briefly forgot a new leader. | Its standing from before the election arrived after its first append, and looked like a resignation. | TestACandidatesLateStandingIsNoResignation |
 | `recover`, run just after the loss, called groups healthy. | Their leaders had not yet noticed. | `e2e`: TestRecoverRightAfterTheLossMissesNoGroup |
-| **A node that was being removed said `unknown`** and `REFUSED`, for up to three seconds. Found by [the audit](../results/audit.md). | The others forgot its address with the new map, and so dropped their replies to it. It is the last to get that map. They now keep the address for a minute. | `e2e`: TestRemovedNodeAnswersUntilItStops |
+| **A node that was being removed said `unknown`** and `REFUSED`, for up to three seconds. Found by the audit (`results/audit.md` at 69a0d942). | The others forgot its address with the new map, and so dropped their replies to it. It is the last to get that map. They now keep the address for a minute. | `e2e`: TestRemovedNodeAnswersUntilItStops |
 | `drain` was refused just after every node had become ready. | A leader learns that a replica has rejoined from its next reply, and so seemed to lack a healthy majority. An order now looks again after an election timeout. | `e2e`: TestLocalResumesWithoutARemovedNode |
 | On separate machines, a hot group that had been overloaded for a moment stayed so, at half its rate. | A follower 50 ms behind sent its reads to the leader, again every 100 ms. The replies filled the link that it needed to catch up. | `fate`: TestWhereAFollowerSendsReadsThatAreLate |
-| A stopping node closed a connection with thousands of executed writes unanswered. Found by [the audit](../results/audit.md). | Reads and writes that alternate on a slot take a round each, yet the node read 64 MiB of them ahead, and a stop waits five seconds. | `api`: TestAConnectionIsNotReadFarAheadOfItsSlotsOrder |
+| A stopping node closed a connection with thousands of executed writes unanswered. Found by the audit (`results/audit.md` at 69a0d942). | Reads and writes that alternate on a slot take a round each, yet the node read 64 MiB of them ahead, and a stop waits five seconds. | `api`: TestAConnectionIsNotReadFarAheadOfItsSlotsOrder |
 | Under overload it still could: one stop left 176 unanswered. | 64 rounds can take five seconds. Such commands now [share a round](27-reads-between-writes.md), and a stop that is short of time begins no more. | `api`: TestAlternatingCommandsShareARound, TestASlowShutdownBeginsNothingMore |
-| **After a cold start, verdicts came over two timeouts after the election.** Found by [the audit](../results/audit.md). | Nothing committed until a replica on an old or empty disk had caught up. It now need only [witness the barrier](02-rejoining.md#witnesses). | TestAfterAPowerCutVerdictsDoNotWaitForALostDisk, TestColdStarts |
+| **After a cold start, verdicts came over two timeouts after the election.** Found by the audit (`results/audit.md` at 69a0d942). | Nothing committed until a replica on an old or empty disk had caught up. It now need only [witness the barrier](02-rejoining.md#witnesses). | TestAfterAPowerCutVerdictsDoNotWaitForALostDisk, TestColdStarts |
 | On 320 machines, gateways that were short of processor time timed out on the hottest groups. | Probably their own delay narrowed their windows. A model shows that, and so does [a smaller fleet](50-what-the-fleet-showed.md). | `settle`: TestPatientCallersAreNotStarvedByDelayThatIsNotTheirs |
 | **With every disk slow, a leader's death took dozens of terms, and nodes said `unknown`.** Without a death, leaders changed thousands of times. | [Elections and handovers took a slow disk for a lone failure](28-when-every-disk-is-slow.md). | TestSlowDisksElectAtTheFirstTryAndCutNobodyOff, TestALeaderStaysIfOtherDisksAreNearlyAsSlow |
 | A surge left 127,175 writes in doubt, and sometimes committed only 59% of capacity. | [The client's target crept up, and it shed resent writes](06-overload.md#the-second-look). | `settle`: TestAWriteInDoubtGoesBeforeThoseThatCanBeRefused, TestOneQuickProbeDoesNotPassALongQueueForASlowDisk; `node`: TestACalmSpellDoesNotRaiseTheQuota |

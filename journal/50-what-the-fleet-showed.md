@@ -1,6 +1,6 @@
 # 50. What the fleet showed
 
-The runs are in [`results/fleet.md`](../results/fleet.md). They found no wrong answer. Nearly everything else that they found concerns
+The runs are in `results/fleet.md` at 69a0d942. They found no wrong answer. Nearly everything else that they found concerns
 the hottest group, which takes 405,000 operations a second. Four limits on it were found.
 
 ## First, packets
@@ -51,7 +51,7 @@ The last had its delay from the start, so the client took it for distance. In a 
 starve it, and [patient callers now get a longer target](06-overload.md).
 
 What reproduced it on real machines was a generator that shared its two cores with five to seven busy loops, beside a group that others kept busy. The old client
-then got as little as 41% of its load through, and the new one 80% at worst ([figures](../results/fleet.md#a-gateway-short-of-processor-time)). That shows the mechanism.
+then got as little as 41% of its load through, and the new one 80% at worst (figures (`results/fleet.md` at 69a0d942)). That shows the mechanism.
 It does not show that nothing else went wrong on 320 machines, which we could not afford to run again.
 
 ## Clocks

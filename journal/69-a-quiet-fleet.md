@@ -1,7 +1,7 @@
 # 69. A quiet fleet
 
 The figures are for 320 nodes and 64 groups on one 32-core machine that was busy with other work, at a load of 25 to 80. They are from
-[`fleet.py`](../results/one-machine-fails/fleet.py), a few runs each, and show directions only.
+`fleet.py` (`results/one-machine-fails/fleet.py` at 69a0d942), a few runs each, and show directions only.
 
 ## The start
 

@@ -1,6 +1,6 @@
 # A replaced process that wakes
 
-**The problem.** The audit's plan `replace` [failed](../results/audit.md) its check `cut-off-only`. A frozen node was replaced, and woke.
+**The problem.** The audit's plan `replace` failed (`results/audit.md` at 69a0d942) its check `cut-off-only`. A frozen node was replaced, and woke.
 Its peers refused its lanes within 4 ms, but it ran on for 1.5 s, and said `unknown` from 0.5 s on. The audit met two causes, and we found a third:
 
 1. A refusal was only logged. The node learned the news at its next poll of a random peer.

@@ -14,4 +14,4 @@ Every `FATE` has such room, and an increment's sum is such an integer. So after 
 **Checked** by a model that did not write the fix: nothing was found. TestOnlyASequenceIsPreemptedWhicheverWayItsAnswerComes was added. It tries a repeated forward, a question after a receipt, both in a new term, and a question to the node's own replica.
 It fails with the old guess, and if a forward or a question loses the flag. Both changed tests are as strict: that of the cancelled part fails if nothing is ever preempted, and TestEveryKindSurvivesTheWire if the flag is not sent.
 A repeated question about a real sequence still costs a lookup for each part, but the origin's window counts 80 bytes or more for each. In reading how forwards and questions are answered, no other work was found that is far beyond what the window counts.
-In [the audit of this fix](../../results/audit.md), six surges had 233 to 258 elections each, and no `unknown` from a connected node. All six still had late verdicts (P1, P6).
+In the audit of this fix (`results/audit.md` at 69a0d942), six surges had 233 to 258 elections each, and no `unknown` from a connected node. All six still had late verdicts (P1, P6).

@@ -30,4 +30,4 @@ With one node's replies 1 s late, the slowest `not-applied` that a client had as
 
 **Not checked.** The plan `surge-sale` was not run again, so the backlog in these runs was a proxy's, and not a real surge's. The simulator's clients are patient, so they do not use the fix.
 
-`surge-sale` was then run with eight seeds. The first case's passed, and one other had 21 late verdicts, up to 499 ms: see [the audits](../../results/audit.md).
+`surge-sale` was then run with eight seeds. The first case's passed, and one other had 21 late verdicts, up to 499 ms: see the audits (`results/audit.md` at 69a0d942).

@@ -27,7 +27,7 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 - A shard applies about 4,096 writes in one `Flush`, and its groups take turns. Forwarded writes count towards the bound on a turn's messages, which admits about 32,000.
 - A gap between readings of the clock counts as running time as far as the process worked in it, up to one election timeout.
 
-**Measured.** [The three plans passed with five seeds each](../../results/audit.md), chosen beforehand. The slowest verdict took 193 ms on a tagged connection, 313 ms on an ordinary one, and 395 ms in the Go client.
+**Measured.** The three plans passed with five seeds each (`results/audit.md` at 69a0d942), chosen beforehand. The slowest verdict took 193 ms on a tagged connection, 313 ms on an ordinary one, and 395 ms in the Go client.
 
 **What is left.**
 
@@ -42,10 +42,10 @@ At 2cad112 the default Go client had late verdicts in five runs of nine, and tag
 Five nodes on eight cores, in a closed loop of 20,000 calls, served 539, 703 and 601 thousand a second before a751d0d, and 598, 572 and 707 at aa68c4d, which has other fixes too.
 That is within the noise. But the tail was longer: a write's p99 was 48, 45 and 56 ms before, and 55, 69 and 99 after; the slowest took 84 ms before, and 406 after. That was not traced.
 
-**With five nodes on four cores, a sale's capacity has halved:** from 143 and 124 thousand writes a second at 6a5d130 to 69 and 61 at ea2b43a, [in alternate runs](../../results/audit/ea2b43a-capacity.txt). The likely cause is the short turns.
+**With five nodes on four cores, a sale's capacity has halved:** from 143 and 124 thousand writes a second at 6a5d130 to 69 and 61 at ea2b43a, in alternate runs (`results/audit/ea2b43a-capacity.txt` at 69a0d942). The likely cause is the short turns.
 The plans offer three times the capacity that they measure, so they passed with a smaller surge than the one that showed the bug.
 
-**At the earlier size they pass too.** A model that did not write the fix [ran them at 070b4af with the capacity fixed](../../results/audit.md#the-surges-at-their-earlier-size): at 120,000 for `surge-four-cores` and 190,000 for `surge-sale`, with three seeds each.
+**At the earlier size they pass too.** A model that did not write the fix ran them at 070b4af with the capacity fixed (`results/audit.md` at 69a0d942): at 120,000 for `surge-four-cores` and 190,000 for `surge-sale`, with three seeds each.
 All six runs passed. The slowest verdict took 119 ms on a tagged connection, 244 ms on an ordinary one, and 398 ms in the Go client, which is 2 ms within the limit. That was not traced. In the other five runs the Go client took 208 ms at most.
 On four cores 70 to 71% of the writes were refused, against 44 to 46% at 6a5d130. `storm` was late again: up to 442 ms on tagged connections, and 850 ms on ordinary ones.
 

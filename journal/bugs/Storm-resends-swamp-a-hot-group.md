@@ -32,11 +32,11 @@ Nothing is refused that was not before, and a tagged connection never had an ord
 | No window for reads while they are refused | The reads starved the election. |
 | Parked commands fill half of the window | They kept the processors full, and about 20% of new calls were prompt. |
 
-**Measured.** In [three runs of `storm`](../../results/audit.md), with seeds chosen beforehand, 99, 100 and 61% of the calls needed no resend ten seconds after the failover. Before the fix none did. Three earlier runs had 99, 75 and 99%.
+**Measured.** In three runs of `storm` (`results/audit.md` at 69a0d942), with seeds chosen beforehand, 99, 100 and 61% of the calls needed no resend ten seconds after the failover. Before the fix none did. Three earlier runs had 99, 75 and 99%.
 
 **The plan still does not pass.** In all six runs some verdicts at the failover were late: up to 468 ms on tagged connections, and 866 ms on ordinary ones.
 Each node has half a core, and takes a burst that is meant for two. So the first round after the election has some 20,000 writes and takes 100 to 300 ms, and later ones about 100. An ordinary pipeline needs several ([P6](P6-a-verdict-waits-in-line.md)).
-These were tried against that, and none was kept. [The report](../../results/audit/270a9f8-surges.txt) has each run.
+These were tried against that, and none was kept. The report (`results/audit/270a9f8-surges.txt` at 69a0d942) has each run.
 
 | Trial | Slowest verdict of each run, tagged; ordinary | Besides |
 |---|---|---|
