@@ -45,6 +45,9 @@ var Cases = []Case{
 	{"moves", "all 64 groups on 320 nodes move a replica at once, under load", moves},
 	{"starve", "320 nodes, each with a stock client, are held to 4 cores for four windows, and freed", starve},
 	{"reconnect", "30,000 TLS connections come to five nodes at once, and each writes", reconnect},
+	{"groups", "five nodes with 1,024 groups idle, serve all that they can, and lose a node", groups},
+	{"grow", "five nodes hand replicas to ten more, at 700,000 operations a second", grow},
+	{"restart", "a node with 5 million keys is killed and started, after loading and after a sale", restart},
 }
 
 // Help returns a line for each case.
