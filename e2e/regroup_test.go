@@ -1,16 +1,21 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tallyhoe/verdict/internal/core/disk"
+	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/lab/local"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
 
 func TestARestoreChangesTheNumberOfGroups(t *testing.T) {
@@ -72,6 +77,43 @@ func TestARestoreChangesTheNumberOfGroups(t *testing.T) {
 			}
 			eventually(t, "the brief hold ends", func() bool { return c.served("POOL", "brief").([]any)[2] == int64(0) })
 		})
+	}
+}
+
+func TestEveryNewGroupStartsAboveAnOldOneThatWasAhead(t *testing.T) {
+	t.Parallel()
+	const oldGroups, groups, far = 4, 3, 1 << 52 // beyond what the clock gives
+	ahead := kv.Issued{Floor: kv.Fence(time.Now().Add(6 * time.Second).UnixMilli()), Version: far}
+	var file bytes.Buffer
+	header := snapshot.NewWriter(&file, disk.SnapshotMeta{Group: cluster.PlacementGroup})
+	header.Write(fmt.Appendf(nil, `{"groups": %d}`, oldGroups))
+	must(t, header.Close())
+	for g := range cluster.GroupID(oldGroups) {
+		state, meta := kv.New(g, kv.Heap, 1), disk.SnapshotMeta{Group: g, Term: 1, Index: 1}
+		if g == oldGroups-1 { // the first new groups are sent before this one is read
+			state.Inherit(ahead)
+			meta.Term, meta.Index = far, far
+		}
+		w, source := snapshot.NewWriter(&file, meta), state.Snapshot()
+		for chunk, last := []byte(nil), false; !last; {
+			chunk, last = source.Next(chunk[:0])
+			w.Write(chunk)
+		}
+		must(t, w.Close())
+	}
+	path := filepath.Join(t.TempDir(), "ahead.backup")
+	must(t, os.WriteFile(path, file.Bytes(), 0o600))
+
+	o := operate(t, local.Config{Nodes: 1, Groups: groups, Backup: path, Regroup: true})
+	c := dial(t, o.Node("n1").Addr)
+	for g := range cluster.GroupID(groups) {
+		key := keyIn(o.Cluster, g)
+		first := commitPastFence(t, c.do, "INCR", key)
+		latestID := time.Now().Add(outcome.MaxLead).UnixMilli()
+		version := c.served("GETV", key).([]any)[1].(int64)
+		if first[2].(int64) <= far || first[3].(int64) <= far || version <= far || latestID < ahead.Floor {
+			t.Errorf("group %d begins with %v at version %d, and takes an ID %d ms above the old floor", g, first, version, latestID-ahead.Floor)
+		}
 	}
 }
 

@@ -45,6 +45,16 @@ type Charter struct {
 	// Restored is zero if the groups start empty. If they come from a backup, it
 	// is a time in Unix milliseconds by which the old cluster had stopped.
 	Restored int64 `json:"restored,omitempty"`
+
+	// Regrouped is set if the backup had another number of groups. A group's number then
+	// says nothing of which old group a position came from, so every group starts above them all.
+	Regrouped *Highest `json:"regrouped,omitempty"`
+}
+
+// Highest is the furthest that any group of a backup has come, in each respect.
+type Highest struct {
+	Term, Index uint64
+	kv.Issued
 }
 
 // IDsExpiredUntil returns when new request IDs are first taken after a restore. It is zero for other foundings.
@@ -52,7 +62,11 @@ func (c *Charter) IDsExpiredUntil() time.Time {
 	if c.Restored == 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(kv.Fence(c.Restored)).UTC().Add(time.Second).Truncate(time.Second)
+	fence := kv.Fence(c.Restored)
+	if old := c.Regrouped; old != nil {
+		fence = max(fence, kv.Fence(old.Time), old.Floor)
+	}
+	return time.UnixMilli(fence).UTC().Add(time.Second).Truncate(time.Second)
 }
 
 // Founded is the reply to the verb init.

@@ -221,6 +221,10 @@ func (s *server) plantRestored(c *Charter, self cluster.NodeID) error {
 		}
 		a.state.ClearRetention()
 		a.state.Unseal()
+		if old := c.Regrouped; old != nil {
+			a.last = message.EntryID{Term: old.Term, Index: old.Index}
+			a.state.Inherit(old.Issued)
+		}
 		at := replica.Reopen(a.state, a.last, c.Restored, 0)
 		r, err := s.store.Plant(disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, a.state)
 		if err != nil {

@@ -19,10 +19,24 @@ func NewRegrouped(g cluster.GroupID, mem Memory, seed uint64, now int64) *State 
 	return s
 }
 
-// Inherit readies s to take keys from old. Its time, fence and versions then lie above all that old can have given out.
-func (s *State) Inherit(old *State) {
-	s.fence, s.keys.version = max(s.fence, old.Floor()), max(s.keys.version, old.keys.version)
-	s.Reopen(old.time, 0)
+// Issued is how far the time, ID floor and versions of one or more groups have come.
+type Issued struct {
+	Time, Floor int64
+	Version     uint64
+}
+
+// Issued returns how far s has come.
+func (s *State) Issued() Issued { return Issued{s.time, s.Floor(), s.keys.version} }
+
+// Max returns the higher of each field.
+func (a Issued) Max(b Issued) Issued {
+	return Issued{max(a.Time, b.Time), max(a.Floor, b.Floor), max(a.Version, b.Version)}
+}
+
+// Inherit puts the time, fence and versions of s above all that the old groups can have given out.
+func (s *State) Inherit(old Issued) {
+	s.fence, s.keys.version = max(s.fence, old.Floor), max(s.keys.version, old.Version)
+	s.Reopen(old.Time, 0)
 }
 
 // Distribute copies each key to the State that to returns for its slot, which must have inherited from s.

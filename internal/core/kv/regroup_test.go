@@ -22,7 +22,7 @@ func merged(groups ...[]effect.Effect) *State {
 			e.Kind = effect.Put
 			old.Do(&e)
 		}
-		s.Inherit(old)
+		s.Inherit(old.Issued())
 		old.Distribute(func(int) *State { return s })
 	}
 	return s

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/storage/snapshot"
 )
 
@@ -17,24 +18,21 @@ import (
 // in order, so it reads each old group once, and holds only that and the new ones which it overlaps.
 type regrouper struct {
 	readOld  groupReader
-	from, to int   // groups
-	now      int64 // by which the old cluster has ended, in Unix milliseconds
+	from, to int // groups
+	charter  *server.Charter
 
 	next  cluster.GroupID // of the old ones
-	begun map[cluster.GroupID]*newGroup
+	begun map[cluster.GroupID]*kv.State
 }
 
-type newGroup struct {
-	meta  disk.SnapshotMeta // has the highest term and index of the groups that it takes slots from
-	state *kv.State
-}
-
-// regroup returns a reader of to groups, given one of from groups.
-func regroup(read groupReader, from, to int, now int64) groupReader {
+// regroup returns a reader of c's groups, given one of from groups. Once all have been read, c.Regrouped is complete.
+func regroup(read groupReader, from int, c *server.Charter) groupReader {
+	to := len(c.Map.Groups)
 	if from == to {
 		return read
 	}
-	r := &regrouper{readOld: read, from: from, to: to, now: now, begun: map[cluster.GroupID]*newGroup{}}
+	c.Regrouped = new(server.Highest)
+	r := &regrouper{readOld: read, from: from, to: to, charter: c, begun: map[cluster.GroupID]*kv.State{}}
 	return r.read
 }
 
@@ -45,13 +43,13 @@ func (r *regrouper) read(g cluster.GroupID) (io.ReaderAt, error) {
 			return nil, err
 		}
 	}
-	group := r.begun[g]
+	state, highest := r.begun[g], r.charter.Regrouped
 	delete(r.begun, g)
-	defer group.state.Close()
+	defer state.Close()
 
 	var out bytes.Buffer
-	out.Grow(int(group.state.Stats().Bytes))
-	w, source := snapshot.NewWriter(&out, group.meta), group.state.Snapshot()
+	out.Grow(int(state.Stats().Bytes))
+	w, source := snapshot.NewWriter(&out, disk.SnapshotMeta{Group: g, Term: highest.Term, Index: highest.Index}), state.Snapshot()
 	var chunk []byte
 	for last := false; !last; {
 		chunk, last = source.Next(chunk[:0])
@@ -72,21 +70,20 @@ func (r *regrouper) distribute(g cluster.GroupID) error {
 		return fmt.Errorf("group %d of the backup: %w", g, err)
 	}
 	defer old.Close()
+	highest := r.charter.Regrouped
+	*highest = server.Highest{Term: max(highest.Term, meta.Term), Index: max(highest.Index, meta.Index), Issued: highest.Max(old.Issued())}
 	first, last := cluster.SlotRange(g, r.from)
 	for id := cluster.GroupOf(first, r.to); id <= cluster.GroupOf(last, r.to); id++ {
-		group := r.begun[id]
-		if group == nil {
-			group = &newGroup{disk.SnapshotMeta{Group: id}, kv.NewRegrouped(id, kv.Heap, rand.Uint64(), r.now)}
-			r.begun[id] = group
+		if r.begun[id] == nil {
+			r.begun[id] = kv.NewRegrouped(id, kv.Heap, rand.Uint64(), r.charter.Restored)
 		}
-		group.meta.Term, group.meta.Index = max(group.meta.Term, meta.Term), max(group.meta.Index, meta.Index)
-		group.state.Inherit(old)
+		r.begun[id].Inherit(old.Issued())
 	}
 	whole := old.Distribute(func(slot int) *kv.State {
 		if slot < first || slot > last {
 			return nil
 		}
-		return r.begun[cluster.GroupOf(slot, r.to)].state
+		return r.begun[cluster.GroupOf(slot, r.to)]
 	})
 	if !whole {
 		return fmt.Errorf("group %d of the backup has a key of another group", g)

@@ -31,7 +31,7 @@ func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, rea
 	if err := ask(ctx, "", "restore-plan", req, c); err != nil {
 		return nil, err
 	}
-	read = regroup(read, h.Groups, req.Groups, c.Restored)
+	read = regroup(read, h.Groups, c)
 	if err := uploadAll(ctx, ask, c, read, progress); err != nil {
 		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}
