@@ -1,4 +1,5 @@
-// Package catchup sends a replica that is behind the entries, or the snapshot, that it lacks.
+// Package catchup moves a replica's state in chunks. A [Sender] gives a replica that is behind the entries,
+// or the snapshot, that it lacks. A [Receiver] fetches them, and a [Saver] writes a replica's own snapshots.
 package catchup
 
 import (

@@ -8,7 +8,7 @@ import (
 // openFeed has the changes of all further entries kept. The placement group's have no readers.
 func (r *Replica) openFeed() {
 	f := feed.New(r.w.Feeds, r.w.Memory, feed.After(r.sm.Applied.Index))
-	r.feed = feed.NewServer(f, r.send)
+	r.feed = feed.NewServer(f, r.net.send)
 	if r.group != cluster.PlacementGroup {
 		r.sm.Watcher, r.sm.Overrun = f.Record, r.restartFeed
 	}

@@ -3,8 +3,7 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/tallyhoe/verdict/internal/core/grouptime"
 	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -29,15 +28,15 @@ type sleep struct {
 
 // agreeToSleep returns an agreement that lasts for so many election timeouts after the next idle stamp is due.
 // So a replica that stops while its node runs on is found out.
-func (r *Replica) agreeToSleep(commit uint64, timeouts time.Duration) sleep {
-	return sleep{commit, r.w.Now.Running + idleStamp + timeouts*r.w.ElectionTimeout}
+func agreeToSleep(w *world.World, commit uint64, timeouts time.Duration) sleep {
+	return sleep{commit, w.Now.Running + idleStamp + timeouts*w.ElectionTimeout}
 }
 
-func (r *Replica) holds(s sleep) bool { return s.commit != 0 && r.w.Now.Running < s.until }
+func (s sleep) holds(w *world.World) bool { return s.commit != 0 && w.Now.Running < s.until }
 
 // sleepField returns [message.Raft.Sleep] for a heartbeat or its reply.
 func (r *Replica) sleepField() uint64 {
-	if r.w.GroupsSleep() && r.maySleep() && (r.lead != nil || r.holds(r.leader.sleep)) {
+	if r.w.GroupsSleep() && r.maySleep() && (r.lead != nil || r.leader.sleep.holds(r.w)) {
 		return r.state.Commit
 	}
 	return 0
@@ -46,25 +45,25 @@ func (r *Replica) sleepField() uint64 {
 // hearSleepOffer takes the offer in a heartbeat. A follower's agreement outlasts its leader's.
 func (r *Replica) hearSleepOffer(commit uint64) {
 	r.leader.sleep = sleep{}
-	if commit != 0 && r.maySleep() && r.w.Health.SinceEcho(r.nodeOf(r.leader.id)) < r.w.ElectionTimeout/2 {
-		r.leader.sleep = r.agreeToSleep(commit, 2)
+	if commit != 0 && r.maySleep() && r.w.Health.SinceEcho(r.net.nodeOf(r.leader.id)) < r.w.ElectionTimeout/2 {
+		r.leader.sleep = agreeToSleep(r.w, commit, 2)
 	}
 }
 
 // maySleep reports whether the replica has nothing to tell the others of itself.
-func (r *Replica) maySleep() bool { return r.doubt.Trusted() && r.w.Short == 0 && !r.unfit() }
+func (r *Replica) maySleep() bool { return r.self.Trusted() && r.w.Short == 0 && !r.writes.unfit() }
 
 // everyFollower reports whether ok holds for all but those whose nodes are down. One of those may still hear
 // the leader, so it counts for a timeout longer, in which heartbeats tell it that it is not heard.
-func (r *Replica) everyFollower(ok func(*peer) bool) bool {
-	for _, m := range r.sm.Members.List {
+func (ps *peerSet) everyFollower(ok func(*peer) bool) bool {
+	for _, m := range ps.sm.Members.List {
 		switch {
-		case m.Replica == r.id:
-		case r.w.Since(r.lead.peer(m.Replica).heard) < 2*r.w.ElectionTimeout:
-			if !ok(r.lead.peer(m.Replica)) {
+		case m.Replica == ps.id:
+		case ps.w.Since(ps.of(m.Replica).heard) < 2*ps.w.ElectionTimeout:
+			if !ok(ps.of(m.Replica)) {
 				return false
 			}
-		case !r.w.Health.Silent(m.Node):
+		case !ps.w.Health.Silent(m.Node):
 			return false
 		}
 	}
@@ -76,30 +75,30 @@ func (r *Replica) Calm() bool {
 	if !r.w.GroupsSleep() || !r.maySleep() || r.commitUnsaved() {
 		return false
 	}
-	if r.sender.Active() || r.replies.Busy() || r.behind() || len(r.reads.closing) > 0 {
+	if r.sender.Active() || r.replies.Busy() || r.receiver.Behind() || len(r.reads.closing) > 0 {
 		return false
 	}
 	if r.lead == nil {
-		return r.holds(r.leader.sleep) && r.heardLately(r.leader.id, r.leader.heard)
+		return r.leader.sleep.holds(r.w) && r.heardLately(r.leader.id, r.leader.heard)
 	}
 	last := r.log.last().Index
 	if r.sm.Applied.Index < last || r.sm.KV.VersionsAhead() || !r.HearsFollowers() {
 		return false
 	}
-	informed := r.everyFollower(func(p *peer) bool { return p.sleep.commit == last && p.match == last })
-	return informed && r.node.BasicStatus().LeadTransferee == 0
+	informed := r.lead.peers.everyFollower(func(p *peer) bool { return p.sleep.commit == last && p.match == last })
+	return informed && r.raft.node.BasicStatus().LeadTransferee == 0
 }
 
 // HearsFollowers reports whether the replica leads, and hears by echoes each follower that is not down.
 func (r *Replica) HearsFollowers() bool {
-	return r.w.GroupsSleep() && r.established() && r.everyFollower(func(p *peer) bool {
-		return r.holds(p.sleep) && p.trusted && r.heardLately(p.id, p.heard)
+	return r.w.GroupsSleep() && r.established() && r.lead.peers.everyFollower(func(p *peer) bool {
+		return p.sleep.holds(r.w) && p.trusted && r.heardLately(p.id, p.heard)
 	})
 }
 
 // heardLately reports whether a member that was last heard then cannot time out before the next calm tick.
 func (r *Replica) heardLately(id cluster.ReplicaID, heard time.Duration) bool {
-	return r.w.Since(heard) < r.w.ElectionTimeout-CalmTicks*r.w.Tick() && !r.w.Health.Silent(r.nodeOf(id))
+	return r.w.Since(heard) < r.w.ElectionTimeout-CalmTicks*r.w.Tick() && !r.w.Health.Silent(r.net.nodeOf(id))
 }
 
 // SkipTicks says that the next tick is the last of CalmTicks.
@@ -111,7 +110,7 @@ func (r *Replica) ExpiresSoon() bool {
 		return false
 	}
 	next := r.sm.KV.NextExpiry()
-	return next != 0 && next-r.stopwatch.Now() <= r.w.ElectionTimeout.Milliseconds()
+	return next != 0 && next-r.time.Stopwatch.Now() <= r.w.ElectionTimeout.Milliseconds()
 }
 
 // asleep reports whether the replica leads, and has no need of heartbeats.
@@ -120,38 +119,38 @@ func (r *Replica) asleep() bool { return r.lead != nil && r.reads.queue.Len() ==
 // hearEchoes counts the members that sleep as heard when their nodes were.
 func (r *Replica) hearEchoes() {
 	if r.lead == nil {
-		if r.holds(r.leader.sleep) {
+		if r.leader.sleep.holds(r.w) {
 			r.leader.heard = max(r.leader.heard, r.lastEcho(r.leader.id))
 		}
 		return
 	}
-	for _, p := range r.lead.peers {
-		if r.holds(p.sleep) {
+	for _, p := range r.lead.peers.list {
+		if p.sleep.holds(r.w) {
 			p.heard = max(p.heard, r.lastEcho(p.id))
 		}
 	}
 }
 
 func (r *Replica) lastEcho(id cluster.ReplicaID) time.Duration {
-	return max(r.w.Now.Running-r.w.Health.SinceEcho(r.nodeOf(id)), world.Never)
+	return max(r.w.Now.Running-r.w.Health.SinceEcho(r.net.nodeOf(id)), world.Never)
 }
 
 // keepSleepersClocks lets the clocks of the followers that sleep count for a stamp. Otherwise the leader's alone would move an idle group's time.
-func (r *Replica) keepSleepersClocks() {
-	for _, p := range r.lead.peers {
-		if r.holds(p.sleep) && r.active(p.id) {
-			r.clock.Keep(p.id)
+func (ps *peerSet) keepSleepersClocks(clock *grouptime.Clock) {
+	for _, p := range ps.list {
+		if p.sleep.holds(ps.w) && ps.active(p.id) {
+			clock.Keep(p.id)
 		}
 	}
 }
 
 // Wake has a sleeping follower ask for a heartbeat, and time out if none comes. Call it when some node doubts the leader.
 func (r *Replica) Wake() {
-	if !r.holds(r.leader.sleep) {
+	if !r.leader.sleep.holds(r.w) {
 		return
 	}
 	r.w.Mark("sleep.doubted")
 	r.hearEchoes()
 	r.leader.sleep = sleep{}
-	r.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.id)), To: new(uint64(r.leader.id)), Term: new(r.state.Term)})
+	r.sendRaft(r.heartbeatReply())
 }

@@ -16,10 +16,10 @@ type versionLimiter struct {
 }
 
 // paced reports whether the next batch must wait. The next entry that is applied, or a tick, tries again.
-func (r *Replica) paced() bool {
-	if !r.sm.KV.VersionsAhead() {
+func (p *proposer) paced() bool {
+	if !p.sm.KV.VersionsAhead() {
 		return false
 	}
-	p := r.lead.versionLimiter
-	return r.sm.Applied.Index < r.log.last().Index || r.w.Since(p.proposed) < time.Duration(p.versions)*versionTime
+	last := p.versionLimiter
+	return p.sm.Applied.Index < p.log.last().Index || p.w.Since(last.proposed) < time.Duration(last.versions)*versionTime
 }

@@ -1,4 +1,4 @@
-package replica
+package grouptime
 
 import (
 	"testing"
@@ -16,23 +16,23 @@ func TestAVeryOldWriteHoldsTheFloorOnlyWhileTheTableIsSmall(t *testing.T) {
 	const now, retention, limit = 100_000, 10_000, 262_144
 	const old, veryOld = now - 2*retention, now - 2*retention - 1
 	w := &world.World{Settings: world.Settings{ElectionTimeout: time.Second, Retention: retention * time.Millisecond}}
-	r := &Replica{w: w, sm: machine.Machine{KV: kv.New(0, kv.Heap, 1)}}
-	defer r.sm.KV.Close()
-	r.sm.KV.Begin(2, 8, kv.Stamp{Time: now})
+	h, state := &FloorHold{w: w}, kv.New(0, kv.Heap, 1)
+	defer state.Close()
+	state.Begin(2, 8, kv.Stamp{Time: now})
 	void := command.NewVoid(outcome.Cancelled)
 	for i := range uint64(limit - 1) {
-		machine.Of(r.sm.KV).Write(outcome.NewID(now, i<<8, i<<8), void, 0)
+		machine.Of(state).Write(outcome.NewID(now, i<<8, i<<8), void, 0)
 	}
 	expect := func(story string, want int64) {
-		if got := r.oldestUndecided(now); got != want {
+		if got := h.oldestUndecided(now, state); got != want {
 			t.Errorf("%s: the floor may go to %d, want %d", story, got, want)
 		}
 	}
 
-	r.noteUndecided(1, &message.Undecided{Oldest: veryOld})
+	h.NoteUndecided(1, &message.Undecided{Oldest: veryOld})
 	expect("a small table", veryOld)
-	machine.Of(r.sm.KV).Write(outcome.NewID(now-1, 0, 0), void, 0)
+	machine.Of(state).Write(outcome.NewID(now-1, 0, 0), void, 0)
 	expect("a large table", now)
-	r.noteUndecided(2, &message.Undecided{Oldest: old})
+	h.NoteUndecided(2, &message.Undecided{Oldest: old})
 	expect("a large table, and another origin whose write is younger", old)
 }

@@ -1,9 +1,7 @@
-package replica
+package catchup
 
 import (
 	"cmp"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -30,52 +28,56 @@ type arrival struct {
 
 func (a *arrival) loading() bool { return a.task != nil && !a.task.Done() }
 
-func (r *Replica) arrival() *arrival {
-	if f := r.catchUp.fetch; f != nil {
-		return f.arrival
-	}
-	return nil
+// Arriving reports whether a snapshot is on its way to the disk. The replica may then save none of its own.
+func (c *Receiver) Arriving() bool { return c.fetch != nil && c.fetch.arrival != nil }
+
+// Exchange returns the snapshot that [Follower.Restore] is offering, and takes over the state that it replaces.
+func (c *Receiver) Exchange(old *kv.State) (*kv.State, disk.SnapshotMeta) {
+	a := c.fetch.arrival
+	state := a.state
+	a.state = old
+	return state, a.meta
 }
 
 // beginArrival makes ready for the snapshot whose first chunk has come, if it can yet.
-func (r *Replica) beginArrival(f *fetch) error {
+func (c *Receiver) beginArrival(f *fetch) error {
 	// A snapshot that is already committed to the disk must land first, or it could land last.
-	if r.saving != nil && r.saving.source == nil {
+	if s := c.saver.saving; s != nil && s.source == nil {
 		return nil
 	}
-	r.drain()
+	c.follower.Drain()
 	meta := f.inbox[0].Meta
-	if meta.Index <= r.state.Commit || meta.Index < r.saved {
+	if meta.Index <= c.state.Commit || meta.Index < c.saver.saved {
 		return errOvertaken
 	}
-	r.abortSave()
-	f.arrival = &arrival{meta: meta, loader: kv.NewLoader(r.group, r.w.Memory, r.w.Rand.Uint64()), writer: r.w.Disk.BeginSnapshot(meta)}
+	c.saver.Abort()
+	f.arrival = &arrival{meta: meta, loader: kv.NewLoader(c.group, c.w.Memory, c.w.Rand.Uint64()), writer: c.w.Disk.BeginSnapshot(meta)}
 	return nil
 }
 
 // advanceArrival takes the next step with f's snapshot.
-func (r *Replica) advanceArrival(f *fetch) (more bool, err error) {
+func (c *Receiver) advanceArrival(f *fetch) (more bool, err error) {
 	a := f.arrival
 	done, err := a.writer.Done()
 	switch {
 	case a.loading():
 	case err != nil || a.err != nil:
 		err = cmp.Or(err, a.err)
-		r.w.Log.Warn("cannot take a snapshot from another member, and will ask again", "group", r.group, "error", err)
-		r.catchUp.whole = r.catchUp.whole || a.err != nil
+		c.w.Log.Warn("cannot take a snapshot from another member, and will ask again", "group", c.group, "error", err)
+		c.whole = c.whole || a.err != nil
 		return false, err
 	case done:
-		r.restore(f)
+		c.restore(f)
 		return true, nil
 	case a.committed:
-	case a.meta.Index <= r.state.Commit:
+	case a.meta.Index <= c.state.Commit:
 		return false, errOvertaken
-	case !r.incarnationsDurable():
+	case !c.follower.Status().MayStore:
 	case a.state != nil:
 		a.writer.Commit()
 		a.committed = true
 	case len(f.inbox) > 0 && a.writer.Ready():
-		a.take(r.w, r.takeChunk(f), r.sm.KV)
+		a.take(c.w, c.takeChunk(f), c.sm.KV)
 		return true, nil
 	}
 	return false, nil
@@ -102,35 +104,13 @@ func (a *arrival) take(w *world.World, chunk *message.Chunk, base *kv.State) {
 
 // restore offers the durable snapshot to Raft, which may by now have no use for it.
 // Then it asks the same source for the entries that follow, since that has kept them.
-func (r *Replica) restore(f *fetch) {
+func (c *Receiver) restore(f *fetch) {
 	meta := f.arrival.meta
-	r.saved = meta.Index
-	r.drain()
-	r.applyAll() // no entry may be applied after the snapshot that replaces it
-	if r.lead == nil {
-		if r.state.Term > f.request.Term {
-			// The disk will take no older snapshot now, and the next source may have no newer one.
-			r.w.Mark("snapshot.outlived-term")
-		}
-		at := message.EntryID{Term: meta.Term, Index: meta.Index}
-		r.stepAsLeader(raftpb.MsgSnap, &raftpb.Message{Snapshot: describeSnapshot(at, meta.Members)})
-		r.drain()
-	}
+	c.saver.saved = meta.Index
+	c.follower.Restore(meta, f.request.Term)
 	f.arrival.close()
-	r.catchUp.failures, r.catchUp.whole = 0, false
-	r.request(f.request.To, f.source)
-}
-
-// install replaces the replica's state with the arrival's, at Raft's bidding.
-func (r *Replica) install() {
-	r.w.Mark("snapshot.installed")
-	a := r.arrival()
-	r.sm.KV, a.state = a.state, r.sm.KV
-	r.sm.KV.MarkSaved(a.meta.Index)
-	r.sm.Members, r.sm.Applied = a.meta.Members, message.EntryID{Term: a.meta.Term, Index: a.meta.Index}
-	r.restartFeed()
-	r.resetLog()
-	r.grant = grant{} // it spoke for another log
+	c.failures, c.whole = 0, false
+	c.request(f.request.To, f.source)
 }
 
 // close releases the arrival's memory, and gives up its snapshot unless that is durable.
