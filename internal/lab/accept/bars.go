@@ -43,7 +43,7 @@ func (r *Report) judge() {
 	r.require("nothing wrong", r.Wrong == 0, "%s wrong answers", load.Commas(r.Wrong))
 	if r.Check != nil {
 		r.require("the history passes", r.Check.Err() == nil, "%d violations in %s operations",
-			r.Violations, load.Commas(r.Check.Results[check.Record].Cases))
+			r.Check.Violations(), load.Commas(r.Check.Results[check.Record].Cases))
 	}
 	r.require("nothing refused", r.Refused == 0, "%s", load.Commas(r.Refused))
 	if r.Offered > 0 { // a closed loop makes its own queue
@@ -69,7 +69,7 @@ func (r *Report) judgeFault(f *FaultReport) {
 	if b := f.Burst; f.plan.Pending > 0 {
 		// Some reach a leader just before it fails.
 		r.require(of+"the pending holds commit", b.Committed == b.Sent && b.Pending >= f.plan.Pending*95/100 && impact.MillisOf(b.Slowest) <= settleLimit,
-			"%d of %d, %d under a later leader, within %v ms", b.Committed, b.Sent, b.Pending, impact.MillisOf(b.Slowest))
+			"%d of %d, %d under a later leader, %d refused twice, within %v ms", b.Committed, b.Sent, b.Pending, b.Resent, impact.MillisOf(b.Slowest))
 	}
 	if a := f.Readers; f.Kind == Cut && f.plan.Leaders > 0 {
 		r.require(of+"attached readers see nothing stale", a.Stale == 0 && min(a.Writes, a.Served, a.Refused) > 0,

@@ -20,7 +20,12 @@ type Burst struct {
 	Committed int           `json:"committed"`
 	Pending   int           `json:"pending"` // committed, but only under a later leader
 	Wrong     int           `json:"wrong"`   // the seat does not agree with the answer
+	Resent    int           `json:"resent"`  // called not applied more than once, as when the next leader has no room
 	Slowest   time.Duration `json:"slowest_ns"`
+}
+
+func (b *Burst) add(c *Burst) {
+	*b = Burst{c.Fault, b.Sent + c.Sent, b.Committed + c.Committed, b.Pending + c.Pending, b.Wrong + c.Wrong, b.Resent + c.Resent, max(b.Slowest, c.Slowest)}
 }
 
 type hold struct {
@@ -35,7 +40,7 @@ const burstHoldTime = time.Hour
 func sendBurst(ctx context.Context, p *part, me, index int) (err error) {
 	f := &p.run.Faults[index]
 	sleepUntil(ctx, p.run.At(f.At-3*notice))
-	c, err := client.Dial(ctx, p.fleet.addrs(p.run, me, seeds, clientPort), p.options)
+	c, err := client.Dial(ctx, p.fleet.seedAddrs(p.run, me, clientPort), p.options)
 	if err != nil {
 		return err
 	}
@@ -63,11 +68,7 @@ func sendBurst(ctx context.Context, p *part, me, index int) (err error) {
 			groups[g] = append(groups[g], hold{seat: fmt.Sprintf("%s:%d:%d:%d", tag, index, me, i)})
 		}
 	}
-	start, err := p.due(f)
-	if err != nil {
-		return err
-	}
-	sleepUntil(ctx, start.Add(2*time.Millisecond)) // about the clocks' error
+	sleepUntil(ctx, p.due(f).Add(2*time.Millisecond)) // about the clocks' error
 	sendHolds(c, groups)
 
 	b := &Burst{Fault: index}
@@ -127,6 +128,9 @@ func (b *Burst) judge(ctx context.Context, c *client.Client, record *history.Wri
 		b.Slowest = max(b.Slowest, h.done.Sub(h.sent))
 		if o.Status == client.Committed {
 			b.Committed++
+		}
+		if o.Refusals > 1 {
+			b.Resent++
 		}
 		if o.Position.Term > term {
 			b.Pending++

@@ -23,10 +23,7 @@ func inflict(ctx context.Context, p *part, me int, n *node, index int) (err erro
 	if err != nil || len(led) == 0 && !slices.Contains(f.named(p.fleet), me) {
 		return err
 	}
-	start, err := p.due(f)
-	if err != nil {
-		return err
-	}
+	start := p.due(f)
 	end, peers, clients := start.Add(f.For), p.fleet.port(p.run, peerPort), p.fleet.port(p.run, clientPort)
 	if f.Kind == Cut || f.Kind == Silence || f.Kind == Crash {
 		if err := nft(filterTable); err != nil {

@@ -65,15 +65,26 @@ func (f *Fleet) addr(r *Run, server, which int) string {
 	return net.JoinHostPort(f.Servers[server], strconv.Itoa(f.port(r, which)))
 }
 
-// addrs returns the addresses of at most n servers, from the given one on.
-func (f *Fleet) addrs(r *Run, first, n, which int) (addrs []string) {
+// following returns at most n servers, from the given one on.
+func (f *Fleet) following(first, n int) (servers []int) {
 	for i := range min(n, len(f.Servers)) {
-		addrs = append(addrs, f.addr(r, (first+i)%len(f.Servers), which))
+		servers = append(servers, (first+i)%len(f.Servers))
+	}
+	return servers
+}
+
+func (f *Fleet) addrs(r *Run, servers []int, which int) (addrs []string) {
+	for _, server := range servers {
+		addrs = append(addrs, f.addr(r, server, which))
 	}
 	return addrs
 }
 
-// seeds is how many nodes a client or a node is told of.
+// seedAddrs returns the addresses that a client or a node is told of, from the given server's on.
+func (f *Fleet) seedAddrs(r *Run, first, which int) []string {
+	return f.addrs(r, f.following(first, seeds), which)
+}
+
 const seeds = 5
 
 func commas(words []string) string { return strings.Join(words, ",") }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,14 +45,19 @@ const (
 	valueBytes, plainBytes = 450, 50
 )
 
-// dialProbes connects to the servers that follow the given one, going round them if there are fewer than n.
+// dialProbes makes n connections to the servers that follow the given one, going round them if they are fewer.
+// It returns those that have opened by the middle of the first probes' time, and an error if any has not.
 func dialProbes(ctx context.Context, p *part, after, n int) ([]*probeConn, error) {
+	start, length := p.run.stage(bareStage)
+	deadline := start.Add(length / 2)
+	dialing, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	conns := make([]*probeConn, n)
 	var dials errgroup.Group
 	for i := range conns {
 		dials.Go(func() error {
-			return retry(ctx, p.run.nodesStart(), func() error {
-				conn, err := p.dial(ctx, p.fleet.addr(p.run, (after+1+i)%len(p.fleet.Servers), probePort))
+			return retry(dialing, deadline, func() error {
+				conn, err := p.dial(dialing, p.fleet.addr(p.run, (after+1+i)%len(p.fleet.Servers), probePort))
 				if err != nil {
 					return fmt.Errorf("measuring the floor: %w", err)
 				}
@@ -62,7 +68,8 @@ func dialProbes(ctx context.Context, p *part, after, n int) ([]*probeConn, error
 			})
 		})
 	}
-	return conns, dials.Wait()
+	err := dials.Wait()
+	return slices.DeleteFunc(conns, func(c *probeConn) bool { return c == nil }), err
 }
 
 // measureFloor is a generator's side.
@@ -71,7 +78,7 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 	ctx, cancel := context.WithDeadline(ctx, r.nodesStart())
 	defer cancel()
 	conns, err := dialProbes(ctx, p, me, max(r.Connections/generators, len(p.fleet.Servers)))
-	if err != nil {
+	if len(conns) == 0 {
 		return err
 	}
 	f := &floor{Bare: sendProbes(ctx, r, bareStage, conns, 1)}
@@ -79,7 +86,7 @@ func measureFloor(ctx context.Context, p *part, me int) error {
 		f.Loaded = sendProbes(ctx, r, loadedStage, conns, max(1, r.Rate/float64(generators)*probeEvery.Seconds()))
 	}
 	p.note(event{Floor: f})
-	return nil
+	return err
 }
 
 // sendProbes sends probes that each stand for so many operations, and times them from when they fell due.
@@ -127,13 +134,13 @@ func answerProbes(ctx context.Context, p *part, me int, dir string) error {
 	a := &answerer{file: file, connected: make(chan struct{})}
 	go a.accept(ctx, listener)
 	a.followers, err = dialProbes(ctx, p, me, min(replicas, len(p.fleet.Servers))-1)
-	if err != nil {
+	if len(a.followers) == 0 {
 		return err
 	}
 	close(a.connected)
 	p.note(event{Link: fillLinks(ctx, p.run, a.followers)})
 	<-ctx.Done()
-	return nil
+	return err
 }
 
 // An answerer answers probes, as a leader and as a follower.

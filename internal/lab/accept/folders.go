@@ -82,28 +82,31 @@ func (r *records) roles() []string {
 	return slices.Concat(r.servers(), r.generators(), []string{operatorName})
 }
 
-// sale merges the results of those generators that left one. The others have noted why not.
-func (r *records) sale() (*load.Result, error) {
-	var parts []*load.Result
+// results returns those that the generators left, by name, and an error for each that cannot be read.
+func (r *records) results() (parts map[string]*load.Result, failures []error) {
+	parts = map[string]*load.Result{}
 	for _, path := range r.generatorFiles(resultFile) {
-		packed, err := os.ReadFile(path)
+		part, err := readResult(path)
 		if err != nil {
-			return nil, err
+			failures = append(failures, fmt.Errorf("%s: %w", path, err))
+			continue
 		}
-		part := new(load.Result)
-		text, err := gzip.NewReader(bytes.NewReader(packed))
-		if err == nil {
-			err = json.NewDecoder(text).Decode(part)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		parts = append(parts, part)
+		parts[filepath.Base(filepath.Dir(path))] = part
 	}
-	if len(parts) == 0 {
-		return nil, fmt.Errorf("no generator left a %s", resultFile)
+	return parts, failures
+}
+
+func readResult(path string) (*load.Result, error) {
+	packed, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
 	}
-	return load.Merge(parts...)
+	text, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	part := new(load.Result)
+	return part, json.NewDecoder(text).Decode(part)
 }
 
 func (r *records) generatorFiles(pattern string) (paths []string) {
@@ -123,6 +126,7 @@ type election struct {
 	Time   time.Time
 	Msg    string
 	Group  cluster.GroupID
+	Cause  string `json:"predecessor"`
 	winner string
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,19 +15,18 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/load"
 )
 
+// benchGrace lets a generator that outlasts its run give up its audit, and still leave its result and its history.
+const benchGrace = 40 * time.Second
+
 // generate is a generator's role: it measures the floor, and runs its part of the sale with the run's own binary and so its own client.
 func generate(ctx context.Context, p *part, me int) error {
 	r := p.run
+	p.noteSetup()
 	p.problem(measureFloor(ctx, p, me))
 	sleepUntil(ctx, r.nodesStart())
-	for i := range min(len(p.fleet.Servers), 3*seeds) {
-		err := retry(ctx, r.warms(), func() error {
-			_, err := p.page(ctx, (me+i)%len(p.fleet.Servers), "/readyz")
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("the cluster was not ready within the run's setup: %w", err)
-		}
+	ready := awaitServers(ctx, p, p.fleet.following(me, 3*seeds), "/readyz")
+	if len(ready) == 0 {
+		return errors.New("the cluster was not ready within the run's setup")
 	}
 
 	log, err := appendTo(p.path(logFile))
@@ -38,6 +38,7 @@ func generate(ctx context.Context, p *part, me int) error {
 	var result bytes.Buffer
 	bench := p.command(ctx, me, benchArgs(p, me)...)
 	bench.Stdout, bench.Stderr = &result, log
+	bench.Cancel, bench.WaitDelay = func() error { return bench.Process.Signal(os.Interrupt) }, benchGrace
 	if err := bench.Start(); err != nil {
 		return err
 	}
@@ -76,7 +77,13 @@ func benchArgs(p *part, me int) []string {
 	flag("interval", interval)
 	flag("by-group", len(r.Faults) > 0)
 	flag("rate", fmt.Sprintf("%.2f", r.Rate/float64(parts)))
-	flag("connections", (r.Connections+parts-1)/parts)
+	connections := (r.Connections + parts - 1) / parts
+	if r.SpreadReads { // each client then has one connection to every server
+		flag("spread-reads", true)
+		flag("clients", (connections+len(p.fleet.Servers)-1)/len(p.fleet.Servers))
+	} else {
+		flag("connections", connections)
+	}
 	if r.Rate == 0 {
 		flag("in-flight", max(1, r.InFlight*len(p.fleet.Servers)/parts))
 	} else {

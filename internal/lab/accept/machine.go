@@ -40,6 +40,7 @@ func (m *Machine) Follow(ctx context.Context, plan *Plan) error {
 		return fmt.Errorf("--self is %q, which is not a server, a generator or the operator", m.Self)
 	}
 	var parts []part
+	var clock commonClock
 	for i := range plan.Runs {
 		r := &plan.Runs[i]
 		binary, err := exec.LookPath(m.Binaries[r.Binary])
@@ -51,20 +52,29 @@ func (m *Machine) Follow(ctx context.Context, plan *Plan) error {
 			return err
 		}
 		if time.Now().Before(r.End()) {
-			parts = append(parts, part{fleet: &m.Fleet, run: r, access: a, binary: binary})
+			parts = append(parts, part{fleet: &m.Fleet, run: r, access: a, binary: binary, clock: &clock})
 		}
 	}
 	if len(parts) == 0 {
 		return errors.New("by that --start, all runs are over")
 	}
 	if m.Self == m.Operator {
-		clock, err := net.ListenPacket("udp", listenAddr(m.Self, m.Port))
+		listener, err := net.ListenPacket("udp", listenAddr(m.Self, m.Port))
 		if err != nil {
 			return err
 		}
-		defer clock.Close()
-		go history.ServeClock(clock)
+		defer listener.Close()
+		go history.ServeClock(listener)
 	}
+	conn, err := net.Dial("udp", m.clockAddr())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go clock.follow(ctx, conn)
+
 	var failures []error
 	for _, p := range parts {
 		if !sleepUntil(ctx, p.run.Start) {
@@ -102,6 +112,7 @@ type part struct {
 	run   *Run
 	access
 	binary string
+	clock  *commonClock
 	*recorder
 }
 
@@ -121,7 +132,7 @@ func (p part) record(ctx context.Context, dir string, do role) (err error) {
 
 // command returns a subcommand of the run's binary that talks to the cluster, through the given server and the next few.
 func (p *part) command(ctx context.Context, server int, args ...string) *exec.Cmd {
-	addrs := []string{"--addr", commas(p.fleet.addrs(p.run, server, seeds, clientPort))}
+	addrs := []string{"--addr", commas(p.fleet.seedAddrs(p.run, server, clientPort))}
 	return exec.CommandContext(ctx, p.binary, slices.Concat(args, addrs, p.clientFlags)...)
 }
 
@@ -153,26 +164,8 @@ func (p *part) page(ctx context.Context, server int, path string) ([]byte, error
 	return io.ReadAll(res.Body)
 }
 
-// due returns when a fault begins by this machine's clock. Clocks that are tens of
-// milliseconds apart would make a fault of several machines into several faults.
-func (p *part) due(f *Fault) (time.Time, error) {
-	conn, err := net.Dial("udp", p.fleet.clockAddr())
-	if err != nil {
-		return time.Time{}, err
-	}
-	defer conn.Close()
-	var best history.Reading
-	for i := range 5 {
-		r, err := history.ReadClock(conn)
-		if err != nil {
-			break // a lost answer has used up the notice; the clock is near enough as it is
-		}
-		if i == 0 || r.Heard-r.Asked < best.Heard-best.Asked {
-			best = r
-		}
-	}
-	return p.run.At(f.At - time.Duration(best.Told-best.Asked-(best.Heard-best.Asked)/2)), nil
-}
+// due returns when a fault begins by this machine's clock.
+func (p *part) due(f *Fault) time.Time { return p.clock.local(p.run.At(f.At)) }
 
 func sleepUntil(ctx context.Context, t time.Time) bool { return sleep.For(ctx, time.Until(t)) }
 

@@ -26,7 +26,7 @@ type Order struct {
 // operate is the operator's role: it founds the cluster, and gives the run's orders.
 func operate(ctx context.Context, p *part) error {
 	r := p.run
-	p.note(event{Setup: &setup{r, p.fleet}})
+	p.noteSetup()
 	log, err := appendTo(p.path(logFile))
 	if err != nil {
 		return err
@@ -34,18 +34,25 @@ func operate(ctx context.Context, p *part) error {
 	defer log.Close()
 
 	sleepUntil(ctx, r.nodesStart())
-	args := []string{"init", "--groups", strconv.Itoa(r.Groups), "--nodes", commas(p.fleet.addrs(r, 0, len(p.fleet.Servers), peerPort))}
+	founders := awaitServers(ctx, p, p.fleet.following(0, len(p.fleet.Servers)), "/healthz")
+	if len(founders) == 0 {
+		return errors.New("no node answered within the run's setup")
+	} else if len(founders) < len(p.fleet.Servers) {
+		p.problem(fmt.Errorf("the cluster was founded on the %d servers that answered, of %d", len(founders), len(p.fleet.Servers)))
+	}
+	args := []string{"init", "--groups", strconv.Itoa(r.Groups), "--nodes", commas(p.fleet.addrs(r, founders, peerPort))}
 	if r.Retention > 0 {
 		args = append(args, "--retention", r.Retention.String())
 	}
 	err = retry(ctx, r.warms(), func() error {
-		cmd := p.command(ctx, 0, args...)
+		cmd := p.command(ctx, founders[0], args...)
 		cmd.Stdout, cmd.Stderr = log, log
 		return cmd.Run()
 	})
 	if err != nil {
 		return fmt.Errorf("the cluster was not founded: %w: %s", err, p.lastLogged())
 	}
+	fmt.Fprintf(log, "founded after %.1f s\n", time.Since(r.nodesStart()).Seconds())
 
 	var orders sync.WaitGroup
 	for i, f := range r.Faults {

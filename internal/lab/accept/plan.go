@@ -40,7 +40,8 @@ type Run struct {
 	Rate        float64
 	InFlight    int `toml:"in_flight"` // for each server, if there is no Rate
 	Connections int
-	History     int // one in so many blocks of seats is recorded; zero for none
+	SpreadReads bool `toml:"spread_reads"`
+	History     int  // one in so many blocks of seats is recorded; zero for none
 
 	Groups    int
 	Retention time.Duration

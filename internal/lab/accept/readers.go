@@ -29,7 +29,7 @@ const attachedReaders = 16
 func attachReaders(ctx context.Context, p *part, server, fault int, tag string, end time.Time) error {
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
-	writer, err := client.Dial(ctx, p.fleet.addrs(p.run, server+1, seeds, clientPort), p.options)
+	writer, err := client.Dial(ctx, p.fleet.seedAddrs(p.run, server, clientPort), p.options)
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"debug/buildinfo"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -45,8 +47,22 @@ type event struct {
 
 // A setup tells the report what was planned.
 type setup struct {
-	Run   *Run
-	Fleet *Fleet
+	Run    *Run
+	Fleet  *Fleet
+	Commit string // of the run's binary, if it was built from a repository
+}
+
+// noteSetup is called by several roles, so that the report needs no one machine.
+func (p *part) noteSetup() {
+	s := &setup{Run: p.run, Fleet: p.fleet}
+	if info, err := buildinfo.ReadFile(p.binary); err == nil {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				s.Commit = fmt.Sprintf("%.8s", setting.Value)
+			}
+		}
+	}
+	p.note(event{Setup: s})
 }
 
 // A recorder writes a role's folder. Each event is written at once, so that it outlives the process.

@@ -15,12 +15,14 @@ import (
 // A Report is the figures of one run, and its bars. In JSON, a latency of null is infinite.
 type Report struct {
 	Run         string  `json:"run"`
+	Commit      string  `json:"commit"`
 	Servers     int     `json:"servers"`
 	Generators  int     `json:"generators"`
 	Groups      int     `json:"groups"`
 	Workload    string  `json:"workload"`
 	Keys        int     `json:"keys"`
 	TLS         bool    `json:"tls"`
+	SpreadReads bool    `json:"spread_reads"`
 	Connections int     `json:"connections"` // as the nodes counted them
 	Offered     float64 `json:"offered_per_s"`
 	Seconds     float64 `json:"duration_s"`
@@ -32,16 +34,21 @@ type Report struct {
 	SettleMax impact.Millis `json:"settle_max_ms"`
 	Usual     Span          `json:"before_faults"`
 
-	Wrong      int64    `json:"wrong_answers"` // as the generators and readers found
-	Examples   []string `json:"wrong_examples,omitempty"`
-	Violations int      `json:"violations"` // in the history
-	Refused    int64    `json:"refused"`    // or never answered
-	Failure    string   `json:"example_failure,omitempty"`
-	Late       int64    `json:"late_verdicts"`
+	Wrong      int64         `json:"wrong_answers"` // as the generators and readers found
+	Examples   []string      `json:"wrong_examples,omitempty"`
+	Violations *int          `json:"violations"`     // in the history, or null if that was not checked
+	ClockError impact.Millis `json:"clock_error_ms"` // that the check allowed
+	Refused    int64         `json:"refused"`        // or never answered
+	TimedOut   int64         `json:"timed_out"`      // the same count, under the name that earlier results have
+	Failure    string        `json:"example_failure,omitempty"`
+	Late       int64         `json:"late_verdicts"`
 
 	FloorP50       impact.Millis `json:"floor_p50_ms"`
 	FloorP99       impact.Millis `json:"floor_p99_ms"`
 	LoadedFloorP99 impact.Millis `json:"loaded_floor_p99_ms"`
+
+	Elections map[string]int `json:"elections"`         // in the sale, by what became of the leader before
+	Starved   []string       `json:"starved,omitempty"` // see starvedFrom
 
 	Bars     []Bar          `json:"bars"`
 	Problems []string       `json:"problems,omitempty"` // why the figures cannot be relied on
@@ -75,7 +82,12 @@ type MachineUsage struct {
 	Retransmits float64 `json:"retransmits"`
 	MostSent    float64 `json:"most_sent_mb"`            // in a second
 	Link        float64 `json:"link_mb_per_s,omitempty"` // that it could send, while all servers did
+
+	Sale *Span `json:"sale,omitempty"` // a generator's own operations
 }
+
+// starvedFrom is the percentage of a machine's time that its host must take, for the report to name it.
+const starvedFrom = 25
 
 // Reports judges each run whose machines' folders are anywhere under root.
 func Reports(root string) (reports []*Report, err error) {
@@ -88,7 +100,7 @@ func Reports(root string) (reports []*Report, err error) {
 	}
 	for _, title := range slices.Sorted(maps.Keys(runs)) {
 		if runs[title].Run == nil || runs[title].Fleet == nil {
-			return nil, fmt.Errorf("the operator's records of %s are missing", title)
+			return nil, fmt.Errorf("the records of %s have neither the operator's nor a generator's", title)
 		}
 		reports = append(reports, newReport(runs[title]))
 	}
@@ -98,25 +110,45 @@ func Reports(root string) (reports []*Report, err error) {
 func newReport(rec *records) *Report {
 	run := rec.Run
 	r := &Report{
-		Run: run.Name, Servers: len(rec.Fleet.Servers), Generators: len(rec.Fleet.Generators), Groups: run.Groups,
-		Workload: run.Workload, Keys: run.Keys, TLS: run.TLS, Offered: run.Rate, Seconds: run.Length.Seconds(),
+		Run: run.Name, Commit: rec.Commit, Servers: len(rec.Fleet.Servers), Generators: len(rec.Fleet.Generators), Groups: run.Groups,
+		Workload: run.Workload, Keys: run.Keys, TLS: run.TLS, SpreadReads: run.SpreadReads, Offered: run.Rate, Seconds: run.Length.Seconds(),
 	}
 	r.addEvents(rec)
-	result, err := rec.sale()
-	if err == nil {
-		r.addSale(rec, sale{result, rec.elections()})
-	}
-	if err == nil && run.History > 0 {
-		r.Check, err = checkHistory(rec, r.Faults)
-	}
-	if err != nil {
-		r.Problems = append(r.Problems, err.Error())
-	}
-	if r.Check != nil {
-		r.Violations = r.Check.Violations()
+	parts, failures := rec.results()
+	for _, err := range append(failures, r.addResults(rec, parts)) {
+		if err != nil {
+			r.Problems = append(r.Problems, err.Error())
+		}
 	}
 	r.judge()
 	return r
+}
+
+// addResults takes in what the generators measured and recorded. One that left no result has noted why, or is missing.
+func (r *Report) addResults(rec *records, parts map[string]*load.Result) error {
+	if len(parts) == 0 {
+		return fmt.Errorf("no generator left a %s", resultFile)
+	}
+	var inOrder []*load.Result
+	for i, m := range r.Machines {
+		if part := parts[m.Name]; part != nil {
+			inOrder = append(inOrder, part)
+			r.Machines[i].Sale = new(sale{Result: part}.span(0, part.Duration))
+		}
+	}
+	result, err := load.Merge(inOrder...)
+	if err != nil {
+		return err
+	}
+	r.addSale(rec, sale{result, rec.elections()})
+	if rec.Run.History == 0 {
+		return nil
+	}
+	r.Check, err = checkHistory(rec, r.Faults)
+	if err == nil {
+		r.Violations, r.ClockError = new(r.Check.Violations()), impact.MillisOf(r.Check.ClockError)
+	}
+	return err
 }
 
 func (r *Report) addEvents(rec *records) {
@@ -141,6 +173,11 @@ func (r *Report) addEvents(rec *records) {
 		}
 		if name != operatorName {
 			r.Machines = append(r.Machines, machineUsage(name, rec.events[name]))
+		}
+	}
+	for _, m := range r.Machines {
+		if m.Stolen >= starvedFrom {
+			r.Starved = append(r.Starved, m.Name)
 		}
 	}
 }
@@ -181,7 +218,10 @@ func (r *Report) addSale(rec *records, s sale) {
 	r.P50, r.P99, r.SettleMax = quantile(&s.Latency, 0.5), quantile(&s.Latency, 0.99), quantile(&s.Total.Settle, 1)
 	r.Wrong, r.Examples = s.Violations.Count, s.Violations.Examples
 	r.Refused, r.Failure, r.Late = impact.Unserved(s.Result), s.Failure, s.Total.Verdict.Above(lateVerdict)
-	r.Usual = s.span(0, rec.Run.usual())
+	r.TimedOut, r.Usual, r.Elections = r.Refused, s.span(0, rec.Run.usual()), map[string]int{}
+	for _, e := range s.electionsBetween(0, s.Duration) {
+		r.Elections[e.Cause]++
+	}
 	if !s.Audit.Complete {
 		r.Problems = append(r.Problems, "the audit was not completed, so lost writes may have gone unseen")
 	}
@@ -206,15 +246,19 @@ type sale struct {
 
 func (s sale) span(from, to time.Duration) Span {
 	t := s.Between(s.Start.Add(from), s.Start.Add(to))
-	span := Span{
+	return Span{
 		At: from.Seconds(), Done: t.ReadsDone + t.WritesDone, Refused: t.Unknown + t.Failed + t.Unanswered + t.Dropped,
 		P50: impact.Quantile(t, 0.5), P99: impact.Quantile(t, 0.99), Slowest: impact.Quantile(t, 1), Verdict: quantile(&t.Verdict, 1),
 		SendDelay: impact.Millis(t.SendDelaySum/max(1, t.Read.Count()+t.Settle.Count())) / 1000,
+		Elections: len(s.electionsBetween(from, to)),
 	}
+}
+
+func (s sale) electionsBetween(from, to time.Duration) (some []election) {
 	for _, e := range s.elections {
 		if at := e.Time.Sub(s.Start); from <= at && at < to {
-			span.Elections++
+			some = append(some, e)
 		}
 	}
-	return span
+	return some
 }

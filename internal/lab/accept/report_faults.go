@@ -1,6 +1,7 @@
 package accept
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -82,8 +83,7 @@ func (f *FaultReport) add(name string, e event, index int, at time.Duration) {
 	case e.Order != nil && e.Order.Fault == index:
 		f.Order = *e.Order
 	case b != nil && b.Fault == index:
-		sum := f.Burst
-		f.Burst = Burst{index, sum.Sent + b.Sent, sum.Committed + b.Committed, sum.Pending + b.Pending, sum.Wrong + b.Wrong, max(sum.Slowest, b.Slowest)}
+		f.Burst.add(b)
 	case r != nil && r.Fault == index:
 		sum := f.Readers
 		f.Readers = Readers{index, sum.Writes + r.Writes, sum.Served + r.Served, sum.Refused + r.Refused, sum.Stale + r.Stale}
@@ -118,12 +118,12 @@ func checkHistory(rec *records, faults []FaultReport) (*check.Report, error) {
 			}
 		}
 	}
-	facts := filepath.Join(rec.dirs[operatorName], "faults.history")
-	if err := h.Save(facts); err != nil {
-		return nil, err
-	}
 	if len(rec.generatorFiles(saleHistory)) < len(rec.Fleet.Generators) {
 		return nil, errors.New("the history was not checked: without one generator's writes, the others' answers would look wrong")
+	}
+	facts := filepath.Join(cmp.Or(rec.dirs[operatorName], filepath.Dir(rec.dirs[generatorName(0)])), "faults.history")
+	if err := h.Save(facts); err != nil {
+		return nil, err
 	}
 	paths := rec.generatorFiles(historyGlob)
 	return check.Files(append(paths, facts), check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable}})

@@ -76,7 +76,7 @@ func serveCommand(p *part, me int, dir string) []string {
 		p.binary, "serve", "--name", serverName(me), "--data", filepath.Join(dir, "data"), "--log-format", "json",
 		"--addr", listen(clientPort), "--peer", listen(peerPort), "--admin", listen(adminPort),
 		"--advertise-addr", f.addr(r, me, clientPort), "--advertise-peer", f.addr(r, me, peerPort),
-		"--join", commas(f.addrs(r, me+1, seeds, peerPort)),
+		"--join", commas(f.seedAddrs(r, me+1, peerPort)),
 	}
 	if zone := f.zone(me); zone != "" {
 		argv = append(argv, "--zone", zone)

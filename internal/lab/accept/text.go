@@ -3,6 +3,7 @@ package accept
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -38,10 +39,21 @@ func (r *Report) Print(out io.Writer, details bool) {
 	for i := 0; details && i < len(r.Timeline); i++ {
 		r.Timeline[i].print(w, "second")
 	}
+	for _, m := range r.Machines {
+		if details && m.Sale != nil {
+			m.Sale.print(w, m.Name)
+		}
+	}
 
 	fmt.Fprintln(w)
 	for _, b := range r.Bars {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", map[bool]string{true: "met", false: "MISSED"}[b.Met], b.Name, b.Measured)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Elections)) {
+		fmt.Fprintf(w, "elections whose predecessor was %s: %d\n", cause, r.Elections[cause])
+	}
+	if len(r.Starved) > 0 {
+		fmt.Fprintf(w, "their hosts took at least %d%% of the time of: %s\n", starvedFrom, strings.Join(r.Starved, " "))
 	}
 	if r.Refused > 0 {
 		fmt.Fprintln(w, "one failure:", r.Failure)

@@ -12,6 +12,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -99,15 +100,23 @@ func (c *Config) TendHeap(ctx context.Context) {
 // earlier sale has left. Run needs all parts to have done so, though it may have
 // been in earlier processes.
 func (s *Sale) Stock(ctx context.Context) error {
-	return s.sweep(ctx, stocking, "stocking the seats", func(block int) order {
-		// Once the other parts sell, stocking would overwrite their seats. Run then says that this part was late.
-		late := !s.cfg.StartAt.IsZero() && s.cfg.Duration > 0 && time.Now().After(s.cfg.StartAt)
-		if late || !s.stocks(block) {
+	if s.cfg.Parts > 1 && s.cfg.Duration > 0 {
+		// The last tenth of the time is for a late part's open writes to land. Later, they would overwrite the other parts' seats.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, time.Until(s.cfg.StartAt)/10*9, errStockedLate)
+		defer cancel()
+	}
+	err := s.sweep(ctx, stocking, "stocking the seats", func(block int) order {
+		if !s.stocks(block) || ctx.Err() != nil {
 			return order{}
 		}
 		return order{kind: Stock, seats: wholeBlock(block), token: presale}
 	})
+	s.each((*worker).recordOpen)
+	return cmp.Or(context.Cause(ctx), err)
 }
+
+var errStockedLate = errors.New("the seats were not stocked well before the start time; give a later one")
 
 func (s *Sale) stocks(block int) bool { return block%s.cfg.Parts == s.cfg.Part-1 }
 
