@@ -210,9 +210,12 @@ func restore(c *cluster) {
 	wait(2)
 	before, backup := c.endSale(), filepath.Join(c.dir, "data", "backup")
 	aboutLost, restored := c.backUpAndLose(before, backup)
+	for _, n := range c.members { // before the nodes take their reserves, which would hold the backup
+		c.fill(n, 128<<10) // enough to begin, but not for the backup
+	}
+	c.start(c.members...)
 	for _, n := range c.members {
 		n.doomed.Store(true)
-		c.fill(n, 128<<10) // enough to begin, but not for the backup
 	}
 	peers := strings.Join(each(c.members, (*node).peer), ",")
 	if _, err := c.run("restore", backup, "--nodes", peers, "--timeout", "20s"); err == nil {
@@ -239,7 +242,7 @@ func restore(c *cluster) {
 	c.askAgain(before, aboutLost)
 }
 
-// backUpAndLose takes a backup, makes some more writes, and starts every node on an empty folder.
+// backUpAndLose takes a backup, makes some more writes, and leaves every node down with an empty folder.
 func (c *cluster) backUpAndLose(before *load.Recorder, backup string) (aboutLost func() error, restored func()) {
 	c.mustRun("backup", backup)
 	aboutLost, err := before.WriteToLose(c.members[0].addr())
@@ -249,7 +252,6 @@ func (c *cluster) backUpAndLose(before *load.Recorder, backup string) (aboutLost
 	for _, n := range c.members {
 		c.wipe(n)
 	}
-	c.start(c.members...)
 	return aboutLost, restored
 }
 

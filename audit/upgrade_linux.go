@@ -103,6 +103,7 @@ func regroup(groups int) func(*cluster) {
 		wait(2)
 		before, backup := c.endSale(), filepath.Join(c.dir, "data", "backup")
 		aboutLost, restored := c.backUpAndLose(before, backup)
+		c.start(c.members...)
 		c.record.FormerGroups = c.record.Groups
 		c.mustRun("restore", backup, "--groups", fmt.Sprint(groups), "--nodes", strings.Join(each(c.members, (*node).peer), ","))
 		restored()
