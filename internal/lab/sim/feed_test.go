@@ -3,11 +3,14 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/feed"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 )
@@ -22,9 +25,9 @@ type seatMap struct {
 	next     uint64 // of the listing
 	cursor   feed.Position
 	trimmed  int
-	complete bool  // the last page reached the end of the feed
-	fetched  bool  // a replica has lacked older changes
-	only     *node // to ask, or nil for any
+	complete bool     // the last page reached the end of the feed
+	taken    []string // every change so far
+	only     *node    // to ask, or nil for any
 	asking   *request.Request
 }
 
@@ -82,7 +85,7 @@ func (m *seatMap) takeListing(items command.Items) {
 }
 
 func (m *seatMap) takeChanges(page feed.Page) {
-	m.complete, m.fetched = page.Status() == feed.Complete, m.fetched || page.Status() == feed.Fetching
+	m.complete = page.Status() == feed.Complete
 	if page.Status() == feed.Trimmed {
 		m.listing = true
 		m.trimmed++
@@ -92,6 +95,7 @@ func (m *seatMap) takeChanges(page feed.Page) {
 		if c.Start().Before(m.cursor) || c.Kind() == feed.Set && c.Version() <= m.latest {
 			m.s.fail("feed", "the change of %q at %v is repeated or out of order", c.Key(), c.Start())
 		}
+		m.taken = append(m.taken, fmt.Sprint(c.Start(), c.Kind(), string(c.Key()), c.Version()))
 		if delete(m.versions, string(c.Key())); c.Kind() == feed.Set {
 			m.versions[string(c.Key())], m.latest = c.Version(), c.Version()
 		}
@@ -140,7 +144,13 @@ func TestAnOldCursorIsGoodAtANewReplica(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		m := followSeats(s.sim)
 		s.await("the map to be true", m.isTrue)
-		old := m.cursor
+		old, given := m.cursor, false
+		m.only, m.asking, m.taken = s.leader, nil, nil
+		s.net.filter = func(_, to *node, m *message.Message) bool {
+			_, reply := m.Body.(*message.FeedReply)
+			given = given || reply && to == s.outsider
+			return false
+		}
 		for range 30 {
 			s.commit(s.leader)
 		}
@@ -149,8 +159,11 @@ func TestAnOldCursorIsGoodAtANewReplica(t *testing.T) {
 		s.alter(command.Promote, s.outsider)
 		s.publish(1)
 		s.pass(2 * timeout)
-		m.only, m.asking, m.cursor, m.versions, m.latest = s.outsider, nil, old, map[string]uint64{}, 0
 		s.await("the map to be true", m.isTrue)
-		s.must(m.trimmed == 0 && m.fetched, "the new replica gets the older changes from another")
+		want := m.taken
+		m.only, m.asking, m.cursor, m.versions, m.latest, m.taken = s.outsider, nil, old, map[string]uint64{}, 0, nil
+		s.await("the map to be true", m.isTrue)
+		s.must(len(want) == 30 && slices.Equal(m.taken, want), "the new replica gives the same 30 changes as an old one")
+		s.must(m.trimmed == 0 && given, "the new replica gets the older changes from another")
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/host"
 	"github.com/tallyhoe/verdict/internal/core/kv"
+	"github.com/tallyhoe/verdict/internal/core/message"
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -130,6 +131,15 @@ func TestRetentionChangesUnderFaults(t *testing.T) {
 	tellTimes(t, 30, 3, func(s *stage) {
 		var calls []*call
 		floors := map[*call]int64{} // the lowest of any replica, when each was sent
+		forwarded := map[outcome.ID]bool{}
+		s.net.filter = func(_, _ *node, m *message.Message) bool {
+			if f, ok := m.Body.(*message.Forward); ok {
+				for _, p := range f.Proposals {
+					forwarded[p.ID] = true
+				}
+			}
+			return false
+		}
 		for version := uint64(2); version < 8; version++ {
 			period := pick(s.rand, time.Second, 4*time.Second, 40*time.Second)
 			victim := s.anyNode()
@@ -151,7 +161,8 @@ func TestRetentionChangesUnderFaults(t *testing.T) {
 		}
 		for _, c := range calls {
 			below := c.ID.Time() < floors[c]
-			unsent := c.FailFast && c.Outcome.Reason == outcome.NoLeader
+			refused := c.Outcome.Reason == outcome.NoLeader || c.Outcome.Reason == outcome.Overloaded
+			unsent := c.FailFast && refused && !forwarded[c.ID]
 			s.must(!below || unsent || c.Outcome.Status != outcome.NotApplied, c.String()+" is not said of an ID below the floor")
 		}
 		s.judgeByShortestRetention()
