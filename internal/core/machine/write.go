@@ -165,7 +165,8 @@ func (m *Machine) Expect(id outcome.ID, w command.Write) {
 // transcript lost, the write might be tried again, and take effect after later parts.
 func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (performed int64) {
 	var items command.Items
-	transcript := make(command.Transcript, 0, len(w))
+	var responses [][]byte
+	transcript, room := make(command.Transcript, 0, len(w)), 0
 	for i, p := range w.Parts() {
 		if p.Query == nil {
 			if p.Write.Kind() == command.General && m.KV.RoomForItems() <= 0 {
@@ -181,6 +182,9 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 			if fresh && o.Status == outcome.Committed && p.Write.Kind() == command.General {
 				m.KV.TakeRoomForItems(roomOf(m.eval.Scripts()))
 			}
+			if o.Result.BodySize() > 0 {
+				responses = append(responses, m.KV.Response(o))
+			}
 			transcript = transcript.WithOutcome(o)
 		} else {
 			// Times to live count from the entry's stamp, so the size is the same on every replica.
@@ -190,9 +194,11 @@ func (m *Machine) perform(id outcome.ID, w command.Write, at outcome.Position) (
 			}
 			m.KV.TakeRoomForItems(len(items))
 			transcript = transcript.WithItems(items)
+			room += len(items)
 		}
 		performed++
+		room += command.PartOverhead
 	}
-	m.KV.KeepTranscript(at, transcript)
+	m.KV.KeepTranscript(at, transcript.WithResponses(responses, room))
 	return performed
 }

@@ -124,7 +124,8 @@ func (p Part) valid() bool {
 }
 
 // A Transcript holds the answers to the parts that a Sequence performed, in
-// order: an outcome for each write, and items for each read. The body of a write's reply is fetched by its ID.
+// order: an outcome for each write, and items for each read. After the last answer come the
+// responses of the outcomes that have one. A response that is empty or missing there is fetched by its ID.
 type Transcript []byte
 
 // PartOverhead is the most that a part takes of a Transcript, besides its items: the eight fields of an outcome.
@@ -165,3 +166,19 @@ func (t Transcript) CutOutcome() (outcome.Outcome, Transcript) {
 	}
 	return o, t
 }
+
+// WithResponses ends t with the responses of its outcomes, as far as they keep it within room bytes.
+func (t Transcript) WithResponses(responses [][]byte, room int) Transcript {
+	for _, response := range responses {
+		if len(t)+binary.MaxVarintLen32+len(response) > room {
+			response = nil
+		}
+		if len(t) < room {
+			t = appendBytes(t, response)
+		}
+	}
+	return t
+}
+
+// CutResponse takes a response from the front of what follows the answers.
+func (t Transcript) CutResponse() ([]byte, Transcript) { return t.CutItems() }

@@ -4,6 +4,7 @@ package request
 import (
 	"github.com/tallyhoe/verdict/internal/model/flow"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -130,6 +131,30 @@ func transcriptRoom(parts []*Request) int32 {
 		}
 	}
 	return int32(items + len(parts)*command.PartOverhead)
+}
+
+// GiveResponses gives the parts that a sequence has performed the responses that its transcript holds.
+// A fetch would take another round, and fail if the group were lost just then.
+func GiveResponses(performed []*Request, t command.Transcript) {
+	var owed []*Request
+	for _, part := range performed {
+		var o outcome.Outcome
+		if part.Kind == Read {
+			_, t = t.CutItems()
+		} else {
+			o, t = t.CutOutcome()
+		}
+		if o.Result.BodySize() > 0 {
+			owed = append(owed, part)
+		}
+	}
+	for _, part := range owed {
+		var response []byte
+		response, t = t.CutResponse()
+		if len(response) > 0 && len(response) <= int(part.ResponseRoom) {
+			part.Response = slices.Clone(response)
+		}
+	}
 }
 
 // Expect prefetches what a loop over requests will need, given two of those that

@@ -58,6 +58,7 @@ func (b *batch) recite(report engine.Report, transcript []byte) {
 		b.line.done(0, true)
 		return
 	}
+	request.GiveResponses(performed, rest)
 	for _, part := range performed {
 		if part.Kind == request.Write {
 			part.Outcome, rest = rest.CutOutcome()

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
+	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/server/api"
 )
@@ -29,6 +31,7 @@ type moodyNode struct {
 	mu        sync.Mutex
 	state     *kv.State
 	sequences int
+	answers   []outcome.Status // to the writes in turn, which are then not executed; the last is repeated
 }
 
 func (n *moodyNode) Map() (*cluster.Map, <-chan struct{}) {
@@ -57,6 +60,10 @@ func (n *moodyNode) Submit(reqs []*request.Request) {
 func (n *moodyNode) now() int64 { return time.Now().Add(n.lead).UnixMilli() }
 
 func (n *moodyNode) write(r *request.Request) {
+	if len(n.answers) > 0 {
+		r.Outcome, n.answers = outcome.Outcome{Status: n.answers[0]}, n.answers[min(1, len(n.answers)-1):]
+		return
+	}
 	w := r.Write
 	if w.Kind() == command.Sequence {
 		n.sequences++
@@ -109,6 +116,49 @@ func TestAPipelineTakesEffectOnceWhateverBecomesOfItsSequence(t *testing.T) {
 				t.Errorf("got %v after %d sequences, want %s", got, c.node.sequences, c.want)
 			}
 		})
+	}
+}
+
+// The node answers no question with a response, as if it had been cut off just after the sequence.
+func TestAScriptInAPipelineGetsItsReplyWithItsOutcome(t *testing.T) {
+	var reqs []*request.Request
+	finished := make(owner, 4)
+	for _, source := range []string{"return {1, 'seat'}", "return 7", "return string.rep('x', 900)", "return redis.error_reply('SOLDOUT no')"} {
+		eval := syntax.Commands[slices.IndexFunc(syntax.Commands, func(c *syntax.Command) bool { return c.Name == "eval" })]
+		w, err := eval.Write(nil, [][]byte{[]byte("eval"), []byte(source), []byte("1"), []byte("n")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		reqs = append(reqs, &request.Request{Kind: request.Write, Write: w, ResponseRoom: 1 << 10, Owner: finished})
+	}
+	startBackend(t, new(moodyNode)).Submit(reqs)
+	for _, want := range []string{"seat", "", "", "SOLDOUT no"} {
+		r := <-finished
+		large := r.Outcome.Result.BodySize() == 900
+		if r.Outcome.Status != outcome.Committed || r.LacksResponse() != large || !bytes.Contains(r.Response, []byte(want)) {
+			t.Errorf("got %+v with the response %q, want %q", r.Outcome, r.Response, want)
+		}
+	}
+}
+
+// IDAHEAD says that a write was not executed, and a copy that is still open may be once its ID is valid.
+// By the date that the proxy has, this ID is not ahead, so it does not ask first.
+func TestIDAheadIsPassedOnOnlyIfNoOtherCopyIsOpen(t *testing.T) {
+	for _, c := range []struct {
+		answers []outcome.Status
+		want    outcome.Status
+	}{
+		{[]outcome.Status{outcome.Ahead}, outcome.Ahead},
+		{[]outcome.Status{outcome.Unknown, outcome.Ahead}, outcome.Unknown},
+	} {
+		finished := make(owner, 1)
+		startBackend(t, &moodyNode{answers: c.answers}).Submit([]*request.Request{{
+			Kind: request.Write, ID: outcome.NewID(time.Now().UnixMilli(), 1, 1), Owner: finished,
+			Write: command.NewTxn(nil, command.ReplySum).With(command.Step{Op: command.Add, Key: []byte("n"), N: 1}),
+		}})
+		if r := <-finished; r.Outcome.Status != c.want || c.want == outcome.Unknown && r.Rejected != nil {
+			t.Errorf("after %v the proxy says %v and %v, want %v", c.answers, r.Outcome.Status, r.Rejected, c.want)
+		}
 	}
 }
 
