@@ -30,8 +30,7 @@ func (r *Replica) trust(nonce uint64) {
 // present and no trusted majority, its trust is of no use. And only a voter in doubt can be a witness.
 // The candidate's word for that will do, since a wrong one only makes this replica rejoin.
 func (r *Replica) shouldGiveUpTrust(saidAllCold bool) bool {
-	_, writing := r.writes.oldest()
-	return r.self.Trusted() && !writing && r.field != nil && (saidAllCold || r.allCold())
+	return r.self.Trusted() && r.field != nil && (saidAllCold || r.allCold())
 }
 
 func (r *Replica) allCold() bool {
