@@ -15,9 +15,9 @@ type BackedUp struct {
 }
 
 // noteBackup puts the time at which a backup began in the map, from which every node has its metric.
-func (s *server) noteBackup(ctx context.Context, b BackedUp) (none, error) {
+func (pg *placementGroup) noteBackup(ctx context.Context, b BackedUp) (none, error) {
 	began := time.Now().Add(-b.Took).Unix()
-	_, err := s.edit(ctx, func(was *cluster.Map) (*cluster.Map, error) {
+	_, err := pg.edit(ctx, func(was *cluster.Map) (*cluster.Map, error) {
 		if was.Cluster != b.Cluster {
 			return nil, errors.New("that backup is of another cluster")
 		}

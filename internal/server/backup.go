@@ -73,14 +73,24 @@ type exporter struct {
 	idle   *time.Timer
 }
 
-func (s *server) backup(ctx context.Context, req BackupRequest) (p Piece, err error) {
-	x := &s.exporter
+// A backupSource gives out copies of groups, in pieces.
+type backupSource struct {
+	*identity
+	calls    *caller
+	node     *node.Node
+	store    *store.Store
+	frozen   *frozenGroups
+	exporter exporter
+}
+
+func (b *backupSource) backup(ctx context.Context, req BackupRequest) (p Piece, err error) {
+	x := &b.exporter
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if m := s.cached(); req.Cluster != m.Cluster || int(req.Group) >= len(m.Groups) {
+	if m := b.cached(); req.Cluster != m.Cluster || int(req.Group) >= len(m.Groups) {
 		return p, fmt.Errorf("this node knows of no group %d in cluster %q", req.Group, req.Cluster)
 	} else if req.Piece == 0 {
-		if err := x.open(ctx, s.export, req); err != nil {
+		if err := x.open(ctx, b.export, req); err != nil {
 			return p, err
 		}
 	} else if x.export == nil || req != x.next {
@@ -118,36 +128,36 @@ func (x *exporter) prepare() {
 	x.ready = p
 }
 
-func (s *server) export(ctx context.Context, req BackupRequest) (*node.Export, error) {
+func (b *backupSource) export(ctx context.Context, req BackupRequest) (*node.Export, error) {
 	switch lost := req.Lost.Index != 0; {
 	case !lost && !req.Sealed:
-		return s.node.Export(ctx, req.Group)
-	case !lost && s.salvageBegun():
-		return s.node.ExportSealed(ctx, req.Group)
-	case lost && slices.Contains(s.frozen.list(), req.Group):
-		return s.exportLost(req.Group, req.Lost)
+		return b.node.Export(ctx, req.Group)
+	case !lost && b.frozen.salvageBegun():
+		return b.node.ExportSealed(ctx, req.Group)
+	case lost && slices.Contains(b.frozen.list(), req.Group):
+		return b.exportLost(req.Group, req.Lost)
 	}
 	return nil, errors.New("no salvage has frozen this node")
 }
 
 // exportLost opens the copy that a salvage has chosen, and none that has less.
-func (s *server) exportLost(g cluster.GroupID, lost placement.LostGroup) (*node.Export, error) {
-	if x := s.node.ExportApplied(g); x != nil && x.At.Index == lost.Index {
+func (b *backupSource) exportLost(g cluster.GroupID, lost placement.LostGroup) (*node.Export, error) {
+	if x := b.node.ExportApplied(g); x != nil && x.At.Index == lost.Index {
 		return x, nil
 	} else if x != nil {
 		x.Close()
 	}
-	retired := s.store.Retired()
+	retired := b.store.Retired()
 	i := slices.IndexFunc(retired, func(r store.Retired) bool { return r.Group == g && r.Index == lost.Index })
 	if i < 0 {
 		return nil, fmt.Errorf("it no longer has the group at index %d", lost.Index)
 	}
 	meta := retired[i]
-	state, err := s.store.LoadRetired(meta.Name)
+	state, err := b.store.LoadRetired(meta.Name)
 	if err != nil {
 		return nil, err
 	}
-	return s.node.ExportState(state, message.EntryID{Term: meta.Term, Index: meta.Index}), nil
+	return b.node.ExportState(state, message.EntryID{Term: meta.Term, Index: meta.Index}), nil
 }
 
 func (x *exporter) open(ctx context.Context, begin func(context.Context, BackupRequest) (*node.Export, error), req BackupRequest) error {

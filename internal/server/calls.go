@@ -35,39 +35,48 @@ const (
 	tripsMaxAge = 20 * time.Millisecond
 )
 
+// A caller makes calls to other nodes; see [call].
+type caller struct {
+	*identity
+	peers      *transport.Transport
+	names      *names.Resolver
+	own        verbs // that this node answers
+	neighbours neighbourCache
+}
+
 // call asks the node at addr. This node answers itself directly, even if the
 // address that it advertises leads nowhere.
-func call[Reply any](ctx context.Context, s *server, timeout time.Duration, addr, verb string, arg any) (Reply, error) {
-	reply, _, err := timedCall[Reply](ctx, s, timeout, transport.Callee{Addr: addr}, verb, arg)
+func call[Reply any](ctx context.Context, c *caller, timeout time.Duration, addr, verb string, arg any) (Reply, error) {
+	reply, _, err := timedCall[Reply](ctx, c, timeout, transport.Callee{Addr: addr}, verb, arg)
 	return reply, err
 }
 
 // callNode asks n, and no other node that may have taken its address. Only a member can use it.
-func callNode[Reply any](ctx context.Context, s *server, timeout time.Duration, n cluster.Node, verb string, arg any) (Reply, error) {
-	reply, _, err := timedCall[Reply](ctx, s, timeout, s.callee(n), verb, arg)
+func callNode[Reply any](ctx context.Context, c *caller, timeout time.Duration, n cluster.Node, verb string, arg any) (Reply, error) {
+	reply, _, err := timedCall[Reply](ctx, c, timeout, c.callee(n), verb, arg)
 	return reply, err
 }
 
-func (s *server) callee(n cluster.Node) transport.Callee {
-	return transport.Callee{Addr: s.addrOf(n), Node: n.ID}
+func (me *identity) callee(n cluster.Node) transport.Callee {
+	return transport.Callee{Addr: me.addrOf(n), Node: n.ID}
 }
 
 // timedCall also returns when the request was sent, which is after the connection was made.
-func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration, to transport.Callee, verb string, arg any) (reply Reply, sent time.Time, err error) {
+func timedCall[Reply any](ctx context.Context, c *caller, timeout time.Duration, to transport.Callee, verb string, arg any) (reply Reply, sent time.Time, err error) {
 	text, err := Encode(arg)
 	if err != nil {
 		return reply, sent, err
 	}
-	if to.Addr == s.listing().Peer {
-		if to.Node != 0 && s.isMember() && to.Node != s.self {
+	if to.Addr == c.listing().Peer {
+		if to.Node != 0 && c.isMember() && to.Node != c.self {
 			return reply, sent, fmt.Errorf("node %d is no longer at %s, which is this node's address", to.Node, to.Addr)
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		sent = time.Now()
-		text, err = s.peerVerbs()[verb](ctx, text)
+		text, err = c.own[verb](ctx, text)
 	} else {
-		text, sent, err = s.callPeer(ctx, timeout, to, verb, text)
+		text, sent, err = c.callPeer(ctx, timeout, to, verb, text)
 	}
 	if err == nil {
 		err = Decode(text, &reply)
@@ -75,13 +84,13 @@ func timedCall[Reply any](ctx context.Context, s *server, timeout time.Duration,
 	return reply, sent, err
 }
 
-func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transport.Callee, verb string, body []byte) (reply []byte, sent time.Time, err error) {
+func (c *caller) callPeer(ctx context.Context, timeout time.Duration, to transport.Callee, verb string, body []byte) (reply []byte, sent time.Time, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	toConnect := timeout + connectTrips*s.tripTo(to.Addr)
+	toConnect := timeout + connectTrips*c.tripTo(to.Addr)
 	limit := time.AfterFunc(toConnect, func() { cancel(context.DeadlineExceeded) })
 	defer limit.Stop()
-	if _, err := s.names.Records(ctx, to.Addr); err != nil {
+	if _, err := c.names.Records(ctx, to.Addr); err != nil {
 		return nil, sent, err
 	}
 	limit.Reset(toConnect) // a name's first look-up must not use up the peer's time, or the peer would be blamed
@@ -94,7 +103,7 @@ func (s *server) callPeer(ctx context.Context, timeout time.Duration, to transpo
 		}
 		limit.Reset(toAnswer)
 	}
-	reply, err = s.peers.CallTo(ctx, to, verb, body)
+	reply, err = c.peers.CallTo(ctx, to, verb, body)
 	if errors.Is(err, context.Canceled) {
 		err = unanswered(to.Addr, err, context.Cause(ctx))
 	}
@@ -124,23 +133,23 @@ func withLookup(ctx context.Context, r *names.Resolver, addr string, failure err
 
 // tripTo returns the round trip to addr, as the pings have measured it. A link that has
 // not been timed may be as slow as the slowest that has, or as the election timeout allows.
-func (s *server) tripTo(addr string) time.Duration {
-	if !s.isMember() {
+func (c *caller) tripTo(addr string) time.Duration {
+	if !c.isMember() {
 		return longestTrip
 	}
-	nodes := s.cached().Nodes
+	nodes := c.cached().Nodes
 	var id cluster.NodeID
 	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Peer == addr }); i >= 0 {
 		id = nodes[i].ID
 	}
-	links := s.neighbours.get(s.node.Neighbours)
+	links := c.neighbours.get()
 	i := slices.IndexFunc(links, func(link health.Report) bool { return link.Node == id })
 	// When a link has just become slow, either measure may be the first to show it.
 	trip := func(link health.Report) time.Duration { return max(link.Trip, link.Lag) }
 	if i >= 0 && trip(links[i]) > 0 {
 		return min(trip(links[i]), longestTrip)
 	}
-	slowest := s.electionTimeout() / timeoutTrips
+	slowest := c.electionTimeout() / timeoutTrips
 	for _, link := range links {
 		slowest = max(slowest, trip(link))
 	}
@@ -149,16 +158,18 @@ func (s *server) tripTo(addr string) time.Duration {
 
 // A neighbourCache lets all the calls of a survey interrupt the node's sender once.
 type neighbourCache struct {
+	load func() []health.Report // set once the node is a member
+
 	mu      sync.Mutex
 	reports []health.Report
 	at      time.Time
 }
 
-func (c *neighbourCache) get(load func() []health.Report) []health.Report {
+func (c *neighbourCache) get() []health.Report {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.at) > tripsMaxAge {
-		c.reports, c.at = load(), time.Now()
+		c.reports, c.at = c.load(), time.Now()
 	}
 	return c.reports
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
@@ -50,8 +51,19 @@ type ChangeRequest struct {
 	Term     uint64          `json:"term"` // with FailFast
 }
 
-func (s *server) change(ctx context.Context, req ChangeRequest) (Change, error) {
-	m := s.cached()
+// A memberChanger changes one group's members or leader, and finds out what became of a change.
+type memberChanger struct {
+	*identity
+	calls *caller
+	node  interface {
+		Do(context.Context, *request.Request) error
+		Replica(cluster.GroupID) replica.Report
+		Transfer(cluster.GroupID, cluster.NodeID)
+	}
+}
+
+func (mc *memberChanger) change(ctx context.Context, req ChangeRequest) (Change, error) {
+	m := mc.cached()
 	n, err := placement.Find(m, req.Node)
 	if err != nil {
 		return Change{}, err
@@ -66,7 +78,7 @@ func (s *server) change(ctx context.Context, req ChangeRequest) (Change, error) 
 	} else if req.Term != 0 && !req.FailFast {
 		return c, errors.New("a term can be given only with failfast")
 	}
-	c, err = s.submit(ctx, c, req.FailFast, req.Term)
+	c, err = mc.submit(ctx, c, req.FailFast, req.Term)
 	if errors.Is(err, errNotRecalled) {
 		return c, nil // it is expired, as far as this node can learn
 	}
@@ -74,9 +86,9 @@ func (s *server) change(ctx context.Context, req ChangeRequest) (Change, error) 
 }
 
 // submit returns c with its outcome.
-func (s *server) submit(ctx context.Context, c Change, failFast bool, term uint64) (Change, error) {
+func (mc *memberChanger) submit(ctx context.Context, c Change, failFast bool, term uint64) (Change, error) {
 	r := &request.Request{Kind: request.Write, Group: c.Group, ID: c.ID, Write: c.write(), FailFast: failFast, Term: term}
-	if err := s.node.Do(ctx, r); err != nil {
+	if err := mc.node.Do(ctx, r); err != nil {
 		return c, err
 	}
 	c.Outcome, c.Reason = r.Outcome.Status.String(), r.Outcome.Reason.String()
@@ -84,7 +96,7 @@ func (s *server) submit(ctx context.Context, c Change, failFast bool, term uint6
 	case outcome.Committed:
 		c.Position = &r.Outcome.Position
 	case outcome.Expired:
-		return s.recall(ctx, c, changeHistory.outcomeOf)
+		return mc.recall(ctx, c, changeHistory.outcomeOf)
 	}
 	return c, nil
 }

@@ -25,9 +25,9 @@ func operatorClock(wall int64) clockReading {
 }
 
 // readClocks asks each of nodes for its time. A node that does not answer gets no reading.
-func (s *server) readClocks(ctx context.Context, nodes []cluster.Node) []clockReading {
+func (c *caller) readClocks(ctx context.Context, nodes []cluster.Node) []clockReading {
 	readings, _ := each(nodes, func(n cluster.Node) (clockReading, error) {
-		d, asked, err := timedCall[description](ctx, s, askTimeout, transport.Callee{Addr: n.Peer, Node: n.ID}, "describe", nil)
+		d, asked, err := timedCall[description](ctx, c, askTimeout, transport.Callee{Addr: n.Peer, Node: n.ID}, "describe", nil)
 		return clockReading{n.Name, d.Clock, asked.Add(time.Since(asked) / 2)}, err
 	})
 	return readings
@@ -35,11 +35,11 @@ func (s *server) readClocks(ctx context.Context, nodes []cluster.Node) []clockRe
 
 // agreedTime returns the present time, if the operator's clock and those of all the
 // nodes that answer agree on it. The nodes that are named as required must answer.
-func (s *server) agreedTime(ctx context.Context, operator clockReading, nodes []cluster.Node, required ...string) (int64, error) {
+func (c *caller) agreedTime(ctx context.Context, operator clockReading, nodes []cluster.Node, required ...string) (int64, error) {
 	if operator.wall == 0 {
 		return 0, errors.New("the request has no clock, which is its sender's time in Unix milliseconds")
 	}
-	readings := append(s.readClocks(ctx, nodes), operator)
+	readings := append(c.readClocks(ctx, nodes), operator)
 	now := time.Now()
 	var clocks []placement.Clock
 	for _, r := range readings {

@@ -39,7 +39,7 @@ func idleInterval(m *cluster.Map) time.Duration {
 // remembers only paces it, so it may end at any moment; and two at once do no
 // harm, because only one can enter a change in the ledger.
 type controller struct {
-	*server
+	*controlAccess
 	watch     watch
 	mover     mover
 	balancer  placement.Balancer
@@ -48,26 +48,39 @@ type controller struct {
 	began, wroteMap, stepped time.Time
 }
 
+// controlAccess is all that a controller may use.
+type controlAccess struct {
+	*identity
+	calls         *caller
+	surveys       *surveyor
+	placement     *placementGroup
+	changer       *memberChanger
+	frozen        *frozenGroups
+	nodesMap      func() (*cluster.Map, <-chan struct{}) // see [node.Node.Map]
+	adoptSettings func(context.Context) error            // see [mapEditor.adoptSettings]
+	news          chan struct{}                          // a new map, or the outcome of a change
+}
+
 // control runs a controller whenever this node leads the placement group.
-func (s *server) control(ctx context.Context) {
-	for s.awaitLead(ctx, true) {
-		reign, cancel := context.WithCancel(ctx)
+func (a *controlAccess) control(ctx context.Context) {
+	for a.awaitLead(ctx, true) {
+		leading, cancel := context.WithCancel(ctx)
 		go func() {
-			s.awaitLead(reign, false)
+			a.awaitLead(leading, false)
 			cancel()
 		}()
-		c := &controller{server: s, mover: newMover(s), began: time.Now()}
-		c.watch = watch{server: s, request: reportRequest{Controller: true}, nodes: map[cluster.NodeID]*sighting{}}
-		c.run(reign)
+		c := &controller{controlAccess: a, mover: newMover(a.placement, a.changer, a.news, a.log), began: time.Now()}
+		c.watch = watch{surveyor: a.surveys, request: reportRequest{Controller: true}, nodes: map[cluster.NodeID]*sighting{}}
+		c.run(leading)
 	}
 }
 
 // awaitLead waits until this node leads the placement group, or does not. It
 // returns false if ctx ends first.
-func (s *server) awaitLead(ctx context.Context, want bool) bool {
+func (a *controlAccess) awaitLead(ctx context.Context, want bool) bool {
 	for ctx.Err() == nil {
-		m, changed := s.node.Map()
-		if (m.Placement.Leader == s.self) == want {
+		m, changed := a.nodesMap()
+		if (m.Placement.Leader == a.self) == want {
 			return true
 		}
 		select {
@@ -97,7 +110,7 @@ func (c *controller) run(ctx context.Context) {
 }
 
 func (c *controller) round(ctx context.Context) error {
-	if c.salvageBegun() {
+	if c.frozen.salvageBegun() {
 		return nil
 	}
 	if err := c.adoptSettings(ctx); err != nil {
@@ -105,7 +118,7 @@ func (c *controller) round(ctx context.Context) error {
 	}
 	c.mover.collect() // first, so that the reports are later than these outcomes
 	reports := c.watch.poll(ctx).reports
-	a, err := c.load(ctx)
+	a, err := c.placement.load(ctx)
 	if err != nil {
 		return err
 	}
@@ -123,7 +136,7 @@ func (c *controller) round(ctx context.Context) error {
 	}
 	for _, step := range steps {
 		if leader, ok := m.Node(v.Group(step.Group).Leader); ok && step.Op == 0 {
-			go callNode[none](ctx, c.server, askTimeout, leader, "transfer", step) // the next round will tell
+			go callNode[none](ctx, c.calls, askTimeout, leader, "transfer", step) // the next round will tell
 		}
 	}
 	if err := c.mover.advance(ctx, a, v, steps); err != nil {
@@ -156,11 +169,11 @@ func (c *controller) nextSteps(m *cluster.Map, v placement.View) (steps []placem
 	return c.handovers.Next(v)
 }
 
-func (s *server) transfer(_ context.Context, step placement.Step) (none, error) {
-	if err := placement.CheckGroup(s.cached(), step.Group); err != nil {
+func (mc *memberChanger) transfer(_ context.Context, step placement.Step) (none, error) {
+	if err := placement.CheckGroup(mc.cached(), step.Group); err != nil {
 		return none{}, err
 	}
-	s.node.Transfer(step.Group, step.Node)
+	mc.node.Transfer(step.Group, step.Node)
 	return none{}, nil
 }
 
@@ -178,13 +191,13 @@ func (c *controller) publish(ctx context.Context, a *placementState, m *cluster.
 	if !a.lost() && !intent && !(members && age > membersDelay) && !(leaders && age > leadersDelay) {
 		return nil
 	}
-	if err := c.swap(ctx, mapKey, a.mapVersion, m); err != nil {
+	if err := c.placement.swap(ctx, mapKey, a.mapVersion, m); err != nil {
 		return err
 	}
 	if intent {
 		c.log.Warn("replacing nodes that have been dead for too long", "after", c.settings().ReplaceAfter)
 	}
 	c.wroteMap = time.Now()
-	_, err := c.load(ctx)
+	_, err := c.placement.load(ctx)
 	return err
 }

@@ -51,60 +51,68 @@ func (r *recentMaps) difference(version uint64, m *cluster.Map) *mapdiff.Differe
 	return old.next
 }
 
+// A mapExchange sends this member's map to others, and fetches theirs.
+type mapExchange struct {
+	*identity
+	calls  *caller
+	recent *recentMaps
+	adopt  func(*cluster.Map) // see [recordKeeper.adopt]
+}
+
 // sendMap gives this node's map to a member that has an older version. Its next report will tell whether that has worked.
-func (s *server) sendMap(ctx context.Context, to transport.Callee, version uint64) {
-	m := s.published()
-	if d := s.recent.difference(version, m); d != nil {
-		taken, _, err := timedCall[bool](ctx, s, askTimeout, to, "amend", d)
+func (x *mapExchange) sendMap(ctx context.Context, to transport.Callee, version uint64) {
+	m := x.published()
+	if d := x.recent.difference(version, m); d != nil {
+		taken, _, err := timedCall[bool](ctx, x.calls, askTimeout, to, "amend", d)
 		if taken || err != nil {
 			return
 		}
 	}
-	timedCall[none](ctx, s, askTimeout, to, "adopt", m)
+	timedCall[none](ctx, x.calls, askTimeout, to, "adopt", m)
 }
 
 // fetchMap takes in the map of n, which has said that it has a newer one.
-func (s *server) fetchMap(ctx context.Context, n cluster.Node) {
+func (x *mapExchange) fetchMap(ctx context.Context, n cluster.Node) {
 	var d *mapdiff.Difference
-	if own := s.published(); own.CurrentLevel() >= cluster.DifferenceLevel {
+	if own := x.published(); own.CurrentLevel() >= cluster.DifferenceLevel {
 		var err error
-		d, err = callNode[*mapdiff.Difference](ctx, s, askTimeout, n, "difference", own.Version)
+		d, err = callNode[*mapdiff.Difference](ctx, x.calls, askTimeout, n, "difference", own.Version)
 		if err != nil {
 			return
 		}
 	}
-	s.amendOrFetch(ctx, s.callee(n), d)
+	x.amendOrFetch(ctx, x.callee(n), d)
 }
 
 // amendOrFetch takes in d, which may be nil. If that does not do, it fetches the whole map of d's sender.
-func (s *server) amendOrFetch(ctx context.Context, sender transport.Callee, d *mapdiff.Difference) {
-	if d != nil && s.amend(d) {
+func (x *mapExchange) amendOrFetch(ctx context.Context, sender transport.Callee, d *mapdiff.Difference) {
+	if d != nil && x.amend(d) {
 		return
 	}
-	if m, _, err := timedCall[cluster.Map](ctx, s, askTimeout, sender, "map", nil); err == nil {
-		s.adopt(&m)
+	if m, _, err := timedCall[cluster.Map](ctx, x.calls, askTimeout, sender, "map", nil); err == nil {
+		x.adopt(&m)
 	}
 }
 
 // amend takes in d, and reports whether the node now has that version or a later one.
-func (s *server) amend(d *mapdiff.Difference) bool {
-	if m := d.Apply(s.published()); m != nil {
-		s.adopt(m)
+func (x *mapExchange) amend(d *mapdiff.Difference) bool {
+	if m := d.Apply(x.published()); m != nil {
+		x.adopt(m)
 	}
-	return s.published().Version >= d.Head.Version
+	return x.published().Version >= d.Head.Version
 }
 
-func (s *server) giveDifference(_ context.Context, version uint64) (*mapdiff.Difference, error) {
-	return s.recent.difference(version, s.published()), nil
+func (x *mapExchange) giveDifference(_ context.Context, version uint64) (*mapdiff.Difference, error) {
+	return x.recent.difference(version, x.published()), nil
 }
 
-func (s *server) takeDifference(_ context.Context, d mapdiff.Difference) (bool, error) {
-	return s.amend(&d), nil
+func (x *mapExchange) takeDifference(_ context.Context, d mapdiff.Difference) (bool, error) {
+	return x.amend(&d), nil
 }
 
-func (s *server) giveMap(context.Context, none) (*cluster.Map, error) { return s.published(), nil }
+func (me *identity) giveMap(context.Context, none) (*cluster.Map, error) { return me.published(), nil }
 
-func (s *server) takeMap(_ context.Context, m cluster.Map) (none, error) {
-	s.adopt(&m)
+func (x *mapExchange) takeMap(_ context.Context, m cluster.Map) (none, error) {
+	x.adopt(&m)
 	return none{}, nil
 }

@@ -68,14 +68,14 @@ func (f *frozenGroups) add(groups []cluster.GroupID, writeFile func(string, []by
 }
 
 // salvageBegun reports whether a salvage has reached this node. It reaches every survivor before it seals a group.
-func (s *server) salvageBegun() bool { return s.frozen.groups.Load() != nil }
+func (f *frozenGroups) salvageBegun() bool { return f.groups.Load() != nil }
 
 // ErrSucceeded is why [Run] ends, and will end every time, on a node that has met its cluster's successor.
 var ErrSucceeded = errors.New("belongs to a cluster that has been salvaged and restored as a new one")
 
-func (s *server) errSucceeded() error {
+func (me *identity) errSucceeded() error {
 	return fmt.Errorf("%s %w, so it never serves again. Its data is unchanged. To add %s to the new cluster, "+
-		"start it on an empty folder, with --join and the new --cluster", s.cfg.Data, ErrSucceeded, s.cfg.Name)
+		"start it on an empty folder, with --join and the new --cluster", me.cfg.Data, ErrSucceeded, me.cfg.Name)
 }
 
 // stopForSuccessor stops the process once its folder says why, or the disk has had its time.
@@ -92,12 +92,12 @@ func (s *server) stopForSuccessor(addr string) {
 }
 
 // checkNotSucceeded says why the node must not start, if it has met a successor or cannot tell.
-func (s *server) checkNotSucceeded(readFile func(string) ([]byte, error)) error {
+func (me *identity) checkNotSucceeded(readFile func(string) ([]byte, error)) error {
 	_, err := readFile(succeededFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if mayBeReadLater(err) {
 		return err
 	}
-	return s.errSucceeded()
+	return me.errSucceeded()
 }

@@ -19,7 +19,7 @@ type enrolment func(read *cluster.Map) mapChange
 // enrolments commits all the enrolments that wait in one map. If each had a map of its own,
 // every node would be sent as many maps as there are applicants, and the edits would conflict.
 type enrolments struct {
-	edit func(context.Context, mapChange) (*placementState, error) // see [server.edit]
+	edit func(context.Context, mapChange) (*placementState, error) // see [placementGroup.edit]
 
 	mu      sync.Mutex
 	waiting []*applicant

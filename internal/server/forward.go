@@ -11,19 +11,19 @@ import (
 // A peer never passes them on again.
 
 // forwardBackup has the node that req names answer it.
-func (s *server) forwardBackup(ctx context.Context, req BackupRequest) (Piece, error) {
-	m := s.cached()
-	if req.Node == "" || req.Node == s.cfg.Name || req.Cluster != m.Cluster {
-		return s.backup(ctx, req)
+func (b *backupSource) forwardBackup(ctx context.Context, req BackupRequest) (Piece, error) {
+	m := b.cached()
+	if req.Node == "" || req.Node == b.cfg.Name || req.Cluster != m.Cluster {
+		return b.backup(ctx, req)
 	}
 	n, err := placement.Find(m, req.Node)
 	if err == nil && req.Piece == 0 { // a silent node must not take all of workTimeout
-		_, err = callNode[description](ctx, s, askTimeout, n, "describe", nil)
+		_, err = callNode[description](ctx, b.calls, askTimeout, n, "describe", nil)
 	}
 	if err != nil {
 		return Piece{}, err
 	}
-	return callNode[Piece](ctx, s, workTimeout, n, "backup", req)
+	return callNode[Piece](ctx, b.calls, workTimeout, n, "backup", req)
 }
 
 // forwardPiece gives p to the node that it is for.
@@ -31,7 +31,7 @@ func (s *server) forwardPiece(ctx context.Context, p Piece) (none, error) {
 	if p.To == "" || p.To == s.listing().Peer || s.cached() != nil {
 		return s.loadPiece(ctx, p)
 	}
-	_, err := call[none](ctx, s, workTimeout, p.To, "restore-load", p)
+	_, err := call[none](ctx, &s.calls, workTimeout, p.To, "restore-load", p)
 	if err != nil {
 		err = fmt.Errorf("through %s: %w", s.cfg.Name, err)
 	}

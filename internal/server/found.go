@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -91,9 +92,9 @@ type description struct {
 	Flags cluster.Choices `json:"flags,omitempty"` // that it was given for the cluster's settings
 }
 
-func (s *server) describe(context.Context, none) (description, error) {
-	r := s.record.Load()
-	d := description{Node: s.listing(), Folder: r.Folder, Wanted: s.cfg.Cluster, Clock: time.Now().UnixMilli(), Flags: s.cfg.Settings, Restoring: r.Restoring}
+func (me *identity) describe(context.Context, none) (description, error) {
+	r := me.record.Load()
+	d := description{Node: me.listing(), Folder: r.Folder, Wanted: me.cfg.Cluster, Clock: time.Now().UnixMilli(), Flags: me.cfg.Settings, Restoring: r.Restoring}
 	d.Levels = cluster.OwnLevels()
 	if r.Map != nil {
 		d.Cluster, d.Name = r.Map.Cluster, r.Map.Name
@@ -108,22 +109,29 @@ func (s *server) found(ctx context.Context, c Charter) (none, error) {
 	return none{}, s.admit(admission{Map: c.Map, Charter: &c})
 }
 
+// A founder founds a cluster, empty or from a backup. It reaches every node by calls, this one too.
+type founder struct {
+	*identity
+	calls      *caller
+	unfinished sync.Map // the names of the clusters whose founding this node has told an operator to finish
+}
+
 // initCluster founds a cluster, or finishes a founding that failed part-way.
-func (s *server) initCluster(ctx context.Context, req InitRequest) (*Founded, error) {
-	nodes, err := s.meet(ctx, req.Nodes)
+func (f *founder) initCluster(ctx context.Context, req InitRequest) (*Founded, error) {
+	nodes, err := f.meet(ctx, req.Nodes)
 	if err != nil {
 		return nil, fmt.Errorf("this run changed nothing: %w", err)
 	}
-	c, err := s.charterFor(ctx, nodes, req)
+	c, err := f.charterFor(ctx, nodes, req)
 	if req.IfNeeded && alreadyFounded(nodes, req.Cluster, c) {
 		return &Founded{Already: true}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	finish := s.confirmFounding
+	finish := f.confirmFounding
 	if slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster == "" }) {
-		finish = s.finishFounding
+		finish = f.finishFounding
 	}
 	m, err := finish(ctx, c, nodes)
 	if err != nil {
@@ -147,8 +155,8 @@ func alreadyFounded(nodes []description, name string, c *Charter) (founded bool)
 }
 
 // finishFounding answers an init with some empty nodes. If others are members, the cluster may be years old.
-func (s *server) finishFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
-	m, err := s.handOut(ctx, c, nodes)
+func (f *founder) finishFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+	m, err := f.handOut(ctx, c, nodes)
 	if err != nil && slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster != "" }) {
 		return nil, fmt.Errorf("some of the nodes belong to cluster %s. If it has been in use, see 'verdict status', and empty no folder. If not: %w", c.Map.Cluster, err)
 	}
@@ -157,12 +165,12 @@ func (s *server) finishFounding(ctx context.Context, c *Charter, nodes []descrip
 
 // confirmFounding answers an init whose nodes are all members under c. A node is a member before it has written
 // its replicas, so there may still be something to wait for, and to check. But the cluster may also be years old.
-func (s *server) confirmFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+func (f *founder) confirmFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
 	taken := fmt.Sprintf("%s already belongs to cluster %s, and a cluster is founded only once", nodes[0].Node.Name, c.Map.Cluster)
-	_, advised := s.unfinished.Load(c.Map.Cluster)
-	m, err := s.handOut(ctx, c, nodes)
+	_, advised := f.unfinished.Load(c.Map.Cluster)
+	m, err := f.handOut(ctx, c, nodes)
 	if !advised {
-		s.unfinished.Delete(c.Map.Cluster)
+		f.unfinished.Delete(c.Map.Cluster)
 	}
 	switch {
 	case err != nil:
@@ -179,7 +187,7 @@ func (s *server) confirmFounding(ctx context.Context, c *Charter, nodes []descri
 // foundingCalls is how many nodes are called at a time. With a thousand handshakes under way, each would take too long.
 const foundingCalls = 128
 
-func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+func (f *founder) handOut(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
 	timeout, atOnce := workTimeout, foundingCalls
 	if c.Restored != 0 {
 		timeout, atOnce = restoreTimeout, len(nodes) // each waits for its own disk
@@ -189,7 +197,7 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 		return nil, err
 	}
 	found := func(d description) (none, error) {
-		return call[none](ctx, s, timeout, d.Node.Peer, "found", json.RawMessage(text))
+		return call[none](ctx, f.calls, timeout, d.Node.Peer, "found", json.RawMessage(text))
 	}
 
 	begun := slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster != "" })
@@ -203,24 +211,24 @@ func (s *server) handOut(ctx context.Context, c *Charter, nodes []description) (
 		if err := cmp.Or(errs...); err != nil && i == 0 && c.Restored != 0 && !begun {
 			return nil, fmt.Errorf("%s may not have written the backup, so empty its folder, start it, and run restore again: %w", stage[0].Node.Name, err)
 		} else if err != nil {
-			s.unfinished.Store(c.Map.Cluster, none{})
-			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes, and with --addr %s: %w", s.listing().Addr, err)
+			f.unfinished.Store(c.Map.Cluster, none{})
+			return nil, fmt.Errorf("the founding is not finished, so run init again with the same nodes, and with --addr %s: %w", f.listing().Addr, err)
 		}
 	}
 	if c.Restored != 0 {
-		if err := s.checkRestored(ctx, c.Map, slices.Concat(founders, emptied)); err != nil {
+		if err := f.checkRestored(ctx, c.Map, slices.Concat(founders, emptied)); err != nil {
 			return nil, err
 		}
-		awaitFence(ctx, max(c.Map.Settings.ElectionTimeout, s.electionTimeout()))
+		awaitFence(ctx, max(c.Map.Settings.ElectionTimeout, f.electionTimeout()))
 	}
-	s.unfinished.Delete(c.Map.Cluster)
+	f.unfinished.Delete(c.Map.Cluster)
 	return c.Map, nil
 }
 
 // meet asks every listed node who it is.
-func (s *server) meet(ctx context.Context, addrs []string) ([]description, error) {
+func (f *founder) meet(ctx context.Context, addrs []string) ([]description, error) {
 	if len(addrs) == 0 {
-		addrs = []string{s.listing().Peer}
+		addrs = []string{f.listing().Peer}
 	} else if len(addrs) > placement.MaxNodes {
 		return nil, fmt.Errorf("a cluster has at most %d nodes", placement.MaxNodes)
 	}
@@ -228,13 +236,13 @@ func (s *server) meet(ctx context.Context, addrs []string) ([]description, error
 		if err := checkDialable("--nodes", addr); err != nil {
 			return description{}, err
 		}
-		d, err := call[description](ctx, s, 5*askTimeout, addr, "describe", nil)
+		d, err := call[description](ctx, f.calls, 5*askTimeout, addr, "describe", nil)
 		if err != nil {
 			return d, fmt.Errorf("--nodes must list the --peer addresses of running nodes: %w", err)
 		} else if d.Node.Peer == addr {
 			return d, nil
 		}
-		if again, _ := call[description](ctx, s, 5*askTimeout, d.Node.Peer, "describe", nil); again.Folder != d.Folder {
+		if again, _ := call[description](ctx, f.calls, 5*askTimeout, d.Node.Peer, "describe", nil); again.Folder != d.Folder {
 			return d, fmt.Errorf("%s is not at %s, where it tells others to find it; correct its --advertise-peer", d.Node.Name, d.Node.Peer)
 		}
 		return d, nil
@@ -257,7 +265,7 @@ func (s *server) meet(ctx context.Context, addrs []string) ([]description, error
 
 // charterFor draws up a charter if all nodes are empty, and else finds the one
 // under which some of them were founded.
-func (s *server) charterFor(ctx context.Context, nodes []description, req InitRequest) (*Charter, error) {
+func (f *founder) charterFor(ctx context.Context, nodes []description, req InitRequest) (*Charter, error) {
 	members := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return d.Cluster == "" })
 	if len(members) == 0 {
 		if i := slices.IndexFunc(nodes, func(d description) bool { return d.Restoring }); i >= 0 {
@@ -267,7 +275,7 @@ func (s *server) charterFor(ctx context.Context, nodes []description, req InitRe
 	}
 	first := members[0]
 	errTaken := fmt.Errorf("%s already belongs to cluster %s, and a cluster is founded only once; to add or bring back a node, start it with --join and --cluster", first.Node.Name, first.Cluster)
-	c, err := call[*Charter](ctx, s, 5*askTimeout, first.Node.Peer, "charter", nil)
+	c, err := call[*Charter](ctx, f.calls, 5*askTimeout, first.Node.Peer, "charter", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -282,8 +290,8 @@ func (s *server) charterFor(ctx context.Context, nodes []description, req InitRe
 	return c, nil
 }
 
-func (s *server) giveCharter(context.Context, none) (*Charter, error) {
-	return s.record.Load().Charter, nil
+func (me *identity) giveCharter(context.Context, none) (*Charter, error) {
+	return me.record.Load().Charter, nil
 }
 
 func drawUp(nodes []description, req InitRequest) (c *Charter, err error) {

@@ -50,11 +50,19 @@ func moves(m *cluster.Map, wanted func(cluster.GroupID) bool) (list []Move) {
 
 type decision func(*cluster.Map, placement.View) (*cluster.Map, error)
 
+// A mapEditor answers the operators' verbs that change the map: placement, settings and the level.
+type mapEditor struct {
+	*identity
+	calls     *caller
+	surveys   *surveyor
+	placement *placementGroup
+}
+
 // intend stores what decide makes of the map, and lists the moves that this starts.
 // It also lists those under way already whose group is of concern.
-func (s *server) intend(ctx context.Context, o Order, decide decision, concern func(*cluster.Map, *cluster.Group) bool) (plan Plan, err error) {
-	reports := s.settledSurvey(ctx).reports
-	a, err := s.edit(ctx, func(was *cluster.Map) (*cluster.Map, error) {
+func (e *mapEditor) intend(ctx context.Context, o Order, decide decision, concern func(*cluster.Map, *cluster.Group) bool) (plan Plan, err error) {
+	reports := e.surveys.settledSurvey(ctx).reports
+	a, err := e.placement.edit(ctx, func(was *cluster.Map) (*cluster.Map, error) {
 		v := placement.See(was, reports)
 		m, err := decide(placement.Observe(was, v), v)
 		if err != nil {
@@ -84,11 +92,11 @@ func (s *server) intend(ctx context.Context, o Order, decide decision, concern f
 	return plan, err
 }
 
-func (s *server) drain(ctx context.Context, o Order) (Plan, error) {
+func (e *mapEditor) drain(ctx context.Context, o Order) (Plan, error) {
 	if o.Undo {
-		return s.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) { return placement.Undrain(m, o.Node) }, nil)
+		return e.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) { return placement.Undrain(m, o.Node) }, nil)
 	}
-	return s.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
+	return e.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
 		if o.CrowdZones {
 			return placement.DrainCrowding(m, v, o.Node)
 		}
@@ -100,11 +108,11 @@ func (s *server) drain(ctx context.Context, o Order) (Plan, error) {
 	})
 }
 
-func (s *server) move(ctx context.Context, o Order) (Plan, error) {
+func (e *mapEditor) move(ctx context.Context, o Order) (Plan, error) {
 	if o.All == (len(o.Groups) > 0) {
 		return Plan{}, errors.New("say which groups to move, with either --group or --all")
 	}
-	return s.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
+	return e.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
 		if o.All {
 			return placement.Move(m, v, placement.Movable(m, o.From, o.To), o.From, o.To)
 		}
@@ -112,35 +120,35 @@ func (s *server) move(ctx context.Context, o Order) (Plan, error) {
 	}, nil)
 }
 
-func (s *server) rebalance(ctx context.Context, o Order) (Plan, error) {
-	return s.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
+func (e *mapEditor) rebalance(ctx context.Context, o Order) (Plan, error) {
+	return e.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
 		return placement.Rebalance(m, v), nil
 	}, func(*cluster.Map, *cluster.Group) bool { return true })
 }
 
-func (s *server) resize(ctx context.Context, o Order) (Plan, error) {
-	return s.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
+func (e *mapEditor) resize(ctx context.Context, o Order) (Plan, error) {
+	return e.intend(ctx, o, func(m *cluster.Map, v placement.View) (*cluster.Map, error) {
 		return placement.Resize(m, v, o.Replicas)
 	}, func(*cluster.Map, *cluster.Group) bool { return true })
 }
 
-func (s *server) remove(ctx context.Context, o Order) (Plan, error) {
-	return s.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) {
-		if o.Node == s.cfg.Name {
+func (e *mapEditor) remove(ctx context.Context, o Order) (Plan, error) {
+	return e.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) {
+		if o.Node == e.cfg.Name {
 			return nil, errors.New("a node that is removed stops, and could not answer; send this to another node with --addr")
 		}
 		return placement.Remove(m, o.Node)
 	}, nil)
 }
 
-func (s *server) prefer(ctx context.Context, o Order) (Plan, error) {
-	return s.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) {
+func (e *mapEditor) prefer(ctx context.Context, o Order) (Plan, error) {
+	return e.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) {
 		return placement.PreferLeaders(m, o.Zone)
 	}, nil)
 }
 
-func (s *server) pause(ctx context.Context, o Order) (Plan, error) {
-	return s.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) {
+func (e *mapEditor) pause(ctx context.Context, o Order) (Plan, error) {
+	return e.intend(ctx, o, func(m *cluster.Map, _ placement.View) (*cluster.Map, error) {
 		m.Paused = !o.Undo
 		return m, nil
 	}, nil)

@@ -69,8 +69,8 @@ type Progress struct {
 	Voters map[cluster.GroupID][]string `json:"voters,omitempty"` // of the groups asked about, if they have no move
 }
 
-func (s *server) progress(ctx context.Context, req ProgressRequest) (Progress, error) {
-	a, err := s.load(ctx)
+func (pg *placementGroup) progress(ctx context.Context, req ProgressRequest) (Progress, error) {
+	a, err := pg.load(ctx)
 	if err != nil {
 		return Progress{}, err
 	}
@@ -84,11 +84,11 @@ func (s *server) progress(ctx context.Context, req ProgressRequest) (Progress, e
 			p.Voters[g] = namesOf(a.m, a.m.Group(g).Intended)
 		}
 	}
-	p.Changes, err = s.readChanges(ctx, first, p.Cursor)
+	p.Changes, err = pg.readChanges(ctx, first, p.Cursor)
 	return p, err
 }
 
-func (s *server) readChanges(ctx context.Context, from, to uint64) (changes []Change, err error) {
+func (pg *placementGroup) readChanges(ctx context.Context, from, to uint64) (changes []Change, err error) {
 	var keys [][]byte
 	for n := from; n < to; n++ {
 		keys = append(keys, changeKey(n))
@@ -96,7 +96,7 @@ func (s *server) readChanges(ctx context.Context, from, to uint64) (changes []Ch
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	items, err := s.read(ctx, keys...)
+	items, err := pg.read(ctx, keys...)
 	for _, item := range items {
 		var c Change
 		if json.Unmarshal(item.Value, &c) == nil { // else it has expired

@@ -16,7 +16,7 @@ func TestAFolderIsAcceptedOnlyAtALevelThatTheReleaseSupports(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s := &server{cfg: Config{Name: "n1"}}
+		s := &identity{cfg: Config{Name: "n1"}}
 		err = s.acceptFolder(func(name string) ([]byte, error) {
 			if name == mapFile || name == identityFile {
 				return text, nil

@@ -70,7 +70,7 @@ func (s *server) figures() api.Figures {
 // Lookup implements [admin.Node].
 func (s *server) Lookup(ctx context.Context, id outcome.ID) ([]admin.Answer, error) {
 	if !s.isMember() {
-		return nil, s.notMember()
+		return nil, s.joiner.notMember()
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

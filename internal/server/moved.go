@@ -27,7 +27,7 @@ const (
 
 // announceMove returns once the map lists this node as it is. Until then the peers that it has not
 // asked answer at the old address. So it asks several at once, and waits for none of them.
-func (s *server) announceMove(ctx context.Context) {
+func (s *newsSeeker) announceMove(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for pause := joinInterval / 2; ; pause *= 2 {
@@ -43,7 +43,7 @@ func (s *server) announceMove(ctx context.Context) {
 			calls.Go(func() { s.askForNews(ctx, addr) })
 		}
 		called := new(sync.Map)
-		for _, addr := range atRandom(s.names.Expand(s.cfg.Join), searchAt) {
+		for _, addr := range atRandom(s.calls.names.Expand(s.cfg.Join), searchAt) {
 			calls.Go(func() { s.findNeighbours(ctx, addr, called) })
 		}
 		pause = min(pause, newsInterval(m))
@@ -56,9 +56,9 @@ func (s *server) announceMove(ctx context.Context) {
 // findNeighbours asks the node at addr where this node's silent neighbours have moved, and calls them there.
 // Hearsay steers no traffic: each of them learns this node's address from it, and tells its own likewise.
 // It leaves out the addresses in called, and adds the others.
-func (s *server) findNeighbours(ctx context.Context, addr string, called *sync.Map) {
+func (s *newsSeeker) findNeighbours(ctx context.Context, addr string, called *sync.Map) {
 	var silent []cluster.NodeID
-	for _, link := range s.neighbours.get(s.node.Neighbours) {
+	for _, link := range s.calls.neighbours.get() {
 		if link.Silent {
 			silent = append(silent, link.Node)
 		}
@@ -66,7 +66,7 @@ func (s *server) findNeighbours(ctx context.Context, addr string, called *sync.M
 	if len(silent) == 0 || addr == s.listing().Peer {
 		return
 	}
-	found, err := call[[]string](ctx, s, askTimeout, addr, "whereabouts", whereaboutsCall{atRandom(silent, newsPeers)})
+	found, err := call[[]string](ctx, s.calls, askTimeout, addr, "whereabouts", whereaboutsCall{atRandom(silent, newsPeers)})
 	if err != nil {
 		return
 	}
@@ -88,8 +88,8 @@ func atRandom[T any](all []T, count int) []T {
 type whereaboutsCall struct{ Nodes []cluster.NodeID }
 
 // whereabouts returns the addresses to which some nodes have said that they have moved.
-func (s *server) whereabouts(_ context.Context, c whereaboutsCall) (addrs []string, err error) {
-	moves := s.record.Load().moves
+func (me *identity) whereabouts(_ context.Context, c whereaboutsCall) (addrs []string, err error) {
+	moves := me.record.Load().moves
 	for _, id := range c.Nodes {
 		if x, moved := moves[id]; moved {
 			addrs = append(addrs, x.to)
@@ -99,9 +99,9 @@ func (s *server) whereabouts(_ context.Context, c whereaboutsCall) (addrs []stri
 }
 
 // reachableAsListed reports whether the map has this node's present address for peers.
-func (s *server) reachableAsListed() bool {
-	listed, _ := s.cached().Node(s.self)
-	return listed.Peer == s.listing().Peer
+func (me *identity) reachableAsListed() bool {
+	listed, _ := me.cached().Node(me.self)
+	return listed.Peer == me.listing().Peer
 }
 
 // attachOnceListed lets clients in when peers can answer this node. Before that, their writes would
@@ -111,8 +111,8 @@ func (s *server) attachOnceListed() {
 	for began := time.Now(); !s.reachableAsListed() && !s.stopping.Load() && time.Since(began) < listingWait; {
 		time.Sleep(poll)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
 	if !s.stopping.Load() {
 		s.api.Attach(s.self, s.node)
 	}
@@ -132,11 +132,11 @@ func (x move) leaves(n cluster.Node) bool {
 
 // noteAddress has this node reach a member where that says it is, until the map lists it anew. Only the placement
 // group can change the map, and it may be waiting for that very member. Addresses matter only to liveness.
-func (s *server) noteAddress(listed cluster.Node, peer string) {
-	if _, moved := s.record.Load().moves[listed.ID]; listed.ID == s.self || !moved && peer == listed.Peer {
+func (k *recordKeeper) noteAddress(listed cluster.Node, peer string) {
+	if _, moved := k.record.Load().moves[listed.ID]; listed.ID == k.self || !moved && peer == listed.Peer {
 		return
 	}
-	s.changeMoves(func(moves map[cluster.NodeID]move) {
+	k.changeMoves(func(moves map[cluster.NodeID]move) {
 		if peer == listed.Peer {
 			delete(moves, listed.ID)
 		} else {
@@ -146,26 +146,26 @@ func (s *server) noteAddress(listed cluster.Node, peer string) {
 }
 
 // forgetMoves is for when a controller is in touch. A move is then listed in time, unless its node has gone back.
-func (s *server) forgetMoves() {
-	if len(s.record.Load().moves) == 0 {
+func (k *recordKeeper) forgetMoves() {
+	if len(k.record.Load().moves) == 0 {
 		return
 	}
-	s.changeMoves(func(moves map[cluster.NodeID]move) {
+	k.changeMoves(func(moves map[cluster.NodeID]move) {
 		maps.DeleteFunc(moves, func(_ cluster.NodeID, x move) bool { return time.Since(x.heard) > joinTimeout })
 	})
 }
 
-func (s *server) changeMoves(change func(map[cluster.NodeID]move)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	old := s.record.Load()
+func (k *recordKeeper) changeMoves(change func(map[cluster.NodeID]move)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	old := k.record.Load()
 	r := *old
 	r.moves = map[cluster.NodeID]move{}
 	maps.Copy(r.moves, old.moves)
 	change(r.moves)
-	s.record.Store(&r)
+	k.record.Store(&r)
 	if m := r.withMoves(); !slices.Equal(m.Nodes, old.withMoves().Nodes) {
-		s.node.SetMap(m)
+		k.setMap(m)
 	}
 }
 

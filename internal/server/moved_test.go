@@ -47,7 +47,7 @@ func TestANodeAtANewAddressTakesNoWriteBeforeItsPeersCanAnswer(t *testing.T) {
 }
 
 func TestANodeDoesNotAskItselfForNews(t *testing.T) {
-	s := &server{cfg: Config{Peer: "new", Join: []string{"new", "b"}}, self: 1}
+	s := &newsSeeker{identity: &identity{cfg: Config{Peer: "new", Join: []string{"new", "b"}}, self: 1}, calls: new(caller)}
 	s.record.Store(&record{})
 	m := &cluster.Map{Nodes: []cluster.Node{{ID: 1, Peer: "old"}, {ID: 2, Peer: "b"}, {ID: 3, Peer: "c"}}}
 	if got := slices.Sorted(slices.Values(s.somePeers(m, announceTo))); !slices.Equal(got, []string{"b", "c"}) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -20,10 +21,14 @@ const (
 
 // A mover turns a controller's steps into changes, and sees each through the ledger.
 type mover struct {
-	*server
+	placement *placementGroup
+	changer   *memberChanger
+	news      chan<- struct{} // for the controller
+	log       *slog.Logger
+
 	outcomes  chan []Change
 	submitted map[outcome.ID][]Change // nil until collected; then the change with its outcome, and after a swap its removal
-	paces     map[cluster.GroupID]changeBackoff
+	backoffs  map[cluster.GroupID]changeBackoff
 }
 
 // A changeBackoff says when a group may have its next change.
@@ -33,8 +38,11 @@ type changeBackoff struct {
 	rest  time.Duration
 }
 
-func newMover(s *server) mover {
-	return mover{server: s, outcomes: make(chan []Change, maxOpen), submitted: map[outcome.ID][]Change{}, paces: map[cluster.GroupID]changeBackoff{}}
+func newMover(pg *placementGroup, changer *memberChanger, news chan<- struct{}, log *slog.Logger) mover {
+	return mover{
+		placement: pg, changer: changer, news: news, log: log,
+		outcomes: make(chan []Change, maxOpen), submitted: map[outcome.ID][]Change{}, backoffs: map[cluster.GroupID]changeBackoff{},
+	}
 }
 
 // collect takes the outcomes that have come in, for the next round to file.
@@ -44,7 +52,7 @@ func (mv *mover) collect() {
 		mv.submitted[changes[0].ID] = changes
 		for _, c := range changes {
 			mv.log.Info("membership change", "group", c.Group, "op", c.Op, "node", c.Node, "id", c.ID, "outcome", c.Outcome, "reason", c.Reason)
-			mv.paces[c.Group] = mv.paces[c.Group].after(c)
+			mv.backoffs[c.Group] = mv.backoffs[c.Group].after(c)
 		}
 	}
 }
@@ -75,13 +83,13 @@ func (mv *mover) advance(ctx context.Context, a *placementState, v placement.Vie
 	}
 	carried := len(l.Open)
 	for _, step := range steps {
-		seen, p := v.Group(step.Group), mv.paces[step.Group]
+		seen, p := v.Group(step.Group), mv.backoffs[step.Group]
 		if step.Op != 0 && len(l.Open) < maxOpen && !l.busy(step.Group) && seen.Members.Epoch >= p.epoch && time.Now().After(p.until) {
 			l.Open = append(l.Open, changeFor(a.m, step, outcome.NewID(seen.Lead.Date, rand.Uint64(), rand.Uint64())))
 		}
 	}
 	if len(filings) > 0 || len(l.Open) > carried {
-		if err := mv.swap(ctx, ledgerKey, a.ledgerVersion, l, filings...); err != nil {
+		if err := mv.placement.swap(ctx, ledgerKey, a.ledgerVersion, l, filings...); err != nil {
 			return err
 		}
 	}
@@ -121,10 +129,10 @@ func (mv *mover) settle(ctx context.Context, c Change) {
 
 // carryOut returns c with its outcome and, if that has begun a swap, the removal that has ended it.
 func (mv *mover) carryOut(ctx context.Context, c Change) ([]Change, error) {
-	c, err := mv.submit(ctx, c, false, 0)
+	c, err := mv.changer.submit(ctx, c, false, 0)
 	if err != nil || c.ReplacesID == 0 || c.Position == nil {
 		return []Change{c}, err
 	}
-	removal, err := mv.recall(ctx, c, changeHistory.removalAfter)
+	removal, err := mv.changer.recall(ctx, c, changeHistory.removalAfter)
 	return []Change{c, removal}, err
 }

@@ -37,11 +37,11 @@ func keepNames(ctx context.Context, r *names.Resolver, dir *os.Root, addrs func(
 }
 
 // peerAddrs returns every address that this member may dial.
-func (s *server) peerAddrs() []string {
-	addrs := slices.Clone(s.cfg.Join)
-	for _, n := range s.cached().Nodes {
-		if n.ID != s.self {
-			addrs = append(addrs, s.addrOf(n))
+func (me *identity) peerAddrs() []string {
+	addrs := slices.Clone(me.cfg.Join)
+	for _, n := range me.cached().Nodes {
+		if n.ID != me.self {
+			addrs = append(addrs, me.addrOf(n))
 		}
 	}
 	return addrs

@@ -17,7 +17,7 @@ import (
 )
 
 // This file spreads the map without a controller. When one member asks another for news, or for
-// its report, whichever has the older map gets the newer. [server.adopt] takes only this cluster's
+// its report, whichever has the older map gets the newer. [recordKeeper.adopt] takes only this cluster's
 // maps, and a restored cluster has another name. Versions keep rising through a recovery.
 
 // newsPeers is how many peers a node asks in one interval, at most.
@@ -29,9 +29,23 @@ const enoughAnswers = 2
 // newsInterval is how often a node looks whether a controller has been in touch.
 func newsInterval(m *cluster.Map) time.Duration { return idleInterval(m) * 3 / 2 }
 
+// A newsSeeker keeps a member's map current, and its own listing in that, while no controller does.
+type newsSeeker struct {
+	*identity
+	calls *caller
+	maps  *mapExchange
+	node  interface {
+		Map() (*cluster.Map, <-chan struct{})
+		Neighbours() []health.Report
+	}
+	polled      *atomic.Bool // see [reporter]
+	forgetMoves func()       // see [recordKeeper.forgetMoves]
+	fail        func(error)  // stops the process
+}
+
 // stayCurrent asks some peers for news whenever no controller is in touch: when the placement
 // group is down, or this node has moved, or has been removed or replaced. It waits for none of them.
-func (s *server) stayCurrent(ctx context.Context) {
+func (s *newsSeeker) stayCurrent(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for {
@@ -52,7 +66,7 @@ var errNoNews = errors.New("no newer map")
 
 // seekNews asks some peers in turn, until the node has a newer map than m. If it asked all at
 // once, each would send the map, and a fleet that is too slow for its controller would stay so.
-func (s *server) seekNews(ctx context.Context, m *cluster.Map) {
+func (s *newsSeeker) seekNews(ctx context.Context, m *cluster.Map) {
 	var answers atomic.Int32
 	stagger.First(ctx, s.somePeers(m, newsPeers), newsInterval(m)/newsPeers, func(ctx context.Context, addr string) (none, error) {
 		if s.exchangeNews(ctx, addr) {
@@ -70,8 +84,8 @@ func (s *server) seekNews(ctx context.Context, m *cluster.Map) {
 const greetLimit = 2 * askTimeout
 
 // greetNeighbours asks for news from the neighbours that have never answered this process's pings. A node
-// cannot answer one that its map lacks, so it cannot vote for it either, and an election cannot wait for [server.stayCurrent].
-func (s *server) greetNeighbours(ctx context.Context) {
+// cannot answer one that its map lacks, so it cannot vote for it either, and an election cannot wait for [newsSeeker.stayCurrent].
+func (s *newsSeeker) greetNeighbours(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for sleep.For(ctx, max(s.electionTimeout(), joinInterval)) {
@@ -90,17 +104,17 @@ func (s *server) greetNeighbours(ctx context.Context) {
 }
 
 // askForNews takes in the map of the node at addr. If its map is older, it fetches this one.
-func (s *server) askForNews(ctx context.Context, addr string) { s.exchangeNews(ctx, addr) }
+func (s *newsSeeker) askForNews(ctx context.Context, addr string) { s.exchangeNews(ctx, addr) }
 
 // exchangeNews is askForNews, and reports whether the node has answered.
-func (s *server) exchangeNews(ctx context.Context, addr string) (answered bool) {
+func (s *newsSeeker) exchangeNews(ctx context.Context, addr string) (answered bool) {
 	self := s.listing()
 	self.ID = s.self
-	a, err := call[admission](ctx, s, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
+	a, err := call[admission](ctx, s.calls, joinTimeout, addr, "join", application{Node: self, Version: s.cached().Version})
 	if a.Map != nil {
-		s.adopt(a.Map)
+		s.maps.adopt(a.Map)
 	} else if a.Difference != nil {
-		s.amendOrFetch(ctx, transport.Callee{Addr: addr}, a.Difference)
+		s.maps.amendOrFetch(ctx, transport.Callee{Addr: addr}, a.Difference)
 	} else if a.Refusal != "" {
 		s.fail(errors.New(a.Refusal)) // two processes must not speak for the same replicas
 	}
@@ -108,8 +122,8 @@ func (s *server) exchangeNews(ctx context.Context, addr string) (answered bool) 
 }
 
 // somePeers returns up to count addresses of other nodes, at random. If it knows of none, it returns this node's.
-func (s *server) somePeers(m *cluster.Map, count int) []string {
-	addrs := s.names.Expand(s.cfg.Join)
+func (s *newsSeeker) somePeers(m *cluster.Map, count int) []string {
+	addrs := s.calls.names.Expand(s.cfg.Join)
 	for _, n := range m.Nodes {
 		if n.ID != s.self {
 			addrs = append(addrs, s.addrOf(n))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
+	"github.com/tallyhoe/verdict/internal/core/replica"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
@@ -40,29 +41,37 @@ func describeOutages(m *cluster.Map, outages []placement.Outage) (list []Outage)
 // outageLogInterval is how often a node repeats why its groups have no leader.
 const outageLogInterval = 30 * time.Second
 
-// logOutages says why groups with a replica here have no leader, once that has
-// lasted longer than an election.
-func (s *server) logOutages(ctx context.Context) {
+// An outageLogger says why groups with a replica here have no leader, once that has lasted longer than an election.
+type outageLogger struct {
+	*identity
+	surveys *surveyor
+	node    interface {
+		Map() (*cluster.Map, <-chan struct{})
+		Replicas() []replica.Report
+	}
+}
+
+func (l *outageLogger) run(ctx context.Context) {
 	var earlier []cluster.GroupID
 	var logged time.Time
-	for sleep.For(ctx, 5*s.electionTimeout()) {
-		waiting := s.waitingGroups()
+	for sleep.For(ctx, 5*l.electionTimeout()) {
+		waiting := waitingGroups(l.node.Replicas())
 		lasting := slices.DeleteFunc(earlier, func(g cluster.GroupID) bool { return !slices.Contains(waiting, g) })
 		earlier = waiting
 		if len(lasting) == 0 {
 			logged = time.Time{}
 		} else if time.Since(logged) >= outageLogInterval {
 			logged = time.Now()
-			for _, o := range s.askMembers(ctx, lasting) {
-				s.log.Warn("no leader", "groups", o.Label, "why", o.Why, "advice", o.Advice)
+			for _, o := range l.askMembers(ctx, lasting) {
+				l.log.Warn("no leader", "groups", o.Label, "why", o.Why, "advice", o.Advice)
 			}
 		}
 	}
 }
 
 // waitingGroups returns the groups whose replica here has no leader, or has not rejoined.
-func (s *server) waitingGroups() (groups []cluster.GroupID) {
-	for _, r := range s.node.Replicas() {
+func waitingGroups(replicas []replica.Report) (groups []cluster.GroupID) {
+	for _, r := range replicas {
 		if r.Leader == 0 || !r.Trusted {
 			groups = append(groups, r.Group)
 		}
@@ -72,12 +81,12 @@ func (s *server) waitingGroups() (groups []cluster.GroupID) {
 
 // askMembers returns the outages among groups. It asks their members only: after a
 // power cut, a survey by every node would take as many calls as there are pairs of nodes.
-func (s *server) askMembers(ctx context.Context, groups []cluster.GroupID) []Outage {
-	m, _ := s.node.Map()
+func (l *outageLogger) askMembers(ctx context.Context, groups []cluster.GroupID) []Outage {
+	m, _ := l.node.Map()
 	members := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool {
 		return !slices.ContainsFunc(groups, func(g cluster.GroupID) bool { _, ok := m.Group(g).Members.On(n.ID); return ok })
 	})
-	answers, errs := each(members, func(n cluster.Node) (placement.Report, error) { return s.ask(ctx, n, reportRequest{}) })
+	answers, errs := each(members, func(n cluster.Node) (placement.Report, error) { return l.surveys.ask(ctx, n, reportRequest{}) })
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -105,9 +114,9 @@ func describeFromMembers(m *cluster.Map, found findings, groups []cluster.GroupI
 }
 
 // checkLoss guards a recovery in place that can lose acknowledged writes; see [placement.CheckLoss].
-// It follows [server.lastingOutages], which gives nodes that run unseen the time to be heard.
-func (s *server) checkLoss(ctx context.Context, gone []string) error {
-	m, v := s.view(ctx)
+// It follows [recoverer.lastingOutages], which gives nodes that run unseen the time to be heard.
+func (rc *recoverer) checkLoss(ctx context.Context, gone []string) error {
+	m, v := rc.surveys.view(ctx)
 	if v.SalvageBegun() {
 		return errors.New("a salvage has begun, so no group is recovered in place; " + placement.SalvageSteps)
 	}
@@ -132,17 +141,17 @@ type StopAnswer struct {
 
 // canStop looks a second time before it says no. A leader learns that a replica
 // has rejoined up to a heartbeat after /readyz says so.
-func (s *server) canStop(ctx context.Context, req StopRequest) (StopAnswer, error) {
-	answer, err := s.canStopNow(ctx, req)
-	if err == nil && !answer.CanStop && sleep.For(ctx, s.electionTimeout()) {
-		return s.canStopNow(ctx, req)
+func (in *inspector) canStop(ctx context.Context, req StopRequest) (StopAnswer, error) {
+	answer, err := in.canStopNow(ctx, req)
+	if err == nil && !answer.CanStop && sleep.For(ctx, in.electionTimeout()) {
+		return in.canStopNow(ctx, req)
 	}
 	return answer, err
 }
 
-func (s *server) canStopNow(ctx context.Context, req StopRequest) (StopAnswer, error) {
-	reports := s.sharedSurvey(ctx)
-	m := s.cached()
+func (in *inspector) canStopNow(ctx context.Context, req StopRequest) (StopAnswer, error) {
+	reports := in.surveys.sharedSurvey(ctx)
+	m := in.cached()
 	nodes, err := req.nodes(m)
 	if err != nil {
 		return StopAnswer{}, err

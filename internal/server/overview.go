@@ -46,16 +46,16 @@ type vitalsReply struct {
 	Traffic *traffic.Summary `json:"traffic"` // nil from an earlier release
 }
 
-func (s *server) vitals(ctx context.Context, _ none) (vitalsReply, error) {
-	r, err := s.report(ctx, reportRequest{})
-	sum := s.node.Measure()
+func (rp *reporter) vitals(ctx context.Context, _ none) (vitalsReply, error) {
+	r, err := rp.report(ctx, reportRequest{})
+	sum := rp.node.Measure()
 	answered := func(status outcome.Status) uint64 { return sum.Writes.Total(status) + sum.Fates.Total(status) }
 	return vitalsReply{r.Report, vitals{
-		Started:   s.started.UnixMilli(),
+		Started:   rp.started.UnixMilli(),
 		Committed: answered(outcome.Committed), NotApplied: answered(outcome.NotApplied), Unknown: answered(outcome.Unknown),
 		Reads: sum.Reads, Refused: sum.Refused, Pending: sum.Pending, Oldest: sum.Oldest.Milliseconds(),
 		WriteLatency: sum.WriteLatency.Counts[:], ReadLatency: sum.ReadLatency.Counts[:], Events: sum.Events,
-	}, new(s.api.Traffic())}, err
+	}, new(rp.traffic())}, err
 }
 
 // An overviewCache lets any number of viewers cost the cluster what one does.
@@ -66,17 +66,21 @@ type overviewCache struct {
 }
 
 // Overview implements [admin.Node].
-func (s *server) Overview(ctx context.Context) (_ []byte, err error) {
+func (s *server) Overview(ctx context.Context) ([]byte, error) {
 	if !s.isMember() {
-		return nil, s.notMember()
+		return nil, s.joiner.notMember()
 	}
-	c := &s.overview
+	return s.inspector.cachedOverview(ctx)
+}
+
+func (in *inspector) cachedOverview(ctx context.Context) (_ []byte, err error) {
+	c := &in.overview
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Now().After(c.until) {
-		m := s.cached()
+		m := in.cached()
 		// If this viewer left, the others would be told that every node is down.
-		c.text, err = json.Marshal(s.lookAround(context.WithoutCancel(ctx), m))
+		c.text, err = json.Marshal(in.lookAround(context.WithoutCancel(ctx), m))
 		if err == nil {
 			c.until = time.Now().Add(idleInterval(m))
 		}
@@ -84,13 +88,13 @@ func (s *server) Overview(ctx context.Context) (_ []byte, err error) {
 	return c.text, err
 }
 
-func (s *server) lookAround(ctx context.Context, m *cluster.Map) overview {
-	o := overview{Self: s.cfg.Name, At: time.Now().UnixMilli(), Refresh: idleInterval(m).Milliseconds(), Vitals: map[string]vitals{}}
+func (in *inspector) lookAround(ctx context.Context, m *cluster.Map) overview {
+	o := overview{Self: in.cfg.Name, At: time.Now().UnixMilli(), Refresh: idleInterval(m).Milliseconds(), Vitals: map[string]vitals{}}
 	for i := range tally.Bounds {
 		o.Bounds = append(o.Bounds, tally.Bound(i).Seconds()*1000)
 	}
 	replies, errs := each(m.Nodes, func(n cluster.Node) (vitalsReply, error) {
-		return callNode[vitalsReply](ctx, s, askTimeout, n, "vitals", nil)
+		return callNode[vitalsReply](ctx, in.calls, askTimeout, n, "vitals", nil)
 	})
 	found := findings{failures: map[cluster.NodeID]error{}}
 	summaries := map[cluster.NodeID]*traffic.Summary{}

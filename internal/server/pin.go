@@ -56,20 +56,20 @@ func (w *recordWriter) write(writeFile func(string, []byte) error, file string, 
 }
 
 // pinLevel returns once the node's folder is durably pinned to level.
-func (s *server) pinLevel(_ context.Context, level cluster.Level) (folderID, error) {
+func (k *recordKeeper) pinLevel(_ context.Context, level cluster.Level) (folderID, error) {
 	if err := level.Check(); err != nil {
 		return folderID{}, err
 	}
-	s.mu.Lock()
-	r := *s.record.Load()
+	k.mu.Lock()
+	r := *k.record.Load()
 	r.pin = max(r.pin, level)
-	s.record.Store(&r)
-	s.mu.Unlock()
+	k.record.Store(&r)
+	k.mu.Unlock()
 	for _, file := range []string{mapFile, identityFile} {
-		if err := s.records.write(s.store.WriteFile, file, s.record.Load); err != nil {
+		if err := k.records.write(k.store.WriteFile, file, k.record.Load); err != nil {
 			return folderID{}, err
 		}
 	}
-	s.log.Info("an upgrade is being finalized; this folder now refuses releases that lack its level", "cluster_level", level)
+	k.log.Info("an upgrade is being finalized; this folder now refuses releases that lack its level", "cluster_level", level)
 	return folderID{r.Self, r.Incarnation}, nil
 }

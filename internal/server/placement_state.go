@@ -45,9 +45,19 @@ type placementState struct {
 // lost reports whether m is a cached map that the group has forgotten, in a recovery.
 func (a *placementState) lost() bool { return a.m.Version > a.mapVersion+1 }
 
-func (s *server) load(ctx context.Context) (*placementState, error) {
-	cached := s.published()
-	items, err := s.read(ctx, mapKey, ledgerKey)
+// A placementGroup reads and writes that group, from any member.
+type placementGroup struct {
+	*identity
+	maps *mapExchange
+	node interface {
+		Do(context.Context, *request.Request) error
+		Map() (*cluster.Map, <-chan struct{})
+	}
+}
+
+func (pg *placementGroup) load(ctx context.Context) (*placementState, error) {
+	cached := pg.published()
+	items, err := pg.read(ctx, mapKey, ledgerKey)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +68,7 @@ func (s *server) load(ctx context.Context) (*placementState, error) {
 			return nil, err
 		}
 		a.m.Version = version
-		s.adopt(a.m)
+		pg.maps.adopt(a.m)
 	}
 	if a.ledgerVersion != 0 {
 		err = json.Unmarshal(items[1].Value, &a.ledger)
@@ -66,12 +76,12 @@ func (s *server) load(ctx context.Context) (*placementState, error) {
 	return a, err
 }
 
-func (s *server) read(ctx context.Context, keys ...[]byte) ([]command.Item, error) {
+func (pg *placementGroup) read(ctx context.Context, keys ...[]byte) ([]command.Item, error) {
 	r := &request.Request{Kind: request.Read, Group: cluster.PlacementGroup, Query: command.NewQuery(nil, command.Values)}
 	for _, key := range keys {
 		r.Query = r.Query.With(key)
 	}
-	if err := s.node.Do(ctx, r); err != nil {
+	if err := pg.node.Do(ctx, r); err != nil {
 		return nil, err
 	} else if r.Refused {
 		return nil, errPlacementDown
@@ -80,7 +90,7 @@ func (s *server) read(ctx context.Context, keys ...[]byte) ([]command.Item, erro
 }
 
 // swap sets key to value if it still has the given version, and does more with it.
-func (s *server) swap(ctx context.Context, key []byte, version uint64, content any, more ...command.Step) error {
+func (pg *placementGroup) swap(ctx context.Context, key []byte, version uint64, content any, more ...command.Step) error {
 	w := command.NewTxn(nil, command.ReplyOK).
 		With(command.Step{Op: command.IfVersion, Key: key, N: int64(version)}).
 		With(setJSON(key, content, command.Forever))
@@ -91,7 +101,7 @@ func (s *server) swap(ctx context.Context, key []byte, version uint64, content a
 		return fmt.Errorf("the %s would outgrow the size of a value", key)
 	}
 	r := &request.Request{Kind: request.Write, Group: cluster.PlacementGroup, Write: w}
-	if err := s.node.Do(ctx, r); err != nil || r.Outcome.Status != outcome.Committed {
+	if err := pg.node.Do(ctx, r); err != nil || r.Outcome.Status != outcome.Committed {
 		return fmt.Errorf("this may or may not have taken effect: %w", errPlacementDown)
 	}
 	switch r.Outcome.Result.Kind {
@@ -113,11 +123,11 @@ func setJSON(key []byte, value any, ttl time.Duration) command.Step {
 
 // edit replaces the map by what change makes of it, and returns the placement state that
 // the change was made to. change may be called several times.
-func (s *server) edit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*placementState, error) {
+func (pg *placementGroup) edit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*placementState, error) {
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
 	for conflicts := 1; ; conflicts++ {
-		a, err := s.load(ctx)
+		a, err := pg.load(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -125,8 +135,8 @@ func (s *server) edit(ctx context.Context, change func(*cluster.Map) (*cluster.M
 		if err != nil || reflect.DeepEqual(m, a.m) {
 			return a, err
 		}
-		if err := s.swap(ctx, mapKey, a.mapVersion, m); err == nil {
-			s.announce(ctx, a.m.Version)
+		if err := pg.swap(ctx, mapKey, a.mapVersion, m); err == nil {
+			pg.announce(ctx, a.m.Version)
 			return a, nil
 		} else if !errors.Is(err, errConflict) {
 			return nil, err
@@ -137,11 +147,11 @@ func (s *server) edit(ctx context.Context, change func(*cluster.Map) (*cluster.M
 }
 
 // announce tells the controller of the map that has followed a version, to save it a wait.
-func (s *server) announce(ctx context.Context, version uint64) {
-	if a, err := s.load(ctx); err == nil {
-		known, _ := s.node.Map()
+func (pg *placementGroup) announce(ctx context.Context, version uint64) {
+	if a, err := pg.load(ctx); err == nil {
+		known, _ := pg.node.Map()
 		if controller, ok := a.m.Node(known.Placement.Leader); ok {
-			s.sendMap(ctx, s.callee(controller), version)
+			pg.maps.sendMap(ctx, pg.callee(controller), version)
 		}
 	}
 }

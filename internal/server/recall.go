@@ -51,11 +51,11 @@ func (h changeHistory) removalAfter(swap Change) (_ Change, ok bool) {
 	return removal, h.Epoch > swap.Position.Index
 }
 
-func (s *server) giveChanges(_ context.Context, g cluster.GroupID) (changeHistory, error) {
-	if err := placement.CheckGroup(s.cached(), g); err != nil {
+func (mc *memberChanger) giveChanges(_ context.Context, g cluster.GroupID) (changeHistory, error) {
+	if err := placement.CheckGroup(mc.cached(), g); err != nil {
 		return changeHistory{}, err
 	}
-	r := s.node.Replica(g)
+	r := mc.node.Replica(g)
 	return changeHistory{r.Changes, r.Members.Epoch, r.Floor}, nil
 }
 
@@ -68,14 +68,14 @@ var errNotRecalled = errors.New("no replica has said what became of the change")
 
 // recall asks replicas of c's group for their histories, until judge finds its answer in one.
 // The map may be behind, so the nodes that the group is intended for are asked too.
-func (s *server) recall(ctx context.Context, c Change, judge func(changeHistory, Change) (Change, bool)) (Change, error) {
+func (mc *memberChanger) recall(ctx context.Context, c Change, judge func(changeHistory, Change) (Change, bool)) (Change, error) {
 	began := time.Now()
 	for turn := rand.IntN(1 << 16); time.Since(began) < recallTimeout; turn++ {
-		m := s.cached()
+		m := mc.cached()
 		_, leaving := placement.Difference(m.Group(c.Group))
 		holders := slices.Concat(m.Group(c.Group).Intended, leaving)
 		n, _ := m.Node(holders[turn%len(holders)])
-		if h, err := callNode[changeHistory](ctx, s, askTimeout, n, "changes", c.Group); err == nil {
+		if h, err := callNode[changeHistory](ctx, mc.calls, askTimeout, n, "changes", c.Group); err == nil {
 			if answer, ok := judge(h, c); ok {
 				return answer, nil
 			}

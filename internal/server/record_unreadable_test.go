@@ -17,7 +17,7 @@ func TestAMapThatCannotBeReadIsKeptForTheNextStart(t *testing.T) {
 	disk, _, err := store.Open("/data", store.Options{FS: mem})
 	r.must(err)
 	defer disk.Close()
-	s := &server{cfg: Config{Name: "n1"}, log: slog.New(slog.DiscardHandler), store: disk}
+	s := &recordKeeper{identity: &identity{cfg: Config{Name: "n1"}, log: slog.New(slog.DiscardHandler)}, store: disk}
 	withVersion := func(version uint64) *record {
 		return &record{Name: "n1", Self: 1, Map: &cluster.Map{Version: version, Nodes: []cluster.Node{{ID: 1, Name: "n1"}}}}
 	}
@@ -30,12 +30,12 @@ func TestAMapThatCannotBeReadIsKeptForTheNextStart(t *testing.T) {
 		}
 		return nil
 	})
-	r.must(s.loadRecord())
+	r.must(s.loadRecord(false))
 	if got := s.published().Version; got != 1 {
 		t.Fatalf("without its map it has version %d", got)
 	}
 	mem.SetHook(nil)
-	r.must(s.loadRecord())
+	r.must(s.loadRecord(false))
 	if got := s.published().Version; got != 9 {
 		t.Errorf("the map can be read again, and has version %d", got)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/connlimit"
+	"github.com/tallyhoe/verdict/internal/server/recovery"
 	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
@@ -53,19 +54,37 @@ type Recovery struct {
 // ErrLossNotAccepted is the Reason of a [Recovery] that lacks only the operator's consent to loss.
 var ErrLossNotAccepted = errors.New("too few voters have their logs, so this can lose acknowledged writes; it needs --accept-data-loss")
 
+// A recoverer ends the outages of groups at an operator's word: in place, or by a salvage.
+type recoverer struct {
+	*identity
+	calls     *caller
+	surveys   *surveyor
+	placement recovery.Placement
+	node      interface {
+		Do(context.Context, *request.Request) error
+		Commits(context.Context, cluster.GroupID) bool
+		Vouch(g cluster.GroupID, nonce uint64) error
+		Freeze([]cluster.GroupID)
+		Seal(context.Context, cluster.GroupID) bool
+	}
+	frozen    *frozenGroups
+	writeFile func(name string, data []byte) error // in the data folder
+	telling   chan struct{}                        // holds a token for each call of tell
+}
+
 // recoverGroups ends the outage of each group, without loss wherever it can.
-func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
+func (rc *recoverer) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recovery, error) {
 	operator := operatorClock(req.Clock)
 	if req.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(req.Timeout)*time.Millisecond)
 		defer cancel()
 	}
-	outages, v, err := s.lastingOutages(ctx, req)
+	outages, v, err := rc.lastingOutages(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	m := s.cached()
+	m := rc.cached()
 	recoveries := make([]Recovery, len(outages))
 	var lossy []placement.Outage
 	var lossyLines []*Recovery
@@ -77,13 +96,13 @@ func (s *server) recoverGroups(ctx context.Context, req RecoverRequest) ([]Recov
 		case obstacle != nil:
 			r.end(obstacle)
 		case o.Lossless() && req.Yes:
-			vouching.Go(func() { r.end(s.recoverWithoutLoss(ctx, o)) })
+			vouching.Go(func() { r.end(rc.recoverWithoutLoss(ctx, o)) })
 		case !o.Lossless():
 			lossy, lossyLines = append(lossy, o), append(lossyLines, r)
 		}
 	}
 	if len(lossy) > 0 {
-		s.recoverWithLoss(ctx, req, operator, v, lossy, lossyLines)
+		rc.recoverWithLoss(ctx, req, operator, v, lossy, lossyLines)
 	}
 	vouching.Wait()
 	return recoveries, nil
@@ -128,26 +147,26 @@ const longestGrace = 15 * time.Second
 
 // lastingOutages returns the outages that two surveys agree on. One survey is not
 // of one instant, and can make an ordinary election look like a lost majority.
-func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) (_ []placement.Outage, v placement.View, _ error) {
+func (rc *recoverer) lastingOutages(ctx context.Context, req RecoverRequest) (_ []placement.Outage, v placement.View, _ error) {
 	began := time.Now()
 	// A leader that has only just lost its majority still claims to have one.
-	first, v, err := s.outagesAfter(ctx, 3*s.electionTimeout(), req)
+	first, v, err := rc.outagesAfter(ctx, 3*rc.electionTimeout(), req)
 	if err != nil {
 		return nil, v, err
 	}
-	wait := s.electionTimeout()
+	wait := rc.electionTimeout()
 	if slices.ContainsFunc(first, placement.Outage.Electing) {
-		wait = min(s.settings().Grace, longestGrace) + 10*s.electionTimeout()
+		wait = min(rc.settings().Grace, longestGrace) + 10*rc.electionTimeout()
 	}
 	unseen := placement.Outage.MayServeUnseen
 	if req.Yes && req.AcceptDataLoss && slices.ContainsFunc(first, losesWrites) || slices.ContainsFunc(first, unseen) {
 		// The groups may serve on nodes that this one has never heard of. Those need so long to call it,
 		// and the calls of nodes that had stopped before this began are then forgotten.
-		wait = max(wait, callerMemory(s.cached())-time.Since(began))
+		wait = max(wait, callerMemory(rc.cached())-time.Since(began))
 	}
-	second, v, err := s.outagesAfter(ctx, wait, req)
+	second, v, err := rc.outagesAfter(ctx, wait, req)
 	if err == nil && slices.ContainsFunc(first, unseen) && !slices.ContainsFunc(second, unseen) { // a busy node can miss a ping
-		second, v, err = s.outagesAfter(ctx, s.electionTimeout(), req)
+		second, v, err = rc.outagesAfter(ctx, rc.electionTimeout(), req)
 	}
 	if err != nil {
 		return nil, v, err
@@ -167,11 +186,11 @@ func (s *server) lastingOutages(ctx context.Context, req RecoverRequest) (_ []pl
 
 func losesWrites(o placement.Outage) bool { return o.Remedy == placement.AcceptLoss }
 
-func (s *server) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) (_ []placement.Outage, v placement.View, _ error) {
+func (rc *recoverer) outagesAfter(ctx context.Context, wait time.Duration, req RecoverRequest) (_ []placement.Outage, v placement.View, _ error) {
 	if !sleep.For(ctx, wait) {
 		return nil, v, ctx.Err()
 	}
-	m, v := s.view(ctx)
+	m, v := rc.surveys.view(ctx)
 	outages, err := placement.OutagesToRecover(m, v, req.Groups)
 	return outages, v, err
 }
@@ -199,29 +218,29 @@ func planRecovery(m *cluster.Map, o placement.Outage) Recovery {
 }
 
 // recoverWithoutLoss vouches for the restarted voters, which then hold an ordinary election.
-func (s *server) recoverWithoutLoss(ctx context.Context, o placement.Outage) error {
+func (rc *recoverer) recoverWithoutLoss(ctx context.Context, o placement.Outage) error {
 	_, errs := each(o.With(placement.Restarted), func(x placement.Voter) (none, error) {
-		return none{}, s.tell(ctx, x.Node, "vouch", vouchCall{o.Group, x.Doubt.Nonce})
+		return none{}, rc.tell(ctx, x.Node, "vouch", vouchCall{o.Group, x.Doubt.Nonce})
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	return s.awaitService(ctx, o.Group)
+	return rc.awaitService(ctx, o.Group)
 }
 
 // awaitService waits until g confirms a read, which takes a leader and a majority that has rejoined.
-func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
-	ctx, cancel := context.WithTimeout(ctx, workTimeout+10*s.electionTimeout())
+func (rc *recoverer) awaitService(ctx context.Context, g cluster.GroupID) error {
+	ctx, cancel := context.WithTimeout(ctx, workTimeout+10*rc.electionTimeout())
 	defer cancel()
 	for {
 		r := &request.Request{Kind: request.Read, Group: g, Query: command.NewQuery(nil, command.Values).With(mapKey)}
-		if err := s.node.Do(ctx, r); err == nil && !r.Refused {
+		if err := rc.node.Do(ctx, r); err == nil && !r.Refused {
 			return nil
 		}
-		if s.salvageBegun() && s.node.Commits(ctx, g) { // it may be sealed
+		if rc.frozen.salvageBegun() && rc.node.Commits(ctx, g) { // it may be sealed
 			return nil
 		}
-		if !sleep.For(ctx, s.electionTimeout()/4) {
+		if !sleep.For(ctx, rc.electionTimeout()/4) {
 			return errors.New("it does not serve yet, and waiting loses nothing; check that its nodes reach each other, and see 'verdict status'")
 		}
 	}
@@ -232,15 +251,15 @@ func (s *server) awaitService(ctx context.Context, g cluster.GroupID) error {
 func maxTelling() int { return max(connlimit.Share(connlimit.FileLimit()).PeerGuests/4, 1) }
 
 // tell sends node a verb that has work to do, and no reply. It waits for its turn.
-func (s *server) tell(ctx context.Context, node cluster.NodeID, verb string, arg any) error {
+func (rc *recoverer) tell(ctx context.Context, node cluster.NodeID, verb string, arg any) error {
 	select {
-	case s.telling <- none{}:
-		defer func() { <-s.telling }()
+	case rc.telling <- none{}:
+		defer func() { <-rc.telling }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	n, _ := s.cached().Node(node)
-	if _, err := callNode[none](ctx, s, workTimeout, n, verb, arg); err != nil {
+	n, _ := rc.cached().Node(node)
+	if _, err := callNode[none](ctx, rc.calls, workTimeout, n, verb, arg); err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
 	return nil
@@ -251,13 +270,13 @@ type vouchCall struct {
 	Nonce uint64 // names the start that the plan saw
 }
 
-func (s *server) vouchForReplica(_ context.Context, c vouchCall) (none, error) {
-	if err := placement.CheckGroup(s.cached(), c.Group); err != nil {
+func (rc *recoverer) vouchForReplica(_ context.Context, c vouchCall) (none, error) {
+	if err := placement.CheckGroup(rc.cached(), c.Group); err != nil {
 		return none{}, err
 	}
-	err := s.node.Vouch(c.Group, c.Nonce)
+	err := rc.node.Vouch(c.Group, c.Nonce)
 	if err == nil {
-		s.log.Warn("an operator has vouched that this replica's disk is current", "group", c.Group)
+		rc.log.Warn("an operator has vouched that this replica's disk is current", "group", c.Group)
 	}
 	return none{}, err
 }

@@ -22,15 +22,15 @@ import (
 var ErrNeedsPlacement = errors.New("--accept-data-loss needs the placement group, which has no leader")
 
 // recoverWithLoss starts a new history for the group of each outage, if req says so, and fills in that group's line.
-func (s *server) recoverWithLoss(ctx context.Context, req RecoverRequest, operator clockReading, v placement.View, outages []placement.Outage, lines []*Recovery) {
+func (rc *recoverer) recoverWithLoss(ctx context.Context, req RecoverRequest, operator clockReading, v placement.View, outages []placement.Outage, lines []*Recovery) {
 	var refusal error
 	switch {
 	case req.Yes && req.AcceptDataLoss:
-		refusal = s.checkLoss(ctx, req.Gone)
+		refusal = rc.checkLoss(ctx, req.Gone)
 	case req.Yes:
 		refusal = ErrLossNotAccepted
 	}
-	now, clockErr := s.recoveryClock(ctx, operator, outages)
+	now, clockErr := rc.recoveryClock(ctx, operator, outages)
 	err := cmp.Or(refusal, clockErr)
 	if err != nil {
 		for _, r := range lines {
@@ -40,18 +40,18 @@ func (s *server) recoverWithLoss(ctx context.Context, req RecoverRequest, operat
 	if err != nil || !req.Yes {
 		return
 	}
-	coordinator := recovery.Coordinator{Peers: recoveryAccess{s}, Placement: recoveryAccess{s}, Now: now, Log: s.log}
+	coordinator := recovery.Coordinator{Peers: rc.calls, Placement: rc.placement, Now: now, Log: rc.log}
 	var waits sync.WaitGroup
 	for i, result := range coordinator.Recover(ctx, v, outages) {
 		r := lines[i]
 		if result.Source.Index != 0 {
-			r.Node, r.Index = placement.NodeName(s.cached(), result.Source.Node), result.Source.Index
+			r.Node, r.Index = placement.NodeName(rc.cached(), result.Source.Node), result.Source.Index
 		}
 		switch {
 		case result.Err == nil:
 			waits.Go(func() {
-				awaitFence(ctx, s.electionTimeout())
-				r.endBegun(s.awaitService(ctx, r.Group))
+				awaitFence(ctx, rc.electionTimeout())
+				r.endBegun(rc.awaitService(ctx, r.Group))
 			})
 		case result.Begun:
 			r.endBegun(result.Err)
@@ -71,32 +71,29 @@ func (r *Recovery) endBegun(err error) {
 }
 
 // recoveryClock returns a clock that runs on from the time on which the operator's and the nodes' clocks agree.
-func (s *server) recoveryClock(ctx context.Context, operator clockReading, outages []placement.Outage) (now func() int64, err error) {
-	m := s.cached()
+func (rc *recoverer) recoveryClock(ctx context.Context, operator clockReading, outages []placement.Outage) (now func() int64, err error) {
+	m := rc.cached()
 	var sources []string
 	for _, o := range outages {
 		sources = append(sources, placement.NodeName(m, o.Source))
 	}
 	nodes := slices.Clone(m.Nodes)
 	for i, n := range nodes {
-		nodes[i].Peer = s.addrOf(n)
+		nodes[i].Peer = rc.addrOf(n)
 	}
-	agreed, err := s.agreedTime(ctx, operator, nodes, sources...)
+	agreed, err := rc.calls.agreedTime(ctx, operator, nodes, sources...)
 	at := time.Now()
 	return func() int64 { return agreed + time.Since(at).Milliseconds() }, err
 }
 
-// recoveryAccess is all that package recovery may do with the cluster.
-type recoveryAccess struct{ s *server }
-
 // Call implements [recovery.Peers].
-func (a recoveryAccess) Call(ctx context.Context, node cluster.NodeID, verb string, arg, reply any) error {
-	m := a.s.cached()
+func (c *caller) Call(ctx context.Context, node cluster.NodeID, verb string, arg, reply any) error {
+	m := c.cached()
 	n, listed := m.Node(node)
 	if !listed {
 		return fmt.Errorf("this node's map has no node %s", placement.NodeName(m, node))
 	}
-	text, err := callNode[json.RawMessage](ctx, a.s, restoreTimeout, n, verb, arg)
+	text, err := callNode[json.RawMessage](ctx, c, restoreTimeout, n, verb, arg)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
@@ -104,24 +101,21 @@ func (a recoveryAccess) Call(ctx context.Context, node cluster.NodeID, verb stri
 }
 
 // Edit implements [recovery.Placement].
-func (a recoveryAccess) Edit(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
-	_, err := a.s.edit(ctx, change)
+func (pg *placementGroup) Edit(ctx context.Context, change mapChange) error {
+	_, err := pg.edit(ctx, change)
 	return err
 }
 
 // AwaitSaved implements [recovery.Maps].
-func (a recoveryAccess) AwaitSaved(ctx context.Context, g cluster.GroupID, generation cluster.Generation) error {
+func (k *recordKeeper) AwaitSaved(ctx context.Context, g cluster.GroupID, generation cluster.Generation) error {
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
 	reached := func(m *cluster.Map) bool { return m != nil && m.Group(g).Generation >= generation }
-	for !reached(a.s.savedMap.Load()) {
-		if reached(a.s.published()) {
-			select {
-			case a.s.unsaved <- none{}:
-			default:
-			}
+	for !reached(k.savedMap.Load()) {
+		if reached(k.published()) {
+			offer(k.unsaved, none{})
 		}
-		if !sleep.For(ctx, a.s.electionTimeout()/10) {
+		if !sleep.For(ctx, k.electionTimeout()/10) {
 			return errors.New("it has not saved the map with this recovery; check its disk, and that the placement group's leader reaches it")
 		}
 	}

@@ -17,8 +17,8 @@ import (
 // gives it a higher incarnation. That the old process never counts again is the replicas' doing.
 
 // admitEmpty answers the application of an empty folder.
-func (s *server) admitEmpty(ctx context.Context, app application) (admission, error) {
-	r, n := s.record.Load(), app.Node
+func (ad *admitter) admitEmpty(ctx context.Context, app application) (admission, error) {
+	r, n := ad.record.Load(), app.Node
 	n.Folder = app.Folder
 	switch {
 	case app.Cluster != r.Map.Cluster || n.Folder == "":
@@ -34,17 +34,17 @@ func (s *server) admitEmpty(ctx context.Context, app application) (admission, er
 
 	surveyed := r.current
 	var reports []placement.Report
-	if old, listed := surveyed.Named(n.Name); listed && s.hasTwin(ctx, old, n) {
-		return s.refuseTwin(old), nil
+	if old, listed := surveyed.Named(n.Name); listed && ad.hasTwin(ctx, old, n) {
+		return ad.refuseTwin(old), nil
 	} else if listed && old.Folder != n.Folder {
-		reports = s.sharedSurvey(ctx)
-		if err := checkFolderUnneeded(s.cached(), reports, old); err != nil {
+		reports = ad.surveys.sharedSurvey(ctx)
+		if err := checkFolderUnneeded(ad.cached(), reports, old); err != nil {
 			return admission{Wait: err.Error()}, nil
 		}
 	}
-	err := s.enrolments.submit(ctx, func(read *cluster.Map) mapChange {
+	err := ad.enrolments.submit(ctx, func(read *cluster.Map) mapChange {
 		// A late application, from a process that has stopped, must not end the folder that runs now.
-		runs := replaces(read, n) && s.runsAsListed(ctx, n)
+		runs := replaces(read, n) && ad.runsAsListed(ctx, n)
 		return func(m *cluster.Map) (*cluster.Map, error) {
 			if err := app.Levels.Check(m.CurrentLevel()); err != nil {
 				return nil, err
@@ -60,7 +60,7 @@ func (s *server) admitEmpty(ctx context.Context, app application) (admission, er
 	if err != nil {
 		return admission{Wait: err.Error()}, nil
 	}
-	return admission{Map: s.published()}, nil
+	return admission{Map: ad.published()}, nil
 }
 
 // replaces reports whether m lists another folder under n's name.
@@ -69,8 +69,8 @@ func replaces(m *cluster.Map, n cluster.Node) bool {
 	return listed && old.Folder != n.Folder
 }
 
-func (s *server) runsAsListed(ctx context.Context, n cluster.Node) bool {
-	d, _ := call[description](ctx, s, askTimeout, n.Peer, "describe", nil)
+func (ad *admitter) runsAsListed(ctx context.Context, n cluster.Node) bool {
+	d, _ := call[description](ctx, ad.calls, askTimeout, n.Peer, "describe", nil)
 	return d.Folder == n.Folder
 }
 
@@ -110,9 +110,9 @@ func checkFolderUnneeded(m *cluster.Map, reports []placement.Report, old cluster
 // ErrReplaced is why [Run] ends on a node whose name a newer data folder has taken.
 var ErrReplaced = errors.New("has been replaced")
 
-func (s *server) errReplaced() error {
+func (me *identity) errReplaced() error {
 	return fmt.Errorf("%s %w by a node that started with an empty folder, so %s is out of date for good; delete it. "+
-		"If it is a volume that was mounted late, the node's data is beneath the mount: unmount it, and start the node", s.cfg.Name, ErrReplaced, s.cfg.Data)
+		"If it is a volume that was mounted late, the node's data is beneath the mount: unmount it, and start the node", me.cfg.Name, ErrReplaced, me.cfg.Data)
 }
 
 // setMap gives r its published map, and lays over it those of listings that have
@@ -144,10 +144,10 @@ func (r *record) replaced() bool {
 }
 
 // publishReplacements commits the replacements that the folder had heard of before level 8, when they took no commit.
-func (s *server) publishReplacements(ctx context.Context) {
-	for len(s.record.Load().Replacements) > 0 && sleep.For(ctx, waitInterval) {
-		for _, n := range s.record.Load().Replacements {
-			if s.relist(ctx, n) != nil {
+func (ad *admitter) publishReplacements(ctx context.Context) {
+	for len(ad.record.Load().Replacements) > 0 && sleep.For(ctx, waitInterval) {
+		for _, n := range ad.record.Load().Replacements {
+			if ad.relist(ctx, n) != nil {
 				break // the placement group is down
 			}
 		}

@@ -34,9 +34,9 @@ func awaitFence(ctx context.Context, electionTimeout time.Duration) {
 }
 
 // planRestore draws up a charter, and changes nothing.
-func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, error) {
+func (f *founder) planRestore(ctx context.Context, req InitRequest) (*Charter, error) {
 	operator := operatorClock(req.Clock)
-	nodes, err := s.meet(ctx, req.Nodes)
+	nodes, err := f.meet(ctx, req.Nodes)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, er
 	if err != nil {
 		return nil, err
 	}
-	now, err := s.agreedTime(ctx, operator, c.Map.Nodes, names...)
+	now, err := f.calls.agreedTime(ctx, operator, c.Map.Nodes, names...)
 	if err != nil {
 		return nil, err
 	}
@@ -64,29 +64,29 @@ func (s *server) planRestore(ctx context.Context, req InitRequest) (*Charter, er
 }
 
 // finishRestore founds the cluster, if every node still has what it was sent.
-func (s *server) finishRestore(ctx context.Context, c Charter) (*cluster.Map, error) {
+func (f *founder) finishRestore(ctx context.Context, c Charter) (*cluster.Map, error) {
 	if c.Map == nil || c.Restored == 0 || !isFounding(c.Map) {
 		return nil, errors.New("that is not a charter from restore-plan")
 	}
 	nodes, errs := each(c.Map.Nodes, func(n cluster.Node) (description, error) {
-		_, err := call[none](ctx, s, workTimeout, n.Peer, "loaded", c.Map)
+		_, err := call[none](ctx, f.calls, workTimeout, n.Peer, "loaded", c.Map)
 		return description{Node: n, Folder: c.Folders[n.Name]}, err
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return nil, fmt.Errorf("nothing was restored: %w", err)
 	}
-	return s.handOut(ctx, &c, nodes)
+	return f.handOut(ctx, &c, nodes)
 }
 
 // checkRestored fails if some group can never serve, because a majority of its nodes have restarted before they wrote it.
-func (s *server) checkRestored(ctx context.Context, m *cluster.Map, nodes []description) error {
+func (f *founder) checkRestored(ctx context.Context, m *cluster.Map, nodes []description) error {
 	reports, errs := each(nodes, func(d description) (placement.Report, error) {
-		r, err := call[report](ctx, s, workTimeout, d.Node.Peer, "report", reportRequest{})
+		r, err := call[report](ctx, f.calls, workTimeout, d.Node.Peer, "report", reportRequest{})
 		return r.Report, err
 	})
 	// The cluster may have been in use since, and its groups may have left these nodes.
 	maps, mapErrs := each(nodes, func(d description) (cluster.Map, error) {
-		return call[cluster.Map](ctx, s, workTimeout, d.Node.Peer, "map", nil)
+		return call[cluster.Map](ctx, f.calls, workTimeout, d.Node.Peer, "map", nil)
 	})
 	for _, later := range maps {
 		if later.Cluster == m.Cluster && later.Version > m.Version {
@@ -171,8 +171,8 @@ func (in *intake) discard() {
 }
 
 func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
 	if m := s.cached(); m != nil {
 		return none{}, fmt.Errorf("%s already belongs to cluster %s", s.cfg.Name, m.Cluster)
 	}
@@ -194,8 +194,8 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 
 // checkLoaded is the last step before the nodes write. From then on, init founds no empty cluster on this one.
 func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
 	self, _ := m.Named(s.cfg.Name)
 	for g, group := range m.Groups {
 		if _, member := group.Members.On(self.ID); member && s.intake.whole(&m, cluster.GroupID(g)) == nil {
@@ -204,7 +204,7 @@ func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
 	}
 	if r := *s.record.Load(); r.Map == nil && !r.Restoring && s.intake.groups != nil {
 		r.Restoring = true
-		return none{}, s.setRecord(r)
+		return none{}, s.keeper.setRecord(r)
 	}
 	return none{}, nil
 }

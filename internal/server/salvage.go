@@ -33,32 +33,33 @@ type Salvageable struct {
 
 var errStillChanging = errors.New("the groups' states are still changing; see 'verdict status'")
 
-func (s *server) salvage(ctx context.Context, req SalvageRequest) (reply Salvageable, err error) {
-	lost, err := s.lastingLoss(ctx, req.Gone)
+func (rc *recoverer) salvage(ctx context.Context, req SalvageRequest) (reply Salvageable, err error) {
+	lost, err := rc.lastingLoss(ctx, req.Gone)
 	if err != nil {
 		return reply, fmt.Errorf("nothing was changed: %w", err)
 	}
-	reply.Lost, err = s.freezeAndSeal(ctx, lost, req.Gone)
+	reply.Lost, err = rc.freezeAndSeal(ctx, lost, req.Gone)
 	if err != nil {
 		return reply, fmt.Errorf("the salvage is unfinished, so run it again: %w", err)
 	}
-	reply.Status, err = s.status(ctx, none{})
-	return reply, err
+	found := rc.surveys.patientSurvey(ctx)
+	reply.Status = statusOf(rc.cached(), found)
+	return reply, nil
 }
 
 // lastingLoss returns the groups that two surveys find lost, if the second allows a salvage.
-// It waits for the same reasons as [server.lastingOutages].
-func (s *server) lastingLoss(ctx context.Context, gone []string) ([]cluster.GroupID, error) {
-	sleep.For(ctx, 3*s.electionTimeout())
-	lost := placement.LostGroups(s.view(ctx))
-	sleep.For(ctx, max(s.electionTimeout(), callerMemory(s.cached())-3*s.electionTimeout()))
-	_, err := s.confirmLoss(ctx, lost, gone)
+// It waits for the same reasons as [recoverer.lastingOutages].
+func (rc *recoverer) lastingLoss(ctx context.Context, gone []string) ([]cluster.GroupID, error) {
+	sleep.For(ctx, 3*rc.electionTimeout())
+	lost := placement.LostGroups(rc.surveys.view(ctx))
+	sleep.For(ctx, max(rc.electionTimeout(), callerMemory(rc.cached())-3*rc.electionTimeout()))
+	_, err := rc.confirmLoss(ctx, lost, gone)
 	return lost, err
 }
 
 // confirmLoss plans a salvage from a new survey, and fails unless the same groups are lost.
-func (s *server) confirmLoss(ctx context.Context, lost []cluster.GroupID, gone []string) ([]placement.LostGroup, error) {
-	m, v := s.viewBetweenElections(ctx)
+func (rc *recoverer) confirmLoss(ctx context.Context, lost []cluster.GroupID, gone []string) ([]placement.LostGroup, error) {
+	m, v := rc.viewBetweenElections(ctx)
 	sources, err := placement.PlanSalvage(m, v, gone)
 	if err == nil && !slices.Equal(lost, placement.LostGroups(m, v)) {
 		err = errStillChanging
@@ -67,38 +68,38 @@ func (s *server) confirmLoss(ctx context.Context, lost []cluster.GroupID, gone [
 }
 
 // viewBetweenElections surveys until no group is about to elect a leader, or those have had their time.
-func (s *server) viewBetweenElections(ctx context.Context) (*cluster.Map, placement.View) {
-	limit, cancel := context.WithTimeout(ctx, min(s.settings().Grace, longestGrace)+10*s.electionTimeout())
+func (rc *recoverer) viewBetweenElections(ctx context.Context) (*cluster.Map, placement.View) {
+	limit, cancel := context.WithTimeout(ctx, min(rc.settings().Grace, longestGrace)+10*rc.electionTimeout())
 	defer cancel()
 	for {
-		m, v := s.view(ctx)
-		if !slices.ContainsFunc(placement.Outages(m, v), placement.Outage.Electing) || !sleep.For(limit, s.electionTimeout()) {
+		m, v := rc.surveys.view(ctx)
+		if !slices.ContainsFunc(placement.Outages(m, v), placement.Outage.Electing) || !sleep.For(limit, rc.electionTimeout()) {
 			return m, v
 		}
 	}
 }
 
 // freezeAndSeal returns the sources of the lost groups. It chooses them once no survivor can apply any more.
-func (s *server) freezeAndSeal(ctx context.Context, lost []cluster.GroupID, gone []string) ([]placement.LostGroup, error) {
-	m := s.cached()
-	s.log.Warn("an operator is salvaging the cluster", "gone", gone, "lost", lost)
+func (rc *recoverer) freezeAndSeal(ctx context.Context, lost []cluster.GroupID, gone []string) ([]placement.LostGroup, error) {
+	m := rc.cached()
+	rc.log.Warn("an operator is salvaging the cluster", "gone", gone, "lost", lost)
 	survivors := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return slices.Contains(gone, n.Name) })
-	_, errs := each(survivors, func(n cluster.Node) (none, error) { return none{}, s.tell(ctx, n.ID, "freeze", lost) })
+	_, errs := each(survivors, func(n cluster.Node) (none, error) { return none{}, rc.tell(ctx, n.ID, "freeze", lost) })
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	sources, err := s.confirmLoss(ctx, lost, gone)
+	sources, err := rc.confirmLoss(ctx, lost, gone)
 	if err != nil {
 		return nil, err
 	}
-	if s.cached().LastNode != m.LastNode { // one has joined, and is not frozen
+	if rc.cached().LastNode != m.LastNode { // one has joined, and is not frozen
 		return nil, errStillChanging
 	}
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
 	serving := slices.DeleteFunc(m.GroupIDs(), func(g cluster.GroupID) bool { return slices.Contains(lost, g) })
 	_, errs = each(serving, func(g cluster.GroupID) (none, error) {
-		if !s.node.Seal(ctx, g) {
+		if !rc.node.Seal(ctx, g) {
 			return none{}, fmt.Errorf("%s has not committed its seal; see 'verdict status'", placement.GroupName(g))
 		}
 		return none{}, nil
@@ -107,16 +108,16 @@ func (s *server) freezeAndSeal(ctx context.Context, lost []cluster.GroupID, gone
 }
 
 // freeze returns once no process on this folder can take part in groups again.
-func (s *server) freeze(_ context.Context, groups []cluster.GroupID) (none, error) {
+func (rc *recoverer) freeze(_ context.Context, groups []cluster.GroupID) (none, error) {
 	for _, g := range groups {
-		if err := placement.CheckGroup(s.cached(), g); err != nil {
+		if err := placement.CheckGroup(rc.cached(), g); err != nil {
 			return none{}, err
 		}
 	}
-	if err := s.frozen.add(groups, s.store.WriteFile); err != nil {
+	if err := rc.frozen.add(groups, rc.writeFile); err != nil {
 		return none{}, fmt.Errorf("cannot record the salvage; make room on its disk or mend it, and restart it: %w", err)
 	}
-	s.node.Freeze(groups)
-	s.log.Warn("the cluster is being salvaged, so this node never takes part in these groups again", "groups", groups)
+	rc.node.Freeze(groups)
+	rc.log.Warn("the cluster is being salvaged, so this node never takes part in these groups again", "groups", groups)
 	return none{}, nil
 }

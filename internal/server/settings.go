@@ -16,27 +16,27 @@ import (
 )
 
 // settings returns the cluster's settings, as this node's map has them.
-func (s *server) settings() cluster.Settings {
-	if m := s.cached(); m != nil && m.Settings.Version != 0 {
+func (me *identity) settings() cluster.Settings {
+	if m := me.cached(); m != nil && m.Settings.Version != 0 {
 		return m.Settings
 	}
 	// Until the map has settings, the flags count. But no outcome is forgotten by
 	// one node's flag, since another's may be longer.
-	own := cluster.DefaultSettings().With(s.cfg.Settings)
+	own := cluster.DefaultSettings().With(me.cfg.Settings)
 	own.Retention = cluster.MaxRetention
 	return own
 }
 
 // warnOfIgnoredFlags logs each of the node's flags that differs from the cluster's settings.
-func (s *server) warnOfIgnoredFlags() {
-	settings := s.settings()
+func (me *identity) warnOfIgnoredFlags() {
+	settings := me.settings()
 	if settings.Version == 0 {
-		s.log.Warn("the cluster has no settings yet; it forgets no outcome until the placement group has adopted them from the nodes' flags")
+		me.log.Warn("the cluster has no settings yet; it forgets no outcome until the placement group has adopted them from the nodes' flags")
 		return
 	}
 	for _, x := range cluster.AllSettings {
-		if own, given := s.cfg.Settings[x.Name]; given && own != x.Get(settings) {
-			s.log.Warn(fmt.Sprintf("IGNORING --%s %v: the cluster's is %v; remove the flag, or change it for all nodes with 'verdict config set %s %v'",
+		if own, given := me.cfg.Settings[x.Name]; given && own != x.Get(settings) {
+			me.log.Warn(fmt.Sprintf("IGNORING --%s %v: the cluster's is %v; remove the flag, or change it for all nodes with 'verdict config set %s %v'",
 				x.Name, own, x.Get(settings), x.Name, own))
 		}
 	}
@@ -65,20 +65,20 @@ func foundingSettings(nodes []description, req InitRequest) (cluster.Settings, e
 }
 
 // adoptSettings gives settings to a cluster that was founded before maps had any.
-func (s *server) adoptSettings(ctx context.Context) error {
-	if s.settings().Version != 0 {
+func (e *mapEditor) adoptSettings(ctx context.Context) error {
+	if e.settings().Version != 0 {
 		return nil
 	}
-	nodes, errs := each(s.cached().Nodes, func(n cluster.Node) (description, error) {
-		return callNode[description](ctx, s, askTimeout, n, "describe", nil)
+	nodes, errs := each(e.cached().Nodes, func(n cluster.Node) (description, error) {
+		return callNode[description](ctx, e.calls, askTimeout, n, "describe", nil)
 	})
-	flags := []cluster.Choices{s.cfg.Settings}
+	flags := []cluster.Choices{e.cfg.Settings}
 	for i, d := range nodes {
-		if errs[i] == nil && d.Cluster == s.cached().Cluster {
+		if errs[i] == nil && d.Cluster == e.cached().Cluster {
 			flags = append(flags, d.Flags)
 		}
 	}
-	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+	_, err := e.placement.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 		if m.Settings.Version != 0 {
 			return m, nil
 		}
@@ -124,30 +124,30 @@ type Configuration struct {
 	Replicas int `json:"replicas,omitempty"`
 }
 
-func (s *server) config(ctx context.Context, req ConfigRequest) (Configuration, error) {
-	settings, err := s.configure(ctx, req)
-	return Configuration{settings, s.cached().Replicas}, err
+func (e *mapEditor) config(ctx context.Context, req ConfigRequest) (Configuration, error) {
+	settings, err := e.configure(ctx, req)
+	return Configuration{settings, e.cached().Replicas}, err
 }
 
 // configure returns the settings. If it changes any, it returns once the change holds.
-func (s *server) configure(ctx context.Context, req ConfigRequest) (cluster.Settings, error) {
+func (e *mapEditor) configure(ctx context.Context, req ConfigRequest) (cluster.Settings, error) {
 	if len(req.Set) == 0 {
-		s.survey(ctx) // another node may have a newer map
-		return s.settings(), nil
+		e.surveys.survey(ctx) // another node may have a newer map
+		return e.settings(), nil
 	}
 	if err := req.Set.Check(); err != nil {
 		return cluster.Settings{}, err
 	}
-	if timeout, chosen := req.Set["election-timeout"]; chosen && timeout < s.electionTimeout() {
-		if err := s.checkRoundTrips(ctx, timeout); err != nil {
+	if timeout, chosen := req.Set["election-timeout"]; chosen && timeout < e.electionTimeout() {
+		if err := e.surveys.checkRoundTrips(ctx, timeout); err != nil {
 			return cluster.Settings{}, err
 		}
 	}
-	if err := s.adoptSettings(ctx); err != nil {
+	if err := e.adoptSettings(ctx); err != nil {
 		return cluster.Settings{}, err
 	}
 	var stored cluster.Settings
-	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+	_, err := e.placement.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 		m = withSettings(m, req.Set)
 		stored = m.Settings
 		return m, stored.Check()
@@ -156,10 +156,10 @@ func (s *server) configure(ctx context.Context, req ConfigRequest) (cluster.Sett
 		return cluster.Settings{}, err
 	}
 	_, inGroups := req.Set["retention"]
-	if err := s.awaitSettings(ctx, stored.Version, inGroups); err != nil {
+	if err := e.surveys.awaitSettings(ctx, stored.Version, inGroups); err != nil {
 		return cluster.Settings{}, err
 	}
-	now := s.settings()
+	now := e.settings()
 	if !maps.Equal(now.With(req.Set).Choices(), now.Choices()) {
 		return now, errors.New("someone has changed the setting again; see 'verdict config'")
 	}
@@ -168,7 +168,7 @@ func (s *server) configure(ctx context.Context, req ConfigRequest) (cluster.Sett
 
 // awaitSettings waits until every node that answers has settings of the given
 // version and, if inGroups is set, until their retention is in force in every group.
-func (s *server) awaitSettings(ctx context.Context, version uint64, inGroups bool) error {
+func (s *surveyor) awaitSettings(ctx context.Context, version uint64, inGroups bool) error {
 	deadline := time.Now().Add(kv.RetentionNotice*time.Millisecond + workTimeout)
 	for {
 		reports := s.survey(ctx) // this also hands out the map

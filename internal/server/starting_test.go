@@ -21,7 +21,7 @@ func TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster(t *testing.T) {
 	r.must(cfg.check())
 	guards, err := cfg.security()
 	r.must(err)
-	s := &server{cfg: cfg, log: slog.New(slog.DiscardHandler), wired: make(chan struct{}), admitted: make(chan struct{}), fail: func(error) {}}
+	s := &server{identity: identity{cfg: cfg, log: slog.New(slog.DiscardHandler), admitted: make(chan struct{})}, wired: make(chan struct{}), fail: func(error) {}}
 	s.store, _, err = store.Open(cfg.Data, store.Options{Memory: arena.New(), Logger: s.log})
 	r.must(err)
 	defer s.store.Close()
@@ -41,7 +41,7 @@ func TestAMemberThatIsStartingDoesNotSayThatItHasNoCluster(t *testing.T) {
 
 // It may have started on an empty folder by mistake. An init would then found an empty cluster in place of the real one.
 func TestAnEmptyNodeThatNamesItsClusterDoesNotAdviseInit(t *testing.T) {
-	s := &server{cfg: Config{Data: "/data", Cluster: "h7o5jc72puhv"}}
+	s := &joiner{identity: &identity{cfg: Config{Data: "/data", Cluster: "h7o5jc72puhv"}}}
 	s.record.Store(&record{})
 	if why := s.notMember().Error(); strings.Contains(why, "init") || !strings.Contains(why, "/data") {
 		t.Errorf("it says: %s", why)

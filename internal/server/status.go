@@ -77,9 +77,20 @@ type GroupStatus struct {
 	Retention time.Duration `json:"retention_ns"` // in force; 0 if there is no leader to say
 }
 
-func (s *server) status(ctx context.Context, _ none) (Status, error) {
-	found := s.patientSurvey(ctx)
-	return statusOf(s.cached(), found), nil
+// An inspector answers the operators' verbs that change nothing.
+type inspector struct {
+	*identity
+	calls   *caller
+	surveys *surveyor
+
+	overview overviewCache
+	pendings shared[Pending]
+	tops     shared[Top]
+}
+
+func (in *inspector) status(ctx context.Context, _ none) (Status, error) {
+	found := in.surveys.patientSurvey(ctx)
+	return statusOf(in.cached(), found), nil
 }
 
 func statusOf(m *cluster.Map, found findings) Status {
@@ -167,14 +178,14 @@ type Proposal struct {
 	AgeMS int64           `json:"age_ms"`
 }
 
-func (s *server) pending(ctx context.Context, _ none) (Pending, error) {
-	return s.pendings.ask(ctx, len(s.cached().Nodes), s.gatherPending), nil
+func (in *inspector) pending(ctx context.Context, _ none) (Pending, error) {
+	return in.pendings.ask(ctx, len(in.cached().Nodes), in.gatherPending), nil
 }
 
-func (s *server) gatherPending(ctx context.Context) Pending {
-	nodes := s.cached().Nodes
+func (in *inspector) gatherPending(ctx context.Context) Pending {
+	nodes := in.cached().Nodes
 	lists, errs := each(nodes, func(n cluster.Node) (Pending, error) {
-		return callNode[Pending](ctx, s, askTimeout, n, "pending", nil)
+		return callNode[Pending](ctx, in.calls, askTimeout, n, "pending", nil)
 	})
 	all := Pending{Proposals: []Proposal{}}
 	for i, list := range lists {
@@ -187,9 +198,9 @@ func (s *server) gatherPending(ctx context.Context) Pending {
 	return all
 }
 
-func (s *server) ownPending(context.Context, none) (own Pending, _ error) {
-	for _, p := range s.node.Pending() {
-		own.Proposals = append(own.Proposals, Proposal{s.cfg.Name, p.Group, p.ID, p.Term, p.Index, p.Age.Milliseconds()})
+func (rp *reporter) ownPending(context.Context, none) (own Pending, _ error) {
+	for _, p := range rp.node.Pending() {
+		own.Proposals = append(own.Proposals, Proposal{rp.cfg.Name, p.Group, p.ID, p.Term, p.Index, p.Age.Milliseconds()})
 	}
 	own.Total = len(own.Proposals)
 	own.keepOldest()

@@ -16,7 +16,7 @@ import (
 // The node becomes a member after the transport has handed the call over.
 func TestAVerbIsNotServedForAnotherClusterHoweverLateTheNodeJoins(t *testing.T) {
 	r := newRig(t, 0)
-	s := &server{admitted: make(chan struct{})}
+	s := &server{identity: identity{admitted: make(chan struct{})}}
 	served := memberVerb(s, func(context.Context, none) (none, error) { return none{}, nil })
 	wired := make(chan struct{})
 	var err error

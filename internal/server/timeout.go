@@ -23,12 +23,12 @@ const (
 )
 
 // electionTimeout returns the timeout that this node uses.
-func (s *server) electionTimeout() time.Duration {
-	return max(s.settings().ElectionTimeout, s.cfg.MinElectionTimeout)
+func (me *identity) electionTimeout() time.Duration {
+	return max(me.settings().ElectionTimeout, me.cfg.MinElectionTimeout)
 }
 
 // checkRoundTrips returns an error if some link within a group is too slow for timeout.
-func (s *server) checkRoundTrips(ctx context.Context, timeout time.Duration) error {
+func (s *surveyor) checkRoundTrips(ctx context.Context, timeout time.Duration) error {
 	meter := tripMeter{}
 	meter.observe(s.survey(ctx)) // only later pings count, and on slow links a survey takes seconds
 	for began := time.Now(); time.Since(began) < measureFor; {

@@ -35,9 +35,9 @@ type BusyNode struct {
 	Work    uint64 `json:"work"` // of the groups that it leads
 }
 
-func (s *server) top(ctx context.Context, _ none) (Top, error) {
-	m := s.cached()
-	return s.tops.ask(ctx, len(m.Nodes), func(ctx context.Context) Top { return s.lookAround(ctx, m).Top }), nil
+func (in *inspector) top(ctx context.Context, _ none) (Top, error) {
+	m := in.cached()
+	return in.tops.ask(ctx, len(m.Nodes), func(ctx context.Context) Top { return in.lookAround(ctx, m).Top }), nil
 }
 
 func topOf(m *cluster.Map, v placement.View, summaries map[cluster.NodeID]*traffic.Summary) Top {

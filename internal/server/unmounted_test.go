@@ -103,7 +103,7 @@ func TestAnEmptyNodeWhoseVolumeIsMountedLateJoinsNoCluster(t *testing.T) {
 
 // A node that started before its volume was mounted has replaced that volume from beneath.
 func TestAReplacedFolderSaysThatItsSuccessorMayLieBeneathIt(t *testing.T) {
-	s := &server{cfg: Config{Name: "n1", Data: "/data"}}
+	s := &identity{cfg: Config{Name: "n1", Data: "/data"}}
 	if err := s.errReplaced(); !strings.Contains(err.Error(), "beneath the mount") {
 		t.Errorf("it says: %v", err)
 	}

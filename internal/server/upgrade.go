@@ -48,18 +48,18 @@ func upgradeOf(status Status) Upgrade {
 	return u
 }
 
-func (s *server) release() cluster.Release {
-	return cluster.Release{Name: s.cfg.Version, Levels: cluster.OwnLevels()}
+func (me *identity) release() cluster.Release {
+	return cluster.Release{Name: me.cfg.Version, Levels: cluster.OwnLevels()}
 }
 
-func (s *server) upgradeStatus(ctx context.Context, _ none) (Upgrade, error) {
-	found := s.sharedFindings(ctx)
-	return upgradeOf(statusOf(s.cached(), found)), nil
+func (in *inspector) upgradeStatus(ctx context.Context, _ none) (Upgrade, error) {
+	found := in.surveys.sharedFindings(ctx)
+	return upgradeOf(statusOf(in.cached(), found)), nil
 }
 
-func (s *server) finalizeUpgrade(ctx context.Context, _ none) (Upgrade, error) {
-	found := s.fullSurvey(ctx)
-	a, err := s.load(ctx) // no folder is pinned while the map could not be changed
+func (e *mapEditor) finalizeUpgrade(ctx context.Context, _ none) (Upgrade, error) {
+	found := e.surveys.fullSurvey(ctx)
+	a, err := e.placement.load(ctx) // no folder is pinned while the map could not be changed
 	if err != nil {
 		return Upgrade{}, fmt.Errorf("nothing has changed: %w", err)
 	}
@@ -70,18 +70,18 @@ func (s *server) finalizeUpgrade(ctx context.Context, _ none) (Upgrade, error) {
 	if u.Target == u.Level {
 		return u, nil
 	}
-	if err := s.raiseLevel(ctx, a.m.Nodes, u.Target); err != nil {
+	if err := e.raiseLevel(ctx, a.m.Nodes, u.Target); err != nil {
 		return u, fmt.Errorf("the upgrade is not finalized, but some folders may refuse the earlier release already, so run this again: %w", err)
 	}
-	s.survey(ctx) // this hands out the map
+	e.surveys.survey(ctx) // this hands out the map
 	u.Level = u.Target
 	return u, nil
 }
 
 // raiseLevel pins the folders of nodes, and then stores the level.
-func (s *server) raiseLevel(ctx context.Context, nodes []cluster.Node, level cluster.Level) error {
+func (e *mapEditor) raiseLevel(ctx context.Context, nodes []cluster.Node, level cluster.Level) error {
 	pinned, errs := each(nodes, func(n cluster.Node) (folderID, error) {
-		id, err := callNode[folderID](ctx, s, workTimeout, n, "pin-level", level)
+		id, err := callNode[folderID](ctx, e.calls, workTimeout, n, "pin-level", level)
 		if err != nil {
 			err = fmt.Errorf("%s has stopped, gone back to the earlier release, or cannot write: %w", n.Name, err)
 		}
@@ -90,7 +90,7 @@ func (s *server) raiseLevel(ctx context.Context, nodes []cluster.Node, level clu
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	_, err := s.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return withLevel(m, level, pinned) })
+	_, err := e.placement.edit(ctx, func(m *cluster.Map) (*cluster.Map, error) { return withLevel(m, level, pinned) })
 	return err
 }
 

@@ -19,32 +19,32 @@ import (
 // adminVerbs are what operators ask with `VERDICT verb [json]`, at any node.
 func (s *server) adminVerbs() verbs {
 	return verbs{
-		"init":      verb(s.initCluster),
-		"status":    memberVerb(s, s.status),
-		"pending":   memberVerb(s, s.pending),
-		"top":       memberVerb(s, s.top),
-		"can-stop":  memberVerb(s, s.canStop),
-		"drain":     memberVerb(s, s.drain),
-		"move":      memberVerb(s, s.move),
-		"rebalance": memberVerb(s, s.rebalance),
-		"resize":    memberVerb(s, s.resize),
-		"remove":    memberVerb(s, s.remove),
-		"pause":     memberVerb(s, s.pause),
-		"prefer":    memberVerb(s, s.prefer),
-		"config":    memberVerb(s, s.config),
-		"progress":  memberVerb(s, s.progress),
-		"change":    memberVerb(s, s.change),
-		"recover":   memberVerb(s, s.recoverGroups),
-		"backup":    memberVerb(s, s.forwardBackup),
-		"backed-up": memberVerb(s, s.noteBackup),
-		"salvage":   memberVerb(s, s.salvage),
+		"init":      verb(s.founder.initCluster),
+		"status":    memberVerb(s, s.inspector.status),
+		"pending":   memberVerb(s, s.inspector.pending),
+		"top":       memberVerb(s, s.inspector.top),
+		"can-stop":  memberVerb(s, s.inspector.canStop),
+		"drain":     memberVerb(s, s.editor.drain),
+		"move":      memberVerb(s, s.editor.move),
+		"rebalance": memberVerb(s, s.editor.rebalance),
+		"resize":    memberVerb(s, s.editor.resize),
+		"remove":    memberVerb(s, s.editor.remove),
+		"pause":     memberVerb(s, s.editor.pause),
+		"prefer":    memberVerb(s, s.editor.prefer),
+		"config":    memberVerb(s, s.editor.config),
+		"progress":  memberVerb(s, s.placement.progress),
+		"change":    memberVerb(s, s.changer.change),
+		"recover":   memberVerb(s, s.recoverer.recoverGroups),
+		"backup":    memberVerb(s, s.backups.forwardBackup),
+		"backed-up": memberVerb(s, s.placement.noteBackup),
+		"salvage":   memberVerb(s, s.recoverer.salvage),
 
-		"upgrade-status":   memberVerb(s, s.upgradeStatus),
-		"upgrade-finalize": memberVerb(s, s.finalizeUpgrade),
+		"upgrade-status":   memberVerb(s, s.inspector.upgradeStatus),
+		"upgrade-finalize": memberVerb(s, s.editor.finalizeUpgrade),
 
-		"restore-plan":  verb(s.planRestore),
+		"restore-plan":  verb(s.founder.planRestore),
 		"restore-load":  verb(s.forwardPiece),
-		"restore-found": verb(s.finishRestore),
+		"restore-found": verb(s.founder.finishRestore),
 	}
 }
 
@@ -55,22 +55,22 @@ func (s *server) peerVerbs() verbs {
 		"charter":  verb(s.giveCharter),
 		"found":    verb(s.found),
 		"loaded":   verb(s.checkLoaded),
-		"join":     memberVerb(s, s.join),
-		"report":   memberVerb(s, s.report),
-		"freeze":   memberVerb(s, s.freeze),
-		"vitals":   memberVerb(s, s.vitals),
+		"join":     memberVerb(s, s.admitter.join),
+		"report":   memberVerb(s, s.reporter.report),
+		"freeze":   memberVerb(s, s.recoverer.freeze),
+		"vitals":   memberVerb(s, s.reporter.vitals),
 		"map":      memberVerb(s, s.giveMap),
-		"adopt":    memberVerb(s, s.takeMap),
-		"pending":  memberVerb(s, s.ownPending),
-		"changes":  memberVerb(s, s.giveChanges),
-		"transfer": memberVerb(s, s.transfer),
-		"vouch":    memberVerb(s, s.vouchForReplica),
+		"adopt":    memberVerb(s, s.maps.takeMap),
+		"pending":  memberVerb(s, s.reporter.ownPending),
+		"changes":  memberVerb(s, s.changer.giveChanges),
+		"transfer": memberVerb(s, s.changer.transfer),
+		"vouch":    memberVerb(s, s.recoverer.vouchForReplica),
 
-		"pin-level":    memberVerb(s, s.pinLevel),
-		"difference":   memberVerb(s, s.giveDifference),
-		"amend":        memberVerb(s, s.takeDifference),
+		"pin-level":    memberVerb(s, s.keeper.pinLevel),
+		"difference":   memberVerb(s, s.maps.giveDifference),
+		"amend":        memberVerb(s, s.maps.takeDifference),
 		"whereabouts":  memberVerb(s, s.whereabouts),
-		"backup":       memberVerb(s, s.backup),
+		"backup":       memberVerb(s, s.backups.backup),
 		"restore-load": verb(s.loadPiece),
 
 		recovery.VerbRetire: recoveryVerb(s, (*recovery.Participant).Retire),
@@ -159,7 +159,7 @@ func memberVerb[Arg, Reply any](s *server, f func(context.Context, Arg) (Reply, 
 	h := verb(f)
 	return func(ctx context.Context, text []byte) ([]byte, error) {
 		if !s.isMember() {
-			return nil, s.notMember()
+			return nil, s.joiner.notMember()
 		} else if err := s.peers.Vet(ctx); err != nil {
 			return nil, err
 		}
