@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -96,18 +97,22 @@ func (r remote) adminAt(ctx context.Context, addr, verb string, arg, reply any) 
 }
 
 // askForPieces returns adminAt, but with one connection for the later pieces of each group's copy.
-func (r remote) askForPieces(kept *engine.AdminConn) backup.Ask {
-	later := r
-	later.kept = kept
+func (r remote) askForPieces() backup.Ask {
+	var conns sync.Map // by the name of each copy that is under way
 	return func(ctx context.Context, addr, verb string, arg, reply any) error {
-		req, isPiece := arg.(server.BackupRequest)
-		if req.Piece > 0 && addr != "" {
-			return later.adminAt(ctx, addr, verb, arg, reply)
+		req, _ := arg.(server.BackupRequest)
+		if req.Piece == 0 || addr == "" {
+			return r.adminAt(ctx, addr, verb, arg, reply)
 		}
-		if isPiece {
-			kept.Close()
+		conn, _ := conns.LoadOrStore(req.Copy, new(engine.AdminConn))
+		later := r
+		later.kept = conn.(*engine.AdminConn)
+		err := later.adminAt(ctx, addr, verb, arg, reply)
+		if err != nil || reply.(*server.Piece).Last {
+			conns.Delete(req.Copy)
+			later.kept.Close()
 		}
-		return r.adminAt(ctx, addr, verb, arg, reply)
+		return err
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/core/placement"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
-	"github.com/tallyhoe/verdict/internal/network/engine"
 	"github.com/tallyhoe/verdict/internal/server"
 	"github.com/tallyhoe/verdict/internal/server/backup"
 )
@@ -46,9 +45,7 @@ are changed or deleted. After any failure, run it again.`,
 		progress := groupProgress(cmd, "copied")
 		var s backup.Summary
 		var err error
-		var kept engine.AdminConn
-		defer kept.Close()
-		ask := r.askForPieces(&kept)
+		ask := r.askForPieces()
 		switch {
 		case len(gone) > 0 && !*salvage:
 			return errors.New("--gone goes only with --salvage")

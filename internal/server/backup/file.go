@@ -1,6 +1,6 @@
 // Package backup copies a serving cluster to a file, and founds a new cluster
 // from one. It is a client of the nodes, and holds a few megabytes at a time for each,
-// or whole groups if the backup is in a pipe.
+// or a few whole groups if the backup is in a pipe.
 //
 // A file is a run of streams in the format of package snapshot, which checksums them:
 //

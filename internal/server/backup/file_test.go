@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -139,13 +140,16 @@ func TestABackupOfANewerDataFormatIsRefused(t *testing.T) {
 }
 
 func TestABackupFollowsAGroupThatHasMoved(t *testing.T) {
-	cluster := twoGroups("old")
+	var moved atomic.Bool
 	path, err := take(t, func(ctx context.Context, addr, verb string, arg, reply any) error {
 		if addr == "old" {
-			cluster = twoGroups("new")
+			moved.Store(true)
 			return errors.New("it has no replica")
 		}
-		return cluster(ctx, addr, verb, arg, reply)
+		if moved.Load() {
+			return twoGroups("new")(ctx, addr, verb, arg, reply)
+		}
+		return twoGroups("old")(ctx, addr, verb, arg, reply)
 	})
 	if err != nil {
 		t.Fatal(err)

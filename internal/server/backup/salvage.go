@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -22,8 +23,9 @@ func Salvage(ctx context.Context, ask Ask, path string, gone []string, progress 
 		if err := ask(ctx, "", "salvage", server.SalvageRequest{Gone: gone}, &plan); err != nil {
 			return err
 		}
-		t := taker{ask: ask, out: &fileSink{File: file}, status: plan.Status, failures: map[string]int{}, sealed: true}
-		err := t.salvage(ctx, plan.Lost, progress)
+		t := newTaker(ask, plan.Status, spoolsBeside(file))
+		t.sealed = true
+		err := t.salvage(ctx, file, plan.Lost, progress)
 		if err == nil {
 			err = checkStillGone(ctx, ask, gone)
 		}
@@ -34,46 +36,44 @@ func Salvage(ctx context.Context, ask Ask, path string, gone []string, progress 
 	})
 }
 
-func (t *taker) salvage(ctx context.Context, lost []placement.LostGroup, progress Progress) error {
-	h := headerOf(t.status)
-	h.Lost, h.Ends = lost, append(t.status.Succeeds, h.Cluster)
-	if err := writeHeader(t.out, h); err != nil {
+// salvage copies one group at a time, since one survivor may be the chosen source of many.
+func (t *taker) salvage(ctx context.Context, out io.Writer, lost []placement.LostGroup, progress Progress) error {
+	status := t.status.Load()
+	h := headerOf(*status)
+	h.Lost, h.Ends = lost, append(status.Succeeds, h.Cluster)
+	if err := writeHeader(out, h); err != nil {
 		return err
 	}
-	for g := range h.Groups {
-		var err error
+	copyOf := func(ctx context.Context, g int) (spool, error) {
 		if i := slices.IndexFunc(lost, func(l placement.LostGroup) bool { return int(l.Group) == g }); i >= 0 {
-			err = t.copyLost(ctx, lost[i])
-		} else {
-			err = t.follow(ctx, g)
+			return t.copyLost(ctx, lost[i])
 		}
-		if err != nil {
-			return fmt.Errorf("group %d: %w", g, err)
-		}
-		progress(g+1, h.Groups)
+		return t.follow(ctx, g)
 	}
-	return nil
+	return copyGroups(ctx, out, h.Groups, 1, copyOf, progress)
 }
 
 // copyLost turns to no other survivor if the chosen one fails, since that may have less.
-func (t *taker) copyLost(ctx context.Context, lost placement.LostGroup) error {
+func (t *taker) copyLost(ctx context.Context, lost placement.LostGroup) (spool, error) {
 	if lost.Node == "" {
-		return t.writeEmpty(lost.Group)
+		return t.fill(func(out io.Writer) error { return writeEmpty(out, lost.Group) })
 	}
-	i := slices.IndexFunc(t.status.Nodes, func(n server.NodeStatus) bool { return n.Name == lost.Node })
+	nodes := t.status.Load().Nodes
+	i := slices.IndexFunc(nodes, func(n server.NodeStatus) bool { return n.Name == lost.Node })
 	if i < 0 {
-		return fmt.Errorf("%s has left the cluster", lost.Node)
+		return nil, fmt.Errorf("%s has left the cluster", lost.Node)
 	}
-	if err := t.copy(ctx, server.BackupRequest{Group: lost.Group, Lost: lost}, t.status.Nodes[i]); err != nil {
-		return fmt.Errorf("%s: %w", lost.Node, err)
+	copied, err := t.copy(ctx, server.BackupRequest{Group: lost.Group, Lost: lost}, nodes[i])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", lost.Node, err)
 	}
-	return nil
+	return copied, nil
 }
 
-func (t *taker) writeEmpty(g cluster.GroupID) error {
+func writeEmpty(out io.Writer, g cluster.GroupID) error {
 	state := kv.New(g, kv.Heap, 0)
 	defer state.Close()
-	source, w := state.Snapshot(), snapshot.NewWriter(t.out, disk.SnapshotMeta{Group: g})
+	source, w := state.Snapshot(), snapshot.NewWriter(out, disk.SnapshotMeta{Group: g})
 	for !source.Closed() {
 		chunk, _ := source.Next(nil)
 		if err := w.Write(chunk); err != nil {

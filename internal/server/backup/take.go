@@ -11,7 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/server"
@@ -19,6 +22,7 @@ import (
 )
 
 // An Ask sends an administrative verb to the node at addr or, if that is empty, to the operator's own choice.
+// It is called from several goroutines.
 type Ask func(ctx context.Context, addr, verb string, arg, reply any) error
 
 // IsFirstContact reports whether a verb with this argument is sent another way if it fails, so that an [Ask] should not wait long to connect.
@@ -35,20 +39,23 @@ func IsFirstContact(arg any) bool {
 // A Progress is told how many groups are done.
 type Progress func(done, groups int)
 
-// Take backs a cluster up to a new file, one group after another.
+// copiesAtOnce is how many groups a backup copies at a time. A busy node gives about 50 MB a second.
+const copiesAtOnce = 4
+
+// Take backs a cluster up to a new file.
 func Take(ctx context.Context, ask Ask, path string, progress Progress) error {
 	return create(path, func(file *os.File) error {
-		_, err := takeInto(ctx, ask, &fileSink{File: file}, progress)
+		_, err := takeInto(ctx, ask, file, spoolsBeside(file), progress)
 		return err
 	})
 }
 
 // TakeStream is [Take] for a pipe. After a failure, what it has written is not a whole backup.
 func TakeStream(ctx context.Context, ask Ask, out io.Writer, progress Progress) (Header, error) {
-	return takeInto(ctx, ask, &pipeSink{out: out}, progress)
+	return takeInto(ctx, ask, out, newMemorySpool, progress)
 }
 
-func takeInto(ctx context.Context, ask Ask, out sink, progress Progress) (Header, error) {
+func takeInto(ctx context.Context, ask Ask, out io.Writer, newSpool func() (spool, error), progress Progress) (Header, error) {
 	var status server.Status
 	if err := ask(ctx, "", "status", nil, &status); err != nil {
 		return Header{}, err
@@ -57,14 +64,45 @@ func takeInto(ctx context.Context, ask Ask, out sink, progress Progress) (Header
 	if err := writeHeader(out, h); err != nil {
 		return h, err
 	}
-	t := taker{ask: ask, out: out, status: status, failures: map[string]int{}}
-	for i, g := range status.Groups {
-		if err := t.follow(ctx, i); err != nil {
-			return h, fmt.Errorf("no backup was made: group %d: %w", g.ID, err)
-		}
-		progress(i+1, len(status.Groups))
+	if err := copyGroups(ctx, out, h.Groups, copiesAtOnce, newTaker(ask, status, newSpool).follow, progress); err != nil {
+		return h, fmt.Errorf("no backup was made: %w", err)
 	}
-	return h, out.keep()
+	return h, nil
+}
+
+// copyGroups writes the groups to out, in order. It holds the copies of at most atOnce of them.
+func copyGroups(ctx context.Context, out io.Writer, groups, atOnce int, copyOf func(context.Context, int) (spool, error), progress Progress) error {
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(atOnce)
+	turns := make([]chan struct{}, groups+1) // each is closed once the groups before it are written
+	for i := range turns {
+		turns[i] = make(chan struct{})
+	}
+	close(turns[0])
+	for g := range groups {
+		work.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			copied, err := copyOf(ctx, g)
+			if err != nil {
+				return fmt.Errorf("group %d: %w", g, err)
+			}
+			defer copied.Close()
+			select {
+			case <-turns[g]:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if _, err := copied.WriteTo(out); err != nil {
+				return err
+			}
+			progress(g+1, groups)
+			close(turns[g+1])
+			return nil
+		})
+	}
+	return work.Wait()
 }
 
 func headerOf(status server.Status) Header {
@@ -88,77 +126,81 @@ func create(path string, write func(*os.File) error) error {
 	return publish(file, path)
 }
 
+// A taker copies groups into spools, for several goroutines at once.
 type taker struct {
 	ask       Ask
-	out       sink
-	status    server.Status
-	failures  map[string]int // by the node's name
-	sealed    bool           // the groups that serve are
-	forwarded bool           // the last copy came through the node that the operator chose
+	newSpool  func() (spool, error)
+	sources   *sources
+	sealed    bool // the groups that serve are
+	status    atomic.Pointer[server.Status]
+	forwarded atomic.Bool // the last copy came through the node that the operator chose
+}
+
+func newTaker(ask Ask, status server.Status, newSpool func() (spool, error)) *taker {
+	t := &taker{ask: ask, newSpool: newSpool, sources: newSources()}
+	t.status.Store(&status)
+	return t
 }
 
 // maxMoves is how often one group may move away while it is copied.
 const maxMoves = 3
 
 // follow copies the i-th group. If its voters all fail, it asks whether the group has others by now.
-func (t *taker) follow(ctx context.Context, i int) error {
+func (t *taker) follow(ctx context.Context, i int) (spool, error) {
+	status := t.status.Load()
 	for moves := 0; ; moves++ {
-		g := t.status.Groups[i]
-		err := t.group(ctx, g)
+		g := status.Groups[i]
+		copied, err := t.group(ctx, g, status.Nodes)
 		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || moves == maxMoves {
-			return err
+			return copied, err
 		}
-		var now server.Status
-		if t.ask(ctx, "", "status", nil, &now) != nil || now.Cluster != t.status.Cluster || len(now.Groups) != len(t.status.Groups) {
-			return err
+		now := new(server.Status)
+		if t.ask(ctx, "", "status", nil, now) != nil || now.Cluster != status.Cluster || len(now.Groups) != len(status.Groups) {
+			return nil, err
 		}
 		if slices.Equal(now.Groups[i].Voters, g.Voters) {
-			return err
+			return nil, err
 		}
-		t.status = now
+		status = now
+		t.status.Store(now)
 	}
 }
 
-// group copies g from one of its voters, and starts over at the next if that one fails.
-func (t *taker) group(ctx context.Context, g server.GroupStatus) error {
-	if err := t.out.keep(); err != nil {
-		return err
-	}
+// group copies g from one of its voters, and starts over at another if that one fails.
+func (t *taker) group(ctx context.Context, g server.GroupStatus, nodes []server.NodeStatus) (spool, error) {
 	failure := errors.New("it has no voters")
-	for _, n := range t.sources(g) {
-		err := t.copy(ctx, server.BackupRequest{Group: g.ID, Sealed: t.sealed}, n)
+	untried := slices.DeleteFunc(slices.Clone(nodes), func(n server.NodeStatus) bool { return !slices.Contains(g.Voters, n.Name) })
+	for len(untried) > 0 {
+		i := t.sources.acquire(g, untried)
+		copied, err := t.copy(ctx, server.BackupRequest{Group: g.ID, Sealed: t.sealed}, untried[i])
+		t.sources.release(untried[i], err != nil)
 		if _, ours := errors.AsType[*fs.PathError](err); err == nil || ours || ctx.Err() != nil {
-			return err
+			return copied, err
 		}
-		t.failures[n.Name]++
-		failure = fmt.Errorf("none of its voters could give it; the last, %s: %w", n.Name, err)
-		if err := t.out.drop(); err != nil {
-			return err
-		}
+		failure = fmt.Errorf("none of its voters could give it; the last, %s: %w", untried[i].Name, err)
+		untried = slices.Delete(untried, i, i+1)
 	}
-	return failure
+	return nil, failure
 }
 
-// sources lists g's voters, best first. A healthy follower has the most time to spare.
-func (t *taker) sources(g server.GroupStatus) []server.NodeStatus {
-	cost := func(n server.NodeStatus) int {
-		if !n.Up || slices.Contains(g.Lagging, n.Name) || t.failures[n.Name] > 0 {
-			return 2 + t.failures[n.Name]
-		} else if n.Name == g.Leader {
-			return 1
-		}
-		return 0
+// fill returns a new spool with what write gives it, unless that fails.
+func (t *taker) fill(write func(io.Writer) error) (spool, error) {
+	s, err := t.newSpool()
+	if err != nil {
+		return nil, err
 	}
-	voters := slices.DeleteFunc(slices.Clone(t.status.Nodes), func(n server.NodeStatus) bool { return !slices.Contains(g.Voters, n.Name) })
-	slices.SortStableFunc(voters, func(a, b server.NodeStatus) int { return cost(a) - cost(b) })
-	return voters
+	if err := write(s); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
 }
 
 // begin gets the first piece from n, at its own address or through the node that the operator chose.
 // It first tries the way that worked last, and returns the address for further pieces.
 func (t *taker) begin(ctx context.Context, req server.BackupRequest, n server.NodeStatus) (server.Piece, string, error) {
 	ways := []string{n.Addr, ""}
-	if t.forwarded {
+	if t.forwarded.Load() {
 		slices.Reverse(ways)
 	}
 	failures := map[string]error{}
@@ -166,7 +208,7 @@ func (t *taker) begin(ctx context.Context, req server.BackupRequest, n server.No
 		var p server.Piece
 		failures[addr] = t.ask(ctx, addr, "backup", req, &p)
 		if failures[addr] == nil {
-			t.forwarded = addr == ""
+			t.forwarded.Store(addr == "")
 			return p, addr, nil
 		}
 	}
@@ -180,13 +222,17 @@ func bothFailed(direct, forwarded error) error {
 	return fmt.Errorf("%w; and through --addr: %w", direct, forwarded)
 }
 
-func (t *taker) copy(ctx context.Context, req server.BackupRequest, n server.NodeStatus) error {
-	req.Cluster, req.Copy, req.Node = t.status.Cluster, rand.Text(), n.Name
+func (t *taker) copy(ctx context.Context, req server.BackupRequest, n server.NodeStatus) (spool, error) {
+	return t.fill(func(out io.Writer) error { return t.copyTo(ctx, out, req, n) })
+}
+
+func (t *taker) copyTo(ctx context.Context, out io.Writer, req server.BackupRequest, n server.NodeStatus) error {
+	req.Cluster, req.Copy, req.Node = t.status.Load().Cluster, rand.Text(), n.Name
 	p, addr, err := t.begin(ctx, req, n)
 	if err != nil {
 		return err
 	}
-	w := snapshot.NewWriter(t.out, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
+	w := snapshot.NewWriter(out, disk.SnapshotMeta{Group: req.Group, Term: p.Term, Index: p.Index})
 	for {
 		for _, chunk := range p.Chunks {
 			if err := w.Write(chunk); err != nil {
