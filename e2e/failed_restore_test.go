@@ -19,6 +19,7 @@ import (
 // gives it a new one, and does what the error says.
 func TestInitAfterAFailedRestoreFoundsNoEmptyCluster(t *testing.T) {
 	heavy(t)
+	t.Parallel()
 	old, path := operate(t, local.Config{Nodes: 1}), filepath.Join(t.TempDir(), "backup")
 	id := newID()
 	dial(t, old.Node("n1").Addr).commit(id, "SET", "seat", "ann", "NX")

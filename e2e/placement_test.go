@@ -17,6 +17,7 @@ import (
 )
 
 func TestJoinRebalanceDrainRemove(t *testing.T) {
+	t.Parallel()
 	o := operate(t, local.Config{Groups: 8})
 	writes := o.tally()
 	o.add()
@@ -143,6 +144,7 @@ func TestChangeThroughAnyNodeHasOneOutcome(t *testing.T) {
 }
 
 func TestDeadNodeIsReplacedAndReturnsHarmlessly(t *testing.T) {
+	t.Parallel()
 	o := operate(t, local.Config{ServeFlags: []string{"--replace-after", "1s"}})
 	writes := o.tally()
 	o.add()
@@ -209,6 +211,7 @@ func TestDataFlowsWhilePlacementIsDown(t *testing.T) {
 }
 
 func TestRecoverAfterAMajorityIsLost(t *testing.T) {
+	t.Parallel()
 	o := operate(t, local.Config{Nodes: 5, Grace: time.Second})
 	key, id := keyIn(o.Cluster, 0), newID()
 	dial(t, o.Node("n1").Addr).expect("OK", "SET", key, "kept")
@@ -274,6 +277,7 @@ func TestRecoverAfterAMajorityIsLost(t *testing.T) {
 }
 
 func TestRecoverRightAfterTheLossMissesNoGroup(t *testing.T) {
+	t.Parallel()
 	o := operate(t, local.Config{})
 	o.setPlacementApart()
 	local.Kill(o.Nodes()[1:3]...)

@@ -44,6 +44,7 @@ func awaitReplacedExit(t testing.TB, n *local.Node) {
 // node that has missed the latest write, and the two would be a majority.
 func TestReplacedProcessNeverCountsAgain(t *testing.T) {
 	heavy(t)
+	t.Parallel()
 	o := operate(t, local.Config{Groups: 8, Grace: time.Second})
 	finishSale := o.recordSale()
 	key := keyIn(o.Cluster, 0)

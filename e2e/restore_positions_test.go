@@ -12,6 +12,7 @@ import (
 // A cluster is restored, loses its majority, is recovered, and is then restored from the same backup.
 func TestPositionsRiseThroughARestoreThatFollowsARecovery(t *testing.T) {
 	heavy(t)
+	t.Parallel()
 	o, path := operate(t, local.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
 	o.run("backup", path)
 	o.Close()
