@@ -199,7 +199,7 @@ func (d *draft) succeeds() bool {
 }
 
 func (d *draft) writeFile(name string) (chain snapshot.Chain, err error) {
-	file, err := d.store.opts.FS.Create(name)
+	file, err := d.store.fs.Create(name)
 	if err != nil {
 		return chain, err
 	}

@@ -20,9 +20,9 @@ func checksumLine(data []byte) []byte { return fmt.Appendf(nil, "xxh3 %016x\n", 
 
 // ReadFile returns what [Store.WriteFile] last wrote under name. Its error may
 // be fs.ErrNotExist or [ErrDamaged].
-func (s *Store) ReadFile(name string) ([]byte, error) {
-	path := filepath.Join(s.dir, name)
-	all, err := vfs.ReadFile(s.opts.FS, path, nil)
+func (f *folder) ReadFile(name string) ([]byte, error) {
+	path := filepath.Join(f.dir, name)
+	all, err := vfs.ReadFile(f.fs, path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (s *Store) WriteFile(name string, data []byte) error {
 	if vfs.NoRoom(err) {
 		return err
 	} else if err == nil {
-		err = s.opts.FS.SyncDir(s.dir)
+		err = s.fs.SyncDir(s.dir)
 	}
 	if err != nil {
 		s.log.Fail(err)
@@ -55,30 +55,4 @@ func (s *Store) WriteFile(name string, data []byte) error {
 	}
 	s.mark.Replaced(name, data)
 	return nil
-}
-
-func (s *Store) replace(path string, data []byte) error {
-	if err := s.swapIn(path, data); err != nil {
-		return err
-	}
-	return s.opts.FS.SyncDir(filepath.Dir(path))
-}
-
-// swapIn syncs a new file, and gives it the name path, which is not yet durable.
-func (s *Store) swapIn(path string, data []byte) error {
-	fs := s.opts.FS
-	file, err := fs.Create(path + draftSuffix)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	buf := vfs.Buffer(len(data))
-	copy(buf, data)
-	if _, err := file.WriteAt(buf, 0); err != nil {
-		return err
-	}
-	if err := finish(file, int64(len(data))); err != nil {
-		return err
-	}
-	return fs.Rename(path+draftSuffix, path)
 }

@@ -49,7 +49,9 @@ var (
 	errNoRoomForToken = errors.New("the log's folder has no room for a file's name")
 )
 
-type givenUp struct {
+// logTokens names the present log as the current one of its groups.
+type logTokens struct {
+	*folder
 	token string            // of this run
 	whole []cluster.GroupID // whose replicas counted at the start
 
@@ -70,7 +72,7 @@ type givenUp struct {
 // MarkCurrent gives up the other logs of all replicas that were whole at the start, which otherwise
 // waits for each one's first record. A node calls it once nothing can refuse its start.
 func (s *Store) MarkCurrent() error {
-	err := s.makeOwn(s.givenUp.whole)
+	err := s.logTokens.makeOwn(s.logTokens.whole)
 	if errors.Is(err, errNoRoomForName) || errors.Is(err, errNoRoomForToken) { // not a failed sync, which must not be tried again
 		s.opts.Logger.Warn("the disk has no room even for an empty file", "err", err)
 		return nil
@@ -82,7 +84,7 @@ func (s *Store) MarkCurrent() error {
 // nothing, as on a disk that has stalled. A failed sync is never tried again.
 func (s *Store) makeOwnOrWait(groups []cluster.GroupID) error {
 	for {
-		err := s.makeOwn(groups)
+		err := s.logTokens.makeOwn(groups)
 		noRoom := errors.Is(err, errNoRoomForName) || errors.Is(err, errNoRoomForToken)
 		if !noRoom || !s.awaitRoom(err) {
 			return err
@@ -91,16 +93,15 @@ func (s *Store) makeOwnOrWait(groups []cluster.GroupID) error {
 }
 
 // makeOwn durably makes the present log the current one of groups.
-func (s *Store) makeOwn(groups []cluster.GroupID) error {
+func (u *logTokens) makeOwn(groups []cluster.GroupID) error {
 	if len(groups) == 0 {
 		return nil
 	}
-	if err := s.numberStart(); err != nil {
+	if err := u.numberStart(); err != nil {
 		return err
 	}
-	u := &s.givenUp
 	for _, g := range groups {
-		if err := s.nameOwnToken(g); err != nil {
+		if err := u.nameOwnToken(g); err != nil {
 			return err
 		}
 	}
@@ -112,15 +113,14 @@ func (s *Store) makeOwn(groups []cluster.GroupID) error {
 	if changes == u.saved {
 		return nil
 	}
-	if err := s.opts.FS.SyncDir(s.dir); err != nil {
+	if err := u.fs.SyncDir(u.dir); err != nil {
 		return err
 	}
 	u.saved = changes
 	return nil
 }
 
-func (s *Store) nameOwnToken(g cluster.GroupID) (err error) {
-	u := &s.givenUp
+func (u *logTokens) nameOwnToken(g cluster.GroupID) (err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	old := u.tokens[g]
@@ -128,16 +128,16 @@ func (s *Store) nameOwnToken(g cluster.GroupID) (err error) {
 		return nil
 	}
 	if !u.known {
-		if err := s.addToken(u.token); err != nil {
+		if err := u.addToken(u.token); err != nil {
 			return err
 		}
 		u.known = true
 	}
 	if old != "" {
-		err = s.opts.FS.Rename(s.currentPath(g, old), s.currentPath(g, u.token))
+		err = u.fs.Rename(u.currentPath(g, old), u.currentPath(g, u.token))
 	}
 	if old == "" || errors.Is(err, fs.ErrNotExist) {
-		err = s.createEmpty(s.currentPath(g, u.token))
+		err = u.createEmpty(u.currentPath(g, u.token))
 	}
 	if vfs.NoRoom(err) {
 		return fmt.Errorf("%w: %w", errNoRoomForName, err)
@@ -149,8 +149,8 @@ func (s *Store) nameOwnToken(g cluster.GroupID) (err error) {
 	return err
 }
 
-func (s *Store) currentPath(g cluster.GroupID, token string) string {
-	return filepath.Join(s.dir, fmt.Sprintf(currentName, g, token))
+func (f *folder) currentPath(g cluster.GroupID, token string) string {
+	return filepath.Join(f.dir, fmt.Sprintf(currentName, g, token))
 }
 
 // counting returns the groups of the replicas that are neither blank nor removed.
@@ -166,29 +166,29 @@ func counting(replicas []Replica) (groups []cluster.GroupID) {
 // CheckMounts returns an error if the next start would find another log than this one did.
 func (s *Store) CheckMounts() error {
 	names, err := s.byPath.List(s.logDir())
-	if err == nil && !slices.Contains(names, runPrefix+s.givenUp.token) {
+	if err == nil && !slices.Contains(names, runPrefix+s.logTokens.token) {
 		return fmt.Errorf("%s or its log has been mounted or replaced since the node started", s.dir)
 	}
 	return err
 }
 
-func (s *Store) addToken(token string) error {
-	if err := s.createEmpty(filepath.Join(s.logDir(), tokenPrefix+token)); vfs.NoRoom(err) {
+func (f *folder) addToken(token string) error {
+	if err := f.createEmpty(filepath.Join(f.logDir(), tokenPrefix+token)); vfs.NoRoom(err) {
 		return fmt.Errorf("%w: %w", errNoRoomForToken, err)
 	} else if err != nil {
 		return err
 	}
-	return s.opts.FS.SyncDir(s.logDir())
+	return f.fs.SyncDir(f.logDir())
 }
 
 // loadGivenUp finds the groups that were given up while another log was in use.
 // If a group has several tokens, as when one folder was copied onto another, the log must have them all.
 func (r *recovery) loadGivenUp() error {
-	r.givenUp.tokens, r.unheard = map[cluster.GroupID]string{}, map[cluster.GroupID][]string{}
+	r.logTokens.tokens, r.unheard = map[cluster.GroupID]string{}, map[cluster.GroupID][]string{}
 	if err := r.loadOlderTokens(); err != nil {
 		return err
 	}
-	names, err := r.opts.FS.List(r.dir)
+	names, err := r.fs.List(r.dir)
 	if err != nil {
 		return err
 	}
@@ -200,7 +200,7 @@ func (r *recovery) loadGivenUp() error {
 		var g cluster.GroupID
 		var token string
 		if _, bad := fmt.Sscanf(name, currentName, &g, &token); bad == nil && filepath.Base(r.currentPath(g, token)) == name {
-			r.givenUp.tokens[g] = token
+			r.logTokens.tokens[g] = token
 			named[token] = append(named[token], g)
 		}
 	}
@@ -273,7 +273,7 @@ func (r *recovery) addUnheardTokens() error {
 			}
 		}
 	}
-	return r.opts.FS.SyncDir(r.logDir())
+	return r.fs.SyncDir(r.logDir())
 }
 
 // tokenFor is how a log knows another log's token: only for a group that it has given up for it.
@@ -289,30 +289,30 @@ func (r *recovery) replaceGivenUpFile() error {
 		if err := r.createEmpty(r.currentPath(g, token)); err != nil {
 			return err
 		}
-		r.givenUp.tokens[g] = token
+		r.logTokens.tokens[g] = token
 	}
-	if err := r.opts.FS.SyncDir(r.dir); err != nil {
+	if err := r.fs.SyncDir(r.dir); err != nil {
 		return err
 	}
-	if err := r.opts.FS.Remove(filepath.Join(r.dir, givenUpFile)); err != nil {
+	if err := r.fs.Remove(filepath.Join(r.dir, givenUpFile)); err != nil {
 		return err
 	}
-	return r.opts.FS.SyncDir(r.dir)
+	return r.fs.SyncDir(r.dir)
 }
 
 // markRun gives this run a token, and marks the log's folder with it in place of the last run's.
 func (r *recovery) markRun() error {
-	names, err := r.opts.FS.List(r.logDir())
+	names, err := r.fs.List(r.logDir())
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
 		if strings.HasPrefix(name, runPrefix) {
-			if err := r.opts.FS.Remove(filepath.Join(r.logDir(), name)); err != nil {
+			if err := r.fs.Remove(filepath.Join(r.logDir(), name)); err != nil {
 				return err
 			}
 		}
 	}
-	r.givenUp.token = rand.Text()
-	return r.createEmpty(filepath.Join(r.logDir(), runPrefix+r.givenUp.token))
+	r.logTokens.token = rand.Text()
+	return r.createEmpty(filepath.Join(r.logDir(), runPrefix+r.logTokens.token))
 }

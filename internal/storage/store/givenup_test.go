@@ -71,7 +71,9 @@ func TestGivingUpOtherLogsNeverHarmsThePresentOne(t *testing.T) {
 }
 
 // giveUpOtherLogs does what a replica's first record does. Older releases also did it for a blank one, in a recovery.
-func giveUpOtherLogs(s *Store, g cluster.GroupID) error { return s.makeOwn([]cluster.GroupID{g}) }
+func giveUpOtherLogs(s *Store, g cluster.GroupID) error {
+	return s.logTokens.makeOwn([]cluster.GroupID{g})
+}
 
 // Nothing says which groups were given up, or in which log. That start may crash at any point.
 func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {

@@ -15,16 +15,16 @@ import (
 
 const labelPrefix = "folder-"
 
-// checkLabels fails if the log or the snapshots are another folder's.
+// checkLabels fails if the log or the snapshots are another folder'f.
 // Otherwise it returns the labels of the three folders, or nil if they must stay as they are.
-func (s *Store) checkLabels() (map[string]string, error) {
-	own, _, err := s.labelOf(s.dir)
+func (f *folder) checkLabels() (map[string]string, error) {
+	own, _, err := f.labelOf(f.dir)
 	if err != nil {
 		return nil, err
 	}
-	found := map[string]string{s.dir: own}
-	for _, dir := range []string{s.logDir(), s.snapshotDir()} {
-		label, used, err := s.labelOf(dir)
+	found := map[string]string{f.dir: own}
+	for _, dir := range []string{f.logDir(), f.snapshotDir()} {
+		label, used, err := f.labelOf(dir)
 		switch {
 		case err != nil:
 			return nil, err
@@ -41,20 +41,20 @@ func (s *Store) checkLabels() (map[string]string, error) {
 }
 
 // addLabels gives one label to the folders that checkLabels has found.
-func (s *Store) addLabels(found map[string]string) error {
+func (f *folder) addLabels(found map[string]string) error {
 	if found == nil {
 		return nil
 	}
-	own := found[s.dir]
+	own := found[f.dir]
 	if own == "" {
 		own = labelPrefix + rand.Text()
-		if err := s.addEmptyFile(s.dir, own); err != nil {
+		if err := f.addEmptyFile(f.dir, own); err != nil {
 			return err
 		}
 	}
-	for _, dir := range []string{s.logDir(), s.snapshotDir()} {
+	for _, dir := range []string{f.logDir(), f.snapshotDir()} {
 		if found[dir] != own {
-			if err := s.relabel(dir, found[dir], own); err != nil {
+			if err := f.relabel(dir, found[dir], own); err != nil {
 				return err
 			}
 		}
@@ -63,8 +63,8 @@ func (s *Store) addLabels(found map[string]string) error {
 }
 
 // labelOf returns dir's label, if it has one, and whether it holds any segment or snapshot.
-func (s *Store) labelOf(dir string) (label string, used bool, err error) {
-	names, err := s.opts.FS.List(dir)
+func (f *folder) labelOf(dir string) (label string, used bool, err error) {
+	names, err := f.fs.List(dir)
 	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, labelPrefix) }); i >= 0 {
 		label = names[i]
 	}
@@ -73,30 +73,14 @@ func (s *Store) labelOf(dir string) (label string, used bool, err error) {
 }
 
 // relabel gives dir the label own, in place of old if that is not empty.
-func (s *Store) relabel(dir, old, own string) error {
-	if err := s.opts.FS.SyncDir(s.dir); err != nil { // an earlier start may have died before its label was durable
+func (f *folder) relabel(dir, old, own string) error {
+	if err := f.fs.SyncDir(f.dir); err != nil { // an earlier start may have died before its label was durable
 		return err
 	}
 	if old != "" {
-		if err := s.opts.FS.Remove(filepath.Join(dir, old)); err != nil {
+		if err := f.fs.Remove(filepath.Join(dir, old)); err != nil {
 			return err
 		}
 	}
-	return s.addEmptyFile(dir, own)
-}
-
-func (s *Store) addEmptyFile(dir, name string) error {
-	if err := s.createEmpty(filepath.Join(dir, name)); err != nil {
-		return err
-	}
-	return s.opts.FS.SyncDir(dir)
-}
-
-// createEmpty makes a file that is durable once its folder is synced.
-func (s *Store) createEmpty(path string) error {
-	file, err := s.opts.FS.Create(path)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return f.addEmptyFile(dir, own)
 }

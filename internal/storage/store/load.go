@@ -28,7 +28,7 @@ type loaded struct {
 // read opens l's file and passes it to use, which sets l.meta. Damage is noted, not returned.
 func (s *Store) read(l *loaded, use func(*pageReader) error) error {
 	path := s.snapshotSet.path(l.owner)
-	file, err := openPages(s.opts.FS, path)
+	file, err := openPages(s.fs, path)
 	if err == nil {
 		defer file.close()
 		err = use(file)

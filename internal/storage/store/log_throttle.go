@@ -23,10 +23,12 @@ type logThrottle struct {
 }
 
 // holdLog reports whether the log's records are to wait.
-func (s *Store) holdLog() bool {
-	b, room, now := &s.logThrottle, s.space.Load().LogRoom(), time.Now()
-	log, snapshots := s.logWritten.Load(), s.snapshotWritten.Load()
-	wasOn := b.on.Swap(s.log.Size() > room/2+2*leastBudget)
+func (s *Store) holdLog() bool { return s.logThrottle.hold(&s.meters, s.log.Size()) }
+
+func (b *logThrottle) hold(m *meters, logSize int64) bool {
+	room, now := m.space.Load().LogRoom(), time.Now()
+	log, snapshots := m.logWritten.Load(), m.snapshotWritten.Load()
+	wasOn := b.on.Swap(logSize > room/2+2*leastBudget)
 	if wasOn && b.on.Load() {
 		earned := (snapshots-b.snapshots)/4 + int64(now.Sub(b.checked).Seconds()*float64(max(room/60, leastPace)))
 		b.debt = max(b.debt+log-b.log-earned, 0)

@@ -33,11 +33,11 @@ func (s *Store) KeepsMark() bool { return s.mark.Kept() }
 // openMark goes on with the sync mark, or begins another. It must come before any change to the log or the snapshots.
 func (r *recovery) openMark() error {
 	machine := r.loadMark()
-	files, err := r.opts.FS.List(r.dir)
+	files, err := r.fs.List(r.dir)
 	if err != nil {
 		return err
 	}
-	logFiles, err := r.opts.FS.List(r.logDir())
+	logFiles, err := r.fs.List(r.logDir())
 	if err != nil {
 		return err
 	}
@@ -88,16 +88,16 @@ func chainsAmong(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, chainPrefix) })
 }
 
-func (s *Store) removeChains(dir string, names []string) error {
+func (f *folder) removeChains(dir string, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
 	for _, name := range names {
-		if err := s.opts.FS.Remove(filepath.Join(dir, name)); err != nil {
+		if err := f.fs.Remove(filepath.Join(dir, name)); err != nil {
 			return err
 		}
 	}
-	return s.opts.FS.SyncDir(dir)
+	return f.fs.SyncDir(dir)
 }
 
 // beginChain syncs nothing, since the mark ends with the boot.

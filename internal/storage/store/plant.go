@@ -11,8 +11,8 @@ import (
 // Plant durably makes a replica out of state, which it gives back in the result.
 // It is for founding, restoring or recovering a group. Nothing else may write to that group meanwhile.
 func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) {
-	s.givenUp.mayWait.Store(false)
-	defer s.givenUp.mayWait.Store(true)
+	s.logTokens.mayWait.Store(false)
+	defer s.logTokens.mayWait.Store(true)
 	saved := disk.Saved{
 		Group:    meta.Group,
 		State:    disk.State{Replica: meta.Replica, Term: meta.Term, Commit: meta.Index},

@@ -153,8 +153,8 @@ func (r *recovery) run() (replicas []Replica, err error) {
 	for i := range replicas {
 		replicas[i].Proof = r.mark.Proof(replicas[i].Group)
 	}
-	r.givenUp.whole = counting(replicas)
-	r.givenUp.mayWait.Store(true)
+	r.logTokens.whole = counting(replicas)
+	r.logTokens.mayWait.Store(true)
 	return replicas, nil
 }
 
@@ -182,7 +182,7 @@ func (r *recovery) readAll() (err error) {
 		players.run()
 		states <- err
 	}()
-	r.found, err = wal.Recover(r.opts.FS, r.logDir(), func(g cluster.GroupID, id cluster.ReplicaID) uint64 {
+	r.found, err = wal.Recover(r.fs, r.logDir(), func(g cluster.GroupID, id cluster.ReplicaID) uint64 {
 		return covered[owner{g, id}]
 	}, players.add)
 	players.close()
@@ -319,13 +319,13 @@ func (r *recovery) removeUnused() (err error) {
 		case r.mayBeLast(o) || r.snapshotSet.mustRetire(o, r.indexOf(o)):
 			err = r.snapshotSet.retired.adopt(r.snapshotSet.path(o), retiredStem(o))
 		default:
-			err = r.opts.FS.Remove(r.snapshotSet.path(o))
+			err = r.fs.Remove(r.snapshotSet.path(o))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return r.opts.FS.SyncDir(r.snapshotSet.dir)
+	return r.fs.SyncDir(r.snapshotSet.dir)
 }
 
 // mayBeLast reports whether an unused snapshot could be the last of its group. One that is newer than the

@@ -40,10 +40,11 @@ type Retired struct {
 
 // retiredFiles lists the retired replicas that are not known to be unreadable.
 type retiredFiles struct {
-	fs      vfs.FS
-	dir     string
-	log     *slog.Logger
-	writing atomic.Int64 // the expected bytes of those under way
+	fs       vfs.FS
+	dir      string
+	log      *slog.Logger
+	newDraft func() string // returns a new path for a temporary file
+	writing  atomic.Int64  // the expected bytes of those under way
 
 	mu    sync.Mutex // never held while waiting for the disk
 	files []Retired
@@ -144,7 +145,7 @@ func (s *Store) ForgetRemovedRetired() {
 	if len(listed) == 0 {
 		return
 	}
-	names, err := s.opts.FS.List(s.snapshotSet.dir)
+	names, err := s.fs.List(s.snapshotSet.dir)
 	for _, r := range listed {
 		if _, there := slices.BinarySearch(names, r.Name); err == nil && !there {
 			s.snapshotSet.retired.forget(r.Name)
@@ -155,14 +156,17 @@ func (s *Store) ForgetRemovedRetired() {
 // KeepRetired durably saves a replica: the chunks of its state, which come from next and to about
 // size bytes, and the entries that it has not applied. A failure does not fail the store.
 func (s *Store) KeepRetired(meta disk.SnapshotMeta, size int64, next func() (chunk []byte, last bool, err error), unapplied []*raftpb.Entry) error {
-	retired := s.snapshotSet.retired
-	need := retired.writing.Add(size) + retiredMargin
-	defer retired.writing.Add(-size)
-	if free, err := s.opts.FS.Free(s.snapshotSet.dir); err == nil && free < need {
-		return fmt.Errorf("%w: %s has %d MiB left, and needs %d", ErrFull, s.snapshotSet.dir, free>>20, need>>20+1)
+	return s.snapshotSet.retired.keep(meta, size, next, unapplied)
+}
+
+func (f *retiredFiles) keep(meta disk.SnapshotMeta, size int64, next func() (chunk []byte, last bool, err error), unapplied []*raftpb.Entry) error {
+	need := f.writing.Add(size) + retiredMargin
+	defer f.writing.Add(-size)
+	if free, err := f.fs.Free(f.dir); err == nil && free < need {
+		return fmt.Errorf("%w: %s has %d MiB left, and needs %d", ErrFull, f.dir, free>>20, need>>20+1)
 	}
-	draft, stem := s.snapshotSet.newDraft(), retiredStem(owner{meta.Group, meta.Replica})
-	err := s.writeChunks(draft, meta, func(write func([]byte) error) error {
+	draft, stem := f.newDraft(), retiredStem(owner{meta.Group, meta.Replica})
+	err := f.writeChunks(draft, meta, func(write func([]byte) error) error {
 		for {
 			chunk, last, err := next()
 			if err != nil {
@@ -174,21 +178,21 @@ func (s *Store) KeepRetired(meta disk.SnapshotMeta, size int64, next func() (chu
 		}
 	})
 	if err == nil && len(unapplied) > 0 {
-		err = s.keepUnapplied(stem, meta, func(keep func([]*raftpb.Entry) error) error { return keep(unapplied) })
+		err = f.keepUnapplied(stem, meta, func(keep func([]*raftpb.Entry) error) error { return keep(unapplied) })
 	}
 	if err == nil {
-		err = retired.adopt(draft, stem)
+		err = f.adopt(draft, stem)
 	}
 	if err != nil {
-		_ = s.opts.FS.Remove(draft) // or else the next start does
+		_ = f.fs.Remove(draft) // or else the next start does
 	}
 	return err
 }
 
 // keepUnapplied saves the entries that read passes to keep. It leaves the sync of the folder to its caller.
-func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, read func(keep func([]*raftpb.Entry) error) error) error {
-	draft := s.snapshotSet.newDraft()
-	err := s.writeChunks(draft, meta, func(write func([]byte) error) error {
+func (f *retiredFiles) keepUnapplied(stem string, meta disk.SnapshotMeta, read func(keep func([]*raftpb.Entry) error) error) error {
+	draft := f.newDraft()
+	err := f.writeChunks(draft, meta, func(write func([]byte) error) error {
 		return read(func(entries []*raftpb.Entry) error {
 			for _, e := range entries {
 				chunk, err := proto.Marshal(e)
@@ -203,17 +207,17 @@ func (s *Store) keepUnapplied(stem string, meta disk.SnapshotMeta, read func(kee
 		})
 	})
 	if err == nil {
-		err = s.opts.FS.Rename(draft, filepath.Join(s.snapshotSet.dir, stem+unappliedSuffix))
+		err = f.fs.Rename(draft, filepath.Join(f.dir, stem+unappliedSuffix))
 	}
 	if err != nil {
-		_ = s.opts.FS.Remove(draft) // or else the next start does
+		_ = f.fs.Remove(draft) // or else the next start does
 	}
 	return err
 }
 
 // writeChunks makes a synced file of the chunks that fill passes to write.
-func (s *Store) writeChunks(name string, meta disk.SnapshotMeta, fill func(write func([]byte) error) error) error {
-	file, err := s.opts.FS.Create(name)
+func (f *retiredFiles) writeChunks(name string, meta disk.SnapshotMeta, fill func(write func([]byte) error) error) error {
+	file, err := f.fs.Create(name)
 	if err != nil {
 		return err
 	}
@@ -278,7 +282,7 @@ func (s *Store) ReadRetired(name string, offset int64, size int) ([]byte, error)
 	if _, err := s.snapshotSet.retired.lookup(name); err != nil {
 		return nil, err
 	}
-	file, err := s.opts.FS.Open(filepath.Join(s.snapshotSet.dir, name))
+	file, err := s.fs.Open(filepath.Join(s.snapshotSet.dir, name))
 	if err != nil {
 		return nil, err
 	}

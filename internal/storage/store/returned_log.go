@@ -16,17 +16,17 @@ import (
 // retired state, whose keys have aged since: they would not do there what they did.
 func (r *recovery) keepReturnedEntries(id cluster.GroupID, f wal.Found) error {
 	o := owner{id, f.Head.State.Replica}
-	snapshotFile := r.snapshots[id] != nil && r.snapshots[id].owner == o
-	if snapshotFile || f.Log.Len == 0 || !r.snapshotSet.retired.covers(o, 0) || r.snapshotSet.retired.covers(o, f.Log.End()-1) {
+	hasSnapshot := r.snapshots[id] != nil && r.snapshots[id].owner == o
+	if hasSnapshot || f.Log.Len == 0 || !r.snapshotSet.retired.covers(o, 0) || r.snapshotSet.retired.covers(o, f.Log.End()-1) {
 		return nil
 	}
 	stem := retiredStem(o)
 	before := disk.SnapshotMeta{Group: id, Replica: o.replica, Term: f.Log.PrevTerm, Index: f.Log.First - 1}
-	err := r.keepUnapplied(stem, before, func(keep func([]*raftpb.Entry) error) error {
+	err := r.snapshotSet.retired.keepUnapplied(stem, before, func(keep func([]*raftpb.Entry) error) error {
 		return r.found.Read(map[cluster.GroupID]wal.Found{id: f}, func(_ cluster.GroupID, run wal.Run) error { return keep(run.Entries) })
 	})
 	if err == nil {
-		err = r.opts.FS.SyncDir(r.snapshotSet.dir)
+		err = r.fs.SyncDir(r.snapshotSet.dir)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot keep the log of group %d's retired replica: %w", id, err)

@@ -54,20 +54,20 @@ func reusable(name string) bool {
 }
 
 // measureFolder takes a file system that will not tell its free space to have plenty.
-func (s *Store) measureFolder(dir string) (u folderUse) {
-	names, _ := s.opts.FS.List(dir)
+func (f *folder) measureFolder(dir string) (u folderUse) {
+	names, _ := f.fs.List(dir)
 	for _, name := range names {
-		if info, err := s.opts.FS.Stat(filepath.Join(dir, name)); err == nil && reusable(name) {
+		if info, err := f.fs.Stat(filepath.Join(dir, name)); err == nil && reusable(name) {
 			u.used, u.largest = u.used+info.Size, max(u.largest, info.Size)
 		}
 	}
-	info, _ := s.opts.FS.Stat(dir)
-	u.volume, u.free = info.Volume, s.freeIn(dir)
+	info, _ := f.fs.Stat(dir)
+	u.volume, u.free = info.Volume, f.freeIn(dir)
 	return u
 }
 
-func (s *Store) freeIn(dir string) int64 {
-	free, err := s.opts.FS.Free(dir)
+func (f *folder) freeIn(dir string) int64 {
+	free, err := f.fs.Free(dir)
 	if err != nil {
 		return math.MaxInt64 >> 8
 	}
@@ -105,7 +105,7 @@ func (s *Store) keepReserve() {
 // awaitRoom pauses the log's writer, and reports whether it is to try again. Meanwhile
 // the log stores nothing, as on a disk that has stalled.
 func (s *Store) awaitRoom(cause error) (again bool) {
-	if !s.givenUp.mayWait.Load() || s.log.Err() != nil {
+	if !s.logTokens.mayWait.Load() || s.log.Err() != nil {
 		return false
 	}
 	if s.noRoom.Swap(&cause) == nil {

@@ -34,7 +34,7 @@ type snapshotSet struct {
 	heads  atomic.Pointer[map[cluster.GroupID]wal.Head] // durable
 
 	retired    *retiredFiles
-	extensible sync.Map // of owner and *shelved: the files that may take a delta
+	extensible sync.Map // of owner and *snapshotFile: the files that may take a delta
 
 	mu    sync.Mutex // held across changes to the folder, so never taken by a loop
 	files map[owner]*snapshotFile
@@ -56,7 +56,7 @@ type snapshotFile struct {
 
 const draftSuffix = ".tmp"
 
-func newShelf(fs vfs.FS, dir string, erode func(vfs.File)) *snapshotSet {
+func newSnapshotSet(fs vfs.FS, dir string, erode func(vfs.File)) *snapshotSet {
 	return &snapshotSet{fs: fs, dir: dir, erode: erode, files: map[owner]*snapshotFile{}}
 }
 

@@ -33,7 +33,7 @@ func startPath(dir string, n uint64) string { return filepath.Join(dir, fmt.Spri
 func (r *recovery) loadStarts() error {
 	last := map[string]uint64{}
 	for _, dir := range []string{r.dir, r.logDir()} {
-		names, err := r.opts.FS.List(dir)
+		names, err := r.fs.List(dir)
 		if err != nil {
 			return err
 		}
@@ -45,13 +45,13 @@ func (r *recovery) loadStarts() error {
 		}
 	}
 	now := uint64(max(time.Now().UnixMilli(), 0))
-	r.givenUp.starts = starts{own: max(now, last[r.dir]+1, last[r.logDir()]+1), last: last}
+	r.logTokens.starts = starts{own: max(now, last[r.dir]+1, last[r.logDir()]+1), last: last}
 	return nil
 }
 
 // checkStarts fails if the data folder is older than the log, and would give up a replica in it.
 func (r *recovery) checkStarts() error {
-	last := r.givenUp.starts.last
+	last := r.logTokens.starts.last
 	if last[r.logDir()] <= last[r.dir] || !r.wouldGiveUp() {
 		return nil
 	}
@@ -73,24 +73,24 @@ func (r *recovery) wouldGiveUp() bool {
 
 // numberStart gives this start's number to the data folder, and then to the log.
 // If a name finds no room, the node goes on without it.
-func (s *Store) numberStart() error {
-	s.givenUp.saving.Lock()
-	defer s.givenUp.saving.Unlock()
-	n := &s.givenUp.starts
-	for _, dir := range []string{s.dir, s.logDir()} {
+func (u *logTokens) numberStart() error {
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	n := &u.starts
+	for _, dir := range []string{u.dir, u.logDir()} {
 		if n.last[dir] == n.own {
 			continue
 		}
-		err := s.opts.FS.Rename(startPath(dir, n.last[dir]), startPath(dir, n.own))
+		err := u.fs.Rename(startPath(dir, n.last[dir]), startPath(dir, n.own))
 		if errors.Is(err, fs.ErrNotExist) {
-			err = s.createEmpty(startPath(dir, n.own))
+			err = u.createEmpty(startPath(dir, n.own))
 		}
 		if vfs.NoRoom(err) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if err := s.opts.FS.SyncDir(dir); err != nil {
+		if err := u.fs.SyncDir(dir); err != nil {
 			return err
 		}
 		n.last[dir] = n.own

@@ -81,10 +81,10 @@ type Replica struct {
 
 // A Store is safe for use by several goroutines.
 type Store struct {
+	folder
 	opts        Options
-	dir         string
-	byPath      vfs.FS      // sees what is mounted now; opts.FS keeps to the data folder and the log's folder of the start
-	held        []io.Closer // the pins of those two, and the lock
+	byPath      vfs.FS      // sees what is mounted now
+	held        []io.Closer // the pins of the data folder and the log's, and the lock
 	log         *wal.Log
 	mark        *syncmark.Mark
 	snapshotSet *snapshotSet
@@ -92,7 +92,7 @@ type Store struct {
 	pacer       *pacer
 	logThrottle logThrottle
 	reserve     *vfs.Reserve
-	givenUp     givenUp
+	logTokens   logTokens
 	wake        atomic.Pointer[func()]
 
 	meters
@@ -118,14 +118,15 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogBudget = cmp.Or(o.LogBudget, DefaultLogBudget)
 	o.Memory = cmp.Or(o.Memory, kv.Heap)
-	s := &Store{opts: o, dir: dir, byPath: o.FS, mark: new(syncmark.Mark), closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
+	s := &Store{folder: folder{o.FS, dir}, opts: o, byPath: o.FS, mark: new(syncmark.Mark), closed: make(chan struct{}), sweep: make(chan struct{}, 1)}
 	if err := s.claim(); err != nil {
 		s.release()
 		return nil, nil, err
 	}
-	s.snapshotSet = newShelf(s.opts.FS, s.snapshotDir(), s.erode)
-	s.snapshotSet.retired = &retiredFiles{fs: s.opts.FS, dir: s.snapshotSet.dir, log: s.opts.Logger}
-	s.snapshotSet.needs = needs{fs: s.opts.FS, dir: s.logDir()}
+	s.snapshotSet = newSnapshotSet(s.fs, s.snapshotDir(), s.erode)
+	s.snapshotSet.retired = &retiredFiles{fs: s.fs, dir: s.snapshotSet.dir, log: s.opts.Logger, newDraft: s.snapshotSet.newDraft}
+	s.logTokens.folder = &s.folder
+	s.snapshotSet.needs = needs{fs: s.fs, dir: s.logDir()}
 	s.pacer = s.newPacer()
 	s.measureSpace()
 	s.planner.init(s.budget)
@@ -145,7 +146,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 // claim pins and locks the directory. The snapshots are not pinned: one that
 // is written to a volume that was mounted late is where the next start looks for it.
 func (s *Store) claim() error {
-	fs := s.opts.FS
+	fs := s.fs
 	if err := cmp.Or(fs.MkdirAll(s.logDir()), fs.MkdirAll(s.snapshotDir())); err != nil {
 		return fmt.Errorf("cannot make data directory: %w", err)
 	}
@@ -163,7 +164,7 @@ func (s *Store) claim() error {
 		return err
 	}
 	s.reserve = vfs.NewReserve(vfs.Gentle(fs), filepath.Join(s.logDir(), reserveFile))
-	s.opts.FS, s.held = s.reserve, append(s.held, lock)
+	s.fs, s.held = s.reserve, append(s.held, lock)
 	return nil
 }
 
@@ -174,10 +175,6 @@ func (s *Store) release() error {
 	}
 	return err
 }
-
-func (s *Store) snapshotDir() string { return filepath.Join(s.dir, "snapshots") }
-
-func (s *Store) logDir() string { return filepath.Join(s.dir, "log") }
 
 // Append implements [disk.Disk]. The record may wait for the next [Store.Kick].
 func (s *Store) Append(r disk.Record) disk.Ticket { return s.log.Append(r) }

@@ -25,14 +25,14 @@ const (
 	maxUnnamed    = 32           // files of tokens that the data folder does not name
 )
 
-func (s *Store) oldTokensPath() string { return filepath.Join(s.logDir(), oldTokensFile) }
+func (f *folder) oldTokensPath() string { return filepath.Join(f.logDir(), oldTokensFile) }
 
-func (s *Store) readOldTokens() ([]string, error) {
-	text, err := vfs.ReadFile(s.opts.FS, s.oldTokensPath(), nil)
+func (f *folder) readOldTokens() ([]string, error) {
+	text, err := vfs.ReadFile(f.fs, f.oldTokensPath(), nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("the log's old tokens cannot be read; mend the disk, or else remove %s: %w", s.oldTokensPath(), err)
+		return nil, fmt.Errorf("the log's old tokens cannot be read; mend the disk, or else remove %s: %w", f.oldTokensPath(), err)
 	}
 	return strings.Split(string(text), "\n"), nil
 }
@@ -40,7 +40,7 @@ func (s *Store) readOldTokens() ([]string, error) {
 // compareTokens is given the tokens that the data folder names, with their groups.
 // It returns those that the log lacks, and sets r.unnamed.
 func (r *recovery) compareTokens(named map[string][]cluster.GroupID) (lacking map[string][]cluster.GroupID, err error) {
-	names, err := r.opts.FS.List(r.logDir())
+	names, err := r.fs.List(r.logDir())
 	if err != nil {
 		return nil, err
 	}
@@ -91,13 +91,13 @@ func (r *recovery) packTokens() error {
 	err = r.replace(r.oldTokensPath(), []byte(strings.Join(slices.Compact(all), "\n")))
 	if vfs.NoRoom(err) {
 		r.opts.Logger.Warn(postponed, "err", err)
-		r.opts.FS.Remove(r.oldTokensPath() + draftSuffix) // it may not be there
+		r.fs.Remove(r.oldTokensPath() + draftSuffix) // it may not be there
 		return nil
 	} else if err != nil {
 		return err
 	}
 	for _, token := range r.unnamed {
-		if err := r.opts.FS.Remove(filepath.Join(r.logDir(), tokenPrefix+token)); err != nil {
+		if err := r.fs.Remove(filepath.Join(r.logDir(), tokenPrefix+token)); err != nil {
 			return err
 		}
 	}
