@@ -34,7 +34,7 @@ type budget struct {
 	maxWait        time.Duration
 	held           atomic.Int64
 	all            atomic.Int64 // that, and every buffer of the connections
-	lent           atomic.Int64 // to reads, beyond that
+	overcommitted  atomic.Int64 // to reads, beyond that
 	conns          atomic.Int64
 	short          atomic.Bool // a connection has lately been denied room
 }

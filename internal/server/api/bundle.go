@@ -29,7 +29,7 @@ const (
 type bundle struct {
 	members []member
 	query   command.Query
-	answer  *command.Items // on loan from answerPools
+	answer  *command.Items // from answerPools
 	own     command.Items  // the call's buffer, meanwhile
 }
 
@@ -81,7 +81,7 @@ func (c *conn) startValuesRead(cmd *syntax.Command, slot int, keys [][]byte, f f
 func (p *pipeline) openToOthers(g cluster.GroupID, read openRead) {
 	o := &p.open
 	if o.byGroup == nil {
-		o.byGroup = make([]openRead, p.server.groups)
+		o.byGroup = make([]openRead, p.env.groups)
 	}
 	if earlier := o.byGroup[g].call; earlier != nil {
 		earlier.closeBundle()
@@ -136,8 +136,8 @@ func (c *conn) join(first openRead, cmd *syntax.Command, keys [][]byte) bool {
 
 // beginBundle makes the read k, whose command is cmd, the first member of a bundle.
 func (p *pipeline) beginBundle(k *call, cmd *syntax.Command) {
-	if k.loan > 0 {
-		p.repay(k)
+	if k.overcommitted > 0 {
+		p.endOvercommit(k)
 	}
 	b := bundlePool.Get().(*bundle)
 	b.query = append(b.query[:0], k.request().Query...)
@@ -195,7 +195,7 @@ func (p *pipeline) split(whole *call) {
 	b, start := whole.bundle, int32(command.ValuesHeader)
 	for _, m := range b.members {
 		k := &call{
-			conn: whole.conn, command: whole.command, version: whole.version, tag: m.tag, slot: noSlot,
+			pipeline: whole.pipeline, command: whole.command, version: whole.version, tag: m.tag, slot: noSlot,
 			form: readForm(m.cmd), values: int(m.values), reserve: int(m.reserve),
 		}
 		k.reqs, k.buf = k.one[:], append(command.NewQuery(nil, command.Values), b.query[start:m.end]...)

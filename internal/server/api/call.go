@@ -10,13 +10,14 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/network/resp"
 	"github.com/tallyhoe/verdict/internal/sys/prefetch"
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
 // A call is one command, from when it is parsed until its reply is encoded.
 // While it is running, its requests belong to the Backend; all else is guarded
 // by its connection's mutex.
 type call struct {
-	conn       *conn
+	pipeline   *pipeline
 	state      callState
 	incomplete bool         // it has yet to fetch a response
 	minusZero  bool         // its connection was tagged and had asked for that, when the command came
@@ -30,17 +31,17 @@ type call struct {
 	one  [1]request.Request
 	buf  []byte // the Write or Query, or the reply if the cluster has no part in it
 
-	values  int           // how many the answer holds; they may not fit in what is reserved
-	reserve int           // bytes set aside for the answer
-	cost    int           // as charged to the connection
-	weight  int           // in its connection's backlog
-	load    int32         // in its group's, on a tagged connection
-	work    int32         // as charged to its credit
-	began   time.Duration // when it was last run
-	kept    int           // bytes that its form keeps
-	loan    int64         // see lend
-	fetched int64         // bytes of responses that it has asked for, which are part of its cost
-	class   int           // of the pool that it came from
+	values        int           // how many the answer holds; they may not fit in what is reserved
+	reserve       int           // bytes set aside for the answer
+	cost          int           // as charged to the connection
+	weight        int           // in its connection's backlog
+	load          int32         // in its group's, on a tagged connection
+	work          int32         // as charged to its credit
+	began         time.Duration // when it was last run
+	kept          int           // bytes that its form keeps
+	overcommitted int64         // see overcommit
+	fetched       int64         // bytes of responses that it has asked for, which are part of its cost
+	class         int           // of the pool that it came from
 
 	bundle *bundle // if other reads have joined it
 
@@ -70,13 +71,8 @@ func (k *call) request() *request.Request { return &k.reqs[0] }
 
 func (k *call) kind() request.Kind { return k.request().Kind }
 
-// Finished implements [request.Owner]. Of a burst of calls only the first wakes anybody.
-func (k *call) Finished(*request.Request) {
-	if c := k.conn; c.finished.push(k) {
-		c.writing.Wake()
-		c.wakeReader.raise()
-	}
-}
+// Finished implements [request.Owner].
+func (k *call) Finished(*request.Request) { k.pipeline.finished.push(k) }
 
 // A countdown owns the requests of a call that has several.
 type countdown struct {
@@ -98,12 +94,12 @@ func (k *call) begin(batch []*request.Request) []*request.Request {
 		d.left.Store(int32(len(k.reqs)))
 		owner = d
 	}
-	k.state, k.began = running, k.conn.now
+	k.state, k.began = running, k.pipeline.now
 	for i := range k.reqs {
 		r := &k.reqs[i]
 		r.Owner, r.Items, r.Refused, r.Skipped = owner, r.Items[:0], false, false
-		r.Source, r.Slot = k.conn.id, int16(k.slot)
-		k.conn.usedGroups.add(r.Group)
+		r.Source, r.Slot = k.pipeline.id, int16(k.slot)
+		k.pipeline.usedGroups.add(r.Group)
 		batch = append(batch, r)
 	}
 	return batch
@@ -127,15 +123,15 @@ var callPools [8]sync.Pool
 const maxPooled = 2 << 10
 
 // newCall returns a call whose command and answer should take about size bytes.
-func (c *conn) newCall(size int, f form) *call {
+func (p *pipeline) newCall(size int, f form) *call {
 	class := min(bits.Len(uint(size>>10)), len(callPools)-1)
 	k := pooled(class)
 	if class == 0 {
-		k = c.exchange(k)
-	} else if !c.account.budget.within(forSpeed) {
+		k = p.exchange(k)
+	} else if !p.account.budget.within(forSpeed) {
 		k.buf, k.one[0].Items = nil, nil
 	}
-	k.conn, k.class, k.form, k.slot, k.reqs = c, class, f, noSlot, k.one[:]
+	k.pipeline, k.class, k.form, k.slot, k.reqs = p, class, f, noSlot, k.one[:]
 	return k
 }
 
@@ -244,16 +240,23 @@ func (q *callQueue) pop() *call {
 
 // A finishedList carries calls from the Backend's goroutines to a connection's.
 type finishedList struct {
+	writer *reactor.Task
+	reader signal
+
 	mu    sync.Mutex
 	calls []*call
 }
 
-// push reports whether the list was empty.
-func (l *finishedList) push(k *call) bool {
+// push adds k. Of a burst of calls only the first wakes anybody.
+func (l *finishedList) push(k *call) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.calls = append(l.calls, k)
-	return len(l.calls) == 1
+	first := len(l.calls) == 1
+	l.mu.Unlock()
+	if first {
+		l.writer.Wake()
+		l.reader.raise()
+	}
 }
 
 // swap empties the list, which takes over the memory of an earlier result.

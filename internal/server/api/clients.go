@@ -59,8 +59,10 @@ func (r *clientRecord) noteLibrary(attribute, value []byte) {
 	}
 }
 
-func (c *conn) caller() auth.Caller {
-	return auth.Caller{User: cmp.Or(c.credential.Name(), auth.DefaultUser), Addr: c.client.addr}
+func (s *session) addrAndName() (addr, name string) { return s.client.addr, s.name }
+
+func (s *session) caller() auth.Caller {
+	return auth.Caller{User: cmp.Or(s.credential.Name(), auth.DefaultUser), Addr: s.client.addr}
 }
 
 // appendLine appends the connection's line of CLIENT LIST. It has only fields that Redis has, since some libraries refuse others.

@@ -26,6 +26,7 @@ import (
 //     lookahead, no call waits for the client, unless the unsent replies alone fill the account.
 //     So a client may write a whole pipeline before it reads.
 type conn struct {
+	server *Server
 	session
 	pipeline
 	wire
@@ -33,14 +34,15 @@ type conn struct {
 
 func newConn(s *Server, sock net.Conn) *conn {
 	c := &conn{
+		server:  s,
 		session: session{version: resp.V2, client: newClientRecord(sock, s.uptime())},
 		pipeline: pipeline{
-			server: s, id: s.lastID.Add(1), slots: newSlotOrder(), guess: minGuess,
+			env: &s.pipelineEnv, id: s.lastID.Add(1), slots: newSlotOrder(), guess: minGuess,
 			account: account{budget: &s.budget}, intake: intake{gate: &s.gate},
 		},
 		wire: wire{sock: socket.Wrap(sock), mu: workMutex{cores: &s.cores}, wakeReader: make(signal, 1)},
 	}
-	c.encoder = &c.mu
+	c.encoder, c.peer = &c.mu, &c.session
 
 	var loops *reactor.Pool
 	if tcp, ok := c.sock.(*socket.Conn); ok {
@@ -49,6 +51,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 	}
 	r := &reader{conn: c, parser: resp.Parser{MaxArgs: maxArgs}}
 	c.reading, c.writing = loops.NewTask(reactor.Intake, r.run), loops.NewTask(reactor.Reply, c.runWriter)
+	c.finished.writer, c.finished.reader = c.writing, c.wakeReader
 	if c.polled != nil {
 		c.polled.SetWriter(c.writing)
 	}
@@ -75,7 +78,7 @@ func (c *conn) start(k *call) {
 	if k.values > 0 {
 		k.request().Query.SetLimit(k.reserve)
 		if c.account.held == 0 {
-			c.lend(k)
+			c.overcommit(k)
 		}
 	}
 	c.admit(k)

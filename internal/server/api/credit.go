@@ -20,8 +20,6 @@ const (
 // retryShed is the hint that goes with the refusal of a FAILFAST write.
 const retryShed = 20 * time.Millisecond
 
-func (s *Server) uptime() time.Duration { return time.Since(s.started) }
-
 // keepCredit notes whether the client keeps its own credit.
 func (p *pipeline) keepCredit(keeps bool) { p.intake.clientKeeps, p.account.reserved = keeps, keeps }
 
@@ -93,8 +91,8 @@ func overloadedReadForm(dst []byte, _ *call) []byte { return appendFailure(dst, 
 
 func overloadedForm(dst []byte, _ *call) []byte { return appendFailure(dst, errOverloaded) }
 
-// repayCredit takes k, which has its answer, off what is outstanding.
-func (p *pipeline) repayCredit(k *call) {
+// releaseCredit takes k, which has its answer, off what is outstanding.
+func (p *pipeline) releaseCredit(k *call) {
 	r := k.request()
 	p.intake.finish(p.now, p.now-k.began, r, int(k.work))
 	if k.tag != 0 {
@@ -108,7 +106,7 @@ func (p *pipeline) pushGrant() {
 	in := &p.intake
 	if grant := in.gate.grant(); in.clientKeeps && p.tagged && grant != in.told {
 		in.told = grant
-		each := grant.PerGroup(p.server.groups, len(p.told.Nodes)).Allowance
+		each := grant.PerGroup(p.env.groups, len(p.told.Nodes)).Allowance
 		p.account.add(p.out.extend(appendPush(p.out.buffer(&p.account), "credit", int64(each), grant.Span.Milliseconds())))
 	}
 }

@@ -75,7 +75,7 @@ func encodedClock(c *conn, args [][]byte) error {
 	}
 	if c.proxy == nil {
 		c.barrier() // results are encoded from now on
-		c.proxy = new(proxyClock)
+		c.proxy, c.encodesResults = new(proxyClock), true
 	}
 	c.proxy.sample(theirs, arrival.Now())
 	c.reply(func(dst []byte) []byte { return resp.AppendInt(dst, arrival.Elapsed().Milliseconds()) })
@@ -83,8 +83,8 @@ func encodedClock(c *conn, args [][]byte) error {
 }
 
 // maxCommand returns the limit on a command's arguments. An encoded write may name each key twice, and has lengths.
-func (c *conn) maxCommand() int {
-	if c.proxy == nil {
+func (s *session) maxCommand() int {
+	if s.proxy == nil {
 		return command.MaxBytes
 	}
 	return command.MaxBytes + command.MaxKeys*(command.MaxKey+64)

@@ -64,8 +64,8 @@ func startDetached(t testing.TB, adjust ...func(*Server)) *rig {
 		if g := &r.gate; g.outstanding.Load() != 0 || g.senders.Load() != 0 {
 			t.Errorf("a cost of %d is still outstanding, from %d senders", g.outstanding.Load(), g.senders.Load())
 		}
-		if all, lent := r.budget.all.Load(), r.budget.lent.Load(); all != 0 || lent != 0 {
-			t.Errorf("%d bytes are still counted after the last connection, and %d lent", all, lent)
+		if all, overcommitted := r.budget.all.Load(), r.budget.overcommitted.Load(); all != 0 || overcommitted != 0 {
+			t.Errorf("%d bytes are still counted after the last connection, and %d lent", all, overcommitted)
 		}
 	})
 	return r

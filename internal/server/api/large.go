@@ -13,7 +13,7 @@ import (
 const largeReply = command.MaxResponse
 
 // seekLarge asks for n more bytes for a large reply, which the caller must add to the account at once.
-func (p *pipeline) seekLarge(n int) grant {
+func (p *pipeline) seekLarge(n int) roomAnswer {
 	p.account.add(n)
 	overspends := p.account.overspends()
 	p.account.add(-n)
@@ -36,29 +36,29 @@ func (p *pipeline) recount(k *call) {
 // mostBelowLarge is the most that the answer to a read takes, if it is not large.
 func (k *call) mostBelowLarge() int { return min(k.reserve+k.values*command.MaxValue, largeReply) }
 
-// lend lets a read have an answer that is larger than its reserve, which saves a client
-// that sends one command at a time a second round. Few reads use their loans, so
-// these are not charged. They have a limit of their own, and are made only while there is room for all.
-func (p *pipeline) lend(k *call) {
-	b, loan := p.account.budget, int64(k.mostBelowLarge())
+// overcommit lets a read have an answer that is larger than its reserve, which saves a client
+// that sends one command at a time a second round. Few reads use that room, so
+// it is not charged. It has a limit of its own, and is given only while there is room for all.
+func (p *pipeline) overcommit(k *call) {
+	b, extra := p.account.budget, int64(k.mostBelowLarge())
 	if !b.within(forSpeed) {
 		return
 	}
-	if b.lent.Add(loan) > b.total/2 {
-		b.lent.Add(-loan)
+	if b.overcommitted.Add(extra) > b.total/2 {
+		b.overcommitted.Add(-extra)
 		return
 	}
-	k.loan = loan
+	k.overcommitted = extra
 	k.request().Query.SetLimit(largeReply)
 }
 
-// repay ends k's loan. What it has used must have been counted.
-func (p *pipeline) repay(k *call) {
+// endOvercommit takes back the room that overcommit gave k. What it has used must have been counted.
+func (p *pipeline) endOvercommit(k *call) {
 	if k.cost > smallRoom {
 		p.account.post()
 	}
-	p.account.budget.lent.Add(-k.loan)
-	k.loan = 0
+	p.account.budget.overcommitted.Add(-k.overcommitted)
+	k.overcommitted = 0
 }
 
 // widen gives more room to a read whose answer did not fit, and reports whether it may run again yet.

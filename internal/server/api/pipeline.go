@@ -18,16 +18,18 @@ import (
 // Invariants:
 //  1. Every call gets one reply.
 //  2. The account holds the cost of every call, every unsent byte and every buffer.
-//  3. A read's answer or a response fits what was reserved for it, or lent.
+//  3. A read's answer or a response fits what was reserved for it, or overcommitted.
 type pipeline struct {
-	server  *Server
+	env     *pipelineEnv
 	id      int64
 	encoder encoder
-	now     time.Duration // the server's uptime, as of the latest batch
+	peer    interface{ addrAndName() (addr, name string) } // for the slow log
+	now     time.Duration                                  // the server's uptime, as of the latest batch
 
-	tagged  bool
-	lastTag int64
-	told    *cluster.Map // as of the last push
+	encodesResults bool // for a proxy
+	tagged         bool
+	lastTag        int64
+	told           *cluster.Map // as of the last push
 
 	calls      int // each read in a bundle counts
 	mostCalls  int // since its tables were new
@@ -105,7 +107,7 @@ func (p *pipeline) step(now time.Duration) {
 	}
 	if len(p.batch) > 0 {
 		p.open.closeAll()
-		p.server.backend.Submit(p.batch)
+		p.env.backend.Submit(p.batch)
 		clear(p.batch)
 		p.batch = p.batch[:0]
 	}
@@ -115,7 +117,7 @@ func (p *pipeline) step(now time.Duration) {
 // run adds a round to the next batch.
 func (p *pipeline) run(l round) {
 	switch {
-	case p.server.hurrying.Load() || p.withdrawn:
+	case p.env.dismissing.Load() || p.withdrawn:
 		for k := range l.calls {
 			k.dismiss()
 		}
@@ -185,16 +187,16 @@ func (p *pipeline) collect(k *call) {
 		}
 		return
 	}
-	k.conn.logIfSlow(k)
+	p.logIfSlow(k)
 	if k.work > 0 && !k.request().Skipped {
-		p.repayCredit(k)
+		p.releaseCredit(k)
 	}
 	if k.load > 0 {
 		p.noteAnswer(k)
 	}
 	p.recount(k)
-	if k.loan > 0 {
-		p.repay(k)
+	if k.overcommitted > 0 {
+		p.endOvercommit(k)
 	}
 	k.state, k.incomplete = answered, k.canComplete()
 	if k.incomplete && k.lacking == nil {

@@ -87,7 +87,7 @@ func (p *pipeline) fetchAhead() {
 // roomToFetch asks for the room for k's responses. Only the head of the queue gives up
 // waiting for it, since the others lose nothing by waiting until they are the head. A small
 // response is never given up: it has its room at the latest when the fetches before it have ended.
-func (p *pipeline) roomToFetch(k *call, size int) grant {
+func (p *pipeline) roomToFetch(k *call, size int) roomAnswer {
 	isHead := k == p.queue.head
 	switch {
 	case p.broken:

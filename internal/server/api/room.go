@@ -43,11 +43,11 @@ const (
 	recheckEvery = 100 * time.Millisecond
 )
 
-// A grant is the answer to a request for room.
-type grant uint8
+// A roomAnswer is the answer to a request for room.
+type roomAnswer uint8
 
 const (
-	granted grant = iota
+	granted roomAnswer = iota
 	notYet
 	refused
 )
@@ -57,20 +57,20 @@ type shortage struct{ began, latest time.Duration }
 
 // seek asks for n bytes of room, which the caller must add to the account at once.
 // A shortage outlasts a refusal, so that the commands of a pipeline do not each wait anew.
-func (p *pipeline) seek(n int, limit ceiling) grant {
+func (p *pipeline) seek(n int, limit ceiling) roomAnswer {
 	if p.account.fits(n, limit) {
 		if n > smallRoom {
 			p.shortage = shortage{}
 		}
 		return granted
 	}
-	b, now := p.account.budget, p.server.uptime()
+	b, now := p.account.budget, p.env.uptime()
 	b.noteShortage()
 	if p.shortage.latest == 0 || now-p.shortage.latest > 10*recheckEvery {
 		p.shortage.began = now
 	}
 	p.shortage.latest = now
-	if now-p.shortage.began >= b.maxWait || p.broken || p.server.hurrying.Load() {
+	if now-p.shortage.began >= b.maxWait || p.broken || p.env.dismissing.Load() {
 		return refused
 	}
 	return notYet

@@ -18,7 +18,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"github.com/tallyhoe/verdict/internal/model/flow"
 	"log/slog"
 	"net"
 	"runtime"
@@ -26,6 +25,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/flow"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -70,8 +71,7 @@ type Config struct {
 
 // A Server serves one node's clients.
 type Server struct {
-	cfg       Config
-	started   time.Time
+	pipelineEnv
 	budget    budget
 	cores     cores
 	feedShare feedShare
@@ -86,16 +86,12 @@ type Server struct {
 	commandsRun spreadCounter // commands
 	recent      recentFigures
 	sampler     traffic.Sampler
-	slow        slowLog
 
-	attached chan struct{} // closed once the next four are set
+	attached chan struct{} // closed once the next two, backend and groups are set
 	self     cluster.NodeID
-	backend  Backend
-	groups   int
 	latest   atomic.Pointer[cluster.Map]
 
 	stopping atomic.Bool
-	hurrying atomic.Bool     // half the time for stopping is gone
 	ctx      context.Context // ends with Shutdown
 	cancel   context.CancelFunc
 	running  sync.WaitGroup // connections
@@ -106,12 +102,24 @@ type Server struct {
 	conns     map[*conn]struct{}
 }
 
+// A pipelineEnv is the part of a Server that a [pipeline] may use.
+type pipelineEnv struct {
+	backend    Backend
+	groups     int
+	dismissing atomic.Bool // half the time for stopping is gone, so no more calls are run
+	slow       slowLog
+	cfg        Config
+	started    time.Time
+}
+
+func (e *pipelineEnv) uptime() time.Duration { return time.Since(e.started) }
+
 // New returns a Server that has no data to serve until [Server.Attach].
 func New(cfg Config) *Server {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{cfg: cfg, started: time.Now(), attached: make(chan struct{}), conns: map[*conn]struct{}{}}
+	s := &Server{pipelineEnv: pipelineEnv{cfg: cfg, started: time.Now()}, attached: make(chan struct{}), conns: map[*conn]struct{}{}}
 	s.cores.setUp(runtime.GOMAXPROCS(0))
 	s.feedShare.setUp(runtime.GOMAXPROCS(0))
 	s.guests.Timeout = auth.GuestTimeout
@@ -229,7 +237,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	})
 	s.eachConn((*conn).interruptRead)
 	if deadline, ok := ctx.Deadline(); ok {
-		defer time.AfterFunc(time.Until(deadline)/2, func() { s.hurrying.Store(true) }).Stop()
+		defer time.AfterFunc(time.Until(deadline)/2, func() { s.dismissing.Store(true) }).Stop()
 	}
 	closed := make(chan struct{})
 	go func() {

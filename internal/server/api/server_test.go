@@ -54,7 +54,7 @@ func TestASlowShutdownBeginsNothingMore(t *testing.T) {
 	eventually(t, "the last is executed", func() bool { return r.get(&r.executed) == 1 })
 	stopped := make(chan error)
 	go func() { stopped <- r.Shutdown(halfGone{t.Context()}) }()
-	eventually(t, "the server is in a hurry", r.hurrying.Load)
+	eventually(t, "the server is in a hurry", r.dismissing.Load)
 
 	r.stall("a", false)
 	c.want(slices.Concat([]string{"1"}, times(4, "-NOTREADY …"), []string{"1", hungUp})...)

@@ -86,9 +86,10 @@ func (l *slowLog) reset() {
 }
 
 // logIfSlow is given each call that comes back from the Backend.
-func (c *conn) logIfSlow(k *call) {
-	if took := c.now - k.began; k.began != 0 && c.server.slow.wants(c.now, took) && !k.request().Skipped {
-		c.server.slow.add(c.now, slowEntry{at: time.Now(), took: took, words: slowWords(k.command, k.request()), addr: c.client.addr, name: c.name})
+func (p *pipeline) logIfSlow(k *call) {
+	if took := p.now - k.began; k.began != 0 && p.env.slow.wants(p.now, took) && !k.request().Skipped {
+		addr, name := p.peer.addrAndName()
+		p.env.slow.add(p.now, slowEntry{at: time.Now(), took: took, words: slowWords(k.command, k.request()), addr: addr, name: name})
 	}
 }
 

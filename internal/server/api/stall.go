@@ -65,15 +65,15 @@ func (s *Server) watchStalls() {
 			still = nil
 			continue
 		}
-		still = s.findStandstills(still)
+		still = s.findStalls(still)
 		if short {
 			s.closeStalled(still)
 		}
 	}
 }
 
-// findStandstills returns the connections that hold more than their share and wait for their clients.
-func (s *Server) findStandstills(earlier map[*conn]stallState) map[*conn]stallState {
+// findStalls returns the connections that hold more than their share and wait for their clients.
+func (s *Server) findStalls(earlier map[*conn]stallState) map[*conn]stallState {
 	var conns []*conn
 	s.eachConn(func(c *conn) { conns = append(conns, c) })
 	still := map[*conn]stallState{}

@@ -88,14 +88,14 @@ func TestAPauseOfTheNodeIsNotAStallOfItsClient(t *testing.T) {
 	must(t, err)
 	var still map[*conn]stallState
 	eventually(t, "the node waits for the last byte", func() bool {
-		still = r.findStandstills(nil)
+		still = r.findStalls(nil)
 		for _, seen := range still {
 			return seen.traffic == int64(len(largeMSet)-1) && r.budget.all.Load() > r.budget.total
 		}
 		return false
 	})
 	time.Sleep(2 * r.budget.stallAfter) // in which the node does not look
-	r.closeStalled(r.findStandstills(still))
+	r.closeStalled(r.findStalls(still))
 	if _, err := sender.Write(largeMSet[len(largeMSet)-1:]); err != nil {
 		t.Fatalf("the sender was closed: %v", err)
 	}

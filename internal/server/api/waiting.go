@@ -34,7 +34,7 @@ const groupLoadCost = 24
 // noteStart adds a tagged call to its group's load.
 func (p *pipeline) noteStart(k *call) {
 	if p.loads == nil {
-		p.loads = make([]groupLoad, p.server.groups)
+		p.loads = make([]groupLoad, p.env.groups)
 	}
 	load := &p.loads[k.request().Group]
 	load.work += k.work
@@ -59,7 +59,7 @@ func (p *pipeline) noteAnswer(k *call) {
 // waitingCost judges which groups wait, and returns their load. A group waits
 // if it has no leader, or has answered nothing of its load for an election timeout.
 func (p *pipeline) waitingCost() (sum int64) {
-	now, timeout := p.server.uptime(), p.electionTimeout()
+	now, timeout := p.env.uptime(), p.electionTimeout()
 	for g := range p.loads {
 		load := &p.loads[g]
 		if load.moved {
@@ -97,7 +97,7 @@ func (p *pipeline) stalledWork() (sum int) {
 
 // electionTimeout is for a tagged connection only.
 func (p *pipeline) electionTimeout() time.Duration {
-	return cmp.Or(p.told.Settings.ElectionTimeout, p.server.cfg.ElectionTimeout)
+	return cmp.Or(p.told.Settings.ElectionTimeout, p.env.cfg.ElectionTimeout)
 }
 
 // groupWaits reports whether the connection is tagged, and has a load for g that waits.
