@@ -13,13 +13,11 @@ import (
 	"context"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/feed"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/world"
@@ -108,25 +106,6 @@ type Node struct {
 	running  sync.WaitGroup // tasks beside them
 
 	questions atomic.Int64 // asked through Do
-}
-
-// Found plants self's replicas of new, empty groups. Only a founding may: a node
-// that finds its disk empty later must not take that for a group's beginning.
-func Found(st *store.Store, m *cluster.Map, groups []cluster.GroupID, self cluster.NodeID, mem kv.Memory) (replicas []store.Replica, err error) {
-	for _, g := range groups {
-		members := m.Group(g).Members
-		member, ok := members.On(self)
-		if !ok {
-			continue
-		}
-		meta := disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: cluster.FoundingTerm, Index: members.Epoch, Members: members}
-		r, err := st.Plant(meta, kv.New(g, mem, rand.Uint64()))
-		if err != nil {
-			return nil, err
-		}
-		replicas = append(replicas, r)
-	}
-	return replicas, nil
 }
 
 // Start runs the replicas that st holds, and any others that m gives this node.

@@ -55,9 +55,8 @@ type logTokens struct {
 	token string            // of this run
 	whole []cluster.GroupID // whose replicas counted at the start
 
-	// mayWait lets the log's writer wait for room. It is false in Open and Plant,
-	// whose callers wait for the writer, and so could not end that with Close.
-	mayWait atomic.Bool
+	opened   atomic.Bool
+	planting atomic.Int32 // calls of Plant
 
 	mu      sync.Mutex
 	known   bool                       // the log durably has token

@@ -11,8 +11,8 @@ import (
 // Plant durably makes a replica out of state, which it gives back in the result.
 // It is for founding, restoring or recovering a group. Nothing else may write to that group meanwhile.
 func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) {
-	s.logTokens.mayWait.Store(false)
-	defer s.logTokens.mayWait.Store(true)
+	s.logTokens.planting.Add(1)
+	defer s.logTokens.planting.Add(-1)
 	saved := disk.Saved{
 		Group:    meta.Group,
 		State:    disk.State{Replica: meta.Replica, Term: meta.Term, Commit: meta.Index},

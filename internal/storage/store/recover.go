@@ -154,7 +154,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		replicas[i].Proof = r.mark.Proof(replicas[i].Group)
 	}
 	r.logTokens.whole = counting(replicas)
-	r.logTokens.mayWait.Store(true)
+	r.logTokens.opened.Store(true)
 	return replicas, nil
 }
 

@@ -102,10 +102,14 @@ func (s *Store) keepReserve() {
 	}
 }
 
+// mayWait lets the log's writer wait for room. It is false in Open and Plant,
+// whose callers wait for the writer, and so could not end that with Close.
+func (t *logTokens) mayWait() bool { return t.opened.Load() && t.planting.Load() == 0 }
+
 // awaitRoom pauses the log's writer, and reports whether it is to try again. Meanwhile
 // the log stores nothing, as on a disk that has stalled.
 func (s *Store) awaitRoom(cause error) (again bool) {
-	if !s.logTokens.mayWait.Load() || s.log.Err() != nil {
+	if !s.logTokens.mayWait() || s.log.Err() != nil {
 		return false
 	}
 	if s.noRoom.Swap(&cause) == nil {
