@@ -80,8 +80,8 @@ func (f fleet) logEnds() (text string) {
 	return text
 }
 
-// strike begins a fault, and returns what ends it. Clients still reach a machine that is cut off.
-func (f fleet) strike(kind string, victim *machine) (heal func() error, err error) {
+// beginFault begins a fault, and returns what ends it. Clients still reach a machine that is cut off.
+func (f fleet) beginFault(kind string, victim *machine) (heal func() error, err error) {
 	switch kind {
 	case kill:
 		return victim.kill(), nil

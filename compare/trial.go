@@ -118,7 +118,7 @@ func (t trial) run(ctx context.Context, f fleet) (result, error) {
 	tasks.Go(func() error {
 		sleep.For(ctx, time.Until(begins))
 		if t.Kind != peak {
-			return t.inflict(ctx, f, s, cfg.HottestKey(1))
+			return t.inject(ctx, f, s, cfg.HottestKey(1))
 		}
 		before := f.cpuSeconds()
 		sleep.For(ctx, time.Until(begins.Add(t.Duration)))
@@ -136,8 +136,8 @@ func (t trial) run(ctx context.Context, f fleet) (result, error) {
 	return newResult(t, sold, cpuSeconds), nil
 }
 
-// inflict strikes the machine that leads key, and heals it after the outage.
-func (t trial) inflict(ctx context.Context, f fleet, s store, key string) error {
+// inject begins a fault on the machine that leads key, and heals it after the outage.
+func (t trial) inject(ctx context.Context, f fleet, s store, key string) error {
 	sleep.For(ctx, beforeFault)
 	var victim *machine
 	err := until(ctx, func(ctx context.Context) error {
@@ -150,7 +150,7 @@ func (t trial) inflict(ctx context.Context, f fleet, s store, key string) error 
 	if err != nil {
 		return err
 	}
-	heal, err := f.strike(t.Kind, victim)
+	heal, err := f.beginFault(t.Kind, victim)
 	if err != nil {
 		return err
 	}

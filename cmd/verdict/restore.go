@@ -55,7 +55,7 @@ a new one stops for good. The restore of an ordinary backup stops nothing.`,
 	root.AddCommand(cmd)
 }
 
-func restoreFrom(cmd *cobra.Command, r *remote, path string, req server.InitRequest) (backup.Summary, *server.Charter, error) {
+func restoreFrom(cmd *cobra.Command, r *remote, path string, req server.InitRequest) (backup.Summary, *server.FoundingPlan, error) {
 	progress := groupProgress(cmd, "sent")
 	if path == "-" {
 		return backup.RestoreStream(cmd.Context(), r.adminAt, cmd.InOrStdin(), req, progress)

@@ -26,21 +26,21 @@ var errSetAside = errors.New("it could not read the group's files at its last st
 
 // RetireReplica moves g's replica to a file, if its generation has ended.
 func (n *Node) RetireReplica(g cluster.GroupID) error {
-	var remains *replica.Remains
-	n.between(g, func(h *host.Host) { remains = h.Remains(g) })
-	if remains == nil {
+	var halted *replica.HaltedCopy
+	n.between(g, func(h *host.Host) { halted = h.CopyHalted(g) })
+	if halted == nil {
 		return nil
 	}
 	var x *Export
-	if remains.State != nil {
-		x = &Export{node: n, group: g, source: remains.State}
+	if halted.State != nil {
+		x = &Export{node: n, group: g, source: halted.State}
 		defer x.Close()
 	}
 	if n.store.MayComeBack(g) {
 		return errSetAside
 	}
 	if x != nil {
-		if err := n.store.KeepRetired(remains.Meta, remains.Bytes, x.Next, remains.Unapplied); err != nil {
+		if err := n.store.KeepRetired(halted.Meta, halted.Bytes, x.Next, halted.Unapplied); err != nil {
 			return err
 		}
 	}

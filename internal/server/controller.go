@@ -19,7 +19,7 @@ const (
 )
 
 // afterglow is how long after its last step a controller keeps up the quick pace.
-const afterglow = 5 * time.Second
+const stayBusyFor = 5 * time.Second
 
 // A round costs a call to each node and a report on each replica, so large clusters have fewer rounds.
 func busyInterval(m *cluster.Map) time.Duration {
@@ -37,10 +37,10 @@ func idleInterval(m *cluster.Map) time.Duration {
 // A controller brings the groups to where the map intends them, in rounds: ask
 // every node, read the placement state, take the next step in each group. What it
 // remembers only paces it, so it may end at any moment; and two at once do no
-// harm, because only one can enter a change in the ledger.
+// harm, because only one can enter a change in the change log.
 type controller struct {
 	*controlAccess
-	watch     watch
+	poller    poller
 	mover     mover
 	balancer  placement.Balancer
 	handovers placement.Handovers
@@ -70,7 +70,7 @@ func (a *controlAccess) control(ctx context.Context) {
 			cancel()
 		}()
 		c := &controller{controlAccess: a, mover: newMover(a.placement, a.changer, a.news, a.log), began: time.Now()}
-		c.watch = watch{surveyor: a.surveys, request: reportRequest{Controller: true}, nodes: map[cluster.NodeID]*sighting{}}
+		c.poller = poller{surveyor: a.surveys, request: reportRequest{Controller: true}, nodes: map[cluster.NodeID]*polledNode{}}
 		c.run(leading)
 	}
 }
@@ -99,7 +99,7 @@ func (c *controller) run(ctx context.Context) {
 		if !sleep.For(ctx, roundInterval(c.cached())) {
 			return
 		}
-		if time.Since(c.stepped) > afterglow {
+		if time.Since(c.stepped) > stayBusyFor {
 			select {
 			case <-time.After(idleInterval(c.cached())):
 			case <-c.news:
@@ -117,7 +117,7 @@ func (c *controller) round(ctx context.Context) error {
 		return err
 	}
 	c.mover.collect() // first, so that the reports are later than these outcomes
-	reports := c.watch.poll(ctx).reports
+	reports := c.poller.poll(ctx).reports
 	a, err := c.placement.load(ctx)
 	if err != nil {
 		return err
@@ -129,7 +129,7 @@ func (c *controller) round(ctx context.Context) error {
 		m = placement.Replace(m, v, c.isDead)
 		steps = c.nextSteps(a.m, v)
 	}
-	c.watch.request.hints = c.watch.request.hints.next(a.m, m, c.balancer.Successors(a.m, v))
+	c.poller.request.hints = c.poller.request.hints.next(a.m, m, c.balancer.Successors(a.m, v))
 	stepsAhead := len(steps) > 0 || c.handovers.Waiting() || c.balancer.Waiting() || v.Recovering()
 	if stepsAhead && !m.Paused { // quick rounds cost the nodes processor time, which a rolling restart needs
 		c.stepped = time.Now()
@@ -147,7 +147,7 @@ func (c *controller) round(ctx context.Context) error {
 
 func (c *controller) isDead(node cluster.NodeID) bool {
 	after := c.settings().ReplaceAfter
-	return after > 0 && c.watch.silence(node) > after
+	return after > 0 && c.poller.silence(node) > after
 }
 
 // nextSteps balances leaders only while no replica is moving.

@@ -35,11 +35,11 @@ type InitRequest struct {
 	Succeeds []string `json:"succeeds,omitempty"` // for the restore of a salvaged file; see [cluster.Map]
 }
 
-// A Charter founds a cluster. It can be handed out any number of times, because
-// it is good only for the very folders that were empty when it was drawn up. A
+// A FoundingPlan founds a cluster. It can be handed out any number of times, because
+// it is good only for the very folders that were empty when it was made. A
 // replica founded a second time would have forgotten its votes and its entries,
 // and not know it.
-type Charter struct {
+type FoundingPlan struct {
 	Map     *cluster.Map      `json:"map"`
 	Folders map[string]string `json:"folders"` // by the node's name
 
@@ -59,7 +59,7 @@ type Highest struct {
 }
 
 // IDsExpiredUntil returns when new request IDs are first taken after a restore. It is zero for other foundings.
-func (c *Charter) IDsExpiredUntil() time.Time {
+func (c *FoundingPlan) IDsExpiredUntil() time.Time {
 	if c.Restored == 0 {
 		return time.Time{}
 	}
@@ -102,11 +102,11 @@ func (me *identity) describe(context.Context, none) (description, error) {
 	return d, nil
 }
 
-func (s *server) found(ctx context.Context, c Charter) (none, error) {
+func (s *server) found(ctx context.Context, c FoundingPlan) (none, error) {
 	if c.Map == nil {
 		return none{}, errors.New("the charter has no map")
 	}
-	return none{}, s.admit(admission{Map: c.Map, Charter: &c})
+	return none{}, s.admit(admission{Map: c.Map, FoundingPlan: &c})
 }
 
 // A founder founds a cluster, empty or from a backup. It reaches every node by calls, this one too.
@@ -122,7 +122,7 @@ func (f *founder) initCluster(ctx context.Context, req InitRequest) (*Founded, e
 	if err != nil {
 		return nil, fmt.Errorf("this run changed nothing: %w", err)
 	}
-	c, err := f.charterFor(ctx, nodes, req)
+	c, err := f.planFor(ctx, nodes, req)
 	if req.IfNeeded && alreadyFounded(nodes, req.Cluster, c) {
 		return &Founded{Already: true}, nil
 	}
@@ -142,7 +142,7 @@ func (f *founder) initCluster(ctx context.Context, req InitRequest) (*Founded, e
 
 // alreadyFounded reports whether some nodes belong to the cluster of that name, none to
 // another, and none is still to be founded under c, which may be nil.
-func alreadyFounded(nodes []description, name string, c *Charter) (founded bool) {
+func alreadyFounded(nodes []description, name string, c *FoundingPlan) (founded bool) {
 	for _, d := range nodes {
 		switch {
 		case d.Cluster != "" && d.Name == name:
@@ -155,7 +155,7 @@ func alreadyFounded(nodes []description, name string, c *Charter) (founded bool)
 }
 
 // finishFounding answers an init with some empty nodes. If others are members, the cluster may be years old.
-func (f *founder) finishFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+func (f *founder) finishFounding(ctx context.Context, c *FoundingPlan, nodes []description) (*cluster.Map, error) {
 	m, err := f.handOut(ctx, c, nodes)
 	if err != nil && slices.ContainsFunc(nodes, func(d description) bool { return d.Cluster != "" }) {
 		return nil, fmt.Errorf("some of the nodes belong to cluster %s. If it has been in use, see 'verdict status', and empty no folder. If not: %w", c.Map.Cluster, err)
@@ -165,7 +165,7 @@ func (f *founder) finishFounding(ctx context.Context, c *Charter, nodes []descri
 
 // confirmFounding answers an init whose nodes are all members under c. A node is a member before it has written
 // its replicas, so there may still be something to wait for, and to check. But the cluster may also be years old.
-func (f *founder) confirmFounding(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+func (f *founder) confirmFounding(ctx context.Context, c *FoundingPlan, nodes []description) (*cluster.Map, error) {
 	taken := fmt.Sprintf("%s already belongs to cluster %s, and a cluster is founded only once", nodes[0].Node.Name, c.Map.Cluster)
 	_, advised := f.unfinished.Load(c.Map.Cluster)
 	m, err := f.handOut(ctx, c, nodes)
@@ -187,7 +187,7 @@ func (f *founder) confirmFounding(ctx context.Context, c *Charter, nodes []descr
 // foundingCalls is how many nodes are called at a time. With a thousand handshakes under way, each would take too long.
 const foundingCalls = 128
 
-func (f *founder) handOut(ctx context.Context, c *Charter, nodes []description) (*cluster.Map, error) {
+func (f *founder) handOut(ctx context.Context, c *FoundingPlan, nodes []description) (*cluster.Map, error) {
 	timeout, atOnce := workTimeout, foundingCalls
 	if c.Restored != 0 {
 		timeout, atOnce = restoreTimeout, len(nodes) // each waits for its own disk
@@ -263,19 +263,19 @@ func (f *founder) meet(ctx context.Context, addrs []string) ([]description, erro
 	return nodes, nil
 }
 
-// charterFor draws up a charter if all nodes are empty, and else finds the one
+// planFor makes a founding plan if all nodes are empty, and else finds the one
 // under which some of them were founded.
-func (f *founder) charterFor(ctx context.Context, nodes []description, req InitRequest) (*Charter, error) {
+func (f *founder) planFor(ctx context.Context, nodes []description, req InitRequest) (*FoundingPlan, error) {
 	members := slices.DeleteFunc(slices.Clone(nodes), func(d description) bool { return d.Cluster == "" })
 	if len(members) == 0 {
 		if i := slices.IndexFunc(nodes, func(d description) bool { return d.Restoring }); i >= 0 {
 			return nil, fmt.Errorf("a restore onto %s has failed, and no node has the backup: run restore again, or empty the nodes' folders if you want an empty cluster", nodes[i].Node.Name)
 		}
-		return drawUp(nodes, req)
+		return newFoundingPlan(nodes, req)
 	}
 	first := members[0]
 	errTaken := fmt.Errorf("%s already belongs to cluster %s, and a cluster is founded only once; to add or bring back a node, start it with --join and --cluster", first.Node.Name, first.Cluster)
-	c, err := call[*Charter](ctx, f.calls, 5*askTimeout, first.Node.Peer, "charter", nil)
+	c, err := call[*FoundingPlan](ctx, f.calls, 5*askTimeout, first.Node.Peer, "charter", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -290,15 +290,15 @@ func (f *founder) charterFor(ctx context.Context, nodes []description, req InitR
 	return c, nil
 }
 
-func (me *identity) giveCharter(context.Context, none) (*Charter, error) {
-	return me.record.Load().Charter, nil
+func (me *identity) givePlan(context.Context, none) (*FoundingPlan, error) {
+	return me.record.Load().FoundingPlan, nil
 }
 
-func drawUp(nodes []description, req InitRequest) (c *Charter, err error) {
+func newFoundingPlan(nodes []description, req InitRequest) (c *FoundingPlan, err error) {
 	if err := checkFounders(nodes); err != nil {
 		return nil, err
 	}
-	c = &Charter{Folders: map[string]string{}}
+	c = &FoundingPlan{Folders: map[string]string{}}
 	var listings []cluster.Node
 	for _, d := range nodes {
 		listings = append(listings, d.Node)
@@ -316,7 +316,7 @@ func drawUp(nodes []description, req InitRequest) (c *Charter, err error) {
 	return c, err
 }
 
-// randomName matches the names that drawUp makes. No cluster may choose one, so each names one cluster for good.
+// randomName matches the names that newFoundingPlan makes. No cluster may choose one, so each names one cluster for good.
 var randomName = regexp.MustCompile(`^[a-z2-7]{12}$`)
 
 // chosenName returns the name that a new cluster answers to beside its random one, if any.

@@ -96,12 +96,12 @@ func (r *rig) init(via int) error {
 }
 
 // foundOnly does what an init does that dies after reaching some nodes.
-func (r *rig) foundOnly(reached ...int) *Charter {
+func (r *rig) foundOnly(reached ...int) *FoundingPlan {
 	var nodes []description
 	for i := range r.cfgs {
 		nodes = append(nodes, ask[description](r, i, "describe", nil))
 	}
-	c, err := drawUp(nodes, r.initRequest())
+	c, err := newFoundingPlan(nodes, r.initRequest())
 	r.must(err)
 	for _, i := range reached {
 		ask[none](r, i, "found", c)
@@ -136,7 +136,7 @@ func TestInitFinishesWhatItBeganButFoundsNothingTwice(t *testing.T) {
 
 			for i := range r.cfgs {
 				r.until(func() bool { return ask[description](r, i, "describe", nil).Cluster == c.Map.Cluster })
-				if founder := ask[*Charter](r, i, "charter", nil) != nil; founder != (i != wiped) {
+				if founder := ask[*FoundingPlan](r, i, "charter", nil) != nil; founder != (i != wiped) {
 					t.Errorf("node %d: founder is %v", i, founder)
 				}
 			}

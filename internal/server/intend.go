@@ -82,7 +82,7 @@ func (e *mapEditor) intend(ctx context.Context, o Order, decide decision, concer
 		return m, nil
 	})
 	if err == nil {
-		plan.Cursor = a.ledger.Closed
+		plan.Cursor = a.changeLog.Closed
 		for _, x := range a.m.Placement.Members.List {
 			if n, ok := a.m.Node(x.Node); ok {
 				plan.Addrs = append(plan.Addrs, n.Addr)

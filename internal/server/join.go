@@ -36,10 +36,10 @@ type application struct {
 }
 
 type admission struct {
-	Map     *cluster.Map `json:"map,omitempty"`     // if newer
-	Charter *Charter     `json:"charter,omitempty"` // for a founder that init has not reached
-	Refusal string       `json:"refusal,omitempty"` // asking again will not help
-	Wait    string       `json:"wait,omitempty"`    // why an empty folder is not admitted yet
+	Map          *cluster.Map  `json:"map,omitempty"`     // if newer
+	FoundingPlan *FoundingPlan `json:"charter,omitempty"` // for a founder that init has not reached
+	Refusal      string        `json:"refusal,omitempty"` // asking again will not help
+	Wait         string        `json:"wait,omitempty"`    // why an empty folder is not admitted yet
 
 	Difference *mapdiff.Difference `json:"difference,omitempty"` // for a member, in place of Map
 }
@@ -171,18 +171,18 @@ func (j *joiner) notMember() error {
 	return errNoCluster
 }
 
-// checkHints looks for nodes of another cluster at the addresses in --join. Usually such an address
+// checkJoinAddrs looks for nodes of another cluster at the addresses in --join. Usually such an address
 // has been reused, and stopping for that would keep the whole cluster down after a power cut. So the
 // node stops only if its folder, too, is not where the map lists it: then --data is likely to be wrong.
-func (j *joiner) checkHints(ctx context.Context, listed cluster.Node) {
-	hints := slices.DeleteFunc(slices.Clone(j.cfg.Join), func(addr string) bool { return addr == j.listing().Peer })
-	_, errs := each(hints, func(addr string) (description, error) {
+func (j *joiner) checkJoinAddrs(ctx context.Context, listed cluster.Node) {
+	addrs := slices.DeleteFunc(slices.Clone(j.cfg.Join), func(addr string) bool { return addr == j.listing().Peer })
+	_, errs := each(addrs, func(addr string) (description, error) {
 		return call[description](ctx, j.calls, joinTimeout, addr, "describe", nil)
 	})
 	var foreign []string
 	for i, err := range errs {
 		if errors.Is(err, transport.ErrOtherCluster) {
-			foreign = append(foreign, hints[i])
+			foreign = append(foreign, addrs[i])
 		}
 	}
 	if len(foreign) == 0 {
@@ -190,7 +190,7 @@ func (j *joiner) checkHints(ctx context.Context, listed cluster.Node) {
 	}
 	moved := listed.Peer != j.listing().Peer
 	believed := j.cfg.TLSCert == "" // a refusal comes before TLS, so anyone could have sent it
-	if moved && believed && len(foreign) == len(hints) {
+	if moved && believed && len(foreign) == len(addrs) {
 		j.fail(fmt.Errorf("%s belongs to cluster %s, and %s to another; correct --join or --data", j.cfg.Data, j.cached().Cluster, foreign[0]))
 		return
 	}

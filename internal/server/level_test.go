@@ -62,7 +62,7 @@ func TestTheLevelRisesOnlyIfEveryListedFolderIsPinned(t *testing.T) {
 
 func TestAClusterIsNotFoundedOnMixedReleases(t *testing.T) {
 	nodes := []description{{Node: cluster.Node{Name: "new"}, Levels: cluster.OwnLevels()}, {Node: cluster.Node{Name: "old"}}}
-	if _, err := drawUp(nodes, InitRequest{Groups: 1}); err == nil || !strings.Contains(err.Error(), "release of old") {
+	if _, err := newFoundingPlan(nodes, InitRequest{Groups: 1}); err == nil || !strings.Contains(err.Error(), "release of old") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	longestRest = 10 * time.Second
 )
 
-// A mover turns a controller's steps into changes, and sees each through the ledger.
+// A mover turns a controller's steps into changes, and sees each through the change log.
 type mover struct {
 	placement *placementGroup
 	changer   *memberChanger
@@ -70,7 +70,7 @@ func (p changeBackoff) after(c Change) changeBackoff {
 // advance files the collected outcomes and enters a change for each step that
 // is due, in one write. Then it submits whatever is open and not yet under way.
 func (mv *mover) advance(ctx context.Context, a *placementState, v placement.View, steps []placement.Step) error {
-	l := &a.ledger
+	l := &a.changeLog
 	var filings []command.Step
 	for id, changes := range mv.submitted {
 		if !l.holds(id) {
@@ -89,7 +89,7 @@ func (mv *mover) advance(ctx context.Context, a *placementState, v placement.Vie
 		}
 	}
 	if len(filings) > 0 || len(l.Open) > carried {
-		if err := mv.placement.swap(ctx, ledgerKey, a.ledgerVersion, l, filings...); err != nil {
+		if err := mv.placement.swap(ctx, changeLogKey, a.changeLogVersion, l, filings...); err != nil {
 			return err
 		}
 	}

@@ -19,10 +19,10 @@ import (
 )
 
 // The placement group is an ordinary group that clients cannot reach. Its keys
-// are these, and one for each recent change; see [ledger].
+// are these, and one for each recent change; see [changeLog].
 var (
-	mapKey    = []byte("map")
-	ledgerKey = []byte("ledger")
+	mapKey       = []byte("map")
+	changeLogKey = []byte("ledger")
 )
 
 var (
@@ -36,10 +36,10 @@ var (
 // founding map, which is never stored, has version 1. Versions of keys keep
 // rising through a recovery, and so then do those of maps.
 type placementState struct {
-	m      *cluster.Map
-	ledger ledger
+	m         *cluster.Map
+	changeLog changeLog
 
-	mapVersion, ledgerVersion uint64 // of the keys
+	mapVersion, changeLogVersion uint64 // of the keys
 }
 
 // lost reports whether m is a cached map that the group has forgotten, in a recovery.
@@ -57,11 +57,11 @@ type placementGroup struct {
 
 func (pg *placementGroup) load(ctx context.Context) (*placementState, error) {
 	cached := pg.published()
-	items, err := pg.read(ctx, mapKey, ledgerKey)
+	items, err := pg.read(ctx, mapKey, changeLogKey)
 	if err != nil {
 		return nil, err
 	}
-	a := &placementState{m: cached, mapVersion: items[0].Version, ledgerVersion: items[1].Version}
+	a := &placementState{m: cached, mapVersion: items[0].Version, changeLogVersion: items[1].Version}
 	if version := a.mapVersion + 1; version > cached.Version {
 		a.m = new(cluster.Map)
 		if err := json.Unmarshal(items[0].Value, a.m); err != nil {
@@ -70,8 +70,8 @@ func (pg *placementGroup) load(ctx context.Context) (*placementState, error) {
 		a.m.Version = version
 		pg.maps.adopt(a.m)
 	}
-	if a.ledgerVersion != 0 {
-		err = json.Unmarshal(items[1].Value, &a.ledger)
+	if a.changeLogVersion != 0 {
+		err = json.Unmarshal(items[1].Value, &a.changeLog)
 	}
 	return a, err
 }

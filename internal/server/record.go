@@ -25,7 +25,7 @@ const (
 
 // A record is what a data folder says about its node. It is immutable once shared.
 type record struct {
-	// Folder is random, and made when the folder is first used. A charter names
+	// Folder is random, and made when the folder is first used. A founding plan names
 	// its founders by it, so a node that was wiped is a founder no longer. The map names
 	// the others by it, so a repeated application is no replacement.
 	Folder string `json:"folder"`
@@ -35,11 +35,11 @@ type record struct {
 	Restoring bool `json:"restoring,omitempty"`
 
 	// The rest is zero until the node is admitted to a cluster.
-	Name     string         `json:"name,omitempty"`
-	Self     cluster.NodeID `json:"self,omitempty"`
-	Map      *cluster.Map   `json:"map,omitempty"`      // the newest seen
-	Charter  *Charter       `json:"charter,omitempty"`  // if it is a founder
-	Planting bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
+	Name         string         `json:"name,omitempty"`
+	Self         cluster.NodeID `json:"self,omitempty"`
+	Map          *cluster.Map   `json:"map,omitempty"`      // the newest seen
+	FoundingPlan *FoundingPlan  `json:"charter,omitempty"`  // if it is a founder
+	Planting     bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
 
 	Incarnation  uint64         `json:"incarnation,omitempty"`  // zero unless the folder has replaced another
 	Replacements []cluster.Node `json:"replacements,omitempty"` // that Map lacks; see [admitter.publishReplacements]

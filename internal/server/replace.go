@@ -23,8 +23,8 @@ func (ad *admitter) admitEmpty(ctx context.Context, app application) (admission,
 	switch {
 	case app.Cluster != r.Map.Cluster || n.Folder == "":
 		return admission{}, errors.New("that is no application to this cluster")
-	case r.Charter != nil && r.Charter.Folders[n.Name] == n.Folder:
-		return admission{Map: r.Map, Charter: r.Charter}, nil
+	case r.FoundingPlan != nil && r.FoundingPlan.Folders[n.Name] == n.Folder:
+		return admission{Map: r.Map, FoundingPlan: r.FoundingPlan}, nil
 	}
 	if err := app.Levels.Check(r.Map.CurrentLevel()); err != nil {
 		return admission{Refusal: err.Error()}, nil

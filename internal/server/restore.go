@@ -33,8 +33,8 @@ func awaitFence(ctx context.Context, electionTimeout time.Duration) {
 	sleep.For(ctx, time.Duration(kv.Fence(0))*time.Millisecond-outcome.MaxLead+electionTimeout)
 }
 
-// planRestore draws up a charter, and changes nothing.
-func (f *founder) planRestore(ctx context.Context, req InitRequest) (*Charter, error) {
+// planRestore makes a founding plan, and changes nothing.
+func (f *founder) planRestore(ctx context.Context, req InitRequest) (*FoundingPlan, error) {
 	operator := operatorClock(req.Clock)
 	nodes, err := f.meet(ctx, req.Nodes)
 	if err != nil {
@@ -47,7 +47,7 @@ func (f *founder) planRestore(ctx context.Context, req InitRequest) (*Charter, e
 		}
 		names = append(names, d.Node.Name)
 	}
-	c, err := drawUp(nodes, req)
+	c, err := newFoundingPlan(nodes, req)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (f *founder) planRestore(ctx context.Context, req InitRequest) (*Charter, e
 }
 
 // finishRestore founds the cluster, if every node still has what it was sent.
-func (f *founder) finishRestore(ctx context.Context, c Charter) (*cluster.Map, error) {
+func (f *founder) finishRestore(ctx context.Context, c FoundingPlan) (*cluster.Map, error) {
 	if c.Map == nil || c.Restored == 0 || !isFounding(c.Map) {
 		return nil, errors.New("that is not a charter from restore-plan")
 	}
@@ -118,14 +118,14 @@ func isFounding(m *cluster.Map) bool {
 	return reflect.DeepEqual(m, want)
 }
 
-// An intake is the groups that an empty node has been sent for one restore. It
+// A restoreBuffer is the groups that an empty node has been sent for one restore. It
 // is only in memory, so a restore that is abandoned leaves the node empty.
-type intake struct {
+type restoreBuffer struct {
 	cluster string
-	groups  map[cluster.GroupID]*arrival
+	groups  map[cluster.GroupID]*restoredGroup
 }
 
-type arrival struct {
+type restoredGroup struct {
 	last   message.EntryID
 	loader *kv.Loader
 	begun  []byte    // a chunk that the next piece continues
@@ -133,7 +133,7 @@ type arrival struct {
 }
 
 // load takes in p's chunks.
-func (a *arrival) load(p Piece) error {
+func (a *restoredGroup) load(p Piece) error {
 	for i, chunk := range p.Chunks {
 		if a.begun != nil {
 			chunk, a.begun = append(a.begun, chunk...), nil
@@ -153,21 +153,21 @@ func (a *arrival) load(p Piece) error {
 }
 
 // whole returns g, if all of it has arrived for m's cluster.
-func (in *intake) whole(m *cluster.Map, g cluster.GroupID) *arrival {
+func (in *restoreBuffer) whole(m *cluster.Map, g cluster.GroupID) *restoredGroup {
 	if a := in.groups[g]; in.cluster == m.Cluster && a != nil && a.state != nil {
 		return a
 	}
 	return nil
 }
 
-func (in *intake) discard() {
+func (in *restoreBuffer) discard() {
 	for _, a := range in.groups {
 		a.loader.Close()
 		if a.state != nil {
 			a.state.Close()
 		}
 	}
-	*in = intake{}
+	*in = restoreBuffer{}
 }
 
 func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
@@ -176,14 +176,14 @@ func (s *server) loadPiece(_ context.Context, p Piece) (_ none, err error) {
 	if m := s.cached(); m != nil {
 		return none{}, fmt.Errorf("%s already belongs to cluster %s", s.cfg.Name, m.Cluster)
 	}
-	if s.intake.groups == nil || s.intake.cluster != p.Cluster {
-		s.intake.discard()
-		s.intake = intake{p.Cluster, map[cluster.GroupID]*arrival{}}
+	if s.restoreBuffer.groups == nil || s.restoreBuffer.cluster != p.Cluster {
+		s.restoreBuffer.discard()
+		s.restoreBuffer = restoreBuffer{p.Cluster, map[cluster.GroupID]*restoredGroup{}}
 	}
-	a := s.intake.groups[p.Group]
+	a := s.restoreBuffer.groups[p.Group]
 	if a == nil {
-		a = &arrival{last: message.EntryID{Term: p.Term, Index: p.Index}, loader: kv.NewLoader(p.Group, s.memory, rand.Uint64())}
-		s.intake.groups[p.Group] = a
+		a = &restoredGroup{last: message.EntryID{Term: p.Term, Index: p.Index}, loader: kv.NewLoader(p.Group, s.memory, rand.Uint64())}
+		s.restoreBuffer.groups[p.Group] = a
 	}
 	err = a.load(p)
 	if err == nil && p.Last && a.state == nil {
@@ -198,11 +198,11 @@ func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
 	defer s.keeper.mu.Unlock()
 	self, _ := m.Named(s.cfg.Name)
 	for g, group := range m.Groups {
-		if _, member := group.Members.On(self.ID); member && s.intake.whole(&m, cluster.GroupID(g)) == nil {
+		if _, member := group.Members.On(self.ID); member && s.restoreBuffer.whole(&m, cluster.GroupID(g)) == nil {
 			return none{}, fmt.Errorf("%s lacks group %d: it has restarted, or another restore has begun", s.cfg.Name, g)
 		}
 	}
-	if r := *s.record.Load(); r.Map == nil && !r.Restoring && s.intake.groups != nil {
+	if r := *s.record.Load(); r.Map == nil && !r.Restoring && s.restoreBuffer.groups != nil {
 		r.Restoring = true
 		return none{}, s.keeper.setRecord(r)
 	}
@@ -210,11 +210,11 @@ func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
 }
 
 // plantRestored plants the data groups that the node was sent. Every replica of a
-// group gets the same state, since it depends on the backup and the charter alone.
+// group gets the same state, since it depends on the backup and the founding plan alone.
 // One that a restart has cost the node starts blank, and rejoins through the others.
-func (s *server) plantRestored(c *Charter, self cluster.NodeID) error {
+func (s *server) plantRestored(c *FoundingPlan, self cluster.NodeID) error {
 	for g := range cluster.GroupID(len(c.Map.Groups)) {
-		members, a := c.Map.Group(g).Members, s.intake.whole(c.Map, g)
+		members, a := c.Map.Group(g).Members, s.restoreBuffer.whole(c.Map, g)
 		member, ok := members.On(self)
 		if !ok || a == nil {
 			continue

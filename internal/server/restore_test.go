@@ -20,7 +20,7 @@ import (
 )
 
 // sendBackup takes a restore of one group to the point where the nodes would write it.
-func (r *rig) sendBackup() (c Charter) {
+func (r *rig) sendBackup() (c FoundingPlan) {
 	req := r.initRequest()
 	req.Groups, req.Clock = 1, time.Now().UnixMilli()
 	text, err := Encode(req)
@@ -66,7 +66,7 @@ func (r *rig) restart(nodes ...int) {
 	}
 }
 
-// The power fails just before the first node records the charter.
+// The power fails just before the first node records the founding plan.
 func TestInitRefusesNodesThatHaveLostTheirBackupToARestart(t *testing.T) {
 	r := newRig(t, 3)
 	r.sendBackup()
@@ -94,7 +94,7 @@ func TestInitFinishesARestoreThatOneNodeHasLost(t *testing.T) {
 	r.must(r.init(0))
 }
 
-// The nodes that have lost the backup get the charter through --join, before the operator runs init.
+// The nodes that have lost the backup get the founding plan through --join, before the operator runs init.
 func TestInitChecksARestoreWhoseNodesAreAllMembers(t *testing.T) {
 	r := newRig(t, 3)
 	c := r.sendBackup()
@@ -110,11 +110,11 @@ func TestInitChecksARestoreWhoseNodesAreAllMembers(t *testing.T) {
 func TestTheInitThatARestoreAsksForSucceedsOnce(t *testing.T) {
 	r := newRig(t, 3)
 	c := r.sendBackup()
-	order := []int{0, 1, 2} // in which the charter is handed out
+	order := []int{0, 1, 2} // in which the founding plan is handed out
 	slices.SortFunc(order, func(i, j int) int { return strings.Compare(c.Folders[r.cfgs[i].Name], c.Folders[r.cfgs[j].Name]) })
 	first, last := order[0], order[2]
 
-	// In place of the last node, a stranger passes the check that all is loaded, and then refuses the charter.
+	// In place of the last node, a stranger passes the check that all is loaded, and then refuses the founding plan.
 	r.stops[last]()
 	stranger, err := transport.Listen(transport.Config{Listen: r.cfgs[last].Peer, Serve: func(_ context.Context, verb string, _ []byte) ([]byte, error) {
 		if verb == "loaded" {

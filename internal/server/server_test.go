@@ -43,11 +43,11 @@ func TestANodeWhoseDiskHasFailedIsNotReady(t *testing.T) {
 }
 
 // The node would record the map, and then crash at every start.
-func TestRestoreTakesOnlyACharterFromItsPlan(t *testing.T) {
+func TestRestoreTakesOnlyItsOwnFoundingPlan(t *testing.T) {
 	r := newRig(t, 1)
 	self := ask[description](r, 0, "describe", nil).Node
 	self.ID = 1
-	c := Charter{Map: &cluster.Map{Cluster: "forged", Nodes: []cluster.Node{self}}, Restored: 1}
+	c := FoundingPlan{Map: &cluster.Map{Cluster: "forged", Nodes: []cluster.Node{self}}, Restored: 1}
 	if err := r.admin(0, "restore-found", c); err == nil {
 		t.Error("a cluster of no groups was founded")
 	}

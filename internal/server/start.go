@@ -24,10 +24,10 @@ func (s *server) enter(ctx context.Context) error {
 }
 
 // admit makes an empty node the member that the map lists under its name. If the
-// charter names its folder, it founds its replicas. Otherwise the
+// founding plan names its folder, it founds its replicas. Otherwise the
 // map must name its folder, and any replicas that it has start blank, and rejoin.
 func (s *server) admit(a admission) error {
-	m, c := a.Map, a.Charter
+	m, c := a.Map, a.FoundingPlan
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	r := *s.record.Load()
@@ -56,7 +56,7 @@ func (s *server) admit(a admission) error {
 	r.Name, r.Self, r.Restoring = self.Name, self.ID, false
 	r.setMap(m, nil)
 	if founder {
-		r.Charter, r.Planting = c, true
+		r.FoundingPlan, r.Planting = c, true
 	} else {
 		r.Incarnation = self.Incarnation
 	}
@@ -73,7 +73,7 @@ func (s *server) admit(a admission) error {
 // resume starts the node that the record describes. The caller holds mu.
 func (s *server) resume() error {
 	if r := *s.record.Load(); r.Planting {
-		if err := s.plant(r.Charter, r.Self); err != nil {
+		if err := s.plant(r.FoundingPlan, r.Self); err != nil {
 			return fmt.Errorf("founding replicas: %w", err)
 		}
 		r.Planting = false
@@ -81,13 +81,13 @@ func (s *server) resume() error {
 			return err
 		}
 	}
-	s.intake.discard()
+	s.restoreBuffer.discard()
 	s.startNode()
 	return nil
 }
 
 // plant makes the node's founding replicas, over any that an earlier try made.
-func (s *server) plant(c *Charter, self cluster.NodeID) error {
+func (s *server) plant(c *FoundingPlan, self cluster.NodeID) error {
 	empty := c.Map.GroupIDs()
 	if c.Restored != 0 {
 		empty = []cluster.GroupID{cluster.PlacementGroup}

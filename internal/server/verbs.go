@@ -52,7 +52,7 @@ func (s *server) adminVerbs() verbs {
 func (s *server) peerVerbs() verbs {
 	return verbs{
 		"describe": verb(s.describe),
-		"charter":  verb(s.giveCharter),
+		"charter":  verb(s.givePlan),
 		"found":    verb(s.found),
 		"loaded":   verb(s.checkLoaded),
 		"join":     memberVerb(s, s.admitter.join),

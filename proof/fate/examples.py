@@ -124,11 +124,11 @@ def late_copy_of_a_plain_write(without):
     return g, at_most_once(g.s)
 
 
-@examples.counterexample("a write's worth never rises")
+@examples.counterexample("a write's priority never rises")
 def refused_delete_finds_a_key(without):
     g = Request(without)
     g.propose(RESENDABLE, 1)
-    g.bar_write(1, 0)
+    g.refuse_write(1, 0)
     g.say_no_room(HEAD)
     g.conclude_cancelled(RESENDABLE)
     g.change_keys(2)
@@ -183,7 +183,7 @@ def tour(without):
     g.write(CANCEL, 2)
     g.say_outcome(HEAD)
     g.conclude_cancelled(CANCEL)
-    g.bar_write(2, 1)
+    g.refuse_write(2, 1)
     g.change_keys(0)
     g.say_no_room(HEAD)
     g.move_mark(NOW + 1)

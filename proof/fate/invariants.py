@@ -36,8 +36,8 @@ def table_is_true(s, r):
 
 
 @invariant
-def bar_is_true(s, r):
-    return Implies(s.is_barred(r), s.cancelled)
+def threshold_is_true(s, r):
+    return Implies(s.is_below_threshold(r), s.cancelled)
 
 
 @invariant

@@ -28,8 +28,8 @@ class State(logic.State):
     first_term = Variable(0, keys=1)
     outcome = Variable(ABSENT, keys=1)
     position = Variable(0, keys=1)
-    bar = Variable(0, keys=1)  # the height of the bar on the ID's bucket, or 0
-    worth = Variable(0, keys=1)  # of the ID's write, as that bar judges it
+    threshold = Variable(0, keys=1)  # the minimum of the threshold on the ID's bucket, or 0
+    priority = Variable(0, keys=1)  # of the ID's write, as that threshold judges it
 
     # By request. Any number of them, at any nodes, carry the ID.
     is_failfast = Variable(False, keys=1)  # arbitrary
@@ -64,16 +64,16 @@ class State(logic.State):
         return s
 
     def is_known(self, r, heeds_mark=True):
-        """Says that fate.Recall gives an outcome, a bar's refusal, or EXPIRED."""
+        """Says that fate.Recall gives an outcome, a threshold's refusal, or EXPIRED."""
         may_be_lost = And(self.since != 0, self.since < self.first_term[r])
         expired = [self.date < self.floor[r], self.date < self.fence[r], may_be_lost, And(heeds_mark, self.is_below_mark(r))]
-        return Or(self.outcome[r] != ABSENT, self.is_barred(r), *expired)
+        return Or(self.outcome[r] != ABSENT, self.is_below_threshold(r), *expired)
 
     def is_below_mark(self, r):
         return And(self.is_brief, self.date < self.mark[r])
 
-    def is_barred(self, r):
-        return self.worth[r] < self.bar[r]
+    def is_below_threshold(self, r):
+        return self.priority[r] < self.threshold[r]
 
     def is_ahead(self, r):
         """Says that the ID is dated too far ahead to be used yet."""

@@ -59,10 +59,10 @@ class Group(runs.Run):
 
     def rejoin_at_first_barrier(self, c, *holders):
         """Has holders rejoin by the barrier that c chose when it won, and returns the index that they hold."""
-        seekers = [r for r in holders if not self.is_trusted(r)]
+        rejoiners = [r for r in holders if not self.is_trusted(r)]
         index = self.replicate(c, *holders)
         self.pass_cold_barrier(c, self.s.won_at[c])
-        for r in seekers:
+        for r in rejoiners:
             self.admit(r, c)
             self.become_trusted(r)
         return index
@@ -94,14 +94,14 @@ class Group(runs.Run):
 
     def rejoin_cold(self, c, holders, witnesses=()):
         """Has the holders that are in doubt rejoin by the cold path, and returns the index of their barrier."""
-        seekers = [r for r in holders if not self.is_trusted(r)]
-        for r in [*seekers, *witnesses]:
+        rejoiners = [r for r in holders if not self.is_trusted(r)]
+        for r in [*rejoiners, *witnesses]:
             self.knock(r, c)
         barrier = self.replicate(c, *holders)
         for r in witnesses:
             self.witness(c, r)
         self.pass_cold_barrier(c, barrier)
-        for r in seekers:
+        for r in rejoiners:
             self.admit(r, c)
             self.become_trusted(r)
         return barrier

@@ -71,7 +71,7 @@ def majority_answers_only_the_current_leader(s, a, i):
 @lemma
 def backed_entry_is_not_overwritten(s, a, i):
     """A leader may commit an entry, or pass a barrier, long after its successors were elected."""
-    holds = lambda r: Or(s.match[a, r] >= i, And(s.seeker_held[a, r] >= i, s.seeker_barrier[a, r] <= i))
+    holds = lambda r: Or(s.match[a, r] >= i, And(s.rejoiner_held[a, r] >= i, s.rejoiner_barrier[a, r] <= i))
     backed = And(s.majority(s.config[a], holds), s.majority(s.config[a], lambda r: s.backs_intact(a, r, i)))
     return Implies(And(s.is_leader(a), i > 0, backed), s.overwriter[s.candidate_term[a], i] == NONE)
 

@@ -73,15 +73,15 @@ class State(logic.State):
     safe_config = Variable(0, keys=1)  # ghost: config, when safe_barrier last rose
     lost_node_at_barrier = Variable(0, keys=1)  # ghost: lost_node, when latest_barrier was chosen
 
-    # By leader and replica: peer.match, readindex.Poll and rejoin.Seeker.
+    # By leader and replica: peer.match, readindex.Poll and rejoin.Rejoiner.
     match = Variable(0, keys=2)
     answered_round = Variable(0, keys=2)
-    seeker_start = Variable(0, keys=2)
-    seeker_barrier = Variable(0, keys=2)
-    seeker_held = Variable(0, keys=2)
-    seeker_witnessed = Variable(0, keys=2)
-    seeker_vouched = Variable(False, keys=2)
-    seeker_admitted = Variable(False, keys=2)
+    rejoiner_start = Variable(0, keys=2)
+    rejoiner_barrier = Variable(0, keys=2)
+    rejoiner_held = Variable(0, keys=2)
+    rejoiner_witnessed = Variable(0, keys=2)
+    rejoiner_vouched = Variable(False, keys=2)
+    rejoiner_admitted = Variable(False, keys=2)
     backed_intact = Variable(0, keys=2)  # ghost: the most that it has held or witnessed while not lost
 
     # The members. Configuration k is what the first k committed changes lead to. These tables are
@@ -136,7 +136,7 @@ class State(logic.State):
         return at_least(len(self.replicas) + by, ayes + not_noes)
 
     def may_seek(self, leader, r):
-        """Says that the leader would take r's present start for a seeker."""
+        """Says that the leader would take r's present start for a rejoiner."""
         return Not(self.destroyed[r])
 
     def is_leader(self, c):
@@ -162,4 +162,4 @@ class State(logic.State):
         return Or(self.match[leader, r] >= index, self.backed_intact[leader, r] >= index)
 
     def is_current_seeker(self, leader, r):
-        return self.seeker_start[leader, r] == self.start[r]
+        return self.rejoiner_start[leader, r] == self.start[r]

@@ -69,7 +69,7 @@ def win_cold(s, c):
 def _inform_witnesses(s, c):
     """Replica.reaffirm witnesses only if the list that came with the recount is durable."""
     for r in s.replicas:
-        s.informed[r] = Or(s.informed[r], s.was_informed_by(c, s.seeker_witnessed[c, r]))
+        s.informed[r] = Or(s.informed[r], s.was_informed_by(c, s.rejoiner_witnessed[c, r]))
 
 
 @action

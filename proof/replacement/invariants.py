@@ -29,7 +29,7 @@ def replacement(s):
 
 
 def old_answers(s, a):
-    return [table[a, OLD] for table in (s.match, s.seeker_held, s.seeker_witnessed, s.backed_intact, s.answered_round)]
+    return [table[a, OLD] for table in (s.match, s.rejoiner_held, s.rejoiner_witnessed, s.backed_intact, s.answered_round)]
 
 
 @invariant
@@ -39,12 +39,12 @@ def members_are_fixed(s, a):
 
 @invariant
 def news_is_well_formed(s, a):
-    since, knock = s.informed_at[a], s.seeker_barrier[a, NEW]
+    since, knock = s.informed_at[a], s.rejoiner_barrier[a, NEW]
     parent_knew = s.was_informed_by(s.parent[a], s.candidate_last[a].index)
     return And(
         0 <= since, since < s.now, Implies(since > 0, And(s.exists[a], a != FOUNDER)),
         Implies(And(s.exists[a], a != FOUNDER, parent_knew), s.began_informed(a)),
-        Implies(s.seeker_start[a, NEW] > 0, s.was_informed_by(a, knock)),
+        Implies(s.rejoiner_start[a, NEW] > 0, s.was_informed_by(a, knock)),
     )
 
 

@@ -63,17 +63,17 @@ def pass_cold_barrier(s, c, index):
     The last two rules that are marked are no lines of code: they name shortcuts that were proposed, and are unsafe.
     """
     matches = lambda r: s.match[c, r] >= index
-    backs = lambda r: Or(matches(r), s.seeker_held[c, r] >= index, s.seeker_witnessed[c, r] >= index)
-    believed = lambda r: Or(matches(r), And(backs(r), s.seeker_vouched[c, r]))
-    recent = lambda r: And(Not(matches(r)), Not(s.overdue[s.seeker_start[c, r]]))
-    blank = lambda r: And(Not(matches(r)), s.blank[s.seeker_start[c, r]])
+    backs = lambda r: Or(matches(r), s.rejoiner_held[c, r] >= index, s.rejoiner_witnessed[c, r] >= index)
+    believed = lambda r: Or(matches(r), And(backs(r), s.rejoiner_vouched[c, r]))
+    recent = lambda r: And(Not(matches(r)), Not(s.overdue[s.rejoiner_start[c, r]]))
+    blank = lambda r: And(Not(matches(r)), s.blank[s.rejoiner_start[c, r]])
     enough = Or(_needs_no_grace(s, backs, believed), _four_with_one_recent(s, backs, recent, blank))
     if not s.has_rule("a leader's wait speaks for one recent start"):
         enough = True
     if not s.has_rule("a unanimous election does not end the wait for backers"):
         enough = Or(enough, And([s.voted[c, r] for r in s.replicas]))
     if not s.has_rule("new starts do not inherit the backing of an election"):
-        enough = Or(enough, And([Or(backs(r), s.seeker_witnessed[c, r] == s.won_at[c]) for r in s.replicas]))
+        enough = Or(enough, And([Or(backs(r), s.rejoiner_witnessed[c, r] == s.won_at[c]) for r in s.replicas]))
     s.require(enough)
     base.pass_cold_barrier(s, c, index)
 

@@ -28,7 +28,7 @@ def lost_replica_is_in_doubt(s, r):
 @invariant
 def backer_is_intact_unless_lost_at_barrier(s, a, r):
     was_lost, latest = s.lost_at_barrier[a, r], s.latest_barrier[a]
-    backs = And(latest > 0, Or(s.seeker_held[a, r] >= latest, s.seeker_witnessed[a, r] >= latest))
+    backs = And(latest > 0, Or(s.rejoiner_held[a, r] >= latest, s.rejoiner_witnessed[a, r] >= latest))
     return And(
         Implies(And(s.is_current_seeker(a, r), s.lost[r]), was_lost),
         Implies(backs, Or(was_lost, s.backed_intact[a, r] >= latest)),
@@ -43,8 +43,8 @@ def two_lost_disks_are_recent(s, r):
 @invariant
 def two_lost_backers_are_recent(s, a, r):
     latest = s.latest_barrier[a]
-    backs = And(latest > 0, Or(s.seeker_held[a, r] >= latest, s.seeker_witnessed[a, r] >= latest))
-    counts, start = Or(backs, s.is_current_seeker(a, r)), s.seeker_start[a, r]
+    backs = And(latest > 0, Or(s.rejoiner_held[a, r] >= latest, s.rejoiner_witnessed[a, r] >= latest))
+    counts, start = Or(backs, s.is_current_seeker(a, r)), s.rejoiner_start[a, r]
     one_of_two = And(s.two(lambda x: s.hidden_at_barrier[a, x]), s.hidden_at_barrier[a, r])
     return And(
         Implies(And(one_of_two, counts), Not(s.overdue[start])),

@@ -40,23 +40,23 @@ func TestAUnixDeadlineIsNotMovedByALaterStepOfTheClock(t *testing.T) {
 	g.expect(t, "GET a -> nil")
 }
 
-// expectWorth checks the worth of each line, as of the present version.
-func (g *group) expectWorth(t *testing.T, want kv.Worth, lines ...string) {
+// expectPriority checks the priority of each line, as of the present version.
+func (g *group) expectPriority(t *testing.T, want kv.Priority, lines ...string) {
 	t.Helper()
 	for _, line := range lines {
 		q, _ := parse(line)
 		for _, w := range []command.Write{q.Write, command.NewMulti(nil, nil, command.Queue(nil).With(q))} {
-			if got := new(eval.Evaluator).Worth(g.KV, w, g.KV.Version()); got != want {
+			if got := new(eval.Evaluator).Priority(g.KV, w, g.KV.Version()); got != want {
 				t.Errorf("%s, as a write of kind %d: got the worth %d, want %d", line, w.Kind(), got, want)
 			}
 		}
 	}
 }
 
-func TestReleasesAndConfirmsInOtherWordsHaveTheirWorth(t *testing.T) {
+func TestReleasesAndConfirmsInOtherWordsHaveTheirPriority(t *testing.T) {
 	g := newGroup()
 	g.do("SET a ann")
-	g.expectWorth(t, kv.Releases, "GETDEL a", "UNLINK a", "DELEX a IFEQ ann", "DELEX a IFNE bob")
-	g.expectWorth(t, kv.Confirms, "SET a ok IFEQ ann GET")
-	g.expectWorth(t, kv.Ordinary, "GETDEL b", "DELEX a IFNE ann", "SET a ok GET", "GETSET a ok", "RENAME a b")
+	g.expectPriority(t, kv.Releases, "GETDEL a", "UNLINK a", "DELEX a IFEQ ann", "DELEX a IFNE bob")
+	g.expectPriority(t, kv.Confirms, "SET a ok IFEQ ann GET")
+	g.expectPriority(t, kv.Ordinary, "GETDEL b", "DELEX a IFNE ann", "SET a ok GET", "GETSET a ok", "RENAME a b")
 }

@@ -102,20 +102,20 @@ type function func(t *Tx, args [][]byte) value.Value
 
 // functions has them by their commands' numbers.
 var functions [256]struct {
-	name  []byte
-	run   function
-	worth judge // nil if it is always Ordinary
+	name     []byte
+	run      function
+	priority judge // nil if it is always Ordinary
 }
 
 // define gives the command of that name its function.
-func define(name string, f function) { defineWithWorth(name, f, nil) }
+func define(name string, f function) { defineWithPriority(name, f, nil) }
 
-// defineWithWorth is define for a write that may release or confirm something, and so go on when room is short.
-func defineWithWorth(name string, f function, worth judge) {
+// defineWithPriority is define for a write that may release or confirm something, and so go on when room is short.
+func defineWithPriority(name string, f function, priority judge) {
 	for _, c := range syntax.Commands {
 		if c.Name == name && c.Number != 0 {
 			row := &functions[c.Number]
-			row.name, row.run, row.worth = []byte(name), f, worth
+			row.name, row.run, row.priority = []byte(name), f, priority
 			return
 		}
 	}

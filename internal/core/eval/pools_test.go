@@ -86,8 +86,8 @@ func TestATxnChangesAllOrNothing(t *testing.T) {
 func TestHoldsEndWhenThereIsNoRoom(t *testing.T) {
 	g := newGroup()
 	g.expect(t, "RESERVE p ann 1 PX 9 LIMIT 9 -> :1", "RESERVE p bob 1 PX 9 -> :1", "RESERVE p cy 1 PX 9 -> :1", "SET seat ann -> +OK")
-	g.expectWorth(t, kv.Releases, "CLAIM p ann", "UNRESERVE p ann", "DEL p", "TXN IF seat EQ ann THEN SET seat ok CLAIM p ann")
-	g.expectWorth(t, kv.Ordinary, "CLAIM p di", "UNRESERVE p di", "RESERVE p ann 1 PX 9", "TXN THEN DEL seat CLAIM p di")
+	g.expectPriority(t, kv.Releases, "CLAIM p ann", "UNRESERVE p ann", "DEL p", "TXN IF seat EQ ann THEN SET seat ok CLAIM p ann")
+	g.expectPriority(t, kv.Ordinary, "CLAIM p di", "UNRESERVE p di", "RESERVE p ann 1 PX 9", "TXN THEN DEL seat CLAIM p di")
 	g.begin(kv.Stamp{Full: true})
 	g.expect(t, "RESERVE p di 1 PX 9 -> -OOM…", "POOLLIMIT q 1 -> -OOM…",
 		"RESERVE p ann 2 PX 99 -> :1", "CLAIM p ann -> :2", "UNRESERVE p bob -> :1", "REFUND p 1 -> :1", "POOLLIMIT p 99 -> +OK", "DEL p -> :1")

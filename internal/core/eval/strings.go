@@ -9,8 +9,8 @@ import (
 )
 
 func init() {
-	defineWithWorth("set", set, worthOfSet)
-	defineWithWorth("getdel", getDel, worthOfGetDel)
+	defineWithPriority("set", set, priorityOfSet)
+	defineWithPriority("getdel", getDel, priorityOfGetDel)
 	define("msetex", msetEx)
 	define("getset", getSet)
 	define("getex", getEx)
@@ -39,7 +39,7 @@ func getDel(t *Tx, args [][]byte) value.Value {
 	return old
 }
 
-func worthOfGetDel(t *Tx, args [][]byte, version uint64) kv.Worth {
+func priorityOfGetDel(t *Tx, args [][]byte, version uint64) kv.Priority {
 	if k := t.Get(args[1]); k.Type == effect.String && t.stayed(args[1], k, version) {
 		return kv.Releases
 	}
@@ -52,9 +52,9 @@ func set(t *Tx, args [][]byte) value.Value {
 	return t.setAll(s, value.Of(value.OK), value.Of(value.Nil))
 }
 
-func worthOfSet(t *Tx, args [][]byte, version uint64) kv.Worth {
+func priorityOfSet(t *Tx, args [][]byte, version uint64) kv.Priority {
 	s, _ := syntax.ParseSet(args)
-	return t.worthOfTxn(s.Txn(nil, command.ReplyOK), version, false)
+	return t.priorityOfTxn(s.Txn(nil, command.ReplyOK), version, false)
 }
 
 // MSETEX, with EXAT or PXAT

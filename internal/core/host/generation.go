@@ -130,10 +130,10 @@ func (h *Host) Retiring(dst []cluster.GroupID) []cluster.GroupID {
 	return dst
 }
 
-// Remains returns all that g's retiring replica holds, or nil if there is no such replica.
-func (h *Host) Remains(g cluster.GroupID) *replica.Remains {
+// CopyHalted returns all that g's retiring replica holds, or nil if there is no such replica.
+func (h *Host) CopyHalted(g cluster.GroupID) *replica.HaltedCopy {
 	if r := h.byID[g].halted.retiring; r != nil {
-		return r.Remains()
+		return r.CopyHalted()
 	}
 	return nil
 }

@@ -18,8 +18,8 @@ func (s *State) forget() {
 	floor, mark := dateOf(s.floor), briefDates+dateOf(s.Mark())
 	s.outcomes.forget(0, floor)
 	s.outcomes.forget(briefDates, mark)
-	s.bars.forget(0, floor)
-	s.bars.forget(briefDates, mark)
+	s.thresholds.forget(0, floor)
+	s.thresholds.forget(briefDates, mark)
 	s.responses.forget(s.floor)
 	s.briefResponses.forget(s.Mark())
 }

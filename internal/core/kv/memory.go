@@ -17,7 +17,7 @@ type heap struct{}
 func (heap) Alloc(n int) []byte { return make([]byte, n) }
 func (heap) Free([]byte)        {}
 
-// A meter is a Memory that counts the bytes on loan.
+// A meter is a Memory that counts the bytes in use.
 type meter struct {
 	from     Memory
 	reserved int64

@@ -73,7 +73,7 @@ func (o *Overlay) Begin(index uint64, at Stamp) {
 	o.advance(at)
 	o.index, o.young.last = index, index
 	o.rules = Rules{o.time, o.stopwatch, at.Level, at.Short, at.Full, at.MarksSums, true}
-	if at.Level == 0 || at.Short.Has(room.Outcomes|room.Reserve|room.Brief) { // which raises bars
+	if at.Level == 0 || at.Short.Has(room.Outcomes|room.Reserve|room.Brief) { // which raises thresholds
 		o.GiveUp()
 	}
 }
@@ -117,7 +117,7 @@ func (o *Overlay) Admit(id outcome.ID) bool {
 	if _, known := o.old.ids[id]; known {
 		return false
 	}
-	if o.state.MayBar(id) {
+	if o.state.MayRefuse(id) {
 		o.GiveUp()
 	}
 	before := len(o.young.ids)

@@ -29,7 +29,7 @@ func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcom
 	if o, ok := s.Lookup(id, h); ok {
 		return o, false
 	}
-	if why := s.Refuse(id, voidReason(w), func(version uint64) kv.Worth { return m.eval.Worth(s, w, version) }); why != 0 {
+	if why := s.Refuse(id, voidReason(w), func(version uint64) kv.Priority { return m.eval.Priority(s, w, version) }); why != 0 {
 		return outcome.Refusal(why), false
 	}
 	if s.Sealed() && !passesSeal(w) {
@@ -113,9 +113,9 @@ func (m *Machine) Reject(id outcome.ID, w command.Write, why outcome.Reason) out
 	return o
 }
 
-// Barred returns the refusal of w, whose id has no outcome, if a lack of room has settled that already.
-func Barred(s *kv.State, id outcome.ID, w command.Write) (outcome.Outcome, bool) {
-	return s.Barred(id, voidReason(w), func(version uint64) kv.Worth { return new(eval.Evaluator).Worth(s, w, version) })
+// AlreadyRefused returns the refusal of w, whose id has no outcome, if a lack of room has settled that already.
+func AlreadyRefused(s *kv.State, id outcome.ID, w command.Write) (outcome.Outcome, bool) {
+	return s.AlreadyRefused(id, voidReason(w), func(version uint64) kv.Priority { return new(eval.Evaluator).Priority(s, w, version) })
 }
 
 func voidReason(w command.Write) outcome.Reason {

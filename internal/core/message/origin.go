@@ -217,8 +217,8 @@ type Answers struct {
 	AppliedTime int64      // the time of an entry that the sender has applied, or 0
 	Grant       flow.Grant // from the leader of Term, or zero
 
-	// MayBar says that an attempt which seems open may have been refused without an outcome. Only its write can tell.
-	MayBar bool
+	// MayRefuse says that an attempt which seems open may have been refused without an outcome. Only its write can tell.
+	MayRefuse bool
 
 	Urgent bool // as the Question was
 }
@@ -242,7 +242,7 @@ func (as *Answers) fields(c *codec) {
 	number(c, &as.AppliedTime)
 	number(c, &as.Grant.Allowance)
 	number(c, &as.Grant.Span)
-	flag(c, &as.MayBar)
+	flag(c, &as.MayRefuse)
 	list(c, &as.List, func(a *Answer, c *codec) {
 		o := &a.Outcome
 		number(c, &a.Serial)

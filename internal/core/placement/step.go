@@ -33,11 +33,11 @@ func NextStep(m *cluster.Map, v View, g cluster.GroupID) (Step, bool) {
 	step.Group = g
 	removesLeader := step.Op == command.Remove && step.Node == seen.Leader
 	if removesLeader || step.Replaces == seen.Leader {
-		if heir := v.heir(m, g); heir != 0 {
-			return Step{Group: g, Node: heir}, true
+		if successor := v.successor(m, g); successor != 0 {
+			return Step{Group: g, Node: successor}, true
 		}
 	}
-	if step.Op == 0 || removesLeader { // but a leader without an heir can be swapped out, at the cost of an election
+	if step.Op == 0 || removesLeader { // but a leader without a successor can be swapped out, at the cost of an election
 		return Step{}, false
 	}
 	return step, true
@@ -140,11 +140,11 @@ func (mv mover) sameZone(a, b cluster.NodeID) bool {
 	return a == b || x.Zone != "" && x.Zone == y.Zone
 }
 
-// heir returns a node that should lead g, or zero. Different groups prefer different ones.
-func (v View) heir(m *cluster.Map, g cluster.GroupID) cluster.NodeID {
-	heirs := v.candidates(m, g).favoured()
-	if len(heirs) == 0 {
+// successor returns a node that should lead g, or zero. Different groups prefer different ones.
+func (v View) successor(m *cluster.Map, g cluster.GroupID) cluster.NodeID {
+	successors := v.candidates(m, g).favoured()
+	if len(successors) == 0 {
 		return 0
 	}
-	return heirs[int(g)%len(heirs)]
+	return successors[int(g)%len(successors)]
 }

@@ -12,19 +12,19 @@ import (
 // A Gate is where one leader, in one term, admits replicas in doubt. The leader
 // may be one of them.
 //
-// Invariant: a new seeker's barrier is above every one that Barrier has returned,
-// so whoever has heard of it has answered since the seeker started.
+// Invariant: a new rejoiner's barrier is above every one that Barrier has returned,
+// so whoever has heard of it has answered since the rejoiner started.
 type Gate struct {
-	w       *world.World
-	seekers []*Seeker
-	latest  uint64 // of all barriers so far
-	fence   uint64 // of those for starts without a [Proof]
+	w         *world.World
+	rejoiners []*Rejoiner
+	latest    uint64 // of all barriers so far
+	fence     uint64 // of those for starts without a [Proof]
 
 	electors []cluster.ReplicaID // those that voted for this leader, and are not known to have started again
 }
 
-// A Seeker is one start of one replica.
-type Seeker struct {
+// A Rejoiner is one start of one replica.
+type Rejoiner struct {
 	Replica   cluster.ReplicaID
 	Doubt     message.Doubt
 	Barrier   uint64 // an index that the leader's log had not reached when it heard of this start
@@ -32,8 +32,8 @@ type Seeker struct {
 	Witnessed uint64 // it has heard of this barrier, and stays in doubt until it holds it
 	Admitted  bool
 
-	heard time.Duration // when the leader first heard of this start
-	ripe  time.Duration // since when only the grace period has stood in the way, or Never
+	heard      time.Duration // when the leader first heard of this start
+	graceBegan time.Duration // since when only the grace period has stood in the way, or Never
 }
 
 // NewGate returns the gate of the leader that b has elected. It has heard of the
@@ -59,9 +59,9 @@ func NewGate(w *world.World, b *Ballot, barrier uint64) *Gate {
 	return g
 }
 
-// Knock returns the seeker that sent a message marked with doubt, given the
+// Hear returns the rejoiner that sent a message marked with doubt, given the
 // index of the leader's next entry. It returns nil for a trusted sender.
-func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Seeker {
+func (g *Gate) Hear(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Rejoiner {
 	if s := g.find(id); s != nil && s.Doubt.Nonce == doubt.Nonce {
 		s.Doubt.Vouched = s.Doubt.Vouched || doubt.Vouched
 		s.Doubt.Blank = s.Doubt.Blank || doubt.Blank
@@ -79,21 +79,21 @@ func (g *Gate) Knock(id cluster.ReplicaID, doubt message.Doubt, next uint64) *Se
 	return g.add(id, doubt)
 }
 
-// raiseFence makes the latest barrier a fence. That ends the proofs of the seekers that wait, so it becomes their barrier too.
+// raiseFence makes the latest barrier a fence. That ends the proofs of the rejoiners that wait, so it becomes their barrier too.
 func (g *Gate) raiseFence() {
 	g.fence = g.latest
-	for _, s := range g.seekers {
+	for _, s := range g.rejoiners {
 		if s.waitsWithProof() {
 			s.Doubt.Proved, s.Barrier = false, g.fence
 		}
 	}
 }
 
-func (s *Seeker) waitsWithProof() bool { return s.Doubt.Proved && !s.Admitted }
+func (s *Rejoiner) waitsWithProof() bool { return s.Doubt.Proved && !s.Admitted }
 
-// Disprove ends the proofs of the seekers that wait, since the leader has heard of a later fence.
+// Disprove ends the proofs of the rejoiners that wait, since the leader has heard of a later fence.
 func (g *Gate) Disprove(next uint64) {
-	if slices.ContainsFunc(g.seekers, (*Seeker).waitsWithProof) {
+	if slices.ContainsFunc(g.rejoiners, (*Rejoiner).waitsWithProof) {
 		g.w.Mark("rejoin.disproved")
 		g.latest = max(g.latest+1, next)
 		g.raiseFence()
@@ -105,36 +105,36 @@ func (g *Gate) Fence() uint64 { return g.fence }
 
 // Proving reports whether a start with a proof has been waiting, for less than limit.
 func (g *Gate) Proving(limit time.Duration) bool {
-	return slices.ContainsFunc(g.seekers, func(s *Seeker) bool { return s.waitsWithProof() && g.w.Since(s.heard) < limit })
+	return slices.ContainsFunc(g.rejoiners, func(s *Rejoiner) bool { return s.waitsWithProof() && g.w.Since(s.heard) < limit })
 }
 
-// HasFenceIn reports whether a seeker waits for a fence that is above known, and no further than held.
+// HasFenceIn reports whether a rejoiner waits for a fence that is above known, and no further than held.
 func (g *Gate) HasFenceIn(known, held message.EntryID) bool {
-	return slices.ContainsFunc(g.seekers, func(s *Seeker) bool {
+	return slices.ContainsFunc(g.rejoiners, func(s *Rejoiner) bool {
 		barrier := message.EntryID{Term: held.Term, Index: s.Barrier}
 		return !s.Admitted && s.Doubt.Unproved() && barrier.After(known) && !barrier.After(held)
 	})
 }
 
-// IsNew reports whether Knock would take the sender for a new start, and so move the latest barrier.
+// IsNew reports whether Hear would take the sender for a new start, and so move the latest barrier.
 func (g *Gate) IsNew(id cluster.ReplicaID, doubt message.Doubt) bool {
 	s := g.find(id)
 	return !doubt.Trusted() && (s == nil || s.Doubt.Nonce != doubt.Nonce)
 }
 
-func (g *Gate) add(id cluster.ReplicaID, doubt message.Doubt) *Seeker {
-	s := &Seeker{Replica: id, Doubt: doubt, Barrier: g.latest, heard: g.w.Now.Running, ripe: world.Never}
-	g.seekers = append(g.seekers, s)
+func (g *Gate) add(id cluster.ReplicaID, doubt message.Doubt) *Rejoiner {
+	s := &Rejoiner{Replica: id, Doubt: doubt, Barrier: g.latest, heard: g.w.Now.Running, graceBegan: world.Never}
+	g.rejoiners = append(g.rejoiners, s)
 	return s
 }
 
-// Forget drops id's seeker, if it has one.
+// Forget drops id's rejoiner, if it has one.
 func (g *Gate) Forget(id cluster.ReplicaID) {
-	g.seekers = slices.DeleteFunc(g.seekers, func(s *Seeker) bool { return s.Replica == id })
+	g.rejoiners = slices.DeleteFunc(g.rejoiners, func(s *Rejoiner) bool { return s.Replica == id })
 }
 
-func (g *Gate) find(id cluster.ReplicaID) *Seeker {
-	for _, s := range g.seekers {
+func (g *Gate) find(id cluster.ReplicaID) *Rejoiner {
+	for _, s := range g.rejoiners {
 		if s.Replica == id {
 			return s
 		}
@@ -150,7 +150,7 @@ func (g *Gate) Doubt(id cluster.ReplicaID) message.Doubt {
 	return message.Doubt{}
 }
 
-// Barrier returns the index that the leader's log must reach for every seeker's sake.
+// Barrier returns the index that the leader's log must reach for every rejoiner's sake.
 func (g *Gate) Barrier() uint64 { return g.latest }
 
 // Progress is what a leader knows of its group's logs.
@@ -161,9 +161,9 @@ type Progress struct {
 	Wait    Wait                           // of the election that began the term
 }
 
-// Admit admits the seekers whose barriers have become safe, and returns them.
-func (g *Gate) Admit(p Progress) (admitted []*Seeker) {
-	for _, s := range g.seekers {
+// Admit admits the rejoiners whose barriers have become safe, and returns them.
+func (g *Gate) Admit(p Progress) (admitted []*Rejoiner) {
+	for _, s := range g.rejoiners {
 		if !s.Admitted && s.Held >= s.Barrier && g.safe(s, p) {
 			admitted = append(admitted, s)
 		}
@@ -174,23 +174,23 @@ func (g *Gate) Admit(p Progress) (admitted []*Seeker) {
 	return admitted
 }
 
-func (g *Gate) safe(s *Seeker, p Progress) bool {
+func (g *Gate) safe(s *Rejoiner, p Progress) bool {
 	if p.Commit >= s.Barrier {
 		g.w.Mark("rejoin.warm")
 		return true
 	}
 	backers, held := g.backers(s.Barrier, p)
 	if !held || !backers.Enough(true) {
-		s.ripe = world.Never
+		s.graceBegan = world.Never
 		return false
 	}
-	if s.ripe == world.Never {
-		s.ripe = g.w.Now.Running
+	if s.graceBegan == world.Never {
+		s.graceBegan = g.w.Now.Running
 	}
 	// A paused leader could gather backers from before one lost disk and after the next. Those of
 	// the latest barrier had all started when it was chosen, so they were in this term at one instant.
 	backers, held = g.backers(g.latest, p)
-	waited := p.Wait.Over && g.backedByElectors(p) || g.w.Since(s.ripe) >= g.w.Grace && g.backedByOldStarts(p)
+	waited := p.Wait.Over && g.backedByElectors(p) || g.w.Since(s.graceBegan) >= g.w.Grace && g.backedByOldStarts(p)
 	if !held || !backers.Enough(waited) {
 		return false
 	}

@@ -11,22 +11,22 @@ import (
 func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
 	const barrier = 10
 	var (
-		holder  = Seeker{Held: barrier}
-		witness = Seeker{Witnessed: barrier}
-		stale   = Seeker{Witnessed: barrier - 1}
-		invited = Seeker{Witnessed: barrier, Admitted: true} // for an earlier barrier, and yet to hear of it
+		holder  = Rejoiner{Held: barrier}
+		witness = Rejoiner{Witnessed: barrier}
+		stale   = Rejoiner{Witnessed: barrier - 1}
+		invited = Rejoiner{Witnessed: barrier, Admitted: true} // for an earlier barrier, and yet to hear of it
 	)
 	for _, c := range []struct {
 		story       string
-		voters      [5]Seeker
+		voters      [5]Rejoiner
 		now, waited bool
 	}{
-		{"all hold it", [5]Seeker{holder, holder, holder, holder, holder}, true, true},
-		{"a majority holds it, and the rest witness it", [5]Seeker{holder, holder, holder, witness, witness}, true, true},
-		{"one answered before it was chosen", [5]Seeker{holder, holder, holder, witness, stale}, false, true},
-		{"two did", [5]Seeker{holder, holder, holder, stale, stale}, false, false},
-		{"a minority holds it", [5]Seeker{holder, holder, witness, witness, witness}, false, false},
-		{"an admitted witness is no holder", [5]Seeker{holder, holder, invited, invited, invited}, false, false},
+		{"all hold it", [5]Rejoiner{holder, holder, holder, holder, holder}, true, true},
+		{"a majority holds it, and the rest witness it", [5]Rejoiner{holder, holder, holder, witness, witness}, true, true},
+		{"one answered before it was chosen", [5]Rejoiner{holder, holder, holder, witness, stale}, false, true},
+		{"two did", [5]Rejoiner{holder, holder, holder, stale, stale}, false, false},
+		{"a minority holds it", [5]Rejoiner{holder, holder, witness, witness, witness}, false, false},
+		{"an admitted witness is no holder", [5]Rejoiner{holder, holder, invited, invited, invited}, false, false},
 	} {
 		for waited, want := range map[bool]bool{false: c.now, true: c.waited} {
 			members := cluster.Founders([]cluster.NodeID{1, 2, 3, 4, 5})
@@ -35,7 +35,7 @@ func TestWhatMakesABarrierSafeAfterAPowerCut(t *testing.T) {
 				ballot.Cast(1, m.Replica, message.Doubt{Nonce: 1}, true)
 			}
 			gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &ballot, barrier)
-			for i, s := range gate.seekers {
+			for i, s := range gate.rejoiners {
 				v := c.voters[i]
 				s.Held, s.Witnessed, s.Admitted = v.Held, v.Witnessed, v.Admitted
 			}
@@ -56,7 +56,7 @@ func TestANewStartGetsABarrierThatNobodyHasHeardOf(t *testing.T) {
 	gate := NewGate(new(world.World), new(Ballot), 0)
 	for nonce := uint64(1); nonce <= 3; nonce++ {
 		named := gate.Barrier()
-		if s := gate.Knock(1, message.Doubt{Nonce: nonce}, 10); s.Barrier <= named || s.Barrier < 10 {
+		if s := gate.Hear(1, message.Doubt{Nonce: nonce}, 10); s.Barrier <= named || s.Barrier < 10 {
 			t.Errorf("start %d gets barrier %d, after %d was named", nonce, s.Barrier, named)
 		}
 	}
@@ -73,7 +73,7 @@ func TestOnlyAWitnessOfTheLastRecountBacksTheFirstBarrier(t *testing.T) {
 	for _, q := range b.Recount(7, fiveVoters(), Wait{Over: true})[1:] {
 		b.Reaffirm(&message.Reaffirm{Recount: q, Witness: q.To != 2})
 	}
-	for _, s := range NewGate(new(world.World), &b, barrier).seekers {
+	for _, s := range NewGate(new(world.World), &b, barrier).rejoiners {
 		if got, want := s.Witnessed == barrier, s.Replica > 2; got != want {
 			t.Errorf("replica %d is a witness: %v", s.Replica, got)
 		}
@@ -99,7 +99,7 @@ func TestAWaitSpeaksForOneRecentStart(t *testing.T) {
 		}
 
 		gate := NewGate(&world.World{Settings: world.Settings{Grace: 1}}, &b, barrier)
-		for _, s := range gate.seekers {
+		for _, s := range gate.rejoiners {
 			if s.Replica != silent {
 				s.Held = barrier
 			}

@@ -15,15 +15,15 @@ import (
 
 // A raftNode is the library's node. [Replica.drain] takes its output.
 type raftNode struct {
-	id      cluster.ReplicaID
-	node    *raft.RawNode // change it through use()
-	stirred bool          // node may have output
+	id         cluster.ReplicaID
+	node       *raft.RawNode // change it through use()
+	mayBeReady bool          // node may have output
 }
 
 // use returns the library's node, and notes that it may have something to say
 // afterwards. Asking it costs too much to do for every group on every turn.
 func (n *raftNode) use() *raft.RawNode {
-	n.stirred = true
+	n.mayBeReady = true
 	return n.node
 }
 
@@ -74,7 +74,7 @@ func newRaftNode(v view) raftNode {
 	if err != nil {
 		panic(err)
 	}
-	return raftNode{id: v.id, node: node, stirred: true}
+	return raftNode{id: v.id, node: node, mayBeReady: true}
 }
 
 // storage completes a log to a raft.Storage.

@@ -154,17 +154,17 @@ func (r *run) drive(ctx context.Context, deck []fault, result *Result) error {
 	defer l.close()
 	r.began = time.Now()
 	result.Faults = map[string]int{}
-	torment := func() error {
-		struck, err := r.torment(ctx, deck, l)
-		for name, n := range struck {
+	injectFaults := func() error {
+		injected, err := r.injectFaults(ctx, deck, l)
+		for name, n := range injected {
 			result.Faults[name] += n
 		}
 		return err
 	}
 	if r.UpgradeFrom == "" {
-		err = torment()
+		err = injectFaults()
 	} else {
-		err = r.upgrade(ctx, torment)
+		err = r.upgrade(ctx, injectFaults)
 	}
 	result.Seconds, result.Answered = time.Since(r.began).Seconds(), l.answered()
 	if err == nil {

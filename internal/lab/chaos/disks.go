@@ -13,7 +13,7 @@ import (
 )
 
 // wipe empties the victim's disk. An old copy of it is then a replaced node's.
-func (s *strike) wipe() error {
+func (s *injection) wipe() error {
 	n := s.nodes[0]
 	if _, err := os.Stat(oldData(n)); err != nil {
 		return n.Wipe()
@@ -23,7 +23,7 @@ func (s *strike) wipe() error {
 
 // startReplaced starts the victim, which is down, from a folder that a wipe has
 // replaced, if there is one. It must stop by itself, as a removed node does.
-func (s *strike) startReplaced() error {
+func (s *injection) startReplaced() error {
 	n := s.nodes[0]
 	if _, err := os.Stat(replacedData(n)); err != nil {
 		return nil
@@ -46,7 +46,7 @@ func (s *strike) startReplaced() error {
 
 // oldDisk brings a node back from a copy of its disk: one left by an earlier
 // strike, or else one that it makes first.
-func (s *strike) oldDisk() error {
+func (s *injection) oldDisk() error {
 	data, old := s.nodes[0].Data, oldData(s.nodes[0])
 	save := func() error { return errors.Join(s.startReplaced(), os.CopyFS(old, os.DirFS(data))) }
 	if _, err := os.Stat(old); err != nil {
@@ -65,20 +65,20 @@ func oldData(n *local.Node) string      { return n.Data + ".old" }
 func replacedData(n *local.Node) string { return n.Data + ".replaced" }
 
 // damage spoils a few of the victim's log segments and snapshots.
-func (s *strike) damage() (err error) {
+func (s *injection) damage() (err error) {
 	for range 1 + s.IntN(3) {
 		pattern := []string{"log/*.wal", "snapshots/*.snap"}[s.IntN(2)]
 		pick, how, where := s.Int(), s.IntN(4), s.Float64()
 		paths, _ := filepath.Glob(filepath.Join(s.nodes[0].Data, pattern))
 		if len(paths) > 0 {
-			err = errors.Join(err, s.spoil(paths[pick%len(paths)], how, where*where))
+			err = errors.Join(err, s.corrupt(paths[pick%len(paths)], how, where*where))
 		}
 	}
 	return err
 }
 
-// spoil damages a file at the given fraction of its length.
-func (s *strike) spoil(path string, how int, where float64) error {
+// corrupt damages a file at the given fraction of its length.
+func (s *injection) corrupt(path string, how int, where float64) error {
 	content, err := os.ReadFile(path)
 	if err != nil || len(content) == 0 {
 		return err

@@ -11,47 +11,47 @@ import (
 )
 
 var faults = []fault{
-	{name: "kill", victims: 1, do: (*strike).kill},
-	{name: "kill-two", victims: 2, do: (*strike).kill},
-	{name: "kill-three", victims: 3, do: (*strike).kill},
-	{name: "kill-all", victims: everyone, do: (*strike).kill},
-	{name: "kill-process", victims: 1, keepMarks: true, do: (*strike).kill},
-	{name: "kill-three-processes", victims: 3, keepMarks: true, do: (*strike).kill},
-	{name: "kill-all-processes", victims: everyone, keepMarks: true, do: (*strike).kill},
-	{name: "restart", victims: 1, do: (*strike).restart},
-	{name: "pause", victims: 1, do: (*strike).pause},
-	{name: "pause-two", victims: 2, do: (*strike).pause},
+	{name: "kill", victims: 1, do: (*injection).kill},
+	{name: "kill-two", victims: 2, do: (*injection).kill},
+	{name: "kill-three", victims: 3, do: (*injection).kill},
+	{name: "kill-all", victims: everyone, do: (*injection).kill},
+	{name: "kill-process", victims: 1, keepMarks: true, do: (*injection).kill},
+	{name: "kill-three-processes", victims: 3, keepMarks: true, do: (*injection).kill},
+	{name: "kill-all-processes", victims: everyone, keepMarks: true, do: (*injection).kill},
+	{name: "restart", victims: 1, do: (*injection).restart},
+	{name: "pause", victims: 1, do: (*injection).pause},
+	{name: "pause-two", victims: 2, do: (*injection).pause},
 
-	{name: "wiped-disk", victims: 1, badDisk: true, do: func(s *strike) error { return s.killAnd(s.wipe) }},
-	{name: "old-disk", victims: 1, badDisk: true, do: (*strike).oldDisk},
-	{name: "old-disk-beside-mark", victims: 1, badDisk: true, keepMarks: true, do: (*strike).oldDisk},
-	{name: "damaged-disk", victims: 1, badDisk: true, do: func(s *strike) error { return s.killAnd(s.damage) }},
-	{name: "kill-all-wipe-one", victims: everyone, badDisk: true, do: func(s *strike) error { return s.killAnd(s.wipe) }},
+	{name: "wiped-disk", victims: 1, badDisk: true, do: func(s *injection) error { return s.killAnd(s.wipe) }},
+	{name: "old-disk", victims: 1, badDisk: true, do: (*injection).oldDisk},
+	{name: "old-disk-beside-mark", victims: 1, badDisk: true, keepMarks: true, do: (*injection).oldDisk},
+	{name: "damaged-disk", victims: 1, badDisk: true, do: func(s *injection) error { return s.killAnd(s.damage) }},
+	{name: "kill-all-wipe-one", victims: everyone, badDisk: true, do: func(s *injection) error { return s.killAnd(s.wipe) }},
 
-	{name: "isolate", do: func(s *strike) error { return s.sever(both(s.nodes[:1], s.nodes[1:])) }},
-	{name: "split", do: func(s *strike) error { return s.sever(both(s.nodes[:2], s.nodes[2:])) }},
-	{name: "mute", do: func(s *strike) error { return s.sever(links(s.nodes[:1], s.nodes[1:])) }},
-	{name: "deafen", do: func(s *strike) error { return s.sever(links(s.nodes[1:], s.nodes[:1])) }},
-	{name: "one-link", do: func(s *strike) error { return s.sever(both(s.nodes[:1], s.nodes[1:2])) }},
-	{name: "bridge", do: func(s *strike) error { return s.sever(both(s.nodes[:2], s.nodes[3:])) }},
-	{name: "scatter", do: (*strike).scatter},
-	{name: "hide", do: (*strike).hide},
-	{name: "delay", do: (*strike).delay},
+	{name: "isolate", do: func(s *injection) error { return s.sever(both(s.nodes[:1], s.nodes[1:])) }},
+	{name: "split", do: func(s *injection) error { return s.sever(both(s.nodes[:2], s.nodes[2:])) }},
+	{name: "mute", do: func(s *injection) error { return s.sever(links(s.nodes[:1], s.nodes[1:])) }},
+	{name: "deafen", do: func(s *injection) error { return s.sever(links(s.nodes[1:], s.nodes[:1])) }},
+	{name: "one-link", do: func(s *injection) error { return s.sever(both(s.nodes[:1], s.nodes[1:2])) }},
+	{name: "bridge", do: func(s *injection) error { return s.sever(both(s.nodes[:2], s.nodes[3:])) }},
+	{name: "scatter", do: (*injection).scatter},
+	{name: "hide", do: (*injection).hide},
+	{name: "delay", do: (*injection).delay},
 
-	{name: "slow-link", do: (*strike).slowLink},
-	{name: "narrow-link", do: (*strike).narrowLink},
-	{name: "lossy-link", do: (*strike).lossyLink},
-	{name: "slow-disk", slowDisk: true, do: (*strike).slowDisk},
-	{name: "throttle", victims: 1, do: (*strike).throttle},
+	{name: "slow-link", do: (*injection).slowLink},
+	{name: "narrow-link", do: (*injection).narrowLink},
+	{name: "lossy-link", do: (*injection).lossyLink},
+	{name: "slow-disk", slowDisk: true, do: (*injection).slowDisk},
+	{name: "throttle", victims: 1, do: (*injection).throttle},
 
-	{name: "move", spare: true, do: (*strike).move},
-	{name: "change", spare: true, byHand: true, do: (*strike).change},
+	{name: "move", spare: true, do: (*injection).move},
+	{name: "change", spare: true, byHand: true, do: (*injection).change},
 }
 
-func (s *strike) kill() error { return s.killAnd(func() error { return nil }) }
+func (s *injection) kill() error { return s.killAnd(func() error { return nil }) }
 
 // killAnd crashes the victims at once, and calls meanwhile before they return.
-func (s *strike) killAnd(meanwhile func() error) error {
+func (s *injection) killAnd(meanwhile func() error) error {
 	return s.outage(func(victims []*local.Node) error {
 		if s.keepMarks {
 			local.KillProcesses(victims...)
@@ -62,7 +62,7 @@ func (s *strike) killAnd(meanwhile func() error) error {
 	})
 }
 
-func (s *strike) restart() error {
+func (s *injection) restart() error {
 	return s.outage(func(victims []*local.Node) error {
 		ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
 		defer cancel()
@@ -74,7 +74,7 @@ func (s *strike) restart() error {
 }
 
 // outage has stop take the victims down, and brings them back until they have rejoined.
-func (s *strike) outage(stop func(victims []*local.Node) error) error {
+func (s *injection) outage(stop func(victims []*local.Node) error) error {
 	victims := s.nodes[:s.victims]
 	s.logf("%s %v", s.name, names(victims))
 	for _, n := range victims {
@@ -103,7 +103,7 @@ func (s *strike) outage(stop func(victims []*local.Node) error) error {
 	return err
 }
 
-func (s *strike) pause() error {
+func (s *injection) pause() error {
 	s.logf("%s %v", s.name, names(s.nodes[:s.victims]))
 	for _, n := range s.nodes[:s.victims] {
 		defer s.begin(history.Paused, n.Name, "")()
@@ -114,7 +114,7 @@ func (s *strike) pause() error {
 	return nil
 }
 
-func (s *strike) sever(cut []Link) error {
+func (s *injection) sever(cut []Link) error {
 	s.logf("%s %v", s.name, cut)
 	for _, l := range cut {
 		defer s.begin(history.Cut, l.From, l.To)()
@@ -125,7 +125,7 @@ func (s *strike) sever(cut []Link) error {
 }
 
 // scatter cuts a quarter of all links, each way by itself.
-func (s *strike) scatter() error {
+func (s *injection) scatter() error {
 	var cut []Link
 	for _, l := range links(s.nodes, s.nodes) {
 		if s.IntN(4) == 0 {
@@ -136,7 +136,7 @@ func (s *strike) scatter() error {
 }
 
 // hide keeps a node's replies from its clients, and perhaps their commands from it.
-func (s *strike) hide() error {
+func (s *injection) hide() error {
 	name := s.nodes[0].Name
 	s.logf("%s %s", s.name, name)
 	defer s.begin(history.Hidden, name, "")()
@@ -149,7 +149,7 @@ func (s *strike) hide() error {
 }
 
 // delay slows the links of two nodes, each by up to an eighth of the election timeout.
-func (s *strike) delay() error {
+func (s *injection) delay() error {
 	s.logf("%s %v", s.name, names(s.nodes[:2]))
 	for _, l := range both(s.nodes[:2], s.nodes[2:]) {
 		defer s.begin(history.Delayed, l.From, l.To)()

@@ -24,7 +24,7 @@ func newFollower(l *load, s *section) *follower {
 	return &follower{load: l, section: s, conns: l.connsToAll(4 * l.cluster.Config().ElectionTimeout), tag: s.tag(), cursor: history.FeedStart}
 }
 
-// work follows each edition until the next has begun and it has caught up.
+// work follows each sale until the next has begun and it has caught up.
 func (f *follower) work(ctx context.Context) {
 	defer closeAll(f.conns)
 	for !f.load.stopping.Load() && ctx.Err() == nil {

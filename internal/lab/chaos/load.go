@@ -149,8 +149,8 @@ func (l *load) readBack(ctx context.Context) error {
 		readers.Go(func() error {
 			c := &conn{load: l, node: nodes[i%len(nodes)], timeout: recoveryTimeout}
 			defer c.close()
-			for edition := range s.edition + 1 {
-				t := s.tagOf(edition)
+			for show := range s.show + 1 {
+				t := s.tagOf(show)
 				ops := []*history.Op{{Args: t.readSeats("MGET")}, {Args: []string{"GETV", t.counter()}}, {Args: []string{"GETV", t.text()}}}
 				if s.pool {
 					ops = append(ops, &history.Op{Args: []string{"POOL", t.pool()}})

@@ -18,7 +18,7 @@ import (
 
 // move asks the placement controller to move every replica off one node. The
 // work goes on through later faults, and must be done by the end of the run.
-func (s *strike) move() error {
+func (s *injection) move() error {
 	voters := s.members[0].Voters
 	from := voters[s.IntN(len(voters))]
 	s.logf("%s every replica off %s", s.name, from)
@@ -31,7 +31,7 @@ func (s *strike) move() error {
 
 // change moves a replica of every group at once, step by step and through any
 // node. The controller is paused, so each answer can be held against the result.
-func (s *strike) change() error {
+func (s *injection) change() error {
 	s.logf("%s the members of every group", s.name)
 	ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
 	defer cancel()

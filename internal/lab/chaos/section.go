@@ -7,21 +7,21 @@ import (
 )
 
 const (
-	seats       = 4
-	editionLife = 10 * time.Second
+	seats    = 4
+	showLife = 10 * time.Second
 )
 
 // A section is a few keys in one slot. Now and then it moves on to a new
-// edition with keys of its own. That spreads a long history over many slots,
+// show with keys of its own. That spreads a long history over many slots,
 // leaves cold keys behind for later faults to lose, and keeps writes that will
 // never be settled from piling up on one key.
 type section struct {
 	number int
 	style
 
-	mu      sync.Mutex
-	edition int
-	opened  time.Time
+	mu     sync.Mutex
+	show   int
+	opened time.Time
 }
 
 // A style is the way in which a section's buyers behave.
@@ -45,24 +45,24 @@ var styles = []style{
 func (s *section) tag() tag {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.opened) > editionLife {
-		s.edition, s.opened = s.edition+1, time.Now()
+	if time.Since(s.opened) > showLife {
+		s.show, s.opened = s.show+1, time.Now()
 	}
-	return s.tagOf(s.edition)
+	return s.tagOf(s.show)
 }
 
-// retire ends t's edition, if it has not ended yet.
+// retire ends t's show, if it has not ended yet.
 func (s *section) retire(t tag) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t == s.tagOf(s.edition) {
+	if t == s.tagOf(s.show) {
 		s.opened = time.Time{}
 	}
 }
 
-func (s *section) tagOf(edition int) tag { return tag(fmt.Sprintf("{s%d.%d}", s.number, edition)) }
+func (s *section) tagOf(show int) tag { return tag(fmt.Sprintf("{s%d.%d}", s.number, show)) }
 
-// A tag is the hash tag of an edition's keys.
+// A tag is the hash tag of a show's keys.
 type tag string
 
 func (t tag) seat(i int) string { return string(t) + string(rune('a'+i%seats)) }

@@ -9,34 +9,34 @@ import (
 // The slow faults cut nobody off, so no node may answer unknown because of one.
 
 // slowLink makes all that a node sends late, by 80 ms at the default election timeout.
-func (s *strike) slowLink() error {
+func (s *injection) slowLink() error {
 	delay := s.cluster.Config().ElectionTimeout * 2 / 5
 	return s.slowLinks(func(name string) func() { return s.network.Impair(name, Impairment{Delay: delay}) })
 }
 
-func (s *strike) narrowLink() error {
+func (s *injection) narrowLink() error {
 	return s.slowLinks(func(name string) func() { return s.network.Impair(name, Impairment{BytesPerSecond: 100e6 / 8}) })
 }
 
-func (s *strike) lossyLink() error {
+func (s *injection) lossyLink() error {
 	return s.slowLinks(func(name string) func() { return s.network.Impair(name, Impairment{Loss: 0.05}) })
 }
 
 // slowLinks also notes the node as hidden: its clients cannot tell when it answered them.
-func (s *strike) slowLinks(impair func(name string) (heal func())) error {
+func (s *injection) slowLinks(impair func(name string) (heal func())) error {
 	defer s.begin(history.Hidden, s.nodes[0].Name, "")()
 	return s.slow(func() func() { return impair(s.nodes[0].Name) })
 }
 
-func (s *strike) slowDisk() error {
+func (s *injection) slowDisk() error {
 	return s.slow(func() func() { return s.nodes[0].SlowDisk(between(s.Rand, 10*time.Millisecond, 100*time.Millisecond)) })
 }
 
-func (s *strike) throttle() error {
+func (s *injection) throttle() error {
 	return s.slow(func() func() { return s.nodes[0].Throttle(0.3) })
 }
 
-func (s *strike) slow(harm func() (heal func())) error {
+func (s *injection) slow(harm func() (heal func())) error {
 	s.logf("%s %s", s.name, s.nodes[0].Name)
 	defer s.begin(history.Delayed, s.nodes[0].Name, "")()
 	defer harm()()

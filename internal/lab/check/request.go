@@ -26,7 +26,7 @@ func isAttempt(op *history.Op) bool { return op.Form != history.Fate && op.Form 
 
 // settle compares a request's answers, adds its event if it has one, and
 // returns a ghost if some attempt was said not to have been applied.
-func (s *slot) settle(r *request) []ghost {
+func (s *slot) settle(r *request) []notAppliedWrite {
 	var live []*history.Op // attempts that no answer has ruled out
 	var dead *history.Op
 	for _, op := range r.ops {
@@ -55,11 +55,11 @@ func (s *slot) settle(r *request) []ghost {
 	if dead == nil {
 		return nil
 	}
-	g := ghost{request: r, args: dead.Args, until: never}
+	g := notAppliedWrite{request: r, args: dead.Args, until: never}
 	if len(live) > 0 {
 		g.until = s.span(live[0]).call
 	}
-	return []ghost{g}
+	return []notAppliedWrite{g}
 }
 
 // rulesOut reports whether the answer to by says that attempt never takes

@@ -57,7 +57,7 @@ func (s *slot) judgeOps(ops []*history.Op) {
 		return cmp.Or(cmp.Compare(a.Call, b.Call), cmp.Compare(a.Seq, b.Seq))
 	})
 	s.saw(Record, len(ops))
-	ghosts := s.gather(ops)
+	notAppliedWrites := s.gather(ops)
 	slices.SortStableFunc(s.events, func(a, b *event) int {
 		return cmp.Or(cmp.Compare(a.call, b.call), cmp.Compare(a.op.Seq, b.op.Seq))
 	})
@@ -65,7 +65,7 @@ func (s *slot) judgeOps(ops []*history.Op) {
 	s.note(ops)
 	s.unwitnessed = s.facts.UnwitnessedIn(s.group)
 	s.countCases()
-	s.invisible(ghosts)
+	s.invisible(notAppliedWrites)
 
 	clusters := s.clusters()
 	s.witness(clusters)
@@ -74,7 +74,7 @@ func (s *slot) judgeOps(ops []*history.Op) {
 }
 
 // gather makes the events, and returns the writes that were called not applied.
-func (s *slot) gather(ops []*history.Op) (ghosts []ghost) {
+func (s *slot) gather(ops []*history.Op) (notAppliedWrites []notAppliedWrite) {
 	var requests []*request
 	byID := map[history.ID]*request{}
 	for _, op := range ops {
@@ -98,9 +98,9 @@ func (s *slot) gather(ops []*history.Op) (ghosts []ghost) {
 		}
 	}
 	for _, r := range requests {
-		ghosts = append(ghosts, s.settle(r)...)
+		notAppliedWrites = append(notAppliedWrites, s.settle(r)...)
 	}
-	return ghosts
+	return notAppliedWrites
 }
 
 // safeError looks for the errors on which stock clients send a write again.

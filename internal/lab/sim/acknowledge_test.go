@@ -34,7 +34,7 @@ func TestADeposedLeaderDoesNotCountAnAcknowledgementOfOtherEntries(t *testing.T)
 		var probes [2]message.Encoder // for the two with the long log
 		var acks message.Encoder
 		long, reachesD := []*node{s.a, s.leader}, []*node{s.b, s.c}
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			if i := slices.Index(long, s.node(to)); i >= 0 && from == s.d.id && isRaft(m, raftpb.MsgApp) {
 				probes[i].Reset()
 				probes[i].Add(m)
@@ -49,7 +49,7 @@ func TestADeposedLeaderDoesNotCountAnAcknowledgementOfOtherEntries(t *testing.T)
 		// The first leader is elected again, and commits the change and a write.
 		alone := s.a
 		reachesD = nil
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			if to == s.d.id && isRaft(m, raftpb.MsgAppResp) && m.Body.(*message.Raft).Msg.GetTerm() == term && s.node(from) == alone {
 				acks.Add(m)
 			}

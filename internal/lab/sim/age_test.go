@@ -11,7 +11,7 @@ import (
 func (s *stage) bytesPerMessage() float64 {
 	var frame message.Encoder
 	count := 0
-	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 		if !m.ForMonitor() {
 			frame.Add(m)
 			count++
@@ -22,7 +22,7 @@ func (s *stage) bytesPerMessage() float64 {
 	for range 10 {
 		s.commit(s.leader)
 	}
-	s.net.censor = nil
+	s.net.dropIf = nil
 	return float64(len(frame.Frame())) / float64(count)
 }
 
@@ -57,11 +57,11 @@ func TestAReplicaThatHasLostTheListTakesNothingByItsDigest(t *testing.T) {
 		s.pass(timeout)
 		mend := s.net.cut(s.b, s.leader, false) // so the leader goes on sending digests
 		s.b.restartFromCopy()
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.b.id && len(m.Incarnations) > 0 }
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.b.id && len(m.Incarnations) > 0 }
 		s.pass(2 * timeout)
 		s.must(s.b.replica(0).Leader == 0, "b follows no leader whose list it lacks")
 		s.reached("rejoin.unknown-digest")
-		s.net.censor = nil
+		s.net.dropIf = nil
 		mend()
 		s.within(10*timeout, "b rejoins", func() bool { return !s.b.stillForgetful() })
 	})

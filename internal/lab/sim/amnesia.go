@@ -14,7 +14,7 @@ func (s *sim) amnesia(n *node) func() {
 	others := s.othersForgetful(n)
 	n.crash(s.chance(0.5))
 	if !others && s.spare() {
-		s.spoilDisk(n)
+		s.damageDisk(n)
 	}
 	return n.start
 }
@@ -28,7 +28,7 @@ func (s *sim) othersForgetful(n *node) bool {
 // shrinking to two voters may have its newest entries on one of them only.
 func (s *sim) spare() bool { return s.replicas > 2 || s.replicas == 2 && len(s.nodes) == 2 }
 
-func (s *sim) spoilDisk(n *node) {
+func (s *sim) damageDisk(n *node) {
 	switch dice := s.rand.IntN(4); {
 	case dice == 0:
 		n.damage()
@@ -92,37 +92,37 @@ func (s *sim) twoLostDisks() {
 	for i, n := range victims {
 		n.crash(s.chance(0.5))
 		if i < 2 {
-			s.spoilDisk(n)
+			s.damageDisk(n)
 		}
 		n.startIn(s.between(0, s.settings.Grace/2))
 	}
 	s.pass(s.settings.Grace / 2)
 }
 
-// betrayal is a spell that aims one lost disk where it would hurt. A bare
+// targetedDiskLoss is a spell that aims one lost disk where it would hurt. A bare
 // majority carries on without the rest. Then one of them forgets all that, and
 // changes sides.
-func (s *sim) betrayal() {
+func (s *sim) targetedDiskLoss() {
 	if !s.spare() {
 		return
 	}
 	s.note("spell.betrayal")
 	g := pick(s.rand, s.groups...)
 	voters := s.shuffledVoters(g)
-	traitor, knowing, ignorant := voters[0], voters[1:g.members.Majority()], voters[g.members.Majority():]
+	forgetful, knowing, unaware := voters[0], voters[1:g.members.Majority()], voters[g.members.Majority():]
 
-	traitor.copyDisk()
+	forgetful.copyDisk()
 	var absences []func()
-	for _, n := range ignorant {
+	for _, n := range unaware {
 		absences = append(absences, s.keepAway(n, voters[:len(knowing)+1]))
 	}
 	s.crowd(5)
 	s.pass(s.between(timeout/10, 3*timeout))
 
 	for _, n := range knowing {
-		s.keepAway(n, append([]*node{traitor}, ignorant...))
+		s.keepAway(n, append([]*node{forgetful}, unaware...))
 	}
-	s.inflict(fault{"amnesia", (*sim).amnesia}, traitor)()
+	s.inject(fault{"amnesia", (*sim).amnesia}, forgetful)()
 	all(absences...)()
 	for range 4 {
 		s.crowd(3)
@@ -132,7 +132,7 @@ func (s *sim) betrayal() {
 
 // keepAway stops n from talking to others, in any way.
 func (s *sim) keepAway(n *node, others []*node) (mend func()) {
-	return s.inflict(fault{"away", func(*sim, *node) func() {
+	return s.inject(fault{"away", func(*sim, *node) func() {
 		mend := s.part([]*node{n}, others)
 		switch s.rand.IntN(3) {
 		case 0:

@@ -37,7 +37,7 @@ func (s *sim) audit(c *call) {
 			s.fail("not-applied", "%v, but the log says %+v", c, truth)
 		}
 	case outcome.Ahead:
-		if !s.timeLagged && c.ID.Time() <= dawn.Add(c.submitted+maxSkew).UnixMilli() {
+		if !s.timeLagged && c.ID.Time() <= startTime.Add(c.submitted+maxSkew).UnixMilli() {
 			s.fail("id-rules", "%v, for an ID that is not ahead at all", c)
 		}
 	case outcome.Expired:
@@ -62,7 +62,7 @@ func (s *sim) auditLostResult(c *call) {
 // auditExpired checks that no outage has cost a write its verdict. It leaves out an ID that was old when
 // it came, a node that was paused, and a group whose floor a recovery or wrong clocks may have raised.
 func (s *sim) auditExpired(c *call) {
-	young := dawn.Add(c.submitted).UnixMilli()-c.ID.Time() < cluster.MinRetention.Milliseconds()/2
+	young := startTime.Add(c.submitted).UnixMilli()-c.ID.Time() < cluster.MinRetention.Milliseconds()/2
 	ran := c.finished-c.submitted-c.running < timeout
 	if c.Kind == request.Write && young && ran && !c.outdatedNode && !s.wildClocks && s.marks["operator.recover"] == 0 {
 		s.fail("three-answers", "%v, for an ID that was young when the node got it", c)

@@ -25,7 +25,7 @@ type traffic struct {
 
 func (s *stage) countTraffic(to *node) *traffic {
 	t := &traffic{chunks: map[cluster.NodeID]int{}, forms: map[message.Form]int{}}
-	s.net.censor = func(from, receiver cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, receiver cluster.NodeID, m *message.Message) bool {
 		if receiver != to.id {
 			return false
 		}
@@ -132,7 +132,7 @@ func TestASnapshotLeavesOutWhatTheReceiverHas(t *testing.T) {
 func TestADifferenceThatDoesNotFitIsFollowedByAWholeSnapshot(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		rejoin := s.leaveBehind()
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			if chunk, ok := m.Body.(*message.Chunk); ok && chunk.Form == message.Difference {
 				chunk.Data[0] = ^chunk.Data[0]
 			}
@@ -221,7 +221,7 @@ func TestAReplicaThatIsStillFetchingIsNotHandedTheLeadership(t *testing.T) {
 		s.keepLongLogs()
 		rejoin := s.missWrites(0, 5)
 		s.stock(5, 5)
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			chunk, ok := m.Body.(*message.Chunk)
 			return ok && chunk.Last
 		}
@@ -274,7 +274,7 @@ func TestAReceiverThatStartsOverDoesNotWaitForItsOldTransfer(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		rejoin := s.missWrites(0, 60)
 		stalled := false
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			chunk, is := m.Body.(*message.Chunk)
 			lost := is && chunk.Seq > 2
 			stalled = stalled || lost
@@ -284,7 +284,7 @@ func TestAReceiverThatStartsOverDoesNotWaitForItsOldTransfer(t *testing.T) {
 		s.within(2*timeout, "a has part of a snapshot", func() bool { return stalled })
 		s.moment()
 		s.a.crash(true)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.a.start()
 		s.awaitCatchUp(s.a, timeout)
 	})

@@ -122,7 +122,7 @@ func (l *longPause) starveOne() {
 }
 
 func (l *longPause) stormFault() {
-	mend := l.inflict(pick(l.rand, localFaults...), l.anyCurrentNode())
+	mend := l.inject(pick(l.rand, localFaults...), l.anyCurrentNode())
 	l.after(l.upTo(8*timeout), mend)
 	l.pass(l.upTo(2 * timeout))
 }

@@ -96,7 +96,7 @@ func (d *drive) cutPower() {
 	if !d.n.diskStalled && s.chance(0.4) {
 		d.keep(s.rand.IntN(len(d.pending) + 1))
 		for _, dr := range d.drafts {
-			d.n.image[dr.Group].shelve(dr.snapshot)
+			d.n.image[dr.Group].setSnapshot(dr.snapshot)
 		}
 	}
 	if len(d.pending) > 0 {
@@ -144,11 +144,11 @@ func (dr *draft) Commit() {
 	d.drafts = append(d.drafts, dr)
 	d.work(func() {
 		dr.done, d.drafts = true, slices.DeleteFunc(d.drafts, func(other *draft) bool { return other == dr })
-		if d.n.diskDelay > 0 && d.n.s.chance(0.1) || !d.n.image[dr.Group].shelve(dr.snapshot) {
+		if d.n.diskDelay > 0 && d.n.s.chance(0.1) || !d.n.image[dr.Group].setSnapshot(dr.snapshot) {
 			dr.err = errors.New("the disk did not take the snapshot")
 			return
 		}
-		d.written[dr.Group].shelve(dr.snapshot)
+		d.written[dr.Group].setSnapshot(dr.snapshot)
 		d.n.log.extend(d.n.s.now)
 		d.synced()
 		d.n.s.groups[dr.Group].checkSnapshot(d.n, dr.snapshot)

@@ -252,7 +252,7 @@ func TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly(t *testing.T) {
 		}
 		s.b.crash(false)
 		next := s.a
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			raft, ok := m.Body.(*message.Raft)
 			return ok && from == next.id && (raft.Msg.GetType() == raftpb.MsgApp || raft.Msg.GetType() == raftpb.MsgHeartbeat)
 		}
@@ -262,7 +262,7 @@ func TestAFormerLeaderThatHearsOfAPauseEndsNoHoldEarly(t *testing.T) {
 		s.moment()
 		const pause = 4 * time.Second
 		hold := s.stopClocks(pause, true, 0)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expectHoldAfterPowerCut(hold)
 	})
 }
@@ -272,7 +272,7 @@ func TestAVoterThatCatchesUpAfterAPauseEndsNoHoldEarly(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.leader.process.world.LogTail = 1 << 20 // so that it sends entries, and no snapshot
 		free := s.now + 4*time.Second + timeout  // when the follower may have its next entry
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			raft, ok := m.Body.(*message.Raft)
 			if !ok || to != s.a.id || len(raft.Msg.Entries) == 0 {
 				return false
@@ -425,7 +425,7 @@ func TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate(t *testing.T) {
 		s.unlink(s.a, s.b)
 		var votes message.Encoder
 		late := 0
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			if to == s.leader.id && isRaft(m, raftpb.MsgVoteResp) {
 				votes.Add(m)
 				late++
@@ -437,7 +437,7 @@ func TestAHoldThatOnlyAPausedLeaderHadLastsThoughItsVotesAreLate(t *testing.T) {
 		s.pass(timeout * 3 / 2)
 		s.net.carry(s.leader, 0, votes.Frame())
 		s.must(s.successor() == s.leader, "the restarted leader is elected")
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.leader.unfit = false
 		s.expect(s.req(s.a, hold.job), outcome.Committed)
 		s.expectValue(s.a, 0, "mine")
@@ -478,7 +478,7 @@ func TestAHoldThatCameBeforeTheLeadersFirstReadingDoesNotEndEarly(t *testing.T) 
 		hold := s.stopClocks(4*time.Second, true, 0)
 		s.pass(timeout / 2)
 		s.leader.skew = 0
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			return from != s.a.id && isRaft(m, raftpb.MsgPreVote)
 		}
 		s.restartTogether(s.leader, s.a)
@@ -487,7 +487,7 @@ func TestAHoldThatCameBeforeTheLeadersFirstReadingDoesNotEndEarly(t *testing.T) 
 		s.must(s.successor() == s.a, "a is elected")
 		s.pass(timeout / 5)
 		s.blackout(nil)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.leader.wipe()
 		s.start(except(s.nodes, s.a)...)
 		s.pass(grace)
@@ -550,7 +550,7 @@ func TestAHoldThatAVoterTookWithItsFirstReadingDoesNotEndEarly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 3, func(s *stage) {
-				s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+				s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 					return from == s.leader.id && to == s.a.id && isFromLeader(m)
 				}
 				s.a.crash(false)
@@ -559,7 +559,7 @@ func TestAHoldThatAVoterTookWithItsFirstReadingDoesNotEndEarly(t *testing.T) {
 				s.pass(5 * timeout)
 				s.b.crash(false)
 				hold := s.stopClocks(4*time.Second, true, 0)
-				s.net.censor = nil
+				s.net.dropIf = nil
 				s.pass(timeout / 4)
 				s.within(2*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
 				s.moment()
@@ -595,7 +595,7 @@ func TestAHoldThatTheNextLeaderFetchedDoesNotEndEarly(t *testing.T) {
 		rejoin := s.leaveBehind()
 		var fetch message.Encoder
 		var source *node
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			if _, is := m.Body.(*message.Fetch); is {
 				fetch.Add(m)
 				source = s.node(to)
@@ -607,11 +607,11 @@ func TestAHoldThatTheNextLeaderFetchedDoesNotEndEarly(t *testing.T) {
 		s.within(5*timeout, "a asks for what it lacks", func() bool { return source != nil })
 		s.expect(s.stopClocks(timeout/2, true, 0), outcome.Committed)
 		s.within(timeout, "b has applied the hold", func() bool { return s.b.replica(0).Applied == s.leader.replica(0).Last })
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
 		s.net.carry(source, 0, fetch.Frame())
 		s.within(10*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
 		s.leader.crash(false)
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			return from != s.a.id && isRaft(m, raftpb.MsgPreVote)
 		}
 		s.must(s.successor() == s.a, "a is elected")

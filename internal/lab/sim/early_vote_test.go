@@ -14,7 +14,7 @@ import (
 // grantAllButItsOwnVote kills the leader of five, and stalls the disk of the first candidate as it asks for votes.
 func (s *stage) grantAllButItsOwnVote() (candidate *node) {
 	term, granted := s.group.term, map[cluster.NodeID]bool{}
-	s.ambush = func(n *node, body message.Body) { // a censor would bring the pre-vote back
+	s.onSend = func(n *node, body message.Body) { // a censor would bring the pre-vote back
 		raft, ok := body.(*message.Raft)
 		switch {
 		case !ok:

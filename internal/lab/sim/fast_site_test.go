@@ -61,7 +61,7 @@ func TestALostWriteOfAFastSiteExpiresThoughTheFirstAnswersAreLost(t *testing.T) 
 		intercept[*message.Answers](s, s.a, s.outsider)
 		resend := s.reqSince(s.outsider, lost, term)
 		s.pass(2 * timeout)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(resend, outcome.Expired)
 	})
 }

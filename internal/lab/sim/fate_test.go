@@ -22,7 +22,7 @@ func TestAWriteThatOnlyTheDeadLeaderHeldIsNotApplied(t *testing.T) {
 		write := s.once(s.a, s.incr(0))
 		s.moment()
 		s.leader.crash(true)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.successor()
 		s.expect(write, outcome.NotApplied, outcome.TermClosed)
@@ -41,7 +41,7 @@ func TestAWriteThatTheSuccessorInheritsIsCommitted(t *testing.T) {
 		write := s.once(s.a, s.incr(0))
 		s.moment()
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.must(s.successor() == s.b, "the longest log wins")
 		o := s.expect(write, outcome.Committed)
@@ -67,7 +67,7 @@ func TestAWriteThatItsOriginSawOverwrittenMayStillCommit(t *testing.T) {
 		// The rival dies, and the first leader returns with the last copy.
 		rival.crash(false)
 		rejoinOrigin = s.isolate(s.a)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		resume()
 		s.must(s.successor() == s.leader, "the first leader wins again")
 		rejoinOrigin()
@@ -98,7 +98,7 @@ func TestALostForwardIsSentAgainAndKeepsItsPlace(t *testing.T) {
 		deliver := intercept[*message.Forward](s, s.a, s.leader)
 		first := s.once(s.a, s.set(0, key(0, 0), "first"))
 		s.moment()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		second := s.once(s.a, s.set(0, key(0, 0), "second"))
 
 		s.expect(first, outcome.Committed)
@@ -115,7 +115,7 @@ func TestALostAnswerIsAskedForAgain(t *testing.T) {
 		intercept[*message.Answers](s, s.leader, s.a)
 		write := s.once(s.a, s.incr(0))
 		s.moment()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(write, outcome.Committed)
 		s.expectValue(s.a, "count", "1")
 	})
@@ -151,7 +151,7 @@ func TestAPausedLeaderWakesUpAndDoesNotSayUnknown(t *testing.T) {
 		write := s.once(s.leader, s.incr(0))
 		s.moment()
 		resume := s.leader.pause()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.successor()
 		s.commit(s.a)
 		s.pass(10 * timeout)
@@ -244,7 +244,7 @@ func TestAChangeThatDiesWithItsLeaderIsNotApplied(t *testing.T) {
 		change := s.once(s.a, s.change(0, command.AddLearner, s.outsider))
 		s.moment()
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.successor()
 		s.expect(change, outcome.NotApplied, outcome.TermClosed)
 	})
@@ -284,7 +284,7 @@ func TestAFollowerJudgesAClosedTermWithoutTheLeader(t *testing.T) {
 		writes := []*call{s.once(s.a, s.incr(0)), s.once(s.b, s.incr(0))}
 		s.moment()
 		s.leader.crash(false)
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, asks := m.Body.(*message.Question)
 			return asks
 		}

@@ -58,7 +58,7 @@ func (f *feedReader) tick() {
 	page := command.Page{Tag: fmt.Append(nil, f.group), Count: pick[uint32](s.rand, 1, 7, 1000, 1000), Cursor: f.cursor.Index, Skip: f.cursor.Skip}
 	if n := pick(s.rand, s.nodes...); n.running() && !n.hidden {
 		f.asking = &request.Request{Kind: request.Read, Group: f.group, Slot: request.NoSlot, Query: command.NewPage(nil, command.Changes, page), Owner: f}
-		f.called = dawn.Add(s.now).UnixNano()
+		f.called = startTime.Add(s.now).UnixNano()
 		n.process.host.Submit(f.asking)
 		n.process.wake()
 	}
@@ -76,7 +76,7 @@ func (f *feedReader) Finished(r *request.Request) {
 	}
 	f.done = f.final && page.Status() == feed.Complete && len(page.Changes()) == 0
 	op := history.Op{
-		Args: history.Changes(key(f.group, ""), cursorText(f.cursor)), Call: f.called, Return: dawn.Add(f.s.now).UnixNano(),
+		Args: history.Changes(key(f.group, ""), cursorText(f.cursor)), Call: f.called, Return: startTime.Add(f.s.now).UnixNano(),
 		Final: f.done, Answer: history.Served, Result: []history.Item{{Type: history.BulkType, Text: cursorText(page.Next())}},
 	}
 	for c := range page.Changes().All() {

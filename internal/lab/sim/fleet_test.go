@@ -14,7 +14,7 @@ import (
 // contacts gathers the nodes that n sends anything to, from now on.
 func (s *stage) contacts(n *node) map[cluster.NodeID]bool {
 	contacts := map[cluster.NodeID]bool{}
-	s.net.censor = func(from, to cluster.NodeID, _ *message.Message) bool {
+	s.net.dropIf = func(from, to cluster.NodeID, _ *message.Message) bool {
 		if from == n.id {
 			contacts[to] = true
 		}
@@ -114,7 +114,7 @@ func TestASlowLeadersFollowersAreSeldomProbed(t *testing.T) {
 	tellAmong(t, 5, fleetSize, func(s *stage) {
 		s.commit(s.outsider)
 		probes := 0
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			switch m.Body.(type) {
 			case *message.Probe:
 				if from == s.outsider.id && to != s.leader.id {
@@ -129,7 +129,7 @@ func TestASlowLeadersFollowersAreSeldomProbed(t *testing.T) {
 		write := s.req(s.outsider, s.incr(0))
 		s.pass(5 * timeout)
 		s.must(probes > 0 && probes <= 5*2*4, fmt.Sprint("each follower is asked twice in a timeout at most, and all got ", probes))
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(write, outcome.Committed)
 	})
 }

@@ -20,7 +20,7 @@ func TestQuestionsAboutOldTermsDoNotHideThatANodeIsCutOff(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.commit(s.outsider)
 		s.isolate(s.leader, s.outsider)
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { // so that it keeps asking the old leader
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool { // so that it keeps asking the old leader
 			_, status := m.Body.(*message.Status)
 			return status && to == s.outsider.id
 		}
@@ -42,7 +42,7 @@ func TestAWayToOneCandidateDoesNotPutOffUnknown(t *testing.T) {
 		}
 		s.unlink(s.leader, s.d)
 		opens := s.now + 7*timeout/4
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			raft, ok := m.Body.(*message.Raft)
 			return ok && raft.Msg.GetType() == raftpb.MsgPreVote && (from == s.d.id || s.now < opens)
 		}
@@ -55,7 +55,7 @@ func TestAWayToOneCandidateDoesNotPutOffUnknown(t *testing.T) {
 func TestALeaderAsksAgainWhetherASnapshotHasLanded(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		rejoin := s.leaveBehind()
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			ack, isAck := m.Body.(*message.ChunkAck)
 			raft, isRaft := m.Body.(*message.Raft)
 			return isAck && ack.Done || isRaft && from == s.a.id && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject()
@@ -63,7 +63,7 @@ func TestALeaderAsksAgainWhetherASnapshotHasLanded(t *testing.T) {
 		rejoin()
 		s.within(5*timeout, "it installs a snapshot", func() bool { return s.marks["snapshot.installed"] > 0 })
 		s.moment()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.b.crash(false)
 		s.commit(s.leader)
 	})
@@ -289,7 +289,7 @@ func TestTheOnlyVoterThatReachesAMajorityIsGivenALogThatHasDiverged(t *testing.T
 		others[0].crash(false)
 		s.unlink(newest, others[1])
 		s.pass(2 * timeout)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		rejoin()
 
 		s.must(s.successor() == s.b, "the one in the middle is elected")
@@ -315,7 +315,7 @@ func TestNoLeaderCountsOnEntriesThatATailHasReplaced(t *testing.T) {
 
 		// The old leader is elected again, and learns that b holds the write, but nothing more.
 		acknowledged := false
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			raft, _ := m.Body.(*message.Raft)
 			if isRaft(m, raftpb.MsgApp) && to == s.b.id {
 				raft.Msg.Entries = nil
@@ -340,7 +340,7 @@ func TestNoLeaderCountsOnEntriesThatATailHasReplaced(t *testing.T) {
 
 		rejoin()
 		s.pass(timeout)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expectValue(s.b, "count", "1")
 	})
 }
@@ -360,7 +360,7 @@ func TestAReadsTimeCountsFromItsArrivalNotFromTheBatchBefore(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.commit(s.outsider)
 		var answered uint64 // the last batch whose replies get through
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			reply, is := m.Body.(*message.ReadReply)
 			return is && reply.Serial > answered
 		}
@@ -396,14 +396,14 @@ func TestALeaderDoesNotWaitForAFetchToAStalledDisk(t *testing.T) {
 			s.commit(s.d)
 			s.pass(timeout)
 		}
-		s.ambush = func(n *node, body message.Body) {
+		s.onSend = func(n *node, body message.Body) {
 			if _, fetches := body.(*message.Fetch); fetches && n == s.c {
 				s.c.diskStalled = true
 			}
 		}
 		rejoin()
 		s.within(2*timeout, "c fetches", func() bool { return s.c.diskStalled })
-		s.ambush = nil
+		s.onSend = nil
 		s.moment()
 		s.unlink(s.leader, s.a)
 		s.unlink(s.leader, s.b)

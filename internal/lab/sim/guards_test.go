@@ -22,7 +22,7 @@ func TestAfterARefusalNoWaitExcusesTheFifthVoter(t *testing.T) {
 		s.blackout(nil)
 		rejoin()
 
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			return from == s.leader.id && !isRaft(m, raftpb.MsgVoteResp)
 		}
 		for _, n := range []*node{s.a, s.b, s.c, s.d} {
@@ -42,7 +42,7 @@ func TestAfterARefusalNoWaitExcusesTheFifthVoter(t *testing.T) {
 func (s *stage) electAndForget(replayVotes bool) {
 	s.a.copyDisk()
 	var old message.Encoder
-	s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 		standing, ok := m.Body.(*message.Standing)
 		leadsUp := ok && standing.Term == s.group.term || isRaft(m, raftpb.MsgPreVoteResp)
 		if to == s.a.id && (leadsUp || replayVotes && isRaft(m, raftpb.MsgVoteResp)) {
@@ -53,7 +53,7 @@ func (s *stage) electAndForget(replayVotes bool) {
 	s.leader.crash(false)
 	s.must(s.successor() == s.a, "a wins")
 
-	s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 		return !isRaft(m, raftpb.MsgVoteResp) && !(from == s.a.id && isRaft(m, raftpb.MsgVote))
 	}
 	s.a.crash(true)
@@ -125,7 +125,7 @@ func (s *stage) holdVotes(candidate *node, voters ...*node) (deliver func(voter 
 	for _, n := range voters {
 		held[n.id] = new(message.Encoder)
 	}
-	s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 		if isRaft(m, raftpb.MsgVote) {
 			sent := *m.Body.(*message.Raft)
 			request = &sent
@@ -150,7 +150,7 @@ func TestAVoterThatHasSinceLedDoesNotReaffirm(t *testing.T) {
 			From: s.b.replica(0).Replica, To: s.a.replica(0).Replica, Term: request.Msg.GetTerm(), Run: request.Run,
 		}})
 		reaffirmed := 0
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			if _, ok := m.Body.(*message.Reaffirm); ok {
 				reaffirmed++
 			}
@@ -173,7 +173,7 @@ func TestAVoterThatHasSinceFetchedEntriesDoesNotReaffirm(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		s.a.copyDisk()
 		var request *message.Raft
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			if from == s.d.id && to == s.a.id && isRaft(m, raftpb.MsgVote) {
 				sent := *m.Body.(*message.Raft)
 				request = &sent
@@ -184,7 +184,7 @@ func TestAVoterThatHasSinceFetchedEntriesDoesNotReaffirm(t *testing.T) {
 		s.leader.crash(false)
 		s.within(10*timeout, "d asks for votes", func() bool { return request != nil })
 		s.isolate(s.d)
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			return from != s.b.id && isRaft(m, raftpb.MsgPreVote)
 		}
 		s.must(s.successor() == s.b && s.group.term == request.Msg.GetTerm(), "b wins that very term")
@@ -194,7 +194,7 @@ func TestAVoterThatHasSinceFetchedEntriesDoesNotReaffirm(t *testing.T) {
 
 		var chunks message.Encoder
 		fetching, reaffirmed := false, 0
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			switch m.Body.(type) {
 			case *message.Chunk:
 				chunks.Add(m)
@@ -252,7 +252,7 @@ func TestASnapshotIsNotStoredBeforeTheReplacementsThatItRestsOn(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		rejoin := s.leaveBehind()
 		var refusals message.Encoder // of entries that do not fit its log
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			held := from == s.a.id && isRaft(m, raftpb.MsgAppResp)
 			if held {
 				refusals.Add(m)
@@ -263,7 +263,7 @@ func TestASnapshotIsNotStoredBeforeTheReplacementsThatItRestsOn(t *testing.T) {
 		rejoin()
 		s.pass(timeout / 2)
 		rejoin = s.isolate(s.a)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.b.crash(true)
 		s.b.wipe()
@@ -300,7 +300,7 @@ func TestAReplicaThatTheMapShowsAsRemovedIsNotCreated(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		deliver := intercept[*message.Raft](s, s.leader, s.a)
 		s.pass(timeout / 2)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.moveVoter(s.a, s.outsider)
 		s.publish(1)
 		s.isolate(s.a)

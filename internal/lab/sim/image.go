@@ -62,8 +62,8 @@ func (sh *groupImage) supersedes(meta disk.SnapshotMeta) bool {
 	return sh.state.Replica > meta.Replica || sh.state.Replica == meta.Replica && sh.state.Removed
 }
 
-// shelve makes snap the group's snapshot, unless something newer has overtaken it.
-func (sh *groupImage) shelve(snap snapshot) bool {
+// setSnapshot makes snap the group's snapshot, unless something newer has overtaken it.
+func (sh *groupImage) setSnapshot(snap snapshot) bool {
 	old := sh.snapshot
 	if sh.supersedes(snap.SnapshotMeta) || old.Replica > snap.Replica || old.Replica == snap.Replica && old.Index > snap.Index {
 		return false

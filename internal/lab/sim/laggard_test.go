@@ -48,7 +48,7 @@ func TestVerdictsArePromptThoughTheSuccessorNeedsAVoterThatIsBehind(t *testing.T
 		mend()
 		wake()
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.within(50*timeout, "a leader is elected", func() bool { return s.group.term > write.Term })
 		elected := s.now

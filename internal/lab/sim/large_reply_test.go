@@ -38,7 +38,7 @@ func (s *stage) storePlan() (readPlan func(times int) *job) {
 func TestCopiesOfAQueuedReadAreAnsweredOnce(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		stuck, reads, replies := true, 0, 0
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			switch m.Body.(type) {
 			case *message.Read:
 				reads++
@@ -62,7 +62,7 @@ func TestABacklogOfReadsIsAnsweredInSeveralTurns(t *testing.T) {
 	tellAlone(t, 1, 3, 15, func(s *stage) {
 		readPlan := s.storePlan()
 		stuck, answered, most := true, map[time.Duration]int{}, 0
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			if reply, is := m.Body.(*message.ReadReply); is {
 				answered[s.now] += len(reply.Items)
 				most = max(most, answered[s.now])
@@ -97,7 +97,7 @@ func TestGroupsTakeTurnsToAnswerABacklogOfReads(t *testing.T) {
 			s.groups[g].leader().process.host.Transfer(g, n.id)
 		}
 		s.pass(timeout)
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, check := m.Body.(*message.LeaderCheck)
 			return check
 		}
@@ -112,7 +112,7 @@ func TestGroupsTakeTurnsToAnswerABacklogOfReads(t *testing.T) {
 			reads = append(reads, readPlan(0))
 			s.moment() // so that they go in several batches
 		}
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		served := map[time.Duration]int{}
 		for _, c := range reads {
@@ -134,8 +134,8 @@ func TestALargeReadIsAnsweredOnceThoughItsReplyIsSlow(t *testing.T) {
 		s.expect(s.req(s.a, s.set(0, plan, strings.Repeat("p", 1_000_000))), outcome.Committed)
 		copies := 0
 		deliver := intercept[*message.ReadReply](s, s.leader, s.outsider)
-		keep := s.net.censor
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		keep := s.net.dropIf
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			kept := keep(from, to, m)
 			if kept {
 				copies++
@@ -156,7 +156,7 @@ func TestALargeReplyLeavesInPiecesAndHoldsUpNoVerdict(t *testing.T) {
 		readPlan := s.storePlan()
 		s.narrowLanes(8 * time.Nanosecond) // 1 Gbit/s
 		sent, most, total := map[time.Duration]int{}, 0, 0
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			if to == s.outsider.id {
 				var e message.Encoder
 				e.Add(m)
@@ -178,7 +178,7 @@ func TestALargeReplyLeavesInPiecesAndHoldsUpNoVerdict(t *testing.T) {
 func TestALargeReplyThatLostAPieceIsMadeAgain(t *testing.T) {
 	tellAlone(t, 2, 3, 4, func(s *stage) {
 		readPlan, pieces := s.storePlan(), 0
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.ReadPiece)
 			if is {
 				pieces++
@@ -224,7 +224,7 @@ func (s *stage) expectServedOverLanes(perByte time.Duration, sizes ...int) {
 func TestAReadWhoseRepliesNeverArriveIsRefused(t *testing.T) {
 	tellAlone(t, 2, 3, 4, func(s *stage) {
 		readPlan := s.storePlan()
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.ReadReply)
 			return is
 		}
@@ -239,7 +239,7 @@ func TestAReadWhoseLargeReplyIsLostEndsWithinTwoTimeouts(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		plan, lost := key(0, "plan"), 0
 		s.expect(s.req(s.leader, s.set(0, plan, strings.Repeat("p", 70_000))), outcome.Committed)
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			if _, is := m.Body.(*message.ReadReply); !is || lost == 2 {
 				return false
 			}
@@ -262,7 +262,7 @@ func TestAReadWaitsForLostRepliesOnlyWhileTheyTravel(t *testing.T) {
 		}{{1, 1}, {6, 1}, {1, 200}, {6, 30}} {
 			widen, replies := s.dragFrom(s.leader, linkDelay{perLaneByte: c.perByte}), 0
 			var travelled, firstPiece time.Duration
-			s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+			s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 				switch body := m.Body.(type) {
 				case *message.ReadPiece:
 					if body.Offset == 0 {
@@ -329,7 +329,7 @@ func TestALargeResponseThatWasLostIsSentAgain(t *testing.T) {
 		intercept[*message.Answers](s, s.leader, s.outsider)
 		c := s.exec(s.outsider, sale)
 		s.moment()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(c, outcome.Committed)
 		s.must(len(c.Response) > 1e6, "the transaction has its response")
 	})

@@ -134,7 +134,7 @@ type appendTimes struct {
 	entries map[outcome.ID][]message.EntryID
 }
 
-func newEntrance() appendTimes {
+func newAppendTimes() appendTimes {
 	return appendTimes{map[message.EntryID]time.Duration{}, map[outcome.ID][]message.EntryID{}}
 }
 

@@ -30,14 +30,14 @@ func TestAPlainWriteBehindAnEarlyIDEndsOnlyByAPauseOrACut(t *testing.T) {
 				s.must(!first.answered() && !behind.answered(), "both wait")
 				if fault == nil {
 					s.pass(2 * lease.Bound)
-					s.net.censor = nil
+					s.net.dropIf = nil
 					s.expect(first, outcome.Ahead)
 					s.expect(behind, outcome.Committed)
 					return
 				}
 				mend := fault(s, n)
 				s.pass(lease.Bound + lease.Beat)
-				s.net.censor = nil
+				s.net.dropIf = nil
 				mend()
 				s.expectNeverApplied(behind)
 			})

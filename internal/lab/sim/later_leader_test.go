@@ -18,7 +18,7 @@ import (
 func TestAHoldLastsThoughItsLeaderHasHeardASuccessorThatLackedIt(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		old, woke := s.leader, false
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			return isRaft(m, raftpb.MsgApp) || to == old.id && !woke
 		}
 		hold := s.stopClocks(2*time.Second, true, 0)
@@ -28,7 +28,7 @@ func TestAHoldLastsThoughItsLeaderHasHeardASuccessorThatLackedIt(t *testing.T) {
 		woke = true
 		s.within(timeout, "the old leader follows", func() bool { return old.replica(0).Leader == next.id })
 		next.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.must(s.successor() == old, "the old leader is elected again")
 		s.expect(hold, outcome.Committed)
 		s.expectValue(old, 0, "mine")
@@ -40,7 +40,7 @@ func TestAHoldLastsThoughItsLeaderHasHeardASuccessorThatLackedIt(t *testing.T) {
 func TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		first := s.leader
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			campaigns := from != first.id && isRaft(m, raftpb.MsgPreVote)
 			return campaigns || isRaft(m, raftpb.MsgApp) || isFromLeader(m) && to != s.a.id
 		}
@@ -53,7 +53,7 @@ func TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders(t *testing.T
 		s.pass(timeout / 4)
 
 		reconnect := s.isolate(first, s.a)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		for s.leader = s.successor(); s.leader == first; {
 			s.leader = s.successor()
 		}
@@ -63,11 +63,11 @@ func TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders(t *testing.T
 
 		rest := except(s.nodes[:5], first, s.a, s.leader)
 		reconnect = s.isolate(rest...)
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool { return isRaft(m, raftpb.MsgPreVote) }
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool { return isRaft(m, raftpb.MsgPreVote) }
 		s.expect(s.stopClocks(4*time.Second, true, 0), outcome.Committed)
 		s.leader.crash(false)
 		reconnect()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.successor()
 		s.expectValue(s.a, 0, "mine")
 	})
@@ -76,11 +76,11 @@ func TestAHoldLastsThoughItsVotersHadHeardALaterEpochThanItsLeaders(t *testing.T
 // The leader of a cold election is paused before it has rejoined. It alone has the hold, stays up, and is elected again.
 func TestAHoldLastsThoughItsLeaderWasPausedBeforeItHadRejoined(t *testing.T) {
 	tell(t, 3, func(s *stage) {
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool { return isFromLeader(m) }
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool { return isFromLeader(m) }
 		s.restartTogether(s.nodes...)
 		s.leader = s.successor()
 		s.moment()
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			return isFromLeader(m) || isRaft(m, raftpb.MsgPreVote)
 		}
 		const pause = 2 * time.Second
@@ -91,7 +91,7 @@ func TestAHoldLastsThoughItsLeaderWasPausedBeforeItHadRejoined(t *testing.T) {
 		hold := s.stopClocks(pause, true, 0)
 		s.within(2*timeout, "the leader steps down", func() bool { return !s.leader.replica(0).Leading })
 		s.must(!s.leader.replica(0).Trusted, "it has not rejoined")
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.must(s.successor() == s.leader, "it is elected again")
 		s.expect(hold, outcome.Committed)
 		s.expectValue(s.leader, 0, "mine")
@@ -103,7 +103,7 @@ func TestAHoldLastsThoughItsLeaderWasPausedBeforeItHadRejoined(t *testing.T) {
 func TestAHoldLastsThoughOnlyHeartbeatsToldAFormerLeaderOfThePause(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		old := s.leader
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			return to == old.id && isRaft(m, raftpb.MsgApp)
 		}
 		reconnect := s.isolate(old)

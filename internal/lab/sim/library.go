@@ -1,8 +1,9 @@
 package sim
 
 import (
-	"github.com/tallyhoe/verdict/internal/model/flow"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/model/flow"
 
 	"github.com/tallyhoe/verdict/internal/lab/history"
 	"github.com/tallyhoe/verdict/internal/model/cluster"
@@ -51,7 +52,7 @@ func nodesOf(members cluster.Members) (nodes []cluster.NodeID) {
 // run starts a call for j. Only the caller's choices in r are used.
 func (l *library) run(j *job, r settle.Request[*clientCall], then func(*clientCall)) *clientCall {
 	e := &clientCall{job: j, kind: r.Kind, sent: l.s.now, then: then}
-	l.s.errands = append(l.s.errands, e)
+	l.s.clientCalls = append(l.s.clientCalls, e)
 	req := l.logic.NewRequest()
 	req.Kind, req.ID, req.Since, req.Data = r.Kind, j.id, r.Since, e
 	req.Fresh, req.Once, req.Spread, req.Deadline = r.Fresh, r.Once, r.Spread, r.Deadline

@@ -44,7 +44,7 @@ func TestTwentyThousandPendingWritesAreSettledByOneEntry(t *testing.T) {
 		half()
 		s.leader.crash(true)
 		s.d.crash(true) // or three could elect one of themselves, and rightly drop what only c holds
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.successor()
 		s.pass(timeout / 4)
@@ -65,7 +65,7 @@ func TestWritesThatWaitToBeTakenGetTheirVerdictsAtTheElectionToo(t *testing.T) {
 		}
 		s.moment()
 		s.leader.crash(true)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.successor()
 		s.pass(timeout / 4)
@@ -84,7 +84,7 @@ func TestAFailFastWriteThatNoNodeTakesIsRefusedInTimeAndOthersWait(t *testing.T)
 		failFast, patient := s.once(s.a, s.incr(0)), s.plain(s.a, s.incr(0))
 		s.within(5*timeout/4, "the FAILFAST write is refused", func() bool { return failFast.Outcome.Status == outcome.NotApplied })
 		s.reached("write.never-sent")
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(patient, outcome.Committed)
 	})
 }
@@ -115,7 +115,7 @@ func TestAFloodIsRefusedWhileAReplicaRejoinsBehindIt(t *testing.T) {
 // A node that does not know group time may not refuse a FAILFAST write, which could be owed EXPIRED.
 func TestAFailFastWriteThatCannotBeRefusedKeepsItsPlace(t *testing.T) {
 	tellTimes(t, 1, 5, func(s *stage) {
-		s.net.censor = func(_, to cluster.NodeID, _ *message.Message) bool { return to == s.outsider.id }
+		s.net.dropIf = func(_, to cluster.NodeID, _ *message.Message) bool { return to == s.outsider.id }
 		s.outsider.crash(false)
 		s.outsider.start()
 		s.moment()
@@ -126,7 +126,7 @@ func TestAFailFastWriteThatCannotBeRefusedKeepsItsPlace(t *testing.T) {
 		second := s.once(s.outsider, s.set(0, key(0, 0), "second"))
 		s.pass(5 * timeout / 4)
 
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(first, outcome.Committed)
 		s.within(2*timeout, "the FAILFAST write is definite", second.definite)
 		want := "first"

@@ -78,7 +78,7 @@ func (s *stage) holdUpStandings() (deliver func()) {
 	s.expect(s.req(s.a, s.hold(0, key(0, 1), "older", 3*time.Second)), outcome.Committed)
 	s.moment()
 	var kept message.Encoder
-	s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 		if _, is := m.Body.(*message.Standing); is && to == s.leader.id {
 			kept.Add(m)
 		}
@@ -93,7 +93,7 @@ func (s *stage) electAfter(deliver func()) {
 	s.moment()
 	deliver()
 	s.pass(timeout / 2)
-	s.net.censor = nil
+	s.net.dropIf = nil
 	s.start(s.nodes...)
 	s.must(s.successor() == s.leader, "the restarted leader is elected")
 }
@@ -156,7 +156,7 @@ func TestALoneHoldLastsThoughItsRestartedLeaderHasHeardALaterOne(t *testing.T) {
 		s.must(later != s.leader, "another voter is elected")
 		s.within(timeout, "the restarted leader hears it", func() bool { return s.leader.replica(0).Leader == later.id })
 		later.crash(false)
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			return from != s.leader.id && isRaft(m, raftpb.MsgPreVote)
 		}
 		s.must(s.successor() == s.leader, "the restarted leader is elected")
@@ -173,7 +173,7 @@ func TestAHoldAgesThoughStandingsOfAnEarlierTermReachAVoterWithALoneWrite(t *tes
 		deliver := s.keepStandingsOfAnElection()
 		s.expect(s.req(s.a, s.hold(0, key(0, 1), "older", 3*time.Second)), outcome.Committed)
 		s.moment()
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			raft, is := m.Body.(*message.Raft)
 			return from == s.leader.id && (to != s.a.id || !is || len(raft.Msg.GetEntries()) == 0)
 		}
@@ -192,7 +192,7 @@ func TestALoneHoldOfAPausedLeaderLastsIfOnlyStandingsOfAnEarlierTermReachIt(t *t
 	tell(t, 3, func(s *stage) {
 		deliver := s.keepStandingsOfAnElection()
 		hold, reconnect := s.restartWithALoneHold()
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.Standing)
 			return from != s.leader.id && (is || isRaft(m, raftpb.MsgPreVote))
 		}
@@ -209,7 +209,7 @@ func TestALoneHoldOfAPausedLeaderLastsIfOnlyStandingsOfAnEarlierTermReachIt(t *t
 // deliver gives a node the standings that were meant for it before that election.
 func (s *stage) keepStandingsOfAnElection() (deliver func(*node)) {
 	kept := map[cluster.NodeID]*message.Encoder{s.leader.id: {}, s.a.id: {}, s.b.id: {}}
-	s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 		if _, is := m.Body.(*message.Standing); is {
 			kept[to].Add(m)
 		}

@@ -40,14 +40,14 @@ func TestAWriteHeldThroughALongOutageGetsItsVerdict(t *testing.T) {
 				s.c.crash(false)
 				s.d.crash(false)
 				s.pass(timeout)
-				s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+				s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 					_, forward := m.Body.(*message.Forward)
 					return forward
 				}
 				write := send(s)
 				s.moment()
 				s.leader.crash(false)
-				s.net.censor = nil
+				s.net.dropIf = nil
 				s.leader.start()
 				s.pass(s.settings.Retention + timeout)
 				s.must(!write.answered(), "the write waits")
@@ -69,7 +69,7 @@ func TestAPlainWriteOutlivesAnOutageThatIsLongerThanTheRetention(t *testing.T) {
 		for _, n := range []*node{s.leader, s.a, s.b} {
 			n.crash(false)
 		}
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.start(s.a, s.b)
 		s.pass(s.settings.Retention + 5*timeout)
 		s.must(!c.answered(), "the write still waits")
@@ -83,7 +83,7 @@ func TestAPlainWriteOutlivesAnOutageThatIsLongerThanTheRetention(t *testing.T) {
 // loseAnswers keeps from the outsider what becomes of its writes, and keeps them from any later leader.
 func (s *stage) loseAnswers() {
 	term := s.group.term
-	s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 		switch m.Body.(type) {
 		case *message.Answers, *message.Receipt:
 			return true
@@ -135,7 +135,7 @@ func TestAnOriginThatIsLateAfterALongOutageGetsItsVerdict(t *testing.T) {
 				s.stopFor(2 * s.settings.Retention)
 				meanwhile(s)
 				s.must(!write.answered(), write.String()+" still waits")
-				s.net.censor = nil
+				s.net.dropIf = nil
 				s.must(s.expect(write, outcome.Committed).Position.Term == term, "it committed before the outage")
 			})
 		})
@@ -157,7 +157,7 @@ func TestAWriteThatWaitsForStalledDisksOutlivesTheRetention(t *testing.T) {
 		}
 		s.a.diskStalled, s.b.diskStalled = false, false
 		s.pass(timeout)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(write, outcome.Committed)
 	})
 }
@@ -173,7 +173,7 @@ func TestTheClientLearnsTheOutcomeOfAWriteAfterALongOutage(t *testing.T) {
 				e := client.run(s.incr(0), settle.Request[*clientCall]{Kind: settle.Write, Fresh: true, Once: once}, nil)
 				s.moment()
 				s.blackout(nil)
-				s.net.censor = nil
+				s.net.dropIf = nil
 				s.pass(2 * s.settings.Retention)
 				s.heal()
 				s.within(10*timeout, "the client has an answer", func() bool { return e.returned != 0 })

@@ -77,14 +77,14 @@ func (l *longPause) pauseOne() {
 	typ := pick(l.rand, pausePoints...)
 	pause := func(n *node) {
 		l.note("fault.long-pause", n)
-		l.paused, l.resume, n.stale, l.ambush = n, n.pause(), true, nil
+		l.paused, l.resume, n.stale, l.onSend = n, n.pause(), true, nil
 		l.filter.known = l.knowledgeOf(n)
 		l.drawLinks(pick(l.rand, 0, 0, 0.3))
 	}
 	for range 5 {
 		l.crowd(2)
-		l.inflict(pick(l.rand, provocations...), l.victim())()
-		l.ambush = func(n *node, body message.Body) {
+		l.inject(pick(l.rand, provocations...), l.victim())()
+		l.onSend = func(n *node, body message.Body) {
 			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == typ {
 				pause(n)
 			}
@@ -93,7 +93,7 @@ func (l *longPause) pauseOne() {
 			return
 		}
 	}
-	l.ambush = nil // or calm could wait for a node that it has paused
+	l.onSend = nil // or calm could wait for a node that it has paused
 	l.calm()
 	pause(l.victim())
 }

@@ -18,7 +18,7 @@ func TestOneDeadLeaderRefusesNoReadBetweenWrites(t *testing.T) {
 	tellTimes(t, 3, 5, func(s *stage) {
 		plan := key(0, "plan")
 		s.expect(s.req(s.a, s.set(0, plan, strings.Repeat("p", 900_000))), outcome.Committed)
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			_, answers := m.Body.(*message.Answers)
 			return answers && from == s.leader.id
 		}
@@ -44,7 +44,7 @@ func TestASequenceWhoseAnswersCouldNotBeHeldIsNotPerformed(t *testing.T) {
 	tellTimes(t, 3, 5, func(s *stage) {
 		plan := key(0, "plan")
 		s.expect(s.req(s.a, s.set(0, plan, strings.Repeat("p", 900_000))), outcome.Committed)
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			_, answers := m.Body.(*message.Answers)
 			return answers && from == s.leader.id
 		}

@@ -22,7 +22,7 @@ func (s *stage) wakeOnOldNews(pause time.Duration) (rejoin func()) {
 	s.moment()
 	resume := s.outsider.pause()
 	s.pass(pause)
-	s.net.censor = nil
+	s.net.dropIf = nil
 	rejoin = all(rejoinFollowers, s.unlink(s.outsider, s.leader))
 	deliver()
 	resume()
@@ -121,7 +121,7 @@ func (s *stage) restartOnAnOldHeartbeat(skew time.Duration) {
 	s.expect(s.req(s.b, j), outcome.Committed)
 	deliver := intercept[*message.Raft](s, s.leader, s.a)
 	s.pass(timeout / 2)
-	s.net.censor = nil
+	s.net.dropIf = nil
 	s.a.crash(false)
 	s.pass(2 * s.settings.Retention)
 	s.isolate(s.a)
@@ -271,7 +271,7 @@ func TestAReplicaThatIsCutOffAfterItsFirstHeartbeatRefusesPromptly(t *testing.T)
 		s.commit(s.b)
 		deliver := intercept[*message.Raft](s, s.leader, s.a)
 		s.pass(timeout / 2)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.a.crash(false)
 		s.isolate(s.a)
 		s.a.start()

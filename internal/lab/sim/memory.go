@@ -4,13 +4,13 @@ package sim
 // arena does, so that a use after Free spoils someone's data.
 type memory struct{ free map[int][][]byte }
 
-// A loan is one process's share of the memory.
-type loan struct {
+// A memoryShare is one process's share of the memory.
+type memoryShare struct {
 	from  *memory
 	bytes int
 }
 
-func (l *loan) Alloc(n int) []byte {
+func (l *memoryShare) Alloc(n int) []byte {
 	l.bytes += n
 	blocks := l.from.free[n]
 	if len(blocks) == 0 {
@@ -20,7 +20,7 @@ func (l *loan) Alloc(n int) []byte {
 	return blocks[len(blocks)-1]
 }
 
-func (l *loan) Free(block []byte) {
+func (l *memoryShare) Free(block []byte) {
 	if l.from.free == nil {
 		l.from.free = map[int][][]byte{}
 	}

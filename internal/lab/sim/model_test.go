@@ -62,7 +62,7 @@ func TestANodeWaitsForAnyRestartedMajority(t *testing.T) {
 			}
 		}
 		if s.rand.IntN(2) == 0 {
-			s.spoilDisk(s.a)
+			s.damageDisk(s.a)
 		}
 		for _, n := range []*node{s.a, s.b, s.c} {
 			if s.rand.IntN(2) == 0 {

@@ -77,7 +77,7 @@ func TestATransactionThatDiedWithItsLeaderHasNoEffect(t *testing.T) {
 		once, resent := s.once(s.a, s.transaction(nil)), s.exec(s.b, s.transaction(nil))
 		s.moment()
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.successor()
 		s.expect(once, outcome.NotApplied, outcome.TermClosed)

@@ -27,7 +27,7 @@ func (s *stage) narrowLanes(perByte time.Duration) {
 // countBytes returns a count of the bytes that are sent from now on in the messages that match.
 func (s *stage) countBytes(match func(message.Body) bool) *int {
 	bytes := new(int)
-	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 		if match(m.Body) {
 			var e message.Encoder
 			e.Add(m)
@@ -126,7 +126,7 @@ func TestALostForwardIsRepeatedInTimeThoughItsLaneIsBusy(t *testing.T) {
 		s.pass(5 * timeout)
 		s.lasting(s.dragFrom(origin, linkDelay{perLaneByte: 80 * time.Nanosecond}))
 		lost := 0
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			if _, is := m.Body.(*message.Forward); !is || m.Group != 0 || lost == 2 {
 				return false
 			}

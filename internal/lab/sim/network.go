@@ -18,7 +18,7 @@ type network struct {
 	links [maxNodes + 1][maxNodes + 1]link // by sender and receiver
 
 	// censor, if set, sees each message first, and returns true to swallow it.
-	censor func(from, to cluster.NodeID, m *message.Message) bool
+	dropIf func(from, to cluster.NodeID, m *message.Message) bool
 
 	// filter is the same, for a run in which two machines may share an ID.
 	filter func(from, to *node, m *message.Message) bool
@@ -34,7 +34,7 @@ type weather struct {
 // A link is the way from one node to another.
 type link struct {
 	cuts  int      // the faults that block it
-	dam   bool     // blocked frames wait, as in a socket's buffer, and are not lost
+	holds bool     // blocked frames wait, as in a socket's buffer, and are not lost
 	held  [][]byte // behind the dam
 	clear [message.Lanes]time.Duration
 
@@ -50,9 +50,9 @@ type link struct {
 func (net *network) open(from, to *node) bool { return net.links[from.id][to.id].cuts == 0 }
 
 // cut blocks the way from one node to another, and returns how to open it again.
-func (net *network) cut(from, to *node, dam bool) (mend func()) {
+func (net *network) cut(from, to *node, holds bool) (mend func()) {
 	l := &net.links[from.id][to.id]
-	l.cuts, l.dam = l.cuts+1, dam
+	l.cuts, l.holds = l.cuts+1, holds
 	return func() {
 		l.cuts--
 		if l.cuts == 0 {
@@ -68,7 +68,7 @@ func (net *network) send(from, to *node, lane message.Lane, frame []byte) {
 	s, l := net.s, &net.links[from.id][to.id]
 	s.absorb(frame)
 	switch {
-	case l.cuts > 0 && l.dam:
+	case l.cuts > 0 && l.holds:
 		l.held = append(l.held, bytes.Clone(frame))
 	case l.cuts > 0 || s.chance(max(net.loss, l.linkDelay.loss)):
 	case lane == message.Data && net.jams(l, len(frame)):

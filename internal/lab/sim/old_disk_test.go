@@ -52,7 +52,7 @@ func TestReplacingAMissingNodeDoesNotLetAnOldDiskCount(t *testing.T) {
 func TestACandidateChecksAVotersLogAgainstItsRecord(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		s.cutPowerAndRollBack()
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			_, standing := m.Body.(*message.Standing)
 			return standing && to == s.a.id
 		}
@@ -122,7 +122,7 @@ func TestAVoterWhoseDiskIsThenProvedOldDoesNotReaffirm(t *testing.T) {
 
 		var recount message.Encoder
 		asked := false
-		s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 			if _, held := m.Body.(*message.Recount); held {
 				recount.Add(m)
 				asked = true

@@ -16,7 +16,7 @@ import (
 // waitWithoutD restarts the leader and a while d is cut off. Only the leader may run, and lose names what else is lost.
 func (s *stage) waitWithoutD(lose func(*message.Message) bool) (reconnect func()) {
 	reconnect = s.isolate(s.d)
-	s.net.censor = func(from, _ cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, _ cluster.NodeID, m *message.Message) bool {
 		return lose(m) || from != s.leader.id && isRaft(m, raftpb.MsgPreVote)
 	}
 	s.restartTogether(s.leader, s.a)
@@ -30,7 +30,7 @@ func (s *stage) loseTwoDisksBehindAPause(reconnect func(), lose ...func(*message
 	s.moment()
 	s.b.copyDisk()
 	s.c.copyDisk()
-	s.net.censor = nil
+	s.net.dropIf = nil
 	reconnect()
 	s.successor()
 	s.commit(s.d)
@@ -41,7 +41,7 @@ func (s *stage) loseTwoDisksBehindAPause(reconnect func(), lose ...func(*message
 	s.b.restartFromCopy()
 	s.c.restartFromCopy()
 	s.moment()
-	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool { return len(lose) > 0 && lose[0](m) }
+	s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool { return len(lose) > 0 && lose[0](m) }
 	resume()
 	s.pass(grace / 2)
 	reconnect()
@@ -80,7 +80,7 @@ func TestACandidateWaitsAgainForVotersWhoseVotesComeBeforeTheirStandings(t *test
 // All five elect the leader. It has waited for d to back its barrier for most of the grace period when it is paused.
 func TestALeaderWaitsAgainForBackersThatHaveRestartedDuringItsWait(t *testing.T) {
 	tell(t, 5, func(s *stage) {
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			return to == s.d.id && isFromLeader(m) || from != s.leader.id && isRaft(m, raftpb.MsgPreVote)
 		}
 		s.restartTogether(s.leader, s.a)

@@ -42,7 +42,7 @@ func (s *stage) expectTimeLeft(n *node, name any, value string, left time.Durati
 // unwitnessedSince returns how much of the time since then nobody has witnessed.
 func (s *stage) unwitnessedSince(then time.Duration) (sum time.Duration) {
 	for _, gap := range s.unwitnessed {
-		if gap.Start >= dawn.Add(then).UnixNano() {
+		if gap.Start >= startTime.Add(then).UnixNano() {
 			sum += time.Duration(gap.End - gap.Start)
 		}
 	}

@@ -15,7 +15,7 @@ const livenessTimeout = 50 * timeout
 
 // play is the script of a seed.
 func (s *sim) play() {
-	s.playSpells(s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.longWait, s.betrayal, s.interruptedSwap, s.twoLostDisks, s.outage)
+	s.playSpells(s.storm, s.storm, s.storm, s.storm, s.trial, s.trial, s.trial, s.longWait, s.targetedDiskLoss, s.interruptedSwap, s.twoLostDisks, s.outage)
 }
 
 // playSpells runs a sale through four of spells.
@@ -42,7 +42,7 @@ func (s *sim) outage() {
 	s.closeSale()
 	s.await("every request to be answered", s.quiet)
 	s.note("spell.outage")
-	s.inflict(fault{"blackout", (*sim).blackout}, nil)
+	s.inject(fault{"blackout", (*sim).blackout}, nil)
 	s.pass(s.between(time.Minute, 10*time.Minute))
 	s.openSale()
 }
@@ -105,7 +105,7 @@ func (s *sim) whole() bool {
 func (s *sim) quiet() bool {
 	return s.plans == 0 &&
 		!slices.ContainsFunc(s.calls, func(c *call) bool { return c.returned == 0 }) &&
-		!slices.ContainsFunc(s.errands, func(e *clientCall) bool { return e.returned == 0 })
+		!slices.ContainsFunc(s.clientCalls, func(e *clientCall) bool { return e.returned == 0 })
 }
 
 // conclude is the liveness phase: every request ends, removed replicas go, and

@@ -3,7 +3,7 @@ package sim
 import "testing"
 
 func TestASuccessorAsksForNoPreVotes(t *testing.T) {
-	for fault, strike := range map[string]func(*stage){
+	for fault, begin := range map[string]func(*stage){
 		"killed": func(s *stage) { s.leader.crash(true) },
 		"frozen": func(s *stage) { s.lasting(s.leader.pause()) },
 	} {
@@ -11,7 +11,7 @@ func TestASuccessorAsksForNoPreVotes(t *testing.T) {
 			tell(t, 5, func(s *stage) {
 				s.keepBusy(timeout / 2)
 				term, campaigns := s.group.term, s.marks["election.campaign"]
-				strike(s)
+				begin(s)
 				s.req(s.a, s.incr(0))
 				s.successor()
 				s.must(s.group.term == term+1, "the first vote succeeds")

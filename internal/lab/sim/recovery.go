@@ -131,7 +131,7 @@ func (p *process) await(happened func() bool) bool {
 // call has f called in a turn of the process, as await waits.
 func (p *process) call(f func(*host.Host)) bool {
 	done := false
-	p.chores = append(p.chores, f, func(*host.Host) { done = true })
+	p.hostCalls = append(p.hostCalls, f, func(*host.Host) { done = true })
 	p.wake()
 	return p.await(func() bool { return done })
 }
@@ -148,11 +148,11 @@ func (p *process) retireReplicas() {
 		return
 	}
 	p.retiring = true
-	remains := p.host.Remains(groups[0])
+	halted := p.host.CopyHalted(groups[0])
 	var kept []snapshot
-	if remains.State != nil {
-		kept = append(kept, copyOut(remains.Meta, remains.State))
-		remains.State.Close()
+	if halted.State != nil {
+		kept = append(kept, copyOut(halted.Meta, halted.State))
+		halted.State.Close()
 	}
 	p.drive.work(func() {
 		sh := &p.n.image[groups[0]]

@@ -92,7 +92,7 @@ func (c *referenceLog) checkSnapshot(n *node, snap snapshot) {
 	}
 }
 
-func newChronicle(s *sim, origin snapshot) *referenceLog {
+func newReferenceLog(s *sim, origin snapshot) *referenceLog {
 	c := &referenceLog{
 		s: s, id: origin.Group, proposed: map[message.EntryID]proposal{}, committed: map[uint64]committedEntry{},
 		outcomes: map[outcome.ID]outcome.Outcome{}, leaders: map[uint64]*process{},
@@ -101,7 +101,7 @@ func newChronicle(s *sim, origin snapshot) *referenceLog {
 		lists:        map[uint64]cluster.Incarnations{},
 	}
 	c.invariants = invariant.NewGroup(s, c.id)
-	c.appendTimes = newEntrance()
+	c.appendTimes = newAppendTimes()
 	c.readAll, c.pool = readAll(c.id).query, []byte(key(c.id, "pool"))
 	c.begin(origin)
 	return c
@@ -264,7 +264,7 @@ func (c *referenceLog) performed(sequence outcome.ID, w command.Write) {
 	for i, p := range w.Parts() {
 		id := cmp.Or(p.ID, command.PartID(sequence, i))
 		at.Offset++
-		if c.state.MayBar(id) {
+		if c.state.MayRefuse(id) {
 			c.s.mark("log.barred")
 		}
 		if o, _ := c.state.Lookup(id, 0); o.Position == at {

@@ -214,10 +214,10 @@ func TestAReadIndexFromBeforeARestartIsNotBelieved(t *testing.T) {
 		s.pass(timeout)
 
 		// a misses a write, and then gets the old index in answer to a new read.
-		s.net.censor = func(_, to cluster.NodeID, _ *message.Message) bool { return to == s.a.id }
+		s.net.dropIf = func(_, to cluster.NodeID, _ *message.Message) bool { return to == s.a.id }
 		s.commit(s.leader)
 		s.after(timeout/20, deliver)
-		s.after(timeout/10, func() { s.net.censor = nil })
+		s.after(timeout/10, func() { s.net.dropIf = nil })
 		s.expectValue(s.a, "count", "1")
 	})
 }

@@ -26,7 +26,7 @@ func TestARemovedReplicaDoesNotTakeAVoteThatTheMembersNeed(t *testing.T) {
 			n.crash(true)
 		}
 		oldDisk.restartFromCopy()
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			raft, ok := m.Body.(*message.Raft)
 			vote := ok && raft.Msg.GetType() == raftpb.MsgVoteResp && !raft.Msg.GetReject()
 			s.must(!vote || to != removed.id, "the removed replica gets no vote")

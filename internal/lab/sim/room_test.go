@@ -26,7 +26,7 @@ func TestTransactionsThatNameMuchRoomDoNotDelayVerdicts(t *testing.T) {
 				hold := s.once(s.outsider, s.hold(0, key(0, 1), "ann", 20*timeout))
 				s.moment()
 				s.leader.crash(false)
-				s.net.censor = nil
+				s.net.dropIf = nil
 
 				s.successor()
 				s.within(2*timeout, "the hold has its verdict", hold.definite)
@@ -48,7 +48,7 @@ func TestAWriteThatNamesNoRoomPassesThoseThatWaitForRoom(t *testing.T) {
 		hold := s.req(s.outsider, s.hold(0, key(0, 1), "ann", 20*timeout))
 		s.moment()
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.successor()
 		s.within(2*timeout, "the hold has its verdict", hold.definite)

@@ -63,7 +63,7 @@ func TestASequenceThatDiedWithItsLeaderIsPerformedByTheNext(t *testing.T) {
 		s.moment()
 		pending := s.a.process.host.Pending(nil)
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.successor()
 		s.expectTally(calls, 0)
@@ -130,7 +130,7 @@ func TestACancelledPartIsNotCalledCommittedWhenItsSequenceIsRepeated(t *testing.
 		s.loseRaft(raftpb.MsgAppResp)
 		s.successor()
 		s.pass(timeout / 2)
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		s.expect(calls[0], outcome.NotApplied, outcome.Cancelled)
 		s.reached("sequence.write-salvaged")

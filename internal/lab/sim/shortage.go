@@ -36,7 +36,7 @@ func (s *sim) playShortage() {
 	s.calm()
 	s.closeSale()
 	s.await("every request to be answered", s.quiet)
-	s.pass(10 * timeout) // for new IDs to be past the last bar
+	s.pass(10 * timeout) // for new IDs to be past the last threshold
 	s.conclude()
 }
 

@@ -77,7 +77,7 @@ func TestARefusalForLackOfRoomHoldsForEveryAttempt(t *testing.T) {
 		s.must(s.group.state.Stats().Outcomes == before, "the refusal has left no outcome")
 		s.b.short = 0
 		s.pass(6 * timeout)
-		for range 50 { // so that only snapshots have the bar
+		for range 50 { // so that only snapshots have the threshold
 			s.commit(s.leader)
 		}
 		s.pass(timeout)
@@ -98,7 +98,7 @@ func TestALostRefusalIsGivenAgain(t *testing.T) {
 		c := s.req(s.outsider, s.incr(0))
 		s.moment()
 		s.reached("log.barred")
-		s.net.censor, s.leader.short = nil, 0
+		s.net.dropIf, s.leader.short = nil, 0
 		s.expect(c, outcome.NotApplied, outcome.NoRoom)
 
 		s.pass(6 * timeout)
@@ -106,7 +106,7 @@ func TestALostRefusalIsGivenAgain(t *testing.T) {
 		intercept[*message.Answers](s, s.leader, s.outsider)
 		c = s.cancel(s.outsider, s.incr(0))
 		s.moment()
-		s.net.censor, s.leader.short = nil, 0
+		s.net.dropIf, s.leader.short = nil, 0
 		s.expect(c, outcome.NotApplied, outcome.Cancelled)
 		s.pass(6 * timeout)
 	})
@@ -116,14 +116,14 @@ func TestTheMarkWaitsForALiveOrigin(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		s.a.short = room.OldBrief
 		s.warm(s.outsider)
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.Answers)
 			return is
 		}
 		c := s.plain(s.outsider, s.incr(0))
 		s.pass(20 * timeout)
 		s.must(s.group.state.Mark() <= c.ID.Time(), "the mark has not passed the write")
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(c, outcome.Committed)
 		s.within(20*timeout, "every outcome is forgotten", func() bool { return s.group.state.Stats().Outcomes == 0 })
 	})

@@ -29,14 +29,14 @@ func TestALeaderWaitsForAnAppendThatIsStillInItsLanes(t *testing.T) {
 func TestASuccessorWaitsForAnAppendThatIsStillInItsLane(t *testing.T) {
 	tellTimes(t, 3, 3, func(s *stage) {
 		s.withoutSuspicion()
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			raft, ok := m.Body.(*message.Raft)
 			return ok && (raft.Msg.GetType() == raftpb.MsgApp && to == s.b.id || raft.Msg.GetType() == raftpb.MsgAppResp && from == s.a.id)
 		}
 		s.req(s.leader, s.set(0, key(0, 1), strings.Repeat("x", 300_000)))
 		s.pass(timeout / 2)
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.narrowLanes(20 * time.Microsecond)
 		s.successor()
 		term := s.group.term
@@ -70,7 +70,7 @@ func TestEntriesInALaneAreNotSentAgainToAFollowerThatWasBehind(t *testing.T) {
 		s.withoutSuspicion()
 		s.narrowLanes(20 * time.Microsecond)
 		sent := map[cluster.NodeID]int{}
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			if raft, ok := m.Body.(*message.Raft); ok {
 				for _, e := range raft.Msg.Entries {
 					sent[to] += len(e.Data)

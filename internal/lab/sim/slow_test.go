@@ -72,9 +72,9 @@ func TestAStallThatIsOverDoesNotPutOffTheElection(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		// The first candidate's requests reach disks that have stalled, and it dies waiting.
 		var candidate *node
-		s.ambush = func(n *node, body message.Body) {
+		s.onSend = func(n *node, body message.Body) {
 			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
-				candidate, s.ambush = n, nil
+				candidate, s.onSend = n, nil
 				for _, n := range s.nodes {
 					n.diskStalled = true
 				}
@@ -104,14 +104,14 @@ func (s *stage) behindAPeer() *node {
 
 // No link is cut, and every node answers every other.
 func TestStalledDisksCutNobodyOff(t *testing.T) {
-	for name, strike := range map[string]func(*stage){
+	for name, begin := range map[string]func(*stage){
 		"three followers": func(*stage) {},
 		"all five":        func(s *stage) { s.leader.diskStalled, s.d.diskStalled = true, true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 5, func(s *stage) {
 				s.a.diskStalled, s.b.diskStalled, s.c.diskStalled = true, true, true
-				strike(s)
+				begin(s)
 				write := s.req(s.d, s.incr(0))
 				s.pass(40 * timeout)
 				s.must(!write.answered(), write.String()+" still waits")

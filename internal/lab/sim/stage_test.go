@@ -97,7 +97,7 @@ func except(nodes []*node, others ...*node) []*node {
 
 // heal ends every fault, and waits for the group to be whole.
 func (s *stage) heal() {
-	s.net.censor = nil
+	s.net.dropIf = nil
 	for _, n := range s.nodes {
 		n.diskStalled = false
 		n.start()
@@ -117,7 +117,7 @@ func (s *stage) withoutSuspicion() { s.settings.SuspectAfter = timeout }
 
 // lasting has heal call end, unless the story has by then.
 func (s *stage) lasting(end func()) (mend func()) {
-	return s.inflict(fault{"of the story", func(*sim, *node) func() { return end }}, nil)
+	return s.inject(fault{"of the story", func(*sim, *node) func() { return end }}, nil)
 }
 
 // isolate parts nodes from all others.
@@ -149,7 +149,7 @@ func (s *stage) unlink(a, b *node) (mend func()) {
 // the next interception. The function that it returns lets them go at last.
 func intercept[T message.Body](s *stage, from, to *node) (deliver func()) {
 	var kept message.Encoder
-	s.net.censor = func(a, b cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(a, b cluster.NodeID, m *message.Message) bool {
 		if _, is := m.Body.(T); !is || a != from.id || b != to.id {
 			return false
 		}
@@ -161,7 +161,7 @@ func intercept[T message.Body](s *stage, from, to *node) (deliver func()) {
 
 // loseRaft loses the Raft messages of one type, but those for the given nodes.
 func (s *stage) loseRaft(typ raftpb.MessageType, spared ...*node) {
-	s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 		raft, ok := m.Body.(*message.Raft)
 		return ok && raft.Msg.GetType() == typ && !slices.Contains(spared, s.node(to))
 	}

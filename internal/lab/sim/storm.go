@@ -12,17 +12,17 @@ import (
 
 // A fault strikes a node, or everyone. It returns how to end it, if it lasts.
 type fault struct {
-	name   string
-	strike func(s *sim, victim *node) (end func())
+	name  string
+	begin func(s *sim, victim *node) (end func())
 }
 
 var stormFaults = []fault{
 	{"kill", func(_ *sim, n *node) func() { n.crash(false); return n.start }},
 	{"power-cut", (*sim).powerCut},
 	{"blackout", (*sim).blackout},
-	{"ambush", (*sim).layAmbush},
+	{"ambush", (*sim).faultAfterSend},
 	{"pause", func(_ *sim, n *node) func() { return n.pause() }},
-	{"weather", (*sim).spoilWeather},
+	{"weather", (*sim).degradeNetwork},
 	{"split", (*sim).split},
 	{"deaf", func(s *sim, n *node) func() { return s.sever(s.nodes, []*node{n}) }},
 	{"mute", func(s *sim, n *node) func() { return s.sever([]*node{n}, s.nodes) }},
@@ -57,7 +57,7 @@ func (s *sim) storm() {
 		s.anyNode().copyDisk()
 		s.crowd(s.rand.IntN(3))
 		s.pass(s.upTo(10 * s.latency))
-		mend := s.inflict(pick(s.rand, kinds...), s.victim())
+		mend := s.inject(pick(s.rand, kinds...), s.victim())
 		s.after(pick(s.rand, s.upTo(16*timeout), s.between(timeout, 4*timeout)), mend)
 	}
 }
@@ -70,10 +70,10 @@ func (s *sim) victim() *node {
 	return s.anyNode()
 }
 
-// inflict starts f. It ends at the next calm, unless mend is called before.
-func (s *sim) inflict(f fault, victim *node) (mend func()) {
+// inject starts f. It ends at the next calm, unless mend is called before.
+func (s *sim) inject(f fault, victim *node) (mend func()) {
 	s.note("fault."+f.name, victim)
-	end := f.strike(s, victim)
+	end := f.begin(s, victim)
 	mend = sync.OnceFunc(func() {
 		if end != nil {
 			s.tracef("== end of %s [%v]", f.name, victim)
@@ -126,10 +126,10 @@ func (s *sim) blackout(*node) func() {
 	}
 }
 
-// layAmbush strikes the next node to take part in something delicate, just after it has.
-func (s *sim) layAmbush(*node) func() {
+// faultAfterSend injects a fault at the next node to take part in something delicate, just after it has.
+func (s *sim) faultAfterSend(*node) func() {
 	moment := s.rand.IntN(5)
-	s.ambush = func(n *node, body message.Body) {
+	s.onSend = func(n *node, body message.Body) {
 		var hit bool
 		switch body := body.(type) {
 		case *message.Raft:
@@ -142,15 +142,15 @@ func (s *sim) layAmbush(*node) func() {
 			hit = moment == 4
 		}
 		if hit {
-			s.ambush = nil
+			s.onSend = nil
 			f := pick(s.rand, fault{"ambushed", (*sim).amnesia}, fault{"ambushed", (*sim).split})
-			s.after(0, func() { s.after(s.upTo(2*timeout), s.inflict(f, n)) })
+			s.after(0, func() { s.after(s.upTo(2*timeout), s.inject(f, n)) })
 		}
 	}
-	return func() { s.ambush = nil }
+	return func() { s.onSend = nil }
 }
 
-func (s *sim) spoilWeather(*node) func() {
+func (s *sim) degradeNetwork(*node) func() {
 	return setFor(&s.net.weather, weather{
 		loss: pick(s.rand, 0, 0.02, 0.3), duplication: pick(s.rand, 0, 0.2),
 		reordering: pick(s.rand, 0, 0.05, 0.5), delay: pick(s.rand, 0, timeout/10, timeout),
@@ -161,11 +161,11 @@ func (s *sim) spoilWeather(*node) func() {
 func (s *sim) sever(from, to []*node) (mend func()) {
 	var mends []func()
 	s.tracef("== cut from %v to %v", from, to)
-	dam := s.chance(0.3)
+	holds := s.chance(0.3)
 	for _, a := range from {
 		for _, b := range to {
 			if a != b {
-				mends = append(mends, s.net.cut(a, b, dam))
+				mends = append(mends, s.net.cut(a, b, holds))
 			}
 		}
 	}

@@ -31,14 +31,14 @@ func (s *stage) commitLarge(n *node, lasts, limit time.Duration) {
 
 // The story outlasts a detour.
 func TestAWriteGoesRoundALaneThatIsStuck(t *testing.T) {
-	for name, strike := range map[string]func(*stage){
+	for name, begin := range map[string]func(*stage){
 		"to the leader":   func(s *stage) { s.dropLarge(s.a, s.leader) },
 		"from the leader": func(s *stage) { s.dropLarge(s.leader, s.a) },
 		"both":            func(s *stage) { s.dropLarge(s.a, s.leader); s.dropLarge(s.leader, s.a) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellTimes(t, 3, 3, func(s *stage) {
-				strike(s)
+				begin(s)
 				s.commitLarge(s.a, 35*timeout, 3*timeout)
 				s.reached("route.relayed")
 			})
@@ -47,13 +47,13 @@ func TestAWriteGoesRoundALaneThatIsStuck(t *testing.T) {
 }
 
 func TestAWriteGoesRoundARelayThatIsStuckToo(t *testing.T) {
-	for name, strike := range map[string]func(*stage){
+	for name, begin := range map[string]func(*stage){
 		"before the relay": func(s *stage) { s.dropLarge(s.a, s.leader, s.b, s.c) },
 		"after the relay":  func(s *stage) { s.dropLarge(s.a, s.leader); s.dropLarge(s.b, s.leader) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 5, func(s *stage) {
-				strike(s)
+				begin(s)
 				s.commitLarge(s.a, 5*timeout, 15*timeout)
 			})
 		})
@@ -134,7 +134,7 @@ func TestADetourEndsIfItsRelaysFailAndTheLaneHasHealed(t *testing.T) {
 
 // The only relay that works is always the last to answer a probe.
 func TestAWriteFindsTheSlowestRelayIfTheOthersAreStuck(t *testing.T) {
-	for name, strike := range map[string]func(*stage){
+	for name, begin := range map[string]func(*stage){
 		"before the relays": func(s *stage) { s.dropLarge(s.a, s.leader, s.b, s.c) },
 		"after the relays":  func(s *stage) { s.dropLarge(s.a, s.leader); s.dropLarge(s.b, s.leader); s.dropLarge(s.c, s.leader) },
 	} {
@@ -142,7 +142,7 @@ func TestAWriteFindsTheSlowestRelayIfTheOthersAreStuck(t *testing.T) {
 			tell(t, 5, func(s *stage) {
 				s.withoutSuspicion()
 				s.lasting(setFor(&s.net.links[s.d.id][s.a.id].linkDelay, linkDelay{delay: 3 * time.Millisecond}))
-				strike(s)
+				begin(s)
 				s.commitLarge(s.a, 5*timeout, 15*timeout)
 			})
 		})

@@ -46,7 +46,7 @@ func TestANodeThatWasStuckLeadsIfNoOtherCan(t *testing.T) {
 		s.moment()
 		s.expect(c, outcome.Committed)
 		second.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.within(2*timeout, "it leads again", func() bool { return s.group.leader() == s.leader })
 	})
 }

@@ -20,7 +20,7 @@ func TestAHandoverSucceedsThoughItsReceiverHearsOfACommitAtOnce(t *testing.T) {
 		s.commit(s.leader)
 		s.moment()
 		var wake func()
-		s.ambush = func(n *node, body message.Body) {
+		s.onSend = func(n *node, body message.Body) {
 			if _, asks := body.(*message.IndexRequest); asks && wake == nil {
 				wake = func() {}
 				s.after(0, func() { wake = n.pause() })
@@ -53,7 +53,7 @@ func TestThePreferredSuccessorLeadsThoughAnotherHasALongerLog(t *testing.T) {
 		write := s.once(s.b, s.incr(0))
 		s.moment()
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.must(s.successor() == s.c, "c leads")
 		s.expect(write, outcome.NotApplied, outcome.TermClosed)
 	})
@@ -65,7 +65,7 @@ func TestAPreferredSuccessorThatCannotWinDelaysNobody(t *testing.T) {
 		s.loseRaft(raftpb.MsgApp, s.a, s.b)
 		s.commit(s.a)
 		s.leader.crash(false)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.within(30*time.Millisecond, "b leads", func() bool { return s.group.leader() == s.b })
 	})
 }

@@ -27,7 +27,7 @@ func (s *stage) delayFrom(n *node, d time.Duration) {
 }
 
 func TestASilentLeaderIsReplacedLongBeforeTheTimeout(t *testing.T) {
-	for fault, strike := range map[string]func(*stage){
+	for fault, begin := range map[string]func(*stage){
 		"frozen":  func(s *stage) { s.lasting(s.leader.pause()) },
 		"cut off": func(s *stage) { s.isolate(s.leader) },
 		"deaf": func(s *stage) {
@@ -40,7 +40,7 @@ func TestASilentLeaderIsReplacedLongBeforeTheTimeout(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			tell(t, 5, func(s *stage) {
 				s.keepBusy(timeout / 2)
-				strike(s)
+				begin(s)
 				write := s.req(s.a, s.incr(0))
 				s.within(timeout/4, "the write is answered", write.answered)
 				s.must(write.Outcome.Status == outcome.Committed && s.group.leader() != s.leader, "a new leader commits it")
@@ -65,7 +65,7 @@ func TestASecondLeaderIsReplacedAsQuickly(t *testing.T) {
 func TestAMinoritysSuspicionCostsNothing(t *testing.T) {
 	tell(t, 5, func(s *stage) {
 		term := s.group.term
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			_, pong := m.Body.(*message.Pong)
 			return pong && from == s.leader.id && (to == s.a.id || to == s.b.id)
 		}
@@ -81,7 +81,7 @@ func TestAnElectionFinishesThoughTheSuspectedLeaderRecovers(t *testing.T) {
 		s.keepBusy(timeout / 2)
 		term := s.group.term
 		requests := map[cluster.NodeID]*message.Encoder{}
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			raft, ok := m.Body.(*message.Raft)
 			if ok && raft.Msg.GetType() == raftpb.MsgVote {
 				requests[to] = new(message.Encoder)
@@ -101,7 +101,7 @@ func TestAnElectionFinishesThoughTheSuspectedLeaderRecovers(t *testing.T) {
 			return !slices.ContainsFunc(followers, func(n *node) bool { return n.process.world.Health.Suspects(s.leader.id) })
 		})
 		s.moment()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		for _, n := range followers {
 			if request := requests[n.id]; request != nil {
 				s.net.carry(n, 0, request.Frame())
@@ -120,7 +120,7 @@ func TestASlowLeaderIsFollowedAgainIfNobodyCanSucceedIt(t *testing.T) {
 		s.keepBusy(timeout / 2)
 		s.reached("leader.suspected")
 		s.pass(timeout)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.pass(timeout)
 		s.expect(s.req(s.a, s.incr(0)), outcome.Committed)
 	})

@@ -34,9 +34,9 @@ func (s *sim) interruptedSwap() {
 	s.pass(s.between(0, s.latency+s.pace))
 	for range 3 {
 		sides, at := shuffled(s.rand, s.nodes), 1+s.rand.IntN(len(s.nodes)-1)
-		mend := s.inflict(fault{"halves", func(*sim, *node) func() { return s.part(sides[:at], sides[at:]) }}, sides[0])
+		mend := s.inject(fault{"halves", func(*sim, *node) func() { return s.part(sides[:at], sides[at:]) }}, sides[0])
 		f := pick(s.rand, swapFaults...)
-		s.after(pick(s.rand, 0, s.upTo(4*timeout)), s.inflict(f, pick(s.rand, in, out, s.victim())))
+		s.after(pick(s.rand, 0, s.upTo(4*timeout)), s.inject(f, pick(s.rand, in, out, s.victim())))
 		s.crowd(5)
 		s.pass(s.between(timeout, s.settings.Grace+2*timeout))
 		if g.members.Joint() {

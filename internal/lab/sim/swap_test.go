@@ -79,9 +79,9 @@ func TestHalfOfASharedVoteNeitherCommitsNorConfirmsARead(t *testing.T) {
 		s.beginSwap(s.a)
 		s.b.crash(true)
 		pick(s.rand, s.a, s.outsider).crash(true)
-		write, glance := s.req(s.leader, s.incr(0)), s.plain(s.leader, readAll(0))
+		write, randomRead := s.req(s.leader, s.incr(0)), s.plain(s.leader, readAll(0))
 		s.noSuccessor()
-		s.must(s.group.members.Joint() && !write.committed() && glance.Refused, "the group does not serve")
+		s.must(s.group.members.Joint() && !write.committed() && randomRead.Refused, "the group does not serve")
 	})
 }
 

@@ -86,7 +86,7 @@ func (n *node) changePlace() { n.place, n.otherPlace = n.otherPlace, n.place }
 
 // playSyncMarks is the script of a run with sync marks.
 func (s *sim) playSyncMarks() {
-	s.playSpells(s.storm, s.storm, s.trial, s.betrayal, s.twoLostDisks, s.interruptedSwap, s.bareRestarts, s.runElsewhere, s.runElsewhere)
+	s.playSpells(s.storm, s.storm, s.trial, s.targetedDiskLoss, s.twoLostDisks, s.interruptedSwap, s.bareRestarts, s.runElsewhere, s.runElsewhere)
 }
 
 // shuffledVoters returns the nodes of a group's members in any order.
@@ -113,7 +113,7 @@ func (s *sim) bareRestarts() {
 		n.copyDisk()
 		s.crowd(1)
 		s.pass(s.upTo(6 * s.latency))
-		s.inflict(pick(s.rand, faultsNamed("kill", "power-cut", "ambush", "amnesia")...), n)()
+		s.inject(pick(s.rand, faultsNamed("kill", "power-cut", "ambush", "amnesia")...), n)()
 	}
 }
 
@@ -137,7 +137,7 @@ func (s *sim) runElsewhere() {
 	n.changePlace()
 	n.start()
 	for range s.rand.IntN(3) {
-		s.inflict(pick(s.rand, faultsNamed("kill", "transfer")...), pick(s.rand, others...))()
+		s.inject(pick(s.rand, faultsNamed("kill", "transfer")...), pick(s.rand, others...))()
 	}
 	s.crowd(5)
 	s.pass(pick(s.rand, s.upTo(20*s.latency), s.upTo(s.settings.Grace+2*timeout)))
@@ -149,7 +149,7 @@ func (s *sim) runElsewhere() {
 		s.keepAway(knowing, met)
 	}
 	if s.chance(0.5) {
-		s.inflict(fault{"power-cut", (*sim).powerCut}, pick(s.rand, met[1:]...))()
+		s.inject(fault{"power-cut", (*sim).powerCut}, pick(s.rand, met[1:]...))()
 	}
 	back()
 	n.start()

@@ -241,7 +241,7 @@ func TestAWitnessOfAnElectionKnowsItsFence(t *testing.T) {
 		s.a.reboot()
 		s.b.crash(true)
 		s.b.reboot()
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			standing, ok := m.Body.(*message.Standing)
 			return isFromLeader(m) || ok && standing.Fence.Index == 0
 		}
@@ -252,7 +252,7 @@ func TestAWitnessOfAnElectionKnowsItsFence(t *testing.T) {
 		for _, n := range voters {
 			s.must(n.process.drive.mark.Proof(0).Fence.Term > term, "each voter has the new fence in its mark")
 		}
-		s.net.censor = nil
+		s.net.dropIf = nil
 	})
 }
 

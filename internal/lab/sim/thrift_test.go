@@ -17,7 +17,7 @@ func TestAFailedDiskIsOfferedFewSnapshots(t *testing.T) {
 	tell(t, 3, func(s *stage) {
 		rejoin := s.leaveBehind()
 		mend := s.lasting(setFor(&s.a.unfit, true))
-		s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 			_, is := m.Body.(*message.Chunk)
 			return is
 		}
@@ -26,7 +26,7 @@ func TestAFailedDiskIsOfferedFewSnapshots(t *testing.T) {
 		offers := s.marks["snapshot.sent"]
 		s.must(2 <= offers && offers <= 6, fmt.Sprintf("it is offered a few, not %d", offers))
 
-		s.net.censor = nil
+		s.net.dropIf = nil
 		mend()
 		s.within(10*timeout, "it gets one when it is fit", func() bool { return s.marks["snapshot.installed"] > 0 })
 	})
@@ -37,7 +37,7 @@ func TestASlowDiskIsSentAProbeOnce(t *testing.T) {
 		s.loseRaft(raftpb.MsgApp, s.b)
 		s.commit(s.b)
 		copies := map[uint64]int{}
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool {
 			if raft, ok := m.Body.(*message.Raft); ok && to == s.a.id {
 				for _, e := range raft.Msg.Entries {
 					copies[e.GetIndex()]++
@@ -68,7 +68,7 @@ func TestAQueueThatMovesIsNotSentAgain(t *testing.T) {
 			}
 		}
 		s.must(s.marks["write.overdue"] == 0, "nothing is overdue once answers have begun")
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(writes[len(writes)-1], outcome.Committed)
 	})
 }

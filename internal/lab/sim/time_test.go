@@ -40,7 +40,7 @@ func TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
 		s.moment()
 
 		resume := s.leader.pause()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		heir := s.successor()
 		s.commitNoFurther(heir.replica(0).Last - 1)
 		resume()
@@ -51,13 +51,13 @@ func TestADeposedLeaderShowsNoHoldThatRanOutBeforeIt(t *testing.T) {
 
 // commitNoFurther holds the commit index back for a while, as slow disks might.
 func (s *stage) commitNoFurther(index uint64) {
-	s.net.censor = func(_, _ cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(_, _ cluster.NodeID, m *message.Message) bool {
 		if raft, ok := m.Body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgAppResp && !raft.Msg.GetReject() {
 			raft.Msg.Index = new(min(raft.Msg.GetIndex(), index))
 		}
 		return false
 	}
-	s.after(timeout/8, func() { s.net.censor = nil })
+	s.after(timeout/8, func() { s.net.dropIf = nil })
 }
 
 func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
@@ -67,7 +67,7 @@ func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
 
 		// The last word of the recount is late, and by then the votes are long past.
 		var candidate *node
-		s.ambush = func(n *node, body message.Body) {
+		s.onSend = func(n *node, body message.Body) {
 			if raft, ok := body.(*message.Raft); ok && raft.Msg.GetType() == raftpb.MsgVote {
 				candidate = n
 			}
@@ -82,7 +82,7 @@ func TestALeaderElectedByOldVotesWaitsToLearnTheTime(t *testing.T) {
 		s.pass(3 * timeout)
 		wake()
 		deliver()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.successor()
 		write := s.req(candidate, s.incr(0))
 		s.moment()
@@ -101,7 +101,7 @@ func TestALateHeartbeatAndOldVotesEndNoHoldEarly(t *testing.T) {
 		wake := s.a.pause()
 		s.pass(timeout / 4)
 		s.leader.crash(true)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.pass(3 * time.Second)
 		wake()
 		deliver()
@@ -119,7 +119,7 @@ func TestALateHeartbeatAndOldVotesEndNoHoldEarly(t *testing.T) {
 		s.pass(3 * time.Second)
 		wake()
 		deliver()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.successor()
 		write := s.req(s.a, s.hold(0, key(0, 0), "mine", 2*time.Second))
 		s.moment()
@@ -239,7 +239,7 @@ func TestAStaleGreetingDatesNoID(t *testing.T) {
 			})
 		})
 		s.pass(2 * s.settings.Retention)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.outsider.crash(false)
 		s.outsider.start()
 		deliver()
@@ -251,7 +251,7 @@ func TestAStaleGreetingDatesNoID(t *testing.T) {
 // outlast cuts the power for longer than IDs are kept. The next leader's clock
 // disagrees with the others', so for a timeout it does not know the time.
 func (s *stage) outlast() {
-	s.net.censor = nil
+	s.net.dropIf = nil
 	s.pass(timeout)
 	s.blackout(nil)
 	s.pass(2 * s.settings.Retention)
@@ -305,7 +305,7 @@ func TestALateReadingOfGroupTimeDoesNotDateIDsForLong(t *testing.T) {
 		deliver := intercept[*message.Status](s, s.leader, s.outsider)
 		s.plain(s.outsider, s.incr(0))
 		s.pass(timeout)
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.pass(2 * s.settings.Retention)
 		s.commit(s.leader)
 

@@ -28,13 +28,13 @@ func (s *sim) trial() {
 	}
 	s.crowd(8)
 	s.pass(s.between(0, 4*s.latency+2*s.pace))
-	s.strike()
-	struck := s.now
+	s.injectTrialFault()
+	injected := s.now
 	for _, g := range s.groups {
 		s.send(g.leaders[g.term].n, newCall(s.incr(g.id), history.Resendable, 0), nil) // only a write shows a stalled disk
 	}
 	s.pass(trialLength)
-	s.timeAnswers(s.calls[first:], reaches, struck)
+	s.timeAnswers(s.calls[first:], reaches, injected)
 }
 
 // stillness waits until nothing is left of earlier spells.
@@ -45,27 +45,27 @@ func (s *sim) stillness() {
 	s.pass(timeout)
 }
 
-func (s *sim) strike() {
+func (s *sim) injectTrialFault() {
 	switch s.rand.IntN(6) {
 	case 0:
-		s.inflict(fault{"restart", (*sim).amnesia}, s.victim())()
+		s.inject(fault{"restart", (*sim).amnesia}, s.victim())()
 	case 1:
 		s.move(pick(s.rand, s.groups...), 1)
 		s.pass(s.between(0, 6*s.latency+3*s.pace))
-		s.inflict(pick(s.rand, trialFaults...), s.victim())
+		s.inject(pick(s.rand, trialFaults...), s.victim())
 	case 2, 3:
-		s.inflict(pick(s.rand, trialFaults...), s.victim())
+		s.inject(pick(s.rand, trialFaults...), s.victim())
 		fallthrough
 	default:
-		s.inflict(pick(s.rand, trialFaults...), s.victim())
+		s.inject(pick(s.rand, trialFaults...), s.victim())
 	}
 }
 
 // timeAnswers judges calls by faults that have held still since struck.
-func (s *sim) timeAnswers(calls []*call, reaches []reach, struck time.Duration) {
+func (s *sim) timeAnswers(calls []*call, reaches []reach, injected time.Duration) {
 	for _, g := range reaches {
 		if g.electable() && (g.leader() == nil || g.before.Epoch == g.members.Epoch && !g.working()) {
-			s.fail("election", "a majority of group %d is in touch, and has had no leader for %v%s", g.id, s.now-struck, s.describe())
+			s.fail("election", "a majority of group %d is in touch, and has had no leader for %v%s", g.id, s.now-injected, s.describe())
 		}
 	}
 	for _, c := range calls {
@@ -82,28 +82,28 @@ func (s *sim) timeAnswers(calls []*call, reaches []reach, struck time.Duration) 
 				s.fail("prompt-read", "%v, neither served nor refused in %v", c, end-c.submitted)
 			}
 		case !g.inMajority(c.node):
-			if g.cutOff(c.node) && end > max(c.submitted, struck)+4*timeout {
+			if g.cutOff(c.node) && end > max(c.submitted, injected)+4*timeout {
 				s.fail("prompt-unknown", "%v, from a node that is cut off, took %v", c, end-c.submitted)
 			}
 		case c.Outcome.Status == outcome.Unknown:
 			s.fail("cut-off-only", "%v, from a node in the majority%s", c, s.describe())
 		default:
-			s.timeProposal(c, g.referenceLog, struck, end)
+			s.timeProposal(c, g.referenceLog, injected, end)
 		}
 	}
 }
 
 // timeProposal allows two election timeouts from the new leader. Where the old
 // one stays, they count from the fault.
-func (s *sim) timeProposal(c *call, g *referenceLog, struck, end time.Duration) {
-	from, elected := max(c.submitted, struck), false
+func (s *sim) timeProposal(c *call, g *referenceLog, injected, end time.Duration) {
+	from, elected := max(c.submitted, injected), false
 	for _, at := range g.elections {
-		if at > struck && (!elected || at < from+2*timeout) {
+		if at > injected && (!elected || at < from+2*timeout) {
 			from, elected = max(from, at), true
 		}
 	}
 	if end > from+2*timeout {
-		s.fail("two-timeouts", "%v took until %v; the fault was at %v, and elections at %v%s", c, end, struck, g.elections, s.describe())
+		s.fail("two-timeouts", "%v took until %v; the fault was at %v, and elections at %v%s", c, end, injected, g.elections, s.describe())
 	}
 	if elected && c.submitted < from && from < end {
 		s.mark("trial.pending-across-election")
@@ -118,8 +118,8 @@ func (s *sim) longWait() {
 	first, absent := len(s.calls), s.victim()
 	for _, n := range s.nodes {
 		if s.replicas < 5 {
-			s.inflict(fault{"slow-disk", func(*sim, *node) func() { return setFor(&n.diskDelay, 2*timeout) }}, n)
-		} else if restart := s.inflict(fault{"power-cut", (*sim).powerCut}, n); n != absent {
+			s.inject(fault{"slow-disk", func(*sim, *node) func() { return setFor(&n.diskDelay, 2*timeout) }}, n)
+		} else if restart := s.inject(fault{"power-cut", (*sim).powerCut}, n); n != absent {
 			restart()
 		}
 	}

@@ -203,11 +203,11 @@ func TestAHoldAgesThoughAVoterWhoseClockJumpedIsPausedBeforeItsFirstReading(t *t
 	tell(t, 3, func(s *stage) {
 		s.a.crash(false)
 		s.a.skew = time.Minute
-		s.net.censor = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
+		s.net.dropIf = func(_, to cluster.NodeID, m *message.Message) bool { return to == s.a.id && isFromLeader(m) }
 		s.a.start()
 		s.pass(2 * timeout) // the leader hears its new clock
 		resume := s.a.pause()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		s.expect(s.req(s.b, s.hold(0, key(0, 0), "mine", 3*time.Second)), outcome.Committed)
 		s.pass(timeout / 2)
 		s.leader.crash(true)

@@ -18,7 +18,7 @@ import (
 
 // starve keeps entries and snapshots from n. It hears all else, but cannot run.
 func (s *stage) starve(n *node) {
-	s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 		_, chunk := m.Body.(*message.Chunk)
 		return to == n.id && (chunk || isRaft(m, raftpb.MsgApp)) || from == n.id && isRaft(m, raftpb.MsgPreVote)
 	}
@@ -78,7 +78,7 @@ func TestAfterAPowerCutVerdictsDoNotWaitForALostDisk(t *testing.T) {
 func (s *stage) forgottenVote() (wake func()) {
 	s.a.copyDisk()
 	var request message.Encoder
-	s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+	s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 		if from == s.d.id && to == s.b.id && isRaft(m, raftpb.MsgVote) {
 			request.Reset()
 			request.Add(m)
@@ -145,7 +145,7 @@ func TestAForgottenVoteDoesNotWaitForTheNextLostDisk(t *testing.T) {
 		s.a.copyDisk()
 		s.c.copyDisk()
 		requests := map[cluster.NodeID]*message.Encoder{s.b.id: {}, s.c.id: {}}
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			if request := requests[to]; request != nil && from == s.d.id && isRaft(m, raftpb.MsgVote) {
 				request.Reset()
 				request.Add(m)
@@ -173,7 +173,7 @@ func TestAForgottenVoteDoesNotWaitForTheNextLostDisk(t *testing.T) {
 
 		// c forgets the write. With its vote and b's, d would have four. Only the recount reaches a.
 		s.isolate(s.leader, s.outsider)
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			switch m.Body.(type) {
 			case *message.Recount, *message.Reaffirm:
 				return false
@@ -200,7 +200,7 @@ func TestAVoterThatHasSinceFollowedALeaderDoesNotReaffirm(t *testing.T) {
 		s.b.copyDisk()
 		var runner *node
 		requests := map[cluster.NodeID]*message.Encoder{s.a.id: {}, s.b.id: {}}
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			if request := requests[to]; request != nil && from == s.d.id && isRaft(m, raftpb.MsgVote) {
 				request.Add(m)
 			}
@@ -215,7 +215,7 @@ func TestAVoterThatHasSinceFollowedALeaderDoesNotReaffirm(t *testing.T) {
 		s.moment()
 		resume, rejoin := s.d.pause(), s.isolate(s.c)
 
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			return to == s.d.id && !isRaft(m, raftpb.MsgVoteResp) || isRaft(m, raftpb.MsgPreVote) && from != s.leader.id
 		}
 		s.must(s.successor() == s.leader && s.group.term == term, "the leader wins that very term")
@@ -233,7 +233,7 @@ func TestAVoterThatHasSinceFollowedALeaderDoesNotReaffirm(t *testing.T) {
 		}
 		s.leader.crash(true)
 		s.moment()
-		s.net.censor = nil
+		s.net.dropIf = nil
 		resume()
 		s.pass(timeout / 2)
 		s.expectValue(s.d, "count", "1")
@@ -251,7 +251,7 @@ func TestADeposedLeaderDoesNotGatherBackersFromOneLostDiskAfterAnother(t *testin
 			heartbeats[n.id] = new(message.Encoder)
 		}
 		past := []*node{s.leader, s.a} // they hear only one another, and the leader hears of no later term
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			if kept := heartbeats[to]; kept != nil && from == s.leader.id && isRaft(m, raftpb.MsgHeartbeat) {
 				kept.Reset()
 				kept.Add(m)
@@ -299,8 +299,8 @@ func TestAWitnessIsNotTrustedOnALateAdmission(t *testing.T) {
 		s.pass(timeout)
 
 		s.starve(s.a)
-		lose := s.net.censor
-		s.net.censor = func(from, to cluster.NodeID, m *message.Message) bool {
+		lose := s.net.dropIf
+		s.net.dropIf = func(from, to cluster.NodeID, m *message.Message) bool {
 			_, admit := m.Body.(*message.Admit)
 			return admit || lose(from, to, m)
 		}
@@ -341,18 +341,18 @@ func (s *sim) coldTrial() {
 
 	s.blackout(nil)
 	if s.replicas > 2 { // of two, every majority has to wait for it
-		s.spoilDisk(victim)
+		s.damageDisk(victim)
 	}
 	for _, n := range s.nodes {
 		n.startIn(s.upTo(2 * s.settings.Grace))
 	}
-	first, struck := len(s.calls), s.now
+	first, injected := len(s.calls), s.now
 	s.pass(2*s.settings.Grace + 5*timeout)
 	s.closeSale()
 	s.conclude()
 	for _, c := range s.calls[first:] {
 		if c.answered() && c.Kind != request.Read {
-			s.timeProposal(c, s.groups[c.Group], struck, c.finished)
+			s.timeProposal(c, s.groups[c.Group], injected, c.finished)
 		}
 	}
 }

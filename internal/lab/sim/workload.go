@@ -13,8 +13,8 @@ import (
 type buyer func(*sim, cluster.GroupID)
 
 var buyers = []buyer{
-	(*sim).glance, (*sim).glance, (*sim).readBack, (*sim).pipeline, (*sim).alternate,
-	(*sim).failFast, (*sim).failFast, (*sim).resend, (*sim).regret, (*sim).misdate,
+	(*sim).randomRead, (*sim).randomRead, (*sim).readBack, (*sim).pipeline, (*sim).alternate,
+	(*sim).failFast, (*sim).failFast, (*sim).resend, (*sim).writeAndCancel, (*sim).misdate,
 	(*sim).useLibrary, (*sim).useLibrary, (*sim).useLibrary,
 }
 
@@ -53,8 +53,8 @@ func (s *sim) later(within time.Duration, do func()) {
 	})
 }
 
-// glance reads.
-func (s *sim) glance(g cluster.GroupID) {
+// randomRead reads.
+func (s *sim) randomRead(g cluster.GroupID) {
 	s.send(s.anyNode(), newCall(s.anyRead(g), history.Plain, 0), nil)
 }
 
@@ -123,8 +123,8 @@ func (s *sim) resend(g cluster.GroupID) {
 	}
 }
 
-// regret races a write against its cancellation.
-func (s *sim) regret(g cluster.GroupID) {
+// writeAndCancel races a write against its cancellation.
+func (s *sim) writeAndCancel(g cluster.GroupID) {
 	j := s.anyWrite(g)
 	for _, form := range []history.Form{history.Resendable, history.Cancel} {
 		s.later(timeout, func() { s.send(s.anyNode(), newCall(j, form, 0), nil) })

@@ -31,7 +31,7 @@ func TestABurstOfWritesIsAppliedInSeveralTurns(t *testing.T) {
 			}
 		}
 		s.moment()
-		s.net.censor = nil
+		s.net.dropIf = nil
 
 		applied, most := map[time.Duration]int{}, 0
 		for _, c := range writes {

@@ -47,7 +47,7 @@ type Conn struct {
 	awaited    time.Duration // when Read was first called after that, or 0
 	unattended bool          // input had come by then
 	delay      time.Duration // see [Conn.SetDelay]
-	lull       lull
+	longWait   longWait
 	stale      time.Duration // until then, input may be the rest of what has crossed a cut
 
 	reading      atomic.Bool // a Read waits at the end of the input, and would notice a hang-up
@@ -66,8 +66,8 @@ type burst struct {
 	nextAt   int
 }
 
-// A lull is a wait for input that was longer than a lease. The client may have been idle, or cut off.
-type lull struct{ from, to time.Duration }
+// A longWait is a wait for input that was longer than a lease. The client may have been idle, or cut off.
+type longWait struct{ from, to time.Duration }
 
 // Wrap returns a Conn for a connection that has just been accepted.
 func (w *Watch) Wrap(sock net.Conn) *Conn {
@@ -120,9 +120,9 @@ func (c *Conn) Read(b []byte) (int, error) {
 func (c *Conn) noteInput(n int, filled, unattended bool) {
 	now, b := Now(), &c.burst
 	if now-c.awaited > lease.Bound {
-		c.lull = lull{c.awaited, now}
-	} else if now-c.lull.to > lease.Bound {
-		c.lull = lull{}
+		c.longWait = longWait{c.awaited, now}
+	} else if now-c.longWait.to > lease.Bound {
+		c.longWait = longWait{}
 	}
 	if !b.open {
 		*b = burst{date: c.firstArrival(now, unattended)}
@@ -193,35 +193,35 @@ func (c *Conn) awaitMore() bool {
 }
 
 // MayWait reports whether [Conn.Lease] may take a round trip to the client.
-func (c *Conn) MayWait() bool { return c.lull != lull{} }
+func (c *Conn) MayWait() bool { return c.longWait != longWait{} }
 
 // Lease returns the lease for a write that has been read since [Conn.Advance].
 func (c *Conn) Lease() lease.Lease {
 	if c.MayWait() {
-		if c.lullMayBeCut() {
+		if c.waitMayBeCut() {
 			c.sent = lease.Past
 			if c.burst.bytes >= segmentFull {
 				c.stale = Now() + lease.Bound
 			}
 			c.burst = burst{open: c.kernel.Unread() > 0, date: lease.Past, nextDate: lease.Past}
 		}
-		c.lull = lull{}
+		c.longWait = longWait{}
 	}
 	return lease.Lease{Sent: c.sent, Client: c}
 }
 
-// lullMayBeCut reports whether the input that has ended a lull must be taken to be as old as that.
+// waitMayBeCut reports whether the input that has ended a long wait must be taken to be as old as that.
 // Nothing marks a segment as sent again. The signs are a cut that this process has noticed, and a client that has
 // hung up without waiting for a reply. TCP sends that news only when what came before it is acknowledged.
-func (c *Conn) lullMayBeCut() bool {
+func (c *Conn) waitMayBeCut() bool {
 	in := c.kernel.Input()
-	arrived := min(c.lull.to, Now()-in.SinceData)
-	if arrived-c.lull.from <= lease.Bound+min(in.LeastTrip, lease.LongestTrip) {
+	arrived := min(c.longWait.to, Now()-in.SinceData)
+	if arrived-c.longWait.from <= lease.Bound+min(in.LeastTrip, lease.LongestTrip) {
 		return false
 	}
 	for c.awaitMore() {
 	}
-	return c.kernel.Peer() > socket.Open || c.watch.Pulse(Now()).CutMayDelay(c.lull.from, arrived)
+	return c.kernel.Peer() > socket.Open || c.watch.Pulse(Now()).CutMayDelay(c.longWait.from, arrived)
 }
 
 // Seen implements [lease.Client]. A client that has closed only its own half goes on taking

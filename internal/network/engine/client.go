@@ -108,7 +108,7 @@ func Dial(ctx context.Context, addrs []string, o Options) (*Client, error) {
 		opts:        o,
 		maxSettling: 2 * int64(min(o.MaxPending, math.MaxInt32)) * int64(len(t.Groups)),
 		seeds:       append([]string(nil), addrs...),
-		pollTimer:   pollTimer{timer: time.NewTimer(dozeTime)},
+		pollTimer:   pollTimer{timer: time.NewTimer(idlePollInterval)},
 		wakeMonitor: make(chan struct{}, 1),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero Time is long ago
 		witnesses:   witnesses{clocks: map[string]lease.Witness{}},

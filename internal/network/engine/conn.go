@@ -53,7 +53,7 @@ type conn struct {
 	pinged     settle.Time  // the monitor's own
 	left       int64        // the monitor's own: the bytes that it has seen leave
 
-	loan atomic.Pointer[loan] // nil unless polls read and write it
+	polledReader atomic.Pointer[polledReader] // nil unless polls read and write it
 
 	awaited tagTable // the reader's own
 	pace    pace
@@ -99,7 +99,7 @@ func (c *conn) send(x exchange, encode func([]byte) []byte) bool {
 
 // startFlush sees to it that what is in out will be written. The lock is held.
 func (c *conn) startFlush() {
-	if !c.flushing && len(c.out) > 0 && c.loan.Load() == nil {
+	if !c.flushing && len(c.out) > 0 && c.polledReader.Load() == nil {
 		c.flushing = true
 		go c.flush()
 	}
@@ -126,7 +126,7 @@ func (c *conn) setQuietSince(t settle.Time) {
 	switch was := c.quietSince.Swap(int64(t)); {
 	case was == 0 && t != 0:
 		c.node.owing.Add(1)
-		c.node.client.pollTimer.rouse()
+		c.node.client.pollTimer.wake()
 	case was != 0 && t == 0:
 		c.node.owing.Add(-1)
 	}
@@ -148,7 +148,7 @@ func (c *conn) flush() {
 	for {
 		c.mu.Lock()
 		batch := c.out
-		c.flushing = len(batch) > 0 && c.loan.Load() == nil
+		c.flushing = len(batch) > 0 && c.polledReader.Load() == nil
 		if !c.flushing {
 			c.mu.Unlock()
 			return
@@ -288,7 +288,7 @@ func (c *conn) receiveUntilDeadline(rc *receiver) error {
 			err = c.receiveBatch(rc, r)
 		}
 		if err == nil {
-			err = c.lend(rc)
+			err = c.leaveToPolls(rc)
 		}
 		if err != nil {
 			return err

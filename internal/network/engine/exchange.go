@@ -231,7 +231,7 @@ func (rc *receiver) push(r resp.Reply) {
 			nodes = append(nodes, cluster.NodeID(r.Next().N))
 		}
 		rc.node.avoids.Store(&nodes)
-		c.pollTimer.rouse()
+		c.pollTimer.wake()
 	case "credit":
 		allowance, span := int(r.Next().N), time.Duration(r.Next().N)*time.Millisecond
 		rc.grant = flow.Grant{Allowance: max(allowance, 1), Span: max(span, time.Millisecond)}

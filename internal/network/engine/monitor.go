@@ -143,7 +143,7 @@ func (n *node) noteClosed(c *conn, now settle.Time, broken bool) {
 	if broken && (wasOpen || n.open.Load() == 0) {
 		n.broke.Store(int64(now))
 	}
-	n.client.pollTimer.rouse()
+	n.client.pollTimer.wake()
 }
 
 // beginReplies and endReplies enclose the handling of the replies that one read brought.

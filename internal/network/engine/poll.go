@@ -74,10 +74,10 @@ func (p *polls) lapse() {
 	}
 }
 
-// A loan is a connection's reading side, while polls have it. Its lock is taken before a group's.
-type loan struct {
+// A polledReader is a connection's reading side, while polls have it. Its lock is taken before a group's.
+type polledReader struct {
 	mu     sync.Mutex
-	rc     *receiver     // nil once the loan has ended
+	rc     *receiver     // nil once the polls have ended
 	err    error         // that a poll has met
 	failed chan struct{} // closed when err is set
 }
@@ -86,7 +86,7 @@ type loan struct {
 func (c *Client) Poll(step func()) {
 	c.polls.renew()
 	for conn := range c.conns {
-		if conn.readLent() {
+		if conn.readPolled() {
 			c.polls.renew()
 		}
 	}
@@ -94,7 +94,7 @@ func (c *Client) Poll(step func()) {
 	step()
 	now := c.Now()
 	for conn := range c.conns {
-		conn.writeLent(now)
+		conn.writePolled(now)
 	}
 	c.polls.renew()
 }
@@ -113,22 +113,22 @@ func (c *Client) conns(yield func(*conn) bool) {
 	}
 }
 
-// lend leaves c to the polls for as long as they go on, and returns any error that they have met.
+// leaveToPolls leaves c to the polls for as long as they go on, and returns any error that they have met.
 // Only TCP, with or without TLS, can be read without waiting.
-func (c *conn) lend(rc *receiver) error {
+func (c *conn) leaveToPolls(rc *receiver) error {
 	lapsed := rc.client.polls.lapsed.Load()
 	tcp := rawsocket.Below(c.socket.Conn)
 	if lapsed == nil || tcp == nil {
 		return nil
 	}
-	l := &loan{rc: rc, failed: make(chan struct{})}
+	l := &polledReader{rc: rc, failed: make(chan struct{})}
 	tcp.WakeAt(ampleReadBuffer)
-	c.loan.Store(l)
+	c.polledReader.Store(l)
 	select {
 	case <-*lapsed:
 	case <-l.failed:
 	}
-	c.loan.Store(nil)
+	c.polledReader.Store(nil)
 	tcp.WakeAt(1)
 	c.mu.Lock()
 	c.startFlush()
@@ -140,9 +140,9 @@ func (c *conn) lend(rc *receiver) error {
 	return l.err
 }
 
-// readLent handles the replies that have arrived, if c is lent, and reports whether there were any bytes.
-func (c *conn) readLent() bool {
-	l := c.loan.Load()
+// readPolled handles the replies that have arrived, if polls have c, and reports whether there were any bytes.
+func (c *conn) readPolled() bool {
+	l := c.polledReader.Load()
 	if l == nil || !l.mu.TryLock() {
 		return false
 	}
@@ -166,9 +166,9 @@ func (c *conn) readLent() bool {
 	return c.socket.received > before
 }
 
-// writeLent writes what waits, if c is lent and its pace allows.
-func (c *conn) writeLent(now settle.Time) {
-	if c.loan.Load() == nil {
+// writePolled writes what waits, if polls have c and its pace allows.
+func (c *conn) writePolled(now settle.Time) {
+	if c.polledReader.Load() == nil {
 		return
 	}
 	c.mu.Lock()

@@ -7,8 +7,8 @@ import (
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
-// dozeTime is the time between the monitor's polls while nothing happens.
-const dozeTime = 50 * time.Millisecond
+// idlePollInterval is the time between the monitor's polls while nothing happens.
+const idlePollInterval = 50 * time.Millisecond
 
 // A pollTimer times the monitor's polls. A client that makes a few calls a second has nothing
 // to watch between them, and would otherwise spend more on polling than on its calls.
@@ -18,26 +18,26 @@ type pollTimer struct {
 }
 
 const (
-	looking = iota // the monitor has begun a poll, and nothing has happened since
-	dozing
-	roused
+	pollBegun = iota // the monitor has begun a poll, and nothing has happened since
+	pollIdle
+	pollWoken
 )
 
 // look precedes a poll.
-func (d *pollTimer) look() { d.state.Store(looking) }
+func (d *pollTimer) look() { d.state.Store(pollBegun) }
 
 // wait returns when the next poll is due. Calm says that the last one found nothing to watch.
 func (d *pollTimer) wait(calm bool) {
-	d.timer.Reset(dozeTime)
-	if !calm || !d.state.CompareAndSwap(looking, dozing) {
+	d.timer.Reset(idlePollInterval)
+	if !calm || !d.state.CompareAndSwap(pollBegun, pollIdle) {
 		d.timer.Reset(settle.PollInterval)
 	}
 	<-d.timer.C
 }
 
-// rouse follows a change that the monitor must see. It does so as soon as it would on average without dozing.
-func (d *pollTimer) rouse() {
-	if d.state.Load() != roused && d.state.Swap(roused) == dozing {
+// wake follows a change that the monitor must see. It does so as soon as it would on average without idling.
+func (d *pollTimer) wake() {
+	if d.state.Load() != pollWoken && d.state.Swap(pollWoken) == pollIdle {
 		d.timer.Reset(settle.PollInterval / 2)
 	}
 }

@@ -300,7 +300,7 @@ func (c *Client) followNews() bool {
 // fetch gets the topology from any node, on new connections.
 func (c *Client) fetch() {
 	// The last address has its time too, whatever a request's Timeout is.
-	addrs := c.informants()
+	addrs := c.topologySources()
 	timeout := time.Duration(len(addrs))*headStart + max(c.giveUpAfter(), min(c.opts.Timeout, defaultTimeout))
 	if t, err := fetchTopology(c.ctx, addrs, &c.opts, c.directory.Load().cluster, timeout); err == nil {
 		c.adopt(t)
@@ -308,8 +308,8 @@ func (c *Client) fetch() {
 	}
 }
 
-// informants picks a few nodes to ask for the topology, and then the seeds.
-func (c *Client) informants() []string {
+// topologySources picks a few nodes to ask for the topology, and then the seeds.
+func (c *Client) topologySources() []string {
 	const few = 5
 	var addrs []string
 	for addr := range c.directory.Load().byAddr {

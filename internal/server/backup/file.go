@@ -80,7 +80,7 @@ func Open(path string) (*File, error) {
 func (f *File) Close() error { return f.file.Close() }
 
 // Restore founds a cluster as req asks, with f's groups.
-func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest, progress Progress) (*server.Charter, error) {
+func (f *File) Restore(ctx context.Context, ask Ask, req server.InitRequest, progress Progress) (*server.FoundingPlan, error) {
 	read := func(g cluster.GroupID) (io.ReaderAt, error) {
 		return io.NewSectionReader(f.file, f.starts[g], f.Bytes), nil
 	}

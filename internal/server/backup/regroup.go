@@ -19,20 +19,20 @@ import (
 type regrouper struct {
 	readOld  groupReader
 	from, to int // groups
-	charter  *server.Charter
+	plan     *server.FoundingPlan
 
 	next  cluster.GroupID // of the old ones
 	begun map[cluster.GroupID]*kv.State
 }
 
 // regroup returns a reader of c's groups, given one of from groups. Once all have been read, c.Regrouped is complete.
-func regroup(read groupReader, from int, c *server.Charter) groupReader {
+func regroup(read groupReader, from int, c *server.FoundingPlan) groupReader {
 	to := len(c.Map.Groups)
 	if from == to {
 		return read
 	}
 	c.Regrouped = new(server.Highest)
-	r := &regrouper{readOld: read, from: from, to: to, charter: c, begun: map[cluster.GroupID]*kv.State{}}
+	r := &regrouper{readOld: read, from: from, to: to, plan: c, begun: map[cluster.GroupID]*kv.State{}}
 	return r.read
 }
 
@@ -43,7 +43,7 @@ func (r *regrouper) read(g cluster.GroupID) (io.ReaderAt, error) {
 			return nil, err
 		}
 	}
-	state, highest := r.begun[g], r.charter.Regrouped
+	state, highest := r.begun[g], r.plan.Regrouped
 	delete(r.begun, g)
 	defer state.Close()
 
@@ -70,12 +70,12 @@ func (r *regrouper) distribute(g cluster.GroupID) error {
 		return fmt.Errorf("group %d of the backup: %w", g, err)
 	}
 	defer old.Close()
-	highest := r.charter.Regrouped
+	highest := r.plan.Regrouped
 	*highest = server.Highest{Term: max(highest.Term, meta.Term), Index: max(highest.Index, meta.Index), Issued: highest.Max(old.Issued())}
 	first, last := cluster.SlotRange(g, r.from)
 	for id := cluster.GroupOf(first, r.to); id <= cluster.GroupOf(last, r.to); id++ {
 		if r.begun[id] == nil {
-			r.begun[id] = kv.NewRegrouped(id, kv.Heap, rand.Uint64(), r.charter.Restored)
+			r.begun[id] = kv.NewRegrouped(id, kv.Heap, rand.Uint64(), r.plan.Restored)
 		}
 		r.begun[id].Inherit(old.Issued())
 	}

@@ -22,12 +22,12 @@ const uploads = 16
 
 // restore founds a cluster from the groups that read gives, which it asks for in order. The nodes
 // keep what they are sent in memory, and write nothing until every one of them has it all.
-func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, read groupReader, progress Progress) (*server.Charter, error) {
+func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, read groupReader, progress Progress) (*server.FoundingPlan, error) {
 	req.Groups, req.Succeeds, req.Clock = cmp.Or(req.Groups, h.Groups), h.Ends, time.Now().UnixMilli()
 	if h.Settings.Version != 0 {
 		req.BackedUp = h.Settings.Choices()
 	}
-	c := new(server.Charter)
+	c := new(server.FoundingPlan)
 	if err := ask(ctx, "", "restore-plan", req, c); err != nil {
 		return nil, err
 	}
@@ -40,7 +40,7 @@ func restore(ctx context.Context, ask Ask, h Header, req server.InitRequest, rea
 
 type groupReader func(cluster.GroupID) (io.ReaderAt, error)
 
-func uploadAll(ctx context.Context, ask Ask, c *server.Charter, read groupReader, progress Progress) error {
+func uploadAll(ctx context.Context, ask Ask, c *server.FoundingPlan, read groupReader, progress Progress) error {
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(uploads)
 	ways := map[cluster.NodeID]func() (string, error){}
@@ -73,7 +73,7 @@ func uploadAll(ctx context.Context, ask Ask, c *server.Charter, read groupReader
 
 // wayTo returns the address at which to send n's pieces: its own if that works, or else the operator's choice.
 // It finds out with a piece that holds nothing, since no other may be sent twice.
-func wayTo(ctx context.Context, ask Ask, c *server.Charter, n cluster.Node) (string, error) {
+func wayTo(ctx context.Context, ask Ask, c *server.FoundingPlan, n cluster.Node) (string, error) {
 	empty := server.Piece{Cluster: c.Map.Cluster, To: n.Peer}
 	direct := ask(ctx, n.Addr, "restore-load", empty, new(struct{}))
 	if direct == nil {
@@ -85,7 +85,7 @@ func wayTo(ctx context.Context, ask Ask, c *server.Charter, n cluster.Node) (str
 	return "", nil
 }
 
-func upload(ctx context.Context, ask Ask, c *server.Charter, data io.ReaderAt, n cluster.Node, addr string) error {
+func upload(ctx context.Context, ask Ask, c *server.FoundingPlan, data io.ReaderAt, n cluster.Node, addr string) error {
 	r, err := snapshot.NewReader(io.NewSectionReader(data, 0, math.MaxInt64))
 	if err != nil {
 		return err

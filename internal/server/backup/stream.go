@@ -21,7 +21,7 @@ func Verify(in io.Reader) (Summary, error) {
 
 // RestoreStream is [File.Restore] for a backup that can be read only once. It holds a few
 // groups in memory. Damage is found only on the way, but before any node has written anything.
-func RestoreStream(ctx context.Context, ask Ask, in io.Reader, req server.InitRequest, progress Progress) (Summary, *server.Charter, error) {
+func RestoreStream(ctx context.Context, ask Ask, in io.Reader, req server.InitRequest, progress Progress) (Summary, *server.FoundingPlan, error) {
 	s, err := newScanner(in)
 	if err != nil {
 		return s.Summary, nil, fmt.Errorf("the input is not a usable backup: %w", err)

@@ -20,10 +20,10 @@ func (b *batch) endSequence(report engine.Report, transcript []byte) {
 		b.abandon(report.ID)
 	case len(transcript) == 0 && report.Result.N > 0: // as in the answer to FATE, which has little room
 		b.sequence, b.deadline = report.Outcome, b.up.engine.Now()+b.up.timeout
-		b.send(b.up.engine.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).recite)
+		b.send(b.up.engine.Now(), lookUp(report.ID, request.Sequence(b.reqs).ResponseRoom), (*batch).answerParts)
 	default:
 		b.sequence = report.Outcome
-		b.recite(report, transcript)
+		b.answerParts(report, transcript)
 	}
 }
 
@@ -45,8 +45,8 @@ func (b *batch) abandon(sequence outcome.ID) {
 	b.line.done(len(b.reqs), false)
 }
 
-// recite finishes the parts that a sequence has performed. Without a transcript, it has the line recall them.
-func (b *batch) recite(report engine.Report, transcript []byte) {
+// answerParts finishes the parts that a sequence has performed. Without a transcript, it has the line recall them.
+func (b *batch) answerParts(report engine.Report, transcript []byte) {
 	performed, rest := b.reqs[:b.sequence.Result.N], command.Transcript(transcript)
 	for i, part := range performed {
 		if part.Kind == request.Write {

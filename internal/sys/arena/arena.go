@@ -36,7 +36,7 @@ type Memory struct {
 	mu        sync.Mutex
 	byAge     []*region
 	byAddress []*region
-	lent      atomic.Int64
+	inUse     atomic.Int64
 }
 
 // New returns an empty Memory.
@@ -44,7 +44,7 @@ func New() *Memory { return new(Memory) }
 
 // Alloc returns n zero bytes. Like make, it panics if the system has none.
 func (m *Memory) Alloc(n int) []byte {
-	m.lent.Add(int64(n))
+	m.inUse.Add(int64(n))
 	if n < minBlock {
 		return make([]byte, n)
 	}
@@ -70,7 +70,7 @@ func (m *Memory) take(size int) (block []byte, dirty int) {
 
 // Free takes back a block, exactly as Alloc returned it.
 func (m *Memory) Free(block []byte) {
-	m.lent.Add(-int64(len(block)))
+	m.inUse.Add(-int64(len(block)))
 	if len(block) < minBlock {
 		return
 	}
@@ -106,8 +106,8 @@ func (m *Memory) search(at uintptr) (int, bool) {
 	return slices.BinarySearchFunc(m.byAddress, at, func(r *region, at uintptr) int { return cmp.Compare(address(r.data), at) })
 }
 
-// Lent returns the bytes of the blocks that are in use.
-func (m *Memory) Lent() int64 { return m.lent.Load() }
+// InUse returns the bytes of the blocks that are in use.
+func (m *Memory) InUse() int64 { return m.inUse.Load() }
 
 // Footprint returns how many bytes of its regions m has ever handed out, and
 // so about how many are resident.

@@ -57,9 +57,9 @@ type Pool struct {
 
 	burstEnds time.Duration // see ExpectBurst
 
-	watchdog *time.Timer
-	barksAt  time.Duration
-	idled    bool // the last round came after a long wait
+	watchdog    *time.Timer
+	watchdogDue time.Duration
+	idled       bool // the last round came after a long wait
 }
 
 // A loop is a goroutine that runs tasks.
@@ -241,8 +241,8 @@ func (p *Pool) dismiss(l *loop) {
 
 // setWatchdog seldom moves the timer, since that can wake a thread.
 func (p *Pool) setWatchdog(now time.Duration) {
-	if p.barksAt-now < overdue/2 {
-		p.barksAt = now + overdue
+	if p.watchdogDue-now < overdue/2 {
+		p.watchdogDue = now + overdue
 		p.watchdog.Reset(overdue)
 	}
 }
@@ -250,7 +250,7 @@ func (p *Pool) setWatchdog(now time.Duration) {
 // restWatchdog stops the timer if the pool seems to be idle, or it would wake a thread after each round.
 func (p *Pool) restWatchdog() {
 	if p.idled && len(p.running) == 0 {
-		p.barksAt = 0
+		p.watchdogDue = 0
 		p.watchdog.Stop()
 	}
 }
@@ -265,7 +265,7 @@ func (p *Pool) dismissOverdue() {
 		}
 	}
 	if len(p.running) > 0 {
-		p.barksAt = 0
+		p.watchdogDue = 0
 		p.setWatchdog(now)
 	}
 }

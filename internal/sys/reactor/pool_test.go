@@ -85,7 +85,7 @@ func TestStagesRunInOrderAndRepeatedWorkWaitsForTheNextRound(t *testing.T) {
 		p.enqueue(task)
 	}
 	p.ring()
-	p.barksAt = longestWait // or a slow machine might get a second loop
+	p.watchdogDue = longestWait // or a slow machine might get a second loop
 	p.watchdog.Stop()
 	p.mu.Unlock()
 	for i, want := range []Stage{Work, Send, Reply, Work} {

@@ -98,7 +98,7 @@ func TestOnlyConfirmsReleasesAndCancellationsUseTheReserve(t *testing.T) {
 	taken, free := seat(0), seat(1)
 	cases := map[string]struct {
 		write command.Write
-		want  Worth
+		want  Priority
 	}{
 		"a hold":              {txnOf(command.Step{Op: command.IfAbsent, Key: free}, set(free, nil, 0)), Ordinary},
 		"a losing hold":       {txnOf(command.Step{Op: command.IfAbsent, Key: taken}, set(taken, nil, 0)), Ordinary},
@@ -113,12 +113,12 @@ func TestOnlyConfirmsReleasesAndCancellationsUseTheReserve(t *testing.T) {
 		"deletes in a MULTI":  {command.NewMulti(nil, nil, command.Queue(nil).With(queuedWrite(del(free))).With(queuedWrite(del(taken)))), Releases},
 	}
 	for name, c := range cases {
-		for short, height := range map[room.Shortage]Worth{room.Outcomes: Confirms, room.Outcomes | room.Reserve: Releases} {
+		for short, minimum := range map[room.Shortage]Priority{room.Outcomes: Confirms, room.Outcomes | room.Reserve: Releases} {
 			d := newDriver(Heap)
 			d.do(set(taken, []byte("ann"), 0))
 			d.lack(short)
 			o := d.apply(c.write)
-			passes := c.want >= height
+			passes := c.want >= minimum
 			equal(t, name+" leaves an outcome", d.Stats().Outcomes == 2, passes)
 			equal(t, name+" is refused", o.Reason == outcome.NoRoom, !passes && c.write.Kind() != command.Void)
 		}

@@ -5,16 +5,16 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 )
 
-// Worth returns w's worth, judged by the keys that are as they were at version. For one write and
+// Priority returns w's priority, judged by the keys that are as they were at version. For one write and
 // version it must never rise, so [kv.Ordinary] is always safe.
-func (e *Evaluator) Worth(view kv.View, w command.Write, version uint64) kv.Worth {
+func (e *Evaluator) Priority(view kv.View, w command.Write, version uint64) kv.Priority {
 	t := &e.tx
 	t.begin(view, 0)
 	switch w.Kind() {
 	case command.Txn, command.General:
-		return t.worthOfWrite(w, version, false)
+		return t.priorityOfWrite(w, version, false)
 	case command.Multi:
-		return t.worthOfMulti(w, version)
+		return t.priorityOfMulti(w, version)
 	case command.Void:
 		return kv.Confirms
 	case command.Change, command.Seal: // operators get room by these
@@ -23,18 +23,18 @@ func (e *Evaluator) Worth(view kv.View, w command.Write, version uint64) kv.Wort
 	return kv.Ordinary
 }
 
-// A judge is Worth for a command in the general form, whose words are those of a [function].
-type judge func(t *Tx, args [][]byte, version uint64) kv.Worth
+// A judge is Priority for a command in the general form, whose words are those of a [function].
+type judge func(t *Tx, args [][]byte, version uint64) kv.Priority
 
-func (t *Tx) worthOfWrite(w command.Write, version uint64, tested bool) kv.Worth {
+func (t *Tx) priorityOfWrite(w command.Write, version uint64, tested bool) kv.Priority {
 	if w.Kind() == command.Txn {
-		return t.worthOfTxn(w, version, tested)
+		return t.priorityOfTxn(w, version, tested)
 	}
 	f := &functions[w.Call().Number()]
-	if f.worth == nil {
+	if f.priority == nil {
 		return kv.Ordinary
 	}
-	return f.worth(t, w.Call().AppendWords([][]byte{f.name}), version)
+	return f.priority(t, w.Call().AppendWords([][]byte{f.name}), version)
 }
 
 // stayed reports whether key, which is now k, has been present ever since version.
@@ -50,8 +50,8 @@ func endsHold(step command.Step) bool {
 	return step.Op == command.Claim || step.Op == command.Unreserve
 }
 
-// worthOfTxn is Worth for a Txn, which may have been tested by a transaction's watches.
-func (t *Tx) worthOfTxn(w command.Write, version uint64, tested bool) (most kv.Worth) {
+// priorityOfTxn is Priority for a Txn, which may have been tested by a transaction's watches.
+func (t *Tx) priorityOfTxn(w command.Write, version uint64, tested bool) (most kv.Priority) {
 	for step := range w.Steps() {
 		k := t.get(step.Key)
 		same := k.Present() && k.Version <= version
@@ -83,8 +83,8 @@ func (t *Tx) worthOfTxn(w command.Write, version uint64, tested bool) (most kv.W
 	return most
 }
 
-// worthOfMulti is that of the transaction's best write, if it has nothing but confirms and deletes.
-func (t *Tx) worthOfMulti(w command.Write, version uint64) (most kv.Worth) {
+// priorityOfMulti is that of the transaction's best write, if it has nothing but confirms and deletes.
+func (t *Tx) priorityOfMulti(w command.Write, version uint64) (most kv.Priority) {
 	guards, queue := w.Multi()
 	tested := false
 	for key, token := range guards.All() {
@@ -98,7 +98,7 @@ func (t *Tx) worthOfMulti(w command.Write, version uint64) (most kv.Worth) {
 		if q.Write == nil {
 			return kv.Ordinary
 		}
-		own := t.worthOfWrite(q.Write, version, tested)
+		own := t.priorityOfWrite(q.Write, version, tested)
 		if own == kv.Ordinary && !onlyDeletes(q.Write) {
 			return kv.Ordinary
 		}

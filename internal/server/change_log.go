@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	maxOpen     = 256 // further groups wait their turn
-	maxProgress = 512 // changes in one reply
-	ledgerTTL   = time.Hour
+	maxOpen      = 256 // further groups wait their turn
+	maxProgress  = 512 // changes in one reply
+	changeLogTTL = time.Hour
 )
 
-// A ledger is the placement group's account of the controller's changes. A
+// A changeLog is the placement group's account of the controller's changes. A
 // change is entered before it is submitted, so if the controller dies, the next
 // asks again under the same request ID and gets the same outcome. None goes
 // unreported, whoever dies. A swap stays open until its group has ended it,
@@ -28,27 +28,27 @@ const (
 // Invariants:
 //  1. Open holds at most one change for each group.
 //  2. Change n, for n below Closed, is under changeKey(n) with its outcome,
-//     until ledgerTTL has passed.
-type ledger struct {
+//     until changeLogTTL has passed.
+type changeLog struct {
 	Open   []Change `json:"open"`
 	Closed uint64   `json:"closed"`
 }
 
 func changeKey(n uint64) []byte { return strconv.AppendUint([]byte("change/"), n, 10) }
 
-func (l *ledger) busy(g cluster.GroupID) bool {
+func (l *changeLog) busy(g cluster.GroupID) bool {
 	return slices.ContainsFunc(l.Open, func(c Change) bool { return c.Group == g })
 }
 
-func (l *ledger) holds(id outcome.ID) bool {
+func (l *changeLog) holds(id outcome.ID) bool {
 	return slices.ContainsFunc(l.Open, func(c Change) bool { return c.ID == id })
 }
 
 // close takes a change out of Open, and returns the step that files it.
-func (l *ledger) close(c Change) command.Step {
+func (l *changeLog) close(c Change) command.Step {
 	l.Open = slices.DeleteFunc(l.Open, func(open Change) bool { return open.ID == c.ID })
 	l.Closed++
-	return setJSON(changeKey(l.Closed-1), c, ledgerTTL)
+	return setJSON(changeKey(l.Closed-1), c, changeLogTTL)
 }
 
 // A ProgressRequest is the argument of the verb progress.
@@ -74,10 +74,10 @@ func (pg *placementGroup) progress(ctx context.Context, req ProgressRequest) (Pr
 	if err != nil {
 		return Progress{}, err
 	}
-	first := min(req.Cursor, a.ledger.Closed) // a recovery can set the ledger back
-	p := Progress{Cursor: min(a.ledger.Closed, first+maxProgress), Paused: a.m.Paused}
-	p.More = p.Cursor < a.ledger.Closed
-	moving := func(g cluster.GroupID) bool { return a.ledger.busy(g) || !placement.Settled(a.m.Group(g)) }
+	first := min(req.Cursor, a.changeLog.Closed) // a recovery can set the change log back
+	p := Progress{Cursor: min(a.changeLog.Closed, first+maxProgress), Paused: a.m.Paused}
+	p.More = p.Cursor < a.changeLog.Closed
+	moving := func(g cluster.GroupID) bool { return a.changeLog.busy(g) || !placement.Settled(a.m.Group(g)) }
 	p.Moves, p.Voters = moves(a.m, moving), map[cluster.GroupID][]string{}
 	for _, g := range req.Groups {
 		if placement.CheckGroup(a.m, g) == nil && !moving(g) {

@@ -23,7 +23,7 @@ type fault struct {
 	slowDisk  bool // it needs [local.CanSlowDisks]
 	spare     bool // it needs a node beyond a group's replicas
 	byHand    bool // it needs the placement controller to keep still
-	do        func(*strike) error
+	do        func(*injection) error
 }
 
 const everyone = -1
@@ -57,8 +57,8 @@ func deckOf(names []string, spare bool) (deck []fault, err error) {
 	return deck, nil
 }
 
-// A strike is one occurrence of a fault.
-type strike struct {
+// An injection is one occurrence of a fault.
+type injection struct {
 	*run
 	*rand.Rand
 	fault
@@ -66,26 +66,26 @@ type strike struct {
 	nodes []*local.Node // all, shuffled, with its victims first
 }
 
-// torment runs episodes until the time is up, and counts their faults. Faults
+// injectFaults runs episodes until the time is up, and counts their faults. Faults
 // are dealt from a shuffled deck, so that a short run too sees many kinds.
-func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[string]int, err error) {
-	struck = map[string]int{}
+func (r *run) injectFaults(ctx context.Context, deck []fault, l *load) (injected map[string]int, err error) {
+	injected = map[string]int{}
 	rng := rand.New(rand.NewPCG(r.Seed, 0))
 	var hand []fault
 	began := time.Now()
-	for err == nil && (time.Since(began) < r.Duration || r.Duration == 0 && len(struck) < len(deck)) {
+	for err == nil && (time.Since(began) < r.Duration || r.Duration == 0 && len(injected) < len(deck)) {
 		if len(hand) == 0 {
 			hand = slices.Clone(deck)
 			rng.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
 		}
 		sleep.For(ctx, between(rng, 500*time.Millisecond, 1500*time.Millisecond))
-		strikes := r.deal(ctx, rng, hand)
-		hand = hand[len(strikes):]
-		for _, s := range strikes {
-			struck[s.name]++
+		injections := r.deal(ctx, rng, hand)
+		hand = hand[len(injections):]
+		for _, s := range injections {
+			injected[s.name]++
 		}
-		episode := func() error { return r.episode(ctx, strikes) }
-		if slices.ContainsFunc(strikes, func(s *strike) bool { return s.byHand }) {
+		episode := func() error { return r.episode(ctx, injections) }
+		if slices.ContainsFunc(injections, func(s *injection) bool { return s.byHand }) {
 			err = r.withoutController(ctx, episode)
 		} else {
 			err = episode()
@@ -96,13 +96,13 @@ func (r *run) torment(ctx context.Context, deck []fault, l *load) (struck map[st
 		err = errors.Join(err, r.withinDisk(), ctx.Err())
 		r.logf("healed; %.0f operations a second so far", float64(l.answered())/time.Since(r.began).Seconds())
 	}
-	return struck, err
+	return injected, err
 }
 
 // deal takes up to three faults from the top of hand, as far as they can
 // overlap: no node is a victim twice, at most one disk is bad, and replicas
 // start to move before anything else happens, or they would not be allowed to.
-func (r *run) deal(ctx context.Context, rng *rand.Rand, hand []fault) (strikes []*strike) {
+func (r *run) deal(ctx context.Context, rng *rand.Rand, hand []fault) (injections []*injection) {
 	nodes := slices.Clone(r.cluster.Nodes())
 	rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	taken, badDisk := 0, false
@@ -114,21 +114,21 @@ func (r *run) deal(ctx context.Context, rng *rand.Rand, hand []fault) (strikes [
 		if f.victims == everyone {
 			f.victims = len(nodes)
 		}
-		if taken+f.victims > len(nodes) || badDisk && f.badDisk || f.spare && strikes != nil {
+		if taken+f.victims > len(nodes) || badDisk && f.badDisk || f.spare && injections != nil {
 			break
 		}
 		own := slices.Concat(nodes[taken:], nodes[:taken])
-		strikes = append(strikes, &strike{r, rand.New(rand.NewPCG(rng.Uint64(), 0)), f, ctx, own})
+		injections = append(injections, &injection{r, rand.New(rand.NewPCG(rng.Uint64(), 0)), f, ctx, own})
 		taken, badDisk = taken+f.victims, badDisk || f.badDisk
 	}
-	return strikes
+	return injections
 }
 
 // episode lets strikes overlap, and then waits until every node is ready.
-func (r *run) episode(ctx context.Context, strikes []*strike) error {
-	errs := make([]error, len(strikes))
+func (r *run) episode(ctx context.Context, injections []*injection) error {
+	errs := make([]error, len(injections))
 	var all sync.WaitGroup
-	for i, s := range strikes {
+	for i, s := range injections {
 		all.Go(func() {
 			sleep.For(ctx, time.Duration(i)*between(s.Rand, 20*time.Millisecond, 500*time.Millisecond))
 			errs[i] = s.do(s)
@@ -147,7 +147,7 @@ func (r *run) episode(ctx context.Context, strikes []*strike) error {
 }
 
 // begin notes the start of a fault, and returns what notes its end.
-func (s *strike) begin(kind history.FaultKind, node, peer string) (end func()) {
+func (s *injection) begin(kind history.FaultKind, node, peer string) (end func()) {
 	f := history.Fault{Kind: kind, Node: node, Peer: peer, Start: history.Now(), Note: s.name}
 	var i int
 	s.history.Note(func(facts *history.Facts) { i, facts.Faults = len(facts.Faults), append(facts.Faults, f) })
@@ -155,12 +155,12 @@ func (s *strike) begin(kind history.FaultKind, node, peer string) (end func()) {
 }
 
 // noteRestart notes that a node which is down answers again.
-func (s *strike) noteRestart(node string) {
+func (s *injection) noteRestart(node string) {
 	s.history.Note(func(facts *history.Facts) { facts.NoteRestart(node) })
 }
 
 // hold lets a fault last: for about an election timeout, or for many.
-func (s *strike) hold() {
+func (s *injection) hold() {
 	if timeout := s.cluster.Config().ElectionTimeout; s.IntN(4) == 0 {
 		sleep.For(s.ctx, between(s.Rand, 0, 2*timeout))
 	} else {

@@ -1,0 +1,139 @@
+package kv
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/model/room"
+)
+
+// This file refuses writes for whose outcomes there is no room. Such a refusal leaves no row, and
+// yet must hold for every copy of the write, also for one that comes when there is room again.
+
+// A threshold stands for all the refused writes whose IDs belong in one bucket. It lets a write
+// of that bucket pass only if the write's priority is at least the threshold's minimum.
+//
+//  1. A threshold's version never changes, and its minimum never falls.
+//  2. Priority is judged only by the keys that are as they were at that version. So it never rises.
+//  3. A threshold stays until its bucket's IDs have expired.
+//
+// So a write that has been refused once is refused for good.
+type threshold struct {
+	date    int64
+	version uint64
+	minimum Priority
+}
+
+// A Priority says how much a write is needed when there is little room.
+type Priority uint8
+
+// The priorities, from the least.
+const (
+	Ordinary Priority = iota
+	Confirms          // it tests a key, and changes only what is there, without growth
+	Releases          // it deletes a key, which frees more than its outcome takes
+	aboveAll          // no write has this
+)
+
+// thresholds is sorted by date.
+type thresholds []threshold
+
+func (ts thresholds) search(date int64) (int, bool) {
+	return slices.BinarySearchFunc(ts, date, func(t threshold, date int64) int { return cmp.Compare(t.date, date) })
+}
+
+// forget drops the thresholds from one date up to another.
+func (ts *thresholds) forget(from, to int64) {
+	i, _ := ts.search(from)
+	j, _ := ts.search(to)
+	*ts = slices.Delete(*ts, i, j)
+}
+
+// MayRefuse reports whether any write under id could be refused by [State.AlreadyRefused].
+func (s *State) MayRefuse(id outcome.ID) bool {
+	_, found := s.thresholds.search(bucketDate(id))
+	return found
+}
+
+// A Judge returns the priority of a write, judged by the keys that are as they were at version.
+type Judge func(version uint64) Priority
+
+// AlreadyRefused returns the refusal of a write whose id has no outcome, if a threshold has settled that already.
+// void is the reason for which the write voids its ID, or 0.
+func (s *State) AlreadyRefused(id outcome.ID, void outcome.Reason, priority Judge) (outcome.Outcome, bool) {
+	i, found := s.thresholds.search(bucketDate(id))
+	switch {
+	case !found:
+		return outcome.Outcome{}, false
+	case void != 0:
+		return outcome.Refusal(void), s.thresholds[i].minimum == aboveAll
+	}
+	return outcome.Refusal(outcome.NoRoom), priority(s.thresholds[i].version) < s.thresholds[i].minimum
+}
+
+// leastPriority returns the priority that the current entry's stamp demands of a write under id.
+func (s *State) leastPriority(id outcome.ID) Priority {
+	switch {
+	case id.Brief() && s.short.Has(room.Brief):
+		return Confirms
+	case id.Brief():
+		return Ordinary
+	case s.short.Has(room.Reserve):
+		return Releases
+	case s.short.Has(room.Outcomes):
+		return Confirms
+	}
+	return Ordinary
+}
+
+// Refuse returns why a write in the current entry, whose id has no outcome, is not to be executed or recorded, or 0.
+// It raises the threshold that keeps that true.
+func (s *State) Refuse(id outcome.ID, void outcome.Reason, priority Judge) outcome.Reason {
+	t := threshold{bucketDate(id), s.keys.version, s.leastPriority(id)}
+	i, found := s.thresholds.search(t.date)
+	if found {
+		t.version, t.minimum = s.thresholds[i].version, max(t.minimum, s.thresholds[i].minimum)
+	}
+	if t.minimum == Ordinary || priority(t.version) >= t.minimum {
+		return 0
+	}
+	why := outcome.NoRoom
+	if void != 0 { // only a threshold that stops all writes can void an ID without a row
+		why, t.minimum = void, aboveAll
+	}
+	if !found {
+		s.thresholds = slices.Insert(s.thresholds, i, t)
+	}
+	s.thresholds[i] = t
+	return why
+}
+
+const (
+	thresholdTag  = 'b'
+	thresholdSize = 3 * 8
+)
+
+// copyThresholds reports whether it got to the end.
+func (p *Snapshot) copyThresholds(c *chunker) bool {
+	for ; len(p.thresholds) > 0 && c.fits(thresholdSize); p.thresholds = p.thresholds[1:] {
+		t := p.thresholds[0]
+		c.item(thresholdTag, uint64(t.date), t.version, uint64(t.minimum))
+	}
+	return len(p.thresholds) == 0
+}
+
+func (l *Loader) threshold(b []byte) (rest []byte, err error) {
+	if len(b) < thresholdSize {
+		return nil, errShort
+	}
+	s := l.state
+	date, version, minimum := int64(le.Uint64(b)), le.Uint64(b[8:]), le.Uint64(b[16:])
+	i, _ := s.thresholds.search(date)
+	if i < len(s.thresholds) || version > s.keys.version || minimum > uint64(aboveAll) {
+		return nil, errors.New("a threshold is out of order or contradicts the header")
+	}
+	s.thresholds = append(s.thresholds, threshold{date, version, Priority(minimum)})
+	return b[thresholdSize:], nil
+}
