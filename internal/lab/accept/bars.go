@@ -42,7 +42,7 @@ func (r *Report) judge() {
 	}
 	r.require("nothing wrong", r.Wrong == 0, "%s wrong answers", load.Commas(r.Wrong))
 	if r.Check != nil {
-		r.require("the history passes", r.Check.Err() == nil, "%d violations in %s operations",
+		r.require("the history passes", r.Check.Err() == nil && r.Violations != nil, "%d violations in %s operations",
 			r.Check.Violations(), load.Commas(r.Check.Results[check.Record].Cases))
 	}
 	r.require("nothing refused", r.Refused == 0, "%s", load.Commas(r.Refused))

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // An Order is what became of one of the operator's commands.
@@ -75,9 +77,9 @@ func giveOrder(ctx context.Context, p *part, index int, log io.Writer) *Order {
 	var err error
 	switch f.Kind {
 	case Drain:
-		err = o.follow(p.command(ctx, 0, "drain", serverName(f.Servers[0]), "--json"), log)
+		err = o.changeMembers(ctx, p, log, "drain", serverName(f.Servers[0]), "--json")
 	case Move:
-		err = o.follow(p.command(ctx, 0, "move", "--all", "--json"), log)
+		err = o.changeMembers(ctx, p, log, "move", "--all", "--json")
 	case Backup:
 		err = pipe(p.command(ctx, 0, "backup", "-"), exec.CommandContext(ctx, p.binary, "backup", "--verify", "-"), log)
 	}
@@ -86,6 +88,19 @@ func giveOrder(ctx context.Context, p *part, index int, log io.Writer) *Order {
 		o.Failure = err.Error()
 	}
 	return o
+}
+
+// changeMembers gives an order again if it is refused, as it is during any group's election. The run
+// has then not gone as planned, but it still shows what the order does.
+func (o *Order) changeMembers(ctx context.Context, p *part, log io.Writer, args ...string) error {
+	const tries = 5
+	for try := 1; ; try++ {
+		err := o.follow(p.command(ctx, 0, args...), log)
+		if err == nil || o.Changes > 0 || try == tries || !sleep.For(ctx, time.Second) {
+			return err
+		}
+		p.problem(fmt.Errorf("the %s was ordered again after: %s", args[0], p.lastLogged()))
+	}
 }
 
 // follow runs a command that prints changes of members, and counts them.

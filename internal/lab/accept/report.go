@@ -27,16 +27,18 @@ type Report struct {
 	Offered     float64 `json:"offered_per_s"`
 	Seconds     float64 `json:"duration_s"`
 
-	Writes    float64       `json:"writes_per_s"`
-	Reads     float64       `json:"reads_per_s"`
-	P50       impact.Millis `json:"p50_ms"`
-	P99       impact.Millis `json:"p99_ms"`
-	SettleMax impact.Millis `json:"settle_max_ms"`
-	Usual     Span          `json:"before_faults"`
+	Writes     float64       `json:"writes_per_s"`
+	Reads      float64       `json:"reads_per_s"`
+	P50        impact.Millis `json:"p50_ms"`
+	P99        impact.Millis `json:"p99_ms"`
+	SettleMax  impact.Millis `json:"settle_max_ms"`
+	CommitMax  impact.Millis `json:"committed_max_ms"` // of the writes that were not refused
+	VerdictMax impact.Millis `json:"verdict_max_ms"`
+	Usual      Span          `json:"before_faults"`
 
 	Wrong      int64         `json:"wrong_answers"` // as the generators and readers found
 	Examples   []string      `json:"wrong_examples,omitempty"`
-	Violations *int          `json:"violations"`     // in the history, or null if that was not checked
+	Violations *int          `json:"violations"`     // in the history, or null if not all of that was checked
 	ClockError impact.Millis `json:"clock_error_ms"` // that the check allowed
 	Refused    int64         `json:"refused"`        // or never answered
 	TimedOut   int64         `json:"timed_out"`      // the same count, under the name that earlier results have
@@ -216,6 +218,7 @@ func (u *usage) total() float64 { return u.Busy + u.Idle + u.Stolen }
 func (r *Report) addSale(rec *records, s sale) {
 	r.Writes, r.Reads = math.Round(s.WritesPerSecond), math.Round(s.ReadsPerSecond)
 	r.P50, r.P99, r.SettleMax = quantile(&s.Latency, 0.5), quantile(&s.Latency, 0.99), quantile(&s.Total.Settle, 1)
+	r.CommitMax, r.VerdictMax = impact.MillisOf(s.Total.Settle.LongestFinite()), quantile(&s.Total.Verdict, 1)
 	r.Wrong, r.Examples = s.Violations.Count, s.Violations.Examples
 	r.Refused, r.Failure, r.Late = impact.Unserved(s.Result), s.Failure, s.Total.Verdict.Above(lateVerdict)
 	r.TimedOut, r.Usual, r.Elections = r.Refused, s.span(0, rec.Run.usual()), map[string]int{}

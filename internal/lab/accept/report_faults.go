@@ -104,6 +104,7 @@ func (s sale) p99Without(groups map[cluster.GroupID]bool, from, to time.Duration
 }
 
 // checkHistory judges the generators' histories. It leaves the faults in the operator's folder, for 'verdict check'.
+// If some are missing, it returns an error, with a report of what the others can show.
 func checkHistory(rec *records, faults []FaultReport) (*check.Report, error) {
 	kinds := map[Kind][]history.FaultKind{
 		Kill: {history.Down}, Crash: {history.Down}, Power: {history.Down}, Freeze: {history.Paused},
@@ -118,13 +119,36 @@ func checkHistory(rec *records, faults []FaultReport) (*check.Report, error) {
 			}
 		}
 	}
-	if len(rec.generatorFiles(saleHistory)) < len(rec.Fleet.Generators) {
-		return nil, errors.New("the history was not checked: without one generator's writes, the others' answers would look wrong")
+	paths := rec.generatorFiles(historyGlob)
+	if len(paths) == 0 {
+		return nil, errors.New("no generator left a history")
 	}
-	facts := filepath.Join(cmp.Or(rec.dirs[operatorName], filepath.Dir(rec.dirs[generatorName(0)])), "faults.history")
+	facts := filepath.Join(cmp.Or(rec.dirs[operatorName], filepath.Dir(filepath.Dir(paths[0]))), "faults.history")
 	if err := h.Save(facts); err != nil {
 		return nil, err
 	}
-	paths := rec.generatorFiles(historyGlob)
-	return check.Files(append(paths, facts), check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable}})
+	paths, sales, lacks := readableHistories(paths)
+	o := check.Options{Share: 0.1, Expect: []check.Check{check.Linearizable, check.Durable}}
+	if sales < len(rec.Fleet.Generators) {
+		o.Skip = check.All(check.Record, check.Positions, check.AtMostOnce, check.SameAnswer, check.Prompt)
+		lacks = errors.Join(lacks, fmt.Errorf("only %d generators left a history, so it was checked for positions and promptness alone: "+
+			"without the others' writes, right answers would look wrong", sales))
+	}
+	report, err := check.Files(append(paths, facts), o)
+	return report, errors.Join(lacks, err)
+}
+
+// readableHistories returns those of paths that are whole, how many of them are of a sale, and what is wrong with the rest.
+func readableHistories(paths []string) (whole []string, sales int, damage error) {
+	for _, path := range paths {
+		if _, err := history.Scan([]string{path}, func([]history.Op) {}); err != nil {
+			damage = errors.Join(damage, err)
+			continue
+		}
+		whole = append(whole, path)
+		if filepath.Base(path) == saleHistory {
+			sales++
+		}
+	}
+	return whole, sales, damage
 }

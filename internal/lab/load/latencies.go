@@ -83,6 +83,9 @@ func (l *Latencies) Above(d time.Duration) int64 {
 // Max returns the longest latency.
 func (l *Latencies) Max() time.Duration { return l.Quantile(1) }
 
+// LongestFinite returns the longest latency that is not Never.
+func (l *Latencies) LongestFinite() time.Duration { return l.max }
+
 // Quantile returns the latency that the share q of all do not exceed, or zero if there are none.
 func (l *Latencies) Quantile(q float64) time.Duration {
 	switch rank := int64(math.Ceil(q * float64(l.Count()))); {
