@@ -194,6 +194,19 @@ func TestPartsMerge(t *testing.T) {
 	})
 }
 
+func TestAPartThatStocksLateGivesUpBeforeTheOthersSell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, cfg := newFake(), small()
+		store.delay = func(cluster.GroupID) time.Duration { return Never }
+		cfg.Parts, cfg.StartAt = 2, time.Now().Add(10*time.Second)
+		s, err := New(store, cfg)
+		must(t, err)
+		if err := s.Stock(t.Context()); err != errStockedLate || time.Until(cfg.StartAt) < time.Second {
+			t.Errorf("got %v, %v before the start", err, time.Until(cfg.StartAt))
+		}
+	})
+}
+
 func TestHistoryHasEveryWriteAndSampledReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "history")
