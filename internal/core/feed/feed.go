@@ -5,6 +5,7 @@ package feed
 
 import (
 	"bytes"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 	"slices"
 	"sort"
 
@@ -112,20 +113,37 @@ func (f *Feed) Append(p Page) {
 // extend returns the room for a change, after which the head is at end.
 func (f *Feed) extend(size int, end Position) Change {
 	if n := len(f.blocks); n == 0 || size > cap(f.blocks[n-1].changes)-len(f.blocks[n-1].changes) {
-		for len(f.blocks) > 1 && f.over(f.budget.Size-blockSize) {
-			f.drop()
-		}
-		f.blocks, f.grown = append(f.blocks, block{changes: f.alloc(size)}), true
+		empty := f.makeRoom(size)
+		f.blocks, f.grown = append(f.blocks, block{changes: empty}), true
 	}
 	b := &f.blocks[len(f.blocks)-1]
 	b.changes, b.end, f.head = b.changes[:len(b.changes)+size], end, end
+	prefetch.Room(b.changes)
 	return Change(b.changes[len(b.changes)-size:])
+}
+
+// makeRoom drops the blocks that the budget demands, and returns an empty one for size bytes. That is the last of them, if it will do.
+func (f *Feed) makeRoom(size int) Changes {
+	full := func() bool { return len(f.blocks) > 1 && f.over(f.budget.Size-blockSize) }
+	for full() {
+		old := f.takeOldest()
+		if cap(old) == blockSize && size < blockSize && !full() {
+			f.count(blockSize)
+			return old[:0]
+		}
+		f.mem.Free(old)
+	}
+	return f.alloc(size)
+}
+
+func (f *Feed) count(bytes int) {
+	f.bytes += int64(bytes)
+	f.budget.Used.Add(int64(bytes))
 }
 
 func (f *Feed) alloc(size int) Changes {
 	size = (size/blockSize + 1) * blockSize
-	f.bytes += int64(size)
-	f.budget.Used.Add(int64(size))
+	f.count(size)
 	return f.mem.Alloc(size)[:0:size]
 }
 
@@ -135,13 +153,15 @@ func (f *Feed) over(total int64) bool {
 }
 
 // drop frees the oldest block.
-func (f *Feed) drop() {
+func (f *Feed) drop() { f.mem.Free(f.takeOldest()) }
+
+// takeOldest removes the oldest block, and returns all of its memory.
+func (f *Feed) takeOldest() []byte {
 	b := f.blocks[0]
 	f.blocks[0], f.blocks = block{}, f.blocks[1:]
 	f.floor, f.trimmed = b.end, true
-	f.bytes -= int64(cap(b.changes))
-	f.budget.Used.Add(-int64(cap(b.changes)))
-	f.mem.Free(b.changes[:cap(b.changes)])
+	f.count(-cap(b.changes))
+	return b.changes[:cap(b.changes)]
 }
 
 // Shrink has a feed that has not grown since the last call make room for those that do.

@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/tallyhoe/verdict/internal/sys/prefetch"
+
 // An array is a sequence of equal-sized elements that grows and shrinks at its
 // end, a page at a time.
 //
@@ -40,6 +42,12 @@ func (a *array) push() uint32 {
 		a.pages[0] = page
 	}
 	a.len++
+	// A store that misses the cache holds up all stores after it.
+	last := len(a.pages) - 1
+	page, used := a.pages[last], (int(a.len)-last*int(a.perPage))*int(a.size)
+	if used >= 0 {
+		prefetch.Room(page[:used:min(used+int(a.size)+cacheLine, len(page))])
+	}
 	return a.len - 1
 }
 

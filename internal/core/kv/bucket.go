@@ -89,14 +89,10 @@ func newBucket(mem Memory, date int64) *bucket {
 	return &bucket{date: date, rows: newArray(mem, rowSize, rowPage), index: index{mem: mem}}
 }
 
-func (b *bucket) find(id outcome.ID, seed uint64) (o outcome.Outcome, h command.Hash, ok bool) {
-	for r := range b.index.find(hashOf(id[:], seed)) {
-		i := uint32(r - 1)
-		if row := row(b.rows.at(i)); row.id(b.date) == id {
-			return row.outcome(b.runs[b.runOf(i)]), row.hash(), true
-		}
-	}
-	return o, 0, false
+// outcome returns what row i says.
+func (b *bucket) outcome(i uint32) (outcome.Outcome, command.Hash) {
+	r := row(b.rows.at(i))
+	return r.outcome(b.runs[b.runOf(i)]), r.hash()
 }
 
 func (b *bucket) runOf(i uint32) int {
@@ -104,7 +100,7 @@ func (b *bucket) runOf(i uint32) int {
 }
 
 // add appends the outcome of id, which must not have one.
-func (b *bucket) add(id outcome.ID, h command.Hash, o outcome.Outcome, seed uint64) {
+func (b *bucket) add(id outcome.ID, h command.Hash, o *outcome.Outcome, seed uint64) {
 	kind := uint32(o.Result.Code())
 	if o.Status == outcome.NotApplied {
 		kind = refusalBit | uint32(o.Reason)
@@ -122,8 +118,8 @@ func (b *bucket) add(id outcome.ID, h command.Hash, o outcome.Outcome, seed uint
 }
 
 // step returns the next row's step, starting a run if the last will not do.
-func (b *bucket) step(o outcome.Outcome) uint16 {
-	at := o.Position
+func (b *bucket) step(o *outcome.Outcome) uint16 {
+	at := &o.Position
 	if len(b.runs) > 0 {
 		last := b.runs[len(b.runs)-1]
 		if o.Status == outcome.NotApplied {

@@ -21,6 +21,9 @@ const (
 
 	splitAt  = 1600 // refs in a segment; bounds the work of growing
 	maxDepth = 16   // beyond which segments just grow, so colliding keys cannot blow up the directory
+
+	// A segment grows by a quarter, which moves each ref four times. With fewer refs than this, it doubles.
+	doubleUpTo = splitAt / 2
 )
 
 func hashOf(b []byte, seed uint64) hash { return hash(xxh3.HashSeed(b, seed) >> refBits) }
@@ -85,7 +88,7 @@ func (x *index) insert(h hash, r ref) {
 	}
 	g := x.segment(h)
 	if g.crowded() {
-		g.resize(x.mem)
+		g.resize(x.mem, max(g.count, min(g.count*8/5, doubleUpTo)))
 	}
 	g.insert(makeSlot(h, r))
 }
@@ -99,7 +102,7 @@ func (x *index) remove(h hash, r ref) {
 	g := x.segment(h)
 	g.remove(g.locate(makeSlot(h, r)))
 	if g.sparse() {
-		g.resize(x.mem)
+		g.resize(x.mem, g.count)
 	}
 }
 

@@ -52,17 +52,28 @@ func (p place) value() []byte {
 }
 
 func (k *keyspace) find(key []byte, now int64) place {
-	p := place{hash: hashOf(key, k.salt)}
-	for r := range k.index.find(p.hash) {
+	h := hashOf(key, k.salt)
+	r, live := k.locate(key, h, now)
+	return place{h, r, live}
+}
+
+// live returns key's record, or nil if it has none or has expired.
+func (k *keyspace) live(key []byte, now int64) record {
+	_, live := k.locate(key, hashOf(key, k.salt), now)
+	return live
+}
+
+// locate returns the fields of a place one by one, which keeps them in registers.
+func (k *keyspace) locate(key []byte, h hash, now int64) (_ ref, live record) {
+	for r := range k.index.find(h) {
 		if rec := k.records.at(r); bytes.Equal(rec.key(), key) {
-			p.ref = r
 			if rec.liveAt(now) {
-				p.live = rec
+				live = rec
 			}
-			break
+			return r, live
 		}
 	}
-	return p
+	return 0, nil
 }
 
 // An edit is the new state of a key. Its value is the first keep bytes of the
@@ -75,7 +86,7 @@ type edit struct {
 }
 
 // write applies e to key, which is at p, under a new version.
-func (k *keyspace) write(p place, key []byte, e edit) {
+func (k *keyspace) write(p *place, key []byte, e *edit) {
 	k.version++
 	k.absent.written(key)
 	if p.live == nil {
@@ -84,7 +95,7 @@ func (k *keyspace) write(p place, key []byte, e edit) {
 	k.store(p, key, e, k.version)
 }
 
-func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
+func (k *keyspace) store(p *place, key []byte, e *edit, version uint64) {
 	size := recordHeader + len(key) + e.keep + len(e.tail)
 	if p.ref != 0 {
 		k.retire(p)
@@ -94,7 +105,9 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 		r = k.records.add(class)
 		body := k.records.at(r)[recordHeader:]
 		copy(body, key)
-		copy(body[len(key):], p.value()[:e.keep])
+		if e.keep > 0 {
+			copy(body[len(key):], p.live.value()[:e.keep])
+		}
 	}
 	rec := k.records.at(r)
 	rec.setHeader(len(key), e.keep+len(e.tail), version, e.deadline, e.of)
@@ -119,7 +132,7 @@ func (k *keyspace) store(p place, key []byte, e edit, version uint64) {
 }
 
 func (k *keyspace) remove(p place) {
-	k.retire(p)
+	k.retire(&p)
 	k.index.remove(p.hash, p.ref)
 	k.tags.update(k.records.at(p.ref).key(), p.hash, -1)
 	k.vacate(p.ref)
@@ -135,7 +148,7 @@ func (k *keyspace) reclaim(now int64) bool {
 }
 
 // retire takes the record at p off the books, ready to be overwritten.
-func (k *keyspace) retire(p place) {
+func (k *keyspace) retire(p *place) {
 	rec := k.records.at(p.ref)
 	for _, snap := range k.snapshots {
 		snap.leaving(rec, p.ref, 0)

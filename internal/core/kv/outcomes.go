@@ -32,16 +32,23 @@ func (t *outcomes) search(date int64) (int, bool) {
 	return slices.BinarySearchFunc(t.buckets, date, func(b *bucket, date int64) int { return cmp.Compare(b.date, date) })
 }
 
-func (t *outcomes) find(id outcome.ID) (o outcome.Outcome, h command.Hash, ok bool) {
+// find returns the bucket and the number of id's row, if it has one.
+func (t *outcomes) find(id outcome.ID) (_ *bucket, number uint32, ok bool) {
 	i, ok := t.search(bucketDate(id))
 	if !ok {
-		return o, 0, false
+		return nil, 0, false
 	}
-	return t.buckets[i].find(id, t.seed)
+	b := t.buckets[i]
+	for r := range b.index.find(hashOf(id[:], t.seed)) {
+		if number := uint32(r - 1); row(b.rows.at(number)).id(b.date) == id {
+			return b, number, true
+		}
+	}
+	return nil, 0, false
 }
 
 // add records the outcome of id, which must not have one.
-func (t *outcomes) add(id outcome.ID, h command.Hash, o outcome.Outcome) {
+func (t *outcomes) add(id outcome.ID, h command.Hash, o *outcome.Outcome) {
 	date := bucketDate(id)
 	i, ok := t.search(date)
 	if !ok {

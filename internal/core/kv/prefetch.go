@@ -10,12 +10,14 @@ import (
 // is a chain of misses, from slot to record; the same link of many chains can
 // be waited for at once.
 type prefetcher struct {
-	hashes []hash // of the expected keys
-	refs   []ref  // of those that have a record
+	hashes []hash // of the keys that have been announced since begin
+	refs   []ref  // for each key before that, its likely record or 0
+	taken  int    // of refs, by next
 }
 
 const (
 	maxExpected = 512 // keys, whose records then fit in the L2 cache; more are ignored
+	lookahead   = 8   // records; asking for more at once only stalls the processor
 	cacheLine   = 64
 )
 
@@ -24,7 +26,7 @@ const (
 func (s *State) ExpectRead(q command.Query) (keys int) {
 	if q.HasKeys() {
 		for key := range q.Keys() {
-			s.Expect(key)
+			s.prefetcher.add(hashOf(key, s.keys.salt))
 			keys++
 		}
 	}
@@ -42,39 +44,81 @@ func (s *State) ExpectID(id outcome.ID) {
 	}
 }
 
+// ExpectPut announces a key that may be created.
+func (s *State) ExpectPut(key []byte) {
+	h := hashOf(key, s.keys.salt)
+	s.prefetcher.add(h)
+	if latest := s.keys.creations.latest; latest != nil {
+		prefetch.Object(&latest[h%creationBuckets])
+	}
+}
+
 // Expect announces one key.
 func (s *State) Expect(key []byte) {
 	p, h := &s.prefetcher, hashOf(key, s.keys.salt)
-	if n := len(p.hashes); n == 0 || n < maxExpected && p.hashes[n-1] != h {
+	if n := len(p.hashes); n == 0 || p.hashes[n-1] != h {
+		p.add(h)
+	}
+}
+
+func (p *prefetcher) add(h hash) {
+	if len(p.hashes) < maxExpected {
 		p.hashes = append(p.hashes, h)
 	}
 }
 
-// fetch deals with whatever has been announced.
+// fetch asks for all the records that have been announced.
 func (p *prefetcher) fetch(k *keyspace) {
-	if len(p.hashes) > 1 && k.count > 0 {
-		p.fetchRecords(k)
+	for p.begin(k); p.taken < len(p.refs); p.taken++ {
+		p.ask(k, p.taken+lookahead)
 	}
-	p.hashes = p.hashes[:0]
 }
 
-// fetchRecords has a pass for each link of the chain: the segment, its slots, the page and the record.
-func (p *prefetcher) fetchRecords(k *keyspace) {
-	for _, h := range p.hashes {
+// begin looks up the keys that have been announced, and asks for the first records.
+// It has a pass for each link of the chain: the segment, its slots, the page and the record.
+func (p *prefetcher) begin(k *keyspace) {
+	hashes := p.hashes
+	p.hashes = p.hashes[:0]
+	if len(hashes) <= 1 || k.count == 0 {
+		return
+	}
+	for _, h := range hashes {
 		prefetch.Shared(k.index.segment(h))
 	}
-	for _, h := range p.hashes {
+	for _, h := range hashes {
 		prefetch.Bytes(k.index.near(h))
 	}
-	p.refs = p.refs[:0]
-	for _, h := range p.hashes {
-		for r := range k.index.find(h) {
-			prefetch.Shared(k.records.classes[r.class()].pageOf(r.number()))
-			p.refs = append(p.refs, r)
+	p.refs, p.taken = p.refs[:0], 0
+	for _, h := range hashes {
+		var first ref
+		for first = range k.index.find(h) {
+			prefetch.Shared(k.records.classes[first.class()].pageOf(first.number()))
 			break
 		}
+		p.refs = append(p.refs, first)
 	}
-	for _, r := range p.refs {
-		prefetch.Bytes(k.records.at(r))
+	for i := range lookahead {
+		p.ask(k, i)
 	}
+}
+
+// next asks for one more record, and returns a guess at that of the next key that was announced, or nil.
+func (p *prefetcher) next(k *keyspace) record {
+	p.ask(k, p.taken+lookahead)
+	p.taken++
+	return p.guess(k, p.taken-1)
+}
+
+func (p *prefetcher) ask(k *keyspace, i int) {
+	if rec := p.guess(k, i); rec != nil {
+		prefetch.Bytes(rec)
+	}
+}
+
+// guess returns the current record of some key, or nil, whatever has changed since begin.
+func (p *prefetcher) guess(k *keyspace, i int) record {
+	if i >= len(p.refs) || !k.records.has(p.refs[i]) {
+		return nil
+	}
+	return k.records.at(p.refs[i])
 }

@@ -99,5 +99,5 @@ func (s *State) adopt(key []byte, k Key, reading int64) {
 	for s.keys.withVersion(p.hash, k.Version) != 0 { // deltas and differences name a record by these two
 		k.Version = s.takeVersion()
 	}
-	s.keys.store(p, key, edit{tail: k.Value, deadline: k.Deadline, of: k.Type}, k.Version)
+	s.keys.store(&p, key, &edit{tail: k.Value, deadline: k.Deadline, of: k.Type}, k.Version)
 }

@@ -94,9 +94,10 @@ func (g *segment) distance(from, to int) int {
 	return to - from
 }
 
-func (g *segment) resize(mem Memory) {
+// resize gives g the size that suits count refs.
+func (g *segment) resize(mem Memory, count int) {
 	old := *g
-	g.slots, g.count = allocSlots(mem, old.count), 0
+	g.slots, g.count = allocSlots(mem, count), 0
 	for s := range old.all() {
 		g.insert(s)
 	}

@@ -39,6 +39,9 @@ func classSize(class int) uint32 {
 
 func (s *slabs) at(r ref) record { return s.classes[r.class()].at(r.number()) }
 
+// has reports whether r, which is 0 or has named a record, names one now.
+func (s *slabs) has(r ref) bool { return r.number() < s.classes[r.class()].len }
+
 // add makes room for a record. It may invalidate slices of others of its class.
 func (s *slabs) add(class int) ref {
 	for len(s.classes) <= class {

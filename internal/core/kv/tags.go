@@ -26,9 +26,9 @@ type tagIndex struct {
 
 // A tagUpdate waits for others, since each misses the cache and many misses can be waited for at once.
 type tagUpdate struct {
-	in    *index
-	entry slot
-	by    int8 // 1 to insert it, -1 to remove it
+	entry    slot
+	hashSlot int32
+	by       int8 // 1 to insert it, -1 to remove it
 }
 
 const (
@@ -38,16 +38,15 @@ const (
 
 func tagRef(tag []byte) ref { return ref(xxh3.Hash(tag)>>hashBits) | 1 }
 
-func (t *tagIndex) indexOf(tag []byte) *index {
-	s := cluster.SlotOfTag(tag)
-	part := &t.bySlot[s/slotsInPart]
+func (t *tagIndex) indexOf(hashSlot int) *index {
+	part := &t.bySlot[hashSlot/slotsInPart]
 	if *part == nil {
 		*part = new([slotsInPart]index)
 		for i := range *part {
 			(*part)[i].mem = t.mem
 		}
 	}
-	return &(*part)[s%slotsInPart]
+	return &(*part)[hashSlot%slotsInPart]
 }
 
 // update notes that key, whose hash is h, has got a record (1) or lost it (-1).
@@ -57,23 +56,33 @@ func (t *tagIndex) update(key []byte, h hash, by int8) {
 		return
 	}
 	t.count += int64(by)
-	t.pending = append(t.pending, tagUpdate{t.indexOf(tag), makeSlot(h, tagRef(tag)), by})
+	t.pending = append(t.pending, tagUpdate{makeSlot(h, tagRef(tag)), int32(cluster.SlotOfTag(tag)), by})
 	if len(t.pending) == maxTagUpdates || t.count == 0 {
 		t.flush()
 	}
 }
 
 func (t *tagIndex) flush() {
-	for _, u := range t.pending {
-		if len(u.in.dir) > 0 {
-			prefetch.Bytes(u.in.near(u.entry.hash()))
+	var in [maxTagUpdates]*index
+	for i, u := range t.pending {
+		in[i] = t.indexOf(int(u.hashSlot))
+		prefetch.Shared(in[i])
+	}
+	for i, u := range t.pending {
+		if len(in[i].dir) > 0 {
+			prefetch.Object(in[i].segment(u.entry.hash()))
 		}
 	}
-	for _, u := range t.pending {
+	for i, u := range t.pending {
+		if len(in[i].dir) > 0 {
+			prefetch.Bytes(in[i].near(u.entry.hash()))
+		}
+	}
+	for i, u := range t.pending {
 		if u.by > 0 {
-			u.in.insert(u.entry.hash(), u.entry.ref())
+			in[i].insert(u.entry.hash(), u.entry.ref())
 		} else {
-			u.in.remove(u.entry.hash(), u.entry.ref())
+			in[i].remove(u.entry.hash(), u.entry.ref())
 		}
 	}
 	t.pending = t.pending[:0]
@@ -96,7 +105,7 @@ func (k *keyspace) hashesFrom(p command.Page) (hashes []hash, next hash) {
 	in, wanted := &k.index, tagRef(p.Tag)
 	if !p.WholeGroup {
 		k.tags.flush()
-		in = k.tags.indexOf(p.Tag)
+		in = k.tags.indexOf(cluster.SlotOfTag(p.Tag))
 	}
 	count := int(min(max(p.Count, 1), maxScan))
 	next = hash(min(p.Cursor, 1<<hashBits))

@@ -59,11 +59,13 @@ type Key struct {
 func (k Key) Present() bool { return k.Version != 0 }
 
 // TTL returns the milliseconds left at a reading of the stopwatch, at least 1, or 0 if k does not expire.
-func (k Key) TTL(asOf int64) int64 {
-	if k.Deadline == 0 {
+func (k Key) TTL(asOf int64) int64 { return ttl(k.Deadline, asOf) }
+
+func ttl(deadline, asOf int64) int64 {
+	if deadline == 0 {
 		return 0
 	}
-	return max(k.Deadline-asOf, 1)
+	return max(deadline-asOf, 1)
 }
 
 // Item returns k as a read shows it. If k is absent, next is its NextVersion.
@@ -98,7 +100,7 @@ var _ View = (*State)(nil)
 
 // Get implements [View].
 func (s *State) Get(key []byte) Key {
-	rec := s.keys.find(key, s.stopwatch).live
+	rec := s.keys.live(key, s.stopwatch)
 	if rec == nil {
 		return Key{}
 	}

@@ -39,11 +39,11 @@ func (s *State) Do(e *effect.Effect) {
 
 	switch p := s.keys.find(e.Key, s.stopwatch); {
 	case e.Kind == effect.Put:
-		s.keys.write(p, e.Key, edit{tail: e.Value, deadline: e.Deadline, of: e.Type})
+		s.keys.write(&p, e.Key, &edit{tail: e.Value, deadline: e.Deadline, of: e.Type})
 	case e.Kind == effect.Append && p.live != nil:
-		s.keys.write(p, e.Key, edit{keep: len(p.value()), tail: e.Value, deadline: p.live.deadline(), of: p.live.keyType()})
+		s.keys.write(&p, e.Key, &edit{keep: len(p.value()), tail: e.Value, deadline: p.live.deadline(), of: p.live.keyType()})
 	case e.Kind == effect.SetDeadline && p.live != nil:
-		s.keys.write(p, e.Key, edit{keep: len(p.value()), deadline: e.Deadline, of: p.live.keyType()})
+		s.keys.write(&p, e.Key, &edit{keep: len(p.value()), deadline: e.Deadline, of: p.live.keyType()})
 	case e.Kind == effect.Delete && p.live != nil:
 		s.keys.remove(p)
 	default:
@@ -53,7 +53,7 @@ func (s *State) Do(e *effect.Effect) {
 
 // Record stores the outcome of id, which must not have one, and a copy of its reply's body. It frees before
 // it allocates, so that the table does not outgrow its retention even if the owner is too busy to call Tidy.
-func (s *State) Record(id outcome.ID, h command.Hash, o outcome.Outcome, body []byte) {
+func (s *State) Record(id outcome.ID, h command.Hash, o *outcome.Outcome, body []byte) {
 	s.outcomes.reclaim()
 	s.outcomes.add(id, h, o)
 	if len(body) > 0 {

@@ -24,19 +24,28 @@ func Of(state *kv.State) *Machine { return &Machine{KV: state} }
 // [kv.State.Lookup] already has an answer, Write returns that instead, does nothing, and reports that the outcome is
 // not fresh. Nor is a refusal for lack of room. A [Forecast] must follow any change to these rules.
 func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcome.Outcome, fresh bool) {
+	m.KV.Prefetch()
+	fresh = m.write(&o, id, w, offset)
+	return o, fresh
+}
+
+// write fills in the zero Outcome o. It is too large to be returned cheaply; see journal 158.
+func (m *Machine) write(o *outcome.Outcome, id outcome.ID, w command.Write, offset uint16) (fresh bool) {
 	s, h := m.KV, w.Hash()
-	s.Prefetch()
-	if o, ok := s.Lookup(id, h); ok {
-		return o, false
+	if known, ok := s.Lookup(id, h); ok {
+		*o = known
+		return false
 	}
 	if why := s.Refuse(id, voidReason(w), func(version uint64) kv.Priority { return m.eval.Priority(s, w, version) }); why != 0 {
-		return outcome.Refusal(why), false
+		*o = outcome.Refusal(why)
+		return false
 	}
 	if s.Sealed() && !passesSeal(w) {
-		return m.Reject(id, w, outcome.Sealed), true
+		*o = m.Reject(id, w, outcome.Sealed)
+		return true
 	}
 	s.Salt(id)
-	o = outcome.Outcome{Status: outcome.Committed, Position: s.Entry()}
+	o.Status, o.Position = outcome.Committed, s.Entry()
 	o.Position.Offset = offset
 	reply := value.Of(value.OK)
 	switch w.Kind() {
@@ -44,12 +53,12 @@ func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcom
 		var effects effect.List
 		effects, reply = m.eval.Run(s, w)
 		m.work.add(m.eval.Scripts())
-		m.do(effects, o.Position)
+		m.do(effects, &o.Position)
 	case command.Decided:
 		var effects effect.Encoded
 		effects, reply = w.Decision()
 		m.decided = effects.AppendTo(m.decided[:0])
-		m.do(m.decided, o.Position)
+		m.do(m.decided, &o.Position)
 		clear(m.decided)
 	case command.Sequence, command.DecidedParts:
 		reply = value.Int(m.perform(id, w, o.Position))
@@ -58,17 +67,17 @@ func (m *Machine) Write(id outcome.ID, w command.Write, offset uint16) (o outcom
 	case command.Seal:
 		s.Seal()
 	case command.Void:
-		o, reply = outcome.Refusal(w.Reason()), value.Value{}
+		*o, reply = outcome.Refusal(w.Reason()), value.Value{}
 	default: // a replica that guessed at a later release's write would differ from the others
 		panic(fmt.Sprintf("the entry at %v has the unknown kind of write %d; run a newer release", s.Entry(), w.Kind()))
 	}
 	o.Result = reply.Head
 	s.Record(id, h, o, reply.Body)
-	return o, true
+	return true
 }
 
 // do is the one place where keys change.
-func (m *Machine) do(effects effect.List, at outcome.Position) {
+func (m *Machine) do(effects effect.List, at *outcome.Position) {
 	for i := range effects {
 		e := &effects[i]
 		switch {
@@ -76,15 +85,15 @@ func (m *Machine) do(effects effect.List, at outcome.Position) {
 			m.KV.Do(e)
 		case e.Kind == effect.Put:
 			m.KV.Do(e)
-			m.Watcher(at, e.Kind, e.Key, kv.Key{}.After(*e, m.KV.Version()))
+			m.Watcher(*at, e.Kind, e.Key, kv.Key{}.After(*e, m.KV.Version()))
 		case e.Kind == effect.Delete:
 			was := m.KV.Get(e.Key)
 			was.Value = nil
 			m.KV.Do(e)
-			m.Watcher(at, e.Kind, e.Key, was)
+			m.Watcher(*at, e.Kind, e.Key, was)
 		default:
 			m.KV.Do(e)
-			m.Watcher(at, e.Kind, e.Key, m.KV.Get(e.Key))
+			m.Watcher(*at, e.Kind, e.Key, m.KV.Get(e.Key))
 		}
 	}
 }
@@ -108,7 +117,7 @@ func (m *Machine) Reject(id outcome.ID, w command.Write, why outcome.Reason) out
 	o, ok := m.KV.Lookup(id, h)
 	if !ok {
 		o = outcome.Refusal(why)
-		m.KV.Record(id, h, o, nil)
+		m.KV.Record(id, h, &o, nil)
 	}
 	return o
 }
@@ -142,7 +151,7 @@ func (m *Machine) Expect(id outcome.ID, w command.Write) {
 		effects, _ := w.Decision()
 		m.decided = effects.AppendTo(m.decided[:0])
 		for i := range m.decided {
-			m.KV.Expect(m.decided[i].Key)
+			m.KV.ExpectPut(m.decided[i].Key)
 		}
 	case command.General:
 		for key := range w.Call().Keys() {

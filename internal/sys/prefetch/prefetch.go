@@ -29,9 +29,9 @@ const mostOfAll = 256 << 10
 func All(b []byte) { share(At(unsafe.SliceData(b)), uintptr(min(len(b), mostOfAll))) }
 
 // Room prefetches the spare capacity of b, to be appended to.
-func Room(b []byte) {
+func Room[T any](b []T) {
 	if room := b[len(b):cap(b)]; len(room) > 0 {
-		own(At(&room[0]), uintptr(min(len(room), most)))
+		own(At(&room[0]), min(uintptr(len(room))*unsafe.Sizeof(room[0]), most))
 	}
 }
 
