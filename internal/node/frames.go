@@ -15,10 +15,13 @@ type destination struct {
 	lane message.Lane
 }
 
+// key is quicker to look up than d, which has padding.
+func (d destination) key() uint64 { return uint64(d.node)<<8 | uint64(d.lane) }
+
 // frames holds the messages that a shard has sent in one turn, encoded.
 type frames struct {
 	filled []*frame
-	open   map[destination]*frame
+	open   map[uint64]*frame // by destination.key
 	spare  []*frame
 }
 
@@ -29,7 +32,7 @@ type frame struct {
 
 // to returns the frame for the next message to dest.
 func (fs *frames) to(dest destination) *frame {
-	f := fs.open[dest]
+	f := fs.open[dest.key()]
 	if f != nil && len(f.Frame()) < maxFrame {
 		return f
 	}
@@ -40,9 +43,9 @@ func (fs *frames) to(dest destination) *frame {
 		f = new(frame)
 	}
 	if fs.open == nil {
-		fs.open = map[destination]*frame{}
+		fs.open = map[uint64]*frame{}
 	}
-	f.destination, fs.open[dest], fs.filled = dest, f, append(fs.filled, f)
+	f.destination, fs.open[dest.key()], fs.filled = dest, f, append(fs.filled, f)
 	return f
 }
 

@@ -132,7 +132,7 @@ func (h *Host) Retiring(dst []cluster.GroupID) []cluster.GroupID {
 
 // CopyHalted returns all that g's retiring replica holds, or nil if there is no such replica.
 func (h *Host) CopyHalted(g cluster.GroupID) *replica.HaltedCopy {
-	if r := h.byID[g].halted.retiring; r != nil {
+	if r := h.group(g).halted.retiring; r != nil {
 		return r.CopyHalted()
 	}
 	return nil
@@ -154,7 +154,7 @@ func (h *Host) Release(id cluster.GroupID) {
 
 // CheckVacant returns an error unless the group is in generation, and the node has no replica of it and has planted none.
 func (h *Host) CheckVacant(id cluster.GroupID, generation cluster.Generation) error {
-	switch g := h.byID[id]; {
+	switch g := h.group(id); {
 	case g.generation != generation || !generation.Unfinished():
 		return errors.New("another recovery of the group has taken over")
 	case g.frozen:
@@ -170,7 +170,7 @@ func (h *Host) CheckVacant(id cluster.GroupID, generation cluster.Generation) er
 // Reserve lets the caller write one new replica of an unfinished generation to disk. It must then call [Host.Plant].
 func (h *Host) Reserve(id cluster.GroupID, generation cluster.Generation, planted cluster.ReplicaID) error {
 	err := h.CheckVacant(id, generation)
-	if g := h.byID[id]; err == nil {
+	if g := h.group(id); err == nil {
 		g.halted.planting, g.latest = true, planted
 	}
 	return err

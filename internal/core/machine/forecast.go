@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -89,7 +90,7 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 	f.begin(index, e)
 	f.permit.needed = true
 	defer f.permit.end()
-	out = append(buf[:0], e.header()...)
+	out = append(slices.Grow(buf[:0], len(e)+len(e)/8), e.header()...)
 	for id, w := range e.Writes() {
 		if f.mustRest(w) {
 			break

@@ -99,6 +99,10 @@ func (c *codec) require(ok bool) {
 }
 
 func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int32 | ~int64](c *codec, v *T) {
+	if !c.decoding && uint64(*v) < 0x80 {
+		c.buf = append(c.buf, byte(*v))
+		return
+	}
 	if !c.decoding {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		return
@@ -126,13 +130,15 @@ func head(c *codec, h *value.Head) {
 }
 
 func flag(c *codec, v *bool) {
-	var b uint8
-	if *v {
-		b = 1
-	}
-	number(c, &b)
-	if c.decoding {
+	switch {
+	case c.decoding:
+		var b uint8
+		number(c, &b)
 		*v = b != 0
+	case *v:
+		c.buf = append(c.buf, 1)
+	default:
+		c.buf = append(c.buf, 0)
 	}
 }
 

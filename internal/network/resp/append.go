@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -85,6 +86,13 @@ func appendLine(dst []byte, kind byte, n int64) []byte {
 		return append(dst, kind, '0'+byte(u/10), '0'+byte(u%10), '\r', '\n')
 	case u < 1000:
 		return append(dst, kind, '0'+byte(u/100), '0'+byte(u/10%10), '0'+byte(u%10), '\r', '\n')
+	case n > 0:
+		start := len(dst) + 1
+		for dst = append(dst, kind); u > 0; u /= 10 {
+			dst = append(dst, '0'+byte(u%10))
+		}
+		slices.Reverse(dst[start:]) // strconv would copy the digits, and wait for all earlier stores to do so
+		return append(dst, '\r', '\n')
 	}
 	return append(strconv.AppendInt(append(dst, kind), n, 10), '\r', '\n')
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 	"math/bits"
 	"sync"
 
@@ -143,6 +144,8 @@ func (p *pipeline) beginBundle(k *call, cmd *syntax.Command) {
 	b.query = append(b.query[:0], k.request().Query...)
 	b.members = append(b.members[:0], member{k.tag, cmd, int32(k.values), int32(k.reserve), int32(len(b.query))})
 	k.bundle, k.form = b, bundleForm
+	prefetch.Room(b.query)
+	prefetch.Room(b.members)
 }
 
 // closeBundle limits the answer to k's bundle, if it has one, and gives it a buffer that is no larger than the reserve.

@@ -97,6 +97,9 @@ func (p *pipeline) step(now time.Duration) {
 		last := len(p.collected) - 1
 		prefetch.Object(p.collected[min(i+6, last)])
 		prefetch.Bytes(p.collected[min(i+3, last)].request().Items)
+		if next := p.collected[min(i+1, last)]; next.bundle != nil {
+			prefetch.All(next.request().Items)
+		}
 		p.collect(k)
 	}
 	p.advanceQueue()
