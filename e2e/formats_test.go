@@ -30,10 +30,13 @@ func unzip(t *testing.T, path string) (dir string) {
 	return dir
 }
 
+// newestSavedFormat is the last in testdata/formats.
+const newestSavedFormat = 9
+
 // When OldestLevel rises, this asks for the files of the release that has that level.
 func TestAFolderAndABackupOfEveryReleasedFormatOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format := 2; format <= int(cluster.OldestLevel); format++ {
+	for format := 2; format <= max(newestSavedFormat, int(cluster.OldestLevel)); format++ {
 		run := func(name string, test func(t *testing.T, dir string)) {
 			t.Run(fmt.Sprint(name, " of ", format), func(t *testing.T) {
 				t.Parallel()
