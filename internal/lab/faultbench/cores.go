@@ -13,10 +13,14 @@ func (t *trial) coresOf(n *local.Node) []int {
 	if t.CoresEach == 0 {
 		return t.nodeCores
 	}
-	var number int
-	fmt.Sscanf(n.Name, "n%d", &number)
-	first := (number - 1) * t.CoresEach % len(t.nodeCores) // a spare node shares the first's
+	first := (numberOf(n) - 1) * t.CoresEach % len(t.nodeCores) // a spare node shares the first's
 	return t.nodeCores[first : first+t.CoresEach]
+}
+
+// numberOf returns the number in a node's name.
+func numberOf(n *local.Node) (number int) {
+	fmt.Sscanf(n.Name, "n%d", &number)
+	return number
 }
 
 // busyLoop ends by itself if this process does, since its parent is then gone.

@@ -68,6 +68,7 @@ var scenarios = []*scenario{
 	{name: "busy-kill", class: impact.Busy, length: lossLength, strike: hold(history.Down, kill), load: (*trial).sellBusily, help: "the same, with kill"},
 	{name: "busy-freeze", class: impact.Busy, length: lossLength, strike: hold(history.Paused, freeze), load: (*trial).sellBusily, help: "with freeze"},
 	{name: "busy-cut", class: impact.Busy, length: lossLength, strike: hold(history.Cut, cut(everyLink)), load: (*trial).sellBusily, help: "with cut"},
+	{name: "hot-link", class: impact.Busy, length: 10 * time.Second, strike: everywhere(fitLink), once: true, load: (*trial).sellUnevenly, help: "one group has two fifths of the sale, which no node's link can carry"},
 	{name: "flood", class: impact.Flood, length: 5 * time.Second, strike: flood, once: true, load: (*trial).sellCalmly, help: "a calm sale, beside ten connections that write without end"},
 
 	{name: "delay", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(80*time.Millisecond)), help: "all that it sends is 80 ms late"},
@@ -84,6 +85,7 @@ var scenarios = []*scenario{
 
 	{name: "quiet", class: impact.Quiet, length: 20 * time.Second, strike: noFault, once: true, help: "no fault; counts elections"},
 	{name: "zones", class: impact.Quiet, length: 20 * time.Second, strike: noFault, once: true, zoneDelay: 20 * time.Millisecond, help: "the same, with a round trip of 20 ms between three zones"},
+	{name: "noisy", class: impact.Quiet, length: 20 * time.Second, strike: everywhere(stealTime), once: true, byName: true, help: "all nodes are stopped at random, for up to 160 ms; counts elections, and is in no set"},
 	{name: "idle", length: 10 * time.Second, measure: measureIdle, loopback: true, help: "no fault and no load; counts elections and CPU"},
 
 	overload("overload", "", nil, "a surge to --overload times capacity; refusals are not retried"),

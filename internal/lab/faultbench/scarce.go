@@ -1,0 +1,83 @@
+package faultbench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/lab/history"
+	"github.com/tallyhoe/verdict/internal/lab/impact"
+	"github.com/tallyhoe/verdict/internal/lab/load"
+	"github.com/tallyhoe/verdict/internal/lab/local"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
+)
+
+// This file holds the kinds in which every node is short of something, so that no election helps.
+
+// everywhere returns a strike that does harm to all nodes for the trial's length.
+func everywhere(do harm) strike {
+	return func(t *trial, _ *local.Node, f *impact.Fault) (err error) {
+		f.Node, f.Led, f.Start = "", 0, time.Now()
+		for _, n := range t.cluster.Nodes() {
+			defer t.recordFault(history.Delayed, n)()
+			undo, failed := do(t, n)
+			if failed != nil {
+				return failed
+			}
+			defer func() { err = errors.Join(err, undo()) }()
+		}
+		sleep.For(t.ctx, t.kind.length)
+		f.End = time.Now()
+		return nil
+	}
+}
+
+// A noisy host takes a new share of a node's time for each spell, in stops of which most are short.
+const (
+	noisySpell   = 2 * time.Second
+	mostStolen   = 0.7
+	shortestStop = 8 * time.Millisecond
+	longestStop  = 160 * time.Millisecond
+)
+
+// stealTime stops the victim at random, as a crowded host does. Each node has the same stops in every run.
+func stealTime(t *trial, victim *local.Node) (undo func() error, err error) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	random := rand.New(rand.NewPCG(uint64(numberOf(victim)), 0))
+	var stopping sync.WaitGroup
+	stopping.Go(func() {
+		for ctx.Err() == nil {
+			stolen := max(mostStolen*math.Pow(random.Float64(), 2), 0.02)
+			for left := noisySpell; left > 0 && ctx.Err() == nil; {
+				stop := time.Duration(min(float64(shortestStop)*math.Exp(random.ExpFloat64()/1.3), float64(longestStop)))
+				run := time.Duration(float64(2*shortestStop) * (1/stolen - 1) * random.ExpFloat64())
+				victim.Pause()
+				sleep.For(ctx, stop)
+				victim.Resume()
+				sleep.For(ctx, run)
+				left -= stop + run
+			}
+		}
+	})
+	return withoutError(func() {
+		cancel()
+		stopping.Wait()
+	}), nil
+}
+
+// hotSkew gives the hottest group two fifths of a sale.
+const hotSkew = "--skew=1.5"
+
+// sellUnevenly is a sale with such a group, whose refusals are not retried.
+func (t *trial) sellUnevenly(script func() error) (*load.Result, error) {
+	return t.sell(t.rate(), []string{hotSkew}, script)
+}
+
+// fitLink holds the victim's link to a third more than the average node sends, which is about 1.9 values for an operation.
+func fitLink(t *trial, victim *local.Node) (undo func() error, err error) {
+	bytes := 1.9 * float64(t.ValueSize) * t.rate() / float64(len(t.hosts))
+	return t.hosts[victim.Name].Limit(int(math.Ceil(8 * bytes * 4 / 3 / 1e6)))
+}
