@@ -1,52 +1,70 @@
 package health
 
 import (
-	"math"
+	"slices"
 	"time"
 )
 
-// A jitter is the longest recent gap between a neighbour's echoes.
+// A jitter is the longest gap between echoes that a node has learnt to wait out.
+// It holds for all neighbours, since load follows the leadership.
 //
-// A stall that ends by itself is noise, and the next like it is waited out. The
-// delays of a fault must not count, or each fault would slow the detection of the
-// next. So a new record is provisional until it is clear that no fault has begun.
-// And only a short gap, which costs little to wait out, is remembered for long.
-type jitter struct {
-	short, long record
+// A wrong suspicion of silence is a gap longer than the wait, so each one lengthens the wait by at least a
+// third, and a few take it to the election timeout. It shortens only with time. That bounds how often one can be wrong.
+type jitter struct{ gap, at time.Duration }
 
-	provisional   time.Duration // 0 if there is none
-	provisionalAt time.Duration
-	ignoreUntil   time.Duration
+// value falls by half in jitterHalfLife if the gap is jitterStep. One that costs twice as much to wait out takes half as long.
+func (j jitter) value(now time.Duration) time.Duration {
+	halfLives := float64(now-j.at) / float64(jitterHalfLife) * float64(j.gap) / float64(jitterStep)
+	return time.Duration(float64(j.gap) / (1 + halfLives))
 }
 
-// A record is a gap that is forgotten by degrees.
-type record struct{ gap, at time.Duration }
-
-func (r record) value(now, halfLife time.Duration) time.Duration {
-	return time.Duration(float64(r.gap) * math.Exp2(-float64(now-r.at)/float64(halfLife)))
-}
-
-func (j *jitter) value(now time.Duration) time.Duration {
-	return max(j.short.value(now, shortGapHalfLife), j.long.value(now, longGapHalfLife), j.provisional)
-}
-
-func (j *jitter) observe(gap, now time.Duration) {
-	if gap <= j.provisional || now < j.ignoreUntil || gap <= j.value(now) {
-		return
+// learn takes a gap that has ended by itself. One alone may never come again, so it adds at most jitterStep.
+func (j *jitter) learn(gap, now time.Duration) {
+	if known := j.value(now); gap > known {
+		*j = jitter{min(gap, known+jitterStep), now}
 	}
-	if j.provisional == 0 {
-		j.provisionalAt = now
-	}
-	j.provisional = gap
 }
 
-// review drops the provisional record during a fault, and otherwise keeps it once it is old enough.
-func (j *jitter) review(now time.Duration, fault bool) {
-	switch {
-	case fault:
-		j.provisional, j.ignoreUntil = 0, now+provisionalFor
-	case j.provisional != 0 && now-j.provisionalAt >= provisionalFor:
-		j.short, j.long = record{min(j.provisional, shortGap), now}, record{j.provisional, now}
-		j.provisional = 0
+// A recentGap is the longest between one neighbour's echoes that has yet to be learnt or dropped.
+type recentGap struct {
+	wait, trip time.Duration // for the echo, and the link's round trip at that time
+	began      time.Duration // when the gap last doubled
+}
+
+func (g *recentGap) observe(wait, trip, now time.Duration) {
+	known := g.value(trip)
+	if wait-trip > 2*known {
+		g.began = now
 	}
+	if wait-trip > known {
+		g.wait, g.trip = wait, trip
+	}
+}
+
+// value leaves out what the link has grown longer by since.
+func (g *recentGap) value(trip time.Duration) time.Duration { return max(g.wait-max(g.trip, trip), 0) }
+
+// reviewGaps returns the longest gap that is to be waited out now.
+//
+// The gaps of a fault must not count, or each fault would slow the detection of the next.
+// So a gap is learnt only once it is clear that no fault has begun.
+func (m *Monitor) reviewGaps() (longest time.Duration) {
+	for _, p := range m.peers {
+		switch gap := p.gap.value(p.least.value()); {
+		case m.faulty(p):
+			p.gap = recentGap{}
+		case m.now-p.gap.began >= provisionalFor:
+			m.jitter.learn(gap, m.now)
+			p.gap = recentGap{}
+		default:
+			longest = max(longest, gap)
+		}
+	}
+	return max(longest, m.jitter.value(m.now))
+}
+
+// faulty reports whether p has been slow for too long to be noise, and no other neighbour is.
+func (m *Monitor) faulty(p *peer) bool {
+	alsoSlow := func(other *peer) bool { return other != p && other.slow }
+	return p.slow && m.now-p.lastWell >= faultAfter && !slices.ContainsFunc(m.peers, alsoSlow)
 }

@@ -17,19 +17,19 @@ const (
 	firstTrips    = 4 // until so many have been timed, it is silent after firstTimeout
 	firstTimeout  = time.Second
 
-	// A suspicion that lasts for faultAfter is of a fault. A record of jitter is
+	// A suspicion that lasts for faultAfter is of a fault. A gap is
 	// provisional for longer than it takes to find that out.
-	faultAfter       = 700 * time.Millisecond
-	provisionalFor   = 2 * time.Second
-	shortGap         = 40 * time.Millisecond
-	shortGapHalfLife = 2 * time.Minute
-	longGapHalfLife  = 3 * time.Second
+	faultAfter     = 700 * time.Millisecond
+	provisionalFor = 2 * time.Second
+	jitterStep     = 40 * time.Millisecond
+	jitterHalfLife = 90 * time.Second
 
-	// See standsOut.
+	// See slowness.
+	lagLasts      = time.Second // at a slowness of 1; at 4, a quarter of that
 	leastPeriod   = 75 * time.Millisecond
 	baseTripCreep = 1000 // a base trip rises by a millisecond in a second
 	stallLimit    = 0.25
-	starvingLimit = 0.35
+	absenceLimit  = 0.2
 	stallWindow   = time.Second
 	idleCores     = 1 // see starvation.share
 	lossLimit     = 0.015
@@ -56,13 +56,14 @@ const (
 	maxWeakness = 5 * time.Minute
 
 	// A node that is no longer slow within recoversIn of its demotion was slowed by its
-	// load, which has gone to another node. For a while, slowness then deposes nobody.
+	// load, which has gone to another node. A hold-off then begins.
 	recoversIn = 2 * time.Second
 	minHoldOff = 8 * time.Second
 	maxHoldOff = 2 * time.Minute
 
-	// Load has added up to 30 ms to a least round trip. So many times the shortest silence is more than that.
-	graveFloors = 3
+	spellMemory      = 6 * time.Second // see demotion
+	slownessOfLoad   = 3               // it has added up to 45 ms to a least round trip
+	slownessOfAQueue = 1.5             // at most: its length tells only for how long it has grown
 
 	forgiveAfter = 30 * time.Second // see backoff
 )

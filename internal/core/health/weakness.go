@@ -2,7 +2,7 @@ package health
 
 import "time"
 
-// A weakness is the memory that a neighbour has been demoted for being slow. Trouble comes in spells, and some
+// A weakness is the memory that a neighbour has been slow, or has paused. Trouble comes in spells, and some
 // shows only under a leader's load, so a node that seems well may not be. It counts as weak until it has been
 // well for weakFactor times as long as it was slow. Each relapse doubles that factor, three times at most.
 type weakness struct {

@@ -1,10 +1,10 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -20,8 +20,8 @@ type candidates struct {
 	m     *cluster.Map
 	nodes []cluster.NodeID
 
-	// weakest is the one that has lately been slow for the longest, or zero. Only one is
-	// spared, and only if a majority is left: where all hosts are noisy, a few must not lead everything.
+	// weakest is the member that is spared, or zero. Only one is, and only if a
+	// majority is left: where all hosts are noisy, a few must not lead everything.
 	weakest cluster.NodeID
 }
 
@@ -29,14 +29,43 @@ func (v View) candidates(m *cluster.Map, g cluster.GroupID) candidates {
 	seen := v.Group(g)
 	c := candidates{m: m}
 	c.nodes = slices.DeleteFunc(slices.Clone(m.Group(g).Intended), func(n cluster.NodeID) bool { return !seen.couldLead(v, n) })
-	if len(c.nodes) <= seen.Members.Majority() {
-		return c
+	weakest := v.weakest(m.Group(g).Intended)
+	others := len(c.nodes)
+	if slices.Contains(c.nodes, weakest) {
+		others--
 	}
-	weakest := slices.MaxFunc(c.nodes, func(a, b cluster.NodeID) int { return cmp.Compare(v.WeakFor(a), v.WeakFor(b)) })
-	if v.WeakFor(weakest) > 0 {
+	if others >= seen.Members.Majority() {
 		c.weakest = weakest
 	}
 	return c
+}
+
+// weakMargin is the weakness that half a second of being slow gives. Less is not worth a handover.
+const weakMargin = 5 * time.Second
+
+// weakest returns the running node that has lately been slow for the longest, if that is clearly longer than is usual among them.
+// One that leads nothing counts double, so that two weak nodes do not pass their groups to and fro.
+func (v View) weakest(nodes []cluster.NodeID) (weakest cluster.NodeID) {
+	var most time.Duration
+	all := make([]time.Duration, 0, 8)
+	for _, n := range nodes {
+		if !v.Fit(n) {
+			continue
+		}
+		weak := v.WeakFor(n)
+		all = append(all, weak)
+		if !v.leading[n] {
+			weak *= 2
+		}
+		if weak > most {
+			weakest, most = n, weak
+		}
+	}
+	slices.Sort(all)
+	if weakest == 0 || most <= 2*all[(len(all)-1)/2]+weakMargin {
+		return 0
+	}
+	return weakest
 }
 
 func (g *GroupView) couldLead(v View, node cluster.NodeID) bool {

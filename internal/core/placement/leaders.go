@@ -15,6 +15,10 @@ const (
 
 	balanceDelay = 3 * time.Second        // how long an imbalance must last
 	vacancyDelay = 100 * time.Millisecond // the same, during a fault and after it: see hasVacancy
+
+	// While any node is weak, this share of the groups may move for balance at once, and as many again in each rationPeriod.
+	rationShare  = 0.25
+	rationPeriod = 20 * time.Second
 )
 
 // A Balancer spreads the leaders of the data groups.
@@ -25,13 +29,16 @@ const (
 // distance between those two marks is what keeps a steady load free of elections.
 // After replicas have moved, any imbalance counts once. Only the favoured [candidates] receive a group.
 // It waits while many disks are slow: an election takes four writes in a row.
+//
+// Where nodes are weak, the balance may soon be upset again. Transfers for its sake are then rationed.
 type Balancer struct {
 	meters         []leaderMeter
 	last           time.Duration  // the previous call
 	uneven, vacant onset          // of the imbalance, and of one with a vacancy
 	receiver       cluster.NodeID // of the best transfer, at the previous call
 	started        bool
-	replicasMoved  bool // since the leaders were last level
+	spent          float64 // the transfers that count against the ration
+	replicasMoved  bool    // since the leaders were last level
 }
 
 // Transfers takes the view at time now, on any steady clock, and returns the
@@ -52,7 +59,13 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 		}
 	}
 
+	ration := max(rationShare*float64(len(m.Groups)), 1)
+	b.spent = max(b.spent-ration*elapsed.Seconds()/rationPeriod.Seconds(), 0)
 	s := b.weigh(m, v)
+	rationed := v.anyWeak()
+	if rationed {
+		s.allowed = int(ration - b.spent)
+	}
 	best, gain := s.bestTransfer()
 	uneven := gain > s.slack && 4*strained <= len(b.meters)
 	b.replicasMoved = b.replicasMoved && (gain > s.slack || v.Recovering())
@@ -65,7 +78,11 @@ func (b *Balancer) Transfers(m *cluster.Map, v View, now time.Duration) []Step {
 		return nil
 	}
 	b.uneven, b.vacant, b.replicasMoved = 0, 0, false
-	return s.level()
+	steps := s.level()
+	if rationed {
+		b.spent += float64(s.moved)
+	}
+	return steps
 }
 
 // Waiting reports whether transfers are about to be made because of a vacancy.
@@ -135,6 +152,8 @@ type scale struct {
 	weights []float64 // by group
 	nodes   map[cluster.NodeID]float64
 	slack   float64
+
+	moved, allowed int // groups, for balance alone
 }
 
 // A leadership is one data group on a scale.
@@ -154,7 +173,7 @@ func (b *Balancer) weigh(m *cluster.Map, v View) *scale {
 		rates[g] = t.rate
 	}
 	weights, loaded := weigh(len(rates), measure{rates, idleRate})
-	s := &scale{m: m, v: v, weights: weights, nodes: map[cluster.NodeID]float64{}, slack: noise}
+	s := &scale{m: m, v: v, weights: weights, nodes: map[cluster.NodeID]float64{}, slack: noise, allowed: len(weights)}
 	for g := range weights {
 		id := cluster.GroupID(g)
 		l := leadership{candidates: v.candidates(m, id), leader: v.Group(id).Leader}
@@ -188,7 +207,7 @@ func (s *scale) hasVacancy() bool {
 // where its giver was, and by how much. A lower rank counts as more than all weights together.
 func (s *scale) bestTransfer() (best Step, gain float64) {
 	for g, l := range s.groups {
-		if l.leader == 0 || !s.v.Fit(l.leader) {
+		if l.leader == 0 || !s.v.Fit(l.leader) || !l.misplaced && s.moved >= s.allowed {
 			continue
 		}
 		for _, to := range l.receivers {
@@ -214,6 +233,9 @@ func (s *scale) level() (steps []Step) {
 		s.nodes[l.leader] -= s.weights[step.Group]
 		s.nodes[step.Node] += s.weights[step.Group]
 		l.receivers = nil
+		if !l.misplaced {
+			s.moved++
+		}
 		steps = append(steps, step)
 	}
 }

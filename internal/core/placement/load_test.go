@@ -201,3 +201,36 @@ func TestAReplicasRateFollowsItsWorkAndNotItsPast(t *testing.T) {
 		t.Errorf("the rate is %d", rate)
 	}
 }
+
+func TestNodesThatAreWeakAlikeKeepTheirGroups(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	b.runWeak(map[cluster.NodeID]time.Duration{1: time.Minute, 2: 90 * time.Second, 3: 70 * time.Second, 4: 50 * time.Second})
+	if b.spread(ledBy) > 1 {
+		t.Errorf("the nodes lead %v", b.leaderships())
+	}
+}
+
+func TestTwoWeakNodesDoNotPassTheirGroupsToAndFro(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	b.runWeak(map[cluster.NodeID]time.Duration{1: 5 * time.Minute, 2: 4 * time.Minute})
+	b.runWeak(map[cluster.NodeID]time.Duration{1: 4 * time.Minute, 2: 5 * time.Minute})
+	if led := b.leaderships(); led[1] != 0 || led[2] != 16 {
+		t.Errorf("the nodes lead %v", led)
+	}
+}
+
+func TestWhileANodeIsWeakTransfersForBalanceAreRationed(t *testing.T) {
+	b := &balancing{model: newModel(t, unzoned(5), 64, 5)}
+	weak := map[cluster.NodeID]time.Duration{1: time.Second}
+	var returned []float64
+	for range 6 {
+		b.down[2] = true
+		b.run(1, idle)
+		b.down[2] = false
+		b.runWeak(weak)
+		returned = append(returned, b.leaderships()[2])
+	}
+	if returned[0] < 12 || returned[5] == 0 || returned[5] > 10 {
+		t.Errorf("a node that keeps losing its groups got %v back", returned)
+	}
+}
