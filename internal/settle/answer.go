@@ -129,7 +129,7 @@ func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outco
 		p.leaderless = false
 	}
 	if r.Kind == Read && g.cfg.Reads != nil {
-		g.heat.served(now, now-r.since, g.route.leader, g.cfg.Reads)
+		g.noteRead(now, node, now-r.since)
 	}
 	g.noteProgress(now, now-r.since)
 	g.route.server = node

@@ -64,8 +64,9 @@ type Config struct {
 	// may call it, as they call their Drivers. If it is nil, the group finds out when its Tick is due.
 	Wake func()
 
-	// Reads counts those that all the client's groups have served. If it is nil, no group is ever found to be hot.
-	Reads SharedCount
+	// Reads counts those that all the client's groups have served, and ReadsQueued the nanoseconds
+	// for which they queued. If they are nil, no group is ever found to be hot.
+	Reads, ReadsQueued SharedCount
 
 	// QueueFull reports whether so much waits to be written to a node that requests for it
 	// are to be held. It may be nil. It is called as the Driver's methods are.

@@ -6,20 +6,25 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
-// A read at a follower takes one more round trip, and more processor time. It pays only if the leader
-// has a queue and the other nodes have none, as when one group has most of the load.
-// So a group's reads are spread while it is hot. See journal/111-the-read-path.md.
+// A read at a follower takes one more round trip, and more processor time. It pays only if the leader has a queue and
+// the other nodes have far less, whether its processor or its link is the cause. So a group's reads are spread while
+// they queue at its leader much longer than the client's other reads do, or than they do at followers. See journal/166-reads-leave-a-slow-leader.md.
 
 const (
-	// A group is judged after at least so long, and so many reads.
-	heatPeriod = 25 * time.Millisecond
-	heatReads  = 256
+	// A group is judged after heatPeriod if its leader has answered heatReads, and else after longHeatPeriod.
+	heatPeriod     = 25 * time.Millisecond
+	longHeatPeriod = 250 * time.Millisecond
+	heatReads      = 16
 
 	// A period is slow if its average read took this much longer than twice the best. One may be a hiccup; two in a row are a standing queue.
 	slowBy = 2 * time.Millisecond
 
-	// A group stays hot for so long after its last standing queue, unless its reads fall off.
+	// The share of reads that is spread would rise from none to all in heatRises, and falls back in heatLasts.
+	// So it stays near the least that leaves no queue.
+	heatRises = 100 * time.Millisecond
 	heatLasts = 10 * time.Second
+
+	mostSpread = 15.0 / 16 // the rest shows how the leader is doing
 )
 
 // A SharedCount is a number that a client's groups share. An *atomic.Int64 is one.
@@ -27,57 +32,113 @@ type SharedCount interface {
 	Add(int64) int64
 }
 
-// A heat decides whether a group is hot: it has most of its client's reads, and they queue.
+// A readTotal is some reads, and for how long they have queued together.
+type readTotal struct {
+	reads  int64
+	queued time.Duration
+}
+
+func (t *readTotal) add(queued time.Duration) { t.reads, t.queued = t.reads+1, t.queued+queued }
+
+func (t readTotal) minus(u readTotal) readTotal {
+	return readTotal{t.reads - u.reads, t.queued - u.queued}
+}
+
+func (t readTotal) average() time.Duration { return t.queued / time.Duration(max(t.reads, 1)) }
+
+// A heat decides what share of a group's reads goes to followers.
 type heat struct {
-	hot    bool
-	slow   bool    // the last period was
-	queued Time    // when a period last had a standing queue
-	rate   float64 // reads a second, in the period that made it hot
+	share  float64 // as of raised
+	raised Time
+	due    float64 // the part of a read that followers are owed
+
+	// When the share was last raised:
+	rate  float64       // reads a second
+	queue time.Duration // at the leader
 
 	leader cluster.NodeID
 	best   time.Duration // the least that a read has taken under that leader
+	slow   bool          // the last period was
+
+	atFollowers time.Duration // for how long reads queued there
+	tried       Time          // when that was, or zero
 
 	// The current period:
-	began  Time
-	reads  int64
-	took   time.Duration // those, together
-	before int64         // the client's reads, when it began
+	limited       bool // requests have waited for credit
+	began         Time
+	all, atLeader readTotal
+	before        readTotal // the client's, when it began
 }
 
-// served counts a read that was out for took. all counts those of all the client's groups.
-func (h *heat) served(now Time, took time.Duration, leader cluster.NodeID, all SharedCount) {
+// noteRead counts a read that was out at node for took.
+func (g *Group[T]) noteRead(now Time, node cluster.NodeID, took time.Duration) {
+	h, leader, cfg := &g.heat, g.route.leader, &g.cfg
 	if leader != h.leader {
-		h.leader, h.best = leader, took
+		h.leader, h.best, h.slow, h.all = leader, took, false, readTotal{}
 	}
-	if h.reads == 0 {
-		h.began, h.took, h.before = now, 0, all.Add(0)
+	if h.all.reads == 0 {
+		h.began, h.limited, h.atLeader, h.before = now, false, readTotal{}, cfg.addReads(readTotal{})
 	}
-	h.reads++
-	h.best, h.took = min(h.best, took), h.took+took
-	if h.reads%heatReads == 0 {
-		all.Add(heatReads)
+	h.best, h.limited = min(h.best, took), h.limited || g.held.len > 0
+	h.all.add(took - h.best)
+	if node == leader {
+		h.atLeader.add(took - h.best)
 	}
-	if age := now - h.began; age >= heatPeriod && (h.reads >= heatReads || age >= time.Second) {
-		h.judge(now, all.Add(h.reads%heatReads)-h.before)
-		h.reads = 0
+	if age := now - h.began; age >= heatPeriod && h.atLeader.reads >= heatReads || age >= longHeatPeriod {
+		h.judge(now, cfg.addReads(h.all).minus(h.before))
+		h.all = readTotal{}
 	}
 }
 
-// judge ends a period in which the client had so many reads in all.
-func (h *heat) judge(now Time, all int64) {
-	rate := float64(h.reads) / (now - h.began).Seconds()
-	slow := h.reads >= heatReads && h.took/time.Duration(h.reads) > 2*h.best+slowBy
-	queues := slow && h.slow
+func (c *Config) addReads(t readTotal) (sum readTotal) {
+	return readTotal{c.Reads.Add(t.reads), time.Duration(c.ReadsQueued.Add(int64(t.queued)))}
+}
+
+// judge ends a period, given the reads of all the client's groups in it.
+func (h *heat) judge(now Time, client readTotal) {
+	age, queue := now-h.began, h.atLeader.average()
+	rate := float64(h.all.reads) / age.Seconds()
+
+	elsewhere := h.queueElsewhere(now, client)
+	overlapping := rate*(h.best+queue).Seconds() > 2
+	slow := overlapping && queue > h.best+slowBy && queue > elsewhere
+
+	switch {
+	case slow && h.slow:
+		h.share = min(h.shareAt(now)+min(float64(age)/float64(heatRises), 0.5), mostSpread)
+		h.raised, h.rate, h.queue = now, rate, queue
+	case rate < h.rate/4 || 3*elsewhere > 4*h.queue: // the load has gone, or is everywhere
+		h.share = 0
+	}
 	h.slow = slow
-	if queues {
-		h.queued = now
-	}
-	if h.spreads(now) {
-		h.hot = 3*h.reads > all && rate > h.rate/4
-	} else {
-		h.hot, h.rate = queues && 2*h.reads > all, rate
-	}
 }
 
-// spreads reports whether reads are to go to followers.
-func (h *heat) spreads(now Time) bool { return h.hot && now-h.queued < heatLasts }
+// queueElsewhere returns the queue at the leader above which reads are better off at followers.
+func (h *heat) queueElsewhere(now Time, client readTotal) time.Duration {
+	if spread := h.all.minus(h.atLeader); spread.reads >= heatReads/2 {
+		h.atFollowers, h.tried = spread.average(), now
+	}
+	// This group's reads count as having no queue, so any queue stands out in a group that has over half of them.
+	usual := client.minus(readTotal{queued: h.all.queued}).average()
+	switch {
+	case h.tried != 0 && now-h.tried < heatLasts/4:
+		return min(2*usual, h.atFollowers*3/2)
+	case h.limited: // every leader may have a queue, and a follower none
+		return 0
+	}
+	return 2 * usual
+}
+
+func (h *heat) shareAt(now Time) float64 {
+	return max(h.share-float64(now-h.raised)/float64(heatLasts), 0)
+}
+
+// spreads reports whether the next read is to go to a follower.
+func (h *heat) spreads(now Time) bool {
+	h.due += h.shareAt(now)
+	if h.due < 1 {
+		return false
+	}
+	h.due--
+	return true
+}

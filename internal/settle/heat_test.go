@@ -8,7 +8,7 @@ import (
 
 // readInRounds keeps n reads out at a time for d. Each takes took, and the client's other groups serve
 // others meanwhile. It returns how many of the last round went to followers.
-func (s *story) readInRounds(d time.Duration, n int, took time.Duration, others int64) (spread int) {
+func (s *story) readInRounds(d time.Duration, n int, took time.Duration, others int64, othersQueue time.Duration) (spread int) {
 	for end := s.now + d; s.now < end; {
 		var out []Ticket
 		for range n {
@@ -17,6 +17,7 @@ func (s *story) readInRounds(d time.Duration, n int, took time.Duration, others 
 		}
 		s.now += took
 		s.cfg.Reads.Add(others)
+		s.cfg.ReadsQueued.Add(others * int64(othersQueue))
 		spread, s.lines = 0, nil
 		for _, t := range out {
 			if t.Node != 1 {
@@ -50,11 +51,24 @@ func TestReadsAreSpreadOnlyWhileAGroupIsHot(t *testing.T) {
 		{quick, hot, {"no queue for long", heatLasts + 200*ms, 40, ms, 0, false}},
 	} {
 		s := newStory(t)
-		s.cfg.Reads = new(atomic.Int64)
+		s.cfg.Reads, s.cfg.ReadsQueued = new(atomic.Int64), new(atomic.Int64)
 		for _, p := range phases {
-			if spread := s.readInRounds(p.lasts, p.reads, p.took, p.others); (spread > 0) != p.spread {
+			if spread := s.readInRounds(p.lasts, p.reads, p.took, p.others, p.took-quick.took); (spread > 0) != p.spread {
 				t.Errorf("after %s, %d of %d reads went to followers", p.what, spread, p.reads)
 			}
 		}
+	}
+}
+
+func TestAGroupWithFewOfTheReadsSpreadsThemIfOnlyItsLeaderHasAQueue(t *testing.T) {
+	const ms = time.Millisecond
+	s := newStory(t)
+	s.cfg.Reads, s.cfg.ReadsQueued = new(atomic.Int64), new(atomic.Int64)
+	s.readInRounds(200*ms, 100, ms, 900, 0)
+	if spread := s.readInRounds(500*ms, 100, 30*ms, 900, 5*ms); spread < 60 { // one replica in three is the leader
+		t.Errorf("%d reads of 100 left the slow leader", spread)
+	}
+	if spread := s.readInRounds(heatLasts/2, 100, 6*ms, 900, 5*ms); spread < 20 || spread > 40 {
+		t.Errorf("a while after its queue became usual, %d of 100 are spread", spread)
 	}
 }

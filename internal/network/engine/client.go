@@ -61,6 +61,7 @@ const defaultTimeout = 10 * time.Second
 type Client struct {
 	opts        Options
 	reads       atomic.Int64 // see [settle.Config.Reads]
+	readsQueued atomic.Int64
 	pools       sync.Map     // a *settle.Pool for each node that has led a group
 	nested      atomic.Int32 // callbacks that are running inside a Start
 	settling    atomic.Int64 // pending requests that settle a write, in all groups

@@ -82,7 +82,7 @@ func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
 	g := &group{client: c, id: id, voters: voters(members), key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
 	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Seed: rand.Uint64()}
 	cfg.QueueFull, cfg.Pool = c.queueFull, c.pool
-	cfg.Reads, cfg.Wake = &c.reads, func() { go g.tick() }
+	cfg.Reads, cfg.ReadsQueued, cfg.Wake = &c.reads, &c.readsQueued, func() { go g.tick() }
 	g.logic = settle.New(cfg, voters(members), (*driver)(g))
 	return g
 }
