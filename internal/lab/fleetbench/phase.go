@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,6 +54,7 @@ func (t *trial) phase(name string, f func() error) error {
 	}
 	wait := t.profile(name, was.Placement.Leader)
 	defer wait()
+	began := time.Now()
 	cost, err := t.costOf(f)
 	if err != nil {
 		return err
@@ -59,8 +63,27 @@ func (t *trial) phase(name string, f func() error) error {
 	if err != nil {
 		return err
 	}
-	t.printf("%s: %s, %d elections, map +%d", name, cost, sumOfTerms(is)-sumOfTerms(was), is.Version-was.Version)
+	t.printf("%s: %s, %d elections%s, map +%d", name, cost, sumOfTerms(is)-sumOfTerms(was), t.causesSince(began), is.Version-was.Version)
 	return nil
+}
+
+var electedLine = regexp.MustCompile(`time=(\S+) .*"elected leader".* predecessor=(\S+)`)
+
+// causesSince counts how the predecessors of the leaders that were elected since then had gone, by the nodes' logs.
+func (t *trial) causesSince(since time.Time) (text string) {
+	causes := map[string]int{}
+	for _, n := range t.cluster.Nodes() {
+		log, _ := os.ReadFile(n.Log)
+		for _, match := range electedLine.FindAllStringSubmatch(string(log), -1) {
+			if at, _ := time.Parse(time.RFC3339, match[1]); at.After(since) {
+				causes[match[2]]++
+			}
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(causes)) {
+		text += fmt.Sprintf(" (%d %s)", causes[cause], cause)
+	}
+	return text
 }
 
 func (t *trial) costOf(f func() error) (string, error) {
