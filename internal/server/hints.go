@@ -31,7 +31,11 @@ func (h hints) next(stored, observed *cluster.Map, successors [][]cluster.NodeID
 			was = &hint.record
 		}
 		if is.Leader != 0 && (is.Term > was.Term || was.Leader == 0) {
-			next.leaders[g] = leaderHint{cluster.Group{Members: is.Members, Term: is.Term, Leader: is.Leader, Generation: is.Generation}, next.round}
+			record := cluster.Group{Term: is.Term, Leader: is.Leader, Generation: is.Generation}
+			if is.Members.Epoch != stored.Group(g).Members.Epoch { // they are most of a record, and otherwise come with the map
+				record.Members = is.Members
+			}
+			next.leaders[g] = leaderHint{record, next.round}
 		}
 	}
 	return next

@@ -16,15 +16,20 @@ import (
 // namesInterval paces a member's first look-ups of names that it has not needed yet, and its retries of a save.
 const namesInterval = 250 * time.Millisecond
 
-// keepNames gets an answer for each of addrs, and keeps r's answers in dir. Only a
+// keepNames gets an answer for each of the peers' addresses, and keeps r's answers in dir. Only a
 // member runs it, so an empty folder stays empty. A failure to save stops nothing.
-func keepNames(ctx context.Context, r *names.Resolver, dir *os.Root, addrs func() []string, log *slog.Logger) {
+func keepNames(ctx context.Context, r *names.Resolver, dir *os.Root, me *identity, log *slog.Logger) {
 	warnings := rate.Sometimes{Interval: time.Minute}
+	var listed *record
+	var unlearnt []string // of its addresses
 	for every := time.Tick(namesInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-every:
-			r.Learn(addrs())
+			if latest := me.record.Load(); latest != listed {
+				listed, unlearnt = latest, me.peerAddrs()
+			}
+			unlearnt = r.Learn(unlearnt)
 		case <-r.Changed():
 			err := r.Save(dir)
 			if err != nil && sleep.For(ctx, namesInterval) {

@@ -221,15 +221,17 @@ func (r *Resolver) Check(ctx context.Context, addr string) error {
 }
 
 // Learn starts a look-up for the first of addrs whose name has never had one, so that an answer is there when it is needed.
-func (r *Resolver) Learn(addrs []string) {
-	for _, addr := range addrs {
+// It returns the addresses after that one.
+func (r *Resolver) Learn(addrs []string) (rest []string) {
+	for i, addr := range addrs {
 		a := parse(addr)
 		if !a.needsLookup() {
 			continue
 		}
 		if r.peek(a.name).used.IsZero() {
 			r.use(a.name)
-			return
+			return addrs[i+1:]
 		}
 	}
+	return nil
 }
