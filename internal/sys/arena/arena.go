@@ -16,6 +16,7 @@ import (
 const (
 	regionSize = 32 << 20
 	hugePage   = 2 << 20
+	smallStart = 2 * hugePage
 	cacheLine  = 64
 
 	// Smaller blocks come from the Go heap. Only nearly empty structures ask
@@ -30,8 +31,8 @@ const (
 // packs blocks together, and lets the newest regions drain when use falls.
 //
 //  1. At most one region is empty.
-//  2. Regions ask for huge pages, except the first: a process that holds little
-//     pays only for the small pages that it touches.
+//  2. Regions ask for huge pages, except for smallStart bytes of the first: a process
+//     that holds little pays only for the small pages that it touches.
 type Memory struct {
 	mu        sync.Mutex
 	byAge     []*region
@@ -62,7 +63,11 @@ func (m *Memory) take(size int) (block []byte, dirty int) {
 			return block, dirty
 		}
 	}
-	r := newRegion(max(regionSize, roundUp(size, hugePage)), len(m.byAge) > 0)
+	small := 0
+	if len(m.byAge) == 0 {
+		small = smallStart
+	}
+	r := newRegion(max(regionSize, roundUp(size, hugePage)), small)
 	i, _ := m.search(address(r.data))
 	m.byAge, m.byAddress = append(m.byAge, r), slices.Insert(m.byAddress, i, r)
 	return r.take(size)

@@ -19,21 +19,19 @@ type region struct {
 	gaps    []gap
 	widest  int
 	touched int
-	huge    bool
+	small   int // so many bytes at its start do not ask for huge pages
 }
 
 type gap struct{ start, end int }
 
-func newRegion(size int, huge bool) *region {
+func newRegion(size, small int) *region {
 	mapping, err := unix.Mmap(-1, 0, size+hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("arena: cannot map %d more bytes: %v; give the node more memory, or a lower memory limit", size, err))
 	}
 	data := mapping[-address(mapping)%hugePage:][:size]
-	if huge {
-		adviseHuge(data)
-	}
-	return &region{mapping: mapping, data: data, gaps: []gap{{0, size}}, widest: size, huge: huge}
+	adviseHuge(data[small:])
+	return &region{mapping: mapping, data: data, gaps: []gap{{0, size}}, widest: size, small: small}
 }
 
 func (r *region) unmap() {
@@ -72,7 +70,7 @@ func (r *region) take(size int) (block []byte, dirty int) {
 // page can take milliseconds, so it has the next one faulted in meanwhile.
 func (r *region) touch(end int) {
 	next := roundUp(end, hugePage)
-	if r.huge && next > roundUp(r.touched, hugePage) && next < len(r.data) {
+	if end > r.small && next > roundUp(r.touched, hugePage) && next < len(r.data) {
 		go populate(r.data[next:][:hugePage])
 	}
 	r.touched = max(r.touched, end)
