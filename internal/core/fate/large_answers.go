@@ -65,12 +65,11 @@ func (l *Ledger) send(route message.Route, as *message.Answers) {
 
 // Tick forgets large answers soon after they have left. An origin asks again after half
 // an election timeout, so if they were lost, that question is answered.
-// It also frees the spare batches, if no write has come since the last tick.
+// It also frees the spare batches, if no write has come for an election timeout.
 func (l *Ledger) Tick() {
-	if !l.used {
+	if l.w.Since(l.used) >= l.w.ElectionTimeout {
 		l.spare = nil
 	}
-	l.used = false
 	l.large = slices.DeleteFunc(l.large, func(sent *largeAnswers) bool {
 		if l.w.Waits(&sent.departure, sent.route, message.Data) {
 			sent.inLane = l.w.Now.Running
