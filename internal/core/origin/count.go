@@ -9,21 +9,21 @@ import (
 )
 
 // count tallies req's outcome.
-func (ws *writes) count(req *request.Request, o outcome.Outcome, arrived time.Duration) {
-	counts := &ws.w.Tally
+func (f *finisher) count(req *request.Request, o outcome.Outcome, arrived time.Duration) {
+	counts := &f.w.Tally
 	switch {
-	case ws.withdrawn[req.Source]:
+	case f.withdrawn[req.Source]:
 		return // no client is told
 	case req.Kind == request.Write:
 		counts.Writes.Count(o)
-		counts.WriteLatency.Observe(ws.w.Since(arrived))
+		counts.WriteLatency.Observe(f.w.Since(arrived))
 	case req.Term == request.EndlessTerm:
 		return // looking must not change what is seen
 	default:
 		counts.Fates.Count(o)
 	}
-	if arrived < ws.view.elected && (o.Status == outcome.Committed || o.Status == outcome.NotApplied) {
-		counts.Settling.Observe(ws.w.Since(ws.view.elected))
+	if arrived < f.view.elected && (o.Status == outcome.Committed || o.Status == outcome.NotApplied) {
+		counts.Settling.Observe(f.w.Since(f.view.elected))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/core/message"
+	"github.com/tallyhoe/verdict/internal/core/world"
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/model/request"
@@ -14,7 +15,13 @@ import (
 // in the write's forward. An origin only renews deadlines, and refuses the late writes that it has never sent.
 
 // A renewer paces an origin's renewals. Its times are by the clock of leases.
-type renewer struct{ looked, asked time.Duration }
+type renewer struct {
+	w      *world.World
+	view   *view
+	stream uint64
+
+	looked, asked time.Duration
+}
 
 // Beat must be called at least every [lease.Beat]. It reports whether Flush may have something to do.
 func (t *Tracker) Beat() bool {
@@ -30,7 +37,7 @@ func (t *Tracker) Beat() bool {
 	refused := ws.refuseLate()
 	spans := ws.spans()
 	if spans != nil || ws.leases.wantsSign() || ws.leases.hasSkipped() {
-		ws.renew(spans)
+		ws.renewer.renew(spans)
 	}
 	return refused || ws.undated
 }
@@ -84,15 +91,15 @@ func (ws *writes) deadline(p *proposal) (_ time.Duration, known bool) {
 		return 0, true
 	}
 	if ws.leases.wantsReading() {
-		ws.askClock()
+		ws.renewer.askClock()
 	}
 	return ws.leases.forLeader(ws.leases.deadline(p.req.Lease))
 }
 
 // askClock asks for a reading of the leader's clock, unless that has just been done.
-func (ws *writes) askClock() {
-	if ws.w.Now.Process-ws.renewer.asked >= lease.Beat/2 {
-		ws.renew(nil)
+func (r *renewer) askClock() {
+	if r.w.Now.Process-r.asked >= lease.Beat/2 {
+		r.renew(nil)
 	}
 }
 
@@ -122,9 +129,9 @@ func (ws *writes) spans() (spans []message.Span) {
 }
 
 // renew sends the leader new deadlines, if there are any, and asks for its clock.
-func (ws *writes) renew(spans []message.Span) {
-	if v := ws.view; v.Leader != 0 {
-		ws.renewer.asked = ws.w.Now.Process
-		ws.w.Send(v.group, v.route(), &message.Renewal{Stream: ws.stream, Term: v.Term, Stamp: ws.w.Now.Process, Spans: spans})
+func (r *renewer) renew(spans []message.Span) {
+	if v := r.view; v.Leader != 0 {
+		r.asked = r.w.Now.Process
+		r.w.Send(v.group, v.route(), &message.Renewal{Stream: r.stream, Term: v.Term, Stamp: r.w.Now.Process, Spans: spans})
 	}
 }
