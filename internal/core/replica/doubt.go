@@ -30,11 +30,11 @@ func (r *Replica) trust(nonce uint64) {
 // present and no trusted majority, its trust is of no use. And only a voter in doubt can be a witness.
 // The candidate's word for that will do, since a wrong one only makes this replica rejoin.
 func (r *Replica) shouldGiveUpTrust(saidAllCold bool) bool {
-	return r.self.Trusted() && r.field != nil && (saidAllCold || r.allCold())
+	return r.self.Trusted() && r.election != nil && (saidAllCold || r.allCold())
 }
 
 func (r *Replica) allCold() bool {
-	return r.field != nil && r.field.AllCold(r.standing(), r.electorate())
+	return r.election != nil && r.election.AllCold(r.standing(), r.electorate())
 }
 
 // Vouch is [rejoin.Self.Vouch].
