@@ -72,7 +72,7 @@ func ask(ctx context.Context, addr string, words ...string) (string, error) {
 }
 
 func appendCommand(dst []byte, words ...string) []byte {
-	return appendWords(resp.AppendArray(dst, len(words)), words...)
+	return resp.AppendBulks(dst, words)
 }
 
 func appendWords[T string | []byte](dst []byte, words ...T) []byte {

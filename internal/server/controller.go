@@ -188,7 +188,9 @@ func (c *controller) publish(ctx context.Context, a *placementState, m *cluster.
 	}
 	leaders = leaders && m.CurrentLevel() < cluster.DifferenceLevel // from then on, all nodes take [hints]
 	age := time.Since(c.wroteMap)
-	if !a.lost() && !intent && !(members && age > membersDelay) && !(leaders && age > leadersDelay) {
+	urgent := a.lost() || intent
+	due := members && age > membersDelay || leaders && age > leadersDelay
+	if !urgent && !due {
 		return nil
 	}
 	if err := c.placement.swap(ctx, mapKey, a.mapVersion, m); err != nil {

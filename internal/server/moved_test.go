@@ -115,15 +115,7 @@ func TestANodeIsReachedAtANewAddressAndAtItsOldOneAgain(t *testing.T) {
 // Every node has a new address, and --join has only that of a node which is in no group.
 func TestNodesThatHaveMovedFindEachOtherThroughAThird(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3)
-	r.must(r.init(0))
-	r.awaitReady(0, 1, 2)
-	r.add()
-	r.until(func() bool { return len(ask[*cluster.Map](r, 1, "map", nil).Nodes) == 4 })
-	for i, stop := range r.stops {
-		stop()
-		r.moveNode(i)
-	}
+	r := newMovedRig(t)
 	for i := range r.cfgs {
 		r.cfgs[i].Join = []string{r.cfgs[3].Peer}
 		r.start(i)
@@ -134,15 +126,7 @@ func TestNodesThatHaveMovedFindEachOtherThroughAThird(t *testing.T) {
 // --join has one present address among many old ones. The nodes must meet before a recovery would give up on them.
 func TestNodesThatHaveMovedMeetSoonThoughMostOfJoinIsOld(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3)
-	r.must(r.init(0))
-	r.awaitReady(0, 1, 2)
-	r.add()
-	r.until(func() bool { return len(ask[*cluster.Map](r, 1, "map", nil).Nodes) == 4 })
-	for i, stop := range r.stops {
-		stop()
-		r.moveNode(i)
-	}
+	r := newMovedRig(t)
 	join := []string{r.cfgs[3].Peer}
 	for i := range 60 {
 		join = append(join, fmt.Sprintf("127.0.0.%d:1", i+1))
@@ -159,4 +143,18 @@ func TestNodesThatHaveMovedMeetSoonThoughMostOfJoinIsOld(t *testing.T) {
 		}
 	}
 	r.awaitReady(0, 1, 2)
+}
+
+// newMovedRig returns three founders and a spare, all stopped and with new addresses.
+func newMovedRig(t *testing.T) *rig {
+	r := newRig(t, 3)
+	r.must(r.init(0))
+	r.awaitReady(0, 1, 2)
+	r.add()
+	r.until(func() bool { return len(ask[*cluster.Map](r, 1, "map", nil).Nodes) == 4 })
+	for i, stop := range r.stops {
+		stop()
+		r.moveNode(i)
+	}
+	return r
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,8 +89,7 @@ func (s *newsSeeker) greetNeighbours(ctx context.Context) {
 	defer calls.Wait()
 	for sleep.For(ctx, max(s.electionTimeout(), joinInterval)) {
 		unheard := slices.DeleteFunc(s.node.Neighbours(), func(link health.Report) bool { return !link.Silent || link.Trips > 0 })
-		rand.Shuffle(len(unheard), func(i, j int) { unheard[i], unheard[j] = unheard[j], unheard[i] })
-		for _, link := range unheard[:min(len(unheard), announceTo)] {
+		for _, link := range atRandom(unheard, announceTo) {
 			if n, listed := s.cached().Node(link.Node); listed {
 				calls.Go(func() {
 					ctx, cancel := context.WithTimeout(ctx, greetLimit)
@@ -134,6 +132,5 @@ func (s *newsSeeker) somePeers(m *cluster.Map, count int) []string {
 	if len(addrs) == 0 {
 		return []string{s.listing().Peer}
 	}
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs[:min(count, len(addrs))]
+	return atRandom(addrs, count)
 }

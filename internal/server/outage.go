@@ -118,7 +118,7 @@ func describeFromMembers(m *cluster.Map, found findings, groups []cluster.GroupI
 func (rc *recoverer) checkLoss(ctx context.Context, gone []string) error {
 	m, v := rc.surveys.view(ctx)
 	if v.SalvageBegun() {
-		return errors.New("a salvage has begun, so no group is recovered in place; " + placement.SalvageSteps)
+		return errSalvageBegun
 	}
 	return cmp.Or(ctx.Err(), placement.CheckLoss(m, v, gone))
 }

@@ -116,6 +116,8 @@ func (r *Recovery) end(err error) {
 	}
 }
 
+var errSalvageBegun = errors.New("a salvage has begun, so no group is recovered in place; " + placement.SalvageSteps)
+
 // whyNotRecover returns what keeps any recovery from ending o, or nil.
 func whyNotRecover(m *cluster.Map, v placement.View, o placement.Outage) error {
 	switch {
@@ -124,7 +126,7 @@ func whyNotRecover(m *cluster.Map, v placement.View, o placement.Outage) error {
 	case o.Lossless():
 		return nil
 	case v.SalvageBegun():
-		return errors.New("a salvage has begun, so no group is recovered in place; " + placement.SalvageSteps)
+		return errSalvageBegun
 	case o.NeedsSalvage:
 		return fmt.Errorf("%w; if its nodes cannot come back, %s", ErrNeedsPlacement, placement.SalvageSteps)
 	case v.Group(cluster.PlacementGroup).Leader == 0:

@@ -64,9 +64,9 @@ func (rc *recoverer) recoverWithLoss(ctx context.Context, req RecoverRequest, op
 
 // endBegun sets the outcome of a recovery that has taken effect, or still may. That is never "failed".
 func (r *Recovery) endBegun(err error) {
-	r.Outcome = "recovered"
+	r.end(err)
 	if err != nil {
-		r.Outcome, r.Reason = "unfinished", err.Error()
+		r.Outcome = "unfinished"
 	}
 }
 

@@ -39,9 +39,6 @@ func (t *Tx) Time() int64 { return t.rules.Time }
 // Stopwatch returns the clock of deadlines, in milliseconds.
 func (t *Tx) Stopwatch() int64 { return t.rules.Stopwatch }
 
-// TTL returns the milliseconds that k has left, at least 1, or 0 if it does not expire.
-func (t *Tx) TTL(k kv.Key) int64 { return k.TTL(t.asOf) }
-
 // Deadline returns the deadline that is ttl > 0 milliseconds from now, unless that overflows.
 func (t *Tx) Deadline(ttl int64) (deadline int64, ok bool) {
 	return t.rules.Stopwatch + ttl, ttl <= math.MaxInt64-max(t.rules.Time, t.rules.Stopwatch)

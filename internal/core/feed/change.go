@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -25,11 +24,6 @@ var Now = Position{Index: math.MaxUint64}
 
 // After returns the position that follows the entry at index.
 func After(index uint64) Position { return Position{Index: index + 1} }
-
-// Compare orders positions as the log does.
-func (p Position) Compare(q Position) int {
-	return cmp.Or(cmp.Compare(p.Index, q.Index), cmp.Compare(p.Skip, q.Skip))
-}
 
 // Before reports whether p is earlier than q.
 func (p Position) Before(q Position) bool {

@@ -459,12 +459,7 @@ func TestAHoldThatCameInATailDoesNotEndEarly(t *testing.T) {
 		s.loseRaft(raftpb.MsgPreVote)
 		all(mends...)()
 		s.within(5*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
-		s.moment()
-		s.blackout(nil)
-		s.leader.skew = 0
-		s.heal()
-		s.expect(s.req(s.a, hold.job), outcome.Committed)
-		s.expectValue(s.a, 0, "mine")
+		s.expectResentHoldAfterPowerCut(hold)
 	})
 }
 
@@ -562,12 +557,7 @@ func TestAHoldThatAVoterTookWithItsFirstReadingDoesNotEndEarly(t *testing.T) {
 				s.net.dropIf = nil
 				s.pass(timeout / 4)
 				s.within(2*timeout, "a has the hold", func() bool { return s.a.replica(0).Last == s.leader.replica(0).Last })
-				s.moment()
-				s.blackout(nil)
-				s.leader.skew = 0
-				s.heal()
-				s.expect(s.req(s.a, hold.job), outcome.Committed)
-				s.expectValue(s.a, 0, "mine")
+				s.expectResentHoldAfterPowerCut(hold)
 			})
 		})
 	}
@@ -618,4 +608,14 @@ func TestAHoldThatTheNextLeaderFetchedDoesNotEndEarly(t *testing.T) {
 		s.commit(s.a)
 		s.expectValue(s.a, 0, "mine")
 	})
+}
+
+// expectResentHoldAfterPowerCut cuts all power, sets the leader's clock right, and checks that hold has committed and not ended.
+func (s *stage) expectResentHoldAfterPowerCut(hold *call) {
+	s.moment()
+	s.blackout(nil)
+	s.leader.skew = 0
+	s.heal()
+	s.expect(s.req(s.a, hold.job), outcome.Committed)
+	s.expectValue(s.a, 0, "mine")
 }

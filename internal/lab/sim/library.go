@@ -37,16 +37,9 @@ func newLibrary(gw *gateway, g *referenceLog) *library {
 	l := &library{s: s, gateway: gw, group: g.id}
 	gw.libraries = append(gw.libraries, l)
 	cfg := settle.Config{ElectionTimeout: timeout, MaxPending: 200, Seed: s.rand.Uint64()}
-	l.logic = settle.New(cfg, nodesOf(g.members), l)
+	l.logic = settle.New(cfg, g.members.VoterNodes(), l)
 	l.logic.Granted(flow.Grant{Allowance: 1 << (cfg.Seed % 8), Span: flow.Initial().Span}) // often too little
 	return l
-}
-
-func nodesOf(members cluster.Members) (nodes []cluster.NodeID) {
-	for m := range members.Voters() {
-		nodes = append(nodes, m.Node)
-	}
-	return nodes
 }
 
 // run starts a call for j. Only the caller's choices in r are used.

@@ -24,7 +24,7 @@ func (s *sim) interruptedSwap() {
 	for _, n := range s.nodes {
 		n.copyDisk()
 	}
-	out := s.node(pick(s.rand, nodesOf(g.members)...))
+	out := s.node(pick(s.rand, g.members.VoterNodes()...))
 	s.crowd(3)
 	s.askForChange(g, s.swap(g.id, in, out), 0, func() {})
 	if !s.passUntil(timeout, func() bool { return g.members.Joint() }) {
@@ -50,7 +50,7 @@ var swapFaults = faultsNamed("kill", "power-cut", "blackout", "pause", "amnesia"
 
 // addLearner returns a node that it has given a trusted learner of g, or nil.
 func (s *sim) addLearner(g *referenceLog) *node {
-	spare := slices.DeleteFunc(shuffled(s.rand, s.nodes), func(n *node) bool { return slices.Contains(nodesOf(g.members), n.id) })
+	spare := slices.DeleteFunc(shuffled(s.rand, s.nodes), func(n *node) bool { return slices.Contains(g.members.VoterNodes(), n.id) })
 	if len(spare) == 0 {
 		return nil
 	}

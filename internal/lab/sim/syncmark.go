@@ -91,7 +91,7 @@ func (s *sim) playSyncMarks() {
 
 // shuffledVoters returns the nodes of a group's members in any order.
 func (s *sim) shuffledVoters(g *referenceLog) (voters []*node) {
-	for _, id := range shuffled(s.rand, nodesOf(g.members)) {
+	for _, id := range shuffled(s.rand, g.members.VoterNodes()) {
 		voters = append(voters, s.node(id))
 	}
 	return voters

@@ -38,13 +38,6 @@ func tellWithMarks(t *testing.T, replicas int, story func(*stage)) {
 	})
 }
 
-func (s *stage) restartProcesses(nodes ...*node) {
-	for _, n := range nodes {
-		n.crash(false)
-	}
-	s.start(nodes...)
-}
-
 func TestABareMajorityServesThroughRestartsOfItsProcesses(t *testing.T) {
 	tellWithMarks(t, 5, func(s *stage) {
 		s.c.crash(true)
@@ -52,8 +45,8 @@ func TestABareMajorityServesThroughRestartsOfItsProcesses(t *testing.T) {
 		for _, nodes := range [][]*node{{s.a}, {s.leader}, {s.a, s.b}, {s.leader, s.a, s.b}} {
 			s.req(s.b, s.incr(0))
 			s.pass(s.upTo(3 * s.latency))
-			s.restartProcesses(nodes...)
-			s.restartProcesses(nodes...)
+			s.restartTogether(nodes...)
+			s.restartTogether(nodes...)
 			if len(nodes) > 1 {
 				s.start(s.c) // two proofs need one more than a majority
 				s.pass(grace + timeout)
@@ -120,7 +113,7 @@ func TestALearnerThatStartsDoesNotEndAVotersProof(t *testing.T) {
 		s.outsider.crash(true)
 		s.outsider.reboot()
 		s.b.crash(true)
-		s.restartProcesses(s.leader, s.outsider)
+		s.restartTogether(s.leader, s.outsider)
 		s.commit(s.a)
 	})
 }
@@ -129,7 +122,7 @@ func TestALeaderThatHearsOfAFenceEndsTheProofOfAStartThatWaits(t *testing.T) {
 	tellWithMarks(t, 3, func(s *stage) {
 		s.b.crash(true)
 		s.a.diskStalled = true
-		s.restartProcesses(s.a)
+		s.restartTogether(s.a)
 		s.pass(timeout / 3)
 		s.a.skew, s.a.wasSlow = -6*time.Second, true
 		s.pass(timeout / 3)
@@ -161,7 +154,7 @@ func TestAnOldCopyHasNoProofAtAnyStart(t *testing.T) {
 		s.a.rollBack(s.a.copies[0])
 		mend()
 		for range 2 {
-			s.restartProcesses(s.a)
+			s.restartTogether(s.a)
 			s.noSuccessor()
 		}
 	})
@@ -204,7 +197,7 @@ func TestPeersCatchAMarkWhoseFolderHasRunElsewhere(t *testing.T) {
 		s.start(s.b, s.c)
 		s.noSuccessor()
 		s.must(!s.a.replica(0).Doubt.Proved, "the fence in b's mark ends the proof")
-		s.restartProcesses(s.a)
+		s.restartTogether(s.a)
 		s.noSuccessor()
 	})
 }
@@ -246,7 +239,7 @@ func TestAWitnessOfAnElectionKnowsItsFence(t *testing.T) {
 			return isFromLeader(m) || ok && standing.Fence.Index == 0
 		}
 		voters := []*node{s.leader, s.a, s.b, s.c}
-		s.restartProcesses(voters...)
+		s.restartTogether(voters...)
 		term := s.group.term
 		s.passUntil(2*grace, func() bool { return s.group.term > term })
 		for _, n := range voters {

@@ -155,3 +155,9 @@ func TestInputFromBeforeASuspensionIsLate(t *testing.T) {
 		t.Error("packets that the machine has missed are not expected")
 	}
 }
+
+// Late reports whether a gap of this process, or a hang-up, has ended l.
+func (w *Watch) Late(l lease.Lease) bool {
+	now := Now()
+	return l.Held() && l.Deadline(now, w.Contact(now)) < now
+}

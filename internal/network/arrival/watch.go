@@ -70,9 +70,3 @@ func (w *Watch) Pulse(now time.Duration) lease.Pulse {
 
 // Contact returns the process's part of every write's way.
 func (w *Watch) Contact(now time.Duration) lease.Contact { return w.Pulse(now).Contact() }
-
-// Late reports whether a gap of this process, or a hang-up, has ended l.
-func (w *Watch) Late(l lease.Lease) bool {
-	now := Now()
-	return l.Held() && l.Deadline(now, w.Contact(now)) < now
-}

@@ -9,13 +9,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/settle"
 )
 
-func appendCommand(dst []byte, words ...string) []byte {
-	dst = resp.AppendArray(dst, len(words))
-	for _, w := range words {
-		dst = resp.AppendBulk(dst, w)
-	}
-	return dst
-}
+func appendCommand(dst []byte, words ...string) []byte { return resp.AppendBulks(dst, words) }
 
 func appendPing(dst []byte) []byte { return appendCommand(dst, "PING") }
 

@@ -79,11 +79,11 @@ type finished struct {
 
 // newGroup returns a group that is ready once [Client.adopt] has given it the topology.
 func newGroup(c *Client, id cluster.GroupID, members cluster.Members) *group {
-	g := &group{client: c, id: id, voters: voters(members), key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
+	g := &group{client: c, id: id, voters: members.VoterNodes(), key: keyOf(id, len(c.groups)), room: make(chan struct{}, 1)}
 	cfg := settle.Config{MaxPending: c.opts.MaxPending, Impatient: !c.opts.Patient, Seed: rand.Uint64()}
 	cfg.QueueFull, cfg.Pool = c.queueFull, c.pool
 	cfg.Reads, cfg.ReadsQueued, cfg.Wake = &c.reads, &c.readsQueued, func() { go g.tick() }
-	g.logic = settle.New(cfg, voters(members), (*driver)(g))
+	g.logic = settle.New(cfg, members.VoterNodes(), (*driver)(g))
 	return g
 }
 

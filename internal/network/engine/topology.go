@@ -121,8 +121,8 @@ func (c *Client) adopt(t *topology) {
 		g.assumeGrant(c.electionTimeout(), len(c.directory.Load().byID))
 		g.hearLeader(0, record.Term, record.Leader)
 		if record.Members.Epoch > g.epoch {
-			g.epoch, g.voters = record.Members.Epoch, voters(record.Members)
-			g.logic.Replicas(g.now, voters(record.Members))
+			g.epoch, g.voters = record.Members.Epoch, record.Members.VoterNodes()
+			g.logic.Replicas(g.now, record.Members.VoterNodes())
 		}
 		if old == nil {
 			g.logic.SetFallbacks(fallbacks(t, record.Members))
@@ -161,13 +161,6 @@ func (c *Client) newDirectory(t *topology, old *directory) *directory {
 		d.byID[n.id], d.byAddr[n.addr] = n, n
 	}
 	return d
-}
-
-func voters(members cluster.Members) (nodes []cluster.NodeID) {
-	for m := range members.Voters() {
-		nodes = append(nodes, m.Node)
-	}
-	return nodes
 }
 
 // needs reports whether node is one that the client keeps its connections to.

@@ -26,6 +26,15 @@ func AppendBulk[T string | []byte](dst []byte, s T) []byte {
 	return append(append(appendLine(dst, '$', int64(len(s))), s...), '\r', '\n')
 }
 
+// AppendBulks appends an array of bulk strings, which is also the form of a command.
+func AppendBulks[T string | []byte](dst []byte, words []T) []byte {
+	dst = AppendArray(dst, len(words))
+	for _, word := range words {
+		dst = AppendBulk(dst, word)
+	}
+	return dst
+}
+
 // AppendArray starts an array of n elements, which the caller appends. A
 // command is an array of bulk strings.
 func AppendArray(dst []byte, n int) []byte { return appendLine(dst, '*', int64(n)) }

@@ -11,11 +11,12 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/lease"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/network/arrival"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 func (c *client) expectWords(want string, words ...string) {
 	c.t.Helper()
-	c.Write(appendBulks(nil, words))
+	c.Write(resp.AppendBulks(nil, words))
 	c.want(want)
 }
 

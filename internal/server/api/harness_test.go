@@ -96,7 +96,7 @@ func (r *rig) dialTagged() *client {
 // encode returns commands, whose words are split at spaces, as RESP.
 func encode(commands ...string) (wire []byte) {
 	for _, command := range commands {
-		wire = appendBulks(wire, strings.Split(command, " "))
+		wire = resp.AppendBulks(wire, strings.Split(command, " "))
 	}
 	return wire
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
+	"github.com/tallyhoe/verdict/internal/network/resp"
 )
 
 // Figures is what a node tells Redis's tools about itself.
@@ -104,7 +105,7 @@ func fields(namesAndValues ...any) string {
 func timeOfDay(c *conn, _ [][]byte) error {
 	now := time.Now()
 	c.reply(func(dst []byte) []byte {
-		return appendBulks(dst, []string{fmt.Sprint(now.Unix()), fmt.Sprint(now.Nanosecond() / 1000)})
+		return resp.AppendBulks(dst, []string{fmt.Sprint(now.Unix()), fmt.Sprint(now.Nanosecond() / 1000)})
 	})
 	return nil
 }

@@ -137,7 +137,7 @@ func slowlogGet(c *conn, args [][]byte) (err error) {
 		dst = resp.AppendArray(dst, len(entries))
 		for _, e := range entries {
 			dst = appendInts(resp.AppendArray(dst, 6), e.id, e.at.Unix(), e.took.Microseconds())
-			dst = resp.AppendBulk(resp.AppendBulk(appendBulks(dst, e.words), e.addr), e.name)
+			dst = resp.AppendBulk(resp.AppendBulk(resp.AppendBulks(dst, e.words), e.addr), e.name)
 		}
 		return dst
 	})

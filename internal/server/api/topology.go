@@ -37,7 +37,7 @@ func locate(dst []byte, c *conn, m *cluster.Map, args [][]byte) []byte {
 		}
 	}
 	dst = appendInts(resp.AppendArray(dst, 4), int64(id), int64(g.Term))
-	return appendBulks(resp.AppendBulk(dst, leader.Addr), replicas)
+	return resp.AppendBulks(resp.AppendBulk(dst, leader.Addr), replicas)
 }
 
 func topology(dst []byte, c *conn, m *cluster.Map, _ [][]byte) []byte {

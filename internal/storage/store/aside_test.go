@@ -318,15 +318,7 @@ func TestAStartWithSomeSnapshotsKeepsAllOfALogThatItCannotRead(t *testing.T) {
 	_, err := s.Plant(other, stateAt(other))
 	must(t, err)
 	must(t, s.Close())
-	snap := files(mem, "snapshots", "7-1.snap")[0]
-	away := testDir + "/away"
-	must(t, mem.Rename(snap, away))
-	failReads(mem, ".wal", syscall.EIO)
-	if s, _, err := Open(testDir, Options{FS: mem}); err == nil {
-		must(t, s.Close())
-	}
-	failReads(mem, ".wal", nil)
-	must(t, mem.Rename(away, snap))
+	startWithoutLogOrSnapshot(t, mem)
 	expect(t, reopen(t, mem)[:1], state, "1/9 1 1 1")
 }
 
@@ -396,4 +388,17 @@ func TestTheMarkOfALogIsRemovedAfterTheLog(t *testing.T) {
 	if marks := files(mem, "log", ".aside"); len(marks) > 0 {
 		t.Errorf("%v are left", marks)
 	}
+}
+
+// startWithoutLogOrSnapshot tries a start while the log cannot be read and group 7's snapshot is away, and then mends both.
+func startWithoutLogOrSnapshot(t *testing.T, mem *crashfs.FS) {
+	snap := files(mem, "snapshots", "7-1.snap")[0]
+	away := testDir + "/away"
+	must(t, mem.Rename(snap, away))
+	failReads(mem, ".wal", syscall.EIO)
+	if s, _, err := Open(testDir, Options{FS: mem}); err == nil {
+		must(t, s.Close())
+	}
+	failReads(mem, ".wal", nil)
+	must(t, mem.Rename(away, snap))
 }

@@ -41,37 +41,31 @@ func (s *Store) Trouble(stall time.Duration) error {
 
 // Stats describes a Store. Counts are since it was opened.
 type Stats struct {
-	Syncs           uint64        // batches written to the log
-	SyncTime        time.Duration // spent writing and syncing them
-	LogWritten      int64         // bytes
-	Snapshots       uint64        // snapshots saved
-	SnapshotWritten int64         // bytes
+	LogWritten      int64  // bytes
+	Snapshots       uint64 // snapshots saved
+	SnapshotWritten int64  // bytes
 
 	LogSize      int64 // bytes of the log that are needed now
-	LogBudget    int64
 	SnapshotSize int64 // bytes in the current snapshots
 	Free         int64 // bytes left on the fullest of its volumes
 }
 
 type meters struct {
-	syncs, snapshots                      atomic.Uint64
-	syncTime, logWritten, snapshotWritten atomic.Int64
-	latestSync                            atomic.Int64 // how long it took
-	eroding                               atomic.Int64 // bytes of files that have no name, and are not yet freed
-	space                                 atomic.Pointer[space]
-	noRoom                                atomic.Pointer[error] // why the log's writer waits for room, if it does
+	snapshots                   atomic.Uint64
+	logWritten, snapshotWritten atomic.Int64
+	latestSync                  atomic.Int64 // how long it took
+	eroding                     atomic.Int64 // bytes of files that have no name, and are not yet freed
+	space                       atomic.Pointer[space]
+	noRoom                      atomic.Pointer[error] // why the log's writer waits for room, if it does
 }
 
 // Stats reads only memory.
 func (s *Store) Stats() Stats {
 	return Stats{
-		Syncs:           s.syncs.Load(),
-		SyncTime:        time.Duration(s.syncTime.Load()),
 		LogWritten:      s.logWritten.Load(),
 		Snapshots:       s.snapshots.Load(),
 		SnapshotWritten: s.snapshotWritten.Load(),
 		LogSize:         s.log.Size(),
-		LogBudget:       s.budget(),
 		SnapshotSize:    s.snapshotSet.bytes.Load(),
 		Free:            s.space.Load().free,
 	}
@@ -83,8 +77,6 @@ func (s *Store) LatestSync() time.Duration { return time.Duration(s.latestSync.L
 func (s *Store) synced(bytes int, took time.Duration) {
 	s.noRoom.Store(nil)
 	s.notify()
-	s.syncs.Add(1)
-	s.syncTime.Add(int64(took))
 	s.latestSync.Store(int64(took))
 	s.logWritten.Add(int64(bytes))
 	if s.opts.ObserveSync != nil {

@@ -56,7 +56,7 @@ const erodeStep = 1 << 20
 // erode frees a file that durably has no name, in the background, and closes it.
 // A file system that discards what is freed can stop the whole disk until that is done.
 func (s *Store) erode(file vfs.File) {
-	if !s.spawn(func() {
+	started := s.spawn(func() {
 		defer file.Close() // which frees whatever an error has left
 		size, err := file.Size()
 		s.eroding.Add(size)
@@ -65,7 +65,8 @@ func (s *Store) erode(file vfs.File) {
 			s.eroding.Add(-erodeStep)
 		}
 		s.eroding.Add(-size)
-	}) {
+	})
+	if !started {
 		file.Close()
 	}
 }

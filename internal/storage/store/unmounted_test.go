@@ -59,15 +59,7 @@ func TestTheFirstStartAfterAnUpgradeKeepsALogThatItCannotRead(t *testing.T) {
 	for o := range s.snapshotSet.needs.owners {
 		must(t, mem.Remove(s.snapshotSet.needs.path(o)))
 	}
-	snap := files(mem, "snapshots", "7-1.snap")[0]
-	away := testDir + "/away"
-	must(t, mem.Rename(snap, away))
-	failReads(mem, ".wal", syscall.EIO)
-	if s, _, err := Open(testDir, Options{FS: mem}); err == nil {
-		must(t, s.Close())
-	}
-	failReads(mem, ".wal", nil)
-	must(t, mem.Rename(away, snap))
+	startWithoutLogOrSnapshot(t, mem)
 	expect(t, reopen(t, mem)[:1], state, "1/9 1 1 1")
 }
 
