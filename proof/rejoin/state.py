@@ -30,7 +30,7 @@ class State(logic.State):
     destroyed = Variable(False, keys=1)  # its node has a tombstone for it
 
     # By replica, in its memory.
-    start = Variable(1, keys=1)  # when it last started; stands for Replica.nonce
+    start = Variable(1, keys=1)  # when it last started; stands for Self.nonce
     trusted = Variable(False, keys=1)
     vouched = Variable(False, keys=1)
     witnessed = Variable(Entry(0, 0), keys=1)

@@ -38,7 +38,7 @@ def campaign(s, last_term, last_index, term, parent):
 
 @action
 def learn(s, c):
-    """Replica.learnIncarnation, at a candidate or a leader, and Ballot.Discard."""
+    """Replica.learnIncarnations, at a candidate or a leader, and Ballot.Discard."""
     s.require(s.exists[c], c != NONE)
     s.informed_at[c] = choose(s.informed_at[c] == 0, s.now, s.informed_at[c])
     if s.has_rule("the old process's vote is discarded"):

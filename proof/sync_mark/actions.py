@@ -57,7 +57,7 @@ def become_trusted(s: Any) -> None:
 
 @action
 def renew_proof(s: Any) -> None:
-    """Replica.renewProof."""
+    """Self.RenewProof."""
     s.require(s.running, s.trusted if s.has_rule("only a trusted replica gets a proof") else True)
     s.has_proof = True
 
