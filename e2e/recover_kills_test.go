@@ -100,13 +100,13 @@ type recoveryStep struct {
 	happened func(l *loss) bool
 }
 
-func (l *loss) planted() int { return len(snapshotFiles("0-*.snap", l.added...)) }
+func (l *loss) bootstrapped() int { return len(snapshotFiles("0-*.snap", l.added...)) }
 
 var recoverySteps = []recoveryStep{
 	{"the first commit", func(l *loss) bool { return strings.Contains(l.coordinator.Tail(1000), "accepts loss has begun") }},
 	{"the source's file", func(l *loss) bool { return len(retiredFiles(l.source)) > 0 }},
-	{"the first new replica", func(l *loss) bool { return l.planted() > 0 }},
-	{"the last new replica", func(l *loss) bool { return l.planted() == len(l.added) }},
+	{"the first new replica", func(l *loss) bool { return l.bootstrapped() > 0 }},
+	{"the last new replica", func(l *loss) bool { return l.bootstrapped() == len(l.added) }},
 	{"the second commit", func(l *loss) bool { return strings.Contains(l.coordinator.Tail(1000), "started again from one copy") }},
 }
 

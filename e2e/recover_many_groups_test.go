@@ -53,7 +53,7 @@ func TestRecoverReachesEveryGroupOfTheLargestCluster(t *testing.T) {
 	}
 }
 
-// Each group is retired on two nodes, and planted on five.
+// Each group is retired on two nodes, and bootstrapped on five.
 func TestRecoverAcceptsLossInEveryGroupOfTheLargestCluster(t *testing.T) {
 	mark.Large(t)
 	o := operate(t, local.Config{Nodes: 5, Groups: placement.MaxGroups, ElectionTimeout: time.Second})

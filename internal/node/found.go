@@ -13,15 +13,15 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/store"
 )
 
-// plantsAtOnce is how many replicas share the syncs of a founding.
-const plantsAtOnce = 16
+// bootstrapsAtOnce is how many replicas share the syncs of a founding.
+const bootstrapsAtOnce = 16
 
-// Found plants self's replicas of new, empty groups. Only a founding may: a node
+// Found bootstraps self's replicas of new, empty groups. Only a founding may: a node
 // that finds its disk empty later must not take that for a group's beginning.
 func Found(st *store.Store, m *cluster.Map, groups []cluster.GroupID, self cluster.NodeID, mem kv.Memory) ([]store.Replica, error) {
 	replicas := make([]store.Replica, len(groups))
 	work, failed := errgroup.WithContext(context.Background())
-	work.SetLimit(plantsAtOnce)
+	work.SetLimit(bootstrapsAtOnce)
 	for i, g := range groups {
 		members := m.Group(g).Members
 		member, ok := members.On(self)
@@ -30,7 +30,7 @@ func Found(st *store.Store, m *cluster.Map, groups []cluster.GroupID, self clust
 		}
 		meta := disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: cluster.FoundingTerm, Index: members.Epoch, Members: members}
 		work.Go(func() (err error) {
-			replicas[i], err = st.Plant(meta, kv.New(g, mem, rand.Uint64()))
+			replicas[i], err = st.Bootstrap(meta, kv.New(g, mem, rand.Uint64()))
 			return err
 		})
 	}

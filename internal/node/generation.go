@@ -63,19 +63,19 @@ func (n *Node) Vacate(g cluster.GroupID, generation cluster.Generation) error {
 	return errors.Join(n.store.Sync(), n.store.CheckMounts())
 }
 
-// Plant durably makes a replica of state, which it takes over. The replica runs once the unfinished generation is published.
-func (n *Node) Plant(generation cluster.Generation, meta disk.SnapshotMeta, state *kv.State) error {
+// Bootstrap durably makes a replica of state, which it takes over. The replica runs once the unfinished generation is published.
+func (n *Node) Bootstrap(generation cluster.Generation, meta disk.SnapshotMeta, state *kv.State) error {
 	err := errStopping
 	n.between(meta.Group, func(h *host.Host) { err = h.Reserve(meta.Group, generation, meta.Replica) })
 	if err != nil {
 		state.Close()
 		return err
 	}
-	planted, err := n.store.Plant(meta, state)
+	bootstrapped, err := n.store.Bootstrap(meta, state)
 	if err != nil {
 		state.Close()
 	}
-	planted.Group = meta.Group
-	n.between(meta.Group, func(h *host.Host) { h.Plant(planted.Saved, planted.KV) })
+	bootstrapped.Group = meta.Group
+	n.between(meta.Group, func(h *host.Host) { h.Bootstrap(bootstrapped.Saved, bootstrapped.KV) })
 	return err
 }

@@ -84,7 +84,8 @@ func (mv *mover) advance(ctx context.Context, a *placementState, v placement.Vie
 	carried := len(l.Open)
 	for _, step := range steps {
 		seen, p := v.Group(step.Group), mv.backoffs[step.Group]
-		if step.Op != 0 && len(l.Open) < maxOpen && !l.busy(step.Group) && seen.Members.Epoch >= p.epoch && time.Now().After(p.until) {
+		rested := seen.Members.Epoch >= p.epoch && time.Now().After(p.until)
+		if step.Op != 0 && len(l.Open) < maxOpen && !l.busy(step.Group) && rested {
 			l.Open = append(l.Open, changeFor(a.m, step, outcome.NewID(seen.Lead.Date, rand.Uint64(), rand.Uint64())))
 		}
 	}

@@ -35,11 +35,11 @@ type record struct {
 	Restoring bool `json:"restoring,omitempty"`
 
 	// The rest is zero until the node is admitted to a cluster.
-	Name         string         `json:"name,omitempty"`
-	Self         cluster.NodeID `json:"self,omitempty"`
-	Map          *cluster.Map   `json:"map,omitempty"`      // the newest seen
-	FoundingPlan *FoundingPlan  `json:"charter,omitempty"`  // if it is a founder
-	Planting     bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
+	Name          string         `json:"name,omitempty"`
+	Self          cluster.NodeID `json:"self,omitempty"`
+	Map           *cluster.Map   `json:"map,omitempty"`      // the newest seen
+	FoundingPlan  *FoundingPlan  `json:"charter,omitempty"`  // if it is a founder
+	Bootstrapping bool           `json:"planting,omitempty"` // its founding replicas are not all on disk, and none has run
 
 	Incarnation  uint64         `json:"incarnation,omitempty"`  // zero unless the folder has replaced another
 	Replacements []cluster.Node `json:"replacements,omitempty"` // that Map lacks; see [admitter.publishReplacements]

@@ -187,8 +187,8 @@ func TestARecoveryWhosePlanIsOutOfDateIsRefused(t *testing.T) {
 	generation := r.beginRecovery()
 	reply := r.retire(0, generation)
 	r.mustRecover()
-	plant := recovery.PlantCall{Start: reply.Start, Source: reply.Copies[0], Seed: replica.Seed{Generation: generation, Nodes: []cluster.NodeID{reply.Copies[0].Node}}}
-	for verb, call := range map[string]any{recovery.VerbRetire: recovery.RetireCall{Generation: generation}, recovery.VerbPlant: plant} {
+	bootstrap := recovery.BootstrapCall{Start: reply.Start, Source: reply.Copies[0], Seed: replica.Seed{Generation: generation, Nodes: []cluster.NodeID{reply.Copies[0].Node}}}
+	for verb, call := range map[string]any{recovery.VerbRetire: recovery.RetireCall{Generation: generation}, recovery.VerbBootstrap: bootstrap} {
 		if err := r.tell(0, verb, call); err == nil || !strings.Contains(err.Error(), "taken over") {
 			t.Errorf("%s says %v", verb, err)
 		}

@@ -97,7 +97,8 @@ func (rp *reporter) summarise(r replica.Report) placement.Replica {
 		summary.Date = max(r.Time, r.Floor+1) // after a recovery, the floor is ahead
 	}
 	for _, p := range r.Peers {
-		if p.Node == rp.self || p.Active && p.Trusted && p.Match > 0 && p.Match+maxLag >= r.Commit {
+		keepsUp := p.Active && p.Trusted && p.Match > 0 && p.Match+maxLag >= r.Commit
+		if p.Node == rp.self || keepsUp {
 			summary.Healthy = append(summary.Healthy, p.Node)
 		}
 	}

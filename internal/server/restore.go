@@ -209,10 +209,10 @@ func (s *server) checkLoaded(_ context.Context, m cluster.Map) (none, error) {
 	return none{}, nil
 }
 
-// plantRestored plants the data groups that the node was sent. Every replica of a
+// bootstrapRestored bootstraps the data groups that the node was sent. Every replica of a
 // group gets the same state, since it depends on the backup and the founding plan alone.
 // One that a restart has cost the node starts blank, and rejoins through the others.
-func (s *server) plantRestored(c *FoundingPlan, self cluster.NodeID) error {
+func (s *server) bootstrapRestored(c *FoundingPlan, self cluster.NodeID) error {
 	for g := range cluster.GroupID(len(c.Map.Groups)) {
 		members, a := c.Map.Group(g).Members, s.restoreBuffer.whole(c.Map, g)
 		member, ok := members.On(self)
@@ -226,7 +226,7 @@ func (s *server) plantRestored(c *FoundingPlan, self cluster.NodeID) error {
 			a.state.Inherit(old.Issued)
 		}
 		at := replica.Reopen(a.state, a.last, c.Restored, 0)
-		r, err := s.store.Plant(disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, a.state)
+		r, err := s.store.Bootstrap(disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, a.state)
 		if err != nil {
 			return err
 		}

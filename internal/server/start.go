@@ -56,7 +56,7 @@ func (s *server) admit(a admission) error {
 	r.Name, r.Self, r.Restoring = self.Name, self.ID, false
 	r.setMap(m, nil)
 	if founder {
-		r.FoundingPlan, r.Planting = c, true
+		r.FoundingPlan, r.Bootstrapping = c, true
 	} else {
 		r.Incarnation = self.Incarnation
 	}
@@ -72,11 +72,11 @@ func (s *server) admit(a admission) error {
 
 // resume starts the node that the record describes. The caller holds mu.
 func (s *server) resume() error {
-	if r := *s.record.Load(); r.Planting {
-		if err := s.plant(r.FoundingPlan, r.Self); err != nil {
+	if r := *s.record.Load(); r.Bootstrapping {
+		if err := s.bootstrap(r.FoundingPlan, r.Self); err != nil {
 			return fmt.Errorf("founding replicas: %w", err)
 		}
-		r.Planting = false
+		r.Bootstrapping = false
 		if err := s.keeper.setRecord(r); err != nil {
 			return err
 		}
@@ -86,12 +86,12 @@ func (s *server) resume() error {
 	return nil
 }
 
-// plant makes the node's founding replicas, over any that an earlier try made.
-func (s *server) plant(c *FoundingPlan, self cluster.NodeID) error {
+// bootstrap makes the node's founding replicas, over any that an earlier try made.
+func (s *server) bootstrap(c *FoundingPlan, self cluster.NodeID) error {
 	empty := c.Map.GroupIDs()
 	if c.Restored != 0 {
 		empty = []cluster.GroupID{cluster.PlacementGroup}
-		if err := s.plantRestored(c, self); err != nil {
+		if err := s.bootstrapRestored(c, self); err != nil {
 			return err
 		}
 	}

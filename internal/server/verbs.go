@@ -73,9 +73,9 @@ func (s *server) peerVerbs() verbs {
 		"backup":       memberVerb(s, s.backups.backup),
 		"restore-load": verb(s.loadPiece),
 
-		recovery.VerbRetire: recoveryVerb(s, (*recovery.Participant).Retire),
-		recovery.VerbPlant:  recoveryVerb(s, (*recovery.Participant).Plant),
-		recovery.VerbRead:   recoveryVerb(s, (*recovery.Participant).Read),
+		recovery.VerbRetire:    recoveryVerb(s, (*recovery.Participant).Retire),
+		recovery.VerbBootstrap: recoveryVerb(s, (*recovery.Participant).Bootstrap),
+		recovery.VerbRead:      recoveryVerb(s, (*recovery.Participant).Read),
 	}
 }
 

@@ -77,13 +77,13 @@ def order(s: Any, n: Any, g: Any) -> None:
 
 
 @action
-def plant(s: Any, n: Any, g: Any) -> None:
-    """Participant.Plant and Host.Reserve, on an order that may be late or repeated."""
+def bootstrap(s: Any, n: Any, g: Any) -> None:
+    """Participant.Bootstrap and Host.Reserve, on an order that may be late or repeated."""
     s.require(s.ordered[g, n] != NONE, s.known[n] == g, s.replica[n] == NONE)
-    if s.has_rule("an order to plant names one start"):
+    if s.has_rule("an order to bootstrap names one start"):
         s.require(s.ordered[g, n] == s.start[n])
-    s.replanted = Or(s.replanted, s.was_published[g + 1])
-    s.replica[n], s.base[n], s.planted[g, n] = g + 1, s.source[g], True
+    s.bootstrapped_again = Or(s.bootstrapped_again, s.was_published[g + 1])
+    s.replica[n], s.base[n], s.bootstrapped[g, n] = g + 1, s.source[g], True
     if s.has_rule("a replica is stored with its generation"):
         s.stored[n] = g
     else:
@@ -94,8 +94,8 @@ def plant(s: Any, n: Any, g: Any) -> None:
 def publish(s: Any, g: Any) -> None:
     """placement.FinishRecovery."""
     s.require(s.source[g] != NONE)
-    if s.has_rule("every member is planted before the generation is published"):
-        s.require_for_all(lambda n: Implies(s.ordered[g, n] != NONE, s.planted[g, n]))
+    if s.has_rule("every member is bootstrapped before the generation is published"):
+        s.require_for_all(lambda n: Implies(s.ordered[g, n] != NONE, s.bootstrapped[g, n]))
     if s.has_rule("a recovery is published by compare-and-set"):
         s.require(s.generation == g)
     s.surprised = Or(s.surprised, s.generation != g)
@@ -146,9 +146,9 @@ def restart(s: Any, n: Any) -> None:
 @action
 def lose_disk(s: Any, n: Any, g: Any, r: Any) -> None:
     """A start from an empty disk, or from any that the node could have had."""
-    was_planted = And(s.planted[g, n], r == g + 1)
-    s.require(is_committed(s, g), Or(r == NONE, was_planted, And(serves(s, r), r <= g)))
-    s.replica[n], s.base[n], s.stored[n] = r, choose(was_planted, s.source[g], NONE), g
+    was_bootstrapped = And(s.bootstrapped[g, n], r == g + 1)
+    s.require(is_committed(s, g), Or(r == NONE, was_bootstrapped, And(serves(s, r), r <= g)))
+    s.replica[n], s.base[n], s.stored[n] = r, choose(was_bootstrapped, s.source[g], NONE), g
     s.retired.assign_where(lambda node, _: node == n, False)
     s.held.assign_where(lambda node, _: node == n, False)
     s.kept_disk.assign_where(lambda _, node: node == n, False)

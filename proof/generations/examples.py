@@ -38,7 +38,7 @@ def ordered(without: str | None) -> runs.Run:
 
 def published(without: str | None) -> runs.Run:
     g = ordered(without)
-    g.plant(A, 1)
+    g.bootstrap(A, 1)
     g.publish(1)
     g.learn(A, 2)
     return g
@@ -54,7 +54,7 @@ def second_operator_with_an_old_plan(without: str | None) -> Broken:
 @examples.counterexample("a recovery is published by compare-and-set")
 def first_coordinator_wakes(without: str | None) -> Broken:
     g = ordered(without)
-    g.plant(A, 1)
+    g.bootstrap(A, 1)
     g.begin(1, 3)
     g.publish(1)
     return g, promises.no_recovery_undoes_one_that_it_did_not_see(g.s)
@@ -78,18 +78,18 @@ def empty_survivor_restarts_and_joins_the_old_group(without: str | None) -> Brok
     return g, promises.survivor_never_goes_back(g.s, A, 1)
 
 
-@examples.counterexample("an order to plant names one start")
+@examples.counterexample("an order to bootstrap names one start")
 def order_reaches_a_wiped_node(without: str | None) -> Broken:
     g = published(without)
     g.lose_disk(A, 1, NONE)
-    g.plant(A, 1)
-    return g, promises.serving_replica_is_never_planted_again(g.s)
+    g.bootstrap(A, 1)
+    return g, promises.serving_replica_is_never_bootstrapped_again(g.s)
 
 
 @examples.counterexample("a replica is stored with its generation")
-def planted_node_restarts_with_an_old_map(without: str | None) -> Broken:
+def bootstrapped_node_restarts_with_an_old_map(without: str | None) -> Broken:
     g = ordered(without)
-    g.plant(A, 1)
+    g.bootstrap(A, 1)
     g.restart(A)
     g.send(A)
     return g, promises.unfinished_recovery_has_no_effect(g.s, 0, 2)
@@ -98,12 +98,12 @@ def planted_node_restarts_with_an_old_map(without: str | None) -> Broken:
 @examples.counterexample("no replica runs in an unfinished generation")
 def failed_recovery_takes_effect(without: str | None) -> Broken:
     g = ordered(without)
-    g.plant(A, 1)
+    g.bootstrap(A, 1)
     g.send(A)
     return g, promises.unfinished_recovery_has_no_effect(g.s, 1, 2)
 
 
-@examples.counterexample("every member is planted before the generation is published")
+@examples.counterexample("every member is bootstrapped before the generation is published")
 def published_with_no_replica(without: str | None) -> Broken:
     g = ordered(without)
     g.publish(1)

@@ -43,7 +43,7 @@ def order_is_carried_out_once(s: Any, n: Any, g: Any) -> Any:
     return And(
         s.reported[g, n] <= s.start[n], s.ordered[g, n] <= s.start[n],
         Implies(s.ordered[g, n] != NONE, s.source[g] != NONE),
-        Implies(s.planted[g, n], And(s.ordered[g, n] != NONE, is_spent)),
+        Implies(s.bootstrapped[g, n], And(s.ordered[g, n] != NONE, is_spent)),
     )
 
 
@@ -52,7 +52,7 @@ def order_is_carried_out_once(s: Any, n: Any, g: Any) -> Any:
 
 @invariant
 def published_at_full_strength(s: Any, n: Any, g: Any) -> Any:
-    return Implies(And(s.was_published[g + 1], s.ordered[g, n] != NONE), s.planted[g, n])
+    return Implies(And(s.was_published[g + 1], s.ordered[g, n] != NONE), s.bootstrapped[g, n])
 
 
 @invariant
@@ -83,9 +83,9 @@ def generations_never_mix(s: Any) -> Any:
 
 
 @invariant
-def serving_replica_is_never_planted_again(s: Any) -> Any:
+def serving_replica_is_never_bootstrapped_again(s: Any) -> Any:
     """It would have forgotten its writes, and not be blank."""
-    return Not(s.replanted)
+    return Not(s.bootstrapped_again)
 
 
 @invariant

@@ -19,12 +19,12 @@ class State(logic.State):
     # The coordinator of each odd generation. It may stop for ever, or for any time, between two steps.
     source = Variable(NONE, keys=1)  # the copy that it has chosen
     reported = Variable(NONE, keys=2)  # by generation and node: the start that said that it has retired its replica
-    ordered = Variable(NONE, keys=2)  # likewise: the start that was told to plant
-    planted = Variable(False, keys=2)  # likewise: the node has said that it did
+    ordered = Variable(NONE, keys=2)  # likewise: the start that was told to bootstrap
+    bootstrapped = Variable(False, keys=2)  # likewise: the node has said that it did
 
     # Each node's disk.
     replica = Variable(NONE, keys=1)
-    base = Variable(NONE, keys=1)  # the copy that the replica was planted from
+    base = Variable(NONE, keys=1)  # the copy that the replica was bootstrapped from
     stored = Variable(0, keys=1)  # the generation in its log
     retired = Variable(False, keys=2)  # by node and replica
 
@@ -39,5 +39,5 @@ class State(logic.State):
     held = Variable(False, keys=2)  # by node and replica: the present disk has had it
     kept_disk = Variable(False, keys=2)  # by generation and node: since it reported
     mixed = Variable(False)  # a replica has acted on a message from one of another generation
-    replanted = Variable(False)  # a replica was planted in a generation that may have served
+    bootstrapped_again = Variable(False)  # a replica was bootstrapped in a generation that may have served
     surprised = Variable(False)  # a recovery has ended a generation that its plan never saw

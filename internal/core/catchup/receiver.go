@@ -112,7 +112,8 @@ func (c *Receiver) canFetch() bool {
 
 // beginFetch asks the member that the leader has named. If that fails, it asks the leader, and so on by turns.
 func (c *Receiver) beginFetch() {
-	if c.w.Fetches.Add(1) > c.fetchLimit() && !c.notice.Urgent {
+	fetches := c.w.Fetches.Add(1)
+	if fetches > c.fetchLimit() && !c.notice.Urgent {
 		c.w.Fetches.Add(-1) // another host was quicker
 		return
 	}

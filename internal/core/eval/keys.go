@@ -56,7 +56,8 @@ func expire(t *Tx, args [][]byte) value.Value {
 	k, deadline := t.Get(args[1]), t.deadlineOf(e.Lifetime, 0)
 	expires := k.Deadline != 0
 	later, sooner := expires && deadline > k.Deadline, !expires || deadline < k.Deadline
-	if !k.Present() || e.NX && expires || e.XX && !expires || e.GT && !later || e.LT && !sooner {
+	unmet := e.NX && expires || e.XX && !expires || e.GT && !later || e.LT && !sooner
+	if !k.Present() || unmet {
 		return value.Int(0)
 	}
 	t.SetDeadline(args[1], deadline)

@@ -20,9 +20,9 @@ import (
 //
 // Invariant: at most one field is set, and then the group has no running replica, and creates none.
 type halted struct {
-	retiring *replica.Replica // is of an earlier generation, and stays until its state is safe in a file
-	planting bool             // one is being written to disk
-	waiting  *replica.Replica // has been planted, and runs once its generation is published
+	retiring      *replica.Replica // is of an earlier generation, and stays until its state is safe in a file
+	bootstrapping bool             // one is being written to disk
+	waiting       *replica.Replica // has been bootstrapped, and runs once its generation is published
 }
 
 // held returns the node's replica, whether or not that runs, or nil.
@@ -60,7 +60,7 @@ func (g *group) learn(generation cluster.Generation) {
 	r := g.held()
 	if r == nil {
 		g.generation = generation
-		if !g.halted.planting {
+		if !g.halted.bootstrapping {
 			g.writeTombstone(cluster.ReplicaID(generation))
 		}
 		return
@@ -152,7 +152,7 @@ func (h *Host) Release(id cluster.GroupID) {
 	}
 }
 
-// CheckVacant returns an error unless the group is in generation, and the node has no replica of it and has planted none.
+// CheckVacant returns an error unless the group is in generation, and the node has no replica of it and has bootstrapped none.
 func (h *Host) CheckVacant(id cluster.GroupID, generation cluster.Generation) error {
 	switch g := h.group(id); {
 	case g.generation != generation || !generation.Unfinished():
@@ -161,30 +161,30 @@ func (h *Host) CheckVacant(id cluster.GroupID, generation cluster.Generation) er
 		return errors.New("a salvage has begun")
 	case h.w.Replaced:
 		return errors.New("the node has been replaced")
-	case g.held() != nil || g.halted.planting || g.latest > cluster.ReplicaID(generation):
+	case g.held() != nil || g.halted.bootstrapping || g.latest > cluster.ReplicaID(generation):
 		return errors.New("it has, or is still writing, a replica that the plan did not see")
 	}
 	return nil
 }
 
-// Reserve lets the caller write one new replica of an unfinished generation to disk. It must then call [Host.Plant].
-func (h *Host) Reserve(id cluster.GroupID, generation cluster.Generation, planted cluster.ReplicaID) error {
+// Reserve lets the caller write one new replica of an unfinished generation to disk. It must then call [Host.Bootstrap].
+func (h *Host) Reserve(id cluster.GroupID, generation cluster.Generation, bootstrapped cluster.ReplicaID) error {
 	err := h.CheckVacant(id, generation)
 	if g := h.group(id); err == nil {
-		g.halted.planting, g.latest = true, planted
+		g.halted.bootstrapping, g.latest = true, bootstrapped
 	}
 	return err
 }
 
-// Plant takes over the replica that was reserved. state is nil if it could not be written.
-func (h *Host) Plant(saved disk.Saved, state *kv.State) {
+// Bootstrap takes over the replica that was reserved. state is nil if it could not be written.
+func (h *Host) Bootstrap(saved disk.Saved, state *kv.State) {
 	g := h.touch(saved.Group)
 	g.halted = halted{}
 	if state == nil {
 		return
 	}
 	g.w.Mark("replica.recovered")
-	r := replica.NewPlanted(h.w, saved, state)
+	r := replica.NewBootstrapped(h.w, saved, state)
 	g.hold(r, g.generation)
 	r.SaveGeneration(g.generation)
 }

@@ -24,13 +24,13 @@ type Copy struct {
 }
 
 // BetterCopy returns the copy from which group loses less: the one that has applied more. One that an unfinished
-// recovery has planted has a high index and no new write, so it comes last. So does a seed that the map
+// recovery has bootstrapped has a high index and no new write, so it comes last. So does a seed that the map
 // does not list, which a failed recovery of an older release leaves. Of two that are as good, it returns a.
 func BetterCopy(group *cluster.Group, a, b Copy) Copy {
 	rank := func(c Copy) []uint64 {
 		_, listed := group.Members.ByID(c.Replica)
-		planted := group.Generation.Unfinished() && !group.Recovery.Began.Ended(c.Replica)
-		if planted || c.Seed && !listed {
+		bootstrapped := group.Generation.Unfinished() && !group.Recovery.Began.Ended(c.Replica)
+		if bootstrapped || c.Seed && !listed {
 			return []uint64{0, c.Index}
 		}
 		return []uint64{c.Index, 0}
@@ -91,7 +91,7 @@ func (d *draft) intendFit(g cluster.GroupID, v View) []cluster.NodeID {
 	return fit
 }
 
-// FinishRecovery publishes in m the history that a has planted from source, which starts in term. m must not be shared.
+// FinishRecovery publishes in m the history that a has bootstrapped from source, which starts in term. m must not be shared.
 func FinishRecovery(m *cluster.Map, a Attempt, source Copy, term uint64) error {
 	group := m.Group(a.Group)
 	if group.Generation != a.Generation {

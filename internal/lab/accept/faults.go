@@ -16,8 +16,8 @@ import (
 // burstTime is how long a leader is frozen before it is killed, so that the holds sent to it stay pending.
 const burstTime = 100 * time.Millisecond
 
-// inflict does the run's fault of that index to this server's node, if it is a victim, and undoes it.
-func inflict(ctx context.Context, p *part, me int, n *node, index int) (err error) {
+// inject does the run's fault of that index to this server's node, if it is a victim, and undoes it.
+func inject(ctx context.Context, p *part, me int, n *node, index int) (err error) {
 	f := &p.run.Faults[index]
 	led, err := keysLed(ctx, p, me, p.run.workload().HottestKeys(p.run.Groups, f.Leaders))
 	if err != nil || len(led) == 0 && !slices.Contains(f.named(p.fleet), me) {
@@ -38,7 +38,7 @@ func inflict(ctx context.Context, p *part, me int, n *node, index int) (err erro
 	}
 
 	sleepUntil(ctx, start)
-	p.note(event{Struck: &index})
+	p.note(event{Injected: &index})
 	if f.Kind == Freeze || f.Kind == Crash || f.Kind == Kill && f.Pending > 0 {
 		n.signal(syscall.SIGSTOP)
 	}

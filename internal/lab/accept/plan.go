@@ -73,7 +73,7 @@ type Fault struct {
 // A Kind is a kind of Fault.
 type Kind string
 
-// A server inflicts these on its own node, except Power.
+// A server injects these on its own node, except Power.
 const (
 	Kill    Kind = "kill"    // and start it again
 	Freeze  Kind = "freeze"  // stop the process
@@ -156,7 +156,7 @@ func (r *Run) check(fleet *Fleet) error {
 	case min(r.Groups, r.InFlight, r.Connections, r.History) < 0:
 		return errors.New("a count must not be negative")
 	}
-	free := time.Duration(0) // a server inflicts one fault at a time
+	free := time.Duration(0) // a server injects one fault at a time
 	for _, f := range r.Faults {
 		if err := f.check(r, fleet); err != nil {
 			return fmt.Errorf("the %s at %v: %w", f.Kind, f.At, err)

@@ -35,7 +35,7 @@ type event struct {
 	Usage    *usage   `json:"usage,omitempty"`
 	Floor    *floor   `json:"floor,omitempty"`
 	Link     float64  `json:"link_mb_per_s,omitempty"`
-	Struck   *int     `json:"struck,omitempty"` // by the fault of this index
+	Injected *int     `json:"struck,omitempty"` // by the fault of this index
 	Burst    *Burst   `json:"burst,omitempty"`
 	Readers  *Readers `json:"readers,omitempty"`
 	Order    *Order   `json:"order,omitempty"`

@@ -73,12 +73,12 @@ func newFaultReport(rec *records, s sale, index int) FaultReport {
 
 // add takes in an event that came so long after the opening, if it concerns the fault of that index.
 func (f *FaultReport) add(name string, e event, index int, at time.Duration) {
-	struck := e.Struck != nil && *e.Struck == index
+	injected := e.Injected != nil && *e.Injected == index
 	if f.Kind == Power {
-		struck = e.Resumed && f.plan.At <= at && at <= f.plan.At+f.plan.For
+		injected = e.Resumed && f.plan.At <= at && at <= f.plan.At+f.plan.For
 	}
 	switch b, r := e.Burst, e.Readers; {
-	case struck:
+	case injected:
 		f.Victims = append(f.Victims, name)
 	case e.Order != nil && e.Order.Fault == index:
 		f.Order = *e.Order

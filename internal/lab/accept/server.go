@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// serve is a server's role: it answers the probe, runs a node, and inflicts that node's faults.
+// serve is a server's role: it answers the probe, runs a node, and injects that node's faults.
 func serve(ctx context.Context, p *part, me int, data, snapshots string) error {
 	r, name := p.run, p.run.Title()+"-"+serverName(me)
 	dir := filepath.Join(data, name)
@@ -49,7 +49,7 @@ func serve(ctx context.Context, p *part, me int, data, snapshots string) error {
 	watchers.Go(func() { p.problem(observe(ctx, p, me)) })
 	for i, f := range r.Faults {
 		if f.Kind.byServer() && time.Now().Before(r.At(f.At)) && sleepUntil(ctx, r.At(f.At-notice)) {
-			p.problem(inflict(ctx, p, me, n, i))
+			p.problem(inject(ctx, p, me, n, i))
 		}
 	}
 	watchers.Wait()

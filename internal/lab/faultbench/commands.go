@@ -76,7 +76,7 @@ func (t *trial) measureCommands(do harm) (*impact.Row, error) {
 	return row, errors.Join(failed, result.Err())
 }
 
-// countAfterFaults strikes the hottest group's leader again and again, and judges the fault after which most was sent.
+// countAfterFaults injects the fault at the hottest group's leader again and again, and judges the fault after which most was sent.
 func (t *trial) countAfterFaults(do harm, counter *commandCounter, rate float64) (*impact.Row, error) {
 	sleep.For(t.ctx, t.Warmup)
 	var worst commandCounts

@@ -137,9 +137,9 @@ func measureFaults(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error
 	}
 	defer t.close()
 	if k.load != nil {
-		return t.row(k.load(t, t.strikeRepeatedly))
+		return t.row(k.load(t, t.injectRepeatedly))
 	}
-	return t.row(t.sell(cfg.rate(), []string{"--until-served"}, t.strikeRepeatedly))
+	return t.row(t.sell(cfg.rate(), []string{"--until-served"}, t.injectRepeatedly))
 }
 
 // row measures the trial's faults. It passes on void, with anything else that was wrong.
@@ -162,8 +162,8 @@ func (t *trial) row(result *load.Result, void error) (*impact.Row, error) {
 	return row, void
 }
 
-// strikeRepeatedly lets the usual time pass, and then strikes the hottest group's leader again and again.
-func (t *trial) strikeRepeatedly() error {
+// injectRepeatedly lets the usual time pass, and then injects the fault at the hottest group's leader again and again.
+func (t *trial) injectRepeatedly() error {
 	sleep.For(t.ctx, t.Usual)
 	count := t.Count
 	if t.kind.once {
@@ -180,7 +180,7 @@ func (t *trial) strikeRepeatedly() error {
 		}
 		f := impact.Fault{Kind: t.kind.label, Node: victim.Name, Led: leaderships(before)[victim.Name]}
 		t.logf("%d of %d, at %s, which leads %d groups", i+1, count, f.Node, f.Led)
-		if err := t.kind.strike(t, victim, &f); err != nil {
+		if err := t.kind.inject(t, victim, &f); err != nil {
 			return err
 		}
 		after, err := t.settle()

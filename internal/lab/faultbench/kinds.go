@@ -23,7 +23,7 @@ type scenario struct {
 	length time.Duration // by default
 	help   string
 
-	strike  strike
+	inject  injection
 	measure func(context.Context, *Config, Kind) (*impact.Row, error) // by default, measureFaults
 	load    func(t *trial, script func() error) (*load.Result, error) // by default, a sale
 
@@ -38,8 +38,8 @@ type scenario struct {
 	zoneDelay time.Duration
 }
 
-// A strike does a fault, undoes it, and fills in its times.
-type strike func(t *trial, victim *local.Node, f *impact.Fault) error
+// An injection does a fault, undoes it, and fills in its times.
+type injection func(t *trial, victim *local.Node, f *impact.Fault) error
 
 // A harm begins a fault, and returns what ends it.
 type harm func(t *trial, victim *local.Node) (undo func() error, err error)
@@ -53,39 +53,39 @@ var scenarios = []*scenario{
 	{name: "capacity", length: 5 * time.Second, measure: findCapacity, byName: true, help: "the best rate with everything served; later kinds run at half of it"},
 	{name: "closed", length: 5 * time.Second, measure: findClosedRate, byName: true, help: "the rate of a closed loop, which becomes the capacity if it is higher"},
 
-	{name: "kill", class: impact.Loss, length: lossLength, strike: hold(history.Down, kill), help: "SIGKILL"},
-	{name: "freeze", class: impact.Loss, length: lossLength, strike: hold(history.Paused, freeze), help: "SIGSTOP; its kernel still acknowledges packets"},
-	{name: "power-off", class: impact.Loss, length: lossLength, strike: hold(history.Down, powerOff), help: "cut, then SIGKILL, so that nobody sees a reset"},
-	{name: "cut", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(everyLink)), help: "all of its packets are dropped, to and from peers and clients"},
-	{name: "cut-out", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(outgoing)), help: "only those that it sends"},
-	{name: "cut-in", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(incoming)), help: "only those sent to it"},
-	{name: "cut-peers", class: impact.Loss, length: lossLength, strike: hold(history.Cut, cut(peerLinks)), help: "only those to and from peers"},
-	{name: "cut-clients", class: impact.Loss, length: lossLength, strike: hold(history.Hidden, cut(clientLinks)), help: "only those to and from clients"},
-	{name: "second", class: impact.Loss, length: lossLength, strike: secondLeader, help: "a leader is killed; 2s later the next one freezes"},
-	{name: "cut-zone", class: impact.ZoneLoss, length: lossLength, strike: cutZone, help: "all nodes in its zone, one of three, are cut off"},
+	{name: "kill", class: impact.Loss, length: lossLength, inject: hold(history.Down, kill), help: "SIGKILL"},
+	{name: "freeze", class: impact.Loss, length: lossLength, inject: hold(history.Paused, freeze), help: "SIGSTOP; its kernel still acknowledges packets"},
+	{name: "power-off", class: impact.Loss, length: lossLength, inject: hold(history.Down, powerOff), help: "cut, then SIGKILL, so that nobody sees a reset"},
+	{name: "cut", class: impact.Loss, length: lossLength, inject: hold(history.Cut, cut(everyLink)), help: "all of its packets are dropped, to and from peers and clients"},
+	{name: "cut-out", class: impact.Loss, length: lossLength, inject: hold(history.Cut, cut(outgoing)), help: "only those that it sends"},
+	{name: "cut-in", class: impact.Loss, length: lossLength, inject: hold(history.Cut, cut(incoming)), help: "only those sent to it"},
+	{name: "cut-peers", class: impact.Loss, length: lossLength, inject: hold(history.Cut, cut(peerLinks)), help: "only those to and from peers"},
+	{name: "cut-clients", class: impact.Loss, length: lossLength, inject: hold(history.Hidden, cut(clientLinks)), help: "only those to and from clients"},
+	{name: "second", class: impact.Loss, length: lossLength, inject: secondLeader, help: "a leader is killed; 2s later the next one freezes"},
+	{name: "cut-zone", class: impact.ZoneLoss, length: lossLength, inject: cutZone, help: "all nodes in its zone, one of three, are cut off"},
 
-	{name: "busy", class: impact.Busy, length: 5 * time.Second, strike: noFault, once: true, load: (*trial).sellBusily, help: "70% of capacity, and refusals are not retried"},
-	{name: "busy-kill", class: impact.Busy, length: lossLength, strike: hold(history.Down, kill), load: (*trial).sellBusily, help: "the same, with kill"},
-	{name: "busy-freeze", class: impact.Busy, length: lossLength, strike: hold(history.Paused, freeze), load: (*trial).sellBusily, help: "with freeze"},
-	{name: "busy-cut", class: impact.Busy, length: lossLength, strike: hold(history.Cut, cut(everyLink)), load: (*trial).sellBusily, help: "with cut"},
-	{name: "hot-link", class: impact.Busy, length: 10 * time.Second, strike: everywhere(fitLink), once: true, load: (*trial).sellUnevenly, help: "one group has two fifths of the sale, which no node's link can carry"},
-	{name: "flood", class: impact.Flood, length: 5 * time.Second, strike: flood, once: true, load: (*trial).sellCalmly, help: "a calm sale, beside ten connections that write without end"},
+	{name: "busy", class: impact.Busy, length: 5 * time.Second, inject: noFault, once: true, load: (*trial).sellBusily, help: "70% of capacity, and refusals are not retried"},
+	{name: "busy-kill", class: impact.Busy, length: lossLength, inject: hold(history.Down, kill), load: (*trial).sellBusily, help: "the same, with kill"},
+	{name: "busy-freeze", class: impact.Busy, length: lossLength, inject: hold(history.Paused, freeze), load: (*trial).sellBusily, help: "with freeze"},
+	{name: "busy-cut", class: impact.Busy, length: lossLength, inject: hold(history.Cut, cut(everyLink)), load: (*trial).sellBusily, help: "with cut"},
+	{name: "hot-link", class: impact.Busy, length: 10 * time.Second, inject: everywhere(fitLink), once: true, load: (*trial).sellUnevenly, help: "one group has two fifths of the sale, which no node's link can carry"},
+	{name: "flood", class: impact.Flood, length: 5 * time.Second, inject: flood, once: true, load: (*trial).sellCalmly, help: "a calm sale, beside ten connections that write without end"},
 
-	{name: "delay", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(80*time.Millisecond)), help: "all that it sends is 80 ms late"},
-	{name: "narrow", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, narrow), help: "100 Mbit/s each way, with a queue of 50 ms"},
-	{name: "lossy", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, lossy), help: "5% of its packets are dropped, each way"},
-	{name: "slow-disk", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, slowDisk), slowDisks: true, help: "each sync takes 50 ms longer"},
-	{name: "throttle", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, throttle), help: "it is stopped for 70 ms of every 100"},
-	{name: "half-cpu", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, shareCores), byName: true, help: "a busy loop runs on each of its cores; needs --cores-each, and is in no set"},
+	{name: "delay", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, delay(80*time.Millisecond)), help: "all that it sends is 80 ms late"},
+	{name: "narrow", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, narrow), help: "100 Mbit/s each way, with a queue of 50 ms"},
+	{name: "lossy", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, lossy), help: "5% of its packets are dropped, each way"},
+	{name: "slow-disk", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, slowDisk), slowDisks: true, help: "each sync takes 50 ms longer"},
+	{name: "throttle", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, throttle), help: "it is stopped for 70 ms of every 100"},
+	{name: "half-cpu", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, shareCores), byName: true, help: "a busy loop runs on each of its cores; needs --cores-each, and is in no set"},
 
-	{name: "return", class: impact.CatchUp, length: time.Second, strike: hold(history.Down, kill), help: "it is killed, and started again after the length"},
-	{name: "wake", class: impact.CatchUp, length: lossLength, strike: hold(history.Paused, freeze), help: "it is frozen, and woken after the length"},
-	{name: "replace", class: impact.CatchUp, length: time.Second, strike: hold(history.Down, wipe), help: "as return, but with an empty folder"},
-	{name: "moves", class: impact.CatchUp, strike: moveAll, help: "every group moves a replica; adds a spare node if there is none"},
+	{name: "return", class: impact.CatchUp, length: time.Second, inject: hold(history.Down, kill), help: "it is killed, and started again after the length"},
+	{name: "wake", class: impact.CatchUp, length: lossLength, inject: hold(history.Paused, freeze), help: "it is frozen, and woken after the length"},
+	{name: "replace", class: impact.CatchUp, length: time.Second, inject: hold(history.Down, wipe), help: "as return, but with an empty folder"},
+	{name: "moves", class: impact.CatchUp, inject: moveAll, help: "every group moves a replica; adds a spare node if there is none"},
 
-	{name: "quiet", class: impact.Quiet, length: 20 * time.Second, strike: noFault, once: true, help: "no fault; counts elections"},
-	{name: "zones", class: impact.Quiet, length: 20 * time.Second, strike: noFault, once: true, zoneDelay: 20 * time.Millisecond, help: "the same, with a round trip of 20 ms between three zones"},
-	{name: "noisy", class: impact.Quiet, length: 20 * time.Second, strike: everywhere(stealTime), once: true, byName: true, help: "all nodes are stopped at random, for up to 160 ms; counts elections, and is in no set"},
+	{name: "quiet", class: impact.Quiet, length: 20 * time.Second, inject: noFault, once: true, help: "no fault; counts elections"},
+	{name: "zones", class: impact.Quiet, length: 20 * time.Second, inject: noFault, once: true, zoneDelay: 20 * time.Millisecond, help: "the same, with a round trip of 20 ms between three zones"},
+	{name: "noisy", class: impact.Quiet, length: 20 * time.Second, inject: everywhere(stealTime), once: true, byName: true, help: "all nodes are stopped at random, for up to 160 ms; counts elections, and is in no set"},
 	{name: "idle", length: 10 * time.Second, measure: measureIdle, loopback: true, help: "no fault and no load; counts elections and CPU"},
 
 	overload("overload", "", nil, "a surge to --overload times capacity; refusals are not retried"),
@@ -98,7 +98,7 @@ var scenarios = []*scenario{
 	commands("commands-freeze", freeze, "the same after a freeze"),
 	{name: "pending", measure: measurePending, loopback: true, help: "a leader is killed with 20,000 holds pending; timed from the election"},
 	{name: "forwarded", measure: measurePending, loopback: true, forwarded: true, help: "the same, with the holds sent through its followers"},
-	{name: "seat-maps", class: impact.Slow, length: slowLength, strike: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
+	{name: "seat-maps", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, delay(100*time.Millisecond)), load: (*trial).readSeatMaps, help: "only 500 MGETs of 100 keys a second; the leader is 100 ms late"},
 	{name: "cut-off", length: 2 * time.Second, measure: measureCutOff, help: "no load; how soon a node that has been cut off for 3 timeouts says so"},
 }
 
@@ -131,8 +131,8 @@ func ClassOf(kind string) (impact.Class, error) {
 	return "", fmt.Errorf("no kind of fault is called %q; 'verdict bench faults --help' lists them", name)
 }
 
-// hold returns a strike that does harm for the trial's length, and waits for the victim to be ready.
-func hold(kind history.FaultKind, do harm) strike {
+// hold returns an injection that does harm for the trial's length, and waits for the victim to be ready.
+func hold(kind history.FaultKind, do harm) injection {
 	return func(t *trial, victim *local.Node, f *impact.Fault) error {
 		f.Start = time.Now()
 		defer t.recordFault(kind, victim)()

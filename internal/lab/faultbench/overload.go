@@ -17,7 +17,7 @@ import (
 // afterSurge is how long a sale goes on after its surge.
 const afterSurge = 3 * time.Second
 
-// measureOverload runs a sale with one surge. If the kind has a harm, that strikes the hottest
+// measureOverload runs a sale with one surge. If the kind has a harm, that is done to the hottest
 // group's leader two fifths of the way through the surge, and lasts to the end.
 func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, error) {
 	if cfg.Capacity == 0 {
@@ -37,12 +37,12 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 		flags = append(flags, "--writes="+writesPath)
 	}
 	f := impact.Fault{Kind: k.label}
-	var struck time.Time
+	var injected time.Time
 	result, void := t.sell(cfg.rate(), flags, func() (err error) {
 		began := time.Now()
 		if k.harm != nil {
 			sleep.For(ctx, cfg.Usual+k.length*2/5)
-			struck, err = t.strikeForGood(&f)
+			injected, err = t.injectForGood(&f)
 		}
 		sleep.For(ctx, cfg.Usual+k.length+afterSurge-time.Since(began))
 		return err
@@ -54,10 +54,10 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	f.End = f.Start.Add(k.length)
 	elections, count, err := electionsSince(t.cluster.Nodes(), f.Start)
 	void, f.Elections = errors.Join(void, err), count
-	if !struck.IsZero() {
+	if !injected.IsZero() {
 		writes, err := load.ReadWriteLog(writesPath)
 		void = errors.Join(void, err)
-		f.Failover = impact.JudgeFailover(writes, struck, elections, 2*cfg.Cluster.ElectionTimeout+3*t.ZoneDelay)
+		f.Failover = impact.JudgeFailover(writes, injected, elections, 2*cfg.Cluster.ElectionTimeout+3*t.ZoneDelay)
 	}
 	t.faults = []impact.Fault{f}
 	return t.row(result, void)
@@ -77,8 +77,8 @@ func (cfg *Config) surgeWorkers(rate float64) int {
 	return min(max(needed, cfg.Clients), (runtime.NumCPU()-len(cfg.nodeCores)+1)/2)
 }
 
-// strikeForGood does the kind's harm to the hottest group's leader, and returns when it did.
-func (t *trial) strikeForGood(f *impact.Fault) (time.Time, error) {
+// injectForGood does the kind's harm to the hottest group's leader, and returns when it did.
+func (t *trial) injectForGood(f *impact.Fault) (time.Time, error) {
 	victim, err := t.hottestLeader()
 	if err != nil {
 		return time.Time{}, err
@@ -86,9 +86,9 @@ func (t *trial) strikeForGood(f *impact.Fault) (time.Time, error) {
 	f.Node, t.facts.PromptLibrary = victim.Name, true
 	t.logf("striking %s", f.Node)
 	t.recordFault(t.kind.harmKind, victim)
-	struck := time.Now()
+	injected := time.Now()
 	_, err = t.kind.harm(t, victim)
-	return struck, err
+	return injected, err
 }
 
 // overload returns the kind of fault that is a surge with harm in it.

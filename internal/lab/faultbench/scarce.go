@@ -17,8 +17,8 @@ import (
 
 // This file holds the kinds in which every node is short of something, so that no election helps.
 
-// everywhere returns a strike that does harm to all nodes for the trial's length.
-func everywhere(do harm) strike {
+// everywhere returns an injection that does harm to all nodes for the trial's length.
+func everywhere(do harm) injection {
 	return func(t *trial, _ *local.Node, f *impact.Fault) (err error) {
 		f.Node, f.Led, f.Start = "", 0, time.Now()
 		for _, n := range t.cluster.Nodes() {

@@ -20,7 +20,7 @@ type recovery struct {
 	source  *node
 	members []*node
 	seed    replica.Seed
-	origin  snapshot // once it is planted
+	origin  snapshot // once it is bootstrapped
 	skew    int64    // of the agreed clock from the true one, in milliseconds
 }
 
@@ -41,7 +41,7 @@ func (s *sim) beginRecovery(g *referenceLog, source *node, now int64, members ..
 	return r
 }
 
-// prepare has the source and the members retire, and the members plant. It fails if one of them restarts first.
+// prepare has the source and the members retire, and the members bootstrap. It fails if one of them restarts first.
 func (r *recovery) prepare() bool {
 	var starts []*process
 	for _, n := range append(slices.Clone(r.members), r.source) {
@@ -56,7 +56,7 @@ func (r *recovery) prepare() bool {
 	origin := takeSnapshot(disk.SnapshotMeta{Group: r.g.id, Term: at.Term, Index: at.Index, Members: r.seed.Members()}, state)
 	for i, member := range origin.Members.List {
 		origin.Replica = member.Replica
-		if !r.plant(starts[i], origin) {
+		if !r.bootstrap(starts[i], origin) {
 			return false
 		}
 	}
@@ -100,11 +100,11 @@ func (r *recovery) vacate(p *process) bool {
 		p.await(func() bool { return p.host.CheckVacant(id, generation) == nil }) && p.sync()
 }
 
-func (r *recovery) plant(p *process, origin snapshot) bool {
+func (r *recovery) bootstrap(p *process, origin snapshot) bool {
 	file := p.drive.BeginSnapshot(origin.SnapshotMeta).(*draft)
 	write := func(h *host.Host) {
 		if err := h.Reserve(origin.Group, r.seed.Generation, origin.Replica); err != nil {
-			r.s.fail("liveness", "%v cannot plant group %d: %v", p.n, origin.Group, err)
+			r.s.fail("liveness", "%v cannot bootstrap group %d: %v", p.n, origin.Group, err)
 		}
 		file.chunks = origin.chunks
 		file.Commit()
@@ -114,12 +114,12 @@ func (r *recovery) plant(p *process, origin snapshot) bool {
 	}
 	saved := disk.Saved{Group: origin.Group, State: disk.State{Replica: origin.Replica, Term: origin.Term, Commit: origin.Index}, Snapshot: origin.SnapshotMeta}
 	if file.err != nil {
-		p.call(func(h *host.Host) { h.Plant(saved, nil) })
+		p.call(func(h *host.Host) { h.Bootstrap(saved, nil) })
 		return false
 	}
 	p.vouched = true
 	return p.call(func(*host.Host) { p.drive.Append(disk.Record{Group: saved.Group, State: saved.State}) }) && p.sync() &&
-		p.call(func(h *host.Host) { h.Plant(saved, origin.load(&p.memory, r.s.rand.Uint64())) })
+		p.call(func(h *host.Host) { h.Bootstrap(saved, origin.load(&p.memory, r.s.rand.Uint64())) })
 }
 
 // await waits until something has happened, and reports whether the process has lasted so long.

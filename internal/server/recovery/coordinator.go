@@ -133,7 +133,7 @@ func (c Coordinator) begin(ctx context.Context, v placement.View, outages []plac
 	return attempts
 }
 
-// prepare has the survivors retire, and the new members plant.
+// prepare has the survivors retire, and the new members bootstrap.
 func (c Coordinator) prepare(ctx context.Context, a *attempt) error {
 	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.holders, a.Members))))
 	replies := make([]RetireReply, len(nodes))
@@ -161,10 +161,10 @@ func (c Coordinator) prepare(ctx context.Context, a *attempt) error {
 		Term: max(a.record.Term, a.Source.Term), Wall: c.Now(), Latest: a.record.Recovery.Time,
 	}
 	a.term, a.Time = seed.First().Term, max(seed.Wall, seed.Latest)
-	calls, planting := errgroup.WithContext(ctx)
+	calls, bootstrapping := errgroup.WithContext(ctx)
 	for _, node := range a.Members {
-		call := PlantCall{Start: replies[slices.Index(nodes, node)].Start, Source: a.Source, Seed: seed}
-		calls.Go(func() error { return c.Peers.Call(planting, node, VerbPlant, call, new(struct{})) })
+		call := BootstrapCall{Start: replies[slices.Index(nodes, node)].Start, Source: a.Source, Seed: seed}
+		calls.Go(func() error { return c.Peers.Call(bootstrapping, node, VerbBootstrap, call, new(struct{})) })
 	}
 	return calls.Wait()
 }

@@ -49,8 +49,8 @@ func (w *willing) Edit(_ context.Context, change func(*cluster.Map) (*cluster.Ma
 }
 
 func (w *willing) Call(_ context.Context, _ cluster.NodeID, verb string, arg, reply any) error {
-	if verb == VerbPlant {
-		w.seed = arg.(PlantCall).Seed
+	if verb == VerbBootstrap {
+		w.seed = arg.(BootstrapCall).Seed
 	} else {
 		reply.(*RetireReply).Copies = []placement.Copy{{Index: 9}}
 	}

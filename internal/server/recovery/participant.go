@@ -21,9 +21,9 @@ import (
 
 // The peer verbs that a [Participant] answers, with its methods of the same names.
 const (
-	VerbRetire = "retire"
-	VerbPlant  = "plant"
-	VerbRead   = "read-retired"
+	VerbRetire    = "retire"
+	VerbBootstrap = "plant"
+	VerbRead      = "read-retired"
 )
 
 // Maps is where a node keeps its copy of the cluster's map.
@@ -42,7 +42,7 @@ type Participant struct {
 	log   *slog.Logger
 
 	start string   // names this process
-	locks sync.Map // by group: held while its replica is retired or planted
+	locks sync.Map // by group: held while its replica is retired or bootstrapped
 }
 
 // NewParticipant returns the participant of a node that has just started.
@@ -126,8 +126,8 @@ func (p *Participant) Retire(ctx context.Context, c RetireCall) (RetireReply, er
 	return reply, nil
 }
 
-// A PlantCall has a node make its replica of a new generation.
-type PlantCall struct {
+// A BootstrapCall has a node make its replica of a new generation.
+type BootstrapCall struct {
 	// Start names the process that may do so. A later one may have lost
 	// a replica that has served, and must then start blank instead.
 	Start string
@@ -136,8 +136,8 @@ type PlantCall struct {
 	replica.Seed
 }
 
-// Plant fetches the source's copy, and durably makes the node's replica from it.
-func (p *Participant) Plant(ctx context.Context, c PlantCall) (done struct{}, err error) {
+// Bootstrap fetches the source's copy, and durably makes the node's replica from it.
+func (p *Participant) Bootstrap(ctx context.Context, c BootstrapCall) (done struct{}, err error) {
 	g := c.Source.Group
 	if err := p.checkGroup(g); err != nil {
 		return done, err
@@ -153,7 +153,7 @@ func (p *Participant) Plant(ctx context.Context, c PlantCall) (done struct{}, er
 	}
 	at := c.Reopen(state)
 	defer p.lock(g)()
-	return done, p.node.Plant(c.Generation, disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, state)
+	return done, p.node.Bootstrap(c.Generation, disk.SnapshotMeta{Group: g, Replica: member.Replica, Term: at.Term, Index: at.Index, Members: members}, state)
 }
 
 // A ReadCall asks for the next bytes of a retired replica's file.

@@ -27,9 +27,9 @@ func TestALogThatWasSetAsideDoesNotPassForTheOneThatFollowedIt(t *testing.T) {
 		for _, unreadable := range []string{"nothing", "1.wal", "8-1.snap"} {
 			t.Run(name+", and a start cannot read "+unreadable, func(t *testing.T) {
 				t.Parallel()
-				mem, s, _ := planted(t)
+				mem, s, _ := bootstrapped(t)
 				other := metaAt(8, 1, 1, 9)
-				r, err := s.Plant(other, stateAt(other))
+				r, err := s.Bootstrap(other, stateAt(other))
 				must(t, err)
 				must(t, s.Close())
 				old := files(mem, "log", ".wal")

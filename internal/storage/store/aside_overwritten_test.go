@@ -11,7 +11,7 @@ import (
 // the part of the log before that, which looks more up to date than the whole.
 func TestALogComesBackThoughItsReadablePartHadALaterTerm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // failed reads are tried again after a wait
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		state.Term, state.Commit = 3, 11
 		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 3, 13, 1)})
 		for range 8 { // to a later segment

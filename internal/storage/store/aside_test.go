@@ -20,7 +20,7 @@ import (
 func TestOneFailedReadDestroysNothing(t *testing.T) {
 	for _, file := range []string{"7-1.snap", "000000000001.wal"} {
 		t.Run(file, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, s.Close())
 			var reads atomic.Int32
 			mem.SetHook(func(op crashfs.Op, name string) error {
@@ -66,7 +66,7 @@ func eachUnreadable(t *testing.T, test func(t *testing.T, mem *crashfs.FS, suffi
 	for name, suffix := range map[string]string{"snapshot": ".snap", "log": ".wal", "both": ""} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			state.Term, state.Vote, state.Commit = 2, 2, 11
 			write(t, s, disk.Record{Group: 7, State: state})
 			must(t, s.Close())
@@ -220,7 +220,7 @@ func (failingReads) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
 
 // The snapshots are on a volume of their own, which is not mounted for two starts.
 func TestASnapshotThatWasNotThereComesBackWithItsLog(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	snap := files(mem, "snapshots", ".snap")[0]
 	unmounted := testDir + "/unmounted"
@@ -239,7 +239,7 @@ func TestASnapshotThatWasNotThereComesBackWithItsLog(t *testing.T) {
 // A start that can read none of the log cannot learn its salt, and the new log gets another.
 // The old segments are then reused, and each keeps its old header until it is written.
 func TestALogOutlastsTheReuseOfOneThatCouldNotBeRead(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	mem, s = startBlank(t, mem, ".wal")
 	for index := uint64(10); index < 100; index++ {
@@ -250,7 +250,7 @@ func TestALogOutlastsTheReuseOfOneThatCouldNotBeRead(t *testing.T) {
 
 // The power fails while that start writes its first batch, of which the header survives.
 func TestATornStartOfTheNewLogDoesNotHideTheOld(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	old := files(mem, "log", ".wal")
 	mem, _ = startBlank(t, mem, ".wal")
@@ -270,9 +270,9 @@ func TestATornStartOfTheNewLogDoesNotHideTheOld(t *testing.T) {
 
 // A start cannot read the log, but can read the one that was set aside before it. It crashes while it writes a third.
 func TestACrashWhileSettingAsideASecondLogKeepsItsEntries(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	other := metaAt(8, 1, 1, 9)
-	r, err := s.Plant(other, stateAt(other))
+	r, err := s.Bootstrap(other, stateAt(other))
 	must(t, err)
 	write(t, s, disk.Record{Group: 8, State: r.State, PrevTerm: 1, Entries: entries(8, 1, 10, 200)}) // more than one batch holds
 	must(t, s.Close())
@@ -297,7 +297,7 @@ func TestACrashWhileSettingAsideASecondLogKeepsItsEntries(t *testing.T) {
 
 // Such a start knows of no replica, so none could keep the log from being reused.
 func TestAStartWithoutSnapshotsKeepsALogThatItCannotRead(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	snap := files(mem, "snapshots", ".snap")[0]
 	unmounted := testDir + "/unmounted"
@@ -313,9 +313,9 @@ func TestAStartWithoutSnapshotsKeepsALogThatItCannotRead(t *testing.T) {
 
 // Such a start knows of the other replicas only.
 func TestAStartWithSomeSnapshotsKeepsAllOfALogThatItCannotRead(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	other := metaAt(8, 1, 1, 9)
-	_, err := s.Plant(other, stateAt(other))
+	_, err := s.Bootstrap(other, stateAt(other))
 	must(t, err)
 	must(t, s.Close())
 	startWithoutLogOrSnapshot(t, mem)
@@ -326,7 +326,7 @@ func TestAStartWithSomeSnapshotsKeepsAllOfALogThatItCannotRead(t *testing.T) {
 func TestALogThatIsSetAsideForItsSnapshotsOutlastsAStartThatCannotRead(t *testing.T) {
 	for _, listed := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, s.Close())
 			if !listed {
 				must(t, mem.Remove(s.snapshotSet.needs.path(allListed)))
@@ -352,7 +352,7 @@ func TestALogThatIsSetAsideForItsSnapshotsOutlastsAStartThatCannotRead(t *testin
 // The node's only replica is removed, and the node crashes at any point of that.
 func TestANodeThatRightlyHasNoSnapshotStartsWithoutItsLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, _ := planted(t)
+		mem, s, _ := bootstrapped(t)
 		c := crashEverywhere(mem, 1, func() promise { return promise{} })
 		write(t, s, disk.Record{Group: 7, State: disk.State{Replica: 1, Removed: true}})
 		await(t, "the snapshot to go", func() bool { return len(files(mem, "snapshots", ".snap")) == 0 })
@@ -369,7 +369,7 @@ func TestANodeThatRightlyHasNoSnapshotStartsWithoutItsLog(t *testing.T) {
 }
 
 func TestTheMarkOfALogIsRemovedAfterTheLog(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	old := files(mem, "log", ".wal")
 	mem, s = startBlank(t, mem, ".wal")

@@ -14,7 +14,7 @@ import (
 // A process dies before a sync. The next start reads that batch, but not a later file, and sets the log aside. Then the power fails.
 func TestALogThatIsSetAsideIsAsDurableAsItsCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		synctest.Wait()                                // until the spare segment is made, so that the last file holds no batch
 		for index := uint64(13); index < 25; index++ { // one of these batches ends its segment
 			var killed atomic.Pointer[crashfs.FS]

@@ -69,7 +69,7 @@ func TestASegmentWithABadSectorIsNotReused(t *testing.T) {
 	for name, restarts := range map[string]bool{"in the same run": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { // failed reads are tried again after a wait
-				mem, s, state := planted(t)
+				mem, s, state := bootstrapped(t)
 				must(t, s.Close())
 				fs := badBlock{mem, 3 * vfs.Block, new(sync.Map)}
 				fs.names.Store(files(mem, "log", ".wal")[0], true)

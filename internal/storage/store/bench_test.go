@@ -96,7 +96,7 @@ func BenchmarkOpen(b *testing.B) {
 		machine.Of(state).Write(outcome.NewID(1, 0, i<<2), command.NewTxn(nil, command.ReplyOK).With(set), 0)
 	}
 	for g := range cluster.GroupID(benchGroups) {
-		_, err := s.Plant(metaAt(g, 1, 1, 1), state)
+		_, err := s.Bootstrap(metaAt(g, 1, 1, 1), state)
 		must(b, err)
 	}
 	data := make([]byte, 5000)

@@ -13,9 +13,9 @@ import (
 
 // The store runs beneath its log's volume, and one of two replicas rejoins. That may crash at any point.
 func TestALogThatComesBackIsBlankForTheReplicasThatHaveRejoinedWithoutIt(t *testing.T) {
-	volume, s, state := planted(t)
+	volume, s, state := bootstrapped(t)
 	other := metaAt(8, 1, 1, 9)
-	_, err := s.Plant(other, stateAt(other))
+	_, err := s.Bootstrap(other, stateAt(other))
 	must(t, err)
 	must(t, s.Close())
 
@@ -42,9 +42,9 @@ func TestALogThatComesBackIsBlankForTheReplicasThatHaveRejoinedWithoutIt(t *test
 
 // Two replicas rejoin in a new log, and the data folder is copied between them. That copy meets the old log first.
 func TestACopyFromTheMiddleOfARunLetsNoOldLogCount(t *testing.T) {
-	old, s, state := planted(t)
+	old, s, state := bootstrapped(t)
 	other := metaAt(8, 1, 1, 9)
-	_, err := s.Plant(other, stateAt(other))
+	_, err := s.Bootstrap(other, stateAt(other))
 	must(t, err)
 	must(t, s.Close())
 
@@ -66,7 +66,7 @@ func TestACopyFromTheMiddleOfARunLetsNoOldLogCount(t *testing.T) {
 
 // The log was copied to a volume, which was mounted over it. At a later start the volume is not mounted.
 func TestALogFromBeforeTheLastStartIsBlank(t *testing.T) {
-	beneath, s, state := planted(t)
+	beneath, s, state := bootstrapped(t)
 	must(t, s.Close())
 	volume := beneath.Kill()
 	s, _ = open(t, volume)
@@ -84,7 +84,7 @@ func TestALogFromBeforeTheLastStartIsBlank(t *testing.T) {
 
 // A start is killed before it syncs the data folder, and the next one loses power at any point.
 func TestNoCrashOfTwoStartsGivesUpTheCurrentLog(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	var killed []*crashfs.FS
 	mem.SetHook(func(op crashfs.Op, name string) error {
@@ -121,7 +121,7 @@ func runOnce(t *testing.T, mem *crashfs.FS, state disk.State) {
 
 // The small files were once copied to a volume. Many starts later that is not mounted, but the log is.
 func TestAnOldDataFolderLeavesItsLogCurrent(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	beneath := mem.Kill()
 	for range 20 {
@@ -154,7 +154,7 @@ func TestWhichLogIsCurrentDependsOnNoSmallFile(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, giveUpOtherLogs(s, 7))
 			must(t, s.Close())
 			old := mem.Kill()
@@ -171,7 +171,7 @@ func TestWhichLogIsCurrentDependsOnNoSmallFile(t *testing.T) {
 
 // A start may be refused again and again, as for a port that is taken.
 func TestOnlyAStartThatGoesAheadGivesUpOtherLogs(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	old := mem.Kill()
 	for range 3 {

@@ -151,7 +151,7 @@ func TestDamageKeepsWhatIsIntact(t *testing.T) {
 		}, disk.State{Term: 2, Vote: 3}, "0/0"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			mem, s, _ := planted(t)
+			mem, s, _ := bootstrapped(t)
 			state := disk.State{Replica: 1, Term: 2, Vote: 3, Commit: 11}
 			write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 2, 11, 1)})
 			write(t, s, disk.Record{Group: 7, State: state})
@@ -183,7 +183,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		summed int
 		want   error
 	}{{"log", 64, wal.ErrTooNew}, {"snapshots", 8, snapshot.ErrTooNew}} {
-		mem, s, _ := planted(t)
+		mem, s, _ := bootstrapped(t)
 		must(t, s.Close())
 		mem.Edit(files(mem, c.folder, "")[0], func(b []byte) []byte {
 			b[4]++

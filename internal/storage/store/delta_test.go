@@ -70,7 +70,7 @@ func newSeller(t *testing.T) *seller {
 		s.put(i)
 	}
 	s.had[s.index] = seatsOf(s.state)
-	_, err := s.store.Plant(s.meta(), s.state)
+	_, err := s.store.Bootstrap(s.meta(), s.state)
 	must(t, err)
 	return s
 }

@@ -158,7 +158,8 @@ func (d *draft) save() error {
 		save = d.saveDelta
 	}
 	err := save()
-	if err != nil && (!errors.Is(err, errAborted) && err != errSuperseded || vfs.NoRoom(err) && d.succeeds()) {
+	harmless := err == nil || errors.Is(err, errAborted) || err == errSuperseded
+	if !harmless || vfs.NoRoom(err) && d.succeeds() {
 		s.log.Fail(err)
 	}
 	return err

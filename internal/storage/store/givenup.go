@@ -55,8 +55,8 @@ type logTokens struct {
 	token string            // of this run
 	whole []cluster.GroupID // whose replicas counted at the start
 
-	opened   atomic.Bool
-	planting atomic.Int32 // calls of Plant
+	opened        atomic.Bool
+	bootstrapping atomic.Int32 // calls of Bootstrap
 
 	mu      sync.Mutex
 	known   bool                       // the log durably has token

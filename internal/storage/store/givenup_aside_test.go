@@ -11,7 +11,7 @@ import (
 func TestALogThatWasGivenUpKeepsWhatItHasSetAside(t *testing.T) {
 	for _, unreadable := range []string{"nothing", "log/000000000001.wal", "snapshots/7-1.snap"} {
 		synctest.Test(t, func(t *testing.T) {
-			volume, s, _ := planted(t)
+			volume, s, _ := bootstrapped(t)
 			must(t, s.Close())
 			if unreadable == "nothing" {
 				volume, s = startBlank(t, volume, ".snap")

@@ -32,9 +32,9 @@ func mountLog(t *testing.T, mem, volume *crashfs.FS) *crashfs.FS {
 func TestAReplicaThatWasGivenUpIsBlankInALogThatComesBack(t *testing.T) {
 	for _, unreadable := range []string{"nothing", "log/000000000001.wal", "snapshots/7-1.snap"} {
 		synctest.Test(t, func(t *testing.T) {
-			volume, s, state := planted(t)
+			volume, s, state := bootstrapped(t)
 			other := metaAt(8, 1, 1, 9)
-			_, err := s.Plant(other, stateAt(other))
+			_, err := s.Bootstrap(other, stateAt(other))
 			must(t, err)
 			must(t, s.Close())
 			mem := mountLog(t, volume, crashfs.New())
@@ -61,7 +61,7 @@ func TestAReplicaThatWasGivenUpIsBlankInALogThatComesBack(t *testing.T) {
 }
 
 func TestGivingUpOtherLogsNeverHarmsThePresentOne(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	c := crashEverywhere(mem, 1, func() promise { return promise{} })
 	must(t, giveUpOtherLogs(s, 7))
 	must(t, s.Close())
@@ -77,7 +77,7 @@ func giveUpOtherLogs(s *Store, g cluster.GroupID) error {
 
 // Nothing says which groups were given up, or in which log. That start may crash at any point.
 func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {
-	volume, s, state := planted(t)
+	volume, s, state := bootstrapped(t)
 	must(t, s.Close())
 	mem := mountLog(t, volume, crashfs.New())
 	s, _ = open(t, mem)
@@ -107,7 +107,7 @@ func TestADamagedRecordOfWhatWasGivenUpMakesEveryLogBlankOnce(t *testing.T) {
 
 // An older release has given up the log on the volume. The first start of this one may crash at any point.
 func TestWhatAnOlderReleaseGaveUpStaysGivenUp(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	volume := mem.Kill()
 	must(t, s.addToken("TOKEN"))
 	must(t, s.WriteFile(givenUpFile, []byte(`{"7":"TOKEN"}`)))

@@ -25,7 +25,7 @@ func TestFailureIsForGood(t *testing.T) {
 		{crashfs.Write, ".tmp"}, {crashfs.Sync, ".tmp"}, {crashfs.Rename, ".tmp"}, {crashfs.SyncDir, "snapshots"},
 	} {
 		t.Run(string(c.op)+c.suffix, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			var failed atomic.Bool // the disk fails once, and would then work again
 			mem.SetHook(func(op crashfs.Op, name string) error {
 				if op == c.op && strings.HasSuffix(name, c.suffix) && !strings.HasSuffix(name, "next.tmp") && !failed.Swap(true) {
@@ -55,7 +55,7 @@ func TestFailureIsForGood(t *testing.T) {
 
 func TestStalledDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		synctest.Wait()
 		resume := make(chan struct{})
 		mem.SetHook(func(crashfs.Op, string) error { <-resume; return nil })
@@ -116,7 +116,7 @@ func TestEachVolumeMayBeTheOneThatIsNearlyFull(t *testing.T) {
 
 func TestSlowSnapshotPushesBackAndWakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, _ := planted(t)
+		mem, s, _ := bootstrapped(t)
 		resume := make(chan struct{})
 		synctest.Wait()
 		mem.SetHook(func(crashfs.Op, string) error { <-resume; return nil })

@@ -26,7 +26,7 @@ func TestAVolumeOfAnotherFolderIsRefusedAndLeftAlone(t *testing.T) {
 			for i, meta := range metas {
 				s, _, err := Open(dirs[i], Options{LogBudget: testBudget})
 				must(t, err)
-				r, err := s.Plant(meta, stateAt(meta))
+				r, err := s.Bootstrap(meta, stateAt(meta))
 				must(t, err)
 				write(t, s, disk.Record{Group: 7, State: r.State, PrevTerm: 1, Entries: entries(7, 1, 10, 3)})
 				must(t, s.Close())
@@ -61,7 +61,7 @@ func TestAVolumeOfAnotherFolderIsRefusedAndLeftAlone(t *testing.T) {
 
 func TestLabelsThatAreLostOrLeftOverStopNoStart(t *testing.T) {
 	for _, folder := range []string{"", "log", "snapshots"} {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		must(t, s.Close())
 		label, _, err := s.labelOf(testDir)
 		must(t, err)

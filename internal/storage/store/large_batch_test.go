@@ -31,7 +31,7 @@ func expectBlankOrUpTo(t *testing.T, at string, r Replica, last uint64) {
 
 func TestALargeBatchIsWrittenOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // so that no sync seems slow
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		for first := uint64(13); first < 500; first += largeBatch {
 			writeLarge(t, s, state, first)
 		}
@@ -45,7 +45,7 @@ func TestALargeBatchIsWrittenOnce(t *testing.T) {
 
 func TestOnASlowDiskALargeBatchIsCopiedAndItsLossNoticed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		mem.SetHook(func(op crashfs.Op, name string) error {
 			if op == crashfs.Sync && filepath.Base(name) == "end" {
 				time.Sleep(50 * time.Millisecond)
@@ -73,7 +73,7 @@ func TestOnASlowDiskALargeBatchIsCopiedAndItsLossNoticed(t *testing.T) {
 
 func TestALargeBatchIsNotDurableBeforeItsNote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		var waits atomic.Bool
 		resume := make(chan struct{})
 		mem.SetHook(func(op crashfs.Op, name string) error {
@@ -98,7 +98,7 @@ func TestALargeBatchIsNotDurableBeforeItsNote(t *testing.T) {
 // is no damage, and loses nothing durable. Zeros then cover all that was written since some earlier write.
 func TestZerosOverLargeBatchesAreNoticedAfterAPowerCut(t *testing.T) {
 	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		c := crashEverywhere(mem, rng.Uint64(), func() promise { return promise{} })
 		earlier, last := []*crashfs.FS{mem.Kill()}, uint64(12)
 		for range 12 {
@@ -125,7 +125,7 @@ func TestZerosOverLargeBatchesAreNoticedAfterAPowerCut(t *testing.T) {
 func TestZerosOverALargeLastBatchCountAsALostDisk(t *testing.T) {
 	for _, unreadable := range []string{"nothing", ".wal", ".snap"} {
 		synctest.Test(t, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, s.Close())
 			s, _ = open(t, mem)
 			before := mem.Kill()

@@ -57,7 +57,7 @@ func TestAFolderThatIsMountedOverARunningStoreIsLeftAlone(t *testing.T) {
 		must(t, err)
 		meanwhile()
 		must(t, s.WriteFile("identity", []byte(identity)))
-		_, err = s.Plant(meta, stateAt(meta))
+		_, err = s.Bootstrap(meta, stateAt(meta))
 		must(t, err)
 		must(t, s.Close())
 	}

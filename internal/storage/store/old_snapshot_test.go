@@ -11,7 +11,7 @@ import (
 
 // The snapshots' volume is not mounted, and the folder beneath it holds a snapshot from an earlier such start.
 func TestAnOlderSnapshotDoesNotVoidTheLog(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	path := files(mem, "snapshots", ".snap")[0]
 	older, err := vfs.ReadFile(mem, path, nil)
 	must(t, err)

@@ -38,7 +38,7 @@ func TestBudgetWeighsWritingAgainstReplay(t *testing.T) {
 
 func TestReplacedSnapshotErodesOnlyOnceItIsDurablyGone(t *testing.T) {
 	const path, size = testDir + "/snapshots/7-1.snap", 4 * erodeStep
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	mem.Edit(path, func(b []byte) []byte { return append(b, make([]byte, size-len(b))...) })
 	old, err := mem.Open(path)
 	must(t, err)

@@ -19,7 +19,7 @@ func TestEndlessWritesStayWithinTheBudget(t *testing.T) {
 	must(t, err)
 	defer s.Close()
 	for g := range cluster.GroupID(groups) {
-		_, err := s.Plant(metaAt(g, 1, 1, 9), stateAt(metaAt(g, 1, 1, 9)))
+		_, err := s.Bootstrap(metaAt(g, 1, 1, 9), stateAt(metaAt(g, 1, 1, 9)))
 		must(t, err)
 	}
 	write(t, s, disk.Record{Group: stuck, State: disk.State{Replica: 1, Term: 1, Commit: 9}, PrevTerm: 1, Entries: entries(stuck, 1, 10, 2)})

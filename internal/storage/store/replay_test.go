@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyhoe/verdict/internal/core/disk"
 	"github.com/tallyhoe/verdict/internal/core/kv"
 	"github.com/tallyhoe/verdict/internal/core/machine"
@@ -17,7 +19,6 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // setAt is an entry that sets key to size bytes, which begin with its index. Its time is its index, and outcomes last for 10 ms.
@@ -31,14 +32,14 @@ func setAt(term, index uint64, key string, size int, ttl int64) []*raftpb.Entry 
 	return []*raftpb.Entry{{Term: &term, Index: &index, Data: e}}
 }
 
-// appendSet appends a setAt of term 1 to a replica that was planted at index 9. It shows the entry before it committed.
+// appendSet appends a setAt of term 1 to a replica that was bootstrapped at index 9. It shows the entry before it committed.
 func appendSet(s *Store, g cluster.GroupID, index uint64, key string, size int, ttl int64) {
 	state := disk.State{Replica: 1, Term: 1, Commit: index - 1, Acked: cluster.Acks{{Replica: 1, Index: index - 1}, {Replica: 2, Index: index - 4}}}
 	s.Append(disk.Record{Group: g, State: state, PrevTerm: 1, Entries: setAt(1, index, key, size, ttl)})
 }
 
-func plantAt9(t *testing.T, s *Store, g cluster.GroupID) {
-	_, err := s.Plant(metaAt(g, 1, 1, 9), stateAt(metaAt(g, 1, 1, 9)))
+func bootstrapAt9(t *testing.T, s *Store, g cluster.GroupID) {
+	_, err := s.Bootstrap(metaAt(g, 1, 1, 9), stateAt(metaAt(g, 1, 1, 9)))
 	must(t, err)
 }
 
@@ -65,7 +66,7 @@ func expectReplayed(t *testing.T, fs vfs.FS, applied, first, last uint64) {
 func TestAStartAppliesOnlyWhatIsCommittedAndTheDiskKeepsAll(t *testing.T) {
 	mem := crashfs.New()
 	s, _ := open(t, mem)
-	plantAt9(t, s, 7)
+	bootstrapAt9(t, s, 7)
 	for index := uint64(10); index <= 100; index++ {
 		appendSet(s, 7, index, fmt.Sprint(index), 1000, 0)
 	}
@@ -84,7 +85,7 @@ func TestAStartAppliesOnlyWhatIsCommittedAndTheDiskKeepsAll(t *testing.T) {
 func TestAStartThatAppliesStopsAtDamageAndTakesBackWhatItCouldNotRead(t *testing.T) {
 	mem := crashfs.New()
 	s, _ := open(t, mem)
-	plantAt9(t, s, 7)
+	bootstrapAt9(t, s, 7)
 	old, err := vfs.ReadFile(mem, files(mem, "snapshots", ".snap")[0], nil)
 	must(t, err)
 	for index := uint64(10); index <= 100; index++ {
@@ -154,7 +155,7 @@ func TestAStartHoldsLittleOfALongLog(t *testing.T) {
 			s, _, err := Open(dir, Options{LogBudget: logSize})
 			must(t, err)
 			for g := range cluster.GroupID(c.groups) {
-				plantAt9(t, s, g)
+				bootstrapAt9(t, s, g)
 			}
 			last := 10 + uint64(logSize/c.groups/(c.size+400)) // a record takes more than that in memory
 			for index := uint64(10); index <= last; index++ {

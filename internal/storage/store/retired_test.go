@@ -21,7 +21,7 @@ func keepRetired(s *Store, m disk.SnapshotMeta, size int64) error {
 }
 
 func TestARetiredReplicaOutlastsItsReplicaAndAnyCrashAndIsNoReplica(t *testing.T) {
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	must(t, keepRetired(s, metaAt(7, 1, 1, 10), 0))
 	write(t, s, disk.Record{Group: 7, State: disk.State{Replica: 1, Removed: true}})
 	c := crashEverywhere(mem, 1, func() promise { return promise{} })
@@ -45,7 +45,7 @@ func TestARetiredReplicaOutlastsItsReplicaAndAnyCrashAndIsNoReplica(t *testing.T
 }
 
 func TestARetiredReplicaDoesNotFillTheDisk(t *testing.T) {
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	mem.SetCapacity(1 << 30)
 	if err := keepRetired(s, metaAt(7, 1, 1, 10), 1<<30); !errors.Is(err, ErrFull) || len(s.Retired()) > 0 || s.log.Err() != nil {
 		t.Errorf("got %v, files %v, and a log that says %v", err, s.Retired(), s.log.Err())
@@ -54,7 +54,7 @@ func TestARetiredReplicaDoesNotFillTheDisk(t *testing.T) {
 
 // The host had no state to save, as when the snapshot's volume was away. The store crashes at any point.
 func TestTheSnapshotOfAnEndedGenerationIsNeverRemoved(t *testing.T) {
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	c := crashEverywhere(mem, 1, func() promise { return promise{} })
 	write(t, s, disk.Record{Group: 7, State: disk.State{Replica: 101, Removed: true, Generation: 101}})
 	must(t, s.Close())
@@ -70,7 +70,7 @@ func TestTheSnapshotOfAnEndedGenerationIsNeverRemoved(t *testing.T) {
 
 // The replica was retired with its snapshot alone, and then the log's volume came back. That start crashes at any point.
 func TestALogThatWasAwayWhenItsReplicaWasRetiredKeepsItsEntries(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	state.Commit = 11
 	write(t, s, disk.Record{Group: 7, State: state})
 	must(t, keepRetired(s, metaAt(7, 1, 1, 9), 0))

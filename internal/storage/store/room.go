@@ -102,9 +102,9 @@ func (s *Store) keepReserve() {
 	}
 }
 
-// mayWait lets the log's writer wait for room. It is false in Open and Plant,
+// mayWait lets the log's writer wait for room. It is false in Open and Bootstrap,
 // whose callers wait for the writer, and so could not end that with Close.
-func (t *logTokens) mayWait() bool { return t.opened.Load() && t.planting.Load() == 0 }
+func (t *logTokens) mayWait() bool { return t.opened.Load() && t.bootstrapping.Load() == 0 }
 
 // awaitRoom pauses the log's writer, and reports whether it is to try again. Meanwhile
 // the log stores nothing, as on a disk that has stalled.

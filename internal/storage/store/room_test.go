@@ -40,7 +40,7 @@ func expectEntriesUpTo(t *testing.T, mem *crashfs.FS, last uint64) {
 
 func TestTheReserveCarriesAFullDiskAndReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		mem.SetCapacity(1 << 30)
 		measured()
 		mem.SetCapacity(mem.Used())
@@ -112,7 +112,7 @@ func (f *forgetfulFile) Sync() error {
 func TestADiskThatKeepsFillingLosesNothingAndNeverFails(t *testing.T) {
 	eachSeed(t, 10, func(t *testing.T, rng *rand.Rand) {
 		synctest.Test(t, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, s.Close())
 			s, _ = open(t, forgetful{mem})
 			var fullFor atomic.Value
@@ -142,7 +142,7 @@ func TestADiskThatKeepsFillingLosesNothingAndNeverFails(t *testing.T) {
 }
 
 func TestARecoveryThatFindsNoRoomStopsTheLog(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	mem.SetCapacity(mem.Used())
 	if err := save(t, s, metaAt(7, 99, 5, 99)); !vfs.NoRoom(err) || !errors.Is(s.Trouble(never), ErrFailed) {
 		t.Fatalf("the snapshot ended with %v, and the trouble is %v", err, s.Trouble(never))
@@ -187,7 +187,7 @@ func TestEachVolumeLimitsGrowth(t *testing.T) {
 // The data never grows, and comes far faster than the disk is allowed to take it.
 func TestSnapshotsCutACrowdedLogAheadOfItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		mem.SetCapacity(reserveSize + lowWater + 8<<20)
 		measured()
 		const last = 12 + 8000

@@ -16,7 +16,7 @@ import (
 func TestNoWriteWaitsForAFreeSegmentToBeRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budget = 1 << 30
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		for index := uint64(13); index < 60; index++ {
 			write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, index, 1)})
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
 
-// rejoin starts the store, and has group 7 count with the entries that it was planted with.
+// rejoin starts the store, and has group 7 count with the entries that it was bootstrapped with.
 func rejoin(t *testing.T, mem *crashfs.FS, state disk.State) {
 	s, _ := open(t, mem)
 	must(t, s.MarkCurrent())
@@ -59,7 +59,7 @@ func TestOfEveryMixOfFoldersOnlyAnOldDataFolderIsRefused(t *testing.T) {
 }
 
 func mixFolders(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	var earlier []*crashfs.FS
 	refusals := 0
@@ -112,7 +112,7 @@ func mixFolders(t *testing.T) {
 func TestOfTwoCopiesThatHaveRunOnlyTheLaterGivesUpTheOther(t *testing.T) {
 	for _, runs := range [][2]int{{1, 5}, {5, 1}} {
 		synctest.Test(t, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, s.Close())
 			earlier, later := mem.Kill(), mem.Kill()
 			for i, mem := range []*crashfs.FS{earlier, later} {
@@ -158,7 +158,7 @@ func crashAtNames(mem *crashfs.FS) *[]crash {
 func TestAnOldDataFolderIsRefusedBeforeAnythingChanges(t *testing.T) {
 	for _, log := range []string{"whole", "unreadable", "set aside"} {
 		synctest.Test(t, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, s.Close())
 			old := mem.Kill()
 			runOnce(t, mem, state)
@@ -189,7 +189,7 @@ func TestAnOldDataFolderIsRefusedBeforeAnythingChanges(t *testing.T) {
 
 // The log gets no number that the data folder lacks, or it would be refused once it is out of date.
 func TestAStartGoesOnWithoutRoomForItsNumber(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	mem.SetHook(func(_ crashfs.Op, name string) error {
 		if strings.HasPrefix(name, testDir+"/start-") {

@@ -14,7 +14,7 @@ import (
 
 // failSuccessor returns a disk on which replica 1 is whole, and the snapshot of its successor has a name and no record.
 func failSuccessor(t *testing.T) (*crashfs.FS, disk.State) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	mem.SetHook(func(op crashfs.Op, name string) error {
 		if op == crashfs.Create && strings.HasSuffix(name, "needs-7-99") {
 			return syscall.ENOSPC
@@ -63,14 +63,14 @@ func TestASuccessorsSnapshotIsKeptUnlessTheOlderReplicaIsWhole(t *testing.T) {
 
 // Other nodes give up their replicas once they hear of the successor, which is as soon as its snapshot is done.
 func TestASuccessorWhoseSnapshotIsDoneOutlastsAPowerLoss(t *testing.T) {
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	must(t, save(t, s, metaAt(7, 99, 5, 99)))
 	expect(t, afterPowerLoss(t, mem), disk.State{Replica: 99}, "5/99")
 }
 
 // The older replica's snapshot is slow to remove. The node is killed, and starts once on a copy of its log from before the recovery.
 func TestASuccessorWhoseSnapshotIsDoneOutlastsAStartOnAnOldLog(t *testing.T) {
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	old := mem.Kill()
 	mem.SetHook(func(op crashfs.Op, _ string) error {
 		if op == crashfs.Remove {
@@ -90,7 +90,7 @@ func TestASuccessorWhoseSnapshotIsDoneOutlastsAStartOnAnOldLog(t *testing.T) {
 // The node is killed between the successor's record and the removal of the older snapshot,
 // and starts once on a copy of its log from before the recovery. Nobody has heard of the successor, but both are kept, for a recovery or a salvage to start from.
 func TestAnUnfinishedRecoveryAndAStartOnAnOldLogLeaveAReplica(t *testing.T) {
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	old := mem.Kill()
 	var current *crashfs.FS
 	mem.SetHook(func(op crashfs.Op, name string) error {
@@ -140,7 +140,7 @@ func TestASuccessorsSnapshotIsKeptUnlessTheLogIsCurrentAndFitsTheOlderOne(t *tes
 			return mem
 		},
 	} {
-		mem, _, _ := planted(t)
+		mem, _, _ := bootstrapped(t)
 		mem = age(mem.Kill())
 		for _, path := range []string{older, newer} {
 			data, err := vfs.ReadFile(failed, path, nil)

@@ -20,7 +20,7 @@ import (
 // The small files were once copied to a volume, and later the log was replaced. One start lacks that volume.
 // It may be refused, or find its replica blank, but the next start has everything again.
 func TestAnOldDataFolderLeavesALaterLogCurrent(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	beneath := mem.Kill()
 	runOnce(t, mem, state)
@@ -44,7 +44,7 @@ func TestAnOldDataFolderLeavesALaterLogCurrent(t *testing.T) {
 func TestAStoreCarriesOnOnceThereIsRoomToNameItsLog(t *testing.T) {
 	var trouble error
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		must(t, s.Close())
 		var room atomic.Bool
 		mem.SetHook(func(op crashfs.Op, name string) error {
@@ -93,7 +93,7 @@ func failNames(mem *crashfs.FS, op crashfs.Op, err error) *atomic.Bool {
 // Room comes, and the store crashes at every point from then on. The log was copied before that start.
 func TestARecordThatHasWaitedForRoomStillGivesUpOtherLogs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		must(t, s.Close())
 		old := mem.Kill()
 		failNames(mem, crashfs.Rename, syscall.ENOSPC)
@@ -141,7 +141,7 @@ func TestNothingWaitsForRoomThatCannotBeStopped(t *testing.T) {
 			defer time.AfterFunc(time.Minute, func() { failing.Store(false) }).Stop()
 			s, _ := open(t, mem)
 			other := metaAt(8, 1, 1, 9)
-			_, err := s.Plant(other, stateAt(other))
+			_, err := s.Bootstrap(other, stateAt(other))
 			return err
 		},
 		"a start that brings back what was set aside": func(t *testing.T, mem *crashfs.FS, _ disk.State) error {
@@ -157,7 +157,7 @@ func TestNothingWaitsForRoomThatCannotBeStopped(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			mem, s, state := planted(t)
+			mem, s, state := bootstrapped(t)
 			must(t, s.Close())
 			if err := try(t, mem, state); !vfs.NoRoom(err) {
 				t.Errorf("%s: got %v", name, err)
@@ -169,7 +169,7 @@ func TestNothingWaitsForRoomThatCannotBeStopped(t *testing.T) {
 // A second sync could succeed though the first has lost the names.
 func TestAStartFailsIfASyncOfItsNamesFindsNoRoom(t *testing.T) {
 	for failing := int32(1); ; failing++ {
-		mem, s, _ := planted(t)
+		mem, s, _ := bootstrapped(t)
 		must(t, s.Close())
 		s, _ = open(t, mem)
 		var syncs atomic.Int32
@@ -207,7 +207,7 @@ func tokenFiles(mem *crashfs.FS) (paths []string) {
 
 func TestStartsDoNotUseUpInodes(t *testing.T) {
 	const starts = 100
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	for range starts {
 		runOnce(t, mem, state)
@@ -219,7 +219,7 @@ func TestStartsDoNotUseUpInodes(t *testing.T) {
 
 // A log that has lost its old tokens is still the current one.
 func TestTokensThatNoFolderNamesMayBeRemoved(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	old := mem.Kill()
 	for range 3 {

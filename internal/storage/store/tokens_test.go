@@ -37,7 +37,7 @@ func untilPacking(t *testing.T, mem *crashfs.FS, state disk.State) {
 // The disk was copied at several times, and one copy has run on its own. The first and the second
 // packing crash at every point. What is left is then mixed with each copy, either way round.
 func TestPackingTokensChangesForNoMixWhichLogCounts(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	earlier := map[string]*crashfs.FS{"the first copy": mem.Kill()}
 	fork := mem.Kill()
@@ -102,7 +102,7 @@ func TestTheCurrentLogDoesNotDependOnItsOldTokens(t *testing.T) {
 			})
 		}
 	}
-	packed, s, state := planted(t)
+	packed, s, state := bootstrapped(t)
 	must(t, s.Close())
 	old := packed.Kill()
 	untilPacking(t, packed, state)

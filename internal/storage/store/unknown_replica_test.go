@@ -13,7 +13,7 @@ import (
 
 // A start finds the log lost, while the snapshots are not mounted. So it has no replica to call blank.
 func TestASnapshotThatReturnsAfterItsLogWasLostIsBlank(t *testing.T) {
-	mem, s, _ := planted(t)
+	mem, s, _ := bootstrapped(t)
 	must(t, s.Close())
 	for _, path := range files(mem, "log", "") {
 		must(t, mem.Remove(path))

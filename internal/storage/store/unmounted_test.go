@@ -37,7 +37,7 @@ func TestNoCrashMakesAStartRefuseALogThatItCannotRead(t *testing.T) {
 
 func TestALostSnapshotIsNotNeededOnceItsReplicaIsRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, _ := planted(t)
+		mem, s, _ := bootstrapped(t)
 		must(t, s.Close())
 		must(t, mem.Remove(files(mem, "snapshots", ".snap")[0]))
 		s, _ = open(t, mem)
@@ -51,9 +51,9 @@ func TestALostSnapshotIsNotNeededOnceItsReplicaIsRemoved(t *testing.T) {
 
 // An older release kept no list, so nothing shows that one of two snapshots is missing.
 func TestTheFirstStartAfterAnUpgradeKeepsALogThatItCannotRead(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	other := metaAt(8, 1, 1, 9)
-	_, err := s.Plant(other, stateAt(other))
+	_, err := s.Bootstrap(other, stateAt(other))
 	must(t, err)
 	must(t, s.Close())
 	for o := range s.snapshotSet.needs.owners {
@@ -64,7 +64,7 @@ func TestTheFirstStartAfterAnUpgradeKeepsALogThatItCannotRead(t *testing.T) {
 }
 
 func TestAnOlderFolderStartsWithoutItsLogOnceTheOperatorDoesAsTold(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	must(t, s.Close())
 	for o := range s.snapshotSet.needs.owners {
 		must(t, mem.Remove(s.snapshotSet.needs.path(o)))

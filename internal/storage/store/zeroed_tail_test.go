@@ -33,7 +33,7 @@ func zeroFromEntry13(mem *crashfs.FS, skip, n int) {
 
 // withEntry13 returns a store whose last batch is that entry, and its disk before and after.
 func withEntry13(t *testing.T) (s *Store, before, after *crashfs.FS) {
-	after, s, state := planted(t)
+	after, s, state := bootstrapped(t)
 	before = after.Kill()
 	write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})
 	return s, before, after
@@ -88,7 +88,7 @@ func TestZerosOfAnyLengthAreNoticedAfterACleanStop(t *testing.T) {
 // The power is cut at every point of each write. Zeros then cover all that was written since some earlier one.
 func TestZerosOverWhatWasSyncedBeforeAPowerCutAreNoticed(t *testing.T) {
 	eachSeed(t, 4, func(t *testing.T, rng *rand.Rand) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		c := crashEverywhere(mem, rng.Uint64(), func() promise { return promise{} })
 		earlier := []*crashfs.FS{mem.Kill()}
 		for index := uint64(13); index < 30; index++ { // over several segments
@@ -160,7 +160,7 @@ func TestNoCrashMakesTheNoteOfTheEndFalse(t *testing.T) {
 // An older release neither reads nor changes the note. It goes on with the log, or finds it harmed and begins another.
 func TestANoteThatAnOlderReleaseHasLeftDoesNoHarm(t *testing.T) {
 	const note = testDir + "/log/end"
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	for index := uint64(13); index < 40; index++ {
 		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, index, 1)})
 	}
@@ -186,7 +186,7 @@ func TestANoteThatAnOlderReleaseHasLeftDoesNoHarm(t *testing.T) {
 }
 
 func TestTheLogGoesOnIfItsEndCannotBeNoted(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	mem.SetHook(func(_ crashfs.Op, name string) error {
 		if filepath.Base(name) == "end" {
 			return syscall.EIO
@@ -220,7 +220,7 @@ func TestZerosOverTheLastBatchAreNoticedAfterACrash(t *testing.T) {
 
 // A start leaves a note without a copy, and the first batch another for the same place.
 func TestZerosOverTheFirstBatchAfterAStartAreNoticed(t *testing.T) {
-	mem, s, state := planted(t)
+	mem, s, state := bootstrapped(t)
 	for index := uint64(13); index < 20; index++ {
 		must(t, s.Close())
 		s, _ = open(t, mem)
@@ -237,7 +237,7 @@ func TestZerosOverTheFirstBatchAfterAStartAreNoticed(t *testing.T) {
 // A process dies with only the copy written, and not synced. The next start takes it, and sets the log aside. Then the power fails.
 func TestALogThatIsSetAsideKeepsTheBatchThatItsCopyGaveIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mem, s, state := planted(t)
+		mem, s, state := bootstrapped(t)
 		synctest.Wait()
 		killed := mem.Kill()
 		write(t, s, disk.Record{Group: 7, State: state, PrevTerm: 1, Entries: entries(7, 1, 13, 1)})

@@ -8,11 +8,11 @@ import (
 	"github.com/tallyhoe/verdict/internal/core/kv"
 )
 
-// Plant durably makes a replica out of state, which it gives back in the result.
+// Bootstrap durably makes a replica out of state, which it gives back in the result.
 // It is for founding, restoring or recovering a group. Nothing else may write to that group meanwhile.
-func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) {
-	s.logTokens.planting.Add(1)
-	defer s.logTokens.planting.Add(-1)
+func (s *Store) Bootstrap(meta disk.SnapshotMeta, state *kv.State) (Replica, error) {
+	s.logTokens.bootstrapping.Add(1)
+	defer s.logTokens.bootstrapping.Add(-1)
 	saved := disk.Saved{
 		Group:    meta.Group,
 		State:    disk.State{Replica: meta.Replica, Term: meta.Term, Commit: meta.Index},
@@ -29,7 +29,7 @@ func (s *Store) Plant(meta disk.SnapshotMeta, state *kv.State) (Replica, error) 
 		}
 	}
 	if err != nil {
-		return Replica{}, fmt.Errorf("cannot plant group %d in %s: %w", meta.Group, s.dir, err)
+		return Replica{}, fmt.Errorf("cannot create group %d in %s: %w", meta.Group, s.dir, err)
 	}
 	state.MarkSaved(meta.Index)
 	return Replica{saved, state}, nil
