@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -24,8 +25,8 @@ var overwrites = flag.Int("full-overwrites", 1200, "large values that are writte
 func onVolumes(t *testing.T, groups int, sizes map[string]int) operator {
 	heavy(t)
 	dir := t.TempDir()
-	for folder, size := range sizes {
-		path := filepath.Join(dir, folder)
+	for _, folder := range slices.Sorted(maps.Keys(sizes)) { // the outer ones first
+		path, size := filepath.Join(dir, folder), sizes[folder]
 		must(t, os.MkdirAll(path, 0o700))
 		if err := unix.Mount("volume", path, "tmpfs", 0, fmt.Sprintf("size=%dm,nr_inodes=1000", size)); err != nil {
 			t.Skipf("mounting a small volume needs root: %v", err)
