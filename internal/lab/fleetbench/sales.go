@@ -50,12 +50,10 @@ func describe(l *load.Latencies) string {
 	return fmt.Sprintf("p50 %s, p99 %s, max %s", load.Millis(l.Quantile(0.5)), load.Millis(l.Quantile(0.99)), load.Millis(l.Max()))
 }
 
-func groups(t *trial) error {
-	const even = "--workload even --sections 16384"
-	if err := t.start(local.Config{Nodes: 5, Groups: t.scaled(1024, 1)}); err != nil {
-		return err
-	}
-	if err := cmp.Or(t.waitFor(1)(), t.phase("idle", t.waitFor(1))); err != nil {
+const even = "--workload even --sections 16384"
+
+func (t *trial) idleAndPeak() error {
+	if err := cmp.Or(t.waitFor(2)(), t.phase("idle", t.waitFor(1))); err != nil {
 		return err
 	}
 	if _, err := t.sale(0, even); err != nil {
@@ -70,6 +68,16 @@ func groups(t *trial) error {
 		return err
 	}
 	t.printf("%.0f operations/s, %.0f a core; writes: %s", peak.OpsPerSecond, peak.OpsPerCoreSecond, describe(&peak.Total.Settle))
+	return nil
+}
+
+func groups(t *trial) error {
+	if err := t.start(local.Config{Nodes: 5, Groups: t.scaled(1024, 1)}); err != nil {
+		return err
+	}
+	if err := t.idleAndPeak(); err != nil {
+		return err
+	}
 	light, at, err := t.saleWith(2, even+" --rate 6000", func() error {
 		t.cluster.Node("n5").Kill()
 		return nil
@@ -88,7 +96,7 @@ func grow(t *trial) error {
 	if _, err := t.cluster.AddMany(t.ctx, 10); err != nil {
 		return err
 	}
-	result, at, err := t.saleWith(4, fmt.Sprint("--rate ", t.scaled(700_000, 100)), func() error {
+	result, at, err := t.saleWith(6, fmt.Sprint("--rate ", t.scaled(700_000, 100)), func() error {
 		return t.phase("rebalancing", func() error {
 			_, err := t.cluster.Run(t.ctx, "rebalance")
 			return err
