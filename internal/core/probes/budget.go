@@ -26,8 +26,9 @@ const (
 //     It ends with any message from that peer, or after an election timeout.
 //  2. A stranger, a peer that has not been heard lately and so needs a dial, is probed only within the rate of dials.
 type Budget struct {
-	peers map[cluster.NodeID]peer
-	dials time.Duration // when the whole burst is available again
+	peers  map[cluster.NodeID]peer
+	latest cluster.NodeID // the peer that was heard last
+	dials  time.Duration  // when the whole burst is available again
 }
 
 type peer struct {
@@ -39,7 +40,11 @@ type peer struct {
 // Heard reports a message from node.
 func (b *Budget) Heard(now time.Duration, node cluster.NodeID) {
 	b.set(node, peer{heard: now, wasHeard: true})
+	b.latest = node
 }
+
+// Latest returns the peer that was heard last, or 0.
+func (b *Budget) Latest() cluster.NodeID { return b.latest }
 
 // Take reports whether a probe may go to node now, and counts it if so. An essential one is exempt from the rate of dials.
 func (b *Budget) Take(now, tick, electionTimeout time.Duration, node cluster.NodeID, essential bool) bool {

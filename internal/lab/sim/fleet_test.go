@@ -151,3 +151,31 @@ func TestAReadInAFleetGoesRoundACutToTheLeader(t *testing.T) {
 		s.expectValue(s.outsider, "count", "1")
 	})
 }
+
+// The origin is in another group, and has a link with one node of that. In the order of all nodes, that one comes last.
+func TestANeighbourThatAnswersIsTheFirstRelay(t *testing.T) {
+	tellOn(t, 3, 5, maxNodes, func(s *stage) {
+		origin, peer := s.nodes[8], s.nodes[7]
+		s.commit(origin)
+		for _, n := range []*node{origin, peer} {
+			n.process.world.Health.Watch([]cluster.Group{{Members: cluster.Founders([]cluster.NodeID{peer.id, origin.id})}})
+		}
+		s.pass(timeout)
+		s.sever([]*node{origin}, except(s.nodes, origin, peer))
+		s.expect(s.req(origin, s.incr(0)), outcome.Committed)
+	})
+}
+
+// The same peer is no neighbour, but answers for another group while the search is under way.
+func TestAPeerThatAnotherGroupHearsIsSoonTriedAsARelay(t *testing.T) {
+	tellOn(t, 3, 5, maxNodes, func(s *stage) {
+		origin, peer := s.nodes[8], s.nodes[7]
+		s.commit(origin)
+		s.sever([]*node{origin}, except(s.nodes, origin, peer))
+		write := s.req(origin, s.incr(0))
+		s.pass(3 * timeout / 2)
+		w := origin.process.world
+		w.Probes.Heard(w.Now.Running, peer.id)
+		s.expect(write, outcome.Committed)
+	})
+}
