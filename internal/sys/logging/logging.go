@@ -11,9 +11,11 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Each message may appear burst times at once, which covers an election or a move
-// in every group, and after that once a second.
+// Each message may appear burst times at once, and after that once a second.
 const burst = 256
+
+// allowances multiplies both for some messages. Programs count elections by their lines, and a node may win in hundreds of groups at each fault.
+var allowances = map[string]int{"elected leader": 32}
 
 // New returns a logger that writes to w in the given format, text or json.
 func New(w io.Writer, format string) (*slog.Logger, error) {
@@ -78,7 +80,8 @@ func (qs *quotas) admit(r slog.Record) (dropped int, ok bool) {
 	defer qs.mu.Unlock()
 	q := qs.byMessage[r.Message]
 	if q == nil {
-		q = &quota{Limiter: rate.NewLimiter(1, burst)}
+		times := max(1, allowances[r.Message])
+		q = &quota{Limiter: rate.NewLimiter(rate.Limit(times), times*burst)}
 		qs.byMessage[r.Message] = q
 	}
 	if !q.AllowN(r.Time, 1) {

@@ -28,3 +28,17 @@ func TestAFloodIsCutShortAndCounted(t *testing.T) {
 		}
 	})
 }
+
+func TestSeveralElectionsInEachOfManyGroupsAreAllLogged(t *testing.T) {
+	var out strings.Builder
+	log, err := New(&out, "text")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 4096 {
+		log.Info("elected leader")
+	}
+	if got := strings.Count(out.String(), "elected leader"); got != 4096 {
+		t.Errorf("%d of 4096 are logged", got)
+	}
+}
