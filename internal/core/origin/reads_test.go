@@ -26,14 +26,17 @@ func (b *batches) Send(m message.Message) {
 
 func TestWhereAFollowerSendsReadsThatAreLate(t *testing.T) {
 	for _, c := range []struct {
-		story  string
-		reads  int
-		moving bool
-		want   batches
+		story       string
+		reads       int
+		moving      bool
+		unconfirmed time.Duration
+		want        batches
 	}{
-		{"a few go round a replica that is behind", 1, true, batches{follower, leader, leader, leader}},
-		{"a crowd waits for it", crowd, true, batches{follower}},
-		{"a crowd goes round one that is stuck, and is seldom repeated", crowd, false, batches{follower, leader, leader}},
+		{"a few go round a replica that is behind", 1, true, 0, batches{follower, leader, leader, leader}},
+		{"a crowd waits for it", crowd, true, 0, batches{follower}},
+		{"a crowd goes round one that is stuck, and is seldom repeated", crowd, false, 0, batches{follower, leader, leader}},
+		{"none go to a leader that is slow to confirm them", 1, false, time.Second, batches{follower, follower, follower, follower}},
+		{"until it has done so, and the replica is still stuck", 1, false, 200 * time.Millisecond, batches{follower, follower, follower, leader}},
 	} {
 		var sent batches
 		w := &world.World{Health: health.New(follower), Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: &sent, Rand: rand.New(rand.NewPCG(1, 1))}
@@ -47,11 +50,24 @@ func TestWhereAFollowerSendsReadsThatAreLate(t *testing.T) {
 				index++
 			}
 			tracker.Applied(index)
+			tracker.ReadsAwaitLeader(w.Now.Running < c.unconfirmed)
 			tracker.Flush()
 		}
 		if !slices.Equal(sent, c.want) {
 			t.Errorf("%s: the batch went to nodes %v, not %v", c.story, sent, c.want)
 		}
+	}
+}
+
+func TestAFollowerKeepsItsBacklogOfReadsFromANewLeader(t *testing.T) {
+	var sent batches
+	w := &world.World{Health: health.New(follower), Settings: world.Settings{Self: follower, ElectionTimeout: 200 * time.Millisecond}, Network: &sent, Rand: rand.New(rand.NewPCG(1, 1))}
+	tracker := NewTracker(w, 0)
+	tracker.Submit(&request.Request{Kind: request.Read})
+	tracker.Local(message.Status{Term: 2, Leader: leader}, true)
+	tracker.Flush()
+	if !slices.Equal(sent, batches{follower}) {
+		t.Errorf("before the leader's first heartbeat, the batch went to nodes %v", sent)
 	}
 }
 

@@ -39,6 +39,9 @@ func (q *Queue[T]) Add(value T, atLeast uint64, now time.Duration) {
 // Len returns the number of reads in the queue.
 func (q *Queue[T]) Len() int { return len(q.reads) }
 
+// AwaitsRound reports whether the oldest read has yet to be confirmed.
+func (q *Queue[T]) AwaitsRound() bool { return len(q.reads) > 0 && !q.reads[0].confirmed }
+
 // Retry says that the rounds under way may never be confirmed.
 func (q *Queue[T]) Retry() { q.again = true }
 
