@@ -5,3 +5,6 @@ with its share of 30,000 connections: 512 at its leader, or 96 at each replica i
 One machine cannot say: its packets cost a tenth as much, and it has no links. Forty servers with eight groups are the least on which eight leaders can fail, and on which nodes use hubs.
 
 **A second question, for twenty servers and four groups.** Past the retention, the hottest group holds 20 million outcomes. Do its snapshots stall it, and do its restarts and its move still fit the plan's times over these links?
+
+**A third, for the same twenty.** Does a failover refuse less once followers keep their reads from the leader? Does a client that spreads reads by itself hold the hottest group?
+And with 320 processes on those machines, what does a generator cost, and how long do founding and 64 moves take? Three local cores cannot run so many.
