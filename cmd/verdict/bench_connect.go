@@ -35,7 +35,7 @@ func (b *bench) connect(ctx context.Context, progress io.Writer) (benchTarget, e
 		})
 	}
 
-	runtime.GOMAXPROCS(b.Threads())
+	runtime.GOMAXPROCS(b.Threads(b.clients))
 
 	// A client has o.Connections to each node that leads a group.
 	clients, leaders := cmp.Or(b.clients, b.WorkerCount()), min(len(addrs), groups)

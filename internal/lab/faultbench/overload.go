@@ -63,7 +63,7 @@ func measureOverload(ctx context.Context, cfg *Config, k Kind) (*impact.Row, err
 	return t.row(result, void)
 }
 
-// surgeWorkers returns enough of the generator's workers for a rate. They leave half of
+// surgeWorkers returns enough of the generator's workers for a rate. They leave a third of
 // the clients' cores to the connections and timers, which would otherwise wait behind them.
 func (cfg *Config) surgeWorkers(rate float64) int {
 	const (
@@ -74,7 +74,7 @@ func (cfg *Config) surgeWorkers(rate float64) int {
 	if cfg.Record {
 		needed = max(needed, 1+int(rate/recordingRate))
 	}
-	return min(max(needed, cfg.Clients), (runtime.NumCPU()-len(cfg.nodeCores)+1)/2)
+	return min(max(needed, cfg.Clients), (runtime.NumCPU()-len(cfg.nodeCores)+1)*2/3)
 }
 
 // injectForGood does the kind's harm to the hottest group's leader, and returns when it did.

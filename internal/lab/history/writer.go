@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,9 @@ const (
 	opsBlock   = 'o'
 	factsBlock = 'f'
 	blockSize  = 64 << 10
+
+	// drainers is how many blocks are compressed at once. One keeps up with about 700,000 operations a second.
+	drainers = 4
 )
 
 // The constructor fails only on bad options.
@@ -30,7 +34,7 @@ type Writer struct {
 
 	lanes [8]lane     // several, so that recorders seldom meet at a lock
 	full  chan []byte // blocks on their way to the file
-	done  chan error  // the first failure to write, once full is closed
+	done  chan error  // each drainer's first failure to write, once full is closed
 
 	mu    sync.Mutex
 	facts Facts
@@ -49,8 +53,11 @@ func Create(path string, facts Facts) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, facts: facts, full: make(chan []byte, 256), done: make(chan error, 1)}
-	go w.drain()
+	w := &Writer{file: file, facts: facts, full: make(chan []byte, 256), done: make(chan error, drainers)}
+	_, err = file.WriteString(magic)
+	for range drainers {
+		go w.drain(err)
+	}
 	return w, nil
 }
 
@@ -88,15 +95,18 @@ func (w *Writer) Close() error {
 		}
 	}
 	close(w.full)
-	err := <-w.done
+	var err error
+	for range drainers {
+		err = cmp.Or(err, <-w.done)
+	}
 	if err == nil {
 		err = w.writeFacts()
 	}
 	return errors.Join(err, w.file.Close())
 }
 
-func (w *Writer) drain() {
-	_, err := w.file.WriteString(magic)
+// drain writes blocks until there is an error, and then discards them.
+func (w *Writer) drain(err error) {
 	for block := range w.full {
 		if err == nil {
 			err = w.write(opsBlock, block)

@@ -66,6 +66,7 @@ func New(target Target, cfg Config) (*Sale, error) {
 			inbox:        inbox{clock: s.clock, bell: make(chan struct{}, 1)},
 		})
 	}
+	s.each((*worker).prepareForSurge)
 	return s, nil
 }
 
@@ -83,7 +84,11 @@ func (c *Config) WorkerCount() int {
 // Threads returns the GOMAXPROCS that suits a process whose sale goes through
 // [Gateways]. With more, each of its clients' goroutines wakes a thread of its own
 // every millisecond, which takes a third more processor time.
-func (c *Config) Threads() int { return min(max(2*c.WorkerCount(), 4), runtime.GOMAXPROCS(0)) }
+// But hundreds of clients stand for as many machines, and need a thread for every few.
+func (c *Config) Threads(clients int) int {
+	const clientsPerThread = 16
+	return min(max(2*c.WorkerCount(), 4, clients/clientsPerThread), runtime.GOMAXPROCS(0))
+}
 
 // TendHeap suits the collector to a process that runs this sale, until ctx ends. Nearly all that busy workers allocate is for
 // the calls that a backlog adds, and stays. So a collection frees little, and stops them all when they are behind already.

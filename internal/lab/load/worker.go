@@ -39,14 +39,29 @@ const (
 	overdue // no longer waited for, and already counted as unanswered
 )
 
+// prepareForSurge makes the calls that are open before a client has begun to refuse any.
+// To make them then, with the collections that a growing heap brings, would leave the worker far behind.
+func (w *worker) prepareForSurge() {
+	const untilRefused = 150 * time.Millisecond
+	cfg := &w.sale.cfg
+	open := min(int(cfg.Rate*cfg.Surge.Factor*untilRefused.Seconds()), cfg.InFlight)
+	for range open / len(w.sale.workers) {
+		w.addCall()
+	}
+}
+
+func (w *worker) addCall() {
+	c := newCall(w)
+	w.calls, w.spare = append(w.calls, c), append(w.spare, c)
+}
+
 func (w *worker) send(o order, p phase, due, now moment) {
 	if o.kind == Hold {
 		w.sale.ledger.expect(o.seats)
 	}
 	cmd := w.orderEncoder.command(o)
 	if len(w.spare) == 0 {
-		w.calls = append(w.calls, newCall(w))
-		w.spare = append(w.spare, w.calls[len(w.calls)-1])
+		w.addCall()
 	}
 	s, c := w.sale, w.spare[len(w.spare)-1]
 	w.spare = w.spare[:len(w.spare)-1]
