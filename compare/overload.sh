@@ -1,84 +1,128 @@
 #!/usr/bin/env bash
-# Runs each target for overload and lost machines several times, and prints a line for each:
-# in how many runs it was met, and the figures of a run that missed, or else of the last.
+# Runs each target for overload and lost machines several times. It prints every run's figures, and
+# last a short line for each target: in how many runs it was met, and the worst figures of any run.
 #
 #   compare/overload.sh VERDICT [RUNS [PATTERN]]
 #
-# PATTERN chooses cases by name; with 0 runs they are listed. It is meant for 32 cores. Variables:
+# PATTERN chooses cases by name, and "main" stands for those that a release must meet. With 0 runs they are listed.
+# It is meant for 32 cores. Cases run side by side, each on cores of its own. Variables:
 #   NODE_CORES  that all nodes share under overload (4)
 #   BASELINE    an earlier verdict; the capacity is the higher of the two builds' closed loops
-#   FLAGS       further flags for 'verdict bench faults', such as --record
+#   FLAGS       further flags for 'verdict bench faults' (--record, which checks each history)
 set -uo pipefail
 verdict=$1 runs=${2:-10} pattern=${3:-.}
-read -ra extra <<<"${FLAGS:-}"
-common=(--warmup 2s --usual 2s --count 1 --settle 1s --keys 50000)
-shared=(--node-cores "${NODE_CORES:-4}")
-declare -A capacities
-status=0
+[[ $pattern == main ]] && pattern='^(surge-.*|busy-[a-z]*-[0-9]*c|busy-syncs|busy-zones|backlog-20000)$'
+node_cores=${NODE_CORES:-4}
+common='--warmup 2s --usual 2s --count 1 --settle 1s --keys 50000'
+shared="--node-cores $node_cores"
+mapfile -t cores < <(taskset -cp $$ | sed 's/.* //' | tr , '\n' | awk -F- '{ for (c = $1; c <= $NF; c++) print c }')
+work=$(mktemp -d)
+trap 'rm -r "$work"' EXIT
 
-faults() { "$verdict" bench faults "${common[@]}" "$@" 2>/dev/null | grep -v '^ms,' | tr -s ' '; }
+# Cores for a case, with its clients.
+few=$((node_cores * 5 / 2)) many=$((node_cores * 4)) all=${#cores[@]}
 
-# closed FLAG... prints the rate of a closed loop.
-closed() {
-	for build in "$verdict" ${BASELINE:+"$BASELINE"}; do
-		faults closed=2s --server "$build" --generator "$build" "$@" | grep -o '[0-9,]* ops/s' | tr -dc '0-9\n'
-	done | sort -n | tail -1
-}
-
-# check NAME KIND FLAG... runs one case.
-check() {
-	local name=$1 met=0 shown='' row
-	shift
-	[[ $name =~ $pattern ]] || return 0
-	for ((run = 0; run < runs; run++)); do
-		row=$(faults "$@" "${extra[@]}")
-		if [[ $row == *' met'* ]]; then
-			((++met > run)) && shown=$row
-		else
-			shown=${row:-'- - - - - - - - VOID'} status=1
-		fi
-	done
-	echo "$name: $met/$runs $(cut -d' ' -f4-6,8- <<<"$shown" | sed -E 's/never\/never |- //g; s/ of capacity; slowest verdict [^;]*; after elections//
-		s/\(the generator was (.*) behind\)/(lag \1)/; s/ of [0-9]+ caught commit/ caught/; s/usual again after/again/')"
-}
-
-# relative NAME KIND FLAG... is check for a load that is a multiple of the capacity with those flags.
-relative() {
-	local name=$1 kind
-	read -ra kind <<<"$2"
-	shift 2
-	if [[ $name =~ $pattern && $runs -gt 0 && -z ${capacities[$*]:-} ]]; then
-		capacities[$*]=$(closed "$@")
-	fi
-	check "$name C=${capacities[$*]:-}" "${kind[@]}" --capacity "${capacities[$*]:-0}" "$@"
-}
-
-for clients in 4 200; do
-	small=("${shared[@]}" --clients "$clients")
-	for fault in kill freeze; do
-		for times in 3 10; do
-			relative "surge-${times}C-$fault-${clients}c-384B" "overload-$fault --overload $times" "${small[@]}"
-			relative "surge-${times}C-$fault-${clients}c-16K" "overload-$fault --overload $times" "${small[@]}" --value-size 16384 --keys 5000
+# cases prints a line for each: its name, its cores, its kind, and the setting whose capacity its load is a multiple of.
+cases() {
+	for clients in 4 200; do
+		local small="$shared --clients $clients"
+		local large="$small --value-size 16384 --keys 5000"
+		for fault in kill freeze; do
+			echo "surge-3C-$fault-${clients}c-384B|$many|overload-$fault --overload 3|$small"
+			echo "surge-3C-$fault-${clients}c-16K|$many|overload-$fault --overload 3|$large"
+			echo "surge-10C-$fault-${clients}c-384B|$all|overload-$fault --overload 10|$small"
+			echo "surge-10C-$fault-${clients}c-16K|$many|overload-$fault --overload 10|$large"
+		done
+		for fault in kill freeze cut; do
+			echo "busy-$fault-${clients}c|$((clients > 4 ? many : few))|busy-$fault|$small"
 		done
 	done
-	for fault in kill freeze cut; do
-		relative "busy-$fault-${clients}c" "busy-$fault" "${small[@]}"
+	for kind in busy busy-kill busy-freeze busy-cut; do
+		echo "$kind-syncs|$few|$kind|$shared --clients 4 --sync-delay 50ms"
+		echo "$kind-zones|$many|$kind|$shared --clients 4 --zone-round-trip 20ms"
 	done
-done
-for kind in busy busy-kill busy-freeze busy-cut; do
-	relative "$kind-syncs" "$kind" "${shared[@]}" --clients 4 --sync-delay 50ms
-	relative "$kind-zones" "$kind" "${shared[@]}" --clients 4 --zone-round-trip 20ms
-done
-check backlog-20000 backlog "${shared[@]}"
-check backlog-100000 backlog "${shared[@]}" --backlog-writes 100000
-check backlog-64K backlog "${shared[@]}" --backlog-writes 4000 --backlog-size 65536
-for kind in kill freeze cut cut-zone half-cpu slow-disk lossy narrow; do
-	relative "half-$kind" "$kind" --cores-each 2
-done
-for kind in storm storm-plain flood; do
-	check "$kind" "$kind" "${shared[@]}"
-done
-for kind in commands-kill commands-freeze; do
-	check "$kind" "$kind"
-done
-exit "$status"
+	echo "backlog-20000|$few|backlog $shared|"
+	echo "backlog-100000|$few|backlog $shared --backlog-writes 100000|"
+	echo "backlog-64K|$few|backlog $shared --backlog-writes 4000 --backlog-size 65536|"
+	for kind in kill freeze cut cut-zone half-cpu slow-disk lossy narrow; do
+		echo "half-$kind|$all|$kind|--cores-each 2"
+	done
+	for kind in storm storm-plain flood; do
+		echo "$kind|$many|$kind $shared|"
+	done
+	for kind in commands-kill commands-freeze; do
+		echo "$kind|$all|$kind|"
+	done
+}
+
+# side_by_side JOBS runs each line of that file, "name|cores|build|arguments", and prints "name|its row".
+side_by_side() {
+	local width slot
+	while read -r width; do
+		for ((slot = 0; slot == 0 || (slot + 1) * width <= all; slot++)); do
+			take_jobs "$1" "$width" "$(IFS=,; echo "${cores[*]:slot*width:width}")" &
+		done
+		wait
+	done < <(cut -d'|' -f2 "$1" | sort -nu)
+}
+
+# take_jobs JOBS WIDTH CORES runs the jobs of that width that no other has taken.
+take_jobs() {
+	local n=0 name width build words row
+	while IFS='|' read -r name width build words; do
+		((++n, width == $2)) || continue
+		mkdir "$1.$n" 2>/dev/null || continue
+		# shellcheck disable=SC2086 # they are lists of words
+		row=$(taskset -c "$3" "$verdict" bench faults $common --server "$build" --generator "$build" $words </dev/null 2>"$1.$n/log" | tail -1 | tr -s ' ')
+		[[ ${row:=VOID} == *VOID* ]] && tail -20 "$1.$n/log" >&2
+		echo "$name|$row"
+	done <"$1"
+}
+
+# summarize reads what side_by_side prints. Its status is 1 if a run missed.
+summarize() {
+	sort -s -t'|' -k1,1 | awk -F'|' '
+		function figure(before, after,    text) {
+			if (!match($2, before "[0-9,]+" after)) return ""
+			text = substr($2, RSTART, RLENGTH)
+			gsub(/[^0-9]/, "", text)
+			return text + 0
+		}
+		function worst(unit, sign, n) { if (n != "" && (!(unit in w) || sign * n > sign * w[unit])) w[unit] = n }
+		function shown(unit) { return unit in w ? " " w[unit] unit : "" }
+		function flush() { if (runs) print name, met "/" runs shown("ms") shown("%C") shown("%") shown(" refused") shown(" late") why }
+		BEGIN { print "Runs that met; the last verdict after an election, what was served, caught writes that commit:" }
+		$1 != name { flush(); name = $1; met = runs = 0; why = ""; split("", w) }
+		{
+			runs++
+			if ($2 ~ / met( |$)/) met++; else status = 1
+			if (why != " VOID" && match($2, / MISSED [^ ]*|VOID/)) why = $2 ~ /VOID/ ? " VOID" : substr($2, RSTART + 7, RLENGTH - 7)
+			worst("ms", 1, figure("the last at ", ""))
+			worst("%C", -1, figure("commits ", "%"))
+			worst("%", -1, figure("; ", "% of"))
+			worst(" refused", 1, figure(" ", " unserved"))
+			worst(" late", 1, figure(" ", " were late"))
+		}
+		END { flush(); exit status }'
+}
+
+cases | awk -F'|' -v pattern="$pattern" '$1 ~ pattern' >"$work/cases"
+((runs > 0)) || { cut -d'|' -f1 "$work/cases"; exit; }
+
+while read -r setting; do
+	for build in "$verdict" ${BASELINE:+"$BASELINE"}; do
+		[[ $setting == "$shared"* ]] && width=$many || width=$all
+		echo "$setting|$width|$build|closed=2s $setting"
+	done
+done < <(cut -d'|' -f4 "$work/cases" | sort -u | grep .) >"$work/loops"
+side_by_side "$work/loops" | tee "$work/capacities"
+
+for ((run = 0; run < runs; run++)); do
+	while IFS='|' read -r name width kind setting; do
+		capacity=$(awk -F'|' -v setting="$setting" '$1 == setting' "$work/capacities" | grep -o '[0-9,]* ops/s' | tr -dc '0-9\n' | sort -n | tail -1)
+		echo "$name|$width|$verdict|$kind $setting --capacity ${capacity:-0} ${FLAGS---record}"
+	done <"$work/cases"
+done >"$work/jobs"
+side_by_side "$work/jobs" | tee "$work/rows"
+echo "That took $SECONDS s."
+summarize <"$work/rows"
