@@ -58,7 +58,7 @@ func (ws *writes) backlogIsDue() bool {
 	allSent := since + since*unsent/sent
 	allCancelled := since + ws.credit.round + since*unsent*cancelCost/time.Duration(ws.credit.served)
 	mayCommit := allSent < 2*timeout && since < 3*timeout/2
-	return !mayCommit && allCancelled >= 13*timeout/8
+	return !mayCommit && allCancelled >= 3*timeout/2
 }
 
 func (ws *writes) inBacklog(req *request.Request) bool { return req.Came < ws.view.elected }

@@ -49,6 +49,9 @@ func (b *budget) bytes(limit ceiling) int64 {
 
 func (b *budget) within(limit ceiling) bool { return b.all.Load() <= b.bytes(limit) }
 
+// Backlog returns the bytes that are held for commands and their replies.
+func (s *Server) Backlog() int64 { return s.budget.held.Load() }
+
 // An account is one connection's part of a budget. It is posted once a batch,
 // so that connections rarely touch the shared counter.
 type account struct {

@@ -19,6 +19,9 @@ const (
 	maxHeadroom = 256 << 20
 	minHeap     = 4 << 20 // the runtime's own, which it scales by the percentage
 
+	// garbagePerByte is more than serving a request allocates, for each byte that the request holds.
+	garbagePerByte = 8
+
 	// largeHeap is the size from which a heap is worth giving back.
 	largeHeap = 512 << 20
 )
@@ -26,7 +29,7 @@ const (
 // Tend looks after the heap until ctx ends.
 func Tend(ctx context.Context) {
 	go Limit(ctx, limitFloor)
-	Tune(ctx)
+	Tune(ctx, func() int64 { return 0 })
 }
 
 // CollectRarely is [Tend] for a process with memory to spare. Below size bytes, its heap may grow fivefold between collections.
@@ -42,7 +45,8 @@ func CollectRarely(ctx context.Context, size uint64) {
 func Limit(ctx context.Context, size int64) { limitGarbage(ctx, uint64(min(size, limitFloor))) }
 
 // Tune is the rest of [Tend]. It suits the collector and the size of pages to the load.
-func Tune(ctx context.Context) {
+// Backlog returns the bytes of the requests that wait to be served.
+func Tune(ctx context.Context, backlog func() int64) {
 	go useHugePages(ctx)
 	t := tender{percent: 100, rest: time.Second}
 	every := time.NewTicker(2 * gcPeriod)
@@ -51,7 +55,7 @@ func Tune(ctx context.Context) {
 		select {
 		case <-every.C:
 			u := measure()
-			t.pace(u)
+			t.pace(u, uint64(max(backlog(), 0)))
 			t.shrink(u)
 		case <-ctx.Done():
 			return
@@ -84,9 +88,10 @@ func measure() usage {
 
 // pace leaves room for a period's garbage between collections, unless GOGC is
 // set. By default there would be hundreds a second; yet a fixed allowance would
-// be filled, in time, by every idle process too.
-func (t *tender) pace(u usage) {
-	churn := (u.allocated - t.allocated) / 2
+// be filled, in time, by every idle process too. A backlog that waits for a
+// leader makes its garbage all at once, when its verdicts have no time to spare.
+func (t *tender) pace(u usage, backlog uint64) {
+	churn := max((u.allocated-t.allocated)/2, garbagePerByte*backlog)
 	t.allocated = u.allocated
 	want := max(100, int(100*min(churn, maxHeadroom)/max(u.live, minHeap)))
 
