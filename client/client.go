@@ -39,7 +39,8 @@ type Options struct {
 	// within two election timeouts, so it is for batch jobs, and not for buyers.
 	//
 	// Without it, a request that an overloaded group does not take finishes as [Overloaded]
-	// within two election timeouts, and sooner once the overload is plain. A write that a slow
+	// within two election timeouts, and sooner once the overload is plain. A read may wait for ten
+	// behind a queue that is no longer than a stall or a failover leaves. A write that a slow
 	// change of leader leaves no time to send again finishes as [NotApplied].
 	// Either way, a request waits for a group that serves nothing until the Timeout,
 	// unless it has [Once] and cannot have reached the old leader.

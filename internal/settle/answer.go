@@ -131,7 +131,7 @@ func (g *Group[T]) succeed(now Time, node cluster.NodeID, r *Request[T], o outco
 	if r.Kind == Read && g.cfg.Reads != nil {
 		g.noteRead(now, node, now-r.since)
 	}
-	g.noteProgress(now, now-r.since)
+	g.noteProgress(now, now-max(r.since, r.elected))
 	g.route.server = node
 	g.conclude(now, node, r, o)
 }
@@ -142,7 +142,7 @@ func (g *Group[T]) conclude(now Time, node cluster.NodeID, r *Request[T], o outc
 	if p := g.route.peer(node); p != nil {
 		p.crowded = 0
 	}
-	g.earn(now, now-r.since, r.Cost)
+	g.earn(now, now-max(r.since, r.elected), r.Cost)
 	g.finish(now, r, o)
 	g.release(now)
 }

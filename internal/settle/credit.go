@@ -10,15 +10,11 @@ import (
 // This file decides whether a request may be sent: it needs credit, and a place in its leader's pool.
 
 // Granted reports the grant of the node whose answer follows, with the time of a round trip to it added to the span.
-// Unless the group is overloaded, the client's own lag is added too, for each way: to send less would not shorten that.
-// In a surge the client takes less than it may. A long span then saves no request, and a failover needs two short rounds.
+// Unless an overload lasts, the client's own lag is added too, for each way: to send less would not shorten that.
 func (g *Group[T]) Granted(grant flow.Grant) {
 	g.grant = grant
-	switch {
-	case !g.overloaded():
+	if !g.lastingOverload() {
 		g.grant.Span += min(2*g.lag, g.timeout())
-	case g.member.surge:
-		g.grant.Span = min(grant.Span, surgeSpan+max(grant.Span-flow.Initial().Span, 0))
 	}
 }
 
@@ -39,7 +35,8 @@ func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.grant.Shortened() 
 // left, uses credit until it is answered: the group must still work through it.
 func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
 	refusable := r.Once && r.Unapplied() && !g.route.led() // no work for a node, and its caller wants to hear so
-	return !g.queueFull() && (refusable || g.hasCredit(now) && g.hasPlace(now))
+	caught := r.Kind == Write && r.elected != 0            // it is counted all the same, so what was offered later waits for it
+	return !g.queueFull() && (refusable || g.hasCredit(now) && (caught || g.hasPlace(now)))
 }
 
 func (g *Group[T]) hasCredit(now Time) bool {
@@ -75,11 +72,11 @@ func (g *Group[T]) pooled(now Time) bool {
 
 // post brings the leader's pool up to date.
 func (g *Group[T]) post(now Time, wantsPlace bool) {
-	var used load
+	used, held := load{}, 0
 	if g.pooled(now) && g.pending.len > 0 {
-		used = load{g.outstanding.requests, g.used().cost}
+		used, held = load{g.outstanding.requests, g.used().cost}, g.held.cost
 	}
-	latest := g.member.post(now, used, service{g.grant, g.round, g.busy}, wantsPlace)
+	latest := g.member.post(now, used, held, service{g.grant, g.round, g.busy}, wantsPlace)
 	if latest.at > g.busy && g.outstanding.requests == 0 && g.route.led() { // it waits only for the others
 		g.grant, g.round, g.busy = latest.grant, latest.round, latest.at
 	}
@@ -102,15 +99,17 @@ func (g *Group[T]) earn(now Time, took time.Duration, cost int) {
 }
 
 // moveCredit takes the credit to a new leader, with enough for the backlog to go in a round or two: what the group would have been
-// served in the outage, and some of the rest on trust. In an overload there is no time for that, and the credit has decayed as usual.
+// served in the outage, and some of the rest on trust. While an overload lasts it brings no places, so only its writes go at once.
 func (g *Group[T]) moveCredit(now Time) {
-	if oldest := g.pending.first; oldest != nil && !g.lastingOverload() {
+	if oldest := g.pending.first; oldest != nil {
 		g.credit.Skip(max(oldest.Started, g.progress), now, g.grant)
 	}
-	places := 0
 	if !g.overloaded() {
 		g.credit.Served(now, 0, min(g.held.cost, flow.Trust), g.grant)
-		places = min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span})) / 2
+	}
+	places := 0
+	if !g.lastingOverload() {
+		places = min(g.pending.len, g.credit.Limit(now, flow.Grant{Span: g.grant.Span}))
 	}
 	if g.cfg.Pool != nil {
 		there := g.member.join(now, g.cfg.Pool(g.route.leader), places)

@@ -64,6 +64,7 @@ type gateway struct {
 type tally struct {
 	served, failed int
 	slowest        time.Duration // until a request finished in any way
+	slowestWrite   time.Duration
 
 	caught, caughtServed int           // writes that were open at the failure
 	lastVerdict          time.Duration // after the election
@@ -132,6 +133,9 @@ func (*caller) Locate(cluster.NodeID) {}
 func (c *caller) Finish(r *Request[bool]) {
 	t, now := &c.gateway.tally, c.f.now
 	t.slowest = max(t.slowest, now-r.Started)
+	if r.Kind == Write {
+		t.slowestWrite = max(t.slowestWrite, now-r.Started)
+	}
 	served := r.Outcome.Status == outcome.Committed
 	if served {
 		t.served++
@@ -205,6 +209,7 @@ func (f *fleet) runs(period time.Duration) bool { return period == 0 || f.now%pe
 func (t *tally) add(u tally) {
 	t.served, t.failed, t.caughtServed = t.served+u.served, t.failed+u.failed, t.caughtServed+u.caughtServed
 	t.slowest, t.lastVerdict = max(t.slowest, u.slowest), max(t.lastVerdict, u.lastVerdict)
+	t.slowestWrite = max(t.slowestWrite, u.slowestWrite)
 }
 
 func (f *fleet) serve() {

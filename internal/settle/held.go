@@ -1,23 +1,21 @@
 package settle
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
+	"github.com/tallyhoe/verdict/internal/model/flow"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
 )
 
 // A patient client's request may wait for half of its time, and by default for [Group.longestHold].
 // Time without a leader does not count, so an outage is not taken for an overload.
 //
-// While an overload lasts, a request joins only a queue that is no more work than a part of the credit. So what joins is soon sent.
+// While an overload lasts, a request joins only a queue of under a span of work. So what joins is soon sent.
 // It stays for lastingWait at most, and for two rounds more unless a node has already refused it.
 const (
 	lastingWait = 40 * time.Millisecond
-	queuePart   = 2
-
-	// surgeSpan takes the place of an idle node's span in a surge.
-	surgeSpan = 70 * time.Millisecond
 
 	// A busy node answers no sooner if the election timeout is below this.
 	shortestTimeout = 200 * time.Millisecond
@@ -34,10 +32,10 @@ const (
 
 // held is the requests that wait for credit, or for a leader. They go out in turn.
 type held struct {
-	loose     line // what may have taken effect, and so cannot be refused; it goes first
-	resent    line // what has been sent before
-	unsent    line
-	len, cost int
+	loose         line // what may have taken effect, and so cannot be refused; it goes first
+	resent        line // what has been sent before
+	writes, reads line // that have never been sent
+	len, cost     int
 
 	forQueue bool // the driver's queue has been full since the latest Submit
 }
@@ -71,22 +69,18 @@ func (g *Group[T]) offer(now Time, r *Request[T]) {
 
 func (g *Group[T]) hold(r *Request[T]) {
 	g.recall(r)
-	l := &g.held.unsent
-	if r.state == loose {
+	l := &g.held.writes
+	switch {
+	case r.state == loose:
 		l = &g.held.loose
-	} else if r.Attempts > 0 {
+	case r.Attempts > 0:
 		l = &g.held.resent
+	case r.Kind == Read:
+		l = &g.held.reads
 	}
 	*l = append(*l, Ticket{slot: r.slot, serial: r.born})
 	r.held = true
 	g.held.len, g.held.cost = g.held.len+1, g.held.cost+r.Cost
-}
-
-// promote lets a held write that a failover has caught pass the reads, since only its verdict has a deadline.
-func (g *Group[T]) promote(r *Request[T]) {
-	if r.held && r.Unapplied() && r.Attempts == 0 {
-		g.held.resent = append(g.held.resent, Ticket{slot: r.slot, serial: r.born})
-	}
 }
 
 // stillHeld returns the request of one of held's tickets, or nil.
@@ -100,16 +94,27 @@ func (g *Group[T]) stillHeld(t Ticket) *Request[T] {
 // release sends held requests while there is room.
 func (g *Group[T]) release(now Time) {
 	g.serveLoose(now)
-	g.serve(now, &g.held.resent)
-	g.serve(now, &g.held.unsent)
+	for r := g.next(now); r != nil && g.mayGo(now, r); r = g.next(now) {
+		g.dispatch(now, r)
+	}
 	g.postIfDue(now)
 	g.ask()
 }
 
-func (g *Group[T]) serve(now Time, l *line) {
-	for r := g.oldest(l); r != nil && g.mayGo(now, r); r = g.oldest(l) {
-		g.dispatch(now, r)
+// next returns the held request whose turn it is, of those that can be refused, or nil. Only a write's
+// verdict has a deadline. So one that has waited long, or has met an election, passes the reads of the few timeouts before it.
+func (g *Group[T]) next(now Time) *Request[T] {
+	write, resent := g.oldest(&g.held.writes), g.oldest(&g.held.resent)
+	other := cmp.Or(resent, g.oldest(&g.held.reads))
+	if write == nil || other == nil || other.Kind != Read {
+		return cmp.Or(other, write)
 	}
+	readsCanWait := g.cfg.Impatient && g.member.queue < g.longestQueue()
+	urgent := write.elected != 0 || readsCanWait && now-write.Started > g.timeout()
+	if urgent && write.Started-other.Started < g.longestQueue() || resent == nil && write.born < other.born {
+		return write
+	}
+	return other
 }
 
 func (g *Group[T]) serveLoose(now Time) {
@@ -134,20 +139,23 @@ func (g *Group[T]) awaitsLeader(now Time, p *peer) bool {
 // timeout returns the election timeout, as far as a busy node can keep to it.
 func (g *Group[T]) timeout() time.Duration { return max(g.cfg.ElectionTimeout, shortestTimeout) }
 
-// longestHold is how long an impatient client keeps a request for which it has no credit. While the node
-// answers within the span, a burst waits only for its credit to grow, or for the link, and is given more time.
+// longestQueue is the most work that a stall or an outage is expected to leave waiting. More is an overload.
+func (g *Group[T]) longestQueue() time.Duration { return 3 * g.timeout() }
+
+// longestHold is how long an impatient client keeps a request for which it has no credit. A read is owed
+// no verdict, so it waits out any queue that is no overload, however little credit there is for the moment.
 func (g *Group[T]) longestHold(r *Request[T]) time.Duration {
 	switch {
+	case r.Kind == Read && g.member.queue < g.longestQueue():
+		return 10 * g.timeout()
 	case g.overloaded():
 		return g.timeout() * 3 / 2
 	case r.Once || g.held.forQueue:
 		return g.timeout() * 5 / 4
 	case r.Cost >= largeCost:
 		return 10 * g.timeout()
-	case g.round > g.grant.Span:
-		return max(g.timeout()*3/2, g.grant.Span*12/5) // the same, unless disks or links have lengthened the span
 	}
-	return max(g.timeout(), 4*g.grant.Span)
+	return max(g.timeout()*3/2, 4*g.grant.Span) // a burst waits for its credit to grow
 }
 
 // waitedTooLong reports whether r is to wait no more for an overloaded group. Unsent,
@@ -177,7 +185,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 // is promised within two election timeouts, so a round must fit before then, with some to spare.
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	needed := 3 * g.round / 2
-	if g.overloaded() { // the new leader's rounds grow, and the client may have heard of it late
+	if g.lastingOverload() { // the new leader's rounds grow, and the client may have heard of it late
 		needed = 2*g.round + g.lag
 	}
 	limit := max(g.timeForVerdict()-needed, g.timeout()/2)
@@ -216,25 +224,41 @@ func (g *Group[T]) lastingOverload() bool { return g.cfg.Impatient && g.member.o
 // turnAway reports whether a new request is refused at once.
 func (g *Group[T]) turnAway(now Time, r *Request[T]) bool {
 	g.postIfDue(now)
-	if r.state == loose || !g.queueIsLong(now, r) {
+	if r.state == loose || !g.queueIsLong(now) {
 		return false
 	}
 	g.member.refused++
 	return true
 }
 
-// queueIsLong reports whether r would wait too long. Before an overload has shown itself in refusals, that must be beyond doubt:
-// the group serves, so slowly that its credit hardly grows, and the queue would take twice as long as r may wait.
-func (g *Group[T]) queueIsLong(now Time, r *Request[T]) bool {
+// FullUntil returns the time until which the driver may itself refuse new requests as overloaded, but for those that settle
+// a write, or zero. In a surge that is most of them, and their callers then need not take turns at the Group.
+func (g *Group[T]) FullUntil(now Time) Time {
+	if !g.lastingOverload() {
+		return 0
+	}
+	g.postIfDue(now)
+	if !g.lastingOverload() || !g.queueIsLong(now) {
+		return 0
+	}
+	return now + postInterval
+}
+
+// TurnedAway reports how many more requests the driver has refused in that way.
+func (g *Group[T]) TurnedAway(n int) { g.member.refused += n }
+
+// queueIsLong reports whether a new request would wait too long. Before an overload has shown itself in refusals, that must be beyond doubt:
+// the group serves, so slowly that its credit hardly grows, and the queue is longer than a stall would leave.
+func (g *Group[T]) queueIsLong(now Time) bool {
 	if g.lastingOverload() {
-		return queuePart*g.held.cost >= g.credit.Limit(now, g.grant) || g.member.crowded && g.pooled(now)
+		earned := g.credit.Limit(now, flow.Grant{Span: g.grant.Span})
+		return g.held.cost >= earned+(g.grant.Allowance+1)/2 || g.member.crowded && g.pooled(now)
 	}
 	if !g.cfg.Impatient || g.held.len < longQueue {
 		return false
 	}
 	saturated := 2*g.round >= g.grant.Span && now-g.progress < g.round && now-g.resumed > 2*g.timeout()
-	rounds := g.held.cost / max(g.credit.Limit(now, g.grant), g.used().cost)
-	return saturated && time.Duration(rounds)*g.round > 2*g.longestHold(r)
+	return saturated && g.member.queue > max(g.longestQueue(), 4*g.grant.Span)
 }
 
 // shed refuses the held requests that have waited too long.

@@ -1,7 +1,5 @@
 package settle
 
-import "github.com/tallyhoe/verdict/internal/model/flow"
-
 // This file saves a failover one round. A write whose attempt may have died with its term is
 // sent to the next leader at once, while the question about that attempt is still open.
 // The outcome table lets only one of the two take effect. The write is not applied only if both have failed.
@@ -12,7 +10,7 @@ type earlierAttempt struct{ fence, serial uint64 }
 // overlap sends the fenced writes of the term that has just ended to the new leader. The questions about them must have been raised.
 func (g *Group[T]) overlap(now Time) {
 	// The verdict now waits for the resend, so that round must be known to fit. A node that has halved its span would shed it.
-	quick := g.round != 0 && g.round < g.timeForVerdict() && g.grant.Span >= flow.Initial().Span/2
+	quick := g.round != 0 && g.round < g.timeForVerdict() && !g.grant.Shortened()
 	if !quick || !g.route.direct() {
 		return
 	}

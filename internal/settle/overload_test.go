@@ -253,3 +253,39 @@ func TestAFailoverCommitsTheBacklogOfNewClients(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+// Each group may have one request whatever its credit, so only the pools' places bound so many clients.
+func TestHundredsOfClientsKeepANodesQueueShortInASurge(t *testing.T) {
+	long(t)
+	f := sale(200, 2*ms)
+	f.offer(3*capacity, time.Second)
+	if got, longest := f.offer(3*capacity, 500*ms); longest > 90 || got.served < most(90, 500*ms) {
+		t.Errorf("the queue reached %d ms: %+v", longest, got)
+	}
+}
+
+func TestAnOverloadEndsWithinASecondOfItsSurge(t *testing.T) {
+	long(t)
+	f := sale(4, 2*ms)
+	f.offer(10*capacity, time.Second)
+	f.offer(capacity/2, time.Second)
+	for _, c := range f.gateways[0].callers[:5] {
+		if c.lastingOverload() {
+			t.Errorf("group %d still keeps its queue short", c.group)
+		}
+	}
+}
+
+// The nodes lose half of their speed for a while, as when one of them restarts beside the others.
+func TestReadsWaitOutASlowSpellAndWritesPassThem(t *testing.T) {
+	long(t)
+	f := sale(4, 2*ms)
+	f.nodesRest = 10 * ms
+	all, _ := f.offer(capacity*7/10, 800*ms)
+	f.nodesRest = 0
+	after, _ := f.offer(capacity*7/10, 2*time.Second)
+	all.add(after)
+	if all.failed > 0 || all.slowest < 2*electionTimeout || all.slowestWrite > 2*electionTimeout {
+		t.Errorf("%+v", all)
+	}
+}

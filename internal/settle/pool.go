@@ -14,15 +14,17 @@ const (
 
 	// An overload lasts while one request is refused for each servedPerRefusal that are served, over about overloadMemory.
 	servedPerRefusal = 8
-	servedInASurge   = 3 // it is a surge from this many down
-	overloadMemory   = 500 * time.Millisecond
+	overloadMemory   = 200 * time.Millisecond
+
+	// A node's speed is measured over speedMemory too, which a stall or a shrunken credit hardly changes.
+	speedMemory = time.Second
 )
 
 // A Pool is the account of all of a client's groups that one node leads. With hundreds of clients, a group's
 // own credit is less than one request. That is too little for a chance burst, and one request for each group is too much for the node.
 //
 // So a group may borrow the credit that the others have to spare. And each request needs one of the
-// pool's places: twice its credit, counted in requests. Groups get them in turn.
+// pool's places: its credit, or twice that, counted in requests. Groups get them in turn.
 //
 // Invariants:
 //  1. outstanding is the sum of the members' posted loads, and of their offers.
@@ -31,12 +33,14 @@ type Pool struct {
 	mu          Locker
 	groups      int
 	outstanding load
+	held        int // the cost that waits in the members
 	waiting     []*member
 	latest      service // of the group that was last served; zero if none was
 
 	credit, places  flow.Credit // in cost, and in requests
 	served, refused flow.Credit // requests, over overloadMemory
 	servedCost      flow.Credit
+	speed           flow.Credit // the cost that was served, over speedMemory
 }
 
 // A Locker guards what groups share. A *sync.Mutex is one.
@@ -73,6 +77,7 @@ type member struct {
 
 	// These are under the pool's lock.
 	posted  load // what the pool counts, with the places that are unused
+	held    int  // likewise
 	offered int  // places, since the latest post
 	waits   bool
 
@@ -83,11 +88,11 @@ type member struct {
 
 	// As of the latest post.
 	at       Time
-	places   int  // unused
-	spare    bool // the pool has credit to lend
-	overload bool // it lasts
-	surge    bool // and is a surge
-	crowded  bool // a further request would wait long for a place
+	places   int           // unused
+	queue    time.Duration // see [Pool.queue]
+	spare    bool          // the pool has credit to lend
+	overload bool          // it lasts
+	crowded  bool          // a further request would wait long for a place
 }
 
 // join leaves the member's pool for p, and returns what to expect there. It brings so many places with it.
@@ -95,7 +100,7 @@ func (m *member) join(now Time, p *Pool, places int) service {
 	if old := m.pool; old != nil {
 		old.mu.Lock()
 		old.groups--
-		m.count(load{})
+		m.count(load{}, 0)
 		m.setWaiting(false)
 		old.mu.Unlock()
 	}
@@ -108,7 +113,7 @@ func (m *member) join(now Time, p *Pool, places int) service {
 }
 
 // post brings the pool and the member up to date. A member that wants a place gets some, or waits its turn. Any other gives back what it has not used.
-func (m *member) post(now Time, outstanding load, own service, wants bool) (latest service) {
+func (m *member) post(now Time, outstanding load, held int, own service, wants bool) (latest service) {
 	p := m.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -117,7 +122,7 @@ func (m *member) post(now Time, outstanding load, own service, wants bool) (late
 	if !wants {
 		m.places = 0
 	}
-	m.count(load{outstanding.requests + m.places, outstanding.cost})
+	m.count(load{outstanding.requests + m.places, outstanding.cost}, held)
 	m.setWaiting(wants && m.places == 0)
 
 	grant := own.grant
@@ -125,27 +130,39 @@ func (m *member) post(now Time, outstanding load, own service, wants bool) (late
 		grant = cmp.Or(p.latest.grant, grant)
 	}
 	memory := flow.Grant{Span: overloadMemory}
-	served, refused := p.served.Limit(now, memory), p.refused.Limit(now, memory)
-	m.overload, m.surge = servedPerRefusal*refused > served, servedInASurge*refused > served
+	m.overload = servedPerRefusal*p.refused.Limit(now, memory) > p.served.Limit(now, memory)
 
 	earned := p.places.Limit(now, flow.Grant{Span: grant.Span})
-	p.offer(2*earned+p.unearnedPlaces(now, grant, m.overload), m)
+	p.offer(p.allPlaces(now, earned, grant, m.overload), m)
 	m.places, m.posted.requests, m.offered = m.places+m.offered, m.posted.requests+m.offered, 0
 
 	grant.Allowance *= p.groups
-	m.at, m.crowded = now, 2*len(p.waiting) > earned+1
+	m.at, m.queue, m.crowded = now, p.queue(now), 2*len(p.waiting) > earned+1
 	m.spare = p.groups > 1 && p.outstanding.cost < p.credit.Limit(now, grant)
 	return p.latest
 }
 
-// unearnedPlaces returns the places that the allowance gives. Until there is an overload, any request may be a small read.
-func (p *Pool) unearnedPlaces(now Time, grant flow.Grant, overload bool) int {
+// queue returns how long the node would take to serve all that is held, at the better of its latest speed and its usual one.
+func (p *Pool) queue(now Time) time.Duration {
+	over := func(served *flow.Credit, d time.Duration) time.Duration {
+		cost := served.Limit(now, flow.Grant{Span: d})
+		if cost == 0 {
+			return never
+		}
+		return d * time.Duration(p.held) / time.Duration(cost)
+	}
+	return min(over(&p.servedCost, overloadMemory), over(&p.speed, speedMemory))
+}
+
+// allPlaces adds those of the allowance to the places that have been earned. Until there
+// is an overload, any request may be a small read, and each group has its own credit beside what another has borrowed.
+func (p *Pool) allPlaces(now Time, earned int, grant flow.Grant, overload bool) int {
 	allowance := 2 * (grant.Allowance - 1) * p.groups // the node has rounded each group's up
 	if !overload && !grant.Shortened() {
-		return allowance + 3
+		return 2*earned + allowance + 3
 	}
 	memory := flow.Grant{Allowance: 1, Span: overloadMemory}
-	return allowance*p.served.Limit(now, memory)/p.servedCost.Limit(now, memory) + 1
+	return earned + allowance*p.served.Limit(now, memory)/p.servedCost.Limit(now, memory) + 1
 }
 
 // report tells the pool what has become of the member's requests since the latest post.
@@ -155,18 +172,21 @@ func (m *member) report(now Time, own service) {
 		took := m.took / time.Duration(m.served.requests)
 		p.credit.Served(now, took, m.served.cost, own.grant)
 		p.places.Served(now, took, m.served.requests, own.grant)
+		p.speed.Served(now, 0, m.served.cost, flow.Grant{Span: speedMemory})
 		p.latest = own
 	}
 	p.served.Served(now, 0, m.served.requests, memory)
 	p.servedCost.Served(now, 0, m.served.cost, memory)
-	p.refused.Served(now, 0, m.refused, memory)
+	counted := max(p.served.Limit(now, memory)+servedPerRefusal-p.refused.Limit(now, memory), 0) // so that a great overload ends as soon as a small one
+	p.refused.Served(now, 0, min(m.refused, counted), memory)
 	m.served, m.took, m.refused = load{}, 0, 0
 }
 
-// count makes l all that the pool counts for the member.
-func (m *member) count(l load) {
+// count makes l and held all that the pool counts for the member.
+func (m *member) count(l load, held int) {
+	m.pool.held += held - m.held
 	m.pool.outstanding.add(l.requests-m.posted.requests-m.offered, l.cost-m.posted.cost)
-	m.posted, m.offered = l, 0
+	m.posted, m.held, m.offered = l, held, 0
 }
 
 func (m *member) setWaiting(waits bool) {

@@ -97,7 +97,6 @@ func (g *Group[T]) redirect(now Time, deposed cluster.NodeID) {
 	for r := range g.pending.all() {
 		if r.elected == 0 && r.Started < now {
 			r.elected = now
-			g.promote(r)
 		}
 	}
 	g.reclaim(now, func(p *peer) bool {

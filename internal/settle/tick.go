@@ -47,7 +47,8 @@ func (g *Group[T]) Tick(now Time) {
 	g.endRedirectGrace(now)
 	g.askElsewhere(now)
 	g.shedResent(now)
-	g.shed(now, &g.held.unsent)
+	g.shed(now, &g.held.writes)
+	g.shed(now, &g.held.reads)
 	g.release(now)
 
 	if g.pending.len == 0 {

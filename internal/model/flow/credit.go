@@ -32,8 +32,8 @@ type Grant struct {
 // Initial returns the grant that a sender assumes until its receiver has named one.
 func Initial() Grant { return Grant{Allowance: 256, Span: longestSpan} }
 
-// Shortened reports whether the receiver has shortened the span, as it does when requests queue there.
-func (g Grant) Shortened() bool { return g.Span < longestSpan }
+// Shortened reports whether the receiver has brought the span near its target, as it does when requests queue there.
+func (g Grant) Shortened() bool { return g.Span < 3*target/2 }
 
 // PerGroup divides the allowance among the groups that a node leads on average, for a client with a credit for each.
 func (g Grant) PerGroup(groups, nodes int) Grant {

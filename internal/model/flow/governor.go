@@ -16,14 +16,22 @@ const (
 	// The span is the target while requests queue for that long, and changes by gain for each unit that they
 	// differ. An idle receiver so names longestSpan, and a sender that is only slow itself is not held back.
 	gain         = 3
-	shortestSpan = target / 2
-	longestSpan  = 5 * target / 2
+	shortestSpan = 35 * time.Millisecond
+	longestSpan  = 125 * time.Millisecond
+
+	// The span follows with these time constants. Senders take a few rounds to respond, so without them it would swing between its bounds.
+	shortening  = 50 * time.Millisecond
+	lengthening = 500 * time.Millisecond
 
 	// spread is how many times longer than the quickest write an average request stays in a standing queue, at most.
 	spread = 3
 
 	// totalSpans is how many spans of work a receiver holds at most. A client may borrow a second, and has twice that after a failover.
 	totalSpans = 4
+
+	// Replies gather once requests queue for gatherFrom, and for longestGap at most.
+	gatherFrom = 10 * time.Millisecond
+	longestGap = 15 * time.Millisecond
 
 	// mostHalvings bounds the shrinking of the allowances.
 	mostHalvings = 3
@@ -71,7 +79,7 @@ func least(a, b time.Duration) time.Duration {
 // If even the shortest span leaves the queue too long, the allowances shrink.
 //
 // A span that is shorter than a round starves the receiver, and costs a sender that refuses its excess those requests.
-// While most work is from such senders, requests may therefore queue twice as long, and their stay counts only as far as the
+// While most work is from such senders, a stay therefore counts only as far as the
 // quickest write bears it out. A standing queue delays every write, but a host that takes the processor away delays only some.
 type Governor struct {
 	usual, trust int // the sum of the allowances at the default election timeout, and at the present one
@@ -81,6 +89,7 @@ type Governor struct {
 	senders               float64       // the most that have lately had requests outstanding
 	served                Credit
 
+	shortened time.Duration // what the span lacks of its longest
 	halvings  int           // of the allowances
 	writeTime time.Duration // zero if it is not known
 	learnt    time.Duration // the base without load
@@ -105,14 +114,15 @@ func (g *Governor) SetWriteTime(d time.Duration) { g.writeTime = d }
 // Scale returns what may be taken on trust at the given election timeout, if trust may at the default
 // of 200 ms. That work must fit in what is left of a timeout beside the work that has been earned.
 func Scale(trust int, timeout time.Duration) int {
-	const earned, left = 3 * target, target
+	const earned, left = 150 * time.Millisecond, 50 * time.Millisecond
 	return trust * int(max((timeout-earned)/left, 1))
 }
 
 // Observe takes in what has just been served, and the cost and the number of senders that were outstanding with it.
 func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int) {
 	now = max(now, g.at)
-	kept := float64(target) / float64(target+now-g.at)
+	passed := now - g.at
+	kept := float64(target) / float64(target+passed)
 	g.at = now
 	g.cost = g.cost*kept + float64(s.cost)
 	g.time = g.time*kept + float64(s.time)
@@ -121,7 +131,8 @@ func (g *Governor) Observe(now time.Duration, s Sample, outstanding, senders int
 		g.refusable += float64(s.cost)
 	}
 	g.senders = max(g.senders*kept, float64(senders))
-	g.served.Served(now, 0, s.cost, Grant{Span: totalSpans * g.span()})
+	g.followQueue(passed)
+	g.served.Served(now, 0, s.cost, Grant{Span: g.totalSpan()})
 
 	g.quickest, g.loaded = least(g.quickest, s.quickest), g.loaded || outstanding > 2*g.trust
 	if now-g.began < basePeriod || g.quickest == 0 {
@@ -148,11 +159,10 @@ func (g *Governor) base() time.Duration {
 
 // fitAllowances halves or doubles the allowances, once a period.
 func (g *Governor) fitAllowances() {
-	stay, wanted := g.queue()
-	switch over := stay - 2*g.writeTime - wanted; {
-	case over > shortestSpan && g.writeTime != 0:
+	switch over := g.queued() - 2*g.writeTime - target; {
+	case over > target/2 && g.writeTime != 0:
 		g.halvings = min(g.halvings+1, mostHalvings)
-	case over < -shortestSpan:
+	case over < -target/2:
 		g.halvings = 0
 	case over < 0:
 		g.halvings = max(g.halvings-1, 0)
@@ -165,18 +175,26 @@ func (g *Governor) NoteLoad() { g.loaded = true }
 // Stay returns how long requests have lately stayed at the receiver, on average.
 func (g *Governor) Stay() time.Duration { return time.Duration(g.time / max(g.cost, 1)) }
 
-// queue returns how long requests are taken to stay, and for how long they should queue.
-func (g *Governor) queue() (stay, wanted time.Duration) {
+// queued returns how long requests are taken to stay.
+func (g *Governor) queued() time.Duration {
 	if 2*g.refusable <= g.cost {
-		return g.Stay(), target
+		return g.Stay()
 	}
-	return least(g.Stay(), spread*least(g.quickest, g.before)), 2 * target
+	return least(g.Stay(), spread*least(g.quickest, g.before))
 }
 
-func (g *Governor) span() time.Duration {
-	stay, wanted := g.queue()
-	return g.base() + min(max(wanted+gain*(wanted+g.base()-stay), shortestSpan), longestSpan)
+// followQueue moves the span towards what the queue calls for, as far as it may in the time that has passed.
+func (g *Governor) followQueue(passed time.Duration) {
+	wanted := longestSpan - max(target+gain*(target+g.base()-g.queued()), shortestSpan)
+	slowness := shortening
+	if wanted < g.shortened {
+		slowness = lengthening
+	}
+	step := float64(wanted-g.shortened) * float64(passed) / float64(passed+slowness)
+	g.shortened = max(g.shortened+time.Duration(step), 0)
 }
+
+func (g *Governor) span() time.Duration { return g.base() + longestSpan - g.shortened }
 
 // Grant returns each sender's grant. It is rounded, so that it seldom changes.
 func (g *Governor) Grant() Grant {
@@ -184,8 +202,17 @@ func (g *Governor) Grant() Grant {
 	return Grant{Allowance: max(g.trust>>halvings, 1), Span: g.span().Round(5 * time.Millisecond)}
 }
 
+// ReplyGap returns the least time between two small packets of replies to one sender. A packet costs as much as several
+// requests. So with hundreds of senders and short queues, a busy receiver would otherwise spend most of its time on packets.
+func (g *Governor) ReplyGap() time.Duration {
+	return min(max(g.queued()-g.base()-gatherFrom, 0)/2, longestGap)
+}
+
+// totalSpan returns the time whose work the receiver holds at most.
+func (g *Governor) totalSpan() time.Duration { return totalSpans * max(g.span(), target) }
+
 // Total returns the most that the receiver should hold for all senders together. Senders that keep
 // their credits stay below it, unless they are so many that one request from each is too much.
 func (g *Governor) Total() int {
-	return g.served.Limit(g.at, Grant{Allowance: (g.trust + 3*g.usual) >> g.halvings, Span: totalSpans * g.span()})
+	return g.served.Limit(g.at, Grant{Allowance: (g.trust + 3*g.usual) >> g.halvings, Span: g.totalSpan()})
 }

@@ -48,6 +48,8 @@ type group struct {
 
 	probing atomic.Bool // the read of [Client.Probe] is pending
 
+	fullUntil, turnedAway atomic.Int64 // see [settle.Group.FullUntil]
+
 	mu      sync.Mutex
 	logic   *settle.Group[Job]
 	epoch   uint64           // of the members last taken from the topology
@@ -214,10 +216,34 @@ type Handle struct {
 }
 
 // Submit starts the request that fill describes, in slot's group, or finishes it at once if refuse is a reason to.
+// It may call fill twice.
 func (c *Client) Submit(slot int, now settle.Time, refuse error, fill func(*Request)) Handle {
 	g := c.groupOf(slot)
+	if refuse == nil && int64(now) < g.fullUntil.Load() && g.turnAway(fill) {
+		return Handle{group: g}
+	}
 	g.lock(now, ErrOverloaded)
+	if refuse == nil && g.noteFull() {
+		g.mu.Unlock()
+		if g.turnAway(fill) {
+			return Handle{group: g}
+		}
+		g.lock(now, ErrOverloaded)
+	}
 	return g.submitLocked(g.now, refuse, fill)
+}
+
+// noteFull reports whether the group turns requests away, and if so lets further callers know. The lock is held.
+func (g *group) noteFull() bool {
+	if g.turnedAway.Load() > 0 {
+		g.logic.TurnedAway(int(g.turnedAway.Swap(0)))
+	}
+	until := g.logic.FullUntil(g.now)
+	if until == 0 || g.closed {
+		return false
+	}
+	g.fullUntil.Store(int64(until))
+	return true
 }
 
 // submitLocked ends the event. The request's Timeout counts from began.
@@ -256,6 +282,32 @@ func (g *group) submitLocked(began settle.Time, refuse error, fill func(*Request
 		g.unlockInStart()
 	}
 	return h
+}
+
+// spareRequests are for turnAway, which has to learn a request's kind, ID and caller.
+var spareRequests = sync.Pool{New: func() any { return new(Request) }}
+
+// turnAway refuses a request as overloaded, without the lock. It reports false for one that settles a write, which is never refused.
+func (g *group) turnAway(fill func(*Request)) bool {
+	r := spareRequests.Get().(*Request)
+	body := r.Data.Body
+	fill(r)
+	report := Report{Outcome: outcome.Refusal(outcome.Overloaded), ID: r.ID, Unapplied: r.Unapplied(), Err: ErrOverloaded}
+	if r.Kind == settle.Read {
+		report.Status = outcome.Unknown
+	}
+	caller, settles := r.Data.Caller, r.Settles()
+	if !r.Data.Borrowed {
+		body = r.Data.Body
+	}
+	*r = Request{Data: Job{Body: body}}
+	spareRequests.Put(r)
+	if settles {
+		return false
+	}
+	g.turnedAway.Add(1)
+	g.client.callBackInStart([]finished{{report, caller}})
+	return true
 }
 
 // unlockInStart runs the callbacks from a copy on the stack, so that a refusal allocates nothing.
@@ -298,6 +350,7 @@ func (h Handle) Abandon(cause error) {
 func (g *group) close() {
 	g.lock(g.client.Now(), ErrClosed)
 	g.closed = true
+	g.fullUntil.Store(0)
 	g.logic.AbandonAll(g.now)
 	g.unlock(nil)
 }

@@ -61,3 +61,36 @@ func TestAReadThatFailsGetsNoItems(t *testing.T) {
 type callerFunc func(Report, []Item)
 
 func (f callerFunc) Finished(r Report, items []Item) { f(r, items) }
+
+func TestAFullGroupRefusesWithoutItsLockButNothingThatSettlesAWrite(t *testing.T) {
+	const now = time.Hour
+	c := &Client{opts: Options{MaxPending: 10, Timeout: time.Hour}, groups: make([]*group, 1), maxSettling: 10}
+	c.directory.Store(new(directory))
+	g := newGroup(c, 0, cluster.Founders([]cluster.NodeID{1}))
+	c.groups[0] = g
+	g.fullUntil.Store(int64(now + 1))
+	var got []Report
+	fill := func(kind settle.Kind, fresh bool) func(*Request) {
+		return func(r *Request) {
+			r.Kind, r.Fresh, r.ID[0] = kind, fresh, byte(kind)
+			r.Data.Caller = callerFunc(func(r Report, _ []Item) { got = append(got, r) })
+		}
+	}
+	for _, kind := range []settle.Kind{settle.Write, settle.Read} {
+		got = nil
+		g.lock(now, ErrOverloaded)
+		c.Submit(0, now, nil, fill(kind, true))
+		r := g.logic.NewRequest()
+		fill(kind, true)(r)
+		g.logic.DeclineAsOverloaded(now, r)
+		g.unlock(nil)
+		if len(got) != 2 || got[0] != got[1] {
+			t.Errorf("without the lock, and with it: %+v", got)
+		}
+	}
+	for _, kind := range []settle.Kind{settle.Write, settle.Cancel, settle.Fate} {
+		if g.turnAway(fill(kind, false)) {
+			t.Errorf("a request of kind %d was refused, though its write may have been sent", kind)
+		}
+	}
+}
