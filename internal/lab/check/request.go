@@ -25,7 +25,7 @@ func (r *request) String() string {
 func isAttempt(op *history.Op) bool { return op.Form != history.Fate && op.Form != history.Cancel }
 
 // settle compares a request's answers, adds its event if it has one, and
-// returns a ghost if some attempt was said not to have been applied.
+// returns a notAppliedWrite if some attempt was said not to have been applied.
 func (s *slot) settle(r *request) []notAppliedWrite {
 	var live []*history.Op // attempts that no answer has ruled out
 	var dead *history.Op

@@ -112,7 +112,7 @@ func (s *sim) quiet() bool {
 // every node serves. Then all that was said is judged.
 func (s *sim) conclude() {
 	s.await("every request to be answered", s.quiet)
-	s.await("removed replicas to go", func() bool { return s.whole() && !s.haunted() })
+	s.await("removed replicas to go", func() bool { return s.whole() && !s.hasLeftoverReplicas() })
 	s.publish(1)
 	s.pass(timeout)
 	if s.timeLagged {
@@ -145,8 +145,8 @@ func (s *sim) conclude() {
 	}
 }
 
-// haunted reports whether a node still holds a replica that has been removed.
-func (s *sim) haunted() bool {
+// hasLeftoverReplicas reports whether a node still holds a replica that has been removed.
+func (s *sim) hasLeftoverReplicas() bool {
 	for _, g := range s.groups {
 		for _, n := range s.nodes {
 			if id := n.replica(g.id).Replica; id != 0 && g.members.Dropped(id) {

@@ -193,13 +193,13 @@ func TestARemovedNodeWithAnOldDiskServesNothingStale(t *testing.T) {
 		s.alter(command.AddLearner, s.outsider)
 		s.alter(command.Promote, s.outsider)
 		s.alter(command.Remove, s.a)
-		s.await("the replica to go", func() bool { return !s.haunted() })
+		s.await("the replica to go", func() bool { return !s.hasLeftoverReplicas() })
 		s.commit(s.b)
 
 		term := s.group.term
 		s.a.restartFromCopy()
 		s.expectValue(s.a, "count", "1")
-		s.within(10*timeout, "the ghost goes", func() bool { return !s.haunted() })
+		s.within(10*timeout, "the ghost goes", func() bool { return !s.hasLeftoverReplicas() })
 		s.must(s.group.term == term, "it disturbs nothing")
 	})
 }

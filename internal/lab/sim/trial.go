@@ -40,7 +40,7 @@ func (s *sim) trial() {
 // stillness waits until nothing is left of earlier spells.
 func (s *sim) stillness() {
 	s.pass(max(s.still-s.now, 0))
-	s.await("all to be still", func() bool { return s.moves == 0 && s.whole() && !s.haunted() })
+	s.await("all to be still", func() bool { return s.moves == 0 && s.whole() && !s.hasLeftoverReplicas() })
 	s.publish(1)
 	s.pass(timeout)
 }
