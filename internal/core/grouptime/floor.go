@@ -131,6 +131,10 @@ func (h *FloorHold) NoteUndecided(origin cluster.NodeID, u *message.Undecided) {
 	h.undecided[origin] = undecided{u.Oldest, u.OldestBrief, h.w.Now.Running}
 }
 
+// HoldMayEnd reports whether the table is, or soon could be, so large that rule 5 may cease to hold the floor at any moment.
+// An origin had then better cancel its old writes, which gives them a verdict, than let them expire.
+func HoldMayEnd(state *kv.State) bool { return state.Stats().Outcomes >= smallTableWhenFull/2 }
+
 // oldestUndecided returns the highest floor that rule 5 allows at the given group time.
 func (h *FloorHold) oldestUndecided(now int64, state *kv.State) int64 {
 	oldest := now

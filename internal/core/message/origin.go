@@ -58,6 +58,9 @@ type Status struct {
 
 	Live  bool // the sender is in touch with a leader, or with a majority of the voters
 	Reply bool // this answers a message, so the way to the sender works too
+
+	// CancelBacklog answers an [Undecided]. The group is too busy to be sure of holding the floor for that write.
+	CancelBacklog bool
 }
 
 func (*Status) kind() kind { return kindStatus }
@@ -74,6 +77,9 @@ func (s *Status) fields(c *codec) {
 	number(c, &s.SteadyEcho)
 	flag(c, &s.Live)
 	flag(c, &s.Reply)
+	if !c.decoding || len(c.buf) > 0 { // earlier releases neither send nor read it
+		flag(c, &s.CancelBacklog)
+	}
 }
 
 // A MembersRequest asks a replica for its group's members, as a linearizable read.

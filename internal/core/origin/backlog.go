@@ -11,6 +11,7 @@ import (
 // The writes that an origin held at an election, its backlog, are owed their verdicts within two election timeouts.
 // One without FAILFAST may have other attempts anywhere, so only the log can call it not applied. The origin
 // forwards them for as long as it can. For the rest it forwards cancellations, which are small and need no credit.
+// It does the same when a busy leader says that the backlog's IDs may expire.
 // See journal/104-a-backlog-in-time.md.
 
 const (
@@ -24,10 +25,23 @@ const (
 // watchBacklog begins to cancel at the last moment at which that gives every verdict in time.
 func (ws *writes) watchBacklog() {
 	if !ws.cancelling && ws.backlogIsDue() {
-		ws.cancelling = true
-		ws.room.removeIf(ws.inBacklog, func(req *request.Request) { ws.enqueue(req, req.Came) })
+		ws.cancelBefore(ws.view.elected)
 		ws.stretchLastRound()
 	}
+}
+
+// cancelAgeing begins to cancel the writes that have waited for long under the present leader.
+func (ws *writes) cancelAgeing() {
+	if longAgo := ws.w.Now.Running - ws.w.Retention/8; longAgo > ws.view.elected {
+		ws.w.Mark("write.ageing-cancelled")
+		ws.cancelBefore(longAgo)
+	}
+}
+
+// cancelBefore begins to cancel the writes that came before t.
+func (ws *writes) cancelBefore(t time.Duration) {
+	ws.cancelling, ws.cutoff = true, t
+	ws.room.removeIf(ws.inBacklog, func(req *request.Request) { ws.enqueue(req, req.Came) })
 }
 
 // stretchLastRound doubles the credit if that lets all the rest go. Their cancellations would take the same round.
@@ -61,7 +75,7 @@ func (ws *writes) backlogIsDue() bool {
 	return !mayCommit && allCancelled >= 3*timeout/2
 }
 
-func (ws *writes) inBacklog(req *request.Request) bool { return req.Came < ws.view.elected }
+func (ws *writes) inBacklog(req *request.Request) bool { return req.Came < ws.cutoff }
 
 // cancelIfDue gives up forwarding p if it is of a backlog that is due, and would have to wait any longer.
 // The parts of a cancelled sequence would only be sent again, and the node's own kinds of write are few.

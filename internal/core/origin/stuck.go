@@ -11,6 +11,7 @@ import (
 
 // This file gives verdicts to writes that no data lane carries to a leader who answers probes, as
 // on a path that drops large packets. In the control lane the origin cancels them, and asks about them.
+// It does the same for writes whose IDs would expire in the lane.
 //
 // The cancellation goes through the log, so it loses to any attempt that came first, from any node.
 // Its own answer is not used, since only a question can tell a write from another with the same ID.
@@ -41,7 +42,11 @@ func (ws *writes) cancelStuck() {
 		ws.endSilence()
 	}
 	limit := max(stuckTimeouts*ws.w.ElectionTimeout, leastStuck)
-	if ws.silence.resends < stuckResends || ws.w.Since(ws.silence.since) < limit {
+	switch {
+	case ws.silence.resends >= stuckResends && ws.w.Since(ws.silence.since) >= limit:
+	case ws.cancelling && ws.cutoff > v.elected && v.Leader != ws.w.Self: // see cancelAgeing
+		limit = ws.w.Since(ws.cutoff)
+	default:
 		return
 	}
 	// The cancellations have a stream of their own, in which nothing waits for a forward that is missing.

@@ -400,7 +400,10 @@ func TestNoWriteExpiresInALongBacklogAtTheMemoryLimit(t *testing.T) {
 
 // The group has served many other writes meanwhile, and so must forget outcomes.
 func TestNoWriteExpiresInALongBacklogOfABusyGroupAtTheMemoryLimit(t *testing.T) {
-	tellTimes(mark.OpenBug(t, "N6", "EXPIRED .* for an ID that was young"), 1, 3, func(s *stage) { s.backlogAtTheMemoryLimit(33_000) })
+	tellTimes(t, 1, 3, func(s *stage) {
+		s.backlogAtTheMemoryLimit(33_000)
+		s.reached("write.ageing-cancelled")
+	})
 }
 
 func (s *stage) backlogAtTheMemoryLimit(otherWrites int) {
