@@ -15,10 +15,7 @@ func age(t *trial) error {
 	if err := t.start(local.Config{Nodes: 5, Groups: 64}); err != nil {
 		return err
 	}
-	if err := t.idleAndPeak(); err != nil {
-		return err
-	}
-	batches := t.scaled(1000/agedAtOnce, 1)
+	batches := t.scaled(1000/agedAtOnce, 0) // a small size gives a new cluster, to compare with
 	for range batches {
 		if err := t.comeAndGo(); err != nil {
 			return err

@@ -47,7 +47,7 @@ var Cases = []Case{
 	{"reconnect", "30,000 TLS connections come to five nodes at once, and each writes", reconnect},
 	{"groups", "five nodes with 1,024 groups idle, serve all that they can, and lose a node", groups},
 	{"grow", "five nodes hand replicas to ten more, at 700,000 operations a second", grow},
-	{"age", "five nodes idle and serve, before and after 1,000 others join, lose their disks and are removed", age},
+	{"age", "five nodes idle and serve, after 1,000 others have joined, lost their disks and left", age},
 	{"restart", "a node with 5 million keys is killed and started, after loading and after a sale", restart},
 }
 

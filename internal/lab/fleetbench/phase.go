@@ -42,7 +42,7 @@ func readCounters(u local.Usage) counters {
 
 func (c counters) since(b counters) string {
 	s := c.at.Sub(b.at).Seconds()
-	return fmt.Sprintf("%.1f s, %.2f cores, %.0f packets/s, %.1f MB/s, %.0f dials/s",
+	return fmt.Sprintf("%.1f s, %.2f cores, %.0f packets/s, %.2f MB/s, %.0f dials/s",
 		s, (c.cpu-b.cpu)/s, (c.packets-b.packets)/s, (c.bytes-b.bytes)/s/1e6, (c.dials-b.dials)/s)
 }
 
