@@ -101,6 +101,26 @@ func (r *Replica) heardLately(id cluster.ReplicaID, heard time.Duration) bool {
 	return r.w.Since(heard) < r.w.ElectionTimeout-CalmTicks*r.w.Tick() && !r.w.Health.Silent(r.net.nodeOf(id))
 }
 
+// A Rest lets a host leave out even the calm ticks of an idle follower, without reading the replica. The zero value never holds.
+type Rest struct {
+	leader cluster.NodeID
+	until  time.Duration
+}
+
+// Rest returns the rest of a replica that is [Replica.Calm]. It ends a timeout before the agreement with the leader does.
+func (r *Replica) Rest() Rest {
+	if r.lead != nil {
+		return Rest{}
+	}
+	return Rest{r.net.nodeOf(r.leader.id), r.leader.sleep.until - r.w.ElectionTimeout}
+}
+
+// Holds reports whether a tick would only find that the leader's node still answers.
+func (rest Rest) Holds(w *world.World) bool {
+	well := !w.Unfit && w.Short == 0
+	return w.Now.Running < rest.until && well && w.Health.SinceEcho(rest.leader) < w.ElectionTimeout/2-w.Tick() && !w.Health.Suspects(rest.leader)
+}
+
 // SkipTicks says that the next tick is the last of CalmTicks.
 func (r *Replica) SkipTicks() { r.ticks += CalmTicks - 1 - r.ticks%CalmTicks }
 
