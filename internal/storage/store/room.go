@@ -46,6 +46,7 @@ type folderUse struct {
 	volume        uint64
 	free          int64
 	used, largest int64
+	files         int
 }
 
 // reusable reports whether the store will ever free a file. It keeps retired replicas for the operator.
@@ -62,7 +63,7 @@ func (f *folder) measureFolder(dir string) (u folderUse) {
 		}
 	}
 	info, _ := f.fs.Stat(dir)
-	u.volume, u.free = info.Volume, f.freeIn(dir)
+	u.files, u.volume, u.free = len(names), info.Volume, f.freeIn(dir)
 	return u
 }
 
@@ -74,9 +75,30 @@ func (f *folder) freeIn(dir string) int64 {
 	return free
 }
 
+// A listing is a measurement of the snapshots' folder.
+type listing struct {
+	folderUse
+	at      time.Time
+	written int64 // bytes of snapshots by then
+}
+
+// listingRest is for how long each file in a listing makes that last, while no snapshot is written.
+const listingRest = 10 * time.Millisecond
+
+// measureSnapshots spares an idle node with many groups a look at every file in every second.
+func (s *Store) measureSnapshots() folderUse {
+	l, written := &s.listing, s.snapshotWritten.Load()
+	if written != l.written || time.Since(l.at) >= time.Duration(l.files)*listingRest {
+		*l = listing{s.measureFolder(s.snapshotDir()), time.Now(), written}
+	} else {
+		l.free = s.freeIn(s.snapshotDir())
+	}
+	return l.folderUse
+}
+
 // measureSpace looks at all three folders, since the log and the snapshots may have volumes of their own.
 func (s *Store) measureSpace() {
-	log, snapshots := s.measureFolder(s.logDir()), s.measureFolder(s.snapshotDir())
+	log, snapshots := s.measureFolder(s.logDir()), s.measureSnapshots()
 	snapshots.used += s.eroding.Load()
 	now := &space{fullest: s.dir, free: s.freeIn(s.dir)}
 	if log.free < now.free {

@@ -102,6 +102,8 @@ type Store struct {
 	closed  chan struct{}
 	workers sync.WaitGroup
 	sweep   chan struct{} // some snapshot may have been superseded
+
+	listing listing // the latest, for measureSpace
 }
 
 var _ disk.Disk = (*Store)(nil)
@@ -136,6 +138,7 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 		s.release()
 		return nil, nil, fmt.Errorf("cannot use data directory %s: %w", dir, err)
 	}
+	s.listing = listing{} // the recovery has removed files
 	s.measureSpace()
 	s.keepReserve()
 	s.spawn(s.watch)
