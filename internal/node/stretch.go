@@ -1,0 +1,46 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/reactor"
+)
+
+// entriesPerProcessor is how many entries a second take about a third of a processor, whatever they hold.
+var entriesPerProcessor = 12_000.0
+
+const (
+	stretchWindow = 100 * time.Millisecond // several of the longest intake
+
+	shortestStretch = 6 * time.Millisecond
+	longestStretch  = 24 * time.Millisecond
+)
+
+// A stretcher has a node with many groups read from its clients less often, once rounds of Raft would take most of
+// its processors. Each group makes one entry of an intake's writes, so only a longer intake gives more of them to an entry.
+// The periods double, so the intakes of nodes that choose differently still keep in step.
+type stretcher struct {
+	entries atomic.Int64 // since the window began
+
+	budget float64 // of entries a second
+	began  time.Duration
+	intake time.Duration // zero while the pacer's own will do
+}
+
+// pace returns the pace that the budget calls for, if any.
+func (s *stretcher) pace(now time.Duration) (_ reactor.Pace, stretched bool) {
+	if window := now - s.began; window >= stretchWindow {
+		s.began = now
+		switch rate := float64(s.entries.Swap(0)) / window.Seconds(); {
+		case rate > s.budget:
+			s.intake = min(max(2*s.intake, shortestStretch), longestStretch)
+		case rate > s.budget*0.55: // half the intake could make twice as many
+		case s.intake > shortestStretch:
+			s.intake /= 2
+		default:
+			s.intake = 0
+		}
+	}
+	return reactor.Pace{Round: 500 * time.Microsecond, Intake: s.intake}, s.intake > 0
+}
