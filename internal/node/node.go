@@ -133,6 +133,7 @@ func Start(cfg Config, m *cluster.Map, st *store.Store, saved []store.Replica, t
 	n.timeout.Store(int64(settings.ElectionTimeout))
 
 	n.clock.started = time.Now()
+	n.pacer.stretcher.budget = entryBudget(len(m.Groups))
 	n.inbox = newInbox(len(groups), func(i int) { n.shards[i].task.Wake() })
 	n.responders = newResponders(m.GroupIDs())
 	n.outbox = outbox{peers: tr, lanes: map[destination]*outLane{}}

@@ -42,6 +42,7 @@ type pacer struct {
 	began            time.Duration
 	groups, commands float64 // in a window, of late
 	pace             reactor.Pace
+	stretcher        stretcher
 }
 
 // note may be called by any goroutine.
@@ -70,6 +71,11 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 	p.commands += weight * (float64(p.taken.Swap(0))/windows - p.commands)
 	p.began = now
 
+	pace, stretched := p.stretcher.pace(now)
+	if stretched {
+		changed, p.pace = pace != p.pace, pace
+		return changed
+	}
 	for _, choice := range paces {
 		needed := 1.0
 		if choice.Pace == p.pace {

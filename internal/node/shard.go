@@ -68,11 +68,13 @@ type shardDisk struct {
 	timer *syncTimer
 	last  disk.Ticket
 	wrote groupBits // the groups that have had entries in this turn
+	count int64     // of the records with those
 }
 
 func (d *shardDisk) Append(r disk.Record) disk.Ticket {
 	if len(r.Entries) > 0 {
 		d.wrote.add(r.Group)
+		d.count++
 	}
 	d.last = d.Disk.Append(r)
 	d.timer.note(&r)
@@ -196,7 +198,8 @@ func (s *shard) report() {
 	n, w := s.node, s.world
 	n.neighbours.wish(&w.Wishes)
 	n.pacer.note(s.disk.wrote)
-	s.disk.wrote = 0
+	n.pacer.stretcher.entries.Add(s.disk.count)
+	s.disk.wrote, s.disk.count = 0, 0
 	if w.Replaced && !n.wasReplaced.Swap(true) {
 		n.wakeShards()
 		close(n.replaced)

@@ -1,16 +1,21 @@
 package node
 
 import (
+	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyhoe/verdict/internal/sys/reactor"
 )
 
-// entriesPerProcessor is how many entries a second take about a third of a processor, whatever they hold.
-var entriesPerProcessor = 12_000.0
-
 const (
+	// entriesPerProcessor is how many entries a second take about a third of a processor, however little they hold.
+	entriesPerProcessor = 12_000
+
+	// unstretchedGroups is the number of groups up to which the pacer's own intakes are long enough.
+	unstretchedGroups = 64
+
 	stretchWindow = 100 * time.Millisecond // several of the longest intake
 
 	shortestStretch = 6 * time.Millisecond
@@ -26,6 +31,14 @@ type stretcher struct {
 	budget float64 // of entries a second
 	began  time.Duration
 	intake time.Duration // zero while the pacer's own will do
+}
+
+// entryBudget returns the budget of a node in a cluster of so many groups.
+func entryBudget(groups int) float64 {
+	if groups <= unstretchedGroups {
+		return math.Inf(1)
+	}
+	return entriesPerProcessor * float64(runtime.GOMAXPROCS(0))
 }
 
 // pace returns the pace that the budget calls for, if any.
