@@ -159,7 +159,7 @@ func (c *controller) nextSteps(m *cluster.Map, v placement.View) (steps []placem
 	}
 	if len(steps) > 0 {
 		c.handovers.Add(nil)
-		return steps
+		return placement.Pace(m, v, steps, c.poller.request.hints.round)
 	}
 	now := time.Since(c.began)
 	if transfers := c.balancer.Transfers(m, v, now); len(transfers) > 0 && !c.handovers.Waiting() {

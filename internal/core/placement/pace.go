@@ -6,6 +6,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
 
+// stepsPerNode is how many of a node's groups take a step in one round under load, for each 64 groups.
+const stepsPerNode = 8
+
 // Pace returns those of the steps of moves that are due in the given round of the controller.
 //
 // Each step stalls its group or starts a copy, so under load only a few go to each node in a round.
@@ -16,7 +19,7 @@ func Pace(m *cluster.Map, v View, steps []Step, round int) (due []Step) {
 		return steps
 	}
 	first, taken := round%len(steps), map[cluster.NodeID]int{}
-	most := StepsPerNode * max(1, len(m.Groups)/64)
+	most := stepsPerNode * max(1, len(m.Groups)/64)
 	for _, step := range slices.Concat(steps[first:], steps[:first]) {
 		g := v.Group(step.Group)
 		busy := slices.ContainsFunc(g.Members.List, func(x cluster.Member) bool { return taken[x.Node] >= most })
@@ -30,8 +33,6 @@ func Pace(m *cluster.Map, v View, steps []Step, round int) (due []Step) {
 	}
 	return due
 }
-
-var StepsPerNode = 2
 
 func (v View) loaded() bool {
 	total := 0.0
