@@ -53,8 +53,8 @@ func (x *index) find(h hash) iter.Seq[ref] {
 			return
 		}
 		g := x.segment(h)
-		for i := g.home(h); g.get(i) != 0; i = g.next(i) {
-			if s := g.get(i); s.hash() == h && !yield(s.ref()) {
+		for i := g.seek(g.home(h), h); g.get(i) != 0; i = g.seek(g.next(i), h) {
+			if !yield(g.get(i).ref()) {
 				return
 			}
 		}

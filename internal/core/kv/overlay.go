@@ -164,10 +164,10 @@ var _ View = (*Overlay)(nil)
 func (o *Overlay) Get(key []byte) Key {
 	p, pending := o.young.keys[string(key)]
 	if !pending {
-		p = o.old.keys[string(key)]
+		p, pending = o.old.keys[string(key)]
 	}
-	if p.index <= o.applied {
-		p.Key = o.state.Get(key)
+	if !pending || p.index <= o.applied {
+		return o.state.getAt(key, max(o.stopwatch, o.state.stopwatch))
 	}
 	if p.Deadline != 0 && p.Deadline <= o.stopwatch {
 		return Key{}

@@ -56,6 +56,17 @@ func (g *segment) all() iter.Seq[slot] {
 	}
 }
 
+// seek returns the first slot from i on that is empty or has the hash h.
+func (g *segment) seek(i int, h hash) int {
+	for rest := g.slots[i*slotSize:]; ; rest = g.slots {
+		for ; len(rest) >= slotSize; rest = rest[slotSize:] {
+			if s := slot(le.Uint64(rest)); s == 0 || s.hash() == h {
+				return (len(g.slots) - len(rest)) / slotSize
+			}
+		}
+	}
+}
+
 // locate returns where s is, or else where it belongs.
 func (g *segment) locate(s slot) int {
 	i := g.home(s.hash())

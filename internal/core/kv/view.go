@@ -99,8 +99,11 @@ func (k Key) After(e effect.Effect, version uint64) Key {
 var _ View = (*State)(nil)
 
 // Get implements [View].
-func (s *State) Get(key []byte) Key {
-	rec := s.keys.live(key, s.stopwatch)
+func (s *State) Get(key []byte) Key { return s.getAt(key, s.stopwatch) }
+
+// getAt is Get at a later reading of the stopwatch.
+func (s *State) getAt(key []byte, stopwatch int64) Key {
+	rec := s.keys.live(key, stopwatch)
 	if rec == nil {
 		return Key{}
 	}

@@ -83,15 +83,11 @@ func (f *Forecast) Decide(m *Machine, log Log, index uint64, e, buf Entry) (out 
 		}
 		break
 	}
-	for id, w := range e.Writes() {
-		m.Expect(id, w)
-	}
-	m.KV.Prefetch()
 	f.begin(index, e)
 	f.permit.needed = true
 	defer f.permit.end()
 	out = append(slices.Grow(buf[:0], len(e)+len(e)/8), e.header()...)
-	for id, w := range e.Writes() {
+	for id, w := range m.prefetched(e) {
 		if f.mustRest(w) {
 			break
 		}

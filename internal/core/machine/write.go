@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"fmt"
+	"iter"
 
 	"github.com/tallyhoe/verdict/internal/core/eval"
 	"github.com/tallyhoe/verdict/internal/core/kv"
@@ -137,6 +138,26 @@ func voidReason(w command.Write) outcome.Reason {
 // passesSeal reports whether a sealed state still carries out w. These kinds neither read nor write a key.
 func passesSeal(w command.Write) bool {
 	return w.Kind() == command.Seal || w.Kind() == command.Void || w.Kind() == command.Change
+}
+
+// prefetched yields e's writes, and announces them a stride at a time. A large entry touches more than the cache holds.
+func (m *Machine) prefetched(e Entry) iter.Seq2[outcome.ID, command.Write] {
+	const stride = 48
+	return func(yield func(outcome.ID, command.Write) bool) {
+		for at := len(e.header()); at < len(e); {
+			part := e[at:e.skip(at, stride)]
+			for id, w := range writesIn(part) {
+				m.Expect(id, w)
+			}
+			m.KV.Prefetch()
+			for id, w := range writesIn(part) {
+				if !yield(id, w) {
+					return
+				}
+			}
+			at += len(part)
+		}
+	}
 }
 
 // Expect says that w is about to be written under id. Announcing a whole entry first makes it faster, and changes no answer.

@@ -189,9 +189,13 @@ func (w Write) Replaces() cluster.NodeID {
 func (w Write) Steps() iter.Seq[Step] {
 	return func(yield func(Step) bool) {
 		for rest := []byte(w[2:]); len(rest) > 0; {
-			var s Step
-			s, rest, _ = cutStep(rest)
-			if !yield(s) {
+			op := Op(rest[0])
+			var key, value []byte
+			key, rest = cutValid(rest[1:])
+			value, rest = cutValid(rest)
+			n, size := binary.Varint(rest)
+			rest = rest[size:]
+			if !yield(Step{op, key, value, n}) {
 				return
 			}
 		}
@@ -296,4 +300,13 @@ func cutBytes(b []byte) (field, rest []byte, ok bool) {
 		return nil, nil, false
 	}
 	return b[n:][:size:size], b[n+int(size):], true
+}
+
+// cutValid is cutBytes for a write that has been checked. Most fields have a size of one byte.
+func cutValid(b []byte) (field, rest []byte) {
+	size, at := int(b[0]&0x7f), 1
+	for ; b[at-1] >= 0x80; at++ {
+		size |= int(b[at]&0x7f) << (7 * at)
+	}
+	return b[at : at+size : at+size], b[at+size:]
 }
