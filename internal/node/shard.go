@@ -84,6 +84,7 @@ func (d *shardDisk) Append(r disk.Record) disk.Ticket {
 func newShard(n *Node, index int, settings world.Settings, groups []cluster.GroupID) *shard {
 	s := &shard{node: n, index: index, disk: shardDisk{Disk: n.store, timer: &n.syncTimer}}
 	s.task = n.loops.NewTask(reactor.Work, s.turn)
+	s.task.KeepThreadWhileBusy()
 	s.world = &world.World{
 		Settings: settings, Now: world.Now{Boot: uptime.Boot()},
 		Health: new(health.Monitor), Disk: &s.disk, Memory: n.cfg.Memory, Log: n.cfg.Logger, Fetches: &n.fetches, RestEnds: &n.restEnds, Feeds: &n.feeds,

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"time"
+
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 // A poller is a Target's reading and writing, for a worker to do on its own thread; see [client.Client.Poll].
@@ -44,7 +46,7 @@ func (w *worker) sellPolling(ctx context.Context, p poller, interval time.Durati
 		began := w.sale.clock.now()
 		p.Poll(step)
 		if !more {
-			napInKernel(began + interval - w.sale.clock.now())
+			sleep.InThread(began + interval - w.sale.clock.now())
 		}
 	}
 }

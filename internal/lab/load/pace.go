@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/tallyhoe/verdict/internal/sys/sleep"
 )
 
 const (
@@ -28,14 +28,7 @@ var nap = func(d time.Duration) {
 	if d > 2*tick {
 		time.Sleep(d)
 	} else {
-		napInKernel(d)
-	}
-}
-
-// napInKernel keeps the goroutine on its thread, and so most likely on its processor.
-func napInKernel(d time.Duration) {
-	if d > 0 {
-		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d)))) // waking early is harmless
+		sleep.InThread(d)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -39,13 +40,15 @@ const (
 //  3. At most one loop polls.
 type Pool struct {
 	source  source
-	limit   int // of active loops
 	started time.Time
+
+	dedicated atomic.Int32 // loops that stay with one task; it changes under the mutex
 
 	mu sync.Mutex
 	schedule
 	alarms []*Task
 
+	limit   int     // of active loops
 	active  int     // loops that run tasks, or have been called to
 	slow    int     // those of them whose task is expected to take more than share
 	running []*loop // those of them that are in a task
@@ -191,6 +194,9 @@ func (p *Pool) run(l *loop, t *Task, now time.Duration) {
 	}
 	p.mu.Lock()
 
+	if t.usage != nil {
+		p.stayIfBusy(l, t, now, took)
+	}
 	if l.dismissed {
 		l.dismissed = false
 		p.active++

@@ -39,6 +39,7 @@ type Task struct {
 	again    bool // it was woken while it ran
 	round    uint64
 	cost     time.Duration // of a run, lately
+	usage    *usage        // see KeepThreadWhileBusy
 	wokenAt  time.Duration
 	waited   time.Duration
 	alarm    time.Duration // see WakeAt
