@@ -25,6 +25,11 @@ const (
 	heatLasts = 10 * time.Second
 
 	mostSpread = 15.0 / 16 // the rest shows how the leader is doing
+
+	// A busy leader has no time for reads, even before they queue, since its writes wait for them. So they are spread
+	// if they are hotNodes nodes' part of the client's, in a cluster that counts as having fewestNodes to mostNodes.
+	hotNodes               = 2.5
+	fewestNodes, mostNodes = 5, 50
 )
 
 // A SharedCount is a number that a client's groups share. An *atomic.Int64 is one.
@@ -48,6 +53,8 @@ func (t readTotal) average() time.Duration { return t.queued / time.Duration(max
 
 // A heat decides what share of a group's reads goes to followers.
 type heat struct {
+	nodes int // in the cluster
+
 	share  float64 // as of raised
 	raised Time
 	due    float64 // the part of a read that followers are owed
@@ -64,10 +71,21 @@ type heat struct {
 	tried       Time          // when that was, or zero
 
 	// The current period:
-	limited       bool // requests have waited for credit
+	limited       bool  // requests have waited for credit
+	busy          int64 // reads that the leader served while it said that it was busy
 	began         Time
 	all, atLeader readTotal
 	before        readTotal // the client's, when it began
+}
+
+// SetNodes says how many nodes the cluster has.
+func (g *Group[T]) SetNodes(n int) { g.heat.nodes = n }
+
+// Busy comes before [Group.Served], if that node says that it is busy.
+func (g *Group[T]) Busy(node cluster.NodeID) {
+	if node == g.route.leader {
+		g.heat.busy++
+	}
 }
 
 // noteRead counts a read that was out at node for took.
@@ -77,7 +95,7 @@ func (g *Group[T]) noteRead(now Time, node cluster.NodeID, took time.Duration) {
 		h.leader, h.best, h.slow, h.all = leader, took, false, readTotal{}
 	}
 	if h.all.reads == 0 {
-		h.began, h.limited, h.atLeader, h.before = now, false, readTotal{}, cfg.addReads(readTotal{})
+		h.began, h.limited, h.busy, h.atLeader, h.before = now, false, 0, readTotal{}, cfg.addReads(readTotal{})
 	}
 	h.best, h.limited = min(h.best, took), h.limited || g.held.len > 0
 	h.all.add(took - h.best)
@@ -102,8 +120,11 @@ func (h *heat) judge(now Time, client readTotal) {
 	elsewhere := h.queueElsewhere(now, client)
 	overlapping := rate*(h.best+queue).Seconds() > 2
 	slow := overlapping && queue > h.best+slowBy && queue > elsewhere
+	large := float64(h.all.reads)*float64(min(max(h.nodes, fewestNodes), mostNodes)) > hotNodes*float64(client.reads)
 
 	switch {
+	case overlapping && large && 2*h.busy > h.atLeader.reads:
+		h.share, h.raised, h.rate, h.queue = mostSpread, now, rate, queue
 	case slow && h.slow:
 		h.share = min(h.shareAt(now)+min(float64(age)/float64(heatRises), 0.5), mostSpread)
 		h.raised, h.rate, h.queue = now, rate, queue

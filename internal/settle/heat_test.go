@@ -72,3 +72,25 @@ func TestAGroupWithFewOfTheReadsSpreadsThemIfOnlyItsLeaderHasAQueue(t *testing.T
 		t.Errorf("a while after its queue became usual, %d of 100 are spread", spread)
 	}
 }
+
+func TestABusyLeadersReadsAreSpreadIfTheyAreSeveralNodesShare(t *testing.T) {
+	for _, c := range []struct {
+		nodes  int
+		others int64 // for every 100 of the group's
+		spread bool
+	}{{5, 10, true}, {5, 500, false}, {320, 500, true}, {320, 6400, false}} {
+		s := newStory(t)
+		s.cfg.Reads, s.cfg.ReadsQueued = new(atomic.Int64), new(atomic.Int64)
+		s.SetNodes(c.nodes)
+		spread := 0
+		for range 30 {
+			for range 100 {
+				s.Busy(1)
+			}
+			spread = s.readInRounds(time.Millisecond, 100, time.Millisecond, c.others, 0)
+		}
+		if (spread > 0) != c.spread {
+			t.Errorf("%+v: %d reads went to followers", c, spread)
+		}
+	}
+}

@@ -68,6 +68,7 @@ type receiver struct {
 	ready  []finished // lent to each event
 
 	grant     flow.Grant    // the node's latest
+	busy      bool          // the node says so
 	roundTrip time.Duration // the least that an exchange has taken, which no queue lengthens
 }
 
@@ -179,6 +180,9 @@ func (rc *receiver) read(x *exchange, r resp.Reply) error {
 	}
 	g := x.group
 	rc.begin(g, nil)
+	if rc.busy {
+		g.logic.Busy(rc.node.id)
+	}
 	g.logic.Served(g.now, x.ticket)
 	rc.ready = g.unlock(rc.items)
 	return nil
@@ -235,6 +239,8 @@ func (rc *receiver) push(r resp.Reply) {
 	case "credit":
 		allowance, span := int(r.Next().N), time.Duration(r.Next().N)*time.Millisecond
 		rc.grant = flow.Grant{Allowance: max(allowance, 1), Span: max(span, time.Millisecond)}
+	case "busy":
+		rc.busy = r.Next().N != 0
 	case "map":
 		c.hearOfMap(&mapNews{uint64(r.Next().N), rc.node})
 	}

@@ -111,6 +111,19 @@ func (p *pipeline) pushGrant() {
 	}
 }
 
+// pushBusy tells a client that keeps its own credit when one of the node's shards becomes busy, or ceases to be.
+func (p *pipeline) pushBusy() {
+	if !p.intake.clientKeeps || !p.tagged || p.env.cfg.Busy == nil || p.env.cfg.Busy() == p.toldBusy {
+		return
+	}
+	p.toldBusy = !p.toldBusy
+	var flag int64
+	if p.toldBusy {
+		flag = 1
+	}
+	p.account.add(p.out.extend(appendPush(p.out.buffer(&p.account), "busy", flag)))
+}
+
 // noteInputDone notes that what one read brought has been submitted. filled is whether that read could have brought more.
 func (c *conn) noteInputDone(filled bool) {
 	if tcp, ok := c.rawSock.(*socket.Conn); ok {

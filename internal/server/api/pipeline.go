@@ -30,6 +30,7 @@ type pipeline struct {
 	tagged         bool
 	lastTag        int64
 	told           *cluster.Map // as of the last push
+	toldBusy       bool         // likewise
 
 	calls      int // each read in a bundle counts
 	mostCalls  int // since its tables were new
@@ -92,6 +93,7 @@ func (p *pipeline) step(now time.Duration) {
 	p.now, p.collected = now, p.finished.swap(p.collected)
 	if len(p.collected) > 0 {
 		p.pushGrant()
+		p.pushBusy()
 	}
 	for i, k := range p.collected {
 		last := len(p.collected) - 1

@@ -63,6 +63,9 @@ type Config struct {
 	// Figures describes the node, for INFO and CLUSTER. It is nil at a proxy.
 	Figures func() Figures
 
+	// Busy reports whether a shard of the node has much to do. It is nil at a proxy.
+	Busy func() bool
+
 	// Admin answers the command VERDICT, with JSON.
 	Admin func(ctx context.Context, verb string, arg []byte) ([]byte, error)
 	// IsAction says which of those verbs are logged. If it is nil, none is.
