@@ -217,13 +217,16 @@ func TestProxyStartsBeforeItsClusterAndStopsGracefully(t *testing.T) {
 	p.Wait()
 	p.start(c.Addrs())
 	p.awaitPage("/healthz", "ok\n")
-	must(t, node.Start())
-	p.awaitPage("/readyz", "ok\n")
-
 	sock, err := net.Dial("unix", path)
 	must(t, err)
 	defer sock.Close()
 	client := &conn{sock, t, bufio.NewReader(sock), bufio.NewWriter(sock)}
+	if reply := fmt.Sprint(client.do("INCR", "n")); !strings.Contains(reply, "NOTREADY this proxy has not reached the cluster") {
+		t.Errorf("before the cluster is up, the proxy says %q", reply)
+	}
+	must(t, node.Start())
+	p.awaitPage("/readyz", "ok\n")
+
 	go func() {
 		for ; client.flush() == nil; client.send("INCR", "n") {
 		}

@@ -71,7 +71,10 @@ func addFoundingFlags(cmd *cobra.Command, req *server.InitRequest) {
 func printFounded(w io.Writer, m *cluster.Map) {
 	fmt.Fprintf(w, "founded cluster %s (nodes: %d, groups: %d, replicas of each: %d)\n", m.Cluster, len(m.Nodes), len(m.Groups), m.Replicas)
 	fmt.Fprintln(w, "settings:", settingsLine(m.Settings))
-	fmt.Fprintf(w, "From now on, give '--cluster %s' to every node that has --join. An empty node joins only a cluster that it names.\n", cmp.Or(m.Name, m.Cluster))
+	if m.Name != "" {
+		fmt.Fprintf(w, "It also has the name %s, which you gave it.\n", m.Name)
+	}
+	fmt.Fprintf(w, "Every node that has --join needs '--cluster %s', because an empty node joins only a cluster that it names.\n", cmp.Or(m.Name, m.Cluster))
 	printMajorities(w, placement.ZoneMajorities(m, placement.See(m, nil)))
 }
 

@@ -9,7 +9,18 @@ import (
 
 // This file has what differs with [Config.Proxy].
 
-const errStandalone failure = "ERR This instance has cluster support disabled"
+const (
+	errStandalone failure = "ERR This instance has cluster support disabled"
+	errUnreached  failure = "NOTREADY this proxy has not reached the cluster yet, and did not execute the command; the proxy's log says why"
+)
+
+// notReady returns the error for a command that came before the Backend.
+func (s *Server) notReady() failure {
+	if s.cfg.Proxy {
+		return errUnreached
+	}
+	return errNotReady
+}
 
 // atNodeOnly returns a handler that a proxy refuses, in the words by which clients know a standalone Redis.
 func atNodeOnly(run func(*conn, [][]byte) error) func(*conn, [][]byte) error {
