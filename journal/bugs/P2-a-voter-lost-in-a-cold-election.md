@@ -1,6 +1,6 @@
 # P2. A voter that was lost in a cold election silenced its group for the grace period
 
-**Its two needless waits are mended:** see journal 177. The rest of this entry is from before that.
+**Its two needless waits are mended:** see [journal 177](../177-two-waits-and-a-search.md). The rest of this entry is from before that.
 
 **Its main case is a stated limit**, and no longer a known issue. Its marked test is now TestVerdictsWaitOnlyForTheGracePeriodIfOneVoterIsLostInAColdElectionAndOthersRestart, which passes: see [journal 101b](../101b-five-limits.md).
 
