@@ -46,3 +46,8 @@ Both now wait to hear the others. Likewise, an origin now hears at once that its
 | `surge-two-cores` | 39,272 late, up to 1.1 s, all in the Go client. In each, the clients' own process stood still for all but under 400 ms of the wait. **Not mended:** it is [P1](bugs/P1-late-verdicts-in-a-surge.md). |
 
 **What is left.** After such a cut the node with the newest logs wins most groups. If it is starved, that work makes it silent for 100 to 300 ms, and it is replaced.
+
+## The audit again
+
+`audit/short.sh` ran once at db90a976, with 7ce2934a and the seed that had been late. Of 3,216,641 calls in 22 plans none was wrong, and only `surge-two-cores` was late: 22,261 verdicts, up to 757 ms.
+The slowest took 124 ms in `sleepers`, 76 in `upgrade`, 295 in `moves`, 89 in `replicas` and 326 in `overload`. That tree has other changes too, and the author of these fixes ran it.
