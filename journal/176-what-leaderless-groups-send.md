@@ -43,7 +43,7 @@ Both now wait to hear the others. Likewise, an origin now hears at once that its
 | `moves` | A second election after its power cut, as above. It was late in one of five runs before the changes, so runs cannot show a gain. |
 | `replicas`, `overload` | Not late again, in four runs of the first before the changes and one of the second in between. **Not traced.** `replicas` has the same power cut as `moves`. |
 | `upgrade` | By itself it keeps 3.5 of four cores busy, and its slowest verdict took 58 ms. Beside another plan it took 428 and 575 ms, mostly after a graceful stop: some handovers to a starved node failed, and pipelines waited for those groups. **Not mended.** |
-| `surge-two-cores` | 39,272 late, up to 1.1 s, all in the Go client. In each, the clients' own process stood still for all but under 400 ms of the wait. **Not mended:** it is [P1](bugs/P1-late-verdicts-in-a-surge.md). |
+| `surge-two-cores` | 39,272 late, up to 1.1 s, all in the Go client. In each, the clients' own process stood still for all but under 400 ms of the wait. Its two cores are offered over two million calls a second, and a profile has them starting calls and taking replies. Its collections then last 250 to 500 ms. **Not mended:** it is [P1](bugs/P1-late-verdicts-in-a-surge.md). |
 
 **What is left.** After such a cut the node with the newest logs wins most groups. If it is starved, that work makes it silent for 100 to 300 ms, and it is replaced.
 
