@@ -14,9 +14,9 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/local"
 )
 
-// guideSets reports whether the gateway guide's table gives a library that setting.
+// guideSets reports whether the manual's table gives a library that setting.
 func guideSets(t *testing.T, library, setting string) bool {
-	guide, err := os.ReadFile("../docs/gateways.md")
+	guide, err := os.ReadFile("../docs/stock-clients.md")
 	must(t, err)
 	_, row, _ := strings.Cut(string(guide), "\n| "+library+" |")
 	row, _, _ = strings.Cut(row, "\n")

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/lab/mark"
 )
 
-// The retry loop of docs/gateways.md hangs up after a second, and tries the next node. While
+// The retry loop of docs/stock-clients.md hangs up after a second, and tries the next node. While
 // a group waits, those connections must not use up a node's files, or the wait can never end.
 func TestClientsThatHangUpDuringAnOutageDoNotMakeItPermanent(t *testing.T) {
 	heavy(t)

@@ -62,7 +62,7 @@ func goRedisTransactions(t *testing.T, addr string, clustered bool) {
 func TestTheGuidesSettingsLoseNoWatchUnnoticed(t *testing.T) {
 	t.Parallel()
 	needNodeModules(t, "e2e/testdata/node")
-	guide, err := os.ReadFile("../docs/gateways.md")
+	guide, err := os.ReadFile("../docs/stock-clients.md")
 	must(t, err)
 	_, port, _ := net.SplitHostPort(startCluster(t, local.Config{Nodes: 1, Groups: 1, Replicas: 1}).Addrs()[0])
 	for _, library := range []string{"ioredis", "node-redis"} {

@@ -108,7 +108,7 @@ func (r *Recorder) Probe(node string, limit time.Duration) error {
 	return nil
 }
 
-// HangUpAndRetry is the loop of docs/gateways.md with a short timeout. Until ctx ends, so many callers each send
+// HangUpAndRetry is the loop of docs/stock-clients.md with a short timeout. Until ctx ends, so many callers each send
 // a write, hang up if it is not answered in time, and send it again under its ID to the next node.
 func (r *Recorder) HangUpAndRetry(ctx context.Context, callers int, timeout time.Duration) {
 	var all sync.WaitGroup
