@@ -167,7 +167,7 @@ with or without a disk, as after any power cut.
 
 ## An acknowledgement of another entry
 
-[The review of the proof](../proof/REVIEW.md) found a fifth hole, as a step that the code could take and the model could not.
+[The review of the proof](54b-five-reviews-of-the-proof.md) found a fifth hole, as a step that the code could take and the model could not.
 Raft answers an append from below its commit index by acknowledging that index, and compares no entry. In Raft alone that is true,
 because only a leader tells a replica of a commit, and so raises its term. Here the map, a standing or a snapshot can do so too.
 A replica could thus tell a deposed leader that it held entries which that leader had yet to write, and so back every barrier to come.

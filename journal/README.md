@@ -47,6 +47,7 @@ Models wrote and checked all of it. An entry describes the code of its time, and
 - [52. Commands that Verdict lacks](52-commands-that-verdict-lacks.md)
 - [53. Settings belong to the cluster](53-settings-belong-to-the-cluster.md)
 - [54. Proving the rules, and holding the code to the proof](54-the-proof.md)
+- [54b. Five reviews: do the models match the code?](54b-five-reviews-of-the-proof.md)
 - [55. A simulator that finds holes in rejoining](55-a-simulator-that-finds-holes-in-rejoining.md)
 - [56. A bare majority, a replaced node, and a lost tombstone](56-vouching-incarnations-and-tombstones.md)
 - [57. What an operator sees and does after a power cut](57-the-operator-after-a-power-cut.md)

@@ -3,7 +3,7 @@
 **How it showed.** The election timeout was 6 s. One hold ran out, then all disks stalled with a write under way, and a second hold fell due.
 A `GET` that was sent 4.5 s after its deadline still showed it, where 2 s are allowed. No hold ended early.
 
-**Who found it.** A testing model, on real processes. [A review](../../proof/REVIEW.md) had suspected it.
+**Who found it.** A testing model, on real processes. [A review](../54b-five-reviews-of-the-proof.md) had suspected it.
 
 **Cause.** If a key is a second overdue, the leader proposes an entry that moves time, and reads wait for it. But it proposed at most one such entry in an election timeout, even if the last had long been applied.
 
