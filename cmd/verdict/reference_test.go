@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,9 +18,12 @@ const referenceHead = `# The command line
 This is what ` + "`verdict COMMAND --help`" + ` prints, and is generated from it. The commands that clients send
 are in [the protocol](protocol.md). A command that fails says why and exits with status 1.
 
-| Command | |
-|---|---|
+Every command that connects to a cluster has these *connection flags*:
+
 `
+
+// connectionFlags matches the lines of help for the flags that say how to reach a cluster. The reference gives them once.
+var connectionFlags = regexp.MustCompile(`(?m)^ +--(addr|tls-ca|user|secret-file) .*\(or \$VERDICT_.*\n`)
 
 func TestReferenceIsCurrent(t *testing.T) {
 	const path = "../../docs/commands.md"
@@ -40,7 +44,14 @@ func TestReferenceIsCurrent(t *testing.T) {
 		}
 	}
 	document(root)
-	want := referenceHead + index.String() + pages.String()
+	flags := strings.Join(connectionFlags.FindAllString(pages.String(), 4), "")
+	shortPages := connectionFlags.ReplaceAllStringFunc(pages.String(), func(line string) string {
+		if strings.Contains(line, "--addr") {
+			return "      (the connection flags)\n"
+		}
+		return ""
+	})
+	want := referenceHead + flags + "\n| Command | |\n|---|---|\n" + index.String() + shortPages
 
 	if *update {
 		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
