@@ -155,14 +155,17 @@ func (p *Pool) queue(now Time) time.Duration {
 }
 
 // allPlaces adds those of the allowance to the places that have been earned. Until there
-// is an overload, any request may be a small read, and each group has its own credit beside what another has borrowed.
+// is an overload there are about twice as many, so that each group has its own credit beside what another has borrowed.
 func (p *Pool) allPlaces(now Time, earned int, grant flow.Grant, overload bool) int {
-	allowance := 2 * (grant.Allowance - 1) * p.groups // the node has rounded each group's up
-	if !overload && !grant.Shortened() {
-		return 2*earned + allowance + 3
-	}
 	memory := flow.Grant{Allowance: 1, Span: overloadMemory}
-	return earned + allowance*p.served.Limit(now, memory)/p.servedCost.Limit(now, memory) + 1
+	recent := load{p.served.Limit(now, memory), p.servedCost.Limit(now, memory)}
+	recent.add(p.outstanding.requests, max(p.outstanding.cost, p.outstanding.requests))
+	allowance := 2 * (grant.Allowance - 1) * p.groups // the node has rounded each group's up
+	places := earned + allowance*recent.requests/recent.cost + 1
+	if !overload && !grant.Shortened() {
+		places += earned + 2
+	}
+	return places
 }
 
 // report tells the pool what has become of the member's requests since the latest post.
