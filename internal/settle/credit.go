@@ -72,9 +72,9 @@ func (g *Group[T]) pooled(now Time) bool {
 
 // post brings the leader's pool up to date.
 func (g *Group[T]) post(now Time, wantsPlace bool) {
-	used, held := load{}, 0
+	var used, held load
 	if g.pooled(now) && g.pending.len > 0 {
-		used, held = load{g.outstanding.requests, g.used().cost}, g.held.cost
+		used, held = load{g.outstanding.requests, g.used().cost}, load{g.held.len, g.held.cost}
 	}
 	latest := g.member.post(now, used, held, service{g.grant, g.round, g.busy}, wantsPlace)
 	if latest.at > g.busy && g.outstanding.requests == 0 && g.route.led() { // it waits only for the others

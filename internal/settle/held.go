@@ -254,7 +254,7 @@ func (g *Group[T]) queueIsLong(now Time) bool {
 		earned := g.credit.Limit(now, flow.Grant{Span: g.grant.Span})
 		return g.held.cost >= earned+(g.grant.Allowance+1)/2 || g.member.crowded && g.pooled(now)
 	}
-	if !g.cfg.Impatient || g.held.len < longQueue {
+	if !g.cfg.Impatient || g.held.len == 0 || g.member.queued < longQueue {
 		return false
 	}
 	saturated := 2*g.round >= g.grant.Span && now-g.progress < g.round && now-g.resumed > 2*g.timeout()

@@ -33,7 +33,7 @@ type Pool struct {
 	mu          Locker
 	groups      int
 	outstanding load
-	held        int // the cost that waits in the members
+	held        load // what waits in the members
 	waiting     []*member
 	latest      service // of the group that was last served; zero if none was
 
@@ -77,7 +77,7 @@ type member struct {
 
 	// These are under the pool's lock.
 	posted  load // what the pool counts, with the places that are unused
-	held    int  // likewise
+	held    load // likewise
 	offered int  // places, since the latest post
 	waits   bool
 
@@ -89,6 +89,7 @@ type member struct {
 	// As of the latest post.
 	at       Time
 	places   int           // unused
+	queued   int           // requests that all members hold
 	queue    time.Duration // see [Pool.queue]
 	spare    bool          // the pool has credit to lend
 	overload bool          // it lasts
@@ -100,7 +101,7 @@ func (m *member) join(now Time, p *Pool, places int) service {
 	if old := m.pool; old != nil {
 		old.mu.Lock()
 		old.groups--
-		m.count(load{}, 0)
+		m.count(load{}, load{})
 		m.setWaiting(false)
 		old.mu.Unlock()
 	}
@@ -113,7 +114,7 @@ func (m *member) join(now Time, p *Pool, places int) service {
 }
 
 // post brings the pool and the member up to date. A member that wants a place gets some, or waits its turn. Any other gives back what it has not used.
-func (m *member) post(now Time, outstanding load, held int, own service, wants bool) (latest service) {
+func (m *member) post(now Time, outstanding, held load, own service, wants bool) (latest service) {
 	p := m.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -137,7 +138,8 @@ func (m *member) post(now Time, outstanding load, held int, own service, wants b
 	m.places, m.posted.requests, m.offered = m.places+m.offered, m.posted.requests+m.offered, 0
 
 	grant.Allowance *= p.groups
-	m.at, m.queue, m.crowded = now, p.queue(now), 2*len(p.waiting) > earned+1
+	m.queued, m.queue = p.held.requests, p.queue(now)
+	m.at, m.crowded = now, 2*len(p.waiting) > earned+1
 	m.spare = p.groups > 1 && p.outstanding.cost < p.credit.Limit(now, grant)
 	return p.latest
 }
@@ -149,7 +151,7 @@ func (p *Pool) queue(now Time) time.Duration {
 		if cost == 0 {
 			return never
 		}
-		return d * time.Duration(p.held) / time.Duration(cost)
+		return d * time.Duration(p.held.cost) / time.Duration(cost)
 	}
 	return min(over(&p.servedCost, overloadMemory), over(&p.speed, speedMemory))
 }
@@ -186,8 +188,8 @@ func (m *member) report(now Time, own service) {
 }
 
 // count makes l and held all that the pool counts for the member.
-func (m *member) count(l load, held int) {
-	m.pool.held += held - m.held
+func (m *member) count(l, held load) {
+	m.pool.held.add(held.requests-m.held.requests, held.cost-m.held.cost)
 	m.pool.outstanding.add(l.requests-m.posted.requests-m.offered, l.cost-m.posted.cost)
 	m.posted, m.held, m.offered = l, held, 0
 }
