@@ -33,14 +33,17 @@ func (g *Group[T]) loaded() bool { return g.held.len > 0 || g.grant.Shortened() 
 
 // mayGo reports whether the credit and the driver have room for r. An orphan, a request whose caller has
 // left, uses credit until it is answered: the group must still work through it.
+// An urgent write takes a place without waiting its turn, so other requests wait for it.
 func (g *Group[T]) mayGo(now Time, r *Request[T]) bool {
 	refusable := r.Once && r.Unapplied() && !g.route.led() // no work for a node, and its caller wants to hear so
-	caught := r.Kind == Write && r.elected != 0            // it is counted all the same, so what was offered later waits for it
-	return !g.queueFull() && (refusable || g.hasCredit(now) && (caught || g.hasPlace(now)))
+	return !g.queueFull() && (refusable || g.hasCredit(now, r) && (g.urgent(now, r) || g.hasPlace(now)))
 }
 
-func (g *Group[T]) hasCredit(now Time) bool {
-	if g.used().cost < g.credit.Limit(now, g.grant) {
+// hasCredit allows an urgent write twice as much, unless an election has done so already. Busy
+// groups get equal shares of a node, so the hottest would otherwise have all of the wait.
+func (g *Group[T]) hasCredit(now Time, r *Request[T]) bool {
+	used, limit := g.used().cost, g.credit.Limit(now, g.grant)
+	if used < limit || used < 2*limit && r.elected == 0 && g.urgent(now, r) {
 		return true
 	}
 	if !g.pooled(now) || !g.member.spare && now-g.member.at < postInterval {

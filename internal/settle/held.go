@@ -101,17 +101,21 @@ func (g *Group[T]) release(now Time) {
 	g.ask()
 }
 
-// next returns the held request whose turn it is, of those that can be refused, or nil. Only a write's
-// verdict has a deadline. So one that has waited long, or has met an election, passes the reads of the few timeouts before it.
+// urgent reports whether r is a write whose verdict is soon due: it has met an election, or has waited long in a queue that is no overload.
+func (g *Group[T]) urgent(now Time, r *Request[T]) bool {
+	waitedLong := g.cfg.Impatient && now-r.Started > g.timeout() && g.member.queue < g.longestQueue()
+	return r.Kind == Write && (r.elected != 0 || waitedLong)
+}
+
+// next returns the held request whose turn it is, of those that can be refused, or nil.
+// An urgent write passes the reads of the few timeouts before it.
 func (g *Group[T]) next(now Time) *Request[T] {
 	write, resent := g.oldest(&g.held.writes), g.oldest(&g.held.resent)
 	other := cmp.Or(resent, g.oldest(&g.held.reads))
 	if write == nil || other == nil || other.Kind != Read {
 		return cmp.Or(other, write)
 	}
-	readsCanWait := g.cfg.Impatient && g.member.queue < g.longestQueue()
-	urgent := write.elected != 0 || readsCanWait && now-write.Started > g.timeout()
-	if urgent && write.Started-other.Started < g.longestQueue() || resent == nil && write.born < other.born {
+	if g.urgent(now, write) && write.Started-other.Started < g.longestQueue() || resent == nil && write.born < other.born {
 		return write
 	}
 	return other
