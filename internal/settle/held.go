@@ -190,7 +190,7 @@ func (g *Group[T]) waitedTooLong(now Time, r *Request[T]) bool {
 func (g *Group[T]) failoverIsDue(now Time, r *Request[T]) bool {
 	needed := 3 * g.round / 2
 	if g.lastingOverload() { // the new leader's rounds grow, and the client may have heard of it late
-		needed = 2*g.round + g.lag
+		needed = max(2*g.round, g.timeout()) + g.lag
 	}
 	limit := max(g.timeForVerdict()-needed, g.timeout()/2)
 	if g.progress <= r.elected { // the new leader has served nothing
@@ -256,7 +256,7 @@ func (g *Group[T]) TurnedAway(n int) { g.member.refused += n }
 func (g *Group[T]) queueIsLong(now Time) bool {
 	if g.lastingOverload() {
 		earned := g.credit.Limit(now, flow.Grant{Span: g.grant.Span})
-		return g.held.cost >= earned+(g.grant.Allowance+1)/2 || g.member.crowded && g.pooled(now)
+		return g.held.cost+g.blocked >= earned+(g.grant.Allowance+1)/2 || g.member.crowded && g.pooled(now)
 	}
 	if !g.cfg.Impatient || g.held.len == 0 || g.member.queued < longQueue {
 		return false

@@ -9,8 +9,8 @@ type earlierAttempt struct{ fence, serial uint64 }
 
 // overlap sends the fenced writes of the term that has just ended to the new leader. The questions about them must have been raised.
 func (g *Group[T]) overlap(now Time) {
-	// The verdict now waits for the resend, so that round must be known to fit. A node that has halved its span would shed it.
-	quick := g.round != 0 && g.round < g.timeForVerdict() && !g.grant.Shortened()
+	// The verdict now waits for the resend, so that round must be known to fit.
+	quick := g.round != 0 && g.round < g.timeForVerdict()
 	if !quick || !g.route.direct() {
 		return
 	}

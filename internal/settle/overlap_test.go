@@ -71,11 +71,14 @@ func TestACaughtWriteIsOnlyAskedAboutIfAResendCouldDoHarm(t *testing.T) {
 	s = caught(t, settled)
 	s.Leader(s.now, 2, 1<<40, 2) // as after a loss of writes
 	s.expect("n2 FATE TERM 3 a")
+}
 
-	s = caught(t, settled)
+// To wait for the answer first would take two long rounds.
+func TestACaughtWriteGoesWithItsQuestionInAnOverloadToo(t *testing.T) {
+	s := caught(t, settled)
 	s.narrow()
 	s.Leader(s.now, 2, 4, 2)
-	s.expect("n2 FATE TERM 3 a")
+	s.expect("n2 FATE TERM 3 a", "n2 REQ a FAILFAST TERM 4")
 }
 
 // The resend may have committed and been forgotten. A replica that lags would still deny the attempt before it.
