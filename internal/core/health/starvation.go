@@ -36,7 +36,7 @@ func (s starvation) share(now time.Duration) float64 {
 // stalled returns, from 0 to 1, how much the neighbour has lately had work and not run. Its kernel
 // counts the many short waits for a core, and only its neighbours see the long ones of a stopped process.
 func (p *peer) stalled(now time.Duration) float64 {
-	if now-p.starvedAt > stallWindow {
+	if now-p.starvedAt > stallWindow+idleInterval { // it says so in each ping
 		return p.absence
 	}
 	return max(p.absence, p.starved)

@@ -100,3 +100,13 @@ func TestANodeThatIsMostlyStoppedStaysDemotedThoughTheOthersWaitForCoresToo(t *t
 		t.Errorf("it is not suspected after %v", took)
 	}
 }
+
+func TestAStarvedNodeStaysSuspectedOverAnIdleLink(t *testing.T) {
+	m, starved := inZones(4*ms), firstAndRest(coreUse{1, 1}, coreUse{1, 0.05})
+	m.idle = true
+	m.stalled = func(id cluster.NodeID) bool { return id == 1 && m.now%(10*ms) > 5*ms }
+	m.work(5*time.Second, starved, func() bool { return false })
+	if took := m.work(5*time.Second, starved, func() bool { return !m.monitors[2].Suspects(1) }); took != never {
+		t.Errorf("it is cleared after %v", took)
+	}
+}
