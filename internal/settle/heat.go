@@ -12,6 +12,7 @@ import (
 
 const (
 	// A group is judged after heatPeriod if its leader has answered heatReads, and else after longHeatPeriod.
+	// It waits longer while a read takes longer, to see what its last step has done.
 	heatPeriod     = 25 * time.Millisecond
 	longHeatPeriod = 250 * time.Millisecond
 	heatReads      = 16
@@ -19,10 +20,12 @@ const (
 	// A period is slow if its average read took this much longer than twice the best. One may be a hiccup; two in a row are a standing queue.
 	slowBy = 2 * time.Millisecond
 
-	// The share of reads that is spread would rise from none to all in heatRises, and falls back in heatLasts.
+	// The share of reads that is spread rises by heatStep in a period, and falls from all to none in heatLasts.
 	// So it stays near the least that leaves no queue.
-	heatRises = 100 * time.Millisecond
+	heatStep  = 0.25
 	heatLasts = 10 * time.Second
+
+	followerSlack = 10 * time.Millisecond // by which followers may be slower than the leader that they relieve
 
 	mostSpread = 15.0 / 16 // the rest shows how the leader is doing
 
@@ -102,7 +105,7 @@ func (g *Group[T]) noteRead(now Time, node cluster.NodeID, took time.Duration) {
 	if node == leader {
 		h.atLeader.add(took - h.best)
 	}
-	if age := now - h.began; age >= heatPeriod && h.atLeader.reads >= heatReads || age >= longHeatPeriod {
+	if age := now - h.began; age >= max(heatPeriod, took) && h.atLeader.reads >= heatReads || age >= longHeatPeriod {
 		h.judge(now, cfg.addReads(h.all).minus(h.before))
 		h.all = readTotal{}
 	}
@@ -123,10 +126,12 @@ func (h *heat) judge(now Time, client readTotal) {
 	large := float64(h.all.reads)*float64(min(max(h.nodes, fewestNodes), mostNodes)) > hotNodes*float64(client.reads)
 
 	switch {
+	case h.knowsFollowers(now) && h.atFollowers > queue*5/4+h.best+followerSlack:
+		h.share, h.raised = h.shareAt(now)/2, now
 	case overlapping && large && 2*h.busy > h.atLeader.reads:
 		h.share, h.raised, h.rate, h.queue = mostSpread, now, rate, queue
 	case slow && h.slow:
-		h.share = min(h.shareAt(now)+min(float64(age)/float64(heatRises), 0.5), mostSpread)
+		h.share = min(h.shareAt(now)+heatStep, mostSpread)
 		h.raised, h.rate, h.queue = now, rate, queue
 	case rate < h.rate/4 || 3*elsewhere > 4*h.queue: // the load has gone, or is everywhere
 		h.share = 0
@@ -142,13 +147,15 @@ func (h *heat) queueElsewhere(now Time, client readTotal) time.Duration {
 	// This group's reads count as having no queue, so any queue stands out in a group that has over half of them.
 	usual := client.minus(readTotal{queued: h.all.queued}).average()
 	switch {
-	case h.tried != 0 && now-h.tried < heatLasts/4:
+	case h.knowsFollowers(now):
 		return min(2*usual, h.atFollowers*3/2)
 	case h.limited: // every leader may have a queue, and a follower none
 		return 0
 	}
 	return 2 * usual
 }
+
+func (h *heat) knowsFollowers(now Time) bool { return h.tried != 0 && now-h.tried < heatLasts/4 }
 
 func (h *heat) shareAt(now Time) float64 {
 	return max(h.share-float64(now-h.raised)/float64(heatLasts), 0)

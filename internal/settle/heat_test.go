@@ -94,3 +94,36 @@ func TestABusyLeadersReadsAreSpreadIfTheyAreSeveralNodesShare(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsReturnToTheLeaderIfItsFollowersAreSlowerStill(t *testing.T) {
+	const ms = time.Millisecond
+	s := newStory(t)
+	s.cfg.Reads, s.cfg.ReadsQueued = new(atomic.Int64), new(atomic.Int64)
+	s.readInRounds(200*ms, 100, ms, 0, 0)
+	if s.readInRounds(200*ms, 100, 30*ms, 0, 0) == 0 {
+		t.Fatal("no read has left the slow leader")
+	}
+	var spread []Ticket
+	for range 20 {
+		var direct []Ticket
+		spread = nil
+		for range 100 {
+			s.submit('r', read)
+			if t := s.ticket(s.lines[len(s.lines)-1]); t.Node == 1 {
+				direct = append(direct, t)
+			} else {
+				spread = append(spread, t)
+			}
+		}
+		for _, tickets := range [][]Ticket{direct, spread} {
+			s.now += 50 * ms
+			for _, t := range tickets {
+				s.Served(s.now, t)
+			}
+		}
+	}
+	s.lines = nil
+	if len(spread) > 5 {
+		t.Errorf("%d reads of 100 still go to followers", len(spread))
+	}
+}
