@@ -94,6 +94,9 @@ func (g *Group[T]) Busy(node cluster.NodeID) {
 // noteRead counts a read that was out at node for took.
 func (g *Group[T]) noteRead(now Time, node cluster.NodeID, took time.Duration) {
 	h, leader, cfg := &g.heat, g.route.leader, &g.cfg
+	if p := g.route.peer(node); p != nil {
+		p.readTime += (took - p.readTime) / 8
+	}
 	if leader != h.leader {
 		h.leader, h.best, h.slow, h.all = leader, took, false, readTotal{}
 	}

@@ -3,6 +3,7 @@ package settle
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 )
@@ -37,6 +38,7 @@ type peer struct {
 	out      int    // pending requests that it holds
 	orphans  int    // requests that it holds, though they have finished here
 	fallback bool
+	readTime time.Duration // what its reads have lately taken
 
 	leaderless bool // its latest word is that it knows of no leader
 	crowded    Time // when it last turned a request away because too many wait for the group; zero once it serves
@@ -138,6 +140,9 @@ func (r *route) search(cursor *int) *peer {
 func (r *route) reader(now Time, random *rand.Rand) *peer {
 	const slack = 8
 	p := r.nextReader()
+	for tries := 2 * len(r.peers); tries > 0 && r.outpaced(p, random); tries-- {
+		p = r.nextReader()
+	}
 	turn := r.spread
 	next := r.nextReader()
 	share, nextShare := p.readShare(now), next.readShare(now)
@@ -146,6 +151,22 @@ func (r *route) reader(now Time, random *rand.Rand) *peer {
 	}
 	r.spread = turn
 	return p
+}
+
+// outpaced reports whether p is to miss this turn, because another follower answers much sooner.
+// It keeps a few turns, which show when it is quick again.
+func (r *route) outpaced(p *peer, random *rand.Rand) bool {
+	quickest := p.readTime
+	for i := range r.peers {
+		if other := &r.peers[i]; other.node != r.leader && other.readTime != 0 && other.rank() == 0 {
+			quickest = min(quickest, other.readTime+slowBy)
+		}
+	}
+	if quickest == p.readTime {
+		return false
+	}
+	ratio := float64(quickest) / float64(p.readTime)
+	return random.Float64() > max(ratio*ratio*ratio*ratio, 1.0/16)
 }
 
 // nextReader spares a leader that has three followers or more, since sending each
