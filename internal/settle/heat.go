@@ -25,7 +25,8 @@ const (
 	heatStep  = 0.25
 	heatLasts = 10 * time.Second
 
-	followerSlack = 10 * time.Millisecond // by which followers may be slower than the leader that they relieve
+	// The queues of healthy nodes differ by so much, since each works in rounds.
+	queueNoise = 10 * time.Millisecond
 
 	mostSpread = 15.0 / 16 // the rest shows how the leader is doing
 
@@ -52,6 +53,11 @@ func (t readTotal) minus(u readTotal) readTotal {
 	return readTotal{t.reads - u.reads, t.queued - u.queued}
 }
 
+// fade adds the latest period to a total in which older ones count less.
+func (t *readTotal) fade(latest readTotal) {
+	t.reads, t.queued = t.reads*2/3+latest.reads, t.queued*2/3+latest.queued
+}
+
 func (t readTotal) average() time.Duration { return t.queued / time.Duration(max(t.reads, 1)) }
 
 // A heat decides what share of a group's reads goes to followers.
@@ -72,6 +78,8 @@ type heat struct {
 
 	atFollowers time.Duration // for how long reads queued there
 	tried       Time          // when that was, or zero
+
+	own, others readTotal // of the client's reads, in the last few periods: each group reports when its own ends
 
 	// The current period:
 	limited       bool  // requests have waited for credit
@@ -123,13 +131,15 @@ func (h *heat) judge(now Time, client readTotal) {
 	age, queue := now-h.began, h.atLeader.average()
 	rate := float64(h.all.reads) / age.Seconds()
 
-	elsewhere := h.queueElsewhere(now, client)
+	h.own.fade(h.all)
+	h.others.fade(client.minus(h.all))
+	elsewhere := h.queueElsewhere(now)
 	overlapping := rate*(h.best+queue).Seconds() > 2
 	slow := overlapping && queue > h.best+slowBy && queue > elsewhere
-	large := float64(h.all.reads)*float64(min(max(h.nodes, fewestNodes), mostNodes)) > hotNodes*float64(client.reads)
+	large := float64(h.own.reads)*float64(min(max(h.nodes, fewestNodes), mostNodes)) > hotNodes*float64(h.own.reads+h.others.reads)
 
 	switch {
-	case h.knowsFollowers(now) && h.atFollowers > queue*5/4+h.best+followerSlack:
+	case h.knowsFollowers(now) && h.atFollowers > queue*5/4+h.best+queueNoise:
 		h.share, h.raised = h.shareAt(now)/2, now
 	case overlapping && large && 2*h.busy > h.atLeader.reads:
 		h.share, h.raised, h.rate, h.queue = mostSpread, now, rate, queue
@@ -143,17 +153,17 @@ func (h *heat) judge(now Time, client readTotal) {
 }
 
 // queueElsewhere returns the queue at the leader above which reads are better off at followers.
-func (h *heat) queueElsewhere(now Time, client readTotal) time.Duration {
+func (h *heat) queueElsewhere(now Time) time.Duration {
 	if spread := h.all.minus(h.atLeader); spread.reads >= heatReads/2 {
 		h.atFollowers, h.tried = spread.average(), now
 	}
-	// This group's reads count as having no queue, so any queue stands out in a group that has over half of them.
-	usual := client.minus(readTotal{queued: h.all.queued}).average()
+	// This group's reads count as having no queue, so any queue stands out in a group that has nearly all of them.
+	usual := readTotal{h.own.reads + h.others.reads, h.others.queued + time.Duration(h.others.reads)*queueNoise}.average()
 	switch {
 	case h.knowsFollowers(now):
-		return min(2*usual, h.atFollowers*3/2)
+		return min(2*usual, h.atFollowers*3/2+2*queueNoise)
 	case h.limited: // every leader may have a queue, and a follower none
-		return 0
+		return min(2*usual, 4*queueNoise)
 	}
 	return 2 * usual
 }

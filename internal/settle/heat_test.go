@@ -68,7 +68,7 @@ func TestAGroupWithFewOfTheReadsSpreadsThemIfOnlyItsLeaderHasAQueue(t *testing.T
 	if spread := s.readInRounds(500*ms, 100, 30*ms, 900, 5*ms); spread < 60 { // one replica in three is the leader
 		t.Errorf("%d reads of 100 left the slow leader", spread)
 	}
-	if spread := s.readInRounds(heatLasts/2, 100, 6*ms, 900, 5*ms); spread < 20 || spread > 40 {
+	if spread := s.readInRounds(heatLasts/2, 100, 6*ms, 900, 5*ms); spread < 29 || spread > 44 { // the share is 44%, of which the leader may get a third
 		t.Errorf("a while after its queue became usual, %d of 100 are spread", spread)
 	}
 }
