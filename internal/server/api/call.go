@@ -254,9 +254,14 @@ func (l *finishedList) push(k *call) {
 	first := len(l.calls) == 1
 	l.mu.Unlock()
 	if first {
-		l.writer.Wake()
-		l.reader.raise()
+		l.wake()
 	}
+}
+
+// wake has the writer, or a reader that waits, take the next step.
+func (l *finishedList) wake() {
+	l.writer.Wake()
+	l.reader.raise()
 }
 
 // swap empties the list, which takes over the memory of an earlier result.

@@ -100,12 +100,14 @@ func (c *conn) answer(k *call) {
 	c.settle(k)
 }
 
-// advance does all that can be done without waiting.
+// advance does what can be done without waiting, and sees to it that the rest follows.
 func (c *conn) advance() {
 	if !c.withdrawn && c.givenUp.Load() {
 		c.withdraw()
 	}
-	c.step(c.server.uptime())
+	if c.step(c.server.uptime()) {
+		c.finished.wake()
+	}
 	if c.wantsRecheck {
 		c.wantsRecheck = false
 		c.wakeSoon()

@@ -32,18 +32,19 @@ type pipeline struct {
 	told           *cluster.Map // as of the last push
 	toldBusy       bool         // likewise
 
-	calls      int // each read in a bundle counts
-	mostCalls  int // since its tables were new
-	upcoming   upcoming
-	slots      slotOrder
-	batch      []*request.Request // run, but not yet submitted
-	open       openReads          // in that
-	usedGroups groupSet
-	finished   finishedList // the one field that the Backend's goroutines touch
-	collected  []*call      // the last that were taken from finished
-	queue      callQueue    // calls whose replies go in order: all, or if tagged only the truncated, and the incomplete until they fetch
-	lacking    list.List    // the incomplete calls that have yet to start their fetches
-	out        output
+	calls       int // each read in a bundle counts
+	mostCalls   int // since its tables were new
+	upcoming    upcoming
+	slots       slotOrder
+	batch       []*request.Request // run, but not yet submitted
+	open        openReads          // in that
+	usedGroups  groupSet
+	finished    finishedList // the one field that the Backend's goroutines touch
+	taken       []*call      // the last that were taken from finished
+	uncollected []*call      // the end of that
+	queue       callQueue    // calls whose replies go in order: all, or if tagged only the truncated, and the incomplete until they fetch
+	lacking     list.List    // the incomplete calls that have yet to start their fetches
+	out         output
 
 	headAt        int64 // the replies before the head of the queue are sent when out.sent has come to this
 	fetchingAside int64 // bytes that tagged calls are fetching, which have left the queue
@@ -88,21 +89,20 @@ func (p *pipeline) add(k *call) {
 	}
 }
 
-// step takes in the calls that have finished, encodes the replies that are due, and submits what may run.
-func (p *pipeline) step(now time.Duration) {
-	p.now, p.collected = now, p.finished.swap(p.collected)
-	if len(p.collected) > 0 {
-		p.pushGrant()
-		p.pushBusy()
-	}
-	for i, k := range p.collected {
-		last := len(p.collected) - 1
-		prefetch.Object(p.collected[min(i+6, last)])
-		prefetch.Bytes(p.collected[min(i+3, last)].request().Items)
-		if next := p.collected[min(i+1, last)]; next.bundle != nil {
-			prefetch.All(next.request().Items)
-		}
-		p.collect(k)
+// stepOutput is the bytes of replies after which a step takes in no more calls. So the
+// client gets the first replies to a backlog while the rest are encoded, and no buffer grows to hold them all.
+const stepOutput = 128 << 10
+
+// step takes in calls that have finished, encodes the replies that are due, and submits what may run.
+// It reports whether finished calls are left for another step.
+func (p *pipeline) step(now time.Duration) (more bool) {
+	p.now = now
+	full := p.out.appended + stepOutput
+	p.collectUntil(full)
+	if len(p.uncollected) == 0 {
+		p.taken = p.finished.swap(p.taken)
+		p.uncollected = p.taken
+		p.collectUntil(full)
 	}
 	p.advanceQueue()
 	// A fetch waits for as long as its group does, and no tagged reply need wait for it.
@@ -117,6 +117,26 @@ func (p *pipeline) step(now time.Duration) {
 		p.batch = p.batch[:0]
 	}
 	p.intake.post(now)
+	return len(p.uncollected) > 0
+}
+
+// collectUntil collects calls until none is left, or the output has come to full.
+func (p *pipeline) collectUntil(full int64) {
+	if len(p.uncollected) > 0 {
+		p.pushGrant()
+		p.pushBusy()
+	}
+	for len(p.uncollected) > 0 && p.out.appended < full {
+		calls := p.uncollected
+		last := len(calls) - 1
+		prefetch.Object(calls[min(6, last)])
+		prefetch.Bytes(calls[min(3, last)].request().Items)
+		if next := calls[min(1, last)]; next.bundle != nil {
+			prefetch.All(next.request().Items)
+		}
+		p.uncollected = calls[1:]
+		p.collect(calls[0])
+	}
 }
 
 // run adds a round to the next batch.
@@ -163,7 +183,8 @@ func (p *pipeline) advanceQueue() {
 // dropTables gives back what has grown with the number of calls. There must be none.
 func (p *pipeline) dropTables() {
 	p.finished.swap(nil)
-	p.batch, p.collected, p.loads, p.slots, p.mostCalls = nil, nil, nil, newSlotOrder(), 0
+	p.taken, p.uncollected = nil, nil
+	p.batch, p.loads, p.slots, p.mostCalls = nil, nil, newSlotOrder(), 0
 	p.open = openReads{}
 }
 
