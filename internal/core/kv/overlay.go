@@ -164,9 +164,9 @@ var _ View = (*Overlay)(nil)
 func (o *Overlay) Get(key []byte) Key {
 	p, pending := o.young.keys[string(key)]
 	if !pending {
-		p, pending = o.old.keys[string(key)]
+		p = o.old.keys[string(key)]
 	}
-	if !pending || p.index <= o.applied {
+	if p.index <= o.applied {
 		return o.state.getAt(key, max(o.stopwatch, o.state.stopwatch))
 	}
 	if p.Deadline != 0 && p.Deadline <= o.stopwatch {
