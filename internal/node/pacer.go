@@ -32,12 +32,12 @@ var paces = []struct {
 
 // A pacer chooses how long work gathers. What gathering saves is rounds of Raft, one for each
 // group that is written to, so it goes by the number of those. A lone client has no wait,
-// nor has one hot group. Followers count the same groups as their leaders.
+// nor has one hot group, even beside a quiet sale on many others. Followers count the same groups as their leaders.
 // The slowest pace is for a node so busy that its rounds last milliseconds. Fewer of them then cost no latency.
 // The others call loops sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
 type pacer struct {
 	wrote atomic.Uint64 // groupBits, since the window began
-	taken atomic.Int64  // commands, likewise
+	skew  skew
 
 	began            time.Duration
 	groups, commands float64 // in a window, of late
@@ -52,13 +52,6 @@ func (p *pacer) note(wrote groupBits) {
 	}
 }
 
-// noteCommands may be called by any goroutine.
-func (p *pacer) noteCommands(n int) {
-	if n > 0 {
-		p.taken.Add(int64(n))
-	}
-}
-
 // update reports whether the pace has changed.
 func (p *pacer) update(now time.Duration) (changed bool) {
 	windows := float64(now-p.began) / float64(paceWindow)
@@ -68,7 +61,7 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 	const smoothing = 8 // windows
 	weight := min(windows/smoothing, 1)
 	p.groups += weight * (float64(bits.OnesCount64(p.wrote.Swap(0)))/windows - p.groups)
-	p.commands += weight * (float64(p.taken.Swap(0))/windows - p.commands)
+	p.commands = p.skew.update(windows, weight)
 	p.began = now
 
 	pace, stretched := p.stretcher.pace(now)
@@ -77,6 +70,9 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 		return changed
 	}
 	for _, choice := range paces {
+		if p.skew.hot && choice.Intake > 0 {
+			continue
+		}
 		needed := 1.0
 		if choice.Pace == p.pace {
 			needed = 0.75

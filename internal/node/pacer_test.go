@@ -11,7 +11,7 @@ import (
 func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	var p pacer
 	var now time.Duration
-	commands := 0
+	commands, shards := 0, 10
 	write := func(groups cluster.GroupID, every time.Duration) reactor.Pace {
 		for range 100 {
 			var wrote groupBits
@@ -20,7 +20,9 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 			}
 			now += every
 			p.note(wrote)
-			p.noteCommands(commands)
+			for shard := range shards {
+				p.skew.note(shard, commands/shards)
+			}
 			p.update(now)
 		}
 		return p.pace
@@ -35,6 +37,11 @@ func TestOnlyWritesToManyGroupsAreMadeToWait(t *testing.T) {
 	if pace := write(40, time.Millisecond); pace != paces[0].Pace {
 		t.Errorf("a busy node has the pace %+v", pace)
 	}
+	shards = 1
+	if pace := write(40, time.Millisecond); pace.Round != 0 || pace.Intake != 0 {
+		t.Errorf("a hot group beside many quiet ones has the pace %+v", pace)
+	}
+	shards = 10
 	if pace := write(1, time.Millisecond); pace.Round != 0 || pace.Intake != 0 {
 		t.Errorf("a node that is busy with one group has the pace %+v", pace)
 	}

@@ -190,7 +190,7 @@ func (s *shard) deliver() {
 		commands += req.Commands()
 		s.host.Submit(req)
 	}
-	s.node.pacer.noteCommands(commands)
+	s.node.pacer.skew.note(s.index, commands)
 	s.mail.requests = emptied(s.mail.requests)
 }
 

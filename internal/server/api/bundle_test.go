@@ -64,3 +64,15 @@ func TestEachReadInARefusedBundleIsRefused(t *testing.T) {
 	c.send("GET a", "MGET a a", "GET a")
 	c.wantInAnyOrder(1, times(3, "-REFUSED …")...)
 }
+
+func TestABacklogThatTakesManyStepsIsAnsweredWithoutFurtherInput(t *testing.T) {
+	const reads = 1000
+	r := start(t)
+	c, value := r.dialTagged(), strings.Repeat("x", 5*stepOutput/reads)
+	r.dial().expect("SET a "+value, "OK")
+	r.stall("a", true)
+	c.send(times(reads, "GET a")...)
+	eventually(t, "the reads are outstanding", func() bool { return r.gate.outstanding.Load() == reads })
+	r.stall("a", false)
+	c.wantInAnyOrder(1, times(reads, value)...)
+}
