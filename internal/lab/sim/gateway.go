@@ -77,7 +77,8 @@ func (gw *gateway) keepPolling() {
 }
 
 func (gw *gateway) poll() {
-	var links []settle.Link
+	var buf [16]settle.Link
+	links := buf[:0]
 	for _, n := range gw.s.nodes {
 		l := &gw.links[n.id]
 		l.Node, l.Owes = n.id, l.owed > 0

@@ -25,7 +25,11 @@ type queuedFrame struct {
 func (q *laneQueue) at(now time.Duration) world.Backlog {
 	for len(q.frames) > 0 && q.frames[0].leaves <= now {
 		q.Waiting -= q.frames[0].size
-		q.frames = q.frames[1:]
+		if len(q.frames) == 1 {
+			q.frames = q.frames[:0] // keeps its room for the next
+		} else {
+			q.frames = q.frames[1:]
+		}
 	}
 	return q.Backlog
 }

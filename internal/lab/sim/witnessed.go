@@ -86,7 +86,7 @@ func (p *process) resumeTenures() {
 }
 
 // tellsHolding returns a name for m, if it is of a kind that must pass on its sender's holding.
-func tellsHolding(m *message.Message) (name uint64, tells bool) {
+func (p *process) tellsHolding(m *message.Message) (name uint64, tells bool) {
 	switch body := m.Body.(type) {
 	case *message.Standing:
 		tells = true
@@ -96,13 +96,14 @@ func tellsHolding(m *message.Message) (name uint64, tells bool) {
 	if !tells {
 		return 0, false
 	}
-	var e message.Encoder
+	e := &p.scratch
+	e.Reset()
 	e.Add(&message.Message{From: m.From, Group: m.Group, Body: m.Body})
 	return xxh3.Hash(e.Frame()), true
 }
 
 func (p *process) sendHolding(m *message.Message) {
-	name, tells := tellsHolding(m)
+	name, tells := p.tellsHolding(m)
 	if _, sent := p.n.s.holdings[name]; tells && !sent && m.From == p.n.id {
 		p.n.s.holdings[name] = p.holding(m.Group)
 	}
@@ -110,7 +111,7 @@ func (p *process) sendHolding(m *message.Message) {
 
 // receive gives m to the host. A record that the host writes meanwhile need not have what m tells.
 func (p *process) receive(m *message.Message) {
-	name, tells := tellsHolding(m)
+	name, tells := p.tellsHolding(m)
 	h := p.n.s.holdings[name]
 	applies := tells && h.entry == p.tenures[m.Group].entry
 	p.host.Receive(m)
