@@ -84,6 +84,22 @@ func TestANodeThatLosesItsDiskCatchesUpWhileItsClusterFills(t *testing.T) {
 	}
 }
 
+func TestLargeWritesToManyGroupsStayWithinTheProcessMemory(t *testing.T) {
+	mark.Large(t)
+	if raceDetector() {
+		t.Skip("the race detector's own memory would be measured")
+	}
+	t.Parallel()
+	o := operate(t, local.Config{Nodes: 1, Groups: 512, ElectionTimeout: 5 * time.Second, ServeFlags: []string{"--process-memory", "512MiB"}})
+	c := dial(t, o.Node("n1").Addr)
+	for key := range 2000 {
+		c.commit(newID(), "SET", key, seatMap[:400_000])
+	}
+	if peak := peakMemory(t, o.Node("n1")) >> 10; peak > 512 {
+		t.Errorf("the node has taken %d MiB", peak)
+	}
+}
+
 func TestANodeThatCanOpenNoFileCatchesUpOnceItCan(t *testing.T) {
 	mark.Large(t)
 	t.Parallel()
