@@ -109,6 +109,20 @@ func sumOfTerms(s server.Status) int64 {
 	return int64(sum)
 }
 
+// awaitSteadyLeaders waits for two windows without an election, but tries only a few times.
+func (t *trial) awaitSteadyLeaders() error {
+	was, err := t.status()
+	for try := 0; try < 3 && err == nil; try++ {
+		sleep.For(t.ctx, 2*t.Window)
+		terms := sumOfTerms(was)
+		was, err = t.status()
+		if sumOfTerms(was) == terms {
+			break
+		}
+	}
+	return err
+}
+
 // waitFor returns a function that waits for so many windows.
 func (t *trial) waitFor(windows time.Duration) func() error {
 	return func() error {

@@ -53,7 +53,7 @@ func describe(l *load.Latencies) string {
 const even = "--workload even --sections 16384"
 
 func (t *trial) idleAndPeak() error {
-	if err := cmp.Or(t.waitFor(2)(), t.phase("idle", t.waitFor(1))); err != nil {
+	if err := cmp.Or(t.awaitSteadyLeaders(), t.phase("idle", t.waitFor(1))); err != nil {
 		return err
 	}
 	if _, err := t.sale(0, even); err != nil {
