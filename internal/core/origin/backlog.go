@@ -75,7 +75,10 @@ func (ws *writes) backlogIsDue() bool {
 	return !mayCommit && allCancelled >= 3*timeout/2
 }
 
-func (ws *writes) inBacklog(req *request.Request) bool { return req.Came < ws.cutoff }
+// inBacklog reports whether req came before the election, or before a later cutoff.
+func (ws *writes) inBacklog(req *request.Request) bool {
+	return req.Came < max(ws.view.elected, ws.cutoff)
+}
 
 // cancelIfDue gives up forwarding p if it is of a backlog that is due, and would have to wait any longer.
 // The parts of a cancelled sequence would only be sent again, and the node's own kinds of write are few.
