@@ -49,9 +49,14 @@ func entriesOf(t testing.TB, r *Recovery) (entries []*raftpb.Entry) {
 // start opens a log whose segments take four small batches each.
 func start(t testing.TB, fs vfs.FS) *Log {
 	t.Helper()
+	return startWithBudget(t, fs, 16*minCapacity)
+}
+
+func startWithBudget(t testing.TB, fs vfs.FS, budget int64) *Log {
+	t.Helper()
 	r := read(t, fs)
 	l, err := r.Start(r.Groups(), Options{
-		Budget:  func() int64 { return 16 * minCapacity },
+		Budget:  func() int64 { return budget },
 		Synced:  func(int, time.Duration) {},
 		Changed: func(View) {},
 		Failed:  func(error) {},
