@@ -52,6 +52,21 @@ func TestPatchRefusesAnotherBase(t *testing.T) {
 	}
 }
 
+// A reopened state has an item of its own, which must not make the Differ lose its place.
+func TestADifferenceOfAReopenedStateFitsAtAnyChunkSize(t *testing.T) {
+	d := stocked(40, 0)
+	d.Reopen(epoch, 1<<10)
+	for size := 200; size < 20_000; size += 200 {
+		differ := NewDiffer(Base{d.index, d.Version()})
+		for i, chunk := range chunksOf(d.State, size) {
+			patched, err := d.Patch(nil, differ.Diff(nil, chunk))
+			if err != nil || !bytes.Equal(patched, chunk) {
+				t.Fatalf("chunk %d of size %d is not rebuilt: %v", i, size, err)
+			}
+		}
+	}
+}
+
 func FuzzPatch(f *testing.F) {
 	base, source := stocked(10, 0), stocked(10, 1)
 	diff, want := differences(base, source)[0], chunksOf(source.State, ChunkSize)[0]
