@@ -20,9 +20,10 @@ type call struct {
 	seq  uint32
 	then func(*call) // runs at the client, also if the connection breaks
 
-	sequence *sequence        // nil if it travels alone
-	whole    *request.Request // that it was last a part of
-	part     int
+	sequence   *sequence        // nil if it travels alone
+	whole      *request.Request // that it was last a part of
+	part       int
+	handedBack time.Duration // when the core last skipped it
 
 	sender sender // if it is a plain write
 

@@ -93,6 +93,7 @@ func (q *sequence) submit(p *process) {
 // finished takes a call back from the core, and reports whether it has its answer.
 func (q *sequence) finished(c *call) bool {
 	if c.Skipped {
+		c.handedBack = c.node.s.now
 		q.alone = q.alone || c.part == 0
 		q.calls = append(q.calls, c)
 		if c.Kind == request.Read {

@@ -82,6 +82,9 @@ func (s *sim) timeAnswers(calls []*call, reaches []reach, injected time.Duration
 				s.fail("prompt-read", "%v, neither served nor refused in %v", c, end-c.submitted)
 			}
 		case !g.inMajority(c.node):
+			if c.Skipped { // it waits for those before it on its connection, and will be timed anew
+				end = c.handedBack
+			}
 			if g.cutOff(c.node) && end > max(c.submitted, injected)+4*timeout {
 				s.fail("prompt-unknown", "%v, from a node that is cut off, took %v", c, end-c.submitted)
 			}
