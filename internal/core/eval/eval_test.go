@@ -130,6 +130,22 @@ func TestEachRowOfTheTableIsComplete(t *testing.T) {
 	}
 }
 
+func TestACommandThatTheLastReleaseLacksHasANewLevel(t *testing.T) {
+	const releasedLevel, releasedCommands = 9, 52 // they change only with a release
+	count := 0
+	for _, c := range syntax.Commands {
+		if c.Level <= releasedLevel {
+			count++
+		}
+		if c.Level > cluster.NewestLevel {
+			t.Errorf("%s needs level %d: raise cluster.NewestLevel", c.Name, c.Level)
+		}
+	}
+	if count != releasedCommands {
+		t.Errorf("%d commands run at level %d, whose release has %d: give a new row Level: %d", count, releasedLevel, releasedCommands, releasedLevel+1)
+	}
+}
+
 func TestGetDel(t *testing.T) {
 	g := newGroup()
 	g.expect(t, "GETDEL a -> nil", "SET a ann -> +OK", "SET b bob -> +OK", "TYPE a -> +string")

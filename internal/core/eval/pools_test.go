@@ -221,7 +221,7 @@ func FuzzWords(f *testing.F) {
 			q, err := parse(line)
 			if err == nil && q.Write != nil {
 				_, err = syntax.SlotOfWrite(q.Write)
-				if err == nil && syntax.CheckWrite(q.Write, 0, 1) != nil {
+				if err == nil && syntax.CheckWrite(q.Write, 0, 1, 0) != nil {
 					t.Fatalf("a node would refuse the encoding of %q", line)
 				}
 			}

@@ -68,6 +68,9 @@ func (h *scriptHost) Call(args [][]byte) (value.Value, lua.Cost) {
 
 func (h *scriptHost) evaluate(args [][]byte) (none value.Value, err error) {
 	c := syntax.Named(args[0])
+	if c != nil && c.Level > h.tx.rules.Level {
+		c = nil // as on the replicas of an older release
+	}
 	switch {
 	case c == nil && len(args) == 1 && syntax.Is(args[0], "time"):
 		now := h.tx.Time()

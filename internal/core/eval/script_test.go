@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 )
@@ -39,6 +40,17 @@ func TestAScriptsCommandsDoWhatTheyDoAlone(t *testing.T) {
 			t.Errorf("%s gave %s, and alone %s", line, got, want)
 		}
 	}
+}
+
+// It changes the table of commands, so it must not run in parallel.
+func TestAScriptDoesNotKnowACommandAboveItsEntrysLevel(t *testing.T) {
+	g, getDel := newGroup(), syntax.Named([]byte("getdel"))
+	defer func() { getDel.Level = 0 }()
+	g.expect(t, "SET a ann -> +OK")
+	getDel.Level = cluster.NewestLevel + 1
+	g.expectScript(t, "return redis.call('getdel', KEYS[1])", "1 a", "Unknown Redis command")
+	getDel.Level = cluster.NewestLevel
+	g.expectScript(t, "return redis.call('getdel', KEYS[1])", "1 a", "$ann")
 }
 
 func TestAScriptThatFailsChangesNothing(t *testing.T) {

@@ -15,30 +15,31 @@ const ErrEncoding Failure = "ERR this node does not take that encoding; the prox
 
 const errWrongGroup Failure = "CROSSSLOT the keys do not belong to that group"
 
-// CheckWrite fails unless w is a client's write for at most one slot, in group g of so many.
-func CheckWrite(w command.Write, g cluster.GroupID, groups int) error {
+// CheckWrite fails unless w is a client's write for at most one slot, in group g of so many, with commands that level has.
+func CheckWrite(w command.Write, g cluster.GroupID, groups int, level cluster.Level) error {
 	if !w.Valid() {
 		return ErrEncoding
 	}
-	var c checker
+	c := checker{level: level}
 	c.write(w)
 	return c.result(g, groups)
 }
 
 // CheckQuery is [CheckWrite] for a query.
-func CheckQuery(q command.Query, g cluster.GroupID, groups int) error {
+func CheckQuery(q command.Query, g cluster.GroupID, groups int, level cluster.Level) error {
 	if !q.Valid() {
 		return ErrEncoding
 	}
-	var c checker
+	c := checker{level: level}
 	c.either(nil, q)
 	return c.result(g, groups)
 }
 
 // A checker gathers keys, and keeps the first error.
 type checker struct {
-	keys keySet
-	err  error
+	level cluster.Level
+	keys  keySet
+	err   error
 }
 
 func (c *checker) note(err error) {
@@ -113,6 +114,7 @@ func (c *checker) call(call command.Call, reads bool) {
 		c.note(ErrEncoding)
 		return
 	}
+	c.note(cmd.CheckLevel(c.level))
 	args := call.AppendWords([][]byte{[]byte(cmd.Name)})
 	if !cmd.Takes(len(args)) {
 		c.note(ErrEncoding)

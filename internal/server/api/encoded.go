@@ -107,7 +107,7 @@ func (c *conn) startEncodedWrite(args [][]byte, a attempt) error {
 		end, err = parseProxyTime(args[5])
 	}
 	if err == nil {
-		err = syntax.CheckWrite(args[4], g, c.server.groups)
+		err = syntax.CheckWrite(args[4], g, c.server.groups, c.level())
 	}
 	if err == nil && !hasSoundReplies(args[4]) {
 		err = syntax.ErrEncoding
@@ -188,7 +188,7 @@ func encodedRead(c *conn, args [][]byte) error {
 	q := command.Query(args[3])
 	g, err := c.parseGroup(args[2])
 	if err == nil {
-		err = syntax.CheckQuery(q, g, c.server.groups)
+		err = syntax.CheckQuery(q, g, c.server.groups, c.level())
 	}
 	if err != nil {
 		return err

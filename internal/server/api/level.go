@@ -1,0 +1,21 @@
+package api
+
+import "github.com/tallyhoe/verdict/internal/model/cluster"
+
+// checkLevel refuses a command that some node of the cluster may lack.
+// A proxy does not know the level, and leaves that to the node that gets the encoded command.
+func (c *conn) checkLevel(s *spec) error {
+	if s.row == nil || s.row.Level == 0 || c.server.cfg.Proxy {
+		return nil
+	}
+	if err := c.needNode(); err != nil {
+		return err
+	}
+	return s.row.CheckLevel(c.level())
+}
+
+// level returns the cluster's. The node must be attached.
+func (c *conn) level() cluster.Level {
+	m, _ := c.env.backend.Map()
+	return m.CurrentLevel()
+}
