@@ -66,8 +66,8 @@ type Options struct {
 	Connections int
 
 	// SpreadReads always shares reads among a group's replicas instead of sending them to its
-	// leader. They stay linearizable. Without it, the client does so for a group that is hot: one
-	// that has most of the client's reads, while they queue.
+	// leader. They stay linearizable. Without it, the client spreads a share of a group's
+	// reads while they queue at its leader much longer than elsewhere, or keep it busy.
 	// The leader takes a share only while it has fewer than three followers.
 	//
 	// It is off because a flash sale over all groups served only 0.79 times as many operations with it. Set it if
