@@ -35,6 +35,7 @@ type scenario struct {
 	slowDisks bool
 	loopback  bool // it needs no namespaces
 	forwarded bool // its client cannot reach the leader
+	zoned     bool
 	zoneDelay time.Duration
 }
 
@@ -62,13 +63,14 @@ var scenarios = []*scenario{
 	{name: "cut-peers", class: impact.Loss, length: lossLength, inject: hold(history.Cut, cut(peerLinks)), help: "only those to and from peers"},
 	{name: "cut-clients", class: impact.Loss, length: lossLength, inject: hold(history.Hidden, cut(clientLinks)), help: "only those to and from clients"},
 	{name: "second", class: impact.Loss, length: lossLength, inject: secondLeader, help: "a leader is killed; 2s later the next one freezes"},
-	{name: "cut-zone", class: impact.ZoneLoss, length: lossLength, inject: cutZone, help: "all nodes in its zone, one of three, are cut off"},
+	{name: "cut-zone", class: impact.ZoneLoss, length: lossLength, inject: cutZone, zoned: true, help: "all nodes in its zone, one of three, are cut off"},
 
 	{name: "busy", class: impact.Busy, length: 5 * time.Second, inject: noFault, once: true, load: (*trial).sellBusily, help: "70% of capacity, and refusals are not retried"},
 	{name: "busy-kill", class: impact.Busy, length: lossLength, inject: hold(history.Down, kill), load: (*trial).sellBusily, help: "the same, with kill"},
 	{name: "busy-freeze", class: impact.Busy, length: lossLength, inject: hold(history.Paused, freeze), load: (*trial).sellBusily, help: "with freeze"},
 	{name: "busy-cut", class: impact.Busy, length: lossLength, inject: hold(history.Cut, cut(everyLink)), load: (*trial).sellBusily, help: "with cut"},
-	{name: "hot-link", class: impact.Busy, length: 10 * time.Second, inject: everywhere(fitLink), once: true, load: (*trial).sellUnevenly, help: "one group has two fifths of the sale, which no node's link can carry"},
+	{name: "hot-link", class: impact.Busy, length: 10 * time.Second, inject: everywhere(fitLink(5), noFault), once: true, load: (*trial).sellUnevenly, help: "one group has two fifths of the sale, which no node's link can carry"},
+	{name: "hot-link-zone", class: impact.Busy, length: 6 * time.Second, inject: everywhere(fitLink(3.5), cutZone), once: true, zoned: true, load: (*trial).sellUnevenly, help: "the same with cut-zone, on links that are enough for three nodes of five"},
 	{name: "flood", class: impact.Flood, length: 5 * time.Second, inject: flood, once: true, load: (*trial).sellCalmly, help: "a calm sale, beside ten connections that write without end"},
 
 	{name: "delay", class: impact.Slow, length: slowLength, inject: hold(history.Delayed, delay(80*time.Millisecond)), help: "all that it sends is 80 ms late"},
@@ -85,7 +87,7 @@ var scenarios = []*scenario{
 
 	{name: "quiet", class: impact.Quiet, length: 20 * time.Second, inject: noFault, once: true, help: "no fault; counts elections"},
 	{name: "zones", class: impact.Quiet, length: 20 * time.Second, inject: noFault, once: true, zoneDelay: 20 * time.Millisecond, help: "the same, with a round trip of 20 ms between three zones"},
-	{name: "noisy", class: impact.Quiet, length: 20 * time.Second, inject: everywhere(stealTime), once: true, byName: true, help: "all nodes are stopped at random, for up to 160 ms; counts elections, and is in no set"},
+	{name: "noisy", class: impact.Quiet, length: 20 * time.Second, inject: everywhere(stealTime, noFault), once: true, byName: true, help: "all nodes are stopped at random, for up to 160 ms; counts elections, and is in no set"},
 	{name: "idle", length: 10 * time.Second, measure: measureIdle, loopback: true, help: "no fault and no load; counts elections and CPU"},
 
 	overload("overload", "", nil, "a surge to --overload times capacity; refusals are not retried"),

@@ -17,10 +17,10 @@ import (
 
 // This file holds the kinds in which every node is short of something, so that no election helps.
 
-// everywhere returns an injection that does harm to all nodes for the trial's length.
-func everywhere(do harm) injection {
-	return func(t *trial, _ *local.Node, f *impact.Fault) (err error) {
-		f.Node, f.Led, f.Start = "", 0, time.Now()
+// everywhere returns an injection that does harm to all nodes, for as long as another lasts.
+func everywhere(do harm, meanwhile injection) injection {
+	return func(t *trial, victim *local.Node, f *impact.Fault) (err error) {
+		began := time.Now()
 		for _, n := range t.cluster.Nodes() {
 			defer t.recordFault(history.Delayed, n)()
 			undo, failed := do(t, n)
@@ -29,9 +29,9 @@ func everywhere(do harm) injection {
 			}
 			defer func() { err = errors.Join(err, undo()) }()
 		}
-		sleep.For(t.ctx, t.kind.length)
-		f.End = time.Now()
-		return nil
+		err = meanwhile(t, victim, f)
+		f.Start = began
+		return err
 	}
 }
 
@@ -76,8 +76,10 @@ func (t *trial) sellUnevenly(script func() error) (*load.Result, error) {
 	return t.sell(t.rate(), []string{hotSkew}, script)
 }
 
-// fitLink holds the victim's link to a third more than the average node sends, which is about 1.9 values for an operation.
-func fitLink(t *trial, victim *local.Node) (undo func() error, err error) {
-	bytes := 1.9 * float64(t.ValueSize) * t.rate() / float64(len(t.hosts))
-	return t.hosts[victim.Name].Limit(int(math.Ceil(8 * bytes * 4 / 3 / 1e6)))
+// fitLink holds the victim's link to a third more than each of so many nodes would send on average. An operation takes about 1.9 values.
+func fitLink(nodes float64) harm {
+	return func(t *trial, victim *local.Node) (undo func() error, err error) {
+		bytes := 1.9 * float64(t.ValueSize) * t.rate() / nodes
+		return t.hosts[victim.Name].Limit(int(math.Ceil(8 * bytes * 4 / 3 / 1e6)))
+	}
 }

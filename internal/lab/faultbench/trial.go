@@ -64,7 +64,7 @@ func (t *trial) start() (err error) {
 		}
 		shape.IP = func(name string) string { return t.hosts[name].IP }
 	}
-	if t.kind.class == impact.ZoneLoss || t.ZoneDelay > 0 {
+	if t.kind.zoned || t.ZoneDelay > 0 {
 		shape.Zones = []string{"b", "c", "a"} // as in buildNetwork, where the clients come first
 	}
 	if t.CoresEach > 0 {
