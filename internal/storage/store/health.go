@@ -54,7 +54,6 @@ type meters struct {
 	snapshots                   atomic.Uint64
 	logWritten, snapshotWritten atomic.Int64
 	latestSync                  atomic.Int64 // how long it took
-	eroding                     atomic.Int64 // bytes of files that have no name, and are not yet freed
 	space                       atomic.Pointer[space]
 	noRoom                      atomic.Pointer[error] // why the log's writer waits for room, if it does
 }

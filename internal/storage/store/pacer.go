@@ -3,8 +3,6 @@ package store
 import (
 	"sync"
 	"time"
-
-	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
 
 // idlePace is the bytes a second that snapshots get beside an idle log.
@@ -47,26 +45,5 @@ func pause(closed <-chan struct{}) bool {
 		return true
 	case <-closed:
 		return false
-	}
-}
-
-// erodeStep is how much of a file is freed at a time.
-const erodeStep = 1 << 20
-
-// erode frees a file that durably has no name, in the background, and closes it.
-// A file system that discards what is freed can stop the whole disk until that is done.
-func (s *Store) erode(file vfs.File) {
-	started := s.spawn(func() {
-		defer file.Close() // which frees whatever an error has left
-		size, err := file.Size()
-		s.eroding.Add(size)
-		for ; err == nil && size > erodeStep && pause(s.closed); size -= erodeStep {
-			err = file.Truncate(size - erodeStep)
-			s.eroding.Add(-erodeStep)
-		}
-		s.eroding.Add(-size)
-	})
-	if !started {
-		file.Close()
 	}
 }

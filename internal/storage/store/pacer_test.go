@@ -50,7 +50,7 @@ func TestReplacedSnapshotErodesOnlyOnceItIsDurablyGone(t *testing.T) {
 		return nil
 	})
 	must(t, save(t, s, metaAt(7, 1, 1, 10)))
-	await(t, "the old file to erode", func() bool { left, _ := old.Size(); return left == erodeStep })
+	await(t, "the old file to erode", func() bool { left, _ := old.Size(); return left == 0 })
 	if len(images) < 2 {
 		t.Fatalf("it was freed in %d steps", len(images)+1)
 	}

@@ -125,7 +125,7 @@ func (r *recovery) run() (replicas []Replica, err error) {
 		return nil, err
 	}
 	r.log, err = r.found.Start(groups, wal.Options{
-		Counts: r.makeOwnOrWait, AwaitRoom: r.awaitRoom, Hold: r.holdLog, Budget: r.budget, Erode: r.erode,
+		Counts: r.makeOwnOrWait, AwaitRoom: r.awaitRoom, Hold: r.holdLog, Budget: r.budget, Erode: r.logEroder.erode,
 		Ended: r.mark.Synced, Synced: r.synced, Changed: r.logChanged, Failed: r.failed, CopyFailed: r.copyFailed,
 	})
 	if err != nil {

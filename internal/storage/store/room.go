@@ -99,7 +99,8 @@ func (s *Store) measureSnapshots() folderUse {
 // measureSpace looks at all three folders, since the log and the snapshots may have volumes of their own.
 func (s *Store) measureSpace() {
 	log, snapshots := s.measureFolder(s.logDir()), s.measureSnapshots()
-	snapshots.used += s.eroding.Load()
+	log.used += s.logEroder.bytes.Load()
+	snapshots.used += s.snapshotEroder.bytes.Load()
 	now := &space{fullest: s.dir, free: s.freeIn(s.dir)}
 	if log.free < now.free {
 		now.fullest, now.free = s.logDir(), log.free

@@ -95,6 +95,8 @@ type Store struct {
 	logTokens   logTokens
 	wake        atomic.Pointer[func()]
 
+	logEroder, snapshotEroder *eroder
+
 	meters
 	filesMu sync.Mutex // one WriteFile at a time
 
@@ -125,7 +127,8 @@ func Open(dir string, o Options) (*Store, []Replica, error) {
 		s.release()
 		return nil, nil, err
 	}
-	s.snapshotSet = newSnapshotSet(s.fs, s.snapshotDir(), s.erode)
+	s.logEroder, s.snapshotEroder = s.newEroder(), s.newEroder()
+	s.snapshotSet = newSnapshotSet(s.fs, s.snapshotDir(), s.snapshotEroder.erode)
 	s.snapshotSet.retired = &retiredFiles{fs: s.fs, dir: s.snapshotSet.dir, log: s.opts.Logger, newDraft: s.snapshotSet.newDraft}
 	s.logTokens.folder = &s.folder
 	s.snapshotSet.needs = needs{fs: s.fs, dir: s.logDir()}

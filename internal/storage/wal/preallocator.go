@@ -43,17 +43,15 @@ func (s *preallocator) order(number uint64, logSize int64) {
 		budget := s.budget()
 		// Segments are dropped in bursts, so keep enough to grow back to the
 		// budget, and to go on while the snapshot is written that is then due.
-		removed, err := s.shed(max(budget+budget/2-logSize, budget/8))
+		large, err := s.shed(max(budget+budget/2-logSize, budget/8))
 		d := delivery{number: number, capacity: capacityFor(logSize, budget), err: err}
 		if err == nil {
 			d.segment, d.err = s.prepare(number, d.capacity)
 		}
-		for _, file := range removed {
-			if d.err == nil { // so the folder has been synced
-				s.erode(file)
-			} else {
-				file.Close()
-			}
+		if large != nil && d.err == nil { // so the folder has been synced
+			s.erode(large)
+		} else if large != nil {
+			large.Close()
 		}
 		s.ready <- d
 	})
@@ -89,24 +87,24 @@ func (s *preallocator) pop(keep int64) (old segment, ok bool) {
 }
 
 // shed removes free segments beyond keep bytes, but only a few: the writer may
-// soon be waiting, and a file system can be slow to delete. It returns the large ones
-// still open, since a disk that discards all their blocks at once stalls every sync.
-func (s *preallocator) shed(keep int64) (removed []vfs.File, err error) {
-	for range 4 {
+// soon be waiting, and a file system can be slow to delete. It stops at a large one, and returns
+// that still open, since a disk that discards all its blocks at once stalls every sync.
+func (s *preallocator) shed(keep int64) (large vfs.File, err error) {
+	for i := 0; i < 4 && large == nil; i++ {
 		old, ok := s.pop(keep)
 		if !ok {
 			break
 		}
 		if s.erode != nil && old.size > largeSegment {
 			if file, err := s.fs.Open(s.path(old.number)); err == nil {
-				removed = append(removed, file)
+				large = file
 			}
 		}
 		if err := s.fs.Remove(s.path(old.number)); err != nil {
-			return removed, err
+			return large, err
 		}
 	}
-	return removed, nil
+	return large, nil
 }
 
 // prepare makes a segment. The file has its full size before it has its name, and
