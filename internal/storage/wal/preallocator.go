@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
 )
@@ -12,6 +13,9 @@ import (
 // spares each small sync an update of the file's extents. Larger segments belong
 // to a busy log, which would rather have the bandwidth.
 const maxZeroFill = 4 << 20
+
+// largeBatch is a size of batch that takes longer to write twice than to update the extents for.
+const largeBatch = 32 << 10
 
 // largeSegment is the size beyond which freeing a file at once delays syncs by over a millisecond.
 const largeSegment = 4 << 20
@@ -25,6 +29,8 @@ type preallocator struct {
 	erode  func(vfs.File) // or nil
 	ready  chan delivery
 	busy   sync.WaitGroup
+
+	largeBatches atomic.Bool // the last segment ended with one
 
 	mu   sync.Mutex
 	free []segment // no longer part of the log
@@ -126,7 +132,7 @@ func (s *preallocator) prepare(number uint64, capacity int64) (openSegment, erro
 	if err != nil {
 		return openSegment{}, err
 	}
-	err = resize(file, capacity, s.budget()/4)
+	err = resize(file, capacity, s.budget()/4, capacity <= maxZeroFill && !s.largeBatches.Load())
 	if err == nil {
 		err = s.fs.Rename(name, s.path(number))
 		if err == nil {
@@ -144,7 +150,7 @@ func (s *preallocator) prepare(number uint64, capacity int64) (openSegment, erro
 var zeros = sync.OnceValue(func() []byte { return vfs.Buffer(256 << 10) })
 
 // resize gives a file at least capacity bytes. One with more than most is from a time of a larger budget, and is cut.
-func resize(file vfs.File, capacity, most int64) error {
+func resize(file vfs.File, capacity, most int64, zeroFill bool) error {
 	size, err := file.Size()
 	if err == nil && size > max(capacity, most) {
 		return file.Truncate(capacity)
@@ -155,7 +161,7 @@ func resize(file vfs.File, capacity, most int64) error {
 	if err := file.Allocate(capacity); err != nil {
 		return err
 	}
-	for at := vfs.RoundUp(size); at < capacity && capacity <= maxZeroFill; at += int64(len(zeros())) {
+	for at := vfs.RoundUp(size); at < capacity && zeroFill; at += int64(len(zeros())) {
 		if _, err := file.WriteAt(zeros()[:min(capacity-at, int64(len(zeros())))], at); err != nil {
 			return err
 		}

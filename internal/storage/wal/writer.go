@@ -260,6 +260,7 @@ func (w *writer) flush(last, small bool) (size int, err error) {
 func (w *writer) rotate(next openSegment) error {
 	old := w.current
 	w.sealed, w.current = append(w.sealed, old.segment), next
+	w.preallocator.largeBatches.Store(len(w.batch) >= largeBatch)
 	w.preallocator.order(next.number+1, w.log.Size())
 	return old.file.Close()
 }
