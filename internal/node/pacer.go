@@ -29,7 +29,7 @@ var paces = []struct {
 	{15, 500, peakPace},
 	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}},
 	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
-	{0, 150, reactor.Pace{Share: 500 * time.Microsecond}},
+	{0, 20, reactor.Pace{Share: 500 * time.Microsecond}},
 	{0, 0, reactor.Pace{}},
 }
 
