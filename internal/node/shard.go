@@ -176,7 +176,6 @@ func (s *shard) look() time.Time {
 func (s *shard) deliver() {
 	for lane, messages := range s.mail.messages {
 		for i := range messages {
-			messages[min(i+3, len(messages)-1)].Prefetch()
 			s.host.Receive(&messages[i])
 		}
 		s.mail.messages[lane] = emptied(messages)

@@ -56,7 +56,7 @@ func Decode(dst []Message, frame []byte) ([]Message, error) {
 		c.buf, frame = c.buf[:n], c.buf[n:]
 		var m Message
 		if k < kinds {
-			m.Body = c.newBody(k)
+			m.Body = table[k].make()
 			m.fields(c)
 		} else {
 			c.digest = 0 // so no later message can repeat one that this has changed
@@ -88,17 +88,7 @@ type codec struct {
 	buf      []byte // what is written so far, or what is left to read
 	decoding bool
 	failed   bool
-	space    *raftSpace // for the Raft that is being decoded
-	digest   uint64     // the last in the frame
-}
-
-func (c *codec) newBody(k kind) Body {
-	if k != kindRaft {
-		return table[k].make()
-	}
-	whole := new(wholeRaft)
-	c.space = &whole.space
-	return &whole.Raft
+	digest   uint64 // the last in the frame
 }
 
 // require fails the decoding unless ok.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhoe/verdict/internal/model/cluster"
 	"github.com/tallyhoe/verdict/internal/storage/vfs"
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 const (
@@ -93,7 +92,6 @@ func (w *writer) write(steps []step) error {
 		}
 		n := 0
 		for !held && n < len(steps) && (n == 0 || !w.full()) {
-			prefetchEntries(steps[n:])
 			w.addStep(&steps[n])
 			n++
 		}
@@ -101,21 +99,6 @@ func (w *writer) write(steps []step) error {
 			return err
 		}
 		steps = steps[n:]
-	}
-}
-
-// prefetchEntries goes one link further towards the data of each of the next steps, which other processors have written.
-func prefetchEntries(next []step) {
-	at := func(i int) *step { return &next[min(i, len(next)-1)] }
-	prefetch.Shared(at(4))
-	for i := range min(len(at(3).Entries), 1) {
-		prefetch.Shared(&at(3).Entries[i])
-	}
-	if entries := at(2).Entries; len(entries) > 0 {
-		prefetch.Shared(entries[0])
-	}
-	if entries := at(1).Entries; len(entries) > 0 {
-		prefetch.Bytes(entries[0].Data)
 	}
 }
 

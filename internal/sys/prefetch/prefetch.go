@@ -19,9 +19,6 @@ func Object[T any](p *T) { own(At(p), unsafe.Sizeof(*p)) }
 // Shared prefetches *p, to be read. Other processors keep their copies.
 func Shared[T any](p *T) { share(At(p), unsafe.Sizeof(*p)) }
 
-// Enclosing is Shared for the T whose first field is *p.
-func Enclosing[T, F any](p *F) { share(At(p), unsafe.Sizeof(*new(T))) }
-
 // Bytes prefetches b, to be read.
 func Bytes(b []byte) { share(At(unsafe.SliceData(b)), uintptr(min(len(b), most))) }
 
