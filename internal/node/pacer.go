@@ -17,16 +17,13 @@ func (b *groupBits) add(g cluster.GroupID) { *b |= 1 << (g % 64) }
 // paceWindow is the time in which a pacer counts groups.
 const paceWindow = 2 * time.Millisecond
 
-// peakPace is for a node so busy that a read takes two intakes anyway.
-var peakPace = reactor.Pace{Round: 500 * time.Microsecond, Intake: 4 * time.Millisecond, Share: time.Millisecond}
-
 // paces lists the pace for at least so many groups written to and commands taken in a window, the slowest first.
 // All periods are multiples of the shortest, so the rounds of nodes that choose differently still keep in step.
 var paces = []struct {
 	groups, commands float64
 	reactor.Pace
 }{
-	{15, 500, peakPace},
+	{20, 500, reactor.Pace{Round: 500 * time.Microsecond, Intake: 4500 * time.Microsecond, Share: time.Millisecond}},
 	{24, 0, reactor.Pace{Round: 500 * time.Microsecond, Intake: 3 * time.Millisecond, Share: time.Millisecond}},
 	{12, 0, reactor.Pace{Round: 250 * time.Microsecond, Intake: time.Millisecond, Share: 500 * time.Microsecond}},
 	{0, 20, reactor.Pace{Share: 500 * time.Microsecond}},
@@ -37,11 +34,10 @@ var paces = []struct {
 // group that is written to, so it goes by the number of those. A lone client has no wait,
 // nor has one hot group, even beside a quiet sale on many others. Followers count the same groups as their leaders.
 // The slowest pace is for a node so busy that its rounds last milliseconds. Fewer of them then cost no latency.
-// The others call loops sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
+// All but the last call loops sooner, which shortens rounds, and lets a hot group's shard run beside the sockets.
 type pacer struct {
-	wrote  atomic.Uint64 // groupBits, since the window began
-	skew   skew
-	atPeak atomic.Bool
+	wrote atomic.Uint64 // groupBits, since the window began
+	skew  skew
 
 	began            time.Duration
 	groups, commands float64 // in a window, of late
@@ -54,15 +50,6 @@ func (p *pacer) note(wrote groupBits) {
 	if uint64(wrote)&^p.wrote.Load() != 0 {
 		p.wrote.Or(uint64(wrote))
 	}
-}
-
-// proposalGap returns a [world.World.ProposalGap]. At the peak, a group that has few writes proposes after every second intake.
-// Any goroutine may call it.
-func (p *pacer) proposalGap() time.Duration {
-	if p.atPeak.Load() {
-		return peakPace.Intake * 3 / 2
-	}
-	return 0
 }
 
 // update reports whether the pace has changed.
@@ -94,9 +81,6 @@ func (p *pacer) update(now time.Duration) (changed bool) {
 			changed, p.pace = choice.Pace != p.pace, choice.Pace
 			break
 		}
-	}
-	if changed {
-		p.atPeak.Store(p.pace == peakPace)
 	}
 	return changed
 }
