@@ -5,7 +5,6 @@ package feed
 
 import (
 	"bytes"
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 	"slices"
 	"sort"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/command"
 	"github.com/tallyhoe/verdict/internal/model/effect"
 	"github.com/tallyhoe/verdict/internal/model/outcome"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A Budget is the memory that the feeds of one process share. A feed may always have an equal

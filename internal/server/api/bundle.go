@@ -1,7 +1,6 @@
 package api
 
 import (
-	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 	"math/bits"
 	"sync"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/tallyhoe/verdict/internal/model/request"
 	"github.com/tallyhoe/verdict/internal/model/syntax"
 	"github.com/tallyhoe/verdict/internal/network/resp"
+	"github.com/tallyhoe/verdict/internal/sys/prefetch"
 )
 
 // A tagged connection keeps no order, so a read of values may join an earlier one for its group that has yet

@@ -54,6 +54,7 @@ type meters struct {
 	snapshots                   atomic.Uint64
 	logWritten, snapshotWritten atomic.Int64
 	latestSync                  atomic.Int64 // how long it took
+	logDelayed                  atomic.Int64 // the time by which syncs have exceeded quickSync
 	space                       atomic.Pointer[space]
 	noRoom                      atomic.Pointer[error] // why the log's writer waits for room, if it does
 }
@@ -78,6 +79,7 @@ func (s *Store) synced(bytes int, took time.Duration) {
 	s.notify()
 	s.latestSync.Store(int64(took))
 	s.logWritten.Add(int64(bytes))
+	s.logDelayed.Add(int64(max(took-quickSync, 0)))
 	if s.opts.ObserveSync != nil {
 		s.opts.ObserveSync(took)
 	}

@@ -8,13 +8,16 @@ import (
 // idlePace is the bytes a second that snapshots get beside an idle log.
 const idlePace = 32 << 20
 
+// quickSync is the time beyond which a sync of the log is taken to be waiting for a busy disk.
+const quickSync = 5 * time.Millisecond
+
 // A pacer spreads out the snapshots that only serve to cut the log. At full speed
 // they would fill the disk's queue, and every sync would wait in it.
 //
-// They earn three bytes for every four that the log writes, and idlePace. What is not spent at once is lost.
-// If the budget asks for more, the log runs over it, up to about four thirds of the state.
+// They earn three bytes for every four that the log writes, and idlePace while it does not wait. What is not
+// spent at once is lost. If the budget asks for more, the log runs over it, up to about four thirds of the state.
 type pacer struct {
-	earned func() int64 // never falls
+	earned func() int64 // falls only as a slow sync ends
 	closed <-chan struct{}
 
 	mu    sync.Mutex
@@ -24,7 +27,8 @@ type pacer struct {
 func (s *Store) newPacer() *pacer {
 	opened := time.Now()
 	return &pacer{closed: s.closed, earned: func() int64 {
-		return s.logWritten.Load()*3/4 + int64(time.Since(opened).Seconds()*idlePace)
+		idle := time.Since(opened) - time.Duration(s.logDelayed.Load())
+		return s.logWritten.Load()*3/4 + int64(idle.Seconds()*idlePace)
 	}}
 }
 

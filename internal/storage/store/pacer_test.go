@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tallyhoe/verdict/internal/storage/vfs/crashfs"
 )
@@ -20,6 +22,18 @@ func TestPacerSavesNoCredit(t *testing.T) {
 	if took := (earned.Load() - idle) / pageSize; took < 8 || took > 10 {
 		t.Errorf("ten pages went while %d were earned", took)
 	}
+}
+
+func TestSnapshotsEarnNothingWhileTheLogWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(Store)
+		p := s.newPacer()
+		time.Sleep(3 * time.Second)
+		s.synced(0, 2*time.Second+quickSync)
+		if got := p.earned(); got != idlePace {
+			t.Errorf("they earned %d bytes in one idle second", got)
+		}
+	})
 }
 
 func TestBudgetWeighsWritingAgainstReplay(t *testing.T) {
